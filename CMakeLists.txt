@@ -1,0 +1,36 @@
+cmake_minimum_required(VERSION 3.25)
+project(snapknn VERSION 0.1.0 LANGUAGES CXX)
+
+set(SNAPKNN_SANITIZERS "" CACHE STRING "Value of -fsanitize=; empty for none")
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -DNDEBUG -gline-tables-only -gdwarf-4")
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+
+# The canonical score forbids fused multiply-add.
+add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers -ffp-contract=off)
+add_link_options(-fuse-ld=mold)
+if(SNAPKNN_SANITIZERS)
+  add_compile_options(-O1 -fsanitize=${SNAPKNN_SANITIZERS} -fno-sanitize-recover=all -fno-omit-frame-pointer)
+  add_link_options(-fsanitize=${SNAPKNN_SANITIZERS})
+endif()
+
+find_package(absl REQUIRED)
+find_package(benchmark REQUIRED)
+find_package(Boost 1.81 REQUIRED COMPONENTS json)
+find_package(CLI11 REQUIRED)
+find_package(Eigen3 REQUIRED)
+find_package(GTest REQUIRED)
+find_package(OpenSSL REQUIRED)
+find_package(Protobuf REQUIRED)
+find_package(spdlog REQUIRED)
+find_package(Threads REQUIRED)
+
+enable_testing()
+include(cmake/modules.cmake)
+
+file(GLOB module_files CONFIGURE_DEPENDS src/*/CMakeLists.txt tests/*/CMakeLists.txt bench/*/CMakeLists.txt)
+foreach(module_file IN LISTS module_files)
+  cmake_path(GET module_file PARENT_PATH module_directory)
+  add_subdirectory(${module_directory})
+endforeach()

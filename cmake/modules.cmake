@@ -1,0 +1,24 @@
+# add_module(<name> <dependency>...) builds the current directory:
+#   *.cc            the static library snapknn_<name>, without main.cc
+#   *_test.cc       the executable <name>_test, registered with CTest
+#   *_benchmark.cc  the executable <name>_benchmark
+function(add_module name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  file(GLOB test_sources CONFIGURE_DEPENDS *_test.cc)
+  file(GLOB benchmark_sources CONFIGURE_DEPENDS *_benchmark.cc)
+  list(FILTER sources EXCLUDE REGEX "(_test|_benchmark|/main)\\.cc$")
+
+  add_library(snapknn_${name} STATIC ${sources})
+  target_include_directories(snapknn_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  target_link_libraries(snapknn_${name} PUBLIC ${ARGN})
+
+  if(test_sources)
+    add_executable(${name}_test ${test_sources})
+    target_link_libraries(${name}_test PRIVATE snapknn_${name} GTest::gmock GTest::gtest_main rapidcheck)
+    add_test(NAME ${name}_test COMMAND ${name}_test)
+  endif()
+  if(benchmark_sources)
+    add_executable(${name}_benchmark ${benchmark_sources})
+    target_link_libraries(${name}_benchmark PRIVATE snapknn_${name} benchmark::benchmark_main)
+  endif()
+endfunction()

@@ -1,0 +1,46 @@
+// Error handling: expected failures throw Error, violated invariants abort.
+#pragma once
+
+#include <fmt/core.h>
+
+#include <stdexcept>
+#include <string>
+#include <string_view>
+#include <utility>
+
+namespace snapknn {
+
+// The values are part of the peer protocol.
+enum class ErrorCode : uint8_t {
+  kInvalid = 1,   // Bad request; nothing was applied.
+  kBusy = 2,      // Backpressure or too few nodes; nothing was applied.
+  kUnknown = 3,   // The write may or may not be applied.
+  kTryAgain = 4,  // This node cannot give a right answer now.
+  kGone = 5,      // The snapshot is no longer retained.
+  // The remaining codes are internal. Service translates them to one of the codes above.
+  kUnreachable = 6,  // Timeout, cancellation or connection loss; the peer may have run the call.
+  kStorage = 7,      // A file is missing, corrupt or not writable.
+};
+
+// Returns the first word of the RESP error reply, such as "INVALID".
+std::string_view GetErrorCodeName(ErrorCode code);
+
+class Error : public std::runtime_error {
+ public:
+  template <typename... Arguments>
+  Error(ErrorCode code, fmt::format_string<Arguments...> format, Arguments&&... arguments)
+      : std::runtime_error(fmt::format(format, std::forward<Arguments>(arguments)...)), code_(code) {}
+
+  ErrorCode GetCode() const { return code_; }
+
+ private:
+  ErrorCode code_;
+};
+
+[[noreturn]] void AbortOnFailedCheck(const char* condition, const char* file, int line);
+
+}  // namespace snapknn
+
+// Aborts the process if an invariant is violated. Active in every build type.
+#define SNAPKNN_CHECK(condition) \
+  ((condition) ? static_cast<void>(0) : ::snapknn::AbortOnFailedCheck(#condition, __FILE__, __LINE__))

@@ -1,0 +1,31 @@
+// A flat directory of immutable files. Protocol code reaches the disk only through FileSystem.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace snapknn {
+
+// Methods block, are thread-safe, and throw Error(kStorage).
+class FileSystem {
+ public:
+  virtual ~FileSystem() = default;
+
+  // Creates or replaces `name` atomically, and returns once the contents and the name are durable. After a
+  // failure or a power loss the file has either its previous state or all of `contents`.
+  virtual void WriteFile(const std::string& name, std::string_view contents) = 0;
+
+  // Returns up to `size` bytes from `offset`; fewer only at the end of the file.
+  virtual std::string ReadFile(const std::string& name, uint64_t offset, uint64_t size) = 0;
+
+  // Ignores a missing file. A power loss may undo the removal.
+  virtual void RemoveFile(const std::string& name) = 0;
+
+  // Returns the names in ascending order.
+  virtual std::vector<std::string> ListFiles() = 0;
+};
+
+}  // namespace snapknn

@@ -1,0 +1,53 @@
+// The clock, randomness and threads of one process. Protocol code reaches them only through Runtime, so
+// that a simulation can replace them.
+#pragma once
+
+#include <boost/asio/any_io_executor.hpp>
+#include <chrono>
+#include <cstdint>
+#include <functional>
+
+#include "base/parallel.h"
+
+namespace snapknn {
+
+using namespace std::chrono_literals;
+using Duration = std::chrono::nanoseconds;
+
+enum class Pool : uint8_t {
+  kCompute,  // The steps of a round. Low priority; a job may run for minutes.
+  kStorage,  // File access, checksums and request validation.
+};
+
+struct ResourceUsage {
+  double cpu_seconds = 0;
+  uint64_t resident_bytes = 0;
+};
+
+// Methods are called on the event loop, and callbacks run on it, never inside the call that took them.
+class Runtime {
+ public:
+  using TimerId = uint64_t;
+
+  virtual ~Runtime() = default;
+
+  // Returns the executor of the single-threaded event loop.
+  virtual boost::asio::any_io_executor GetExecutor() = 0;
+
+  // Returns the time since an arbitrary origin. It advances while the process is paused.
+  virtual Duration GetMonotonicTime() = 0;
+  virtual int64_t GetUnixTimeMs() = 0;
+  virtual uint64_t GetRandom() = 0;
+  virtual ResourceUsage GetResourceUsage() = 0;
+
+  virtual TimerId StartTimer(Duration delay, std::function<void()> callback) = 0;
+  // After this call the callback does not run. Ignores a timer that has fired.
+  virtual void CancelTimer(TimerId timer) = 0;
+
+  // Runs `job`, which must not throw, on a thread of `pool`, then `callback` on the event loop.
+  virtual void StartJob(Pool pool, std::function<void()> job, std::function<void()> callback) = 0;
+  // Returns the compute pool, for use inside a job.
+  virtual ParallelRunner& GetParallelRunner() = 0;
+};
+
+}  // namespace snapknn

@@ -1,0 +1,35 @@
+// A fixed set of worker threads.
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <functional>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "base/parallel.h"
+
+namespace snapknn {
+
+class ThreadPool : public ParallelRunner {
+ public:
+  // `niceness` lowers the threads' scheduling priority, so that they cannot starve an event loop.
+  explicit ThreadPool(size_t thread_count, int niceness = 0);
+
+  size_t GetThreadCount() const override { return threads_.size(); }
+  void RunTasks(size_t task_count, absl::FunctionRef<void(size_t)> task) override;
+
+  // `job` must not throw. Jobs that have not started when the pool is destroyed never run.
+  void PostJob(std::function<void()> job);
+
+ private:
+  void RunJobs(const std::stop_token& stop);
+
+  std::mutex mutex_;
+  std::condition_variable_any job_posted_;
+  std::deque<std::function<void()>> jobs_;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace snapknn

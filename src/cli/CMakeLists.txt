@@ -1,0 +1,8 @@
+add_module(cli snapknn_protocol CLI11::CLI11)
+
+add_executable(snapknn main.cc)
+target_compile_definitions(snapknn PRIVATE SNAPKNN_VERSION="${PROJECT_VERSION}")
+target_link_libraries(snapknn PRIVATE snapknn_cli)
+if(NOT SNAPKNN_SANITIZERS)
+  target_link_libraries(snapknn PRIVATE jemalloc)
+endif()

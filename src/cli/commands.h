@@ -1,0 +1,10 @@
+// The subcommands of the snapknn binary. Each one reports a failure by throwing.
+#pragma once
+
+#include <CLI/App.hpp>
+
+namespace snapknn {
+
+void AddCommands(CLI::App& app);
+
+}  // namespace snapknn

@@ -1,0 +1,1 @@
+add_module(index snapknn_kernel Eigen3::Eigen)

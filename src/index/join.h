@@ -1,0 +1,46 @@
+// The inputs and the output of an exact join between users and items.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <stop_token>
+#include <vector>
+
+#include "base/parallel.h"
+#include "kernel/space.h"
+
+namespace snapknn {
+
+// Items with distinct IDs. `vectors` is row-major.
+struct ItemSpan {
+  std::span<const uint64_t> ids;
+  std::span<const float> vectors;
+};
+
+// Users with distinct IDs. An item is inside user i's ball if its key is less than or equal to bounds[i].
+struct BallSpan {
+  std::span<const uint64_t> ids;
+  std::span<const float> vectors;
+  std::span<const Neighbor> bounds;
+};
+
+struct Hit {
+  uint64_t user_id;
+  Neighbor neighbor;
+};
+
+struct JoinOptions {
+  // Each user gets the best `limit` items inside its ball, or all of them if there are fewer.
+  uint32_t limit;
+  ParallelRunner& runner;
+  // When a stop is requested, the join returns early with an incomplete result.
+  std::stop_token stop = {};
+};
+
+struct JoinResult {
+  // A user's hits are adjacent and ascending. The order of the users depends only on the inputs.
+  std::vector<Hit> hits;
+  uint64_t scanned_pair_count = 0;  // Pairs that reached a filter kernel.
+};
+
+}  // namespace snapknn

@@ -1,0 +1,1 @@
+add_module(kernel snapknn_base)

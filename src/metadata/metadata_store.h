@@ -1,0 +1,46 @@
+// The cluster's consistent key-value store. Protocol code reaches etcd only through MetadataStore.
+#pragma once
+
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/async.h"
+
+namespace snapknn {
+
+struct KeyValue {
+  std::string key;
+  std::string value;
+};
+
+// Every write is conditional on one value, the head, and replaces it.
+struct MetadataTransaction {
+  static constexpr size_t kMaxOperationCount = 100;
+  static constexpr size_t kMaxBytes = 1 << 20;
+
+  std::string expected_head;  // Empty: no head exists yet.
+  std::string new_head;
+  std::vector<KeyValue> puts;  // Distinct keys, none inside a deleted range.
+  std::vector<std::pair<std::string, std::string>> deleted_ranges;  // [first key, end key)
+};
+
+// Methods run on the event loop and may overlap. They throw Error(kUnreachable) within a few seconds if the
+// store does not answer; a transaction may then still be applied, at any later time.
+class MetadataStore {
+ public:
+  virtual ~MetadataStore() = default;
+
+  // Returns a head that was current at some time, or an empty string. It may be stale.
+  virtual Task<std::string> ReadHead() = 0;
+
+  // Applies `transaction` atomically if the head equals its expected_head. Returns the head afterwards, which
+  // is never stale.
+  virtual Task<std::string> CompareAndSwap(MetadataTransaction transaction) = 0;
+
+  // Returns every key except the head, ascending, from one state that is at least as new as the result of
+  // this client's last CompareAndSwap.
+  virtual Task<std::vector<KeyValue>> ReadAll() = 0;
+};
+
+}  // namespace snapknn

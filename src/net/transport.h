@@ -1,0 +1,41 @@
+// Request-reply messaging between nodes. Protocol code reaches the network only through Transport.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+
+#include "base/bytes.h"
+#include "base/result.h"
+
+namespace snapknn {
+
+// Each channel has its own connection to a peer, so that a bulk transfer cannot delay a heartbeat.
+enum class Channel : uint8_t { kControl, kBulk, kLookup };
+
+constexpr size_t kMaxPeerMessageBytes = size_t{1} << 30;
+
+// Methods are called on the event loop, and callbacks run on it, never inside the call that took them.
+class Transport {
+ public:
+  using CallId = uint64_t;
+  // Calls `reply` once, inside the call or later. An Error reaches the caller with its code and message.
+  using Handler = std::function<void(uint8_t method, std::string request, Callback<std::string> reply)>;
+
+  virtual ~Transport() = default;
+
+  virtual void SetHandler(Handler handler) = 0;
+
+  // Delivers `request` at most once to the handler at `address` ("host:port", never this node's own). Calls
+  // may be reordered. The callback gets Error(kUnreachable) if the connection fails. There is no timeout.
+  virtual CallId StartCall(const std::string& address, Channel channel, uint8_t method, SharedBytes request,
+                           Callback<std::string> callback) = 0;
+
+  // After this call the callback does not run. Ignores a completed call.
+  virtual void CancelCall(CallId call) = 0;
+
+  // Returns the bytes of requests and replies sent so far, framing included and Channel::kLookup excluded.
+  virtual uint64_t GetSentByteCount() const = 0;
+};
+
+}  // namespace snapknn

@@ -1,0 +1,45 @@
+// One engine node, independent of the operating system.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/file_system.h"
+#include "base/runtime.h"
+#include "metadata/metadata_store.h"
+#include "net/transport.h"
+#include "node/service.h"
+#include "protocol/tuning.h"
+
+namespace snapknn {
+
+struct NodeOptions {
+  std::string name;          // Unique in the cluster and stable across restarts.
+  std::string peer_address;  // As other nodes reach this one.
+  std::string endpoint;      // As clients reach this one.
+  std::string http_endpoint;
+  std::string failure_domain;
+  ClusterConfig config;
+  Tuning tuning;
+};
+
+struct NodeEnvironment {
+  Runtime& runtime;
+  Transport& transport;
+  FileSystem& file_system;
+  MetadataStore& metadata;
+};
+
+class Node : public Service {
+ public:
+  // Refuses new writes, completes the accepted ones and leaves the cluster, so that the process can exit
+  // without a failure timeout. Returns within a few seconds.
+  virtual Task<> Stop() = 0;
+};
+
+// Starts the node's coroutines on the event loop. A fatal condition, such as a configuration that contradicts
+// the cluster's, is thrown as an Error out of the event loop. Stop the loop and the runtime's threads before
+// destroying the node; destroy the loop last.
+std::unique_ptr<Node> StartNode(NodeOptions options, NodeEnvironment environment);
+
+}  // namespace snapknn

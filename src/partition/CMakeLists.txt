@@ -1,0 +1,1 @@
+add_module(partition snapknn_index)

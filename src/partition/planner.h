@@ -1,0 +1,35 @@
+// Chooses the regions and the size of each region's group from a sample of the data.
+#pragma once
+
+#include "partition/region_map.h"
+
+namespace snapknn {
+
+struct PlannerInput {
+  Space space;
+  uint32_t node_count = 1;
+  uint32_t region_count = 0;  // 0 lets the planner choose.
+  uint64_t item_count = 0;
+  uint64_t user_count = 0;
+  std::span<const float> item_sample;
+  BallSpan ball_sample;  // Empty until users have been searched.
+  uint64_t seed = 0;
+};
+
+struct PlannerOutput {
+  RegionMap regions;
+  std::vector<uint32_t> group_sizes;  // One per region; the sum is node_count.
+};
+
+struct SampleSizes {
+  size_t item_count;
+  size_t ball_count;
+};
+
+// Returns the sample sizes that CreatePlan can use. It accepts any smaller sample, including an empty one.
+SampleSizes GetSampleSizes(Space space, uint32_t node_count);
+
+// Deterministic for a given input.
+PlannerOutput CreatePlan(const PlannerInput& input, ParallelRunner& runner);
+
+}  // namespace snapknn

@@ -1,0 +1,29 @@
+#include "protocol/cluster_config.h"
+
+#include "base/error.h"
+
+namespace snapknn {
+namespace {
+
+void RequireRange(std::string_view name, int64_t value, int64_t minimum, int64_t maximum) {
+  if (value < minimum || value > maximum) {
+    throw Error(ErrorCode::kInvalid, "{} is {}, but must be from {} to {}", name, value, minimum, maximum);
+  }
+}
+
+}  // namespace
+
+void ValidateConfig(const ClusterConfig& config) {
+  constexpr int64_t kMaxDurationMs = int64_t{100} * 365 * 24 * 3600 * 1000;
+  RequireRange("dimension", config.space.dimension, 1, kMaxDimension);
+  RequireRange("k", config.k, 1, kMaxK);
+  RequireRange("window in ms", config.window.count(), 0, kMaxDurationMs);
+  RequireRange("node count", config.node_count, 1, 4096);
+  RequireRange("shard count", config.shard_count, 0, 32'768);
+  RequireRange("snapshot interval in ms", config.snapshot_interval.count(), 0, kMaxDurationMs);
+  RequireRange("failure timeout in ms", config.failure_timeout.count(), 100, 600'000);
+  RequireRange("region count", config.region_count, 0, 4096);
+  RequireRange("reserve", config.reserve, -1, 1024);
+}
+
+}  // namespace snapknn

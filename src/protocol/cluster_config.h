@@ -1,0 +1,41 @@
+// The settings that all nodes of a cluster share.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+
+#include "kernel/space.h"
+
+namespace snapknn {
+
+constexpr uint32_t kMaxDimension = 1024;
+constexpr uint32_t kMaxK = 256;
+constexpr size_t kMaxRequestBytes = 64 << 20;
+constexpr size_t kMaxTokenBytes = 128;
+constexpr size_t kMaxLookupUsers = 10'000;
+constexpr size_t kMaxLookupReplyBytes = 16 << 20;
+
+struct ClusterConfig {
+  // Fixed when the cluster is created. A node that is started with other values exits with an error.
+  Space space;
+  uint32_t k = 50;
+  std::chrono::milliseconds window{0};  // 0: items without an expire time never expire.
+
+  // Used when the cluster is created, which waits for `node_count` nodes.
+  uint32_t node_count = 1;
+  uint32_t shard_count = 0;  // 0: derived from node_count.
+
+  // The values of the node that is the coordinator apply.
+  std::chrono::milliseconds snapshot_interval{30'000};  // 0: only on request.
+  std::chrono::milliseconds failure_timeout{3'000};     // A node that is silent this long is replaced.
+  uint32_t region_count = 0;                            // 0: chosen by the planner.
+  // The most items that every node may hold to absorb viral topics. 0 disables the mechanism.
+  uint32_t hot_item_limit = 250'000;
+  // Entries that a search fetches beyond k. Negative: max(k, 16).
+  int32_t reserve = -1;
+};
+
+// Throws Error(kInvalid) for a value outside its limits.
+void ValidateConfig(const ClusterConfig& config);
+
+}  // namespace snapknn

@@ -1,0 +1,34 @@
+// Internal thresholds. No value affects a result; the simulation lowers them to reach rare paths.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+
+namespace snapknn {
+
+struct Tuning {
+  // Above this many live nodes, the steps of a round exchange data through relays.
+  uint32_t max_direct_node_count = 64;
+  // The log bytes that one round consumes, and the unprocessed bytes at which writes get BUSY.
+  uint64_t round_bytes_per_node = 32 << 20;
+  uint64_t backlog_bytes_per_node = 128 << 20;
+  // The user-item pairs that accepted, unprocessed writes may imply before writes get BUSY.
+  double backlog_pairs_per_node = 1e12;
+  // The users that one node searches in one round.
+  uint32_t searches_per_round = 16'384;
+  // The shard bytes that one node sends in one step of a rebuild, or moves to a new plan between rounds.
+  uint64_t rebuild_bytes_per_node = 128 << 20;
+  // The item count, and the count of searched users, below which growth does not cause a replan.
+  uint64_t min_replan_count = 1024;
+  // Every shard gets a checkpoint at least once in this many rounds.
+  uint32_t max_checkpoint_age = 1024;
+  // An item is a candidate for the hot set if it is inside this many times more balls than an average item.
+  double hot_item_factor = 16;
+  // The period of segment epochs, and of each node's inventory comparison.
+  std::chrono::milliseconds collection_interval{60'000};
+  // How long a node may be down before its segments are copied and the groups are resized without it.
+  std::chrono::milliseconds repair_delay{30'000};
+  uint64_t scrub_bytes_per_second = 8 << 20;
+};
+
+}  // namespace snapknn
