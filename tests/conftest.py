@@ -1,0 +1,58 @@
+"""Fixtures that start real clusters. SNAPKNN_BINARY names the binary (default: build/release/snapknn)."""
+
+import contextlib
+import shutil
+from collections.abc import Callable, Iterator
+from typing import Any
+
+import pytest
+
+pytest.register_assert_rewrite("tests.support")
+
+from tests.support.cluster import Cluster  # noqa: E402
+
+ClusterFactory = Callable[..., Cluster]
+
+
+def _create_clusters(
+    request: pytest.FixtureRequest, factory: pytest.TempPathFactory
+) -> Iterator[ClusterFactory]:
+    failure_count = request.session.testsfailed
+
+    def remove_directory(cluster: Cluster) -> None:
+        if request.session.testsfailed == failure_count:  # After a failure, the logs and the data are kept.
+            shutil.rmtree(cluster.directory)
+
+    with contextlib.ExitStack() as stack:
+
+        def start(**options: Any) -> Cluster:
+            cluster = Cluster(factory.mktemp("cluster"), **options)
+            print(f"cluster directory: {cluster.directory}")
+            stack.callback(remove_directory, cluster)
+            stack.callback(cluster.close)
+            cluster.start()
+            return cluster
+
+        yield start
+
+
+@pytest.fixture
+def start_cluster(
+    request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory
+) -> Iterator[ClusterFactory]:
+    """Returns a function that takes the options of Cluster and starts one. It is killed after the test."""
+    yield from _create_clusters(request, tmp_path_factory)
+
+
+@pytest.fixture(scope="module")
+def start_module_cluster(
+    request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory
+) -> Iterator[ClusterFactory]:
+    """Like start_cluster, for a cluster that the tests of one module share."""
+    yield from _create_clusters(request, tmp_path_factory)
+
+
+@pytest.fixture
+def cluster(start_cluster: ClusterFactory) -> Cluster:
+    """An empty cluster: 3 nodes, dimension 8, k 5, metric l2, snapshots only on request."""
+    return start_cluster()

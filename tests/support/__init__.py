@@ -1,0 +1,1 @@
+"""Test infrastructure: a local cluster, a client for the public commands and a brute-force oracle."""

@@ -1,0 +1,134 @@
+"""A local cluster of real processes, started by `snapknn cluster up`."""
+
+import contextlib
+import json
+import os
+import signal
+import subprocess
+from collections.abc import Iterable
+from dataclasses import dataclass
+from pathlib import Path
+
+import psutil
+
+from tests.support.client import Client, wait_until
+
+REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
+BINARY = Path(os.environ.get("SNAPKNN_BINARY", REPOSITORY_DIRECTORY / "build/release/snapknn")).resolve()
+
+
+def run_snapknn(
+    *arguments: object, check: bool = True, timeout_s: float = 300
+) -> subprocess.CompletedProcess[str]:
+    """Runs the binary and captures its output. With `check`, asserts that the exit code is 0."""
+    command = [str(BINARY), *map(str, arguments)]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=timeout_s, check=False)
+    assert not check or result.returncode == 0, f"{command} exited with {result.returncode}:\n{result.stderr}"
+    return result
+
+
+@dataclass(frozen=True)
+class Process:
+    """An entry of cluster.json."""
+
+    name: str
+    role: str
+    pid: int
+    data_directory: Path
+    endpoint: str
+    http_endpoint: str | None
+
+    def list_group_members(self) -> list[psutil.Process]:
+        """Returns the running processes of the group that `pid` leads."""
+        members = []
+        for pid in psutil.pids():
+            with contextlib.suppress(ProcessLookupError, psutil.Error):
+                if os.getpgid(pid) == self.pid:
+                    member = psutil.Process(pid)
+                    # The first thread of a killed process is a zombie while the others still hold its sockets.
+                    if member.status() != psutil.STATUS_ZOMBIE or member.num_threads() > 1:
+                        members.append(member)
+        return members
+
+    def send_signal(self, signal_number: int) -> None:
+        """Signals the whole group. Does nothing if it has exited, even if `pid` has been reused."""
+        with contextlib.suppress(ProcessLookupError, psutil.Error):
+            cluster_directory = str(self.data_directory.parent)
+            if any(cluster_directory in " ".join(member.cmdline()) for member in self.list_group_members()):
+                os.killpg(self.pid, signal_number)
+
+
+class Cluster:
+    """`flags` are passed to the first `cluster up`, after those that the other parameters imply."""
+
+    def __init__(
+        self,
+        directory: Path,
+        *,
+        node_count: int = 3,
+        dimension: int = 8,
+        k: int = 5,
+        metric: str = "l2",
+        snapshot_interval_ms: int = 0,
+        window_ms: int = 0,
+        thread_count: int = 1,
+        flags: Iterable[object] = (),
+    ) -> None:
+        self.directory = directory
+        self.node_count, self.dimension, self.k, self.metric = node_count, dimension, k, metric
+        self.window_ms = window_ms
+        self._creation_flags = [
+            *("--nodes", node_count, "--threads-per-node", thread_count),
+            *("--dimension", dimension, "--k", k, "--metric", metric),
+            *("--snapshot-interval", f"{snapshot_interval_ms}ms" if snapshot_interval_ms else "0"),
+            *(("--window", f"{window_ms}ms") if window_ms else ()),
+            *flags,
+        ]
+        self._clients: list[Client] = []
+
+    @property
+    def endpoints(self) -> list[str]:
+        return [process.endpoint for process in self.list_processes("node")]
+
+    def start(self) -> None:
+        """Creates the cluster, or restarts whichever of its processes are not running."""
+        flags = [] if self.list_processes() else self._creation_flags
+        run_snapknn("cluster", "up", "--directory", self.directory, *flags)
+
+    def stop(self) -> None:
+        run_snapknn("cluster", "down", "--directory", self.directory)
+
+    def kill(self, processes: Iterable[Process] | None = None) -> None:
+        """Sends SIGKILL to `processes` (default: all), and waits until they have exited."""
+        targets = self.list_processes() if processes is None else list(processes)
+        for process in targets:
+            process.send_signal(signal.SIGKILL)
+        wait_until(lambda: not any(process.list_group_members() for process in targets), "the processes exit")
+
+    def close(self) -> None:
+        for client in self._clients:
+            client.close()
+        self.kill()
+
+    def list_processes(self, role: str | None = None) -> list[Process]:
+        """`role` is "node" or "metadata"."""
+        path = self.directory / "cluster.json"
+        entries = json.loads(path.read_text())["processes"] if path.exists() else []
+        return [
+            Process(
+                entry["name"],
+                entry["role"],
+                entry["pid"],
+                Path(entry["data_directory"]),
+                entry["endpoint"],
+                entry.get("http_endpoint"),
+            )
+            for entry in entries
+            if role in (None, entry["role"])
+        ]
+
+    def connect(self, node_index: int = 0) -> Client:
+        """Opens a new connection. `node_index` is taken modulo the node count."""
+        endpoints = self.endpoints
+        self._clients.append(Client(endpoints[node_index % len(endpoints)]))
+        return self._clients[-1]

@@ -1,0 +1,52 @@
+"""The contents of one KNN.WRITE request."""
+
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+Argument = bytes | str | int
+
+NEVER = -1  # The expire time of an item that outlives the cluster's window.
+MAX_ID = 2**64 - 1
+
+
+def pack_ids(ids: ArrayLike) -> bytes:
+    return np.asarray(ids, "<u8").tobytes()
+
+
+def pack_vectors(vectors: ArrayLike) -> bytes:
+    return np.asarray(vectors, "<f4").tobytes()
+
+
+def pack_times(times: ArrayLike) -> bytes:
+    return np.asarray(times, "<i8").tobytes()
+
+
+@dataclass(frozen=True, eq=False)
+class Write:
+    """A section whose IDs are None is omitted from the request."""
+
+    item_ids: ArrayLike | None = None
+    item_vectors: ArrayLike = ()
+    expire_times: ArrayLike | None = None
+    expired_item_ids: ArrayLike | None = None
+    user_ids: ArrayLike | None = None
+    user_vectors: ArrayLike = ()
+    deleted_user_ids: ArrayLike | None = None
+
+    def build_command(self, token: bytes | str | None = None) -> list[Argument]:
+        command: list[Argument] = ["KNN.WRITE"]
+        if token is not None:
+            command += ["REQUEST", token]
+        if self.item_ids is not None:
+            command += ["ITEMS", pack_ids(self.item_ids), pack_vectors(self.item_vectors)]
+        if self.expire_times is not None:
+            command += ["EXPIREAT", pack_times(self.expire_times)]
+        if self.expired_item_ids is not None:
+            command += ["EXPIRE", pack_ids(self.expired_item_ids)]
+        if self.user_ids is not None:
+            command += ["USERS", pack_ids(self.user_ids), pack_vectors(self.user_vectors)]
+        if self.deleted_user_ids is not None:
+            command += ["DELUSERS", pack_ids(self.deleted_user_ids)]
+        return command
