@@ -1,0 +1,1 @@
+add_module(formats snapknn_base Boost::json)
