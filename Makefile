@@ -1,0 +1,59 @@
+# Every target installs the Debian 12 packages that it needs. `make help` lists the targets.
+SHELL := /bin/bash
+.SHELLFLAGS := -eu -o pipefail -c
+.DEFAULT_GOAL := build
+.NOTPARALLEL:
+
+JOBS ?= $(shell nproc)
+# A test cluster is about eight processes, so one pytest worker runs per four cores.
+TEST_JOBS ?= $(shell echo $$(( $(JOBS) < 8 ? 2 : $(JOBS) / 4 )))
+# Debian's interpreter, which sees Debian's Python packages.
+PYTHON := /usr/bin/python3
+RUFF ?= build/conda/bin/ruff
+
+list_files = $(wildcard $(shell git ls-files --cached --others --exclude-standard $(1)))
+CXX_FILES = $(call list_files,'*.cc' '*.h')
+TYPED_PYTHON_FILES = $(call list_files,'*.py' ':!:tests/*' ':!:*/tests/*')
+SHELL_FILES = $(shell git grep --untracked -lE '^.!/bin/(ba)?sh')
+
+.PHONY: help dependencies build test lint lint-tools format clean
+
+help: ## List the targets
+	@sed -nE 's/^([a-z-]+):.*## (.*)/\1\t\2/p' Makefile | expand -t 16
+
+dependencies: ## Install the missing packages that building, running and testing need
+	@tools/install-packages build run test
+
+build/%/build.ninja: CMakePresets.json
+	cmake --preset $*
+
+build: ## Build build/release/snapknn
+	@tools/install-packages build run
+	@$(MAKE) --no-print-directory --silent build/release/build.ninja
+	cmake --build build/release --parallel $(JOBS) --target snapknn
+
+test: dependencies build ## Run the unit, simulation, integration and fault tests
+	cmake --build build/release --parallel $(JOBS)
+	ctest --test-dir build/release --parallel $(JOBS) --output-on-failure
+	$(PYTHON) -m pytest --numprocesses $(TEST_JOBS)
+
+lint-tools:
+	@tools/install-packages lint
+	@[[ $(RUFF) != build/conda/* ]] || tools/install-conda-tools
+
+lint: lint-tools build ## Check formatting, and run clang-tidy, ruff, mypy and shellcheck
+	@echo clang-format-19 --dry-run; clang-format-19 --dry-run --Werror $(CXX_FILES)
+	$(RUFF) format --check
+	$(RUFF) check
+	$(PYTHON) -m mypy $(TYPED_PYTHON_FILES)
+	shellcheck $(SHELL_FILES)
+	cmake --build build/release --parallel $(JOBS)
+	run-clang-tidy-19 -quiet -j $(JOBS) -p build/release '^$(CURDIR)/(src|tests|bench)/'
+
+format: lint-tools ## Format the C++ and Python sources
+	@clang-format-19 -i $(CXX_FILES)
+	$(RUFF) check --select I --fix
+	$(RUFF) format
+
+clean: ## Remove build/
+	rm -rf build
