@@ -1,0 +1,1 @@
+add_module(workload snapknn_base Eigen3::Eigen)
