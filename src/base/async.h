@@ -37,8 +37,8 @@ class Signal {
   std::shared_ptr<Waiters> waiters_;
 };
 
-// Runs `function` as a detached coroutine and keeps its captures alive until it returns. An exception that
-// escapes it terminates the event loop.
+// Runs `function` as a detached coroutine and keeps its captures alive until it returns. On the event loop it
+// runs inside this call until it first suspends. An exception that escapes it terminates the event loop.
 void SpawnTask(Runtime& runtime, std::function<Task<>()> function);
 
 // Returns after `delay`, or as soon as `stop` is requested.

@@ -1,0 +1,67 @@
+#include "base/system_runtime.h"
+
+#include <gtest/gtest.h>
+
+#include <array>
+#include <thread>
+
+namespace snapknn {
+namespace {
+
+class SystemRuntimeTest : public ::testing::Test {
+ protected:
+  boost::asio::io_context context_;
+  SystemRuntime runtime_{context_, 2};
+};
+
+TEST_F(SystemRuntimeTest, TimerFiresOnTheEventLoopAfterItsDelay) {
+  const Duration start_time = runtime_.GetMonotonicTime();
+  Duration elapsed{};
+  const Runtime::TimerId timer =
+      runtime_.StartTimer(2ms, [&] { elapsed = runtime_.GetMonotonicTime() - start_time; });
+  EXPECT_EQ(elapsed, 0ms);
+  context_.run();
+  EXPECT_GE(elapsed, 2ms);
+  runtime_.CancelTimer(timer);
+}
+
+TEST_F(SystemRuntimeTest, CancelSuppressesATimerThatHasAlreadyExpired) {
+  int fired_count = 0;
+  std::array<Runtime::TimerId, 2> timers{};
+  for (size_t index = 0; index < timers.size(); ++index) {
+    timers[index] = runtime_.StartTimer(0ms, [&, index] {
+      ++fired_count;
+      runtime_.CancelTimer(timers[1 - index]);
+    });
+  }
+  context_.run();
+  EXPECT_EQ(fired_count, 1);
+}
+
+TEST_F(SystemRuntimeTest, JobRunsOnAPoolThreadAndItsCallbackOnTheEventLoop) {
+  std::thread::id job_thread;
+  std::thread::id callback_thread;
+  runtime_.StartJob(
+      Pool::kStorage, [&] { job_thread = std::this_thread::get_id(); },
+      [&] {
+        EXPECT_NE(job_thread, std::thread::id());
+        callback_thread = std::this_thread::get_id();
+      });
+  context_.run();
+  EXPECT_NE(job_thread, std::this_thread::get_id());
+  EXPECT_EQ(callback_thread, std::this_thread::get_id());
+}
+
+TEST_F(SystemRuntimeTest, RuntimesDrawDifferentRandomNumbers) {
+  SystemRuntime other(context_, 1);
+  EXPECT_NE(runtime_.GetRandom(), other.GetRandom());
+}
+
+TEST_F(SystemRuntimeTest, ReportsResourceUsage) {
+  const ResourceUsage usage = runtime_.GetResourceUsage();
+  EXPECT_GT(usage.cpu_seconds, 0);
+  EXPECT_GT(usage.resident_bytes, 0);
+}
+
+}  // namespace
+}  // namespace snapknn
