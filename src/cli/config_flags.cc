@@ -1,0 +1,105 @@
+#include "cli/config_flags.h"
+
+#include <CLI/CLI.hpp>
+#include <array>
+#include <charconv>
+#include <limits>
+
+#include "base/error.h"
+
+namespace snapknn {
+namespace {
+
+constexpr std::string_view kGroup = "Cluster settings";
+
+struct DurationUnit {
+  std::string_view suffix;
+  int64_t milliseconds;
+};
+
+constexpr std::array<DurationUnit, 5> kDurationUnits{
+    {{"d", 86'400'000}, {"h", 3'600'000}, {"m", 60'000}, {"s", 1'000}, {"ms", 1}}};
+
+// Adds a flag whose text is converted by `parse`. An Error is reported with the flag's name.
+template <typename T>
+CLI::Option* AddParsedFlag(CLI::App& app, const std::string& name, T& value, T (*parse)(std::string_view),
+                           const std::string& description) {
+  const auto store_value = [name, &value, parse](const std::string& text) {
+    try {
+      value = parse(text);
+    } catch (const Error& error) {
+      throw CLI::ValidationError(name, error.what());
+    }
+  };
+  return app.add_option_function<std::string>(name, store_value, description);
+}
+
+}  // namespace
+
+std::chrono::milliseconds ParseDuration(std::string_view text) {
+  if (text == "0") return {};
+  int64_t count = -1;
+  const char* suffix_start = std::from_chars(text.begin(), text.end(), count).ptr;
+  for (const DurationUnit& unit : kDurationUnits) {
+    if (std::string_view(suffix_start, text.end()) == unit.suffix && count >= 0 &&
+        count <= std::numeric_limits<int64_t>::max() / unit.milliseconds) {
+      return std::chrono::milliseconds(count * unit.milliseconds);
+    }
+  }
+  throw Error(ErrorCode::kInvalid,
+              "duration is '{}', but must be 0 or an integer followed by ms, s, m, h or d, such as 30s",
+              text);
+}
+
+std::string FormatDuration(std::chrono::milliseconds duration) {
+  if (duration.count() == 0) return "0";
+  const auto unit = std::ranges::find_if(kDurationUnits, [&](const DurationUnit& candidate) {
+    return duration.count() % candidate.milliseconds == 0;
+  });
+  return fmt::format("{}{}", duration.count() / unit->milliseconds, unit->suffix);
+}
+
+CLI::Option* AddDurationFlag(CLI::App& app, const std::string& name, std::chrono::milliseconds& duration,
+                             const std::string& description) {
+  return AddParsedFlag(app, name, duration, ParseDuration, description)
+      ->type_name("DURATION")
+      ->default_str(FormatDuration(duration));
+}
+
+void AddConfigFlags(CLI::App& app, ClusterConfig& config) {
+  const auto add_integer = [&](const std::string& name, auto& value, const std::string& description) {
+    return app.add_option(name, value, description)->capture_default_str();
+  };
+  for (CLI::Option* flag : {
+           add_integer("--dimension", config.space.dimension, "Components per vector, 1 to 1024"),
+           add_integer("--k", config.k, "Items per user's list, 1 to 256"),
+           AddParsedFlag(app, "--metric", config.space.metric, ParseMetric, "l2, inner_product or cosine")
+               ->default_str(std::string(GetMetricName(config.space.metric))),
+           AddDurationFlag(app, "--window", config.window,
+                           "Lifetime of an item without an expire time, such as 7d; 0: unlimited"),
+           AddDurationFlag(app, "--snapshot-interval", config.snapshot_interval,
+                           "Time between snapshots; 0: only on KNN.SNAPSHOT"),
+           AddDurationFlag(app, "--failure-timeout", config.failure_timeout,
+                           "Silence after which a node is replaced"),
+           add_integer("--shard-count", config.shard_count, "Hash shards; 0: derived from the node count"),
+           add_integer("--region-count", config.region_count, "Spatial regions; 0: chosen by the planner"),
+           add_integer("--hot-item-limit", config.hot_item_limit,
+                       "Most items that every node may hold to absorb viral topics; 0: none"),
+           add_integer("--reserve", config.reserve, "List entries kept beyond k; -1: max(k, 16)"),
+       }) {
+    flag->group(std::string(kGroup));
+  }
+}
+
+std::vector<std::string> FormatConfigArguments(const ClusterConfig& config) {
+  ClusterConfig defaults = config;
+  CLI::App app;
+  AddConfigFlags(app, defaults);
+  std::vector<std::string> arguments;
+  for (const CLI::Option* flag : app.get_options()) {
+    if (flag->get_group() == kGroup) arguments.push_back(flag->get_name() + "=" + flag->get_default_str());
+  }
+  return arguments;
+}
+
+}  // namespace snapknn

@@ -1,0 +1,30 @@
+// Command-line flags for ClusterConfig, and the syntax of durations.
+#pragma once
+
+#include <CLI/App.hpp>
+#include <chrono>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "protocol/cluster_config.h"
+
+namespace snapknn {
+
+// Parses "0", or a non-negative integer followed by ms, s, m, h or d. Throws Error(kInvalid).
+std::chrono::milliseconds ParseDuration(std::string_view text);
+
+// The inverse of ParseDuration. Uses the largest unit that divides `duration`.
+std::string FormatDuration(std::chrono::milliseconds duration);
+
+// Adds a flag that stores into `duration`, whose current value is the default.
+CLI::Option* AddDurationFlag(CLI::App& app, const std::string& name, std::chrono::milliseconds& duration,
+                             const std::string& description);
+
+// Adds a flag for every field of `config` except node_count. Call ValidateConfig after parsing.
+void AddConfigFlags(CLI::App& app, ClusterConfig& config);
+
+// Returns one "--name=value" argument per flag of AddConfigFlags, which together reproduce `config`.
+std::vector<std::string> FormatConfigArguments(const ClusterConfig& config);
+
+}  // namespace snapknn

@@ -1,0 +1,1 @@
+add_module(net snapknn_base OpenSSL::SSL)
