@@ -13,6 +13,7 @@ class BallIndex {
   explicit BallIndex(Space space) : space_(space) {}
 
   size_t GetSize() const { return balls_.size(); }
+  bool ContainsBall(uint64_t id) const { return balls_.contains(id); }
 
   // No ID may be present already.
   void InsertBalls(BallSpan balls, ParallelRunner& runner);
