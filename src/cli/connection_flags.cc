@@ -1,0 +1,42 @@
+#include "cli/connection_flags.h"
+
+#include <absl/strings/ascii.h>
+
+#include <cstdlib>
+
+#include "cli/config_flags.h"
+#include "net/tls.h"
+
+namespace snapknn {
+
+CLI::Option* AddConnectionFlags(CLI::App& app, ClientOptions& options) {
+  const std::string group = "Connection";
+  if (const char* password = std::getenv("SNAPKNN_PASSWORD")) options.password = password;
+  const auto read_password = [&options](const std::string& path) {
+    options.password = ReadSecretFile(path);
+    absl::StripAsciiWhitespace(&options.password);
+  };
+
+  CLI::Option* const endpoint =
+      app.add_option("--endpoint", options.endpoints, "Any node; several, separated by commas, for failover")
+          ->type_name("HOST:PORT")
+          ->delimiter(',')
+          ->allow_extra_args(false)
+          ->required()
+          ->group(group);
+  app.add_option("--tls-ca-file", options.tls_ca_file, "Use TLS, and trust this certificate authority")
+      ->type_name("FILE")
+      ->envname("SNAPKNN_TLS_CA_FILE")
+      ->group(group);
+  app.add_option_function<std::string>("--password-file", read_password,
+                                       "File with the password (default: $SNAPKNN_PASSWORD)")
+      ->type_name("FILE")
+      ->group(group);
+  AddDurationFlag(app, "--request-timeout", options.request_timeout, "Limit on one attempt of a request")
+      ->group(group);
+  AddDurationFlag(app, "--retry-timeout", options.retry_timeout, "How long a failing request is retried")
+      ->group(group);
+  return endpoint;
+}
+
+}  // namespace snapknn

@@ -1,0 +1,61 @@
+// A blocking client for the RESP API.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "client/client_options.h"
+#include "protocol/api.pb.h"
+
+namespace snapknn {
+
+class Channel;
+
+struct NeighborList {
+  std::vector<uint64_t> item_ids;
+  std::vector<double> scores;
+
+  friend bool operator==(const NeighborList&, const NeighborList&) = default;
+};
+
+struct NeighborLists {
+  uint64_t snapshot = 0;
+  std::vector<std::optional<NeighborList>> lists;  // One per user; nullopt if the user is absent.
+};
+
+// Holds one connection, opened on first use. Not thread-safe: use one client per thread. Every method retries
+// and fails over as Channel::RunCommand describes, and throws Error.
+class Client {
+ public:
+  explicit Client(ClientOptions options);
+  Client(Client&&) noexcept;
+  ~Client();
+
+  // Returns the write's position. A request without a token gets a random one, so it is applied once.
+  uint64_t SendWrite(const pb::WriteRequest& request);
+
+  // Reads `snapshot`, or by default the newest one. A `count` of 0 means k.
+  NeighborLists GetLists(std::span<const uint64_t> user_ids, std::optional<uint64_t> snapshot = std::nullopt,
+                         uint32_t count = 0);
+
+  // A retry takes another cutoff, so one call may publish several snapshots.
+  pb::SnapshotRecord TakeSnapshot(const pb::SnapshotRequest& request = {});
+  pb::SnapshotRecord GetRecord(const pb::RecordRequest& request = {});
+
+  pb::ClusterStatus GetStatus();
+  pb::RoutingTable GetRoutingTable();
+  pb::ExportReply ExportShard(const pb::ExportRequest& request);
+  void RunAdminAction(const pb::AdminRequest& request);
+
+ private:
+  std::unique_ptr<Channel> channel_;
+};
+
+// Returns `options` with endpoint `index` (modulo their count) first, to spread several clients over them.
+ClientOptions RotateEndpoints(ClientOptions options, size_t index);
+
+}  // namespace snapknn
