@@ -1,0 +1,1 @@
+add_module(verify snapknn_client)

@@ -1,0 +1,24 @@
+// Lists that a cluster published, and their comparison with brute force.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "client/client.h"
+#include "verify/brute_force.h"
+
+namespace snapknn {
+
+struct ListSample {
+  uint64_t snapshot = 0;
+  std::vector<uint64_t> user_ids;
+  std::vector<float> user_vectors;
+  std::vector<std::optional<NeighborList>> lists;
+};
+
+// `expected` has the sample's users and the snapshot's items. Throws Error(kInvalid), describing the first
+// difference, unless all IDs and all bits of all scores are equal.
+void CompareLists(const ListSample& sample, const BruteForce& expected);
+
+}  // namespace snapknn
