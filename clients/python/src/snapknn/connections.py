@@ -1,0 +1,99 @@
+"""Pooled redis-py connections, and the translation of their exceptions."""
+
+import collections
+import os
+from collections.abc import Sequence
+from typing import Any
+
+import redis
+
+from snapknn.errors import AccessDeniedError, GoneError, InvalidError, SnapknnError
+from snapknn.routing import split_endpoint
+
+Argument = bytes | memoryview | str | int
+
+
+class TransientError(Exception):
+    """A failed attempt that may be repeated."""
+
+    def __init__(self, message: str, *, is_node_down: bool = False, is_outcome_unknown: bool = False) -> None:
+        super().__init__(message)
+        self.is_node_down = is_node_down
+        self.is_outcome_unknown = is_outcome_unknown
+
+
+class ConnectionPool:
+    """Thread-safe, and usable after a fork. Holds as many connections as there were concurrent commands."""
+
+    def __init__(self, password: str | None, use_tls: bool, tls_ca_file: str | None) -> None:
+        self._password = password
+        self._use_tls = use_tls
+        self._tls_ca_file = tls_ca_file
+        self._process_id = os.getpid()
+        # By endpoint and timeout, because redis-py cannot change the timeout of an open connection.
+        self._idle: dict[tuple[str, float], collections.deque[Any]] = {}
+
+    def send_command(self, endpoint: str, command: Sequence[Argument], timeout: float) -> Any:
+        """Makes one attempt. Raises TransientError or a SnapknnError."""
+        if self._process_id != os.getpid():
+            self._process_id, self._idle = os.getpid(), {}
+        idle = self._idle.setdefault((endpoint, timeout), collections.deque())
+        connection = None
+        try:
+            try:
+                connection = idle.pop()
+            except IndexError:
+                connection = self._open_connection(endpoint, timeout)
+            connection.send_command(*command)
+            reply = connection.read_response()
+        except (redis.ResponseError, redis.AuthenticationError) as error:
+            if connection is not None:
+                idle.append(connection)
+            raise _translate_error_reply(error, endpoint) from None
+        except redis.RedisError as error:
+            idle.clear()  # After a restart of the node, its other connections are closed too.
+            raise TransientError(
+                f"{endpoint}: {error}", is_node_down=True, is_outcome_unknown=connection is not None
+            ) from error
+        # After any other exception, such as KeyboardInterrupt, a reply may be pending, so the connection is
+        # not reused.
+        idle.append(connection)
+        return reply
+
+    def close_connections(self) -> None:
+        idle, self._idle = self._idle, {}
+        for connections in idle.values():
+            for connection in connections:
+                connection.disconnect()
+
+    def _open_connection(self, endpoint: str, timeout: float) -> Any:
+        host, port = split_endpoint(endpoint)
+        options: dict[str, Any] = {
+            "host": host,
+            "port": port,
+            "password": self._password,
+            "socket_timeout": timeout,
+            "socket_connect_timeout": min(timeout, 5),
+        }
+        if self._use_tls:
+            options.update(ssl_ca_certs=self._tls_ca_file, ssl_cert_reqs="required", ssl_check_hostname=True)
+        connection = (redis.SSLConnection if self._use_tls else redis.Connection)(**options)
+        connection.connect()
+        return connection
+
+
+def _translate_error_reply(error: Exception, endpoint: str) -> Exception:
+    # redis-py removes the codes for which it has an exception class, and the set depends on its version.
+    code, _, text = str(error).partition(" ")
+    if (
+        isinstance(error, redis.AuthenticationError | redis.exceptions.NoPermissionError)
+        or code == "WRONGPASS"
+    ):
+        return AccessDeniedError(f"{endpoint}: {error}")
+    if isinstance(error, redis.exceptions.TryAgainError) or code in ("BUSY", "TRYAGAIN", "UNKNOWN"):
+        return TransientError(f"{endpoint}: {error}", is_outcome_unknown=code == "UNKNOWN")
+    if code == "INVALID":
+        return InvalidError(text)
+    if code == "GONE":
+        return GoneError(text)
+    return SnapknnError(f"{endpoint}: {error}")

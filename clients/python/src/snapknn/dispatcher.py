@@ -1,0 +1,110 @@
+"""Chooses the node for each command, and retries on other nodes."""
+
+import collections
+import contextlib
+import itertools
+import random
+import time
+from collections.abc import Collection, Sequence
+from typing import Any
+
+from snapknn.connections import Argument, ConnectionPool, TransientError
+from snapknn.errors import SnapknnError, UnavailableError, UnknownOutcomeError
+from snapknn.routing import RoutingTable, parse_routing_table
+
+_ROUTING_TABLE_LIFETIME = 10.0
+_DOWN_NODE_EXCLUSION_TIME = 10.0
+_MAX_BACKOFF = 1.0
+# The cluster remembers a request token for 600 s. A later retry could be applied a second time.
+_MAX_WRITE_RETRY_TIME = 500.0
+
+
+class Dispatcher:
+    """Thread-safe. Times are in seconds. Raises UnavailableError if no seed endpoint answers."""
+
+    def __init__(
+        self, pool: ConnectionPool, seed_endpoints: Sequence[str], use_routing: bool, routing_timeout: float
+    ) -> None:
+        self._pool = pool
+        self._seed_endpoints = seed_endpoints
+        self._use_routing = use_routing
+        self._routing_timeout = routing_timeout
+        self._table = RoutingTable()
+        self._table_expire_time = 0.0
+        self._exclusion_end_times: dict[str, float] = {}
+
+        failures = []
+        for endpoint in seed_endpoints:
+            try:
+                pool.send_command(endpoint, ["PING"], routing_timeout)
+            except TransientError as error:
+                self._exclude_node(endpoint)
+                failures.append(str(error))
+            else:
+                self._refresh_table(endpoint)
+                return
+        raise UnavailableError("no node answers: " + "; ".join(failures))
+
+    def run_command(
+        self,
+        command: Sequence[Argument],
+        attempt_timeout: float,
+        retry_timeout: float,
+        user_id: int | None = None,
+    ) -> Any:
+        """Repeats `command` until it succeeds or `retry_timeout` has passed. Prefers the owners of `user_id`."""
+        deadline = time.monotonic() + retry_timeout
+        is_write_in_doubt = False
+        failed_endpoints: collections.deque[str] = collections.deque(maxlen=2)
+        for attempt_index in itertools.count():
+            endpoint = self._select_endpoint(user_id, failed_endpoints)
+            start_time = time.monotonic()
+            try:
+                reply = self._pool.send_command(endpoint, command, attempt_timeout)
+            except TransientError as error:
+                failed_endpoints.append(endpoint)
+                if error.is_node_down:
+                    self._exclude_node(endpoint)
+                if error.is_outcome_unknown and command[0] == "KNN.WRITE":
+                    is_write_in_doubt = True
+                    deadline = min(deadline, start_time + _MAX_WRITE_RETRY_TIME)
+                if time.monotonic() >= deadline:
+                    error_type = UnknownOutcomeError if is_write_in_doubt else UnavailableError
+                    raise error_type(
+                        f"{command[0]!s} failed {attempt_index + 1} times, last at {error}"
+                    ) from None
+                if attempt_index > 0:
+                    time.sleep(
+                        min(_MAX_BACKOFF, 0.005 * 2 ** min(attempt_index, 10)) * random.uniform(0.5, 1)
+                    )
+            else:
+                if start_time >= self._table_expire_time:
+                    self._refresh_table(endpoint)
+                return reply
+
+    def _select_endpoint(self, user_id: int | None, failed_endpoints: Collection[str]) -> str:
+        now = time.monotonic()
+        table = self._table
+        owners = () if user_id is None else table.get_owners(user_id)
+        for endpoints in (owners, table.endpoints, self._seed_endpoints):
+            candidates = [
+                endpoint
+                for endpoint in endpoints
+                if endpoint not in failed_endpoints and self._exclusion_end_times.get(endpoint, 0) <= now
+            ]
+            if candidates:
+                return random.choice(candidates)
+        return random.choice([*table.endpoints, *self._seed_endpoints])
+
+    def _exclude_node(self, endpoint: str) -> None:
+        self._exclusion_end_times[endpoint] = time.monotonic() + _DOWN_NODE_EXCLUSION_TIME
+
+    def _refresh_table(self, endpoint: str) -> None:
+        """Keeps the previous table on a failure, which must not hide the outcome of the caller's command."""
+        self._table_expire_time = time.monotonic() + _ROUTING_TABLE_LIFETIME
+        if self._use_routing:
+            with contextlib.suppress(TransientError, SnapknnError):
+                reply = self._pool.send_command(endpoint, ["KNN.NODES"], self._routing_timeout)
+                table = parse_routing_table(reply, self._seed_endpoints)
+                if table.endpoints:
+                    self._table = table

@@ -1,0 +1,52 @@
+"""Which nodes hold a user. Any node answers any command, so a stale table costs only an extra hop."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import Any
+
+from snapknn.errors import InvalidError
+
+_MASK = 2**64 - 1
+
+
+def get_shard_index(user_id: int, shard_count: int) -> int:
+    """Equals GetShardIndex of src/base/hash.h."""
+    value = ((user_id ^ (user_id >> 30)) * 0xBF58476D1CE4E5B9) & _MASK
+    value = ((value ^ (value >> 27)) * 0x94D049BB133111EB) & _MASK
+    return (((value ^ (value >> 31)) >> 32) * shard_count) >> 32
+
+
+def split_endpoint(endpoint: str) -> tuple[str, int]:
+    host, _, port = endpoint.rpartition(":")
+    if not (host and port.isdecimal() and 0 < int(port) < 2**16):
+        raise InvalidError(f"endpoint is {endpoint!r}; expected HOST:PORT")
+    return host.strip("[]"), int(port)
+
+
+@dataclass(frozen=True)
+class RoutingTable:
+    endpoints: Sequence[str] = ()
+    shard_owners: Sequence[Sequence[str]] = ()
+
+    def get_owners(self, user_id: int) -> Sequence[str]:
+        return (
+            self.shard_owners[get_shard_index(user_id, len(self.shard_owners))] if self.shard_owners else ()
+        )
+
+
+def parse_routing_table(reply: list[Any], seed_endpoints: Sequence[str]) -> RoutingTable:
+    """Converts the reply to KNN.NODES.
+
+    Returns an empty table if it lists loopback addresses but none of `seed_endpoints`. The client is then
+    behind a tunnel or a proxy, and on its own host those addresses may belong to another cluster.
+    """
+    endpoints = [endpoint.decode() for endpoint in reply[1]]
+    if any(map(_is_loopback, endpoints)):
+        seed_ports = {split_endpoint(seed)[1] for seed in seed_endpoints if _is_loopback(seed)}
+        if seed_ports.isdisjoint(split_endpoint(endpoint)[1] for endpoint in endpoints):
+            return RoutingTable()
+    return RoutingTable(endpoints, [[endpoints[index] for index in indices] for indices in reply[2]])
+
+
+def _is_loopback(endpoint: str) -> bool:
+    return endpoint.startswith(("127.", "localhost:", "[::1]:"))
