@@ -52,7 +52,7 @@ class Dispatcher:
         retry_timeout: float,
         user_id: int | None = None,
     ) -> Any:
-        """Repeats `command` until it succeeds or `retry_timeout` has passed. Prefers the owners of `user_id`."""
+        """Retries `command` for up to `retry_timeout`. Prefers the nodes that hold `user_id`."""
         deadline = time.monotonic() + retry_timeout
         is_write_in_doubt = False
         failed_endpoints: collections.deque[str] = collections.deque(maxlen=2)
