@@ -69,7 +69,8 @@ std::vector<Output> ArrayFile::ConvertRows(uint64_t first_row, uint64_t row_coun
   return values;
 }
 
-std::vector<float> ArrayFile::ReadVectors(uint64_t first_row, uint64_t row_count) const {
+std::vector<float> ArrayFile::ReadVectors(uint64_t first_row, uint64_t row_count,
+                                          std::span<const uint64_t> ids) const {
   if (layout_.is_one_dimensional || layout_.type.kind == ElementKind::kDatetime) {
     throw Error(ErrorCode::kInvalid, "{}: expected a numeric array of shape (rows, dimension), found {}",
                 GetPath().string(), DescribeArray());
@@ -79,8 +80,9 @@ std::vector<float> ArrayFile::ReadVectors(uint64_t first_row, uint64_t row_count
     const auto rounded = static_cast<float>(value);
     if (!std::isfinite(rounded)) [[unlikely]] {
       const auto original = static_cast<double>(value);
-      throw Error(ErrorCode::kInvalid, "{}: row {}, column {}: {} {}", GetPath().string(), row, column,
-                  original, std::isfinite(original) ? "overflows float32" : "is not finite");
+      throw Error(ErrorCode::kInvalid, "{}: row {}{}, column {}: {} {}", GetPath().string(), row,
+                  ids.empty() ? "" : fmt::format(" (ID {})", ids[row - first_row]), column, original,
+                  std::isfinite(original) ? "overflows float32" : "is not finite");
     }
     return rounded;
   });

@@ -3,6 +3,8 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <span>
+#include <string>
 #include <vector>
 
 #include "formats/array_layout.h"
@@ -22,8 +24,9 @@ class ArrayFile {
   uint64_t GetColumnCount() const { return layout_.column_count; }
 
   // Returns row-major values, rounded to float32. The array has two dimensions and any numeric type. Refuses
-  // NaN, infinity and float32 overflow.
-  std::vector<float> ReadVectors(uint64_t first_row, uint64_t row_count) const;
+  // NaN, infinity and float32 overflow. The error also names the row's ID if `ids` holds those of the range.
+  std::vector<float> ReadVectors(uint64_t first_row, uint64_t row_count,
+                                 std::span<const uint64_t> ids = {}) const;
 
   // The array has one column of integers. Refuses negative values.
   std::vector<uint64_t> ReadIds(uint64_t first_row, uint64_t row_count) const;

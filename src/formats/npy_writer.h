@@ -27,6 +27,8 @@ class NpyWriter {
     file_.AppendBytes(FormatNpyHeader(kType, shape_));
   }
 
+  uint64_t GetRowCount() const { return shape_[0]; }
+
   // `values` is row-major. `row_count` is explicit because a row may have no columns.
   void AppendRows(uint64_t row_count, std::span<const T> values) {
     SNAPKNN_CHECK(values.size() == row_count * (shape_.size() == 2 ? shape_[1] : 1));

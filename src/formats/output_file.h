@@ -24,12 +24,13 @@ class OutputFile {
   void Commit();
 
  private:
-  void CheckResult(int64_t result, std::string_view operation) const;
-
   std::filesystem::path path_;
   std::filesystem::path temporary_path_;
   int descriptor_;
   uint64_t size_ = 0;
 };
+
+// Makes the name of an existing file or directory durable. Throws Error(kStorage).
+void SyncParentDirectory(const std::filesystem::path& path);
 
 }  // namespace snapknn
