@@ -1,7 +1,12 @@
 #include "cli/commands.h"
 
+#include "cli/transfer_commands.h"
+
 namespace snapknn {
 
-void AddCommands(CLI::App& app) { app.require_subcommand(1); }
+void AddCommands(CLI::App& app) {
+  app.require_subcommand(1);
+  AddTransferCommands(app);
+}
 
 }  // namespace snapknn
