@@ -22,3 +22,20 @@ function(add_module name)
     target_link_libraries(${name}_benchmark PRIVATE snapknn_${name} benchmark::benchmark_main)
   endif()
 endfunction()
+
+# add_proto_sources(<name>) compiles the current directory's *.proto into the library of add_module(<name>).
+function(add_proto_sources name)
+  file(GLOB proto_files CONFIGURE_DEPENDS *.proto)
+  set(generated_directory ${PROJECT_BINARY_DIR}/generated)
+  foreach(proto_file IN LISTS proto_files)
+    cmake_path(GET proto_file STEM stem)
+    list(APPEND generated_files ${generated_directory}/${name}/${stem}.pb.cc ${generated_directory}/${name}/${stem}.pb.h)
+  endforeach()
+  file(MAKE_DIRECTORY ${generated_directory})
+  add_custom_command(
+    OUTPUT ${generated_files}
+    COMMAND protobuf::protoc -I ${PROJECT_SOURCE_DIR}/src --cpp_out ${generated_directory} ${proto_files}
+    DEPENDS ${proto_files})
+  target_sources(snapknn_${name} PRIVATE ${generated_files})
+  target_include_directories(snapknn_${name} SYSTEM PUBLIC ${generated_directory})
+endfunction()

@@ -1,0 +1,51 @@
+// Calls to etcd's JSON gateway, with failover among the members.
+#pragma once
+
+#include <boost/asio/any_io_executor.hpp>
+#include <boost/asio/ssl/context.hpp>
+#include <boost/json/object.hpp>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/async.h"
+
+namespace snapknn {
+
+struct CallOptions {
+  Duration timeout = 4s;
+  // A request that is unanswered for this long is also sent to the next member. The first answer wins, so a
+  // paused member costs this delay and a slow one is not abandoned.
+  Duration hedge_delay = 400ms;
+  // The pause after each pass over the members, if the last one refused the request.
+  Duration retry_delay = 100ms;
+};
+
+// Used on the thread of `executor` only. Calls may overlap.
+class EtcdClient {
+ public:
+  // `endpoints` are HOST:PORT. `tls` is null for plain connections, and otherwise must outlive the executor.
+  EtcdClient(boost::asio::any_io_executor executor, const std::vector<std::string>& endpoints,
+             boost::asio::ssl::context* tls);
+
+  // Posts `request` to `path`, such as "/v3/kv/txn", starting with the member that answered last. The request
+  // may be executed several times. Throws Error(kInvalid) if etcd finds it malformed, else
+  // Error(kUnreachable).
+  Task<boost::json::object> CallMethod(std::string path, boost::json::object request,
+                                       CallOptions options = {});
+
+ private:
+  struct Members;
+  struct Call;
+
+  std::shared_ptr<Members> members_;  // Shared with the attempts, which may outlive their call.
+};
+
+// The gateway writes 64-bit integers as strings and bytes as Base64, and omits fields with default values.
+uint64_t GetIntegerField(const boost::json::object& message, std::string_view name);
+bool GetBooleanField(const boost::json::object& message, std::string_view name);
+std::string GetBytesField(const boost::json::object& message, std::string_view name);
+const boost::json::object& GetMessageField(const boost::json::object& message, std::string_view name);
+const boost::json::array& GetRepeatedField(const boost::json::object& message, std::string_view name);
+
+}  // namespace snapknn

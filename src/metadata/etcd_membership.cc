@@ -1,0 +1,74 @@
+#include "metadata/etcd_membership.h"
+
+#include <algorithm>
+
+namespace snapknn {
+namespace {
+
+namespace json = boost::json;
+
+Task<json::object> CallWithMemberId(EtcdClient& cluster, std::string path, uint64_t id, CallOptions options) {
+  return cluster.CallMethod(std::move(path), {{"ID", std::to_string(id)}}, options);
+}
+
+bool HasPeerUrl(const json::object& member, const MemberState& state) {
+  return std::ranges::count(GetRepeatedField(member, "peerURLs"), json::value(state.peer_url())) > 0;
+}
+
+// A member has no name until it has started, and its URL changes with --peer-listen.
+bool BelongsTo(const json::object& member, const MemberState& state) {
+  return HasPeerUrl(member, state) ||
+         (member.contains("name") && member.at("name") == state.address().c_str());
+}
+
+uint64_t FindMemberId(const json::object& response,
+                      const std::function<bool(const json::object&)>& predicate) {
+  for (const json::value& member : GetRepeatedField(response, "members")) {
+    if (predicate(member.as_object())) return GetIntegerField(member.as_object(), "ID");
+  }
+  return 0;
+}
+
+}  // namespace
+
+// The list may be stale. That costs a retry at most, since no ID is used twice and the old one is dead.
+Task<Learner> ReplaceWithLearner(EtcdClient& cluster, const MemberState& self, const ClusterView& view,
+                                 CallOptions options) {
+  const auto is_own = [&](const json::object& member) { return BelongsTo(member, self); };
+  // etcd allows one learner at a time, so one whose supervisor is gone must not keep the slot.
+  const auto is_abandoned_learner = [&](const json::object& member) {
+    return GetBooleanField(member, "isLearner") &&
+           std::ranges::none_of(view.states,
+                                [&](const MemberState& state) { return BelongsTo(member, state); });
+  };
+
+  json::object response = co_await cluster.CallMethod("/v3/cluster/member/list", {}, options);
+  if (const uint64_t id = FindMemberId(response, is_own); id != 0) {
+    response = co_await CallWithMemberId(cluster, "/v3/cluster/member/remove", id, options);
+  }
+  if (const uint64_t id = FindMemberId(response, is_abandoned_learner); id != 0) {
+    co_await CallWithMemberId(cluster, "/v3/cluster/member/remove", id, options);
+  }
+  json::object request{{"peerURLs", json::array{self.peer_url()}}, {"isLearner", true}};
+  response = co_await cluster.CallMethod("/v3/cluster/member/add", std::move(request), options);
+  const json::object status = co_await cluster.CallMethod("/v3/maintenance/status", {}, options);
+  co_return Learner{.member_id = GetIntegerField(GetMessageField(response, "member"), "ID"),
+                    .cluster_id = GetIntegerField(GetMessageField(response, "header"), "cluster_id"),
+                    .catch_up_index = GetIntegerField(status, "raftIndex")};
+}
+
+Task<bool> PromoteLearner(EtcdClient& cluster, EtcdClient& own_etcd, Learner learner, CallOptions options) {
+  const json::object status = co_await own_etcd.CallMethod("/v3/maintenance/status", {}, options);
+  if (GetIntegerField(status, "raftAppliedIndex") < learner.catch_up_index) co_return false;
+  if (GetBooleanField(status, "isLearner")) {
+    co_await CallWithMemberId(cluster, "/v3/cluster/member/promote", learner.member_id, options);
+  }
+  co_return true;
+}
+
+Task<bool> HasQuorum(EtcdClient& member, CallOptions options) {
+  json::object request{{"key", "AA=="}};  // Any key will do.
+  co_return (co_await CatchError(member.CallMethod("/v3/kv/range", std::move(request), options))).IsOk();
+}
+
+}  // namespace snapknn

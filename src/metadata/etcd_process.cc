@@ -1,0 +1,136 @@
+#include "metadata/etcd_process.h"
+
+#include <fcntl.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <csignal>
+#include <cstdio>
+#include <thread>
+#include <vector>
+
+#include "base/error.h"
+#include "base/runtime.h"
+#include "net/tls.h"
+
+namespace snapknn {
+namespace {
+
+constexpr int kHeartbeatsPerElectionTimeout = 10;
+constexpr uint64_t kQuotaBytes = uint64_t{8} << 30;
+constexpr Duration kExitTimeout = 300ms;
+constexpr Duration kExitPollInterval = 5ms;
+
+std::vector<std::string> CreateArguments(const SupervisorConfig& config,
+                                         const std::filesystem::path& replica_path) {
+  const auto format_listen_url = [&](const Address& address) {
+    return FormatEtcdUrl(config, FormatAddress(address));
+  };
+  const auto format_advertised_url = [&](const Address& address) {
+    return FormatEtcdUrl(config, GetAdvertisedAddress(config, address));
+  };
+  std::vector<std::string> arguments{
+      "etcd",
+      "--name=" + GetAdvertisedAddress(config, config.supervisor_address),
+      "--data-dir=" + replica_path.string(),
+      "--listen-client-urls=" + format_listen_url(config.client_address),
+      "--advertise-client-urls=" + format_advertised_url(config.client_address),
+      "--listen-peer-urls=" + format_listen_url(config.peer_address),
+      "--initial-advertise-peer-urls=" + format_advertised_url(config.peer_address),
+      // The WAL defines the cluster. Should it vanish, etcd fails instead of creating a cluster of its own.
+      "--initial-cluster-state=existing",
+      fmt::format("--election-timeout={}", config.election_timeout.count()),
+      fmt::format("--heartbeat-interval={}", config.election_timeout.count() / kHeartbeatsPerElectionTimeout),
+      "--pre-vote",
+      // The check refuses membership changes for 5 s after any member reconnects.
+      "--strict-reconfig-check=false",
+      "--auto-compaction-mode=periodic",
+      fmt::format("--auto-compaction-retention={}ms", config.history_retention.count()),
+      fmt::format("--snapshot-count={}", config.snapshot_entry_count),
+      fmt::format("--quota-backend-bytes={}", kQuotaBytes),
+      "--max-wals=2",
+      "--enable-v2=false",
+      "--logger=zap",
+      "--log-level=warn",
+  };
+  if (config.tls_directory.empty()) return arguments;
+  for (const std::string prefix : {"--", "--peer-"}) {
+    arguments.push_back(prefix + "client-cert-auth");
+    arguments.push_back(prefix + "trusted-ca-file=" + (config.tls_directory / kAuthorityFileName).string());
+    arguments.push_back(prefix + "cert-file=" + (config.tls_directory / kCertificateFileName).string());
+    arguments.push_back(prefix + "key-file=" + (config.tls_directory / kPrivateKeyFileName).string());
+  }
+  // As between nodes, the authority's signature proves membership, whatever the source address is.
+  arguments.emplace_back("--experimental-peer-skip-client-san-verification");
+  return arguments;
+}
+
+std::vector<char*> ListPointers(std::vector<std::string>& strings) {
+  std::vector<char*> pointers(strings.size() + 1);
+  std::ranges::transform(strings, pointers.begin(), [](std::string& text) { return text.data(); });
+  return pointers;
+}
+
+}  // namespace
+
+void RequireSupportedEtcd() {
+  std::array<char, 128> line{};
+  FILE* output = popen("etcd --version 2>/dev/null", "re");
+  const bool has_output = output != nullptr && fgets(line.data(), line.size(), output) != nullptr;
+  if (output != nullptr) pclose(output);
+  if (!has_output) {
+    throw Error(ErrorCode::kInvalid, "cannot run etcd from the PATH: install Debian's etcd-server package");
+  }
+  const std::string_view version(line.data(), std::string_view(line.data()).find('\n'));
+  if (!version.starts_with("etcd Version: 3.4.")) {
+    throw Error(ErrorCode::kInvalid, "etcd on the PATH reports '{}', but version 3.4 is required", version);
+  }
+}
+
+EtcdProcess::EtcdProcess(const SupervisorConfig& config, const std::filesystem::path& replica_path,
+                         int lock_descriptor) {
+  std::vector<std::string> arguments = CreateArguments(config, replica_path);
+  // No other variable is passed on, since etcd would read ETCD_* and the proxy settings. More Go threads only
+  // add idle CPU time.
+  std::vector<std::string> environment{
+      fmt::format("GOMAXPROCS={}", std::min(std::thread::hardware_concurrency(), 4U))};
+  const std::vector<char*> argument_pointers = ListPointers(arguments);
+  const std::vector<char*> environment_pointers = ListPointers(environment);
+
+  const pid_t parent_pid = getpid();
+  pid_ = fork();
+  if (pid_ < 0) throw Error(ErrorCode::kBusy, "cannot start etcd: {}", std::system_category().message(errno));
+  if (pid_ > 0) return;
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (getppid() == parent_pid) {
+    constexpr int kLockDescriptor = STDERR_FILENO + 1;
+    dup2(lock_descriptor, kLockDescriptor);
+    fcntl(kLockDescriptor, F_SETFD, 0);
+    closefrom(kLockDescriptor + 1);
+    execvpe(argument_pointers[0], argument_pointers.data(), environment_pointers.data());
+  }
+  _exit(EXIT_FAILURE);
+}
+
+EtcdProcess::~EtcdProcess() {
+  if (pid_ == 0) return;
+  kill(pid_, SIGKILL);
+  TEMP_FAILURE_RETRY(waitpid(pid_, nullptr, 0));
+}
+
+bool EtcdProcess::HasExited() {
+  if (pid_ != 0 && waitpid(pid_, nullptr, WNOHANG) != 0) pid_ = 0;
+  return pid_ == 0;
+}
+
+void EtcdProcess::RequestExit() {
+  if (!HasExited()) kill(pid_, SIGTERM);
+  for (Duration waited{}; !HasExited() && waited < kExitTimeout; waited += kExitPollInterval) {
+    std::this_thread::sleep_for(kExitPollInterval);
+  }
+}
+
+}  // namespace snapknn

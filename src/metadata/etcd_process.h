@@ -1,0 +1,35 @@
+// etcd as a child process.
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <string>
+
+#include "metadata/supervisor_config.h"
+
+namespace snapknn {
+
+// Throws Error(kInvalid) unless `etcd` on the PATH has version 3.4, whose files raft_log.h reads and writes.
+void RequireSupportedEtcd();
+
+// The child stays in the parent's process group, writes to its standard error, and dies with it.
+class EtcdProcess {
+ public:
+  // Starts etcd on a replica that already has a WAL. The child inherits `lock_descriptor`.
+  EtcdProcess(const SupervisorConfig& config, const std::filesystem::path& replica_path, int lock_descriptor);
+  EtcdProcess(const EtcdProcess&) = delete;
+  EtcdProcess& operator=(const EtcdProcess&) = delete;
+  // Kills the child and waits for its exit.
+  ~EtcdProcess();
+
+  bool HasExited();
+
+  // Sends SIGTERM, on which a leader hands over its leadership, and blocks briefly for the exit.
+  void RequestExit();
+
+ private:
+  pid_t pid_ = 0;  // 0 once the child has been reaped.
+};
+
+}  // namespace snapknn

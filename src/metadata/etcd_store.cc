@@ -1,0 +1,120 @@
+#include "metadata/etcd_store.h"
+
+#include <absl/strings/escaping.h>
+
+#include <algorithm>
+
+namespace snapknn {
+namespace {
+
+namespace json = boost::json;
+
+// The 1 is the version of the key layout.
+constexpr std::string_view kHeadKey = "snapknn/1/head";
+constexpr std::string_view kDataPrefix = "snapknn/1/data/";
+constexpr std::string_view kDataEnd = "snapknn/1/data0";
+
+// Every node may call ReadHead at once, so it retries less often than the coordinator's calls do.
+constexpr CallOptions kReadHeadOptions{.timeout = 2s, .retry_delay = 500ms};
+
+// etcd limits a page by its key count only, so ReadAll adapts the count to the sizes that it has seen.
+constexpr size_t kTargetPageBytes = 4 << 20;
+constexpr size_t kFirstPageKeyCount = 32;
+constexpr size_t kMaxPageKeyCount = 32'768;
+constexpr CallOptions kPageOptions{.hedge_delay = 1s};
+
+std::string EncodeBytes(std::string_view bytes) { return absl::Base64Escape({bytes.data(), bytes.size()}); }
+
+std::string EncodeDataKey(const std::string& key) { return EncodeBytes(std::string(kDataPrefix) + key); }
+
+uint64_t GetRevision(const json::object& response) {
+  return GetIntegerField(GetMessageField(response, "header"), "revision");
+}
+
+std::string GetHead(const json::object& range_response) {
+  const json::array& pairs = GetRepeatedField(range_response, "kvs");
+  return pairs.empty() ? "" : GetBytesField(pairs[0].as_object(), "value");
+}
+
+json::object CreateTransactionRequest(const MetadataTransaction& transaction) {
+  const std::string head_key = EncodeBytes(kHeadKey);
+  json::object comparison{{"key", head_key}, {"result", "EQUAL"}};
+  if (transaction.expected_head.empty()) {  // A comparison of values fails on an absent key.
+    comparison.insert({{"target", "VERSION"}, {"version", "0"}});
+  } else {
+    comparison.insert({{"target", "VALUE"}, {"value", EncodeBytes(transaction.expected_head)}});
+  }
+
+  json::array writes;
+  const auto add_put = [&](const std::string& encoded_key, const std::string& value) {
+    writes.push_back({{"request_put", {{"key", encoded_key}, {"value", EncodeBytes(value)}}}});
+  };
+  add_put(head_key, transaction.new_head);
+  for (const KeyValue& put : transaction.puts) add_put(EncodeDataKey(put.key), put.value);
+  for (const auto& [first_key, end_key] : transaction.deleted_ranges) {
+    if (first_key >= end_key) continue;
+    writes.push_back({{"request_delete_range",
+                       {{"key", EncodeDataKey(first_key)}, {"range_end", EncodeDataKey(end_key)}}}});
+  }
+
+  json::object request;
+  request["compare"].emplace_array().push_back(std::move(comparison));
+  request["success"] = std::move(writes);
+  request["failure"].emplace_array().push_back({{"request_range", {{"key", head_key}}}});
+  return request;
+}
+
+}  // namespace
+
+EtcdStore::EtcdStore(boost::asio::any_io_executor executor, std::vector<std::string> endpoints,
+                     boost::asio::ssl::context* tls)
+    : client_(std::move(executor), endpoints, tls) {}
+
+// The read is linearizable so that a member that is cut off, or still a learner, fails it.
+Task<std::string> EtcdStore::ReadHead() {
+  json::object request{{"key", EncodeBytes(kHeadKey)}};
+  co_return GetHead(co_await client_.CallMethod("/v3/kv/range", std::move(request), kReadHeadOptions));
+}
+
+// A transaction with a write in either branch passes through the Raft log, so the head that the failure
+// branch reads is not exposed to etcd's stale linearizable reads. A duplicate of an applied request takes
+// that branch.
+Task<std::string> EtcdStore::CompareAndSwap(MetadataTransaction transaction) {
+  SNAPKNN_CHECK(!transaction.new_head.empty());
+  const json::object response =
+      co_await client_.CallMethod("/v3/kv/txn", CreateTransactionRequest(transaction));
+  last_swap_revision_ = GetRevision(response);
+  if (GetBooleanField(response, "succeeded")) co_return std::move(transaction.new_head);
+  co_return GetHead(
+      GetMessageField(GetRepeatedField(response, "responses").at(0).as_object(), "response_range"));
+}
+
+Task<std::vector<KeyValue>> EtcdStore::ReadAll() {
+  const uint64_t min_revision = last_swap_revision_;
+  std::vector<KeyValue> pairs;
+  uint64_t revision = 0;  // The first page reads the newest revision, and the others the same one.
+  for (size_t key_count = kFirstPageKeyCount;;) {
+    json::object request{{"key", EncodeDataKey(pairs.empty() ? "" : pairs.back().key + '\0')},
+                         {"range_end", EncodeBytes(kDataEnd)},
+                         {"limit", std::to_string(key_count)},
+                         {"revision", std::to_string(revision)}};
+    const json::object page = co_await client_.CallMethod("/v3/kv/range", std::move(request), kPageOptions);
+    if (revision == 0) revision = GetRevision(page);
+    if (revision < min_revision) {
+      throw Error(ErrorCode::kUnreachable,
+                  "etcd answered at revision {}, before the last write's revision {}", revision,
+                  min_revision);
+    }
+    size_t page_bytes = 1;
+    for (const json::value& pair : GetRepeatedField(page, "kvs")) {
+      pairs.push_back({GetBytesField(pair.as_object(), "key").substr(kDataPrefix.size()),
+                       GetBytesField(pair.as_object(), "value")});
+      page_bytes += pairs.back().key.size() + pairs.back().value.size();
+    }
+    if (!GetBooleanField(page, "more")) co_return pairs;
+    key_count = std::clamp<size_t>(key_count * kTargetPageBytes / page_bytes, 1,
+                                   std::min(4 * key_count, kMaxPageKeyCount));
+  }
+}
+
+}  // namespace snapknn

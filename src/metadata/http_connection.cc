@@ -1,0 +1,102 @@
+#include "metadata/http_connection.h"
+
+#include <boost/asio/ssl/stream.hpp>
+#include <boost/asio/use_awaitable.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/core/tcp_stream.hpp>
+#include <boost/beast/http/file_body.hpp>
+#include <boost/beast/http/read.hpp>
+#include <boost/beast/http/write.hpp>
+#include <optional>
+
+namespace snapknn {
+
+namespace asio = boost::asio;
+namespace beast = boost::beast;
+namespace http = beast::http;
+using asio::use_awaitable;
+using asio::ip::tcp;
+
+struct HttpConnection::Stream {
+  // Beast reads no more than the buffer's capacity at a time.
+  static constexpr size_t kBufferBytes = 64 << 10;
+
+  Task<> Connect() {
+    boost::system::error_code error;
+    const asio::ip::address ip_address = asio::ip::make_address(address.host, error);
+    if (!error) {
+      co_await socket.async_connect(tcp::endpoint(ip_address, address.port), use_awaitable);
+    } else {  // The resolver starts a thread, so it is only used for names.
+      tcp::resolver resolver(socket.get_executor());
+      const auto endpoints =
+          co_await resolver.async_resolve(address.host, std::to_string(address.port), use_awaitable);
+      if (is_closed) throw boost::system::system_error(asio::error::operation_aborted);
+      co_await socket.async_connect(endpoints, use_awaitable);
+    }
+    socket.socket().set_option(tcp::no_delay(true));
+    if (tls_stream) co_await tls_stream->async_handshake(asio::ssl::stream_base::client, use_awaitable);
+    buffer.reserve(kBufferBytes);
+  }
+
+  // Sends `request` and reads the response into `parser`. With `renews_timeout`, each read restarts
+  // `timeout`.
+  Task<> Exchange(HttpRequest request, http::basic_parser<false>& parser, Duration timeout,
+                  bool renews_timeout) {
+    request.set(http::field::host, FormatAddress(address));
+    request.prepare_payload();
+    parser.body_limit(UINT64_MAX);
+    parser.eager(true);
+    try {
+      socket.expires_after(timeout);
+      if (!socket.socket().is_open()) co_await Connect();
+      co_await (tls_stream ? http::async_write(*tls_stream, request, use_awaitable)
+                           : http::async_write(socket, request, use_awaitable));
+      while (!parser.is_done()) {
+        if (renews_timeout) socket.expires_after(timeout);
+        co_await (tls_stream ? http::async_read_some(*tls_stream, buffer, parser, use_awaitable)
+                             : http::async_read_some(socket, buffer, parser, use_awaitable));
+      }
+    } catch (const boost::system::system_error& error) {
+      throw Error(ErrorCode::kUnreachable, "{}: {}", FormatAddress(address), error.code().message());
+    }
+  }
+
+  Address address;
+  beast::tcp_stream socket;
+  std::optional<asio::ssl::stream<beast::tcp_stream&>> tls_stream;
+  beast::flat_buffer buffer;
+  bool is_closed = false;
+};
+
+HttpConnection::HttpConnection(const asio::any_io_executor& executor, Address address,
+                               asio::ssl::context* tls)
+    : stream_(new Stream{std::move(address), beast::tcp_stream(executor)}) {
+  if (tls != nullptr) stream_->tls_stream.emplace(stream_->socket, *tls);
+}
+
+HttpConnection::~HttpConnection() = default;
+
+Task<HttpResponse> HttpConnection::SendRequest(HttpRequest request, Duration timeout) {
+  http::response_parser<http::string_body> parser;
+  co_await stream_->Exchange(std::move(request), parser, timeout, /*renews_timeout=*/false);
+  co_return parser.release();
+}
+
+Task<> HttpConnection::DownloadFile(std::string target, std::filesystem::path path, Duration timeout) {
+  http::response_parser<http::file_body> parser;
+  boost::system::error_code error;
+  parser.get().body().open(path.c_str(), beast::file_mode::write, error);
+  if (error) throw Error(ErrorCode::kStorage, "cannot create {}: {}", path.string(), error.message());
+  co_await stream_->Exchange({http::verb::get, target, 11}, parser, timeout, /*renews_timeout=*/true);
+  if (parser.get().result() != http::status::ok) {
+    throw Error(ErrorCode::kUnreachable, "{}: GET {} has status {}", FormatAddress(stream_->address), target,
+                parser.get().result_int());
+  }
+}
+
+void HttpConnection::Close() {
+  stream_->is_closed = true;
+  stream_->socket.close();
+}
+
+}  // namespace snapknn

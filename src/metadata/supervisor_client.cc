@@ -1,0 +1,72 @@
+#include "metadata/supervisor_client.h"
+
+#include <absl/strings/str_join.h>
+#include <google/protobuf/util/json_util.h>
+#include <spdlog/spdlog.h>
+
+namespace snapknn {
+
+namespace http = boost::beast::http;
+
+SupervisorClient::SupervisorClient(Runtime& runtime, const MemberState& self, boost::asio::ssl::context* tls)
+    : runtime_(runtime), self_(self), tls_(tls), peers_(self.members_size()) {}
+
+Task<ClusterView> SupervisorClient::PollMembers(Duration timeout) {
+  ClusterView view{.member_count = peers_.size()};
+  co_await RunConcurrently(runtime_, peers_.size(), [&](size_t index) -> Task<> {
+    Peer& peer = peers_[index];
+    try {
+      MemberState state = co_await FetchState(index, timeout);
+      view.states.push_back(std::move(state));
+      peer.last_error.clear();
+    } catch (const Error& error) {
+      peer.connection.reset();
+      if (std::exchange(peer.last_error, error.what()) != error.what()) {
+        spdlog::warn("cannot poll member {}", error.what());
+      }
+    }
+  });
+  std::ranges::sort(view.states, {}, &MemberState::address);
+  co_return view;
+}
+
+Task<MemberState> SupervisorClient::FetchState(size_t index, Duration timeout) {
+  const std::string& address = self_.members(index);
+  if (address == self_.address()) co_return self_;
+  auto& connection = peers_[index].connection;
+  if (!connection) {
+    connection = std::make_unique<HttpConnection>(runtime_.GetExecutor(), ParseAddress(address), tls_);
+  }
+  const HttpResponse response = co_await connection->SendRequest({http::verb::get, "/state", 11}, timeout);
+  MemberState state;
+  google::protobuf::util::JsonParseOptions options;
+  options.ignore_unknown_fields = true;
+  if (!google::protobuf::util::JsonStringToMessage(response.body(), &state, options).ok() ||
+      state.version() != self_.version()) {
+    throw Error(ErrorCode::kInvalid, "{}: it is not a supervisor of protocol version {}", address,
+                self_.version());
+  }
+  if (state.address() != address || !std::ranges::equal(state.members(), self_.members())) {
+    throw Error(ErrorCode::kInvalid, "{}: it is {} with --members {}, but this member has --members {}",
+                address, state.address(), absl::StrJoin(state.members(), ","),
+                absl::StrJoin(self_.members(), ","));
+  }
+  co_return state;
+}
+
+Task<RaftLog> SupervisorClient::DownloadReplica(RecoveryPlan plan, std::filesystem::path database_path,
+                                                Duration timeout) {
+  HttpConnection connection(runtime_.GetExecutor(), ParseAddress(plan.source_address()), tls_);
+  const std::string prefix = fmt::format("/replicas/{:x}/", plan.source_replica_id());
+  const HttpResponse response =
+      co_await connection.SendRequest({http::verb::get, prefix + "log", 11}, timeout);
+  RaftLog log;
+  if (response.result() != http::status::ok || !log.ParseFromString(response.body())) {
+    throw Error(ErrorCode::kUnreachable, "{}: GET {}log has status {}", plan.source_address(), prefix,
+                response.result_int());
+  }
+  co_await connection.DownloadFile(prefix + "database", database_path, timeout);
+  co_return log;
+}
+
+}  // namespace snapknn

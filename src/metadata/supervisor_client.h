@@ -1,0 +1,37 @@
+// Calls to the supervisors of all members. See supervisor_server.h.
+#pragma once
+
+#include <memory>
+
+#include "metadata/http_connection.h"
+#include "metadata/recovery_rules.h"
+
+namespace snapknn {
+
+// Calls must not overlap.
+class SupervisorClient {
+ public:
+  // `self` is the live state of the calling member. `tls` may be null.
+  SupervisorClient(Runtime& runtime, const MemberState& self, boost::asio::ssl::context* tls);
+
+  // Omits a member that does not answer within `timeout`, or whose version or member list differs from ours.
+  Task<ClusterView> PollMembers(Duration timeout);
+
+  // Returns the log of the plan's source replica, and writes its database to `database_path`. Throws Error.
+  Task<RaftLog> DownloadReplica(RecoveryPlan plan, std::filesystem::path database_path, Duration timeout);
+
+ private:
+  struct Peer {
+    std::unique_ptr<HttpConnection> connection;
+    std::string last_error;  // Logged once.
+  };
+
+  Task<MemberState> FetchState(size_t index, Duration timeout);
+
+  Runtime& runtime_;
+  const MemberState& self_;
+  boost::asio::ssl::context* tls_;
+  std::vector<Peer> peers_;  // In the order of self_.members().
+};
+
+}  // namespace snapknn

@@ -1,0 +1,81 @@
+#include "metadata/supervisor_config.h"
+
+#include <absl/strings/str_join.h>
+
+#include <boost/asio/ip/address.hpp>
+#include <set>
+
+#include "base/error.h"
+#include "base/runtime.h"
+
+namespace snapknn {
+namespace {
+
+constexpr size_t kMaxMemberCount = 7;
+constexpr std::chrono::milliseconds kMinElectionTimeout = 100ms;
+constexpr std::chrono::milliseconds kMaxElectionTimeout = 50s;  // etcd's limit.
+
+void ValidateListener(const SupervisorConfig& config, std::string_view flag, const Address& address) {
+  boost::system::error_code error;
+  boost::asio::ip::make_address(address.host, error);
+  if (error || address.port == 0) {
+    throw Error(ErrorCode::kInvalid, "{} is {}, but must be an IP address with a port other than 0", flag,
+                FormatAddress(address));
+  }
+  if (!config.is_insecure) {
+    RequireSecureListener(flag, address, config.tls_directory.empty() ? "--tls-directory" : "");
+  }
+  if (IsWildcardHost(address.host) && config.advertise_host.empty()) {
+    throw Error(ErrorCode::kInvalid, "{} is {}, which other machines cannot connect to: add --advertise-host",
+                flag, FormatAddress(address));
+  }
+}
+
+void ValidateMembers(const SupervisorConfig& config) {
+  const std::set<std::string> members(config.members.begin(), config.members.end());
+  const std::string text = absl::StrJoin(config.members, ",");
+  for (const std::string& member : members) ParseAddress(member);
+  if (members.size() != config.members.size() || members.size() % 2 == 0 ||
+      members.size() > kMaxMemberCount) {
+    throw Error(ErrorCode::kInvalid, "--members is '{}', but must list 1, 3, 5 or 7 distinct addresses",
+                text);
+  }
+  if (const std::string own = GetAdvertisedAddress(config, config.supervisor_address);
+      !members.contains(own)) {
+    throw Error(ErrorCode::kInvalid,
+                "--members is '{}', but must include this member's address {} (from --advertise-host and "
+                "--supervisor-listen)",
+                text, own);
+  }
+}
+
+}  // namespace
+
+std::string GetAdvertisedAddress(const SupervisorConfig& config, const Address& listen_address) {
+  return FormatAddress(
+      {config.advertise_host.empty() ? listen_address.host : config.advertise_host, listen_address.port});
+}
+
+std::string FormatEtcdUrl(const SupervisorConfig& config, const std::string& address) {
+  return (config.tls_directory.empty() ? "http://" : "https://") + address;
+}
+
+void ValidateSupervisorConfig(const SupervisorConfig& config) {
+  ValidateListener(config, "--listen", config.client_address);
+  ValidateListener(config, "--peer-listen", config.peer_address);
+  ValidateListener(config, "--supervisor-listen", config.supervisor_address);
+  ValidateMembers(config);
+  if (config.election_timeout < kMinElectionTimeout || config.election_timeout > kMaxElectionTimeout) {
+    throw Error(ErrorCode::kInvalid, "--election-timeout is {}ms, but must be {}ms to {}ms",
+                config.election_timeout.count(), kMinElectionTimeout.count(), kMaxElectionTimeout.count());
+  }
+  if (config.history_retention < 1s) {
+    throw Error(ErrorCode::kInvalid, "--history-retention is {}ms, but must be at least 1s",
+                config.history_retention.count());
+  }
+  if (config.snapshot_entry_count == 0) {
+    throw Error(ErrorCode::kInvalid, "--snapshot-entry-count is 0, but must be at least 1");
+  }
+}
+
+}  // namespace snapknn

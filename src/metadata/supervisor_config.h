@@ -1,0 +1,40 @@
+// The settings of `snapknn metadata`.
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "net/address.h"
+
+namespace snapknn {
+
+struct SupervisorConfig {
+  std::filesystem::path data_directory;
+  Address client_address{"127.0.0.1", 2379};      // etcd's listener for the nodes.
+  Address peer_address{"127.0.0.1", 2380};        // etcd's listener for the other members.
+  Address supervisor_address{"127.0.0.1", 2381};  // The supervisor's listener for the other supervisors.
+  std::string advertise_host;                     // Empty: the host of each listener.
+  std::vector<std::string> members;               // The advertised addresses of all supervisors.
+  std::filesystem::path tls_directory;            // Empty: no TLS.
+  bool is_insecure = false;                       // Allows listeners beyond loopback without TLS.
+
+  // A follower campaigns after one to two times this. The supervisor's own timeouts are multiples of it.
+  std::chrono::milliseconds election_timeout{600};
+  // etcd keeps old revisions for one to two times this, which must exceed the duration of a ReadAll.
+  std::chrono::milliseconds history_retention{60'000};
+  // etcd holds about this many log entries in memory, and a recovery copies them.
+  uint32_t snapshot_entry_count = 10'000;
+};
+
+// Returns HOST:PORT at which others reach `listen_address`.
+std::string GetAdvertisedAddress(const SupervisorConfig& config, const Address& listen_address);
+
+// Returns etcd's URL for HOST:PORT.
+std::string FormatEtcdUrl(const SupervisorConfig& config, const std::string& address);
+
+// Throws Error(kInvalid), naming the flag.
+void ValidateSupervisorConfig(const SupervisorConfig& config);
+
+}  // namespace snapknn
