@@ -1,1 +1,2 @@
-add_module(partition snapknn_index)
+add_module(partition snapknn_index Eigen3::Eigen)
+target_link_libraries(partition_test PRIVATE snapknn_workload)

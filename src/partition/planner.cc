@@ -1,11 +1,193 @@
 #include "partition/planner.h"
 
+#include <algorithm>
+#include <cmath>
+#include <optional>
+
+#include "base/error.h"
+#include "index/kmeans.h"
+#include "partition/cell_packing.h"
+#include "partition/cell_training.h"
+
 namespace snapknn {
+namespace {
 
-SampleSizes GetSampleSizes(Space, uint32_t) { return {0, 0}; }
+constexpr uint32_t kMinGroupSize = 2;
+// The limit of a group's size, as a multiple of sqrt(node_count).
+constexpr double kMaxGroupFactor = 1.25;
+// Searches per new item: 15,000 and 100,000 per snapshot at the target load.
+constexpr double kSearchesPerItem = 0.15;
+// The multiply-adds that cost as much as one delivery of a vector to a node, about 2 microseconds.
+constexpr double kMultiplyAddsPerDelivery = 200'000;
+// The deliveries per new item that it is worth to lower the busiest node's load by one mean load.
+constexpr double kSkewCost = 2;
+// The ratio between consecutive candidates for the region count.
+constexpr double kRegionCountStep = 1.25;
+// Enough cells to balance the regions within a few percent.
+constexpr uint32_t kCoarseCellsPerRegion = 16;
+// The centroids that one item can be compared with in about 1 microsecond, in 64 dimensions.
+constexpr uint32_t kCellBudget = 1280;
 
-PlannerOutput CreatePlan(const PlannerInput& input, ParallelRunner&) {
-  return {RegionMap(input.space), {input.node_count}};
+// A packing of one set of cells, with the expected copies of one item, one ball and one search.
+struct Candidate {
+  const CellSet* cells;
+  std::vector<PackedRegion> regions;
+  std::vector<uint32_t> group_sizes;
+  double item_copies = 0;
+  double ball_copies = 0;
+  double search_copies = 0;
+  double cost = 0;
+};
+
+// Returns the explicit region count, or else that of the square grid, which bounds the copies of both items
+// and balls on any data.
+uint32_t GetInitialRegionCount(const PlannerInput& input) {
+  if (input.region_count > 0) return std::min(input.region_count, input.node_count);
+  return std::clamp<uint32_t>(std::lround(std::sqrt(input.node_count)), 1,
+                              std::max(input.node_count / kMinGroupSize, 1U));
+}
+
+// Returns for each region the larger of its share of the memory and its share of the work.
+Eigen::ArrayXd ComputeLoads(const PlannerInput& input, std::span<const PackedRegion> regions) {
+  Eigen::ArrayXd vector_counts(regions.size());
+  Eigen::ArrayXd work_shares(regions.size());
+  for (size_t index = 0; index < regions.size(); ++index) {
+    vector_counts[index] =
+        (input.item_count + 1.0) * regions[index].item_share + input.user_count * regions[index].ball_share;
+    work_shares[index] = regions[index].work_share;
+  }
+  return work_shares.max(vector_counts / vector_counts.sum());
+}
+
+// Minimizes the largest load per node, within the limits on a group's size.
+std::vector<uint32_t> ComputeGroupSizes(const Eigen::ArrayXd& loads, uint32_t node_count) {
+  const uint32_t region_count = loads.size();
+  const uint32_t min_size = std::min(kMinGroupSize, node_count / region_count);
+  const uint32_t max_size = std::max(static_cast<uint32_t>(kMaxGroupFactor * std::sqrt(node_count)),
+                                     (node_count + region_count - 1) / region_count);
+  std::vector<uint32_t> sizes(region_count, min_size);
+  Eigen::ArrayXd node_loads = loads / min_size;
+  for (uint32_t assigned_count = region_count * min_size; assigned_count < node_count; ++assigned_count) {
+    Eigen::Index region = 0;
+    node_loads.maxCoeff(&region);
+    ++sizes[region];
+    node_loads[region] = sizes[region] < max_size ? loads[region] / sizes[region] : -1;
+  }
+  return sizes;
+}
+
+Candidate CreateCandidate(const PlannerInput& input, const CellSet& cells, const CellProfile& profile,
+                          uint32_t region_count) {
+  Candidate candidate{.cells = &cells, .regions = PackCells(cells, profile, region_count, input.node_count)};
+  const Eigen::ArrayXd loads = ComputeLoads(input, candidate.regions);
+  candidate.group_sizes = ComputeGroupSizes(loads, input.node_count);
+  double skew = 0;
+  for (uint32_t region = 0; region < region_count; ++region) {
+    const double group_size = candidate.group_sizes[region];
+    candidate.item_copies += candidate.regions[region].item_share * group_size;
+    candidate.ball_copies += candidate.regions[region].ball_share;
+    candidate.search_copies += candidate.regions[region].ball_share * group_size;
+    skew = std::max(skew, loads[region] / group_size * input.node_count);
+  }
+  const double routing_cost = cells.GetCentroids().size() / kMultiplyAddsPerDelivery;
+  candidate.cost = candidate.item_copies +
+                   kSearchesPerItem * (candidate.ball_copies + candidate.search_copies) + routing_cost +
+                   kSkewCost * skew;
+  return candidate;
+}
+
+// Raises the region count from the square grid's for as long as a ball has no more copies than in that grid.
+Candidate FindBestCandidate(const PlannerInput& input, const CellSet& cells, const CellProfile& profile) {
+  const uint32_t initial_count = GetInitialRegionCount(input);
+  const uint32_t max_count = std::min<size_t>(
+      cells.GetCellCount(), input.region_count > 0 ? initial_count : input.node_count / kMinGroupSize);
+  uint32_t region_count = std::min(initial_count, max_count);
+  Candidate best = CreateCandidate(input, cells, profile, region_count);
+  while (region_count < max_count) {
+    region_count = std::min<uint32_t>(std::ceil(region_count * kRegionCountStep), max_count);
+    Candidate candidate = CreateCandidate(input, cells, profile, region_count);
+    if (candidate.ball_copies > initial_count) break;
+    if (candidate.cost < best.cost) best = std::move(candidate);
+  }
+  return best;
+}
+
+// Returns a few k-means cells, which suffice where nothing prunes, and many cells that cover every cluster.
+std::vector<CellSet> TrainCellSets(const PlannerInput& input, std::span<const float> vectors,
+                                   ParallelRunner& runner) {
+  const uint32_t dimension = input.space.dimension;
+  const PointTransform transform = FitPointTransform(input.space, vectors);
+  std::vector<float> points(vectors.size());
+  transform.TransformRows(vectors, points.data());
+  const uint32_t point_count = points.size() / dimension;
+
+  const uint32_t region_count = GetInitialRegionCount(input);
+  const uint32_t coarse_count = std::max(
+      region_count, std::min({kCoarseCellsPerRegion * region_count, point_count / 8, 2 * kCellBudget}));
+  std::vector<CellSet> cell_sets;
+  cell_sets.emplace_back(
+      transform,
+      TrainCentroids(dimension, points, {.centroid_count = coarse_count, .seed = input.seed}, runner));
+
+  const uint32_t cluster_count = std::min(kCellBudget * 64 / std::max(dimension, 64U), point_count / 4);
+  if (!input.ball_sample.bounds.empty() && input.space.metric != Metric::kInnerProduct && cluster_count > 0) {
+    const CoverOptions options{
+        .cluster_count = cluster_count,
+        .points_per_cell = std::max(point_count / std::max(2 * input.node_count, coarse_count), 4U),
+        .seed = input.seed};
+    cell_sets.emplace_back(transform, TrainCoveringCentroids(dimension, points, options, runner));
+  }
+  return cell_sets;
+}
+
+PlannerOutput CreateOutput(const Candidate& candidate) {
+  const PointTransform& transform = candidate.cells->GetTransform();
+  const size_t dimension = transform.space.dimension;
+  std::vector<float> centroids;
+  std::vector<uint32_t> cell_counts;
+  for (const PackedRegion& region : candidate.regions) {
+    cell_counts.push_back(region.cells.size());
+    for (const uint32_t cell : region.cells) {
+      const auto centroid = candidate.cells->GetCentroids().subspan(cell * dimension, dimension);
+      centroids.insert(centroids.end(), centroid.begin(), centroid.end());
+    }
+  }
+  return {RegionMap(CellSet(transform, std::move(centroids)), cell_counts), candidate.group_sizes};
+}
+
+}  // namespace
+
+SampleSizes GetSampleSizes(Space space, uint32_t node_count) {
+  if (node_count == 1) return {0, 0};
+  // Below this node count, only an explicit region_count gives more than one region.
+  if (node_count < 2 * kMinGroupSize) return {1024, 256};
+  const size_t item_count = (node_count <= 64 ? 32'768 : 65'536) / std::clamp(space.dimension / 64, 1U, 8U);
+  return {item_count, item_count / 8};
+}
+
+PlannerOutput CreatePlan(const PlannerInput& input, ParallelRunner& runner) {
+  SNAPKNN_CHECK(input.node_count > 0);
+  const uint32_t region_count = GetInitialRegionCount(input);
+  if (region_count == 1 || input.item_sample.empty()) return {RegionMap(input.space), {input.node_count}};
+
+  // Cell sizes measured on the training rows would be too even, so every other row is held out.
+  const size_t dimension = input.space.dimension;
+  std::vector<float> halves[2];
+  for (size_t row = 0; row < input.item_sample.size() / dimension; ++row) {
+    const auto vector = input.item_sample.subspan(row * dimension, dimension);
+    halves[row % 2].insert(halves[row % 2].end(), vector.begin(), vector.end());
+  }
+
+  const std::vector<CellSet> cell_sets = TrainCellSets(input, halves[0], runner);
+  const double pairs_per_item = input.user_count + kSearchesPerItem * input.item_count;
+  std::optional<Candidate> best;
+  for (const CellSet& cells : cell_sets) {
+    if (best && cells.GetCellCount() < region_count) continue;
+    Candidate candidate = FindBestCandidate(
+        input, cells, MeasureCells(cells, halves[1], input.ball_sample, pairs_per_item, runner));
+    if (!best || candidate.cost < best->cost) best = std::move(candidate);
+  }
+  return CreateOutput(*best);
 }
 
 }  // namespace snapknn

@@ -29,7 +29,9 @@ struct SampleSizes {
 // Returns the sample sizes that CreatePlan can use. It accepts any smaller sample, including an empty one.
 SampleSizes GetSampleSizes(Space space, uint32_t node_count);
 
-// Deterministic for a given input.
+// Deterministic for a given input. There are at most node_count regions, fewer than requested if the sample
+// has too few distinct items, and one if it has none. Without balls, there are about sqrt(node_count).
+// docs/partitioning.md has the cost model.
 PlannerOutput CreatePlan(const PlannerInput& input, ParallelRunner& runner);
 
 }  // namespace snapknn

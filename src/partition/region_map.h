@@ -2,26 +2,32 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "index/join.h"
+#include "partition/cell_set.h"
 
 namespace snapknn {
 
-// Immutable and thread-safe.
+// A region is a union of Voronoi cells. Immutable, thread-safe and cheap to copy.
 class RegionMap {
  public:
   // Creates one region that covers all of space.
   explicit RegionMap(Space space) : space_(space) {}
 
+  // Region i consists of the next cell_counts[i] cells. Every count is positive.
+  RegionMap(CellSet cells, std::span<const uint32_t> cell_counts);
+
   // The encoding is stored and carries a version. Parse throws Error(kStorage).
   static RegionMap Parse(Space space, std::string_view bytes);
   std::string Serialize() const;
 
-  uint32_t GetRegionCount() const { return 1; }
+  uint32_t GetRegionCount() const { return cells_ ? cell_ends_.size() : 1; }
+  size_t GetCellCount() const { return cells_ ? cells_->GetCellCount() : 0; }
 
   // Returns the region of each row. It is a function of the row alone: the same in every batch, on every
   // CPU, and after Serialize and Parse.
@@ -36,6 +42,8 @@ class RegionMap {
 
  private:
   Space space_;
+  std::shared_ptr<const CellSet> cells_;  // Null if there is one region.
+  std::vector<uint32_t> cell_ends_;       // For each region, the index after its last cell.
 };
 
 }  // namespace snapknn

@@ -1,0 +1,124 @@
+#include "partition/cell_packing.h"
+
+#include <algorithm>
+#include <limits>
+#include <numeric>
+#include <optional>
+
+namespace snapknn {
+namespace {
+
+// The cost of receiving, indexing and removing an item in a group: 10 microseconds, at 0.2 ns per pair.
+constexpr double kFixedPairsPerItem = 50'000;
+
+// Greedy hypergraph growing: a region starts at the heaviest free cell, and takes the cells that add the
+// fewest new balls.
+class RegionGrower {
+ public:
+  RegionGrower(const CellSet& cells, const CellProfile& profile)
+      : profile_(profile),
+        centroids_(cells.GetCentroids().data(), cells.GetTransform().space.dimension, cells.GetCellCount()),
+        loads_(profile.item_shares.max(profile.work_shares)),
+        free_load_(loads_.sum()),
+        free_cells_(cells.GetCellCount()) {
+    std::iota(free_cells_.begin(), free_cells_.end(), 0);
+    std::ranges::stable_sort(free_cells_, std::greater(), [&](uint32_t cell) { return loads_[cell]; });
+  }
+
+  // Takes `fraction` of the free load, but leaves at least one cell for each of `later_region_count` regions.
+  PackedRegion GrowRegion(double fraction, size_t later_region_count) {
+    PackedRegion region;
+    has_ball_.assign(profile_.is_crossed.cols(), false);
+    new_ball_counts_ = profile_.ball_counts;
+    distances_ = (centroids_.colwise() - centroids_.col(free_cells_.front())).colwise().squaredNorm();
+    distances_ /= distances_.maxCoeff() + std::numeric_limits<float>::min();
+
+    double capacity =
+        later_region_count == 0 ? std::numeric_limits<double>::infinity() : fraction * free_load_;
+    std::optional<uint32_t> cell = free_cells_.front();
+    for (; cell && free_cells_.size() > later_region_count; cell = FindNextCell(capacity)) {
+      AddCell(*cell, region);
+      capacity -= loads_[*cell];
+    }
+    region.ball_share =
+        has_ball_.empty() ? 1 : static_cast<double>(std::ranges::count(has_ball_, true)) / has_ball_.size();
+    return region;
+  }
+
+ private:
+  void AddCell(uint32_t cell, PackedRegion& region) {
+    std::erase(free_cells_, cell);
+    free_load_ -= loads_[cell];
+    region.cells.push_back(cell);
+    region.item_share += profile_.item_shares[cell];
+    region.work_share += profile_.work_shares[cell];
+    for (size_t ball = 0; new_ball_counts_[cell] > 0; ++ball) {
+      if (has_ball_[ball] || profile_.is_crossed(cell, ball) == 0) continue;
+      has_ball_[ball] = true;
+      new_ball_counts_ -= profile_.is_crossed.col(ball).cast<int>();
+    }
+  }
+
+  // Returns the best cell that brings the remaining capacity closer to 0.
+  std::optional<uint32_t> FindNextCell(double capacity) const {
+    std::optional<uint32_t> best_cell;
+    float best_cost = std::numeric_limits<float>::infinity();
+    for (const uint32_t cell : free_cells_) {
+      // The distance counts as a fraction of one more ball, so it decides where the sample does not.
+      const float cost = (new_ball_counts_[cell] + distances_[cell]) / (profile_.ball_counts[cell] + 1);
+      if (cost < best_cost && loads_[cell] < 2 * capacity) {
+        best_cost = cost;
+        best_cell = cell;
+      }
+    }
+    return best_cell;
+  }
+
+  const CellProfile& profile_;
+  Eigen::Map<const Eigen::MatrixXf> centroids_;
+  Eigen::ArrayXd loads_;
+  double free_load_;
+  std::vector<uint32_t> free_cells_;  // Heaviest first.
+
+  // The state of the growing region.
+  std::vector<bool> has_ball_;
+  Eigen::ArrayXi new_ball_counts_;  // For each cell, the balls that cross it but not yet the region.
+  Eigen::ArrayXf distances_;        // Squared, from the region's first cell, scaled to at most 1.
+};
+
+}  // namespace
+
+CellProfile MeasureCells(const CellSet& cells, std::span<const float> items, BallSpan balls,
+                         double pairs_per_item, ParallelRunner& runner) {
+  CellProfile profile;
+  // The prior of half an item keeps the load of an unsampled cell positive.
+  profile.item_shares.setConstant(cells.GetCellCount(), 0.5);
+  for (const uint32_t cell : cells.LocateRows(items, runner)) ++profile.item_shares[cell];
+  profile.item_shares /= profile.item_shares.sum();
+
+  profile.is_crossed.resize(cells.GetCellCount(), balls.bounds.size());
+  cells.VisitCrossedCells(balls, runner, [&](size_t row, std::span<const uint8_t> is_crossed) {
+    std::ranges::copy(is_crossed, profile.is_crossed.col(row).data());
+  });
+  profile.ball_counts.setZero(cells.GetCellCount());
+  for (const auto column : profile.is_crossed.colwise()) profile.ball_counts += column.cast<int>();
+
+  const Eigen::ArrayXd ball_shares = (profile.ball_counts + 1).cast<double>() / (balls.bounds.size() + 1.0);
+  profile.work_shares = profile.item_shares * (kFixedPairsPerItem + pairs_per_item * ball_shares);
+  profile.work_shares /= profile.work_shares.sum();
+  return profile;
+}
+
+std::vector<PackedRegion> PackCells(const CellSet& cells, const CellProfile& profile, uint32_t region_count,
+                                    uint32_t node_count) {
+  RegionGrower grower(cells, profile);
+  std::vector<PackedRegion> regions;
+  for (; region_count > 0; --region_count) {
+    const uint32_t group_size = (node_count + region_count - 1) / region_count;
+    regions.push_back(grower.GrowRegion(static_cast<double>(group_size) / node_count, region_count - 1));
+    node_count -= group_size;
+  }
+  return regions;
+}
+
+}  // namespace snapknn

@@ -1,0 +1,38 @@
+// Packs cells into regions of equal load that few balls cross.
+#pragma once
+
+#include <Eigen/Core>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "partition/cell_set.h"
+
+namespace snapknn {
+
+// What a sample shows of each cell. Each array of shares sums to 1.
+struct CellProfile {
+  Eigen::ArrayXd item_shares;
+  Eigen::ArrayXd work_shares;  // Each item costs a fixed amount, and one pair per ball that crosses its cell.
+  Eigen::Array<uint8_t, Eigen::Dynamic, Eigen::Dynamic> is_crossed;  // One row per cell, one column per ball.
+  Eigen::ArrayXi ball_counts;
+};
+
+// `items` should not have been used to train `cells`. Either sample may be empty. `pairs_per_item` is the
+// count of user-item pairs per new item if every ball crosses every cell.
+CellProfile MeasureCells(const CellSet& cells, std::span<const float> items, BallSpan balls,
+                         double pairs_per_item, ParallelRunner& runner);
+
+struct PackedRegion {
+  std::vector<uint32_t> cells;
+  double item_share = 0;
+  double work_share = 0;
+  double ball_share = 0;  // The fraction of the balls that cross the region; 1 if no ball was sampled.
+};
+
+// Returns `region_count` non-empty regions whose loads suit groups of node_count / region_count nodes,
+// rounded either way. `region_count` is at most the cell count and at most `node_count`.
+std::vector<PackedRegion> PackCells(const CellSet& cells, const CellProfile& profile, uint32_t region_count,
+                                    uint32_t node_count);
+
+}  // namespace snapknn

@@ -1,0 +1,54 @@
+#include "partition/cell_training.h"
+
+#include <Eigen/Core>
+#include <limits>
+
+#include "index/kmeans.h"
+
+namespace snapknn {
+namespace {
+
+// Farthest-first traversal (Gonzalez). Returns the row-major points of each cluster.
+std::vector<std::vector<float>> FindClusters(uint32_t dimension, std::span<const float> points,
+                                             uint32_t cluster_count) {
+  const Eigen::Map<const Eigen::MatrixXf> columns(points.data(), dimension, points.size() / dimension);
+  std::vector<float> distances(columns.cols(), std::numeric_limits<float>::infinity());
+  std::vector<uint32_t> labels(columns.cols());
+  uint32_t label = 0;
+  for (size_t center = 0; label < cluster_count && distances[center] > 0; ++label) {
+    const Eigen::VectorXf center_point = columns.col(center);
+    center = 0;
+    for (size_t row = 0; row < labels.size(); ++row) {
+      const float distance = (columns.col(row) - center_point).squaredNorm();
+      if (distance < distances[row]) {
+        distances[row] = distance;
+        labels[row] = label;
+      }
+      if (distances[row] > distances[center]) center = row;
+    }
+  }
+  std::vector<std::vector<float>> clusters(label);
+  for (size_t row = 0; row < labels.size(); ++row) {
+    const auto point = points.subspan(row * dimension, dimension);
+    clusters[labels[row]].insert(clusters[labels[row]].end(), point.begin(), point.end());
+  }
+  return clusters;
+}
+
+}  // namespace
+
+std::vector<float> TrainCoveringCentroids(uint32_t dimension, std::span<const float> points,
+                                          const CoverOptions& options, ParallelRunner& runner) {
+  std::vector<float> centroids;
+  for (const std::vector<float>& cluster : FindClusters(dimension, points, options.cluster_count)) {
+    const uint32_t cell_count = 1 + cluster.size() / dimension / options.points_per_cell;
+    const std::vector<float> cluster_centroids = TrainCentroids(
+        dimension, cluster,
+        {.centroid_count = cell_count, .iteration_count = cell_count == 1 ? 1U : 4U, .seed = options.seed},
+        runner);
+    centroids.insert(centroids.end(), cluster_centroids.begin(), cluster_centroids.end());
+  }
+  return centroids;
+}
+
+}  // namespace snapknn

@@ -1,0 +1,24 @@
+// Centroids for data with many separate clusters.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "base/parallel.h"
+
+namespace snapknn {
+
+struct CoverOptions {
+  uint32_t cluster_count;  // The largest number of separate clusters that each get a centroid.
+  size_t points_per_cell;  // A larger cluster is split by k-means.
+  uint64_t seed = 0;
+};
+
+// Returns row-major centroids, at least one. Unlike k-means from a random start, which follows the density,
+// it gives small clusters a centroid too; a cluster without one is scattered over many cells. `points` must
+// not be empty, and their squared distances must be finite in float32.
+std::vector<float> TrainCoveringCentroids(uint32_t dimension, std::span<const float> points,
+                                          const CoverOptions& options, ParallelRunner& runner);
+
+}  // namespace snapknn

@@ -1,0 +1,159 @@
+#include "partition/planner.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <numeric>
+
+#include "base/thread_pool.h"
+#include "workload/storm_source.h"
+#include "workload/synthetic_source.h"
+
+namespace snapknn {
+namespace {
+
+constexpr Space kSpace;
+
+// Items, and balls of one radius.
+struct Sample {
+  Sample(const VectorSource& source, uint64_t first_row, size_t item_count, size_t ball_count, double radius)
+      : items(item_count * kSpace.dimension),
+        ids(ball_count),
+        users(ball_count * kSpace.dimension),
+        bounds(ball_count, {radius * radius, 0}) {
+    for (size_t row = 0; row < item_count; ++row) {
+      source.ReadItem(first_row + row, {&items[row * kSpace.dimension], kSpace.dimension});
+    }
+    for (size_t row = 0; row < ball_count; ++row) {
+      ids[row] = row;
+      source.ReadUser(first_row + row, 0, {&users[row * kSpace.dimension], kSpace.dimension});
+    }
+  }
+
+  PlannerInput CreateInput(uint32_t node_count, uint32_t region_count = 0) const {
+    return {kSpace, node_count, region_count, 2'000'000, 300'000, items, {ids, users, bounds}};
+  }
+
+  std::vector<float> items;
+  std::vector<uint64_t> ids;
+  std::vector<float> users;
+  std::vector<Neighbor> bounds;
+};
+
+struct Copies {
+  double item = 0;
+  double ball = 0;
+  double search = 0;
+  double item_skew = 0;
+};
+
+Copies MeasureCopies(const PlannerOutput& plan, const Sample& sample) {
+  ParallelRunner runner;
+  const std::vector<uint32_t> item_regions = plan.regions.LocateItems(sample.items, runner);
+  const auto rows = plan.regions.FindCrossingBalls({sample.ids, sample.users, sample.bounds}, runner);
+  const double node_count = std::accumulate(plan.group_sizes.begin(), plan.group_sizes.end(), 0);
+  Copies copies;
+  for (size_t region = 0; region < rows.size(); ++region) {
+    const double item_share =
+        static_cast<double>(std::ranges::count(item_regions, region)) / item_regions.size();
+    const double ball_share = static_cast<double>(rows[region].size()) / sample.ids.size();
+    copies.item += item_share * plan.group_sizes[region];
+    copies.ball += ball_share;
+    copies.search += ball_share * plan.group_sizes[region];
+    copies.item_skew = std::max(copies.item_skew, item_share / plan.group_sizes[region] * node_count);
+  }
+  return copies;
+}
+
+PlannerOutput CreateCheckedPlan(const PlannerInput& input) {
+  ParallelRunner runner;
+  PlannerOutput plan = CreatePlan(input, runner);
+  EXPECT_EQ(plan.group_sizes.size(), plan.regions.GetRegionCount());
+  EXPECT_EQ(std::accumulate(plan.group_sizes.begin(), plan.group_sizes.end(), 0U), input.node_count);
+  const bool has_pairs = input.node_count >= 2 * std::max<size_t>(input.region_count, 1);
+  EXPECT_THAT(plan.group_sizes, testing::Each(testing::Ge(has_pairs ? 2 : 1)));
+  return plan;
+}
+
+TEST(PlannerTest, UsesASquareGridOfFewCellsWhenNothingPrunes) {
+  const auto source = CreateSyntheticSource({.distribution = Distribution::kIsotropic});
+  const Sample sample(*source, 0, 8000, 200, 1);
+  const Sample new_sample(*source, 1'000'000, 20'000, 200, 1);
+  for (const uint32_t node_count : {4, 6, 8, 9, 12, 16, 50, 64}) {
+    const PlannerOutput plan = CreateCheckedPlan(sample.CreateInput(node_count));
+    const Copies copies = MeasureCopies(plan, new_sample);
+    EXPECT_LE(copies.item, 1.25 * std::sqrt(node_count));
+    EXPECT_LE(copies.ball, 1.25 * std::sqrt(node_count));
+    EXPECT_LE(copies.item_skew, 1.2);
+    EXPECT_LE(plan.regions.GetCellCount(), 128);
+  }
+}
+
+TEST(PlannerTest, UsesSmallGroupsForSeparatedTopics) {
+  const auto source = CreateSyntheticSource({.distribution = Distribution::kSeparated});
+  const PlannerOutput plan = CreateCheckedPlan(Sample(*source, 0, 32'768, 4096, 0.4).CreateInput(500));
+  const Copies copies = MeasureCopies(plan, Sample(*source, 1'000'000, 20'000, 2000, 0.4));
+  EXPECT_LE(copies.item, 4.5);
+  EXPECT_LE(copies.search, 25);
+  EXPECT_LE(plan.regions.Serialize().size(), 1 << 20);
+}
+
+TEST(PlannerTest, LimitsTheCopiesOfWideBalls) {
+  const StormSource source(CreateSyntheticSource({.distribution = Distribution::kSeparated}),
+                           {.sparse_share = 0.4});
+  const Sample sample(source, 0, 16'384, 1000, 0.4);
+  const PlannerOutput plan = CreateCheckedPlan(sample.CreateInput(100));
+  EXPECT_LE(MeasureCopies(plan, sample).ball, 10);
+  EXPECT_GT(plan.regions.GetRegionCount(), 10);
+}
+
+TEST(PlannerTest, LimitsTheGroupOfARegionThatCannotBeSplit) {
+  Sample sample(*CreateSyntheticSource({}), 0, 4000, 100, 1);
+  std::fill_n(sample.items.begin(), sample.items.size() / 2, 0.125F);
+  EXPECT_THAT(CreateCheckedPlan(sample.CreateInput(100)).group_sizes, testing::Each(testing::Le(12)));
+}
+
+TEST(PlannerTest, UsesASquareGridWithoutBallsOrUnderInnerProduct) {
+  const auto source = CreateSyntheticSource({.distribution = Distribution::kSeparated});
+  EXPECT_EQ(CreateCheckedPlan(Sample(*source, 0, 2000, 0, 0).CreateInput(64)).group_sizes.size(), 8);
+  const Sample sample(*source, 0, 2000, 100, 0.1);
+  PlannerInput input = sample.CreateInput(64);
+  input.space.metric = Metric::kInnerProduct;
+  EXPECT_EQ(CreateCheckedPlan(input).group_sizes.size(), 8);
+}
+
+TEST(PlannerTest, AcceptsAnySampleSizeNodeCountAndRegionCount) {
+  const auto source = CreateSyntheticSource({.distribution = Distribution::kIsotropic});
+  for (const size_t item_count : {0, 1, 2, 3, 9, 100}) {
+    for (const size_t ball_count : {0, 1, 20}) {
+      const Sample sample(*source, 0, item_count, ball_count, 0.01);
+      for (const uint32_t node_count : {1, 2, 3, 5, 1000}) {
+        for (const uint32_t region_count : {0U, 1U, 2U, 7U, UINT32_MAX}) {
+          const PlannerOutput plan = CreateCheckedPlan(sample.CreateInput(node_count, region_count));
+          if (region_count == 0) continue;
+          const size_t training_count = std::max<size_t>((item_count + 1) / 2, 1);
+          EXPECT_EQ(plan.group_sizes.size(), std::min<size_t>({region_count, node_count, training_count}));
+        }
+      }
+    }
+  }
+}
+
+TEST(PlannerTest, UsesOneRegionForIdenticalItems) {
+  Sample sample(*CreateSyntheticSource({}), 0, 100, 10, 1);
+  std::ranges::fill(sample.items, 1);
+  EXPECT_THAT(CreateCheckedPlan(sample.CreateInput(16)).group_sizes, testing::ElementsAre(16));
+}
+
+TEST(PlannerTest, PlanDoesNotDependOnTheThreadCount) {
+  const Sample sample(*CreateSyntheticSource({.distribution = Distribution::kSeparated}), 0, 8000, 1000, 0.3);
+  const PlannerOutput expected = CreateCheckedPlan(sample.CreateInput(30));
+  ThreadPool pool(2);
+  const PlannerOutput plan = CreatePlan(sample.CreateInput(30), pool);
+  EXPECT_EQ(plan.regions.Serialize(), expected.regions.Serialize());
+  EXPECT_EQ(plan.group_sizes, expected.group_sizes);
+}
+
+}  // namespace
+}  // namespace snapknn
