@@ -1,4 +1,4 @@
-add_module(protocol snapknn_kernel protobuf::libprotobuf)
+add_module(protocol snapknn_kernel protobuf::libprotobuf xxhash)
 file(GLOB proto_files CONFIGURE_DEPENDS *.proto)
 set(generated_directory ${PROJECT_BINARY_DIR}/generated)
 foreach(proto_file IN LISTS proto_files)

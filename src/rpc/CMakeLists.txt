@@ -1,0 +1,1 @@
+add_module(rpc snapknn_protocol)

@@ -1,0 +1,64 @@
+// Typed calls between nodes, with timeouts and cancellation. A call to the node's own address stays local.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "base/async.h"
+#include "net/transport.h"
+#include "protocol/records.h"
+#include "rpc/method.h"
+
+namespace snapknn {
+
+struct CallOptions {
+  Duration timeout = kNoTimeout;
+  std::stop_token stop = {};
+};
+
+class Rpc {
+ public:
+  Rpc(Runtime& runtime, Transport& transport, std::string own_address, Duration failure_timeout);
+
+  const std::string& GetOwnAddress() const { return own_address_; }
+
+  // Returns a timeout that a healthy peer meets for a call that moves `byte_count` bytes.
+  Duration GetTransferTimeout(uint64_t byte_count) const;
+
+  // A handler reports a failure by throwing Error.
+  void ServeInline(Method method, std::function<std::string(std::string)> handler);
+  void ServeBytes(Method method, std::function<Task<std::string>(std::string)> handler);
+
+  template <typename Request, typename Handler>
+  void Serve(Method method, Handler handler) {
+    ServeBytes(method, [handler = std::move(handler)](std::string bytes) -> Task<std::string> {
+      co_return (co_await handler(ParseMessage<Request>(bytes))).SerializeAsString();
+    });
+  }
+
+  // Throws the handler's Error, or Error(kUnreachable).
+  Task<std::string> CallBytes(std::string address, Method method, SharedBytes request, CallOptions options);
+
+  template <typename Reply>
+  Task<Reply> Call(std::string address, Method method, const google::protobuf::MessageLite& request,
+                   CallOptions options) {
+    return ParseReply<Reply>(
+        CallBytes(std::move(address), method, ShareBytes(request.SerializeAsString()), std::move(options)));
+  }
+
+ private:
+  template <typename Reply>
+  static Task<Reply> ParseReply(Task<std::string> call) {
+    co_return ParseMessage<Reply>(co_await std::move(call));
+  }
+
+  void Dispatch(Method method, std::string request, Callback<std::string> reply);
+
+  Runtime& runtime_;
+  Transport& transport_;
+  std::string own_address_;
+  Duration failure_timeout_;
+  std::map<Method, std::function<void(std::string, Callback<std::string>)>> handlers_;
+};
+
+}  // namespace snapknn

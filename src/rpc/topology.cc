@@ -1,0 +1,88 @@
+#include "rpc/topology.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace snapknn {
+namespace {
+
+// Rendezvous hashing: when a node leaves, only its own keys move.
+NodeId ChooseNode(const std::vector<NodeId>& nodes, uint64_t key) {
+  return *std::ranges::max_element(nodes, {}, [&](NodeId node) { return MixBits(MixBits(key) + node); });
+}
+
+}  // namespace
+
+Topology::Topology(pb::Placement placement) : placement_(std::move(placement)) {
+  for (NodeId node = 0; node < static_cast<NodeId>(placement_.members_size()); ++node) {
+    nodes_by_name_.emplace(GetMember(node).name(), node);
+    if (IsLive(node)) live_nodes_.push_back(node);
+  }
+  if (live_nodes_.empty()) return;
+  plans_.push_back(&placement_.plan());
+  groups_ = FindLiveGroups(placement_.plan());
+  if (placement_.moved_shard_count() > 0) {
+    const bool is_larger = 2 * placement_.moved_shard_count() > GetShardCount();
+    plans_.insert(is_larger ? plans_.begin() : plans_.end(), &placement_.next_plan());
+    next_groups_ = FindLiveGroups(placement_.next_plan());
+  }
+  AssignBlocks();
+}
+
+std::vector<std::vector<NodeId>> Topology::FindLiveGroups(const pb::Plan& plan) const {
+  std::vector<std::vector<NodeId>> groups;
+  for (const pb::Plan::Group& group : plan.groups()) {
+    std::vector<NodeId>& nodes = groups.emplace_back();
+    std::ranges::copy_if(group.nodes(), std::back_inserter(nodes), [&](NodeId node) { return IsLive(node); });
+    if (nodes.empty()) nodes.push_back(ChooseNode(live_nodes_, groups.size()));
+  }
+  return groups;
+}
+
+void Topology::AssignBlocks() {
+  constexpr uint32_t kNoBlock = UINT32_MAX;
+  const auto block_size = static_cast<size_t>(std::sqrt(live_nodes_.size()));
+  block_indices_.assign(placement_.members_size(), kNoBlock);
+  block_ranks_.resize(placement_.members_size());
+  blocks_.emplace_back();
+  const auto add_group = [&](std::span<const NodeId> nodes) {
+    // A group that is much larger than a block is split.
+    const size_t part_size = nodes.size() > 3 * block_size ? block_size : nodes.size();
+    for (size_t index = 0; index < nodes.size(); ++index) {
+      const NodeId node = nodes[index];
+      if (block_indices_[node] != kNoBlock) continue;
+      if (index % part_size == 0 && 3 * blocks_.back().size() >= 2 * block_size) blocks_.emplace_back();
+      block_indices_[node] = blocks_.size() - 1;
+      block_ranks_[node] = blocks_.back().size();
+      blocks_.back().push_back(node);
+    }
+  };
+  for (const std::vector<NodeId>& group : groups_) add_group(group);
+  for (const NodeId& node : live_nodes_) add_group({&node, 1});
+}
+
+NodeId Topology::FindNode(std::string_view name) const {
+  const auto found = nodes_by_name_.find(name);
+  return found == nodes_by_name_.end() ? kNoNode : found->second;
+}
+
+bool Topology::IsLive(NodeId node) const {
+  return node < static_cast<NodeId>(placement_.members_size()) && GetMember(node).incarnation() != 0;
+}
+
+const pb::Plan& Topology::GetPlan(uint32_t shard) const {
+  return shard < placement_.moved_shard_count() ? placement_.next_plan() : placement_.plan();
+}
+
+const std::vector<NodeId>& Topology::GetGroup(uint64_t plan_id, uint32_t region) const {
+  return (plan_id == placement_.plan().id() ? groups_ : next_groups_)[region];
+}
+
+NodeId Topology::GetOwner(uint32_t region, uint32_t shard) const {
+  const pb::Plan& plan = GetPlan(shard);
+  const auto& nodes = plan.groups(static_cast<int>(region)).nodes();
+  const NodeId node = nodes[static_cast<int>(shard % nodes.size())];
+  return IsLive(node) ? node : ChooseNode(GetGroup(plan.id(), region), shard);
+}
+
+}  // namespace snapknn

@@ -1,0 +1,71 @@
+// Answers "which node?" for one placement.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string_view>
+#include <unordered_map>
+#include <vector>
+
+#include "base/hash.h"
+#include "protocol/metadata.pb.h"
+
+namespace snapknn {
+
+using NodeId = uint32_t;
+constexpr NodeId kNoNode = UINT32_MAX;
+
+// Immutable and thread-safe.
+class Topology {
+ public:
+  explicit Topology(pb::Placement placement);
+  Topology(const Topology&) = delete;
+  Topology& operator=(const Topology&) = delete;
+
+  const pb::Placement& GetPlacement() const { return placement_; }
+  uint64_t GetEpoch() const { return placement_.epoch(); }
+
+  const pb::Member& GetMember(NodeId node) const { return placement_.members(static_cast<int>(node)); }
+  const std::string& GetAddress(NodeId node) const { return GetMember(node).peer_address(); }
+  NodeId FindNode(std::string_view name) const;
+  bool IsLive(NodeId node) const;
+  const std::vector<NodeId>& GetLiveNodes() const { return live_nodes_; }
+
+  uint32_t GetShardCount() const { return placement_.schema().shard_count(); }
+  uint32_t GetShard(uint64_t id) const { return GetShardIndex(id, GetShardCount()); }
+  NodeId GetPrimary(uint32_t shard) const { return placement_.primaries(static_cast<int>(shard)); }
+  NodeId GetBackup(uint32_t shard) const { return placement_.backups(static_cast<int>(shard)); }
+
+  // Returns the plans that serve at least one shard, the one with the most shards first.
+  const std::vector<const pb::Plan*>& GetPlans() const { return plans_; }
+  const pb::Plan& GetPlan(uint32_t shard) const;
+
+  // Returns the live members of a region's group, or one substitute if there is none.
+  const std::vector<NodeId>& GetGroup(uint64_t plan_id, uint32_t region) const;
+  // Returns the member that holds the partition (region, shard) of the shard's plan.
+  NodeId GetOwner(uint32_t region, uint32_t shard) const;
+
+  // A block is a union of groups with about sqrt(live node count) nodes. A node reaches the members of
+  // another block through one of them, which bounds its connections.
+  uint32_t GetBlock(NodeId node) const { return block_indices_[node]; }
+  NodeId GetRelay(uint32_t block, uint64_t rank) const {
+    return blocks_[block][rank % blocks_[block].size()];
+  }
+  uint32_t GetRankInBlock(NodeId node) const { return block_ranks_[node]; }
+
+ private:
+  std::vector<std::vector<NodeId>> FindLiveGroups(const pb::Plan& plan) const;
+  void AssignBlocks();
+
+  pb::Placement placement_;
+  std::unordered_map<std::string_view, NodeId> nodes_by_name_;
+  std::vector<NodeId> live_nodes_;
+  std::vector<const pb::Plan*> plans_;
+  std::vector<std::vector<NodeId>> groups_;
+  std::vector<std::vector<NodeId>> next_groups_;
+  std::vector<std::vector<NodeId>> blocks_;
+  std::vector<uint32_t> block_indices_;
+  std::vector<uint32_t> block_ranks_;
+};
+
+}  // namespace snapknn

@@ -1,0 +1,1 @@
+add_module(storage snapknn_rpc xxhash)

@@ -1,0 +1,49 @@
+// Writes segments to several nodes and reads them from any copy.
+#pragma once
+
+#include "rpc/topology.h"
+#include "storage/segment_store.h"
+
+namespace snapknn {
+
+enum class Durability : uint8_t {
+  kFull,       // The schema's copy count.
+  kLiveNodes,  // Fewer copies if fewer nodes are live; repair adds the others later.
+};
+
+// Methods run on the event loop. Serves kCopySegment.
+class SegmentClient {
+ public:
+  SegmentClient(Runtime& runtime, Rpc& rpc, SegmentStore& store, Duration failure_timeout);
+
+  void SetTopology(std::shared_ptr<const Topology> topology, NodeId self);
+
+  // Returns once enough nodes, in distinct failure domains where possible, have synced the segment.
+  // Throws Error(kBusy) if too few do.
+  Task<pb::StoredSegment> WriteSegment(uint64_t segment_epoch, std::vector<Section> sections,
+                                       Durability durability, std::stop_token stop = {});
+
+  uint32_t CountRemoteCopies(const pb::StoredSegment& stored) const;
+
+  // Starts to delete a segment that is certain never to be committed.
+  void DiscardSegment(const pb::StoredSegment& stored);
+
+  // Tries each copy. Throws the last Error if none is readable.
+  Task<std::string> ReadSegment(pb::SegmentLocation location, std::optional<uint64_t> section,
+                                std::stop_token stop = {});
+
+ private:
+  std::vector<NodeId> ListCandidates();
+  Task<> WriteCopy(std::string address, SharedBytes bytes, std::stop_token stop);
+
+  Runtime& runtime_;
+  Rpc& rpc_;
+  SegmentStore& store_;
+  Duration failure_timeout_;
+  std::shared_ptr<const Topology> topology_;
+  NodeId self_ = kNoNode;
+  // Nodes that were slow or failed are tried last until this time.
+  std::map<NodeId, Duration> avoid_until_;
+};
+
+}  // namespace snapknn

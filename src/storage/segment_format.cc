@@ -1,0 +1,102 @@
+#include "storage/segment_format.h"
+
+#include <absl/strings/numbers.h>
+#include <xxhash.h>
+
+#include "base/bytes.h"
+#include "base/error.h"
+
+namespace snapknn {
+namespace {
+
+constexpr uint64_t kMagic = 0x67736e6e6b706e73;  // "snpknnsg"
+constexpr uint32_t kFormatVersion = 1;
+
+struct Prefix {
+  uint64_t magic;
+  uint32_t format_version;
+  uint32_t section_count;
+  SegmentId id;
+};
+static_assert(sizeof(Prefix) == kSegmentPrefixBytes);
+
+uint64_t ComputeChecksum(std::string_view bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
+
+size_t ComputeHeaderBytes(size_t section_count) {
+  return sizeof(Prefix) + section_count * sizeof(SectionExtent) + sizeof(uint64_t);
+}
+
+}  // namespace
+
+std::optional<SegmentId> SegmentId::FromFileName(std::string_view name) {
+  SegmentId id;
+  const bool is_parsed = name.size() > 33 && absl::SimpleHexAtoi({name.data(), 16}, &id.epoch) &&
+                         absl::SimpleHexAtoi({name.data() + 17, 16}, &id.nonce);
+  if (!is_parsed || id.GetFileName() != name) return std::nullopt;
+  return id;
+}
+
+pb::SegmentId SegmentId::ToMessage() const {
+  pb::SegmentId id;
+  id.set_epoch(epoch);
+  id.set_nonce(nonce);
+  return id;
+}
+
+std::string SegmentId::GetFileName() const { return fmt::format("{:016x}-{:016x}.segment", epoch, nonce); }
+
+std::string EncodeSegment(SegmentId id, std::span<const Section> sections) {
+  std::string bytes;
+  AppendValue(bytes, Prefix{kMagic, kFormatVersion, static_cast<uint32_t>(sections.size()), id});
+  uint64_t offset = ComputeHeaderBytes(sections.size());
+  for (const Section& section : sections) {
+    AppendValue(bytes, SectionExtent{section.key, offset, section.contents.size(),
+                                     ComputeChecksum(section.contents)});
+    offset += section.contents.size();
+  }
+  AppendValue(bytes, ComputeChecksum(bytes));
+  bytes.reserve(offset);
+  for (const Section& section : sections) bytes += section.contents;
+  return bytes;
+}
+
+size_t GetSegmentHeaderBytes(std::string_view prefix_bytes) {
+  constexpr uint32_t kMaxSectionCount = 1 << 20;
+  if (prefix_bytes.size() < sizeof(Prefix)) throw Error(ErrorCode::kStorage, "the segment is truncated");
+  const auto prefix = LoadValue<Prefix>(prefix_bytes);
+  if (prefix.magic != kMagic || prefix.section_count > kMaxSectionCount) {
+    throw Error(ErrorCode::kStorage, "the segment header is corrupt");
+  }
+  if (prefix.format_version != kFormatVersion) {
+    throw Error(ErrorCode::kStorage, "the segment has format version {}, but this release reads version {}",
+                prefix.format_version, kFormatVersion);
+  }
+  return ComputeHeaderBytes(prefix.section_count);
+}
+
+SegmentHeader ParseSegmentHeader(std::string_view bytes) {
+  const size_t checksum_offset = GetSegmentHeaderBytes(bytes) - sizeof(uint64_t);
+  if (bytes.size() < checksum_offset + sizeof(uint64_t) ||
+      LoadValue<uint64_t>(bytes.substr(checksum_offset)) !=
+          ComputeChecksum(bytes.substr(0, checksum_offset))) {
+    throw Error(ErrorCode::kStorage, "the segment header fails its checksum");
+  }
+  return {LoadValue<Prefix>(bytes).id,
+          CopyArray<SectionExtent>(bytes.substr(sizeof(Prefix), checksum_offset - sizeof(Prefix)))};
+}
+
+void VerifySection(const SectionExtent& extent, std::string_view contents) {
+  if (contents.size() != extent.size || ComputeChecksum(contents) != extent.checksum) {
+    throw Error(ErrorCode::kStorage, "section {} of the segment fails its checksum", extent.key);
+  }
+}
+
+SegmentHeader VerifySegment(std::string_view bytes) {
+  SegmentHeader header = ParseSegmentHeader(bytes);
+  for (const SectionExtent& extent : header.extents) {
+    VerifySection(extent, bytes.substr(std::min<uint64_t>(extent.offset, bytes.size()), extent.size));
+  }
+  return header;
+}
+
+}  // namespace snapknn

@@ -1,0 +1,134 @@
+#include "storage/segment_store.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/probe.h"
+
+namespace snapknn {
+namespace {
+
+uint64_t GetFileBytes(const SegmentHeader& header) {
+  return header.extents.empty() ? 0 : header.extents.back().offset + header.extents.back().size;
+}
+
+}  // namespace
+
+SegmentStore::SegmentStore(Runtime& runtime, FileSystem& file_system, Rpc& rpc)
+    : runtime_(runtime), file_system_(file_system) {
+  rpc.ServeBytes(Method::kWriteSegment, [this](std::string bytes) -> Task<std::string> {
+    co_await WriteSegment(ShareBytes(std::move(bytes)));
+    co_return std::string();
+  });
+  rpc.ServeBytes(Method::kReadSegment, [this](std::string bytes) -> Task<std::string> {
+    const auto request = ParseMessage<pb::ReadSegmentRequest>(bytes);
+    co_return co_await ReadSegment(SegmentId::FromMessage(request.id()),
+                                   request.has_section() ? std::optional(request.section()) : std::nullopt);
+  });
+  rpc.Serve<pb::SegmentIds>(Method::kRemoveSegments, [this](pb::SegmentIds request) -> Task<pb::Empty> {
+    std::vector<SegmentId> ids;
+    std::ranges::transform(request.ids(), std::back_inserter(ids), SegmentId::FromMessage);
+    co_await RemoveSegments(std::move(ids));
+    co_return pb::Empty();
+  });
+  rpc.Serve<pb::Empty>(Method::kListSegments, [this](const pb::Empty&) { return GetInventory(); });
+}
+
+void SegmentStore::SetSize(SegmentId id, uint64_t size) {
+  disk_bytes_ += size - std::exchange(sizes_[id], size);
+  if (size == 0) sizes_.erase(id);
+}
+
+Task<> SegmentStore::WriteSegment(SharedBytes bytes) {
+  SegmentId id;
+  co_await RunJob(runtime_, Pool::kStorage, [&] {
+    id = VerifySegment(*bytes).id;
+    file_system_.WriteFile(id.GetFileName(), *bytes);
+  });
+  corrupt_ids_.erase(id);
+  SetSize(id, bytes->size());
+}
+
+SegmentHeader SegmentStore::ReadHeader(SegmentId id) {
+  constexpr size_t kUsualHeaderBytes = 4096;
+  std::string bytes = file_system_.ReadFile(id.GetFileName(), 0, kUsualHeaderBytes);
+  if (const size_t size = GetSegmentHeaderBytes(bytes); size > bytes.size()) {
+    bytes = file_system_.ReadFile(id.GetFileName(), 0, size);
+  }
+  SegmentHeader header = ParseSegmentHeader(bytes);
+  if (header.id != id) throw Error(ErrorCode::kStorage, "the file holds segment {}", header.id.GetFileName());
+  return header;
+}
+
+std::string SegmentStore::ReadVerifiedBytes(SegmentId id, std::optional<uint64_t> section) {
+  const SegmentHeader header = ReadHeader(id);
+  if (!section) {
+    std::string bytes = file_system_.ReadFile(id.GetFileName(), 0, GetFileBytes(header));
+    VerifySegment(bytes);
+    return bytes;
+  }
+  const auto extent = std::ranges::find(header.extents, *section, &SectionExtent::key);
+  if (extent == header.extents.end()) return {};
+  std::string contents = file_system_.ReadFile(id.GetFileName(), extent->offset, extent->size);
+  VerifySection(*extent, contents);
+  return contents;
+}
+
+Task<std::string> SegmentStore::ReadSegment(SegmentId id, std::optional<uint64_t> section) {
+  std::string bytes;
+  const std::optional<Error> error =
+      co_await CatchError(RunJob(runtime_, Pool::kStorage, [&] { bytes = ReadVerifiedBytes(id, section); }));
+  if (!error) {
+    if (!section && corrupt_ids_.erase(id) > 0) ++corrupt_segment_count_;
+    co_return bytes;
+  }
+  if (corrupt_ids_.insert(id).second) {
+    CountProbe("corrupt_segment");
+    spdlog::warn("cannot read {}: {}", id.GetFileName(), error->what());
+    ++corrupt_segment_count_;
+  }
+  throw Error(ErrorCode::kStorage, "cannot read {}: {}", id.GetFileName(), error->what());
+}
+
+Task<> SegmentStore::RemoveSegments(std::vector<SegmentId> ids) {
+  for (const SegmentId id : ids) SetSize(id, 0);
+  co_await RunJob(runtime_, Pool::kStorage, [&] {
+    for (const SegmentId id : ids) file_system_.RemoveFile(id.GetFileName());
+  });
+  for (const SegmentId id : ids) corrupt_ids_.erase(id);
+}
+
+// Reads the header of each file that is new to this process, which also finds most corruption at startup.
+Task<pb::Inventory> SegmentStore::GetInventory() {
+  std::vector<std::string> names;
+  co_await RunJob(runtime_, Pool::kStorage, [&] { names = file_system_.ListFiles(); });
+  pb::Inventory inventory;
+  for (const std::string& name : names) {
+    const std::optional<SegmentId> id = SegmentId::FromFileName(name);
+    if (!id) continue;
+    if (uint64_t size = 0; !sizes_.contains(*id)) {
+      const auto read_size = [&] { size = GetFileBytes(ReadHeader(*id)); };
+      if (co_await CatchError(RunJob(runtime_, Pool::kStorage, read_size))) corrupt_ids_.insert(*id);
+      SetSize(*id, size);
+    }
+    *(corrupt_ids_.contains(*id) ? inventory.add_corrupt_ids() : inventory.add_intact_ids()) =
+        id->ToMessage();
+  }
+  co_return inventory;
+}
+
+Task<> SegmentStore::RunScrubber(Tuning tuning) {
+  constexpr int kCollectionsPerPass = 60;
+  while (true) {
+    co_await SleepFor(runtime_, tuning.collection_interval * kCollectionsPerPass);
+    const std::map<SegmentId, uint64_t> sizes = sizes_;
+    for (const auto& [id, size] : sizes) {
+      if (!sizes_.contains(id)) continue;
+      co_await CatchError(ReadSegment(id, std::nullopt));
+      co_await SleepFor(runtime_, Duration(1s) * size / tuning.scrub_bytes_per_second);
+    }
+  }
+}
+
+}  // namespace snapknn

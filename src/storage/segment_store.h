@@ -1,0 +1,50 @@
+// The segments on this node's disk.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "base/file_system.h"
+#include "protocol/tuning.h"
+#include "rpc/rpc.h"
+#include "storage/segment_format.h"
+
+namespace snapknn {
+
+// Methods run on the event loop and throw Error(kStorage). Serves the segment methods other than
+// kCopySegment.
+class SegmentStore {
+ public:
+  SegmentStore(Runtime& runtime, FileSystem& file_system, Rpc& rpc);
+
+  // Verifies `bytes` and returns once the file is durable.
+  Task<> WriteSegment(SharedBytes bytes);
+  // Returns the verified file, or one section of it. An absent section is empty.
+  Task<std::string> ReadSegment(SegmentId id, std::optional<uint64_t> section);
+  Task<> RemoveSegments(std::vector<SegmentId> ids);
+
+  // Verifies every segment periodically. Never returns.
+  Task<> RunScrubber(Tuning tuning);
+
+  // Returns how many reads have failed. A change tells the coordinator to fetch the inventory.
+  uint64_t GetCorruptSegmentCount() const { return corrupt_segment_count_; }
+  // Segments from before the process started count once an inventory has been taken.
+  uint64_t GetDiskBytes() const { return disk_bytes_; }
+
+ private:
+  Task<pb::Inventory> GetInventory();
+  std::string ReadVerifiedBytes(SegmentId id, std::optional<uint64_t> section);
+  SegmentHeader ReadHeader(SegmentId id);
+  void SetSize(SegmentId id, uint64_t size);
+
+  Runtime& runtime_;
+  FileSystem& file_system_;
+  // A corrupt file stays on disk until it is replaced or unreferenced, because its other sections may be
+  // good.
+  std::set<SegmentId> corrupt_ids_;
+  uint64_t corrupt_segment_count_ = 0;
+  std::map<SegmentId, uint64_t> sizes_;
+  uint64_t disk_bytes_ = 0;
+};
+
+}  // namespace snapknn
