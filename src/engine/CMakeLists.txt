@@ -1,0 +1,1 @@
+add_module(engine snapknn_storage snapknn_partition)

@@ -1,0 +1,123 @@
+#include "engine/exchange.h"
+
+#include "base/probe.h"
+
+namespace snapknn {
+namespace {
+
+// A message is closed once it has this size.
+constexpr size_t kMessageBytes = 16 << 20;
+
+}  // namespace
+
+void Outbox::SendParcel(pb::Parcel parcel, std::span<const NodeId> destinations) {
+  RouteParcel(std::move(parcel), destinations, topology_.GetRankInBlock(self_));
+}
+
+void Outbox::BroadcastParcel(pb::Parcel parcel) {
+  RouteParcel(std::move(parcel), topology_.GetLiveNodes(), 0);
+}
+
+void Outbox::RouteParcel(pb::Parcel parcel, std::span<const NodeId> destinations, uint32_t relay_rank) {
+  if (!uses_relays_) return SendParcelDirectly(std::move(parcel), destinations);
+  std::map<uint32_t, std::vector<NodeId>> blocks;
+  for (const NodeId node : destinations) blocks[topology_.GetBlock(node)].push_back(node);
+  std::vector<NodeId> direct_nodes;
+  for (const auto& [block, nodes] : blocks) {
+    const NodeId relay = topology_.GetRelay(block, relay_rank);
+    const bool is_own_block = block == topology_.GetBlock(self_);
+    if (relay == self_ || (is_own_block && blocks.size() == 1) || nodes == std::vector{relay}) {
+      direct_nodes.insert(direct_nodes.end(), nodes.begin(), nodes.end());
+      continue;
+    }
+    parcel.mutable_destinations()->Assign(nodes.begin(), nodes.end());
+    const std::lock_guard lock(mutex_);
+    AppendParcel(parcel, relay);
+    links_[relay].is_relay = true;
+  }
+  parcel.clear_destinations();
+  SendParcelDirectly(std::move(parcel), direct_nodes);
+}
+
+void Outbox::SendParcelDirectly(pb::Parcel parcel, std::span<const NodeId> destinations) {
+  const std::lock_guard lock(mutex_);
+  for (const NodeId node : destinations) {
+    if (node != self_) AppendParcel(parcel, node);
+  }
+  if (std::ranges::find(destinations, self_) == destinations.end()) return;
+  local_parcels_.push_back(std::move(parcel));
+  has_local_parcels_ = true;
+}
+
+void Outbox::AppendParcel(const pb::Parcel& parcel, NodeId next_hop) {
+  std::vector<std::string>& messages = links_[next_hop].messages;
+  if (messages.empty() || messages.back().size() >= kMessageBytes) {
+    AppendValue(messages.emplace_back(), topology_.GetEpoch());
+  }
+  AppendValue(messages.back(), static_cast<uint32_t>(parcel.ByteSizeLong()));
+  parcel.AppendToString(&messages.back());
+
+  const size_t row_count = parcel.ids().size() / sizeof(uint64_t);
+  const pb::Parcel::Kind kind = parcel.kind();
+  if (kind == pb::Parcel::ITEM_WRITES || kind == pb::Parcel::NEW_ITEMS || kind == pb::Parcel::NEW_HOT_ITEMS) {
+    item_delivery_count_ += row_count;
+  }
+  if (kind == pb::Parcel::QUERIES) search_delivery_count_ += row_count;
+}
+
+Task<> Outbox::DeliverMessages(Runtime& runtime, Rpc& rpc, std::stop_token stop, pb::StepReply& reply) {
+  pb::SnapshotRecord& record = *reply.mutable_counters()->mutable_record();
+  record.set_item_delivery_count(record.item_delivery_count() + item_delivery_count_);
+  record.set_search_delivery_count(search_delivery_count_);
+  if (has_local_parcels_) reply.add_recipients(self_);
+  std::vector<NodeId> nodes;
+  size_t total_bytes = 0;
+  for (const auto& [node, link] : links_) {
+    nodes.push_back(node);
+    reply.add_recipients(node);
+    if (link.is_relay) reply.add_relays(node);
+    for (const std::string& message : link.messages) total_bytes += message.size();
+  }
+  // The messages share this node's bandwidth, and the receiver's with as many from other nodes.
+  const CallOptions options{rpc.GetTransferTimeout(total_bytes), stop};
+  co_await RunConcurrently(runtime, nodes.size(), [&](size_t index) -> Task<> {
+    for (std::string& message : links_[nodes[index]].messages) {
+      const Result<std::string> result =
+          co_await CatchError(rpc.CallBytes(topology_.GetAddress(nodes[index]), Method::kDeliverParcels,
+                                            ShareBytes(std::move(message)), options));
+      if (result.IsOk()) continue;
+      reply.add_unreachable_nodes(nodes[index]);
+      break;
+    }
+  });
+}
+
+void Inbox::CheckEpoch(std::string_view message, uint64_t epoch) {
+  if (message.size() >= sizeof(uint64_t) && LoadValue<uint64_t>(message) == epoch) return;
+  CountProbe("stale_parcel");
+  throw Error(ErrorCode::kTryAgain, "the parcels do not belong to epoch {}", epoch);
+}
+
+void Inbox::AddMessage(std::string_view message) {
+  for (message.remove_prefix(sizeof(uint64_t)); message.size() >= sizeof(uint32_t);) {
+    const std::string_view bytes = message.substr(sizeof(uint32_t), LoadValue<uint32_t>(message));
+    AddParcel(ParseMessage<pb::Parcel>(bytes));
+    message.remove_prefix(sizeof(uint32_t) + bytes.size());
+  }
+}
+
+void Inbox::AddParcel(pb::Parcel parcel) {
+  (parcel.destinations().empty() ? parcels_.at(parcel.kind()) : relayed_parcels_)
+      .push_back(std::move(parcel));
+}
+
+void Inbox::ForwardParcels(Outbox& outbox) {
+  CountProbe("relay");
+  for (pb::Parcel& parcel : std::exchange(relayed_parcels_, {})) {
+    const std::vector<NodeId> destinations(parcel.destinations().begin(), parcel.destinations().end());
+    parcel.clear_destinations();
+    outbox.SendParcelDirectly(std::move(parcel), destinations);
+  }
+}
+
+}  // namespace snapknn

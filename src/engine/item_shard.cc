@@ -1,0 +1,112 @@
+#include "engine/item_shard.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "protocol/records.h"
+
+namespace snapknn {
+namespace {
+
+constexpr char kIsHot = 1;
+constexpr char kIsPublished = 2;
+
+}  // namespace
+
+std::string ItemChanges::Encode() const {
+  pb::ItemDelta delta;
+  delta.mutable_removed_ids()->assign(ViewBytes(removed_ids));
+  delta.mutable_ids()->assign(ViewBytes(inserted.ids));
+  delta.mutable_vectors()->assign(ViewBytes(inserted.vectors));
+  for (const ItemState& state : inserted.attributes) {
+    AppendValue(*delta.mutable_expire_times(), state.expire_time_ms);
+    delta.mutable_flags()->push_back((state.is_hot ? kIsHot : 0) | (state.is_published ? kIsPublished : 0));
+  }
+  if (window_end_ms) delta.set_window_end_ms(*window_end_ms);
+  return delta.SerializeAsString();
+}
+
+ItemChanges ItemChanges::Decode(std::string_view bytes) {
+  const auto delta = ParseMessage<pb::ItemDelta>(bytes);
+  ItemChanges changes{CopyArray<uint64_t>(delta.removed_ids()),
+                      {CopyArray<uint64_t>(delta.ids()), CopyArray<float>(delta.vectors())}};
+  for (size_t row = 0; row < delta.flags().size(); ++row) {
+    const char flags = delta.flags()[row];
+    changes.inserted.attributes.push_back(
+        {LoadValue<int64_t>(delta.expire_times(), row), (flags & kIsHot) != 0, (flags & kIsPublished) != 0});
+  }
+  if (delta.has_window_end_ms()) changes.window_end_ms = delta.window_end_ms();
+  return changes;
+}
+
+const ItemState* ItemShard::FindItem(uint64_t id) const {
+  const auto found = row_indices_.find(id);
+  return found == row_indices_.end() ? nullptr : &items_.attributes[found->second];
+}
+
+pb::InspectReply ItemShard::InspectItem(uint64_t id) const {
+  const std::lock_guard lock(mutex_);
+  pb::InspectReply reply;
+  if (const ItemState* state = FindItem(id)) {
+    reply.set_is_present(true);
+    reply.mutable_vector()->assign(ViewBytes(items_.GetVector(row_indices_.at(id))));
+    reply.set_is_hot(state->is_hot);
+    if (state->expire_time_ms != kWindowNotStarted) reply.set_expire_time_ms(state->expire_time_ms);
+  }
+  return reply;
+}
+
+void ItemShard::RemoveItem(uint64_t id) {
+  const auto found = row_indices_.find(id);
+  SNAPKNN_CHECK(found != row_indices_.end());
+  const size_t row = found->second;
+  const size_t last_row = items_.GetSize() - 1;
+  const std::span<const float> last_vector = items_.GetVector(last_row);
+  row_indices_.erase(found);
+  hot_count_ -= items_.attributes[row].is_hot;
+  unpublished_count_ -= !items_.attributes[row].is_published;
+  if (row != last_row) {
+    items_.ids[row] = items_.ids[last_row];
+    items_.attributes[row] = items_.attributes[last_row];
+    std::ranges::copy(last_vector, &items_.vectors[row * last_vector.size()]);
+    row_indices_[items_.ids[row]] = row;
+  }
+  items_.ids.pop_back();
+  items_.attributes.pop_back();
+  items_.vectors.resize(last_row * last_vector.size());
+}
+
+void ItemShard::ApplyChanges(const ItemChanges& changes) {
+  const std::lock_guard lock(mutex_);
+  for (const uint64_t id : changes.removed_ids) RemoveItem(id);
+  for (size_t row = 0; row < changes.inserted.GetSize(); ++row) {
+    SNAPKNN_CHECK(row_indices_.emplace(changes.inserted.ids[row], items_.GetSize()).second);
+    items_.CopyRow(changes.inserted, row);
+    hot_count_ += changes.inserted.attributes[row].is_hot;
+    unpublished_count_ += !changes.inserted.attributes[row].is_published;
+  }
+  if (!changes.window_end_ms) return;
+  // New items are appended, so a scan from the end usually finds them all early.
+  for (auto state = items_.attributes.rbegin(); unpublished_count_ > 0; ++state) {
+    if (state->is_published) continue;
+    if (state->expire_time_ms == kWindowNotStarted) state->expire_time_ms = *changes.window_end_ms;
+    state->is_published = true;
+    --unpublished_count_;
+  }
+}
+
+std::vector<std::string> ItemShard::CreateCheckpoint(size_t delta_bytes) const {
+  std::vector<std::string> deltas;
+  ItemChanges changes;
+  changes.inserted.vectors.reserve(std::min(items_.vectors.size(), delta_bytes / sizeof(float)));
+  for (size_t row = 0; row < items_.GetSize(); ++row) {
+    changes.inserted.CopyRow(items_, row);
+    const size_t row_bytes = items_.GetVector(row).size_bytes() + sizeof(uint64_t) + sizeof(ItemState);
+    if (changes.inserted.GetSize() * row_bytes >= delta_bytes || row + 1 == items_.GetSize()) {
+      deltas.push_back(std::exchange(changes, {}).Encode());
+    }
+  }
+  return deltas;
+}
+
+}  // namespace snapknn

@@ -1,0 +1,226 @@
+#include "engine/merge_step.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "engine/id_filter.h"
+
+namespace snapknn {
+namespace {
+
+using Slot = UserShard::Slot;
+
+// At most one user in this many is topped up per round.
+constexpr size_t kTopUpPeriod = 4096;
+
+struct SlotHit {
+  Slot slot;
+  Neighbor neighbor;
+
+  friend auto operator<=>(const SlotHit&, const SlotHit&) = default;
+};
+
+class ShardMerger {
+ public:
+  ShardMerger(StepContext& context, Shard& shard, const ItemIndex& hot_items)
+      : context_(context), shard_(shard), users_(*shard.users), hot_items_(hot_items) {}
+
+  // One pass over the lists: all of them if items were removed, otherwise those with hits.
+  void ApplyRemovalsAndHits(const IdFilter& removed, const ShardedRows<Neighbor>& hit_rows) {
+    constexpr size_t kPrefetchDistance = 3;
+    const std::vector<SlotHit> hits = SortHits(hit_rows);
+    const std::vector<User>& users = users_.GetUsers();
+    std::vector<uint16_t> removed_indices;
+    std::vector<Neighbor> added_entries;
+    size_t next_hit = 0;
+    for (Slot slot = 0; slot < users.size(); ++slot) {
+      if (removed.IsEmpty()) {
+        if (next_hit == hits.size()) break;
+        slot = hits[next_hit].slot;
+        PrefetchList(users[hits[std::min(next_hit + kPrefetchDistance, hits.size() - 1)].slot].list);
+      } else {
+        if (slot + kPrefetchDistance < users.size()) PrefetchList(users[slot + kPrefetchDistance].list);
+        removed.FindMembers(users[slot].list.entries, removed_indices);
+      }
+      for (added_entries.clear(); next_hit < hits.size() && hits[next_hit].slot == slot; ++next_hit) {
+        added_entries.push_back(hits[next_hit].neighbor);
+      }
+      if (removed_indices.empty() && added_entries.empty()) continue;
+      users_.EditUser(slot, {.user_id = users[slot].id,
+                             .removed_indices = ViewBytes(removed_indices),
+                             .added_entries = ViewBytes(added_entries)});
+      shortened_list_count_ += !removed_indices.empty();
+      const NeighborList& list = users[slot].list;
+      if (list.entries.size() > context_.policy.GetMaxLength()) StoreList(slot, list);
+      if (!context_.policy.IsProven(list) || list.entries.size() < context_.policy.GetLowLength()) {
+        short_slots_.push_back(slot);
+      }
+    }
+  }
+
+  // A member that cut off a user's hits has shown nothing about the items beyond the last one.
+  void ApplyLimits(const ShardedRows<Neighbor>& limit_rows) {
+    for (const SlotHit& limit : SortHits(limit_rows)) {
+      NeighborList list = users_.GetUsers()[limit.slot].list;
+      list.ball = std::min(list.ball, limit.neighbor);
+      StoreList(limit.slot, std::move(list));
+    }
+  }
+
+  void MatchHotItems(const ItemIndex& new_hot_items) {
+    BallRows balls;
+    balls.vectors.reserve(users_.GetUsers().size() * context_.space.dimension);
+    for (Slot slot = 0; slot < users_.GetUsers().size(); ++slot) {
+      const User& user = users_.GetUsers()[slot];
+      if (user.state != UserState::kReady) continue;
+      balls.AddRow(slot, users_.GetVector(slot), std::min(user.list.ball, user.list.hot_bound));
+    }
+    const uint32_t limit = context_.policy.GetMaxHotLength();
+    VisitUsers(SearchHotItems(new_hot_items, balls), [&](uint64_t slot, std::span<const Neighbor> hits) {
+      NeighborList list = users_.GetUsers()[slot].list;
+      AddHotEntries(list, hits, limit);
+      StoreList(slot, std::move(list));
+    });
+  }
+
+  // Completes unproven lists from the hot items where that is enough, and marks the other users as pending.
+  // Returns the slots of the proven lists that are low.
+  std::vector<Slot> RepairLists() {
+    const ListPolicy& policy = context_.policy;
+    BallRows balls;
+    for (const Slot slot : short_slots_) {
+      const NeighborList& list = users_.GetUsers()[slot].list;
+      if (!policy.IsProven(list) && list.hot_bound != kUnbounded)
+        balls.AddRow(slot, users_.GetVector(slot), list.ball);
+    }
+    absl::flat_hash_map<uint64_t, std::vector<Neighbor>> hot_hits;
+    VisitUsers(SearchHotItems(hot_items_, balls), [&](uint64_t slot, std::span<const Neighbor> hits) {
+      hot_hits[slot].assign(hits.begin(), hits.end());
+    });
+    for (const uint64_t slot : balls.ids) {
+      NeighborList list = users_.GetUsers()[slot].list;
+      list.hot_bound = kUnbounded;
+      AddHotEntries(list, hot_hits[slot], policy.GetMaxHotLength());
+      StoreList(slot, std::move(list));
+    }
+
+    std::vector<Slot> low_slots;
+    uint64_t refill_count = 0;
+    for (const Slot slot : short_slots_) {
+      const NeighborList& list = users_.GetUsers()[slot].list;
+      if (!policy.IsProven(list)) {
+        users_.SetList(slot, UserState::kPending, {});
+        ++refill_count;
+      } else if (list.entries.size() < policy.GetLowLength() && list.ball != kUnbounded) {
+        low_slots.push_back(slot);
+      }
+    }
+    pb::Counters counters;
+    counters.mutable_record()->set_repair_count(balls.GetSize());
+    counters.mutable_record()->set_refill_count(refill_count);
+    counters.mutable_record()->set_shortened_list_count(shortened_list_count_);
+    context_.AddCounters(counters);
+    if (!balls.IsEmpty()) CountProbe("hot_repair");
+    if (refill_count > 0) CountProbe("refill");
+    return low_slots;
+  }
+
+ private:
+  // Drops the hits of users that this round changed or deleted.
+  std::vector<SlotHit> SortHits(const ShardedRows<Neighbor>& sharded_rows) const {
+    const HitRows& rows = sharded_rows.GetRows();
+    std::vector<SlotHit> hits;
+    hits.reserve(sharded_rows.GetRowIndices(shard_).size());
+    for (const uint32_t row : sharded_rows.GetRowIndices(shard_)) {
+      const std::optional<Slot> slot = users_.FindSlot(rows.ids[row]);
+      SNAPKNN_CHECK(slot.has_value());
+      hits.push_back({*slot, rows.attributes[row]});
+    }
+    std::ranges::sort(hits);
+    std::erase_if(hits,
+                  [&](const SlotHit& hit) { return users_.GetUsers()[hit.slot].state != UserState::kReady; });
+    return hits;
+  }
+
+  JoinResult SearchHotItems(const ItemIndex& index, const BallRows& balls) {
+    if (balls.IsEmpty()) return {};
+    return context_.CountPairs(
+        index.SearchBalls(ViewBalls(balls), context_.GetJoinOptions(context_.policy.GetMaxHotLength())));
+  }
+
+  void StoreList(Slot slot, NeighborList list) {
+    context_.policy.TrimList(list, [&](uint64_t id) { return hot_items_.FindVector(id) != nullptr; });
+    users_.SetList(slot, UserState::kReady, list);
+  }
+
+  StepContext& context_;
+  Shard& shard_;
+  UserShard& users_;
+  const ItemIndex& hot_items_;
+  std::vector<Slot> short_slots_;
+  uint64_t shortened_list_count_ = 0;
+};
+
+void MarkAllPending(UserShard& users) {
+  for (Slot slot = 0; slot < users.GetUsers().size(); ++slot) {
+    if (users.GetUsers()[slot].state == UserState::kReady) users.SetList(slot, UserState::kPending, {});
+  }
+}
+
+BallRows ChooseQueries(StepContext& context, size_t limit, const std::vector<std::vector<Slot>>& low_slots) {
+  BallRows queries;
+  size_t pending_count = 0;
+  size_t ready_count = 0;
+  for (const Shard* shard : context.primaries) {
+    const UserShard& users = *shard->users;
+    pending_count += users.CountUsers(UserState::kPending);
+    ready_count += users.CountUsers(UserState::kReady);
+    for (Slot slot = 0; queries.GetSize() < std::min(limit, pending_count); ++slot) {
+      const User& user = users.GetUsers()[slot];
+      if (user.state == UserState::kPending) queries.AddRow(user.id, users.GetVector(slot), kUnbounded);
+    }
+  }
+  const size_t required_count = queries.GetSize();
+  limit = std::min(limit, required_count + 1 + ready_count / kTopUpPeriod);
+  for (size_t index = 0; index < low_slots.size(); ++index) {
+    const UserShard& users = *context.primaries[index]->users;
+    for (const Slot slot : low_slots[index]) {
+      if (queries.GetSize() < limit)
+        queries.AddRow(users.GetUsers()[slot].id, users.GetVector(slot), kUnbounded);
+    }
+  }
+  if (queries.GetSize() > required_count) CountProbe("top_up");
+  pb::Counters counters;
+  counters.set_pending_search_count(pending_count - required_count);
+  counters.mutable_record()->set_search_count(queries.GetSize());
+  counters.mutable_record()->set_refill_count(queries.GetSize() - required_count);
+  context.AddCounters(counters);
+  return queries;
+}
+
+}  // namespace
+
+BallRows MergeChanges(StepContext& context, const pb::StepRequest::Merge& request, const MergeInput& input) {
+  const ShardedRows<Neighbor> hits(context, pb::Parcel::HITS);
+  const ShardedRows<Neighbor> limits(context, pb::Parcel::HIT_LIMITS);
+  const IdFilter removed(input.removed_ids);
+  // If every hot item is new, the index of all hot items serves as the index of the new ones.
+  ItemIndex new_hot_items(context.space);
+  const bool are_all_new = input.new_hot_items.GetSize() == input.hot_items.GetSize();
+  if (!are_all_new) new_hot_items.InsertItems(ViewItems(input.new_hot_items), context.runner);
+
+  std::vector<std::vector<Slot>> low_slots(context.primaries.size());
+  context.runner.RunTasks(context.primaries.size(), [&](size_t index) {
+    Shard& shard = *context.primaries[index];
+    if (context.stop.stop_requested()) return;
+    if (request.is_rejoin()) return MarkAllPending(*shard.users);
+    ShardMerger merger(context, shard, input.hot_items);
+    merger.ApplyRemovalsAndHits(removed, hits);
+    merger.ApplyLimits(limits);
+    if (!input.new_hot_items.IsEmpty()) merger.MatchHotItems(are_all_new ? input.hot_items : new_hot_items);
+    low_slots[index] = merger.RepairLists();
+  });
+  return ChooseQueries(context, request.search_limit(), low_slots);
+}
+
+}  // namespace snapknn

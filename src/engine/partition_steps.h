@@ -1,0 +1,17 @@
+// The steps in which primaries supply the groups and the planner with balls and items.
+#pragma once
+
+#include "engine/step_context.h"
+
+namespace snapknn {
+
+// Replaces the copies of the balls that the round changed.
+void SendBallChanges(StepContext& context, const Shard& shard, UserShard::Changes& changes);
+
+// Sends the contents of the requested partitions to their owners.
+void SendPartitions(StepContext& context, const pb::StepRequest::SendPartitions& request);
+
+// Puts a sample of the ordinary items and of the balls into the reply.
+void SampleShards(StepContext& context, const pb::StepRequest::Sample& request);
+
+}  // namespace snapknn

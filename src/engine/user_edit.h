@@ -1,0 +1,49 @@
+// A change to one user. The same encoding serves replication, deltas, checkpoints and undo records.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "engine/neighbor_list.h"
+
+namespace snapknn {
+
+// The values are part of the stored format.
+enum class UserState : uint8_t {
+  kAbsent = 0,
+  kPending = 1,  // Awaits a search; the list is empty. No published snapshot holds such a user.
+  kReady = 2,
+};
+
+// The views are packed arrays of any alignment.
+struct UserEdit {
+  uint64_t user_id = 0;
+  UserState state = UserState::kReady;
+  std::string_view bounds;           // The new ball and hot bound, or empty.
+  std::string_view vector;           // The new vector, or empty.
+  std::string_view removed_indices;  // Ascending uint16 indices into the old list.
+  std::string_view added_entries;    // Ascending Neighbor values.
+
+  size_t GetEncodedSize() const;
+  // Writes GetEncodedSize() bytes.
+  void Encode(char* output) const;
+  void AppendTo(std::string& bytes) const;
+
+  // Decodes the edit at `input`, which must be intact, and advances `input` past it.
+  static UserEdit Decode(const char*& input, uint32_t dimension);
+};
+
+// Returns the bytes of list.ball and list.hot_bound.
+std::string_view ViewBounds(const NeighborList& list);
+
+// What an edit's inverse needs. Reused between edits.
+struct DisplacedEntries {
+  std::vector<Neighbor> removed_entries;
+  std::vector<uint16_t> added_indices;
+};
+
+// Applies the bounds and the entries of `edit`.
+void EditList(NeighborList& list, const UserEdit& edit, DisplacedEntries& displaced);
+
+}  // namespace snapknn

@@ -1,0 +1,233 @@
+#include "engine/user_shard.h"
+
+#include <algorithm>
+
+#include "base/bytes.h"
+#include "base/error.h"
+
+namespace snapknn {
+namespace {
+
+// An undo record is this link to the user's previous record, then the inverse edit.
+struct UndoLink {
+  uint64_t round;
+  const char* record;
+};
+
+// Returns the inverse edit at `link` and moves `link` to the previous record.
+UserEdit FollowLink(UndoLink& link, uint32_t dimension) {
+  const char* input = link.record + sizeof(UndoLink);
+  link = LoadValue<UndoLink>({link.record, sizeof(UndoLink)});
+  return UserEdit::Decode(input, dimension);
+}
+
+}  // namespace
+
+bool UserShard::ReadUser(uint64_t id, uint64_t round,
+                         absl::FunctionRef<void(const UserVersion&)> visit) const {
+  const std::lock_guard table_lock(table_mutex_);
+  if (round < oldest_round_) return false;
+  const std::optional<Slot> slot = FindSlot(id);
+  if (!slot) {
+    visit({UserState::kAbsent, {}, NeighborList()});
+    return true;
+  }
+  const std::lock_guard user_lock(GetUserMutex(*slot));
+  const User& user = users_[*slot];
+  UserState state = user.state;
+  std::string_view vector = ViewBytes(GetVector(*slot));
+  if (user.undo_round <= round) {
+    visit({state, vector, user.list});
+    return true;
+  }
+  thread_local NeighborList list;
+  thread_local DisplacedEntries displaced;
+  list = user.list;
+  for (UndoLink link{user.undo_round, user.undo_record}; link.round > round;) {
+    const UserEdit edit = FollowLink(link, dimension_);
+    EditList(list, edit, displaced);
+    state = edit.state;
+    if (!edit.vector.empty()) vector = edit.vector;
+  }
+  visit({state, vector, list});
+  return true;
+}
+
+std::optional<UserShard::Slot> UserShard::FindSlot(uint64_t id) const {
+  const auto found = slots_.find(id);
+  return found == slots_.end() ? std::nullopt : std::optional(found->second);
+}
+
+UserShard::Slot UserShard::FindOrAddSlot(uint64_t id) {
+  if (const std::optional<Slot> slot = FindSlot(id)) return *slot;
+  const std::lock_guard table_lock(table_mutex_);
+  if (free_slots_.empty()) {
+    free_slots_.push_back(users_.size());
+    users_.emplace_back();
+    vectors_.resize(vectors_.size() + dimension_);
+    ++state_counts_[static_cast<size_t>(UserState::kAbsent)];
+  }
+  const Slot slot = free_slots_.back();
+  free_slots_.pop_back();
+  users_[slot] = {.id = id};
+  slots_.emplace(id, slot);
+  return slot;
+}
+
+void UserShard::BeginRound(uint64_t round) { round_ = round; }
+
+void UserShard::SetStateAndVector(Slot slot, const UserEdit& edit) {
+  User& user = users_[slot];
+  --state_counts_[static_cast<size_t>(user.state)];
+  ++state_counts_[static_cast<size_t>(edit.state)];
+  user.state = edit.state;
+  if (edit.state == UserState::kAbsent) absent_slots_.push_back(slot);
+  if (!edit.vector.empty())
+    std::memcpy(&vectors_[size_t{slot} * dimension_], edit.vector.data(), edit.vector.size());
+}
+
+void UserShard::ApplyEdit(Slot slot, const UserEdit& edit) {
+  const std::lock_guard user_lock(GetUserMutex(slot));
+  User& user = users_[slot];
+  const std::array old_bounds{user.list.ball, user.list.hot_bound};
+  EditList(user.list, edit, displaced_);
+  if (round_ > oldest_round_) {
+    // A deleted user keeps its vector, so that the vector needs an undo record only when it is overwritten.
+    const bool is_new_slot = user.state == UserState::kAbsent && user.undo_round <= oldest_round_;
+    const UserEdit inverse{.user_id = user.id,
+                           .state = user.state,
+                           .bounds = edit.bounds.empty() ? "" : ViewBytes(old_bounds),
+                           .vector = edit.vector.empty() || is_new_slot ? "" : ViewBytes(GetVector(slot)),
+                           .removed_indices = ViewBytes(displaced_.added_indices),
+                           .added_entries = ViewBytes(displaced_.removed_entries)};
+    if (undo_logs_.empty() || undo_logs_.back().round != round_) undo_logs_.emplace_back(round_);
+    auto* record = static_cast<char*>(
+        undo_logs_.back().records.allocate(sizeof(UndoLink) + inverse.GetEncodedSize(), 1));
+    const UndoLink link{std::exchange(user.undo_round, round_), std::exchange(user.undo_record, record)};
+    std::memcpy(record, &link, sizeof(link));
+    inverse.Encode(record + sizeof(link));
+  }
+  SetStateAndVector(slot, edit);
+}
+
+void UserShard::EditUser(Slot slot, const UserEdit& edit) {
+  const User& user = users_[slot];
+  if (edit.state != user.state ||
+      (!edit.bounds.empty() && LoadValue<Neighbor>(edit.bounds) != user.list.ball)) {
+    if (user.state == UserState::kReady) changes_.removed_ball_ids.push_back(user.id);
+    if (edit.state == UserState::kReady) changes_.new_ball_slots.push_back(slot);
+  }
+  edit.AppendTo(changes_.delta);
+  ApplyEdit(slot, edit);
+}
+
+void UserShard::ReplaceUser(Slot slot, UserState state, const NeighborList& list, std::string_view vector) {
+  const User& user = users_[slot];
+  std::vector<uint16_t> removed_indices;
+  std::vector<Neighbor> added_entries;
+  added_entries.reserve(list.entries.size());
+  auto next = list.entries.begin();
+  for (size_t index = 0; index < user.list.entries.size(); ++index) {
+    const Neighbor& old_entry = user.list.entries[index];
+    while (next != list.entries.end() && *next < old_entry) added_entries.push_back(*next++);
+    if (next != list.entries.end() && *next == old_entry) {
+      ++next;
+    } else {
+      removed_indices.push_back(static_cast<uint16_t>(index));
+    }
+  }
+  added_entries.insert(added_entries.end(), next, list.entries.end());
+  const bool has_same_bounds = list.ball == user.list.ball && list.hot_bound == user.list.hot_bound;
+  if (state == user.state && has_same_bounds && vector.empty() && removed_indices.empty() &&
+      added_entries.empty()) {
+    return;
+  }
+  EditUser(slot, {user.id, state, has_same_bounds ? "" : ViewBounds(list), vector, ViewBytes(removed_indices),
+                  ViewBytes(added_entries)});
+}
+
+void UserShard::SetList(Slot slot, UserState state, const NeighborList& list) {
+  ReplaceUser(slot, state, list, {});
+}
+
+void UserShard::PutUser(uint64_t id, std::span<const float> vector) {
+  ReplaceUser(FindOrAddSlot(id), UserState::kPending, {}, ViewBytes(vector));
+}
+
+void UserShard::DeleteUser(uint64_t id) {
+  if (const std::optional<Slot> slot = FindSlot(id)) SetList(*slot, UserState::kAbsent, {});
+}
+
+void UserShard::ApplyDelta(std::string_view delta) {
+  // Slots are looked up a batch ahead, so that the cache misses of several users overlap.
+  constexpr size_t kBatchSize = 256;
+  constexpr size_t kPrefetchDistance = 4;
+  std::vector<std::pair<Slot, UserEdit>> batch;
+  for (const char* input = delta.data(); input < delta.data() + delta.size(); batch.clear()) {
+    while (batch.size() < kBatchSize && input < delta.data() + delta.size()) {
+      const UserEdit edit = UserEdit::Decode(input, dimension_);
+      batch.emplace_back(FindOrAddSlot(edit.user_id), edit);
+    }
+    for (size_t index = 0; index < batch.size(); ++index) {
+      if (index + kPrefetchDistance < batch.size())
+        PrefetchList(users_[batch[index + kPrefetchDistance].first].list);
+      ApplyEdit(batch[index].first, batch[index].second);
+    }
+  }
+}
+
+void UserShard::AbortRound(uint64_t round) {
+  changes_ = {};
+  if (undo_logs_.empty() || undo_logs_.back().round != round) return;
+  for (Slot slot = 0; slot < users_.size(); ++slot) {
+    const std::lock_guard user_lock(GetUserMutex(slot));
+    User& user = users_[slot];
+    UndoLink link{user.undo_round, user.undo_record};
+    while (link.round == round) {
+      const UserEdit edit = FollowLink(link, dimension_);
+      EditList(user.list, edit, displaced_);
+      SetStateAndVector(slot, edit);
+    }
+    user.undo_round = link.round;
+    user.undo_record = link.record;
+  }
+  undo_logs_.pop_back();
+}
+
+void UserShard::DiscardRoundsBefore(uint64_t round) {
+  {
+    const std::lock_guard table_lock(table_mutex_);
+    oldest_round_ = std::max(oldest_round_, round);
+    std::erase_if(absent_slots_, [&](Slot slot) {
+      const User& user = users_[slot];
+      if (user.state != UserState::kAbsent || FindSlot(user.id) != slot) return true;
+      if (user.undo_round > oldest_round_) return false;
+      slots_.erase(user.id);
+      free_slots_.push_back(slot);
+      return true;
+    });
+  }
+  while (!undo_logs_.empty() && undo_logs_.front().round <= oldest_round_) undo_logs_.pop_front();
+}
+
+std::vector<std::string> UserShard::CreateCheckpoint(size_t delta_bytes) const {
+  std::vector<std::string> deltas;
+  for (Slot slot = 0; slot < users_.size(); ++slot) {
+    const User& user = users_[slot];
+    if (user.state == UserState::kAbsent) continue;
+    const UserEdit edit{user.id,
+                        user.state,
+                        ViewBounds(user.list),
+                        ViewBytes(GetVector(slot)),
+                        {},
+                        ViewBytes(user.list.entries)};
+    if (deltas.empty() || deltas.back().size() >= delta_bytes) {
+      deltas.emplace_back().reserve(std::min(delta_bytes, (users_.size() - slot) * edit.GetEncodedSize()) *
+                                    5 / 4);
+    }
+    edit.AppendTo(deltas.back());
+  }
+  return deltas;
+}
+
+}  // namespace snapknn
