@@ -1,0 +1,1 @@
+add_module(coordinator snapknn_engine)

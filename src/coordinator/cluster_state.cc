@@ -1,0 +1,144 @@
+#include "coordinator/cluster_state.h"
+
+#include <absl/strings/numbers.h>
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "protocol/records.h"
+
+namespace snapknn {
+namespace {
+
+std::vector<pb::Segment> ListSegments(const google::protobuf::MessageLite&) { return {}; }
+
+std::vector<pb::Segment> ListSegments(const pb::Placement& placement) {
+  std::vector<pb::Segment> segments;
+  for (const pb::Plan* plan : {&placement.plan(), &placement.next_plan()}) {
+    if (plan->has_region_map()) segments.push_back(plan->region_map());
+  }
+  return segments;
+}
+
+std::vector<pb::Segment> ListSegments(const pb::LogRecord& record) {
+  std::vector<pb::Segment> segments;
+  for (const pb::LogEntry& entry : record.entries()) {
+    if (entry.has_segment()) segments.push_back(entry.segment());
+  }
+  return segments;
+}
+
+std::vector<pb::Segment> ListSegments(const pb::RoundRecord& record) {
+  std::vector<pb::Segment> segments;
+  for (const pb::RoundRecord::Deltas& deltas : record.deltas()) segments.push_back(deltas.segment());
+  return segments;
+}
+
+std::vector<pb::Segment> ListSegments(const pb::Checkpoint& checkpoint) {
+  return {checkpoint.segments().begin(), checkpoint.segments().end()};
+}
+
+}  // namespace
+
+template <typename Message>
+void ClusterState::PutRow(Table<Message>& table, uint64_t key, Message message) {
+  for (const pb::Segment& segment : ListSegments(message)) segments.AddReference(segment);
+  DeleteRows(table, key, key + 1);
+  if constexpr (std::is_same_v<Message, pb::Placement>) topology = std::make_shared<Topology>(message);
+  table.rows.emplace(key, std::move(message));
+}
+
+template <typename Message>
+void ClusterState::DeleteRows(Table<Message>& table, uint64_t first_key, uint64_t end_key) {
+  for (auto row = table.rows.lower_bound(first_key); row != table.rows.end() && row->first < end_key;) {
+    for (const pb::Segment& segment : ListSegments(row->second)) segments.RemoveReference(segment);
+    row = table.rows.erase(row);
+  }
+}
+
+#define SNAPKNN_INSTANTIATE_TABLE(Message)                                        \
+  template void ClusterState::PutRow(Table<pb::Message>&, uint64_t, pb::Message); \
+  template void ClusterState::DeleteRows(Table<pb::Message>&, uint64_t, uint64_t)
+SNAPKNN_INSTANTIATE_TABLE(Lineage);
+SNAPKNN_INSTANTIATE_TABLE(Placement);
+SNAPKNN_INSTANTIATE_TABLE(LogRecord);
+SNAPKNN_INSTANTIATE_TABLE(RoundRecord);
+SNAPKNN_INSTANTIATE_TABLE(Checkpoint);
+SNAPKNN_INSTANTIATE_TABLE(StoredSnapshot);
+
+void ClusterState::LoadValues(const std::vector<KeyValue>& values) {
+  for (const auto& [key, value] : values) {
+    const auto load_row = [&]<typename Message>(Table<Message>& table) {
+      uint64_t number = 0;
+      if (!key.starts_with(table.prefix) || !absl::SimpleHexAtoi(key.substr(table.prefix.size()), &number)) {
+        return false;
+      }
+      PutRow(table, number, ParseMessage<Message>(value));
+      return true;
+    };
+    if (!(load_row(lineage) || load_row(placement) || load_row(log) || load_row(tokens) || load_row(rounds) ||
+          load_row(checkpoints) || load_row(snapshots))) {
+      throw Error(ErrorCode::kStorage, "the metadata holds the unknown key '{}'", key);
+    }
+  }
+}
+
+const pb::StoredSnapshot* ClusterState::FindPendingSnapshot() const {
+  const auto row = snapshots.rows.upper_bound(head.published_snapshot());
+  return row == snapshots.rows.end() ? nullptr : &row->second;
+}
+
+pb::Publication ClusterState::GetPublication() const {
+  pb::Publication publication;
+  *publication.mutable_revision() = head.revision();
+  *publication.mutable_round() = head.round();
+  publication.set_segment_epoch(head.segment_epoch());
+  const auto newest = snapshots.rows.find(head.published_snapshot());
+  for (auto row = newest == snapshots.rows.begin() ? newest : std::prev(newest); row != std::next(newest);
+       ++row) {
+    pb::ReadableSnapshot* snapshot = publication.add_snapshots();
+    snapshot->set_snapshot(row->first);
+    snapshot->set_cutoff_time_ms(row->second.record().cutoff_time_ms());
+    *snapshot->mutable_round() = row->second.round();
+  }
+  return publication;
+}
+
+bool ClusterState::ContainsRevision(const pb::Revision& revision) const {
+  const auto& starts = lineage.rows.at(0).term_starts();
+  if (revision.sequence() < starts[0].sequence()) return true;
+  const auto next_term = std::ranges::upper_bound(starts, revision.sequence(), {}, &pb::Revision::sequence);
+  return revision.sequence() <= head.revision().sequence() &&
+         std::prev(next_term)->term_nonce() == revision.term_nonce();
+}
+
+std::string Transaction::FormatKey(std::string_view prefix, uint64_t key) {
+  return fmt::format("{}{:016x}", prefix, key);
+}
+
+const pb::Segment& Transaction::AdoptSegment(const pb::StoredSegment& stored) {
+  if (!state_.IsSegmentEpochOpen(stored.segment().id().epoch())) {
+    CountProbe("stale_segment_refused");
+    throw Error(ErrorCode::kBusy, "the data was written in segment epoch {}, but the epoch is now {}",
+                stored.segment().id().epoch(), head.segment_epoch());
+  }
+  adopted_segments_.push_back(stored);
+  return stored.segment();
+}
+
+void Transaction::ApplyToState() {
+  state_.head = head;
+  for (const std::function<void()>& effect : effects_) effect();
+  for (const pb::StoredSegment& stored : adopted_segments_) {
+    for (const pb::Holder& holder : stored.holders()) {
+      // A holder that has restarted since may have lost its disk.
+      if (state_.topology->GetMember(holder.node()).incarnation() == holder.incarnation()) {
+        state_.segments.AddCopy(SegmentId::FromMessage(stored.segment().id()), holder.node());
+      } else {
+        state_.stale_inventories.insert(holder.node());
+      }
+    }
+  }
+}
+
+}  // namespace snapknn

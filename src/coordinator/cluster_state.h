@@ -1,0 +1,107 @@
+// The coordinator's copy of the metadata, and the transactions that change it.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "coordinator/segment_directory.h"
+#include "metadata/metadata_store.h"
+
+namespace snapknn {
+
+constexpr uint32_t kMetadataFormatVersion = 1;
+
+// The values under one key prefix, by the number that follows the prefix.
+template <typename Message>
+struct Table {
+  std::string_view prefix;
+  std::map<uint64_t, Message> rows = {};
+};
+
+constexpr uint64_t GetCheckpointKey(uint32_t shard, uint64_t round) { return uint64_t{shard} << 48 | round; }
+
+class ClusterState {
+ public:
+  // Throws Error(kStorage) for a malformed value.
+  void LoadValues(const std::vector<KeyValue>& values);
+
+  const pb::StoredSnapshot& GetPublishedSnapshot() const {
+    return snapshots.rows.at(head.published_snapshot());
+  }
+  // Returns the oldest cutoff that is not yet published, or null.
+  const pb::StoredSnapshot* FindPendingSnapshot() const;
+  pb::Publication GetPublication() const;
+
+  // Returns whether `revision` is part of this metadata's history. If not, the metadata was rolled back.
+  bool ContainsRevision(const pb::Revision& revision) const;
+
+  bool IsSegmentEpochOpen(uint64_t epoch) const { return epoch + 1 >= head.segment_epoch(); }
+
+  pb::Head head;
+  Table<pb::Lineage> lineage{"lineage/"};        // Row 0 only.
+  Table<pb::Placement> placement{"placement/"};  // Row 0 only.
+  Table<pb::LogRecord> log{"log/"};              // By first position.
+  Table<pb::LogRecord> tokens{"tokens/"};        // The tokens of trimmed log records, by first position.
+  Table<pb::RoundRecord> rounds{"round/"};       // By round number. Rounds without deltas have no row.
+  Table<pb::Checkpoint> checkpoints{"checkpoint/"};
+  Table<pb::StoredSnapshot> snapshots{"snapshot/"};
+
+  // Derived from the tables.
+  std::shared_ptr<const Topology> topology;  // Null until the cluster is created.
+  SegmentDirectory segments;
+  // Nodes that may hold other segments than `segments` says.
+  std::set<NodeId> stale_inventories;
+
+ private:
+  friend class Transaction;
+
+  template <typename Message>
+  void PutRow(Table<Message>& table, uint64_t key, Message message);
+  template <typename Message>
+  void DeleteRows(Table<Message>& table, uint64_t first_key, uint64_t end_key);
+};
+
+// Collects changes. They reach the ClusterState only after the store has committed them.
+class Transaction {
+ public:
+  explicit Transaction(ClusterState& state) : head(state.head), state_(state) {}
+
+  template <typename Message>
+  void PutRow(Table<Message>& table, uint64_t key, Message message) {
+    changes_.puts.push_back({FormatKey(table.prefix, key), message.SerializeAsString()});
+    RunAfterCommit([&state = state_, &table, key, message = std::move(message)]() mutable {
+      state.PutRow(table, key, std::move(message));
+    });
+  }
+
+  template <typename Message>
+  void DeleteRows(Table<Message>& table, uint64_t first_key, uint64_t end_key) {
+    if (table.rows.lower_bound(first_key) == table.rows.lower_bound(end_key)) return;
+    changes_.deleted_ranges.emplace_back(FormatKey(table.prefix, first_key),
+                                         FormatKey(table.prefix, end_key));
+    RunAfterCommit(
+        [&state = state_, &table, first_key, end_key] { state.DeleteRows(table, first_key, end_key); });
+  }
+
+  // Registers the copies of a segment that a row of this transaction refers to, and returns the reference.
+  // Throws Error(kBusy) if garbage collection may already have deleted it.
+  const pb::Segment& AdoptSegment(const pb::StoredSegment& stored);
+
+  void RunAfterCommit(std::function<void()> effect) { effects_.push_back(std::move(effect)); }
+  size_t GetOperationCount() const { return changes_.puts.size() + changes_.deleted_ranges.size(); }
+
+  pb::Head head;
+
+ private:
+  friend class MetadataSession;
+
+  static std::string FormatKey(std::string_view prefix, uint64_t key);
+  void ApplyToState();
+
+  ClusterState& state_;
+  MetadataTransaction changes_;
+  std::vector<std::function<void()>> effects_;
+  std::vector<pb::StoredSegment> adopted_segments_;
+};
+
+}  // namespace snapknn

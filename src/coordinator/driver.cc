@@ -1,0 +1,106 @@
+// The coordinator's loop: it starts epochs, and within each one runs rounds, replans and trims.
+#include <spdlog/spdlog.h>
+
+#include "coordinator/coordinator.h"
+
+namespace snapknn {
+
+Task<> Coordinator::DriveEpochs() {
+  bool has_background_work = false;
+  co_await recovery_.WaitForNodes();
+  while (!context_.IsStopped()) {
+    std::optional<Error> error = co_await CatchError(recovery_.StartEpoch());
+    if (context_.state.topology && !std::exchange(has_background_work, true)) {
+      SpawnWork([this] { return schedule_.RunSchedule(); });
+      SpawnWork([this] { return repair_.RunRepairs(); });
+    }
+    if (!error) error = co_await CatchError(DriveRounds());
+    steps_.EndEpoch();
+    if (!error || context_.IsStopped()) continue;
+    spdlog::warn("phase '{}' failed: {}", context_.phase, error->what());
+    co_await recovery_.WaitForNodes();
+  }
+}
+
+// Returns when a new placement is due, and throws when the epoch has failed.
+Task<> Coordinator::DriveRounds() {
+  while (true) {
+    if (steps_.HasEpochEnded()) throw Error(ErrorCode::kTryAgain, "a node has failed");
+    if (replanner_.IsPlanDue()) {
+      context_.SetPhase("replan", "a sample of the data");
+      SpawnWork([this, sample = co_await replanner_.TakeSample()]() mutable {
+        return replanner_.ComputePlan(std::move(sample));
+      });
+    }
+    // At most one round runs between two placements, so that neither starves the other.
+    const bool awaits_plan = replanner_.IsBusy() && IsBulkLoad(context_.state, context_.state.head.totals());
+    const Duration round_time = awaits_plan ? Duration::max() : GetNextRoundTime();
+    const bool runs_round = round_time <= context_.GetTime();
+    if (runs_round) {
+      last_round_time_ = context_.GetTime();
+      const double old_live_bytes = context_.EstimateLiveBytes();
+      const uint64_t delta_bytes = co_await rounds_.RunRound();
+      recovery_.RecordSuccessfulRound();
+      co_await FinishRound(static_cast<double>(delta_bytes) -
+                           (context_.EstimateLiveBytes() - old_live_bytes));
+    }
+    const bool is_collection_due =
+        context_.GetTime() - segment_epoch_time_ >= context_.tuning.collection_interval;
+    const bool trims = runs_round || (is_collection_due && !retention_.IsStoringCheckpoints());
+    if (trims) co_await TrimMetadata();
+    if (recovery_.IsPlacementOutdated() && !steps_.HasEpochEnded()) co_return;
+    if (trims) continue;
+    replanner_.IsBusy() ? context_.SetPhase("replan", "the planner") : context_.SetPhase("idle");
+    co_await context_.changed.Wait(std::min<Duration>(round_time - context_.GetTime(), 1s));
+  }
+}
+
+Duration Coordinator::GetNextRoundTime() const {
+  constexpr Duration kDrainDelay = 1s;
+  constexpr Duration kMaxRoundGap = 30s;
+  const Sequencer::Backlog& backlog = sequencer_.GetBacklog();
+  if (context_.state.FindPendingSnapshot() != nullptr || sequencer_.GetBacklogShare() >= 0.25)
+    return context_.GetTime();
+  if (backlog.entry_count == 0) return Duration::max();
+  const Duration interval = context_.config.snapshot_interval;
+  if (interval == 0s) return sequencer_.GetLastWriteTime() + kDrainDelay;
+  // Each round costs a pass over the lists, so a few rounds that close in on the cutoff leave it the least
+  // work.
+  for (const double remaining_share : {0.5, 0.15, 0.04}) {
+    const auto lead_time = std::chrono::duration_cast<Duration>(interval * remaining_share);
+    const Duration time = schedule_.GetNextDueTime() - lead_time;
+    if (time > last_round_time_ && lead_time >= 1s) return std::min(time, last_round_time_ + kMaxRoundGap);
+  }
+  return Duration::max();
+}
+
+// Tells the nodes of the commit, which also has some primaries take checkpoints.
+Task<> Coordinator::FinishRound(double garbage_bytes) {
+  // A running checkpoint holds back the segment epoch, so the epoch gets its turn first.
+  const bool is_collection_due =
+      context_.GetTime() - segment_epoch_time_ >= context_.tuning.collection_interval;
+  if (is_collection_due) co_await TrimMetadata();
+  std::vector<uint32_t> shards = retention_.ChooseCheckpoints(garbage_bytes);
+  std::map<NodeId, pb::StepRequest> requests;
+  for (const NodeId node : context_.GetTopology().GetLiveNodes()) requests[node].mutable_commit();
+  for (const uint32_t shard : shards) {
+    requests[context_.GetTopology().GetPrimary(shard)].mutable_commit()->add_checkpoint_shards(shard);
+  }
+  context_.waiting_for = "the nodes to apply the commit";
+  co_await steps_.RunStep(std::move(requests));
+  if (!shards.empty()) SpawnWork([this, shards] { return retention_.StoreCheckpoints(shards); });
+}
+
+Task<> Coordinator::TrimMetadata() {
+  co_await context_.CommitTransaction([&](Transaction& transaction) {
+    sequencer_.TrimLog(transaction);
+    retention_.TrimChains(transaction);
+    // The epoch advances only between rounds and checkpoints, so that no slow one loses its segments.
+    if (context_.GetTime() - segment_epoch_time_ < context_.tuning.collection_interval) return;
+    if (retention_.IsStoringCheckpoints()) return;
+    transaction.head.set_segment_epoch(transaction.head.segment_epoch() + 1);
+    segment_epoch_time_ = context_.GetTime();
+  });
+}
+
+}  // namespace snapknn

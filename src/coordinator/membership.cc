@@ -1,0 +1,173 @@
+#include "coordinator/membership.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/probe.h"
+
+namespace snapknn {
+namespace {
+
+Duration GetLeaseDuration(Duration failure_timeout) { return failure_timeout * 2 / 3; }
+
+// How long the grantor waits for a lease to end. The margin covers clock rate differences.
+Duration GetLeaseWait(Duration failure_timeout) { return GetLeaseDuration(failure_timeout) * 11 / 10; }
+
+}  // namespace
+
+void Membership::InheritLeases(Duration previous_failure_timeout) {
+  if (!context_.state.topology) return;
+  const Duration lease_end = context_.GetTime() + GetLeaseWait(previous_failure_timeout);
+  // The previous coordinator may have left before the leases of the nodes that it evicted had ended.
+  replaced_lease_end_ = lease_end;
+  for (const pb::Member& member : context_.GetTopology().GetPlacement().members()) {
+    records_[member.name()] = {.member = member,
+                               .last_heartbeat = context_.GetTime() - context_.config.failure_timeout / 4,
+                               .lease_end = lease_end};
+  }
+}
+
+void Membership::RecordHeartbeat(const pb::HeartbeatRequest& request) {
+  const Duration now = context_.GetTime();
+  NodeRecord& record = records_[request.member().name()];
+  if (record.member.incarnation() != request.member().incarnation()) {
+    if (record.is_heard && !record.is_leaving && now - record.last_heartbeat < 3 * GetHeartbeatInterval()) {
+      throw Error(ErrorCode::kTryAgain, "the process at {} still uses the node name '{}'",
+                  record.member.peer_address(), record.member.name());
+    }
+    replaced_lease_end_ = std::max(replaced_lease_end_, record.lease_end);
+    record = {.member = request.member(), .last_heartbeat = now - context_.config.failure_timeout};
+  }
+  // A node that gets no replies cannot take part in rounds. It is answered, but does not count as heard.
+  if (request.is_missing_replies()) return;
+  const bool is_news =
+      !record.is_heard || !IsResponsive(record) || request.is_leaving() || context_.phase == "recover";
+  record.is_heard = true;
+  record.last_heartbeat = now;
+  record.clock_offset_ms = request.unix_time_ms() - now / 1ms;
+  record.usage = request.usage();
+  record.is_leaving |= request.is_leaving();
+  if (record.is_leaving) record.lease_end = {};
+  if (std::exchange(record.corrupt_segment_count, request.corrupt_segment_count()) !=
+          request.corrupt_segment_count() &&
+      IsLive(record.member)) {
+    context_.state.stale_inventories.insert(context_.GetTopology().FindNode(record.member.name()));
+  }
+  // Each wakeup scans all records, so a large cluster relies on the periodic one.
+  if (is_news && (records_.size() <= 64 || request.is_leaving())) context_.changed.NotifyAll();
+}
+
+Duration Membership::GrantLease(const pb::Member& member) {
+  NodeRecord& record = records_.at(member.name());
+  if (!IsLive(member) || !IsResponsive(record)) return {};
+  record.lease_end =
+      std::max(record.lease_end, context_.GetTime() + GetLeaseWait(context_.config.failure_timeout));
+  return GetLeaseDuration(context_.config.failure_timeout);
+}
+
+Duration Membership::GetHeartbeatInterval() const {
+  return context_.config.failure_timeout / (records_.size() > 128 ? 5 : 10);
+}
+
+const pb::Member* Membership::FindPlacedMember(const std::string& name) const {
+  if (!context_.state.topology) return nullptr;
+  const NodeId node = context_.GetTopology().FindNode(name);
+  return node == kNoNode ? nullptr : &context_.GetTopology().GetMember(node);
+}
+
+bool Membership::IsLive(const pb::Member& member) const {
+  const pb::Member* placed = FindPlacedMember(member.name());
+  return placed != nullptr && placed->incarnation() != 0 && placed->incarnation() == member.incarnation();
+}
+
+bool Membership::IsResponsive(const NodeRecord& record) const {
+  const Duration now = context_.GetTime();
+  return record.member.incarnation() != 0 && !record.is_leaving && now >= record.quarantine_end &&
+         now - record.last_heartbeat < context_.config.failure_timeout;
+}
+
+std::vector<pb::Member> Membership::ListResponsiveMembers() const {
+  std::vector<pb::Member> members;
+  for (const auto& [name, record] : records_) {
+    if (!record.is_heard || !IsResponsive(record)) continue;
+    const pb::Member* placed = FindPlacedMember(name);
+    if (placed == nullptr || placed->retired_incarnation() != record.member.incarnation()) {
+      members.push_back(record.member);
+    }
+  }
+  return members;
+}
+
+bool Membership::HasQuorum() const {
+  const std::vector<pb::Member> responsive = ListResponsiveMembers();
+  if (!context_.state.topology) return responsive.size() >= context_.config.node_count;
+  const auto is_member = [&](const pb::Member& member) {
+    const pb::Member* placed = FindPlacedMember(member.name());
+    return placed != nullptr && !placed->has_retired_incarnation();
+  };
+  return 2 * std::ranges::count_if(responsive, is_member) >
+         std::ranges::count_if(context_.GetTopology().GetPlacement().members(), is_member);
+}
+
+bool Membership::IsSettled(Duration time) const {
+  return std::ranges::none_of(records_, [&](const auto& entry) {
+    const NodeRecord& record = entry.second;
+    return IsResponsive(record) && (!record.is_heard || record.last_heartbeat < time);
+  });
+}
+
+bool Membership::HasFailedNode() const {
+  return std::ranges::any_of(context_.GetTopology().GetLiveNodes(), [&](NodeId node) {
+    const NodeRecord& record = records_.at(context_.GetTopology().GetMember(node).name());
+    return !IsResponsive(record) || !IsLive(record.member);
+  });
+}
+
+bool Membership::HasJoiningNode() const {
+  return ListResponsiveMembers().size() > context_.GetTopology().GetLiveNodes().size();
+}
+
+bool Membership::IsLongDown(NodeId node) const {
+  const Topology& topology = context_.GetTopology();
+  return !topology.IsLive(node) &&
+         context_.GetTime() - records_.at(topology.GetMember(node).name()).last_heartbeat >
+             context_.tuning.repair_delay;
+}
+
+void Membership::QuarantineNode(NodeId node) {
+  NodeRecord& record = records_.at(context_.GetTopology().GetMember(node).name());
+  record.quarantine_end = context_.GetTime() + 10 * context_.config.failure_timeout;
+  if (!HasQuorum() ||
+      ListResponsiveMembers().size() < context_.GetTopology().GetPlacement().schema().copy_count()) {
+    record.quarantine_end = {};
+    return;
+  }
+  CountProbe("node_quarantined");
+  spdlog::warn("{} sends heartbeats but fails calls; continuing without it", record.member.name());
+}
+
+Duration Membership::GetForeignLeaseEnd() const {
+  Duration lease_end = replaced_lease_end_;
+  for (const auto& [name, record] : records_) {
+    if (!IsLive(record.member)) lease_end = std::max(lease_end, record.lease_end);
+  }
+  return lease_end;
+}
+
+int64_t Membership::GetClusterTimeMs() const {
+  constexpr int64_t kToleranceMs = 50;
+  const int64_t own_time = context_.runtime.GetUnixTimeMs();
+  std::vector<int64_t> times;
+  for (const auto& [name, record] : records_) {
+    if (record.is_heard) times.push_back(record.clock_offset_ms + context_.GetTime() / 1ms);
+  }
+  if (times.empty()) return own_time;
+  // The lower median: a late cutoff time can be made up for, but an expiry cannot be undone.
+  const auto median = times.begin() + (times.size() - 1) / 2;
+  std::ranges::nth_element(times, median);
+  // The offsets include the heartbeats' delays, so the local clock is the more precise when they agree.
+  return std::abs(own_time - *median) <= kToleranceMs ? own_time : *median;
+}
+
+}  // namespace snapknn

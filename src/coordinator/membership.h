@@ -1,0 +1,63 @@
+// Tracks the nodes through their heartbeats: who is responsive, who holds a read lease, and what time it is.
+#pragma once
+
+#include "coordinator/context.h"
+
+namespace snapknn {
+
+class Membership {
+ public:
+  struct NodeRecord {
+    pb::Member member;  // As the process reports it.
+    bool is_heard = false;
+    bool is_leaving = false;
+    Duration last_heartbeat{};
+    Duration lease_end{};
+    Duration quarantine_end{};
+    int64_t clock_offset_ms = 0;  // Its Unix time minus this process's monotonic time.
+    uint64_t corrupt_segment_count = 0;
+    pb::NodeStatus usage;
+  };
+
+  explicit Membership(CoordinatorContext& context) : context_(context) {}
+
+  // Assumes that every live node of the stored placement holds a lease from the previous coordinator.
+  void InheritLeases(Duration previous_failure_timeout);
+
+  // Throws Error(kTryAgain) while another process with the same name is responsive.
+  void RecordHeartbeat(const pb::HeartbeatRequest& request);
+  // Returns the duration of a new read lease, or zero if the process is not live in the placement.
+  Duration GrantLease(const pb::Member& member);
+  Duration GetHeartbeatInterval() const;
+
+  const std::map<std::string, NodeRecord>& GetRecords() const { return records_; }
+  // Returns the processes that the next placement should have as live nodes.
+  std::vector<pb::Member> ListResponsiveMembers() const;
+  // Returns whether those are a majority of the members, or enough nodes to create the cluster.
+  bool HasQuorum() const;
+  // Returns whether every live node has either sent a heartbeat since `time` or timed out.
+  bool IsSettled(Duration time) const;
+  bool HasFailedNode() const;
+  bool HasJoiningNode() const;
+  bool IsLongDown(NodeId node) const;
+
+  // Keeps a node that sends heartbeats but cannot work with its peers out of the placement for a while.
+  void QuarantineNode(NodeId node);
+
+  // Returns when the last lease ends that a process outside the placement may hold.
+  Duration GetForeignLeaseEnd() const;
+
+  // Returns the Unix time that the majority of the nodes' clocks support.
+  int64_t GetClusterTimeMs() const;
+
+ private:
+  bool IsResponsive(const NodeRecord& record) const;
+  bool IsLive(const pb::Member& member) const;
+  const pb::Member* FindPlacedMember(const std::string& name) const;
+
+  CoordinatorContext& context_;
+  std::map<std::string, NodeRecord> records_;
+  Duration replaced_lease_end_{};  // Of processes whose names others have taken.
+};
+
+}  // namespace snapknn

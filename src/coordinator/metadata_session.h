@@ -1,0 +1,45 @@
+// The coordinator's exclusive write access to the metadata. Every transaction renews its lease.
+#pragma once
+
+#include "coordinator/cluster_state.h"
+
+namespace snapknn {
+
+class MetadataSession {
+ public:
+  // `head` is the value that this node's election wrote.
+  MetadataSession(Runtime& runtime, MetadataStore& store, ClusterState& state, std::string head);
+
+  // While this holds, no other node can be the coordinator: a candidate first watches an unchanged head for a
+  // whole failure timeout.
+  bool HasLease() const { return !IsClosed() && runtime_.GetMonotonicTime() < lease_end_; }
+  Duration GetLastCommitTime() const { return last_commit_time_; }
+
+  bool IsClosed() const { return closed_.stop_requested(); }
+  std::stop_token GetStopToken() const { return closed_.get_token(); }
+  void Close();
+
+  // Runs `build` when all earlier transactions are done, and commits its changes, if any. Retries until the
+  // store answers. Throws Error(kTryAgain) if nothing was sent, and Error(kUnreachable) if the session closed
+  // with the outcome unknown.
+  Task<> CommitTransaction(std::function<void(Transaction&)> build);
+  // With `resigns`, also closes the session and lets a candidate take over at once.
+  Task<> RenewLease(bool resigns = false);
+
+ private:
+  Task<> RunInTurn(std::function<Task<>()> action);
+  Task<> SendTransaction(Transaction& transaction);
+
+  Runtime& runtime_;
+  MetadataStore& store_;
+  ClusterState& state_;
+  std::string head_bytes_;
+  std::stop_source closed_;
+  Duration lease_end_{};
+  Duration last_commit_time_{};
+  uint64_t next_ticket_ = 0;
+  uint64_t current_ticket_ = 0;
+  Signal turn_ended_;
+};
+
+}  // namespace snapknn

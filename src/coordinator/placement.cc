@@ -1,0 +1,158 @@
+#include "coordinator/placement.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "rpc/topology.h"
+
+namespace snapknn {
+namespace {
+
+constexpr uint32_t kMaxCopyCount = 3;
+
+// The nodes that can take one kind of copy, ordered by how many they have.
+class LoadOrder {
+ public:
+  LoadOrder(std::span<const NodeId> nodes, std::span<const NodeId> holders) {
+    for (const NodeId node : nodes) loads_[node] = 0;
+    for (const NodeId holder : holders) {
+      if (loads_.contains(holder)) ++loads_[holder];
+    }
+    for (const auto& [node, load] : loads_) order_.emplace(load, node);
+  }
+
+  // A node that cannot take copies counts as overloaded.
+  int64_t GetLoad(NodeId node) const { return loads_.contains(node) ? loads_.at(node) : INT32_MAX; }
+
+  // Returns the least loaded node that `is_allowed`, or kNoNode. `start` rotates the choice among equals.
+  template <typename Predicate>
+  NodeId FindNode(NodeId start, Predicate is_allowed) const {
+    const auto first = order_.lower_bound({order_.begin()->first, start});
+    for (auto entry = first; entry != order_.end() && entry->first == order_.begin()->first; ++entry) {
+      if (is_allowed(entry->second)) return entry->second;
+    }
+    const auto entry = std::ranges::find_if(order_, is_allowed, &std::pair<int64_t, NodeId>::second);
+    return entry == order_.end() ? kNoNode : entry->second;
+  }
+
+  void MoveCopy(NodeId& holder, NodeId target) {
+    AddLoad(std::exchange(holder, target), -1);
+    AddLoad(target, 1);
+  }
+
+ private:
+  void AddLoad(NodeId node, int64_t change) {
+    if (!loads_.contains(node)) return;
+    order_.erase({loads_[node], node});
+    order_.emplace(loads_[node] += change, node);
+  }
+
+  std::map<NodeId, int64_t> loads_;
+  std::set<std::pair<int64_t, NodeId>> order_;
+};
+
+}  // namespace
+
+pb::Schema CreateSchema(const ClusterConfig& config) {
+  pb::Schema schema;
+  schema.set_dimension(config.space.dimension);
+  schema.set_k(config.k);
+  schema.set_metric(static_cast<uint32_t>(config.space.metric));
+  schema.set_window_ms(config.window.count());
+  schema.set_shard_count(config.shard_count > 0 ? config.shard_count
+                                                : std::clamp(32 * config.node_count, 64U,
+                                                             4096 / config.node_count * config.node_count));
+  return schema;
+}
+
+pb::Placement CreatePlacement(const ClusterConfig& config) {
+  pb::Placement placement;
+  const pb::Schema& schema = *placement.mutable_schema() = CreateSchema(config);
+  placement.mutable_primaries()->Resize(static_cast<int>(schema.shard_count()), kNoNode);
+  placement.mutable_backups()->Resize(static_cast<int>(schema.shard_count()), kNoNode);
+  return placement;
+}
+
+void SetLiveMembers(pb::Placement& placement, std::span<const pb::Member> responsive) {
+  std::map<std::string, pb::Member*> members;
+  for (pb::Member& member : *placement.mutable_members()) {
+    member.clear_incarnation();
+    members[member.name()] = &member;
+  }
+  for (const pb::Member& process : responsive) {
+    pb::Member& member =
+        members.contains(process.name()) ? *members[process.name()] : *placement.add_members();
+    const bool is_draining = member.is_draining() && !member.has_retired_incarnation();
+    member = process;
+    member.set_is_draining(is_draining);
+  }
+  const auto member_count =
+      static_cast<uint32_t>(std::ranges::count(placement.members(), false, &pb::Member::is_draining));
+  placement.mutable_schema()->set_copy_count(
+      std::max(placement.schema().copy_count(), std::min(kMaxCopyCount, member_count)));
+}
+
+bool AssignShards(pb::Placement& placement) {
+  const auto node_count = static_cast<NodeId>(placement.members_size());
+  const auto get_member = [&](NodeId node) -> const pb::Member& {
+    return placement.members(static_cast<int>(node));
+  };
+  const auto is_live = [&](NodeId node) { return node < node_count && get_member(node).incarnation() != 0; };
+  std::vector<NodeId> nodes;
+  for (const bool takes_draining : {false, true}) {
+    if (takes_draining && !nodes.empty()) break;
+    for (NodeId node = 0; node < node_count; ++node) {
+      if (is_live(node) && (takes_draining || !get_member(node).is_draining())) nodes.push_back(node);
+    }
+  }
+  const bool has_domains = std::ranges::any_of(nodes, [&](NodeId node) {
+    return get_member(node).failure_domain() != get_member(nodes[0]).failure_domain();
+  });
+  const auto are_separate = [&](NodeId node, NodeId other) {
+    return !is_live(other) ||
+           (has_domains ? get_member(node).failure_domain() != get_member(other).failure_domain()
+                        : node != other);
+  };
+
+  std::vector<NodeId> primaries(placement.primaries().begin(), placement.primaries().end());
+  std::vector<NodeId> backups(placement.backups().begin(), placement.backups().end());
+  for (size_t shard = 0; shard < primaries.size(); ++shard) {
+    if (!is_live(primaries[shard])) std::swap(primaries[shard], backups[shard]);
+    if (backups[shard] == primaries[shard]) backups[shard] = kNoNode;
+  }
+  LoadOrder primary_loads(nodes, primaries);
+  LoadOrder backup_loads(nodes, backups);
+  for (size_t shard = 0; shard < primaries.size(); ++shard) {
+    NodeId& primary = primaries[shard];
+    NodeId& backup = backups[shard];
+    const auto improve = [&](LoadOrder& loads, NodeId& holder, NodeId other, NodeId start) {
+      const NodeId target = loads.FindNode(start, [&](NodeId node) { return are_separate(node, other); });
+      const bool is_better = target != kNoNode && (loads.GetLoad(target) + 1 < loads.GetLoad(holder) ||
+                                                   !are_separate(holder, other));
+      if (is_better) loads.MoveCopy(holder, target);
+      return is_better;
+    };
+    // Backups start from a pseudorandom node, so that many peers share a lost node's shards.
+    const auto backup_start = static_cast<NodeId>(MixBits(shard) % node_count);
+    if (!is_live(backup)) {
+      if (!is_live(primary)) improve(primary_loads, primary, backup, 0);
+      backup = kNoNode;
+      if (!improve(backup_loads, backup, primary, backup_start)) backup = primary;
+    } else if (primary_loads.GetLoad(backup) + 1 < primary_loads.GetLoad(primary) &&
+               primary_loads.GetLoad(backup) == primary_loads.GetLoad(primary_loads.FindNode(0, is_live))) {
+      const NodeId old_primary = primary;
+      primary_loads.MoveCopy(primary, backup);
+      backup_loads.MoveCopy(backup, old_primary);
+    } else if (!improve(primary_loads, primary, backup, 0)) {
+      improve(backup_loads, backup, primary, backup_start);
+    }
+  }
+  const bool has_changed = !std::ranges::equal(primaries, placement.primaries()) ||
+                           !std::ranges::equal(backups, placement.backups());
+  placement.mutable_primaries()->Assign(primaries.begin(), primaries.end());
+  placement.mutable_backups()->Assign(backups.begin(), backups.end());
+  return has_changed;
+}
+
+}  // namespace snapknn

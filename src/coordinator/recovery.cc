@@ -1,0 +1,172 @@
+#include "coordinator/recovery.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <numeric>
+
+#include "base/probe.h"
+#include "coordinator/placement.h"
+
+namespace snapknn {
+
+Task<> Recovery::WaitForNodes() {
+  const Duration failure_time = context_.GetTime();
+  context_.SetPhase("recover", "heartbeats from the nodes that may have failed");
+  co_await context_.changed.WaitUntil([&] {
+    if (context_.IsStopped()) return true;
+    if (!membership_.IsSettled(failure_time)) return false;
+    if (membership_.HasQuorum()) return true;
+    context_.waiting_for = fmt::format(
+        "{} nodes; {} respond",
+        context_.state.topology ? "a majority of the" : std::to_string(context_.config.node_count),
+        membership_.ListResponsiveMembers().size());
+    return false;
+  });
+  if (!context_.IsStopped()) QuarantineFailingNode();
+}
+
+// Failed calls between nodes that all still send heartbeats point to a partial partition.
+void Recovery::QuarantineFailingNode() {
+  constexpr int kMaxScore = 4;
+  const std::vector<StepCaller::FailedLink> links = steps_.TakeFailedLinks();
+  if (links.empty() || membership_.HasFailedNode()) return;
+  std::set<NodeId> sources;
+  std::set<NodeId> destinations;
+  for (const auto& [source, destination] : links) {
+    sources.insert(source);
+    destinations.insert(destination);
+  }
+  for (const NodeId node : destinations) failure_scores_[node] += 2;
+  for (const NodeId node : sources) failure_scores_[node] += destinations.size() > 1 ? 3 : 1;
+  const auto worst =
+      std::ranges::max_element(failure_scores_, {}, [](const auto& entry) { return entry.second; });
+  if (worst->second < kMaxScore) return;
+  membership_.QuarantineNode(worst->first);
+  failure_scores_.clear();
+}
+
+bool Recovery::IsDrained(NodeId node) const {
+  const Topology& topology = context_.GetTopology();
+  const pb::Placement& placement = topology.GetPlacement();
+  const pb::Member& member = topology.GetMember(node);
+  if (!member.is_draining() || member.has_retired_incarnation() || placement.has_next_plan()) return false;
+  const auto has_node = [&](const pb::Plan::Group& group) {
+    return std::ranges::count(group.nodes(), node) > 0;
+  };
+  return std::ranges::count(placement.primaries(), node) == 0 &&
+         std::ranges::count(placement.backups(), node) == 0 &&
+         std::ranges::none_of(placement.plan().groups(), has_node) &&
+         repair_.CountUnderReplicatedSegments() == 0;
+}
+
+bool Recovery::IsPlacementOutdated() {
+  if (are_shards_unbalanced_ || replanner_.HasShardsToMove() || membership_.HasJoiningNode()) return true;
+  for (NodeId node = 0; node < static_cast<NodeId>(context_.GetTopology().GetPlacement().members_size());
+       ++node) {
+    if (IsDrained(node)) return true;
+  }
+  return false;
+}
+
+Task<> Recovery::DrainNode(std::string name) {
+  co_await context_.CommitTransaction([&](Transaction& transaction) {
+    const NodeId node = context_.GetTopology().FindNode(name);
+    if (node == kNoNode) throw Error(ErrorCode::kInvalid, "no node is named '{}'", name);
+    pb::Placement placement = context_.GetTopology().GetPlacement();
+    placement.mutable_members(static_cast<int>(node))->set_is_draining(true);
+    const auto remaining_count = std::ranges::count(placement.members(), false, &pb::Member::is_draining);
+    if (remaining_count < placement.schema().copy_count()) {
+      throw Error(ErrorCode::kInvalid, "draining '{}' would leave {} nodes, but data needs {}", name,
+                  remaining_count, placement.schema().copy_count());
+    }
+    transaction.PutRow(context_.state.placement, 0, std::move(placement));
+    transaction.RunAfterCommit([this] { are_shards_unbalanced_ = true; });
+  });
+}
+
+void Recovery::BuildPlacement(Transaction& transaction) {
+  if (!membership_.HasQuorum()) throw Error(ErrorCode::kTryAgain, "too few nodes respond");
+  const bool is_new = !context_.state.topology;
+  pb::Placement placement = is_new ? CreatePlacement(context_.config) : context_.GetTopology().GetPlacement();
+  placement.set_epoch(placement.epoch() + 1);
+  std::vector<pb::Member> responsive = membership_.ListResponsiveMembers();
+  for (int node = 0; node < placement.members_size(); ++node) {
+    if (!IsDrained(node)) continue;
+    CountProbe("node_retired");
+    pb::Member& member = *placement.mutable_members(node);
+    member.set_retired_incarnation(membership_.GetRecords().at(member.name()).member.incarnation());
+    std::erase_if(responsive, [&](const pb::Member& process) { return process.name() == member.name(); });
+  }
+  SetLiveMembers(placement, responsive);
+  AssignShards(placement);
+  pb::Placement next_placement = placement;
+  are_shards_unbalanced_ = AssignShards(next_placement);
+  if (is_new) {
+    pb::Plan::Group* group = placement.mutable_plan()->add_groups();
+    for (int node = 0; node < placement.members_size(); ++node) group->add_nodes(node);
+    placement.mutable_plan()->set_id(1);
+  } else if (!membership_.HasFailedNode()) {
+    replanner_.MoveShards(transaction, placement);
+  }
+  transaction.PutRow(context_.state.placement, 0, std::move(placement));
+}
+
+Task<> Recovery::StartEpoch() {
+  const bool is_planned = context_.phase != "recover" && replanner_.HasShardsToMove();
+  context_.SetPhase(is_planned ? "replan" : "recover", "the metadata store");
+  co_await context_.CommitTransaction([&](Transaction& transaction) { BuildPlacement(transaction); });
+  steps_.BeginEpoch();
+  if (context_.IsStopped()) steps_.EndEpoch();
+  const std::shared_ptr<const Topology> topology = context_.state.topology;
+  spdlog::info("epoch {} has {} live nodes", topology->GetEpoch(), topology->GetLiveNodes().size());
+
+  context_.waiting_for = "the nodes' segment inventories";
+  co_await repair_.FetchNewInventories(steps_.GetStopToken());
+  context_.waiting_for = "shards to load";
+  pb::StepRequest request;
+  *request.mutable_configure()->mutable_placement() = topology->GetPlacement();
+  for (const pb::Plan* plan : topology->GetPlans()) {
+    *request.mutable_configure()->add_region_maps() = context_.state.segments.Locate(plan->region_map());
+  }
+  const StepResult configuration = co_await steps_.RunStep(std::move(request));
+  context_.SetPhase(is_planned ? "replan" : "rebuild", "partitions to be built");
+  co_await RebuildPartitions(configuration);
+}
+
+Task<> Recovery::RebuildPartitions(const StepResult& configuration) {
+  const std::shared_ptr<const Topology> topology = context_.state.topology;
+  std::map<uint32_t, pb::Partitions> missing;
+  std::vector<NodeId> hot_item_destinations;
+  for (const auto& [node, reply] : configuration.replies) {
+    for (const pb::Partitions& partitions : reply.missing_partitions())
+      missing[partitions.shard()].MergeFrom(partitions);
+    if (reply.is_missing_hot_items()) hot_item_destinations.push_back(node);
+  }
+  const auto shards_per_step = static_cast<int>(GetShardsPerStep(context_, *topology->GetPlans().front()));
+  while (!missing.empty() || !hot_item_destinations.empty()) {
+    std::map<NodeId, pb::StepRequest> sends;
+    pb::StepRequest install;
+    install.mutable_install_partitions()->set_has_hot_items(true);
+    if (!hot_item_destinations.empty() && context_.state.head.totals().hot_item_count() > 0) {
+      CountProbe("hot_items_rebuilt");
+      for (const NodeId node : topology->GetLiveNodes()) {
+        sends[node].mutable_send_partitions()->mutable_hot_item_destinations()->Assign(
+            hot_item_destinations.begin(), hot_item_destinations.end());
+      }
+    }
+    hot_item_destinations.clear();
+    std::erase_if(missing, [&](const auto& entry) {
+      pb::StepRequest::SendPartitions& send =
+          *sends[topology->GetPrimary(entry.first)].mutable_send_partitions();
+      if (send.partitions_size() >= shards_per_step) return false;
+      *send.add_partitions() = entry.second;
+      install.mutable_install_partitions()->add_shards(entry.first);
+      return true;
+    });
+    co_await steps_.RunStep(std::move(sends));
+    co_await steps_.RunStep(std::move(install));
+  }
+}
+
+}  // namespace snapknn

@@ -1,0 +1,40 @@
+// Starts an epoch: commits a placement, and brings every live node to the newest committed round under it.
+#pragma once
+
+#include "coordinator/replanner.h"
+#include "coordinator/segment_repair.h"
+
+namespace snapknn {
+
+class Recovery {
+ public:
+  Recovery(CoordinatorContext& context, Membership& membership, StepCaller& steps, SegmentRepair& repair,
+           Replanner& replanner)
+      : context_(context), membership_(membership), steps_(steps), repair_(repair), replanner_(replanner) {}
+
+  // Waits until it is known which nodes survived whatever ended the last epoch, and until they are a quorum.
+  Task<> WaitForNodes();
+  Task<> StartEpoch();
+
+  // Returns whether a new placement would improve on the current one.
+  bool IsPlacementOutdated();
+  // Throws Error(kInvalid) for an unknown node, or if too few would remain.
+  Task<> DrainNode(std::string name);
+  void RecordSuccessfulRound() { failure_scores_.clear(); }
+
+ private:
+  void QuarantineFailingNode();
+  void BuildPlacement(Transaction& transaction);
+  bool IsDrained(NodeId node) const;
+  Task<> RebuildPartitions(const StepResult& configuration);
+
+  CoordinatorContext& context_;
+  Membership& membership_;
+  StepCaller& steps_;
+  SegmentRepair& repair_;
+  Replanner& replanner_;
+  bool are_shards_unbalanced_ = false;
+  std::map<NodeId, int> failure_scores_;  // Since the last successful round.
+};
+
+}  // namespace snapknn

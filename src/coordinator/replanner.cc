@@ -1,0 +1,182 @@
+#include "coordinator/replanner.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "engine/rows.h"
+#include "partition/planner.h"
+
+namespace snapknn {
+namespace {
+
+constexpr uint64_t kItemGrowthFactor = 4;
+constexpr uint64_t kBallGrowthFactor = 16;
+constexpr double kMaxSkew = 2;
+
+uint64_t GetBallCount(const pb::Head& head) {
+  return head.totals().user_count() - head.pending_search_count();
+}
+
+}  // namespace
+
+uint32_t GetShardsPerStep(const CoordinatorContext& context, const pb::Plan& plan) {
+  const pb::Head& head = context.state.head;
+  const double row_count =
+      head.totals().item_count() + static_cast<double>(GetBallCount(head)) * plan.groups_size();
+  const double shard_count = context.GetTopology().GetShardCount();
+  const double shard_bytes =
+      1 + row_count * (sizeof(float) * context.config.space.dimension + 8) / shard_count;
+  return static_cast<uint32_t>(
+      std::clamp(context.tuning.rebuild_bytes_per_node / shard_bytes, 1.0, shard_count));
+}
+
+void Replanner::RecordRound(const StepResult& match, uint64_t new_item_count) {
+  new_item_count_ += new_item_count;
+  for (const auto& [node, reply] : match.replies) {
+    matched_pair_counts_[node] += static_cast<double>(reply.counters().record().scanned_pair_count());
+  }
+}
+
+std::vector<NodeId> Replanner::ListEligibleNodes() const {
+  const Topology& topology = context_.GetTopology();
+  std::vector<NodeId> nodes = topology.GetLiveNodes();
+  std::erase_if(nodes, [&](NodeId node) { return topology.GetMember(node).is_draining(); });
+  return nodes.empty() ? topology.GetLiveNodes() : nodes;
+}
+
+bool Replanner::IsOutgrown(uint64_t item_count, uint64_t ball_count) const {
+  const pb::Plan& plan = context_.GetTopology().GetPlacement().plan();
+  const uint64_t min_count = context_.tuning.min_replan_count;
+  return item_count >= min_count &&
+         (item_count >= kItemGrowthFactor * plan.item_count() ||
+          (ball_count >= min_count && ball_count >= kBallGrowthFactor * plan.ball_count()));
+}
+
+bool Replanner::HasWrongNodes() const {
+  const Topology& topology = context_.GetTopology();
+  std::set<NodeId> unused_nodes;
+  for (const NodeId node : ListEligibleNodes()) unused_nodes.insert(node);
+  for (const pb::Plan::Group& group : topology.GetPlacement().plan().groups()) {
+    for (const NodeId node : group.nodes()) {
+      if (unused_nodes.erase(node) > 0) continue;
+      if (topology.GetMember(node).is_draining() || membership_.IsLongDown(node)) return true;
+    }
+  }
+  return !unused_nodes.empty();
+}
+
+// Drift shows as uneven work. Half a turnover between replans bounds their cost if the skew is inherent.
+bool Replanner::HasDrifted() const {
+  if (new_item_count_ <
+      std::max(context_.state.head.totals().item_count() / 2, context_.tuning.min_replan_count)) {
+    return false;
+  }
+  double total = 0;
+  double maximum = 0;
+  for (const auto& [node, pair_count] : matched_pair_counts_) {
+    total += pair_count;
+    maximum = std::max(maximum, pair_count);
+  }
+  return maximum * static_cast<double>(matched_pair_counts_.size()) > kMaxSkew * total;
+}
+
+bool Replanner::IsPlanDue() const {
+  const pb::Head& head = context_.state.head;
+  return !IsBusy() && (is_requested_ || IsOutgrown(head.totals().item_count(), GetBallCount(head)) ||
+                       HasWrongNodes() || HasDrifted());
+}
+
+Task<Replanner::Sample> Replanner::TakeSample() {
+  Sample sample{ListEligibleNodes(), context_.state.head.totals().item_count(),
+                GetBallCount(context_.state.head)};
+  const SampleSizes sizes = GetSampleSizes(context_.config.space, sample.nodes.size());
+  pb::StepRequest request;
+  request.mutable_sample()->set_item_share(static_cast<double>(sizes.item_count) /
+                                           std::max<uint64_t>(sample.item_count, 1));
+  request.mutable_sample()->set_ball_share(static_cast<double>(sizes.ball_count) /
+                                           std::max<uint64_t>(sample.ball_count, 1));
+  sample.step = co_await steps_.RunStep(request);
+  is_requested_ = false;
+  new_item_count_ = 0;
+  matched_pair_counts_.clear();
+  co_return sample;
+}
+
+Task<> Replanner::ComputePlan(Sample sample) {
+  is_computing_ = true;
+  PlannerInput input{.space = context_.config.space,
+                     .node_count = static_cast<uint32_t>(sample.nodes.size()),
+                     .region_count = context_.config.region_count,
+                     .item_count = sample.item_count,
+                     .user_count = context_.state.head.totals().user_count(),
+                     .seed = context_.GetTopology().GetEpoch()};
+  std::vector<uint32_t> group_sizes;
+  std::vector<Section> sections(1);
+  // The job stays out of the compute pool's queue, where it would delay this node's steps.
+  co_await RunJob(context_.runtime, Pool::kStorage, [&] {
+    ItemRows items;
+    BallRows balls;
+    for (const auto& [node, reply] : std::exchange(sample.step.replies, {})) {
+      items.AddParcel(reply.item_sample());
+      balls.AddParcel(reply.ball_sample());
+    }
+    input.item_sample = items.vectors;
+    input.ball_sample = ViewBalls(balls);
+    PlannerOutput output = CreatePlan(input, context_.runtime.GetParallelRunner());
+    group_sizes = std::move(output.group_sizes);
+    sections[0].contents = output.regions.Serialize();
+  });
+
+  pb::Plan plan;
+  plan.set_item_count(sample.item_count);
+  plan.set_ball_count(sample.ball_count);
+  for (auto node = sample.nodes.begin(); const uint32_t group_size : group_sizes) {
+    plan.add_groups()->mutable_nodes()->Assign(node, node + group_size);
+    node += group_size;
+  }
+  Result<pb::StoredSegment> stored = pb::StoredSegment();
+  if (group_sizes.size() > 1) {
+    stored = co_await CatchError(
+        context_.segment_client.WriteSegment(context_.state.head.segment_epoch(), std::move(sections),
+                                             Durability::kLiveNodes, context_.stop.get_token()));
+  }
+  if (stored.IsOk()) {
+    spdlog::info("planned {} regions on {} nodes for {} items and {} balls", group_sizes.size(),
+                 sample.nodes.size(), sample.item_count, sample.ball_count);
+    new_plan_.emplace(std::move(plan), std::move(stored.GetValue()));
+  } else {
+    spdlog::warn("cannot store the plan: {}", stored.GetError().what());
+    co_await SleepFor(context_.runtime, context_.config.failure_timeout, context_.stop.get_token());
+  }
+  is_computing_ = false;
+  context_.changed.NotifyAll();
+}
+
+void Replanner::MoveShards(Transaction& transaction, pb::Placement& placement) {
+  if (new_plan_) {
+    auto [plan, stored] = *std::exchange(new_plan_, std::nullopt);
+    if (stored.has_segment()) *plan.mutable_region_map() = transaction.AdoptSegment(stored);
+    // One region on the same nodes is the same plan, whatever the data.
+    const bool is_same = plan.groups_size() == 1 && placement.plan().groups_size() == 1 &&
+                         std::ranges::equal(plan.groups(0).nodes(), placement.plan().groups(0).nodes());
+    plan.set_id(placement.plan().id() + (is_same ? 0 : 1));
+    *(is_same ? placement.mutable_plan() : placement.mutable_next_plan()) = std::move(plan);
+  }
+  if (!placement.has_next_plan()) return;
+  const uint64_t moved_count =
+      placement.moved_shard_count() + uint64_t{GetShardsPerStep(context_, placement.next_plan())} *
+                                          context_.GetTopology().GetLiveNodes().size();
+  if (moved_count < placement.schema().shard_count()) {
+    CountProbe("partial_plan_move");
+    placement.set_moved_shard_count(moved_count);
+    return;
+  }
+  CountProbe("replan");
+  placement.mutable_plan()->Swap(placement.mutable_next_plan());
+  placement.clear_next_plan();
+  placement.clear_moved_shard_count();
+}
+
+}  // namespace snapknn

@@ -1,0 +1,58 @@
+// Decides when the regions need a new plan, computes it in the background, and moves the shards to it.
+#pragma once
+
+#include "coordinator/membership.h"
+#include "coordinator/step_caller.h"
+
+namespace snapknn {
+
+// Returns how many shards' partitions one node sends in one step.
+uint32_t GetShardsPerStep(const CoordinatorContext& context, const pb::Plan& plan);
+
+class Replanner {
+ public:
+  struct Sample {
+    std::vector<NodeId> nodes;
+    uint64_t item_count;
+    uint64_t ball_count;
+    StepResult step;
+  };
+
+  Replanner(CoordinatorContext& context, const Membership& membership, StepCaller& steps)
+      : context_(context), membership_(membership), steps_(steps) {}
+
+  void RequestPlan() { is_requested_ = true; }
+  void RecordRound(const StepResult& match, uint64_t new_item_count);
+
+  // Returns whether the data has outgrown the sample that the plan was made from.
+  bool IsOutgrown(uint64_t item_count, uint64_t ball_count) const;
+  bool IsPlanDue() const;
+  // Returns whether a plan is being computed or moved to.
+  bool IsBusy() const { return is_computing_ || HasShardsToMove(); }
+  bool HasShardsToMove() const { return new_plan_ || context_.GetTopology().GetPlacement().has_next_plan(); }
+
+  // Runs between rounds.
+  Task<Sample> TakeSample();
+  // Runs beside the rounds.
+  Task<> ComputePlan(Sample sample);
+  // Moves the next few shards to the new plan.
+  void MoveShards(Transaction& transaction, pb::Placement& placement);
+
+ private:
+  std::vector<NodeId> ListEligibleNodes() const;
+  bool HasWrongNodes() const;
+  bool HasDrifted() const;
+
+  CoordinatorContext& context_;
+  const Membership& membership_;
+  StepCaller& steps_;
+  bool is_requested_ = false;
+  bool is_computing_ = false;
+  std::optional<std::pair<pb::Plan, pb::StoredSegment>> new_plan_;
+
+  // Since the last sample.
+  uint64_t new_item_count_ = 0;
+  std::map<NodeId, double> matched_pair_counts_;
+};
+
+}  // namespace snapknn

@@ -1,0 +1,69 @@
+// A node's connection to whichever node is the coordinator: heartbeats, the read lease, and calls.
+#pragma once
+
+#include "engine/engine.h"
+#include "node/node.h"
+#include "node/revision_file.h"
+
+namespace snapknn {
+
+class CoordinatorLink {
+ public:
+  CoordinatorLink(const NodeOptions& options, NodeEnvironment environment, Rpc& rpc, Engine& engine,
+                  SegmentStore& store, RevisionFile& revision_file);
+
+  // Never returns. Throws Error(kInvalid) if the coordinator rejects this node for good.
+  Task<> RunHeartbeats();
+  // Gives up the lease and asks the coordinator to continue without this node.
+  Task<> Leave();
+
+  void SetAddress(const std::string& address);
+  // Returns whether the last heartbeat was answered.
+  bool IsConnected() const { return is_connected_; }
+  // Notified when the address or IsConnected changes.
+  Signal& GetChangeSignal() { return changed_; }
+  const std::string& GetLastFailure() const { return last_failure_; }
+
+  bool HasLease() const { return runtime_.GetMonotonicTime() < lease_end_; }
+  // Returns whether no snapshot newer than the engine's can have been published.
+  bool IsPublicationCurrent() const { return HasLease() && !engine_.HasPreparedSnapshot(); }
+
+  // Calls back with true once the engine has observed every publication that preceded this call, or with
+  // false if the coordinator does not answer. Callbacks run in order, and concurrent calls share a heartbeat.
+  void RefreshPublication(std::function<void(bool)> callback);
+
+  // Error(kTryAgain) means that the coordinator did not act; Error(kUnreachable) that it may have.
+  template <typename Reply>
+  Task<Reply> Call(Method method, const google::protobuf::MessageLite& request, CallOptions options) {
+    co_return ParseMessage<Reply>(co_await CallBytes(method, request, std::move(options)));
+  }
+
+ private:
+  Task<std::string> CallBytes(Method method, const google::protobuf::MessageLite& request,
+                              CallOptions options);
+  pb::HeartbeatRequest CreateHeartbeat();
+  Task<> SendHeartbeat();
+
+  Runtime& runtime_;
+  Transport& transport_;
+  Rpc& rpc_;
+  Engine& engine_;
+  SegmentStore& store_;
+  RevisionFile& revision_file_;
+  const Duration failure_timeout_;
+  pb::HeartbeatRequest heartbeat_;
+  Duration usage_time_ = -1h;
+
+  std::string address_;
+  std::stop_source address_stop_;  // Cancels the calls to a former coordinator.
+  bool is_connected_ = false;
+  std::string last_failure_ = "no coordinator is known yet";
+  Duration last_reply_time_;
+  Duration interval_;
+  Duration lease_end_ = Duration::min();
+  std::vector<std::function<void(bool)>> refresh_callbacks_;
+  Signal heartbeat_due_;
+  Signal changed_;
+};
+
+}  // namespace snapknn

@@ -1,0 +1,114 @@
+#include "node/election.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/probe.h"
+
+namespace snapknn {
+
+template <typename Request, typename Reply>
+void Election::ServeMethod(Method method, Task<Reply> (Coordinator::*handler)(Request)) {
+  dependencies_.rpc.Serve<Request>(method, [this, handler](Request request) -> Task<Reply> {
+    const std::shared_ptr<Coordinator> coordinator = GetCoordinator();
+    co_return co_await (*coordinator.*handler)(std::move(request));
+  });
+}
+
+Election::Election(CoordinatorDependencies dependencies, CoordinatorLink& link,
+                   const RevisionFile& revision_file)
+    : dependencies_(dependencies), link_(link), revision_file_(revision_file) {
+  dependencies_.rpc.ServeInline(Method::kHeartbeat, [this](const std::string& request) {
+    return GetCoordinator()->HandleHeartbeat(ParseMessage<pb::HeartbeatRequest>(request)).SerializeAsString();
+  });
+  ServeMethod(Method::kCommitWrites, &Coordinator::CommitWrites);
+  ServeMethod(Method::kGetChain, &Coordinator::GetChain);
+  ServeMethod(Method::kTakeSnapshot, &Coordinator::TakeCutoff);
+  ServeMethod(Method::kGetRecord, &Coordinator::GetRecord);
+  ServeMethod(Method::kGetStatus, &Coordinator::GetStatus);
+  ServeMethod(Method::kAdminister, &Coordinator::RunAdminAction);
+}
+
+std::shared_ptr<Coordinator> Election::GetCoordinator() const {
+  if (!coordinator_)
+    throw Error(ErrorCode::kTryAgain, "{} is not the coordinator", dependencies_.rpc.GetOwnAddress());
+  return coordinator_;
+}
+
+Task<> Election::RunElections() {
+  Runtime& runtime = dependencies_.runtime;
+  const Duration period =
+      dependencies_.config.failure_timeout / (dependencies_.config.node_count > 128 ? 5 : 30);
+  while (!has_resigned_) {
+    co_await link_.GetChangeSignal().WaitUntil([&] { return !link_.IsConnected(); });
+    const std::optional<Error> error = co_await CatchError(WatchHead());
+    if (error && error->GetCode() == ErrorCode::kInvalid) throw Error(*error);
+    if (error) spdlog::warn("{}", error->what());
+    co_await SleepFor(runtime,
+                      (error ? 4 : 1) * (period / 2 + Duration(runtime.GetRandom() % period.count())));
+  }
+}
+
+bool Election::IsRolledBack(const pb::Head& head) const {
+  const pb::Revision& seen = revision_file_.GetRevision();
+  return seen.sequence() > 0 &&
+         (head.revision().cluster_id() != seen.cluster_id() || head.revision().sequence() < seen.sequence());
+}
+
+Task<> Election::WatchHead() {
+  Runtime& runtime = dependencies_.runtime;
+  std::string bytes = co_await dependencies_.metadata.ReadHead();
+  const auto head = ParseMessage<pb::Head>(bytes);
+  if (!bytes.empty() && head.format_version() != kMetadataFormatVersion) {
+    throw Error(ErrorCode::kInvalid, "the metadata has format version {}, but this release reads version {}",
+                head.format_version(), kMetadataFormatVersion);
+  }
+  if (bytes != head_bytes_) {
+    head_bytes_ = std::move(bytes);
+    head_time_ = runtime.GetMonotonicTime();
+  }
+  if (!head.coordinator_address().empty() && !link_.IsConnected())
+    link_.SetAddress(head.coordinator_address());
+
+  // The read may be stale. The compare-and-swap succeeds only if the head was current all along.
+  const bool is_vacant =
+      head_bytes_->empty() || head.has_resigned() ||
+      runtime.GetMonotonicTime() - head_time_ >= std::chrono::milliseconds(head.failure_timeout_ms());
+  if (!is_vacant || has_resigned_) co_return;
+  if (IsRolledBack(head)) {
+    CountProbe("rolled_back_head_refused");
+    throw Error(ErrorCode::kStorage, "the metadata has transaction {}, but this node has seen transaction {}",
+                head.revision().sequence(), revision_file_.GetRevision().sequence());
+  }
+  co_await TakeOver(head);
+}
+
+Task<> Election::TakeOver(pb::Head head) {
+  Runtime& runtime = dependencies_.runtime;
+  const Duration failure_timeout = dependencies_.config.failure_timeout;
+  // Leases may date from before the previous coordinator, if its term was short.
+  const Duration previous_timeout =
+      std::max<Duration>(failure_timeout, std::chrono::milliseconds(head.failure_timeout_ms()));
+  if (head_bytes_->empty()) head.mutable_revision()->set_cluster_id(runtime.GetRandom());
+  head.set_format_version(kMetadataFormatVersion);
+  head.set_renewal_count(head.renewal_count() + 1);
+  head.set_coordinator_address(dependencies_.rpc.GetOwnAddress());
+  head.set_failure_timeout_ms(failure_timeout / 1ms);
+  head.set_has_resigned(false);
+  const MetadataTransaction transaction{*head_bytes_, head.SerializeAsString()};
+  if (co_await dependencies_.metadata.CompareAndSwap(transaction) != transaction.new_head) co_return;
+
+  const auto coordinator = coordinator_ = std::make_shared<Coordinator>(dependencies_, transaction.new_head);
+  link_.SetAddress(head.coordinator_address());
+  co_await (has_resigned_ ? coordinator->Resign() : coordinator->RunTerm(previous_timeout));
+  coordinator_.reset();
+  spdlog::info("no longer the coordinator");
+  // Another node gets the first chance.
+  co_await SleepFor(runtime, failure_timeout / 6);
+}
+
+Task<> Election::Resign() {
+  has_resigned_ = true;
+  if (const std::shared_ptr<Coordinator> coordinator = coordinator_) co_await coordinator->Resign();
+}
+
+}  // namespace snapknn

@@ -1,0 +1,37 @@
+// Finds the coordinator in the metadata, and takes over when its lease has lapsed.
+#pragma once
+
+#include "coordinator/coordinator.h"
+#include "node/coordinator_link.h"
+
+namespace snapknn {
+
+// Serves the coordinator's methods while this node holds that role.
+class Election {
+ public:
+  Election(CoordinatorDependencies dependencies, CoordinatorLink& link, const RevisionFile& revision_file);
+
+  // Returns after Resign. Throws Error(kInvalid) if this node can never work with the metadata.
+  Task<> RunElections();
+  Task<> Resign();
+
+ private:
+  template <typename Request, typename Reply>
+  void ServeMethod(Method method, Task<Reply> (Coordinator::*handler)(Request));
+  std::shared_ptr<Coordinator> GetCoordinator() const;
+
+  Task<> WatchHead();
+  bool IsRolledBack(const pb::Head& head) const;
+  Task<> TakeOver(pb::Head head);
+
+  CoordinatorDependencies dependencies_;
+  CoordinatorLink& link_;
+  const RevisionFile& revision_file_;
+  std::shared_ptr<Coordinator> coordinator_;
+  bool has_resigned_ = false;
+  // The last head that was read, and when it was first read.
+  std::optional<std::string> head_bytes_;
+  Duration head_time_{};
+};
+
+}  // namespace snapknn

@@ -1,0 +1,63 @@
+#include "node/lookup_service.h"
+
+namespace snapknn {
+
+std::optional<Error> LookupService::ValidateRequest(const LookupRequest& request) const {
+  if (request.count > k_)
+    return Error(ErrorCode::kInvalid, "COUNT is {}, but must be from 1 to k = {}", request.count, k_);
+  if (request.user_ids.size() > kMaxLookupUsers) {
+    return Error(ErrorCode::kInvalid, "USERS has {} IDs, but the limit is {}", request.user_ids.size(),
+                 kMaxLookupUsers);
+  }
+  const size_t reply_bytes = request.user_ids.size() * request.count * (request.with_scores ? 16 : 8);
+  if (reply_bytes > kMaxLookupReplyBytes) {
+    return Error(ErrorCode::kInvalid, "{} USERS with COUNT {} need a reply of {} bytes, but the limit is {}",
+                 request.user_ids.size(), request.count, reply_bytes, kMaxLookupReplyBytes);
+  }
+  return std::nullopt;
+}
+
+bool LookupService::IsSnapshotKnown(const LookupRequest& request) const {
+  const auto& snapshots = engine_.GetPublication().snapshots();
+  return !snapshots.empty() && snapshots.rbegin()->snapshot() >= request.snapshot;
+}
+
+void LookupService::StartLookup(LookupRequest request, Callback<LookupReply> callback) {
+  if (request.count == 0) request.count = k_;
+  if (std::optional<Error> error = ValidateRequest(request)) return callback(*std::move(error));
+  const bool is_latest = request.mode == LookupRequest::Mode::kLatest;
+  size_t& waiting_count = waiting_counts_[static_cast<size_t>(request.mode)];
+  if (waiting_count == 0 && ((!is_latest && IsSnapshotKnown(request)) || link_.IsPublicationCurrent())) {
+    return AnswerRequest(std::move(request), std::move(callback));
+  }
+  ++waiting_count;
+  link_.RefreshPublication([this, is_latest, &waiting_count, request = std::move(request),
+                            callback = std::move(callback)](bool is_refreshed) mutable {
+    --waiting_count;
+    if (is_latest && !is_refreshed && !link_.IsPublicationCurrent()) {
+      return callback(
+          Error(ErrorCode::kTryAgain, "the newest snapshot is unknown: {}", link_.GetLastFailure()));
+    }
+    AnswerRequest(std::move(request), std::move(callback));
+  });
+}
+
+void LookupService::AnswerRequest(LookupRequest request, Callback<LookupReply> callback) {
+  if (!IsSnapshotKnown(request)) {
+    return callback(
+        Error(ErrorCode::kTryAgain, "snapshot {} is not known to be published", request.snapshot));
+  }
+  const auto& snapshots = engine_.GetPublication().snapshots();
+  if (request.mode != LookupRequest::Mode::kExactSnapshot) {
+    return fetcher_.FetchLists(std::move(request), *snapshots.rbegin(), std::move(callback));
+  }
+  const auto snapshot = std::ranges::find(snapshots, request.snapshot, &pb::ReadableSnapshot::snapshot);
+  if (snapshot == snapshots.end()) {
+    return callback(Error(ErrorCode::kGone,
+                          "snapshot {} is no longer retained; the oldest readable one is {}",
+                          request.snapshot, snapshots[0].snapshot()));
+  }
+  fetcher_.FetchLists(std::move(request), *snapshot, std::move(callback));
+}
+
+}  // namespace snapknn

@@ -1,0 +1,30 @@
+// Chooses the snapshot that answers a lookup.
+#pragma once
+
+#include "node/coordinator_link.h"
+#include "node/list_fetcher.h"
+
+namespace snapknn {
+
+class LookupService {
+ public:
+  LookupService(uint32_t k, Engine& engine, CoordinatorLink& link, ListFetcher& fetcher)
+      : k_(k), engine_(engine), link_(link), fetcher_(fetcher) {}
+
+  void StartLookup(LookupRequest request, Callback<LookupReply> callback);
+
+ private:
+  std::optional<Error> ValidateRequest(const LookupRequest& request) const;
+  // Returns whether the node knows of a snapshot at least as new as request.snapshot.
+  bool IsSnapshotKnown(const LookupRequest& request) const;
+  void AnswerRequest(LookupRequest request, Callback<LookupReply> callback);
+
+  const uint32_t k_;
+  Engine& engine_;
+  CoordinatorLink& link_;
+  ListFetcher& fetcher_;
+  // The lookups of each mode that wait for the coordinator. Later ones must not overtake them.
+  std::array<size_t, 3> waiting_counts_{};
+};
+
+}  // namespace snapknn

@@ -1,0 +1,191 @@
+#include "node/node.h"
+
+#include "node/election.h"
+#include "node/lookup_service.h"
+#include "node/write_batcher.h"
+
+namespace snapknn {
+namespace {
+
+Duration ConvertTimeout(uint64_t timeout_ms) {
+  constexpr uint64_t kMaxTimeoutMs = uint64_t{1} << 40;
+  return std::chrono::milliseconds(timeout_ms == 0 ? kMaxTimeoutMs : std::min(timeout_ms, kMaxTimeoutMs));
+}
+
+class ClusterNode : public Node {
+ public:
+  ClusterNode(NodeOptions options, NodeEnvironment environment)
+      : options_(std::move(options)), environment_(environment) {
+    rpc_.Serve<pb::StepRequest>(
+        Method::kRunStep, [this](pb::StepRequest request) { return engine_.RunStep(std::move(request)); });
+    rpc_.ServeInline(Method::kInspect, [this](const std::string& request) {
+      return engine_.InspectId(ParseMessage<pb::InspectRequest>(request)).SerializeAsString();
+    });
+    SpawnTask(runtime_, [this]() -> Task<> {
+      co_await revision_file_.LoadRevision();
+      SpawnTask(runtime_, [this] { return election_.RunElections(); });
+      SpawnTask(runtime_, [this] { return store_.RunScrubber(options_.tuning); });
+      co_await link_.RunHeartbeats();
+    });
+  }
+
+  const ClusterConfig& GetConfig() const override { return options_.config; }
+  bool IsReady() const override { return link_.HasLease() && engine_.IsConfigured(); }
+
+  void StartWrite(pb::WriteRequest request, Callback<uint64_t> callback) override {
+    writes_.StartWrite(std::move(request), std::move(callback));
+  }
+
+  void StartLookup(LookupRequest request, Callback<LookupReply> callback) override {
+    lookups_.StartLookup(std::move(request), std::move(callback));
+  }
+
+  Task<pb::SnapshotRecord> TakeSnapshot(pb::SnapshotRequest request) override {
+    const Duration deadline = runtime_.GetMonotonicTime() + ConvertTimeout(request.timeout_ms());
+    const pb::SnapshotRecord cutoff = co_await RetryCall<pb::SnapshotRecord>(deadline, [&] {
+      return link_.Call<pb::SnapshotRecord>(Method::kTakeSnapshot, request, {GetCallTimeout(deadline)});
+    });
+    pb::RecordRequest record_request;
+    record_request.set_snapshot(cutoff.snapshot());
+    co_return co_await WaitForRecord(record_request, deadline);
+  }
+
+  Task<pb::SnapshotRecord> GetRecord(pb::RecordRequest request) override {
+    if (request.has_position()) {
+      co_return co_await WaitForRecord(request,
+                                       runtime_.GetMonotonicTime() + ConvertTimeout(request.timeout_ms()));
+    }
+    request.clear_timeout_ms();
+    co_return co_await CallOnce(
+        link_.Call<pb::SnapshotRecord>(Method::kGetRecord, request, {failure_timeout_}));
+  }
+
+  Task<pb::ClusterStatus> GetStatus() override {
+    co_return co_await CallOnce(
+        link_.Call<pb::ClusterStatus>(Method::kGetStatus, pb::Empty(), {failure_timeout_}));
+  }
+
+  pb::RoutingTable GetRoutingTable() const override {
+    pb::RoutingTable table;
+    const Topology* topology = engine_.GetTopology().get();
+    if (topology == nullptr) return table;
+    table.set_epoch(topology->GetEpoch());
+    const std::vector<NodeId>& nodes = topology->GetLiveNodes();
+    for (const NodeId node : nodes) table.add_endpoints(topology->GetMember(node).endpoint());
+    for (uint32_t shard = 0; shard < topology->GetShardCount(); ++shard) {
+      pb::RoutingTable::Shard* entry = table.add_shards();
+      const auto add_node = [&](NodeId node) {
+        entry->add_endpoint_indices(std::ranges::lower_bound(nodes, node) - nodes.begin());
+      };
+      add_node(topology->GetPrimary(shard));
+      if (topology->GetBackup(shard) != topology->GetPrimary(shard)) add_node(topology->GetBackup(shard));
+    }
+    return table;
+  }
+
+  Task<pb::InspectReply> InspectId(pb::InspectRequest request) override {
+    const auto inspect = [&]() -> Task<pb::InspectReply> {
+      const std::shared_ptr<const Topology> topology = engine_.GetTopology();
+      if (!topology) throw Error(ErrorCode::kTryAgain, "this node has not joined the cluster yet");
+      const NodeId primary = topology->GetPrimary(topology->GetShard(request.item_id() | request.user_id()));
+      co_return co_await rpc_.Call<pb::InspectReply>(topology->GetAddress(primary), Method::kInspect, request,
+                                                     {failure_timeout_});
+    };
+    // The primary must have applied every round that was committed before this call.
+    const auto refresh = [&](const Callback<bool>& callback) { link_.RefreshPublication(callback); };
+    co_await AwaitCallback<bool>(runtime_, refresh);
+    request.set_min_round(engine_.GetPublication().round().number());
+    co_return co_await RetryCall<pb::InspectReply>(runtime_.GetMonotonicTime() + failure_timeout_, inspect);
+  }
+
+  Task<pb::ExportReply> ExportShard(pb::ExportRequest request) override {
+    return CallOnce(engine_.ExportShard(std::move(request)));
+  }
+
+  Task<> RunAdminAction(pb::AdminRequest request) override {
+    co_await CallOnce(link_.Call<pb::Empty>(Method::kAdminister, request, {failure_timeout_}));
+  }
+
+  Task<> Stop() override {
+    co_await writes_.Close(failure_timeout_);
+    co_await link_.Leave();
+    // The resignation waits for the metadata store, which may be stopping too.
+    const auto resigned = std::make_shared<std::stop_source>();
+    SpawnTask(runtime_, [this, resigned]() -> Task<> {
+      co_await election_.Resign();
+      resigned->request_stop();
+    });
+    co_await SleepFor(runtime_, 1s, resigned->get_token());
+  }
+
+ private:
+  // Translates the internal error codes.
+  template <typename Reply>
+  static Task<Reply> CallOnce(Task<Reply> call) {
+    Result<Reply> result = co_await CatchError(std::move(call));
+    if (!result.IsOk() && result.GetError().GetCode() >= ErrorCode::kUnreachable) {
+      throw Error(ErrorCode::kTryAgain, "{}", result.GetError().what());
+    }
+    co_return std::move(result.GetValue());
+  }
+
+  template <typename Reply>
+  Task<Reply> RetryCall(Duration deadline, std::function<Task<Reply>()> call) {
+    for (Duration delay = 1ms;; delay = std::min(2 * delay, failure_timeout_ / 30)) {
+      Result<Reply> result = co_await CatchError(CallOnce(call()));
+      if (result.IsOk() || result.GetError().GetCode() != ErrorCode::kTryAgain ||
+          runtime_.GetMonotonicTime() + delay >= deadline) {
+        co_return std::move(result.GetValue());
+      }
+      co_await SleepFor(runtime_, delay);
+    }
+  }
+
+  Duration GetCallTimeout(Duration deadline) const {
+    return std::clamp(deadline - runtime_.GetMonotonicTime(), failure_timeout_ / 3, 3 * failure_timeout_);
+  }
+
+  // Waits at the coordinator in short calls, so that the wait continues through a failover.
+  Task<pb::SnapshotRecord> WaitForRecord(pb::RecordRequest request, Duration deadline) {
+    co_return co_await RetryCall<pb::SnapshotRecord>(deadline, [&] {
+      const Duration wait =
+          std::clamp<Duration>(deadline - runtime_.GetMonotonicTime(), 0s, 10 * failure_timeout_);
+      request.set_timeout_ms(std::chrono::ceil<std::chrono::milliseconds>(wait).count());
+      return link_.Call<pb::SnapshotRecord>(Method::kGetRecord, request, {wait + failure_timeout_ / 3});
+    });
+  }
+
+  const NodeOptions options_;
+  const NodeEnvironment environment_;
+  Runtime& runtime_ = environment_.runtime;
+  const Duration failure_timeout_ = options_.config.failure_timeout;
+
+  Rpc rpc_{runtime_, environment_.transport, options_.peer_address, failure_timeout_};
+  SegmentStore store_{runtime_, environment_.file_system, rpc_};
+  SegmentClient segments_{runtime_, rpc_, store_, failure_timeout_};
+  RevisionFile revision_file_{runtime_, environment_.file_system};
+  Engine engine_{{runtime_, environment_.transport, rpc_, segments_,
+                  [this](pb::ChainRequest request, std::stop_token stop) -> Task<pb::Chain> {
+                    co_return co_await link_.Call<pb::Chain>(Method::kGetChain, request,
+                                                             {3 * failure_timeout_, stop});
+                  }},
+                 options_.name,
+                 options_.config,
+                 options_.tuning};
+  CoordinatorLink link_{options_, environment_, rpc_, engine_, store_, revision_file_};
+  Election election_{{runtime_, rpc_, segments_, environment_.metadata, options_.config, options_.tuning},
+                     link_,
+                     revision_file_};
+  WriteBatcher writes_{runtime_, options_.config, segments_, engine_, link_};
+  ListFetcher fetcher_{runtime_, environment_.transport, rpc_, engine_, options_.config};
+  LookupService lookups_{options_.config.k, engine_, link_, fetcher_};
+};
+
+}  // namespace
+
+std::unique_ptr<Node> StartNode(NodeOptions options, NodeEnvironment environment) {
+  ValidateConfig(options.config);
+  return std::make_unique<ClusterNode>(std::move(options), environment);
+}
+
+}  // namespace snapknn

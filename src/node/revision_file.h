@@ -1,0 +1,30 @@
+// The newest metadata revision that this node has seen, kept on its disk. Metadata that lacks this revision
+// was rolled back, and must not be used.
+#pragma once
+
+#include "base/async.h"
+#include "base/file_system.h"
+#include "protocol/metadata.pb.h"
+
+namespace snapknn {
+
+class RevisionFile {
+ public:
+  RevisionFile(Runtime& runtime, FileSystem& file_system) : runtime_(runtime), file_system_(file_system) {}
+
+  // A missing or corrupt file counts as an empty disk.
+  Task<> LoadRevision();
+  const pb::Revision& GetRevision() const { return revision_; }
+  // Keeps the newer revision and writes it in the background, at most once per second.
+  void UpdateRevision(const pb::Revision& revision);
+
+ private:
+  Task<> WriteRevisions();
+
+  Runtime& runtime_;
+  FileSystem& file_system_;
+  pb::Revision revision_;
+  bool is_writing_ = false;
+};
+
+}  // namespace snapknn
