@@ -1,0 +1,50 @@
+#include "storage/segment_format.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "base/error.h"
+
+namespace snapknn {
+namespace {
+
+constexpr SegmentId kId{7, 0xfedcba9876543210};
+
+std::string CreateSegment() {
+  return EncodeSegment(kId, std::vector<Section>{{4, "users"}, {5, ""}, {9, "items"}});
+}
+
+TEST(SegmentFormatTest, LocatesEachSection) {
+  const std::string bytes = CreateSegment();
+  const SegmentHeader header = VerifySegment(bytes);
+  EXPECT_EQ(header.id, kId);
+  ASSERT_EQ(header.extents.size(), 3);
+  EXPECT_EQ(header.extents[2].key, 9);
+  EXPECT_EQ(bytes.substr(header.extents[2].offset, header.extents[2].size), "items");
+}
+
+TEST(SegmentFormatTest, DetectsEveryFlippedByteAndEveryTruncation) {
+  const std::string bytes = CreateSegment();
+  for (size_t offset = 0; offset < bytes.size(); ++offset) {
+    std::string corrupt = bytes;
+    corrupt[offset] ^= 0x10;
+    EXPECT_THROW(VerifySegment(corrupt), Error) << offset;
+    EXPECT_THROW(VerifySegment(bytes.substr(0, offset)), Error) << offset;
+  }
+}
+
+TEST(SegmentFormatTest, NamesAnUnknownVersion) {
+  std::string bytes = CreateSegment();
+  bytes[8] = 2;
+  EXPECT_THAT([&] { VerifySegment(bytes); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("format version 2")));
+}
+
+TEST(SegmentFormatTest, ParsesOnlyItsOwnFileNames) {
+  EXPECT_EQ(SegmentId::FromFileName(kId.GetFileName()), kId);
+  EXPECT_EQ(SegmentId::FromFileName(kId.GetFileName() + ".tmp"), std::nullopt);
+  EXPECT_EQ(SegmentId::FromFileName("revision"), std::nullopt);
+}
+
+}  // namespace
+}  // namespace snapknn
