@@ -1,0 +1,2 @@
+add_executable(compare_joint_bisectors compare_joint_bisectors.cc)
+target_link_libraries(compare_joint_bisectors PRIVATE partition_bench)

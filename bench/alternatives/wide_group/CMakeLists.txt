@@ -1,0 +1,2 @@
+add_executable(compare_wide_group compare_wide_group.cc)
+target_link_libraries(compare_wide_group PRIVATE partition_bench)
