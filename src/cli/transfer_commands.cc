@@ -19,6 +19,11 @@ void AddConnectionCountFlag(CLI::App& command, size_t& connection_count) {
 void AddSendFlags(CLI::App& command, SendOptions& options) {
   AddConnectionFlags(command, options.client);
   AddConnectionCountFlag(command, options.connection_count);
+  command.add_option("--batch-size", options.batch_bytes, "Input bytes per request")
+      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false).description(""))
+      ->check(CLI::Range(1, 16 << 20).description("up to 16MiB"))
+      ->type_name("SIZE")
+      ->default_str("4MiB");
   command
       .add_option("--progress-file", options.progress_file,
                   "Record progress here, so that the same command resumes after an interruption")
@@ -45,11 +50,6 @@ void AddImportCommand(CLI::App& app) {
       ->needs(items);
   command.add_flag("--wait", options->wait, "Return once a snapshot shows every row");
   command.add_flag("--dry-run", options->is_dry_run, "Check every row and send nothing");
-  command.add_option("--batch-size", input.batch_bytes, "Input bytes per request")
-      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false).description(""))
-      ->check(CLI::Range(1, 16 << 20).description("up to 16MiB"))
-      ->type_name("SIZE")
-      ->default_str("4MiB");
   AddSendFlags(command, options->send);
   command.callback([=] {
     if (!*users && !*items) throw CLI::RequiredError("--users or --items");

@@ -18,8 +18,8 @@ constexpr int64_t kNotATime = std::numeric_limits<int64_t>::min();
 
 ArrayLayout ParseLayout(const MappedFile& file) {
   try {
-    if (file.GetPath().extension() == ".fvecs") return ParseFvecsLayout(file.GetBytes());
-    if (file.GetPath().extension() == ".fbin") return ParseFbinLayout(file.GetBytes());
+    if (GetExtension(file.GetPath()) == ".fvecs") return ParseFvecsLayout(file.GetBytes());
+    if (GetExtension(file.GetPath()) == ".fbin") return ParseFbinLayout(file.GetBytes());
     return ParseNpyLayout(file.GetBytes());
   } catch (const Error& error) {
     throw Error(ErrorCode::kInvalid, "{}: {}", file.GetPath().string(), error.what());
@@ -111,7 +111,7 @@ std::vector<int64_t> ArrayFile::ReadTimes(uint64_t first_row, uint64_t row_count
   }
   const bool is_datetime = layout_.type.kind == ElementKind::kDatetime;
   return ConvertRows<int64_t>(first_row, row_count, [&](auto value, uint64_t row, uint64_t) {
-    auto time_ms = static_cast<__int128>(value);
+    auto time_ms = static_cast<__int128>(value);  // NOLINT(bugprone-signed-char-misuse): int8 is a number.
     if (time_ms == (is_datetime ? kNotATime : kNever)) return kNever;
     if (is_datetime) time_ms = time_ms * layout_.type.unit_ns / 1'000'000;
     if (value < 0 || time_ms > std::numeric_limits<int64_t>::max()) {

@@ -115,7 +115,9 @@ std::string GetElementTypeName(const ElementType& type) {
 
 ArrayLayout ParseNpyLayout(std::string_view file) {
   if (!file.starts_with(kNpyMagic)) {
-    throw Error(ErrorCode::kInvalid, "not a .npy file: it does not start with \\x93NUMPY");
+    throw Error(ErrorCode::kInvalid,
+                "not a .npy file: it does not start with \\x93NUMPY; other formats must be named *.fvecs, "
+                "*.fbin or *.jsonl");
   }
   CheckHeaderSize(file, 12);
   const int version = LoadValue<uint8_t>(file, 6);

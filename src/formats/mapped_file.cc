@@ -1,6 +1,7 @@
 #include "formats/mapped_file.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/ascii.h>
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
@@ -30,6 +31,10 @@ MappedFile::MappedFile(std::filesystem::path path) : path_(std::move(path)) {
   void* const address = mmap(nullptr, size_, PROT_READ, MAP_PRIVATE, descriptor, 0);
   if (address == MAP_FAILED) throw make_error();
   data_.reset(static_cast<char*>(address), [size = size_](char* data) { munmap(data, size); });
+}
+
+std::string GetExtension(const std::filesystem::path& path) {
+  return absl::AsciiStrToLower(path.extension().string());
 }
 
 }  // namespace snapknn

@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <memory>
+#include <string>
 #include <string_view>
 
 namespace snapknn {
@@ -21,5 +22,8 @@ class MappedFile {
   std::shared_ptr<char> data_;
   size_t size_ = 0;
 };
+
+// Returns the extension in lower case, such as ".npy".
+std::string GetExtension(const std::filesystem::path& path);
 
 }  // namespace snapknn

@@ -14,7 +14,7 @@ namespace snapknn {
 void RunImport(const ImportOptions& options) {
   Client client(options.send.client);
   const pb::ClusterStatus cluster = client.GetStatus();
-  const ImportPlan plan = CheckInput(options.input, cluster);
+  const ImportPlan plan = CheckInput(options.input, options.send.batch_bytes, cluster);
   ImportProgress progress(options.send.progress_file, cluster.cluster_id(), plan);
   if (options.is_dry_run) {
     fmt::print("Checked {} items and {} users. Nothing was sent (--dry-run).\n", plan.item_count,
@@ -27,20 +27,21 @@ void RunImport(const ImportOptions& options) {
   progress.RemoveFile();
 }
 
-ImportPlan CheckInput(const ImportInput& input, const pb::ClusterStatus& cluster) {
+ImportPlan CheckInput(const ImportInput& input, size_t batch_bytes, const pb::ClusterStatus& cluster) {
   ThreadPool pool(std::max(std::thread::hardware_concurrency(), 1U));
-  ImportPlan plan = PlanImport(input, cluster, pool);
+  ImportPlan plan = PlanImport(input, batch_bytes, cluster, pool);
   if (plan.superseded_row_count > 0) {
     fmt::print(stderr, "warning: {} rows are skipped because a later row has the same ID\n",
                plan.superseded_row_count);
   }
   if (plan.expired_row_count > 0) {
-    fmt::print(stderr, "warning: {} items have already expired; expire times are Unix milliseconds\n",
+    fmt::print(stderr, "warning: {} items have expire times in the past; the unit is Unix milliseconds\n",
                plan.expired_row_count);
   }
   if (!plan.ignored_fields.empty()) {
     fmt::print(stderr, "warning: these JSON fields are ignored: {}\n", fmt::join(plan.ignored_fields, ", "));
   }
+  for (const std::string& path : plan.empty_files) fmt::print(stderr, "warning: {} has no rows\n", path);
   return plan;
 }
 

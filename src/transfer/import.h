@@ -14,6 +14,7 @@ namespace snapknn {
 struct SendOptions {
   ClientOptions client;
   size_t connection_count = 4;
+  size_t batch_bytes = 4 << 20;
   std::filesystem::path progress_file;  // Empty: the run cannot be resumed.
 };
 
@@ -30,7 +31,7 @@ void RunImport(const ImportOptions& options);
 // The steps that an import and a restore share.
 
 // Runs PlanImport on all cores, and prints its warnings.
-ImportPlan CheckInput(const ImportInput& input, const pb::ClusterStatus& cluster);
+ImportPlan CheckInput(const ImportInput& input, size_t batch_bytes, const pb::ClusterStatus& cluster);
 
 // Sends the batches that `progress` does not hold yet, and returns once they are acknowledged.
 void SendBatches(const ImportPlan& plan, const SendOptions& options, ImportProgress& progress);

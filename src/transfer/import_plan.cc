@@ -1,6 +1,7 @@
 #include "transfer/import_plan.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/time/clock.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -32,7 +33,8 @@ uint64_t HashRows(RowKind kind, const RowBatch& rows) {
 }
 
 // Returns the IDs of each batch.
-std::vector<IdBatch> ValidateBatches(ImportPlan& plan, int64_t cutoff_time_ms, ParallelRunner& runner) {
+std::vector<IdBatch> ValidateBatches(ImportPlan& plan, ParallelRunner& runner) {
+  const int64_t now_ms = absl::ToUnixMillis(absl::Now());
   std::vector<IdBatch> ids(plan.batches.size());
   ProgressBar progress_bar("Checking", plan.batches.size());
   std::mutex mutex;
@@ -46,8 +48,8 @@ std::vector<IdBatch> ValidateBatches(ImportPlan& plan, int64_t cutoff_time_ms, P
       batch.content_hash = HashRows(batch.kind, rows);
       batch.is_superseded.resize(rows.ids.size());
       ids[index] = std::move(rows.ids);
-      const auto expired_row_count = std::ranges::count_if(
-          rows.expire_times, [&](int64_t time) { return time >= 0 && time <= cutoff_time_ms; });
+      const auto expired_row_count =
+          std::ranges::count_if(rows.expire_times, [&](int64_t time) { return time >= 0 && time <= now_ms; });
       const std::lock_guard lock(mutex);
       plan.expired_row_count += expired_row_count;
       plan.ignored_fields.merge(rows.ignored_fields);
@@ -104,11 +106,13 @@ std::string SelectRows(const std::vector<T>& values, const PlannedBatch& batch) 
 
 }  // namespace
 
-ImportPlan PlanImport(const ImportInput& input, const pb::ClusterStatus& cluster, ParallelRunner& runner) {
+ImportPlan PlanImport(const ImportInput& input, size_t batch_bytes, const pb::ClusterStatus& cluster,
+                      ParallelRunner& runner) {
   const RowRules rules = {{cluster.dimension(), ParseMetric(cluster.metric())}, cluster.window_ms() > 0};
   ImportPlan plan;
   const auto add_batches = [&](RowKind kind, const InputFiles& files) {
-    for (const auto& source : OpenRowSources(kind, files, rules, input.batch_bytes)) {
+    for (const auto& source : OpenRowSources(kind, files, rules, batch_bytes)) {
+      if (source->GetBatchCount() == 0) plan.empty_files.push_back(source->GetPath());
       for (size_t index = 0; index < source->GetBatchCount(); ++index)
         plan.batches.push_back({kind, source, index});
     }
@@ -117,7 +121,7 @@ ImportPlan PlanImport(const ImportInput& input, const pb::ClusterStatus& cluster
   const size_t item_batch_count = plan.batches.size();
   add_batches(RowKind::kUser, input.users);
 
-  const std::vector<IdBatch> ids = ValidateBatches(plan, cluster.snapshot().cutoff_time_ms(), runner);
+  const std::vector<IdBatch> ids = ValidateBatches(plan, runner);
   MarkSupersededRows(std::span(plan.batches).first(item_batch_count), std::span(ids).first(item_batch_count));
   MarkSupersededRows(std::span(plan.batches).subspan(item_batch_count),
                      std::span(ids).subspan(item_batch_count));

@@ -17,7 +17,6 @@ namespace snapknn {
 struct ImportInput {
   InputFiles items;
   InputFiles users;
-  size_t batch_bytes = 4 << 20;
 };
 
 // One future write request.
@@ -38,13 +37,15 @@ struct ImportPlan {
   uint64_t item_count = 0;
   uint64_t user_count = 0;
   uint64_t superseded_row_count = 0;
-  uint64_t expired_row_count = 0;  // Rows whose expire time is not after the cluster's newest cutoff.
+  uint64_t expired_row_count = 0;  // Rows whose expire time has passed on this machine's clock.
   std::set<std::string> ignored_fields;
+  std::vector<std::string> empty_files;
 };
 
 // Of several rows with one ID, the last one is kept, in the order of the files and then of the rows. Needs 8
 // bytes of memory per row. Throws Error(kInvalid) for the first invalid row.
-ImportPlan PlanImport(const ImportInput& input, const pb::ClusterStatus& cluster, ParallelRunner& runner);
+ImportPlan PlanImport(const ImportInput& input, size_t batch_bytes, const pb::ClusterStatus& cluster,
+                      ParallelRunner& runner);
 
 // Reads the batch again. Throws Error(kInvalid) if its file has changed since PlanImport.
 pb::WriteRequest BuildWriteRequest(const PlannedBatch& batch);

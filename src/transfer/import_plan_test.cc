@@ -22,13 +22,13 @@ class ImportTest : public ::testing::Test {
  protected:
   // Every row is its own batch, unless `batch_bytes` is larger than a line.
   ImportPlan PlanItems(const std::vector<Rows>& files, size_t batch_bytes = 1) {
-    ImportInput input{.batch_bytes = batch_bytes};
+    ImportInput input;
     for (const Rows& rows : files) input.items.vectors.push_back(WriteRows(input.items.vectors.size(), rows));
     pb::ClusterStatus cluster;
     cluster.set_dimension(1);
     cluster.set_metric("l2");
     ParallelRunner runner;
-    return PlanImport(input, cluster, runner);
+    return PlanImport(input, batch_bytes, cluster, runner);
   }
 
   std::filesystem::path WriteRows(size_t file_index, const Rows& rows) {

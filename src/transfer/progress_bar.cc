@@ -13,8 +13,9 @@ ProgressBar::ProgressBar(std::string label, uint64_t total)
     : label_(std::move(label)), total_(total), is_terminal_(isatty(STDERR_FILENO) != 0) {}
 
 ProgressBar::~ProgressBar() {
-  if (print_time_ == start_time_) return;
-  PrintLine(Clock::now());
+  const Clock::time_point now = Clock::now();
+  if (now - start_time_ < 100ms) return;
+  PrintLine(now);
   if (is_terminal_) std::fputc('\n', stderr);
 }
 

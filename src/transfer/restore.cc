@@ -73,7 +73,8 @@ void RunRestore(const RestoreOptions& options) {
   if (!options.allow_other_settings) CheckSettings(manifest, cluster);
   if (!exists(options.send.progress_file)) CheckClusterIsEmpty(cluster);  // Before the slow steps.
 
-  const ImportPlan plan = CheckInput(OpenBackup(options.directory, manifest), cluster);
+  const ImportPlan plan =
+      CheckInput(OpenBackup(options.directory, manifest), options.send.batch_bytes, cluster);
   ImportProgress progress(options.send.progress_file, cluster.cluster_id(), plan);
   if (!progress.IsResumed()) CheckClusterIsEmpty(client.GetStatus());
   if (options.is_dry_run) {

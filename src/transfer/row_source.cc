@@ -129,7 +129,8 @@ class JsonLinesSource : public RowSource {
 };
 
 bool IsJsonLines(const Path& path) {
-  return path.extension() == ".jsonl" || path.extension() == ".ndjson" || path.extension() == ".json";
+  const std::string extension = GetExtension(path);
+  return extension == ".jsonl" || extension == ".ndjson" || extension == ".json";
 }
 
 void CheckFileLists(RowKind kind, const InputFiles& files, RowRules rules) {
