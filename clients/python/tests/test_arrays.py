@@ -1,0 +1,87 @@
+"""Conversion and validation of the caller's arrays."""
+
+import re
+
+import numpy as np
+import pytest
+
+from snapknn import NEVER, InvalidError, arrays, writes
+
+SPACE = writes.Space(dimension=2, metric="cosine")
+CLEAN = np.array([[1, 2], [3, 4], [5, 6]], np.float32)
+
+
+def build_blobs(ids, vectors, expire_times=None):
+    section = writes.create_upsert("item", ids, vectors, SPACE, expire_times)
+    return [bytes(blob) for blob in section.build_arguments() if isinstance(blob, memoryview)]
+
+
+@pytest.mark.parametrize(
+    "vectors",
+    [
+        np.asfortranarray(CLEAN),
+        np.repeat(CLEAN, 2, axis=1)[:, ::2],
+        CLEAN[::-1].copy()[::-1],
+        *(CLEAN.astype(dtype) for dtype in (">f4", "f2", ">f8", "i1")),
+        CLEAN.tolist(),
+        np.array([*CLEAN, None], object)[:3],
+    ],
+)
+def test_any_layout_gives_the_clean_blob(vectors):
+    assert build_blobs([1, 2, 3], vectors)[1] == CLEAN.tobytes()
+
+
+@pytest.mark.parametrize(
+    ("ids", "expected"),
+    [
+        ([1, 2**63 + 1, 2**64 - 1], [1, 2**63 + 1, 2**64 - 1]),
+        ([np.uint64(2**53 + 1), 0], [2**53 + 1, 0]),
+        (["9007199254740993", "007"], [2**53 + 1, 7]),
+        (np.array([[5], [6]], ">i4"), [5, 6]),
+        (np.arange(6, dtype=np.uint8)[::3], [0, 3]),
+        (range(2), [0, 1]),
+        (9, [9]),
+        ([], []),
+    ],
+)
+def test_ids_are_unchanged(ids, expected):
+    assert arrays.convert_ids(ids, "ids").tolist() == expected
+
+
+@pytest.mark.parametrize(
+    ("times", "expected"),
+    [
+        (5, [5, 5]),
+        ([NEVER, 2**62], [NEVER, 2**62]),
+        (np.array(["NaT", "1970-01-01T00:00:02"], "M8[ns]"), [NEVER, 2000]),
+    ],
+)
+def test_times_become_milliseconds(times, expected):
+    assert arrays.convert_times(times, "times", 2).tolist() == expected
+
+
+@pytest.mark.parametrize(
+    ("ids", "vectors", "expire_times", "message"),
+    [
+        (np.array([1, -2, 3]), CLEAN, None, "item_ids[1] is -2"),
+        ([1, 2, 2**64], CLEAN, None, "item_ids[2] is 18446744073709551616"),
+        ([1, 2.0, 3], CLEAN, None, "item_ids[1] is 2.0; expected an integer"),
+        (np.ones(3), CLEAN, None, "item_ids has dtype float64"),
+        ([True, 2, 3], CLEAN, None, "item_ids[0] is True"),
+        ([4, 2, 4], CLEAN, None, "item_ids: ID 4 occurs in rows 0 and 2"),
+        ([1, 2], CLEAN, None, "item_vectors has shape (3, 2); expected (2, 2)"),
+        ([1, 2], CLEAN.T, None, "item_vectors has shape (2, 3); expected (2, 2)"),
+        ([1, 2], [[1, 2], [3]], None, "item_vectors is not a rectangular array"),
+        ([1, 2, 3], CLEAN.astype(complex), None, "item_vectors has dtype complex128"),
+        ([1, 2, 3], np.ma.masked_equal(CLEAN, 4), None, "item_vectors has masked values"),
+        ([8, 9], [[1, 1], [1, np.nan]], None, "row 1 (ID 9), column 1: nan is not finite"),
+        ([8, 9], [[1, 1], [1e39, 1]], None, "row 1 (ID 9), column 0: 1e+39 overflows float32"),
+        ([8, 9], [[1, 1], [1e-60, 0]], None, "row 1 (ID 9) is a zero vector"),
+        ([1, 2, 3], CLEAN, [1, 2], "expire_times has 2 rows, but there are 3 IDs"),
+        ([1, 2, 3], CLEAN, 1.7e9, "expire_times has dtype float64"),
+        ([1, 2, 3], CLEAN, [1, -2, 3], "expire_times[1] is -2"),
+    ],
+)
+def test_unsafe_input_is_refused_by_name(ids, vectors, expire_times, message):
+    with pytest.raises(InvalidError, match=re.escape(message)):
+        build_blobs(ids, vectors, expire_times)

@@ -1,0 +1,148 @@
+"""Retries, routing and snapshot tracking, against scripted nodes on loopback."""
+
+import json
+import socketserver
+import threading
+
+import pytest
+
+import snapknn
+from snapknn.routing import get_shard_index, parse_routing_table
+
+DISCONNECT = object()
+
+
+def encode_reply(value):
+    if isinstance(value, Exception):
+        return f"-{value}\r\n".encode()
+    if isinstance(value, list):
+        return b"*%d\r\n" % len(value) + b"".join(map(encode_reply, value))
+    if isinstance(value, str):
+        return f"${len(value)}\r\n{value}\r\n".encode()
+    return b":%d\r\n" % value
+
+
+class ScriptedNodes:
+    """Two nodes that answer KNN.WRITE and KNN.GET from one queue of replies. Node i owns shard i."""
+
+    def __init__(self):
+        self.replies = []
+        self.requests = []  # Pairs of a node index and a command.
+        self.servers = [self._start_server(index) for index in range(2)]
+        self.endpoints = [f"127.0.0.1:{server.server_address[1]}" for server in self.servers]
+
+    def _start_server(self, node_index):
+        answer_command = self._answer_command
+
+        class Handler(socketserver.StreamRequestHandler):
+            def handle(self):
+                while line := self.rfile.readline():
+                    command = [
+                        self.rfile.read(int(self.rfile.readline()[1:]) + 2)[:-2] for _ in range(int(line[1:]))
+                    ]
+                    if (reply := answer_command(node_index, command)) is DISCONNECT:
+                        return
+                    self.wfile.write(encode_reply(reply))
+
+        server = socketserver.ThreadingTCPServer(("127.0.0.1", 0), Handler)
+        server.daemon_threads = True
+        threading.Thread(target=server.serve_forever, args=(0.01,)).start()
+        return server
+
+    def _answer_command(self, node_index, command):
+        if command[0] == b"KNN.NODES":
+            return [1, self.endpoints, [[0], [1]]]
+        if command[0] == b"KNN.STATUS":
+            return json.dumps({"dimension": 1, "metric": "l2"})
+        if command[0] in (b"KNN.WRITE", b"KNN.GET"):
+            self.requests.append((node_index, command))
+            return self.replies.pop(0) if len(self.replies) > 1 else self.replies[0]
+        return "OK"
+
+    def stop_servers(self):
+        for server in self.servers:
+            server.shutdown()
+            server.server_close()
+
+
+@pytest.fixture
+def nodes():
+    nodes = ScriptedNodes()
+    yield nodes
+    nodes.stop_servers()
+
+
+def test_write_is_retried_on_discovered_nodes_with_one_token(nodes):
+    nodes.replies = [
+        Exception("BUSY full"),
+        Exception("UNKNOWN timeout"),
+        Exception("TRYAGAIN x"),
+        DISCONNECT,
+        42,
+    ]
+    assert snapknn.Client(nodes.endpoints[0]).upsert_items([1], [[1]]) == 42
+    indices, commands = zip(*nodes.requests, strict=True)
+    assert set(indices) == {0, 1}
+    assert commands == (commands[0],) * 5
+    assert commands[0][1] == b"REQUEST"
+
+
+@pytest.mark.parametrize(
+    ("replies", "error_type"),
+    [
+        ([Exception("BUSY full")], snapknn.UnavailableError),
+        ([Exception("UNKNOWN timeout"), Exception("BUSY full")], snapknn.UnknownOutcomeError),
+        ([DISCONNECT, Exception("BUSY full")], snapknn.UnknownOutcomeError),
+        ([Exception("INVALID bad"), 1], snapknn.InvalidError),
+        ([Exception("GONE old"), 1], snapknn.GoneError),
+        ([Exception("NOAUTH password"), 1], snapknn.AccessDeniedError),
+        ([Exception("WRONGPASS password"), 1], snapknn.AccessDeniedError),
+        ([Exception("NOPERM role"), 1], snapknn.AccessDeniedError),
+    ],
+)
+def test_error_type_tells_whether_the_write_may_be_applied(nodes, replies, error_type):
+    nodes.replies = list(replies)
+    with pytest.raises(error_type):
+        snapknn.Client(nodes.endpoints, retry_timeout=0.05).expire_items([1])
+
+
+def test_lookups_go_to_the_owner_and_carry_the_newest_snapshot(nodes):
+    nodes.replies = [[snapshot, [""], 0] for snapshot in (5, 2, 7, 7)]
+    client = snapknn.Client(nodes.endpoints[0])
+    client.get_neighbors(1)
+    client.get_neighbors(2, snapshot=2)
+    client.get_neighbors(3)
+    client.get_neighbors(4, require_newest=True)
+    assert [(index, b" ".join(command)) for index, command in nodes.requests] == [
+        (get_shard_index(1, 2), b"KNN.GET WITHCUTOFF USERS 1"),
+        (get_shard_index(2, 2), b"KNN.GET SNAPSHOT 2 WITHCUTOFF USERS 2"),
+        (get_shard_index(3, 2), b"KNN.GET MINSNAPSHOT 5 WITHCUTOFF USERS 3"),
+        (get_shard_index(4, 2), b"KNN.GET WITHCUTOFF USERS 4"),
+    ]
+    assert client.min_snapshot == 7
+
+
+def test_large_lookup_is_pinned_to_its_first_snapshot(nodes):
+    nodes.replies = [[5, ["12345678"] * 4000, 0], [5, ["12345678"], 0]]
+    assert snapknn.Client(nodes.endpoints).get_neighbor_batch(range(4001)).item_ids.shape == (4001, 1)
+    assert nodes.requests[1][1][1:3] == [b"SNAPSHOT", b"5"]
+
+
+def test_client_without_routing_uses_only_its_endpoints(nodes):
+    nodes.replies = [Exception("TRYAGAIN x"), [1, [""], 0]]
+    client = snapknn.Client(nodes.endpoints[1], use_routing=False)
+    for user_id in range(10):
+        client.get_neighbors(user_id)
+    assert {index for index, _ in nodes.requests} == {1}
+
+
+def test_loopback_endpoints_behind_a_tunnel_are_ignored():
+    reply = [1, [b"127.0.0.1:7001"], [[0]]]
+    assert parse_routing_table(reply, ["localhost:7001"]).endpoints == ["127.0.0.1:7001"]
+    assert not parse_routing_table(reply, ["localhost:9000"]).endpoints
+
+
+def test_unreachable_cluster_is_reported_without_retries(nodes):
+    nodes.stop_servers()
+    with pytest.raises(snapknn.UnavailableError, match=nodes.endpoints[1]):
+        snapknn.Client(nodes.endpoints)
