@@ -16,13 +16,13 @@ CXX_FILES = $(call list_files,'*.cc' '*.h')
 TYPED_PYTHON_FILES = $(call list_files,'*.py' ':!:tests/*' ':!:*/tests/*')
 SHELL_FILES = $(shell git grep --untracked -lE '^.!/bin/(ba)?sh')
 
-.PHONY: help dependencies build test lint lint-tools format clean
+.PHONY: help dependencies build demo package test test-clients lint lint-tools format clean
 
 help: ## List the targets
 	@sed -nE 's/^([a-z-]+):.*## (.*)/\1\t\2/p' Makefile | expand -t 16
 
 dependencies: ## Install the missing packages that building, running and testing need
-	@tools/install-packages build run test
+	@tools/install-packages build run package test
 
 build/%/build.ninja: CMakePresets.json
 	cmake --preset $*
@@ -32,10 +32,23 @@ build: ## Build build/release/snapknn
 	@$(MAKE) --no-print-directory --silent build/release/build.ninja
 	cmake --build build/release --parallel $(JOBS) --target snapknn
 
+demo: build ## Start a local cluster, load data, stream changes, verify the lists and stop
+	SNAPKNN_BINARY=build/release/snapknn PYTHONPATH=clients/python/src $(PYTHON) examples/demo.py
+
+package: build ## Build a .deb and a wheel in build/
+	@tools/install-packages package
+	packaging/build-deb build/release/snapknn build
+	packaging/build-wheel build
+
 test: dependencies build ## Run the unit, simulation, integration and fault tests
 	cmake --build build/release --parallel $(JOBS)
 	ctest --test-dir build/release --parallel $(JOBS) --output-on-failure
 	$(PYTHON) -m pytest --numprocesses $(TEST_JOBS)
+
+test-clients: dependencies build ## Test with current redis-py, pyarrow and Node.js clients (needs micromamba and npm)
+	@tools/install-conda-tools
+	npm ci --prefix examples/node --no-audit --no-fund
+	build/conda/bin/python -m pytest clients/python tests/tools/test_python_client.py tests/tools/test_examples.py
 
 lint-tools:
 	@tools/install-packages lint
