@@ -108,7 +108,7 @@ bool ClusterState::ContainsRevision(const pb::Revision& revision) const {
   const auto& starts = lineage.rows.at(0).term_starts();
   if (revision.sequence() < starts[0].sequence()) return true;
   const auto next_term = std::ranges::upper_bound(starts, revision.sequence(), {}, &pb::Revision::sequence);
-  return revision.sequence() <= head.revision().sequence() &&
+  return revision.sequence() <= committed_sequence &&
          std::prev(next_term)->term_nonce() == revision.term_nonce();
 }
 

@@ -46,6 +46,9 @@ class ClusterState {
   Table<pb::Checkpoint> checkpoints{"checkpoint/"};
   Table<pb::StoredSnapshot> snapshots{"snapshot/"};
 
+  // Ahead of `head` between the commit of a transaction and its effect on this state.
+  uint64_t committed_sequence = 0;
+
   // Derived from the tables.
   std::shared_ptr<const Topology> topology;  // Null until the cluster is created.
   SegmentDirectory segments;

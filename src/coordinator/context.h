@@ -15,12 +15,13 @@ struct CoordinatorDependencies {
   MetadataStore& metadata;
   ClusterConfig config;
   Tuning tuning;
+  RevisionFile& revision_file;
 };
 
 struct CoordinatorContext : CoordinatorDependencies {
   CoordinatorContext(const CoordinatorDependencies& dependencies, std::string head)
       : CoordinatorDependencies(dependencies),
-        session(runtime, metadata, state, std::move(head)),
+        session(runtime, metadata, revision_file, state, std::move(head)),
         changed(runtime) {}
 
   Duration GetTime() const { return runtime.GetMonotonicTime(); }

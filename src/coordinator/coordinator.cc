@@ -53,6 +53,7 @@ Task<> Coordinator::LoadState() {
     if (state.snapshots.rows.empty()) transaction.PutRow(state.snapshots, 0, pb::StoredSnapshot());
   });
   sequencer_.LoadLog();
+  retention_.InheritExports();
 }
 
 Task<> Coordinator::RunTerm(Duration previous_failure_timeout) {
@@ -142,7 +143,10 @@ pb::HeartbeatReply Coordinator::HandleHeartbeat(const pb::HeartbeatRequest& requ
     RequireLease();
   }
   membership_.RecordHeartbeat(request);
-  if (!is_confirmed_) is_confirmed_ = membership_.HasQuorum();
+  // After a restart of all nodes, perhaps only the last coordinator has the newest revision, so it gets time
+  // to speak.
+  if (!is_confirmed_)
+    is_confirmed_ = membership_.HasQuorum() && (membership_.HasSurvivor() || membership_.IsSettled({}));
   RequireAuthority();
 
   pb::HeartbeatReply reply;
@@ -162,7 +166,7 @@ Task<pb::CommitWritesReply> Coordinator::CommitWrites(pb::CommitWritesRequest re
 
 Task<pb::Chain> Coordinator::GetChain(pb::ChainRequest request) {
   RequireAuthority();
-  co_return retention_.GetChain(request);
+  co_return co_await retention_.GetChain(std::move(request));
 }
 
 Task<pb::SnapshotRecord> Coordinator::TakeCutoff(pb::SnapshotRequest request) {

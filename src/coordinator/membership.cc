@@ -92,7 +92,9 @@ std::vector<pb::Member> Membership::ListResponsiveMembers() const {
   for (const auto& [name, record] : records_) {
     if (!record.is_heard || !IsResponsive(record)) continue;
     const pb::Member* placed = FindPlacedMember(name);
-    if (placed == nullptr || placed->retired_incarnation() != record.member.incarnation()) {
+    const bool is_new_node = record.member.started_empty() &&
+                             (placed == nullptr || placed->last_incarnation() != record.member.incarnation());
+    if (placed == nullptr || !placed->is_retired() || is_new_node) {
       members.push_back(record.member);
     }
   }
@@ -104,7 +106,7 @@ bool Membership::HasQuorum() const {
   if (!context_.state.topology) return responsive.size() >= context_.config.node_count;
   const auto is_member = [&](const pb::Member& member) {
     const pb::Member* placed = FindPlacedMember(member.name());
-    return placed != nullptr && !placed->has_retired_incarnation();
+    return placed != nullptr && !placed->is_retired();
   };
   return 2 * std::ranges::count_if(responsive, is_member) >
          std::ranges::count_if(context_.GetTopology().GetPlacement().members(), is_member);
@@ -115,6 +117,11 @@ bool Membership::IsSettled(Duration time) const {
     const NodeRecord& record = entry.second;
     return IsResponsive(record) && (!record.is_heard || record.last_heartbeat < time);
   });
+}
+
+bool Membership::HasSurvivor() const {
+  return std::ranges::any_of(
+      records_, [&](const auto& entry) { return entry.second.is_heard && IsLive(entry.second.member); });
 }
 
 bool Membership::HasFailedNode() const {

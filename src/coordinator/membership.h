@@ -37,6 +37,8 @@ class Membership {
   bool HasQuorum() const;
   // Returns whether every live node has either sent a heartbeat since `time` or timed out.
   bool IsSettled(Duration time) const;
+  // Returns whether a process of the stored placement has sent a heartbeat.
+  bool HasSurvivor() const;
   bool HasFailedNode() const;
   bool HasJoiningNode() const;
   bool IsLongDown(NodeId node) const;

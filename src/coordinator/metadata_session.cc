@@ -6,9 +6,14 @@
 
 namespace snapknn {
 
-MetadataSession::MetadataSession(Runtime& runtime, MetadataStore& store, ClusterState& state,
-                                 std::string head)
-    : runtime_(runtime), store_(store), state_(state), head_bytes_(std::move(head)), turn_ended_(runtime) {}
+MetadataSession::MetadataSession(Runtime& runtime, MetadataStore& store, RevisionFile& revision_file,
+                                 ClusterState& state, std::string head)
+    : runtime_(runtime),
+      store_(store),
+      revision_file_(revision_file),
+      state_(state),
+      head_bytes_(std::move(head)),
+      turn_ended_(runtime) {}
 
 void MetadataSession::Close() {
   closed_.request_stop();
@@ -66,6 +71,11 @@ Task<> MetadataSession::SendTransaction(Transaction& transaction) {
   head_bytes_ = std::move(head.GetValue());
   last_commit_time_ = start_time;
   lease_end_ = start_time + timeout * 9 / 10;  // The margin covers clock rate differences.
+  state_.committed_sequence = transaction.head.revision().sequence();
+  // Nothing is reported before some disk outside the store could reveal its loss. A failing disk only delays.
+  if (transaction.head.revision().sequence() > state_.head.revision().sequence()) {
+    co_await revision_file_.PersistRevision(transaction.head.revision(), timeout / 10);
+  }
   transaction.ApplyToState();
 }
 

@@ -2,13 +2,15 @@
 #pragma once
 
 #include "coordinator/cluster_state.h"
+#include "storage/revision_file.h"
 
 namespace snapknn {
 
 class MetadataSession {
  public:
   // `head` is the value that this node's election wrote.
-  MetadataSession(Runtime& runtime, MetadataStore& store, ClusterState& state, std::string head);
+  MetadataSession(Runtime& runtime, MetadataStore& store, RevisionFile& revision_file, ClusterState& state,
+                  std::string head);
 
   // While this holds, no other node can be the coordinator: a candidate first watches an unchanged head for a
   // whole failure timeout.
@@ -32,6 +34,7 @@ class MetadataSession {
 
   Runtime& runtime_;
   MetadataStore& store_;
+  RevisionFile& revision_file_;
   ClusterState& state_;
   std::string head_bytes_;
   std::stop_source closed_;

@@ -83,9 +83,10 @@ void SetLiveMembers(pb::Placement& placement, std::span<const pb::Member> respon
   for (const pb::Member& process : responsive) {
     pb::Member& member =
         members.contains(process.name()) ? *members[process.name()] : *placement.add_members();
-    const bool is_draining = member.is_draining() && !member.has_retired_incarnation();
+    const bool is_draining = member.is_draining() && !member.is_retired();
     member = process;
     member.set_is_draining(is_draining);
+    member.set_last_incarnation(process.incarnation());
   }
   const auto member_count =
       static_cast<uint32_t>(std::ranges::count(placement.members(), false, &pb::Member::is_draining));

@@ -50,7 +50,7 @@ bool Recovery::IsDrained(NodeId node) const {
   const Topology& topology = context_.GetTopology();
   const pb::Placement& placement = topology.GetPlacement();
   const pb::Member& member = topology.GetMember(node);
-  if (!member.is_draining() || member.has_retired_incarnation() || placement.has_next_plan()) return false;
+  if (!member.is_draining() || member.is_retired() || placement.has_next_plan()) return false;
   const auto has_node = [&](const pb::Plan::Group& group) {
     return std::ranges::count(group.nodes(), node) > 0;
   };
@@ -95,7 +95,9 @@ void Recovery::BuildPlacement(Transaction& transaction) {
     if (!IsDrained(node)) continue;
     CountProbe("node_retired");
     pb::Member& member = *placement.mutable_members(node);
-    member.set_retired_incarnation(membership_.GetRecords().at(member.name()).member.incarnation());
+    member.set_is_retired(true);
+    if (const uint64_t incarnation = membership_.GetRecords().at(member.name()).member.incarnation())
+      member.set_last_incarnation(incarnation);
     std::erase_if(responsive, [&](const pb::Member& process) { return process.name() == member.name(); });
   }
   SetLiveMembers(placement, responsive);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/probe.h"
 #include "engine/rows.h"
@@ -82,10 +83,19 @@ bool Replanner::HasDrifted() const {
   return maximum * static_cast<double>(matched_pair_counts_.size()) > kMaxSkew * total;
 }
 
+// Wide balls have arrived since the plan was made. It is made again only if their number has grown.
+bool Replanner::HasTooManyCopies() const {
+  const pb::Head& head = context_.state.head;
+  const double copy_count = static_cast<double>(head.totals().ball_copy_count());
+  const double max_copies_per_ball = 1.25 * std::sqrt(context_.GetTopology().GetLiveNodes().size());
+  return context_.config.region_count == 0 && GetBallCount(head) >= context_.tuning.min_replan_count &&
+         copy_count > max_copies_per_ball * GetBallCount(head) && copy_count > 1.1 * sampled_copy_count_;
+}
+
 bool Replanner::IsPlanDue() const {
   const pb::Head& head = context_.state.head;
   return !IsBusy() && (is_requested_ || IsOutgrown(head.totals().item_count(), GetBallCount(head)) ||
-                       HasWrongNodes() || HasDrifted());
+                       HasWrongNodes() || HasDrifted() || HasTooManyCopies());
 }
 
 Task<Replanner::Sample> Replanner::TakeSample() {
@@ -99,6 +109,7 @@ Task<Replanner::Sample> Replanner::TakeSample() {
                                            std::max<uint64_t>(sample.ball_count, 1));
   sample.step = co_await steps_.RunStep(request);
   is_requested_ = false;
+  sampled_copy_count_ = context_.state.head.totals().ball_copy_count();
   new_item_count_ = 0;
   matched_pair_counts_.clear();
   co_return sample;

@@ -42,6 +42,7 @@ class Replanner {
   std::vector<NodeId> ListEligibleNodes() const;
   bool HasWrongNodes() const;
   bool HasDrifted() const;
+  bool HasTooManyCopies() const;
 
   CoordinatorContext& context_;
   const Membership& membership_;
@@ -50,6 +51,7 @@ class Replanner {
   bool is_computing_ = false;
   std::optional<std::pair<pb::Plan, pb::StoredSegment>> new_plan_;
 
+  uint64_t sampled_copy_count_ = 0;
   // Since the last sample.
   uint64_t new_item_count_ = 0;
   std::map<NodeId, double> matched_pair_counts_;

@@ -28,7 +28,24 @@ uint64_t Retention::GetCheckpointRound(uint32_t shard, uint64_t round) const {
   return checkpoint == nullptr ? 0 : checkpoint->round();
 }
 
-pb::Chain Retention::GetChain(const pb::ChainRequest& request) {
+void Retention::InheritExports() {
+  const pb::Head& head = context_.state.head;
+  if (head.has_export_round()) export_deadlines_[head.export_round()] = context_.GetTime() + kExportLifetime;
+}
+
+Task<pb::Chain> Retention::GetChain(pb::ChainRequest request) {
+  if (!request.has_snapshot()) co_return BuildChain(request);
+  pb::Chain chain;
+  // In a transaction, so that no trim is in flight and the next coordinator knows of the export.
+  co_await context_.CommitTransaction([&](Transaction& transaction) {
+    chain = BuildChain(request);
+    export_deadlines_[chain.last_round()] = context_.GetTime() + kExportLifetime;
+    transaction.head.set_export_round(export_deadlines_.begin()->first);
+  });
+  co_return chain;
+}
+
+pb::Chain Retention::BuildChain(const pb::ChainRequest& request) const {
   const ClusterState& state = context_.state;
   if (request.shard() >= context_.GetTopology().GetShardCount()) {
     throw Error(ErrorCode::kInvalid, "SHARD is {}, but there are {} shards", request.shard(),
@@ -47,7 +64,6 @@ pb::Chain Retention::GetChain(const pb::ChainRequest& request) {
     }
     oldest_round = row->second.round().number();
     chain.set_last_round(oldest_round);
-    export_deadlines_[oldest_round] = context_.GetTime() + kExportLifetime;
   }
 
   const auto add_link = [&](uint64_t round, const pb::Segment& segment) {
@@ -138,7 +154,11 @@ void Retention::TrimChains(Transaction& transaction) {
   ClusterState& state = context_.state;
   std::erase_if(export_deadlines_, [&](const auto& entry) { return entry.second < context_.GetTime(); });
   uint64_t retained_round = state.GetPublication().snapshots(0).round().number();
-  if (!export_deadlines_.empty()) retained_round = std::min(retained_round, export_deadlines_.begin()->first);
+  transaction.head.clear_export_round();
+  if (!export_deadlines_.empty()) {
+    transaction.head.set_export_round(export_deadlines_.begin()->first);
+    retained_round = std::min(retained_round, export_deadlines_.begin()->first);
+  }
   retained_round = std::max(retained_round, state.head.retained_round());
   transaction.head.set_retained_round(retained_round);
 

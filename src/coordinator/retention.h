@@ -11,7 +11,8 @@ class Retention {
   Retention(CoordinatorContext& context, StepCaller& steps) : context_(context), steps_(steps) {}
 
   // For an export, also keeps the snapshot loadable for a while. Throws Error(kGone) if it no longer is.
-  pb::Chain GetChain(const pb::ChainRequest& request);
+  Task<pb::Chain> GetChain(pb::ChainRequest request);
+  void InheritExports();
 
   // Returns the shards to checkpoint after a round whose deltas made `garbage_bytes` of older data obsolete.
   // Checkpoints cost about as many bytes as the garbage, spread evenly over the rounds.
@@ -24,6 +25,7 @@ class Retention {
   void TrimChains(Transaction& transaction);
 
  private:
+  pb::Chain BuildChain(const pb::ChainRequest& request) const;
   // Returns the newest checkpoint of `shard` at or before `round`, or null.
   const pb::Checkpoint* FindCheckpoint(uint32_t shard, uint64_t round) const;
   uint64_t GetCheckpointRound(uint32_t shard, uint64_t round) const;

@@ -33,7 +33,7 @@ void DescribeNodes(const CoordinatorContext& context, const Membership& membersh
     const NodeId node = topology != nullptr ? topology->FindNode(name) : kNoNode;
     const pb::Member& placed = node != kNoNode ? topology->GetMember(node) : pb::Member::default_instance();
     const bool is_responsive = responsive_names.contains(name);
-    if (!is_responsive && (node == kNoNode || placed.has_retired_incarnation())) continue;
+    if (!is_responsive && (node == kNoNode || placed.is_retired())) continue;
     pb::NodeStatus& entry = *status.add_nodes() = record.usage;
     entry.set_name(name);
     entry.set_endpoint(record.member.endpoint());

@@ -68,6 +68,11 @@ Task<pb::StepReply> Engine::RunStep(pb::StepRequest request) {
   const std::stop_token stop = epoch_stop_.get_token();
   if (request.has_store_checkpoints() && request.epoch() == epoch_) {
     // This step touches no shard, so it runs beside the following rounds.
+    if (checkpoint_round_ != request.publication().round().number()) {
+      throw Error(ErrorCode::kTryAgain, "{} holds no checkpoints of round {}", node_name_,
+                  request.publication().round().number());
+    }
+    checkpoint_round_.reset();
     pb::StepReply reply;
     co_await StoreBundles(dependencies_.runtime, dependencies_.segments,
                           std::exchange(checkpoint_bundles_, {}), request.publication().segment_epoch(), stop,
@@ -135,6 +140,7 @@ Task<pb::StepReply> Engine::RunComputeStep(const pb::StepRequest& request, std::
 
   if (request.has_commit() && !request.commit().checkpoint_shards().empty()) {
     checkpoint_bundles_ = std::exchange(bundles, {});
+    checkpoint_round_ = committed_round_.number();
   }
   co_await RunConcurrently(runtime, bundles.empty() ? 1 : 2, [&](size_t index) {
     return index == 0 ? outbox.DeliverMessages(runtime, dependencies_.rpc, stop, reply)
@@ -177,6 +183,7 @@ Task<pb::StepReply> Engine::Configure(const pb::StepRequest::Configure& request,
   received_messages_.clear();
   inbox_ = {};
   checkpoint_bundles_.clear();
+  checkpoint_round_.reset();
 
   co_await SettleRound();
   co_await DropShards(committed_round_ != publication_.round());

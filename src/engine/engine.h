@@ -81,6 +81,8 @@ class Engine {
   std::vector<std::string> received_messages_;
   Inbox inbox_;
   std::vector<DeltaBundle> checkpoint_bundles_;
+  std::optional<uint64_t>
+      checkpoint_round_;  // Set while checkpoint_bundles_ awaits its kStoreCheckpoints step.
   uint64_t ball_count_ = 0;
   // The transport's count when the newest committed round, and the open one, were prepared.
   uint64_t committed_sent_bytes_ = 0;

@@ -139,6 +139,8 @@ void NodeState::AbortRound(ParallelRunner& runner, uint64_t round) {
     shard.users->AbortRound(round);
   });
   member_.AbortRound(runner);
+  removed_items_ = {};
+  new_hot_items_ = {};
   searches_ = {};
 }
 

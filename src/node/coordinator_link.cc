@@ -88,6 +88,7 @@ Task<> CoordinatorLink::SendHeartbeat() {
 }
 
 Task<> CoordinatorLink::RunHeartbeats() {
+  heartbeat_.mutable_member()->set_started_empty(revision_file_.GetRevision().sequence() == 0);
   while (true) {
     const std::string address = address_;
     const std::vector<std::function<void(bool)>> callbacks = std::exchange(refresh_callbacks_, {});

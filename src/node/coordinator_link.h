@@ -3,7 +3,7 @@
 
 #include "engine/engine.h"
 #include "node/node.h"
-#include "node/revision_file.h"
+#include "storage/revision_file.h"
 
 namespace snapknn {
 

@@ -14,9 +14,8 @@ void Election::ServeMethod(Method method, Task<Reply> (Coordinator::*handler)(Re
   });
 }
 
-Election::Election(CoordinatorDependencies dependencies, CoordinatorLink& link,
-                   const RevisionFile& revision_file)
-    : dependencies_(dependencies), link_(link), revision_file_(revision_file) {
+Election::Election(CoordinatorDependencies dependencies, CoordinatorLink& link)
+    : dependencies_(dependencies), link_(link) {
   dependencies_.rpc.ServeInline(Method::kHeartbeat, [this](const std::string& request) {
     return GetCoordinator()->HandleHeartbeat(ParseMessage<pb::HeartbeatRequest>(request)).SerializeAsString();
   });
@@ -49,7 +48,7 @@ Task<> Election::RunElections() {
 }
 
 bool Election::IsRolledBack(const pb::Head& head) const {
-  const pb::Revision& seen = revision_file_.GetRevision();
+  const pb::Revision& seen = dependencies_.revision_file.GetRevision();
   return seen.sequence() > 0 &&
          (head.revision().cluster_id() != seen.cluster_id() || head.revision().sequence() < seen.sequence());
 }
@@ -77,7 +76,7 @@ Task<> Election::WatchHead() {
   if (IsRolledBack(head)) {
     CountProbe("rolled_back_head_refused");
     throw Error(ErrorCode::kStorage, "the metadata has transaction {}, but this node has seen transaction {}",
-                head.revision().sequence(), revision_file_.GetRevision().sequence());
+                head.revision().sequence(), dependencies_.revision_file.GetRevision().sequence());
   }
   co_await TakeOver(head);
 }

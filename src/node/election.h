@@ -9,7 +9,7 @@ namespace snapknn {
 // Serves the coordinator's methods while this node holds that role.
 class Election {
  public:
-  Election(CoordinatorDependencies dependencies, CoordinatorLink& link, const RevisionFile& revision_file);
+  Election(CoordinatorDependencies dependencies, CoordinatorLink& link);
 
   // Returns after Resign. Throws Error(kInvalid) if this node can never work with the metadata.
   Task<> RunElections();
@@ -26,7 +26,6 @@ class Election {
 
   CoordinatorDependencies dependencies_;
   CoordinatorLink& link_;
-  const RevisionFile& revision_file_;
   std::shared_ptr<Coordinator> coordinator_;
   bool has_resigned_ = false;
   // The last head that was read, and when it was first read.

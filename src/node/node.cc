@@ -173,9 +173,9 @@ class ClusterNode : public Node {
                  options_.config,
                  options_.tuning};
   CoordinatorLink link_{options_, environment_, rpc_, engine_, store_, revision_file_};
-  Election election_{{runtime_, rpc_, segments_, environment_.metadata, options_.config, options_.tuning},
-                     link_,
-                     revision_file_};
+  Election election_{
+      {runtime_, rpc_, segments_, environment_.metadata, options_.config, options_.tuning, revision_file_},
+      link_};
   WriteBatcher writes_{runtime_, options_.config, segments_, engine_, link_};
   ListFetcher fetcher_{runtime_, environment_.transport, rpc_, engine_, options_.config};
   LookupService lookups_{options_.config.k, engine_, link_, fetcher_};

@@ -83,12 +83,28 @@ Task<std::string> SegmentStore::ReadSegment(SegmentId id, std::optional<uint64_t
     if (!section && corrupt_ids_.erase(id) > 0) ++corrupt_segment_count_;
     co_return bytes;
   }
-  if (corrupt_ids_.insert(id).second) {
-    CountProbe("corrupt_segment");
-    spdlog::warn("cannot read {}: {}", id.GetFileName(), error->what());
-    ++corrupt_segment_count_;
-  }
+  MarkCorrupt(id, *error);
   throw Error(ErrorCode::kStorage, "cannot read {}: {}", id.GetFileName(), error->what());
+}
+
+void SegmentStore::MarkCorrupt(SegmentId id, const Error& error) {
+  if (!corrupt_ids_.insert(id).second) return;
+  CountProbe("corrupt_segment");
+  spdlog::warn("cannot read {}: {}", id.GetFileName(), error.what());
+  ++corrupt_segment_count_;
+  SpawnTask(runtime_, [this, id] { return RecheckSegment(id); });
+}
+
+// A read error may be transient, and this may be the only copy.
+Task<> SegmentStore::RecheckSegment(SegmentId id) {
+  for (Duration delay = 500ms; corrupt_ids_.contains(id); delay = std::min<Duration>(2 * delay, 30s)) {
+    co_await SleepFor(runtime_, delay);
+    std::vector<std::string> names;
+    if (co_await CatchError(RunJob(runtime_, Pool::kStorage, [&] { names = file_system_.ListFiles(); })))
+      continue;
+    if (!std::ranges::binary_search(names, id.GetFileName())) corrupt_ids_.erase(id);
+    if (corrupt_ids_.contains(id)) co_await CatchError(ReadSegment(id, std::nullopt));
+  }
 }
 
 Task<> SegmentStore::RemoveSegments(std::vector<SegmentId> ids) {
@@ -109,7 +125,8 @@ Task<pb::Inventory> SegmentStore::GetInventory() {
     if (!id) continue;
     if (uint64_t size = 0; !sizes_.contains(*id)) {
       const auto read_size = [&] { size = GetFileBytes(ReadHeader(*id)); };
-      if (co_await CatchError(RunJob(runtime_, Pool::kStorage, read_size))) corrupt_ids_.insert(*id);
+      if (const auto error = co_await CatchError(RunJob(runtime_, Pool::kStorage, read_size)))
+        MarkCorrupt(*id, *error);
       SetSize(*id, size);
     }
     *(corrupt_ids_.contains(*id) ? inventory.add_corrupt_ids() : inventory.add_intact_ids()) =

@@ -35,6 +35,8 @@ class SegmentStore {
   Task<pb::Inventory> GetInventory();
   std::string ReadVerifiedBytes(SegmentId id, std::optional<uint64_t> section);
   SegmentHeader ReadHeader(SegmentId id);
+  void MarkCorrupt(SegmentId id, const Error& error);
+  Task<> RecheckSegment(SegmentId id);
   void SetSize(SegmentId id, uint64_t size);
 
   Runtime& runtime_;

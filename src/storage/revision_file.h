@@ -10,13 +10,16 @@ namespace snapknn {
 
 class RevisionFile {
  public:
-  RevisionFile(Runtime& runtime, FileSystem& file_system) : runtime_(runtime), file_system_(file_system) {}
+  RevisionFile(Runtime& runtime, FileSystem& file_system)
+      : runtime_(runtime), file_system_(file_system), changed_(runtime) {}
 
   // A missing or corrupt file counts as an empty disk.
   Task<> LoadRevision();
   const pb::Revision& GetRevision() const { return revision_; }
   // Keeps the newer revision and writes it in the background, at most once per second.
   void UpdateRevision(const pb::Revision& revision);
+  // Writes at once, and waits until the write has succeeded or failed, or `timeout` has passed.
+  Task<> PersistRevision(const pb::Revision& revision, Duration timeout);
 
  private:
   Task<> WriteRevisions();
@@ -25,6 +28,9 @@ class RevisionFile {
   FileSystem& file_system_;
   pb::Revision revision_;
   bool is_writing_ = false;
+  uint64_t urgent_sequence_ = 0;
+  uint64_t attempted_sequence_ = 0;
+  Signal changed_;
 };
 
 }  // namespace snapknn

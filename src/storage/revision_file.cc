@@ -1,4 +1,4 @@
-#include "node/revision_file.h"
+#include "storage/revision_file.h"
 
 #include "protocol/records.h"
 #include "storage/segment_format.h"
@@ -28,6 +28,14 @@ void RevisionFile::UpdateRevision(const pb::Revision& revision) {
   if (!std::exchange(is_writing_, true)) SpawnTask(runtime_, [this] { return WriteRevisions(); });
 }
 
+Task<> RevisionFile::PersistRevision(const pb::Revision& revision, Duration timeout) {
+  if (revision.sequence() <= revision_.sequence()) co_return;
+  urgent_sequence_ = revision.sequence();
+  UpdateRevision(revision);
+  changed_.NotifyAll();
+  co_await changed_.WaitUntil([&] { return attempted_sequence_ >= revision.sequence(); }, timeout);
+}
+
 Task<> RevisionFile::WriteRevisions() {
   for (uint64_t written_sequence = 0; written_sequence < revision_.sequence();) {
     const uint64_t sequence = revision_.sequence();
@@ -36,7 +44,9 @@ Task<> RevisionFile::WriteRevisions() {
             RunJob(runtime_, Pool::kStorage, [&] { file_system_.WriteFile(kFileName, bytes); }))) {
       written_sequence = sequence;
     }
-    co_await SleepFor(runtime_, 1s);
+    attempted_sequence_ = sequence;
+    changed_.NotifyAll();
+    co_await changed_.WaitUntil([&] { return urgent_sequence_ > attempted_sequence_; }, 1s);
   }
   is_writing_ = false;
 }
