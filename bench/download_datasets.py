@@ -78,7 +78,9 @@ def write_dataset(users: Matrix, items: Matrix, output_directory: Path) -> None:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
     parser.add_argument("output_directory", type=Path)
     parser.add_argument("--dataset", choices=DOWNLOADERS, action="append", help="repeatable; default: all")
     arguments = parser.parse_args()

@@ -41,7 +41,7 @@ nodes, or else costs W more copies of each item: no W is good at both. Its one c
 the traffic at the steady ratio, and has a node with 140 times the pairs. It also needs a second routing path
 and a rule for balls that change width.
 
-The price is memory. With 10% sparse users there are 8 times as many copies, about as many as isotropic data has
+The price is memory. With 10% sparse users there are 7 times as many copies, about as many as isotropic data has
 without them (22 per ball), which the cluster must be sized for anyway.
 
 Neither design changes that a sparse user's search reaches nearly every node: the mean rises from 7 to 65 nodes.

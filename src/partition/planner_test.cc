@@ -52,7 +52,7 @@ Copies MeasureCopies(const PlannerOutput& plan, const Sample& sample) {
   ParallelRunner runner;
   const std::vector<uint32_t> item_regions = plan.regions.LocateItems(sample.items, runner);
   const auto rows = plan.regions.FindCrossingBalls({sample.ids, sample.users, sample.bounds}, runner);
-  const double node_count = std::accumulate(plan.group_sizes.begin(), plan.group_sizes.end(), 0);
+  const double node_count = std::accumulate(plan.group_sizes.begin(), plan.group_sizes.end(), 0U);
   Copies copies;
   for (size_t region = 0; region < rows.size(); ++region) {
     const double item_share =
