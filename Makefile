@@ -16,7 +16,8 @@ CXX_FILES = $(call list_files,'*.cc' '*.h')
 TYPED_PYTHON_FILES = $(call list_files,'*.py' ':!:tests/*' ':!:*/tests/*')
 SHELL_FILES = $(shell git grep --untracked -lE '^.!/bin/(ba)?sh')
 
-.PHONY: help dependencies build demo package test test-clients lint lint-tools format clean
+.PHONY: help dependencies build demo package test test-clients sanitize fuzz lint format clean
+.PHONY: build-tools sanitizer-tools lint-tools
 
 help: ## List the targets
 	@sed -nE 's/^([a-z-]+):.*## (.*)/\1\t\2/p' Makefile | expand -t 16
@@ -24,12 +25,19 @@ help: ## List the targets
 dependencies: ## Install the missing packages that building, running and testing need
 	@tools/install-packages build run package test
 
-build/%/build.ninja: CMakePresets.json
+build-tools:
+	@tools/install-packages build run
+
+sanitizer-tools: build-tools
+	@tools/install-packages sanitizer
+
+build/release/build.ninja: CMakePresets.json | build-tools
+	cmake --preset release
+
+build/%/build.ninja: CMakePresets.json | sanitizer-tools
 	cmake --preset $*
 
-build: ## Build build/release/snapknn
-	@tools/install-packages build run
-	@$(MAKE) --no-print-directory --silent build/release/build.ninja
+build: build/release/build.ninja ## Build build/release/snapknn
 	cmake --build build/release --parallel $(JOBS) --target snapknn
 
 demo: build ## Start a local cluster, load data, stream changes, verify the lists and stop
@@ -49,6 +57,16 @@ test-clients: dependencies build ## Test with current redis-py, pyarrow and Node
 	@tools/install-conda-tools
 	npm ci --prefix examples/node --no-audit --no-fund
 	build/conda/bin/python -m pytest clients/python tests/tools/test_python_client.py tests/tools/test_examples.py
+
+sanitize: build/asan/build.ninja build/tsan/build.ninja ## Run the C++ tests under the sanitizers
+	for preset in asan tsan; do \
+	  cmake --build build/$$preset --parallel $(JOBS); \
+	  ctest --test-dir build/$$preset --parallel $(JOBS) --output-on-failure; \
+	done
+
+fuzz: build/fuzz/build.ninja ## Fuzz the parsers briefly, with a fixed seed
+	cmake --build build/fuzz --parallel $(JOBS) --target fuzzers
+	ctest --test-dir build/fuzz --parallel $(JOBS) --output-on-failure --tests-regex _fuzzer
 
 lint-tools:
 	@tools/install-packages lint

@@ -1,0 +1,54 @@
+// Reads the input as each import format. A reader must return valid rows or throw Error.
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "formats/array_file.h"
+#include "formats/json_lines.h"
+#include "formats/temporary_directory.h"
+
+namespace snapknn {
+namespace {
+
+void CheckFinite(const std::vector<float>& values) {
+  SNAPKNN_CHECK(std::ranges::all_of(values, [](float value) { return std::isfinite(value); }));
+}
+
+void CatchInvalid(auto read) {
+  try {
+    read();
+  } catch (const Error& error) {
+    SNAPKNN_CHECK(error.GetCode() == ErrorCode::kInvalid);
+  }
+}
+
+void ReadArray(const ArrayFile& file) {
+  const uint64_t row_count = file.GetRowCount();
+  CatchInvalid([&] { CheckFinite(file.ReadVectors(0, row_count)); });
+  CatchInvalid([&] { SNAPKNN_CHECK(file.ReadIds(0, row_count).size() == row_count); });
+  CatchInvalid([&] {
+    for (const int64_t time_ms : file.ReadTimes(0, row_count)) SNAPKNN_CHECK(time_ms >= -1);
+  });
+}
+
+void ReadJsonLines(const JsonLinesFile& file) {
+  for (size_t index = 0; index < file.GetChunkCount(); ++index) {
+    CatchInvalid([&] { file.VisitRows(index, [](const JsonRow& row) { CheckFinite(row.vector); }); });
+  }
+}
+
+}  // namespace
+
+extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size) {
+  static const TemporaryDirectory directory;
+  std::filesystem::path path = directory.WriteFile("input.jsonl", {data, size});
+  CatchInvalid([&] { ReadJsonLines(JsonLinesFile(path, 64)); });
+  for (const char* name : {"input.npy", "input.fvecs", "input.fbin"}) {
+    rename(std::exchange(path, directory.GetPath() / name), directory.GetPath() / name);
+    CatchInvalid([&] { ReadArray(ArrayFile(path)); });
+  }
+  remove(path);
+  return 0;
+}
+
+}  // namespace snapknn
