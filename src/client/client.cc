@@ -131,12 +131,13 @@ pb::SnapshotRecord Client::GetRecord(const pb::RecordRequest& request) {
   return ConvertRecord<pb::SnapshotRecord>(channel_->RunCommand(command.GetArguments(), wait_timeout));
 }
 
+std::string Client::GetStatusJson() { return std::move(channel_->RunCommand({"KNN.STATUS"}).GetString()); }
+
 pb::ClusterStatus Client::GetStatus() {
-  RespReply reply = channel_->RunCommand({"KNN.STATUS"});
   google::protobuf::util::JsonParseOptions options;
   options.ignore_unknown_fields = true;
   pb::ClusterStatus status;
-  const auto result = google::protobuf::util::JsonStringToMessage(reply.GetString(), &status, options);
+  const auto result = google::protobuf::util::JsonStringToMessage(GetStatusJson(), &status, options);
   if (!result.ok()) throw Error(ErrorCode::kInvalid, "cannot parse KNN.STATUS: {}", result.ToString());
   return status;
 }

@@ -47,6 +47,7 @@ class Client {
   pb::SnapshotRecord GetRecord(const pb::RecordRequest& request = {});
 
   pb::ClusterStatus GetStatus();
+  std::string GetStatusJson();
   pb::RoutingTable GetRoutingTable();
   pb::ExportReply ExportShard(const pb::ExportRequest& request);
   void RunAdminAction(const pb::AdminRequest& request);

@@ -103,12 +103,11 @@ TEST(BruteForceTest, EqualsAFullSortAtEveryMagnitude) {
 TEST(CompareListsTest, DetectsEveryKindOfDifference) {
   BruteForce expected({1, Metric::kL2}, 5, {0});
   expected.AddItems(std::vector<uint64_t>{9, 8}, std::vector<float>{1, -1});
-  const auto compare = [&expected](std::optional<NeighborList> list) {
+  const auto compare = [&expected](const NeighborList& list) {
     return [&expected, list] { CompareLists({.snapshot = 3, .user_ids = {42}, .lists = {list}}, expected); };
   };
   EXPECT_NO_THROW(compare(NeighborList{{8, 9}, {1, 1}})());
-  EXPECT_THAT(compare(std::nullopt), ThrowsMessage<Error>(HasSubstr("user 42 is absent")));
-  EXPECT_THAT(compare(NeighborList{{8}, {1}}), ThrowsMessage<Error>(HasSubstr("has 1 IDs")));
+  EXPECT_THAT(compare(NeighborList{{8}, {1}}), ThrowsMessage<Error>(HasSubstr("user 42 has 1 IDs")));
   EXPECT_THAT(compare(NeighborList{{9, 8}, {1, 1}}), ThrowsMessage<Error>(HasSubstr("at rank 1")));
   EXPECT_THAT(compare(NeighborList{{8, 9}, {1, std::nextafter(1.0, 2.0)}}),
               ThrowsMessage<Error>(HasSubstr("at rank 2")));

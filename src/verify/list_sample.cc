@@ -1,6 +1,7 @@
 #include "verify/list_sample.h"
 
 #include <bit>
+#include <optional>
 #include <string>
 
 #include "base/error.h"
@@ -8,19 +9,18 @@
 namespace snapknn {
 namespace {
 
-std::optional<std::string> DescribeDifference(const std::optional<NeighborList>& actual,
+std::optional<std::string> DescribeDifference(const NeighborList& actual,
                                               const NeighborList& expected) {
-  if (!actual) return "is absent";
   const size_t length = expected.item_ids.size();
-  if (actual->item_ids.size() != length || actual->scores.size() != length) {
-    return fmt::format("has {} IDs and {} scores, but brute force gives {}", actual->item_ids.size(),
-                       actual->scores.size(), length);
+  if (actual.item_ids.size() != length || actual.scores.size() != length) {
+    return fmt::format("has {} IDs and {} scores, but brute force gives {}", actual.item_ids.size(),
+                       actual.scores.size(), length);
   }
   for (size_t index = 0; index < length; ++index) {
-    if (actual->item_ids[index] != expected.item_ids[index] ||
-        std::bit_cast<uint64_t>(actual->scores[index]) != std::bit_cast<uint64_t>(expected.scores[index])) {
+    if (actual.item_ids[index] != expected.item_ids[index] ||
+        std::bit_cast<uint64_t>(actual.scores[index]) != std::bit_cast<uint64_t>(expected.scores[index])) {
       return fmt::format("has item {} with score {} at rank {}, but brute force gives item {} with score {}",
-                         actual->item_ids[index], actual->scores[index], index + 1, expected.item_ids[index],
+                         actual.item_ids[index], actual.scores[index], index + 1, expected.item_ids[index],
                          expected.scores[index]);
     }
   }

@@ -1,0 +1,50 @@
+#include "bench/lookup_load.h"
+
+#include <cmath>
+
+#include "client/client.h"
+
+namespace snapknn {
+namespace {
+
+constexpr double kMaxRatePerWorker = 135'000;
+constexpr auto kRefreshPeriod = 1s;
+
+}  // namespace
+
+LookupLoad::LookupLoad(const ClientOptions& connection, const LookupOptions& options) {
+  if (options.rate == 0) return;
+  const pb::RoutingTable table = Client(connection).GetRoutingTable();
+  const double worker_count = std::ceil(options.rate / kMaxRatePerWorker);
+  LookupOptions worker_options = options;
+  worker_options.rate /= worker_count;
+  for (; static_cast<double>(workers_.size()) < worker_count; ++worker_options.seed) {
+    workers_.emplace_back(connection, worker_options, table);
+  }
+  refresher_ = std::jthread([this, connection](const std::stop_token& stop) { RefreshRoutes(connection, stop); });
+}
+
+void LookupLoad::RefreshRoutes(ClientOptions connection, const std::stop_token& stop) {
+  connection.request_timeout = connection.retry_timeout = kRefreshPeriod;
+  Client client(std::move(connection));
+  while (SleepUntil(Clock::now() + kRefreshPeriod, stop)) {
+    try {
+      const pb::RoutingTable table = client.GetRoutingTable();
+      for (LookupWorker& worker : workers_) worker.SetRoutingTable(table);
+    } catch (const Error&) {
+      continue;  // The old table stays in use, and the workers report the lookups that fail.
+    }
+  }
+}
+
+LatencyHistogram LookupLoad::TakeLatencies() {
+  LatencyHistogram latencies;
+  for (LookupWorker& worker : workers_) latencies.AddHistogram(worker.TakeLatencies());
+  return latencies;
+}
+
+void LookupLoad::FinishLookups() {
+  for (LookupWorker& worker : workers_) worker.FinishLookups();
+}
+
+}  // namespace snapknn

@@ -1,0 +1,26 @@
+// Open-loop Zipf lookups from as many threads as their rate needs.
+#pragma once
+
+#include <deque>
+#include <thread>
+
+#include "bench/lookup_worker.h"
+
+namespace snapknn {
+
+// Runs from construction on, and refreshes the routing table every second. LookupWorker describes the methods.
+class LookupLoad {
+ public:
+  LookupLoad(const ClientOptions& connection, const LookupOptions& options);
+
+  LatencyHistogram TakeLatencies();
+  void FinishLookups();
+
+ private:
+  void RefreshRoutes(ClientOptions connection, const std::stop_token& stop);
+
+  std::deque<LookupWorker> workers_;
+  std::jthread refresher_;
+};
+
+}  // namespace snapknn

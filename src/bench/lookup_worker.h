@@ -1,0 +1,89 @@
+// One thread of open-loop lookups.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <boost/asio/io_context.hpp>
+#include <exception>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <random>
+#include <thread>
+
+#include "base/async.h"
+#include "bench/latency_histogram.h"
+#include "bench/timing.h"
+#include "client/client_options.h"
+#include "client/resp_reply.h"
+#include "protocol/api.pb.h"
+
+namespace snapknn {
+
+struct LookupOptions {
+  double rate = 0;  // Per second.
+  uint64_t user_count = 1;
+  double zipf_exponent = 1;
+  uint64_t seed = 1;
+};
+
+// Sends single-user default lookups to the users' owners as a Poisson process, whatever the replies do. A
+// latency runs from the time the lookup was due until its answer, retries included, so a stall counts against
+// every lookup that it delays. Methods are thread-safe.
+class LookupWorker {
+ public:
+  LookupWorker(ClientOptions connection, const LookupOptions& options, pb::RoutingTable table);
+
+  void SetRoutingTable(pb::RoutingTable table);
+
+  // Returns the latencies of the lookups that were answered since the previous call.
+  LatencyHistogram TakeLatencies();
+
+  // Stops the arrivals and waits for the outstanding lookups. Throws Error if any lookup was not answered within
+  // the retry timeout, missed its user, or got an older snapshot than one answered before it was sent.
+  void FinishLookups();
+
+  // Abandons the outstanding lookups.
+  ~LookupWorker();
+
+ private:
+  struct Lookup {
+    uint64_t user_id = 0;
+    Clock::time_point due_time;
+    uint64_t min_snapshot = 0;
+  };
+  struct Link;
+
+  Task<> GenerateLookups();
+  uint64_t DrawUser();
+  void QueueLookup(Lookup lookup, Clock::time_point now);
+  void RetryLookup(const Lookup& lookup, Clock::time_point now);
+  // Returns null while the endpoint is avoided after a failure.
+  Link* GetLink(const std::string& endpoint, Clock::time_point now);
+  void FlushLinks(Clock::time_point now);
+  Task<> SendCommands(std::shared_ptr<Link> link);
+  Task<> ReceiveReplies(std::shared_ptr<Link> link);
+  void HandleReply(Link& link, RespReply reply, Clock::time_point now);
+  void FailLink(Link& link, const Error& error);
+  void StartTask(Task<> task);
+
+  ClientOptions connection_;
+  LookupOptions options_;
+  boost::asio::io_context event_loop_{1};
+
+  // Used only on the event loop.
+  pb::RoutingTable table_;
+  std::mt19937_64 random_;
+  absl::flat_hash_map<std::string, std::shared_ptr<Link>> links_;  // By endpoint.
+  std::multimap<Clock::time_point, Lookup> retries_;
+  uint64_t outstanding_count_ = 0;
+  uint64_t newest_snapshot_ = 0;
+  bool is_finishing_ = false;
+  std::exception_ptr failure_;
+
+  std::mutex mutex_;
+  LatencyHistogram latencies_;  // Guarded by mutex_.
+  std::jthread thread_;
+};
+
+}  // namespace snapknn

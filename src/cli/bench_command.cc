@@ -1,0 +1,184 @@
+#include "cli/bench_command.h"
+
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include <CLI/CLI.hpp>
+#include <algorithm>
+#include <boost/json/serialize.hpp>
+#include <memory>
+#include <thread>
+
+#include "bench/benchmark.h"
+#include "bench/scenarios.h"
+#include "bench/vector_export.h"
+#include "cli/bench_cluster.h"
+#include "cli/bench_text.h"
+#include "cli/config_flags.h"
+#include "cli/connection_flags.h"
+#include "cli/text_table.h"
+#include "formats/array_file.h"
+#include "formats/output_file.h"
+
+namespace snapknn {
+namespace {
+
+struct BenchFlags {
+  BenchOptions options{.thread_count = std::clamp(std::thread::hardware_concurrency(), 2U, 16U)};
+  ClusterConfig config{.node_count = 8, .snapshot_interval{0}};
+  LaunchOptions launch;
+  ClientOptions connection{.retry_timeout = std::chrono::minutes(10)};
+  bool prints_json = false;
+  std::filesystem::path output_file;
+  std::filesystem::path vector_directory;
+};
+
+template <typename T>
+CLI::Option* AddRangeFlag(CLI::App& group, const char* name, T& value, T minimum, T maximum, const char* description) {
+  return group.add_option(name, value, description)->capture_default_str()->check(CLI::Range(minimum, maximum));
+}
+
+void AddWorkloadFlags(CLI::App& group, BenchOptions& options) {
+  CLI::Option* const workload = group.add_option_function<std::string>(
+      "--workload", [&options](const std::string& name) { options.distribution = ParseDistribution(name); },
+      "separated, overlapping (default) or isotropic");
+  CLI::Option* const users_file = group.add_option("--users-file", options.users_file, "Real user vectors (.npy)");
+  CLI::Option* const items_file =
+      group.add_option("--items-file", options.items_file, "Real item vectors (.npy); the window slides over the rows");
+  users_file->needs(items_file);
+  items_file->needs(users_file)->excludes(workload);
+  group.add_option("--seed", options.seed, "Selects the vectors, samples and lookups")->capture_default_str();
+
+  CLI::Option* const scaled =
+      group.add_option("--scaled", options.scale, "Every count and rate is this share of the full size")->capture_default_str();
+  group.add_option("--slice", options.scale, "Users, items and lookups are this share; changes are at full size")
+      ->each([&options](const std::string&) { options.is_slice = true; })
+      ->excludes(scaled);
+  group.add_option("--users", options.user_count, "Users (full size: 300,000,000)");
+  group.add_option("--items", options.item_count, "Live items (full size: 2,000,000,000)");
+  group.add_option("--inserts", options.insert_count, "Inserts per snapshot (full size: 100,000 per 30 s)");
+  group.add_option("--expiries", options.expiry_count, "Expiries per snapshot (default: as many as inserts)");
+  group.add_option("--user-updates", options.user_update_count, "Updates per snapshot (full size: 15,000 per 30 s)");
+  group.add_option("--lookup-rate", options.lookup_rate, "Lookups per second (full size: 400,000)");
+  AddRangeFlag(group, "--zipf-exponent", options.zipf_exponent, 0.0, 4.0, "Skew of the lookups; 0: uniform");
+  group
+      .add_option_function<std::string>(
+          "--expiry", [&options](const std::string& mode) { options.uses_expire_times = mode == "time"; },
+          "Expire items by id (default) or by expire time")
+      ->check(CLI::IsMember({"id", "time"}));
+}
+
+void AddScenarioFlags(CLI::App& group, BenchOptions& options) {
+  group.add_option("--scenario", options.scenarios, "Scenarios to run in order, separated by commas")
+      ->delimiter(',')
+      ->capture_default_str();
+  AddRangeFlag(group, "--snapshots", options.snapshot_count, 1U, 1'000'000U, "Of a steady, sparse or sustained stage");
+  AddRangeFlag(group, "--warmup-snapshots", options.warmup_snapshot_count, 0U, 1'000'000U, "Unmeasured, after the load");
+  AddRangeFlag<uint64_t>(group, "--viral-items", options.viral_item_count, 1, 10'000'000, "Items of a viral topic");
+  AddRangeFlag(group, "--fan-share", options.fan_share, 0.0, 0.5, "Share of the users around the viral topic");
+  AddRangeFlag(group, "--sparse-share", options.sparse_share, 0.0, 0.5, "Share of the users that are sparse");
+  AddRangeFlag(group, "--edge-share", options.edge_share, 0.0, 0.5, "Share of the items in a window edge");
+}
+
+void AddReportFlags(CLI::App& group, BenchFlags& flags) {
+  BenchOptions& options = flags.options;
+  AddRangeFlag(group, "--sample-size", options.sample_size, 0U, 1'000'000U, "Users verified per snapshot; 0: none");
+  AddRangeFlag(group, "--verify-every", options.verify_period, 1U, 1'000'000U,
+               "Verify every n-th steady snapshot, and all others");
+  AddRangeFlag(group, "--threads", options.thread_count, 1U, 256U, "Threads that write and verify");
+  group.add_flag("--count-loopback", options.counts_loopback,
+                 "Report the kernel's loopback bytes; use it in a network namespace");
+  group.add_flag("--json", flags.prints_json, "Print the report as JSON");
+  group.add_option("--output", flags.output_file, "Also write the JSON report to this file");
+  group.add_option("--write-vectors", flags.vector_directory, "Only write the vectors to this directory, as .npy");
+}
+
+void AddLocalClusterFlags(CLI::App& group, BenchFlags& flags) {
+  AddRangeFlag(group, "--nodes", flags.config.node_count, 1U, 4096U, "Engine nodes");
+  group.add_option("--threads-per-node", flags.launch.threads_per_node, "Default: the cores divided by the nodes");
+  group.add_option("--directory", flags.launch.directory, "Keep the cluster's files here (default: a temporary one)");
+  group.add_flag("--secure", flags.launch.is_secure, "Use TLS and passwords on every port");
+  AddConfigFlags(group, flags.config);
+}
+
+std::string DescribeScenarios() {
+  TableRows rows;
+  for (const Scenario& scenario : GetScenarios()) {
+    rows.push_back({"  " + std::string(scenario.name), std::string(scenario.description)});
+  }
+  return "Scenarios:\n" + FormatTable(rows, 2);
+}
+
+// The lookup threads each hold a connection to every node.
+void RaiseFileLimit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+boost::json::object RunOnLocalCluster(BenchFlags& flags) {
+  ValidateBenchOptions(flags.options, flags.config, true);
+  flags.launch.node_count = flags.config.node_count;
+  flags.launch.config_arguments = FormatConfigArguments(flags.config);
+  BenchCluster cluster(flags.launch);
+  spdlog::info("starting {} nodes", flags.config.node_count);
+  ClientOptions connection = cluster.StartProcesses();
+  connection.request_timeout = flags.connection.request_timeout;
+  connection.retry_timeout = flags.connection.retry_timeout;
+  boost::json::object report = RunBenchmark(flags.options, connection, cluster.GetControl());
+  report["cluster_arguments"] = boost::json::array(flags.launch.config_arguments.begin(), flags.launch.config_arguments.end());
+  return report;
+}
+
+void RunBench(BenchFlags& flags) {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("bench"));
+  spdlog::set_pattern("%T %v");
+  if (!flags.options.items_file.empty()) {
+    flags.config.space.dimension = ArrayFile(flags.options.items_file).GetColumnCount();
+  }
+  ValidateConfig(flags.config);
+  if (!flags.vector_directory.empty()) return ExportVectors(flags.options, flags.config, flags.vector_directory);
+
+  std::optional<OutputFile> output;  // Opened first, so that a bad path does not waste a run.
+  if (!flags.output_file.empty()) output.emplace(flags.output_file);
+  RaiseFileLimit();
+  const boost::json::object report = flags.connection.endpoints.empty()
+                                         ? RunOnLocalCluster(flags)
+                                         : RunBenchmark(flags.options, flags.connection, std::nullopt);
+  const std::string json_text = boost::json::serialize(report) + '\n';
+  fmt::print("{}", flags.prints_json ? json_text : FormatBenchReport(report));
+  if (!output) return;
+  output->AppendBytes(json_text);
+  output->Commit();
+}
+
+}  // namespace
+
+void AddBenchCommand(CLI::App& app) {
+  const auto flags = std::make_shared<BenchFlags>();
+  CLI::App& command = *app.add_subcommand("bench", "Load a cluster, measure its snapshots and verify their lists");
+  // Returns the flags that `add_flags` adds, after putting them under `heading` in the help.
+  const auto add_group = [&command](const char* heading, const std::function<void()>& add_flags) {
+    const size_t old_count = command.get_options().size();
+    command.option_defaults()->group(heading);
+    add_flags();
+    std::vector<CLI::Option*> options = command.get_options();
+    options.erase(options.begin(), options.begin() + static_cast<ptrdiff_t>(old_count));
+    return options;
+  };
+  add_group("Workload", [&] { AddWorkloadFlags(command, flags->options); });
+  add_group("Scenario", [&] { AddScenarioFlags(command, flags->options); });
+  add_group("Verification and report", [&] { AddReportFlags(command, *flags); });
+  CLI::Option* const endpoint = AddConnectionFlags(command, flags->connection)
+                                    ->required(false)
+                                    ->description("Use this empty cluster instead of starting a local one");
+  for (CLI::Option* flag : add_group("Local cluster", [&] { AddLocalClusterFlags(command, *flags); })) {
+    flag->excludes(endpoint);
+  }
+  command.footer(DescribeScenarios());
+  command.callback([flags] { RunBench(*flags); });
+}
+
+}  // namespace snapknn

@@ -1,0 +1,10 @@
+// The bench command.
+#pragma once
+
+#include <CLI/App.hpp>
+
+namespace snapknn {
+
+void AddBenchCommand(CLI::App& app);
+
+}  // namespace snapknn

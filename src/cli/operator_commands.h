@@ -1,0 +1,10 @@
+// The commands that inspect and administer a running cluster: status, lookup, verify, drain and replan.
+#pragma once
+
+#include <CLI/App.hpp>
+
+namespace snapknn {
+
+void AddOperatorCommands(CLI::App& app);
+
+}  // namespace snapknn
