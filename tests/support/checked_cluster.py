@@ -4,7 +4,7 @@ import itertools
 import uuid
 from functools import partial
 
-from tests.support.client import MAX_LOOKUP_USER_COUNT, Client, Record, call_with_retries
+from tests.support.client import MAX_LOOKUP_USER_COUNT, Client, Lookup, Record, call_with_retries
 from tests.support.cluster import Cluster
 from tests.support.oracle import Oracle
 from tests.support.write import Write
@@ -33,9 +33,8 @@ class CheckedCluster:
         return position
 
     def check_snapshot(self, time_ms: int | None = None) -> Record:
-        """Takes a snapshot, compares its record and every user's list with the oracle, and returns the record."""
-        call_with_retries(partial(self.get_client().get_lists, [0]))  # Waits for the end of a restart.
-        record = self.get_client().take_snapshot(time_ms, timeout_ms=0)
+        """Takes a snapshot, compares its record and every list with the oracle, and returns the record."""
+        record = self._find_ready_client().take_snapshot(time_ms, timeout_ms=0)
         assert record["cutoff_position"] >= self._last_position
         assert time_ms in (None, record["cutoff_time_ms"])
         expected_fields = self.oracle.take_snapshot(record["cutoff_time_ms"])
@@ -44,17 +43,30 @@ class CheckedCluster:
         return record
 
     def check_lists(self, snapshot: int | None = None) -> None:
-        """Compares every user ever written, in `snapshot` or else through a default lookup, with the oracle."""
+        """Compares every user ever written with the oracle, in `snapshot` or else by a default lookup."""
         expected_snapshot = self.oracle.snapshot if snapshot is None else snapshot
         user_ids = self.oracle.list_user_ids(with_deleted=True)
         expected_lists = self.oracle.compute_lists((expected_snapshot, user_id) for user_id in user_ids)
         batch_size = min(MAX_LOOKUP_USER_COUNT, _MAX_REPLY_ENTRY_COUNT // self.cluster.k)
         for start in range(0, len(user_ids), batch_size):
             batch = user_ids[start : start + batch_size]
-            lookup = call_with_retries(partial(self.get_client().get_lists, batch, snapshot=snapshot))
+            lookup = call_with_retries(partial(self._get_lists, batch, snapshot))
             assert lookup.snapshot == expected_snapshot
             for user_id, actual in zip(batch, lookup.entries, strict=True):
                 expected = expected_lists[expected_snapshot, user_id]
                 assert actual == expected, (
                     f"user {user_id} in snapshot {expected_snapshot}: {actual} != {expected}"
                 )
+
+    def _get_lists(self, user_ids: list[int], snapshot: int | None) -> Lookup:
+        return self.get_client().get_lists(user_ids, snapshot=snapshot)
+
+    def _find_ready_client(self) -> Client:
+        """KNN.SNAPSHOT cannot be retried without changing the numbering, so it needs a node that answers."""
+
+        def probe_next_client() -> Client:
+            client = self.get_client()
+            client.get_record()
+            return client
+
+        return call_with_retries(probe_next_client)

@@ -45,6 +45,12 @@ def wait_until(predicate: Callable[[], object], description: str, timeout_s: flo
         time.sleep(0.05)
 
 
+def is_healthy(status: dict[str, Any]) -> bool:
+    """Returns whether a KNN.STATUS reply shows every node live and every segment fully replicated."""
+    is_live = all(node["state"] == "live" for node in status["nodes"])
+    return is_live and status["under_replicated_segment_count"] == 0
+
+
 @dataclass(frozen=True)
 class Lookup:
     snapshot: int

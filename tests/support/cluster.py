@@ -11,7 +11,7 @@ from pathlib import Path
 
 import psutil
 
-from tests.support.client import Client, wait_until
+from tests.support.client import Client, call_with_retries, is_healthy, wait_until
 
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("SNAPKNN_BINARY", REPOSITORY_DIRECTORY / "build/release/snapknn")).resolve()
@@ -23,7 +23,7 @@ def run_snapknn(
     """Runs the binary and captures its output. With `check`, asserts that the exit code is 0."""
     command = [str(BINARY), *map(str, arguments)]
     result = subprocess.run(command, capture_output=True, text=True, timeout=timeout_s, check=False)
-    assert not check or result.returncode == 0, f"{command} exited with {result.returncode}:\n{result.stderr}"
+    assert not check or result.returncode == 0, f"{command}: exit code {result.returncode}\n{result.stderr}"
     return result
 
 
@@ -105,10 +105,18 @@ class Cluster:
             process.send_signal(signal.SIGKILL)
         wait_until(lambda: not any(process.list_group_members() for process in targets), "the processes exit")
 
-    def close(self) -> None:
+    def close_clients(self) -> None:
+        """Each client reconnects on its next call."""
         for client in self._clients:
             client.close()
+
+    def close(self) -> None:
+        self.close_clients()
         self.kill()
+
+    def wait_until_healthy(self) -> None:
+        client = self.connect()
+        wait_until(lambda: is_healthy(call_with_retries(client.get_status)), "the cluster is healthy")
 
     def list_processes(self, role: str | None = None) -> list[Process]:
         """`role` is "node" or "metadata"."""

@@ -151,7 +151,7 @@ class Oracle:
         }
 
     def compute_lists(self, queries: Iterable[tuple[int, int]]) -> dict[tuple[int, int], Neighbors | None]:
-        """Returns the list for each (snapshot, user_id) in `queries`; None for a user absent from the snapshot."""
+        """Returns the list for each (snapshot, user_id) in `queries`; None for an absent user."""
         lists: dict[tuple[int, int], Neighbors | None] = dict.fromkeys(queries)
         snapshots_by_user = defaultdict(list)
         for snapshot, user_id in lists:
