@@ -53,7 +53,7 @@ def test_replans_between_snapshots(start_cluster, metric):
     writer.run_snapshots(2, size=100)
 
 
-@pytest.mark.parametrize("flags", [("--regions", 1), ("--regions", 4), ("--reserve", 0)], ids=str)
+@pytest.mark.parametrize("flags", [("--region-count", 1), ("--region-count", 4), ("--reserve", 0)], ids=str)
 def test_textbook_schemes_give_the_same_lists(start_cluster, flags):
     writer = RandomWriter(CheckedCluster(start_cluster(node_count=4, flags=flags)))
     writer.insert_rows(user_count=1100, item_count=4000)

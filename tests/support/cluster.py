@@ -23,7 +23,7 @@ def run_snapknn(
     """Runs the binary and captures its output. With `check`, asserts that the exit code is 0."""
     command = [str(BINARY), *map(str, arguments)]
     result = subprocess.run(command, capture_output=True, text=True, timeout=timeout_s, check=False)
-    assert not check or result.returncode == 0, f"{command}: exit code {result.returncode}\n{result.stderr}"
+    assert not check or result.returncode == 0, f"{command}: exit {result.returncode}\n{result.stderr}"
     return result
 
 

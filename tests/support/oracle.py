@@ -99,6 +99,7 @@ class Oracle:
     def __init__(self, dimension: int, k: int, metric: str, window_ms: int = 0) -> None:
         self.dimension, self.k, self.metric, self.window_ms = dimension, k, metric, window_ms
         self.snapshot = 0
+        self._item_count = 0  # In the newest snapshot.
         self._item_versions: list[_Version] = []
         self._user_versions: dict[int, list[_Version]] = defaultdict(list)
         self._live_items: dict[int, _Version] = {}
@@ -137,17 +138,14 @@ class Oracle:
                 expired_ids.append(item.id)
         self._end_versions(self._live_items, expired_ids)
         self.snapshot += 1
-        items = self._item_versions
+        inserted_count = sum(item.first_snapshot == self.snapshot for item in self._live_items.values())
+        previous_count, self._item_count = self._item_count, len(self._live_items)
         return {
             "snapshot": self.snapshot,
             "user_count": len(self._live_users),
-            "item_count": len(self._live_items),
-            "inserted_item_count": sum(
-                item.first_snapshot == self.snapshot < item.end_snapshot for item in items
-            ),
-            "removed_item_count": sum(
-                item.first_snapshot < self.snapshot == item.end_snapshot for item in items
-            ),
+            "item_count": self._item_count,
+            "inserted_item_count": inserted_count,
+            "removed_item_count": previous_count + inserted_count - self._item_count,
         }
 
     def compute_lists(self, queries: Iterable[tuple[int, int]]) -> dict[tuple[int, int], Neighbors | None]:

@@ -1,0 +1,214 @@
+"""Puts load on an empty cluster and records its history, for tests.fault.checker.
+
+The load ends after --duration-s or on SIGTERM; heal all faults before that. It then settles every write whose
+outcome is unknown, takes a last snapshot, and reads it through every endpoint.
+"""
+
+import argparse
+import itertools
+import signal
+import threading
+import time
+from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+
+import numpy as np
+
+from tests.fault.history import NOT_SENT, Call, HistoryWriter, Settings
+from tests.fault.recording_client import RecordingClient, get_time_ms
+from tests.fault.write_source import WriteSource, convert_indices_to_ids
+from tests.support.client import MAX_LOOKUP_USER_COUNT, Client, call_with_retries
+from tests.support.write import Write
+
+WRITER_COUNT = 4
+SNAPSHOT_CALLER_COUNT = 2
+CONNECTIONS_PER_READER = 4  # Some stay open through a pause, and carry the first requests after it.
+TOKEN_RETENTION_MS = 9 * 60_000  # The promise is 10 minutes.
+LOAD_TIMEOUT_S, FINAL_TIMEOUT_S = 1.5, 20
+
+
+class Actor:
+    """The state of one thread: its random numbers and a connection to each endpoint."""
+
+    def __init__(self, load: "Load", timeout_s: float = LOAD_TIMEOUT_S) -> None:
+        self.number = next(load.actor_numbers)
+        self.generator = np.random.default_rng([load.seed, self.number])
+        self.source = WriteSource(load.settings.dimension, len(load.user_ids), self.generator)
+        self.clients = [RecordingClient(name, load.history, timeout_s) for name in load.settings.endpoints]
+
+    def draw_index(self, count: int) -> int:
+        return int(self.generator.integers(count))
+
+    def draw_client(self) -> RecordingClient:
+        return self.clients[self.draw_index(len(self.clients))]
+
+
+class Load:
+    def __init__(self, settings: Settings, history: HistoryWriter, user_count: int, seed: int) -> None:
+        self.settings, self.history, self.seed = settings, history, seed
+        self.user_ids = convert_indices_to_ids(np.arange(user_count)).tolist()
+        self.actor_numbers = itertools.count()
+        self.stop_event = threading.Event()
+        self._token_numbers = itertools.count()
+        self._newest_snapshot = 0  # A hint: threads race to update it.
+        self._newest_position = 1
+        self._unsettled: dict[str, Write] = {}  # Writes that may have been applied.
+        self._acknowledged: list[tuple[str, Write]] = []
+        self._first_attempt_times: dict[str, float] = {}
+
+    def run_until_stopped(self) -> None:
+        tasks = [self._run_writer] * WRITER_COUNT + [self._run_snapshot_caller] * SNAPSHOT_CALLER_COUNT
+        tasks += [self._run_storms, self._run_retries, self._run_record_reader, self._run_full_reader]
+        tasks += [partial(self._run_reader, endpoint) for endpoint in self.settings.endpoints]
+        with ThreadPoolExecutor(len(tasks)) as pool:
+            for future in [pool.submit(task, Actor(self)) for task in tasks]:
+                future.result()
+
+    def finish(self, timeout_s: float) -> None:
+        """Returns early after `timeout_s`; the checker then reports the missing progress."""
+        actor = Actor(self, FINAL_TIMEOUT_S)
+        deadline = time.monotonic() + timeout_s
+
+        def repeat_call(send_request: Callable[[], Call]) -> Call:
+            while (call := send_request()).error and time.monotonic() < deadline:
+                time.sleep(0.1)
+            return call
+
+        for token, write in list(self._unsettled.items()):
+            repeat_call(lambda token=token, write=write: actor.draw_client().send_write(token, write))
+        self._note_snapshot(repeat_call(lambda: actor.draw_client().take_snapshot()))
+        for client in actor.clients:
+            for user_ids in self._split_user_ids():
+                self._note_snapshot(repeat_call(partial(client.get_lists, user_ids=user_ids)))
+        self._note_snapshot(repeat_call(lambda: actor.draw_client().get_record()))
+        for snapshot in range(self._newest_snapshot + 1):
+            repeat_call(lambda snapshot=snapshot: actor.draw_client().get_record(snapshot=snapshot))
+
+    def _repeat_with_pauses(self, mean_pause_s: float, actor: Actor) -> Iterable[None]:
+        while not self.stop_event.wait(actor.generator.uniform(0, 2 * mean_pause_s)):
+            yield
+
+    def _note_snapshot(self, call: Call) -> None:
+        self._newest_snapshot = max(self._newest_snapshot, call.snapshot or 0)
+
+    def _split_user_ids(self) -> list[list[int]]:
+        starts = range(0, len(self.user_ids), MAX_LOOKUP_USER_COUNT)
+        return [self.user_ids[start : start + MAX_LOOKUP_USER_COUNT] for start in starts]
+
+    def _send_new_write(self, actor: Actor, write: Write, attempt_count: int) -> None:
+        """A write that every attempt refused is abandoned, so the checker can tell if it was applied."""
+        token = f"{self.seed}-{next(self._token_numbers)}"
+        self.history.append_write(token, write)
+        self._first_attempt_times[token] = get_time_ms()
+        may_be_applied = False
+        for _ in range(attempt_count):
+            call = actor.draw_client().send_write(token, write)
+            if call.error is None:
+                self._newest_position = call.reply
+                self._acknowledged.append((token, write))
+                return
+            may_be_applied |= call.error_code not in ("BUSY", NOT_SENT)
+            if self.stop_event.wait(0.02):
+                break
+        if may_be_applied:
+            self._unsettled[token] = write
+
+    def _run_writer(self, actor: Actor) -> None:
+        for _ in self._repeat_with_pauses(0.05, actor):
+            self._send_new_write(actor, actor.source.create_change(), attempt_count=1 + actor.draw_index(3))
+
+    def _run_storms(self, actor: Actor) -> None:
+        writes = itertools.chain(actor.source.create_population(), actor.source.create_storms())
+        for index, write in enumerate(writes):
+            if self.stop_event.wait(0.1 if index < 8 else actor.generator.uniform(0.5, 1.5)):
+                return
+            self._send_new_write(actor, write, attempt_count=1000)
+
+    def _run_retries(self, actor: Actor) -> None:
+        """Retries unsettled and acknowledged writes, and reuses acknowledged tokens for other contents."""
+        for _ in self._repeat_with_pauses(0.05, actor):
+            for token, write in list(self._unsettled.items())[:2]:
+                if actor.draw_client().send_write(token, write).error is None:
+                    del self._unsettled[token]
+            if not self._acknowledged:
+                continue
+            age = actor.draw_index(min(len(self._acknowledged), 10 ** (1 + actor.draw_index(4))))
+            token, write = self._acknowledged[-1 - age]
+            if get_time_ms() - self._first_attempt_times[token] > TOKEN_RETENTION_MS:
+                continue
+            if actor.draw_index(4) > 0:
+                actor.draw_client().send_write(token, write)
+            else:
+                actor.draw_client().send_write(token, actor.source.create_change(), "conflict_write")
+
+    def _run_snapshot_caller(self, actor: Actor) -> None:
+        for _ in self._repeat_with_pauses(0.6, actor):
+            self._note_snapshot(actor.draw_client().take_snapshot(timeout_ms=1000))
+
+    def _run_record_reader(self, actor: Actor) -> None:
+        for _ in self._repeat_with_pauses(0.02, actor):
+            client = actor.draw_client()
+            send_requests = [
+                client.get_record,
+                client.get_status,
+                partial(client.get_record, snapshot=max(0, self._newest_snapshot + 1 - actor.draw_index(4))),
+                partial(client.get_record, position=self._newest_position, timeout_ms=50),
+            ]
+            self._note_snapshot(send_requests[actor.draw_index(len(send_requests))]())
+
+    def _run_full_reader(self, actor: Actor) -> None:
+        """Reads every user, in as many snapshots as it can."""
+        last_snapshot = 0
+        for _ in self._repeat_with_pauses(0.1, actor):
+            if (snapshot := self._newest_snapshot) > last_snapshot:
+                client = actor.draw_client()
+                calls = [client.get_lists(user_ids=ids, snapshot=snapshot) for ids in self._split_user_ids()]
+                if all(call.error is None for call in calls):
+                    last_snapshot = snapshot
+
+    def _run_reader(self, endpoint: str, actor: Actor) -> None:
+        """Stays on one node, so that it keeps asking a node that is paused or cut off."""
+        clients = [RecordingClient(endpoint, self.history, 1) for _ in range(CONNECTIONS_PER_READER)]
+        for _ in self._repeat_with_pauses(0.002 * len(self.settings.endpoints), actor):
+            # Offset +1 names a snapshot that may be prepared but is not known to be published.
+            snapshot = max(0, self._newest_snapshot + (0, 0, 0, 1, -1, -2)[actor.draw_index(6)])
+            options = ({}, {}, {"min_snapshot": snapshot}, {"snapshot": snapshot})[actor.draw_index(4)]
+            if actor.draw_index(8) == 0:
+                options |= {"count": 1 + actor.draw_index(self.settings.k), "with_scores": False}
+            indices = actor.generator.zipf(1.1, (1, 1, 2, 8)[actor.draw_index(4)]) % len(self.user_ids)
+            client = clients[actor.draw_index(len(clients))]
+            self._note_snapshot(client.get_lists(user_ids=[self.user_ids[i] for i in indices], **options))
+
+
+def read_settings(endpoints: list[str]) -> Settings:
+    client = Client(endpoints[0])
+    status = call_with_retries(client.get_status)
+    record = call_with_retries(client.get_record)
+    if record["user_count"] or record["item_count"]:
+        raise SystemExit(f"the cluster at {endpoints[0]} must be empty, but its newest record is {record}")
+    return Settings(status["dimension"], status["k"], status["metric"], status["window_ms"], endpoints)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--endpoints", nargs="+", required=True, metavar="HOST:PORT", help="every node")
+    parser.add_argument("--history", type=Path, required=True, help="the output file")
+    parser.add_argument("--duration-s", type=float, default=60)
+    parser.add_argument("--recovery-timeout-s", type=float, default=120, help="for the final requests")
+    parser.add_argument("--user-count", type=int, default=1400)
+    parser.add_argument("--seed", type=int, default=1)
+    arguments = parser.parse_args()
+
+    settings = read_settings(arguments.endpoints)
+    load = Load(settings, HistoryWriter(arguments.history, settings), arguments.user_count, arguments.seed)
+    for signal_number in (signal.SIGTERM, signal.SIGALRM):
+        signal.signal(signal_number, lambda *_: load.stop_event.set())
+    signal.setitimer(signal.ITIMER_REAL, arguments.duration_s)
+    load.run_until_stopped()
+    load.finish(arguments.recovery_timeout_s)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,272 @@
+"""One check per promise of the public interface. Each yields a message per violation in a history."""
+
+import bisect
+import itertools
+import math
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass
+
+from tests.fault.history import NO_REPLY, NOT_SENT, Call, History
+from tests.fault.recording_client import encode_entry
+from tests.support.client import Record
+from tests.support.oracle import Oracle
+
+# A correct cutoff time may be sampled a little before the request arrives. A wrong clock is further off.
+MAX_CUTOFF_AGE_MS = 60_000
+SNAPSHOTS_PER_ORACLE_BATCH = 32
+
+ALLOWED_ERRORS = {
+    "write": {"BUSY", "UNKNOWN", "TRYAGAIN"},
+    "conflict_write": {"BUSY", "UNKNOWN", "TRYAGAIN", "INVALID"},
+    "lookup": {"TRYAGAIN", "GONE"},
+    "snapshot": {"BUSY", "TRYAGAIN"},
+    "info": {"TRYAGAIN"},
+    "status": {"TRYAGAIN"},
+}
+
+
+class Timeline:
+    """Finds the call with the largest key among those that ended before a given time."""
+
+    def __init__(self, calls: Iterable[Call], get_key: Callable[[Call], float]) -> None:
+        ordered_calls = sorted(calls, key=lambda call: call.end_ms)
+        self._end_times = [call.end_ms for call in ordered_calls]
+        self._maxima = list(itertools.accumulate(ordered_calls, lambda *pair: max(pair, key=get_key)))
+
+    def find_maximum_before(self, time_ms: float) -> Call | None:
+        index = bisect.bisect_left(self._end_times, time_ms)
+        return self._maxima[index - 1] if index else None
+
+
+@dataclass
+class WriteOutcome:
+    acknowledgments: list[Call]
+    first_attempt: Call  # The first one that was not refused.
+
+    @property
+    def position(self) -> int:
+        return self.acknowledgments[0].reply
+
+
+class Facts:
+    """What a history shows, indexed for the checks.
+
+    `clock_tolerance_ms` bounds the difference between the load's clock and the nodes' correct clocks.
+    """
+
+    def __init__(self, history: History, clock_tolerance_ms: float = 0) -> None:
+        self.history, self.clock_tolerance_ms = history, clock_tolerance_ms
+        self.calls = sorted(history.calls, key=lambda call: call.start_ms)
+        self.reports = [call for call in self.calls if call.snapshot is not None]
+        self.lookups = [call for call in self.reports if call.operation == "lookup"]
+        self.record_calls = [call for call in self.reports if call.operation != "lookup"]
+        self.records: dict[int, Record] = {call.snapshot: call.reply for call in self.record_calls}
+
+        outcomes: dict[str, WriteOutcome] = {}
+        for call in self.calls:
+            if call.operation == "write" and call.error_code not in ("BUSY", NOT_SENT):
+                outcome = outcomes.setdefault(call.request["token"], WriteOutcome([], call))
+                if call.error is None:
+                    outcome.acknowledgments.append(call)
+        self.applied = {token: outcome for token, outcome in outcomes.items() if outcome.acknowledgments}
+        self.unsettled = [
+            outcome.first_attempt for outcome in outcomes.values() if not outcome.acknowledgments
+        ]
+        acknowledgments = (call for outcome in self.applied.values() for call in outcome.acknowledgments)
+        self.position_timeline = Timeline(acknowledgments, lambda call: call.reply)
+        self.snapshot_timeline = Timeline(self.reports, lambda call: call.snapshot)
+
+    def get_position_before(self, time_ms: float) -> int:
+        """Returns the largest position acknowledged before `time_ms`, or 0."""
+        call = self.position_timeline.find_maximum_before(time_ms)
+        return call.reply if call else 0
+
+
+def check_error_codes(facts: Facts) -> Iterator[str]:
+    """A valid request gets an answer or one of the documented transient errors."""
+    for call in facts.calls:
+        if call.error and call.error_code not in ALLOWED_ERRORS[call.operation] | {NOT_SENT, NO_REPLY}:
+            yield f"unexpected error: {call}"
+
+
+def check_tokens(facts: Facts) -> Iterator[str]:
+    """A retry returns the original position, and a token with other contents is refused."""
+    for outcome in facts.applied.values():
+        for call in outcome.acknowledgments:
+            if call.reply != outcome.position:
+                yield f"{call}, but {outcome.acknowledgments[0]}"
+    for call in facts.calls:
+        if call.operation == "conflict_write" and call.error is None:
+            yield f"accepted other contents: {call}"
+
+
+def check_positions(facts: Facts) -> Iterator[str]:
+    """Positions are unique and positive, and follow the order of acknowledgment and sending."""
+    tokens_by_position: dict[int, str] = {}
+    for token, outcome in facts.applied.items():
+        call = outcome.acknowledgments[0]
+        if (other_token := tokens_by_position.setdefault(outcome.position, token)) != token:
+            yield f"{call}, which is also the position of token {other_token}"
+        earlier_position = facts.get_position_before(outcome.first_attempt.start_ms)
+        if not earlier_position < outcome.position < 2**53:
+            yield f"{call}, but position {earlier_position} was acknowledged before it was first sent"
+
+
+def check_records(facts: Facts) -> Iterator[str]:
+    """A snapshot has one record, cutoffs never decrease, and KNN.INFO returns the record that was asked for."""
+    for call in facts.record_calls:
+        if call.reply != (record := facts.records[call.snapshot]):
+            yield f"{call} has the record {call.reply}, but another reply has {record}"
+        if call.request.get("snapshot", call.snapshot) != call.snapshot:
+            yield f"wrong snapshot: {call}"
+        if position := call.request.get("position"):
+            previous_cutoff = facts.records.get(call.snapshot - 1, {}).get("cutoff_position", 0)
+            if not previous_cutoff < position <= call.reply["cutoff_position"]:
+                yield f"not the first snapshot that contains the position: {call}"
+    for previous, current in itertools.pairwise(record for _, record in sorted(facts.records.items())):
+        if any(current[name] < previous[name] for name in ("cutoff_position", "cutoff_time_ms")):
+            yield f"a cutoff decreases from {previous} to {current}"
+
+
+def check_acknowledged_writes_precede_cutoffs(facts: Facts) -> Iterator[str]:
+    """A write is in every snapshot whose cutoff follows its acknowledgment."""
+    for record in facts.records.values():
+        position = facts.get_position_before(record["cutoff_time_ms"] - facts.clock_tolerance_ms)
+        if position > record["cutoff_position"]:
+            yield f"position {position} was acknowledged before the cutoff time of {record}"
+    for call in facts.record_calls:
+        if call.operation == "snapshot":
+            position = facts.get_position_before(call.start_ms)
+            if position > call.reply["cutoff_position"]:
+                yield f"position {position} was acknowledged before, but is not contained in, {call}"
+            earlier = facts.snapshot_timeline.find_maximum_before(call.start_ms)
+            if earlier and earlier.snapshot >= call.snapshot:
+                yield f"{call} took no new cutoff after {earlier}"
+
+
+def check_cutoffs_are_final(facts: Facts) -> Iterator[str]:
+    """A write that is sent after a snapshot was reported lies beyond that snapshot's cutoff."""
+    for outcome in facts.applied.values():
+        report = facts.snapshot_timeline.find_maximum_before(outcome.first_attempt.start_ms)
+        if report and outcome.position <= facts.records.get(report.snapshot, {}).get("cutoff_position", 0):
+            yield f"{outcome.acknowledgments[0]} is within the cutoff of the earlier {report}"
+
+
+def check_cutoff_times(facts: Facts) -> Iterator[str]:
+    """One wrong clock does not set a cutoff time."""
+    for call in facts.record_calls:
+        time_ms = call.reply["cutoff_time_ms"]
+        is_too_old = call.operation == "snapshot" and time_ms < call.start_ms - MAX_CUTOFF_AGE_MS
+        if is_too_old or time_ms > call.end_ms + facts.clock_tolerance_ms:
+            yield f"cutoff_time_ms is {time_ms} in {call}"
+
+
+def check_monotonic_snapshots(facts: Facts) -> Iterator[str]:
+    """A default lookup or KNN.INFO is at least as new as any snapshot reported to anyone before the call."""
+    for call in facts.reports:
+        has_selector = call.request.keys() & {"snapshot", "min_snapshot", "position"}
+        if call.operation in ("lookup", "info") and not has_selector:
+            earlier = facts.snapshot_timeline.find_maximum_before(call.start_ms)
+            if earlier and earlier.snapshot > call.snapshot:
+                yield f"{call} follows {earlier}"
+
+
+def check_snapshot_selectors(facts: Facts) -> Iterator[str]:
+    """MINSNAPSHOT n gives at least n and every earlier answer on the connection; SNAPSHOT n gives n."""
+    newest_by_connection: dict[int, int] = defaultdict(int)
+    for call in facts.lookups:
+        newest = newest_by_connection[call.connection]
+        if "min_snapshot" in call.request and call.snapshot < max(call.request["min_snapshot"], newest):
+            yield f"{call}; the newest earlier answer on its connection has snapshot {newest}"
+        if call.request.get("snapshot", call.snapshot) != call.snapshot:
+            yield f"wrong snapshot: {call}"
+        newest_by_connection[call.connection] = max(newest, call.snapshot)
+
+
+def check_retention(facts: Facts) -> Iterator[str]:
+    """Snapshot n is GONE only once snapshot n + 2 exists."""
+    for call in facts.calls:
+        if call.operation == "lookup" and call.error_code == "GONE":
+            record = facts.records.get(call.request.get("snapshot", math.inf) + 2)
+            if record is None or record["cutoff_time_ms"] > call.end_ms + facts.clock_tolerance_ms:
+                yield f"one of the two newest snapshots is unreadable: {call}"
+
+
+def check_exactness(facts: Facts) -> Iterator[str]:
+    """Each record's counts and each list equal brute force over exactly the writes up to the cutoff.
+
+    A lost, repeated, partly applied or refused but applied write shows here. The check ends before the first
+    snapshot that has no record or may contain an unsettled write; check_progress reports both.
+    """
+    settings = facts.history.settings
+    oracle = Oracle(settings.dimension, settings.k, settings.metric, settings.window_ms)
+    pending = sorted(((outcome.position, token) for token, outcome in facts.applied.items()), reverse=True)
+    max_position = min(
+        (facts.get_position_before(call.start_ms) for call in facts.unsettled), default=math.inf
+    )
+    lookups_by_snapshot = defaultdict(list)
+    for call in facts.lookups:
+        lookups_by_snapshot[call.snapshot].append(call)
+
+    lookups = lookups_by_snapshot[0]
+    while (record := facts.records.get(oracle.snapshot + 1)) and record["cutoff_position"] <= max_position:
+        while pending and pending[-1][0] <= record["cutoff_position"]:
+            oracle.apply_write(facts.history.writes[pending.pop()[1]])
+        expected = oracle.take_snapshot(record["cutoff_time_ms"])
+        if (actual := {name: record[name] for name in expected}) != expected:
+            yield f"the record has {actual}, but the writes give {expected}"
+        lookups += lookups_by_snapshot[oracle.snapshot]
+        if oracle.snapshot % SNAPSHOTS_PER_ORACLE_BATCH == 0:
+            yield from _compare_lists(oracle, lookups)
+            lookups = []
+    yield from _compare_lists(oracle, lookups)
+
+
+def _compare_lists(oracle: Oracle, lookups: list[Call]) -> Iterator[str]:
+    lists = oracle.compute_lists(
+        (call.snapshot, user) for call in lookups for user in call.request["user_ids"]
+    )
+    for call in lookups:
+        user_ids, entries = call.request["user_ids"], call.reply["entries"]
+        if len(entries) != len(user_ids):
+            yield f"{len(entries)} entries for {len(user_ids)} users: {call}"
+        options = call.request.get("count"), call.request.get("with_scores", True)
+        for user_id, actual in zip(user_ids, entries, strict=False):
+            neighbors = lists[call.snapshot, user_id]
+            if actual != (expected := encode_entry(neighbors and neighbors.select(*options))):
+                yield f"user {user_id} has {actual}, but brute force gives {expected}: {call}"
+
+
+def check_progress(facts: Facts) -> Iterator[str]:
+    """After healing, every write is settled and every node serves a snapshot that contains them all."""
+    for call in facts.unsettled:
+        yield f"no retry settled {call}"
+    newest_snapshot = max((call.snapshot for call in facts.reports), default=0)
+    if missing_snapshots := sorted(set(range(newest_snapshot + 1)) - facts.records.keys()):
+        yield f"the snapshots {missing_snapshots} have no record, although {newest_snapshot} was reported"
+    last_position = facts.get_position_before(math.inf)
+    if last_position == 0:
+        yield "no write was acknowledged"
+    complete_snapshots = {
+        key for key, record in facts.records.items() if record["cutoff_position"] >= last_position
+    }
+    endpoints = {call.endpoint for call in facts.lookups if call.snapshot in complete_snapshots}
+    for endpoint in sorted(set(facts.history.settings.endpoints) - endpoints):
+        yield f"{endpoint} never served a snapshot that contains position {last_position}"
+
+
+CHECKS = (
+    check_error_codes,
+    check_tokens,
+    check_positions,
+    check_records,
+    check_acknowledged_writes_precede_cutoffs,
+    check_cutoffs_are_final,
+    check_cutoff_times,
+    check_monotonic_snapshots,
+    check_snapshot_selectors,
+    check_retention,
+    check_exactness,
+    check_progress,
+)

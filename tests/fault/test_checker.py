@@ -1,0 +1,159 @@
+"""The checker accepts a correct history, and names the broken promise in each doctored one."""
+
+import numpy as np
+import pytest
+
+from tests.fault.checker import find_violations
+from tests.fault.history import NO_REPLY, Call, History, HistoryWriter, Settings, read_history
+from tests.fault.promises import CHECKS, Facts
+from tests.support.write import Write
+
+WRITES = {
+    "first": Write(item_ids=[1, 2, 3], item_vectors=[1, -1, 3], user_ids=[7], user_vectors=[0]),
+    "refused": Write(item_ids=[4], item_vectors=[0]),
+    "retried": Write(item_ids=[5], item_vectors=[2], expire_times=[100_030], expired_item_ids=[1]),
+}
+
+
+def create_record(snapshot, position, time_ms, item_count, inserted_count, removed_count):
+    return {
+        "snapshot": snapshot,
+        "cutoff_position": position,
+        "cutoff_time_ms": time_ms,
+        "user_count": min(snapshot, 1),
+        "item_count": item_count,
+        "inserted_item_count": inserted_count,
+        "removed_item_count": removed_count,
+    }
+
+
+def create_reply(snapshot, ids, scores):
+    entry = [np.array(ids, "<u8").tobytes().hex(), np.array(scores, "<f8").tobytes().hex()]
+    return {"snapshot": snapshot, "entries": [entry]}
+
+
+def create_calls():
+    """Returns a correct history's calls by name. Call i lasts from 100,000 + 2i to 100,001 + 2i ms."""
+    user = {"user_ids": [7]}
+    rows = {
+        "record_0": ("info", {"snapshot": 0}, create_record(0, 0, 0, 0, 0, 0)),
+        "write": ("write", {"token": "first"}, 10),
+        "snapshot_1": ("snapshot", {}, create_record(1, 15, 100_004, 3, 3, 0)),
+        "lookup_1": ("lookup", user, create_reply(1, [1, 2], [1, 1])),
+        "refused_write": ("write", {"token": "refused"}, "BUSY backlog"),
+        "unknown_write": ("write", {"token": "retried"}, f"{NO_REPLY} timeout"),
+        "snapshot_2": ("snapshot", {}, create_record(2, 25, 100_012, 3, 1, 1)),
+        "retry": ("write", {"token": "retried"}, 20),
+        "second_retry": ("write", {"token": "retried"}, 20),
+        "conflict": ("conflict_write", {"token": "first"}, "INVALID token"),
+        "lookup_2": ("lookup", user, create_reply(2, [2, 5], [1, 4])),
+        "exact_lookup": ("lookup", user | {"snapshot": 1}, create_reply(1, [1, 2], [1, 1])),
+        "min_lookup": ("lookup", user | {"min_snapshot": 1}, create_reply(2, [2, 5], [1, 4])),
+        "gone_lookup": ("lookup", user | {"snapshot": 0}, "GONE snapshot 0"),
+        "position_info": ("info", {"position": 20}, create_record(2, 25, 100_012, 3, 1, 1)),
+        "snapshot_3": ("snapshot", {}, create_record(3, 26, 100_030, 2, 0, 1)),
+        "lookup_3": ("lookup", user, create_reply(3, [2, 3], [1, 9])),
+    }
+    calls = {}
+    for index, (name, (operation, request, outcome)) in enumerate(rows.items()):
+        field = {"error" if isinstance(outcome, str) else "reply": outcome}
+        start_ms = 100_000 + 2 * index
+        calls[name] = Call(operation, "a:1", 0, start_ms, start_ms + 1, dict(request), **field)
+    return calls
+
+
+def list_failed_checks(calls, clock_tolerance_ms=0):
+    history = History(Settings(1, 2, "l2", 0, ["a:1"]), WRITES, list(calls.values()))
+    return set(find_violations(Facts(history, clock_tolerance_ms)))
+
+
+STALE_REPLY = create_reply(1, [1, 2], [1, 1])
+NO_ANSWER = {"reply": None, "error": "TRYAGAIN later"}
+
+# Name: (the check that must fail, {call name: its replaced fields}).
+DEFECTS = {
+    "valid_write_refused": ("error_codes", {"refused_write": {"error": "INVALID request"}}),
+    "retry_applied_twice": ("tokens", {"second_retry": {"reply": 21}}),
+    "conflict_accepted": ("tokens", {"conflict": {"reply": 10, "error": None}}),
+    "position_reused": ("positions", {"retry": {"reply": 10}, "unknown_write": {"start_ms": 0}}),
+    "position_out_of_order": ("positions", {"retry": {"reply": 9}}),
+    "record_changed": ("records", {"position_info": {"reply": create_record(2, 24, 100_012, 3, 1, 1)}}),
+    "cutoff_decreased": ("records", {"snapshot_3": {"reply": create_record(3, 24, 100_030, 2, 0, 1)}}),
+    "not_first_snapshot": ("records", {"position_info": {"request": {"position": 10}}}),
+    "wrong_record": ("records", {"record_0": {"request": {"snapshot": 1}}}),
+    "write_after_requested_cutoff": (
+        "acknowledged_writes_precede_cutoffs",
+        {"snapshot_1": {"reply": create_record(1, 5, 100_000, 0, 0, 0)}},
+    ),
+    "write_after_scheduled_cutoff": (
+        "acknowledged_writes_precede_cutoffs",
+        {"snapshot_1": {"operation": "info", "reply": create_record(1, 5, 100_004, 0, 0, 0)}},
+    ),
+    "no_new_cutoff": (
+        "acknowledged_writes_precede_cutoffs",
+        {"snapshot_3": {"reply": create_record(2, 25, 100_012, 3, 1, 1)}},
+    ),
+    "write_inside_published_cutoff": ("cutoffs_are_final", {"retry": {"reply": 12}}),
+    "future_cutoff": ("cutoff_times", {"snapshot_3": {"reply": create_record(3, 26, 100_040, 2, 0, 1)}}),
+    "old_cutoff": ("cutoff_times", {"snapshot_1": {"reply": create_record(1, 15, 4, 3, 3, 0)}}),
+    "stale_lookup": ("monotonic_snapshots", {"lookup_2": {"reply": STALE_REPLY, "connection": 1}}),
+    "stale_record": ("monotonic_snapshots", {"record_0": {"request": {}, "start_ms": 100_006}}),
+    "backward_on_connection": ("snapshot_selectors", {"min_lookup": {"reply": STALE_REPLY}}),
+    "below_minimum": (
+        "snapshot_selectors",
+        {"min_lookup": {"request": {"user_ids": [7], "min_snapshot": 3}}},
+    ),
+    "other_snapshot": ("snapshot_selectors", {"exact_lookup": {"reply": create_reply(2, [2, 5], [1, 4])}}),
+    "gone_too_early": ("retention", {"gone_lookup": {"request": {"user_ids": [7], "snapshot": 1}}}),
+    "gone_without_selector": ("retention", {"gone_lookup": {"request": {"user_ids": [7]}}}),
+    "tie_order": ("exactness", {"lookup_1": {"reply": create_reply(1, [2, 1], [1, 1])}}),
+    "score_off_by_one_ulp": ("exactness", {"lookup_1": {"reply": create_reply(1, [1, 2], [1, 1 + 2**-52])}}),
+    "lost_insert": ("exactness", {"lookup_2": {"reply": create_reply(2, [2, 3], [1, 9])}}),
+    "mixed_cutoffs": ("exactness", {"lookup_2": {"reply": create_reply(2, [1, 2], [1, 1])}}),
+    "refused_write_applied": ("exactness", {"lookup_2": {"reply": create_reply(2, [4, 2], [0, 1])}}),
+    "expired_item_listed": ("exactness", {"lookup_3": {"reply": create_reply(3, [2, 5], [1, 4])}}),
+    "missing_user": ("exactness", {"lookup_3": {"reply": {"snapshot": 3, "entries": [None]}}}),
+    "missing_entry": ("exactness", {"lookup_3": {"reply": {"snapshot": 3, "entries": []}}}),
+    "wrong_count": ("exactness", {"snapshot_3": {"reply": create_record(3, 26, 100_030, 3, 0, 0)}}),
+    "unsettled_write": ("progress", {"retry": NO_ANSWER, "second_retry": NO_ANSWER}),
+    "snapshot_never_published": ("progress", {"snapshot_3": NO_ANSWER}),
+    "node_never_recovers": ("progress", dict.fromkeys(["lookup_2", "min_lookup", "lookup_3"], NO_ANSWER)),
+}
+
+
+def test_correct_history_passes():
+    assert list_failed_checks(create_calls()) == set()
+
+
+@pytest.mark.parametrize("defect", DEFECTS)
+def test_doctored_history_fails(defect):
+    check_name, changes = DEFECTS[defect]
+    calls = create_calls()
+    for call_name, fields in changes.items():
+        vars(calls[call_name]).update(fields)
+    assert f"check_{check_name}" in list_failed_checks(calls)
+
+
+def test_every_check_has_a_doctored_history():
+    assert {f"check_{name}" for name, _ in DEFECTS.values()} == {check.__name__ for check in CHECKS}
+
+
+def test_permitted_anomalies_pass():
+    calls = create_calls()
+    calls["lookup_1"].end_ms = 100_040  # A slow reply may be older than replies that overtook it.
+    calls["lookup_1"].connection = 1
+    vars(calls["min_lookup"]).update(connection=2, reply=STALE_REPLY)
+    calls["snapshot_3"].reply["cutoff_time_ms"] += 5
+    assert list_failed_checks(calls, clock_tolerance_ms=5) == set()
+
+
+def test_history_file_preserves_calls_and_writes(tmp_path):
+    settings, calls = Settings(1, 2, "l2", 0, ["a:1"]), list(create_calls().values())
+    write = Write(item_ids=np.array([2**64 - 1], np.uint64), item_vectors=np.array([[0.1]], np.float32))
+    writer = HistoryWriter(tmp_path / "history.jsonl", settings)
+    writer.append_write("token", write)
+    for call in calls:
+        writer.append_call(call)
+    history = read_history(tmp_path / "history.jsonl")
+    assert (history.settings, history.calls) == (settings, calls)
+    assert history.writes["token"].build_command() == write.build_command()
