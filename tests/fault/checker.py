@@ -19,8 +19,8 @@ def format_summary(facts: Facts) -> str:
     list_count = sum(len(call.reply["entries"]) for call in facts.lookups)
     error_counts = Counter(f"{call.operation} {call.error_code}" for call in facts.calls if call.error)
     return (
-        f"{len(facts.calls)} calls, {len(facts.applied)} acknowledged writes, {len(facts.records)} snapshots, "
-        f"{list_count} lists\nerrors: {dict(sorted(error_counts.items()))}"
+        f"{len(facts.calls)} calls, {len(facts.applied)} acknowledged writes, {len(facts.records)} "
+        f"snapshots, {list_count} lists\nerrors: {dict(sorted(error_counts.items()))}"
     )
 
 

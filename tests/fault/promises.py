@@ -114,7 +114,7 @@ def check_positions(facts: Facts) -> Iterator[str]:
 
 
 def check_records(facts: Facts) -> Iterator[str]:
-    """A snapshot has one record, cutoffs never decrease, and KNN.INFO returns the record that was asked for."""
+    """A snapshot has one record, cutoffs never decrease, and KNN.INFO returns the requested record."""
     for call in facts.record_calls:
         if call.reply != (record := facts.records[call.snapshot]):
             yield f"{call} has the record {call.reply}, but another reply has {record}"

@@ -57,7 +57,7 @@ class WriteSource:
         )
 
     def create_storms(self) -> Iterator[Write]:
-        """Cycles through a viral burst and its takedown in two parts, a burst that expires, and a window edge."""
+        """Cycles through a viral burst, its takedown in two parts, a burst that expires and a window edge."""
         count = self._user_count // 2
         while True:
             burst_ids = self._draw_new_ids(count)

@@ -39,7 +39,7 @@ def test_everything_survives_a_full_restart(start_cluster, node_count, method):
         record = client.get_record()
 
         getattr(cluster, method)()
-        assert not any(process.list_group_members() for process in cluster.list_processes())
+        assert not any(process.is_running() for process in cluster.list_processes())
         restart_cluster(writer)
 
         checked.check_lists()

@@ -23,8 +23,22 @@ def run_snapknn(
     """Runs the binary and captures its output. With `check`, asserts that the exit code is 0."""
     command = [str(BINARY), *map(str, arguments)]
     result = subprocess.run(command, capture_output=True, text=True, timeout=timeout_s, check=False)
-    assert not check or result.returncode == 0, f"{command}: exit {result.returncode}\n{result.stderr}"
+    if check:
+        assert result.returncode == 0, f"{command} exited with {result.returncode}:\n{result.stderr}"
     return result
+
+
+def list_group_members(group_id: int) -> list[psutil.Process]:
+    """Returns the processes of a process group that have not exited."""
+    members = []
+    for pid in psutil.pids():
+        with contextlib.suppress(ProcessLookupError, psutil.Error):
+            if os.getpgid(pid) == group_id:
+                member = psutil.Process(pid)
+                # The first thread of a killed process is a zombie while the others still hold its sockets.
+                if member.status() != psutil.STATUS_ZOMBIE or member.num_threads() > 1:
+                    members.append(member)
+    return members
 
 
 @dataclass(frozen=True)
@@ -38,23 +52,14 @@ class Process:
     endpoint: str
     http_endpoint: str | None
 
-    def list_group_members(self) -> list[psutil.Process]:
-        """Returns the running processes of the group that `pid` leads."""
-        members = []
-        for pid in psutil.pids():
-            with contextlib.suppress(ProcessLookupError, psutil.Error):
-                if os.getpgid(pid) == self.pid:
-                    member = psutil.Process(pid)
-                    # The first thread of a killed process is a zombie while the others still hold its sockets.
-                    if member.status() != psutil.STATUS_ZOMBIE or member.num_threads() > 1:
-                        members.append(member)
-        return members
+    def is_running(self) -> bool:
+        return bool(list_group_members(self.pid))
 
     def send_signal(self, signal_number: int) -> None:
         """Signals the whole group. Does nothing if it has exited, even if `pid` has been reused."""
         with contextlib.suppress(ProcessLookupError, psutil.Error):
             cluster_directory = str(self.data_directory.parent)
-            if any(cluster_directory in " ".join(member.cmdline()) for member in self.list_group_members()):
+            if any(cluster_directory in " ".join(member.cmdline()) for member in list_group_members(self.pid)):
                 os.killpg(self.pid, signal_number)
 
 
@@ -103,7 +108,7 @@ class Cluster:
         targets = self.list_processes() if processes is None else list(processes)
         for process in targets:
             process.send_signal(signal.SIGKILL)
-        wait_until(lambda: not any(process.list_group_members() for process in targets), "the processes exit")
+        wait_until(lambda: not any(process.is_running() for process in targets), "the processes exit")
 
     def close_clients(self) -> None:
         """Each client reconnects on its next call."""
