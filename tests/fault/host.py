@@ -45,7 +45,7 @@ class Host:
         self.kill()
         variables = self.shim.environment if self.role == "node" else {}
         command = [*self._command_prefix, "env", *(f"{name}={value}" for name, value in variables.items())]
-        command += [BINARY, self.role, "--name", self.name, "--data-directory", self.data_directory, *self.flags]
+        command += [BINARY, self.role, "--data-directory", self.data_directory, *self.flags]
         with self._log_path.open("a") as log:
             self._process = subprocess.Popen(list(map(str, command)), stdout=log, stderr=log, process_group=0)
 
@@ -70,7 +70,9 @@ class Host:
         self.send_signal(signal.SIGSTOP)
         # A system call that is in progress may still rename a file, which fails the first attempt.
         command = ["cp", "--archive", "--sparse=always", "--no-target-directory", self._disk, destination]
-        wait_until(lambda: subprocess.run(command, check=False).returncode == 0, f"{self._disk} is copied", 10)
+        wait_until(
+            lambda: subprocess.run(command, check=False).returncode == 0, f"{self._disk} is copied", 10
+        )
         self.send_signal(signal.SIGCONT)
 
     def erase_disk(self) -> None:

@@ -17,7 +17,9 @@ class Shim:
             raise FileNotFoundError(f"{LIBRARY} is missing: build the CMake target fault_shim")
         self.environment = {"LD_PRELOAD": str(LIBRARY), "FAULT_SHIM_DIRECTORY": str(directory)}
         # Assigning to a field takes effect in the running process.
-        self.control = np.memmap(directory / "control", [(name, "i8") for name in _CONTROL_FIELDS], "w+", shape=1)
+        self.control = np.memmap(
+            directory / "control", [(name, "i8") for name in _CONTROL_FIELDS], "w+", shape=1
+        )
         self._data_directory = data_directory
         self._sync_log = directory / "sync.log"
         self.mark_files_durable()

@@ -37,12 +37,14 @@ def call_with_retries(function: Callable[[], Result], timeout_s: float = 120) ->
         time.sleep(0.05)
 
 
-def wait_until(predicate: Callable[[], object], description: str, timeout_s: float = 120) -> None:
+def wait_until(predicate: Callable[[], Result | None], description: str, timeout_s: float = 120) -> Result:
+    """Returns the first true result of `predicate`."""
     deadline = time.monotonic() + timeout_s
-    while not predicate():
+    while not (result := predicate()):
         if time.monotonic() > deadline:
             raise TimeoutError(f"timed out after {timeout_s} s waiting until {description}")
         time.sleep(0.05)
+    return result
 
 
 def is_healthy(status: dict[str, Any]) -> bool:

@@ -59,7 +59,9 @@ class Process:
         """Signals the whole group. Does nothing if it has exited, even if `pid` has been reused."""
         with contextlib.suppress(ProcessLookupError, psutil.Error):
             cluster_directory = str(self.data_directory.parent)
-            if any(cluster_directory in " ".join(member.cmdline()) for member in list_group_members(self.pid)):
+            if any(
+                cluster_directory in " ".join(member.cmdline()) for member in list_group_members(self.pid)
+            ):
                 os.killpg(self.pid, signal_number)
 
 

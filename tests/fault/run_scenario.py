@@ -1,0 +1,91 @@
+"""Runs steps on a new cluster under load, then checks the history. Exits with 1 on any failure.
+
+It runs in its own network, mount and PID namespaces, and needs either root or unprivileged user namespaces.
+"""
+
+import argparse
+import os
+import subprocess
+import sys
+import time
+import traceback
+from pathlib import Path
+
+from tests.fault.checker import check_history_file
+from tests.fault.network import UNSHARE_COMMAND, run_command
+from tests.fault.step import Step, run_step
+from tests.fault.testbed import PROGRESS_TIMEOUT_S, Testbed
+from tests.support.oracle import METRICS
+
+MAX_LOAD_DURATION_S = 1800
+
+
+def build_node_flags(seed: int) -> list[object]:
+    """Six consecutive seeds cover each metric with scheduled and with requested snapshots."""
+    interval, window = ("0", "0") if seed % 2 else ("400ms", "15s")
+    metric = METRICS[seed % len(METRICS)]
+    return [
+        "--dimension",
+        8,
+        "--k",
+        8,
+        "--metric",
+        metric,
+        "--snapshot-interval",
+        interval,
+        "--window",
+        window,
+    ]
+
+
+def run_steps(testbed: Testbed, steps: list[Step]) -> None:
+    testbed.wait_for_status(lambda status: status["snapshot"]["user_count"] > 1200, "the users are loaded")
+    for step in steps:
+        print(f"{time.time() * 1000:.0f} {step}: ", end="", flush=True)
+        print(run_step(testbed, step), flush=True)
+
+
+def run_scenario(steps: list[Step], output_directory: Path, seed: int) -> bool:
+    hosts_directory, history_path = output_directory / "hosts", output_directory / "history.jsonl"
+    hosts_directory.mkdir(parents=True)
+    run_command("mount", "--types", "tmpfs", "tmpfs", hosts_directory)
+    print("seed", seed, *build_node_flags(seed), flush=True)
+    testbed = Testbed(hosts_directory, output_directory, build_node_flags(seed), seed)
+    for host in testbed.hosts:
+        host.start()
+    testbed.wait_until_healthy()
+
+    load_command = [sys.executable, "-m", "tests.fault.load", "--endpoints", *testbed.endpoints]
+    load_command += ["--history", history_path, "--seed", seed, "--duration-s", MAX_LOAD_DURATION_S]
+    load = subprocess.Popen(list(map(str, [*load_command, "--recovery-timeout-s", PROGRESS_TIMEOUT_S])))
+    is_successful = True
+    try:
+        run_steps(testbed, steps)
+    except (RuntimeError, TimeoutError):
+        print("FAILED", traceback.format_exc(), testbed.format_statuses(), sep="\n", flush=True)
+        is_successful = False
+    load.terminate()
+    is_successful &= load.wait() == 0
+    is_successful &= all(host.get_exit_code() is None for host in testbed.hosts)
+    for host in testbed.hosts:
+        host.kill()
+    is_successful &= check_history_file(history_path)
+    for node in () if is_successful else testbed.nodes:
+        node.copy_disk(output_directory / node.name)
+    return is_successful
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, epilog=Step.__doc__)
+    parser.add_argument("steps", nargs="*", type=Step.parse_text, metavar="STEP")
+    parser.add_argument("--output-directory", type=Path, required=True, help="for the logs and the history")
+    parser.add_argument("--seed", type=int, default=0, help="selects the settings, the data and the victims")
+    arguments = parser.parse_args()
+    if os.getpid() != 1:
+        os.execvp(UNSHARE_COMMAND[0], [*UNSHARE_COMMAND, sys.executable, "-m", __spec__.name, *sys.argv[1:]])
+    is_successful = run_scenario(arguments.steps, arguments.output_directory.resolve(), arguments.seed)
+    raise SystemExit(0 if is_successful else 1)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,71 @@
+"""The fault matrix. A scenario is a sequence of steps, in the syntax of step.py, on one cluster under load."""
+
+from tests.fault.step import PHASES
+
+# CI runs these. Together they use every fault and every target.
+CI_SCENARIOS = {
+    "ci_kill": [
+        "kill:node@match",
+        "kill:coordinator@publish",
+        "quick_restart:node@rebuild",
+        "terminate:coordinator",
+    ],
+    "ci_pause": [
+        "pause:coordinator@prepare",
+        "pause:node+leader@search",
+        "short_pause:node",
+        "slow_process:node",
+    ],
+    "ci_partition": [
+        "partition:coordinator+leader",
+        "outbound_partition:node@replan",
+        "inbound_partition:coordinator",
+        "link_cut:node+node",
+    ],
+    "ci_lost_disk": ["empty_disk:node+follower", "old_disk:coordinator+leader", "quick_empty_disk:node+node"],
+    "ci_bad_disk": [
+        "full_disk:node",
+        "failed_sync:coordinator",
+        "corrupt_segments:node+node",
+        "slow_disk:node",
+    ],
+    "ci_power_loss": ["power_loss:nodes+members", "clock_ahead:coordinator", "clock_behind:coordinator"],
+    "ci_etcd_rollback": [
+        "quorum_empty_disk:leader+follower+follower",
+        "quorum_old_disk:follower+leader+follower",
+    ],
+}
+
+_SINGLE_TARGETS = ("coordinator", "node", "leader", "follower")
+_PAIRS = ("coordinator+node", "node+node", "coordinator+leader", "node+follower")
+_MAJORITIES = ("coordinator+node+node", "leader+follower", "nodes", "members", "nodes+members")
+_PARTITIONS = ("partition", "outbound_partition", "inbound_partition")
+_LOST_DISKS = ("empty_disk", "old_disk", "quick_empty_disk", "quick_old_disk")
+_PHASED_FAULTS = ("kill", "pause", *_PARTITIONS, "empty_disk", "old_disk", "power_loss")
+
+
+def _combine(faults: tuple[str, ...], targets: tuple[str, ...]) -> dict[str, list[str]]:
+    return {fault: [f"{fault}:{target}" for target in targets] for fault in faults}
+
+
+def _build_matrix() -> dict[str, list[str]]:
+    matrix = {
+        f"{fault}_{target}_by_phase": [f"{fault}:{target}@{phase}" for phase in PHASES]
+        for fault in _PHASED_FAULTS
+        for target in ("coordinator", "node", "leader")
+    }
+    stops = ("kill", "quick_restart", "terminate", "pause", "short_pause", "power_loss")
+    matrix |= _combine(stops, _SINGLE_TARGETS + _PAIRS + _MAJORITIES)
+    matrix |= _combine((*_PARTITIONS, "packet_loss"), _SINGLE_TARGETS + _PAIRS + _MAJORITIES[:-1])
+    matrix |= _combine((*_LOST_DISKS, "slow_process"), _SINGLE_TARGETS + _PAIRS)
+    matrix |= _combine(("full_disk",), _SINGLE_TARGETS + _PAIRS + _MAJORITIES)
+    matrix |= _combine(("failed_sync", "slow_disk"), ("coordinator", "node", "coordinator+node", "nodes"))
+    matrix |= _combine(("corrupt_segments",), ("coordinator", "node", "coordinator+node", "node+node"))
+    matrix |= _combine(("clock_ahead", "clock_behind"), ("coordinator", "node"))
+    matrix |= _combine(("metadata_partition", "node_partition"), ("coordinator", "node", "coordinator+node"))
+    matrix |= _combine(("link_cut",), (*_PAIRS, "leader+follower", "nodes", "members", "nodes+members"))
+    orders = ("leader+follower+follower", "follower+leader+follower", "follower+follower+leader")
+    return matrix | _combine(("quorum_empty_disk", "quorum_old_disk"), orders)
+
+
+SCENARIOS = CI_SCENARIOS | _build_matrix()

@@ -1,0 +1,125 @@
+"""One step of a scenario: choose the victims, wait for a phase, inject a fault, heal it, demand progress."""
+
+import contextlib
+import signal
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from tests.fault.faults import FAULTS, send_signal
+from tests.fault.host import Host
+from tests.fault.testbed import MEMBER_COUNT, NODE_COUNT, PROGRESS_TIMEOUT_S, Testbed
+from tests.support.client import Client
+
+ROUND_PHASES = (
+    "scatter",
+    "resolve",
+    "route",
+    "match",
+    "merge",
+    "search",
+    "widen",
+    "finish",
+    "prepare",
+    "publish",
+)
+PHASES = (*ROUND_PHASES, "replan", "recover", "rebuild")
+
+
+@dataclass(frozen=True)
+class Step:
+    """Written FAULT:TARGET[+TARGET...][@PHASE], such as pause:coordinator+leader@publish.
+
+    A target is `coordinator`, `node` (another one), `leader` or `follower` (of etcd), `nodes` or `members` (all).
+    """
+
+    fault: str
+    targets: tuple[str, ...]
+    phase: str = ""
+
+    @classmethod
+    def parse_text(cls, text: str) -> "Step":
+        action, _, phase = text.partition("@")
+        fault, _, targets = action.partition(":")
+        if fault not in FAULTS or phase not in ("", *PHASES):
+            raise ValueError(f"step is '{text}', but the faults are {list(FAULTS)} and the phases {PHASES}")
+        return cls(fault, tuple(targets.split("+")), phase)
+
+    def __str__(self) -> str:
+        return f"{self.fault}:{'+'.join(self.targets)}" + (f"@{self.phase}" if self.phase else "")
+
+
+def choose_victims(testbed: Testbed, targets: tuple[str, ...], coordinator: Host) -> list[Host]:
+    leader = testbed.find_metadata_leader()
+    nodes = [node for node in testbed.random.sample(testbed.nodes, NODE_COUNT) if node != coordinator]
+    followers = [
+        member for member in testbed.random.sample(testbed.members, MEMBER_COUNT) if member != leader
+    ]
+    choices = {
+        "coordinator": lambda: [coordinator],
+        "node": lambda: [nodes.pop()],
+        "leader": lambda: [leader],
+        "follower": lambda: [followers.pop()],
+        "nodes": lambda: testbed.nodes,
+        "members": lambda: testbed.members,
+    }
+    return [host for target in targets for host in choices[target]()]
+
+
+@contextlib.contextmanager
+def hold_phase(testbed: Testbed, phase: str, coordinator: Host, victims: list[Host]) -> Iterator[None]:
+    """Enters while the coordinator is in `phase`, and is waiting for a host that this function has paused."""
+    bystanders = [node for node in testbed.nodes if node != coordinator and node not in victims]
+    restarted = bystanders.pop()
+    blockers = testbed.members if phase in ("publish", "recover") else bystanders[:1]
+
+    def is_in_phase() -> bool:
+        status = testbed.call_node(coordinator, Client.get_status)
+        return bool(status) and status["phase"] == phase
+
+    deadline, trigger_time = time.monotonic() + PROGRESS_TIMEOUT_S, 0.0
+    while (now := time.monotonic()) < deadline:
+        if now > trigger_time:
+            trigger_time = now + 3
+            if phase == "replan":
+                testbed.call_node(coordinator, Client.execute, "KNN.ADMIN", "REPLAN")
+            elif phase in ("recover", "rebuild"):
+                restarted.kill()
+                restarted.start()
+        if is_in_phase():
+            send_signal(blockers, signal.SIGSTOP)
+            if is_in_phase():
+                yield
+                return
+            send_signal(blockers, signal.SIGCONT)
+    raise TimeoutError(f"the phase '{phase}' was not seen within {PROGRESS_TIMEOUT_S} s")
+
+
+def run_step(testbed: Testbed, step: Step) -> str:
+    """Returns a line for the log. Raises an exception if the cluster does not heal or a process crashes."""
+    fault = FAULTS[step.fault]
+    coordinator = testbed.find_coordinator()
+    victims = choose_victims(testbed, step.targets, coordinator)
+    if fault.needs_disk_copy:
+        for victim in victims:
+            victim.copy_disk()
+        testbed.wait_for_progress()
+
+    injection = fault.inject(testbed, victims)
+    with hold_phase(testbed, step.phase, coordinator, victims) if step.phase else contextlib.nullcontext():
+        next(injection)
+    start_time = time.monotonic()
+    is_minority = sum(host.role == "node" for host in victims) <= NODE_COUNT // 2
+    is_minority &= sum(host.role == "metadata" for host in victims) <= MEMBER_COUNT // 2
+    if fault.requires_progress and is_minority:
+        testbed.wait_for_progress(victims)
+    time.sleep(max(0, start_time + fault.duration_s - time.monotonic()))
+    testbed.check_processes(victims if fault.may_end_process else ())
+
+    next(injection, None)
+    heal_time = time.monotonic()
+    for host in testbed.hosts:
+        host.start()
+    testbed.wait_for_progress()
+    testbed.wait_until_healthy()
+    return f"{victims} failed for {heal_time - start_time:.1f} s, healthy {time.monotonic() - heal_time:.1f} s later"

@@ -1,0 +1,132 @@
+"""A cluster whose nodes and metadata members each have a Host, and the means to observe it."""
+
+import contextlib
+import http.client
+import json
+import random
+from collections.abc import Callable, Collection
+from pathlib import Path
+from typing import Any
+
+import redis
+
+from tests.fault.host import Host
+from tests.fault.network import Network
+from tests.support.client import CONNECTION_ERRORS, Client, is_healthy, wait_until
+
+NODE_COUNT, MEMBER_COUNT = 5, 3
+NODE_PORT, PEER_PORT, HTTP_PORT = 7001, 7002, 7003
+ETCD_PORT, ETCD_PEER_PORT, SUPERVISOR_PORT = 2379, 2380, 2381
+FAILURE_TIMEOUT_S = 1
+PROGRESS_TIMEOUT_S = 60
+
+
+def request_json(host: Host, port: int, method: str, path: str) -> dict[str, Any]:
+    """Returns an empty object if `host` does not answer."""
+    connection = http.client.HTTPConnection(host.address, port, timeout=1)
+    with contextlib.closing(connection), contextlib.suppress(OSError, http.client.HTTPException, ValueError):
+        connection.request(method, path, "{}" if method == "POST" else None)
+        return json.load(connection.getresponse())
+    return {}
+
+
+class Testbed:
+    """`node_flags` are the cluster's settings. Hosts keep their files in `directory`."""
+
+    def __init__(self, directory: Path, log_directory: Path, node_flags: list[object], seed: int) -> None:
+        self.random = random.Random(seed)
+        self.network = Network(directory)
+
+        def create_hosts(role: str, count: int) -> list[Host]:
+            return [Host(f"{role}-{i}", role, self.network, directory, log_directory) for i in range(count)]
+
+        self.nodes, self.members = create_hosts("node", NODE_COUNT), create_hosts("metadata", MEMBER_COUNT)
+        self.hosts = self.members + self.nodes
+        self.endpoints = [f"{node.address}:{NODE_PORT}" for node in self.nodes]
+        self._clients = {node: Client(name, 1) for node, name in zip(self.nodes, self.endpoints, strict=True)}
+        for member in self.members:
+            member.flags = [
+                *("--listen", f"{member.address}:{ETCD_PORT}", "--insecure"),
+                *("--peer-listen", f"{member.address}:{ETCD_PEER_PORT}"),
+                *("--supervisor-listen", f"{member.address}:{SUPERVISOR_PORT}"),
+                *("--members", ",".join(f"{other.address}:{SUPERVISOR_PORT}" for other in self.members)),
+            ]
+        for node in self.nodes:
+            node.flags = [
+                *("--listen", f"{node.address}:{NODE_PORT}", "--insecure"),
+                *(
+                    "--peer-listen",
+                    f"{node.address}:{PEER_PORT}",
+                    "--http-listen",
+                    f"{node.address}:{HTTP_PORT}",
+                ),
+                *("--metadata", ",".join(f"{member.address}:{ETCD_PORT}" for member in self.members)),
+                *("--name", node.name, "--failure-domain", node.name, "--node-count", NODE_COUNT),
+                *("--threads", 1, "--failure-timeout", f"{FAILURE_TIMEOUT_S}s", *node_flags),
+            ]
+
+    def call_node(self, node: Host, method: Callable[..., Any], *arguments: str) -> Any:
+        """Calls a method of Client. Returns None on any error."""
+        with contextlib.suppress(redis.ResponseError, *CONNECTION_ERRORS):
+            return method(self._clients[node], *arguments)
+        return None
+
+    def wait_for_status(
+        self, predicate: Callable[[dict[str, Any]], bool], description: str
+    ) -> dict[str, Any]:
+        def find_status() -> dict[str, Any] | None:
+            status = self.call_node(self.random.choice(self.nodes), Client.get_status)
+            return status if status and predicate(status) else None
+
+        return wait_until(find_status, description, PROGRESS_TIMEOUT_S)
+
+    def find_coordinator(self) -> Host:
+        name = self.wait_for_status(lambda status: status["coordinator"], "a coordinator exists")[
+            "coordinator"
+        ]
+        return next(node for node in self.nodes if node.name == name)
+
+    def find_metadata_leader(self) -> Host:
+        def is_leader(member: Host) -> bool:
+            status = request_json(member, ETCD_PORT, "POST", "/v3/maintenance/status")
+            return "leader" in status and status["leader"] == status["header"]["member_id"]
+
+        return wait_until(lambda: next(filter(is_leader, self.members), None), "etcd has a leader")
+
+    def wait_for_progress(self, excluded_hosts: Collection[Host] = ()) -> None:
+        """Waits until every other node reports a snapshot with writes that were accepted after this call."""
+        nodes = [node for node in self.nodes if node not in excluded_hosts]
+
+        def wait_for_record(node: Host, min_snapshot: int) -> int:
+            def find_record() -> dict[str, int] | None:
+                self.check_processes(excluded_hosts)
+                record = self.call_node(node, Client.get_record)
+                is_new = record and record["snapshot"] >= min_snapshot and record["inserted_item_count"]
+                return record if is_new else None
+
+            description = f"{node} reports snapshot {min_snapshot} or later, with new items"
+            return wait_until(find_record, description, PROGRESS_TIMEOUT_S)["snapshot"]
+
+        # The next snapshot may have been cut already, and the one after it may hold only earlier writes.
+        min_snapshot = wait_for_record(nodes[0], 0) + 3
+        for node in nodes:
+            wait_for_record(node, min_snapshot)
+
+    def wait_until_healthy(self) -> None:
+        """Waits until the cluster has its full redundancy, so that it may lose disks again."""
+
+        def are_members_serving() -> bool:
+            self.check_processes()
+            states = [request_json(member, SUPERVISOR_PORT, "GET", "/state") for member in self.members]
+            return all(state.get("phase") == "SERVING" for state in states)
+
+        wait_until(are_members_serving, "every metadata member serves", PROGRESS_TIMEOUT_S)
+        self.wait_for_status(is_healthy, "every node is live and every segment is fully replicated")
+
+    def check_processes(self, excluded_hosts: Collection[Host] = ()) -> None:
+        for host in self.hosts:
+            if host not in excluded_hosts and (exit_code := host.get_exit_code()) is not None:
+                raise RuntimeError(f"{host} exited with code {exit_code}")
+
+    def format_statuses(self) -> str:
+        return "\n".join(f"{node}: {self.call_node(node, Client.get_status)}" for node in self.nodes)
