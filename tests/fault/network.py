@@ -59,7 +59,7 @@ class Network:
         return f"{subnet}.2", prefix
 
     def impair_links(self, links: Iterable[tuple[str, str]], kind: str = "cut") -> None:
-        """Drops all packets (`kind` "cut") or a fifth of them ("lossy") from each source to its destination."""
+        """Drops all packets (`kind` "cut") or a fifth of them ("lossy") on each (source, destination)."""
         elements = ", ".join(f"{source} . {destination}" for source, destination in links)
         run_command("nft", f"add element ip faults {kind} {{ {elements} }}")
 

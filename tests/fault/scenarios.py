@@ -1,4 +1,4 @@
-"""The fault matrix. A scenario is a sequence of steps, in the syntax of step.py, on one cluster under load."""
+"""The fault matrix. A scenario is a sequence of steps (see step.py) on one cluster under load."""
 
 from tests.fault.step import PHASES
 

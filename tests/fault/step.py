@@ -30,7 +30,7 @@ PHASES = (*ROUND_PHASES, "replan", "recover", "rebuild")
 class Step:
     """Written FAULT:TARGET[+TARGET...][@PHASE], such as pause:coordinator+leader@publish.
 
-    A target is `coordinator`, `node` (another one), `leader` or `follower` (of etcd), `nodes` or `members` (all).
+    The targets are coordinator, node (another one), leader and follower (of etcd), nodes and members (all).
     """
 
     fault: str
@@ -71,7 +71,8 @@ def hold_phase(testbed: Testbed, phase: str, coordinator: Host, victims: list[Ho
     """Enters while the coordinator is in `phase`, and is waiting for a host that this function has paused."""
     bystanders = [node for node in testbed.nodes if node != coordinator and node not in victims]
     restarted = bystanders.pop()
-    blockers = testbed.members if phase in ("publish", "recover") else bystanders[:1]
+    members = [member for member in testbed.members if member not in victims]
+    blockers = members if phase in ("publish", "recover") else bystanders[:1]
 
     def is_in_phase() -> bool:
         status = testbed.call_node(coordinator, Client.get_status)
@@ -90,6 +91,7 @@ def hold_phase(testbed: Testbed, phase: str, coordinator: Host, victims: list[Ho
             send_signal(blockers, signal.SIGSTOP)
             if is_in_phase():
                 yield
+                send_signal(blockers, signal.SIGCONT)
                 return
             send_signal(blockers, signal.SIGCONT)
     raise TimeoutError(f"the phase '{phase}' was not seen within {PROGRESS_TIMEOUT_S} s")
@@ -122,4 +124,5 @@ def run_step(testbed: Testbed, step: Step) -> str:
         host.start()
     testbed.wait_for_progress()
     testbed.wait_until_healthy()
-    return f"{victims} failed for {heal_time - start_time:.1f} s, healthy {time.monotonic() - heal_time:.1f} s later"
+    fault_s, recovery_s = heal_time - start_time, time.monotonic() - heal_time
+    return f"{victims} failed for {fault_s:.1f} s, and the cluster was healthy {recovery_s:.1f} s later"
