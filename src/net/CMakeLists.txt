@@ -1,1 +1,1 @@
-add_module(net snapknn_base OpenSSL::SSL)
+add_module(net snapknn_base absl::node_hash_map OpenSSL::SSL)

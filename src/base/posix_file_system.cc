@@ -1,0 +1,155 @@
+#include "base/posix_file_system.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+
+namespace snapknn {
+namespace {
+
+using std::filesystem::path;
+
+constexpr std::string_view kTemporaryPrefix = ".temporary-";
+constexpr int kDirectoryFlags = O_RDONLY | O_DIRECTORY;
+
+[[noreturn]] void ThrowSystemError(std::string_view operation, const path& file, int code = errno) {
+  throw Error(ErrorCode::kStorage, "cannot {} {}: {}", operation, file.string(),
+              std::system_category().message(code));
+}
+
+std::vector<std::string> ListRegularFiles(const path& directory) {
+  std::vector<std::string> names;
+  try {
+    for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+      if (entry.is_regular_file()) names.push_back(entry.path().filename());
+    }
+  } catch (const std::filesystem::filesystem_error& error) {
+    ThrowSystemError("list", directory, error.code().value());
+  }
+  return names;
+}
+
+}  // namespace
+
+PosixFileSystem::File::File(path path, int flags)
+    : path_(std::move(path)), descriptor_(open(path_.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR)) {
+  if (descriptor_ < 0) ThrowSystemError("open", path_);
+}
+
+PosixFileSystem::File::~File() { close(descriptor_); }
+
+void PosixFileSystem::File::Lock() const {
+  if (flock(descriptor_, LOCK_EX | LOCK_NB) == 0) return;
+  if (errno != EWOULDBLOCK) ThrowSystemError("lock", path_);
+  throw Error(ErrorCode::kStorage, "data directory {} is in use by another process", path_.string());
+}
+
+void PosixFileSystem::File::Write(std::string_view contents) const {
+  while (!contents.empty()) {
+    const ssize_t count = TEMP_FAILURE_RETRY(write(descriptor_, contents.data(), contents.size()));
+    if (count < 0) ThrowSystemError("write", path_);
+    contents.remove_prefix(count);
+  }
+}
+
+std::string PosixFileSystem::File::Read(uint64_t offset, uint64_t size) const {
+  struct stat status{};
+  if (fstat(descriptor_, &status) != 0) ThrowSystemError("stat", path_);
+  const uint64_t file_size = status.st_size;
+  std::string contents(std::min(size, file_size - std::min(offset, file_size)), '\0');
+  for (size_t filled = 0; filled < contents.size();) {
+    const ssize_t count =
+        TEMP_FAILURE_RETRY(pread(descriptor_, &contents[filled], contents.size() - filled, offset + filled));
+    if (count < 0) ThrowSystemError("read", path_);
+    if (count == 0) contents.resize(filled);
+    filled += count;
+  }
+  return contents;
+}
+
+// Never retried: after a failure Linux marks the pages clean, so a second fsync succeeds without writing them.
+void PosixFileSystem::File::Sync() const {
+  if (fsync(descriptor_) != 0) ThrowSystemError("sync", path_);
+}
+
+PosixFileSystem::PosixFileSystem(path directory)
+    : directory_(CreateDirectory(std::move(directory))), lock_(directory_, kDirectoryFlags) {
+  lock_.Lock();
+  for (const std::string& name : ListRegularFiles(directory_)) {
+    if (name.starts_with(kTemporaryPrefix)) unlink((directory_ / name).c_str());
+  }
+  // A process that was killed between a rename and its sync left a name that is visible but not durable.
+  lock_.Sync();
+}
+
+path PosixFileSystem::CreateDirectory(path directory) {
+  directory = std::filesystem::absolute(directory).lexically_normal();
+  if (!directory.has_filename()) directory = directory.parent_path();
+  const path parent = directory.parent_path();
+  if (access(parent.c_str(), F_OK) != 0) CreateDirectory(parent);
+  if (mkdir(directory.c_str(), S_IRWXU) != 0 && errno != EEXIST) ThrowSystemError("create", directory);
+  // Also syncs an existing directory, which an installer or launcher may have just created.
+  if (access(parent.c_str(), R_OK) == 0) File(parent, kDirectoryFlags).Sync();
+  return directory;
+}
+
+path PosixFileSystem::GetPath(const std::string& name) const {
+  if (name.empty() || name.starts_with('.') || name.find('/') != std::string::npos) {
+    throw Error(ErrorCode::kStorage, "file name is '{}', but must not be empty, start with '.' or contain '/'", name);
+  }
+  return directory_ / name;
+}
+
+void PosixFileSystem::RequireDurableDirectory() const {
+  if (has_failed_directory_sync_) {
+    throw Error(ErrorCode::kStorage, "an earlier sync of {} failed: check the disk and restart the node",
+                directory_.string());
+  }
+}
+
+void PosixFileSystem::WriteFile(const std::string& name, std::string_view contents) {
+  RequireDurableDirectory();
+  const path target = GetPath(name);
+  const path temporary = directory_ / fmt::format("{}{}", kTemporaryPrefix, ++temporary_file_count_);
+  // Each open file reports a writeback failure once, so concurrent writers must not share this one.
+  const File directory(directory_, kDirectoryFlags);
+  try {
+    const File file(temporary, O_WRONLY | O_CREAT | O_TRUNC);
+    file.Write(contents);
+    file.Sync();
+    if (rename(temporary.c_str(), target.c_str()) != 0) ThrowSystemError("replace", target);
+  } catch (const Error&) {
+    unlink(temporary.c_str());
+    throw;
+  }
+  try {
+    directory.Sync();
+  } catch (const Error&) {
+    has_failed_directory_sync_ = true;
+    throw;
+  }
+  RequireDurableDirectory();
+}
+
+std::string PosixFileSystem::ReadFile(const std::string& name, uint64_t offset, uint64_t size) {
+  return File(GetPath(name), O_RDONLY).Read(offset, size);
+}
+
+void PosixFileSystem::RemoveFile(const std::string& name) {
+  const path file = GetPath(name);
+  if (unlink(file.c_str()) != 0 && errno != ENOENT) ThrowSystemError("remove", file);
+}
+
+std::vector<std::string> PosixFileSystem::ListFiles() {
+  std::vector<std::string> names = ListRegularFiles(directory_);
+  std::erase_if(names, [](const std::string& name) { return name.starts_with('.'); });
+  std::ranges::sort(names);
+  return names;
+}
+
+}  // namespace snapknn

@@ -1,0 +1,54 @@
+// The FileSystem of a real process.
+#pragma once
+
+#include <atomic>
+#include <filesystem>
+
+#include "base/file_system.h"
+
+namespace snapknn {
+
+// Names that start with '.' are reserved. ListFiles omits them, and subdirectories such as lost+found.
+class PosixFileSystem : public FileSystem {
+ public:
+  // Creates `directory` if it is missing, locks it against other instances and processes, and removes the
+  // temporary files of interrupted writes. Throws Error(kStorage).
+  explicit PosixFileSystem(std::filesystem::path directory);
+
+  // If the final sync of the directory fails, the file is visible but may not be durable. The kernel reports
+  // such a failure only once, so every later call fails too, until the process restarts.
+  void WriteFile(const std::string& name, std::string_view contents) override;
+  std::string ReadFile(const std::string& name, uint64_t offset, uint64_t size) override;
+  void RemoveFile(const std::string& name) override;
+  std::vector<std::string> ListFiles() override;
+
+ private:
+  // An open file. Methods throw Error(kStorage).
+  class File {
+   public:
+    File(std::filesystem::path path, int flags);
+    File(const File&) = delete;
+    File& operator=(const File&) = delete;
+    ~File();
+
+    void Lock() const;
+    void Write(std::string_view contents) const;
+    std::string Read(uint64_t offset, uint64_t size) const;
+    void Sync() const;
+
+   private:
+    std::filesystem::path path_;
+    int descriptor_;
+  };
+
+  static std::filesystem::path CreateDirectory(std::filesystem::path directory);
+  std::filesystem::path GetPath(const std::string& name) const;
+  void RequireDurableDirectory() const;
+
+  const std::filesystem::path directory_;
+  const File lock_;
+  std::atomic<uint64_t> temporary_file_count_ = 0;
+  std::atomic<bool> has_failed_directory_sync_ = false;
+};
+
+}  // namespace snapknn

@@ -1,0 +1,77 @@
+#include "base/posix_file_system.h"
+
+#include <gmock/gmock.h>
+#include <sys/resource.h>
+
+#include <csignal>
+#include <fstream>
+
+#include "base/error.h"
+
+namespace snapknn {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+class PosixFileSystemTest : public testing::Test {
+ protected:
+  ~PosixFileSystemTest() override { std::filesystem::remove_all(root); }
+
+  auto CountEntries() const { return std::distance(std::filesystem::directory_iterator(directory), {}); }
+
+  const std::filesystem::path root = testing::TempDir() + fmt::format("posix_file_system_test.{}", getpid());
+  const std::filesystem::path directory = root / "nested" / "data";
+};
+
+TEST_F(PosixFileSystemTest, ReplacesReadsListsAndRemoves) {
+  PosixFileSystem file_system(directory);
+  file_system.WriteFile("b", "first");
+  file_system.WriteFile("b", "0123456789");
+  file_system.WriteFile("a", "");
+  EXPECT_THAT(file_system.ListFiles(), ElementsAre("a", "b"));
+  EXPECT_EQ(file_system.ReadFile("b", 2, 3), "234");
+  EXPECT_EQ(file_system.ReadFile("b", 8, UINT64_MAX), "89");
+  EXPECT_EQ(file_system.ReadFile("b", 11, 1), "");
+  file_system.RemoveFile("b");
+  file_system.RemoveFile("b");
+  EXPECT_THROW(file_system.ReadFile("b", 0, 1), Error);
+  EXPECT_THROW(file_system.WriteFile("../escaped", ""), Error);
+}
+
+TEST_F(PosixFileSystemTest, LocksTheDirectory) {
+  {
+    const PosixFileSystem first(directory);
+    EXPECT_THAT([&] { PosixFileSystem second(directory); }, ThrowsMessage<Error>(HasSubstr("in use")));
+  }
+  EXPECT_NO_THROW(PosixFileSystem{directory});
+}
+
+TEST_F(PosixFileSystemTest, RemovesTemporaryFilesAndOmitsSubdirectories) {
+  std::filesystem::create_directories(directory / "lost+found");
+  std::ofstream(directory / ".temporary-7") << "partial";
+  PosixFileSystem file_system(directory);
+  EXPECT_THAT(file_system.ListFiles(), ElementsAre());
+  EXPECT_EQ(CountEntries(), 1);
+}
+
+TEST_F(PosixFileSystemTest, FailedWriteKeepsThePreviousContents) {
+  PosixFileSystem file_system(directory);
+  file_system.WriteFile("a", "previous");
+  rlimit original{};
+  getrlimit(RLIMIT_FSIZE, &original);
+  const rlimit small{1 << 20, original.rlim_max};
+  std::signal(SIGXFSZ, SIG_IGN);
+  setrlimit(RLIMIT_FSIZE, &small);
+  EXPECT_THROW(file_system.WriteFile("a", std::string(2 << 20, 'x')), Error);
+  setrlimit(RLIMIT_FSIZE, &original);
+
+  EXPECT_EQ(file_system.ReadFile("a", 0, 100), "previous");
+  EXPECT_EQ(CountEntries(), 1);
+  file_system.WriteFile("a", "next");
+  EXPECT_EQ(file_system.ReadFile("a", 0, 100), "next");
+}
+
+}  // namespace
+}  // namespace snapknn

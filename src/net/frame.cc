@@ -1,0 +1,55 @@
+#include "net/frame.h"
+
+#include "net/buffers.h"
+
+namespace snapknn {
+namespace {
+
+constexpr uint64_t kHelloMagic = 0x006e6e6b70616e73;
+
+}  // namespace
+
+FrameHeader CreateHello(Channel channel) { return {.call_id = kHelloMagic, .code = static_cast<uint8_t>(channel)}; }
+
+std::optional<Frame> FrameParser::Parse(std::string_view& input) {
+  if (input.empty()) return std::nullopt;
+  if (header_byte_count_ < sizeof(FrameHeader)) {
+    char* destination = reinterpret_cast<char*>(&frame_.header) + header_byte_count_;
+    const size_t count = input.copy(destination, sizeof(FrameHeader) - header_byte_count_);
+    input.remove_prefix(count);
+    header_byte_count_ += count;
+    if (header_byte_count_ < sizeof(FrameHeader)) return std::nullopt;
+    ValidateHeader();
+    has_hello_ = true;
+  }
+  if (!AppendPayload(frame_.payload, frame_.header.payload_size, input)) return std::nullopt;
+  header_byte_count_ = 0;
+  return std::exchange(frame_, {});
+}
+
+void FrameParser::ValidateHeader() const {
+  const FrameHeader& header = frame_.header;
+  if (!has_hello_ && header.call_id != kHelloMagic) {
+    throw Error(ErrorCode::kInvalid, "the other side is not a snapknn peer port, or only one side uses TLS");
+  }
+  if (header.version != kPeerProtocolVersion) {
+    throw Error(ErrorCode::kInvalid, "peer protocol version is {}, but this node requires {}", header.version,
+                kPeerProtocolVersion);
+  }
+  const bool is_valid_hello = header.type == FrameType::kHello && header.payload_size == 0 &&
+                              header.code <= static_cast<uint8_t>(Channel::kLookup);
+  const bool is_valid_error = header.type == FrameType::kError &&
+                              header.code >= static_cast<uint8_t>(ErrorCode::kInvalid) &&
+                              header.code <= static_cast<uint8_t>(ErrorCode::kStorage);
+  const bool is_message = header.type == FrameType::kRequest || header.type == FrameType::kReply || is_valid_error;
+  if (has_hello_ ? !is_message : !is_valid_hello) {
+    throw Error(ErrorCode::kInvalid, "unexpected frame of type {} with code {}", static_cast<int>(header.type),
+                header.code);
+  }
+  if (header.payload_size > kMaxPeerMessageBytes) {
+    throw Error(ErrorCode::kInvalid, "frame payload has {} bytes, but the limit is {}", header.payload_size,
+                kMaxPeerMessageBytes);
+  }
+}
+
+}  // namespace snapknn

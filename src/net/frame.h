@@ -1,0 +1,52 @@
+// The peer protocol's wire format: a sequence of frames, each a little-endian header and a payload.
+//
+// The first frame in each direction is a hello. The connecting side then sends requests without waiting, and
+// the accepting side sends replies and errors in any order.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "net/transport.h"
+
+namespace snapknn {
+
+// Nodes communicate only if their versions are equal. Raise it for an incompatible change to the frames or to
+// the messages that they carry.
+constexpr uint16_t kPeerProtocolVersion = 1;
+
+enum class FrameType : uint8_t { kHello = 0, kRequest = 1, kReply = 2, kError = 3 };
+
+struct FrameHeader {
+  uint64_t call_id = 0;  // In a hello, the bytes "snapknn\0".
+  uint32_t payload_size = 0;
+  uint16_t version = kPeerProtocolVersion;
+  FrameType type = FrameType::kHello;
+  uint8_t code = 0;  // The Channel of a hello, the method of a request, or the ErrorCode of an error.
+};
+static_assert(sizeof(FrameHeader) == 16);
+
+struct Frame {
+  FrameHeader header;
+  std::string payload;  // Of an error: its message.
+};
+
+FrameHeader CreateHello(Channel channel);
+
+class FrameParser {
+ public:
+  // Consumes `input` up to the end of the next frame and returns that frame, or consumes all of it and returns
+  // nothing. Throws Error(kInvalid) for a bad header, after which the parser is unusable.
+  std::optional<Frame> Parse(std::string_view& input);
+
+ private:
+  void ValidateHeader() const;
+
+  Frame frame_;
+  uint8_t header_byte_count_ = 0;
+  bool has_hello_ = false;
+};
+
+}  // namespace snapknn

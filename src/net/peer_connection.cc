@@ -1,0 +1,109 @@
+#include "net/peer_connection.h"
+
+#include <spdlog/spdlog.h>
+
+#include <boost/asio/post.hpp>
+
+namespace snapknn {
+namespace {
+
+using boost::asio::ip::tcp;
+using boost::system::error_code;
+
+constexpr std::chrono::seconds kAwaitingKeepAlive{1};
+constexpr std::chrono::seconds kIdleKeepAlive{300};
+
+}  // namespace
+
+PeerConnection::PeerConnection(Owner& owner, TlsContext* tls, std::chrono::milliseconds silence_timeout)
+    : owner_(owner), tls_(tls), silence_timeout_(silence_timeout) {}
+
+void PeerConnection::Connect(const boost::asio::any_io_executor& executor, const std::string& address,
+                             Channel channel) {
+  address_ = address;
+  channel_ = channel;
+  is_outgoing_ = true;
+  SendFrame(CreateHello(channel), std::string());
+
+  Address target;
+  try {
+    target = ParseAddress(address);
+  } catch (const Error& error) {
+    return boost::asio::post(executor, [self = shared_from_this(), error] { self->Close(error.what()); });
+  }
+  error_code parse_error;
+  const auto ip_address = boost::asio::ip::make_address(target.host, parse_error);
+  if (!parse_error) return ConnectTo(executor, {{ip_address, target.port}});
+
+  // Asio resolves names on a thread of its own, which it starts on first use.
+  const auto resolver = std::make_shared<tcp::resolver>(executor);
+  resolver->async_resolve(
+      target.host, std::to_string(target.port), tcp::resolver::numeric_service,
+      [this, self = shared_from_this(), resolver](error_code error, const tcp::resolver::results_type& results) {
+        if (error) return Close(error.message());
+        ConnectTo(resolver->get_executor(), {results.begin(), results.end()});
+      });
+}
+
+void PeerConnection::ConnectTo(const boost::asio::any_io_executor& executor, std::list<tcp::endpoint> endpoints) {
+  const tcp::endpoint endpoint = endpoints.front();
+  endpoints.pop_front();
+  const auto socket = std::make_shared<TcpSocket>(executor);
+  // If this fails, async_connect repeats it and reports the error.
+  error_code open_error;
+  if (!socket->open(endpoint.protocol(), open_error)) {
+    SetSilenceTimeout(*socket, silence_timeout_);
+    // Lets a restarting node bind its listen port even if the kernel chose it as this socket's source port.
+    std::ignore = socket->set_option(TcpSocket::reuse_address(true), open_error);
+  }
+  socket->async_connect(endpoint, [this, self = shared_from_this(), socket, endpoints](error_code error) {
+    if (IsClosed()) return;
+    if (!error) return Start(std::move(*socket), tls_, Socket::Side::kClient);
+    endpoints.empty() ? Close(error.message()) : ConnectTo(socket->get_executor(), endpoints);
+  });
+}
+
+void PeerConnection::Accept(TcpSocket socket) {
+  error_code ignored;
+  const tcp::endpoint source = socket.remote_endpoint(ignored);
+  address_ = FormatAddress({source.address().to_string(), source.port()});
+  SetSilenceTimeout(socket, silence_timeout_);
+  SetKeepAlive(socket, kIdleKeepAlive);
+  // Sent at once, so that a peer of another version can report both versions.
+  SendFrame(CreateHello(Channel::kControl), std::string());
+  Start(std::move(socket), tls_, Socket::Side::kServer);
+}
+
+void PeerConnection::SetAwaitingReply(bool is_awaiting) {
+  if (!IsEstablished() || std::exchange(is_awaiting_reply_, is_awaiting) == is_awaiting) return;
+  SetKeepAlive(GetTcpSocket(), is_awaiting ? kAwaitingKeepAlive : kIdleKeepAlive);
+}
+
+bool PeerConnection::ConsumeInput(std::string_view& input) {
+  while (!input.empty() && !IsClosed()) {
+    std::optional<Frame> frame;
+    try {
+      frame = parser_.Parse(input);
+    } catch (const Error& error) {
+      if (is_outgoing_ || has_received_hello_) {
+        Close(error.what());
+      } else {
+        spdlog::warn("refused the peer connection from {}: {}", address_, error.what());
+        Finish();
+      }
+      break;
+    }
+    if (!frame) break;
+    if (frame->header.type == FrameType::kHello) {
+      has_received_hello_ = true;
+      if (!is_outgoing_) channel_ = static_cast<Channel>(frame->header.code);
+    } else if ((frame->header.type == FrameType::kRequest) == is_outgoing_) {
+      Close("received a frame of the opposite direction");
+    } else {
+      owner_.HandleFrame(*this, std::move(*frame));
+    }
+  }
+  return true;
+}
+
+}  // namespace snapknn

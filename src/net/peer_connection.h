@@ -1,0 +1,66 @@
+// One connection between two nodes: connecting, the handshake and the exchange of frames.
+#pragma once
+
+#include <boost/asio/ip/tcp.hpp>
+#include <chrono>
+#include <memory>
+
+#include "net/address.h"
+#include "net/connection.h"
+#include "net/frame.h"
+
+namespace snapknn {
+
+class PeerConnection : public Connection {
+ public:
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+    // Receives every frame after the hello.
+    virtual void HandleFrame(PeerConnection& connection, Frame frame) = 0;
+    virtual void HandleClose(PeerConnection& connection, std::string_view reason) = 0;
+  };
+
+  // `tls` is null for plaintext. See SetSilenceTimeout for `silence_timeout`.
+  PeerConnection(Owner& owner, TlsContext* tls, std::chrono::milliseconds silence_timeout);
+
+  // Call one of these two, once. Connect never calls the owner inside the call.
+  void Connect(const boost::asio::any_io_executor& executor, const std::string& address, Channel channel);
+  void Accept(TcpSocket socket);
+
+  // `payload` is a std::string or SharedBytes of header.payload_size bytes.
+  template <typename Payload>
+  void SendFrame(const FrameHeader& header, Payload payload) {
+    AppendValue(GetOutput().GetTail(), header);
+    GetOutput().Append(std::move(payload));
+    ScheduleTurn();
+  }
+
+  // While a reply is outstanding, frequent keep-alive probes detect a peer that can no longer send it.
+  // Otherwise probes are rare, since a cluster has very many idle connections.
+  void SetAwaitingReply(bool is_awaiting);
+
+  // The peer's listen address if this side connected, and otherwise its source address.
+  const std::string& GetAddress() const { return address_; }
+  Channel GetChannel() const { return channel_; }
+  bool IsOutgoing() const { return is_outgoing_; }
+  bool HasReceivedHello() const { return has_received_hello_; }
+
+ private:
+  bool ConsumeInput(std::string_view& input) override;
+  void HandleClose(std::string_view reason) override { owner_.HandleClose(*this, reason); }
+  // Tries `endpoints` from first to last.
+  void ConnectTo(const boost::asio::any_io_executor& executor, std::list<boost::asio::ip::tcp::endpoint> endpoints);
+
+  Owner& owner_;
+  TlsContext* tls_;
+  std::chrono::milliseconds silence_timeout_;
+  std::string address_;
+  FrameParser parser_;
+  Channel channel_ = Channel::kControl;
+  bool is_outgoing_ = false;
+  bool has_received_hello_ = false;
+  bool is_awaiting_reply_ = false;
+};
+
+}  // namespace snapknn

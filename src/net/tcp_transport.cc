@@ -1,0 +1,144 @@
+#include "net/tcp_transport.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <vector>
+
+namespace snapknn {
+namespace {
+
+Error CreateSizeError(std::string_view name, size_t size) {
+  return {ErrorCode::kInvalid, "peer {} has {} bytes, but the limit is {}", name, size, kMaxPeerMessageBytes};
+}
+
+}  // namespace
+
+TcpTransport::TcpTransport(Runtime& runtime, TcpTransportOptions options)
+    : runtime_(runtime),
+      options_(std::move(options)),
+      listener_(runtime.GetExecutor(), options_.listen_address, [this](TcpSocket socket) {
+        std::shared_ptr(AddPeer().connection)->Accept(std::move(socket));
+      }) {
+  SweepConnections();
+}
+
+TcpTransport::~TcpTransport() {
+  runtime_.CancelTimer(sweep_timer_);
+  for (const auto& [key, peer] : peers_) peer.connection->Abandon();
+}
+
+Transport::CallId TcpTransport::StartCall(const std::string& address, Channel channel, uint8_t method,
+                                          SharedBytes request, Callback<std::string> callback) {
+  const CallId call = ++last_call_;
+  const size_t size = request->size();
+  if (size > kMaxPeerMessageBytes) {
+    calls_[call] = {nullptr, std::move(callback)};
+    runtime_.StartTimer(0s, [this, call, size] {
+      if (const auto pending = TakeCallback(call)) pending(CreateSizeError("request", size));
+    });
+    return call;
+  }
+  Peer*& peer = outgoing_peers_[static_cast<size_t>(channel)][address];
+  if (peer == nullptr) {
+    peer = &AddPeer();
+    peer->connection->Connect(runtime_.GetExecutor(), address, channel);
+  }
+  ++peer->pending_call_count;
+  peer->idle_time = 0s;
+  calls_[call] = {peer, std::move(callback)};
+  CountSentBytes(channel, size);
+  peer->connection->SendFrame(
+      {.call_id = call, .payload_size = static_cast<uint32_t>(size), .type = FrameType::kRequest, .code = method},
+      std::move(request));
+  return call;
+}
+
+void TcpTransport::HandleFrame(PeerConnection& connection, Frame frame) {
+  const CallId call = frame.header.call_id;
+  if (frame.header.type == FrameType::kRequest) {
+    if (!handler_) return SendReply(connection, call, Error(ErrorCode::kTryAgain, "the node is starting"));
+    handler_(frame.header.code, std::move(frame.payload),
+             [this, self = connection.shared_from_this(), call](Result<std::string> result) {
+               if (!self->IsClosed()) SendReply(static_cast<PeerConnection&>(*self), call, std::move(result));
+             });
+  } else if (const Callback<std::string> callback = TakeCallback(call)) {
+    if (frame.header.type == FrameType::kReply) return callback(std::move(frame.payload));
+    callback(Error(static_cast<ErrorCode>(frame.header.code), "{}", frame.payload));
+  }
+}
+
+void TcpTransport::SendReply(PeerConnection& connection, CallId call, Result<std::string> result) {
+  if (result.IsOk() && result.GetValue().size() > kMaxPeerMessageBytes) {
+    result = CreateSizeError("reply", result.GetValue().size());
+  }
+  std::string payload = result.IsOk() ? std::move(result.GetValue()) : result.GetError().what();
+  FrameHeader header{.call_id = call, .payload_size = static_cast<uint32_t>(payload.size())};
+  header.type = result.IsOk() ? FrameType::kReply : FrameType::kError;
+  if (!result.IsOk()) header.code = static_cast<uint8_t>(result.GetError().GetCode());
+  CountSentBytes(connection.GetChannel(), payload.size());
+  connection.SendFrame(header, std::move(payload));
+}
+
+void TcpTransport::HandleClose(PeerConnection& connection, std::string_view reason) {
+  const auto node = peers_.extract(&connection);
+  if (!connection.IsOutgoing()) return;
+  // Erased first, so that a callback that retries opens a new connection.
+  outgoing_peers_[static_cast<size_t>(connection.GetChannel())].erase(connection.GetAddress());
+  if (node.mapped().pending_call_count == 0) return;
+
+  const Error error(ErrorCode::kUnreachable, "connection to {} failed: {}", connection.GetAddress(), reason);
+  spdlog::debug("{}", error.what());
+  std::vector<CallId> failed_calls;
+  for (auto& [call, pending] : calls_) {
+    if (pending.peer == nullptr || pending.peer->connection.get() != &connection) continue;
+    failed_calls.push_back(call);
+    pending.peer = nullptr;
+  }
+  std::ranges::sort(failed_calls);
+  for (const CallId call : failed_calls) {
+    if (const Callback<std::string> callback = TakeCallback(call)) callback(error);
+  }
+}
+
+TcpTransport::Peer& TcpTransport::AddPeer() {
+  PeerConnection::Owner& owner = *this;
+  const auto connection = std::make_shared<PeerConnection>(owner, options_.tls, options_.silence_timeout);
+  return peers_[connection.get()] = {connection};
+}
+
+void TcpTransport::CountSentBytes(Channel channel, size_t payload_size) {
+  if (channel != Channel::kLookup) sent_byte_count_ += sizeof(FrameHeader) + payload_size;
+}
+
+Callback<std::string> TcpTransport::TakeCallback(CallId call) {
+  const auto entry = calls_.find(call);
+  if (entry == calls_.end()) return {};
+  PendingCall pending = std::move(entry->second);
+  calls_.erase(entry);
+  if (pending.peer != nullptr) --pending.peer->pending_call_count;
+  return std::move(pending.callback);
+}
+
+void TcpTransport::SweepConnections() {
+  sweep_timer_ = runtime_.StartTimer(options_.sweep_interval, [this] { SweepConnections(); });
+  // Times are counted in sweeps, so that a pause of this process does not expire every connection.
+  std::vector<std::shared_ptr<PeerConnection>> stalled;
+  std::vector<std::shared_ptr<PeerConnection>> idle;
+  for (auto& [key, peer] : peers_) {
+    peer.age += options_.sweep_interval;
+    peer.idle_time = peer.pending_call_count > 0 ? 0s : peer.idle_time + options_.sweep_interval;
+    peer.connection->SetAwaitingReply(peer.pending_call_count > 0);
+    if (!peer.connection->HasReceivedHello() && peer.age > options_.handshake_timeout) {
+      stalled.push_back(peer.connection);
+    } else if (peer.connection->IsOutgoing() && peer.idle_time > options_.idle_timeout) {
+      // Only the calling side knows that no request is in flight.
+      idle.push_back(peer.connection);
+    }
+  }
+  // Idle connections close first, since the callback of a failed call may start a call on one.
+  for (const auto& connection : idle) connection->Close("idle");
+  for (const auto& connection : stalled) connection->Close("the handshake timed out");
+}
+
+}  // namespace snapknn

@@ -1,0 +1,79 @@
+// The Transport of a real process: one lazily opened TCP connection per peer address and channel.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
+
+#include <array>
+
+#include "base/runtime.h"
+#include "net/listener.h"
+#include "net/peer_connection.h"
+#include "net/transport.h"
+
+namespace snapknn {
+
+struct TcpTransportOptions {
+  Address listen_address;
+  TlsContext* tls = nullptr;  // From CreateMutualTlsContext; null for plaintext.
+  // A connection fails once its peer's kernel has been silent this long. That also bounds the retransmission
+  // backoff, and so the delay after a partition heals.
+  std::chrono::milliseconds silence_timeout = 3s;
+  // For name resolution, connecting and the handshakes together.
+  std::chrono::milliseconds handshake_timeout = 15s;
+  // Longer than the default snapshot interval, so that rounds reuse their connections.
+  std::chrono::milliseconds idle_timeout = 120s;
+  // The resolution of the last two timeouts.
+  std::chrono::milliseconds sweep_interval = 1s;
+};
+
+class TcpTransport : public Transport, private PeerConnection::Owner {
+ public:
+  // Throws Error(kInvalid) if the listen address cannot be bound.
+  TcpTransport(Runtime& runtime, TcpTransportOptions options);
+  // Closes the connections without running the callbacks of pending calls.
+  ~TcpTransport() override;
+
+  void SetHandler(Handler handler) override { handler_ = std::move(handler); }
+  CallId StartCall(const std::string& address, Channel channel, uint8_t method, SharedBytes request,
+                   Callback<std::string> callback) override;
+  void CancelCall(CallId call) override { TakeCallback(call); }
+  uint64_t GetSentByteCount() const override { return sent_byte_count_; }
+
+  uint16_t GetPort() const { return listener_.GetPort(); }
+  size_t GetConnectionCount() const { return peers_.size(); }
+
+ private:
+  struct Peer {
+    std::shared_ptr<PeerConnection> connection;
+    size_t pending_call_count = 0;
+    std::chrono::milliseconds age{0};
+    std::chrono::milliseconds idle_time{0};  // Since the last call started or was pending.
+  };
+  struct PendingCall {
+    Peer* peer = nullptr;  // Null for a request that was never sent.
+    Callback<std::string> callback;
+  };
+
+  void HandleFrame(PeerConnection& connection, Frame frame) override;
+  void HandleClose(PeerConnection& connection, std::string_view reason) override;
+  Peer& AddPeer();
+  void SendReply(PeerConnection& connection, CallId call, Result<std::string> result);
+  void CountSentBytes(Channel channel, size_t payload_size);
+  // Removes a pending call. Returns an empty function if there is none.
+  Callback<std::string> TakeCallback(CallId call);
+  void SweepConnections();
+
+  Runtime& runtime_;
+  const TcpTransportOptions options_;
+  Listener listener_;
+  Handler handler_;
+  absl::node_hash_map<const PeerConnection*, Peer> peers_;
+  std::array<absl::flat_hash_map<std::string, Peer*>, 3> outgoing_peers_;  // By channel, then address.
+  absl::flat_hash_map<CallId, PendingCall> calls_;
+  CallId last_call_ = 0;
+  uint64_t sent_byte_count_ = 0;
+  Runtime::TimerId sweep_timer_ = 0;
+};
+
+}  // namespace snapknn
