@@ -1,0 +1,154 @@
+#include "simulation/client.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/probe.h"
+
+namespace snapknn::simulation {
+namespace {
+
+constexpr uint64_t kRequestTimeoutMs = 10'000;
+
+// Returns the value, or nothing after an error that asks for a retry.
+template <typename T>
+std::optional<T> UnwrapReply(std::string_view command, size_t machine, Reply<T> reply) {
+  if (reply.result.IsOk()) return std::move(reply.result.GetValue());
+  const Error& error = reply.result.GetError();
+  spdlog::debug("{} on {}: {}", command, GetNodeName(machine), error.what());
+  RequireThat(error.GetCode() != ErrorCode::kInvalid && error.GetCode() != ErrorCode::kGone,
+              "{} on {} fails with {}: {}", command, GetNodeName(machine), GetErrorCodeName(error.GetCode()),
+              error.what());
+  return std::nullopt;
+}
+
+Task<Reply<uint64_t>> CallWrite(Cluster& cluster, size_t machine, const pb::WriteRequest& request) {
+  return cluster.CallWithCallback<uint64_t>(machine, [request](Node& node, Callback<uint64_t> callback) {
+    node.StartWrite(request, std::move(callback));
+  });
+}
+
+}  // namespace
+
+int64_t Client::GetCutoffClockMs() const {
+  return cluster_.GetScheduler().GetUnixTimeMs() -
+         (cluster_.GetScenario().has_explicit_cutoff_times ? 24h / 1ms : 0);
+}
+
+Task<WriteOutcome> Client::SendWrite(size_t machine, pb::WriteRequest request, Knowledge before,
+                                     bool is_only_attempt) {
+  if (!cluster_.IsRunning(machine)) co_return WriteOutcome::kRefused;
+  const Reply<uint64_t> reply = co_await CallWrite(cluster_, machine, request);
+  if (const std::optional<uint64_t> position = UnwrapReply("write", machine, reply)) {
+    spdlog::debug("write '{}' on {} has position {}", request.token(), GetNodeName(machine), *position);
+    history_.RecordWrite(request, *position, before, is_only_attempt ? &reply.order : nullptr);
+    co_return WriteOutcome::kAcknowledged;
+  }
+  const bool is_refused = reply.result.GetError().GetCode() == ErrorCode::kBusy;
+  CountProbe(is_refused ? "client.write_refused" : "client.write_unknown");
+  co_return is_refused ? WriteOutcome::kRefused : WriteOutcome::kUnknown;
+}
+
+Task<> Client::SendInvalidWrite(size_t machine, pb::WriteRequest request) {
+  const Reply<uint64_t> reply = co_await CallWrite(cluster_, machine, request);
+  RequireThat(!reply.result.IsOk(), "{} accepts an invalid write with token '{}'", GetNodeName(machine),
+              request.token());
+  if (reply.result.GetError().GetCode() == ErrorCode::kInvalid)
+    CountProbe(request.has_token() ? "client.token_conflict" : "client.invalid_write");
+}
+
+Task<bool> Client::SendLookup(size_t machine, LookupRequest request) {
+  const Knowledge before = history_.GetKnowledge();
+  Reply<LookupReply> reply = co_await cluster_.CallWithCallback<LookupReply>(
+      machine, [request](Node& node, Callback<LookupReply> callback) {
+        node.StartLookup(request, std::move(callback));
+      });
+  const bool is_answered = reply.result.IsOk();
+  spdlog::trace(
+      "lookup in mode {} of snapshot {} on {}: {}", static_cast<int>(request.mode), request.snapshot,
+      GetNodeName(machine),
+      is_answered ? std::to_string(reply.result.GetValue().snapshot) : reply.result.GetError().what());
+  history_.RecordLookup(request, before, std::move(reply));
+  co_return is_answered;
+}
+
+Task<std::optional<pb::SnapshotRecord>> Client::TakeSnapshot(size_t machine) {
+  const Knowledge before = history_.GetKnowledge();
+  pb::SnapshotRequest request;
+  request.set_timeout_ms(kRequestTimeoutMs);
+  if (cluster_.GetScenario().has_explicit_cutoff_times) request.set_cutoff_time_ms(GetCutoffClockMs());
+  const std::optional<pb::SnapshotRecord> record = UnwrapReply(
+      "snapshot", machine, co_await cluster_.CallNode<pb::SnapshotRecord>(machine, [request](Node& node) {
+        return node.TakeSnapshot(request);
+      }));
+  if (!record) co_return record;
+  history_.RecordSnapshot(*record);
+  RequireThat(
+      record->snapshot() > before.snapshot && record->cutoff_position() >= before.acknowledged_position,
+      "a request after snapshot {} and position {} returns [{}]", before.snapshot,
+      before.acknowledged_position, record->ShortDebugString());
+  RequireThat(!request.has_cutoff_time_ms() || record->cutoff_time_ms() == request.cutoff_time_ms(),
+              "a request for time {} returns [{}]", request.cutoff_time_ms(), record->ShortDebugString());
+  co_return record;
+}
+
+Task<std::optional<pb::SnapshotRecord>> Client::GetRecord(size_t machine, pb::RecordRequest request) {
+  const Knowledge before = history_.GetKnowledge();
+  request.set_timeout_ms(kRequestTimeoutMs);
+  const std::optional<pb::SnapshotRecord> record = UnwrapReply(
+      "info", machine, co_await cluster_.CallNode<pb::SnapshotRecord>(machine, [request](Node& node) {
+        return node.GetRecord(request);
+      }));
+  if (!record) co_return record;
+  if (request.has_position()) {
+    history_.RecordFirstSnapshot(request.position(), *record);
+    co_return record;
+  }
+  RequireThat(request.has_snapshot() ? record->snapshot() == request.snapshot()
+                                     : record->snapshot() >= before.snapshot,
+              "info [{}] after snapshot {} returns snapshot {}", request.ShortDebugString(), before.snapshot,
+              record->snapshot());
+  history_.RecordSnapshot(*record);
+  co_return record;
+}
+
+Task<std::optional<pb::ClusterStatus>> Client::GetStatus(size_t machine) {
+  const std::optional<pb::ClusterStatus> status = UnwrapReply(
+      "status", machine,
+      co_await cluster_.CallNode<pb::ClusterStatus>(machine, [](Node& node) { return node.GetStatus(); }));
+  if (status) {
+    last_status_ = *status;
+    history_.RecordSnapshot(status->snapshot());
+  }
+  co_return status;
+}
+
+Task<std::optional<Error>> Client::ExportShard(size_t machine, pb::ExportRequest request) {
+  Reply<pb::ExportReply> reply = co_await cluster_.CallNode<pb::ExportReply>(
+      machine, [request](Node& node) { return node.ExportShard(request); });
+  if (!reply.result.IsOk()) {
+    const Error& error = reply.result.GetError();
+    spdlog::debug("export [{}] on {}: {}", request.ShortDebugString(), GetNodeName(machine), error.what());
+    RequireThat(error.GetCode() != ErrorCode::kInvalid, "an export is refused: {}", error.what());
+    co_return error;
+  }
+  history_.RecordExport(request, last_status_.shard_count(), std::move(reply.result.GetValue()));
+  co_return std::nullopt;
+}
+
+Task<std::optional<pb::InspectReply>> Client::InspectId(size_t machine, pb::InspectRequest request) {
+  co_return UnwrapReply("inspect", machine,
+                        co_await cluster_.CallNode<pb::InspectReply>(
+                            machine, [request](Node& node) { return node.InspectId(request); }));
+}
+
+Task<bool> Client::RunAdminAction(size_t machine, pb::AdminRequest request) {
+  const Reply<bool> reply = co_await cluster_.CallNode<bool>(machine, [request](Node& node) -> Task<bool> {
+    co_await node.RunAdminAction(request);
+    co_return true;
+  });
+  if (!reply.result.IsOk())
+    spdlog::info("admin [{}]: {}", request.ShortDebugString(), reply.result.GetError().what());
+  co_return reply.result.IsOk();
+}
+
+}  // namespace snapknn::simulation

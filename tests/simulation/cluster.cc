@@ -1,0 +1,121 @@
+#include "simulation/cluster.h"
+
+#include <spdlog/spdlog.h>
+
+namespace snapknn::simulation {
+
+std::string GetNodeName(size_t machine) { return fmt::format("node-{}", machine); }
+
+Cluster::Cluster(Scheduler& scheduler, const Scenario& scenario)
+    : scheduler_(scheduler),
+      scenario_(scenario),
+      network_(scheduler),
+      metadata_(scheduler),
+      client_(std::make_shared<Process>(scheduler, "client", client_conditions_, [](const Error& error) {
+        throw Violation("unexpected error: {}", error.what());
+      })) {
+  network_.GetConditions().max_latency = scenario.max_network_latency;
+  metadata_.GetConditions().max_latency = scenario.max_network_latency + 1ms;
+  for (size_t index = 0; index < scenario.config.node_count; ++index) AddMachine();
+}
+
+// The nodes hold callbacks that refer to the client's event loop.
+Cluster::~Cluster() {
+  client_->HaltProcess();
+  for (size_t machine = 0; machine < machines_.size(); ++machine) KillProcess(machine);
+}
+
+void Cluster::AddMachine() {
+  const size_t machine = machines_.size();
+  const MachineConditions conditions{.clock_rate = scheduler_.GetRandom().DrawOneOf({0.995, 1.0, 1.005}),
+                                     .max_job_duration = scenario_.max_job_duration};
+  machines_.push_back({conditions, Disk(scheduler_, machine), nullptr});
+  active_machines_.insert(machine);
+  StartProcess(machine);
+}
+
+void Cluster::RetireMachine(size_t machine) {
+  KillProcess(machine);
+  active_machines_.erase(machine);
+}
+
+void Cluster::StartProcess(size_t machine) {
+  if (IsRunning(machine) || !active_machines_.contains(machine)) return;
+  spdlog::info("starting {}", GetNodeName(machine));
+  Incarnation& incarnation = *(machines_[machine].incarnation = std::make_unique<Incarnation>());
+  incarnation.id = ++last_incarnation_;
+  incarnation.process =
+      std::make_shared<Process>(scheduler_, GetNodeName(machine), GetConditions(machine),
+                                [this, machine](const Error& error) { HandleFatalError(machine, error); });
+  incarnation.transport = std::make_unique<SimulatedTransport>(network_, machine, *incarnation.process);
+  incarnation.metadata = std::make_unique<SimulatedMetadataStore>(metadata_, machine, *incarnation.process);
+  const NodeOptions options{
+      .name = GetNodeName(machine),
+      .peer_address = GetMachineAddress(machine),
+      .endpoint = fmt::format("endpoint:{}", machine),
+      .failure_domain = fmt::format("domain-{}", machine % scenario_.failure_domain_count),
+      .config = scenario_.config,
+      .tuning = scenario_.tuning};
+  try {
+    incarnation.node = StartNode(
+        options, {*incarnation.process, *incarnation.transport, GetDisk(machine), *incarnation.metadata});
+    incarnation.process->ResumeProcess();
+  } catch (const Error& error) {
+    HandleFatalError(machine, error);
+  }
+}
+
+void Cluster::KillProcess(size_t machine) {
+  const std::unique_ptr<Incarnation> incarnation = std::move(machines_[machine].incarnation);
+  if (!incarnation) return;
+  spdlog::info("killing {}", GetNodeName(machine));
+  // An interrupted job completes only some of its file operations.
+  DiskConditions& disk_conditions = GetDisk(machine).GetConditions();
+  const double failure_probability = std::exchange(disk_conditions.failure_probability, 0.3);
+  if (incarnation->node) incarnation->process->RunInterruptedStorageJobs();
+  disk_conditions.failure_probability = failure_probability;
+  incarnation->process->HaltProcess();
+  incarnation->transport->Disconnect();
+}
+
+void Cluster::SetPaused(size_t machine, bool is_paused) {
+  GetConditions(machine).is_paused = is_paused;
+  if (!is_paused && IsRunning(machine)) machines_[machine].incarnation->process->ResumeProcess();
+}
+
+void Cluster::HandleFatalError(size_t machine, const Error& error) {
+  spdlog::info("{} exits: {}", GetNodeName(machine), error.what());
+  RequireThat(allows_fatal_errors_, "{} exits: {}", GetNodeName(machine), error.what());
+  KillProcess(machine);
+  scheduler_.ScheduleEvent(1s, [this, machine] { StartProcess(machine); });
+}
+
+void Cluster::DeliverCall(size_t machine,
+                          std::function<void(Incarnation&, std::function<CallOrder(const Error*)>)> start) {
+  Incarnation& incarnation = *machines_[machine].incarnation;
+  incarnation.process->PostCallback([this, machine, &incarnation, start = std::move(start)] {
+    const uint64_t start_index = ++incarnation.last_call_index;
+    incarnation.open_calls.emplace(start_index, scheduler_.GetTime());
+    start(incarnation, [machine, &incarnation, start_index](const Error* error) {
+      RequireThat(incarnation.open_calls.erase(start_index) == 1, "{} answers a call twice",
+                  GetNodeName(machine));
+      if (error)
+        RequireThat(error->GetCode() <= ErrorCode::kGone, "{} returns an internal error: {}",
+                    GetNodeName(machine), error->what());
+      return CallOrder{incarnation.id, start_index, ++incarnation.last_call_index};
+    });
+  });
+}
+
+void Cluster::CheckCallsAnswered(Duration max_age) const {
+  for (const size_t machine : active_machines_) {
+    if (!IsRunning(machine)) continue;
+    for (const auto& [index, start_time] : machines_[machine].incarnation->open_calls) {
+      RequireThat(scheduler_.GetTime() - start_time <= max_age,
+                  "{} has not answered the call that started at {:.6f} s", GetNodeName(machine),
+                  ConvertToSeconds(start_time));
+    }
+  }
+}
+
+}  // namespace snapknn::simulation

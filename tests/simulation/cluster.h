@@ -1,0 +1,152 @@
+// The simulated machines, the nodes that run on them, and the client's calls to those nodes.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <set>
+
+#include "node/node.h"
+#include "simulation/disk.h"
+#include "simulation/metadata.h"
+#include "simulation/network.h"
+#include "simulation/scenario.h"
+#include "simulation/violation.h"
+
+namespace snapknn::simulation {
+
+std::string GetNodeName(size_t machine);
+
+// The order in which calls reached one incarnation of a node.
+struct CallOrder {
+  uint64_t incarnation = 0;
+  uint64_t start_index = 0;
+  uint64_t end_index = 0;  // On the same counter as start_index.
+};
+
+template <typename T>
+struct Reply {
+  Result<T> result;  // Error(kUnreachable) after a timeout or if the node does not run.
+  CallOrder order;
+};
+
+class Cluster {
+ public:
+  // Starts scenario.config.node_count machines.
+  Cluster(Scheduler& scheduler, const Scenario& scenario);
+  ~Cluster();
+
+  Scheduler& GetScheduler() { return scheduler_; }
+  const Scenario& GetScenario() const { return scenario_; }
+  Network& GetNetwork() { return network_; }
+  MetadataServer& GetMetadata() { return metadata_; }
+  // Returns the process of the workload and the faults, which never fails and has true clocks.
+  Process& GetClient() { return *client_; }
+
+  // Returns the machines that have not been retired.
+  const std::set<size_t>& GetMachines() const { return active_machines_; }
+  size_t DrawMachine() { return scheduler_.GetRandom().DrawElement(active_machines_); }
+  MachineConditions& GetConditions(size_t machine) { return machines_[machine].conditions; }
+  Disk& GetDisk(size_t machine) { return machines_[machine].disk; }
+  bool IsRunning(size_t machine) const { return machines_[machine].incarnation != nullptr; }
+
+  void AddMachine();
+  void RetireMachine(size_t machine);
+  // These two ignore a machine that is already in the requested state.
+  void StartProcess(size_t machine);
+  void KillProcess(size_t machine);
+  void SetPaused(size_t machine, bool is_paused);
+  // By default an Error out of a node's event loop is a violation, unless its disk has failed. A node that
+  // has exited is restarted, as by a service manager.
+  void AllowFatalErrors() { allows_fatal_errors_ = true; }
+
+  // Runs `start` on the node's event loop and returns what it passes to its callback.
+  template <typename T>
+  Task<Reply<T>> CallWithCallback(size_t machine, std::function<void(Node&, Callback<T>)> start);
+  // The same for a coroutine.
+  template <typename T>
+  Task<Reply<T>> CallNode(size_t machine, std::function<Task<T>(Node&)> function);
+
+  // Throws if a running node has left a call unanswered for `max_age`.
+  void CheckCallsAnswered(Duration max_age) const;
+
+ private:
+  static constexpr Duration kClientTimeout = 15s;
+
+  struct Incarnation {
+    uint64_t id = 0;
+    std::shared_ptr<Process> process;
+    std::unique_ptr<SimulatedTransport> transport;
+    std::unique_ptr<SimulatedMetadataStore> metadata;
+    std::unique_ptr<Node> node;
+    uint64_t last_call_index = 0;
+    std::map<uint64_t, Duration> open_calls;  // Start times by start_index.
+  };
+
+  struct Machine {
+    MachineConditions conditions;
+    Disk disk;
+    std::unique_ptr<Incarnation> incarnation;
+  };
+
+  void HandleFatalError(size_t machine, const Error& error);
+  // Calls `start` on the node's event loop with a function that ends the call.
+  void DeliverCall(size_t machine,
+                   std::function<void(Incarnation&, std::function<CallOrder(const Error*)>)> start);
+  template <typename T>
+  Task<Reply<T>> AwaitReply(size_t machine, std::function<void(Incarnation&, Callback<T>)> start);
+
+  Scheduler& scheduler_;
+  const Scenario& scenario_;
+  Network network_;
+  MetadataServer metadata_;
+  MachineConditions client_conditions_;
+  std::deque<Machine> machines_;
+  std::set<size_t> active_machines_;
+  std::shared_ptr<Process> client_;
+  uint64_t last_incarnation_ = 0;
+  bool allows_fatal_errors_ = false;
+};
+
+template <typename T>
+Task<Reply<T>> Cluster::AwaitReply(size_t machine, std::function<void(Incarnation&, Callback<T>)> start) {
+  struct State {
+    Signal replied;
+    std::optional<Reply<T>> reply;
+  };
+  const auto state = std::make_shared<State>(State{Signal(*client_), std::nullopt});
+  if (IsRunning(machine)) {
+    DeliverCall(machine, [this, state, start](Incarnation& incarnation, auto end_call) {
+      start(incarnation, [this, state, end_call](Result<T> result) {
+        const CallOrder order = end_call(result.IsOk() ? nullptr : &result.GetError());
+        state->reply.emplace(Reply<T>{std::move(result), order});
+        client_->PostCallback([state] { state->replied.NotifyAll(); });
+      });
+    });
+    // A kill closes the connection, which the client notices within a second.
+    const uint64_t incarnation = machines_[machine].incarnation->id;
+    for (Duration waited{}; waited < kClientTimeout; waited += 1s) {
+      if (co_await state->replied.WaitUntil([&] { return state->reply.has_value(); }, 1s))
+        co_return std::move(*state->reply);
+      if (!IsRunning(machine) || machines_[machine].incarnation->id != incarnation) break;
+    }
+  }
+  co_return Reply<T>{Error(ErrorCode::kUnreachable, "{} does not answer", GetNodeName(machine))};
+}
+
+template <typename T>
+Task<Reply<T>> Cluster::CallWithCallback(size_t machine, std::function<void(Node&, Callback<T>)> start) {
+  return AwaitReply<T>(machine, [start](Incarnation& incarnation, Callback<T> callback) {
+    start(*incarnation.node, std::move(callback));
+  });
+}
+
+template <typename T>
+Task<Reply<T>> Cluster::CallNode(size_t machine, std::function<Task<T>(Node&)> function) {
+  return AwaitReply<T>(machine, [function](Incarnation& incarnation, Callback<T> callback) {
+    SpawnTask(*incarnation.process, [function, callback, &node = *incarnation.node]() -> Task<> {
+      callback(co_await CatchError(function(node)));
+    });
+  });
+}
+
+}  // namespace snapknn::simulation

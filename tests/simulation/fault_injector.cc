@@ -1,0 +1,270 @@
+#include "simulation/fault_injector.h"
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include "base/probe.h"
+
+namespace snapknn::simulation {
+namespace {
+
+constexpr size_t kMaxMachineCount = 12;
+
+size_t GetCopyCount(const Scenario& scenario) { return std::min(3U, scenario.config.node_count); }
+
+}  // namespace
+
+FaultInjector::FaultInjector(Cluster& cluster, Client& client)
+    : cluster_(cluster),
+      client_(client),
+      scenario_(cluster.GetScenario()),
+      random_(cluster.GetScheduler().GetRandom()),
+      tasks_(cluster.GetClient(), random_) {}
+
+void FaultInjector::StartFaults() {
+  if (scenario_.faults.empty()) return;
+  tasks_.StartPeriodicTask(scenario_.mean_fault_gap,
+                           [this] { return InjectFault(random_.DrawElement(scenario_.faults)); });
+  tasks_.StartPeriodicTask(2s, [this] { return TrackRepairs(); });
+}
+
+bool FaultInjector::IsHealthy(const pb::ClusterStatus& status) const {
+  return status.under_replicated_segment_count() == 0 &&
+         std::cmp_equal(status.nodes_size(), cluster_.GetMachines().size()) &&
+         std::ranges::all_of(status.nodes(),
+                             [](const pb::NodeStatus& node) { return node.state() == "live"; });
+}
+
+Task<> FaultInjector::WaitFaultDuration() {
+  const Duration timeout = scenario_.config.failure_timeout;
+  return tasks_.SleepUnlessStopping(random_.DrawBool() ? random_.DrawDuration(1ms, timeout)
+                                                       : random_.DrawDuration(timeout / 2, 4 * timeout));
+}
+
+size_t FaultInjector::DrawTarget() {
+  for (const size_t machine : cluster_.GetMachines()) {
+    if (GetNodeName(machine) == client_.GetLastStatus().coordinator() && random_.DrawBool(1.0 / 3))
+      return machine;
+  }
+  return cluster_.DrawMachine();
+}
+
+template <typename T>
+Task<> FaultInjector::ChangeCondition(T& condition, T value) {
+  if (!changed_conditions_.insert(&condition).second) co_return;
+  const T original = std::exchange(condition, value);
+  co_await WaitFaultDuration();
+  condition = original;
+  changed_conditions_.erase(&condition);
+}
+
+Task<> FaultInjector::InjectFault(Fault fault) {
+  const size_t target = DrawTarget();
+  MachineConditions& machine = cluster_.GetConditions(target);
+  DiskConditions& disk = cluster_.GetDisk(target).GetConditions();
+  NetworkConditions& network = cluster_.GetNetwork().GetConditions();
+  MetadataConditions& metadata = cluster_.GetMetadata().GetConditions();
+  const bool is_first_variant = random_.DrawBool();
+  spdlog::info("fault {} with target {}", GetFaultName(fault), GetNodeName(target));
+  switch (fault) {
+    case Fault::kKill:
+    case Fault::kPowerLoss:
+    case Fault::kGracefulStop:
+    case Fault::kPause:
+    case Fault::kEmptyDisk:
+    case Fault::kOldDisk:
+      co_await StopProcess(target, fault);
+      break;
+    case Fault::kKillAtFaultPoint:
+      cluster_.GetScheduler().ArmFaultPoint(
+          random_.DrawInteger(1, random_.DrawOneOf({5, 200})), [this](size_t victim) {
+            cluster_.GetClient().PostCallback([this, victim] {
+              if (tasks_.GetRunningCount() == 0 || tasks_.IsStopping()) return;
+              const Fault kind = random_.DrawOneOf({Fault::kKill, Fault::kPowerLoss, Fault::kPause});
+              tasks_.StartTask([this, victim, kind] { return StopProcess(victim, kind); });
+            });
+          });
+      break;
+    case Fault::kPowerLossEverywhere:
+      if (random_.DrawBool(0.3)) co_await CutPowerEverywhere();
+      break;
+    case Fault::kSlowMachine:
+      co_await (is_first_variant ? ChangeCondition<Duration>(machine.max_loop_delay, 1s)
+                                 : ChangeCondition<Duration>(machine.max_job_duration, 5s));
+      break;
+    case Fault::kPartition:
+    case Fault::kOneWayPartition:
+    case Fault::kCutLinks:
+      co_await CutLinks(fault, target);
+      break;
+    case Fault::kFlakyNetwork:
+      co_await ChangeCondition(is_first_variant ? network.reset_probability : network.straggler_probability,
+                               random_.DrawOneOf({0.002, 0.02, 0.2}));
+      break;
+    case Fault::kCorruptFiles:
+      if (!ReserveDiskLoss(target)) break;
+      for (int count = random_.DrawOneOf({1, 3, 30}); count > 0; --count)
+        spdlog::info("corrupted '{}'", cluster_.GetDisk(target).CorruptFile());
+      break;
+    case Fault::kFullDisk:
+      co_await ChangeCondition(disk.is_full, true);
+      break;
+    case Fault::kFailingDisk:
+      co_await ChangeCondition(disk.failure_probability, random_.DrawOneOf({0.05, 0.5}));
+      break;
+    case Fault::kWrongWallClock:
+      // Only a majority of right clocks can outvote a wrong one.
+      if (scenario_.config.node_count < 3 || wrong_clock_machine_.value_or(target) != target) break;
+      wrong_clock_machine_ = target;
+      machine.wall_clock_error_ms = random_.DrawOneOf({-1, 1}) * (random_.DrawDuration(1s, 24h * 365) / 1ms);
+      break;
+    case Fault::kMetadataOutage: {
+      int& count = is_first_variant ? metadata.outage_count : metadata.cut_counts[target];
+      ++count;
+      co_await WaitFaultDuration();
+      --count;
+      break;
+    }
+    case Fault::kFlakyMetadata:
+      co_await ChangeCondition(
+          is_first_variant ? metadata.failure_probability : metadata.stale_read_probability,
+          random_.DrawOneOf({0.1, 0.5}));
+      break;
+    case Fault::kAddNode:
+      if (cluster_.GetMachines().size() < kMaxMachineCount && client_.GetLastStatus().nodes_size() > 0)
+        cluster_.AddMachine();
+      break;
+    case Fault::kDrainNode:
+      co_await DrainNode(target);
+      break;
+    case Fault::kReplan: {
+      pb::AdminRequest request;
+      request.set_replan(true);
+      co_await client_.RunAdminAction(target, request);
+      break;
+    }
+  }
+}
+
+Task<> FaultInjector::StopProcess(size_t machine, Fault fault) {
+  if (!cluster_.IsRunning(machine) || !stopped_machines_.insert(machine).second) co_return;
+  CountProbe(fmt::format("fault.{}", GetFaultName(fault)));
+  Disk& disk = cluster_.GetDisk(machine);
+  if (fault == Fault::kGracefulStop) {
+    co_await cluster_.CallNode<bool>(machine, [](Node& node) -> Task<bool> {
+      co_await node.Stop();
+      co_return true;
+    });
+  }
+  if (fault == Fault::kPause) {
+    spdlog::info("pausing {}", GetNodeName(machine));
+    cluster_.SetPaused(machine, true);
+  } else {
+    cluster_.KillProcess(machine);
+  }
+  if (fault == Fault::kPowerLoss) disk.LosePower();
+  if ((fault == Fault::kEmptyDisk || fault == Fault::kOldDisk) && ReserveDiskLoss(machine)) {
+    spdlog::info("replacing the disk of {}", GetNodeName(machine));
+    CountProbe("fault.disk_replaced");
+    disk.RestoreImage(fault == Fault::kOldDisk ? old_images_[machine] : Disk::Image());
+  }
+  co_await WaitFaultDuration();
+  if (fault == Fault::kPause) spdlog::info("resuming {}", GetNodeName(machine));
+  cluster_.SetPaused(machine, false);
+  cluster_.StartProcess(machine);
+  if (damaged_machines_.contains(machine)) last_damage_time_ = cluster_.GetScheduler().GetTime();
+  stopped_machines_.erase(machine);
+}
+
+Task<> FaultInjector::CutPowerEverywhere() {
+  const std::vector<size_t> machines(cluster_.GetMachines().begin(), cluster_.GetMachines().end());
+  co_await RunConcurrently(cluster_.GetClient(), machines.size(),
+                           [&](size_t index) { return StopProcess(machines[index], Fault::kPowerLoss); });
+}
+
+Task<> FaultInjector::CutLinks(Fault fault, size_t target) {
+  std::set<size_t> side = {target};
+  const double side_probability = random_.DrawOneOf({0.0, 0.3});
+  for (const size_t machine : cluster_.GetMachines()) {
+    if (random_.DrawBool(side_probability)) side.insert(machine);
+  }
+  const bool cuts_outgoing = fault != Fault::kOneWayPartition || random_.DrawBool();
+  const bool cuts_incoming = fault != Fault::kOneWayPartition || !cuts_outgoing;
+  std::vector<std::pair<size_t, size_t>> links;
+  for (const size_t inside : side) {
+    for (const size_t outside : cluster_.GetMachines()) {
+      if (side.contains(outside) || (fault == Fault::kCutLinks && random_.DrawBool(0.7))) continue;
+      if (cuts_outgoing) links.emplace_back(inside, outside);
+      if (cuts_incoming) links.emplace_back(outside, inside);
+    }
+  }
+  const int metadata_cut_count = random_.DrawBool(0.3) ? 1 : 0;
+  const auto change_cuts = [&](int change) {
+    spdlog::info("{} links {}, metadata cut: {}", change > 0 ? "cutting" : "healing", links,
+                 metadata_cut_count);
+    for (const auto& [source, destination] : links)
+      cluster_.GetNetwork().ChangeCutCount(source, destination, change);
+    for (const size_t machine : side)
+      cluster_.GetMetadata().GetConditions().cut_counts[machine] += change * metadata_cut_count;
+  };
+  change_cuts(1);
+  co_await WaitFaultDuration();
+  change_cuts(-1);
+}
+
+// As an operator would: request the drain, wait until the status omits the node, then discard the machine.
+Task<> FaultInjector::DrainNode(size_t machine) {
+  const auto is_listed = [&](const pb::ClusterStatus& status) {
+    return std::ranges::any_of(
+        status.nodes(), [&](const pb::NodeStatus& node) { return node.name() == GetNodeName(machine); });
+  };
+  const size_t min_machine_count = wrong_clock_machine_ ? 3 : GetCopyCount(scenario_);
+  if (is_draining_ || cluster_.GetMachines().size() <= min_machine_count ||
+      !is_listed(client_.GetLastStatus()))
+    co_return;
+  is_draining_ = true;
+  pb::AdminRequest request;
+  request.set_drain_node(GetNodeName(machine));
+  bool is_accepted = false;
+  while (true) {
+    if (!is_accepted) is_accepted = co_await client_.RunAdminAction(cluster_.DrawMachine(), request);
+    co_await SleepFor(cluster_.GetClient(), 500ms);
+    const std::optional<pb::ClusterStatus> status = co_await client_.GetStatus(cluster_.DrawMachine());
+    if (status && !is_listed(*status)) break;
+  }
+  spdlog::info("retiring {}", GetNodeName(machine));
+  CountProbe("fault.node_retired");
+  cluster_.RetireMachine(machine);
+  is_draining_ = false;
+}
+
+bool FaultInjector::ReserveDiskLoss(size_t machine) {
+  if (!damaged_machines_.contains(machine) && damaged_machines_.size() + 1 >= GetCopyCount(scenario_))
+    return false;
+  damaged_machines_.insert(machine);
+  last_damage_time_ = cluster_.GetScheduler().GetTime();
+  return true;
+}
+
+// Allows further disk losses once the cluster reports that it has repaired the earlier ones. The status can
+// only reflect damage that the nodes have had time to report. Also takes the images of old disks.
+Task<> FaultInjector::TrackRepairs() {
+  if (const size_t machine = cluster_.DrawMachine(); !cluster_.GetDisk(machine).HasCorruptFiles())
+    old_images_[machine] = cluster_.GetDisk(machine).GetImage();
+  const auto is_damage_known = [&](size_t machine) {
+    return !cluster_.GetMachines().contains(machine) ||
+           (!stopped_machines_.contains(machine) && !cluster_.GetDisk(machine).HasCorruptFiles());
+  };
+  const Duration damage_time = last_damage_time_;
+  if (damaged_machines_.empty() || !std::ranges::all_of(damaged_machines_, is_damage_known) ||
+      cluster_.GetScheduler().GetTime() < damage_time + 2 * scenario_.config.failure_timeout) {
+    co_return;
+  }
+  const std::optional<pb::ClusterStatus> status = co_await client_.GetStatus(cluster_.DrawMachine());
+  if (!status || !IsHealthy(*status) || damage_time != last_damage_time_) co_return;
+  spdlog::info("the disks of machines {} are repaired", damaged_machines_);
+  CountProbe("fault.disks_repaired");
+  damaged_machines_.clear();
+}
+
+}  // namespace snapknn::simulation

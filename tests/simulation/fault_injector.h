@@ -1,0 +1,52 @@
+// Overlapping faults and membership changes, within the limits that the cluster tolerates.
+#pragma once
+
+#include "simulation/client.h"
+#include "simulation/task_group.h"
+
+namespace snapknn::simulation {
+
+class FaultInjector {
+ public:
+  FaultInjector(Cluster& cluster, Client& client);
+
+  void StartFaults();
+  // Undoes every fault. Returns once all machines run and the drained ones are retired.
+  Task<> HealFaults() { return tasks_.StopTasks(); }
+
+  // Returns whether `status` shows every machine live, no other node and no under-replicated segment.
+  bool IsHealthy(const pb::ClusterStatus& status) const;
+
+ private:
+  Task<> InjectFault(Fault fault);
+  Task<> WaitFaultDuration();
+  // Returns the coordinator in a third of the calls.
+  size_t DrawTarget();
+
+  Task<> StopProcess(size_t machine, Fault fault);
+  Task<> CutPowerEverywhere();
+  Task<> CutLinks(Fault fault, size_t target);
+  Task<> DrainNode(size_t machine);
+  // Sets `condition` to `value` for the duration of a fault, unless another fault has changed it.
+  template <typename T>
+  Task<> ChangeCondition(T& condition, T value);
+
+  // Returns whether the data on `machine` may be destroyed, and if so counts it as lost.
+  bool ReserveDiskLoss(size_t machine);
+  Task<> TrackRepairs();
+
+  Cluster& cluster_;
+  Client& client_;
+  const Scenario& scenario_;
+  Random& random_;
+  TaskGroup tasks_;
+  std::set<size_t> stopped_machines_;  // Killed, paused or shutting down.
+  std::set<const void*> changed_conditions_;
+  std::set<size_t> damaged_machines_;
+  Duration last_damage_time_{};
+  std::map<size_t, Disk::Image> old_images_;
+  std::optional<size_t> wrong_clock_machine_;
+  bool is_draining_ = false;
+};
+
+}  // namespace snapknn::simulation

@@ -1,0 +1,89 @@
+#include "simulation/history.h"
+
+#include <gtest/gtest.h>
+
+namespace snapknn::simulation {
+namespace {
+
+using Mode = LookupRequest::Mode;
+
+template <typename T>
+std::string PackValues(std::initializer_list<T> values) {
+  return std::string(ViewBytes(values));
+}
+
+// Snapshot 1 holds user 7 at 0, and items 1, 2 and 3 at 5, -1 and 1. Its top 2 are the tied items 2 and 3.
+class HistoryTest : public ::testing::Test {
+ protected:
+  HistoryTest() {
+    write_.set_token("first");
+    write_.set_user_ids(PackValues<uint64_t>({7}));
+    write_.set_user_vectors(PackValues<float>({0}));
+    write_.set_item_ids(PackValues<uint64_t>({1, 2, 3}));
+    write_.set_item_vectors(PackValues<float>({5, -1, 1}));
+    history_.RecordWrite(write_, 10, {}, nullptr);
+    record_.set_snapshot(1);
+    record_.set_cutoff_position(10);
+    record_.set_user_count(1);
+    record_.set_item_count(3);
+    history_.RecordSnapshot(record_);
+  }
+
+  void RecordList(Mode mode, uint64_t snapshot, std::initializer_list<uint64_t> item_ids) {
+    const LookupReply reply{.snapshot = snapshot, .entries = {{true, PackValues(item_ids)}}};
+    const CallOrder order{1, ++call_index_, ++call_index_};
+    history_.RecordLookup({.mode = mode, .user_ids = {7}}, history_.GetKnowledge(), {reply, order});
+  }
+
+  Scheduler scheduler_{0};
+  Scenario scenario_{.config = {.space = {.dimension = 1}, .k = 2}};
+  History history_{scheduler_, scenario_};
+  pb::WriteRequest write_;
+  pb::SnapshotRecord record_;
+  uint64_t call_index_ = 0;
+};
+
+TEST_F(HistoryTest, AcceptsTheExactList) {
+  RecordList(Mode::kLatest, 1, {2, 3});
+  EXPECT_NO_THROW(history_.CheckContents());
+}
+
+TEST_F(HistoryTest, RejectsATieInTheWrongOrder) {
+  RecordList(Mode::kLatest, 1, {3, 2});
+  EXPECT_THROW(history_.CheckContents(), Violation);
+}
+
+TEST_F(HistoryTest, RejectsAStaleDefaultLookup) { EXPECT_THROW(RecordList(Mode::kLatest, 0, {}), Violation); }
+
+TEST_F(HistoryTest, RejectsDecreasingSnapshotsOnOneNode) {
+  RecordList(Mode::kLatest, 1, {2, 3});
+  EXPECT_THROW(RecordList(Mode::kMinSnapshot, 0, {}), Violation);
+}
+
+TEST_F(HistoryTest, RejectsARetryWithAnotherPosition) {
+  EXPECT_NO_THROW(history_.RecordWrite(write_, 10, {}, nullptr));
+  EXPECT_THROW(history_.RecordWrite(write_, 11, {}, nullptr), Violation);
+}
+
+TEST_F(HistoryTest, RejectsAPositionBeforeAnEarlierAcknowledgment) {
+  write_.set_token("second");
+  EXPECT_THROW(history_.RecordWrite(write_, 9, history_.GetKnowledge(), nullptr), Violation);
+}
+
+TEST_F(HistoryTest, RejectsASnapshotWithTwoCutoffs) {
+  record_.set_cutoff_position(11);
+  EXPECT_THROW(history_.RecordSnapshot(record_), Violation);
+}
+
+TEST_F(HistoryTest, RejectsALostExpiry) {
+  pb::WriteRequest expiry;
+  expiry.set_expired_item_ids(PackValues<uint64_t>({1}));
+  history_.RecordWrite(expiry, 11, {}, nullptr);
+  record_.set_snapshot(2);
+  record_.set_cutoff_position(11);
+  history_.RecordSnapshot(record_);
+  EXPECT_THROW(history_.CheckContents(), Violation);
+}
+
+}  // namespace
+}  // namespace snapknn::simulation

@@ -1,0 +1,65 @@
+// The metadata cluster, and the MetadataStore of each process.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "metadata/metadata_store.h"
+#include "simulation/scheduler.h"
+
+namespace snapknn::simulation {
+
+struct MetadataConditions {
+  Duration max_latency = 3ms;
+  double failure_probability = 0;  // That a request fails. It may be applied all the same, even much later.
+  double stale_read_probability = 0;
+  int outage_count = 0;              // While positive, every request fails.
+  std::map<size_t, int> cut_counts;  // The same for the requests of one machine.
+};
+
+// Keeps every transaction. Version n is the state after the first n.
+class MetadataServer {
+ public:
+  explicit MetadataServer(Scheduler& scheduler) : scheduler_(scheduler) {}
+
+  MetadataConditions& GetConditions() { return conditions_; }
+  size_t GetVersion() const { return transactions_.size(); }
+  std::vector<KeyValue> GetEntries(size_t version) const;
+  // Erases the transactions after `version`, as etcd can when a member with an old disk votes.
+  void RollBackTo(size_t version) { transactions_.resize(version); }
+
+ private:
+  friend class SimulatedMetadataStore;
+
+  std::string GetHead(size_t version) const {
+    return version == 0 ? "" : transactions_[version - 1].new_head;
+  }
+  size_t DrawReadVersion(size_t min_version);
+
+  Scheduler& scheduler_;
+  MetadataConditions conditions_;
+  std::vector<MetadataTransaction> transactions_;
+};
+
+class SimulatedMetadataStore : public MetadataStore {
+ public:
+  SimulatedMetadataStore(MetadataServer& server, size_t machine, Runtime& runtime)
+      : server_(server), machine_(machine), runtime_(runtime) {}
+
+  Task<std::string> ReadHead() override;
+  Task<std::string> CompareAndSwap(MetadataTransaction transaction) override;
+  Task<std::vector<KeyValue>> ReadAll() override;
+
+ private:
+  // Runs `operation` on the server and returns its result. If this throws, it may run all the same.
+  template <typename T>
+  Task<T> SendRequest(std::function<T()> operation);
+
+  MetadataServer& server_;
+  size_t machine_;
+  Runtime& runtime_;
+  size_t seen_version_ = 0;
+};
+
+}  // namespace snapknn::simulation

@@ -1,0 +1,130 @@
+#include "simulation/network.h"
+
+#include <absl/strings/numbers.h>
+
+#include "simulation/violation.h"
+
+namespace snapknn::simulation {
+namespace {
+
+constexpr std::string_view kAddressPrefix = "machine:";
+
+size_t ParseMachineAddress(std::string_view address) {
+  size_t machine = 0;
+  RequireThat(address.starts_with(kAddressPrefix) &&
+                  absl::SimpleAtoi(std::string(address.substr(kAddressPrefix.size())), &machine),
+              "address '{}' of a call belongs to no machine", address);
+  return machine;
+}
+
+}  // namespace
+
+std::string GetMachineAddress(size_t machine) { return fmt::format("{}{}", kAddressPrefix, machine); }
+
+void Network::ChangeCutCount(size_t source, size_t destination, int change) {
+  if ((cut_counts_[{source, destination}] += change) == 0) cut_counts_.erase({source, destination});
+}
+
+void Network::TransmitMessage(size_t source, size_t destination, Transport::CallId call,
+                              std::function<void()> deliver) {
+  Random& random = scheduler_.GetRandom();
+  const bool is_slow =
+      cut_counts_.contains({source, destination}) || random.DrawBool(conditions_.straggler_probability);
+  const Duration latency =
+      is_slow ? random.DrawDuration(50ms, 5s) : random.DrawDuration(10us, conditions_.max_latency);
+  scheduler_.ScheduleEvent(latency, [=, this, &random, deliver = std::move(deliver)]() mutable {
+    if (cut_counts_.contains({source, destination})) {
+      if (random.DrawBool(0.3)) return FailCall(call, DrawFailureDelay());
+      return TransmitMessage(source, destination, call, std::move(deliver));
+    }
+    if (random.DrawBool(conditions_.reset_probability)) {
+      FailCall(call, 0ns);
+      // The peer may still read a request from a connection that the caller has lost.
+      if (random.DrawBool()) TransmitMessage(source, destination, call, std::move(deliver));
+      return;
+    }
+    deliver();
+  });
+}
+
+// A reset arrives at once; without one, only a keepalive timeout ends the connection.
+Duration Network::DrawFailureDelay() {
+  Random& random = scheduler_.GetRandom();
+  return random.DrawBool() ? random.DrawDuration(10us, 1ms) : random.DrawDuration(100ms, 30s);
+}
+
+void Network::FailCall(Transport::CallId call, Duration delay) {
+  scheduler_.ScheduleEvent(
+      delay, [this, call] { CompleteCall(call, Error(ErrorCode::kUnreachable, "connection failed")); });
+}
+
+void Network::CompleteCall(Transport::CallId call, Result<std::string> result) {
+  const auto entry = calls_.extract(call);
+  if (!entry) return;
+  const auto caller = transports_.find(entry.mapped().caller);
+  if (caller == transports_.end() || !caller->second->callbacks_.contains(call)) return;
+  SimulatedTransport& transport = *caller->second;
+  transport.process_.PostCallback([&transport, call, result = std::move(result)]() mutable {
+    if (const auto callback = transport.callbacks_.extract(call)) callback.mapped()(std::move(result));
+  });
+}
+
+SimulatedTransport::SimulatedTransport(Network& network, size_t machine, Process& process)
+    : network_(network), machine_(machine), process_(process), incarnation_(++network.last_id_) {
+  network_.transports_[machine] = this;
+}
+
+Transport::CallId SimulatedTransport::StartCall(const std::string& address, Channel channel, uint8_t method,
+                                                SharedBytes request, Callback<std::string> callback) {
+  const size_t callee = ParseMachineAddress(address);
+  RequireThat(callee != machine_, "machine {} calls its own address with method {}", machine_, method);
+  const CallId call = ++network_.last_id_;
+  callbacks_.emplace(call, std::move(callback));
+  network_.calls_.emplace(call, Network::Call{machine_, callee, channel});
+  if (channel != Channel::kLookup) sent_byte_count_ += request->size();
+  network_.scheduler_.TraceBytes(*request);
+  network_.TransmitMessage(machine_, callee, call,
+                           [&network = network_, callee, channel, call, method, request] {
+                             const auto server = network.transports_.find(callee);
+                             if (server == network.transports_.end())
+                               return network.FailCall(call, network.DrawFailureDelay());
+                             server->second->ServeRequest(call, method, request);
+                             if (channel == Channel::kBulk) network.scheduler_.PassFaultPoint(callee);
+                           });
+  return call;
+}
+
+void SimulatedTransport::ServeRequest(CallId call, uint8_t method, SharedBytes request) {
+  if (const auto entry = network_.calls_.find(call); entry != network_.calls_.end()) {
+    entry->second.serving_incarnation = incarnation_;
+  }
+  process_.PostCallback([this, call, method, request = std::move(request)] {
+    if (!handler_) return network_.FailCall(call, 0ns);
+    handler_(method, *request,
+             [this, call](Result<std::string> result) { SendReply(call, std::move(result)); });
+  });
+}
+
+void SimulatedTransport::SendReply(CallId call, Result<std::string> result) {
+  const auto entry = network_.calls_.find(call);
+  if (entry == network_.calls_.end()) return;
+  Network::Call& state = entry->second;
+  RequireThat(!std::exchange(state.has_replied, true), "machine {} replies twice to one call", machine_);
+  state.serving_incarnation = 0;
+  if (result.IsOk() && state.channel != Channel::kLookup) sent_byte_count_ += result.GetValue().size();
+  network_.TransmitMessage(machine_, state.caller, call,
+                           [&network = network_, call, result = std::move(result)]() mutable {
+                             network.CompleteCall(call, std::move(result));
+                           });
+}
+
+void SimulatedTransport::Disconnect() {
+  network_.transports_.erase(machine_);
+  for (const auto& [call, state] : network_.calls_) {
+    if (state.serving_incarnation == incarnation_) network_.FailCall(call, network_.DrawFailureDelay());
+  }
+  handler_ = nullptr;
+  std::exchange(callbacks_, {});
+}
+
+}  // namespace snapknn::simulation

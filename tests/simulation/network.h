@@ -1,0 +1,86 @@
+// The network between machines, and the Transport of each process.
+#pragma once
+
+#include <map>
+#include <string>
+#include <utility>
+
+#include "net/transport.h"
+#include "simulation/process.h"
+
+namespace snapknn::simulation {
+
+std::string GetMachineAddress(size_t machine);
+
+struct NetworkConditions {
+  Duration max_latency = 1ms;
+  double straggler_probability = 0;  // That a message takes up to several seconds.
+  double reset_probability = 0;      // That a connection fails under a request or a reply.
+};
+
+class SimulatedTransport;
+
+class Network {
+ public:
+  explicit Network(Scheduler& scheduler) : scheduler_(scheduler) {}
+
+  NetworkConditions& GetConditions() { return conditions_; }
+  // Adds `change` to the number of partitions that block messages from `source` to `destination`.
+  void ChangeCutCount(size_t source, size_t destination, int change);
+
+ private:
+  friend class SimulatedTransport;
+
+  struct Call {
+    size_t caller;
+    size_t callee;
+    Channel channel;
+    uint64_t serving_incarnation = 0;  // Of the callee, from the request's delivery until its reply.
+    bool has_replied = false;
+  };
+
+  // Runs `deliver` when a message arrives, or fails `call`. Messages wait at a cut, as with TCP.
+  void TransmitMessage(size_t source, size_t destination, Transport::CallId call,
+                       std::function<void()> deliver);
+  void FailCall(Transport::CallId call, Duration delay);
+  void CompleteCall(Transport::CallId call, Result<std::string> result);
+  Duration DrawFailureDelay();
+
+  Scheduler& scheduler_;
+  NetworkConditions conditions_;
+  std::map<std::pair<size_t, size_t>, int> cut_counts_;
+  std::map<size_t, SimulatedTransport*> transports_;  // By machine.
+  std::map<Transport::CallId, Call> calls_;
+  uint64_t last_id_ = 0;
+};
+
+// Attached to the network from its construction until Disconnect.
+class SimulatedTransport : public Transport {
+ public:
+  SimulatedTransport(Network& network, size_t machine, Process& process);
+
+  void SetHandler(Handler handler) override { handler_ = std::move(handler); }
+  CallId StartCall(const std::string& address, Channel channel, uint8_t method, SharedBytes request,
+                   Callback<std::string> callback) override;
+  void CancelCall(CallId call) override { callbacks_.erase(call); }
+  uint64_t GetSentByteCount() const override { return sent_byte_count_; }
+
+  // Drops the handler and the callbacks, and fails the calls that this process is serving.
+  void Disconnect();
+
+ private:
+  friend class Network;
+
+  void ServeRequest(CallId call, uint8_t method, SharedBytes request);
+  void SendReply(CallId call, Result<std::string> result);
+
+  Network& network_;
+  size_t machine_;
+  Process& process_;
+  uint64_t incarnation_;
+  Handler handler_;
+  std::map<CallId, Callback<std::string>> callbacks_;
+  uint64_t sent_byte_count_ = 0;
+};
+
+}  // namespace snapknn::simulation

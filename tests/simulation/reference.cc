@@ -1,0 +1,89 @@
+#include "simulation/reference.h"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+
+#include "base/bytes.h"
+
+namespace snapknn::simulation {
+namespace {
+
+template <typename Term>
+double SumTerms(const std::vector<float>& left, const std::vector<float>& right, Term term) {
+  std::array<double, 8> sums{};
+  for (size_t index = 0; index < left.size(); ++index)
+    sums[index % 8] += term(double{left[index]}, double{right[index]});
+  return ((sums[0] + sums[4]) + (sums[2] + sums[6])) + ((sums[1] + sums[5]) + (sums[3] + sums[7]));
+}
+
+double ComputeDotProduct(const std::vector<float>& left, const std::vector<float>& right) {
+  return SumTerms(left, right, std::multiplies<>());
+}
+
+}  // namespace
+
+void Reference::ApplyWrite(const pb::WriteRequest& request) {
+  const size_t row_bytes = config_.space.dimension * sizeof(float);
+  const auto copy_row = [&](std::string_view rows, size_t row) {
+    return CopyArray<float>(rows.substr(row * row_bytes, row_bytes));
+  };
+  size_t row = 0;
+  for (const uint64_t id : CopyArray<uint64_t>(request.item_ids())) {
+    Item& item = items_[id] = {.vector = copy_row(request.item_vectors(), row)};
+    if (request.has_expire_times()) {
+      item.expire_time_ms = LoadValue<int64_t>(request.expire_times(), row);
+    } else if (config_.window.count() == 0) {
+      item.expire_time_ms = kNeverExpires;
+    }
+    ++row;
+  }
+  row = 0;
+  for (const uint64_t id : CopyArray<uint64_t>(request.user_ids()))
+    users_[id] = copy_row(request.user_vectors(), row++);
+  for (const uint64_t id : CopyArray<uint64_t>(request.expired_item_ids())) items_.erase(id);
+  for (const uint64_t id : CopyArray<uint64_t>(request.deleted_user_ids())) users_.erase(id);
+}
+
+Reference::ItemChanges Reference::ApplyCutoff(int64_t cutoff_time_ms) {
+  ItemChanges changes;
+  for (auto entry = items_.begin(); entry != items_.end();) {
+    Item& item = entry->second;
+    if (!item.expire_time_ms) item.expire_time_ms = cutoff_time_ms + config_.window.count();
+    if (item.expire_time_ms != kNeverExpires && item.expire_time_ms <= cutoff_time_ms) {
+      entry = items_.erase(entry);
+      continue;
+    }
+    changes.inserted_count += !std::exchange(item.is_in_snapshot, true);
+    ++entry;
+  }
+  changes.removed_count = snapshot_item_count_ + changes.inserted_count - items_.size();
+  snapshot_item_count_ = items_.size();
+  return changes;
+}
+
+double Reference::ComputeScore(const std::vector<float>& user, const std::vector<float>& item) const {
+  if (config_.space.metric == Metric::kL2)
+    return SumTerms(user, item, [](double left, double right) { return (left - right) * (left - right); });
+  const double dot_product = ComputeDotProduct(user, item);
+  if (config_.space.metric == Metric::kInnerProduct) return dot_product;
+  return dot_product / (std::sqrt(ComputeDotProduct(user, user)) * std::sqrt(ComputeDotProduct(item, item)));
+}
+
+NeighborList Reference::ComputeList(const std::vector<float>& user, size_t count) const {
+  const double sign = config_.space.metric == Metric::kL2 ? 1 : -1;
+  std::vector<std::pair<double, uint64_t>> keys;
+  keys.reserve(items_.size());
+  for (const auto& [id, item] : items_) keys.emplace_back(sign * ComputeScore(user, item.vector), id);
+  count = std::min(count, keys.size());
+  std::partial_sort(keys.begin(), keys.begin() + count, keys.end());
+  keys.resize(count);
+  NeighborList list;
+  for (const auto& [key, id] : keys) {
+    list.ids.push_back(id);
+    list.scores.push_back(sign * key);
+  }
+  return list;
+}
+
+}  // namespace snapknn::simulation

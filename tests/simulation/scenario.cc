@@ -1,0 +1,119 @@
+#include "simulation/scenario.h"
+
+#include <fmt/format.h>
+
+#include <array>
+
+namespace snapknn::simulation {
+namespace {
+
+constexpr std::array<std::string_view, kFaultCount> kFaultNames = {"kill",
+                                                                   "kill_at_fault_point",
+                                                                   "power_loss",
+                                                                   "power_loss_everywhere",
+                                                                   "graceful_stop",
+                                                                   "pause",
+                                                                   "slow_machine",
+                                                                   "partition",
+                                                                   "one_way_partition",
+                                                                   "cut_links",
+                                                                   "flaky_network",
+                                                                   "empty_disk",
+                                                                   "old_disk",
+                                                                   "corrupt_files",
+                                                                   "full_disk",
+                                                                   "failing_disk",
+                                                                   "wrong_wall_clock",
+                                                                   "metadata_outage",
+                                                                   "flaky_metadata",
+                                                                   "add_node",
+                                                                   "drain_node",
+                                                                   "replan"};
+
+ClusterConfig DrawConfig(Random& random) {
+  ClusterConfig config;
+  config.space = {
+      .dimension = random.DrawOneOf({1U, 2U, 3U, 4U, 8U, 13U}),
+      .metric = random.DrawOneOf({Metric::kL2, Metric::kL2, Metric::kInnerProduct, Metric::kCosine})};
+  config.k = random.DrawOneOf({1, 2, 3, 5, 10});
+  config.window = random.DrawOneOf({0ms, 0ms, 3000ms, 12'000ms});
+  config.node_count = random.DrawOneOf({1, 2, 3, 3, 4, 4, 5, 5, 6, 7, 9, 12});
+  config.shard_count = random.DrawOneOf({0, 1, 3, 7, 16});
+  config.snapshot_interval = random.DrawOneOf({0ms, 0ms, 400ms, 1000ms, 3000ms});
+  config.failure_timeout = random.DrawOneOf({1000ms, 3000ms});
+  config.region_count = random.DrawBool() ? 0 : random.DrawInteger(1, config.node_count + 1);
+  config.hot_item_limit = random.DrawOneOf({0, 100, 250'000, 250'000});
+  config.reserve = random.DrawOneOf({-1, 0, 1, 4});
+  return config;
+}
+
+Tuning DrawTuning(Random& random) {
+  Tuning tuning;
+  const auto lower_value = [&]<typename T>(T& value, std::initializer_list<std::type_identity_t<T>> choices) {
+    if (random.DrawBool(0.7)) value = random.DrawOneOf(choices);
+  };
+  lower_value(tuning.max_direct_node_count, {2, 4, 64});
+  lower_value(tuning.round_bytes_per_node, {500, 5000});
+  lower_value(tuning.backlog_bytes_per_node, {4000, 40'000});
+  lower_value(tuning.backlog_pairs_per_node, {3e4, 1e6});
+  lower_value(tuning.searches_per_round, {8, 40});
+  lower_value(tuning.rebuild_bytes_per_node, {1000, 20'000});
+  lower_value(tuning.min_replan_count, {16, 128});
+  lower_value(tuning.hot_item_factor, {1.5, 4});
+  tuning.max_checkpoint_age = random.DrawOneOf({3, 16, 64});
+  tuning.collection_interval = random.DrawOneOf({1000ms, 4000ms});
+  tuning.repair_delay = random.DrawOneOf({500ms, 5000ms});
+  return tuning;
+}
+
+}  // namespace
+
+std::string_view GetFaultName(Fault fault) { return kFaultNames.at(static_cast<size_t>(fault)); }
+
+Scenario DrawScenario(Random& random) {
+  Scenario scenario{.config = DrawConfig(random), .tuning = DrawTuning(random)};
+  scenario.failure_domain_count = random.DrawOneOf({1, 2, 3, 100, 100});
+  scenario.max_network_latency = random.DrawOneOf({200us, 3000us, 20'000us});
+  scenario.max_job_duration = random.DrawOneOf({200us, 5000us, 50'000us});
+
+  scenario.distribution =
+      random.DrawOneOf({Distribution::kClusters, Distribution::kClusters, Distribution::kIsotropic,
+                        Distribution::kLattice, Distribution::kUnevenNorms, Distribution::kLargeOffset});
+  scenario.user_id_count = random.DrawOneOf({5, 60, 300});
+  scenario.item_id_count = random.DrawOneOf({12, 300, 1000, 3000});
+  scenario.has_explicit_cutoff_times = scenario.config.snapshot_interval == 0ms && random.DrawBool();
+  scenario.has_bursts = random.DrawBool();
+  scenario.has_mass_expiry = random.DrawBool();
+  scenario.mean_write_gap = random.DrawOneOf({150ms, 600ms});
+
+  const double fault_probability = random.DrawOneOf({0.0, 0.1, 0.1, 0.3, 0.3, 0.3, 0.6, 1.0});
+  for (size_t index = 0; index < kFaultCount; ++index) {
+    if (random.DrawBool(fault_probability)) scenario.faults.insert(static_cast<Fault>(index));
+  }
+  scenario.mean_fault_gap = random.DrawOneOf({1s, 3s, 6s});
+  scenario.fault_phase_duration = random.DrawOneOf({10s, 25s, 45s});
+  scenario.has_long_idle_phase = random.DrawBool(0.05);
+  scenario.has_metadata_rollback = random.DrawBool(0.1);
+  return scenario;
+}
+
+std::string DescribeScenario(const Scenario& scenario) {
+  const ClusterConfig& config = scenario.config;
+  const Tuning& tuning = scenario.tuning;
+  std::string text = fmt::format(
+      "nodes={} domains={} shards={} regions={} metric={} dimension={} k={} reserve={} window_ms={} "
+      "interval_ms={} "
+      "failure_timeout_ms={} hot_item_limit={} distribution={} user_ids={} item_ids={} "
+      "max_direct_node_count={} "
+      "round_bytes={} searches_per_round={} max_checkpoint_age={} faults:",
+      config.node_count, scenario.failure_domain_count, config.shard_count, config.region_count,
+      GetMetricName(config.space.metric), config.space.dimension, config.k, config.reserve,
+      config.window.count(), config.snapshot_interval.count(), config.failure_timeout.count(),
+      config.hot_item_limit, static_cast<int>(scenario.distribution), scenario.user_id_count,
+      scenario.item_id_count, tuning.max_direct_node_count, tuning.round_bytes_per_node,
+      tuning.searches_per_round, tuning.max_checkpoint_age);
+  for (const Fault fault : scenario.faults) text += fmt::format(" {}", GetFaultName(fault));
+  return text;
+}
+
+}  // namespace snapknn::simulation

@@ -1,0 +1,74 @@
+// What a seed decides before its simulation starts.
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "protocol/cluster_config.h"
+#include "protocol/tuning.h"
+#include "simulation/random.h"
+
+namespace snapknn::simulation {
+
+enum class Distribution : uint8_t {
+  kClusters,     // Separated topics, so that regions prune.
+  kIsotropic,    // Nothing prunes.
+  kLattice,      // Small integers, so that ties are common.
+  kUnevenNorms,  // Clusters whose norms span six orders of magnitude.
+  kLargeOffset,  // Clusters far from the origin.
+};
+
+enum class Fault : uint8_t {
+  kKill,
+  kKillAtFaultPoint,
+  kPowerLoss,
+  kPowerLossEverywhere,
+  kGracefulStop,
+  kPause,
+  kSlowMachine,
+  kPartition,
+  kOneWayPartition,
+  kCutLinks,
+  kFlakyNetwork,
+  kEmptyDisk,
+  kOldDisk,
+  kCorruptFiles,
+  kFullDisk,
+  kFailingDisk,
+  kWrongWallClock,
+  kMetadataOutage,
+  kFlakyMetadata,
+  kAddNode,
+  kDrainNode,
+  kReplan,
+};
+constexpr size_t kFaultCount = static_cast<size_t>(Fault::kReplan) + 1;
+
+std::string_view GetFaultName(Fault fault);
+
+struct Scenario {
+  ClusterConfig config;
+  Tuning tuning;
+  size_t failure_domain_count;
+  Duration max_network_latency;
+  Duration max_job_duration;
+
+  Distribution distribution;
+  size_t user_id_count;  // The workload draws from this many IDs.
+  size_t item_id_count;
+  bool has_explicit_cutoff_times;  // Every snapshot request sets a time on a clock that is a day behind.
+  bool has_bursts;
+  bool has_mass_expiry;
+  Duration mean_write_gap;
+
+  std::set<Fault> faults;  // Each seed enables a subset, so that no fault always hides another.
+  Duration mean_fault_gap;
+  Duration fault_phase_duration;
+  bool has_long_idle_phase;  // Outlasts the request tokens and the exported snapshots.
+  bool has_metadata_rollback;
+};
+
+Scenario DrawScenario(Random& random);
+std::string DescribeScenario(const Scenario& scenario);
+
+}  // namespace snapknn::simulation

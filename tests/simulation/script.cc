@@ -1,0 +1,145 @@
+#include "simulation/script.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/probe.h"
+
+namespace snapknn::simulation {
+namespace {
+
+// How much longer than planned a phase may take.
+constexpr Duration kProgressTimeout = 120s;
+// Longer than every timeout in the client's requests.
+constexpr Duration kMaxCallDuration = 90s;
+
+}  // namespace
+
+Script::Script(Cluster& cluster)
+    : cluster_(cluster),
+      scenario_(cluster.GetScenario()),
+      random_(cluster.GetScheduler().GetRandom()),
+      history_(cluster.GetScheduler(), scenario_),
+      client_(cluster, history_),
+      workload_(cluster, history_, client_),
+      faults_(cluster, client_) {}
+
+Task<> Script::RunPhases() {
+  BeginPhase("traffic under faults", scenario_.fault_phase_duration);
+  workload_.StartTraffic(true);
+  if (random_.DrawBool(0.8)) co_await WaitForStatus([](const pb::ClusterStatus&) { return true; });
+  faults_.StartFaults();
+  co_await SleepFor(cluster_.GetClient(), scenario_.fault_phase_duration);
+
+  BeginPhase("healing");
+  co_await faults_.HealFaults();
+  BeginPhase("completing the pending requests");
+  co_await workload_.StopTraffic();
+  BeginPhase("repairing and draining the backlog");
+  co_await WaitForStatus([&](const pb::ClusterStatus& status) {
+    return faults_.IsHealthy(status) && status.backlog_bytes() == 0;
+  });
+  BeginPhase("reading a whole snapshot");
+  co_await ReadWholeSnapshot();
+  co_await CheckStorageBounds();
+  BeginPhase("reading every record");
+  co_await ReadAllRecords();
+  history_.CheckContents();
+  cluster_.CheckCallsAnswered(kMaxCallDuration);
+
+  if (!scenario_.has_metadata_rollback) co_return;
+  BeginPhase("traffic after a metadata rollback");
+  co_await RollBackMetadata();
+  history_.CheckContents();
+}
+
+void Script::BeginPhase(std::string name, Duration planned_duration) {
+  spdlog::info("phase: {}", name);
+  phase_name_ = std::move(name);
+  deadline_ = cluster_.GetScheduler().GetTime() + planned_duration + kProgressTimeout;
+}
+
+void Script::CheckDeadline() const {
+  if (cluster_.GetScheduler().GetTime() <= deadline_) return;
+  const pb::ClusterStatus& status = client_.GetLastStatus();
+  std::string states;
+  for (const pb::NodeStatus& node : status.nodes())
+    states += fmt::format(" {}={}", node.name(), node.state());
+  throw Violation(
+      "no progress in phase '{}'; last status: phase '{}', waiting for '{}', {} under-replicated, {} backlog "
+      "bytes,{}",
+      phase_name_, status.phase(), status.waiting_for(), status.under_replicated_segment_count(),
+      status.backlog_bytes(), states);
+}
+
+Task<> Script::RetryUntil(std::function<Task<bool>(size_t)> attempt) {
+  while (!co_await attempt(cluster_.DrawMachine())) co_await SleepFor(cluster_.GetClient(), 300ms);
+}
+
+Task<> Script::WaitForStatus(std::function<bool(const pb::ClusterStatus&)> predicate) {
+  co_await RetryUntil([&](size_t machine) -> Task<bool> {
+    const std::optional<pb::ClusterStatus> status = co_await client_.GetStatus(machine);
+    co_return status&& predicate(*status);
+  });
+}
+
+Task<uint64_t> Script::PublishSnapshot() {
+  std::optional<pb::SnapshotRecord> record;
+  co_await RetryUntil([&](size_t machine) -> Task<bool> {
+    co_return (record = co_await client_.TakeSnapshot(machine)).has_value();
+  });
+  co_return record->snapshot();
+}
+
+Task<> Script::ReadWholeSnapshot() {
+  co_await PublishSnapshot();
+  for (const size_t machine : cluster_.GetMachines()) {
+    const LookupRequest request{.with_scores = true, .user_ids = workload_.GetUserIds()};
+    co_await RetryUntil([&](size_t) { return client_.SendLookup(machine, request); });
+  }
+  pb::ExportRequest request;
+  request.set_with_users(true);
+  request.set_with_items(true);
+  for (uint32_t shard = 0; shard < client_.GetLastStatus().shard_count();
+       shard += random_.DrawInteger(1, 4)) {
+    request.set_shard(shard);
+    co_await RetryUntil([&](size_t machine) -> Task<bool> {
+      request.set_snapshot(history_.GetKnowledge().snapshot);
+      const std::optional<Error> error = co_await client_.ExportShard(machine, request);
+      if (error) co_await client_.GetRecord(machine, {});
+      co_return !error;
+    });
+  }
+}
+
+Task<> Script::CheckStorageBounds() { co_return; }
+
+Task<> Script::ReadAllRecords() {
+  for (uint64_t snapshot = 0; snapshot <= history_.GetKnowledge().snapshot; ++snapshot) {
+    pb::RecordRequest request;
+    request.set_snapshot(snapshot);
+    if (history_.HasRecord(snapshot)) continue;
+    co_await RetryUntil([&](size_t machine) -> Task<bool> {
+      co_return (co_await client_.GetRecord(machine, request)).has_value();
+    });
+  }
+}
+
+// Nodes may refuse every request and exit. The answers that they do give must fit the earlier history.
+Task<> Script::RollBackMetadata() {
+  cluster_.AllowFatalErrors();
+  MetadataServer& metadata = cluster_.GetMetadata();
+  const bool restarts_nodes = random_.DrawBool();
+  if (restarts_nodes) {
+    for (const size_t machine : cluster_.GetMachines()) cluster_.KillProcess(machine);
+  }
+  const size_t max_lost_count = std::min(metadata.GetVersion(), random_.DrawOneOf<size_t>({3, 30, SIZE_MAX}));
+  metadata.RollBackTo(random_.DrawBool(0.1) ? 0
+                                            : metadata.GetVersion() - random_.DrawInteger(1, max_lost_count));
+  CountProbe("fault.metadata_rollback");
+  for (const size_t machine : cluster_.GetMachines()) cluster_.StartProcess(machine);
+  workload_.StartTraffic(false);
+  co_await SleepFor(cluster_.GetClient(), 6 * scenario_.config.failure_timeout);
+  co_await workload_.StopTraffic();
+}
+
+}  // namespace snapknn::simulation

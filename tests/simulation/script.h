@@ -1,0 +1,40 @@
+// The phases of a simulation: traffic under faults, recovery, and the final checks.
+#pragma once
+
+#include "simulation/fault_injector.h"
+#include "simulation/workload.h"
+
+namespace snapknn::simulation {
+
+class Script {
+ public:
+  explicit Script(Cluster& cluster);
+
+  // Runs on the client's event loop. Throws Violation.
+  Task<> RunPhases();
+  // Throws Violation if the current phase has made the client wait too long.
+  void CheckDeadline() const;
+
+ private:
+  void BeginPhase(std::string name, Duration planned_duration = 0s);
+  // Calls `attempt` with a random machine until it returns true.
+  Task<> RetryUntil(std::function<Task<bool>(size_t machine)> attempt);
+  Task<> WaitForStatus(std::function<bool(const pb::ClusterStatus&)> predicate);
+  Task<uint64_t> PublishSnapshot();
+  Task<> ReadWholeSnapshot();
+  Task<> CheckStorageBounds();
+  Task<> ReadAllRecords();
+  Task<> RollBackMetadata();
+
+  Cluster& cluster_;
+  const Scenario& scenario_;
+  Random& random_;
+  History history_;
+  Client client_;
+  Workload workload_;
+  FaultInjector faults_;
+  std::string phase_name_;
+  Duration deadline_ = Duration::max();
+};
+
+}  // namespace snapknn::simulation

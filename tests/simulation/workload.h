@@ -1,0 +1,43 @@
+// Open-loop traffic of every kind, sent to random nodes.
+#pragma once
+
+#include "simulation/client.h"
+#include "simulation/task_group.h"
+#include "simulation/write_generator.h"
+
+namespace snapknn::simulation {
+
+class Workload {
+ public:
+  Workload(Cluster& cluster, History& history, Client& client);
+
+  // Without `retries_writes`, the only new writes are those whose outcome the history need not know.
+  void StartTraffic(bool retries_writes);
+  // Returns once every request has ended and every write with a token has a known outcome.
+  Task<> StopTraffic() { return tasks_.StopTasks(); }
+
+  std::vector<uint64_t> GetUserIds() const { return generator_.GetUserIds(); }
+
+ private:
+  Task<> WriteWithRetries();
+  Task<> WriteWithoutToken();
+  Task<> RepeatAcknowledgedWrite();
+  Task<> LookUpUsers(LookupRequest::Mode mode);
+  Task<> ReadRecord();
+  Task<> RequestSnapshots();
+  Task<> ExportSnapshot();
+  // A stale copy is likeliest right after a publication, so each new snapshot starts a few lookups.
+  void FollowNewSnapshot();
+
+  Cluster& cluster_;
+  History& history_;
+  Client& client_;
+  Random& random_;
+  WriteGenerator generator_;
+  TaskGroup tasks_;
+  uint64_t last_token_ = 0;
+  size_t pending_write_count_ = 0;
+  uint64_t followed_snapshot_ = 0;
+};
+
+}  // namespace snapknn::simulation

@@ -1,0 +1,51 @@
+// The contents of the workload's writes.
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "protocol/api.pb.h"
+#include "simulation/scenario.h"
+
+namespace snapknn::simulation {
+
+// Returns the ID with this index. Index 0 gives 0 and index 1 gives 2^64 - 1.
+uint64_t ConvertIndexToId(uint64_t index);
+
+// Requests have no token. `time_ms` is the present on the clock that sets the cutoff times.
+class WriteGenerator {
+ public:
+  WriteGenerator(Random& random, const Scenario& scenario);
+
+  // Returns a share of the initial users and items, an ordinary mix of changes, or a part of a storm.
+  pb::WriteRequest DrawWrite(int64_t time_ms);
+  // Returns a write of one user whose ID no other write has.
+  pb::WriteRequest DrawNewUser();
+  // Returns a request that is invalid in one row, and would change some lists if its other rows were applied.
+  pb::WriteRequest DrawInvalidWrite();
+
+  // Returns the IDs of DrawWrite and DrawNewUser so far, and some that neither has used.
+  std::vector<uint64_t> GetUserIds() const;
+
+ private:
+  std::vector<float> DrawVector();
+  // Returns up to `count` distinct IDs with an index below `id_count`, and adds them to `used_ids`.
+  std::vector<uint64_t> DrawIds(size_t count, size_t id_count, std::set<uint64_t>& used_ids);
+  std::string DrawVectors(size_t count);
+  void AddItems(pb::WriteRequest& request, const std::vector<uint64_t>& ids, int64_t time_ms);
+  void AddUsers(pb::WriteRequest& request, const std::vector<uint64_t>& ids);
+  pb::WriteRequest DrawMixedWrite(int64_t time_ms, size_t item_count, size_t user_count);
+  void ScheduleBurst(int64_t time_ms);
+
+  Random& random_;
+  const Scenario& scenario_;
+  std::vector<std::vector<float>> topics_;
+  std::vector<float> previous_vector_;
+  int remaining_load_count_;
+  size_t new_user_count_ = 0;
+  size_t next_burst_index_;
+  std::multimap<int64_t, pb::WriteRequest> scheduled_writes_;  // By time.
+};
+
+}  // namespace snapknn::simulation
