@@ -23,9 +23,11 @@ ItemInsert ChangeGenerator::CreateInsert(uint64_t row) const {
   return {row, uses_expire_times_ ? start_time_ms_ + static_cast<int64_t>(row) + 1 : -1};
 }
 
-Change ChangeGenerator::SlideWindow(uint64_t insert_count, uint64_t expiry_count, uint64_t user_update_count) {
+Change ChangeGenerator::SlideWindow(uint64_t insert_count, uint64_t expiry_count,
+                                    uint64_t user_update_count) {
   Change change;
-  std::vector<uint64_t>& removed_ids = uses_expire_times_ ? change.timed_out_item_ids : change.expired_item_ids;
+  std::vector<uint64_t>& removed_ids =
+      uses_expire_times_ ? change.timed_out_item_ids : change.expired_item_ids;
   for (; removed_ids.size() < expiry_count && oldest_row_ < next_row_; ++oldest_row_) {
     if (expired_rows_.erase(oldest_row_) == 0) removed_ids.push_back(oldest_row_);
   }
@@ -46,7 +48,8 @@ Change ChangeGenerator::SlideWindow(uint64_t insert_count, uint64_t expiry_count
 Change ChangeGenerator::ExpireTopics(uint64_t expiry_count) {
   std::map<uint32_t, std::vector<uint64_t>> rows_by_topic;
   for (uint64_t row = oldest_row_; row < next_row_; ++row) {
-    if (!expired_rows_.contains(row)) rows_by_topic[dataset_.GetStormSource().GetItemTopic(row)].push_back(row);
+    if (!expired_rows_.contains(row))
+      rows_by_topic[dataset_.GetStormSource().GetItemTopic(row)].push_back(row);
   }
   std::vector<std::span<const uint64_t>> topics;
   topics.reserve(rows_by_topic.size());
@@ -66,10 +69,13 @@ Change ChangeGenerator::ExpireTopics(uint64_t expiry_count) {
   return change;
 }
 
-Change ChangeGenerator::InsertViralItems(uint64_t count, uint64_t id_bit, std::optional<int64_t> lifetime_ms) {
-  const int64_t expire_time_ms = lifetime_ms ? GetTime() + *lifetime_ms : CreateInsert(next_row_).expire_time_ms;
+Change ChangeGenerator::InsertViralItems(uint64_t count, uint64_t id_bit,
+                                         std::optional<int64_t> lifetime_ms) {
+  const int64_t expire_time_ms =
+      lifetime_ms ? GetTime() + *lifetime_ms : CreateInsert(next_row_).expire_time_ms;
   Change change;
-  while (change.inserts.size() < count) change.inserts.push_back({id_bit | next_viral_row_++, expire_time_ms});
+  while (change.inserts.size() < count)
+    change.inserts.push_back({id_bit | next_viral_row_++, expire_time_ms});
   viral_items_.insert(viral_items_.end(), change.inserts.begin(), change.inserts.end());
   return change;
 }
@@ -85,7 +91,7 @@ Change ChangeGenerator::ExpireViralItems(uint64_t remaining_count) {
 Change ChangeGenerator::SetStormRole(bool (StormSource::*has_role)(uint64_t) const, bool is_enabled) {
   Change change;
   for (uint64_t user_id = 0; user_id < user_versions_.size(); ++user_id) {
-    UserVersion& version = user_versions_[user_id];
+    UserUpdate& version = user_versions_[user_id];
     if (version.has_storm_role == is_enabled || !(dataset_.GetStormSource().*has_role)(user_id)) continue;
     version.has_storm_role = is_enabled;
     change.user_updates.push_back({user_id, version});

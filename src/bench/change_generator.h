@@ -19,10 +19,12 @@ constexpr uint64_t GetScatteredUser(uint64_t index, uint64_t user_count) {
 }
 
 // Starts after the load of the first `size.item_count` items and `size.user_count` users. Time is logical: it
-// advances by 1 ms with each row that leaves the window, so any number of the oldest items can expire by time.
+// advances by 1 ms with each row that leaves the window, so any number of the oldest items can expire by
+// time.
 class ChangeGenerator {
  public:
-  ChangeGenerator(Dataset& dataset, const BenchOptions& options, const WorkloadSize& size, int64_t start_time_ms);
+  ChangeGenerator(Dataset& dataset, const BenchOptions& options, const WorkloadSize& size,
+                  int64_t start_time_ms);
 
   int64_t GetTime() const { return start_time_ms_ + static_cast<int64_t>(oldest_row_); }
   ItemInsert CreateInsert(uint64_t row) const;
@@ -51,7 +53,7 @@ class ChangeGenerator {
   absl::flat_hash_set<uint64_t> expired_rows_;  // Those at or after oldest_row_.
   std::vector<ItemInsert> viral_items_;         // The live ones.
   uint64_t next_viral_row_ = 0;
-  std::vector<UserVersion> user_versions_;
+  std::vector<UserUpdate> user_versions_;
   uint64_t user_update_count_ = 0;
 };
 

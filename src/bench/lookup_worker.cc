@@ -29,8 +29,9 @@ constexpr Duration kMaxRetryDelay = 200ms;
 }  // namespace
 
 struct LookupWorker::Link {
-  Connection connection;
-  Clock::time_point activity_time;  // Of the last reply, the failure, or the lookup that ended an idle period.
+  ClientConnection connection;
+  Clock::time_point
+      activity_time;  // Of the last reply, the failure, or the lookup that ended an idle period.
   std::string unsent_commands;
   std::deque<Lookup> unanswered;
   bool is_writable = false;
@@ -75,7 +76,8 @@ Task<> LookupWorker::GenerateLookups() {
   Clock::time_point due_time = Clock::now() + kConnectDelay;
   while (!is_finishing_ || outstanding_count_ > 0) {
     const Clock::time_point now = Clock::now();
-    for (; !is_finishing_ && due_time <= now; due_time += Duration(std::llround(1e9 * gap_seconds(random_)))) {
+    for (; !is_finishing_ && due_time <= now;
+         due_time += Duration(std::llround(1e9 * gap_seconds(random_)))) {
       ++outstanding_count_;
       QueueLookup({DrawUser(), due_time}, now);
     }
@@ -94,15 +96,17 @@ uint64_t LookupWorker::DrawUser() {
   const double uniform = std::uniform_real_distribution()(random_);
   const double limit = static_cast<double>(options_.user_count) + 1;
   const double power = 1 - options_.zipf_exponent;
-  const double rank = std::abs(power) < 1e-6 ? std::pow(limit, uniform)
-                                             : std::pow(1 + uniform * (std::pow(limit, power) - 1), 1 / power);
+  const double rank = std::abs(power) < 1e-6
+                          ? std::pow(limit, uniform)
+                          : std::pow(1 + uniform * (std::pow(limit, power) - 1), 1 / power);
   return std::clamp<uint64_t>(static_cast<uint64_t>(rank), 1, options_.user_count) - 1;
 }
 
 void LookupWorker::QueueLookup(Lookup lookup, Clock::time_point now) {
   Link* link = nullptr;
   if (table_.shards_size() > 0) {
-    const auto& owners = table_.shards(GetShardIndex(lookup.user_id, table_.shards_size())).endpoint_indices();
+    const auto& owners =
+        table_.shards(GetShardIndex(lookup.user_id, table_.shards_size())).endpoint_indices();
     const uint64_t first_owner = random_() >> 1;
     for (int index = 0; index < owners.size() && link == nullptr; ++index) {
       link = GetLink(table_.endpoints(owners[(first_owner + index) % owners.size()]), now);
@@ -130,7 +134,7 @@ void LookupWorker::RetryLookup(const Lookup& lookup, Clock::time_point now) {
 LookupWorker::Link* LookupWorker::GetLink(const std::string& endpoint, Clock::time_point now) {
   std::shared_ptr<Link>& link = links_[endpoint];
   if (!link || (link->has_failed && now > link->activity_time + kReconnectDelay)) {
-    link.reset(new Link{Connection(event_loop_.get_executor(), endpoint, connection_), now});
+    link.reset(new Link{ClientConnection(event_loop_.get_executor(), endpoint, connection_), now});
     StartTask(ReceiveReplies(link));
   }
   return link->has_failed ? nullptr : link.get();

@@ -17,13 +17,15 @@ constexpr size_t kMaxCandidatesPerSampledUser = 300;
 constexpr size_t kMaxTestedInserts = 100'000;
 constexpr size_t kInsertsPerTask = 4096;
 
-std::vector<NeighborList> ReadLists(Client& client, std::span<const uint64_t> user_ids, uint64_t snapshot) {
-  std::vector<NeighborList> lists;
+std::vector<UserList> ReadLists(Client& client, std::span<const uint64_t> user_ids, uint64_t snapshot) {
+  std::vector<UserList> lists;
   while (lists.size() < user_ids.size()) {
-    const auto batch = user_ids.subspan(lists.size(), std::min(kUsersPerLookup, user_ids.size() - lists.size()));
-    for (std::optional<NeighborList>& list : client.GetLists(batch, snapshot).lists) {
+    const auto batch =
+        user_ids.subspan(lists.size(), std::min(kUsersPerLookup, user_ids.size() - lists.size()));
+    for (std::optional<UserList>& list : client.GetLists(batch, snapshot).lists) {
       if (!list) {
-        throw Error(ErrorCode::kInvalid, "user {} is absent from snapshot {}", user_ids[lists.size()], snapshot);
+        throw Error(ErrorCode::kInvalid, "user {} is absent from snapshot {}", user_ids[lists.size()],
+                    snapshot);
       }
       lists.push_back(std::move(*list));
     }
@@ -33,8 +35,9 @@ std::vector<NeighborList> ReadLists(Client& client, std::span<const uint64_t> us
 
 }  // namespace
 
-SnapshotChecker::SnapshotChecker(const Dataset& dataset, const BenchOptions& options, const WorkloadSize& size,
-                                 const pb::ClusterStatus& status, ParallelRunner& runner)
+SnapshotChecker::SnapshotChecker(const Dataset& dataset, const BenchOptions& options,
+                                 const WorkloadSize& size, const pb::ClusterStatus& status,
+                                 ParallelRunner& runner)
     : dataset_(dataset),
       space_{status.dimension(), ParseMetric(status.metric())},
       k_(status.k()),
@@ -49,14 +52,16 @@ void SnapshotChecker::AdvanceSnapshot(const pb::SnapshotRecord& record, const Ch
   items_.ApplyChange(change);
   for (const auto [user_id, version] : change.user_updates) user_versions_[user_id] = version;
   if (record.item_count() != items_.GetItemCount() || record.user_count() != user_versions_.size()) {
-    throw Error(ErrorCode::kInvalid, "snapshot {} has {} items and {} users, but must have {} and {}", snapshot_,
-                record.item_count(), record.user_count(), items_.GetItemCount(), user_versions_.size());
+    throw Error(ErrorCode::kInvalid, "snapshot {} has {} items and {} users, but must have {} and {}",
+                snapshot_, record.item_count(), record.user_count(), items_.GetItemCount(),
+                user_versions_.size());
   }
 }
 
 std::optional<SampleStatistics> SnapshotChecker::TakeSample(Client& client, const Change& change) {
   const uint64_t first_index = random_() % user_versions_.size();
-  const uint64_t candidate_count = std::min(user_versions_.size(), kMaxCandidatesPerSampledUser * sample_size_);
+  const uint64_t candidate_count =
+      std::min(user_versions_.size(), kMaxCandidatesPerSampledUser * sample_size_);
   const size_t changed_count = sample_size_ / 2;
   try {
     SampleStatistics statistics = EstimateShares(client, ListUsers(first_index, kCandidateBatchSize));
@@ -89,8 +94,8 @@ std::optional<SampleStatistics> SnapshotChecker::TakeSample(Client& client, cons
 }
 
 SampleStatistics SnapshotChecker::EstimateShares(Client& client, std::span<const uint64_t> user_ids) const {
-  const std::vector<NeighborList> old_lists = ReadLists(client, user_ids, snapshot_ - 1);
-  const std::vector<NeighborList> lists = ReadLists(client, user_ids, snapshot_);
+  const std::vector<UserList> old_lists = ReadLists(client, user_ids, snapshot_ - 1);
+  const std::vector<UserList> lists = ReadLists(client, user_ids, snapshot_);
   const double weight = 1 / static_cast<double>(user_ids.size());
   SampleStatistics statistics;
   for (size_t index = 0; index < lists.size(); ++index) {
@@ -105,13 +110,14 @@ SampleStatistics SnapshotChecker::EstimateShares(Client& client, std::span<const
 // Predicts from the previous lists, so that it also selects a user whose list the cluster failed to change.
 std::vector<uint64_t> SnapshotChecker::SelectChangedUsers(Client& client, std::span<const uint64_t> user_ids,
                                                           std::span<const ItemInsert> inserts) const {
-  const std::vector<NeighborList> old_lists = ReadLists(client, user_ids, snapshot_ - 1);
+  const std::vector<UserList> old_lists = ReadLists(client, user_ids, snapshot_ - 1);
   BruteForce best_inserts(space_, 1, ReadUsers(user_ids));
   inserts = inserts.last(std::min(inserts.size(), kMaxTestedInserts));
   runner_.RunTasks((inserts.size() + kInsertsPerTask - 1) / kInsertsPerTask, [&](size_t task) {
     std::vector<uint64_t> item_ids;
     const size_t end = std::min(inserts.size(), (task + 1) * kInsertsPerTask);
-    for (size_t index = task * kInsertsPerTask; index < end; ++index) item_ids.push_back(inserts[index].item_id);
+    for (size_t index = task * kInsertsPerTask; index < end; ++index)
+      item_ids.push_back(inserts[index].item_id);
     best_inserts.AddItems(item_ids, dataset_.ReadItems(item_ids));
   });
 
@@ -138,8 +144,9 @@ void SnapshotChecker::VerifySamples() {
   }
 }
 
-bool SnapshotChecker::HasLostNeighbor(const NeighborList& list) const {
-  return !std::ranges::all_of(list.item_ids, [this](uint64_t item_id) { return items_.ContainsItem(item_id); });
+bool SnapshotChecker::HasLostNeighbor(const UserList& list) const {
+  return !std::ranges::all_of(list.item_ids,
+                              [this](uint64_t item_id) { return items_.ContainsItem(item_id); });
 }
 
 std::vector<uint64_t> SnapshotChecker::ListUsers(uint64_t first_index, uint64_t count) const {

@@ -37,8 +37,8 @@ class SnapshotChecker {
   // Returns nothing if newer snapshots have displaced it.
   std::optional<SampleStatistics> TakeSample(Client& client, const Change& change);
 
-  // Compares all samples since the previous call with brute force. It is separate from TakeSample, so that its
-  // CPU time does not disturb a measurement.
+  // Compares all samples since the previous call with brute force. It is separate from TakeSample, so that
+  // its CPU time does not disturb a measurement.
   void VerifySamples();
 
  private:
@@ -49,7 +49,7 @@ class SnapshotChecker {
 
   std::vector<float> ReadUsers(std::span<const uint64_t> user_ids) const;
   std::vector<uint64_t> ListUsers(uint64_t first_index, uint64_t count) const;
-  bool HasLostNeighbor(const NeighborList& list) const;
+  bool HasLostNeighbor(const UserList& list) const;
   SampleStatistics EstimateShares(Client& client, std::span<const uint64_t> user_ids) const;
   std::vector<uint64_t> SelectChangedUsers(Client& client, std::span<const uint64_t> user_ids,
                                            std::span<const ItemInsert> inserts) const;
@@ -63,7 +63,7 @@ class SnapshotChecker {
 
   uint64_t snapshot_ = 0;
   LiveItems items_;
-  std::vector<UserVersion> user_versions_;
+  std::vector<UserUpdate> user_versions_;
   std::vector<PendingSample> pending_samples_;
 };
 

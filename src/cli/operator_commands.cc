@@ -40,7 +40,8 @@ uint64_t ParseUserId(const std::string& text) {
   uint64_t user_id = 0;
   const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), user_id);
   if (error != std::errc() || end != text.data() + text.size()) {
-    throw Error(ErrorCode::kInvalid, "USER_ID is \"{}\", but must be a decimal integer from 0 to {}", text, UINT64_MAX);
+    throw Error(ErrorCode::kInvalid, "USER_ID is \"{}\", but must be a decimal integer from 0 to {}", text,
+                UINT64_MAX);
   }
   return user_id;
 }
@@ -49,8 +50,9 @@ uint64_t ParseUserId(const std::string& text) {
 std::string FormatListsAsJson(std::span<const uint64_t> user_ids, const NeighborLists& result) {
   boost::json::array users;
   for (size_t index = 0; index < user_ids.size(); ++index) {
-    boost::json::object user{{"user_id", std::to_string(user_ids[index])}, {"item_ids", nullptr}, {"scores", nullptr}};
-    if (const std::optional<NeighborList>& list = result.lists[index]) {
+    boost::json::object user{
+        {"user_id", std::to_string(user_ids[index])}, {"item_ids", nullptr}, {"scores", nullptr}};
+    if (const std::optional<UserList>& list = result.lists[index]) {
       boost::json::array& item_ids = user["item_ids"].emplace_array();
       for (const uint64_t item_id : list->item_ids) item_ids.emplace_back(std::to_string(item_id));
       user["scores"] = boost::json::value_from(list->scores);
@@ -63,14 +65,15 @@ std::string FormatListsAsJson(std::span<const uint64_t> user_ids, const Neighbor
 std::string FormatLists(std::span<const uint64_t> user_ids, const NeighborLists& result) {
   std::string text = fmt::format("snapshot {}\n", result.snapshot);
   for (size_t index = 0; index < user_ids.size(); ++index) {
-    const std::optional<NeighborList>& list = result.lists[index];
+    const std::optional<UserList>& list = result.lists[index];
     if (!list || list->item_ids.empty()) {
       text += fmt::format("user {}: {}\n", user_ids[index], list ? "no items" : "not in this snapshot");
       continue;
     }
     TableRows rows{{"RANK", "ITEM", "SCORE"}};
     for (size_t rank = 0; rank < list->item_ids.size(); ++rank) {
-      rows.push_back({std::to_string(rank + 1), std::to_string(list->item_ids[rank]), fmt::to_string(list->scores[rank])});
+      rows.push_back({std::to_string(rank + 1), std::to_string(list->item_ids[rank]),
+                      fmt::to_string(list->scores[rank])});
     }
     text += fmt::format("user {}:\n{}", user_ids[index], FormatTable(rows, 0));
   }
@@ -110,7 +113,8 @@ void RunDrain(const Flags& flags) {
   client.RunAdminAction(request);
   fmt::print(stderr, "draining {}; it continues if this command is interrupted\n", flags.node_name);
 
-  // The given endpoint may be the drained node. It stays the last resort, for a cluster behind a load balancer.
+  // The given endpoint may be the drained node. It stays the last resort, for a cluster behind a load
+  // balancer.
   std::ranges::copy(flags.connection.endpoints, std::back_inserter(remaining_nodes.endpoints));
   Client observer(remaining_nodes);
   while (std::ranges::count(observer.GetStatus().nodes(), flags.node_name, &pb::NodeStatus::name) > 0) {
@@ -136,7 +140,8 @@ void AddOperatorCommands(CLI::App& app) {
     return command->callback([flags, run] { run(*flags); });
   };
 
-  CLI::App* command = add_command("status", "Show the newest snapshot, the current work and the nodes", RunStatus);
+  CLI::App* command =
+      add_command("status", "Show the newest snapshot, the current work and the nodes", RunStatus);
   command->add_flag("--json", flags->prints_json, "Print JSON");
 
   command = add_command("lookup", "Print users' lists from one snapshot", RunLookup);

@@ -33,13 +33,13 @@ void SleepWithJitter(milliseconds backoff) {
 
 }  // namespace
 
-Channel::Channel(ClientOptions options) : options_(std::move(options)) {
+ClientChannel::ClientChannel(ClientOptions options) : options_(std::move(options)) {
   if (options_.endpoints.empty())
     throw Error(ErrorCode::kInvalid, "endpoints is empty, but needs at least 1");
 }
 
-RespReply Channel::RunCommand(const std::vector<std::string_view>& arguments,
-                              std::optional<milliseconds> wait_timeout) {
+RespReply ClientChannel::RunCommand(const std::vector<std::string_view>& arguments,
+                                    std::optional<milliseconds> wait_timeout) {
   std::string command;
   AppendCommand(command, arguments);
   const milliseconds attempt_timeout =
@@ -77,19 +77,19 @@ RespReply Channel::RunCommand(const std::vector<std::string_view>& arguments,
   }
 }
 
-void Channel::Connect() {
-  connection_ =
-      std::make_unique<Connection>(event_loop_.get_executor(), options_.endpoints[endpoint_index_], options_);
+void ClientChannel::Connect() {
+  connection_ = std::make_unique<ClientConnection>(event_loop_.get_executor(),
+                                                   options_.endpoints[endpoint_index_], options_);
   RunOperation(connection_->Connect(), std::min(kConnectTimeout, options_.request_timeout));
   has_connected_ = true;
 }
 
-Task<> Channel::ExchangeCommand(std::string_view command, RespReply& reply) {
+Task<> ClientChannel::ExchangeCommand(std::string_view command, RespReply& reply) {
   co_await connection_->Send(command);
   reply = co_await connection_->Receive();
 }
 
-void Channel::RunOperation(Task<> operation, milliseconds timeout) {
+void ClientChannel::RunOperation(Task<> operation, milliseconds timeout) {
   std::optional<std::exception_ptr> outcome;
   boost::asio::co_spawn(event_loop_, std::move(operation),
                         [&outcome](std::exception_ptr failure) { outcome = failure; });

@@ -14,9 +14,9 @@
 namespace snapknn {
 
 // Connects on first use. Not thread-safe.
-class Channel {
+class ClientChannel {
  public:
-  explicit Channel(ClientOptions options);
+  explicit ClientChannel(ClientOptions options);
 
   // Returns the reply to a command that is safe to repeat. Retries BUSY, UNKNOWN, TRYAGAIN, timeouts and lost
   // connections on the next endpoint, with backoff. Throws Error with the last code once the retry timeout
@@ -36,7 +36,7 @@ class Channel {
 
   ClientOptions options_;
   boost::asio::io_context event_loop_{1};
-  std::unique_ptr<Connection> connection_;
+  std::unique_ptr<ClientConnection> connection_;
   size_t endpoint_index_ = 0;
   bool has_connected_ = false;
 };

@@ -75,7 +75,7 @@ Message ConvertRecord(RespReply reply) {
 
 }  // namespace
 
-Client::Client(ClientOptions options) : channel_(std::make_unique<Channel>(std::move(options))) {}
+Client::Client(ClientOptions options) : channel_(std::make_unique<ClientChannel>(std::move(options))) {}
 Client::Client(Client&&) noexcept = default;
 Client::~Client() = default;
 
@@ -104,7 +104,7 @@ NeighborLists Client::GetLists(std::span<const uint64_t> user_ids, std::optional
   RespReply reply = channel_->RunCommand(command.GetArguments());
   NeighborLists result{.snapshot = ConvertInteger<uint64_t>(reply.GetElements(2)[0])};
   for (RespReply& entry : reply.elements[1].GetElements(user_ids.size())) {
-    std::optional<NeighborList>& list = result.lists.emplace_back();
+    std::optional<UserList>& list = result.lists.emplace_back();
     if (entry.type == RespReply::Type::kNil) continue;
     std::vector<RespReply>& blobs = entry.GetElements(2);
     list = {CopyArray<uint64_t>(blobs[0].GetString()), CopyArray<double>(blobs[1].GetString())};

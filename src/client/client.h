@@ -13,22 +13,22 @@
 
 namespace snapknn {
 
-class Channel;
+class ClientChannel;
 
-struct NeighborList {
+struct UserList {
   std::vector<uint64_t> item_ids;
   std::vector<double> scores;
 
-  friend bool operator==(const NeighborList&, const NeighborList&) = default;
+  friend bool operator==(const UserList&, const UserList&) = default;
 };
 
 struct NeighborLists {
   uint64_t snapshot = 0;
-  std::vector<std::optional<NeighborList>> lists;  // One per user; nullopt if the user is absent.
+  std::vector<std::optional<UserList>> lists;  // One per user; nullopt if the user is absent.
 };
 
 // Holds one connection, opened on first use. Not thread-safe: use one client per thread. Every method retries
-// and fails over as Channel::RunCommand describes, and throws Error.
+// and fails over as ClientChannel::RunCommand describes, and throws Error.
 class Client {
  public:
   explicit Client(ClientOptions options);
@@ -53,7 +53,7 @@ class Client {
   void RunAdminAction(const pb::AdminRequest& request);
 
  private:
-  std::unique_ptr<Channel> channel_;
+  std::unique_ptr<ClientChannel> channel_;
 };
 
 // Returns `options` with endpoint `index` (modulo their count) first, to spread several clients over them.

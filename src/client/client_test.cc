@@ -134,7 +134,7 @@ TEST(ClientTest, DoesNotRetryAnInvalidRequestOrAWrongPassword) {
 }
 
 TEST(ClientTest, ConvertsListsAndRecords) {
-  const NeighborList expected{{UINT64_MAX}, {-0.5}};
+  const UserList expected{{UINT64_MAX}, {-0.5}};
   ScriptedServer server({fmt::format("*2\r\n:3\r\n*2\r\n$-1\r\n*2\r\n$8\r\n{}\r\n$8\r\n{}\r\n",
                                      ViewBytes(expected.item_ids), ViewBytes(expected.scores)),
                          "*6\r\n+snapshot\r\n:4\r\n+new_name\r\n+x\r\n+cutoff_time_ms\r\n:-1\r\n"});

@@ -21,20 +21,21 @@ constexpr auto kAsTuple = asio::as_tuple(asio::use_awaitable);
 
 }  // namespace
 
-struct Connection::Streams {
+struct ClientConnection::Streams {
   tcp::socket socket;
   std::optional<asio::ssl::stream<tcp::socket&>> tls;
   bool is_closed = false;
 };
 
-Connection::Connection(const asio::any_io_executor& executor, std::string endpoint, ClientOptions options)
+ClientConnection::ClientConnection(const asio::any_io_executor& executor, std::string endpoint,
+                                   ClientOptions options)
     : endpoint_(std::move(endpoint)),
       options_(std::move(options)),
       streams_(std::make_unique<Streams>(tcp::socket(executor))) {}
 
-Connection::~Connection() = default;
+ClientConnection::~ClientConnection() = default;
 
-Task<> Connection::Connect() {
+Task<> ClientConnection::Connect() {
   const auto [host, port] = ParseAddress(endpoint_);
   tcp::resolver resolver(streams_->socket.get_executor());
   boost::system::error_code error;
@@ -54,7 +55,7 @@ Task<> Connection::Connect() {
   }
 }
 
-Task<> Connection::StartTls(const std::string& host) {
+Task<> ClientConnection::StartTls(const std::string& host) {
   asio::ssl::context context = CreateClientTlsContext(options_.tls_ca_file);
   SSL* const session = streams_->tls.emplace(streams_->socket, context).native_handle();
   if (X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(session), host.c_str()) != 1) {
@@ -69,14 +70,14 @@ Task<> Connection::StartTls(const std::string& host) {
   CheckResult(error);
 }
 
-Task<> Connection::Send(std::string_view bytes) {
+Task<> ClientConnection::Send(std::string_view bytes) {
   const auto [error, byte_count] =
       streams_->tls ? co_await asio::async_write(*streams_->tls, asio::buffer(bytes), kAsTuple)
                     : co_await asio::async_write(streams_->socket, asio::buffer(bytes), kAsTuple);
   CheckResult(error);
 }
 
-Task<RespReply> Connection::Receive() {
+Task<RespReply> ClientConnection::Receive() {
   while (true) {
     if (std::optional<RespReply> reply = parser_.TakeReply()) co_return std::move(*reply);
     const std::span<char> space = parser_.GetFreeSpace();
@@ -89,13 +90,13 @@ Task<RespReply> Connection::Receive() {
   }
 }
 
-void Connection::Close() {
+void ClientConnection::Close() {
   streams_->is_closed = true;
   boost::system::error_code ignored;
   std::ignore = streams_->socket.close(ignored);
 }
 
-void Connection::CheckResult(const boost::system::error_code& error) const {
+void ClientConnection::CheckResult(const boost::system::error_code& error) const {
   if (streams_->is_closed) throw Error(ErrorCode::kUnreachable, "the connection to {} is closed", endpoint_);
   if (error)
     throw Error(ErrorCode::kUnreachable, "the connection to {} failed: {}", endpoint_, error.message());

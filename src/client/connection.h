@@ -14,10 +14,10 @@ namespace snapknn {
 
 // One Send and one Receive may be pending at a time. Operations throw Error(kUnreachable) if the connection
 // fails, and Error(kInvalid) if a retry cannot help: a bad endpoint, certificate or password.
-class Connection {
+class ClientConnection {
  public:
-  Connection(const boost::asio::any_io_executor& executor, std::string endpoint, ClientOptions options);
-  ~Connection();
+  ClientConnection(const boost::asio::any_io_executor& executor, std::string endpoint, ClientOptions options);
+  ~ClientConnection();
 
   // Connects, verifies the certificate against the endpoint's host, and authenticates.
   Task<> Connect();

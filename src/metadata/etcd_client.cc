@@ -131,7 +131,7 @@ EtcdClient::EtcdClient(asio::any_io_executor executor, const std::vector<std::st
   members_->preferred_index = std::random_device()() % endpoints.size();
 }
 
-Task<json::object> EtcdClient::CallMethod(std::string path, json::object request, CallOptions options) {
+Task<json::object> EtcdClient::CallMethod(std::string path, json::object request, EtcdCallOptions options) {
   const std::shared_ptr<Call> call(new Call{members_,
                                             {http::verb::post, path, 11, json::serialize(request)},
                                             options.timeout,

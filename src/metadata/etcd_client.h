@@ -12,7 +12,7 @@
 
 namespace snapknn {
 
-struct CallOptions {
+struct EtcdCallOptions {
   Duration timeout = 4s;
   // A request that is unanswered for this long is also sent to the next member. The first answer wins, so a
   // paused member costs this delay and a slow one is not abandoned.
@@ -32,7 +32,7 @@ class EtcdClient {
   // may be executed several times. Throws Error(kInvalid) if etcd finds it malformed, else
   // Error(kUnreachable).
   Task<boost::json::object> CallMethod(std::string path, boost::json::object request,
-                                       CallOptions options = {});
+                                       EtcdCallOptions options = {});
 
  private:
   struct Members;

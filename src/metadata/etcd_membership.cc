@@ -7,7 +7,8 @@ namespace {
 
 namespace json = boost::json;
 
-Task<json::object> CallWithMemberId(EtcdClient& cluster, std::string path, uint64_t id, CallOptions options) {
+Task<json::object> CallWithMemberId(EtcdClient& cluster, std::string path, uint64_t id,
+                                    EtcdCallOptions options) {
   return cluster.CallMethod(std::move(path), {{"ID", std::to_string(id)}}, options);
 }
 
@@ -33,7 +34,7 @@ uint64_t FindMemberId(const json::object& response,
 
 // The list may be stale. That costs a retry at most, since no ID is used twice and the old one is dead.
 Task<Learner> ReplaceWithLearner(EtcdClient& cluster, const MemberState& self, const ClusterView& view,
-                                 CallOptions options) {
+                                 EtcdCallOptions options) {
   const auto is_own = [&](const json::object& member) { return BelongsTo(member, self); };
   // etcd allows one learner at a time, so one whose supervisor is gone must not keep the slot.
   const auto is_abandoned_learner = [&](const json::object& member) {
@@ -57,7 +58,8 @@ Task<Learner> ReplaceWithLearner(EtcdClient& cluster, const MemberState& self, c
                     .catch_up_index = GetIntegerField(status, "raftIndex")};
 }
 
-Task<bool> PromoteLearner(EtcdClient& cluster, EtcdClient& own_etcd, Learner learner, CallOptions options) {
+Task<bool> PromoteLearner(EtcdClient& cluster, EtcdClient& own_etcd, Learner learner,
+                          EtcdCallOptions options) {
   const json::object status = co_await own_etcd.CallMethod("/v3/maintenance/status", {}, options);
   if (GetIntegerField(status, "raftAppliedIndex") < learner.catch_up_index) co_return false;
   if (GetBooleanField(status, "isLearner")) {
@@ -66,7 +68,7 @@ Task<bool> PromoteLearner(EtcdClient& cluster, EtcdClient& own_etcd, Learner lea
   co_return true;
 }
 
-Task<bool> HasQuorum(EtcdClient& member, CallOptions options) {
+Task<bool> HasQuorum(EtcdClient& member, EtcdCallOptions options) {
   json::object request{{"key", "AA=="}};  // Any key will do.
   co_return (co_await CatchError(member.CallMethod("/v3/kv/range", std::move(request), options))).IsOk();
 }

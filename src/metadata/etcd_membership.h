@@ -17,13 +17,14 @@ struct Learner {
 
 // Removes the previous etcd member of `self`, whose process has ended, and adds a learner in its place.
 Task<Learner> ReplaceWithLearner(EtcdClient& cluster, const MemberState& self, const ClusterView& view,
-                                 CallOptions options);
+                                 EtcdCallOptions options);
 
 // Returns whether the learner is a voter now. Promotes it once its own etcd has applied catch_up_index; etcd
 // itself would settle for 90% of that index.
-Task<bool> PromoteLearner(EtcdClient& cluster, EtcdClient& own_etcd, Learner learner, CallOptions options);
+Task<bool> PromoteLearner(EtcdClient& cluster, EtcdClient& own_etcd, Learner learner,
+                          EtcdCallOptions options);
 
 // Returns whether `member` answers a linearizable read, which needs a quorum.
-Task<bool> HasQuorum(EtcdClient& member, CallOptions options);
+Task<bool> HasQuorum(EtcdClient& member, EtcdCallOptions options);
 
 }  // namespace snapknn

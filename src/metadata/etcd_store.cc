@@ -15,13 +15,13 @@ constexpr std::string_view kDataPrefix = "snapknn/1/data/";
 constexpr std::string_view kDataEnd = "snapknn/1/data0";
 
 // Every node may call ReadHead at once, so it retries less often than the coordinator's calls do.
-constexpr CallOptions kReadHeadOptions{.timeout = 2s, .retry_delay = 500ms};
+constexpr EtcdCallOptions kReadHeadOptions{.timeout = 2s, .retry_delay = 500ms};
 
 // etcd limits a page by its key count only, so ReadAll adapts the count to the sizes that it has seen.
 constexpr size_t kTargetPageBytes = 4 << 20;
 constexpr size_t kFirstPageKeyCount = 32;
 constexpr size_t kMaxPageKeyCount = 32'768;
-constexpr CallOptions kPageOptions{.hedge_delay = 1s};
+constexpr EtcdCallOptions kPageOptions{.hedge_delay = 1s};
 
 std::string EncodeBytes(std::string_view bytes) { return absl::Base64Escape({bytes.data(), bytes.size()}); }
 

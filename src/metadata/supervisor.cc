@@ -224,7 +224,7 @@ class Supervisor {
   int GetBackoffFactor() const { return 1 << std::clamp(failed_session_count_ - 1, 0, kMaxBackoffExponent); }
 
   Duration GetCallTimeout() const { return kCallTimeoutFactor * config_.election_timeout; }
-  CallOptions GetCallOptions() const {
+  EtcdCallOptions GetCallOptions() const {
     return {.timeout = GetCallTimeout(), .hedge_delay = config_.election_timeout, .retry_delay = 25ms};
   }
 

@@ -8,6 +8,15 @@ namespace snapknn {
 
 namespace http = boost::beast::http;
 
+Task<MemberState> FetchMemberState(HttpConnection& connection, Duration timeout) {
+  const HttpResponse response = co_await connection.SendRequest({http::verb::get, "/state", 11}, timeout);
+  MemberState state;
+  google::protobuf::util::JsonParseOptions options;
+  options.ignore_unknown_fields = true;
+  if (!google::protobuf::util::JsonStringToMessage(response.body(), &state, options).ok()) state.Clear();
+  co_return state;
+}
+
 SupervisorClient::SupervisorClient(Runtime& runtime, const MemberState& self, boost::asio::ssl::context* tls)
     : runtime_(runtime), self_(self), tls_(tls), peers_(self.members_size()) {}
 
@@ -37,12 +46,8 @@ Task<MemberState> SupervisorClient::FetchState(size_t index, Duration timeout) {
   if (!connection) {
     connection = std::make_unique<HttpConnection>(runtime_.GetExecutor(), ParseAddress(address), tls_);
   }
-  const HttpResponse response = co_await connection->SendRequest({http::verb::get, "/state", 11}, timeout);
-  MemberState state;
-  google::protobuf::util::JsonParseOptions options;
-  options.ignore_unknown_fields = true;
-  if (!google::protobuf::util::JsonStringToMessage(response.body(), &state, options).ok() ||
-      state.version() != self_.version()) {
+  MemberState state = co_await FetchMemberState(*connection, timeout);
+  if (state.version() != self_.version()) {
     throw Error(ErrorCode::kInvalid, "{}: it is not a supervisor of protocol version {}", address,
                 self_.version());
   }

@@ -8,6 +8,9 @@
 
 namespace snapknn {
 
+// Returns a state of version 0 if the reply is not a MemberState. Throws Error(kUnreachable).
+Task<MemberState> FetchMemberState(HttpConnection& connection, Duration timeout);
+
 // Calls must not overlap.
 class SupervisorClient {
  public:

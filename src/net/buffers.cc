@@ -1,6 +1,7 @@
 #include "net/buffers.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace snapknn {
 namespace {

@@ -171,8 +171,8 @@ void BruteForce::ScanBlock(size_t panel_index, const ItemBlock& block) {
   }
 }
 
-NeighborList BruteForce::GetList(size_t user_index) const {
-  NeighborList list;
+UserList BruteForce::GetList(size_t user_index) const {
+  UserList list;
   for (auto keys = panels_[user_index / kPanelUsers].best_keys[user_index % kPanelUsers]; !keys.empty();
        keys.pop()) {
     list.scores.push_back(GetRankKey(space_.metric, keys.top().first));  // Its own inverse.

@@ -23,7 +23,7 @@ class BruteForce {
   void AddItems(std::span<const uint64_t> item_ids, std::span<const float> item_vectors);
 
   // Returns the best of the items added so far.
-  NeighborList GetList(size_t user_index) const;
+  UserList GetList(size_t user_index) const;
 
  private:
   struct Panel;

@@ -39,7 +39,7 @@ std::vector<float> CreateVectors(size_t count, size_t dimension, VectorShape sha
   return values;
 }
 
-NeighborList SortAllItems(Space space, size_t k, std::span<const float> user, std::span<const float> items) {
+UserList SortAllItems(Space space, size_t k, std::span<const float> user, std::span<const float> items) {
   std::vector<std::tuple<double, uint64_t, double>> entries;
   for (size_t id = 0; id < items.size() / space.dimension; ++id) {
     const double score =
@@ -47,7 +47,7 @@ NeighborList SortAllItems(Space space, size_t k, std::span<const float> user, st
     entries.emplace_back(GetRankKey(space.metric, score), id, score);
   }
   std::ranges::sort(entries);
-  NeighborList list;
+  UserList list;
   for (const auto& [key, id, score] : std::span(entries).first(std::min(k, entries.size()))) {
     list.item_ids.push_back(id);
     list.scores.push_back(score);
@@ -103,13 +103,13 @@ TEST(BruteForceTest, EqualsAFullSortAtEveryMagnitude) {
 TEST(CompareListsTest, DetectsEveryKindOfDifference) {
   BruteForce expected({1, Metric::kL2}, 5, {0});
   expected.AddItems(std::vector<uint64_t>{9, 8}, std::vector<float>{1, -1});
-  const auto compare = [&expected](const NeighborList& list) {
+  const auto compare = [&expected](const UserList& list) {
     return [&expected, list] { CompareLists({.snapshot = 3, .user_ids = {42}, .lists = {list}}, expected); };
   };
-  EXPECT_NO_THROW(compare(NeighborList{{8, 9}, {1, 1}})());
-  EXPECT_THAT(compare(NeighborList{{8}, {1}}), ThrowsMessage<Error>(HasSubstr("user 42 has 1 IDs")));
-  EXPECT_THAT(compare(NeighborList{{9, 8}, {1, 1}}), ThrowsMessage<Error>(HasSubstr("at rank 1")));
-  EXPECT_THAT(compare(NeighborList{{8, 9}, {1, std::nextafter(1.0, 2.0)}}),
+  EXPECT_NO_THROW(compare(UserList{{8, 9}, {1, 1}})());
+  EXPECT_THAT(compare(UserList{{8}, {1}}), ThrowsMessage<Error>(HasSubstr("user 42 has 1 IDs")));
+  EXPECT_THAT(compare(UserList{{9, 8}, {1, 1}}), ThrowsMessage<Error>(HasSubstr("at rank 1")));
+  EXPECT_THAT(compare(UserList{{8, 9}, {1, std::nextafter(1.0, 2.0)}}),
               ThrowsMessage<Error>(HasSubstr("at rank 2")));
 }
 

@@ -9,8 +9,7 @@
 namespace snapknn {
 namespace {
 
-std::optional<std::string> DescribeDifference(const NeighborList& actual,
-                                              const NeighborList& expected) {
+std::optional<std::string> DescribeDifference(const UserList& actual, const UserList& expected) {
   const size_t length = expected.item_ids.size();
   if (actual.item_ids.size() != length || actual.scores.size() != length) {
     return fmt::format("has {} IDs and {} scores, but brute force gives {}", actual.item_ids.size(),

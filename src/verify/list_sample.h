@@ -13,7 +13,7 @@ struct ListSample {
   uint64_t snapshot = 0;
   std::vector<uint64_t> user_ids;
   std::vector<float> user_vectors;
-  std::vector<NeighborList> lists;
+  std::vector<UserList> lists;
 };
 
 // `expected` has the sample's users and the snapshot's items. Throws Error(kInvalid), describing the first

@@ -1,0 +1,120 @@
+#include "cli/cluster_commands.h"
+
+#include <absl/strings/str_join.h>
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+#include <memory>
+
+#include "cli/config_flags.h"
+#include "launcher/certificates.h"
+#include "launcher/local_cluster.h"
+
+namespace snapknn {
+namespace {
+
+constexpr size_t kPrintedEndpointCount = 3;
+constexpr uint32_t kMaxLocalNodeCount = 4096;
+constexpr uint32_t kMaxThreadsPerNode = 1024;
+
+void PrintCluster(const LaunchOptions& options, const ClusterFile& cluster) {
+  std::vector<std::string> endpoints = cluster.ListEndpoints();
+  if (endpoints.size() > kPrintedEndpointCount) {
+    endpoints.resize(kPrintedEndpointCount);
+    endpoints.emplace_back("...");
+  }
+  fmt::print("The cluster is {} with {} node{}.\n", options.waits_for_answers ? "up" : "starting",
+             cluster.node_count, cluster.node_count == 1 ? "" : "s");
+  fmt::print("  Endpoints: {}\n", absl::StrJoin(endpoints, ", "));
+  fmt::print("  Dashboard: {}://{}/dashboard\n", cluster.tls_ca_file.empty() ? "http" : "https",
+             std::ranges::find(cluster.processes, kNodeRole, &ProcessEntry::role)->http_endpoint);
+  fmt::print("  Processes: {}\n", (options.directory / "cluster.json").string());
+  if (!cluster.tls_ca_file.empty()) {
+    fmt::print("  Connect with --tls-ca-file {} --password-file {}\n", cluster.tls_ca_file,
+               cluster.password_file);
+  }
+  for (const ProcessEntry& entry : cluster.processes) {
+    if (GetProcessState(entry.id) == ProcessState::kPaused) fmt::print("  {} is paused.\n", entry.name);
+  }
+}
+
+void AddUpCommand(CLI::App& parent) {
+  CLI::App* command = parent.add_subcommand(
+      "up", "Start the nodes and three metadata members, or whichever of them are not running");
+  const auto options = std::make_shared<LaunchOptions>();
+  const auto config = std::make_shared<ClusterConfig>();
+  command->add_option("--directory", options->directory, "Holds the data, the logs and cluster.json")
+      ->type_name("DIR")
+      ->required();
+  command->add_option("--nodes", options->node_count, "Default: 3. A larger count adds nodes to a cluster")
+      ->check(CLI::Range(1U, kMaxLocalNodeCount));
+  command->add_option("--threads-per-node", options->threads_per_node, "Default: cores / nodes, at least 1")
+      ->check(CLI::Range(1U, kMaxThreadsPerNode));
+  command->add_flag("--secure", options->is_secure, "Generate certificates and passwords, and require them");
+  command->add_flag("!--no-wait", options->waits_for_answers, "Return before the cluster answers");
+  AddDurationFlag(*command, "--timeout", options->timeout, "How long to wait for the cluster to answer");
+  AddConfigFlags(*command, *config);
+
+  command->callback([command, options, config] {
+    ValidateConfig(*config);
+    for (std::string& argument : FormatConfigArguments(*config)) {
+      const bool is_given = command->count(argument.substr(0, argument.find('='))) > 0;
+      (is_given ? options->config_arguments : options->default_config_arguments)
+          .push_back(std::move(argument));
+    }
+    options->report_progress = [](const std::string& message) { fmt::print(stderr, "{}\n", message); };
+    PrintCluster(*options, StartLocalCluster(*options));
+  });
+}
+
+void AddDownCommand(CLI::App& parent) {
+  CLI::App* command = parent.add_subcommand("down", "Stop the processes and keep the data");
+  const auto directory = std::make_shared<std::filesystem::path>();
+  command->add_option("--directory", *directory, "The directory of `cluster up`")
+      ->type_name("DIR")
+      ->required();
+  command->callback([directory] {
+    StopLocalCluster(*directory);
+    fmt::print("The cluster is down. Its data remains in {}.\n", directory->string());
+  });
+}
+
+void AddCertificatesCommand(CLI::App& app) {
+  CLI::App* command = app.add_subcommand(
+      "certificates", "Generate a cluster's certificate authority, certificates and passwords");
+  const auto options = std::make_shared<CertificateOptions>();
+  command
+      ->add_option("--directory", options->directory, "Output; an existing authority and passwords are kept")
+      ->type_name("DIR")
+      ->required();
+  command->add_option("--host", options->hosts, "Each machine's DNS name or IP address, separated by commas")
+      ->type_name("HOST")
+      ->delimiter(',')
+      ->required();
+  command
+      ->add_option("--alias", options->aliases,
+                   "Further names in every certificate, such as a load balancer's")
+      ->type_name("HOST")
+      ->delimiter(',');
+  AddDurationFlag(*command, "--validity", options->validity, "Lifetime of the machines' certificates");
+  command->callback([options] {
+    GenerateCertificates(*options);
+    fmt::print("Copy {}/ to each machine, as its --tls-directory.\n",
+               GetHostDirectory(options->directory, "HOST").string());
+    fmt::print("Give clients {} and one of {}.\n", (options->directory / "ca.pem").string(),
+               GetPasswordFile(options->directory, "{read,write,admin}").string());
+    fmt::print("Keep {} off the cluster's machines.\n", (options->directory / "ca-key.pem").string());
+  });
+}
+
+}  // namespace
+
+void AddClusterCommands(CLI::App& app) {
+  CLI::App* cluster = app.add_subcommand("cluster", "Run a whole cluster on this machine");
+  cluster->require_subcommand(1);
+  AddUpCommand(*cluster);
+  AddDownCommand(*cluster);
+  AddCertificatesCommand(app);
+}
+
+}  // namespace snapknn

@@ -1,0 +1,10 @@
+// `snapknn cluster up|down` and `snapknn certificates`.
+#pragma once
+
+#include <CLI/App.hpp>
+
+namespace snapknn {
+
+void AddClusterCommands(CLI::App& app);
+
+}  // namespace snapknn

@@ -1,0 +1,163 @@
+#include "cli/node_command.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include <CLI/CLI.hpp>
+#include <boost/asio/ip/host_name.hpp>
+#include <boost/asio/signal_set.hpp>
+
+#include "base/posix_file_system.h"
+#include "base/system_runtime.h"
+#include "cli/config_flags.h"
+#include "cli/server_flags.h"
+#include "metadata/etcd_store.h"
+#include "net/tcp_transport.h"
+#include "net/tls.h"
+#include "node/node.h"
+#include "server/resp_connection.h"
+
+namespace snapknn {
+namespace {
+
+struct NodeFlags {
+  std::string name;
+  std::string data_directory;
+  Address client_address{"127.0.0.1", 7001};
+  Address http_address{"127.0.0.1", 8001};
+  Address peer_address{"127.0.0.1", 9001};
+  std::string advertise_host;
+  std::vector<std::string> metadata_endpoints;
+  uint32_t thread_count = std::max(1U, std::thread::hardware_concurrency());
+  std::string failure_domain = boost::asio::ip::host_name();
+  std::string tls_directory;
+  std::string credentials_file;
+  bool is_insecure = false;
+  ClusterConfig config;
+};
+
+void CheckListeners(const NodeFlags& flags) {
+  if (flags.is_insecure) return;
+  const std::string missing_tls = flags.tls_directory.empty() ? "--tls-directory" : "";
+  const std::string missing_flags =
+      flags.credentials_file.empty()
+          ? missing_tls + (missing_tls.empty() ? "" : " and ") + "--credentials-file"
+          : missing_tls;
+  RequireSecureListener("--listen", flags.client_address, missing_flags);
+  RequireSecureListener("--http-listen", flags.http_address, missing_flags);
+  RequireSecureListener("--peer-listen", flags.peer_address, missing_tls);
+}
+
+NodeOptions CreateNodeOptions(const NodeFlags& flags) {
+  const auto advertise = [&](const Address& address) {
+    if (!IsLoopbackHost(address.host) && !flags.advertise_host.empty())
+      return FormatAddress({flags.advertise_host, address.port});
+    return FormatAddress(
+        {IsWildcardHost(address.host) ? boost::asio::ip::host_name() : address.host, address.port});
+  };
+  const std::string peer_address = advertise(flags.peer_address);
+  return {.name = flags.name.empty() ? peer_address : flags.name,
+          .peer_address = peer_address,
+          .endpoint = advertise(flags.client_address),
+          .http_endpoint = advertise(flags.http_address),
+          .failure_domain = flags.failure_domain,
+          .config = flags.config};
+}
+
+// Compute jobs may run for minutes, and everything that must survive is durable, so the process does not
+// unwind.
+[[noreturn]] void ExitProcess(int exit_code) {
+  spdlog::default_logger()->flush();
+  std::_Exit(exit_code);
+}
+
+void RunNode(const NodeFlags& flags) {
+  ValidateConfig(flags.config);
+  CheckListeners(flags);
+  std::signal(SIGPIPE, SIG_IGN);
+  rlimit file_limit{};
+  getrlimit(RLIMIT_NOFILE, &file_limit);
+  file_limit.rlim_cur = file_limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &file_limit);
+
+  std::optional<TlsContext> peer_tls;
+  std::optional<TlsContext> client_tls;
+  if (!flags.tls_directory.empty()) {
+    peer_tls = CreateMutualTlsContext(flags.tls_directory);
+    client_tls = CreateServerTlsContext(flags.tls_directory);
+  }
+  Credentials credentials;
+  if (!flags.credentials_file.empty()) credentials = Credentials(ReadSecretFile(flags.credentials_file));
+
+  boost::asio::io_context context(1);
+  PosixFileSystem file_system(flags.data_directory);
+  SystemRuntime runtime(context, flags.thread_count);
+  TcpTransport transport(
+      runtime, {.listen_address = flags.peer_address,
+                .tls = peer_tls ? &*peer_tls : nullptr,
+                .silence_timeout = std::max<std::chrono::milliseconds>(flags.config.failure_timeout, 3s)});
+  EtcdStore metadata(context.get_executor(), flags.metadata_endpoints, peer_tls ? &*peer_tls : nullptr);
+  const std::unique_ptr<Node> node =
+      StartNode(CreateNodeOptions(flags), {runtime, transport, file_system, metadata});
+
+  FrontEnd front_end{runtime, *node, std::move(credentials), client_tls ? &*client_tls : nullptr};
+  const Listener resp_listener(context.get_executor(), flags.client_address, [&](TcpSocket socket) {
+    RespConnection::AcceptClient(front_end, std::move(socket));
+  });
+
+  boost::asio::signal_set signals(context, SIGTERM, SIGINT);
+  signals.async_wait([&](boost::system::error_code, int) {
+    SpawnTask(runtime, [&]() -> Task<> {
+      spdlog::info("shutting down");
+      co_await node->Stop();
+      co_await SleepFor(runtime, 20ms);  // The last replies leave the process.
+      ExitProcess(0);
+    });
+  });
+  spdlog::info("listening on {}", FormatAddress(flags.client_address));
+  try {
+    context.run();
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "error: {}\n", error.what());
+  }
+  ExitProcess(1);
+}
+
+}  // namespace
+
+void AddNodeCommand(CLI::App& app) {
+  CLI::App* command = app.add_subcommand("node", "Run one engine node");
+  const auto flags = std::make_shared<NodeFlags>();
+  command->add_option("--name", flags->name, "Unique and stable (default: the advertised peer address)");
+  command->add_option("--data-directory", flags->data_directory, "Created if it is missing")
+      ->type_name("DIR")
+      ->required();
+  command
+      ->add_option("--metadata", flags->metadata_endpoints,
+                   "The metadata members' --listen addresses, separated by commas")
+      ->type_name("HOST:PORT")
+      ->delimiter(',')
+      ->required();
+  command->add_option("--nodes", flags->config.node_count, "The nodes that a new cluster waits for")
+      ->required();
+  AddAddressFlag(*command, "--listen", flags->client_address, "The listener for Redis clients");
+  AddAddressFlag(*command, "--http-listen", flags->http_address, "The listener for HTTP");
+  AddAddressFlag(*command, "--peer-listen", flags->peer_address, "The listener for the other nodes");
+  command->add_option("--advertise-host", flags->advertise_host, "How others reach this machine")
+      ->type_name("HOST");
+  command->add_option("--threads", flags->thread_count, "Compute threads (default: one per core)")
+      ->check(CLI::Range(1, 4096));
+  command->add_option("--failure-domain", flags->failure_domain,
+                      "Copies go to distinct domains (default: the host name)");
+  command->add_option("--tls-directory", flags->tls_directory, "Use TLS on every connection")
+      ->type_name("DIR");
+  command->add_option("--credentials-file", flags->credentials_file, "Require a password from clients")
+      ->type_name("FILE");
+  command->add_flag("--insecure", flags->is_insecure,
+                    "Allow listeners beyond loopback without TLS and passwords");
+  AddConfigFlags(*command, flags->config);
+  AddSettingsSources(*command);
+  command->callback([flags] { RunNode(*flags); });
+}
+
+}  // namespace snapknn

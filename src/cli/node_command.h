@@ -1,0 +1,10 @@
+// `snapknn node`.
+#pragma once
+
+#include <CLI/App.hpp>
+
+namespace snapknn {
+
+void AddNodeCommand(CLI::App& app);
+
+}  // namespace snapknn

@@ -1,0 +1,1 @@
+add_module(server snapknn_net snapknn_protocol Boost::json OpenSSL::Crypto)

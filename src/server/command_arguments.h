@@ -1,0 +1,30 @@
+// Turns the arguments of the KNN.* commands into requests. Every function throws Error(kInvalid).
+#pragma once
+
+#include <span>
+
+#include "server/resp_writer.h"
+
+namespace snapknn {
+
+// The arguments after the command's name. The parsers may move from them.
+using Arguments = std::span<std::string>;
+
+// Compares ignoring case. `keyword` is in upper case.
+bool IsKeyword(std::string_view argument, std::string_view keyword);
+// Returns the start of a client's text, for an error message.
+std::string_view Abbreviate(std::string_view text);
+uint64_t ParseNumber(std::string_view name, std::string_view text, uint64_t minimum = 0,
+                     uint64_t maximum = UINT64_MAX);
+
+pb::WriteRequest ParseWrite(Arguments arguments);
+LookupRequest ParseLookup(Arguments arguments, uint32_t k, LookupFormat& format);
+pb::SnapshotRequest ParseSnapshot(Arguments arguments);
+pb::RecordRequest ParseInfo(Arguments arguments);
+pb::ExportRequest ParseExport(Arguments arguments);
+pb::AdminRequest ParseAdmin(Arguments arguments);
+
+constexpr uint64_t kDefaultTimeoutMs = 60'000;
+constexpr uint64_t kMaxReplyInteger = (uint64_t{1} << 53) - 1;
+
+}  // namespace snapknn

@@ -1,0 +1,56 @@
+#include "server/json.h"
+
+#include <google/protobuf/reflection.h>
+
+#include <boost/json/value.hpp>
+
+namespace snapknn {
+namespace {
+
+using google::protobuf::FieldDescriptor;
+
+boost::json::value ConvertField(const google::protobuf::Message& message, const FieldDescriptor* field) {
+  const auto& values = *message.GetReflection();
+  if (field->is_map()) {
+    boost::json::object object;
+    for (const auto& entry : values.GetRepeatedFieldRef<google::protobuf::Message>(message, field)) {
+      boost::json::object pair = ConvertToJson(entry);
+      object[pair["key"].as_string()] = pair["value"];
+    }
+    return object;
+  }
+  if (field->is_repeated()) {
+    boost::json::array array;
+    for (int index = 0; index < values.FieldSize(message, field); ++index) {
+      array.emplace_back(ConvertToJson(values.GetRepeatedMessage(message, field, index)));
+    }
+    return array;
+  }
+  switch (field->cpp_type()) {
+    case FieldDescriptor::CPPTYPE_UINT64:
+      return values.GetUInt64(message, field);
+    case FieldDescriptor::CPPTYPE_INT64:
+      return values.GetInt64(message, field);
+    case FieldDescriptor::CPPTYPE_UINT32:
+      return values.GetUInt32(message, field);
+    case FieldDescriptor::CPPTYPE_DOUBLE:
+      return values.GetDouble(message, field);
+    case FieldDescriptor::CPPTYPE_MESSAGE:
+      return ConvertToJson(values.GetMessage(message, field));
+    default:
+      return boost::json::string(values.GetString(message, field));
+  }
+}
+
+}  // namespace
+
+boost::json::object ConvertToJson(const google::protobuf::Message& message) {
+  boost::json::object object;
+  for (int index = 0; index < message.GetDescriptor()->field_count(); ++index) {
+    const FieldDescriptor* field = message.GetDescriptor()->field(index);
+    object[field->name()] = ConvertField(message, field);
+  }
+  return object;
+}
+
+}  // namespace snapknn

@@ -1,0 +1,234 @@
+#include "server/resp_connection.h"
+
+namespace snapknn {
+namespace {
+
+constexpr size_t kMaxPendingReplies = 8192;
+constexpr size_t kMaxPendingBytes = 64 << 20;
+constexpr size_t kMaxOutputBytes = 4 << 20;
+constexpr size_t kReadAheadBytes = 64 << 20;
+// The margins cover keywords and the token, so that Service names the exact limit.
+constexpr RespParser::Limits kLimits{kMaxLookupUsers + 64, kMaxRequestBytes + 4096};
+constexpr RespParser::Limits kAnonymousLimits{16, 16 << 10};
+
+void RequireArgumentCount(std::string_view command, Arguments arguments, size_t minimum, size_t maximum) {
+  if (arguments.size() < minimum || arguments.size() > maximum) {
+    throw Error(ErrorCode::kInvalid, "{} has {} arguments, but takes {} to {}", command, arguments.size(),
+                minimum, maximum);
+  }
+}
+
+}  // namespace
+
+void RespConnection::AcceptClient(FrontEnd& front_end, TcpSocket socket) {
+  SetKeepAlive(socket, 60s);
+  const auto connection = std::make_shared<RespConnection>(front_end);
+  if (++front_end.connection_count > 2 * kMaxClientConnections)
+    return connection->Close("too many connections");
+  if (front_end.connection_count > kMaxClientConnections) {
+    connection->ReplyError(
+        fmt::format("BUSY the node has {} connections, which is the limit", kMaxClientConnections));
+    connection->Finish();
+  }
+  if (connection->role_ != Role::kNone) connection->SetReadAheadLimit(kReadAheadBytes);
+  connection->Start(std::move(socket), front_end.tls, Socket::Side::kServer);
+}
+
+bool RespConnection::CanStart(Kind kind) const {
+  return replies_.empty() || (kind == running_kind_ && kind != Kind::kExclusive);
+}
+
+bool RespConnection::ConsumeInput(std::string_view& input) {
+  while (!IsFinishing()) {
+    if (deferred_) {
+      if (!CanStart(deferred_->first)) return false;
+      running_kind_ = deferred_->first;
+      std::exchange(deferred_, std::nullopt)->second();
+    }
+    if (input.empty()) break;
+    if (replies_.size() >= kMaxPendingReplies || pending_byte_count_ >= kMaxPendingBytes ||
+        GetOutput().GetByteCount() >= kMaxOutputBytes) {
+      return false;
+    }
+    switch (parser_.ParseCommand(input, role_ == Role::kNone ? kAnonymousLimits : kLimits)) {
+      case RespParser::Status::kIncomplete:
+        break;
+      case RespParser::Status::kCommand:
+        RunCommand(parser_.GetArguments());
+        break;
+      case RespParser::Status::kTooLarge:
+        ReplyError(role_ == Role::kNone ? "NOAUTH Authentication required."
+                                        : "INVALID " + parser_.GetProblem());
+        break;
+      case RespParser::Status::kMalformed:
+        ReplyError("ERR Protocol error: " + parser_.GetProblem());
+        Finish();
+        break;
+    }
+  }
+  return true;
+}
+
+uint64_t RespConnection::AddReply(size_t byte_count) {
+  pending_byte_count_ += byte_count;
+  replies_.push_back({byte_count});
+  return first_reply_number_ + replies_.size() - 1;
+}
+
+void RespConnection::CompleteReply(uint64_t number, absl::FunctionRef<void(RespWriter&)> write) {
+  if (IsClosed()) return;
+  const size_t index = number - first_reply_number_;
+  RespWriter writer(index == 0 ? GetOutput().GetTail() : replies_[index].bytes.emplace(), is_resp3_);
+  write(writer);
+  if (index > 0) return;
+  do {
+    if (replies_.front().bytes) GetOutput().Append(*std::move(replies_.front().bytes));
+    pending_byte_count_ -= replies_.front().byte_count;
+    replies_.pop_front();
+    ++first_reply_number_;
+  } while (!replies_.empty() && replies_.front().bytes);
+  ScheduleTurn();
+}
+
+void RespConnection::RunCommand(std::vector<std::string>& arguments) {
+  using Self = RespConnection;
+  static constexpr auto kCommands = std::to_array<Command>({
+      {"KNN.GET", Role::kRead, &Self::RunGet},
+      {"KNN.WRITE", Role::kWrite, &Self::RunWrite},
+      {"KNN.SNAPSHOT", Role::kWrite, &Self::RunSnapshot},
+      {"KNN.INFO", Role::kRead, &Self::RunRecord},
+      {"KNN.STATUS", Role::kRead, &Self::RunStatus},
+      {"KNN.NODES", Role::kRead, &Self::RunNodes},
+      {"KNN.ITEM", Role::kRead, &Self::RunItem},
+      {"KNN.USER", Role::kRead, &Self::RunUser},
+      {"KNN.EXPORT", Role::kAdmin, &Self::RunExport},
+      {"KNN.ADMIN", Role::kAdmin, &Self::RunAdmin},
+      {"PING", Role::kRead, &Self::RunPing},
+      {"ECHO", Role::kRead, &Self::RunEcho},
+      {"SELECT", Role::kRead, &Self::RunSelect},
+      {"INFO", Role::kRead, &Self::RunInfo},
+      {"CLIENT", Role::kRead, &Self::RunClient},
+      {"MULTI", Role::kNone, &Self::RunMulti},
+      {"QUIT", Role::kNone, &Self::RunQuit},
+      {"AUTH", Role::kNone, &Self::RunAuth},
+      {"HELLO", Role::kNone, &Self::RunHello},
+      {"POST", Role::kNone, &Self::RefuseHttp},
+      {"HOST:", Role::kNone, &Self::RefuseHttp},
+  });
+  const std::string& name = arguments[0];
+  if (is_in_transaction_ && !IsKeyword(name, "QUIT")) {
+    is_in_transaction_ = !IsKeyword(name, "EXEC") && !IsKeyword(name, "DISCARD");
+    if (IsKeyword(name, "DISCARD")) return ReplyOk();
+    return ReplyError(is_in_transaction_ ? "ERR the command did not run, because MULTI is not supported"
+                                         : "EXECABORT nothing ran, because MULTI is not supported");
+  }
+  const auto command =
+      std::ranges::find_if(kCommands, [&](const Command& entry) { return IsKeyword(name, entry.name); });
+  if (command == kCommands.end())
+    return ReplyError(fmt::format("ERR unknown command '{}'", Abbreviate(name)));
+  if (role_ < command->role) {
+    return ReplyError(role_ == Role::kNone
+                          ? "NOAUTH Authentication required."
+                          : fmt::format("NOPERM {} needs the role {}, but this connection has {}",
+                                        command->name, GetRoleName(command->role), GetRoleName(role_)));
+  }
+  try {
+    (this->*command->run)(Arguments(arguments).subspan(1));
+  } catch (const Error& error) {
+    Reply([&](RespWriter& writer) { writer.WriteError(error); });
+  }
+}
+
+void RespConnection::RunPing(Arguments arguments) {
+  if (!arguments.empty()) return RunEcho(arguments);
+  Reply([](RespWriter& writer) { writer.WriteStatus("PONG"); });
+}
+
+void RespConnection::RunEcho(Arguments arguments) {
+  RequireArgumentCount("ECHO", arguments, 1, 1);
+  CompleteReply(AddReply(arguments[0].size()), [&](RespWriter& writer) { writer.WriteBulk(arguments[0]); });
+}
+
+void RespConnection::RunQuit(Arguments) {
+  ReplyOk();
+  Finish();
+}
+
+void RespConnection::RunSelect(Arguments arguments) {
+  RequireArgumentCount("SELECT", arguments, 1, 1);
+  arguments[0] == "0" ? ReplyOk() : ReplyError("ERR DB index is out of range");
+}
+
+void RespConnection::RunInfo(Arguments) {
+  const ClusterConfig& config = front_end_.service.GetConfig();
+  const std::string text = fmt::format(
+      "# "
+      "Server\r\nredis_version:7.0.0\r\nredis_mode:standalone\r\nserver_name:snapknn\r\nloading:0\r\nrole:"
+      "master\r\n"
+      "connected_clients:{}\r\ndimension:{}\r\nk:{}\r\nmetric:{}\r\n",
+      front_end_.connection_count, config.space.dimension, config.k, GetMetricName(config.space.metric));
+  Reply([&](RespWriter& writer) { writer.WriteBulk(text); });
+}
+
+bool RespConnection::Authenticate(std::string_view password) {
+  const Role role = front_end_.credentials.FindRole(password);
+  if (role == Role::kNone) {
+    ReplyError("WRONGPASS invalid username-password pair or user is disabled.");
+    return false;
+  }
+  role_ = role;
+  SetReadAheadLimit(kReadAheadBytes);
+  return true;
+}
+
+void RespConnection::RunAuth(Arguments arguments) {
+  RequireArgumentCount("AUTH", arguments, 1, 2);
+  if (Authenticate(arguments.back())) ReplyOk();
+}
+
+void RespConnection::RunHello(Arguments arguments) {
+  if (!arguments.empty() && arguments[0] != "2" && arguments[0] != "3") {
+    return ReplyError("NOPROTO unsupported protocol version");
+  }
+  for (size_t index = 1; index < arguments.size();) {
+    const bool is_auth = IsKeyword(arguments[index], "AUTH");
+    const bool is_known = is_auth || IsKeyword(arguments[index], "SETNAME");
+    index += is_auth ? 3 : 2;
+    if (!is_known || index > arguments.size()) return ReplyError("ERR Syntax error in HELLO option");
+    if (is_auth && !Authenticate(arguments[index - 1])) return;
+  }
+  if (role_ == Role::kNone) return ReplyError("NOAUTH HELLO needs AUTH username password");
+  // Earlier replies keep the earlier version.
+  StartInOrder(Kind::kExclusive, [this, is_resp3 = arguments.empty() ? is_resp3_ : arguments[0] == "3"] {
+    is_resp3_ = is_resp3;
+    Reply([&](RespWriter& writer) {
+      writer.BeginMap(7);
+      for (const char* text : {"server", "snapknn", "version", "7.0.0", "proto"}) writer.WriteBulk(text);
+      writer.WriteInteger(is_resp3 ? 3 : 2);
+      writer.WriteBulk("id");
+      writer.WriteInteger(0);
+      for (const char* text : {"mode", "standalone", "role", "master", "modules"}) writer.WriteBulk(text);
+      writer.BeginArray(0);
+    });
+  });
+}
+
+void RespConnection::RunClient(Arguments arguments) {
+  RequireArgumentCount("CLIENT", arguments, 1, 16);
+  if (IsKeyword(arguments[0], "SETNAME") || IsKeyword(arguments[0], "SETINFO")) return ReplyOk();
+  ReplyError(fmt::format("ERR unknown command 'CLIENT {}'", Abbreviate(arguments[0])));
+}
+
+void RespConnection::RunMulti(Arguments) {
+  is_in_transaction_ = true;
+  ReplyError(
+      "ERR MULTI is not supported; one KNN.WRITE is atomic. In redis-py, use pipeline(transaction=False)");
+}
+
+// A web page can make a browser post to this port, and the body would parse as commands.
+void RespConnection::RefuseHttp(Arguments) {
+  ReplyError("ERR this port speaks the Redis protocol, not HTTP");
+  Finish();
+}
+
+}  // namespace snapknn

@@ -1,0 +1,110 @@
+// One client's connection: it runs pipelined commands so that they take effect and reply in order.
+#pragma once
+
+#include <deque>
+
+#include "net/connection.h"
+#include "server/command_arguments.h"
+#include "server/front_end.h"
+#include "server/resp_parser.h"
+
+namespace snapknn {
+
+class RespConnection : public Connection {
+ public:
+  // The connection keeps itself alive until it closes.
+  static void AcceptClient(FrontEnd& front_end, TcpSocket socket);
+
+  explicit RespConnection(FrontEnd& front_end)
+      : front_end_(front_end), role_(front_end.credentials.GetAnonymousRole()) {}
+
+ private:
+  struct Command {
+    std::string_view name;
+    Role role;
+    void (RespConnection::*run)(Arguments);
+  };
+
+  // Commands of one kind other than kExclusive may run together, since Service keeps them in order.
+  enum class Kind : uint8_t { kLatestLookup, kMinLookup, kExactLookup, kWrite, kExclusive };
+
+  struct PendingReply {
+    size_t byte_count;  // Of the request or the expected reply.
+    std::optional<std::string> bytes;
+  };
+
+  bool ConsumeInput(std::string_view& input) override;
+  void HandleClose(std::string_view) override { --front_end_.connection_count; }
+  bool HasPendingReplies() const override { return !replies_.empty() || deferred_; }
+
+  bool CanStart(Kind kind) const;
+  // Calls `start` now, or once the earlier commands allow it. No further input is read until then.
+  template <typename Function>
+  void StartInOrder(Kind kind, Function start);
+  uint64_t AddReply(size_t byte_count = 0);
+  void CompleteReply(uint64_t number, absl::FunctionRef<void(RespWriter&)> write);
+  void Reply(absl::FunctionRef<void(RespWriter&)> write) { CompleteReply(AddReply(), write); }
+  void ReplyError(const std::string& text) {
+    Reply([&](RespWriter& writer) { writer.WriteError(text); });
+  }
+  void ReplyOk() {
+    Reply([](RespWriter& writer) { writer.WriteStatus("OK"); });
+  }
+  // Runs `call` alone and passes its result to `write`.
+  template <typename Call, typename Write>
+  void RunExclusively(Call call, Write write);
+  std::shared_ptr<RespConnection> GetSelf() {
+    return std::static_pointer_cast<RespConnection>(shared_from_this());
+  }
+
+  void RunCommand(std::vector<std::string>& arguments);
+  bool Authenticate(std::string_view password);
+
+  // In resp_commands.cc.
+  void RunGet(Arguments arguments);
+  void RunWrite(Arguments arguments);
+  void RunSnapshot(Arguments arguments);
+  void RunRecord(Arguments arguments);
+  void RunStatus(Arguments arguments);
+  void RunNodes(Arguments arguments);
+  void RunItem(Arguments arguments);
+  void RunUser(Arguments arguments);
+  void RunExport(Arguments arguments);
+  void RunAdmin(Arguments arguments);
+
+  // What stock clients need.
+  void RunPing(Arguments arguments);
+  void RunEcho(Arguments arguments);
+  void RunQuit(Arguments arguments);
+  void RunSelect(Arguments arguments);
+  void RunInfo(Arguments arguments);
+  void RunAuth(Arguments arguments);
+  void RunHello(Arguments arguments);
+  void RunClient(Arguments arguments);
+  void RunMulti(Arguments arguments);
+  void RefuseHttp(Arguments arguments);
+
+  FrontEnd& front_end_;
+  RespParser parser_;
+  Role role_;
+  bool is_resp3_ = false;
+  bool is_in_transaction_ = false;
+
+  std::deque<PendingReply> replies_;
+  uint64_t first_reply_number_ = 0;
+  size_t pending_byte_count_ = 0;
+  Kind running_kind_ = Kind::kExclusive;
+  std::optional<std::pair<Kind, std::function<void()>>> deferred_;
+};
+
+template <typename Function>
+void RespConnection::StartInOrder(Kind kind, Function start) {
+  if (!CanStart(kind)) {
+    deferred_.emplace(kind, std::move(start));
+    return;
+  }
+  running_kind_ = kind;
+  start();
+}
+
+}  // namespace snapknn

@@ -1,0 +1,98 @@
+#include "server/resp_parser.h"
+
+#include <absl/strings/str_split.h>
+#include <fmt/core.h>
+
+#include <charconv>
+#include <optional>
+
+#include "net/buffers.h"
+
+namespace snapknn {
+namespace {
+
+constexpr size_t kMaxLineBytes = 256 << 10;
+
+std::optional<size_t> ParseLength(std::string_view line, char marker) {
+  size_t length = 0;
+  if (!line.starts_with(marker)) return std::nullopt;
+  const auto [end, error] = std::from_chars(line.data() + 1, line.data() + line.size(), length);
+  return error == std::errc() && end == line.data() + line.size() ? std::optional(length) : std::nullopt;
+}
+
+}  // namespace
+
+RespParser::Status RespParser::Report(Status status, std::string problem) {
+  problem_ = std::move(problem);
+  is_skipping_ = true;
+  arguments_.clear();
+  return status;
+}
+
+RespParser::Status RespParser::ParseCommand(std::string_view& input, Limits limits) {
+  while (!input.empty()) {
+    if (state_ == State::kPayload && is_skipping_) {
+      const size_t size = std::min(payload_size_, input.size());
+      input.remove_prefix(size);
+      if ((payload_size_ -= size) == 0) state_ = State::kPayloadEnd;
+    } else if (state_ == State::kPayload) {
+      if (AppendPayload(arguments_.back(), payload_size_, input)) state_ = State::kPayloadEnd;
+    } else {
+      const size_t end = input.find('\n');
+      std::string_view line = input.substr(0, end);
+      input.remove_prefix(std::min(line.size() + 1, input.size()));
+      if (end == std::string_view::npos || !partial_line_.empty()) line = partial_line_.append(line);
+      if (line.size() > kMaxLineBytes) {
+        return Report(Status::kMalformed, fmt::format("a line exceeds {} bytes", kMaxLineBytes));
+      }
+      if (end == std::string_view::npos) break;
+      if (line.ends_with('\r')) line.remove_suffix(1);
+      const Status status = HandleLine(line, limits);
+      partial_line_.clear();
+      if (status != Status::kIncomplete) return status;
+    }
+  }
+  return Status::kIncomplete;
+}
+
+RespParser::Status RespParser::HandleLine(std::string_view line, Limits limits) {
+  if (state_ == State::kPayloadEnd) {
+    if (!line.empty()) return Report(Status::kMalformed, "a bulk string is longer than its declared length");
+    state_ = --remaining_argument_count_ > 0 ? State::kLengthLine : State::kCommandLine;
+    return state_ == State::kCommandLine && !is_skipping_ ? Status::kCommand : Status::kIncomplete;
+  }
+  if (state_ == State::kLengthLine) {
+    const std::optional<size_t> size = ParseLength(line, '$');
+    if (!size) return Report(Status::kMalformed, "expected '$' and a length");
+    state_ = State::kPayload;
+    payload_size_ = *size;
+    if (is_skipping_) return Status::kIncomplete;
+    if (*size > limits.byte_count - byte_count_) {
+      return Report(Status::kTooLarge,
+                    fmt::format("the request has an argument of {} bytes after {} others, but the "
+                                "limit is {} bytes",
+                                *size, byte_count_, limits.byte_count));
+    }
+    byte_count_ += *size;
+    arguments_.emplace_back();
+    return Status::kIncomplete;
+  }
+
+  arguments_.clear();
+  byte_count_ = 0;
+  is_skipping_ = false;
+  if (!line.starts_with('*')) {
+    arguments_ = absl::StrSplit(absl::string_view(line.data(), line.size()), absl::ByAnyChar(" \t"),
+                                absl::SkipEmpty());
+    return arguments_.empty() ? Status::kIncomplete : Status::kCommand;
+  }
+  const std::optional<size_t> count = ParseLength(line, '*');
+  if (!count) return Report(Status::kMalformed, "expected a number of arguments after '*'");
+  remaining_argument_count_ = *count;
+  if (*count > 0) state_ = State::kLengthLine;
+  if (*count <= limits.argument_count) return Status::kIncomplete;
+  return Report(Status::kTooLarge, fmt::format("the request has {} arguments, but the limit is {}", *count,
+                                               limits.argument_count));
+}
+
+}  // namespace snapknn

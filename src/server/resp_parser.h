@@ -1,0 +1,49 @@
+// Incremental parsing of Redis commands, as arrays of bulk strings or inline.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace snapknn {
+
+class RespParser {
+ public:
+  enum class Status : uint8_t {
+    kIncomplete,
+    kCommand,
+    kTooLarge,   // Reported as soon as it is known. The rest of the command is then skipped.
+    kMalformed,  // The stream cannot be parsed any further.
+  };
+
+  struct Limits {
+    size_t argument_count;
+    size_t byte_count;
+  };
+
+  // Removes a prefix of `input`, up to the end of the next command.
+  Status ParseCommand(std::string_view& input, Limits limits);
+
+  // Valid after kCommand, until the next call. The caller may move from the strings.
+  std::vector<std::string>& GetArguments() { return arguments_; }
+  // Describes the last kTooLarge or kMalformed.
+  const std::string& GetProblem() const { return problem_; }
+
+ private:
+  enum class State : uint8_t { kCommandLine, kLengthLine, kPayload, kPayloadEnd };
+
+  Status HandleLine(std::string_view line, Limits limits);
+  Status Report(Status status, std::string problem);
+
+  State state_ = State::kCommandLine;
+  std::string partial_line_;
+  std::vector<std::string> arguments_;
+  size_t remaining_argument_count_ = 0;
+  size_t payload_size_ = 0;  // While skipping, the bytes that remain.
+  size_t byte_count_ = 0;
+  bool is_skipping_ = false;
+  std::string problem_;
+};
+
+}  // namespace snapknn

@@ -1,0 +1,52 @@
+// Encodes replies in RESP2 or RESP3.
+#pragma once
+
+#include <google/protobuf/message.h>
+
+#include <string>
+#include <string_view>
+
+#include "node/service.h"
+
+namespace snapknn {
+
+struct LookupFormat {
+  bool with_scores = false;
+  bool with_cutoff = false;
+  bool is_text = false;
+};
+
+class RespWriter {
+ public:
+  RespWriter(std::string& output, bool is_resp3) : output_(output), is_resp3_(is_resp3) {}
+
+  void WriteStatus(std::string_view text) { WriteLine('+', text); }
+  // `text` starts with the error code.
+  void WriteError(std::string_view text) { WriteLine('-', text); }
+  void WriteError(const Error& error);
+  void WriteInteger(int64_t value) { WriteHeader(':', value); }
+  void WriteBulk(std::string_view bytes);
+  void WriteNil() { output_ += is_resp3_ ? "_\r\n" : "$-1\r\n"; }
+  void BeginArray(size_t size) { WriteHeader('*', static_cast<int64_t>(size)); }
+  void BeginMap(size_t size) {
+    is_resp3_ ? WriteHeader('%', static_cast<int64_t>(size)) : BeginArray(2 * size);
+  }
+
+  // Writes a flat array of the names and values of the scalar fields, or of those in `names` if it is not
+  // empty.
+  void WriteRecord(const google::protobuf::Message& message,
+                   std::initializer_list<std::string_view> names = {});
+  void WriteLookup(const LookupReply& reply, LookupFormat format);
+
+ private:
+  void WriteHeader(char marker, int64_t value);
+  void WriteLine(char marker, std::string_view text);
+  void WriteField(const google::protobuf::Message& message, const google::protobuf::FieldDescriptor* field);
+  template <typename T>
+  void WriteArray(std::string_view blob, bool is_text);
+
+  std::string& output_;
+  bool is_resp3_;
+};
+
+}  // namespace snapknn
