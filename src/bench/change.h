@@ -14,14 +14,14 @@ constexpr uint64_t kDuplicateIdBit = uint64_t{1} << 62;
 constexpr bool IsViralItem(uint64_t item_id) { return item_id >= kDuplicateIdBit; }
 
 // Selects a user's vector.
-struct UserUpdate {
+struct UserVersion {
   uint32_t number : 31 = 0;
   uint32_t has_storm_role : 1 = 0;  // The user is currently a fan or a sparse user.
 };
 
 struct UserUpdate {
   uint64_t user_id = 0;
-  UserUpdate version;
+  UserVersion version;
 };
 
 struct ItemInsert {

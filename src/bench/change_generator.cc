@@ -91,7 +91,7 @@ Change ChangeGenerator::ExpireViralItems(uint64_t remaining_count) {
 Change ChangeGenerator::SetStormRole(bool (StormSource::*has_role)(uint64_t) const, bool is_enabled) {
   Change change;
   for (uint64_t user_id = 0; user_id < user_versions_.size(); ++user_id) {
-    UserUpdate& version = user_versions_[user_id];
+    UserVersion& version = user_versions_[user_id];
     if (version.has_storm_role == is_enabled || !(dataset_.GetStormSource().*has_role)(user_id)) continue;
     version.has_storm_role = is_enabled;
     change.user_updates.push_back({user_id, version});

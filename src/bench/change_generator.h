@@ -53,7 +53,7 @@ class ChangeGenerator {
   absl::flat_hash_set<uint64_t> expired_rows_;  // Those at or after oldest_row_.
   std::vector<ItemInsert> viral_items_;         // The live ones.
   uint64_t next_viral_row_ = 0;
-  std::vector<UserUpdate> user_versions_;
+  std::vector<UserVersion> user_versions_;
   uint64_t user_update_count_ = 0;
 };
 

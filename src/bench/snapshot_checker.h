@@ -63,7 +63,7 @@ class SnapshotChecker {
 
   uint64_t snapshot_ = 0;
   LiveItems items_;
-  std::vector<UserUpdate> user_versions_;
+  std::vector<UserVersion> user_versions_;
   std::vector<PendingSample> pending_samples_;
 };
 

@@ -48,7 +48,7 @@ pb::InspectReply Engine::InspectId(const pb::InspectRequest& request) {
   pb::InspectReply reply = request.has_item_id() ? found->second.items->InspectItem(id) : pb::InspectReply();
   reply.set_shard(found->first);
   if (request.has_item_id()) return reply;
-  found->second.users->ReadUser(id, committed_round_.number(), [&](const UserVersion& user) {
+  found->second.users->ReadUser(id, committed_round_.number(), [&](const UserView& user) {
     if (user.state == UserState::kAbsent) return;
     reply.set_is_present(true);
     reply.mutable_vector()->assign(user.vector);

@@ -23,8 +23,7 @@ UserEdit FollowLink(UndoLink& link, uint32_t dimension) {
 
 }  // namespace
 
-bool UserShard::ReadUser(uint64_t id, uint64_t round,
-                         absl::FunctionRef<void(const UserVersion&)> visit) const {
+bool UserShard::ReadUser(uint64_t id, uint64_t round, absl::FunctionRef<void(const UserView&)> visit) const {
   const std::lock_guard table_lock(table_mutex_);
   if (round < oldest_round_) return false;
   const std::optional<Slot> slot = FindSlot(id);

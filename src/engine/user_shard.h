@@ -23,7 +23,7 @@ struct User {
 };
 
 // A user as of some round. The references are valid only inside the visitor that received them.
-struct UserVersion {
+struct UserView {
   UserState state;
   std::string_view vector;
   const NeighborList& list;
@@ -39,7 +39,7 @@ class UserShard {
   UserShard(uint32_t dimension, uint64_t oldest_round) : dimension_(dimension), oldest_round_(oldest_round) {}
 
   // Calls `visit` with the user's state after `round`. Returns false if that round is no longer readable.
-  bool ReadUser(uint64_t id, uint64_t round, absl::FunctionRef<void(const UserVersion&)> visit) const;
+  bool ReadUser(uint64_t id, uint64_t round, absl::FunctionRef<void(const UserView&)> visit) const;
 
   // The remaining methods belong to the writer.
 

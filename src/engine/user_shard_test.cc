@@ -28,7 +28,7 @@ using Model = std::map<uint64_t, ModelUser>;
 Model ReadAllUsers(const UserShard& shard, uint64_t round) {
   Model model;
   for (uint64_t id = 0; id < kUserCount; ++id) {
-    EXPECT_TRUE(shard.ReadUser(id, round, [&](const UserVersion& user) {
+    EXPECT_TRUE(shard.ReadUser(id, round, [&](const UserView& user) {
       if (user.state != UserState::kAbsent)
         model[id] = {user.state, CopyArray<float>(user.vector), user.list};
     }));
@@ -79,7 +79,7 @@ TEST(UserShardTest, ReadsRecentRoundsThroughEditsAbortsAndReplication) {
       }
     }
   }
-  EXPECT_FALSE(primary.ReadUser(0, 1, [](const UserVersion&) {}));
+  EXPECT_FALSE(primary.ReadUser(0, 1, [](const UserView&) {}));
 
   UserShard restored(kDimension, 0);
   const std::vector<std::string> deltas = primary.CreateCheckpoint(1000);

@@ -26,7 +26,7 @@ ListFetcher::ListFetcher(Runtime& runtime, Transport& transport, Rpc& rpc, Engin
 ListFetcher::Outcome ListFetcher::ReadLocalList(const Query& query, LookupEntry& entry) {
   const UserShard* users = engine_.FindUsers(query.user_id, query.round_number, query.round_epoch);
   if (users == nullptr) return Outcome::kUnavailable;
-  const bool is_readable = users->ReadUser(query.user_id, query.round_number, [&](const UserVersion& user) {
+  const bool is_readable = users->ReadUser(query.user_id, query.round_number, [&](const UserView& user) {
     entry.is_present = user.state != UserState::kAbsent;
     const size_t count = std::min<size_t>(query.count, user.list.entries.size());
     entry.ids.resize(count * sizeof(uint64_t));
