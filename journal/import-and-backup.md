@@ -1,0 +1,41 @@
+# Import, resuming and backup
+
+## Problem
+
+A bulk load is parallel, can fail halfway and is then run again, while other clients keep writing. Three things can go
+wrong without any error: two rows of one ID race each other, a resumed run overwrites newer writes, and a resumed run
+skips a file that was corrected in between.
+
+## Decisions
+
+Options without a number were rejected by argument, not by measurement.
+
+| Question | Options | Choice |
+|---|---|---|
+| Bad rows | Check while sending; check everything first | First. A NaN in the last file would otherwise leave half a data set. It costs a second read, and a second parse of JSON Lines |
+| Duplicate IDs | Refuse; send in order on one connection; drop all but the last row before sending | Drop. Each ID is then in one request, so order, parallelism and retries cannot change the result. Increasing IDs skip the hash set |
+| What a resumed run skips | Files by size and modification time; row offsets; batches by content hash | Content. `cp -p` and edits in place defeat the other two |
+| Where progress is stored | Always, under the home directory; only with a flag | A flag. Hidden state would outlive a recreated cluster. The file also holds the cluster ID |
+| Backup format | A framed stream of write requests; .npy files with a manifest | .npy. Backup is then export and restore is import, and NumPy reads a backup |
+| Lists in a backup | Store; recompute | Recompute: no command installs lists. A restore therefore repeats the initial join, which is its main weakness at full size |
+
+Content hashes have a trap. Run 1 sends batch A, the input changes, run 2 overwrites its IDs with batch B, and the input
+changes back. Run 3 must send A, although A was acknowledged and its token may still be known. So a run whose plan differs
+drops the acknowledgments that it does not need, and draws a new token prefix.
+
+Restoring the backup's own snapshot number is not enough for "never backward": the original cluster ran on, and its readers
+carry larger numbers in `MINSNAPSHOT`, for which they would get `TRYAGAIN` until the new cluster caught up. `restore` skips
+ahead by a bound on what the original can have used.
+
+## JSON numbers
+
+Boost.JSON 1.81 returned another float64 than the one printed for 118,015 of 1,000,000 normal samples. None of those changed
+after rounding to float32, but 29,745 of 1,000,000 values next to a float32 midpoint did. The reader therefore takes the
+text from the event parser and calls `std::from_chars`. simdjson would be less code, but Debian ships it only as a shared
+library, which would be a further run-time dependency.
+
+## Wrong guesses
+
+The first version warned about expire times before the newest *cutoff*. A new cluster's cutoff is 0, so times in seconds were
+accepted silently and the items expired in the first snapshot. It now compares with the clock. The same run over 45
+variants of one JSON Lines file showed that `.JSONL` was read as .npy, and that an empty file gave no warning.
