@@ -12,9 +12,10 @@ namespace snapknn {
 
 struct SupervisorConfig {
   std::filesystem::path data_directory;
-  Address client_address{"127.0.0.1", 2379};      // etcd's listener for the nodes.
-  Address peer_address{"127.0.0.1", 2380};        // etcd's listener for the other members.
-  Address supervisor_address{"127.0.0.1", 2381};  // The supervisor's listener for the other supervisors.
+  // The ports differ from those of the etcd.service that Debian's package starts.
+  Address client_address{"127.0.0.1", 7379};      // etcd's listener for the nodes.
+  Address peer_address{"127.0.0.1", 7380};        // etcd's listener for the other members.
+  Address supervisor_address{"127.0.0.1", 7381};  // The supervisor's listener for the other supervisors.
   std::string advertise_host;                     // Empty: the host of each listener.
   std::vector<std::string> members;               // The advertised addresses of all supervisors.
   std::filesystem::path tls_directory;            // Empty: no TLS.
