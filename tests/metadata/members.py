@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Any
 
 from tests.support.client import wait_until
-from tests.support.cluster import BINARY, Process
+from tests.support.cluster import BINARY, list_group_members
 
 CLIENT_PORT, PEER_PORT, SUPERVISOR_PORT = 12379, 12380, 12381
 REQUEST_ERRORS = (OSError, http.client.HTTPException)
@@ -35,7 +35,9 @@ def encode_text(text: str) -> str:
 def send_request(host: str, port: int, path: str, body: object = None, timeout_s: float = 2) -> Any:
     with contextlib.closing(http.client.HTTPConnection(host, port, timeout=timeout_s)) as connection:
         payload = None if body is None else json.dumps(body)
-        connection.request("GET" if body is None else "POST", path, payload, {"Grpc-Metadata-hasleader": "true"})
+        connection.request(
+            "GET" if body is None else "POST", path, payload, {"Grpc-Metadata-hasleader": "true"}
+        )
         response = connection.getresponse()
         if response.status != 200:
             raise http.client.HTTPException(f"{host}:{port}{path}: {response.read()!r}")
@@ -74,8 +76,7 @@ class Member:
         if self.process is None:
             return
         self.send_signal(signal.SIGKILL)
-        group = Process(self.host, "metadata", self.process.pid, self.data_directory, "", None)
-        wait_until(lambda: not group.list_group_members(), f"{self.host} exits")
+        wait_until(lambda: not list_group_members(self.process.pid), f"{self.host} exits")
         self.process.wait()
         self.process = None
 
@@ -110,7 +111,9 @@ class Member:
         """Returns the pairs once all of them are acknowledged."""
         pairs = {f"{prefix}/{index}": f"value {index}" for index in range(count)}
         for key, value in pairs.items():
-            wait_until(lambda key=key, value=value: self.try_write(key, value), f"{self.host} accepts a write")
+            wait_until(
+                lambda key=key, value=value: self.try_write(key, value), f"{self.host} accepts a write"
+            )
         return pairs
 
     def read_all(self) -> dict[str, str]:
@@ -124,7 +127,9 @@ class Member:
 
         wait_until(try_read, f"{self.host} answers a read")
         pairs = responses[0].get("kvs", [])
-        return {base64.b64decode(pair["key"]).decode(): base64.b64decode(pair["value"]).decode() for pair in pairs}
+        return {
+            base64.b64decode(pair["key"]).decode(): base64.b64decode(pair["value"]).decode() for pair in pairs
+        }
 
 
 def _copy_directory(source: Path, destination: Path) -> None:
@@ -132,7 +137,9 @@ def _copy_directory(source: Path, destination: Path) -> None:
     subprocess.run(["cp", "--archive", "--sparse=always", source, destination], check=True)
 
 
-def create_supervised_member(directory: Path, host: str, hosts: list[str], flags: Iterable[str] = ()) -> Member:
+def create_supervised_member(
+    directory: Path, host: str, hosts: list[str], flags: Iterable[str] = ()
+) -> Member:
     command = [
         *(str(BINARY), "metadata", *flags),
         f"--listen={host}:{CLIENT_PORT}",

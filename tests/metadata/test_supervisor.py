@@ -1,0 +1,104 @@
+"""An old or empty disk must not erase acknowledged metadata. docs/metadata.md describes the protocol."""
+
+import time
+
+import pytest
+
+from tests.metadata.members import (
+    create_hosts,
+    create_supervised_member,
+    create_unsupervised_member,
+    kill_members,
+    start_members,
+    wait_for_phase,
+)
+
+FLAGS = ["--snapshot-entry-count=20"]  # The logs then also have snapshots.
+
+
+@pytest.fixture
+def start_three_members(tmp_path):
+    members = []
+
+    def start_cluster(is_supervised=True):
+        hosts = create_hosts(3)
+        for host in hosts:
+            members.append(
+                create_supervised_member(tmp_path, host, hosts, FLAGS)
+                if is_supervised
+                else create_unsupervised_member(tmp_path, host, hosts)
+            )
+        start_members(members)
+        return members
+
+    yield start_cluster
+    kill_members(members)
+
+
+def write_behind_stale_majority(members, disk, tmp_path):
+    """Returns writes that afterwards only the first member holds. All members are left stopped."""
+    first, second, third = members
+    first.write_keys("early", 5)
+    third.read_all()
+    second.read_all()
+    old_disk = second.copy_disk(tmp_path / "old") if disk == "old" else None
+    third.kill()
+    pairs = first.write_keys("late", 100)
+    kill_members([first, second])
+    second.replace_disk(old_disk)
+    return pairs
+
+
+def test_plain_etcd_loses_the_writes(start_three_members, tmp_path):
+    members = start_three_members(is_supervised=False)
+    pairs = write_behind_stale_majority(members, "old", tmp_path)
+    start_members(members[1:])
+    assert pairs.keys().isdisjoint(members[2].read_all())
+
+
+@pytest.mark.parametrize("disk", ["old", "empty"])
+def test_stale_majority_waits_and_loses_nothing(start_three_members, tmp_path, disk):
+    members = start_three_members()[::-1]  # The member that writes the recovery plan is a stale one.
+    pairs = write_behind_stale_majority(members, disk, tmp_path)
+    start_members(members[1:])
+    wait_for_phase(members[1:], "WAITING")
+    time.sleep(2)  # Longer than an election.
+    assert not any(member.try_write("forbidden", "value") for member in members[1:])
+    members[0].start()
+    for member in members:
+        assert pairs.items() <= member.read_all().items()
+
+
+def test_each_member_rejoins_with_an_empty_disk(start_three_members):
+    members = start_three_members()
+    pairs = {}
+    for index, member in enumerate(members):
+        wait_for_phase(members)
+        member.kill()
+        member.replace_disk(None)
+        pairs |= members[index - 1].write_keys(member.host, 30)
+        member.start()
+    assert members[-1].read_all() == pairs
+
+
+def test_disk_from_before_a_recovery_does_not_outrank_later_writes(start_three_members, tmp_path):
+    members = start_three_members()
+    pairs = members[0].write_keys("early", 30)
+    kill_members(members)
+    old_disk = members[0].copy_disk(tmp_path / "old")
+    start_members(members)
+    pairs |= members[0].write_keys("late", 3)
+    kill_members(members)
+    members[0].replace_disk(old_disk)
+    start_members(members)
+    assert members[0].read_all() == pairs
+
+
+def test_member_is_replaced_under_another_address(start_three_members, tmp_path):
+    members = start_three_members()
+    pairs = members[0].write_keys("key", 30)
+    kill_members(members)
+    hosts = [*create_hosts(1), members[1].host, members[2].host]
+    members[:] = [create_supervised_member(tmp_path, host, hosts, FLAGS) for host in hosts]
+    start_members(members)
+    assert members[0].read_all() == pairs
