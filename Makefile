@@ -56,7 +56,7 @@ test: dependencies build ## Run the unit, simulation, integration and fault test
 test-clients: dependencies build ## Test with current redis-py, pyarrow and Node.js clients (needs micromamba and npm)
 	@tools/install-conda-tools
 	npm ci --prefix examples/node --no-audit --no-fund
-	build/conda/bin/python -m pytest clients/python tests/tools/test_python_client.py tests/tools/test_examples.py
+	build/conda/bin/python -m pytest clients/python tests/tools/test_{deployment,examples,python_client}.py
 
 sanitize: build/asan/build.ninja build/tsan/build.ninja ## Run the C++ tests under the sanitizers
 	for preset in asan tsan; do \

@@ -1,0 +1,94 @@
+"""The procedures of docs/operations.md, while the Python client writes and looks up."""
+
+import concurrent.futures
+import contextlib
+import signal
+import threading
+
+import numpy as np
+
+import snapknn
+from tests.support.client import wait_until
+from tests.support.cluster import run_snapknn
+from tests.tools.rows import assert_contents, generate_vectors, run_command
+
+USERS, ITEMS = generate_vectors(200, 1), generate_vectors(100_000)
+
+
+@contextlib.contextmanager
+def run_load(cluster):
+    """Yields a client that threads also use. Asserts that no call fails and that no write is lost."""
+    stop = threading.Event()
+
+    def write_items():
+        item_count = 0
+        while not stop.wait(0.02) and item_count < len(ITEMS):
+            ids = np.arange(item_count, item_count + 5)
+            position = client.upsert_items(ids, ITEMS[ids])
+            item_count += len(ids)
+        return position, item_count
+
+    def read_lists():
+        generator, snapshot = np.random.default_rng(0), 0
+        while not stop.wait(0.005):
+            neighbors = client.get_neighbors(generator.integers(len(USERS)))
+            assert neighbors.is_present
+            assert neighbors.snapshot >= snapshot
+            snapshot = neighbors.snapshot
+
+    # The client knows only the first node, which every test stops.
+    with snapknn.Client(cluster.endpoints[0]) as client, concurrent.futures.ThreadPoolExecutor() as executor:
+        client.wait_until_visible(client.upsert_users(range(len(USERS)), USERS))
+        writer, reader = executor.submit(write_items), executor.submit(read_lists)
+        try:
+            yield client
+        finally:
+            stop.set()
+        reader.result()
+        position, item_count = writer.result()
+        client.wait_until_visible(position)
+    assert_contents(cluster, range(len(USERS)), USERS, range(item_count), ITEMS[:item_count])
+
+
+def wait_until_healthy(client, node_count):
+    def is_healthy():
+        status = client.get_status()
+        states = [node["state"] for node in status["nodes"]]
+        return (states, status["under_replicated_segment_count"], status["phase"]) == (
+            ["live"] * node_count,
+            0,
+            "idle",
+        )
+
+    wait_until(is_healthy, f"{node_count} nodes are live and the data is replicated")
+
+
+def stop_process(process):
+    process.send_signal(signal.SIGTERM)
+    wait_until(lambda: not process.is_running(), f"{process.name} exits")
+
+
+def test_rolling_restart(start_cluster):
+    cluster = start_cluster(node_count=4, snapshot_interval_ms=500)
+    with run_load(cluster) as client:
+        for process in cluster.list_processes("node") + cluster.list_processes("metadata"):
+            stop_process(process)
+            cluster.start()
+            wait_until_healthy(client, 4)
+
+
+def test_adding_and_draining_a_node(start_cluster):
+    cluster = start_cluster(node_count=3, snapshot_interval_ms=500)
+    first_node = cluster.list_processes("node")[0]
+
+    def count_shards():
+        return {node["name"]: node["primary_shard_count"] for node in client.get_status()["nodes"]}
+
+    with run_load(cluster) as client:
+        assert "would leave 2 nodes" in run_command(cluster, "drain", first_node.name, check=False).stderr
+        run_snapknn("cluster", "up", "--directory", cluster.directory, "--nodes", 4)
+        wait_until(lambda: count_shards().get("node-3"), "node-3 holds shards")
+        run_command(cluster, "drain", first_node.name)
+        stop_process(first_node)
+        wait_until_healthy(client, 3)
+        assert first_node.name not in count_shards()
