@@ -1,31 +1,29 @@
 // A resident set of users' balls that finds the users whom a batch of new items affects.
 #pragma once
 
-#include <map>
-
-#include "index/join.h"
+#include "index/cell_store.h"
 
 namespace snapknn {
 
 // Const methods may run concurrently.
 class BallIndex {
  public:
-  explicit BallIndex(Space space) : space_(space) {}
+  explicit BallIndex(Space space, const FilterKernel& kernel = GetDefaultFilterKernel())
+      : store_(space, RowKind::kUser, kernel) {}
 
-  size_t GetSize() const { return balls_.size(); }
-  bool ContainsBall(uint64_t id) const { return balls_.contains(id); }
+  size_t GetSize() const { return store_.GetSize(); }
+  bool ContainsBall(uint64_t id) const { return store_.FindVector(id) != nullptr; }
 
   // No ID may be present already.
-  void InsertBalls(BallSpan balls, ParallelRunner& runner);
+  void InsertBalls(BallSpan balls, ParallelRunner& runner) { store_.InsertRows(balls, runner); }
   // Ignores absent IDs.
-  void RemoveBalls(std::span<const uint64_t> ids);
-  void RemoveBallsIf(absl::FunctionRef<bool(uint64_t id)> predicate);
+  void RemoveBalls(std::span<const uint64_t> ids) { store_.RemoveRows(ids); }
+  void RemoveBallsIf(absl::FunctionRef<bool(uint64_t id)> predicate) { store_.RemoveRowsIf(predicate); }
 
   JoinResult MatchItems(ItemSpan items, const JoinOptions& options) const;
 
  private:
-  Space space_;
-  std::map<uint64_t, std::pair<Neighbor, std::vector<float>>> balls_;
+  CellStore store_;
 };
 
 }  // namespace snapknn

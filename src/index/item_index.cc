@@ -1,56 +1,91 @@
 #include "index/item_index.h"
 
-#include <algorithm>
-
-#include "base/error.h"
+#include "index/cell_scanner.h"
 
 namespace snapknn {
 
-const float* ItemIndex::FindVector(uint64_t id) const {
-  const auto row = rows_.find(id);
-  return row == rows_.end() ? nullptr : &vectors_[row->second * space_.dimension];
-}
-
-void ItemIndex::InsertItems(ItemSpan items, ParallelRunner&) {
-  for (const uint64_t id : items.ids) {
-    SNAPKNN_CHECK(rows_.emplace(id, ids_.size()).second);
-    ids_.push_back(id);
-  }
-  vectors_.insert(vectors_.end(), items.vectors.begin(), items.vectors.end());
-}
-
-void ItemIndex::RemoveItems(std::span<const uint64_t> ids) {
-  for (const uint64_t id : ids) {
-    if (!rows_.contains(id)) continue;
-    const size_t row = rows_[id];
-    std::copy(vectors_.end() - space_.dimension, vectors_.end(), &vectors_[row * space_.dimension]);
-    rows_[ids_[row] = ids_.back()] = row;
-    rows_.erase(id);
-    ids_.pop_back();
-    vectors_.resize(ids_.size() * space_.dimension);
-  }
-}
-
-void ItemIndex::RemoveItemsIf(absl::FunctionRef<bool(uint64_t)> predicate) {
-  std::vector<uint64_t> ids;
-  std::ranges::copy_if(ids_, std::back_inserter(ids), predicate);
-  RemoveItems(ids);
-}
-
 JoinResult ItemIndex::SearchBalls(BallSpan balls, const JoinOptions& options) const {
-  JoinResult result{.scanned_pair_count = balls.ids.size() * ids_.size()};
-  for (size_t user = 0; user < balls.ids.size(); ++user) {
-    std::vector<Neighbor> neighbors;
-    for (size_t row = 0; row < ids_.size(); ++row) {
-      const Neighbor neighbor{
-          ComputeDistance(space_, &balls.vectors[user * space_.dimension], &vectors_[row * space_.dimension]),
-          ids_[row]};
-      if (neighbor <= balls.bounds[user]) neighbors.push_back(neighbor);
-    }
-    std::ranges::sort(neighbors);
-    neighbors.resize(std::min<size_t>(neighbors.size(), options.limit));
-    for (const Neighbor& neighbor : neighbors) result.hits.push_back({balls.ids[user], neighbor});
+  // Each part streams the cells that it selects once, so parts are as large as the threads allow.
+  constexpr size_t kMaxPartSize = 8192;
+  constexpr size_t kMinPartSize = 48;
+  const size_t ball_count = balls.ids.size();
+  if (ball_count == 0 || GetSize() == 0) return {};
+  const size_t thread_count = options.runner.GetThreadCount();
+  const size_t parts_per_thread =
+      (ball_count + thread_count * kMaxPartSize - 1) / (thread_count * kMaxPartSize);
+  std::vector<JoinResult> parts(
+      std::clamp<size_t>(ball_count / kMinPartSize, 1, thread_count * parts_per_thread));
+  const size_t dimension = store_.GetSpace().dimension;
+  options.runner.RunTasks(parts.size(), [&](size_t part) {
+    const size_t first = part * ball_count / parts.size();
+    const size_t count = (part + 1) * ball_count / parts.size() - first;
+    parts[part] = SearchPart(
+        {balls.ids.subspan(first, count), balls.vectors.subspan(first * dimension, count * dimension),
+         balls.bounds.subspan(first, count)},
+        options);
+  });
+  return CombineResults(std::move(parts));
+}
+
+JoinResult ItemIndex::SearchPart(BallSpan balls, const JoinOptions& options) const {
+  constexpr uint32_t kNoCell = UINT32_MAX;
+  const Space space = store_.GetSpace();
+  const Frame& frame = store_.GetFrame();
+  const std::vector<Cell>& cells = store_.GetCells();
+  const size_t ball_count = balls.ids.size();
+  const size_t width = frame.GetPointWidth();
+  ParallelRunner serial_runner;
+
+  Probes probes{std::vector<float>(ball_count * width), std::vector<float>(ball_count)};
+  std::vector<ToleranceTerms> terms(ball_count);
+  std::vector<Neighbor> bounds(balls.bounds.begin(), balls.bounds.end());
+  const auto update_tolerance = [&](size_t probe) {
+    probes.tolerances[probe] =
+        frame.ComputeTolerance(terms[probe], bounds[probe].distance, frame.GetItemLength());
+  };
+  for (size_t probe = 0; probe < ball_count; ++probe) {
+    terms[probe] = frame.MapRow(RowKind::kUser, &balls.vectors[probe * space.dimension], 1,
+                                &probes.points[probe * width]);
+    update_tolerance(probe);
   }
+
+  std::vector<HitCollector> collectors(ball_count);
+  CellScanner scanner(store_, probes);
+  const auto scan_cell = [&](const Cell& cell, std::span<const uint32_t> cell_probes) {
+    if (options.stop.stop_requested()) return;
+    scanner.ScanCell(cell, cell.tolerances, cell_probes, [&](uint32_t probe, uint32_t row) {
+      const double distance = ComputeDistance(space, &balls.vectors[size_t{probe} * space.dimension],
+                                              &cell.vectors[size_t{row} * space.dimension]);
+      if (distance > bounds[probe].distance || Neighbor{distance, cell.ids[row]} > bounds[probe])
+        return false;
+      collectors[probe].AddHit({distance, cell.ids[row]}, options.limit, bounds[probe]);
+      update_tolerance(probe);
+      return true;
+    });
+  };
+
+  // An unbounded ball gets a bound from its nearest cell before the others are selected.
+  std::vector<uint32_t> first_cells(ball_count, kNoCell);
+  if (cells.size() > 1 && std::ranges::count(bounds, kUnbounded) > 0) {
+    first_cells = store_.AssignPoints(probes.points, serial_runner);
+    std::vector<std::vector<uint32_t>> members(cells.size());
+    for (uint32_t probe = 0; probe < ball_count; ++probe) members[first_cells[probe]].push_back(probe);
+    for (size_t cell = 0; cell < cells.size(); ++cell) scan_cell(cells[cell], members[cell]);
+  }
+
+  std::vector<float> max_tolerances;
+  for (const Cell& cell : cells) max_tolerances.push_back(cell.max_tolerance);
+  const CellSelection selection(store_, probes, max_tolerances, serial_runner);
+  std::vector<uint32_t> cell_probes;
+  for (size_t cell = 0; cell < cells.size(); ++cell) {
+    selection.ListProbes(cell, cell_probes);
+    std::erase_if(cell_probes, [&](uint32_t probe) { return first_cells[probe] == cell; });
+    scan_cell(cells[cell], cell_probes);
+  }
+
+  JoinResult result{.scanned_pair_count = scanner.GetScannedPairCount()};
+  for (size_t probe = 0; probe < ball_count; ++probe)
+    collectors[probe].MoveHits(balls.ids[probe], result.hits);
   return result;
 }
 

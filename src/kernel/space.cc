@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cmath>
+#include <cstring>
 
 #include "base/error.h"
 
@@ -10,11 +11,41 @@ namespace {
 
 constexpr std::array<std::string_view, 3> kMetricNames = {"l2", "inner_product", "cosine"};
 
-template <typename Term>
-double SumTerms(uint32_t dimension, const float* left, const float* right, Term term) {
-  std::array<double, 8> sums{};
-  for (uint32_t index = 0; index < dimension; ++index) sums[index % 8] += term(left[index], right[index]);
-  return ((sums[0] + sums[4]) + (sums[2] + sums[6])) + ((sums[1] + sums[5]) + (sums[3] + sums[7]));
+using Doubles [[gnu::vector_size(64)]] = double;
+using Floats [[gnu::vector_size(32)]] = float;
+
+// Lane j of the vectors is the partial sum s[j]. The padding adds +0.0, which changes no sum.
+[[gnu::target_clones("avx512f", "avx2", "default")]] double ComputeCanonicalDistance(Space space,
+                                                                                     const float* user,
+                                                                                     const float* item) {
+  Doubles sums{};
+  Doubles user_squares{};
+  Doubles item_squares{};
+  for (uint32_t index = 0; index < space.dimension; index += 8) {
+    Floats user_values{};
+    Floats item_values{};
+    if (index + 8 <= space.dimension) [[likely]] {
+      std::memcpy(&user_values, user + index, sizeof(Floats));
+      std::memcpy(&item_values, item + index, sizeof(Floats));
+    } else {
+      for (uint32_t lane = 0; index + lane < space.dimension; ++lane) {
+        user_values[lane] = user[index + lane];
+        item_values[lane] = item[index + lane];
+      }
+    }
+    const Doubles left = __builtin_convertvector(user_values, Doubles);
+    const Doubles right = __builtin_convertvector(item_values, Doubles);
+    sums += space.metric == Metric::kL2 ? (left - right) * (left - right) : left * right;
+    if (space.metric != Metric::kCosine) continue;
+    user_squares += left * left;
+    item_squares += right * right;
+  }
+  const auto add_lanes = [](const Doubles& s) {
+    return ((s[0] + s[4]) + (s[2] + s[6])) + ((s[1] + s[5]) + (s[3] + s[7]));
+  };
+  if (space.metric == Metric::kL2) return add_lanes(sums);
+  if (space.metric == Metric::kInnerProduct) return -add_lanes(sums);
+  return -(add_lanes(sums) / (std::sqrt(add_lanes(user_squares)) * std::sqrt(add_lanes(item_squares))));
 }
 
 }  // namespace
@@ -29,14 +60,7 @@ Metric ParseMetric(std::string_view name) {
 }
 
 double ComputeDistance(Space space, const float* user, const float* item) {
-  if (space.metric == Metric::kL2) {
-    return SumTerms(space.dimension, user, item, [](double x, double y) { return (x - y) * (x - y); });
-  }
-  const auto dot = [&](const float* left, const float* right) {
-    return SumTerms(space.dimension, left, right, [](double x, double y) { return x * y; });
-  };
-  if (space.metric == Metric::kInnerProduct) return -dot(user, item);
-  return -(dot(user, item) / (std::sqrt(dot(user, user)) * std::sqrt(dot(item, item))));
+  return ComputeCanonicalDistance(space, user, item);
 }
 
 }  // namespace snapknn

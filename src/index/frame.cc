@@ -1,0 +1,165 @@
+#include "index/frame.h"
+
+#include <Eigen/Eigenvalues>
+#include <array>
+#include <cstring>
+
+#include "kernel/quantize.h"
+
+namespace snapknn {
+namespace {
+
+constexpr size_t kMaxLevelCount = 8;
+constexpr size_t kMaxWidth = 1024;
+constexpr size_t kMedianRowCount = 63;
+// A rotation pays only in a large index, and costs the square of the dimension per row.
+constexpr size_t kMinRotationRowCount = 2048;
+constexpr size_t kMaxRotationDimension = 256;
+constexpr size_t kRotationPanelWidth = 32;
+// A longer point could overflow float32 when it is squared.
+constexpr double kMaxSquaredLength = 1e24;
+
+size_t RoundUp(size_t value, size_t multiple) { return (value + multiple - 1) / multiple * multiple; }
+
+double FindMedian(std::vector<double> values) {
+  std::ranges::nth_element(values, values.begin() + values.size() / 2);
+  return values[values.size() / 2];
+}
+
+// Returns the median of get_value(row) over evenly spaced rows.
+template <typename Getter>
+double EstimateMedian(size_t row_count, Getter get_value) {
+  std::vector<double> values(std::min(row_count, kMedianRowCount));
+  for (size_t index = 0; index < values.size(); ++index)
+    values[index] = get_value(index * row_count / values.size());
+  return FindMedian(std::move(values));
+}
+
+double ComputeLength(uint32_t dimension, const float* vector) {
+  return std::sqrt(-ComputeDistance({dimension, Metric::kInnerProduct}, vector, vector));
+}
+
+// Computes (vector * multiplier - origin) * scale, rotated, and returns its squared length.
+[[gnu::target_clones("avx512f", "avx2", "default")]] double TransformRow(const float* vector,
+                                                                         size_t dimension, double multiplier,
+                                                                         const double* origin, double scale,
+                                                                         const double* rotation,
+                                                                         float* point) {
+  using Panel [[gnu::vector_size(kRotationPanelWidth * sizeof(double)), gnu::aligned(8)]] = double;
+  std::array<double, kMaxWidth> values;
+  for (size_t index = 0; index < dimension; ++index)
+    values[index] = (vector[index] * multiplier - origin[index]) * scale;
+  double squared_length = 0;
+  for (size_t index = 0; index < dimension; ++index) {
+#pragma clang fp reassociate(on)
+    squared_length += values[index] * values[index];
+  }
+  if (squared_length > kMaxSquaredLength) return squared_length;
+  std::array<Panel, kMaxRotationDimension / kRotationPanelWidth> rotated;
+  const size_t panel_count = (dimension + kRotationPanelWidth - 1) / kRotationPanelWidth;
+  for (size_t panel = 0; rotation != nullptr && panel < panel_count; ++panel) {
+    Panel sums{};
+    for (size_t input = 0; input < dimension; ++input) {
+      sums += reinterpret_cast<const Panel*>(rotation)[input * panel_count + panel] * values[input];
+    }
+    rotated[panel] = sums;
+  }
+  if (rotation != nullptr) std::memcpy(values.data(), rotated.data(), dimension * sizeof(double));
+  for (size_t index = 0; index < dimension; ++index) point[index] = static_cast<float>(values[index]);
+  return squared_length;
+}
+
+}  // namespace
+
+double EstimateLength(uint32_t dimension, std::span<const float> vectors) {
+  const double length = EstimateMedian(vectors.size() / dimension, [&](size_t row) {
+    return ComputeLength(dimension, &vectors[row * dimension]);
+  });
+  return length > 0 ? length : 1;
+}
+
+Frame::Frame(Space space, RowKind kind, std::span<const float> sample)
+    : space_(space),
+      level_width_(RoundUp((space.dimension + kMaxLevelCount - 1) / kMaxLevelCount, kQuantizerWidth)),
+      level_count_((space.dimension + level_width_ - 1) / level_width_),
+      rounding_bound_(0x1p-24F * static_cast<float>(space.dimension / 4 + 32)) {
+  const size_t dimension = space.dimension;
+  if (space.metric == Metric::kInnerProduct && kind == RowKind::kItem)
+    item_length_ = EstimateLength(dimension, sample);
+  const size_t sample_size = sample.size() / dimension;
+  const bool is_rotated =
+      sample_size >= kMinRotationRowCount && dimension <= kMaxRotationDimension && level_count_ > 1;
+  const size_t row_count = std::min(sample_size, is_rotated ? kMinRotationRowCount : kMedianRowCount);
+  std::vector<double> rows;
+  for (size_t row = 0; row < row_count; ++row) {
+    const float* vector = &sample[row * sample_size / row_count * dimension];
+    const double multiplier = GetMultiplier(kind, vector, item_length_);
+    for (size_t index = 0; index < dimension; ++index) rows.push_back(vector[index] * multiplier);
+  }
+  for (size_t index = 0; index < dimension; ++index) {
+    origin_.push_back(EstimateMedian(row_count, [&](size_t row) { return rows[row * dimension + index]; }));
+  }
+  Eigen::Map<Eigen::MatrixXd> columns(rows.data(), dimension, row_count);
+  const Eigen::Map<const Eigen::VectorXd> origin(origin_.data(), dimension);
+  columns.colwise() -= origin;
+  // If most rows are identical, the others are likely to be at a distance like the origin's length.
+  const double spread = std::max(
+      EstimateMedian(row_count, [&](size_t row) { return columns.col(row).norm(); }), 1e-7 * origin.norm());
+  if (spread > 0) scale_ = 1 / spread;
+  if (!is_rotated) return;
+  // Clipping keeps outliers from deciding the components.
+  for (auto column : columns.colwise()) column *= scale_ / std::max(1.0, column.norm() * scale_ / 4);
+  FitRotation(rows);
+}
+
+void Frame::FitRotation(std::span<const double> rows) {
+  const auto dimension = static_cast<Eigen::Index>(space_.dimension);
+  const Eigen::Map<const Eigen::MatrixXd> columns(rows.data(), dimension, rows.size() / dimension);
+  const Eigen::MatrixXd components =
+      Eigen::SelfAdjointEigenSolver<Eigen::MatrixXd>(columns * columns.transpose()).eigenvectors();
+  // The proof needs a matrix that lengthens no vector by more than a small part of the rounding bound.
+  if (!((components.transpose() * components - Eigen::MatrixXd::Identity(dimension, dimension)).norm() <
+        1e-9))
+    return;
+  const size_t stride = RoundUp(dimension, kRotationPanelWidth);
+  rotation_.resize(dimension * stride);
+  for (Eigen::Index input = 0; input < dimension; ++input) {
+    for (Eigen::Index output = 0; output < dimension; ++output) {
+      rotation_[input * stride + output] = components(input, dimension - 1 - output);
+    }
+  }
+}
+
+double Frame::GetMultiplier(RowKind kind, const float* vector, double item_length) const {
+  if (space_.metric == Metric::kL2) return 1;
+  if (space_.metric == Metric::kInnerProduct && kind == RowKind::kItem) return 1 / item_length;
+  const double length = ComputeLength(space_.dimension, vector);
+  return length > 0 ? 1 / length : 1;
+}
+
+ToleranceTerms Frame::MapRow(RowKind kind, const float* vector, double item_length, float* point) const {
+  const double multiplier = GetMultiplier(kind, vector, item_length);
+  std::fill_n(point, GetPointWidth(), 0);
+  const double squared_length = TransformRow(vector, space_.dimension, multiplier, origin_.data(), scale_,
+                                             rotation_.empty() ? nullptr : rotation_.data(), point);
+  // An outlier passes every filter.
+  if (squared_length > kMaxSquaredLength) return {kMaxTolerance, 0};
+
+  const double squared_scale = scale_ * scale_;
+  ToleranceTerms terms{rounding_bound_ * squared_length + 1e-20, squared_scale};
+  if (space_.metric != Metric::kL2) {
+    // |u - x|^2 = |u|^2 + |x|^2 + 2 * distance, for the multiplied vectors.
+    const double length =
+        space_.metric == Metric::kCosine ? 1 : ComputeLength(space_.dimension, vector) * multiplier;
+    const double own_part = length * length * squared_scale;
+    const double shared_part = space_.metric == Metric::kInnerProduct ? own_part
+                               : kind == RowKind::kUser               ? 2 * own_part
+                                                                      : 0;
+    terms.constant += shared_part + 2 * kScoreRoundingBound * own_part;
+    terms.factor = 2 * squared_scale * (space_.metric == Metric::kCosine ? 1 : multiplier);
+  }
+  if (kind == RowKind::kItem) terms.factor = 0;
+  return terms;
+}
+
+}  // namespace snapknn

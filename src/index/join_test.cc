@@ -1,0 +1,196 @@
+// Seeded property tests: both directions of the join equal brute force, for every kernel and metric.
+#include <gtest/gtest.h>
+
+#include <map>
+#include <random>
+
+#include "base/thread_pool.h"
+#include "index/ball_index.h"
+#include "index/item_index.h"
+
+namespace snapknn {
+namespace {
+
+enum Shape {
+  kClusters,
+  kUlpNeighbors,
+  kSubnormal,
+  kNearLimit,
+  kLargeOffset,
+  kUnevenNorms,
+  kOutliers,
+  kGrid,
+  kBurst,
+  kShapeCount
+};
+
+class VectorGenerator {
+ public:
+  VectorGenerator(Shape shape, uint32_t dimension, uint64_t seed)
+      : shape_(shape), dimension_(dimension), generator_(seed), centers_(16 * dimension) {
+    for (float& value : centers_) value = normal_(generator_);
+  }
+
+  std::vector<float> DrawVectors(size_t count) {
+    std::vector<float> vectors;
+    for (size_t row = 0; row < count; ++row) {
+      const float* center = &centers_[generator_() % 16 * dimension_];
+      const float norm = std::pow(10.0F, 3 * normal_(generator_));
+      const bool is_rare = generator_() % 200 == 0;
+      for (uint32_t index = 0; index < dimension_; ++index) {
+        const float value =
+            DrawValue(center[index], normal_(generator_) / static_cast<float>(1 + index), norm, is_rare);
+        vectors.push_back(index == 0 && value == 0 ? std::numeric_limits<float>::denorm_min() : value);
+      }
+    }
+    return vectors;
+  }
+
+ private:
+  float DrawValue(float center, float noise, float norm, bool is_rare) {
+    const float value = center + 0.3F * noise;
+    switch (shape_) {
+      case kUlpNeighbors:
+        return std::bit_cast<float>(std::bit_cast<uint32_t>(center) +
+                                    static_cast<uint32_t>(generator_() % 2));
+      case kSubnormal:
+        return value * 1e-43F;
+      case kNearLimit:
+        return std::clamp(value / 2, -1.0F, 1.0F) * std::numeric_limits<float>::max();
+      case kLargeOffset:
+        return value + 1e6F;
+      case kUnevenNorms:
+        return value * norm;
+      case kOutliers:
+        return is_rare ? value * 1e35F : value * 1e-3F;
+      case kGrid:
+        return std::round(value);
+      case kBurst:
+        return center + 1e-5F * noise;
+      default:
+        return value;
+    }
+  }
+
+  Shape shape_;
+  uint32_t dimension_;
+  std::mt19937_64 generator_;
+  std::normal_distribution<float> normal_;
+  std::vector<float> centers_;
+};
+
+using Lists = std::map<uint64_t, std::vector<Neighbor>>;
+
+Lists GroupHits(const JoinResult& result) {
+  Lists lists;
+  for (const Hit& hit : result.hits) lists[hit.user_id].push_back(hit.neighbor);
+  return lists;
+}
+
+std::vector<uint64_t> CreateIds(size_t count) {
+  std::vector<uint64_t> ids(count);
+  std::iota(ids.begin(), ids.end(), UINT64_MAX - 4);
+  return ids;
+}
+
+// Inserts rows in uneven batches, and a third of them twice with a removal in between.
+template <typename Insert, typename Remove>
+void FillIndex(size_t row_count, Insert insert, Remove remove) {
+  insert(0, row_count / 9);
+  insert(row_count / 9, row_count - row_count / 9);
+  remove(row_count / 3);
+  insert(0, row_count / 3);
+}
+
+void CheckJoin(Space space, Shape shape, size_t user_count, size_t item_count, uint64_t seed) {
+  constexpr uint32_t kLimit = 12;
+  const size_t dimension = space.dimension;
+  VectorGenerator generator(shape, dimension, seed);
+  const std::vector<float> items = generator.DrawVectors(item_count);
+  const std::vector<float> users = generator.DrawVectors(user_count);
+  const std::vector<uint64_t> item_ids = CreateIds(item_count);
+  const std::vector<uint64_t> user_ids = CreateIds(user_count);
+
+  // Most bounds are exactly the key of an item, the hardest case for a margin.
+  std::vector<Neighbor> bounds;
+  Lists expected;
+  for (size_t user = 0; user < user_count; ++user) {
+    std::vector<Neighbor> all;
+    for (size_t item = 0; item < item_count; ++item) {
+      all.push_back(
+          {ComputeDistance(space, &users[user * dimension], &items[item * dimension]), item_ids[item]});
+    }
+    std::ranges::partial_sort(all, all.begin() + 20);
+    const bool is_unbounded = user % 997 == 3 || (user_count < 100 && user % 4 == 0);
+    bounds.push_back(is_unbounded ? kUnbounded : all[user % 20]);
+    expected[user_ids[user]].assign(
+        all.begin(), all.begin() + (is_unbounded ? kLimit : std::min<size_t>(kLimit, user % 20 + 1)));
+  }
+
+  static ThreadPool pool(2);
+  for (const FilterKernel& kernel : ListFilterKernels()) {
+    SCOPED_TRACE(kernel.name);
+    ItemIndex item_index(space, kernel);
+    FillIndex(
+        item_count,
+        [&](size_t first, size_t count) {
+          item_index.InsertItems({std::span(item_ids).subspan(first, count),
+                                  std::span(items).subspan(first * dimension, count * dimension)},
+                                 pool);
+        },
+        [&](size_t count) { item_index.RemoveItems(std::span(item_ids).first(count)); });
+    ASSERT_TRUE(GroupHits(item_index.SearchBalls({user_ids, users, bounds}, {kLimit, pool})) == expected);
+
+    BallIndex ball_index(space, kernel);
+    FillIndex(
+        user_count,
+        [&](size_t first, size_t count) {
+          ball_index.InsertBalls({std::span(user_ids).subspan(first, count),
+                                  std::span(users).subspan(first * dimension, count * dimension),
+                                  std::span(bounds).subspan(first, count)},
+                                 pool);
+        },
+        [&](size_t count) {
+          ball_index.RemoveBallsIf([&](uint64_t id) { return id - user_ids[0] < count; });
+        });
+    ASSERT_TRUE(GroupHits(ball_index.MatchItems({item_ids, items}, {kLimit, pool})) == expected);
+  }
+}
+
+class JoinTest : public testing::TestWithParam<std::tuple<Metric, int>> {};
+
+TEST_P(JoinTest, EqualsBruteForce) {
+  const auto [metric, shape] = GetParam();
+  uint64_t seed = shape;
+  for (const uint32_t dimension : {1, 3, 17, 64, 130, 1024}) {
+    SCOPED_TRACE(dimension);
+    CheckJoin({dimension, metric}, static_cast<Shape>(shape), 60, dimension < 1000 ? 1500 : 70, ++seed);
+  }
+  // Large enough for many cells and a rotation.
+  CheckJoin({37, metric}, static_cast<Shape>(shape), 80, 9500, ++seed);
+  CheckJoin({37, metric}, static_cast<Shape>(shape), 9500, 100, ++seed);
+}
+
+INSTANTIATE_TEST_SUITE_P(AllShapes, JoinTest,
+                         testing::Combine(testing::Values(Metric::kL2, Metric::kInnerProduct,
+                                                          Metric::kCosine),
+                                          testing::Range<int>(0, kShapeCount)));
+
+TEST(JoinPruningTest, SkipsMostCellsDespiteAnOffsetAndOutliers) {
+  for (const Shape shape : {kClusters, kLargeOffset}) {
+    VectorGenerator generator(shape, 32, 1);
+    std::vector<float> items = generator.DrawVectors(40'000);
+    items[0] = 1e30F;
+    const std::vector<float> users = generator.DrawVectors(100);
+    ParallelRunner runner;
+    ItemIndex index({32, Metric::kL2});
+    index.InsertItems({CreateIds(40'000), items}, runner);
+    const JoinResult result =
+        index.SearchBalls({CreateIds(100), users, std::vector(100, kUnbounded)}, {10, runner});
+    EXPECT_EQ(result.hits.size(), 1000);
+    EXPECT_LT(result.scanned_pair_count, 100 * 40'000 / 5);
+  }
+}
+
+}  // namespace
+}  // namespace snapknn
