@@ -61,7 +61,7 @@ class Testbed:
                     f"{node.address}:{HTTP_PORT}",
                 ),
                 *("--metadata", ",".join(f"{member.address}:{ETCD_PORT}" for member in self.members)),
-                *("--name", node.name, "--failure-domain", node.name, "--node-count", NODE_COUNT),
+                *("--name", node.name, "--failure-domain", node.name, "--nodes", NODE_COUNT),
                 *("--threads", 1, "--failure-timeout", f"{FAILURE_TIMEOUT_S}s", *node_flags),
             ]
 
