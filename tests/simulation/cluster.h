@@ -55,8 +55,8 @@ class Cluster {
   void StartProcess(size_t machine);
   void KillProcess(size_t machine);
   void SetPaused(size_t machine, bool is_paused);
-  // By default an Error out of a node's event loop is a violation, unless its disk has failed. A node that
-  // has exited is restarted, as by a service manager.
+  // By default an Error out of a node's event loop is a violation. After this call the node is
+  // restarted instead, as by a service manager.
   void AllowFatalErrors() { allows_fatal_errors_ = true; }
 
   // Runs `start` on the node's event loop and returns what it passes to its callback.

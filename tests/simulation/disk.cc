@@ -38,12 +38,6 @@ std::vector<std::string> Disk::ListFiles() {
   return names;
 }
 
-uint64_t Disk::GetByteCount() const {
-  uint64_t byte_count = 0;
-  for (const auto& [name, contents] : files_) byte_count += contents->size();
-  return byte_count;
-}
-
 void Disk::RestoreImage(Image image) {
   files_ = std::move(image);
   durable_states_.clear();

@@ -28,7 +28,6 @@ class Disk : public FileSystem {
 
   DiskConditions& GetConditions() { return conditions_; }
   const Image& GetImage() const { return files_; }
-  uint64_t GetByteCount() const;
 
   void RestoreImage(Image image);
   // Undoes a random subset of the removals and of the writes that reported a failure.

@@ -60,7 +60,8 @@ Tuning DrawTuning(Random& random) {
   lower_value(tuning.rebuild_bytes_per_node, {1000, 20'000});
   lower_value(tuning.min_replan_count, {16, 128});
   lower_value(tuning.hot_item_factor, {1.5, 4});
-  tuning.max_checkpoint_age = random.DrawOneOf({3, 16, 64});
+  lower_value(tuning.min_rejoin_hit_count, {0, 1000});
+  tuning.max_checkpoint_age = random.DrawOneOf({3, 8, 24});
   tuning.collection_interval = random.DrawOneOf({1000ms, 4000ms});
   tuning.repair_delay = random.DrawOneOf({500ms, 5000ms});
   return tuning;
@@ -84,6 +85,7 @@ Scenario DrawScenario(Random& random) {
   scenario.has_explicit_cutoff_times = scenario.config.snapshot_interval == 0ms && random.DrawBool();
   scenario.has_bursts = random.DrawBool();
   scenario.has_mass_expiry = random.DrawBool();
+  scenario.has_exports = random.DrawBool(0.3);
   scenario.mean_write_gap = random.DrawOneOf({150ms, 600ms});
 
   const double fault_probability = random.DrawOneOf({0.0, 0.1, 0.1, 0.3, 0.3, 0.3, 0.6, 1.0});
@@ -92,7 +94,8 @@ Scenario DrawScenario(Random& random) {
   }
   scenario.mean_fault_gap = random.DrawOneOf({1s, 3s, 6s});
   scenario.fault_phase_duration = random.DrawOneOf({10s, 25s, 45s});
-  scenario.has_long_idle_phase = random.DrawBool(0.05);
+  scenario.has_long_idle_phase =
+      scenario.config.snapshot_interval == 0ms && scenario.config.node_count <= 4 && random.DrawBool(0.2);
   scenario.has_metadata_rollback = random.DrawBool(0.1);
   return scenario;
 }

@@ -59,6 +59,7 @@ struct Scenario {
   bool has_explicit_cutoff_times;  // Every snapshot request sets a time on a clock that is a day behind.
   bool has_bursts;
   bool has_mass_expiry;
+  bool has_exports;
   Duration mean_write_gap;
 
   std::set<Fault> faults;  // Each seed enables a subset, so that no fault always hides another.

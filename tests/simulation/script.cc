@@ -91,11 +91,23 @@ Task<uint64_t> Script::PublishSnapshot() {
 }
 
 Task<> Script::ReadWholeSnapshot() {
-  co_await PublishSnapshot();
+  const uint64_t snapshot = co_await PublishSnapshot();
+  // Only without a schedule is the newest round certain to be that of `snapshot`.
+  for (uint64_t index = 0; index < 4 && scenario_.config.snapshot_interval == 0ms; ++index) {
+    pb::InspectRequest request;
+    random_.DrawBool() ? request.set_user_id(ConvertIndexToId(index))
+                       : request.set_item_id(ConvertIndexToId(index));
+    co_await RetryUntil([&](size_t machine) -> Task<bool> {
+      const std::optional<pb::InspectReply> reply = co_await client_.InspectId(machine, request);
+      if (reply) history_.RecordInspection(snapshot, request, *reply);
+      co_return reply.has_value();
+    });
+  }
   for (const size_t machine : cluster_.GetMachines()) {
     const LookupRequest request{.with_scores = true, .user_ids = workload_.GetUserIds()};
     co_await RetryUntil([&](size_t) { return client_.SendLookup(machine, request); });
   }
+  if (!scenario_.has_exports) co_return;
   pb::ExportRequest request;
   request.set_with_users(true);
   request.set_with_items(true);
@@ -111,7 +123,35 @@ Task<> Script::ReadWholeSnapshot() {
   }
 }
 
-Task<> Script::CheckStorageBounds() { co_return; }
+// With no user or item left, nothing may remain of the run's writes, rounds and faults.
+Task<> Script::CheckStorageBounds() {
+  constexpr Duration kRetentionTime = 12min;  // Of tokens and exports.
+  constexpr size_t kMaxFileCount = 3;         // The revision, and the region maps of two plans.
+  constexpr size_t kFixedRowCount = 3;        // The placement, the lineage and snapshot 0.
+  BeginPhase("freeing the disks and the metadata", scenario_.has_long_idle_phase ? kRetentionTime : 0s);
+  co_await workload_.DeleteEverything();
+  co_await PublishSnapshot();
+  if (scenario_.has_long_idle_phase) {
+    co_await SleepFor(cluster_.GetClient(), kRetentionTime);
+  } else if (scenario_.has_exports) {
+    co_return;
+  }
+  const MetadataServer& metadata = cluster_.GetMetadata();
+  const size_t token_row_count = scenario_.has_long_idle_phase ? 0 : history_.GetWrites().size();
+  co_await RetryUntil([&](size_t) -> Task<bool> {
+    const uint64_t snapshot = co_await PublishSnapshot();
+    size_t file_count = 0;
+    for (const size_t machine : cluster_.GetMachines())
+      file_count = std::max(file_count, cluster_.GetDisk(machine).GetImage().size());
+    const size_t max_row_count =
+        kFixedRowCount + snapshot + client_.GetLastStatus().shard_count() + token_row_count;
+    const size_t row_count = metadata.GetEntries(metadata.GetVersion()).size();
+    spdlog::info("a disk has {} files; the metadata has {} rows, limit {}", file_count, row_count,
+                 max_row_count);
+    co_return file_count <= kMaxFileCount&& row_count <= max_row_count;
+  });
+  CountProbe(scenario_.has_long_idle_phase ? "client.tokens_freed" : "client.storage_freed");
+}
 
 Task<> Script::ReadAllRecords() {
   for (uint64_t snapshot = 0; snapshot <= history_.GetKnowledge().snapshot; ++snapshot) {

@@ -23,7 +23,11 @@ Workload::Workload(Cluster& cluster, History& history, Client& client)
 
 void Workload::StartTraffic(bool retries_writes) {
   const Duration write_gap = cluster_.GetScenario().mean_write_gap;
-  if (retries_writes) tasks_.StartPeriodicTask(write_gap, [this] { return WriteWithRetries(); });
+  if (retries_writes)
+    tasks_.StartPeriodicTask(write_gap, [this]() -> Task<> {
+      if (pending_write_count_ < kMaxPendingWriteCount)
+        co_await WriteWithRetries(generator_.DrawWrite(client_.GetCutoffClockMs()), 0.1);
+    });
   tasks_.StartPeriodicTask(4 * write_gap, [this] { return WriteWithoutToken(); });
   tasks_.StartPeriodicTask(2s, [this] { return RepeatAcknowledgedWrite(); });
   tasks_.StartPeriodicTask(
@@ -34,17 +38,15 @@ void Workload::StartTraffic(bool retries_writes) {
   });
   tasks_.StartPeriodicTask(400ms, [this] { return ReadRecord(); });
   tasks_.StartPeriodicTask(1s, [this]() -> Task<> { co_await client_.GetStatus(cluster_.DrawMachine()); });
-  if (random_.DrawBool(0.3)) tasks_.StartPeriodicTask(8s, [this] { return ExportSnapshot(); });
+  if (cluster_.GetScenario().has_exports) tasks_.StartPeriodicTask(4s, [this] { return ExportSnapshot(); });
   const int requester_count = cluster_.GetScenario().has_explicit_cutoff_times ? 1 : 2;
   for (int index = 0; index < requester_count; ++index)
     tasks_.StartTask([this] { return RequestSnapshots(); });
 }
 
 // Some writes are sent to two nodes at once. Some are abandoned after BUSY, and must then have no effect.
-Task<> Workload::WriteWithRetries() {
-  if (pending_write_count_ == kMaxPendingWriteCount) co_return;
+Task<> Workload::WriteWithRetries(pb::WriteRequest request, double abandon_probability) {
   ++pending_write_count_;
-  pb::WriteRequest request = generator_.DrawWrite(client_.GetCutoffClockMs());
   request.set_token(fmt::format("token-{}", ++last_token_));
   const Knowledge before = history_.GetKnowledge();
   const size_t sender_count = random_.DrawBool(0.1) ? 2 : 1;
@@ -55,7 +57,7 @@ Task<> Workload::WriteWithRetries() {
           co_await client_.SendWrite(cluster_.DrawMachine(), request, before, is_only_attempt);
       if (outcome == WriteOutcome::kAcknowledged) co_return;
       if (outcome == WriteOutcome::kUnknown) is_only_attempt = false;
-      if (is_only_attempt && random_.DrawBool(0.1)) co_return;
+      if (is_only_attempt && random_.DrawBool(abandon_probability)) co_return;
       co_await SleepFor(cluster_.GetClient(), random_.DrawDuration(20ms, 2s));
     }
   });

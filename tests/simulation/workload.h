@@ -16,10 +16,12 @@ class Workload {
   // Returns once every request has ended and every write with a token has a known outcome.
   Task<> StopTraffic() { return tasks_.StopTasks(); }
 
+  Task<> DeleteEverything() { return WriteWithRetries(generator_.CreateFullDeletion(), 0); }
+
   std::vector<uint64_t> GetUserIds() const { return generator_.GetUserIds(); }
 
  private:
-  Task<> WriteWithRetries();
+  Task<> WriteWithRetries(pb::WriteRequest request, double abandon_probability);
   Task<> WriteWithoutToken();
   Task<> RepeatAcknowledgedWrite();
   Task<> LookUpUsers(LookupRequest::Mode mode);

@@ -169,6 +169,15 @@ pb::WriteRequest WriteGenerator::DrawInvalidWrite() {
   return request;
 }
 
+pb::WriteRequest WriteGenerator::CreateFullDeletion() const {
+  pb::WriteRequest request;
+  request.set_deleted_user_ids(PackIds(GetUserIds()));
+  for (size_t index = 0; index < next_burst_index_; ++index) {
+    AppendValue(*request.mutable_expired_item_ids(), ConvertIndexToId(index));
+  }
+  return request;
+}
+
 std::vector<uint64_t> WriteGenerator::GetUserIds() const {
   std::vector<uint64_t> ids(scenario_.user_id_count + new_user_count_ + 1);
   for (size_t index = 0; index < ids.size(); ++index) ids[index] = ConvertIndexToId(index);

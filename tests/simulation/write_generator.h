@@ -24,6 +24,8 @@ class WriteGenerator {
   pb::WriteRequest DrawNewUser();
   // Returns a request that is invalid in one row, and would change some lists if its other rows were applied.
   pb::WriteRequest DrawInvalidWrite();
+  // Returns a write that removes every user and item so far.
+  pb::WriteRequest CreateFullDeletion() const;
 
   // Returns the IDs of DrawWrite and DrawNewUser so far, and some that neither has used.
   std::vector<uint64_t> GetUserIds() const;
