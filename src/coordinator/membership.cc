@@ -45,7 +45,7 @@ void Membership::RecordHeartbeat(const pb::HeartbeatRequest& request) {
       !record.is_heard || !IsResponsive(record) || request.is_leaving() || context_.phase == "recover";
   record.is_heard = true;
   record.last_heartbeat = now;
-  record.clock_offset_ms = request.unix_time_ms() - now / 1ms;
+  record.unix_time_ms = request.unix_time_ms();
   record.usage = request.usage();
   record.is_leaving |= request.is_leaving();
   if (record.is_leaving) record.lease_end = {};
@@ -165,16 +165,25 @@ Duration Membership::GetForeignLeaseEnd() const {
 int64_t Membership::GetClusterTimeMs() const {
   constexpr int64_t kToleranceMs = 50;
   const int64_t own_time = context_.runtime.GetUnixTimeMs();
-  std::vector<int64_t> times;
-  for (const auto& [name, record] : records_) {
-    if (record.is_heard) times.push_back(record.clock_offset_ms + context_.GetTime() / 1ms);
-  }
-  if (times.empty()) return own_time;
-  // The lower median: a late cutoff time can be made up for, but an expiry cannot be undone.
-  const auto median = times.begin() + (times.size() - 1) / 2;
-  std::ranges::nth_element(times, median);
-  // The offsets include the heartbeats' delays, so the local clock is the more precise when they agree.
-  return std::abs(own_time - *median) <= kToleranceMs ? own_time : *median;
+  // A node's time is its last reported one plus the report's age, which this process measures to within 10%.
+  const auto estimate_median = [&](int64_t age_percent) {
+    std::vector<int64_t> times;
+    for (const auto& [name, record] : records_) {
+      const Duration age = context_.GetTime() - record.last_heartbeat;
+      if (record.is_heard && age < 100 * context_.config.failure_timeout)
+        times.push_back(record.unix_time_ms + age * age_percent / 100ms);
+    }
+    if (times.empty()) return own_time;
+    // The lower median: a late cutoff time can be made up for, but an expiry cannot be undone.
+    const auto median = times.begin() + (times.size() - 1) / 2;
+    std::ranges::nth_element(times, median);
+    return *median;
+  };
+  // The local clock is the more precise when it agrees with the others.
+  const int64_t earliest_time = estimate_median(90);
+  const bool agrees =
+      own_time >= earliest_time - kToleranceMs && own_time <= estimate_median(110) + kToleranceMs;
+  return agrees ? own_time : earliest_time;
 }
 
 }  // namespace snapknn

@@ -14,7 +14,7 @@ class Membership {
     Duration last_heartbeat{};
     Duration lease_end{};
     Duration quarantine_end{};
-    int64_t clock_offset_ms = 0;  // Its Unix time minus this process's monotonic time.
+    int64_t unix_time_ms = 0;  // In the last heartbeat.
     uint64_t corrupt_segment_count = 0;
     pb::NodeStatus usage;
   };

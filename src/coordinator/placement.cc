@@ -145,6 +145,8 @@ bool AssignShards(pb::Placement& placement) {
       const NodeId old_primary = primary;
       primary_loads.MoveCopy(primary, backup);
       backup_loads.MoveCopy(backup, old_primary);
+    } else if (nodes == std::vector{primary}) {
+      backup = primary;
     } else if (!improve(primary_loads, primary, backup, 0)) {
       improve(backup_loads, backup, primary, backup_start);
     }

@@ -76,10 +76,13 @@ Task<> Recovery::DrainNode(std::string name) {
     pb::Placement placement = context_.GetTopology().GetPlacement();
     placement.mutable_members(static_cast<int>(node))->set_is_draining(true);
     const auto remaining_count = std::ranges::count(placement.members(), false, &pb::Member::is_draining);
-    if (remaining_count < placement.schema().copy_count()) {
+    const uint32_t min_count = std::min(placement.schema().copy_count(), context_.config.node_count);
+    if (remaining_count < min_count) {
       throw Error(ErrorCode::kInvalid, "draining '{}' would leave {} nodes, but data needs {}", name,
-                  remaining_count, placement.schema().copy_count());
+                  remaining_count, min_count);
     }
+    placement.mutable_schema()->set_copy_count(
+        std::min<uint32_t>(placement.schema().copy_count(), remaining_count));
     transaction.PutRow(context_.state.placement, 0, std::move(placement));
     transaction.RunAfterCommit([this] { are_shards_unbalanced_ = true; });
   });

@@ -53,29 +53,42 @@ size_t FindBlock(const ProbeTile& tile, const RowBlocks& rows, size_t first_bloc
         }
       }
 
-      const size_t row = block * kBlockRowCount + first_row;
+      const float* scales = rows.scales + block * kBlockRowCount + first_row;
+      const float* biases = rows.biases + block * kBlockRowCount + first_row;
+      const auto get_value = [&](size_t probe, size_t column) {
+        Floats scale;
+        Floats bias;
+        load(scale, scales + column * kLaneCount);
+        load(bias, biases + column * kLaneCount);
+        return Isa::MultiplyAdd(__builtin_convertvector(sums[probe][column], Floats) * scale,
+                                tile.scales[probe] - Floats{}, bias);
+      };
+      const auto compare = [&](size_t probe, Floats values) {
+        return Isa::CompareAtLeast(values, tile.thresholds[probe] - Floats{});
+      };
+      // The sums fill the registers, so the terms must be read from memory each time instead of being kept.
+      const auto forget_terms = [&] { asm volatile("" : "+r"(scales), "+r"(biases) : : "memory"); };
+      uint64_t passing_lanes = 0;
 #pragma unroll
       for (size_t probe = 0; probe < kTileProbeCount; ++probe) {
-        const auto broadcast = [](float value) { return value - Floats{}; };
-        Floats values[kColumnCount];
-        Floats maximum;
+        forget_terms();
+        Floats maximum = get_value(probe, 0);
 #pragma unroll
-        for (size_t column = 0; column < kColumnCount; ++column) {
-          Floats scales;
-          Floats biases;
-          load(scales, rows.scales + row + column * kLaneCount);
-          load(biases, rows.biases + row + column * kLaneCount);
-          values[column] = Isa::MultiplyAdd(__builtin_convertvector(sums[probe][column], Floats) * scales,
-                                            broadcast(tile.scales[probe]), biases);
-          maximum = column == 0 ? values[0] : maximum > values[column] ? maximum : values[column];
+        for (size_t column = 1; column < kColumnCount; ++column) {
+          const Floats values = get_value(probe, column);
+          maximum = maximum > values ? maximum : values;
         }
-        const Floats threshold = broadcast(tile.thresholds[probe]);
-        if (Isa::CompareAtLeast(maximum, threshold) == 0) [[likely]]
-          continue;
-        has_passed = true;
+        passing_lanes |= compare(probe, maximum);
+      }
+      if (passing_lanes == 0) [[likely]]
+        continue;
+      has_passed = true;
+#pragma unroll
+      for (size_t probe = 0; probe < kTileProbeCount; ++probe) {
+        forget_terms();
 #pragma unroll
         for (size_t column = 0; column < kColumnCount; ++column) {
-          masks[probe] |= Isa::CompareAtLeast(values[column], threshold) << (first_row + column * kLaneCount);
+          masks[probe] |= compare(probe, get_value(probe, column)) << (first_row + column * kLaneCount);
         }
       }
     }
