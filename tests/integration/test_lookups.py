@@ -82,9 +82,10 @@ def test_malformed_lookup_is_invalid(client, command, numbers):
 
 
 def test_user_count_limit(client):
-    assert len(client.get_lists(range(10_000)).entries) == 10_000
+    """COUNT 1 keeps the largest possible reply below its own limit."""
+    assert len(client.get_lists(range(10_000), count=1).entries) == 10_000
     with expect_error("INVALID", 10_001, 10_000):
-        client.get_lists(range(10_001))
+        client.get_lists(range(10_001), count=1)
 
 
 def test_reply_size_limit(checked, client):

@@ -166,12 +166,8 @@ def test_backlog_drains_without_a_snapshot(cluster):
     checked = CheckedCluster(cluster)
     RandomWriter(checked).insert_rows(user_count=1000, item_count=20_000)
     client = cluster.connect()
-
-    def is_drained():
-        status = client.get_status()
-        return status["backlog_bytes"] == status["pending_search_count"] == 0
-
-    wait_until(is_drained, "the backlog is empty")
+    wait_until(lambda: client.get_status()["backlog_bytes"] == 0, "the backlog is empty")
+    assert client.get_status()["pending_search_count"] == 1000  # The searches wait for a cutoff.
     checked.check_lists()  # Snapshot 0 shows none of the processed writes.
     checked.check_snapshot()
 
