@@ -9,6 +9,8 @@ JOBS ?= $(shell nproc)
 TEST_JOBS ?= $(shell echo $$(( $(JOBS) < 8 ? 2 : $(JOBS) / 4 )))
 # Debian's interpreter, which sees Debian's Python packages.
 PYTHON := /usr/bin/python3
+FIRST_SEED ?= 0
+SEED_COUNT ?= 10000
 RUFF ?= build/conda/bin/ruff
 
 list_files = $(wildcard $(shell git ls-files --cached --others --exclude-standard $(1)))
@@ -16,7 +18,7 @@ CXX_FILES = $(call list_files,'*.cc' '*.h')
 TYPED_PYTHON_FILES = $(call list_files,'*.py' ':!:tests/*' ':!:*/tests/*')
 SHELL_FILES = $(shell git grep --untracked -lE '^.!/bin/(ba)?sh')
 
-.PHONY: help dependencies build demo package test test-clients sanitize fuzz lint format clean
+.PHONY: help dependencies build demo package test test-clients simulate sanitize fuzz lint format clean
 .PHONY: build-tools sanitizer-tools lint-tools
 
 help: ## List the targets
@@ -57,6 +59,10 @@ test-clients: dependencies build ## Test with current redis-py, pyarrow and Node
 	@tools/install-conda-tools
 	npm ci --prefix examples/node --no-audit --no-fund
 	build/conda/bin/python -m pytest clients/python tests/tools/test_{deployment,examples,python_client}.py
+
+simulate: build ## Run the simulation for SEED_COUNT seeds from FIRST_SEED
+	cmake --build build/release --parallel $(JOBS) --target simulate
+	build/release/simulate --seed $(FIRST_SEED) --count $(SEED_COUNT) --jobs $(JOBS)
 
 sanitize: build/asan/build.ninja build/tsan/build.ninja ## Run the C++ tests under the sanitizers
 	for preset in asan tsan; do \
