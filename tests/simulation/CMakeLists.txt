@@ -3,3 +3,8 @@ target_include_directories(snapknn_simulation PUBLIC ${PROJECT_SOURCE_DIR}/tests
 
 add_executable(simulate main.cc)
 target_link_libraries(simulate PRIVATE snapknn_simulation CLI11::CLI11)
+
+add_test(NAME simulation_seeds COMMAND simulate --count 300 --required-probes
+                                       ${CMAKE_CURRENT_SOURCE_DIR}/required_probes.txt)
+# Each process has its own addresses and hash seeds.
+add_test(NAME simulation_replay COMMAND sh -c "test \"$($0 --count 12)\" = \"$($0 --count 12)\"" $<TARGET_FILE:simulate>)
