@@ -26,7 +26,10 @@ Task<> Coordinator::DriveEpochs() {
 Task<> Coordinator::DriveRounds() {
   while (true) {
     if (steps_.HasEpochEnded()) throw Error(ErrorCode::kTryAgain, "a node has failed");
-    if (replanner_.IsPlanDue()) {
+    // A round replaces log segments by deltas, which must be as durable.
+    const uint32_t copy_count = context_.GetTopology().GetPlacement().schema().copy_count();
+    const bool can_store = context_.GetTopology().GetLiveNodes().size() >= copy_count;
+    if (can_store && replanner_.IsPlanDue()) {
       context_.SetPhase("replan", "a sample of the data");
       SpawnWork([this, sample = co_await replanner_.TakeSample()]() mutable {
         return replanner_.ComputePlan(std::move(sample));
@@ -34,7 +37,8 @@ Task<> Coordinator::DriveRounds() {
     }
     // At most one round runs between two placements, so that neither starves the other.
     const bool awaits_plan = replanner_.IsBusy() && IsBulkLoad(context_.state, context_.state.head.totals());
-    const Duration round_time = awaits_plan ? Duration::max() : GetNextRoundTime();
+    const bool awaits_nodes = !can_store && sequencer_.GetBacklog().entry_count > 0;
+    const Duration round_time = awaits_plan || awaits_nodes ? Duration::max() : GetNextRoundTime();
     const bool runs_round = round_time <= context_.GetTime();
     if (runs_round) {
       last_round_time_ = context_.GetTime();
@@ -50,7 +54,11 @@ Task<> Coordinator::DriveRounds() {
     if (trims) co_await TrimMetadata();
     if (recovery_.IsPlacementOutdated() && !steps_.HasEpochEnded()) co_return;
     if (trims) continue;
-    replanner_.IsBusy() ? context_.SetPhase("replan", "the planner") : context_.SetPhase("idle");
+    if (awaits_nodes) {
+      context_.SetPhase("recover", fmt::format("{} live nodes, to store the next round", copy_count));
+    } else {
+      replanner_.IsBusy() ? context_.SetPhase("replan", "the planner") : context_.SetPhase("idle");
+    }
     co_await context_.changed.Wait(std::min<Duration>(round_time - context_.GetTime(), 1s));
   }
 }

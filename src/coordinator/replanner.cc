@@ -149,9 +149,8 @@ Task<> Replanner::ComputePlan(Sample sample) {
   }
   Result<pb::StoredSegment> stored = pb::StoredSegment();
   if (group_sizes.size() > 1) {
-    stored = co_await CatchError(
-        context_.segment_client.WriteSegment(context_.state.head.segment_epoch(), std::move(sections),
-                                             Durability::kLiveNodes, context_.stop.get_token()));
+    stored = co_await CatchError(context_.segment_client.WriteSegment(
+        context_.state.head.segment_epoch(), std::move(sections), context_.stop.get_token()));
   }
   if (stored.IsOk()) {
     spdlog::info("planned {} regions on {} nodes for {} items and {} balls", group_sizes.size(),

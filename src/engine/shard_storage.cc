@@ -29,8 +29,8 @@ Task<> StoreBundles(Runtime& runtime, SegmentClient& segments, std::vector<Delta
     reply.add_deltas()->mutable_shards()->Assign(bundle.shards.begin(), bundle.shards.end());
   }
   const auto store_bundle = [&](size_t index) -> Task<> {
-    pb::StoredSegment stored = co_await segments.WriteSegment(
-        segment_epoch, std::move(bundles[index].sections), Durability::kLiveNodes, stop);
+    pb::StoredSegment stored =
+        co_await segments.WriteSegment(segment_epoch, std::move(bundles[index].sections), stop);
     pb::Counters counters;
     counters.set_delta_bytes(stored.segment().size());
     counters.mutable_record()->set_item_delivery_count(bundles[index].new_item_count *

@@ -86,8 +86,7 @@ Task<pb::StoredSegment> WriteBatcher::StoreBatch(std::string batch) {
   }
   std::vector<Section> sections(1);
   sections[0].contents = std::move(batch);
-  co_return co_await segments_.WriteSegment(engine_.GetPublication().segment_epoch(), std::move(sections),
-                                            Durability::kFull);
+  co_return co_await segments_.WriteSegment(engine_.GetPublication().segment_epoch(), std::move(sections));
 }
 
 Task<pb::CommitWritesReply> WriteBatcher::CommitBatch(pb::CommitWritesRequest commit) {

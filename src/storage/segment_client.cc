@@ -77,7 +77,7 @@ Task<> SegmentClient::WriteCopy(std::string address, SharedBytes bytes, std::sto
 }
 
 Task<pb::StoredSegment> SegmentClient::WriteSegment(uint64_t segment_epoch, std::vector<Section> sections,
-                                                    Durability durability, std::stop_token stop) {
+                                                    std::stop_token stop) {
   if (!topology_) throw Error(ErrorCode::kBusy, "this node has not joined the cluster yet");
   const SegmentId id{segment_epoch, runtime_.GetRandom()};
   SharedBytes bytes;
@@ -86,8 +86,7 @@ Task<pb::StoredSegment> SegmentClient::WriteSegment(uint64_t segment_epoch, std:
 
   const std::shared_ptr<const Topology> topology = topology_;
   std::vector<NodeId> candidates = ListCandidates();
-  size_t copy_count = topology->GetPlacement().schema().copy_count();
-  if (durability == Durability::kLiveNodes) copy_count = std::min(copy_count, candidates.size());
+  const size_t copy_count = topology->GetPlacement().schema().copy_count();
   const auto progress = std::make_shared<WriteProgress>(WriteProgress{Signal(runtime_)});
   const auto start_copy = [&] {
     const NodeId node = TakeCandidate(*topology, *progress, candidates);

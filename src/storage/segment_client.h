@@ -6,11 +6,6 @@
 
 namespace snapknn {
 
-enum class Durability : uint8_t {
-  kFull,       // The schema's copy count.
-  kLiveNodes,  // Fewer copies if fewer nodes are live; repair adds the others later.
-};
-
 // Methods run on the event loop. Serves kCopySegment.
 class SegmentClient {
  public:
@@ -21,7 +16,7 @@ class SegmentClient {
   // Returns once enough nodes, in distinct failure domains where possible, have synced the segment.
   // Throws Error(kBusy) if too few do.
   Task<pb::StoredSegment> WriteSegment(uint64_t segment_epoch, std::vector<Section> sections,
-                                       Durability durability, std::stop_token stop = {});
+                                       std::stop_token stop = {});
 
   uint32_t CountRemoteCopies(const pb::StoredSegment& stored) const;
 

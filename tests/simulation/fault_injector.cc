@@ -231,6 +231,11 @@ Task<> FaultInjector::DrainNode(size_t machine) {
     co_await SleepFor(cluster_.GetClient(), 500ms);
     const std::optional<pb::ClusterStatus> status = co_await client_.GetStatus(cluster_.DrawMachine());
     if (status && !is_listed(*status)) break;
+    // A drained name joins again if it returns with an empty disk, as a replacement machine does.
+    const auto has_rejoined = [&](const pb::NodeStatus& node) {
+      return node.name() == GetNodeName(machine) && node.state() == "live";
+    };
+    if (status && std::ranges::any_of(status->nodes(), has_rejoined)) is_accepted = false;
   }
   spdlog::info("retiring {}", GetNodeName(machine));
   CountProbe("fault.node_retired");
