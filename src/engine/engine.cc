@@ -85,6 +85,12 @@ Task<pb::StepReply> Engine::RunStep(pb::StepRequest request) {
     throw Error(ErrorCode::kTryAgain, "the step has epoch {}, but {} is in epoch {}", request.epoch(),
                 node_name_, epoch_);
   }
+  // A node that was left out of the next epoch learns of its rounds only from heartbeats.
+  if (!request.has_configure() && request.publication().round() != publication_.round()) {
+    CountProbe("step_after_later_round");
+    throw Error(ErrorCode::kTryAgain, "the step follows round {}, but round {} is committed",
+                request.publication().round().number(), publication_.round().number());
+  }
   is_step_running_ = true;
   Result<pb::StepReply> result = co_await CatchError(
       request.has_configure() ? Configure(request.configure(), stop) : RunComputeStep(request, stop));
