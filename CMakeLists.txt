@@ -14,6 +14,7 @@ add_compile_options(-Wno-deprecated-declarations)
 add_link_options(-fuse-ld=mold)
 if(SNAPKNN_SANITIZERS)
   add_compile_options(-O1 -fsanitize=${SNAPKNN_SANITIZERS} -fno-sanitize-recover=all -fno-omit-frame-pointer)
+  add_compile_options(-Wno-pass-failed)  # Instrumented loops cannot be vectorized.
   add_link_options(-fsanitize=${SNAPKNN_SANITIZERS})
 endif()
 

@@ -225,9 +225,9 @@ Task<> FaultInjector::DrainNode(size_t machine) {
   is_draining_ = true;
   pb::AdminRequest request;
   request.set_drain_node(GetNodeName(machine));
-  // The request is repeated because a drained node that restarts with an empty disk joins as a new one.
-  for (int attempt = 0;; ++attempt) {
-    if (attempt % 8 == 0) co_await client_.RunAdminAction(cluster_.DrawMachine(), request);
+  bool is_accepted = false;
+  while (true) {
+    if (!is_accepted) is_accepted = co_await client_.RunAdminAction(cluster_.DrawMachine(), request);
     co_await SleepFor(cluster_.GetClient(), 500ms);
     const std::optional<pb::ClusterStatus> status = co_await client_.GetStatus(cluster_.DrawMachine());
     if (status && !is_listed(*status)) break;
