@@ -19,12 +19,12 @@ equal. A ball is wide if it crosses more than half of the regions. The wide grou
 | Sparse users | Placement | Item copies | Ball copies | Most balls on a node | Pairs, millions | Most pairs on a node, millions | Traffic, 0.15 users per item | Traffic, inserts only |
 |---|---|---|---|---|---|---|---|---|
 | None | Resident copies | 2.4 | 2.3 | 443 | 6.6 | 0.05 | 2.7 | 2.4 |
-| 5% | Resident copies | 2.0 | 16.5 | 1853 | 39.3 | 0.15 | 4.5 | 2.0 |
+| 5% | Resident copies | 2.0 | 16.5 | 1853 | 35.2 | 0.14 | 4.5 | 2.0 |
 | 5% | Wide group of 2 | 4.4 | 2.2 | 744 | 35.4 | 14.88 | 4.7 | 4.4 |
 | 5% | Wide group of 8 | 10.3 | 2.2 | 427 | 35.6 | 3.92 | 10.6 | 10.3 |
 | 5% | Wide group of 32 | 34.2 | 2.2 | 533 | 35.4 | 1.18 | 34.5 | 34.2 |
 | 5% | Wide group of 128 | 130.0 | 2.2 | 770 | 35.8 | 0.38 | 130.3 | 130.0 |
-| 10% | Resident copies | 3.7 | 16.6 | 1643 | 72.5 | 0.21 | 6.2 | 3.7 |
+| 10% | Resident copies | 3.7 | 16.6 | 1643 | 68.4 | 0.20 | 6.2 | 3.7 |
 | 10% | Wide group of 2 | 4.4 | 2.1 | 1501 | 65.7 | 30.02 | 4.7 | 4.4 |
 | 10% | Wide group of 8 | 10.3 | 2.1 | 407 | 65.7 | 8.14 | 10.6 | 10.3 |
 | 10% | Wide group of 32 | 34.2 | 2.1 | 501 | 65.7 | 2.30 | 34.5 | 34.2 |
@@ -38,7 +38,7 @@ copies. Searches are left out; they go to the regions' items in both designs.
 Resident copies. A wide ball meets every item in either design, so the pairs are about equal, and the wide
 balls have nine tenths of them. Resident copies spread these over all 500 nodes. A wide group does them on W
 nodes, or else costs W more copies of each item: no W is good at both. Its one cheap size, 2, saves a quarter of
-the traffic at the steady ratio, and has a node with 140 times the pairs. It also needs a second routing path
+the traffic at the steady ratio, and has a node with 150 times the pairs. It also needs a second routing path
 and a rule for balls that change width.
 
 The price is memory. With 10% sparse users there are 7 times as many copies, about as many as isotropic data has
