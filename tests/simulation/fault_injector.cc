@@ -28,6 +28,16 @@ void FaultInjector::StartFaults() {
   tasks_.StartPeriodicTask(2s, [this] { return TrackRepairs(); });
 }
 
+void FaultInjector::StartLastingFault() {
+  is_fault_lasting_ = true;
+  tasks_.StartTask([this]() -> Task<> {
+    co_await InjectFault(
+        random_.DrawOneOf({Fault::kKill, Fault::kPause, Fault::kPartition, Fault::kOneWayPartition,
+                           Fault::kCutLinks, Fault::kFullDisk, Fault::kMetadataOutage}));
+    is_fault_lasting_ = false;
+  });
+}
+
 bool FaultInjector::IsHealthy(const pb::ClusterStatus& status) const {
   return status.under_replicated_segment_count() == 0 &&
          std::cmp_equal(status.nodes_size(), cluster_.GetMachines().size()) &&
@@ -36,6 +46,7 @@ bool FaultInjector::IsHealthy(const pb::ClusterStatus& status) const {
 }
 
 Task<> FaultInjector::WaitFaultDuration() {
+  if (is_fault_lasting_) return tasks_.SleepUnlessStopping(kNoTimeout);
   const Duration timeout = scenario_.config.failure_timeout;
   return tasks_.SleepUnlessStopping(random_.DrawBool() ? random_.DrawDuration(1ms, timeout)
                                                        : random_.DrawDuration(timeout / 2, 4 * timeout));
@@ -119,7 +130,8 @@ Task<> FaultInjector::InjectFault(Fault fault) {
       machine.wall_clock_error_ms = random_.DrawOneOf({-1, 1}) * (random_.DrawDuration(1s, 24h * 365) / 1ms);
       break;
     case Fault::kMetadataOutage: {
-      int& count = is_first_variant ? metadata.outage_count : metadata.cut_counts[target];
+      int& count =
+          is_first_variant && !is_fault_lasting_ ? metadata.outage_count : metadata.cut_counts[target];
       ++count;
       co_await WaitFaultDuration();
       --count;
@@ -184,7 +196,7 @@ Task<> FaultInjector::CutPowerEverywhere() {
 
 Task<> FaultInjector::CutLinks(Fault fault, size_t target) {
   std::set<size_t> side = {target};
-  const double side_probability = random_.DrawOneOf({0.0, 0.3});
+  const double side_probability = is_fault_lasting_ ? 0 : random_.DrawOneOf({0.0, 0.3});
   for (const size_t machine : cluster_.GetMachines()) {
     if (random_.DrawBool(side_probability)) side.insert(machine);
   }

@@ -11,6 +11,8 @@ class FaultInjector {
   FaultInjector(Cluster& cluster, Client& client);
 
   void StartFaults();
+  // Starts one fault of one machine that lasts until HealFaults.
+  void StartLastingFault();
   // Undoes every fault. Returns once all machines run and the drained ones are retired.
   Task<> HealFaults() { return tasks_.StopTasks(); }
 
@@ -47,6 +49,7 @@ class FaultInjector {
   std::map<size_t, Disk::Image> old_images_;
   std::optional<size_t> wrong_clock_machine_;
   bool is_draining_ = false;
+  bool is_fault_lasting_ = false;
 };
 
 }  // namespace snapknn::simulation

@@ -34,10 +34,9 @@ Task<> Script::RunPhases() {
   co_await faults_.HealFaults();
   BeginPhase("completing the pending requests");
   co_await workload_.StopTraffic();
-  BeginPhase("repairing and draining the backlog");
-  co_await WaitForStatus([&](const pb::ClusterStatus& status) {
-    return faults_.IsHealthy(status) && status.backlog_bytes() == 0;
-  });
+  co_await WaitUntilRepaired();
+  // Writes need three live nodes.
+  if (cluster_.GetMachines().size() > 3 && random_.DrawBool(0.3)) co_await SurviveLastingFault();
   BeginPhase("reading a whole snapshot");
   co_await ReadWholeSnapshot();
   co_await CheckStorageBounds();
@@ -88,6 +87,30 @@ Task<uint64_t> Script::PublishSnapshot() {
     co_return (record = co_await client_.TakeSnapshot(machine)).has_value();
   });
   co_return record->snapshot();
+}
+
+Task<> Script::WaitUntilRepaired() {
+  BeginPhase("repairing and draining the backlog");
+  co_await WaitForStatus([&](const pb::ClusterStatus& status) {
+    return faults_.IsHealthy(status) && status.backlog_bytes() == 0;
+  });
+}
+
+// Writes, snapshots and lookups must resume although the fault is never healed.
+Task<> Script::SurviveLastingFault() {
+  // Each call to a paused node costs the client a timeout.
+  BeginPhase("progress under a lasting fault", 120s);
+  workload_.StartTraffic(true);
+  co_await SleepFor(cluster_.GetClient(), random_.DrawDuration(100ms, 2s));
+  faults_.StartLastingFault();
+  co_await SleepFor(cluster_.GetClient(), 2 * scenario_.config.failure_timeout);
+  co_await workload_.StopTraffic();
+  co_await PublishSnapshot();
+  const LookupRequest request{.user_ids = workload_.GetUserIds()};
+  co_await RetryUntil([&](size_t machine) { return client_.SendLookup(machine, request); });
+  CountProbe("client.progress_under_lasting_fault");
+  co_await faults_.HealFaults();
+  co_await WaitUntilRepaired();
 }
 
 Task<> Script::ReadWholeSnapshot() {

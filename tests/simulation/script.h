@@ -21,6 +21,8 @@ class Script {
   Task<> RetryUntil(std::function<Task<bool>(size_t machine)> attempt);
   Task<> WaitForStatus(std::function<bool(const pb::ClusterStatus&)> predicate);
   Task<uint64_t> PublishSnapshot();
+  Task<> WaitUntilRepaired();
+  Task<> SurviveLastingFault();
   Task<> ReadWholeSnapshot();
   Task<> CheckStorageBounds();
   Task<> ReadAllRecords();
