@@ -11,10 +11,12 @@
 #include "base/system_runtime.h"
 #include "cli/config_flags.h"
 #include "cli/server_flags.h"
+#include "kernel/filter.h"
 #include "metadata/etcd_store.h"
 #include "net/tcp_transport.h"
 #include "net/tls.h"
 #include "node/node.h"
+#include "server/http_server.h"
 #include "server/resp_connection.h"
 
 namespace snapknn {
@@ -74,6 +76,7 @@ NodeOptions CreateNodeOptions(const NodeFlags& flags) {
 void RunNode(const NodeFlags& flags) {
   ValidateConfig(flags.config);
   CheckListeners(flags);
+  spdlog::info("using the {} kernel", GetDefaultFilterKernel().name);
   std::signal(SIGPIPE, SIG_IGN);
   rlimit file_limit{};
   getrlimit(RLIMIT_NOFILE, &file_limit);
@@ -104,6 +107,9 @@ void RunNode(const NodeFlags& flags) {
   const Listener resp_listener(context.get_executor(), flags.client_address, [&](TcpSocket socket) {
     RespConnection::AcceptClient(front_end, std::move(socket));
   });
+
+  const Listener http_listener(context.get_executor(), flags.http_address,
+                               [&](TcpSocket socket) { AcceptHttpClient(front_end, std::move(socket)); });
 
   boost::asio::signal_set signals(context, SIGTERM, SIGINT);
   signals.async_wait([&](boost::system::error_code, int) {

@@ -1,0 +1,145 @@
+#include "server/http_server.h"
+
+#include <absl/strings/escaping.h>
+
+#include <boost/asio/use_awaitable.hpp>
+#include <boost/beast/core.hpp>
+#include <boost/beast/http.hpp>
+#include <boost/beast/ssl.hpp>
+
+#include "net/address.h"
+#include "server/command_arguments.h"
+#include "server/http_routes.h"
+
+namespace snapknn {
+namespace {
+
+namespace beast = boost::beast;
+namespace http = beast::http;
+using boost::asio::use_awaitable;
+
+constexpr std::chrono::seconds kTransferTimeout = 120s;
+
+Role FindRole(const Credentials& credentials, std::string_view authorization) {
+  const std::string_view scheme = authorization.substr(0, authorization.find(' '));
+  const std::string value(authorization.substr(std::min(scheme.size() + 1, authorization.size())));
+  if (IsKeyword(scheme, "BEARER")) return credentials.FindRole(value);
+  std::string pair;
+  if (!IsKeyword(scheme, "BASIC") || !absl::Base64Unescape(value, &pair))
+    return credentials.GetAnonymousRole();
+  return credentials.FindRole(pair.substr(pair.find(':') + 1));
+}
+
+bool NamesLoopbackHost(std::string_view host) {
+  return host.starts_with('[') ? IsLoopbackHost(host.substr(1, host.find(']') - 1))
+                               : IsLoopbackHost(host.substr(0, host.find(':')));
+}
+
+// Returns the reply for a request that must not run, judging by its header alone.
+std::optional<HttpReply> CheckHeader(const FrontEnd& front_end, const http::request_header<>& header,
+                                     const HttpRoute* route, bool is_loopback) {
+  if (front_end.connection_count > kMaxClientConnections) {
+    return CreateErrorReply(
+        429, "BUSY", fmt::format("the node has {} connections, which is the limit", kMaxClientConnections));
+  }
+  // A web page can point its own host name at this machine, and would then count as the same origin.
+  if (is_loopback && !front_end.credentials.IsRequired() && !NamesLoopbackHost(header[http::field::host])) {
+    return CreateErrorReply(403, "NOPERM",
+                            "without credentials, the Host header must name a loopback address");
+  }
+  if (route == nullptr) return CreateErrorReply(404, "INVALID", "no such method and path; see /openapi.json");
+  const Role role = FindRole(front_end.credentials, header[http::field::authorization]);
+  if (role == Role::kNone && route->role != Role::kNone)
+    return CreateErrorReply(401, "NOAUTH", "a valid password is required");
+  if (role < route->role) {
+    return CreateErrorReply(403, "NOPERM",
+                            fmt::format("this needs the role {}, but the password has {}",
+                                        GetRoleName(route->role), GetRoleName(role)));
+  }
+  // Browsers send this type to another origin only with the server's consent.
+  if (header.method() == http::verb::post &&
+      !IsKeyword(header[http::field::content_type].substr(0, 16), "APPLICATION/JSON")) {
+    return CreateErrorReply(415, "INVALID", "Content-Type must be application/json");
+  }
+  return std::nullopt;
+}
+
+http::response<http::string_body> CreateResponse(HttpReply reply, bool keeps_alive) {
+  http::response<http::string_body> response(static_cast<http::status>(reply.status), 11,
+                                             std::move(reply.body));
+  response.set(http::field::content_type, reply.content_type);
+  response.set(http::field::cache_control, "no-store");
+  response.set("X-Content-Type-Options", "nosniff");
+  if (reply.status == 429 || reply.status == 503) response.set(http::field::retry_after, "1");
+  if (reply.status == 401) response.set(http::field::www_authenticate, "Basic realm=\"snapknn\"");
+  response.keep_alive(keeps_alive);
+  response.prepare_payload();
+  return response;
+}
+
+template <typename Stream>
+Task<> ServeRequests(FrontEnd& front_end, Stream& stream) {
+  beast::tcp_stream& tcp = beast::get_lowest_layer(stream);
+  const bool is_loopback = tcp.socket().local_endpoint().address().is_loopback();
+  beast::flat_buffer buffer;
+  for (bool keeps_alive = true; keeps_alive;) {
+    http::request_parser<http::string_body> parser;
+    parser.body_limit(UINT64_MAX);
+    tcp.expires_after(kTransferTimeout);
+    co_await http::async_read_header(stream, buffer, parser, use_awaitable);
+    auto& request = parser.get();
+    const std::string path(request.target().substr(0, request.target().find('?')));
+    const HttpRoute* route = FindHttpRoute(request.method_string(), path);
+    std::optional<HttpReply> reply = CheckHeader(front_end, request, route, is_loopback);
+    const uint64_t max_bytes = request.method() == http::verb::post ? kMaxRequestBytes : 0;
+    if (!reply && parser.content_length().value_or(0) > max_bytes) {
+      reply = CreateErrorReply(
+          413, "INVALID",
+          fmt::format("the body has {} bytes, but the limit is {}", *parser.content_length(), max_bytes));
+    }
+    if (!reply) {
+      if (IsKeyword(request[http::field::expect], "100-CONTINUE")) {
+        co_await http::async_write(stream, http::response<http::empty_body>(http::status::continue_, 11),
+                                   use_awaitable);
+      }
+      parser.body_limit(max_bytes);
+      co_await http::async_read(stream, buffer, parser, use_awaitable);
+      reply = co_await RunHttpRoute(front_end, *route, path, std::move(request.body()));
+    }
+    keeps_alive =
+        parser.is_done() && request.keep_alive() && front_end.connection_count <= kMaxClientConnections;
+    tcp.expires_after(kTransferTimeout);
+    co_await http::async_write(stream, CreateResponse(*std::move(reply), keeps_alive), use_awaitable);
+  }
+  // Closing with unread input would reset the connection and lose the reply.
+  tcp.socket().shutdown(TcpSocket::shutdown_send);
+  tcp.expires_after(2s);
+  while (true) co_await tcp.async_read_some(buffer.prepare(64 << 10), use_awaitable);
+}
+
+Task<> ServeClient(FrontEnd& front_end, beast::tcp_stream& tcp) {
+  tcp.socket().set_option(boost::asio::ip::tcp::no_delay(true));
+  if (front_end.tls == nullptr) co_return co_await ServeRequests(front_end, tcp);
+  beast::ssl_stream<beast::tcp_stream&> stream(tcp, *front_end.tls);
+  tcp.expires_after(10s);
+  co_await stream.async_handshake(boost::asio::ssl::stream_base::server, use_awaitable);
+  co_await ServeRequests(front_end, stream);
+}
+
+}  // namespace
+
+void AcceptHttpClient(FrontEnd& front_end, TcpSocket socket) {
+  if (front_end.connection_count >= 2 * kMaxClientConnections) return;
+  SpawnTask(front_end.runtime,
+            [&front_end, tcp = std::make_shared<beast::tcp_stream>(std::move(socket))]() -> Task<> {
+              ++front_end.connection_count;
+              try {
+                co_await ServeClient(front_end, *tcp);
+              } catch (const boost::system::system_error&) {
+                tcp->close();  // The client has left, timed out or sent something other than HTTP.
+              }
+              --front_end.connection_count;
+            });
+}
+
+}  // namespace snapknn

@@ -1,0 +1,14 @@
+// Turns the bodies of HTTP requests into requests. Every function throws Error(kInvalid).
+#pragma once
+
+#include <string_view>
+
+#include "node/service.h"
+
+namespace snapknn {
+
+pb::WriteRequest ParseJsonWrite(std::string_view body, const ClusterConfig& config);
+LookupRequest ParseJsonLookup(std::string_view body, uint32_t k);
+pb::SnapshotRequest ParseJsonSnapshot(std::string_view body);
+
+}  // namespace snapknn

@@ -1,0 +1,11 @@
+// The Prometheus metrics of a node. docs/monitoring.md lists them.
+#pragma once
+
+#include "server/front_end.h"
+
+namespace snapknn {
+
+// `status` is null if the coordinator does not answer; only the node's own metrics remain.
+std::string FormatMetrics(const FrontEnd& front_end, const pb::ClusterStatus* status);
+
+}  // namespace snapknn
