@@ -16,4 +16,6 @@ function(add_fuzzer name library)
 endfunction()
 
 add_fuzzer(file snapknn_formats)
+add_fuzzer(frame snapknn_net)
+add_fuzzer(resp snapknn_server)
 add_fuzzer(segment snapknn_storage)
