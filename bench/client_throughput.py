@@ -138,11 +138,10 @@ def compare_writes(vectors: Vectors, repeat_count: int, directory: Path) -> None
 def compare_lookups(client: snapknn.Client, user_count: int, repeat_count: int) -> None:
     user_ids = np.arange(user_count)
     snapshot = b"%d" % client.get_snapshot_record().snapshot
-    command = encode_command(
-        b"KNN.GET", b"MINSNAPSHOT", snapshot, b"USERS", *(b"%d" % user_id for user_id in user_ids)
-    )
-    reply_size = len(b"*2\r\n:%s\r\n*%d\r\n" % (snapshot, user_count)) + user_count * (
-        len(b"$400\r\n\r\n") + 8 * K
+    options = (b"MINSNAPSHOT", snapshot, b"FORMAT", b"PACKED", b"USERS")
+    command = encode_command(b"KNN.GET", *options, *(b"%d" % user_id for user_id in user_ids))
+    reply_size = len(
+        b"*2\r\n:%s\r\n" % snapshot + encode_command(bytes(user_count), bytes(user_count * 8 * K))
     )
     times = defaultdict(list)
     with open_socket(client.endpoints[0]) as connection:

@@ -116,7 +116,10 @@ LookupRequest ParseLookup(Arguments arguments, uint32_t k, LookupFormat& format)
       format.with_cutoff = true;
     } else if (reader.Accept("FORMAT")) {
       format.is_text = reader.Accept("TEXT");
-      if (!format.is_text && !reader.Accept("BLOB")) reader.RejectNext("TEXT or BLOB after FORMAT");
+      format.is_packed = !format.is_text && reader.Accept("PACKED");
+      if (!format.is_text && !format.is_packed && !reader.Accept("BLOB")) {
+        reader.RejectNext("BLOB, TEXT or PACKED after FORMAT");
+      }
     } else {
       reader.RejectNext("MINSNAPSHOT, SNAPSHOT, COUNT, WITHSCORES, WITHCUTOFF, FORMAT or USERS");
     }

@@ -83,6 +83,11 @@ void RespWriter::WriteArray(std::string_view blob, bool is_text) {
 void RespWriter::WriteLookup(const LookupReply& reply, LookupFormat format) {
   BeginArray(format.with_cutoff ? 3 : 2);
   WriteInteger(static_cast<int64_t>(reply.snapshot));
+  format.is_packed ? WritePackedEntries(reply, format.with_scores) : WriteEntries(reply, format);
+  if (format.with_cutoff) WriteInteger(reply.cutoff_time_ms);
+}
+
+void RespWriter::WriteEntries(const LookupReply& reply, LookupFormat format) {
   BeginArray(reply.entries.size());
   for (const LookupEntry& entry : reply.entries) {
     if (!entry.is_present) {
@@ -93,7 +98,22 @@ void RespWriter::WriteLookup(const LookupReply& reply, LookupFormat format) {
     WriteArray<uint64_t>(entry.ids, format.is_text);
     if (format.with_scores) WriteArray<double>(entry.scores, format.is_text);
   }
-  if (format.with_cutoff) WriteInteger(reply.cutoff_time_ms);
+}
+
+void RespWriter::WritePackedEntries(const LookupReply& reply, bool with_scores) {
+  const auto write_concatenation = [&](std::string LookupEntry::* blob) {
+    int64_t size = 0;
+    for (const LookupEntry& entry : reply.entries) size += std::ssize(entry.*blob);
+    WriteHeader('$', size);
+    for (const LookupEntry& entry : reply.entries) output_ += entry.*blob;
+    output_ += "\r\n";
+  };
+  std::string presence;
+  for (const LookupEntry& entry : reply.entries) presence += static_cast<char>(entry.is_present);
+  BeginArray(with_scores ? 3 : 2);
+  WriteBulk(presence);
+  write_concatenation(&LookupEntry::ids);
+  if (with_scores) write_concatenation(&LookupEntry::scores);
 }
 
 }  // namespace snapknn

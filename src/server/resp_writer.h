@@ -14,6 +14,8 @@ struct LookupFormat {
   bool with_scores = false;
   bool with_cutoff = false;
   bool is_text = false;
+  // In place of the entries: one presence byte per user, then all IDs and all scores, each as one blob.
+  bool is_packed = false;
 };
 
 class RespWriter {
@@ -42,6 +44,8 @@ class RespWriter {
   void WriteHeader(char marker, int64_t value);
   void WriteLine(char marker, std::string_view text);
   void WriteField(const google::protobuf::Message& message, const google::protobuf::FieldDescriptor* field);
+  void WritePackedEntries(const LookupReply& reply, bool with_scores);
+  void WriteEntries(const LookupReply& reply, LookupFormat format);
   template <typename T>
   void WriteArray(std::string_view blob, bool is_text);
 

@@ -107,29 +107,29 @@ def test_error_type_tells_whether_the_write_may_be_applied(nodes, replies, error
 
 
 def test_lookups_go_to_the_owner_and_carry_the_newest_snapshot(nodes):
-    nodes.replies = [[snapshot, [""], 0] for snapshot in (5, 2, 7, 7)]
+    nodes.replies = [[snapshot, ["\1", ""], 0] for snapshot in (5, 2, 7, 7)]
     client = snapknn.Client(nodes.endpoints[0])
     client.get_neighbors(1)
     client.get_neighbors(2, snapshot=2)
     client.get_neighbors(3)
     client.get_neighbors(4, require_newest=True)
-    assert [(index, b" ".join(command)) for index, command in nodes.requests] == [
-        (get_shard_index(1, 2), b"KNN.GET WITHCUTOFF USERS 1"),
-        (get_shard_index(2, 2), b"KNN.GET SNAPSHOT 2 WITHCUTOFF USERS 2"),
-        (get_shard_index(3, 2), b"KNN.GET MINSNAPSHOT 5 WITHCUTOFF USERS 3"),
-        (get_shard_index(4, 2), b"KNN.GET WITHCUTOFF USERS 4"),
+    assert [(index, b" ".join(command[:-5]), int(command[-1])) for index, command in nodes.requests] == [
+        (get_shard_index(1, 2), b"KNN.GET", 1),
+        (get_shard_index(2, 2), b"KNN.GET SNAPSHOT 2", 2),
+        (get_shard_index(3, 2), b"KNN.GET MINSNAPSHOT 5", 3),
+        (get_shard_index(4, 2), b"KNN.GET", 4),
     ]
     assert client.min_snapshot == 7
 
 
 def test_large_lookup_is_pinned_to_its_first_snapshot(nodes):
-    nodes.replies = [[5, ["12345678"] * 4000, 0], [5, ["12345678"], 0]]
+    nodes.replies = [[5, ["\1" * count, "12345678" * count], 0] for count in (4000, 1)]
     assert snapknn.Client(nodes.endpoints).get_neighbor_batch(range(4001)).item_ids.shape == (4001, 1)
     assert nodes.requests[1][1][1:3] == [b"SNAPSHOT", b"5"]
 
 
 def test_client_without_routing_uses_only_its_endpoints(nodes):
-    nodes.replies = [Exception("TRYAGAIN x"), [1, [""], 0]]
+    nodes.replies = [Exception("TRYAGAIN x"), [1, ["\1", ""], 0]]
     client = snapknn.Client(nodes.endpoints[1], use_routing=False)
     for user_id in range(10):
         client.get_neighbors(user_id)

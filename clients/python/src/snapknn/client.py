@@ -204,7 +204,7 @@ class Client:
         """
         user_ids = [arrays.convert_id(user_id, "user_id")]
         reply = self._send_lookup(user_ids, count, with_scores, snapshot, require_newest)
-        return results.parse_neighbors(reply, with_scores)
+        return results.parse_neighbors(reply)
 
     def get_neighbor_batch(
         self,
@@ -222,16 +222,14 @@ class Client:
         ids = arrays.convert_ids(user_ids, "user_ids")
         if len(ids) == 0:
             record = self.get_snapshot_record(snapshot)
-            return results.parse_neighbor_batch(
-                [record.snapshot, [], record.cutoff_time_ms], ids, with_scores
-            )
-        entries = []
+            blobs = [b""] * (3 if with_scores else 2)
+            return results.parse_neighbor_batch([[record.snapshot, blobs, record.cutoff_time_ms]], ids)
+        replies = []
         for start in range(0, len(ids), _LOOKUP_USER_COUNT):
             chunk = ids[start : start + _LOOKUP_USER_COUNT].tolist()
-            reply = self._send_lookup(chunk, count, with_scores, snapshot, require_newest)
-            snapshot = reply[0]
-            entries += reply[1]
-        return results.parse_neighbor_batch([snapshot, entries, reply[2]], ids, with_scores)
+            replies.append(self._send_lookup(chunk, count, with_scores, snapshot, require_newest))
+            snapshot = replies[0][0]
+        return results.parse_neighbor_batch(replies, ids)
 
     # Inspection. It may be ahead of the newest snapshot, and behind the newest write.
 
@@ -302,7 +300,7 @@ class Client:
             command += ["COUNT", int(count)]
         if with_scores:
             command.append("WITHSCORES")
-        command += ["WITHCUTOFF", "USERS", *user_ids]
+        command += ["FORMAT", "PACKED", "WITHCUTOFF", "USERS", user_ids]
         reply: list[Any] = self._dispatcher.run_command(
             command, self._lookup_timeout, self._retry_timeout, user_ids[0]
         )

@@ -10,7 +10,8 @@ import redis
 from snapknn.errors import AccessDeniedError, GoneError, InvalidError, SnapknnError
 from snapknn.routing import split_endpoint
 
-Argument = bytes | memoryview | str | int
+Argument = bytes | memoryview | str | int | list[int]
+"""A list may only be last. Each of its IDs is an argument."""
 
 
 class TransientError(Exception):
@@ -44,7 +45,7 @@ class ConnectionPool:
                 connection = idle.pop()
             except IndexError:
                 connection = self._open_connection(endpoint, timeout)
-            connection.send_command(*command)
+            connection.send_packed_command(_pack_command(connection, command))
             reply = connection.read_response()
         except (redis.ResponseError, redis.AuthenticationError) as error:
             if connection is not None:
@@ -80,6 +81,15 @@ class ConnectionPool:
         connection = (redis.SSLConnection if self._use_tls else redis.Connection)(**options)
         connection.connect()
         return connection
+
+
+def _pack_command(connection: Any, command: Sequence[Argument]) -> Any:
+    if not isinstance(ids := command[-1], list):
+        return connection.pack_command(*command)
+    # With a fixed width, one formatting operation encodes all IDs. redis-py would loop over them.
+    _, arguments = b"".join(connection.pack_command(*command[:-1])).split(b"\r\n", 1)
+    header = b"*%d\r\n" % (len(command) - 1 + len(ids))
+    return [header + arguments + b"$20\r\n%020d\r\n" * len(ids) % tuple(ids)]
 
 
 def _translate_error_reply(error: Exception, endpoint: str) -> Exception:

@@ -69,33 +69,31 @@ def parse_snapshot_record(reply: list[Any]) -> SnapshotRecord:
     return SnapshotRecord(**values, statistics=record)
 
 
-def parse_neighbors(reply: list[Any], with_scores: bool) -> Neighbors:
-    snapshot, (entry,), cutoff_time_ms = reply
-    ids, scores = (entry or (b"", b"")) if with_scores else (entry or b"", None)
+def parse_neighbors(reply: list[Any]) -> Neighbors:
+    """Converts the reply to KNN.GET FORMAT PACKED WITHCUTOFF for one user."""
+    snapshot, (presence, ids, *scores), cutoff_time_ms = reply
     return Neighbors(
         snapshot,
         int(cutoff_time_ms),
-        entry is not None,
+        bool(presence[0]),
         np.frombuffer(ids, "<u8"),
-        None if scores is None else np.frombuffer(scores, "<f8"),
+        np.frombuffer(scores[0], "<f8") if scores else None,
     )
 
 
-def parse_neighbor_batch(reply: list[Any], user_ids: Ids, with_scores: bool) -> NeighborBatch:
-    snapshot, entries, cutoff_time_ms = reply
-    is_present = np.array([entry is not None for entry in entries], bool)
-    lists = [entry for entry in entries if entry is not None]
-
-    def stack_blobs(blobs: list[bytes], dtype: str) -> NDArray[Any]:
-        # All lists of one snapshot have the same length.
-        values = np.frombuffer(b"".join(blobs), dtype)
-        return values.reshape(len(blobs), len(values) // max(len(blobs), 1))
-
+def parse_neighbor_batch(replies: list[Any], user_ids: Ids) -> NeighborBatch:
+    """Concatenates replies to KNN.GET FORMAT PACKED WITHCUTOFF that have one snapshot."""
+    snapshot, _, cutoff_time_ms = replies[0]
+    presence, ids, *scores = map(b"".join, zip(*(reply[1] for reply in replies), strict=True))
+    is_present = np.frombuffer(presence, np.bool_)
+    present_ids = user_ids[is_present]
+    # All lists of one snapshot have the same length.
+    shape = len(present_ids), len(ids) // 8 // max(len(present_ids), 1)
     return NeighborBatch(
         snapshot,
         int(cutoff_time_ms),
         is_present,
-        user_ids[is_present],
-        stack_blobs([entry[0] for entry in lists] if with_scores else lists, "<u8"),
-        stack_blobs([entry[1] for entry in lists], "<f8") if with_scores else None,
+        present_ids,
+        np.frombuffer(ids, "<u8").reshape(shape),
+        np.frombuffer(scores[0], "<f8").reshape(shape) if scores else None,
     )
