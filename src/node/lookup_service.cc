@@ -1,6 +1,22 @@
 #include "node/lookup_service.h"
 
 namespace snapknn {
+namespace {
+
+// Absent users and short lists take less room, so only the assembled reply can be judged.
+Callback<LookupReply> LimitReplySize(Callback<LookupReply> callback) {
+  return [callback = std::move(callback)](Result<LookupReply> result) {
+    if (!result.IsOk()) return callback(std::move(result));
+    size_t byte_count = 0;
+    for (const LookupEntry& entry : result.GetValue().entries)
+      byte_count += entry.ids.size() + entry.scores.size();
+    if (byte_count <= kMaxLookupReplyBytes) return callback(std::move(result));
+    callback(Error(ErrorCode::kInvalid, "the reply for {} USERS has {} bytes, but the limit is {}",
+                   result.GetValue().entries.size(), byte_count, kMaxLookupReplyBytes));
+  };
+}
+
+}  // namespace
 
 std::optional<Error> LookupService::ValidateRequest(const LookupRequest& request) const {
   if (request.count > k_)
@@ -8,11 +24,6 @@ std::optional<Error> LookupService::ValidateRequest(const LookupRequest& request
   if (request.user_ids.size() > kMaxLookupUsers) {
     return Error(ErrorCode::kInvalid, "USERS has {} IDs, but the limit is {}", request.user_ids.size(),
                  kMaxLookupUsers);
-  }
-  const size_t reply_bytes = request.user_ids.size() * request.count * (request.with_scores ? 16 : 8);
-  if (reply_bytes > kMaxLookupReplyBytes) {
-    return Error(ErrorCode::kInvalid, "{} USERS with COUNT {} need a reply of {} bytes, but the limit is {}",
-                 request.user_ids.size(), request.count, reply_bytes, kMaxLookupReplyBytes);
   }
   return std::nullopt;
 }
@@ -25,6 +36,8 @@ bool LookupService::IsSnapshotKnown(const LookupRequest& request) const {
 void LookupService::StartLookup(LookupRequest request, Callback<LookupReply> callback) {
   if (request.count == 0) request.count = k_;
   if (std::optional<Error> error = ValidateRequest(request)) return callback(*std::move(error));
+  if (request.user_ids.size() * request.count * 2 * sizeof(uint64_t) > kMaxLookupReplyBytes)
+    callback = LimitReplySize(std::move(callback));
   const bool is_latest = request.mode == LookupRequest::Mode::kLatest;
   size_t& waiting_count = waiting_counts_[static_cast<size_t>(request.mode)];
   if (waiting_count == 0 && ((!is_latest && IsSnapshotKnown(request)) || link_.IsPublicationCurrent())) {
