@@ -19,14 +19,16 @@ struct WriteProgress {
   std::string last_failure = "too few nodes are live";
 };
 
-// Removes and returns the first candidate in a failure domain without a copy, or else the first one.
+// Removes and returns the first candidate in a failure domain without a copy, or else the first one. A
+// draining node is not chosen for its domain, or its drain would never end.
 NodeId TakeCandidate(const Topology& topology, const WriteProgress& progress,
                      std::vector<NodeId>& candidates) {
   auto chosen = std::ranges::find_if(candidates, [&](NodeId candidate) {
     const auto shares_domain = [&](NodeId node) {
       return topology.GetMember(node).failure_domain() == topology.GetMember(candidate).failure_domain();
     };
-    return std::ranges::none_of(progress.running, shares_domain) &&
+    return !topology.GetMember(candidate).is_draining() &&
+           std::ranges::none_of(progress.running, shares_domain) &&
            std::ranges::none_of(progress.synced, shares_domain);
   });
   if (chosen == candidates.end()) chosen = candidates.begin();

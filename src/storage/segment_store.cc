@@ -16,7 +16,7 @@ uint64_t GetFileBytes(const SegmentHeader& header) {
 }  // namespace
 
 SegmentStore::SegmentStore(Runtime& runtime, FileSystem& file_system, Rpc& rpc)
-    : runtime_(runtime), file_system_(file_system) {
+    : runtime_(runtime), file_system_(file_system), directory_released_(runtime) {
   rpc.ServeBytes(Method::kWriteSegment, [this](std::string bytes) -> Task<std::string> {
     co_await WriteSegment(ShareBytes(std::move(bytes)));
     co_return std::string();
@@ -32,7 +32,18 @@ SegmentStore::SegmentStore(Runtime& runtime, FileSystem& file_system, Rpc& rpc)
     co_await RemoveSegments(std::move(ids));
     co_return pb::Empty();
   });
-  rpc.Serve<pb::Empty>(Method::kListSegments, [this](const pb::Empty&) { return GetInventory(); });
+  rpc.Serve<pb::Empty>(Method::kListSegments,
+                       [this](const pb::Empty&) { return RunExclusively(GetInventory()); });
+}
+
+template <typename T>
+Task<T> SegmentStore::RunExclusively(Task<T> task) {
+  co_await directory_released_.WaitUntil([&] { return !is_directory_in_use_; });
+  is_directory_in_use_ = true;
+  Result<T> result = co_await CatchError(std::move(task));
+  is_directory_in_use_ = false;
+  directory_released_.NotifyAll();
+  co_return std::move(result.GetValue());
 }
 
 void SegmentStore::SetSize(SegmentId id, uint64_t size) {
@@ -102,17 +113,24 @@ Task<> SegmentStore::RecheckSegment(SegmentId id) {
     std::vector<std::string> names;
     if (co_await CatchError(RunJob(runtime_, Pool::kStorage, [&] { names = file_system_.ListFiles(); })))
       continue;
-    if (!std::ranges::binary_search(names, id.GetFileName())) corrupt_ids_.erase(id);
+    if (!std::ranges::binary_search(names, id.GetFileName())) {
+      corrupt_ids_.erase(id);
+      SetSize(id, 0);
+    }
     if (corrupt_ids_.contains(id)) co_await CatchError(ReadSegment(id, std::nullopt));
   }
 }
 
 Task<> SegmentStore::RemoveSegments(std::vector<SegmentId> ids) {
-  for (const SegmentId id : ids) SetSize(id, 0);
-  co_await RunJob(runtime_, Pool::kStorage, [&] {
-    for (const SegmentId id : ids) file_system_.RemoveFile(id.GetFileName());
-  });
-  for (const SegmentId id : ids) corrupt_ids_.erase(id);
+  const auto remove_files = [&]() -> Task<pb::Empty> {
+    for (const SegmentId id : ids) SetSize(id, 0);
+    co_await RunJob(runtime_, Pool::kStorage, [&] {
+      for (const SegmentId id : ids) file_system_.RemoveFile(id.GetFileName());
+    });
+    for (const SegmentId id : ids) corrupt_ids_.erase(id);
+    co_return pb::Empty();
+  };
+  co_await RunExclusively(remove_files());
 }
 
 // Reads the header of each file that is new to this process, which also finds most corruption at startup.

@@ -32,6 +32,10 @@ class SegmentStore {
   uint64_t GetDiskBytes() const { return disk_bytes_; }
 
  private:
+  // Keeps inventories and removals apart. An inventory would count a file that is being removed, or report it
+  // as corrupt.
+  template <typename T>
+  Task<T> RunExclusively(Task<T> task);
   Task<pb::Inventory> GetInventory();
   std::string ReadVerifiedBytes(SegmentId id, std::optional<uint64_t> section);
   SegmentHeader ReadHeader(SegmentId id);
@@ -47,6 +51,8 @@ class SegmentStore {
   uint64_t corrupt_segment_count_ = 0;
   std::map<SegmentId, uint64_t> sizes_;
   uint64_t disk_bytes_ = 0;
+  bool is_directory_in_use_ = false;
+  Signal directory_released_;
 };
 
 }  // namespace snapknn

@@ -164,14 +164,22 @@ Task<> Script::CheckStorageBounds() {
   co_await RetryUntil([&](size_t) -> Task<bool> {
     const uint64_t snapshot = co_await PublishSnapshot();
     size_t file_count = 0;
-    for (const size_t machine : cluster_.GetMachines())
-      file_count = std::max(file_count, cluster_.GetDisk(machine).GetImage().size());
+    uint64_t byte_count = 0;
+    for (const size_t machine : cluster_.GetMachines()) {
+      const Disk::Image& files = cluster_.GetDisk(machine).GetImage();
+      file_count = std::max(file_count, files.size());
+      for (const auto& [name, contents] : files)
+        byte_count += name.ends_with(".segment") ? contents->size() : 0;
+    }
+    co_await client_.GetStatus(cluster_.DrawMachine());
+    uint64_t reported_bytes = 0;
+    for (const pb::NodeStatus& node : client_.GetLastStatus().nodes()) reported_bytes += node.disk_bytes();
     const size_t max_row_count =
         kFixedRowCount + snapshot + client_.GetLastStatus().shard_count() + token_row_count;
     const size_t row_count = metadata.GetEntries(metadata.GetVersion()).size();
     spdlog::info("a disk has {} files; the metadata has {} rows, limit {}", file_count, row_count,
                  max_row_count);
-    co_return file_count <= kMaxFileCount&& row_count <= max_row_count;
+    co_return file_count <= kMaxFileCount&& row_count <= max_row_count&& reported_bytes == byte_count;
   });
   CountProbe(scenario_.has_long_idle_phase ? "client.tokens_freed" : "client.storage_freed");
 }
