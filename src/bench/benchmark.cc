@@ -78,8 +78,9 @@ class Benchmark {
     meter_.TakeUsage(client_.GetStatus());
     spdlog::info("loading {} items", size_.item_count);
     Clock::time_point start_time = Clock::now();
-    writer_.LoadRows(size_.item_count,
-                     [this](uint64_t row, Change& change) { change.inserts.push_back(generator_.CreateInsert(row)); });
+    writer_.LoadRows(size_.item_count, [this](uint64_t row, Change& change) {
+      change.inserts.push_back(generator_.CreateInsert(row));
+    });
     report["item_write_seconds"] = GetSecondsSince(start_time);
     PublishWrites(context_, generator_.GetTime());
     report["item_load_seconds"] = GetSecondsSince(start_time);
@@ -87,7 +88,8 @@ class Benchmark {
 
     spdlog::info("loading {} users", size_.user_count);
     start_time = Clock::now();
-    writer_.LoadRows(size_.user_count, [](uint64_t row, Change& change) { change.user_updates.push_back({row}); });
+    writer_.LoadRows(size_.user_count,
+                     [](uint64_t row, Change& change) { change.user_updates.push_back({row}); });
     report["user_write_seconds"] = GetSecondsSince(start_time);
     checker_.AdvanceSnapshot(PublishWrites(context_, generator_.GetTime()), {});
     report["initial_join_seconds"] = GetSecondsSince(start_time);
@@ -99,7 +101,8 @@ class Benchmark {
     report["disk_bytes"] = meter_.MeasureDiskBytes(status);
 
     for (uint32_t index = 0; index < options_.warmup_snapshot_count; ++index) {
-      WriteUnmeasured(generator_.SlideWindow(size_.insert_count, size_.expiry_count, size_.user_update_count));
+      WriteUnmeasured(
+          generator_.SlideWindow(size_.insert_count, size_.expiry_count, size_.user_update_count));
     }
     meter_.TakeUsage(client_.GetStatus());
     start_time = Clock::now();
@@ -114,7 +117,8 @@ class Benchmark {
     const std::vector<Measurement> measurements =
         RunSteps(context_, CreateSteps(scenario, generator_, options_, size_));
     AddMeasurements(measurements, report);
-    report["stages"].at(measurements.back().stage).as_object()["disk_bytes"] = meter_.MeasureDiskBytes(client_.GetStatus());
+    report["stages"].at(measurements.back().stage).as_object()["disk_bytes"] =
+        meter_.MeasureDiskBytes(client_.GetStatus());
 
     if (scenario.HasRequirement(Scenario::kLocalCluster)) RestoreCluster();
     const Clock::time_point start_time = Clock::now();
@@ -136,7 +140,8 @@ class Benchmark {
   // Turns users into fans and sparse users, or back, so that each scenario has only its own.
   json::object AssignStormRoles(const Scenario& scenario) {
     json::object report;
-    const Change fans = generator_.SetStormRole(&StormSource::IsFan, scenario.HasRequirement(Scenario::kFans));
+    const Change fans =
+        generator_.SetStormRole(&StormSource::IsFan, scenario.HasRequirement(Scenario::kFans));
     if (!fans.user_updates.empty()) WriteUnmeasured(fans);
 
     const bool has_sparse_users = scenario.HasRequirement(Scenario::kSparseUsers);
@@ -149,8 +154,9 @@ class Benchmark {
     report["sparse_user_count"] = sparse.user_updates.size();
     report["region_count"] = record.region_count();
     report["ball_copies_per_other_user"] = old_mean;
-    report["ball_copies_per_sparse_user"] = old_mean + (static_cast<double>(record.ball_copy_count()) - old_copy_count) /
-                                                           static_cast<double>(sparse.user_updates.size());
+    report["ball_copies_per_sparse_user"] =
+        old_mean + (static_cast<double>(record.ball_copy_count()) - old_copy_count) /
+                       static_cast<double>(sparse.user_updates.size());
     return report;
   }
 
@@ -211,7 +217,8 @@ void ValidateBenchOptions(const BenchOptions& options, const ClusterConfig& conf
     const auto require = [&](Scenario::Requirement requirement, bool is_met, std::string_view description) {
       RequireSetting(is_met || !scenario.HasRequirement(requirement), "--scenario " + name, description);
     };
-    require(Scenario::kLocalCluster, is_local && config.node_count >= 4, "a local cluster of at least 4 nodes");
+    require(Scenario::kLocalCluster, is_local && config.node_count >= 4,
+            "a local cluster of at least 4 nodes");
     require(Scenario::kCutoffTimes, is_manual && size.expiry_count > 0,
             "--snapshot-interval 0 and --expiries above 0");
     require(Scenario::kTopics, options.items_file.empty() && options.distribution != Distribution::kIsotropic,
@@ -232,7 +239,8 @@ json::object RunBenchmark(const BenchOptions& options, const ClientOptions& conn
   Benchmark benchmark(options, connection, status, local_cluster);
   json::object report{{"settings", benchmark.DescribeSettings()}, {"load", benchmark.LoadCluster()}};
   json::array scenarios;
-  for (const std::string& name : options.scenarios) scenarios.push_back(benchmark.RunScenario(FindScenario(name)));
+  for (const std::string& name : options.scenarios)
+    scenarios.push_back(benchmark.RunScenario(FindScenario(name)));
   report["scenarios"] = std::move(scenarios);
   return report;
 }

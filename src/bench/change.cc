@@ -23,8 +23,9 @@ Change SliceChange(const Change& change, size_t part_index, size_t part_count) {
 }
 
 void AppendChange(Change& change, const Change& addition) {
-  VisitFields(change, addition,
-              [](auto& target, const auto& source) { target.insert(target.end(), source.begin(), source.end()); });
+  VisitFields(change, addition, [](auto& target, const auto& source) {
+    target.insert(target.end(), source.begin(), source.end());
+  });
 }
 
 }  // namespace snapknn

@@ -26,7 +26,8 @@ pb::WriteRequest EncodeChange(const Dataset& dataset, const Change& change, bool
     request.mutable_expire_times()->assign(ViewBytes(expire_times));
   }
   request.mutable_expired_item_ids()->assign(ViewBytes(change.expired_item_ids));
-  for (const UserUpdate& update : change.user_updates) AppendValue(*request.mutable_user_ids(), update.user_id);
+  for (const UserUpdate& update : change.user_updates)
+    AppendValue(*request.mutable_user_ids(), update.user_id);
   request.mutable_user_vectors()->assign(ViewBytes(dataset.ReadUsers(change.user_updates)));
   return request;
 }
@@ -64,8 +65,8 @@ void ChangeWriter::WriteChange(const Change& change, std::string_view stage) {
     change_finished_.notify_all();
   };
 
-  const uint64_t row_count = std::max(change.inserts.size() + change.user_updates.size(),
-                                      change.expired_item_ids.size());
+  const uint64_t row_count =
+      std::max(change.inserts.size() + change.user_updates.size(), change.expired_item_ids.size());
   const size_t request_count = row_count / rows_per_request_ + 1;
   SendRequests(request_count, [&](Client& client, size_t index) {
     AcknowledgedWrite write{SliceChange(change, index, request_count), stage, Clock::now()};
@@ -76,12 +77,14 @@ void ChangeWriter::WriteChange(const Change& change, std::string_view stage) {
   });
 }
 
-void ChangeWriter::SendRequests(size_t request_count, const std::function<void(Client&, size_t)>& send_request) {
+void ChangeWriter::SendRequests(size_t request_count,
+                                const std::function<void(Client&, size_t)>& send_request) {
   std::atomic<size_t> next_index = 0;
   pool_.RunTasks(std::min(request_count, clients_.size()), [&](size_t task) {
     const absl::Cleanup stop_other_tasks = [&] { next_index = request_count; };
     Client& client = clients_[(first_client_index_ + task) % clients_.size()];
-    for (size_t index = next_index++; index < request_count; index = next_index++) send_request(client, index);
+    for (size_t index = next_index++; index < request_count; index = next_index++)
+      send_request(client, index);
   });
   first_client_index_ += request_count;
 }
@@ -98,7 +101,8 @@ uint64_t ChangeWriter::SendChange(Client& client, const Change& change) {
 
 std::vector<AcknowledgedWrite> ChangeWriter::TakeWrites(uint64_t cutoff_position) {
   std::unique_lock lock(mutex_);
-  change_finished_.wait(lock, [this, count = started_change_count_] { return finished_change_count_ >= count; });
+  change_finished_.wait(lock,
+                        [this, count = started_change_count_] { return finished_change_count_ >= count; });
   std::vector<AcknowledgedWrite> writes;
   while (!writes_.empty() && writes_.begin()->first <= cutoff_position) {
     writes.push_back(std::move(writes_.extract(writes_.begin()).mapped()));

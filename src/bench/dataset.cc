@@ -55,9 +55,9 @@ Dataset::Dataset(const BenchOptions& options, const WorkloadSize& size, uint32_t
     base = std::make_unique<FileSource>(options.users_file, options.items_file);
   }
   base_ = base.get();
-  storm_ = std::make_unique<StormSource>(
-      std::move(base),
-      StormOptions{.seed = options.seed, .fan_share = options.fan_share, .sparse_share = options.sparse_share});
+  storm_ = std::make_unique<StormSource>(std::move(base), StormOptions{.seed = options.seed,
+                                                                       .fan_share = options.fan_share,
+                                                                       .sparse_share = options.sparse_share});
 }
 
 std::vector<float> Dataset::ReadItems(std::span<const uint64_t> item_ids) const {

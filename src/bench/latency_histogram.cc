@@ -12,7 +12,8 @@ constexpr double kBucketsPerDoubling = 70;
 
 void LatencyHistogram::AddLatency(std::chrono::nanoseconds latency) {
   const auto nanoseconds = static_cast<double>(latency.count());
-  const auto bucket = static_cast<size_t>(std::ceil(std::log2(std::max(nanoseconds, 1.0)) * kBucketsPerDoubling));
+  const auto bucket =
+      static_cast<size_t>(std::ceil(std::log2(std::max(nanoseconds, 1.0)) * kBucketsPerDoubling));
   if (bucket >= bucket_counts_.size()) bucket_counts_.resize(bucket + 1);
   ++bucket_counts_[bucket];
   ++count_;

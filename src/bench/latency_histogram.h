@@ -14,7 +14,8 @@ class LatencyHistogram {
 
   uint64_t GetCount() const { return count_; }
 
-  // Returns the nearest-rank quantile in milliseconds, too high by at most 1%. Quantile 1 is the exact maximum.
+  // Returns the nearest-rank quantile in milliseconds, too high by at most 1%. Quantile 1 is the exact
+  // maximum.
   double ComputeQuantileMs(double quantile) const;
 
  private:

@@ -21,7 +21,8 @@ LookupLoad::LookupLoad(const ClientOptions& connection, const LookupOptions& opt
   for (; static_cast<double>(workers_.size()) < worker_count; ++worker_options.seed) {
     workers_.emplace_back(connection, worker_options, table);
   }
-  refresher_ = std::jthread([this, connection](const std::stop_token& stop) { RefreshRoutes(connection, stop); });
+  refresher_ =
+      std::jthread([this, connection](const std::stop_token& stop) { RefreshRoutes(connection, stop); });
 }
 
 void LookupLoad::RefreshRoutes(ClientOptions connection, const std::stop_token& stop) {

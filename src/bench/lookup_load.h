@@ -8,7 +8,8 @@
 
 namespace snapknn {
 
-// Runs from construction on, and refreshes the routing table every second. LookupWorker describes the methods.
+// Runs from construction on, and refreshes the routing table every second. LookupWorker describes the
+// methods.
 class LookupLoad {
  public:
   LookupLoad(const ClientOptions& connection, const LookupOptions& options);

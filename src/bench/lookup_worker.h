@@ -39,8 +39,8 @@ class LookupWorker {
   // Returns the latencies of the lookups that were answered since the previous call.
   LatencyHistogram TakeLatencies();
 
-  // Stops the arrivals and waits for the outstanding lookups. Throws Error if any lookup was not answered within
-  // the retry timeout, missed its user, or got an older snapshot than one answered before it was sent.
+  // Stops the arrivals and waits for the outstanding lookups. Throws Error if any lookup was not answered
+  // within the retry timeout, missed its user, or got an older snapshot than one answered before it was sent.
   void FinishLookups();
 
   // Abandons the outstanding lookups.

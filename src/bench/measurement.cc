@@ -25,14 +25,16 @@ class Summary {
     figures["busiest_node_core_seconds"] = ComputeMean(get_busiest);
     AddRatio("cpu_skew", ComputeMean(get_busiest),
              ComputeMean([](const Measurement& entry) { return entry.usage.mean_node_core_seconds; }));
-    figures["resident_bytes"] = ComputeMax([](const Measurement& entry) { return entry.usage.resident_bytes; });
+    figures["resident_bytes"] =
+        ComputeMax([](const Measurement& entry) { return entry.usage.resident_bytes; });
   }
 
   void AddNetworkFigures(const ReportOptions& options) {
     const double insert_count = ComputeRecordMean(&Record::inserted_item_count);
     figures["network_bytes"] = ComputeRecordMean(&Record::network_bytes);
     if (options.has_loopback_bytes) {
-      figures["loopback_bytes"] = ComputeMean([](const Measurement& entry) { return entry.usage.loopback_bytes; });
+      figures["loopback_bytes"] =
+          ComputeMean([](const Measurement& entry) { return entry.usage.loopback_bytes; });
     }
     figures["broadcast_bytes"] = insert_count * static_cast<double>(options.broadcast_bytes_per_item);
     AddRatio("item_fan_out", ComputeRecordMean(&Record::item_delivery_count), insert_count);
@@ -43,12 +45,13 @@ class Summary {
   }
 
   void AddWorkFigures() {
-    for (const char* name :
-         {"region_count", "inserted_item_count", "removed_item_count", "hot_item_count", "shortened_list_count",
-          "search_count", "refill_count", "repair_count", "scanned_pair_count", "round_count"}) {
+    for (const char* name : {"region_count", "inserted_item_count", "removed_item_count", "hot_item_count",
+                             "shortened_list_count", "search_count", "refill_count", "repair_count",
+                             "scanned_pair_count", "round_count"}) {
       const auto* const field = Record::GetDescriptor()->FindFieldByName(name);
-      figures[name] = ComputeMean(
-          [field](const Measurement& entry) { return Record::GetReflection()->GetUInt64(entry.record, field); });
+      figures[name] = ComputeMean([field](const Measurement& entry) {
+        return Record::GetReflection()->GetUInt64(entry.record, field);
+      });
     }
   }
 
@@ -56,15 +59,19 @@ class Summary {
     std::vector<uint64_t> lags;
     for (const Measurement& entry : measurements_) lags.push_back(entry.record.lag_ms());
     std::ranges::sort(lags);
-    for (const auto& [name, quantile] : Quantiles{{"lag_p50_ms", 0.5}, {"lag_p99_ms", 0.99}, {"lag_max_ms", 1}}) {
+    for (const auto& [name, quantile] :
+         Quantiles{{"lag_p50_ms", 0.5}, {"lag_p99_ms", 0.99}, {"lag_max_ms", 1}}) {
       figures[name] = lags[static_cast<size_t>(std::ceil(quantile * static_cast<double>(lags.size()))) - 1];
     }
     figures["delay_max_ms"] = 1000 * ComputeMax(&Measurement::delay_seconds);
     AddQuantiles(&Measurement::write_latencies, {{"write_p50_ms", 0.5}, {"write_p99_ms", 0.99}});
-    AddQuantiles(&Measurement::visibility_latencies, {{"visibility_p50_ms", 0.5}, {"visibility_p99_ms", 0.99}});
-    AddQuantiles(&Measurement::lookup_latencies,
-                 {{"lookup_p50_ms", 0.5}, {"lookup_p99_ms", 0.99}, {"lookup_p999_ms", 0.999}, {"lookup_max_ms", 1}});
-    figures["lookup_count"] = ComputeMean([](const Measurement& entry) { return entry.lookup_latencies.GetCount(); });
+    AddQuantiles(&Measurement::visibility_latencies,
+                 {{"visibility_p50_ms", 0.5}, {"visibility_p99_ms", 0.99}});
+    AddQuantiles(
+        &Measurement::lookup_latencies,
+        {{"lookup_p50_ms", 0.5}, {"lookup_p99_ms", 0.99}, {"lookup_p999_ms", 0.999}, {"lookup_max_ms", 1}});
+    figures["lookup_count"] =
+        ComputeMean([](const Measurement& entry) { return entry.lookup_latencies.GetCount(); });
   }
 
   void AddSampleFigures() {
@@ -92,7 +99,8 @@ class Summary {
       for (const auto& [phase, seconds] : entry.usage.phase_seconds) sums[phase] += seconds;
     }
     for (const auto& [phase, seconds] : sums) {
-      if (seconds > 0) AddRatio("phase_" + phase + "_ms", 1000 * seconds, static_cast<double>(measurements_.size()));
+      if (seconds > 0)
+        AddRatio("phase_" + phase + "_ms", 1000 * seconds, static_cast<double>(measurements_.size()));
     }
   }
 
@@ -119,7 +127,7 @@ class Summary {
     if (denominator > 0) figures[name] = numerator / denominator;
   }
 
-  void AddQuantiles(LatencyHistogram Measurement::*field, Quantiles quantiles) {
+  void AddQuantiles(LatencyHistogram Measurement::* field, Quantiles quantiles) {
     LatencyHistogram histogram;
     for (const Measurement& entry : measurements_) histogram.AddHistogram(entry.*field);
     if (histogram.GetCount() == 0) return;
@@ -131,7 +139,8 @@ class Summary {
 
 }  // namespace
 
-boost::json::object SummarizeMeasurements(std::span<const Measurement> measurements, const ReportOptions& options) {
+boost::json::object SummarizeMeasurements(std::span<const Measurement> measurements,
+                                          const ReportOptions& options) {
   Summary summary(measurements);
   summary.AddCpuFigures();
   summary.AddNetworkFigures(options);

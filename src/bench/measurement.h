@@ -33,6 +33,7 @@ struct ReportOptions {
 };
 
 // Returns the figures of one or more snapshots by name. docs/benchmarks.md defines each.
-boost::json::object SummarizeMeasurements(std::span<const Measurement> measurements, const ReportOptions& options);
+boost::json::object SummarizeMeasurements(std::span<const Measurement> measurements,
+                                          const ReportOptions& options);
 
 }  // namespace snapknn

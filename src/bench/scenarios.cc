@@ -47,7 +47,8 @@ void AddTakedown(ScriptBuilder& script) {
 }
 
 void AddBurst(ScriptBuilder& script, uint64_t id_bit, std::optional<int64_t> lifetime_ms = std::nullopt) {
-  script.AddStep("burst", script.generator.InsertViralItems(script.options.viral_item_count, id_bit, lifetime_ms));
+  script.AddStep("burst",
+                 script.generator.InsertViralItems(script.options.viral_item_count, id_bit, lifetime_ms));
   script.AddSteps("hold", kHoldStepCount);
 }
 
@@ -155,8 +156,8 @@ const Scenario& FindScenario(std::string_view name) {
   return *scenario;
 }
 
-std::vector<Step> CreateSteps(const Scenario& scenario, ChangeGenerator& generator, const BenchOptions& options,
-                              const WorkloadSize& size) {
+std::vector<Step> CreateSteps(const Scenario& scenario, ChangeGenerator& generator,
+                              const BenchOptions& options, const WorkloadSize& size) {
   ScriptBuilder script{generator, options, size};
   scenario.add_steps(script);
   return std::move(script.steps);

@@ -47,7 +47,7 @@ std::span<const Scenario> GetScenarios();
 const Scenario& FindScenario(std::string_view name);
 
 // Advances `generator` past the returned steps.
-std::vector<Step> CreateSteps(const Scenario& scenario, ChangeGenerator& generator, const BenchOptions& options,
-                              const WorkloadSize& size);
+std::vector<Step> CreateSteps(const Scenario& scenario, ChangeGenerator& generator,
+                              const BenchOptions& options, const WorkloadSize& size);
 
 }  // namespace snapknn

@@ -16,8 +16,9 @@ using namespace std::chrono_literals;
 TEST(WorkloadSizeTest, ScalesEachFamily) {
   const auto get_counts = [](const BenchOptions& options, std::chrono::milliseconds interval) {
     const WorkloadSize size = ComputeWorkloadSize(options, interval);
-    return std::vector<uint64_t>{size.user_count,   size.item_count,        size.insert_count,
-                                 size.expiry_count, size.user_update_count, static_cast<uint64_t>(size.lookup_rate)};
+    return std::vector<uint64_t>{size.user_count,        size.item_count,
+                                 size.insert_count,      size.expiry_count,
+                                 size.user_update_count, static_cast<uint64_t>(size.lookup_rate)};
   };
   EXPECT_THAT(get_counts({}, 0s), testing::ElementsAre(300'000, 2'000'000, 100, 100, 15, 400));
   EXPECT_THAT(get_counts({.scale = 0.01, .is_slice = true}, 30s),
@@ -70,7 +71,8 @@ TEST_P(ScenarioTest, TheExpectedItemsFollowFromTheRequests) {
   ChangeGenerator generator(dataset, options, size, 1000);
   LiveItems items(size.item_count);
   ItemModel model;
-  for (uint64_t row = 0; row < size.item_count; ++row) model.ApplyChange({.inserts = {generator.CreateInsert(row)}});
+  for (uint64_t row = 0; row < size.item_count; ++row)
+    model.ApplyChange({.inserts = {generator.CreateInsert(row)}});
 
   std::map<std::string, int64_t> growth;  // By scenario and stage.
   for (const Scenario& scenario : GetScenarios()) {

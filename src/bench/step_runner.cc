@@ -37,7 +37,8 @@ void AddSkippedRecords(Client& client, uint64_t previous_snapshot, pb::SnapshotR
                              "search_count", "search_delivery_count", "scanned_pair_count", "network_bytes",
                              "round_count", "refill_count", "repair_count", "shortened_list_count"}) {
       const auto* const field = pb::SnapshotRecord::GetDescriptor()->FindFieldByName(name);
-      reflection->SetUInt64(&record, field, reflection->GetUInt64(record, field) + reflection->GetUInt64(skipped, field));
+      reflection->SetUInt64(&record, field,
+                            reflection->GetUInt64(record, field) + reflection->GetUInt64(skipped, field));
     }
   }
 }
@@ -87,7 +88,8 @@ class StepRunner {
   void RunScheduledSteps(std::span<const Step> steps) {
     const uint64_t old_snapshot = client_.GetRecord().snapshot();
     pb::SnapshotRecord record;
-    while ((record = client_.GetRecord()).snapshot() == old_snapshot) std::this_thread::sleep_for(kPollPeriod);
+    while ((record = client_.GetRecord()).snapshot() == old_snapshot)
+      std::this_thread::sleep_for(kPollPeriod);
     StartMeasuring(record);
 
     const std::stop_source stop;
@@ -96,14 +98,16 @@ class StepRunner {
     });
     const absl::Cleanup stop_writing = [stop = stop]() mutable { stop.request_stop(); };
     while (writing.valid() || context_.writer.HasWrites()) {
-      const Clock::time_point due_time = ConvertUnixTime(record_.cutoff_time_ms()) + context_.snapshot_interval;
+      const Clock::time_point due_time =
+          ConvertUnixTime(record_.cutoff_time_ms()) + context_.snapshot_interval;
       pb::SnapshotRecord next_record = WaitForPosition(client_, record_.cutoff_position() + 1);
       if (writing.valid() && writing.wait_for(0s) == std::future_status::ready) writing.get();
       MeasureSnapshot(std::move(next_record), due_time, !writing.valid());
     }
   }
 
-  void WriteOnSchedule(std::span<const Step> steps, Clock::time_point step_time, const std::stop_token& stop) {
+  void WriteOnSchedule(std::span<const Step> steps, Clock::time_point step_time,
+                       const std::stop_token& stop) {
     const Duration interval = context_.snapshot_interval;
     const int64_t write_count = std::max<int64_t>(interval / kWritePeriod, kMinWritesPerInterval);
     for (const Step& step : steps) {
@@ -155,14 +159,16 @@ class StepRunner {
       const bool has_storm_stage = measurement.stage != kPartialStage && measurement.stage != kSteadyStage;
       if (!write.stage.empty() && !has_storm_stage) measurement.stage = write.stage;
       measurement.write_latencies.AddLatency(write.acknowledgment_time - write.send_time);
-      if (!is_manual) measurement.visibility_latencies.AddLatency(publication_time - write.acknowledgment_time);
+      if (!is_manual)
+        measurement.visibility_latencies.AddLatency(publication_time - write.acknowledgment_time);
     }
     context_.checker.AdvanceSnapshot(record_, change);
 
     const BenchOptions& options = context_.options;
-    const bool is_checked =
-        is_last || measurement.stage != kSteadyStage || (measurements_.size() + 1) % options.verify_period == 0;
-    if (is_checked && options.sample_size > 0) measurement.sample = context_.checker.TakeSample(client_, change);
+    const bool is_checked = is_last || measurement.stage != kSteadyStage ||
+                            (measurements_.size() + 1) % options.verify_period == 0;
+    if (is_checked && options.sample_size > 0)
+      measurement.sample = context_.checker.TakeSample(client_, change);
     spdlog::info("snapshot {} ({}): lag {} ms, {:.3f} core-seconds", record_.snapshot(), measurement.stage,
                  record_.lag_ms(), measurement.usage.core_seconds);
     measurements_.push_back(std::move(measurement));
@@ -178,7 +184,8 @@ class StepRunner {
 }  // namespace
 
 pb::SnapshotRecord PublishWrites(const BenchContext& context, int64_t cutoff_time_ms) {
-  if (context.snapshot_interval > 0ms) return WaitForPosition(context.client, context.writer.GetLastPosition());
+  if (context.snapshot_interval > 0ms)
+    return WaitForPosition(context.client, context.writer.GetLastPosition());
   pb::SnapshotRequest request;
   request.set_cutoff_time_ms(cutoff_time_ms);
   return context.client.TakeSnapshot(request);

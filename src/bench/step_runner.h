@@ -35,8 +35,8 @@ pb::ClusterStatus WaitUntilIdle(Client& client, Duration timeout);
 
 // Runs the steps under the lookup load. The samples are left in the checker.
 //
-// With manual snapshots, a measurement lasts from a step's first write until the coordinator is idle after its
-// snapshot. With scheduled ones, measurements last from one publication to the next, without gaps.
+// With manual snapshots, a measurement lasts from a step's first write until the coordinator is idle after
+// its snapshot. With scheduled ones, measurements last from one publication to the next, without gaps.
 std::vector<Measurement> RunSteps(const BenchContext& context, std::span<const Step> steps);
 
 }  // namespace snapknn

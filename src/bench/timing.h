@@ -18,7 +18,8 @@ inline double GetSecondsSince(Clock::time_point start_time) {
 inline bool SleepUntil(Clock::time_point time, const std::stop_token& stop) {
   std::mutex mutex;
   std::unique_lock lock(mutex);
-  return !std::condition_variable_any().wait_until(lock, stop, time, [&stop] { return stop.stop_requested(); });
+  return !std::condition_variable_any().wait_until(lock, stop, time,
+                                                   [&stop] { return stop.stop_requested(); });
 }
 
 }  // namespace snapknn

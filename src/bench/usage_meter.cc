@@ -92,7 +92,8 @@ void UsageMeter::ReadProcessCounters() {
   }
 }
 
-void UsageMeter::UpdateCpuCounter(const std::string& key, double seconds, const std::string& owner, bool is_node) {
+void UsageMeter::UpdateCpuCounter(const std::string& key, double seconds, const std::string& owner,
+                                  bool is_node) {
   const double increase = GetIncrease(std::exchange(cpu_counters_[key], seconds), seconds);
   usage_.core_seconds += increase;
   if (is_node) node_core_seconds_[owner] += increase;

@@ -7,7 +7,8 @@
 
 namespace snapknn {
 
-void ExportVectors(const BenchOptions& options, const ClusterConfig& config, const std::filesystem::path& directory) {
+void ExportVectors(const BenchOptions& options, const ClusterConfig& config,
+                   const std::filesystem::path& directory) {
   const WorkloadSize size = ComputeWorkloadSize(options, config.snapshot_interval);
   Dataset dataset(options, size, config.space.dimension);
   const Change change = ChangeGenerator(dataset, options, size, 0)
@@ -29,7 +30,8 @@ void ExportVectors(const BenchOptions& options, const ClusterConfig& config, con
   const auto read_user = [&](UserUpdate user) { return dataset.ReadUsers({&user, 1}); };
   write_file("users.npy", size.user_count, [&](uint64_t row) { return read_user({row}); });
   write_file("items.npy", size.item_count, read_item);
-  write_file("new_items.npy", size.insert_count, [&](uint64_t row) { return read_item(change.inserts[row].item_id); });
+  write_file("new_items.npy", size.insert_count,
+             [&](uint64_t row) { return read_item(change.inserts[row].item_id); });
   write_file("changed_users.npy", size.user_update_count,
              [&](uint64_t row) { return read_user(change.user_updates[row]); });
 }

@@ -9,6 +9,7 @@
 namespace snapknn {
 
 // Writes the loaded users.npy and items.npy, and one steady snapshot's new_items.npy and changed_users.npy.
-void ExportVectors(const BenchOptions& options, const ClusterConfig& config, const std::filesystem::path& directory);
+void ExportVectors(const BenchOptions& options, const ClusterConfig& config,
+                   const std::filesystem::path& directory);
 
 }  // namespace snapknn

@@ -9,8 +9,8 @@
 
 namespace snapknn {
 
-// The cluster's processes are detached, so it stops them when it is destroyed, and also when SIGINT, SIGTERM or
-// SIGHUP ends this process.
+// The cluster's processes are detached, so it stops them when it is destroyed, and also when SIGINT, SIGTERM
+// or SIGHUP ends this process.
 class BenchCluster {
  public:
   // An empty `options.directory` selects a temporary one, which is removed; after a failure its logs remain.

@@ -35,31 +35,39 @@ struct BenchFlags {
 };
 
 template <typename T>
-CLI::Option* AddRangeFlag(CLI::App& group, const char* name, T& value, T minimum, T maximum, const char* description) {
-  return group.add_option(name, value, description)->capture_default_str()->check(CLI::Range(minimum, maximum));
+CLI::Option* AddRangeFlag(CLI::App& group, const char* name, T& value, T minimum, T maximum,
+                          const char* description) {
+  return group.add_option(name, value, description)
+      ->capture_default_str()
+      ->check(CLI::Range(minimum, maximum));
 }
 
 void AddWorkloadFlags(CLI::App& group, BenchOptions& options) {
   CLI::Option* const workload = group.add_option_function<std::string>(
       "--workload", [&options](const std::string& name) { options.distribution = ParseDistribution(name); },
       "separated, overlapping (default) or isotropic");
-  CLI::Option* const users_file = group.add_option("--users-file", options.users_file, "Real user vectors (.npy)");
-  CLI::Option* const items_file =
-      group.add_option("--items-file", options.items_file, "Real item vectors (.npy); the window slides over the rows");
+  CLI::Option* const users_file =
+      group.add_option("--users-file", options.users_file, "Real user vectors (.npy)");
+  CLI::Option* const items_file = group.add_option(
+      "--items-file", options.items_file, "Real item vectors (.npy); the window slides over the rows");
   users_file->needs(items_file);
   items_file->needs(users_file)->excludes(workload);
   group.add_option("--seed", options.seed, "Selects the vectors, samples and lookups")->capture_default_str();
 
   CLI::Option* const scaled =
-      group.add_option("--scaled", options.scale, "Every count and rate is this share of the full size")->capture_default_str();
-  group.add_option("--slice", options.scale, "Users, items and lookups are this share; changes are at full size")
+      group.add_option("--scaled", options.scale, "Every count and rate is this share of the full size")
+          ->capture_default_str();
+  group
+      .add_option("--slice", options.scale,
+                  "Users, items and lookups are this share; changes are at full size")
       ->each([&options](const std::string&) { options.is_slice = true; })
       ->excludes(scaled);
   group.add_option("--users", options.user_count, "Users (full size: 300,000,000)");
   group.add_option("--items", options.item_count, "Live items (full size: 2,000,000,000)");
   group.add_option("--inserts", options.insert_count, "Inserts per snapshot (full size: 100,000 per 30 s)");
   group.add_option("--expiries", options.expiry_count, "Expiries per snapshot (default: as many as inserts)");
-  group.add_option("--user-updates", options.user_update_count, "Updates per snapshot (full size: 15,000 per 30 s)");
+  group.add_option("--user-updates", options.user_update_count,
+                   "Updates per snapshot (full size: 15,000 per 30 s)");
   group.add_option("--lookup-rate", options.lookup_rate, "Lookups per second (full size: 400,000)");
   AddRangeFlag(group, "--zipf-exponent", options.zipf_exponent, 0.0, 4.0, "Skew of the lookups; 0: uniform");
   group
@@ -73,17 +81,22 @@ void AddScenarioFlags(CLI::App& group, BenchOptions& options) {
   group.add_option("--scenario", options.scenarios, "Scenarios to run in order, separated by commas")
       ->delimiter(',')
       ->capture_default_str();
-  AddRangeFlag(group, "--snapshots", options.snapshot_count, 1U, 1'000'000U, "Of a steady, sparse or sustained stage");
-  AddRangeFlag(group, "--warmup-snapshots", options.warmup_snapshot_count, 0U, 1'000'000U, "Unmeasured, after the load");
-  AddRangeFlag<uint64_t>(group, "--viral-items", options.viral_item_count, 1, 10'000'000, "Items of a viral topic");
-  AddRangeFlag(group, "--fan-share", options.fan_share, 0.0, 0.5, "Share of the users around the viral topic");
+  AddRangeFlag(group, "--snapshots", options.snapshot_count, 1U, 1'000'000U,
+               "Of a steady, sparse or sustained stage");
+  AddRangeFlag(group, "--warmup-snapshots", options.warmup_snapshot_count, 0U, 1'000'000U,
+               "Unmeasured, after the load");
+  AddRangeFlag<uint64_t>(group, "--viral-items", options.viral_item_count, 1, 10'000'000,
+                         "Items of a viral topic");
+  AddRangeFlag(group, "--fan-share", options.fan_share, 0.0, 0.5,
+               "Share of the users around the viral topic");
   AddRangeFlag(group, "--sparse-share", options.sparse_share, 0.0, 0.5, "Share of the users that are sparse");
   AddRangeFlag(group, "--edge-share", options.edge_share, 0.0, 0.5, "Share of the items in a window edge");
 }
 
 void AddReportFlags(CLI::App& group, BenchFlags& flags) {
   BenchOptions& options = flags.options;
-  AddRangeFlag(group, "--sample-size", options.sample_size, 0U, 1'000'000U, "Users verified per snapshot; 0: none");
+  AddRangeFlag(group, "--sample-size", options.sample_size, 0U, 1'000'000U,
+               "Users verified per snapshot; 0: none");
   AddRangeFlag(group, "--verify-every", options.verify_period, 1U, 1'000'000U,
                "Verify every n-th steady snapshot, and all others");
   AddRangeFlag(group, "--threads", options.thread_count, 1U, 256U, "Threads that write and verify");
@@ -91,13 +104,16 @@ void AddReportFlags(CLI::App& group, BenchFlags& flags) {
                  "Report the kernel's loopback bytes; use it in a network namespace");
   group.add_flag("--json", flags.prints_json, "Print the report as JSON");
   group.add_option("--output", flags.output_file, "Also write the JSON report to this file");
-  group.add_option("--write-vectors", flags.vector_directory, "Only write the vectors to this directory, as .npy");
+  group.add_option("--write-vectors", flags.vector_directory,
+                   "Only write the vectors to this directory, as .npy");
 }
 
 void AddLocalClusterFlags(CLI::App& group, BenchFlags& flags) {
   AddRangeFlag(group, "--nodes", flags.config.node_count, 1U, 4096U, "Engine nodes");
-  group.add_option("--threads-per-node", flags.launch.threads_per_node, "Default: the cores divided by the nodes");
-  group.add_option("--directory", flags.launch.directory, "Keep the cluster's files here (default: a temporary one)");
+  group.add_option("--threads-per-node", flags.launch.threads_per_node,
+                   "Default: the cores divided by the nodes");
+  group.add_option("--directory", flags.launch.directory,
+                   "Keep the cluster's files here (default: a temporary one)");
   group.add_flag("--secure", flags.launch.is_secure, "Use TLS and passwords on every port");
   AddConfigFlags(group, flags.config);
 }
@@ -128,7 +144,8 @@ boost::json::object RunOnLocalCluster(BenchFlags& flags) {
   connection.request_timeout = flags.connection.request_timeout;
   connection.retry_timeout = flags.connection.retry_timeout;
   boost::json::object report = RunBenchmark(flags.options, connection, cluster.GetControl());
-  report["cluster_arguments"] = boost::json::array(flags.launch.config_arguments.begin(), flags.launch.config_arguments.end());
+  report["cluster_arguments"] =
+      boost::json::array(flags.launch.config_arguments.begin(), flags.launch.config_arguments.end());
   return report;
 }
 
@@ -139,7 +156,8 @@ void RunBench(BenchFlags& flags) {
     flags.config.space.dimension = ArrayFile(flags.options.items_file).GetColumnCount();
   }
   ValidateConfig(flags.config);
-  if (!flags.vector_directory.empty()) return ExportVectors(flags.options, flags.config, flags.vector_directory);
+  if (!flags.vector_directory.empty())
+    return ExportVectors(flags.options, flags.config, flags.vector_directory);
 
   std::optional<OutputFile> output;  // Opened first, so that a bad path does not waste a run.
   if (!flags.output_file.empty()) output.emplace(flags.output_file);
@@ -158,7 +176,8 @@ void RunBench(BenchFlags& flags) {
 
 void AddBenchCommand(CLI::App& app) {
   const auto flags = std::make_shared<BenchFlags>();
-  CLI::App& command = *app.add_subcommand("bench", "Load a cluster, measure its snapshots and verify their lists");
+  CLI::App& command =
+      *app.add_subcommand("bench", "Load a cluster, measure its snapshots and verify their lists");
   // Returns the flags that `add_flags` adds, after putting them under `heading` in the help.
   const auto add_group = [&command](const char* heading, const std::function<void()>& add_flags) {
     const size_t old_count = command.get_options().size();

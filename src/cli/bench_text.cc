@@ -40,10 +40,12 @@ std::string FormatSection(std::string_view title, const json::value& figures) {
 }  // namespace
 
 std::string FormatBenchReport(const json::object& report) {
-  std::string text = FormatSection("settings", report.at("settings")) + FormatSection("load", report.at("load"));
+  std::string text =
+      FormatSection("settings", report.at("settings")) + FormatSection("load", report.at("load"));
   for (const json::value& scenario : report.at("scenarios").as_array()) {
     const std::string name = scenario.at("name").as_string().c_str();
-    if (!scenario.at("setup").as_object().empty()) text += FormatSection("setup of " + name, scenario.at("setup"));
+    if (!scenario.at("setup").as_object().empty())
+      text += FormatSection("setup of " + name, scenario.at("setup"));
     text += FormatColumns("scenario " + name, scenario.at("stages").as_object());
   }
   return text;

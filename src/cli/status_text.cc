@@ -20,23 +20,27 @@ std::string FormatSummary(const pb::ClusterStatus& status) {
   const pb::SnapshotRecord& record = status.snapshot();
   const uint64_t interval_ms = status.snapshot_interval_ms();
   TableRows rows{
-      {"Settings:", fmt::format("dimension {}, k {}, metric {}, snapshot interval {}, window {}", status.dimension(),
-                                status.k(), status.metric(), DescribeDuration(interval_ms, "manual"),
-                                DescribeDuration(status.window_ms(), "none"))},
+      {"Settings:",
+       fmt::format("dimension {}, k {}, metric {}, snapshot interval {}, window {}", status.dimension(),
+                   status.k(), status.metric(), DescribeDuration(interval_ms, "manual"),
+                   DescribeDuration(status.window_ms(), "none"))},
       {"Snapshot:", fmt::format("{}, published {:.1f} s ago with a lag of {} ms", record.snapshot(),
                                 static_cast<double>(status.snapshot_age_ms()) / 1000, record.lag_ms())},
       {"Contents:", fmt::format("{} users, {} items ({} hot), up to position {}", record.user_count(),
                                 record.item_count(), record.hot_item_count(), record.cutoff_position())},
       {"Backlog:", fmt::format("{} up to position {}, {} pending searches",
-                               FormatByteCount(static_cast<double>(status.backlog_bytes())), status.last_position(),
-                               status.pending_search_count())},
-      {"Nodes:", fmt::format("{} of {} live, {} shards, {} regions, {} under-replicated segments",
-                             std::ranges::count(status.nodes(), "live", &pb::NodeStatus::state), status.nodes_size(),
-                             status.shard_count(), record.region_count(), status.under_replicated_segment_count())},
-      {"Coordinator:", fmt::format("{}, epoch {}, phase {}", status.coordinator(), status.epoch(), status.phase())}};
+                               FormatByteCount(static_cast<double>(status.backlog_bytes())),
+                               status.last_position(), status.pending_search_count())},
+      {"Nodes:",
+       fmt::format("{} of {} live, {} shards, {} regions, {} under-replicated segments",
+                   std::ranges::count(status.nodes(), "live", &pb::NodeStatus::state), status.nodes_size(),
+                   status.shard_count(), record.region_count(), status.under_replicated_segment_count())},
+      {"Coordinator:",
+       fmt::format("{}, epoch {}, phase {}", status.coordinator(), status.epoch(), status.phase())}};
   if (interval_ms > 0 && status.snapshot_age_ms() > interval_ms + kLatenessThresholdMs) {
-    rows.push_back({"Late:", fmt::format("snapshot {} is overdue by at least {:.1f} s", record.snapshot() + 1,
-                                         static_cast<double>(status.snapshot_age_ms() - interval_ms) / 1000)});
+    rows.push_back(
+        {"Late:", fmt::format("snapshot {} is overdue by at least {:.1f} s", record.snapshot() + 1,
+                              static_cast<double>(status.snapshot_age_ms() - interval_ms) / 1000)});
   }
   if (!status.waiting_for().empty()) rows.push_back({"Waiting for:", status.waiting_for()});
   return FormatTable(rows, 2);
@@ -47,7 +51,8 @@ std::string FormatNodes(const pb::ClusterStatus& status) {
   for (const pb::NodeStatus& node : status.nodes()) {
     rows.push_back({node.name(), node.state(), node.endpoint(), node.failure_domain(),
                     std::to_string(node.primary_shard_count()), std::to_string(node.ball_copy_count()),
-                    FormatNumber(node.cpu_seconds()) + " s", FormatByteCount(static_cast<double>(node.resident_bytes())),
+                    FormatNumber(node.cpu_seconds()) + " s",
+                    FormatByteCount(static_cast<double>(node.resident_bytes())),
                     FormatByteCount(static_cast<double>(node.disk_bytes())),
                     FormatByteCount(static_cast<double>(node.network_bytes()))});
   }
@@ -56,6 +61,8 @@ std::string FormatNodes(const pb::ClusterStatus& status) {
 
 }  // namespace
 
-std::string FormatStatus(const pb::ClusterStatus& status) { return FormatSummary(status) + '\n' + FormatNodes(status); }
+std::string FormatStatus(const pb::ClusterStatus& status) {
+  return FormatSummary(status) + '\n' + FormatNodes(status);
+}
 
 }  // namespace snapknn

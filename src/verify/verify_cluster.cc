@@ -80,7 +80,7 @@ ListSample SampleUsers(Client& client, const pb::ClusterStatus& status, const pb
       sample.user_ids.push_back(LoadValue<uint64_t>(reply.user_ids(), row));
       AppendArray(sample.user_vectors, get_row(reply.user_vectors(), vector_bytes));
       sample.lists.push_back({CopyArray<uint64_t>(get_row(reply.neighbor_ids(), list_bytes)),
-                       CopyArray<double>(get_row(reply.neighbor_scores(), list_bytes))});
+                              CopyArray<double>(get_row(reply.neighbor_scores(), list_bytes))});
     }
   }
   return sample;
