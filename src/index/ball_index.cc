@@ -16,7 +16,7 @@ JoinResult BallIndex::MatchItems(ItemSpan items, const JoinOptions& options) con
   const double item_length =
       space.metric == Metric::kInnerProduct ? EstimateLength(space.dimension, items.vectors) : 1;
 
-  Probes probes{std::vector<float>(item_count * width), std::vector<float>(item_count)};
+  Probes probes{items.vectors, std::vector<float>(item_count * width), std::vector<float>(item_count)};
   options.runner.RunTasks((item_count + kTaskItemCount - 1) / kTaskItemCount, [&](size_t task) {
     for (size_t probe = task * kTaskItemCount; probe < std::min(item_count, (task + 1) * kTaskItemCount);
          ++probe) {

@@ -11,9 +11,17 @@ constexpr size_t kProbesPerWord = 64;
 constexpr size_t kChunkProbeCount = 4 * kTileProbeCount;
 
 // Rescoring a survivor costs as much as one more level for about this many pairs.
-constexpr uint64_t kPairsPerSurvivor = 1000;
+constexpr uint64_t kPairsPerSurvivor = 3000;
 // A level less lets about this many times more pairs survive.
-constexpr uint64_t kSurvivorsPerLevel = 6;
+constexpr uint64_t kSurvivorsPerLevel = 12;
+
+// Survivors are scored in batches, so that their vectors' cache misses overlap.
+constexpr size_t kSurvivorBatchSize = 32;
+
+void PrefetchFloats(const float* values, size_t count) {
+  for (size_t index = 0; index < count; index += 16) __builtin_prefetch(values + index);
+  __builtin_prefetch(values + count - 1);
+}
 
 // Sets `bit` in the word of each cell whose sphere the probe may reach.
 [[gnu::target_clones("avx512f", "avx2", "default")]] void SelectCells(
@@ -76,6 +84,7 @@ void CellSelection::ListProbes(size_t cell, std::vector<uint32_t>& probes) const
 void CellScanner::ScanCell(const Cell& cell, std::span<const float> row_tolerances,
                            std::span<const uint32_t> probes, Rescorer rescore) {
   if (cell.GetSize() == 0) return;
+  const Frame& frame = store_.GetFrame();
   std::optional<size_t> bias_level;
   for (size_t first = 0; first < probes.size(); first += kChunkProbeCount) {
     if (std::exchange(bias_level, level_) != level_) {
@@ -85,8 +94,16 @@ void CellScanner::ScanCell(const Cell& cell, std::span<const float> row_toleranc
       std::fill(biases_.begin() + cell.GetSize(), biases_.end(), -std::numeric_limits<float>::infinity());
     }
     EncodeProbes(cell, probes.subspan(first, std::min(kChunkProbeCount, probes.size() - first)));
-    for (size_t probe = 0; probe < encoded_probes_.size(); probe += kTileProbeCount)
+    for (size_t probe = 0; probe < encoded_probes_.size(); probe += kTileProbeCount) {
+      // The next chunk's points arrive while this tile runs.
+      for (size_t next = first + kChunkProbeCount + probe;
+           next < std::min(probes.size(), first + kChunkProbeCount + probe + kTileProbeCount); ++next) {
+        PrefetchFloats(&probes_.points[probes[next] * frame.GetPointWidth()],
+                       (level_ + 1) * frame.GetLevelWidth());
+      }
       ScanTile(cell, row_tolerances, probe, rescore);
+    }
+    RescoreSurvivors(cell, row_tolerances, rescore);
     AdaptLevel(encoded_probes_.size() * cell.GetSize());
   }
 }
@@ -130,24 +147,37 @@ void CellScanner::ScanTile(const Cell& cell, std::span<const float> row_toleranc
   const RowBlocks rows{cell.codes.data(),    kBlockRowCount * frame.GetPointWidth(),
                        cell.GetBlockCount(), (level_ + 1) * frame.GetLevelWidth() / kGroupWidth,
                        cell.scales.data(),   biases_.data()};
+  const size_t dimension = store_.GetSpace().dimension;
   std::array<uint64_t, kTileProbeCount> masks;
   for (size_t block = 0;
        (block = store_.GetKernel().find_block(tile, rows, block, masks.data())) < rows.block_count; ++block) {
     for (size_t slot = 0; slot < probe_count; ++slot) {
-      if (masks[slot] == 0) continue;
-      const EncodedProbe& probe = encoded_probes_[first_probe + slot];
       for (uint64_t bits = masks[slot]; bits != 0; bits &= bits - 1) {
         const size_t row = block * kBlockRowCount + std::countr_zero(bits);
         if (row >= cell.GetSize()) break;
-        if (rescore(probe.index, row)) {
-          biases_[row] = row_tolerances[row] - cell.squared_lengths[level_][row];
-        } else {
-          ++false_survivor_count_;
-        }
+        const uint32_t probe = encoded_probes_[first_probe + slot].index;
+        PrefetchFloats(&cell.vectors[row * dimension], dimension);
+        PrefetchFloats(&probes_.vectors[probe * dimension], dimension);
+        survivors_.push_back({probe, static_cast<uint32_t>(row)});
       }
-      tile.thresholds[slot] = get_threshold(probe);
+    }
+    if (survivors_.size() < kSurvivorBatchSize) continue;
+    RescoreSurvivors(cell, row_tolerances, rescore);
+    for (size_t slot = 0; slot < probe_count; ++slot)
+      tile.thresholds[slot] = get_threshold(encoded_probes_[first_probe + slot]);
+  }
+}
+
+void CellScanner::RescoreSurvivors(const Cell& cell, std::span<const float> row_tolerances,
+                                   Rescorer rescore) {
+  for (const auto [probe, row] : survivors_) {
+    if (rescore(probe, row)) {
+      biases_[row] = row_tolerances[row] - cell.squared_lengths[level_][row];
+    } else {
+      ++false_survivor_count_;
     }
   }
+  survivors_.clear();
 }
 
 void CellScanner::AdaptLevel(uint64_t pair_count) {

@@ -11,6 +11,7 @@ namespace snapknn {
 
 // Probes as points of a store's frame.
 struct Probes {
+  std::span<const float> vectors;
   std::vector<float> points;
   std::vector<float> tolerances;
 };
@@ -82,6 +83,7 @@ class CellScanner {
   void EncodeProbes(const Cell& cell, std::span<const uint32_t> probes);
   void ScanTile(const Cell& cell, std::span<const float> row_tolerances, size_t first_probe,
                 Rescorer rescore);
+  void RescoreSurvivors(const Cell& cell, std::span<const float> row_tolerances, Rescorer rescore);
   void AdaptLevel(uint64_t pair_count);
 
   const CellStore& store_;
@@ -90,6 +92,7 @@ class CellScanner {
   std::vector<EncodedProbe> encoded_probes_;
   std::vector<int8_t> probe_codes_;
   AlignedVector<float> biases_;
+  std::vector<std::pair<uint32_t, uint32_t>> survivors_;  // Probe and row.
   uint64_t scanned_pair_count_ = 0;
   // Since the last decision on the level.
   uint64_t observed_pair_count_ = 0;

@@ -36,7 +36,7 @@ JoinResult ItemIndex::SearchPart(BallSpan balls, const JoinOptions& options) con
   const size_t width = frame.GetPointWidth();
   ParallelRunner serial_runner;
 
-  Probes probes{std::vector<float>(ball_count * width), std::vector<float>(ball_count)};
+  Probes probes{balls.vectors, std::vector<float>(ball_count * width), std::vector<float>(ball_count)};
   std::vector<ToleranceTerms> terms(ball_count);
   std::vector<Neighbor> bounds(balls.bounds.begin(), balls.bounds.end());
   const auto update_tolerance = [&](size_t probe) {

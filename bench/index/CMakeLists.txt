@@ -1,0 +1,2 @@
+add_executable(join_benchmark join_benchmark.cc)
+target_link_libraries(join_benchmark PRIVATE snapknn_index snapknn_workload benchmark::benchmark_main)
