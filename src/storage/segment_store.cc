@@ -98,12 +98,19 @@ Task<std::string> SegmentStore::ReadSegment(SegmentId id, std::optional<uint64_t
   throw Error(ErrorCode::kStorage, "cannot read {}: {}", id.GetFileName(), error->what());
 }
 
+void SegmentStore::RequestScrub() {
+  is_scrub_urgent_ = true;
+  scrub_requested_.NotifyAll();
+}
+
 void SegmentStore::MarkCorrupt(SegmentId id, const Error& error) {
   if (!corrupt_ids_.insert(id).second) return;
   CountProbe("corrupt_segment");
   spdlog::warn("cannot read {}: {}", id.GetFileName(), error.what());
   ++corrupt_segment_count_;
   SpawnTask(runtime_, [this, id] { return RecheckSegment(id); });
+  // A file that was merely removed says nothing about the disk.
+  if (sizes_.contains(id)) RequestScrub();
 }
 
 // A read error may be transient, and this may be the only copy.
@@ -150,18 +157,23 @@ Task<pb::Inventory> SegmentStore::GetInventory() {
     *(corrupt_ids_.contains(*id) ? inventory.add_corrupt_ids() : inventory.add_intact_ids()) =
         id->ToMessage();
   }
+  if (!std::exchange(has_given_inventory_, true)) RequestScrub();
   co_return inventory;
 }
 
 Task<> SegmentStore::RunScrubber(Tuning tuning) {
   constexpr int kCollectionsPerPass = 60;
+  constexpr int kUrgentSpeedup = 32;
   while (true) {
-    co_await SleepFor(runtime_, tuning.collection_interval * kCollectionsPerPass);
+    const bool is_urgent = co_await scrub_requested_.WaitUntil(
+        [&] { return is_scrub_urgent_; }, tuning.collection_interval * kCollectionsPerPass);
+    is_scrub_urgent_ = false;
+    const uint64_t bytes_per_second = tuning.scrub_bytes_per_second * (is_urgent ? kUrgentSpeedup : 1);
     const std::map<SegmentId, uint64_t> sizes = sizes_;
     for (const auto& [id, size] : sizes) {
       if (!sizes_.contains(id)) continue;
       co_await CatchError(ReadSegment(id, std::nullopt));
-      co_await SleepFor(runtime_, Duration(1s) * size / tuning.scrub_bytes_per_second);
+      co_await SleepFor(runtime_, Duration(1s) * size / bytes_per_second);
     }
   }
 }

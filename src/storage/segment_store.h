@@ -23,7 +23,7 @@ class SegmentStore {
   Task<std::string> ReadSegment(SegmentId id, std::optional<uint64_t> section);
   Task<> RemoveSegments(std::vector<SegmentId> ids);
 
-  // Verifies every segment periodically. Never returns.
+  // Verifies every segment periodically, and faster after a start or a failed read. Never returns.
   Task<> RunScrubber(Tuning tuning);
 
   // Returns how many reads have failed. A change tells the coordinator to fetch the inventory.
@@ -39,6 +39,7 @@ class SegmentStore {
   Task<pb::Inventory> GetInventory();
   std::string ReadVerifiedBytes(SegmentId id, std::optional<uint64_t> section);
   SegmentHeader ReadHeader(SegmentId id);
+  void RequestScrub();
   void MarkCorrupt(SegmentId id, const Error& error);
   Task<> RecheckSegment(SegmentId id);
   void SetSize(SegmentId id, uint64_t size);
@@ -51,6 +52,9 @@ class SegmentStore {
   uint64_t corrupt_segment_count_ = 0;
   std::map<SegmentId, uint64_t> sizes_;
   uint64_t disk_bytes_ = 0;
+  bool has_given_inventory_ = false;
+  bool is_scrub_urgent_ = false;
+  Signal scrub_requested_;
   bool is_directory_in_use_ = false;
   Signal directory_released_;
 };
