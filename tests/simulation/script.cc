@@ -165,9 +165,11 @@ Task<> Script::CheckStorageBounds() {
     const uint64_t snapshot = co_await PublishSnapshot();
     size_t file_count = 0;
     uint64_t byte_count = 0;
+    bool has_corrupt_files = false;  // A node counts a truncated file with its original size.
     for (const size_t machine : cluster_.GetMachines()) {
       const Disk::Image& files = cluster_.GetDisk(machine).GetImage();
       file_count = std::max(file_count, files.size());
+      has_corrupt_files |= cluster_.GetDisk(machine).HasCorruptFiles();
       for (const auto& [name, contents] : files)
         byte_count += name.ends_with(".segment") ? contents->size() : 0;
     }
@@ -179,7 +181,8 @@ Task<> Script::CheckStorageBounds() {
     const size_t row_count = metadata.GetEntries(metadata.GetVersion()).size();
     spdlog::info("a disk has {} files; the metadata has {} rows, limit {}", file_count, row_count,
                  max_row_count);
-    co_return file_count <= kMaxFileCount&& row_count <= max_row_count&& reported_bytes == byte_count;
+    co_return file_count <= kMaxFileCount&& row_count <= max_row_count &&
+        (has_corrupt_files || reported_bytes == byte_count);
   });
   CountProbe(scenario_.has_long_idle_phase ? "client.tokens_freed" : "client.storage_freed");
 }
