@@ -17,6 +17,10 @@ if(SNAPKNN_SANITIZERS)
   add_compile_options(-Wno-pass-failed)  # Instrumented loops cannot be vectorized.
   add_link_options(-fsanitize=${SNAPKNN_SANITIZERS})
 endif()
+if(SNAPKNN_SANITIZERS MATCHES thread)
+  # The resolver of a cloned function runs before the sanitizer's runtime has started, and crashes.
+  add_compile_options("-Dtarget_clones(...)=noinline")
+endif()
 
 find_package(absl REQUIRED)
 find_package(benchmark REQUIRED)
