@@ -6,6 +6,8 @@
 namespace snapknn {
 
 Task<> Coordinator::DriveEpochs() {
+  constexpr int kMaxBlockedEpochCount = 50;
+  int blocked_epoch_count = 0;
   bool has_background_work = false;
   co_await recovery_.WaitForNodes();
   while (!context_.IsStopped()) {
@@ -16,8 +18,15 @@ Task<> Coordinator::DriveEpochs() {
     }
     if (!error) error = co_await CatchError(DriveRounds());
     steps_.EndEpoch();
+    const bool is_blocked = error && context_.state.topology && repair_.HasUnreachableSegment();
+    blocked_epoch_count = is_blocked ? blocked_epoch_count + 1 : 0;
     if (!error || context_.IsStopped()) continue;
     spdlog::warn("phase '{}' failed: {}", context_.phase, error->what());
+    // In a partial partition, another coordinator may reach the holders.
+    if (blocked_epoch_count == kMaxBlockedEpochCount) {
+      spdlog::warn("resigning, because no live node holds a segment");
+      co_return co_await Resign();
+    }
     co_await recovery_.WaitForNodes();
   }
 }

@@ -163,27 +163,23 @@ Duration Membership::GetForeignLeaseEnd() const {
 }
 
 int64_t Membership::GetClusterTimeMs() const {
-  constexpr int64_t kToleranceMs = 50;
   const int64_t own_time = context_.runtime.GetUnixTimeMs();
-  // A node's time is its last reported one plus the report's age, which this process measures to within 10%.
-  const auto estimate_median = [&](int64_t age_percent) {
-    std::vector<int64_t> times;
-    for (const auto& [name, record] : records_) {
-      const Duration age = context_.GetTime() - record.last_heartbeat;
-      if (record.is_heard && age < 100 * context_.config.failure_timeout)
-        times.push_back(record.unix_time_ms + age * age_percent / 100ms);
-    }
-    if (times.empty()) return own_time;
-    // The lower median: a late cutoff time can be made up for, but an expiry cannot be undone.
-    const auto median = times.begin() + (times.size() - 1) / 2;
-    std::ranges::nth_element(times, median);
-    return *median;
-  };
+  // A node's time is at least its last reported one plus 90% of the report's age as this process measures it.
+  std::vector<int64_t> times;
+  for (const auto& [name, record] : records_) {
+    const Duration age = context_.GetTime() - record.last_heartbeat;
+    const pb::Member* placed = FindPlacedMember(name);
+    const bool is_retired = placed != nullptr && placed->is_retired();
+    if (record.is_heard && !is_retired && age < 100 * context_.config.failure_timeout)
+      times.push_back(record.unix_time_ms + age * 9 / 10ms);
+  }
+  if (times.empty()) return own_time;
+  // The lower median: a late cutoff time can be made up for, but an expiry cannot be undone.
+  const auto median = times.begin() + (times.size() - 1) / 2;
+  std::ranges::nth_element(times, median);
   // The local clock is the more precise when it agrees with the others.
-  const int64_t earliest_time = estimate_median(90);
-  const bool agrees =
-      own_time >= earliest_time - kToleranceMs && own_time <= estimate_median(110) + kToleranceMs;
-  return agrees ? own_time : earliest_time;
+  const int64_t tolerance_ms = 50 + GetHeartbeatInterval() / 10ms;
+  return std::abs(own_time - *median) <= tolerance_ms ? own_time : *median;
 }
 
 }  // namespace snapknn

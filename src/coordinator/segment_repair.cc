@@ -78,6 +78,13 @@ uint64_t SegmentRepair::CountUnderReplicatedSegments() const {
   });
 }
 
+bool SegmentRepair::HasUnreachableSegment() const {
+  const auto is_live = [&](NodeId node) { return context_.GetTopology().IsLive(node); };
+  return std::ranges::any_of(context_.state.segments.GetEntries(), [&](const auto& entry) {
+    return std::ranges::none_of(entry.second.nodes, is_live);
+  });
+}
+
 NodeId SegmentRepair::ChooseTarget(const SegmentDirectory::Entry& entry,
                                    std::span<const NodeId> candidates) const {
   const Topology& topology = context_.GetTopology();

@@ -18,6 +18,8 @@ class SegmentRepair {
 
   // Returns the number of segments with too few copies on live nodes that are not draining.
   uint64_t CountUnderReplicatedSegments() const;
+  // Returns whether some segment has no copy on a live node.
+  bool HasUnreachableSegment() const;
   // Returns whether that count reflects the inventories of all live processes.
   bool AreInventoriesCurrent() const;
 

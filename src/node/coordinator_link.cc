@@ -38,7 +38,7 @@ void CoordinatorLink::SetAddress(const std::string& address) {
 }
 
 void CoordinatorLink::RefreshPublication(std::function<void(bool)> callback) {
-  if (!is_connected_ && refresh_callbacks_.empty()) return callback(false);
+  if (!is_connected_) return callback(false);
   refresh_callbacks_.push_back(std::move(callback));
   if (refresh_callbacks_.size() == 1) heartbeat_due_.NotifyAll();
 }
@@ -99,6 +99,10 @@ Task<> CoordinatorLink::RunHeartbeats() {
       spdlog::info("no coordinator: {}", error->what());
     if (std::exchange(is_connected_, !error) != !error) changed_.NotifyAll();
     for (const auto& callback : callbacks) callback(!error);
+    // Later refreshes fail at once, and must not overtake the queued ones.
+    if (error) {
+      for (const auto& callback : std::exchange(refresh_callbacks_, {})) callback(false);
+    }
     // A node that waits to join asks more often.
     const Duration delay = HasLease() && !error ? interval_ : interval_ / 2;
     co_await heartbeat_due_.WaitUntil([&] { return !refresh_callbacks_.empty() || address_ != address; },

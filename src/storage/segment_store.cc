@@ -16,7 +16,7 @@ uint64_t GetFileBytes(const SegmentHeader& header) {
 }  // namespace
 
 SegmentStore::SegmentStore(Runtime& runtime, FileSystem& file_system, Rpc& rpc)
-    : runtime_(runtime), file_system_(file_system), directory_released_(runtime) {
+    : runtime_(runtime), file_system_(file_system), scrub_requested_(runtime), directory_released_(runtime) {
   rpc.ServeBytes(Method::kWriteSegment, [this](std::string bytes) -> Task<std::string> {
     co_await WriteSegment(ShareBytes(std::move(bytes)));
     co_return std::string();
@@ -142,12 +142,15 @@ Task<> SegmentStore::RemoveSegments(std::vector<SegmentId> ids) {
 
 // Reads the header of each file that is new to this process, which also finds most corruption at startup.
 Task<pb::Inventory> SegmentStore::GetInventory() {
+  // A write may complete after the removal of its file.
+  std::map<SegmentId, uint64_t> unlisted_sizes = sizes_;
   std::vector<std::string> names;
   co_await RunJob(runtime_, Pool::kStorage, [&] { names = file_system_.ListFiles(); });
   pb::Inventory inventory;
   for (const std::string& name : names) {
     const std::optional<SegmentId> id = SegmentId::FromFileName(name);
     if (!id) continue;
+    unlisted_sizes.erase(*id);
     if (uint64_t size = 0; !sizes_.contains(*id)) {
       const auto read_size = [&] { size = GetFileBytes(ReadHeader(*id)); };
       if (const auto error = co_await CatchError(RunJob(runtime_, Pool::kStorage, read_size)))
@@ -158,6 +161,7 @@ Task<pb::Inventory> SegmentStore::GetInventory() {
         id->ToMessage();
   }
   if (!std::exchange(has_given_inventory_, true)) RequestScrub();
+  for (const auto& [id, size] : unlisted_sizes) SetSize(id, 0);
   co_return inventory;
 }
 

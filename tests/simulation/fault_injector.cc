@@ -30,6 +30,7 @@ void FaultInjector::StartFaults() {
 
 void FaultInjector::StartLastingFault() {
   is_fault_lasting_ = true;
+  cluster_.GetScheduler().ArmFaultPoint(0, nullptr);
   tasks_.StartTask([this]() -> Task<> {
     co_await InjectFault(
         random_.DrawOneOf({Fault::kKill, Fault::kPause, Fault::kPartition, Fault::kOneWayPartition,

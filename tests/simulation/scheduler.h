@@ -32,6 +32,7 @@ class Scheduler {
 
   // A fault point is a moment at which a fault is most harmful, such as a durable write whose completion the
   // writer has not seen. Schedules `fault` with the machine that passes the `count`-th one from now.
+  // A `count` of 0 disarms.
   void ArmFaultPoint(uint64_t count, std::function<void(size_t machine)> fault);
   void PassFaultPoint(size_t machine);
 

@@ -98,6 +98,10 @@ Task<> Script::WaitUntilRepaired() {
 
 // Writes, snapshots and lookups must resume although the fault is never healed.
 Task<> Script::SurviveLastingFault() {
+  // The status omits corruption that no read has found. With it, this fault could exceed the limit of two.
+  for (const size_t machine : cluster_.GetMachines()) {
+    if (cluster_.GetDisk(machine).HasCorruptFiles()) co_return;
+  }
   // Each call to a paused node costs the client a timeout.
   BeginPhase("progress under a lasting fault", 120s);
   workload_.StartTraffic(true);
