@@ -1,0 +1,56 @@
+# Example Prometheus alerts for one cluster, scraped as the job "snapknn". See docs/monitoring.md.
+# Every node reports the cluster's metrics, hence max by (job).
+groups:
+  - name: snapknn
+    rules:
+      - alert: SnapknnSnapshotLate
+        expr: >-
+          max by (job) (snapknn_snapshot_age_seconds)
+          > on (job) 30 + max by (job) (snapknn_snapshot_interval_seconds > 0)
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: The newest snapshot is {{ $value | humanizeDuration }} old. `snapknn status` names the cause.
+      - alert: SnapknnNoCoordinator
+        expr: count by (job) (snapknn_ready) unless count by (job) (snapknn_snapshot)
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: No node reaches a coordinator. Check the metadata members and the network.
+      - alert: SnapknnUnderReplicated
+        expr: max by (job) (snapknn_under_replicated_segments) > 0
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} segments have too few copies. Restart or add nodes."
+      - alert: SnapknnNodeDown
+        expr: up{job="snapknn"} == 0 or snapknn_ready == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer lookups."
+      - alert: SnapknnLagHigh
+        expr: max by (job) (snapknn_snapshot_lag_seconds) > 5
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: Snapshots are published {{ $value | humanizeDuration }} after they are due. Add nodes.
+      - alert: SnapknnBacklogPersists
+        expr: max by (job) (min_over_time(snapknn_backlog_bytes[10m])) > 100e6
+        labels: {severity: ticket}
+        annotations:
+          summary: Writes arrive faster than rounds process them, so clients will get BUSY.
+      - alert: SnapknnLookupsSlow
+        expr: histogram_quantile(0.99, sum by (job, le) (rate(snapknn_lookup_seconds_bucket[5m]))) > 0.005
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: The 99th percentile of lookup latency is {{ $value | humanizeDuration }}.
+      - alert: SnapknnCpuSkew
+        expr: >-
+          max by (job) (rate(snapknn_cpu_seconds_total[10m]))
+          > 1 + 2 * avg by (job) (rate(snapknn_cpu_seconds_total[10m]))
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: One node uses over twice the mean CPU time. See /dashboard, and consider KNN.ADMIN REPLAN.
