@@ -8,7 +8,7 @@ from dataclasses import dataclass
 
 from tests.fault.faults import FAULTS, send_signal
 from tests.fault.host import Host
-from tests.fault.testbed import MEMBER_COUNT, NODE_COUNT, PROGRESS_TIMEOUT_S, Testbed
+from tests.fault.testbed import MEMBER_HOST_COUNT, NODE_HOST_COUNT, PROGRESS_TIMEOUT_S, Testbed
 from tests.support.client import Client
 
 ROUND_PHASES = (
@@ -51,9 +51,9 @@ class Step:
 
 def choose_victims(testbed: Testbed, targets: tuple[str, ...], coordinator: Host) -> list[Host]:
     leader = testbed.find_metadata_leader()
-    nodes = [node for node in testbed.random.sample(testbed.nodes, NODE_COUNT) if node != coordinator]
+    nodes = [node for node in testbed.random.sample(testbed.nodes, NODE_HOST_COUNT) if node != coordinator]
     followers = [
-        member for member in testbed.random.sample(testbed.members, MEMBER_COUNT) if member != leader
+        member for member in testbed.random.sample(testbed.members, MEMBER_HOST_COUNT) if member != leader
     ]
     choices = {
         "coordinator": lambda: [coordinator],
@@ -111,8 +111,8 @@ def run_step(testbed: Testbed, step: Step) -> str:
     with hold_phase(testbed, step.phase, coordinator, victims) if step.phase else contextlib.nullcontext():
         next(injection)
     start_time = time.monotonic()
-    is_minority = sum(host.role == "node" for host in victims) <= NODE_COUNT // 2
-    is_minority &= sum(host.role == "metadata" for host in victims) <= MEMBER_COUNT // 2
+    is_minority = sum(host.role == "node" for host in victims) <= NODE_HOST_COUNT // 2
+    is_minority &= sum(host.role == "metadata" for host in victims) <= MEMBER_HOST_COUNT // 2
     if fault.requires_progress and is_minority:
         testbed.wait_for_progress(victims)
     time.sleep(max(0, start_time + fault.duration_s - time.monotonic()))

@@ -14,7 +14,7 @@ from tests.fault.host import Host
 from tests.fault.network import Network
 from tests.support.client import CONNECTION_ERRORS, Client, is_healthy, wait_until
 
-NODE_COUNT, MEMBER_COUNT = 5, 3
+NODE_HOST_COUNT, MEMBER_HOST_COUNT = 5, 3
 NODE_PORT, PEER_PORT, HTTP_PORT = 7001, 7002, 7003
 ETCD_PORT, ETCD_PEER_PORT, SUPERVISOR_PORT = 2379, 2380, 2381
 FAILURE_TIMEOUT_S = 1
@@ -40,7 +40,10 @@ class Testbed:
         def create_hosts(role: str, count: int) -> list[Host]:
             return [Host(f"{role}-{i}", role, self.network, directory, log_directory) for i in range(count)]
 
-        self.nodes, self.members = create_hosts("node", NODE_COUNT), create_hosts("metadata", MEMBER_COUNT)
+        self.nodes, self.members = (
+            create_hosts("node", NODE_HOST_COUNT),
+            create_hosts("metadata", MEMBER_HOST_COUNT),
+        )
         self.hosts = self.members + self.nodes
         self.endpoints = [f"{node.address}:{NODE_PORT}" for node in self.nodes]
         self._clients = {node: Client(name, 1) for node, name in zip(self.nodes, self.endpoints, strict=True)}
@@ -61,7 +64,7 @@ class Testbed:
                     f"{node.address}:{HTTP_PORT}",
                 ),
                 *("--metadata", ",".join(f"{member.address}:{ETCD_PORT}" for member in self.members)),
-                *("--name", node.name, "--failure-domain", node.name, "--nodes", NODE_COUNT),
+                *("--name", node.name, "--failure-domain", node.name, "--nodes", NODE_HOST_COUNT),
                 *("--threads", 1, "--failure-timeout", f"{FAILURE_TIMEOUT_S}s", *node_flags),
             ]
 
