@@ -95,6 +95,10 @@ def test_reply_size_limit(checked, client):
         client.get_lists([USER_ID] * 4200)
 
 
+def test_reply_size_limit_applies_to_the_actual_reply(client):
+    assert len(client.get_lists([ABSENT_USER_ID] * 10_000).entries) == 10_000
+
+
 def test_every_node_serves_a_snapshot_as_soon_as_one_has_reported_it(writer, checked):
     for _ in range(10):
         writer.time_ms += 1

@@ -1,5 +1,6 @@
 """Acknowledged writes, tokens and snapshots survive restarts through `cluster up`."""
 
+import os
 import shutil
 
 import pytest
@@ -7,6 +8,7 @@ import pytest
 from tests.integration.random_writes import TICK_MS, RandomWriter
 from tests.support.checked_cluster import CheckedCluster
 from tests.support.client import call_with_retries
+from tests.support.cluster import list_group_members
 from tests.support.write import Write
 
 
@@ -76,3 +78,19 @@ def test_data_directories_can_be_lost_one_at_a_time(cluster, role):
         restart_cluster(writer)
         writer.run_snapshots(1, size=100)
         cluster.wait_until_healthy()
+
+
+def test_cluster_up_restarts_only_what_is_not_running(cluster):
+    before = cluster.list_processes()
+    assert sorted(process.role for process in before) == ["metadata"] * 3 + ["node"] * 3
+    for process in before:
+        assert os.getpgid(process.pid) == process.pid
+        assert ("etcd" in [member.name() for member in list_group_members(process.pid)]) == (
+            process.role == "metadata"
+        )
+    victims = [cluster.list_processes(role)[0] for role in ("node", "metadata")]
+    cluster.kill(victims)
+    cluster.start()
+    for old, new in zip(before, cluster.list_processes(), strict=True):
+        assert new.is_running()
+        assert (new.name, new.endpoint, new.pid != old.pid) == (old.name, old.endpoint, old in victims)

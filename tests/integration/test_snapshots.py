@@ -1,6 +1,7 @@
 """KNN.SNAPSHOT, KNN.INFO and the snapshot schedule."""
 
 import itertools
+import os
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -197,3 +198,12 @@ def test_scheduled_snapshots_contain_exactly_the_writes_up_to_their_cutoff(start
     for snapshot, entries in lookups.items():
         assert entries == list(oracle.compute_lists((snapshot, user_id) for user_id in range(20)).values())
     assert client.take_snapshot()["snapshot"] > max(lookups)
+
+
+@pytest.mark.skipif(os.environ.get("SNAPKNN_FAULT_MATRIX") != "full", reason="takes minutes")
+def test_last_10000_records_are_kept(start_cluster):
+    client = start_cluster(node_count=1).connect()
+    records = [client.take_snapshot() for _ in range(11_500)][-10_000:]
+    assert [client.get_record(record["snapshot"]) for record in records] == records
+    with expect_error("GONE"):
+        client.get_record(1)
