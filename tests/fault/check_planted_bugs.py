@@ -11,10 +11,11 @@ from tests.support.cluster import REPOSITORY_DIRECTORY
 
 PATCH_DIRECTORY = Path(__file__).with_name("planted_bugs")
 
-# Patch name: (the steps, the check that must report a violation).
+# Patch name: (the arguments of run_scenario, the check that must report a violation).
 PLANTED_BUGS = {
     "acknowledge_before_sync": (["power_loss:nodes"], "check_progress"),
-    "publish_early": (["pause:coordinator@publish"], "check_monotonic_snapshots"),
+    # Seed 1 takes snapshots only on request, so the interrupted rounds are ones that publish.
+    "publish_early": (["--seed=1", *["kill:coordinator@prepare"] * 3], "check_monotonic_snapshots"),
     "serve_stale_copy": (["partition:node"], "check_monotonic_snapshots"),
     "skip_ball_copy": (["kill:node"], "check_exactness"),
 }
@@ -50,11 +51,11 @@ def build_with_bug(source_directory: Path, name: str, job_count: int) -> Path:
 
 
 def is_bug_detected(name: str, binary: Path, output_directory: Path) -> bool:
-    steps, check_name = PLANTED_BUGS[name]
+    arguments, check_name = PLANTED_BUGS[name]
     command = [sys.executable, "-m", "tests.fault.run_scenario", f"--output-directory={output_directory}"]
     environment = os.environ | {"SNAPKNN_BINARY": str(binary)}
     result = subprocess.run(
-        [*command, *steps], cwd=REPOSITORY_DIRECTORY, env=environment, stdout=subprocess.PIPE, text=True
+        [*command, *arguments], cwd=REPOSITORY_DIRECTORY, env=environment, stdout=subprocess.PIPE, text=True
     )
     (output_directory / "report.txt").write_text(result.stdout)
     violations = [line for line in result.stdout.splitlines() if line.startswith("VIOLATED")]
