@@ -155,7 +155,10 @@ constexpr auto kRoutes = std::to_array<HttpRoute>({
 }  // namespace
 
 HttpReply CreateErrorReply(unsigned status, std::string_view code, std::string_view message) {
-  return CreateJsonReply({{"error", json::object{{"code", code}, {"message", message}}}}, status);
+  // The message may quote a client's bytes, which need not be UTF-8.
+  std::string text(message);
+  std::ranges::replace_if(text, [](char byte) { return byte < ' ' || byte > '~'; }, '?');
+  return CreateJsonReply({{"error", json::object{{"code", code}, {"message", text}}}}, status);
 }
 
 const HttpRoute* FindHttpRoute(std::string_view method, std::string_view path) {

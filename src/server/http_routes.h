@@ -13,8 +13,8 @@ struct HttpReply {
 
 struct HttpRoute {
   std::string_view method;
-  std::string_view
-      path;  // If it ends with '/', the handler's `argument` is the rest of the path; else the body.
+  // If it ends with '/', the handler's `argument` is the rest of the path; else the body.
+  std::string_view path;
   Role role;
   Task<HttpReply> (*run)(FrontEnd& front_end, std::string argument);
 };

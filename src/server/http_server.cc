@@ -48,6 +48,9 @@ std::optional<HttpReply> CheckHeader(const FrontEnd& front_end, const http::requ
                             "without credentials, the Host header must name a loopback address");
   }
   if (route == nullptr) return CreateErrorReply(404, "INVALID", "no such method and path; see /openapi.json");
+  if (header.target().starts_with("/v1/") && header.target().find('?') != std::string_view::npos) {
+    return CreateErrorReply(400, "INVALID", "this path takes no query parameters");
+  }
   const Role role = FindRole(front_end.credentials, header[http::field::authorization]);
   if (role == Role::kNone && route->role != Role::kNone)
     return CreateErrorReply(401, "NOAUTH", "a valid password is required");
@@ -77,44 +80,80 @@ http::response<http::string_body> CreateResponse(HttpReply reply, bool keeps_ali
   return response;
 }
 
+// Reads one request and runs it. After a refusal, `parser` may be incomplete.
+template <typename Stream>
+Task<HttpReply> AnswerRequest(FrontEnd& front_end, Stream& stream, beast::flat_buffer& buffer,
+                              http::request_parser<http::string_body>& parser, BufferCharge& charge) {
+  parser.body_limit(UINT64_MAX);
+  co_await http::async_read_header(stream, buffer, parser, use_awaitable);
+  auto& request = parser.get();
+  const std::string path(request.target().substr(0, request.target().find('?')));
+  const HttpRoute* route = FindHttpRoute(request.method_string(), path);
+  const bool is_loopback = beast::get_lowest_layer(stream).socket().local_endpoint().address().is_loopback();
+  if (std::optional<HttpReply> refusal = CheckHeader(front_end, request, route, is_loopback))
+    co_return *refusal;
+  const uint64_t max_bytes = request.method() == http::verb::post ? kMaxRequestBytes : 0;
+  if (parser.content_length().value_or(0) > max_bytes) {
+    co_return CreateErrorReply(
+        413, "INVALID",
+        fmt::format("the body has {} bytes, but the limit is {}", *parser.content_length(), max_bytes));
+  }
+  if (IsKeyword(request[http::field::expect], "100-CONTINUE")) {
+    co_await http::async_write(stream, http::response<http::empty_body>(http::status::continue_, 11),
+                               use_awaitable);
+  }
+  parser.body_limit(max_bytes);
+  // Beast sizes each read by the buffer's capacity, which is 512 bytes at first.
+  if (parser.content_length().value_or(0) > kSmallRequestBytes) buffer.reserve(kSmallRequestBytes);
+  while (!parser.is_done()) {
+    co_await http::async_read_some(stream, buffer, parser, use_awaitable);
+    charge.SetByteCount(request.body().size());
+    if (front_end.IsMemoryShort() && request.body().size() > kSmallRequestBytes) {
+      co_return CreateErrorReply(429, "BUSY", charge.DescribeShortage());
+    }
+  }
+  co_return co_await RunHttpRoute(front_end, *route, path, std::move(request.body()));
+}
+
+// Returns the reply to a request that cannot be parsed. Rethrows `failure` if the connection is lost.
+HttpReply DescribeParseFailure(const boost::system::system_error& failure) {
+  const boost::system::error_code error = failure.code();
+  if (error.category() != make_error_code(http::error::body_limit).category() ||
+      error == http::error::end_of_stream || error == http::error::partial_message) {
+    throw failure;
+  }
+  if (error == http::error::body_limit) {
+    return CreateErrorReply(413, "INVALID",
+                            fmt::format("the body exceeds the limit of {} bytes", kMaxRequestBytes));
+  }
+  return CreateErrorReply(400, "INVALID", "the request is not valid HTTP/1.1: " + error.message());
+}
+
 template <typename Stream>
 Task<> ServeRequests(FrontEnd& front_end, Stream& stream) {
   beast::tcp_stream& tcp = beast::get_lowest_layer(stream);
-  const bool is_loopback = tcp.socket().local_endpoint().address().is_loopback();
-  beast::flat_buffer buffer;
+  beast::flat_buffer buffer(2 * kSmallRequestBytes);
   for (bool keeps_alive = true; keeps_alive;) {
     http::request_parser<http::string_body> parser;
-    parser.body_limit(UINT64_MAX);
+    BufferCharge charge(front_end);
+    HttpReply reply;
     tcp.expires_after(kTransferTimeout);
-    co_await http::async_read_header(stream, buffer, parser, use_awaitable);
-    auto& request = parser.get();
-    const std::string path(request.target().substr(0, request.target().find('?')));
-    const HttpRoute* route = FindHttpRoute(request.method_string(), path);
-    std::optional<HttpReply> reply = CheckHeader(front_end, request, route, is_loopback);
-    const uint64_t max_bytes = request.method() == http::verb::post ? kMaxRequestBytes : 0;
-    if (!reply && parser.content_length().value_or(0) > max_bytes) {
-      reply = CreateErrorReply(
-          413, "INVALID",
-          fmt::format("the body has {} bytes, but the limit is {}", *parser.content_length(), max_bytes));
+    try {
+      reply = co_await AnswerRequest(front_end, stream, buffer, parser, charge);
+    } catch (const boost::system::system_error& failure) {
+      reply = DescribeParseFailure(failure);
     }
-    if (!reply) {
-      if (IsKeyword(request[http::field::expect], "100-CONTINUE")) {
-        co_await http::async_write(stream, http::response<http::empty_body>(http::status::continue_, 11),
-                                   use_awaitable);
-      }
-      parser.body_limit(max_bytes);
-      co_await http::async_read(stream, buffer, parser, use_awaitable);
-      reply = co_await RunHttpRoute(front_end, *route, path, std::move(request.body()));
-    }
+    charge.SetByteCount(reply.body.size());
     keeps_alive =
-        parser.is_done() && request.keep_alive() && front_end.connection_count <= kMaxClientConnections;
+        parser.is_done() && parser.get().keep_alive() && front_end.connection_count <= kMaxClientConnections;
     tcp.expires_after(kTransferTimeout);
-    co_await http::async_write(stream, CreateResponse(*std::move(reply), keeps_alive), use_awaitable);
+    co_await http::async_write(stream, CreateResponse(std::move(reply), keeps_alive), use_awaitable);
   }
   // Closing with unread input would reset the connection and lose the reply.
   tcp.socket().shutdown(TcpSocket::shutdown_send);
   tcp.expires_after(2s);
-  while (true) co_await tcp.async_read_some(buffer.prepare(64 << 10), use_awaitable);
+  buffer.clear();
+  while (true) co_await tcp.async_read_some(buffer.prepare(kSmallRequestBytes), use_awaitable);
 }
 
 Task<> ServeClient(FrontEnd& front_end, beast::tcp_stream& tcp) {
@@ -136,7 +175,7 @@ void AcceptHttpClient(FrontEnd& front_end, TcpSocket socket) {
               try {
                 co_await ServeClient(front_end, *tcp);
               } catch (const boost::system::system_error&) {
-                tcp->close();  // The client has left, timed out or sent something other than HTTP.
+                tcp->close();  // The client has left or timed out.
               }
               --front_end.connection_count;
             });

@@ -1,5 +1,6 @@
 #include "server/json_requests.h"
 
+#include <absl/strings/str_replace.h>
 #include <fmt/ranges.h>
 
 #include <boost/json/parse.hpp>
@@ -27,13 +28,20 @@ const json::object& RequireObject(const json::value& value, std::string_view nam
   return value.get_object();
 }
 
-json::value ParseBody(std::string_view body) {
+// Python writes NaN and Infinity, which are not JSON. Turns them into strings, so that the error names the
+// row.
+std::string QuoteNonFiniteNumbers(std::string_view body) {
+  return absl::StrReplaceAll(
+      absl::string_view(body.data(), body.size()),
+      {{"NaN", R"("NaN")"}, {"-Infinity", R"("-Infinity")"}, {"Infinity", R"("Infinity")"}});
+}
+
+json::value ParseBody(std::string_view body, bool has_vectors = false) {
   if (body.starts_with("\xEF\xBB\xBF")) body.remove_prefix(3);
   boost::system::error_code error;
   json::value value = json::parse(body.empty() ? "{}" : body, error);
-  if (error)
-    throw Error(ErrorCode::kInvalid, "the body is not JSON: {} (NaN and Infinity are not JSON numbers)",
-                error.message());
+  if (error && has_vectors) value = json::parse(QuoteNonFiniteNumbers(body), error);
+  if (error) throw Error(ErrorCode::kInvalid, "the body is not JSON: {}", error.message());
   return value;
 }
 
@@ -85,7 +93,7 @@ void AppendRow(const json::object& row, const std::string& name, uint32_t dimens
 }  // namespace
 
 pb::WriteRequest ParseJsonWrite(std::string_view body, const ClusterConfig& config) {
-  const json::value value = ParseBody(body);
+  const json::value value = ParseBody(body, /*has_vectors=*/true);
   const json::object& object =
       RequireObject(value, "the body", {"request", "items", "expire", "users", "delete_users"});
   pb::WriteRequest request;

@@ -34,6 +34,8 @@ void AddNodeMetrics(MetricList& list, const FrontEnd& front_end) {
   list.AddValue("cpu_seconds_total", "CPU time of this node", usage.cpu_seconds, MetricType::Counter);
   list.AddValue("resident_bytes", "Memory of this node", usage.resident_bytes);
   list.AddValue("connections", "Client connections of this node", front_end.connection_count);
+  list.AddValue("buffered_bytes", "Requests and replies that this node buffers",
+                front_end.buffered_byte_count);
   auto& histogram =
       list.AddFamily("lookup_seconds", "Time from a lookup's parsing to its reply", MetricType::Histogram)
           .metric.emplace_back()
@@ -71,6 +73,14 @@ void AddClusterMetrics(MetricList& list, const pb::ClusterStatus& status) {
                 status.under_replicated_segment_count());
   list.AddValue("down_nodes", "Members that do not respond",
                 std::ranges::count(status.nodes(), "down", &pb::NodeStatus::state));
+  double max_ball_count = 0;
+  double total_ball_count = 0;
+  for (const pb::NodeStatus& node : status.nodes()) {
+    max_ball_count = std::max<double>(max_ball_count, node.ball_copy_count());
+    total_ball_count += node.ball_copy_count();
+  }
+  list.AddValue("ball_skew", "Ball copies of the fullest node, divided by the mean",
+                divide(max_ball_count * status.nodes_size(), total_ball_count));
   auto& phases =
       list.AddFamily("phase_seconds_total", "The coordinator's wall time by phase", MetricType::Counter);
   for (const auto& [phase, seconds] :

@@ -30,8 +30,40 @@ void RespConnection::AcceptClient(FrontEnd& front_end, TcpSocket socket) {
         fmt::format("BUSY the node has {} connections, which is the limit", kMaxClientConnections));
     connection->Finish();
   }
-  if (connection->role_ != Role::kNone) connection->SetReadAheadLimit(kReadAheadBytes);
+  connection->StartStallTimer();
   connection->Start(std::move(socket), front_end.tls, Socket::Side::kServer);
+}
+
+void RespConnection::HandleClose(std::string_view) {
+  --front_end_.connection_count;
+  front_end_.runtime.CancelTimer(stall_timer_);
+}
+
+void RespConnection::HandleEndOfTurn() {
+  charge_.SetByteCount(GetBufferedByteCount() + parser_.GetPartialByteCount() + pending_byte_count_);
+  if (front_end_.IsMemoryShort() && parser_.GetPartialByteCount() > kSmallRequestBytes) {
+    parser_.DiscardCommand();
+    ReplyError("BUSY " + charge_.DescribeShortage());
+  }
+  SetReadAheadLimit(role_ == Role::kNone || front_end_.IsMemoryShort() ? 0 : kReadAheadBytes);
+}
+
+void RespConnection::StartStallTimer() {
+  const auto check_progress = [this, self = GetSelf(), earlier_count = GetTransferredByteCount()] {
+    const bool awaits_client =
+        GetOutput().GetByteCount() > 0 ||
+        (!HasPendingReplies() && (!IsEstablished() || IsFinishing() || parser_.GetPartialByteCount() > 0));
+    const bool is_stalled = awaits_client && GetTransferredByteCount() == earlier_count;
+    is_stalled || role_ == Role::kNone ? Close("stalled") : StartStallTimer();
+  };
+  stall_timer_ = front_end_.runtime.StartTimer(front_end_.stall_timeout, check_progress);
+}
+
+bool RespConnection::IsBufferFull() {
+  const bool is_restricted = front_end_.IsMemoryShort() || role_ == Role::kNone;
+  return replies_.size() >= kMaxPendingReplies ||
+         pending_byte_count_ >= (is_restricted ? kSmallRequestBytes : kMaxPendingBytes) ||
+         GetOutput().GetByteCount() >= (is_restricted ? kSmallRequestBytes : kMaxOutputBytes);
 }
 
 bool RespConnection::CanStart(Kind kind) const {
@@ -46,15 +78,13 @@ bool RespConnection::ConsumeInput(std::string_view& input) {
       std::exchange(deferred_, std::nullopt)->second();
     }
     if (input.empty()) break;
-    if (replies_.size() >= kMaxPendingReplies || pending_byte_count_ >= kMaxPendingBytes ||
-        GetOutput().GetByteCount() >= kMaxOutputBytes) {
-      return false;
-    }
+    if (IsBufferFull()) return false;
     switch (parser_.ParseCommand(input, role_ == Role::kNone ? kAnonymousLimits : kLimits)) {
       case RespParser::Status::kIncomplete:
         break;
       case RespParser::Status::kCommand:
         RunCommand(parser_.GetArguments());
+        parser_.DiscardCommand();
         break;
       case RespParser::Status::kTooLarge:
         ReplyError(role_ == Role::kNone ? "NOAUTH Authentication required."
@@ -162,10 +192,8 @@ void RespConnection::RunSelect(Arguments arguments) {
 void RespConnection::RunInfo(Arguments) {
   const ClusterConfig& config = front_end_.service.GetConfig();
   const std::string text = fmt::format(
-      "# "
-      "Server\r\nredis_version:7.0.0\r\nredis_mode:standalone\r\nserver_name:snapknn\r\nloading:0\r\nrole:"
-      "master\r\n"
-      "connected_clients:{}\r\ndimension:{}\r\nk:{}\r\nmetric:{}\r\n",
+      "# Server\r\nredis_version:7.0.0\r\nredis_mode:standalone\r\nserver_name:snapknn\r\nloading:0\r\n"
+      "role:master\r\nconnected_clients:{}\r\ndimension:{}\r\nk:{}\r\nmetric:{}\r\n",
       front_end_.connection_count, config.space.dimension, config.k, GetMetricName(config.space.metric));
   Reply([&](RespWriter& writer) { writer.WriteBulk(text); });
 }
@@ -177,7 +205,6 @@ bool RespConnection::Authenticate(std::string_view password) {
     return false;
   }
   role_ = role;
-  SetReadAheadLimit(kReadAheadBytes);
   return true;
 }
 

@@ -16,7 +16,7 @@ class RespConnection : public Connection {
   static void AcceptClient(FrontEnd& front_end, TcpSocket socket);
 
   explicit RespConnection(FrontEnd& front_end)
-      : front_end_(front_end), role_(front_end.credentials.GetAnonymousRole()) {}
+      : front_end_(front_end), charge_(front_end), role_(front_end.credentials.GetAnonymousRole()) {}
 
  private:
   struct Command {
@@ -34,9 +34,12 @@ class RespConnection : public Connection {
   };
 
   bool ConsumeInput(std::string_view& input) override;
-  void HandleClose(std::string_view) override { --front_end_.connection_count; }
+  void HandleClose(std::string_view) override;
+  void HandleEndOfTurn() override;
   bool HasPendingReplies() const override { return !replies_.empty() || deferred_; }
 
+  void StartStallTimer();
+  bool IsBufferFull();
   bool CanStart(Kind kind) const;
   // Calls `start` now, or once the earlier commands allow it. No further input is read until then.
   template <typename Function>
@@ -85,6 +88,8 @@ class RespConnection : public Connection {
   void RefuseHttp(Arguments arguments);
 
   FrontEnd& front_end_;
+  BufferCharge charge_;
+  Runtime::TimerId stall_timer_ = 0;
   RespParser parser_;
   Role role_;
   bool is_resp3_ = false;

@@ -12,6 +12,7 @@ namespace snapknn {
 namespace {
 
 constexpr size_t kMaxLineBytes = 256 << 10;
+constexpr size_t kRetainedArgumentCount = 128;
 
 std::optional<size_t> ParseLength(std::string_view line, char marker) {
   size_t length = 0;
@@ -24,9 +25,21 @@ std::optional<size_t> ParseLength(std::string_view line, char marker) {
 
 RespParser::Status RespParser::Report(Status status, std::string problem) {
   problem_ = std::move(problem);
+  DiscardCommand();
+  return status;
+}
+
+size_t RespParser::GetPartialByteCount() const {
+  if (state_ == State::kCommandLine || is_skipping_) return 0;
+  return state_ == State::kPayload ? byte_count_ - payload_size_ + arguments_.back().size() : byte_count_;
+}
+
+void RespParser::DiscardCommand() {
+  if (state_ == State::kPayload && !is_skipping_ && !arguments_.empty())
+    payload_size_ -= arguments_.back().size();
   is_skipping_ = true;
   arguments_.clear();
-  return status;
+  if (arguments_.capacity() > kRetainedArgumentCount) arguments_.shrink_to_fit();
 }
 
 RespParser::Status RespParser::ParseCommand(std::string_view& input, Limits limits) {
@@ -48,7 +61,7 @@ RespParser::Status RespParser::ParseCommand(std::string_view& input, Limits limi
       if (end == std::string_view::npos) break;
       if (line.ends_with('\r')) line.remove_suffix(1);
       const Status status = HandleLine(line, limits);
-      partial_line_.clear();
+      if (!partial_line_.empty()) std::string().swap(partial_line_);
       if (status != Status::kIncomplete) return status;
     }
   }
@@ -68,6 +81,7 @@ RespParser::Status RespParser::HandleLine(std::string_view line, Limits limits) 
     payload_size_ = *size;
     if (is_skipping_) return Status::kIncomplete;
     if (*size > limits.byte_count - byte_count_) {
+      arguments_.clear();
       return Report(Status::kTooLarge,
                     fmt::format("the request has an argument of {} bytes after {} others, but the "
                                 "limit is {} bytes",

@@ -25,6 +25,11 @@ class RespParser {
   // Removes a prefix of `input`, up to the end of the next command.
   Status ParseCommand(std::string_view& input, Limits limits);
 
+  // Returns the bytes received of an incomplete command that is not being skipped.
+  size_t GetPartialByteCount() const;
+  // Frees the arguments, and skips the rest of an incomplete command.
+  void DiscardCommand();
+
   // Valid after kCommand, until the next call. The caller may move from the strings.
   std::vector<std::string>& GetArguments() { return arguments_; }
   // Describes the last kTooLarge or kMalformed.

@@ -1,0 +1,196 @@
+#include "net/tcp_transport.h"
+
+#include <gmock/gmock.h>
+
+#include <cstdlib>
+
+#include "base/system_runtime.h"
+#include "net/tls.h"
+
+namespace snapknn {
+namespace {
+
+namespace asio = boost::asio;
+using testing::HasSubstr;
+
+constexpr uint8_t kEcho = 1;
+constexpr uint8_t kFail = 2;
+constexpr uint8_t kDefer = 3;
+
+// Creates a self-signed certificate that is its own authority.
+TlsContext CreateTestTlsContext() {
+  const std::string directory = testing::TempDir() + fmt::format("tcp_transport_test.{}", getpid());
+  const std::string command = fmt::format(
+      "umask 077 && mkdir '{0}' && cd '{0}' && openssl req -x509 -newkey ed25519 -nodes -subj /CN=test "
+      "-keyout node-key.pem -out node.pem 2>/dev/null && cp node.pem ca.pem",
+      directory);
+  SNAPKNN_CHECK(std::system(command.c_str()) == 0);
+  TlsContext context = CreateMutualTlsContext(directory);
+  std::filesystem::remove_all(directory);
+  return context;
+}
+
+std::string CreatePayload(size_t size) {
+  std::string payload(size, '\0');
+  for (size_t index = 0; index < size; ++index) payload[index] = static_cast<char>(index * index >> 7);
+  return payload;
+}
+
+// The parameter says whether the transports use TLS.
+class TcpTransportTest : public testing::TestWithParam<bool> {
+ protected:
+  std::unique_ptr<TcpTransport> CreateTransport(TcpTransportOptions options = {}) {
+    options.listen_address.host = "127.0.0.1";
+    options.sweep_interval = 5ms;
+    if (options.tls == nullptr && GetParam()) options.tls = &tls;
+    auto transport = std::make_unique<TcpTransport>(runtime, options);
+    transport->SetHandler([this](uint8_t method, std::string request, Callback<std::string> reply) {
+      ++request_count;
+      if (method == kEcho) reply(std::move(request));
+      if (method == kFail) reply(Error(ErrorCode::kGone, "{}", request));
+      if (method == kDefer) deferred_replies.push_back(std::move(reply));
+    });
+    return transport;
+  }
+
+  void RunUntil(const std::function<bool()>& predicate) {
+    while (!predicate()) context.run_one();
+  }
+
+  Result<std::string> Call(const std::string& target, uint8_t method, std::string request,
+                           Channel channel = Channel::kBulk) {
+    std::optional<Result<std::string>> result;
+    client->StartCall(target, channel, method, ShareBytes(std::move(request)),
+                      [&](Result<std::string> reply) { result = std::move(reply); });
+    EXPECT_FALSE(result.has_value());
+    RunUntil([&] { return result.has_value(); });
+    return std::move(*result);
+  }
+
+  static std::string GetAddress(uint16_t port) { return FormatAddress({"127.0.0.1", port}); }
+
+  TlsContext tls = CreateTestTlsContext();
+  asio::io_context context;
+  SystemRuntime runtime{context, 1};
+  size_t request_count = 0;
+  std::vector<Callback<std::string>> deferred_replies;
+  std::unique_ptr<TcpTransport> client = CreateTransport();
+  std::unique_ptr<TcpTransport> server = CreateTransport();
+  const std::string address = GetAddress(server->GetPort());
+};
+
+TEST_P(TcpTransportTest, EchoesConcurrentCallsOfMixedSizes) {
+  const std::vector<size_t> sizes{0, 1, 16 << 10, (16 << 10) + 1, 65'520, 300, 20 << 20, 7, 1 << 20};
+  size_t pending_count = 0;
+  for (size_t index = 0; index < 2000; ++index, ++pending_count) {
+    const SharedBytes request = ShareBytes(CreatePayload(index < sizes.size() ? sizes[index] : index * 7));
+    client->StartCall(address, Channel::kBulk, kEcho, request, [&, request](Result<std::string> reply) {
+      EXPECT_TRUE(reply.GetValue() == *request) << request->size();
+      --pending_count;
+    });
+  }
+  RunUntil([&] { return pending_count == 0; });
+  EXPECT_EQ(client->GetConnectionCount(), 1);
+}
+
+TEST_P(TcpTransportTest, DeliversErrors) {
+  const Result<std::string> result = Call(address, kFail, "text with {braces}");
+  EXPECT_EQ(result.GetError().GetCode(), ErrorCode::kGone);
+  EXPECT_STREQ(result.GetError().what(), "text with {braces}");
+}
+
+TEST_P(TcpTransportTest, CountsBytesExceptLookups) {
+  Call(address, kEcho, "12345", Channel::kControl);
+  Call(address, kEcho, "12345", Channel::kLookup);
+  EXPECT_EQ(client->GetSentByteCount(), sizeof(FrameHeader) + 5);
+  EXPECT_EQ(server->GetSentByteCount(), sizeof(FrameHeader) + 5);
+  EXPECT_EQ(client->GetConnectionCount(), 2);
+}
+
+TEST_P(TcpTransportTest, CancelledCallHasNoCallback) {
+  client->CancelCall(client->StartCall(address, Channel::kBulk, kEcho, ShareBytes(""),
+                                       [](const Result<std::string>&) { ADD_FAILURE(); }));
+  EXPECT_EQ(Call(address, kEcho, "next").GetValue(), "next");
+}
+
+TEST_P(TcpTransportTest, FailsPendingCallsAndReconnectsAfterARestart) {
+  std::optional<ErrorCode> code;
+  client->StartCall(address, Channel::kBulk, kDefer, ShareBytes(""),
+                    [&](const Result<std::string>& result) { code = result.GetError().GetCode(); });
+  RunUntil([&] { return !deferred_replies.empty(); });
+  server.reset();
+  deferred_replies[0](std::string("after the close"));
+  RunUntil([&] { return code.has_value(); });
+  EXPECT_EQ(code, ErrorCode::kUnreachable);
+  EXPECT_THAT(Call(address, kEcho, "").GetError().what(), HasSubstr("refused"));
+
+  server = CreateTransport({.listen_address = ParseAddress(address)});
+  EXPECT_EQ(Call(address, kEcho, "again").GetValue(), "again");
+}
+
+TEST_P(TcpTransportTest, ResolvesNamesAndReportsBadAddresses) {
+  EXPECT_EQ(Call(FormatAddress({"localhost", server->GetPort()}), kEcho, "a").GetValue(), "a");
+  EXPECT_EQ(Call("no port", kEcho, "").GetError().GetCode(), ErrorCode::kUnreachable);
+}
+
+TEST_P(TcpTransportTest, ClosesOnlyIdleConnections) {
+  client = CreateTransport({.idle_timeout = 10ms});
+  client->StartCall(address, Channel::kControl, kDefer, ShareBytes(""),
+                    [](const Result<std::string>&) { ADD_FAILURE(); });
+  Call(address, kEcho, "");
+  RunUntil([&] { return client->GetConnectionCount() == 1 && server->GetConnectionCount() == 1; });
+  EXPECT_EQ(Call(address, kEcho, "again").GetValue(), "again");
+}
+
+TEST_P(TcpTransportTest, TimesOutOnAPeerThatNeverAnswers) {
+  client = CreateTransport({.handshake_timeout = 20ms});
+  const asio::ip::tcp::acceptor silent(context, {asio::ip::address_v4::loopback(), 0});
+  EXPECT_THAT(Call(GetAddress(silent.local_endpoint().port()), kEcho, "").GetError().what(),
+              HasSubstr("handshake timed out"));
+}
+
+TEST_P(TcpTransportTest, RefusesACertificateOfAnotherAuthority) {
+  TlsContext other_tls = CreateTestTlsContext();
+  SSL_CTX_set_verify(other_tls.native_handle(), SSL_VERIFY_NONE, nullptr);
+  client = CreateTransport({.tls = &other_tls});
+  EXPECT_EQ(Call(address, kEcho, "").GetError().GetCode(), ErrorCode::kUnreachable);
+  EXPECT_EQ(request_count, 0);
+  client.reset();
+}
+
+INSTANTIATE_TEST_SUITE_P(PlaintextAndTls, TcpTransportTest, testing::Bool());
+
+std::string GetParseError(const std::vector<FrameHeader>& headers) {
+  std::string_view input = ViewBytes(headers);
+  FrameParser parser;
+  try {
+    while (!input.empty()) parser.Parse(input);
+  } catch (const Error& error) {
+    return error.what();
+  }
+  return "";
+}
+
+TEST(FrameParserTest, RefusesBadHeaders) {
+  const FrameHeader hello = CreateHello(Channel::kBulk);
+  FrameHeader newer_hello = hello;
+  newer_hello.version = 999;
+  EXPECT_EQ(GetParseError({hello, {.type = FrameType::kRequest}}), "");
+  EXPECT_THAT(GetParseError({newer_hello}), HasSubstr("version is 999"));
+  EXPECT_THAT(GetParseError({{.type = FrameType::kRequest}}), HasSubstr("not a snapknn peer port"));
+  EXPECT_THAT(GetParseError({hello, hello}), HasSubstr("unexpected frame"));
+  EXPECT_THAT(GetParseError({hello, {.type = FrameType::kError, .code = 99}}), HasSubstr("unexpected frame"));
+  EXPECT_THAT(GetParseError({hello, {.payload_size = UINT32_MAX, .type = FrameType::kReply}}),
+              HasSubstr("limit"));
+}
+
+TEST(AppendPayloadTest, CapacityFollowsTheReceivedBytes) {
+  std::string payload;
+  const std::string received(1000, 'x');
+  std::string_view input = received;
+  EXPECT_FALSE(AppendPayload(payload, kMaxPeerMessageBytes, input));
+  EXPECT_LE(payload.capacity(), 64 * received.size());
+}
+
+}  // namespace
+}  // namespace snapknn

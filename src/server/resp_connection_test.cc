@@ -1,0 +1,172 @@
+#include "server/resp_connection.h"
+
+#include <gmock/gmock.h>
+
+#include <boost/asio/read.hpp>
+#include <boost/asio/write.hpp>
+
+#include "base/system_runtime.h"
+#include "net/listener.h"
+
+namespace snapknn {
+namespace {
+
+namespace asio = boost::asio;
+using testing::HasSubstr;
+using testing::StartsWith;
+
+// Keeps the callbacks of writes and lookups, so that a test decides when they complete.
+class FakeService : public Service {
+ public:
+  const ClusterConfig& GetConfig() const override { return config; }
+  bool IsReady() const override { return true; }
+  void StartWrite(pb::WriteRequest, Callback<uint64_t> callback) override {
+    writes.push_back(std::move(callback));
+  }
+  void StartLookup(LookupRequest, Callback<LookupReply> callback) override {
+    lookups.push_back(std::move(callback));
+  }
+  Task<pb::SnapshotRecord> TakeSnapshot(pb::SnapshotRequest) override { co_return pb::SnapshotRecord(); }
+  Task<pb::SnapshotRecord> GetRecord(pb::RecordRequest) override { co_return pb::SnapshotRecord(); }
+  Task<pb::ClusterStatus> GetStatus() override { co_return pb::ClusterStatus(); }
+  pb::RoutingTable GetRoutingTable() const override { return {}; }
+  Task<pb::InspectReply> InspectId(pb::InspectRequest) override { co_return pb::InspectReply(); }
+  Task<pb::ExportReply> ExportShard(pb::ExportRequest) override { co_return pb::ExportReply(); }
+  Task<> RunAdminAction(pb::AdminRequest) override { co_return; }
+
+  ClusterConfig config;
+  std::vector<Callback<uint64_t>> writes;
+  std::vector<Callback<LookupReply>> lookups;
+};
+
+std::string FormatEcho(size_t size) {
+  return fmt::format("*2\r\n$4\r\nECHO\r\n${}\r\n{}\r\n", size, std::string(size, 'x'));
+}
+
+class RespConnectionTest : public testing::Test {
+ protected:
+  void SetUp() override { client.connect({asio::ip::address_v4::loopback(), listener.GetPort()}); }
+
+  void TearDown() override {
+    client.close();
+    RunUntil([&] { return accepted_count == 1 && front_end.connection_count == 0; });
+    service.writes.clear();
+    service.lookups.clear();
+    context.poll();
+    EXPECT_EQ(front_end.buffered_byte_count, 0);
+  }
+
+  void RunUntil(const std::function<bool()>& predicate) {
+    while (!predicate()) context.run_one();
+  }
+
+  void Send(std::string_view bytes) {
+    bool is_sent = false;
+    asio::async_write(client, asio::buffer(bytes),
+                      [&](boost::system::error_code, size_t) { is_sent = true; });
+    RunUntil([&] { return is_sent; });
+  }
+
+  // Ends the client's output and returns everything that the server sends until it closes.
+  std::string ReceiveAll() {
+    client.shutdown(TcpSocket::shutdown_send);
+    return ReceiveUntilClosed();
+  }
+
+  std::string ReceiveUntilClosed() {
+    std::string bytes;
+    bool is_closed = false;
+    asio::async_read(client, asio::dynamic_buffer(bytes),
+                     [&](boost::system::error_code, size_t) { is_closed = true; });
+    RunUntil([&] { return is_closed; });
+    return bytes;
+  }
+
+  FakeService service;
+  asio::io_context context;
+  SystemRuntime runtime{context, 1};
+  FrontEnd front_end{runtime, service};
+  size_t accepted_count = 0;
+  Listener listener{context.get_executor(), {"127.0.0.1", 0}, [this](TcpSocket socket) {
+                      ++accepted_count;
+                      RespConnection::AcceptClient(front_end, std::move(socket));
+                    }};
+  TcpSocket client{context};
+};
+
+TEST_F(RespConnectionTest, RunsWritesTogetherAndRepliesInOrder) {
+  Send("KNN.WRITE\r\nKNN.WRITE\r\nKNN.GET USERS 1\r\nKNN.GET MINSNAPSHOT 1 USERS 1\r\nPING\r\n");
+  RunUntil([&] { return service.writes.size() == 2; });
+  service.writes[1](uint64_t{8});
+  context.poll();
+  EXPECT_TRUE(service.lookups.empty());
+  service.writes[0](Error(ErrorCode::kBusy, "full"));
+  RunUntil([&] { return !service.lookups.empty(); });
+  EXPECT_EQ(service.lookups.size(), 1);
+  service.lookups[0](LookupReply{.snapshot = 3});
+  RunUntil([&] { return service.lookups.size() == 2; });
+  service.lookups[1](LookupReply{.snapshot = 4});
+  EXPECT_EQ(ReceiveAll(), "-BUSY full\r\n:8\r\n*2\r\n:3\r\n*0\r\n*2\r\n:4\r\n*0\r\n+PONG\r\n");
+}
+
+TEST_F(RespConnectionTest, ParsesACommandThatArrivesByteByByte) {
+  client.set_option(asio::ip::tcp::no_delay(true));
+  for (const char byte : FormatEcho(0) + FormatEcho(3) + "\r\nping\n") {
+    Send({&byte, 1});
+    context.poll();
+  }
+  EXPECT_EQ(ReceiveAll(), "$0\r\n\r\n$3\r\nxxx\r\n+PONG\r\n");
+}
+
+TEST_F(RespConnectionTest, AcceptsALongPipelineBeforeTheClientReads) {
+  std::string commands;
+  for (size_t index = 0; index < 40'000; ++index) commands += FormatEcho(1000);
+  Send(commands);
+  EXPECT_EQ(ReceiveAll().size(), 40'000 * (7 + 1000 + 2));
+}
+
+TEST_F(RespConnectionTest, SkipsAnOversizedCommand) {
+  Send(FormatEcho(kMaxRequestBytes + 5000) + "PING\r\n");
+  EXPECT_THAT(ReceiveAll(), testing::AllOf(StartsWith("-INVALID"), testing::EndsWith("bytes\r\n+PONG\r\n")));
+}
+
+TEST_F(RespConnectionTest, RefusesLargeRequestsWhileMemoryIsShort) {
+  front_end.max_buffered_bytes = 1 << 20;
+  Send(FormatEcho(4 << 20) + "PING\r\n");
+  EXPECT_THAT(ReceiveAll(), testing::AllOf(StartsWith("-BUSY"), testing::EndsWith("1048576\r\n+PONG\r\n")));
+}
+
+TEST_F(RespConnectionTest, RefusesAConnectionPastTheLimit) {
+  front_end.connection_count = kMaxClientConnections;
+  Send("PING\r\n");
+  EXPECT_THAT(ReceiveUntilClosed(), StartsWith("-BUSY"));
+  front_end.connection_count -= kMaxClientConnections;
+}
+
+TEST_F(RespConnectionTest, ClosesAStalledRequestButNotAWaitingOne) {
+  front_end.stall_timeout = 20ms;
+  Send("KNN.WRITE\r\n" + FormatEcho(100).substr(0, 50));
+  RunUntil([&] { return !service.writes.empty(); });
+  context.run_for(5 * front_end.stall_timeout);
+  service.writes[0](uint64_t{1});
+  EXPECT_EQ(ReceiveUntilClosed(), ":1\r\n");
+}
+
+TEST_F(RespConnectionTest, ClosesAConnectionThatDoesNotAuthenticate) {
+  front_end.credentials = Credentials("read 0123456789abcdef");
+  front_end.stall_timeout = 1ms;
+  EXPECT_EQ(ReceiveUntilClosed(), "");
+}
+
+TEST(CredentialsTest, ParsesRolesAndNeverQuotesTheFile) {
+  const Credentials credentials("# comment\r\n\nread 0123456789abcdef\r\nadmin\tfedcba9876543210\n");
+  EXPECT_EQ(credentials.FindRole("0123456789abcdef"), Role::kRead);
+  EXPECT_EQ(credentials.FindRole("fedcba9876543210"), Role::kAdmin);
+  EXPECT_EQ(credentials.FindRole(""), Role::kNone);
+  for (const char* text : {"read secret", "secret-0123456789abcdef", "root secret-0123456789abcdef", ""}) {
+    EXPECT_THAT([&] { Credentials{text}; }, testing::ThrowsMessage<Error>(testing::Not(HasSubstr("secret"))));
+  }
+}
+
+}  // namespace
+}  // namespace snapknn

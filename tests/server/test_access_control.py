@@ -1,0 +1,176 @@
+"""Passwords, TLS, the loopback rule, and requests from web pages."""
+
+import base64
+import contextlib
+import http.client
+import json
+import socket
+import ssl
+
+import psutil
+import pytest
+import redis
+
+from tests.server.http_client import connect_http
+from tests.support.cluster import list_group_members, run_snapknn
+
+ROLES = ("read", "write", "admin")
+
+
+@pytest.fixture(scope="module")
+def secure_cluster(start_module_cluster):
+    return start_module_cluster(node_count=2, flags=["--secure"])
+
+
+def find_file(cluster, name):
+    return min(cluster.directory.rglob(name), key=lambda path: len(path.parts))
+
+
+def read_password(cluster, role):
+    return find_file(cluster, f"{role}.password").read_text().strip()
+
+
+def create_tls_context(cluster):
+    return ssl.create_default_context(cafile=find_file(cluster, "ca.pem"))
+
+
+@pytest.mark.parametrize(
+    ("role", "expected"),
+    [
+        (None, "NOAUTH NOAUTH NOAUTH"),
+        ("read", "OK NOPERM NOPERM"),
+        ("write", "OK OK NOPERM"),
+        ("admin", "OK OK OK"),
+    ],
+)
+def test_resp_roles(secure_cluster, role, expected):
+    host, port = secure_cluster.endpoints[0].split(":")
+    password = role and read_password(secure_cluster, role)
+    authority = str(find_file(secure_cluster, "ca.pem"))
+
+    def get_outcome(command):
+        try:
+            client.execute_command(*command.split())
+        except redis.AuthenticationError:
+            return "NOAUTH"
+        except redis.exceptions.NoPermissionError:
+            return "NOPERM"
+        return "OK"
+
+    with redis.Redis(host, int(port), password=password, ssl=True, ssl_ca_certs=authority) as client:
+        commands = ["KNN.GET USERS 1", "KNN.WRITE EXPIRE 12345678", "KNN.ADMIN ADVANCE POSITION 1"]
+        assert " ".join(map(get_outcome, commands)) == expected
+
+
+def test_http_roles(secure_cluster):
+    read, write, _ = (read_password(secure_cluster, role) for role in ROLES)
+    basic = base64.b64encode(f"anyone:{write}".encode()).decode()
+    expected_statuses = {
+        "": [401, 401],
+        "Bearer wrong": [401, 401],
+        f"Bearer {read}": [200, 403],
+        f"Basic {basic}": [200, 200],
+    }
+    for authorization, expected in expected_statuses.items():
+        options = {
+            "tls_context": create_tls_context(secure_cluster),
+            "headers": {"Authorization": authorization},
+        }
+        with connect_http(secure_cluster, **options) as client:
+            lookup = client.send_request("POST", "/v1/lookup", {"users": [1]})
+            expiry = client.send_request("POST", "/v1/write", {"expire": [1]})
+            assert [lookup.status, expiry.status] == expected
+
+
+def test_only_health_checks_are_open(secure_cluster):
+    with connect_http(secure_cluster, tls_context=create_tls_context(secure_cluster)) as client:
+        headers = {"Authorization": f"Bearer {read_password(secure_cluster, 'read')}"}
+        paths = client.send_request("GET", "/openapi.json", headers=headers).parse_json()["paths"]
+        open_paths = [
+            path
+            for path, operations in paths.items()
+            for method in operations
+            if client.send_request(method.upper(), path).status != 401
+        ]
+    assert open_paths == ["/healthz", "/livez", "/readyz"]
+    with connect_http(secure_cluster) as client, pytest.raises((OSError, http.client.HTTPException)):
+        client.send_request("GET", "/healthz")
+
+
+def test_peer_and_metadata_ports_need_a_certificate(secure_cluster):
+    client_endpoints = {
+        endpoint
+        for node in secure_cluster.list_processes("node")
+        for endpoint in (node.endpoint, node.http_endpoint)
+    }
+    addresses = [
+        connection.laddr
+        for process in secure_cluster.list_processes()
+        for member in list_group_members(process.pid)
+        for connection in member.connections()
+        if connection.status == psutil.CONN_LISTEN
+        and "{}:{}".format(*connection.laddr) not in client_endpoints
+    ]
+    assert len(addresses) >= 2 + 3 * 3
+    for address in addresses:
+        # A node sends its hello unasked, and the metadata processes answer HTTP.
+        received = b""
+        with (
+            socket.create_connection(address, timeout=60) as connection,
+            contextlib.suppress(ssl.SSLError, ConnectionError),
+            create_tls_context(secure_cluster).wrap_socket(connection, server_hostname=address[0]) as stream,
+        ):
+            stream.sendall(b"GET /version HTTP/1.0\r\n\r\n")
+            received = stream.recv(100)
+        assert received == b"", address
+
+
+def test_no_password_in_logs_arguments_or_world_readable_files(secure_cluster):
+    texts = [
+        path.read_bytes()
+        for path in secure_cluster.directory.rglob("*")
+        if path.is_file() and (path.suffix == ".log" or path.stat().st_mode & 0o004)
+    ]
+    for process in secure_cluster.list_processes():
+        texts += [json.dumps(member.cmdline()).encode() for member in list_group_members(process.pid)]
+    secrets = [b"PRIVATE KEY", *(read_password(secure_cluster, role).encode() for role in ROLES)]
+    assert not any(secret in text for secret in secrets for text in texts)
+
+
+def run_refused_node(directory, *flags):
+    """Returns the error of a node that must exit before it opens a socket."""
+    with socket.create_server(("127.0.0.1", 0)) as metadata:
+        endpoint = "{}:{}".format(*metadata.getsockname())
+        arguments = ["--data-directory", directory / "data", "--metadata", endpoint, "--nodes", 1]
+        result = run_snapknn("node", *arguments, *flags, check=False, timeout_s=60)
+    assert result.returncode != 0
+    return result.stderr
+
+
+@pytest.mark.parametrize("flag", ["--listen", "--http-listen", "--peer-listen"])
+def test_listener_beyond_loopback_needs_tls(tmp_path, flag):
+    # No interface has this documentation address, so even a broken check could not listen on it.
+    error = run_refused_node(tmp_path, flag, "192.0.2.1:1")
+    assert f"{flag} is 192.0.2.1:1" in error and "--tls-directory" in error
+
+
+def test_world_readable_credentials_are_refused(tmp_path):
+    path = tmp_path / "credentials"
+    path.write_text("admin 0123456789abcdef\n")
+    path.chmod(0o644)
+    assert "chmod o=" in run_refused_node(tmp_path, "--credentials-file", path)
+
+
+def test_web_page_cannot_write_to_an_open_loopback_node(start_cluster):
+    cluster = start_cluster(node_count=1)
+    with connect_http(cluster) as client:
+        # A form or a no-cors fetch; a preflight; a page whose own name resolves to loopback.
+        assert (
+            client.send_request("POST", "/v1/snapshots", b"{}", {"Content-Type": "text/plain"}).status == 415
+        )
+        assert "Access-Control-Allow-Origin" not in client.send_request("OPTIONS", "/v1/snapshots").headers
+        assert client.send_request("POST", "/v1/snapshots", {}, {"Host": "example.test:8001"}).status == 403
+        with socket.create_connection(cluster.endpoints[0].split(":")) as connection:
+            connection.sendall(b"POST / HTTP/1.1\r\nHost: localhost\r\n\r\nKNN.SNAPSHOT\r\n")
+            assert connection.makefile("rb").read().count(b"\r\n") == 1
+        assert client.get_json("/v1/snapshots/latest")["snapshot"] == 0

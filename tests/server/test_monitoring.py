@@ -1,0 +1,80 @@
+"""Health checks, metrics, the example alerts and the dashboard."""
+
+import os
+import re
+import shutil
+import subprocess
+
+import numpy as np
+import pytest
+
+from tests.server.http_client import connect_http
+from tests.support.client import wait_until
+from tests.support.cluster import REPOSITORY_DIRECTORY
+from tests.support.write import Write
+
+
+@pytest.fixture(scope="module")
+def loaded_cluster(start_module_cluster):
+    cluster = start_module_cluster(node_count=4)
+    client, generator = cluster.connect(), np.random.default_rng(0)
+    for step in range(12):
+        ids, vectors = np.arange(100) + 100 * step, generator.normal(size=(200, cluster.dimension))
+        client.send_write(Write(ids, vectors[:100], user_ids=ids, user_vectors=vectors[100:]))
+        client.take_snapshot()
+    return cluster
+
+
+def get_metrics(client):
+    lines = client.send_request("GET", "/metrics").body.decode().splitlines()
+    return {line.split()[0]: float(line.split()[1]) for line in lines if not line.startswith("#")}
+
+
+def test_metrics_describe_the_node_and_the_cluster(loaded_cluster):
+    with connect_http(loaded_cluster, 1) as client:
+        earlier_count = get_metrics(client)["snapknn_lookup_seconds_count"]
+        client.post_json("/v1/lookup", users=[1])
+        loaded_cluster.connect(1).get_lists([1])
+        metrics = get_metrics(client)
+    expected = {"snapshot": 12, "users": 1200, "items": 1200, "ready": 1}
+    assert {name: metrics[f"snapknn_{name}"] for name in expected} == expected
+    assert metrics["snapknn_lookup_seconds_count"] == earlier_count + 2
+    assert metrics["snapknn_ball_skew"] >= 1
+
+
+def test_alerts_and_documentation_name_real_metrics(loaded_cluster):
+    with connect_http(loaded_cluster) as client:
+        names = {name.split("{")[0] for name in get_metrics(client)}
+
+    def find_names(path):
+        return set(re.findall(r"snapknn_\w+", (REPOSITORY_DIRECTORY / path).read_text()))
+
+    assert find_names("deploy/alerts.yml") <= names
+    families = {re.sub("_(bucket|sum|count)$", "", name) for name in names}
+    assert find_names("docs/monitoring.md") == families
+
+
+def test_node_without_a_quorum_is_live_but_not_ready(cluster):
+    with connect_http(cluster) as client:
+        assert client.send_request("GET", "/readyz").status == 200
+        cluster.kill(cluster.list_processes("node")[1:] + cluster.list_processes("metadata"))
+        wait_until(lambda: client.send_request("GET", "/readyz").status == 503, "/readyz fails")
+        assert [client.send_request("GET", path).status for path in ("/healthz", "/livez")] == [200, 200]
+        assert get_metrics(client)["snapknn_ready"] == 0
+
+
+@pytest.mark.skipif(shutil.which("chromium") is None, reason="needs chromium on PATH")
+def test_dashboard_plots_snapshots_and_nodes(loaded_cluster, tmp_path):
+    command = [
+        *("chromium", "--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-sync"),
+        *("--disable-background-networking", "--disable-component-update", "--no-proxy-server"),
+        "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+        *(["--no-sandbox"] if os.geteuid() == 0 else []),
+        *(f"--user-data-dir={tmp_path}/profile", "--virtual-time-budget=5000", "--window-size=1200,800"),
+        *(f"--screenshot={tmp_path}/dashboard.png", "--dump-dom"),
+        f"http://{loaded_cluster.list_processes('node')[0].http_endpoint}/dashboard",
+    ]
+    page = subprocess.run(command, capture_output=True, text=True, timeout=120, check=True).stdout
+    assert len(re.findall(r'<i title="Snapshot \d+', page)) == 4 * 12
+    assert page.count('<tr class="live">') == 4
+    assert 'role="alert"></span>' in page
