@@ -201,6 +201,7 @@ TEST(AsyncShutdownTest, DestroyingTheEventLoopDestroysSuspendedCoroutines) {
         }};
     for (const auto& wait : waits) {
       SpawnTask(runtime, [&, resource]() -> Task<> {
+        // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): the frame must own a reference.
         const std::shared_ptr<int> frame_local = resource;
         co_await wait();
         ADD_FAILURE() << "a suspended coroutine resumed";

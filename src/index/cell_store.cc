@@ -114,7 +114,7 @@ void CellStore::FitModel(BallSpan new_rows, ParallelRunner& runner) {
   Cell batch;
   std::vector<Neighbor> bounds;
   for (Cell& old_cell : old_cells) {
-    const Cell cell = std::move(old_cell);
+    const Cell cell = std::exchange(old_cell, {});
     batch.ids.insert(batch.ids.end(), cell.ids.begin(), cell.ids.end());
     batch.vectors.insert(batch.vectors.end(), cell.vectors.begin(), cell.vectors.end());
     for (const Cell::Ball& ball : cell.balls) bounds.push_back(ball.bound);
