@@ -1,4 +1,5 @@
-// One node's searches at slice 0.01 on 16 nodes: 1.25 million of 20 million items, and balls that hold 100 of those.
+// One node's searches at slice 0.01 on 16 nodes: 1.25 million of 20 million items, and balls that hold 100 of
+// those.
 #include <benchmark/benchmark.h>
 
 #include <numeric>
@@ -29,15 +30,21 @@ void MeasureSearch(benchmark::State& state) {
   index.InsertItems({ids, items}, runner);
   std::vector<Neighbor> bounds(kUserCount, kUnbounded);
   const BallSpan balls{std::span(ids).first(kUserCount), users, bounds};
-  for (const Hit& hit : index.SearchBalls(balls, {kNodeRank, runner}).hits) bounds[hit.user_id] = hit.neighbor;
+  for (const Hit& hit : index.SearchBalls(balls, {kNodeRank, runner}).hits)
+    bounds[hit.user_id] = hit.neighbor;
 
   uint64_t scanned_pair_count = 0;
-  for (auto iteration : state) scanned_pair_count = index.SearchBalls(balls, {100, runner}).scanned_pair_count;
+  for (auto iteration : state)
+    scanned_pair_count = index.SearchBalls(balls, {100, runner}).scanned_pair_count;
   state.SetItemsProcessed(state.iterations() * kItemCount * kUserCount);
   state.counters["scanned_share"] = static_cast<double>(scanned_pair_count) / (kItemCount * kUserCount);
 }
 
-BENCHMARK(MeasureSearch)->DenseRange(0, 2)->ArgName("distribution")->Iterations(2)->Unit(benchmark::kMillisecond);
+BENCHMARK(MeasureSearch)
+    ->DenseRange(0, 2)
+    ->ArgName("distribution")
+    ->Iterations(2)
+    ->Unit(benchmark::kMillisecond);
 
 }  // namespace
 }  // namespace snapknn

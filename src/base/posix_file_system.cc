@@ -72,7 +72,8 @@ std::string PosixFileSystem::File::Read(uint64_t offset, uint64_t size) const {
   return contents;
 }
 
-// Never retried: after a failure Linux marks the pages clean, so a second fsync succeeds without writing them.
+// Never retried: after a failure Linux marks the pages clean, so a second fsync succeeds without writing
+// them.
 void PosixFileSystem::File::Sync() const {
   if (fsync(descriptor_) != 0) ThrowSystemError("sync", path_);
 }
@@ -100,7 +101,8 @@ path PosixFileSystem::CreateDirectory(path directory) {
 
 path PosixFileSystem::GetPath(const std::string& name) const {
   if (name.empty() || name.starts_with('.') || name.find('/') != std::string::npos) {
-    throw Error(ErrorCode::kStorage, "file name is '{}', but must not be empty, start with '.' or contain '/'", name);
+    throw Error(ErrorCode::kStorage,
+                "file name is '{}', but must not be empty, start with '.' or contain '/'", name);
   }
   return directory_ / name;
 }

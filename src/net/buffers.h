@@ -16,8 +16,8 @@ namespace snapknn {
 // sender declares that size, so the capacity stays within a constant factor of the bytes actually received.
 bool AppendPayload(std::string& payload, size_t declared_size, std::string_view& input);
 
-// Bytes that wait to be written. Small messages are coalesced, large ones are shared, and an empty queue holds
-// no memory.
+// Bytes that wait to be written. Small messages are coalesced, large ones are shared, and an empty queue
+// holds no memory.
 class OutputQueue {
  public:
   // Returns the buffer to append to, valid until the next call of another method.

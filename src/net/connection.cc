@@ -42,8 +42,9 @@ void Connection::ContinueHandshake() {
     state_ = State::kOpen;
     ScheduleTurn();
   } else if (status == Socket::Status::kNeedsRead || status == Socket::Status::kNeedsWrite) {
-    GetTcpSocket().async_wait(status == Socket::Status::kNeedsRead ? TcpSocket::wait_read : TcpSocket::wait_write,
-                              [self = shared_from_this()](boost::system::error_code) { self->ContinueHandshake(); });
+    GetTcpSocket().async_wait(
+        status == Socket::Status::kNeedsRead ? TcpSocket::wait_read : TcpSocket::wait_write,
+        [self = shared_from_this()](boost::system::error_code) { self->ContinueHandshake(); });
   } else {
     Close(status == Socket::Status::kFailed ? socket_->GetFailure() : kClosedByPeer);
   }
@@ -136,10 +137,11 @@ bool Connection::WriteOutput() {
 
 void Connection::WaitForSocket(TcpSocket::wait_type event, bool& is_waiting) {
   if (std::exchange(is_waiting, true)) return;
-  GetTcpSocket().async_wait(event, [self = shared_from_this(), event, &is_waiting](boost::system::error_code) {
-    is_waiting = false;
-    event == TcpSocket::wait_error ? self->Close(kClosedByPeer) : self->RunTurn();
-  });
+  GetTcpSocket().async_wait(event,
+                            [self = shared_from_this(), event, &is_waiting](boost::system::error_code) {
+                              is_waiting = false;
+                              event == TcpSocket::wait_error ? self->Close(kClosedByPeer) : self->RunTurn();
+                            });
 }
 
 }  // namespace snapknn

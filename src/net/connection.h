@@ -54,8 +54,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   size_t GetBufferedByteCount() const { return backlog_byte_count_ + output_.GetByteCount(); }
   uint64_t GetTransferredByteCount() const { return transferred_byte_count_; }
 
-  // A client that sends a whole pipeline before it reads would deadlock with a server that stops reading while
-  // its output is blocked. So in that state, up to `byte_count` bytes of input are still buffered.
+  // A client that sends a whole pipeline before it reads would deadlock with a server that stops reading
+  // while its output is blocked. So in that state, up to `byte_count` bytes of input are still buffered.
   void SetReadAheadLimit(size_t byte_count) { read_ahead_limit_ = byte_count; }
 
  private:

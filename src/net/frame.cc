@@ -9,7 +9,9 @@ constexpr uint64_t kHelloMagic = 0x006e6e6b70616e73;
 
 }  // namespace
 
-FrameHeader CreateHello(Channel channel) { return {.call_id = kHelloMagic, .code = static_cast<uint8_t>(channel)}; }
+FrameHeader CreateHello(Channel channel) {
+  return {.call_id = kHelloMagic, .code = static_cast<uint8_t>(channel)};
+}
 
 std::optional<Frame> FrameParser::Parse(std::string_view& input) {
   if (input.empty()) return std::nullopt;
@@ -41,10 +43,11 @@ void FrameParser::ValidateHeader() const {
   const bool is_valid_error = header.type == FrameType::kError &&
                               header.code >= static_cast<uint8_t>(ErrorCode::kInvalid) &&
                               header.code <= static_cast<uint8_t>(ErrorCode::kStorage);
-  const bool is_message = header.type == FrameType::kRequest || header.type == FrameType::kReply || is_valid_error;
+  const bool is_message =
+      header.type == FrameType::kRequest || header.type == FrameType::kReply || is_valid_error;
   if (has_hello_ ? !is_message : !is_valid_hello) {
-    throw Error(ErrorCode::kInvalid, "unexpected frame of type {} with code {}", static_cast<int>(header.type),
-                header.code);
+    throw Error(ErrorCode::kInvalid, "unexpected frame of type {} with code {}",
+                static_cast<int>(header.type), header.code);
   }
   if (header.payload_size > kMaxPeerMessageBytes) {
     throw Error(ErrorCode::kInvalid, "frame payload has {} bytes, but the limit is {}", header.payload_size,

@@ -37,8 +37,8 @@ FrameHeader CreateHello(Channel channel);
 
 class FrameParser {
  public:
-  // Consumes `input` up to the end of the next frame and returns that frame, or consumes all of it and returns
-  // nothing. Throws Error(kInvalid) for a bad header, after which the parser is unusable.
+  // Consumes `input` up to the end of the next frame and returns that frame, or consumes all of it and
+  // returns nothing. Throws Error(kInvalid) for a bad header, after which the parser is unusable.
   std::optional<Frame> Parse(std::string_view& input);
 
  private:

@@ -17,7 +17,8 @@ tcp::acceptor BindAcceptor(const boost::asio::any_io_executor& executor, const A
                                                            tcp::resolver::numeric_service);
     return {executor, endpoints.begin()->endpoint()};
   } catch (const boost::system::system_error& error) {
-    throw Error(ErrorCode::kInvalid, "cannot listen on {}: {}", FormatAddress(address), error.code().message());
+    throw Error(ErrorCode::kInvalid, "cannot listen on {}: {}", FormatAddress(address),
+                error.code().message());
   }
 }
 

@@ -37,15 +37,16 @@ void PeerConnection::Connect(const boost::asio::any_io_executor& executor, const
 
   // Asio resolves names on a thread of its own, which it starts on first use.
   const auto resolver = std::make_shared<tcp::resolver>(executor);
-  resolver->async_resolve(
-      target.host, std::to_string(target.port), tcp::resolver::numeric_service,
-      [this, self = shared_from_this(), resolver](error_code error, const tcp::resolver::results_type& results) {
-        if (error) return Close(error.message());
-        ConnectTo(resolver->get_executor(), {results.begin(), results.end()});
-      });
+  resolver->async_resolve(target.host, std::to_string(target.port), tcp::resolver::numeric_service,
+                          [this, self = shared_from_this(), resolver](
+                              error_code error, const tcp::resolver::results_type& results) {
+                            if (error) return Close(error.message());
+                            ConnectTo(resolver->get_executor(), {results.begin(), results.end()});
+                          });
 }
 
-void PeerConnection::ConnectTo(const boost::asio::any_io_executor& executor, std::list<tcp::endpoint> endpoints) {
+void PeerConnection::ConnectTo(const boost::asio::any_io_executor& executor,
+                               std::list<tcp::endpoint> endpoints) {
   const tcp::endpoint endpoint = endpoints.front();
   endpoints.pop_front();
   const auto socket = std::make_shared<TcpSocket>(executor);

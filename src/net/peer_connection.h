@@ -50,7 +50,8 @@ class PeerConnection : public Connection {
   bool ConsumeInput(std::string_view& input) override;
   void HandleClose(std::string_view reason) override { owner_.HandleClose(*this, reason); }
   // Tries `endpoints` from first to last.
-  void ConnectTo(const boost::asio::any_io_executor& executor, std::list<boost::asio::ip::tcp::endpoint> endpoints);
+  void ConnectTo(const boost::asio::any_io_executor& executor,
+                 std::list<boost::asio::ip::tcp::endpoint> endpoints);
 
   Owner& owner_;
   TlsContext* tls_;

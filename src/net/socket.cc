@@ -27,8 +27,8 @@ Socket::Socket(TcpSocket tcp, TlsContext* tls, Side side) : tcp_(std::move(tcp))
   [[maybe_unused]] static const auto previous_handler = std::signal(SIGPIPE, SIG_IGN);
   tls_.reset(SSL_new(tls->native_handle()));
   SNAPKNN_CHECK(tls_ != nullptr && SSL_set_fd(tls_.get(), tcp_.native_handle()) == 1);
-  SSL_set_mode(tls_.get(),
-               SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER | SSL_MODE_RELEASE_BUFFERS);
+  SSL_set_mode(tls_.get(), SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER |
+                               SSL_MODE_RELEASE_BUFFERS);
   // Both protocols delimit their own messages, so a missing close_notify cannot truncate one.
   SSL_set_options(tls_.get(), SSL_OP_IGNORE_UNEXPECTED_EOF);
   // Without this, each record takes one system call for its header and one for its body.
@@ -64,9 +64,9 @@ Socket::Transfer Socket::Read(std::span<char> buffer) {
 Socket::Transfer Socket::Write(std::span<const iovec> buffers) {
   if (!tls_) {
     const msghdr message{.msg_iov = const_cast<iovec*>(buffers.data()), .msg_iovlen = buffers.size()};
-    const ssize_t count = buffers.size() == 1
-                              ? send(tcp_.native_handle(), buffers[0].iov_base, buffers[0].iov_len, MSG_NOSIGNAL)
-                              : sendmsg(tcp_.native_handle(), &message, MSG_NOSIGNAL);
+    const ssize_t count = buffers.size() == 1 ? send(tcp_.native_handle(), buffers[0].iov_base,
+                                                     buffers[0].iov_len, MSG_NOSIGNAL)
+                                              : sendmsg(tcp_.native_handle(), &message, MSG_NOSIGNAL);
     if (count < 0) return {ClassifySystemError(Status::kNeedsWrite)};
     return {Status::kOk, static_cast<size_t>(count)};
   }
@@ -75,7 +75,8 @@ Socket::Transfer Socket::Write(std::span<const iovec> buffers) {
   for (const iovec& buffer : buffers) {
     for (size_t offset = 0, count = 0; offset < buffer.iov_len; offset += count, total += count) {
       const char* data = static_cast<const char*>(buffer.iov_base) + offset;
-      if (SSL_write_ex(tls_.get(), data, buffer.iov_len - offset, &count) != 1) return {ClassifyTlsError(0), total};
+      if (SSL_write_ex(tls_.get(), data, buffer.iov_len - offset, &count) != 1)
+        return {ClassifyTlsError(0), total};
     }
   }
   return {Status::kOk, total};

@@ -48,9 +48,11 @@ Transport::CallId TcpTransport::StartCall(const std::string& address, Channel ch
   peer->idle_time = 0s;
   calls_[call] = {peer, std::move(callback)};
   CountSentBytes(channel, size);
-  peer->connection->SendFrame(
-      {.call_id = call, .payload_size = static_cast<uint32_t>(size), .type = FrameType::kRequest, .code = method},
-      std::move(request));
+  peer->connection->SendFrame({.call_id = call,
+                               .payload_size = static_cast<uint32_t>(size),
+                               .type = FrameType::kRequest,
+                               .code = method},
+                              std::move(request));
   return call;
 }
 
