@@ -114,7 +114,7 @@ void CellScanner::EncodeProbes(const Cell& cell, std::span<const uint32_t> probe
   const int32_t max_code = store_.GetKernel().max_code;
   // Each of the two code vectors is at most sqrt(width) / 2 from its exact value, whose length is at most
   // max_code.
-  const auto margin = static_cast<int32_t>(max_code * std::sqrt(width) + width / 4 + 8);
+  const auto margin = static_cast<int32_t>(max_code * std::sqrt(width) + width / 4.0 + 8);
   const float scale_factor = 2.0F / static_cast<float>(max_code * max_code);
   encoded_probes_.resize(probes.size());
   probe_codes_.resize(kChunkProbeCount * frame.GetPointWidth());

@@ -82,7 +82,7 @@ Frame::Frame(Space space, RowKind kind, std::span<const float> sample)
     : space_(space),
       level_width_(RoundUp((space.dimension + kMaxLevelCount - 1) / kMaxLevelCount, kQuantizerWidth)),
       level_count_((space.dimension + level_width_ - 1) / level_width_),
-      rounding_bound_(0x1p-24F * static_cast<float>(space.dimension / 4 + 32)) {
+      rounding_bound_(0x1p-24F * (static_cast<float>(space.dimension) / 4 + 32)) {
   const size_t dimension = space.dimension;
   if (space.metric == Metric::kInnerProduct && kind == RowKind::kItem)
     item_length_ = EstimateLength(dimension, sample);

@@ -46,7 +46,7 @@ class TcpTransportTest : public testing::TestWithParam<bool> {
     auto transport = std::make_unique<TcpTransport>(runtime, options);
     transport->SetHandler([this](uint8_t method, std::string request, Callback<std::string> reply) {
       ++request_count;
-      if (method == kEcho) reply(std::move(request));
+      if (method == kEcho) return reply(std::move(request));
       if (method == kFail) reply(Error(ErrorCode::kGone, "{}", request));
       if (method == kDefer) deferred_replies.push_back(std::move(reply));
     });
