@@ -118,6 +118,21 @@ uint32_t RoundRunner::GetSearchLimit(const Round& round) const {
                               context_.tuning.searches_per_round);
 }
 
+// If the new items would replace much of every list, one search per user costs less than their hits and their
+// copies to all members of a group.
+bool RoundRunner::ShouldRejoin(const pb::SnapshotRecord& old_levels, uint64_t new_item_count) const {
+  if (old_levels.user_count() == 0) return true;
+  const Topology& topology = context_.GetTopology();
+  const double hit_count = static_cast<double>(old_levels.user_count()) *
+                           std::min<uint64_t>(new_item_count, context_.GetListLength());
+  const double copy_count = static_cast<double>(new_item_count) * topology.GetLiveNodes().size() /
+                            topology.GetPlans().front()->groups_size();
+  const bool is_rejoin = new_item_count > old_levels.item_count() / 2 &&
+                         hit_count + copy_count > context_.tuning.min_rejoin_hit_count;
+  if (is_rejoin) CountProbe("rejoin");
+  return is_rejoin;
+}
+
 Task<> RoundRunner::ApplyChanges(Round& round) {
   const pb::SnapshotRecord old_levels = context_.state.head.totals();
   pb::StepRequest request;
@@ -136,15 +151,10 @@ Task<> RoundRunner::ApplyChanges(Round& round) {
     levels.set_hot_item_count(levels.hot_item_count() + resolved.counters.hot_candidate_count());
     ordinary_count -= resolved.counters.hot_candidate_count();
   }
+  const bool is_rejoin = ShouldRejoin(old_levels, ordinary_count);
+  request.mutable_route()->set_is_rejoin(is_rejoin);
   co_await RunStep(round, "route", request,
                    SelectNodes(resolved, std::mem_fn(&pb::Counters::item_change_count)));
-
-  // If the new items would replace much of every list, one search per user costs less than the hits.
-  const double hit_count = static_cast<double>(old_levels.user_count()) *
-                           std::min<uint64_t>(ordinary_count, context_.GetListLength());
-  const bool is_rejoin =
-      ordinary_count > old_levels.item_count() / 2 && hit_count > context_.tuning.min_rejoin_hit_count;
-  if (is_rejoin) CountProbe("rejoin");
   if (resolved.counters.item_change_count() > 0) {
     request.mutable_match()->set_is_rejoin(is_rejoin);
     replanner_.RecordRound(co_await RunStep(round, "match", request), ordinary_count);

@@ -45,6 +45,7 @@ class RoundRunner {
   Task<> PrepareRound(Round& round);
   Task<> CommitRound(Round& round);
   bool AreCandidatesHot(const pb::Counters& counters);
+  bool ShouldRejoin(const pb::SnapshotRecord& old_levels, uint64_t new_item_count) const;
   uint32_t GetSearchLimit(const Round& round) const;
 
   CoordinatorContext& context_;

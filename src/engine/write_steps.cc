@@ -205,11 +205,19 @@ void RouteChanges(StepContext& context, const pb::StepRequest::Route& request) {
   for (const pb::Plan* plan : context.topology.GetPlans()) {
     const std::vector<uint32_t> regions =
         context.region_maps.at(plan->id()).LocateItems(ordinary_items.vectors, context.runner);
-    std::map<uint32_t, ItemRows> region_items;
-    for (size_t row = 0; row < regions.size(); ++row) region_items[regions[row]].CopyRow(ordinary_items, row);
-    for (const auto& [region, items] : region_items) {
+    // The key is a region and one of its members, or kNoNode for all of them.
+    std::map<std::pair<uint32_t, NodeId>, ItemRows> batches;
+    for (size_t row = 0; row < regions.size(); ++row) {
+      const uint32_t shard = context.topology.GetShard(ordinary_items.ids[row]);
+      if (request.is_rejoin() && &context.topology.GetPlan(shard) != plan) continue;
+      const NodeId member = request.is_rejoin() ? context.topology.GetOwner(regions[row], shard) : kNoNode;
+      batches[{regions[row], member}].CopyRow(ordinary_items, row);
+    }
+    for (const auto& [key, items] : batches) {
+      const auto& [region, member] = key;
       context.outbox.SendParcel(items.ToParcel(pb::Parcel::NEW_ITEMS, plan->id(), region),
-                                context.topology.GetGroup(plan->id(), region));
+                                member == kNoNode ? std::span(context.topology.GetGroup(plan->id(), region))
+                                                  : std::span(&member, 1));
     }
   }
 }

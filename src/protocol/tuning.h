@@ -14,8 +14,8 @@ struct Tuning {
   uint64_t backlog_bytes_per_node = 128 << 20;
   // The user-item pairs that accepted, unprocessed writes may imply before writes get BUSY.
   double backlog_pairs_per_node = 1e12;
-  // A round that adds over half as many items as exist searches every user again, if its hits would exceed
-  // this.
+  // A round that adds over half as many items as exist searches every user again, if its hits and item
+  // copies would exceed this.
   double min_rejoin_hit_count = 1e7;
   // The users that one node searches in one round.
   uint32_t searches_per_round = 16'384;
