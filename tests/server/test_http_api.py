@@ -1,8 +1,9 @@
 """The JSON API on a real cluster. Lists are compared with brute force, scores bit for bit."""
 
-import json
+import re
 import socket
 
+import jsonschema
 import numpy as np
 import pytest
 
@@ -184,11 +185,29 @@ def test_redis_client_on_the_http_port_gets_an_error(empty_client):
         assert connection.recv(100).startswith(b"HTTP/1.1 400")
 
 
-def test_every_documented_operation_exists(empty_client):
-    for path, operations in empty_client.get_json("/openapi.json")["paths"].items():
-        for method in operations:
-            target = path.split("{")[0] + "0" if "{" in path else path
-            response = empty_client.send_request(method.upper(), target)
-            assert b"no such method" not in response.body, path
-            if response.headers["Content-Type"] == "application/json":
-                json.loads(response.body)
+def test_requests_and_replies_follow_the_openapi_file(client):
+    document = client.get_json("/openapi.json")
+
+    def validate_json(value, content):
+        jsonschema.validate(
+            value, content["application/json"]["schema"] | {"components": document["components"]}
+        )
+
+    items = build_rows([1, str(MAX_ID)], [ONES, ONES], expire_time_ms=-1)
+    bodies = {
+        "/v1/write": {"request": "token", "items": items, "users": build_rows([1], [ONES]), "expire": [2]},
+        "/v1/snapshots": {"timeout_ms": 0},
+        "/v1/lookup": {"users": [1, "2"], "count": 2, "with_scores": True},
+    }
+    # The write and the snapshot come first, so that ID 1, snapshot 1 and position 1 exist.
+    for path in dict.fromkeys([*bodies, *document["paths"]]):
+        ((method, operation),) = document["paths"][path].items()
+        if method == "post":
+            validate_json(bodies[path], operation["requestBody"]["content"])
+        response = client.send_request(method.upper(), re.sub(r"\{\w+}", "1", path), bodies.get(path))
+        content = operation["responses"][str(response.status)]["content"]
+        assert response.headers.get_content_type() in content, path
+        if "application/json" in content:
+            validate_json(response.parse_json(), content)
+    error = client.send_request("GET", "/v1/items/2").parse_json()
+    validate_json(error, document["components"]["responses"]["Error"]["content"])
