@@ -12,6 +12,7 @@ PYTHON := /usr/bin/python3
 FIRST_SEED ?= 0
 SEED_COUNT ?= 10000
 RUFF ?= build/conda/bin/ruff
+WITH_CONDA := PATH="$(CURDIR)/build/conda/bin:$$PATH"
 
 list_files = $(wildcard $(shell git ls-files --cached --others --exclude-standard $(1)))
 CXX_FILES = $(call list_files,'*.cc' '*.h')
@@ -55,10 +56,12 @@ test: dependencies build ## Run the unit, simulation, integration and fault test
 	ctest --test-dir build/release --parallel $(JOBS) --output-on-failure
 	$(PYTHON) -m pytest --numprocesses $(TEST_JOBS)
 
-test-clients: dependencies build ## Test with current redis-py, pyarrow and Node.js clients (needs micromamba and npm)
+test-clients: dependencies build ## Test with current redis-py, pyarrow, Node.js and a browser (needs micromamba)
+	@tools/install-packages browser
 	@tools/install-conda-tools
-	npm ci --prefix examples/node --no-audit --no-fund
-	build/conda/bin/python -m pytest clients/python tests/tools/test_{deployment,examples,python_client}.py
+	$(WITH_CONDA) npm ci --prefix examples/node --no-audit --no-fund
+	$(WITH_CONDA) python -m pytest clients/python tests/server/test_monitoring.py \
+	  tests/tools/test_{deployment,examples,python_client}.py
 
 simulate: build ## Run the simulation for SEED_COUNT seeds from FIRST_SEED
 	cmake --build build/release --parallel $(JOBS) --target simulate
