@@ -124,6 +124,8 @@ class RowHandler {
 
   bool StoreInteger(std::string_view text) {
     if (field_ == kId) return ParseNumber(text, row_.id);
+    // pandas stores an integer column with nulls as float64, which holds a time exactly, but not an ID.
+    if (text.ends_with(".0")) text.remove_suffix(2);
     return field_ == kExpireTime && ParseNumber(text, row_.expire_time_ms.emplace()) &&
            row_.expire_time_ms >= -1;
   }

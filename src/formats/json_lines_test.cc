@@ -37,6 +37,11 @@ TEST(JsonLinesTest, AcceptsByteOrderMarkCrlfAndBlankLinesAtAnyChunkSize) {
   }
 }
 
+TEST(JsonLinesTest, AcceptsAnExpireTimeFromAFloatingPointColumn) {
+  EXPECT_EQ(ReadRows(R"({"id": 0, "vector": [], "expire_time_ms": 1900000000000.0})")[0].expire_time_ms,
+            1'900'000'000'000);
+}
+
 TEST(JsonLinesTest, RoundsLikeACastFromFloat64) {
   // Each value is the float64 just above the midpoint of two float32 values.
   for (float lower = 0.001F; lower < 1000; lower *= 1.1F) {

@@ -60,6 +60,11 @@ def test_times_become_milliseconds(times, expected):
     assert arrays.convert_times(times, "times", 2).tolist() == expected
 
 
+def test_time_in_seconds_gives_a_warning():
+    with pytest.warns(UserWarning, match=r"times\[1\] is 1900000000, .* milliseconds"):
+        arrays.convert_times([NEVER, 1_900_000_000], "times", 2)
+
+
 @pytest.mark.parametrize(
     ("ids", "vectors", "expire_times", "message"),
     [

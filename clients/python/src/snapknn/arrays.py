@@ -5,6 +5,7 @@ Every function refuses a value that the conversion would change, other than by r
 """
 
 import operator
+import warnings
 from typing import Any
 
 import numpy as np
@@ -53,6 +54,10 @@ def convert_times(values: ArrayLike, name: str, row_count: int) -> Times:
     if array.dtype.kind == "M":
         array = np.where(np.isnat(array), NEVER, array.astype("M8[ms]").astype(np.int64))
     _check_integers(array, name, NEVER, 2**63 - 1)
+    # As seconds, this range is the years 2001 to 2286. A replay may use any times, so it is not an error.
+    if len(rows := np.flatnonzero((array >= 10**9) & (array < 10**10))) > 0:
+        message = f"{name}[{rows[0]}] is {array[rows[0]]}, a time in 1970; the unit is Unix milliseconds"
+        warnings.warn(message, stacklevel=4)
     return np.ascontiguousarray(array, "<i8")
 
 
