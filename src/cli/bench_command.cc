@@ -190,9 +190,11 @@ void AddBenchCommand(CLI::App& app) {
   add_group("Workload", [&] { AddWorkloadFlags(command, flags->options); });
   add_group("Scenario", [&] { AddScenarioFlags(command, flags->options); });
   add_group("Verification and report", [&] { AddReportFlags(command, *flags); });
-  CLI::Option* const endpoint = AddConnectionFlags(command, flags->connection)
-                                    ->required(false)
-                                    ->description("Use this empty cluster instead of starting a local one");
+  CLI::Option* const endpoint =
+      AddConnectionFlags(command, flags->connection)
+          ->required(false)
+          ->envname("")  // The environment must not direct a benchmark at a production cluster.
+          ->description("Use this empty cluster instead of starting a local one");
   for (CLI::Option* flag : add_group("Local cluster", [&] { AddLocalClusterFlags(command, *flags); })) {
     flag->excludes(endpoint);
   }

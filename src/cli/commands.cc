@@ -10,7 +10,11 @@
 namespace snapknn {
 
 void AddCommands(CLI::App& app) {
-  app.require_subcommand(1);
+  // With a required subcommand, CLI11 would neither name a misspelled one nor list the valid ones.
+  app.require_subcommand(0, 1);
+  app.callback([&app] {
+    if (app.get_subcommands().empty()) throw CLI::CallForHelp();
+  });
   AddClusterCommands(app);
   AddNodeCommand(app);
   AddMetadataCommand(app);

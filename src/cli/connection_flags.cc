@@ -1,6 +1,7 @@
 #include "cli/connection_flags.h"
 
 #include <absl/strings/ascii.h>
+#include <fmt/core.h>
 
 #include <cstdlib>
 
@@ -12,6 +13,7 @@ namespace snapknn {
 CLI::Option* AddConnectionFlags(CLI::App& app, ClientOptions& options) {
   const std::string group = "Connection";
   if (const char* password = std::getenv("SNAPKNN_PASSWORD")) options.password = password;
+  options.report_retries = [](const std::string& message) { fmt::print(stderr, "warning: {}\n", message); };
   const auto read_password = [&options](const std::string& path) {
     options.password = ReadSecretFile(path);
     absl::StripAsciiWhitespace(&options.password);
@@ -23,6 +25,7 @@ CLI::Option* AddConnectionFlags(CLI::App& app, ClientOptions& options) {
           ->delimiter(',')
           ->allow_extra_args(false)
           ->required()
+          ->envname("SNAPKNN_ENDPOINT")
           ->group(group);
   app.add_option("--tls-ca-file", options.tls_ca_file, "Use TLS, and trust this certificate authority")
       ->type_name("FILE")

@@ -14,6 +14,7 @@ using std::chrono::milliseconds;
 constexpr milliseconds kConnectTimeout = 5s;
 constexpr milliseconds kFirstBackoff = 5ms;
 constexpr milliseconds kMaxBackoff = 500ms;
+constexpr milliseconds kRetryReportDelay = 3s;
 constexpr milliseconds kUnlimited = std::chrono::years(100);
 
 // NOAUTH, NOPERM, ERR and the like become kInvalid and keep their first word.
@@ -46,6 +47,7 @@ RespReply ClientChannel::RunCommand(const std::vector<std::string_view>& argumen
       options_.request_timeout + (wait_timeout == 0ms ? kUnlimited : wait_timeout.value_or(0ms));
   std::optional<Clock::time_point> deadline;
   if (wait_timeout > 0ms) deadline = Clock::now() + *wait_timeout;
+  Clock::time_point report_time = Clock::now() + kRetryReportDelay;
   bool may_be_applied = false;
   milliseconds backoff = kFirstBackoff;
 
@@ -67,6 +69,12 @@ RespReply ClientChannel::RunCommand(const std::vector<std::string_view>& argumen
       if (Clock::now() >= *deadline) {
         throw Error(may_be_applied ? ErrorCode::kUnknown : code, "{} failed after {} attempts: {}",
                     arguments.front(), attempt_count, error.what());
+      }
+      if (options_.report_retries && Clock::now() >= report_time) {
+        report_time = Clock::time_point::max();
+        options_.report_retries(fmt::format(
+            "retrying {} for up to {} s: {}", arguments.front(),
+            std::chrono::ceil<std::chrono::seconds>(*deadline - Clock::now()).count(), error.what()));
       }
     }
     if (options_.endpoints.size() > 1) connection_.reset();

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <chrono>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -16,6 +17,8 @@ struct ClientOptions {
   std::chrono::milliseconds request_timeout{30'000};
   // How long after its first failure a call is still retried.
   std::chrono::milliseconds retry_timeout{120'000};
+  // If set, it receives a message, at most once per call, when a call has been failing for several seconds.
+  std::function<void(const std::string&)> report_retries;
 };
 
 }  // namespace snapknn

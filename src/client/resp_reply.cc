@@ -25,6 +25,9 @@ struct Value {
 };
 
 [[noreturn]] void ThrowMalformed(std::string_view line) {
+  if (line.starts_with("HTTP/")) {
+    throw Error(ErrorCode::kInvalid, "the endpoint is an HTTP port; expected a node's --listen address");
+  }
   throw Error(ErrorCode::kInvalid, "the endpoint sent \"{}\", which is not a RESP2 reply",
               absl::CEscape(std::string(line.substr(0, 40))));
 }

@@ -1,0 +1,26 @@
+"""What the commands print when their arguments or the cluster are wrong."""
+
+from tests.support.cluster import run_snapknn
+
+
+def test_missing_or_misspelled_command():
+    assert "Load a backup" in run_snapknn().stdout
+    result = run_snapknn("stats", check=False)
+    assert result.returncode != 0 and "stats" in result.stderr
+
+
+def test_endpoint_from_the_environment(module_cluster, monkeypatch):
+    monkeypatch.setenv("SNAPKNN_ENDPOINT", ",".join(module_cluster.endpoints))
+    assert "3 of 3 live" in run_snapknn("status").stdout
+    assert "SNAPKNN_ENDPOINT" not in run_snapknn("bench", "--help").stdout
+
+
+def test_http_port_as_the_endpoint(module_cluster):
+    endpoint = module_cluster.list_processes("node")[0].http_endpoint
+    assert "is an HTTP port" in run_snapknn("status", "--endpoint", endpoint, check=False).stderr
+
+
+def test_long_retries_are_reported_once(module_cluster):
+    flags = ["--endpoint", module_cluster.endpoints[0], "--snapshot", 999, "--retry-timeout", "6s"]
+    result = run_snapknn("lookup", *flags, 1, check=False)
+    assert result.returncode != 0 and result.stderr.count("warning: retrying KNN.GET") == 1
