@@ -1,5 +1,7 @@
 #include "coordinator/step_caller.h"
 
+#include <absl/container/btree_set.h>
+
 namespace snapknn {
 
 void StepCaller::EndEpoch() {
@@ -14,52 +16,98 @@ void StepCaller::AddHeader(pb::StepRequest& request) const {
 
 Task<StepResult> StepCaller::RunStep(pb::StepRequest request, std::vector<NodeId> nodes) {
   AddHeader(request);
-  const SharedBytes bytes = ShareBytes(request.SerializeAsString());
-  Requests requests;
-  for (const NodeId node : nodes) requests.emplace_back(node, bytes);
-  return CallNodes(std::move(requests));
+  return CallNodes({{ShareBytes(request.SerializeAsString()), std::move(nodes)}});
 }
 
 Task<StepResult> StepCaller::RunStep(std::map<NodeId, pb::StepRequest> requests) {
-  Requests serialized;
+  std::map<std::string, std::vector<NodeId>> nodes_by_request;
   for (auto& [node, request] : requests) {
     AddHeader(request);
-    serialized.emplace_back(node, ShareBytes(request.SerializeAsString()));
+    nodes_by_request[request.SerializeAsString()].push_back(node);
   }
-  return CallNodes(std::move(serialized));
+  std::vector<Batch> batches;
+  batches.reserve(nodes_by_request.size());
+  for (auto& [request, nodes] : nodes_by_request) batches.push_back({ShareBytes(request), std::move(nodes)});
+  return CallNodes(std::move(batches));
 }
 
-Task<pb::StepReply> StepCaller::CallNode(NodeId node, SharedBytes request) {
-  const pb::Member member = context_.GetTopology().GetMember(node);
-  Result<std::string> bytes = co_await CatchError(context_.rpc.CallBytes(
-      member.peer_address(), Method::kRunStep, std::move(request), {.stop = GetStopToken()}));
-  busy_nodes_.erase(node);
-  if (!bytes.IsOk()) {
-    if (bytes.GetError().GetCode() == ErrorCode::kUnreachable && !HasEpochEnded())
-      failed_links_.push_back({node, node});
-    EndEpoch();
-    throw Error(ErrorCode::kTryAgain, "{}: {}", member.name(), bytes.GetError().what());
+std::vector<StepCaller::Batch> StepCaller::SplitBatches(const std::vector<Batch>& batches) const {
+  const Topology& topology = context_.GetTopology();
+  const bool uses_relays = topology.GetLiveNodes().size() > context_.tuning.max_direct_node_count;
+  std::vector<Batch> parts;
+  for (const Batch& batch : batches) {
+    std::map<uint32_t, std::vector<NodeId>> groups;
+    for (const NodeId node : batch.nodes)
+      groups[uses_relays ? topology.GetBlock(node) : node].push_back(node);
+    for (auto& [key, nodes] : groups) parts.push_back({batch.request, std::move(nodes)});
   }
-  auto reply = ParseMessage<pb::StepReply>(bytes.GetValue());
-  if (reply.unreachable_nodes().empty()) co_return reply;
-  for (const NodeId peer : reply.unreachable_nodes()) failed_links_.push_back({node, peer});
+  return parts;
+}
+
+void StepCaller::FailStep(NodeId node, std::string_view message) {
   EndEpoch();
-  throw Error(ErrorCode::kTryAgain, "{} cannot reach {}", member.name(),
-              context_.GetTopology().GetMember(reply.unreachable_nodes(0)).name());
+  throw Error(ErrorCode::kTryAgain, "{}: {}", context_.GetTopology().GetMember(node).name(), message);
 }
 
-Task<StepResult> StepCaller::CallNodes(Requests requests) {
+Task<std::string> StepCaller::CallNode(NodeId node, Method method, SharedBytes request) {
+  Result<std::string> bytes = co_await CatchError(context_.rpc.CallBytes(
+      context_.GetTopology().GetAddress(node), method, std::move(request), {.stop = GetStopToken()}));
+  if (bytes.IsOk()) co_return std::move(bytes.GetValue());
+  if (bytes.GetError().GetCode() == ErrorCode::kUnreachable && !HasEpochEnded())
+    failed_links_.push_back({node, node});
+  FailStep(node, bytes.GetError().what());
+}
+
+Task<std::vector<std::string>> StepCaller::CallBatch(Batch batch) {
+  std::vector<std::string> replies;
+  if (batch.nodes.size() == 1) {
+    replies.push_back(co_await CallNode(batch.nodes[0], Method::kRunStep, batch.request));
+    co_return replies;
+  }
+  // The relay of rank 0 forwards the broadcasts.
+  constexpr uint32_t kForwarderRank = 1;
+  const std::shared_ptr<const Topology> topology = context_.state.topology;
+  const NodeId forwarder = topology->GetRelay(topology->GetBlock(batch.nodes[0]), kForwarderRank);
+  pb::ForwardStepRequest request;
+  request.set_epoch(topology->GetEpoch());
+  request.set_step(*batch.request);
+  for (const NodeId node : batch.nodes) request.add_addresses(topology->GetAddress(node));
+  auto reply = ParseMessage<pb::ForwardStepReply>(
+      co_await CallNode(forwarder, Method::kForwardStep, ShareBytes(request.SerializeAsString())));
+  if (reply.has_failure()) {
+    const NodeId node = batch.nodes.at(reply.failure().index());
+    if (reply.failure().is_unreachable()) failed_links_.push_back({forwarder, node});
+    FailStep(node, reply.failure().message());
+  }
+  std::ranges::move(*reply.mutable_step_replies(), std::back_inserter(replies));
+  co_return replies;
+}
+
+pb::StepReply StepCaller::ParseReply(NodeId node, std::string_view bytes) {
+  auto reply = ParseMessage<pb::StepReply>(bytes);
+  if (reply.unreachable_nodes().empty()) return reply;
+  for (const NodeId peer : reply.unreachable_nodes()) failed_links_.push_back({node, peer});
+  FailStep(node, "cannot reach " + context_.GetTopology().GetMember(reply.unreachable_nodes(0)).name());
+}
+
+Task<StepResult> StepCaller::CallNodes(std::vector<Batch> batches) {
   StepResult result;
-  std::set<NodeId> recipients;
-  std::set<NodeId> relays;
+  absl::btree_set<NodeId> recipients;
+  absl::btree_set<NodeId> relays;
+  batches = SplitBatches(batches);
   busy_nodes_.clear();
-  for (const auto& [node, request] : requests) busy_nodes_.insert(node);
-  co_await RunConcurrently(context_.runtime, requests.size(), [&](size_t index) -> Task<> {
-    pb::StepReply reply = co_await CallNode(requests[index].first, requests[index].second);
-    AddCounters(result.counters, reply.counters());
-    recipients.insert(reply.recipients().begin(), reply.recipients().end());
-    relays.insert(reply.relays().begin(), reply.relays().end());
-    result.replies.emplace(requests[index].first, std::move(reply));
+  for (const Batch& batch : batches) busy_nodes_.insert(batch.nodes.begin(), batch.nodes.end());
+  co_await RunConcurrently(context_.runtime, batches.size(), [&](size_t batch_index) -> Task<> {
+    const std::vector<NodeId>& nodes = batches[batch_index].nodes;
+    Result<std::vector<std::string>> replies = co_await CatchError(CallBatch(batches[batch_index]));
+    for (const NodeId node : nodes) busy_nodes_.erase(node);
+    for (size_t index = 0; index < nodes.size(); ++index) {
+      pb::StepReply reply = ParseReply(nodes[index], replies.GetValue().at(index));
+      AddCounters(result.counters, reply.counters());
+      recipients.insert(reply.recipients().begin(), reply.recipients().end());
+      relays.insert(reply.relays().begin(), reply.relays().end());
+      result.replies.emplace(nodes[index], std::move(reply));
+    }
   });
   if (!relays.empty()) {
     pb::StepRequest relay;

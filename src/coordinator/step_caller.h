@@ -41,10 +41,21 @@ class StepCaller {
   std::vector<FailedLink> TakeFailedLinks() { return std::exchange(failed_links_, {}); }
 
  private:
-  using Requests = std::vector<std::pair<NodeId, SharedBytes>>;
+  // The nodes that get one request.
+  struct Batch {
+    SharedBytes request;
+    std::vector<NodeId> nodes;
+  };
 
-  Task<StepResult> CallNodes(Requests requests);
-  Task<pb::StepReply> CallNode(NodeId node, SharedBytes request);
+  Task<StepResult> CallNodes(std::vector<Batch> batches);
+  // Splits each batch into those of single nodes or, in a large cluster, those of blocks.
+  std::vector<Batch> SplitBatches(const std::vector<Batch>& batches) const;
+  // Returns the serialized reply of each node.
+  Task<std::vector<std::string>> CallBatch(Batch batch);
+  Task<std::string> CallNode(NodeId node, Method method, SharedBytes request);
+  pb::StepReply ParseReply(NodeId node, std::string_view bytes);
+  // Ends the epoch, and throws Error(kTryAgain).
+  [[noreturn]] void FailStep(NodeId node, std::string_view message);
 
   CoordinatorContext& context_;
   std::stop_source epoch_stop_;

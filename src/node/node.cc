@@ -3,6 +3,7 @@
 #include "node/election.h"
 #include "node/lookup_service.h"
 #include "node/write_batcher.h"
+#include "rpc/step_forwarder.h"
 
 namespace snapknn {
 namespace {
@@ -161,6 +162,7 @@ class ClusterNode : public Node {
   const Duration failure_timeout_ = options_.config.failure_timeout;
 
   Rpc rpc_{runtime_, environment_.transport, options_.peer_address, failure_timeout_};
+  StepForwarder step_forwarder_{runtime_, rpc_};
   SegmentStore store_{runtime_, environment_.file_system, rpc_};
   SegmentClient segments_{runtime_, rpc_, store_, failure_timeout_};
   RevisionFile revision_file_{runtime_, environment_.file_system};

@@ -24,6 +24,7 @@ enum class Method : uint8_t {
   kCopySegment = 22,     // SegmentLocation -> Empty
   kRemoveSegments = 23,  // SegmentIds -> Empty
   kListSegments = 24,    // Empty -> Inventory
+  kForwardStep = 25,     // ForwardStepRequest -> ForwardStepReply
 };
 
 }  // namespace snapknn
