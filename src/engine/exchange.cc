@@ -1,5 +1,7 @@
 #include "engine/exchange.h"
 
+#include <cmath>
+
 #include "base/probe.h"
 
 namespace snapknn {
@@ -15,7 +17,10 @@ void Outbox::SendParcel(pb::Parcel parcel, std::span<const NodeId> destinations)
 }
 
 void Outbox::BroadcastParcel(pb::Parcel parcel) {
-  RouteParcel(std::move(parcel), topology_.GetLiveNodes(), 0);
+  // What one relay would send if every node broadcast a parcel of this size through it.
+  const double relay_bytes = std::pow(topology_.GetLiveNodes().size(), 1.5) * parcel.ByteSizeLong();
+  RouteParcel(std::move(parcel), topology_.GetLiveNodes(),
+              relay_bytes <= kMessageBytes ? 0 : topology_.GetRankInBlock(self_));
 }
 
 void Outbox::RouteParcel(pb::Parcel parcel, std::span<const NodeId> destinations, uint32_t relay_rank) {
@@ -111,13 +116,31 @@ void Inbox::AddParcel(pb::Parcel parcel) {
       .push_back(std::move(parcel));
 }
 
+// The rows of parcels that differ in nothing else are concatenated, or a broadcast by all P nodes would
+// arrive as P^2 parcels.
 void Inbox::ForwardParcels(Outbox& outbox) {
   CountProbe("relay");
-  for (pb::Parcel& parcel : std::exchange(relayed_parcels_, {})) {
+  const auto forward_parcel = [&](pb::Parcel parcel) {
     const std::vector<NodeId> destinations(parcel.destinations().begin(), parcel.destinations().end());
     parcel.clear_destinations();
     outbox.SendParcelDirectly(std::move(parcel), destinations);
+  };
+  std::map<std::string, pb::Parcel> parcels_by_header;
+  for (pb::Parcel& parcel : std::exchange(relayed_parcels_, {})) {
+    const std::string ids = std::exchange(*parcel.mutable_ids(), {});
+    const std::string vectors = std::exchange(*parcel.mutable_vectors(), {});
+    const std::string attributes = std::exchange(*parcel.mutable_attributes(), {});
+    std::string header = parcel.SerializeAsString();
+    const auto entry = parcels_by_header.try_emplace(std::move(header), std::move(parcel)).first;
+    pb::Parcel& merged = entry->second;
+    merged.mutable_ids()->append(ids);
+    merged.mutable_vectors()->append(vectors);
+    merged.mutable_attributes()->append(attributes);
+    if (merged.ByteSizeLong() < kMessageBytes) continue;
+    forward_parcel(std::move(merged));
+    parcels_by_header.erase(entry);
   }
+  for (auto& [header, parcel] : parcels_by_header) forward_parcel(std::move(parcel));
 }
 
 }  // namespace snapknn

@@ -21,7 +21,7 @@ class Outbox {
 
   void SendParcel(pb::Parcel parcel, std::span<const NodeId> destinations);
   void SendParcel(pb::Parcel parcel, NodeId destination) { SendParcel(std::move(parcel), {&destination, 1}); }
-  // All senders share the relays of a broadcast, so each node receives one forwarded message.
+  // All senders of small parcels share the relays, so each node receives one forwarded message.
   void BroadcastParcel(pb::Parcel parcel);
   // For large parcels to a fixed, small set of peers.
   void SendParcelDirectly(pb::Parcel parcel, std::span<const NodeId> destinations);
