@@ -8,6 +8,14 @@ from tests.fault.history import read_history
 from tests.fault.promises import CHECKS, Facts
 
 MAX_PRINTED_VIOLATION_COUNT = 3
+# A record field above its limit shows hot items, repairs, refills, unpublished rounds or several regions.
+COVERAGE_LIMITS = {
+    "hot_item_count": 0,
+    "repair_count": 0,
+    "refill_count": 0,
+    "round_count": 1,
+    "region_count": 1,
+}
 
 
 def find_violations(facts: Facts) -> dict[str, list[str]]:
@@ -18,9 +26,15 @@ def find_violations(facts: Facts) -> dict[str, list[str]]:
 def format_summary(facts: Facts) -> str:
     list_count = sum(len(call.reply["entries"]) for call in facts.lookups)
     error_counts = Counter(f"{call.operation} {call.error_code}" for call in facts.calls if call.error)
+    records = facts.records.values()
+    coverage = {
+        name: sum(record.get(name, 0) > limit for record in records)
+        for name, limit in COVERAGE_LIMITS.items()
+    }
     return (
         f"{len(facts.calls)} calls, {len(facts.applied)} acknowledged writes, {len(facts.records)} "
-        f"snapshots, {list_count} lists\nerrors: {dict(sorted(error_counts.items()))}"
+        f"snapshots, {list_count} lists\nerrors: {dict(sorted(error_counts.items()))}\n"
+        f"snapshots above {COVERAGE_LIMITS}: {list(coverage.values())}"
     )
 
 

@@ -18,8 +18,9 @@ import numpy as np
 
 from tests.fault.history import NOT_SENT, Call, HistoryWriter, Settings
 from tests.fault.recording_client import RecordingClient, get_time_ms
+from tests.fault.security import Security
 from tests.fault.write_source import WriteSource, convert_indices_to_ids
-from tests.support.client import MAX_LOOKUP_USER_COUNT, Client, call_with_retries
+from tests.support.client import MAX_LOOKUP_USER_COUNT, call_with_retries
 from tests.support.write import Write
 
 WRITER_COUNT = 4
@@ -36,7 +37,7 @@ class Actor:
         self.number = next(load.actor_numbers)
         self.generator = np.random.default_rng([load.seed, self.number])
         self.source = WriteSource(load.settings.dimension, len(load.user_ids), self.generator)
-        self.clients = [RecordingClient(name, load.history, timeout_s) for name in load.settings.endpoints]
+        self.clients = [load.create_client(name, timeout_s) for name in load.settings.endpoints]
 
     def draw_index(self, count: int) -> int:
         return int(self.generator.integers(count))
@@ -46,8 +47,10 @@ class Actor:
 
 
 class Load:
-    def __init__(self, settings: Settings, history: HistoryWriter, user_count: int, seed: int) -> None:
-        self.settings, self.history, self.seed = settings, history, seed
+    def __init__(
+        self, settings: Settings, security: Security, history: HistoryWriter, user_count: int, seed: int
+    ) -> None:
+        self.settings, self.security, self.history, self.seed = settings, security, history, seed
         self.user_ids = convert_indices_to_ids(np.arange(user_count)).tolist()
         self.actor_numbers = itertools.count()
         self.stop_event = threading.Event()
@@ -57,6 +60,9 @@ class Load:
         self._unsettled: dict[str, Write] = {}  # Writes that may have been applied.
         self._acknowledged: list[tuple[str, Write]] = []
         self._first_attempt_times: dict[str, float] = {}
+
+    def create_client(self, endpoint: str, timeout_s: float) -> RecordingClient:
+        return RecordingClient(self.security.create_client(endpoint, timeout_s), self.history)
 
     def run_until_stopped(self) -> None:
         tasks = [self._run_writer] * WRITER_COUNT + [self._run_snapshot_caller] * SNAPSHOT_CALLER_COUNT
@@ -170,7 +176,7 @@ class Load:
 
     def _run_reader(self, endpoint: str, actor: Actor) -> None:
         """Stays on one node, so that it keeps asking a node that is paused or cut off."""
-        clients = [RecordingClient(endpoint, self.history, 1) for _ in range(CONNECTIONS_PER_READER)]
+        clients = [self.create_client(endpoint, 1) for _ in range(CONNECTIONS_PER_READER)]
         for _ in self._repeat_with_pauses(0.002 * len(self.settings.endpoints), actor):
             # Offset +1 names a snapshot that may be prepared but is not known to be published.
             snapshot = max(0, self._newest_snapshot + (0, 0, 0, 1, -1, -2)[actor.draw_index(6)])
@@ -182,8 +188,8 @@ class Load:
             self._note_snapshot(client.get_lists(user_ids=[self.user_ids[i] for i in indices], **options))
 
 
-def read_settings(endpoints: list[str]) -> Settings:
-    client = Client(endpoints[0])
+def read_settings(endpoints: list[str], security: Security) -> Settings:
+    client = security.create_client(endpoints[0], FINAL_TIMEOUT_S)
     status = call_with_retries(client.get_status)
     record = call_with_retries(client.get_record)
     if record["user_count"] or record["item_count"]:
@@ -199,10 +205,13 @@ def main() -> None:
     parser.add_argument("--recovery-timeout-s", type=float, default=120, help="for the final requests")
     parser.add_argument("--user-count", type=int, default=1400)
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--security-directory", type=Path, help="the output of `snapknn certificates`")
     arguments = parser.parse_args()
 
-    settings = read_settings(arguments.endpoints)
-    load = Load(settings, HistoryWriter(arguments.history, settings), arguments.user_count, arguments.seed)
+    security = Security(arguments.security_directory)
+    settings = read_settings(arguments.endpoints, security)
+    history = HistoryWriter(arguments.history, settings)
+    load = Load(settings, security, history, arguments.user_count, arguments.seed)
     for signal_number in (signal.SIGTERM, signal.SIGALRM):
         signal.signal(signal_number, lambda *_: load.stop_event.set())
     signal.setitimer(signal.ITIMER_REAL, arguments.duration_s)

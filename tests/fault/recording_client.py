@@ -29,8 +29,8 @@ def encode_entry(entry: Neighbors | None) -> list[str] | None:
 class RecordingClient:
     """For one thread. Errors are returned in the Call, never raised."""
 
-    def __init__(self, endpoint: str, history: HistoryWriter, timeout_s: float) -> None:
-        self._client = Client(endpoint, timeout_s)
+    def __init__(self, client: Client, history: HistoryWriter) -> None:
+        self._client = client
         self._history = history
         self._connection: int | None = None
 

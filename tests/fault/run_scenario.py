@@ -20,22 +20,12 @@ from tests.support.oracle import METRICS
 MAX_LOAD_DURATION_S = 1800
 
 
-def build_node_flags(seed: int) -> list[object]:
+def build_node_flags(seed: int, overrides: dict[str, str]) -> list[object]:
     """Six consecutive seeds cover each metric with scheduled and with requested snapshots."""
     interval, window = ("0", "0") if seed % 2 else ("400ms", "15s")
-    metric = METRICS[seed % len(METRICS)]
-    return [
-        "--dimension",
-        8,
-        "--k",
-        8,
-        "--metric",
-        metric,
-        "--snapshot-interval",
-        interval,
-        "--window",
-        window,
-    ]
+    settings = {"dimension": 8, "k": 8, "metric": METRICS[seed % len(METRICS)]}
+    settings |= {"snapshot-interval": interval, "window": window} | overrides
+    return [f"--{name}={value}" for name, value in settings.items()]
 
 
 def run_steps(testbed: Testbed, steps: list[Step]) -> None:
@@ -45,18 +35,21 @@ def run_steps(testbed: Testbed, steps: list[Step]) -> None:
         print(run_step(testbed, step), flush=True)
 
 
-def run_scenario(steps: list[Step], output_directory: Path, seed: int) -> bool:
+def run_scenario(
+    steps: list[Step], output_directory: Path, seed: int, node_flags: list[object], is_secure: bool
+) -> bool:
     hosts_directory, history_path = output_directory / "hosts", output_directory / "history.jsonl"
     hosts_directory.mkdir(parents=True)
     run_command("mount", "--types", "tmpfs", "tmpfs", hosts_directory)
-    print("seed", seed, *build_node_flags(seed), flush=True)
-    testbed = Testbed(hosts_directory, output_directory, build_node_flags(seed), seed)
+    print("seed", seed, *node_flags, flush=True)
+    testbed = Testbed(hosts_directory, output_directory, node_flags, seed, is_secure)
     for host in testbed.hosts:
         host.start()
     testbed.wait_until_healthy()
 
     load_command = [sys.executable, "-m", "tests.fault.load", "--endpoints", *testbed.endpoints]
     load_command += ["--history", history_path, "--seed", seed, "--duration-s", MAX_LOAD_DURATION_S]
+    load_command += ["--security-directory", testbed.security.directory] if is_secure else []
     load = subprocess.Popen(list(map(str, [*load_command, "--recovery-timeout-s", PROGRESS_TIMEOUT_S])))
     is_successful = True
     try:
@@ -80,10 +73,14 @@ def main() -> None:
     parser.add_argument("steps", nargs="*", type=Step.parse_text, metavar="STEP")
     parser.add_argument("--output-directory", type=Path, required=True, help="for the logs and the history")
     parser.add_argument("--seed", type=int, default=0, help="selects the settings, the data and the victims")
+    parser.add_argument("--secure", action="store_true", help="use TLS and passwords on every connection")
+    parser.add_argument("--setting", action="append", default=[], metavar="NAME=VALUE", help="a node flag")
     arguments = parser.parse_args()
     if os.getpid() != 1:
         os.execvp(UNSHARE_COMMAND[0], [*UNSHARE_COMMAND, sys.executable, "-m", __spec__.name, *sys.argv[1:]])
-    is_successful = run_scenario(arguments.steps, arguments.output_directory.resolve(), arguments.seed)
+    node_flags = build_node_flags(arguments.seed, dict(text.split("=", 1) for text in arguments.setting))
+    directory = arguments.output_directory.resolve()
+    is_successful = run_scenario(arguments.steps, directory, arguments.seed, node_flags, arguments.secure)
     raise SystemExit(0 if is_successful else 1)
 
 

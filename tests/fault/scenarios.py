@@ -2,8 +2,7 @@
 
 from tests.fault.step import PHASES
 
-# CI runs these. Together they use every fault and every target.
-CI_SCENARIOS = {
+_MIXED_SCENARIOS = {
     "ci_kill": [
         "kill:node@match",
         "kill:coordinator@publish",
@@ -68,4 +67,27 @@ def _build_matrix() -> dict[str, list[str]]:
     return matrix | _combine(("quorum_empty_disk", "quorum_old_disk"), orders)
 
 
-SCENARIOS = CI_SCENARIOS | _build_matrix()
+# Without a reserve every removal causes refills, and with this interval some rounds do not publish.
+_REFILL_OPTIONS = ("--setting=reserve=0", "--setting=snapshot-interval=2s")
+_OPTION_SCENARIOS = {
+    "ci_secure_refills": [
+        *("--secure", *_REFILL_OPTIONS),
+        *("kill:node@widen", "partition:coordinator+leader", "power_loss:nodes+members"),
+    ],
+    "secure": [
+        "--secure",
+        *(f"{fault}:{pair}" for fault in _PHASED_FAULTS for pair in ("coordinator+leader", "node+follower")),
+        "packet_loss:node",
+    ],
+    **{
+        f"refills_{fault}_{target}_by_phase": [
+            *_REFILL_OPTIONS,
+            *(f"{fault}:{target}@{phase}" for phase in PHASES),
+        ]
+        for fault, target in (("kill", "node"), ("power_loss", "coordinator"), ("pause", "node"))
+    },
+}
+
+# A scenario's index is its seed, so new scenarios go last.
+SCENARIOS = _MIXED_SCENARIOS | _build_matrix() | _OPTION_SCENARIOS
+CI_SCENARIOS = [name for name in SCENARIOS if name.startswith("ci_")]

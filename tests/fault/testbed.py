@@ -12,7 +12,9 @@ import redis
 
 from tests.fault.host import Host
 from tests.fault.network import Network
+from tests.fault.security import Security
 from tests.support.client import CONNECTION_ERRORS, Client, is_healthy, wait_until
+from tests.support.cluster import run_snapknn
 
 NODE_HOST_COUNT, MEMBER_HOST_COUNT = 5, 3
 NODE_PORT, PEER_PORT, HTTP_PORT = 7001, 7002, 7003
@@ -21,19 +23,12 @@ FAILURE_TIMEOUT_S = 1
 PROGRESS_TIMEOUT_S = 60
 
 
-def request_json(host: Host, port: int, method: str, path: str) -> dict[str, Any]:
-    """Returns an empty object if `host` does not answer."""
-    connection = http.client.HTTPConnection(host.address, port, timeout=1)
-    with contextlib.closing(connection), contextlib.suppress(OSError, http.client.HTTPException, ValueError):
-        connection.request(method, path, "{}" if method == "POST" else None)
-        return json.load(connection.getresponse())
-    return {}
-
-
 class Testbed:
     """`node_flags` are the cluster's settings. Hosts keep their files in `directory`."""
 
-    def __init__(self, directory: Path, log_directory: Path, node_flags: list[object], seed: int) -> None:
+    def __init__(
+        self, directory: Path, log_directory: Path, node_flags: list[object], seed: int, is_secure: bool
+    ) -> None:
         self.random = random.Random(seed)
         self.network = Network(directory)
 
@@ -46,27 +41,44 @@ class Testbed:
         )
         self.hosts = self.members + self.nodes
         self.endpoints = [f"{node.address}:{NODE_PORT}" for node in self.nodes]
-        self._clients = {node: Client(name, 1) for node, name in zip(self.nodes, self.endpoints, strict=True)}
+        self.security = Security(directory / "security" if is_secure else None)
+        if is_secure:
+            addresses = ",".join(host.address for host in self.hosts)
+            run_snapknn("certificates", "--directory", self.security.directory, "--host", addresses)
+        self._clients = {
+            node: self.security.create_client(endpoint, 1)
+            for node, endpoint in zip(self.nodes, self.endpoints, strict=True)
+        }
         for member in self.members:
             member.flags = [
-                *("--listen", f"{member.address}:{ETCD_PORT}", "--insecure"),
+                *("--listen", f"{member.address}:{ETCD_PORT}"),
+                *self.security.build_flags(member.role, member.address),
                 *("--peer-listen", f"{member.address}:{ETCD_PEER_PORT}"),
                 *("--supervisor-listen", f"{member.address}:{SUPERVISOR_PORT}"),
                 *("--members", ",".join(f"{other.address}:{SUPERVISOR_PORT}" for other in self.members)),
             ]
         for node in self.nodes:
             node.flags = [
-                *("--listen", f"{node.address}:{NODE_PORT}", "--insecure"),
-                *(
-                    "--peer-listen",
-                    f"{node.address}:{PEER_PORT}",
-                    "--http-listen",
-                    f"{node.address}:{HTTP_PORT}",
-                ),
+                *("--listen", f"{node.address}:{NODE_PORT}"),
+                *self.security.build_flags(node.role, node.address),
+                *("--peer-listen", f"{node.address}:{PEER_PORT}"),
+                *("--http-listen", f"{node.address}:{HTTP_PORT}"),
                 *("--metadata", ",".join(f"{member.address}:{ETCD_PORT}" for member in self.members)),
                 *("--name", node.name, "--failure-domain", node.name, "--nodes", NODE_HOST_COUNT),
                 *("--threads", 1, "--failure-timeout", f"{FAILURE_TIMEOUT_S}s", *node_flags),
             ]
+
+    def request_json(self, member: Host, port: int, method: str, path: str) -> dict[str, Any]:
+        """Returns an empty object if `member` does not answer."""
+        if context := self.security.create_peer_context(member.address):
+            connection = http.client.HTTPSConnection(member.address, port, timeout=1, context=context)
+        else:
+            connection = http.client.HTTPConnection(member.address, port, timeout=1)
+        errors = (OSError, http.client.HTTPException, ValueError)
+        with contextlib.closing(connection), contextlib.suppress(*errors):
+            connection.request(method, path, "{}" if method == "POST" else None)
+            return json.load(connection.getresponse())
+        return {}
 
     def call_node(self, node: Host, method: Callable[..., Any], *arguments: str) -> Any:
         """Calls a method of Client. Returns None on any error."""
@@ -91,7 +103,7 @@ class Testbed:
 
     def find_metadata_leader(self) -> Host:
         def is_leader(member: Host) -> bool:
-            status = request_json(member, ETCD_PORT, "POST", "/v3/maintenance/status")
+            status = self.request_json(member, ETCD_PORT, "POST", "/v3/maintenance/status")
             return "leader" in status and status["leader"] == status["header"]["member_id"]
 
         return wait_until(lambda: next(filter(is_leader, self.members), None), "etcd has a leader")
@@ -120,7 +132,7 @@ class Testbed:
 
         def are_members_serving() -> bool:
             self.check_processes()
-            states = [request_json(member, SUPERVISOR_PORT, "GET", "/state") for member in self.members]
+            states = [self.request_json(member, SUPERVISOR_PORT, "GET", "/state") for member in self.members]
             return all(state.get("phase") == "SERVING" for state in states)
 
         wait_until(are_members_serving, "every metadata member serves", PROGRESS_TIMEOUT_S)

@@ -4,6 +4,7 @@ import json
 import time
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Any, TypeVar
 
 import numpy as np
@@ -96,10 +97,17 @@ def parse_record(reply: Any) -> Record:
 class Client:
     """An error reply raises redis.ResponseError. After a connection error the next call reconnects."""
 
-    def __init__(self, endpoint: str, timeout_s: float = 180) -> None:
+    def __init__(
+        self, endpoint: str, timeout_s: float = 180, tls_ca_file: Path | None = None, password: str = ""
+    ) -> None:
         self.endpoint = endpoint
         host, port = endpoint.rsplit(":", 1)
-        self.connection = redis.Connection(host=host, port=int(port), socket_timeout=timeout_s)
+        options = {"host": host, "port": int(port), "socket_timeout": timeout_s, "password": password}
+        self.connection = (
+            redis.SSLConnection(ssl_ca_certs=tls_ca_file, **options)
+            if tls_ca_file
+            else redis.Connection(**options)
+        )
 
     def close(self) -> None:
         self.connection.disconnect()
