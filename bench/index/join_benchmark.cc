@@ -1,50 +1,172 @@
-// One node's searches at slice 0.01 on 16 nodes: 1.25 million of 20 million items, and balls that hold 100 of
-// those.
-#include <benchmark/benchmark.h>
+// Times one node's share of a snapshot and of the initial join, on one core. docs/kernel.md has the results.
+#include <fmt/format.h>
 
-#include <numeric>
+#include <CLI/CLI.hpp>
+#include <chrono>
+#include <thread>
 
+#include "base/hash.h"
+#include "base/thread_pool.h"
+#include "index/ball_index.h"
 #include "index/item_index.h"
-#include "workload/synthetic_source.h"
+#include "node_workload.h"
 
 namespace snapknn {
 namespace {
 
-constexpr size_t kItemCount = 1'250'000;
-constexpr size_t kUserCount = 8'000;
-constexpr uint32_t kNodeRank = 6;  // 100 / 16
-constexpr Space kSpace;
+struct RunOptions {
+  std::vector<std::string> phases = {"match", "search", "initial", "update"};
+  size_t batch_count = 1;
+  size_t turnover_count = 0;
+};
 
-void MeasureSearch(benchmark::State& state) {
-  const auto source = CreateSyntheticSource({.distribution = static_cast<Distribution>(state.range(0))});
-  std::vector<uint64_t> ids(kItemCount);
-  std::iota(ids.begin(), ids.end(), 0);
-  std::vector<float> items(kItemCount * kSpace.dimension);
-  std::vector<float> users(kUserCount * kSpace.dimension);
-  for (const uint64_t row : ids) {
-    source->ReadItem(row, {&items[row * kSpace.dimension], kSpace.dimension});
-    if (row < kUserCount) source->ReadUser(row, 0, {&users[row * kSpace.dimension], kSpace.dimension});
-  }
-  ParallelRunner runner;
-  ItemIndex index(kSpace);
-  index.InsertItems({ids, items}, runner);
-  std::vector<Neighbor> bounds(kUserCount, kUnbounded);
-  const BallSpan balls{std::span(ids).first(kUserCount), users, bounds};
-  for (const Hit& hit : index.SearchBalls(balls, {kNodeRank, runner}).hits)
-    bounds[hit.user_id] = hit.neighbor;
-
-  uint64_t scanned_pair_count = 0;
-  for (auto iteration : state)
-    scanned_pair_count = index.SearchBalls(balls, {100, runner}).scanned_pair_count;
-  state.SetItemsProcessed(state.iterations() * kItemCount * kUserCount);
-  state.counters["scanned_share"] = static_cast<double>(scanned_pair_count) / (kItemCount * kUserCount);
+double MeasureSeconds(absl::FunctionRef<void()> run) {
+  const auto start = std::chrono::steady_clock::now();
+  run();
+  return std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count();
 }
 
-BENCHMARK(MeasureSearch)
-    ->DenseRange(0, 2)
-    ->ArgName("distribution")
-    ->Iterations(2)
-    ->Unit(benchmark::kMillisecond);
+class NodeBenchmark {
+ public:
+  NodeBenchmark(const NodeWorkload& workload, const RunOptions& options)
+      : workload_(workload), shape_(workload.shape), options_(options), balls_(shape_.space), items_(shape_.space) {}
+
+  void RunPhases() {
+    fmt::print("{} items, {} balls, {} new items, {} home queries, {} remote queries\n",
+               workload_.items.ids.size(), workload_.balls.ids.size(), workload_.new_items.ids.size(),
+               workload_.home_queries.ids.size(), workload_.remote_queries.ids.size());
+    const double build_seconds = MeasureSeconds([&] {
+      const RowSet& balls = workload_.balls;
+      if (HasPhase("match")) balls_.InsertBalls({balls.ids, balls.vectors, balls.bounds}, runner_);
+      if (HasPhase("search") || HasPhase("initial"))
+        items_.InsertItems({workload_.items.ids, workload_.items.vectors}, runner_);
+    });
+    fmt::print("build    {:7.3f} s\n", build_seconds);
+    for (size_t snapshot = 0; snapshot < options_.turnover_count; ++snapshot) ReplaceRows();
+
+    if (HasPhase("match")) {
+      MeasureJoin("match", shape_.match_pair_count, [&] {
+        RunBatches(workload_.new_items, options_.batch_count, [&](BallSpan items) {
+          return balls_.MatchItems({items.ids, items.vectors}, {2 * kBallItemCount, runner_});
+        });
+      });
+    }
+    // About what a member returns for a home query.
+    const uint32_t home_limit = std::min(kBallItemCount, kBallItemCount / shape_.group_size + 17);
+    if (HasPhase("search")) {
+      MeasureJoin("search", shape_.search_pair_count, [&] {
+        SearchBalls(workload_.home_queries, options_.batch_count, home_limit);
+        SearchBalls(workload_.remote_queries, options_.batch_count, kBallItemCount);
+      });
+    }
+    if (HasPhase("initial")) {
+      MeasureJoin("initial", shape_.pair_count_per_home_query * workload_.initial_queries.ids.size(),
+                  [&] { SearchBalls(workload_.initial_queries, 1, home_limit); });
+    }
+    if (HasPhase("update")) {
+      constexpr size_t kSnapshotCount = 50;
+      const double seconds = MeasureSeconds([&] {
+        for (size_t snapshot = 0; snapshot < kSnapshotCount; ++snapshot) ReplaceRows();
+      });
+      fmt::print("update   {:7.3f} s\n", seconds / kSnapshotCount);
+    }
+  }
+
+ private:
+  bool HasPhase(std::string_view phase) const { return std::ranges::count(options_.phases, phase) > 0; }
+
+  // Removes one snapshot's share of the rows, and inserts those that the previous call removed.
+  void ReplaceRows() {
+    constexpr size_t kWindowSnapshotCount = 200;
+    const auto get_share = [&](const RowSet& rows, size_t snapshot) {
+      const size_t count = snapshot == 0 ? 0 : rows.ids.size() / kWindowSnapshotCount;
+      return rows.GetRows(snapshot % kWindowSnapshotCount * count, count, shape_.space.dimension);
+    };
+    ++snapshot_;
+    if (balls_.GetSize() > 0) {
+      balls_.RemoveBalls(get_share(workload_.balls, snapshot_).ids);
+      balls_.InsertBalls(get_share(workload_.balls, snapshot_ - 1), runner_);
+    }
+    if (items_.GetSize() > 0) {
+      items_.RemoveItems(get_share(workload_.items, snapshot_).ids);
+      const BallSpan items = get_share(workload_.items, snapshot_ - 1);
+      items_.InsertItems({items.ids, items.vectors}, runner_);
+    }
+  }
+
+  void RunBatches(const RowSet& rows, size_t batch_count, absl::FunctionRef<JoinResult(BallSpan)> join) {
+    for (size_t batch = 0; batch < batch_count; ++batch) {
+      const size_t first = batch * rows.ids.size() / batch_count;
+      const size_t end = (batch + 1) * rows.ids.size() / batch_count;
+      results_.push_back(join(rows.GetRows(first, end - first, shape_.space.dimension)));
+    }
+  }
+
+  void SearchBalls(const RowSet& queries, size_t batch_count, uint32_t limit) {
+    RunBatches(queries, batch_count, [&](BallSpan balls) { return items_.SearchBalls(balls, {limit, runner_}); });
+  }
+
+  // The checksum covers every hit, so it is equal for all kernels and for all exact implementations.
+  void MeasureJoin(std::string_view name, double pair_count, absl::FunctionRef<void()> run) {
+    const double seconds = MeasureSeconds(run);
+    uint64_t scanned_pair_count = 0;
+    uint64_t hit_count = 0;
+    uint64_t checksum = 0;
+    for (const JoinResult& result : std::exchange(results_, {})) {
+      scanned_pair_count += result.scanned_pair_count;
+      hit_count += result.hits.size();
+      for (const Hit& hit : result.hits) checksum += MixBits(MixBits(hit.user_id) + hit.neighbor.item_id);
+    }
+    fmt::print("{:8} {:7.3f} s, {:7.2f} G pairs/s, {:6.2f}% scanned, {} hits, checksum {:08x}\n", name, seconds,
+               pair_count / seconds / 1e9, 100 * scanned_pair_count / pair_count, hit_count, checksum >> 32);
+  }
+
+  const NodeWorkload& workload_;
+  const NodeWorkload::Shape& shape_;
+  const RunOptions& options_;
+  ParallelRunner runner_;
+  BallIndex balls_;
+  ItemIndex items_;
+  size_t snapshot_ = 0;
+  std::vector<JoinResult> results_;
+};
+
+int RunBenchmark(int argc, char** argv) {
+  NodeWorkloadOptions workload_options;
+  RunOptions options;
+  std::string metric = "l2";
+  std::string cache_path;
+  CLI::App app("Times one node's joins on one core");
+  app.option_defaults()->always_capture_default();
+  app.add_option("data", workload_options.data, "separated, overlapping, isotropic, or a directory of .npy files")
+      ->required();
+  app.add_option("--metric", metric, "l2, inner_product or cosine");
+  app.add_option("--slice", workload_options.slice, "Share of the full load")->check(CLI::Range(1e-4, 0.1));
+  app.add_option("--nodes", workload_options.node_count, "Nodes of the cluster")->check(CLI::Range(1, 1000));
+  app.add_option("--region", workload_options.region, "The node's region");
+  app.add_option("--length-spread", workload_options.length_spread, "Deviation of log(item length), for files");
+  app.add_option("--cache", cache_path, "Read the workload from this file if it exists, and else write it");
+  app.add_option("--phases", options.phases, "Phases to run")->delimiter(',');
+  app.add_option("--batches", options.batch_count, "Rounds per snapshot")->check(CLI::PositiveNumber);
+  app.add_option("--turnover", options.turnover_count, "Snapshots of index updates before the joins");
+  CLI11_PARSE(app, argc, argv);
+  workload_options.metric = ParseMetric(metric);
+  const bool is_cached = std::filesystem::exists(cache_path);
+  ThreadPool pool(std::thread::hardware_concurrency());
+  const NodeWorkload workload = is_cached ? ReadNodeWorkload(cache_path) : CreateNodeWorkload(workload_options, pool);
+  if (!is_cached && !cache_path.empty()) WriteNodeWorkload(workload, cache_path);
+  NodeBenchmark(workload, options).RunPhases();
+  return 0;
+}
 
 }  // namespace
 }  // namespace snapknn
+
+int main(int argc, char** argv) {
+  try {
+    return snapknn::RunBenchmark(argc, argv);
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "{}\n", error.what());
+    return 1;
+  }
+}
