@@ -29,7 +29,11 @@ double MeasureSeconds(absl::FunctionRef<void()> run) {
 class NodeBenchmark {
  public:
   NodeBenchmark(const NodeWorkload& workload, const RunOptions& options)
-      : workload_(workload), shape_(workload.shape), options_(options), balls_(shape_.space), items_(shape_.space) {}
+      : workload_(workload),
+        shape_(workload.shape),
+        options_(options),
+        balls_(shape_.space),
+        items_(shape_.space) {}
 
   void RunPhases() {
     fmt::print("{} items, {} balls, {} new items, {} home queries, {} remote queries\n",
@@ -60,7 +64,7 @@ class NodeBenchmark {
       });
     }
     if (HasPhase("initial")) {
-      MeasureJoin("initial", shape_.pair_count_per_home_query * workload_.initial_queries.ids.size(),
+      MeasureJoin("initial", workload_.items.ids.size() * workload_.initial_queries.ids.size(),
                   [&] { SearchBalls(workload_.initial_queries, 1, home_limit); });
     }
     if (HasPhase("update")) {
@@ -103,7 +107,8 @@ class NodeBenchmark {
   }
 
   void SearchBalls(const RowSet& queries, size_t batch_count, uint32_t limit) {
-    RunBatches(queries, batch_count, [&](BallSpan balls) { return items_.SearchBalls(balls, {limit, runner_}); });
+    RunBatches(queries, batch_count,
+               [&](BallSpan balls) { return items_.SearchBalls(balls, {limit, runner_}); });
   }
 
   // The checksum covers every hit, so it is equal for all kernels and for all exact implementations.
@@ -117,8 +122,9 @@ class NodeBenchmark {
       hit_count += result.hits.size();
       for (const Hit& hit : result.hits) checksum += MixBits(MixBits(hit.user_id) + hit.neighbor.item_id);
     }
-    fmt::print("{:8} {:7.3f} s, {:7.2f} G pairs/s, {:6.2f}% scanned, {} hits, checksum {:08x}\n", name, seconds,
-               pair_count / seconds / 1e9, 100 * scanned_pair_count / pair_count, hit_count, checksum >> 32);
+    fmt::print("{:8} {:7.3f} s, {:7.2f} G pairs/s, {:6.2f}% scanned, {} hits, checksum {:08x}\n", name,
+               seconds, pair_count / seconds / 1e9, 100 * scanned_pair_count / pair_count, hit_count,
+               checksum >> 32);
   }
 
   const NodeWorkload& workload_;
@@ -138,13 +144,15 @@ int RunBenchmark(int argc, char** argv) {
   std::string cache_path;
   CLI::App app("Times one node's joins on one core");
   app.option_defaults()->always_capture_default();
-  app.add_option("data", workload_options.data, "separated, overlapping, isotropic, or a directory of .npy files")
+  app.add_option("data", workload_options.data,
+                 "separated, overlapping, isotropic, or a directory of .npy files")
       ->required();
   app.add_option("--metric", metric, "l2, inner_product or cosine");
   app.add_option("--slice", workload_options.slice, "Share of the full load")->check(CLI::Range(1e-4, 0.1));
   app.add_option("--nodes", workload_options.node_count, "Nodes of the cluster")->check(CLI::Range(1, 1000));
   app.add_option("--region", workload_options.region, "The node's region");
-  app.add_option("--length-spread", workload_options.length_spread, "Deviation of log(item length), for files");
+  app.add_option("--length-spread", workload_options.length_spread,
+                 "Deviation of log(item length), for files");
   app.add_option("--cache", cache_path, "Read the workload from this file if it exists, and else write it");
   app.add_option("--phases", options.phases, "Phases to run")->delimiter(',');
   app.add_option("--batches", options.batch_count, "Rounds per snapshot")->check(CLI::PositiveNumber);
@@ -153,7 +161,8 @@ int RunBenchmark(int argc, char** argv) {
   workload_options.metric = ParseMetric(metric);
   const bool is_cached = std::filesystem::exists(cache_path);
   ThreadPool pool(std::thread::hardware_concurrency());
-  const NodeWorkload workload = is_cached ? ReadNodeWorkload(cache_path) : CreateNodeWorkload(workload_options, pool);
+  const NodeWorkload workload =
+      is_cached ? ReadNodeWorkload(cache_path) : CreateNodeWorkload(workload_options, pool);
   if (!is_cached && !cache_path.empty()) WriteNodeWorkload(workload, cache_path);
   NodeBenchmark(workload, options).RunPhases();
   return 0;

@@ -176,32 +176,35 @@ NodeWorkload CreateNodeWorkload(const NodeWorkloadOptions& options, ParallelRunn
   const SampleSizes sizes = GetSampleSizes(space, options.node_count);
   RowSet ball_sample = CreateRows(space, data.ReadUsers(0, std::min(data.user_count, sizes.ball_count)));
   estimator.EstimateBounds(ball_sample, runner);
-  const PlannerOutput plan =
-      CreatePlan({.space = space,
-                  .node_count = options.node_count,
-                  .item_count = data.item_count,
-                  .user_count = data.user_count,
-                  .item_sample = data.ReadItems(0, data.item_count, data.item_count / (sizes.item_count + 1) + 1),
-                  .ball_sample = {ball_sample.ids, ball_sample.vectors, ball_sample.bounds}},
-                 runner);
+  const PlannerOutput plan = CreatePlan(
+      {.space = space,
+       .node_count = options.node_count,
+       .item_count = data.item_count,
+       .user_count = data.user_count,
+       .item_sample = data.ReadItems(0, data.item_count, data.item_count / (sizes.item_count + 1) + 1),
+       .ball_sample = {ball_sample.ids, ball_sample.vectors, ball_sample.bounds}},
+      runner);
   const uint32_t region = options.region % plan.group_sizes.size();
   const uint32_t group_size = plan.group_sizes[region];
   const double item_share = static_cast<double>(data.item_count) / options.node_count;
-  NodeWorkload workload{.shape = {space, group_size,
-                                  static_cast<double>(data.new_item_count * data.user_count) / options.node_count,
-                                  data.query_count * item_share, static_cast<double>(data.item_count) / group_size}};
+  NodeWorkload workload{
+      .shape = {space, group_size,
+                static_cast<double>(data.new_item_count * data.user_count) / options.node_count,
+                data.query_count * item_share, static_cast<double>(data.item_count) / group_size}};
 
   const auto add_items = [&](size_t first, size_t end, size_t stride, RowSet& output) {
     const RowSet items = CreateRows(space, data.ReadItems(first, end, stride));
     CopyLabeledRows(space, items, plan.regions.LocateItems(items.vectors, runner), region, output);
   };
   for (size_t first = 0; first < data.item_count; first += kBatchRowCount * group_size)
-    add_items(first, std::min(data.item_count, first + kBatchRowCount * group_size), group_size, workload.items);
+    add_items(first, std::min(data.item_count, first + kBatchRowCount * group_size), group_size,
+              workload.items);
   add_items(data.item_count, data.item_count + data.new_item_count, 1, workload.new_items);
 
   RowSet balls = CreateRows(space, data.ReadUsers(0, data.user_count, group_size));
   estimator.EstimateBounds(balls, runner);
-  const auto crossing_balls = plan.regions.FindCrossingBalls({balls.ids, balls.vectors, balls.bounds}, runner);
+  const auto crossing_balls =
+      plan.regions.FindCrossingBalls({balls.ids, balls.vectors, balls.bounds}, runner);
   for (const uint32_t row : crossing_balls[region]) CopyRow(space, balls, row, workload.balls);
 
   const RowSet users = CreateRows(space, data.ReadUsers(0, std::min(data.user_count, kInitialUserCount)));
@@ -217,7 +220,8 @@ NodeWorkload CreateNodeWorkload(const NodeWorkloadOptions& options, ParallelRunn
     CopyLabeledRows(space, reference_items, item_regions, home, items);
     CopyLabeledRows(space, users, query_regions, home, queries);
     SetBounds(IndexItems(space, items, runner), kBallItemCount / kItemStride, queries, runner);
-    const auto crossing = plan.regions.FindCrossingBalls({queries.ids, queries.vectors, queries.bounds}, runner);
+    const auto crossing =
+        plan.regions.FindCrossingBalls({queries.ids, queries.vectors, queries.bounds}, runner);
     for (const uint32_t row : crossing[region]) CopyRow(space, queries, row, workload.remote_queries);
   }
   return workload;

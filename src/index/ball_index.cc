@@ -1,12 +1,14 @@
 #include "index/ball_index.h"
 
+#include <atomic>
+
 #include "index/cell_scanner.h"
+#include "index/hit_collector.h"
 
 namespace snapknn {
 
 JoinResult BallIndex::MatchItems(ItemSpan items, const JoinOptions& options) const {
   constexpr size_t kTaskItemCount = 1024;
-  constexpr size_t kTaskCellCount = 8;
   const size_t item_count = items.ids.size();
   if (item_count == 0 || GetSize() == 0) return {};
   const Space space = store_.GetSpace();
@@ -16,7 +18,7 @@ JoinResult BallIndex::MatchItems(ItemSpan items, const JoinOptions& options) con
   const double item_length =
       space.metric == Metric::kInnerProduct ? EstimateLength(space.dimension, items.vectors) : 1;
 
-  Probes probes{items.vectors, std::vector<float>(item_count * width), std::vector<float>(item_count)};
+  Probes probes{items.vectors, AlignedVector<float>(item_count * width), std::vector<float>(item_count)};
   options.runner.RunTasks((item_count + kTaskItemCount - 1) / kTaskItemCount, [&](size_t task) {
     for (size_t probe = task * kTaskItemCount; probe < std::min(item_count, (task + 1) * kTaskItemCount);
          ++probe) {
@@ -26,48 +28,48 @@ JoinResult BallIndex::MatchItems(ItemSpan items, const JoinOptions& options) con
     }
   });
 
-  std::vector<JoinResult> parts((cells.size() + kTaskCellCount - 1) / kTaskCellCount);
-  const auto get_end_cell = [&](size_t part) { return std::min(cells.size(), (part + 1) * kTaskCellCount); };
-  std::vector<std::vector<float>> tolerances(cells.size());
+  std::vector<AlignedVector<float>> tolerances(cells.size());
   std::vector<float> max_tolerances(cells.size());
-  options.runner.RunTasks(parts.size(), [&](size_t part) {
-    for (size_t cell = part * kTaskCellCount; cell < get_end_cell(part); ++cell) {
-      tolerances[cell].resize(cells[cell].GetSize());
-      std::ranges::transform(cells[cell].balls, tolerances[cell].begin(), [&](const Cell::Ball& ball) {
-        return frame.ComputeTolerance(ball.terms, ball.bound.distance, item_length);
-      });
-      if (!tolerances[cell].empty()) max_tolerances[cell] = std::ranges::max(tolerances[cell]);
+  options.runner.RunTasks(cells.size(), [&](size_t index) {
+    const Cell& cell = cells[index];
+    tolerances[index].assign(cell.GetSlots().size(), -std::numeric_limits<float>::infinity());
+    float max_tolerance = -std::numeric_limits<float>::infinity();
+    for (size_t row = 0; row < cell.GetSlots().size(); ++row) {
+      if (cell.GetSlots()[row] == Cell::kHole) continue;
+      const Cell::Ball& ball = cell.GetBalls()[row];
+      tolerances[index][row] = frame.ComputeTolerance(ball.terms, ball.bound.distance, item_length);
+      max_tolerance = std::max(max_tolerance, tolerances[index][row]);
     }
+    max_tolerances[index] = cell.GetSize() == 0 ? 0 : max_tolerance;
   });
 
   const CellSelection selection(store_, probes, max_tolerances, options.runner);
-  options.runner.RunTasks(parts.size(), [&](size_t part) {
-    CellScanner scanner(store_, probes);
+  std::vector<JoinResult> parts(cells.size());
+  std::atomic<size_t> next_cell = 0;
+  options.runner.RunTasks(std::min(cells.size(), options.runner.GetThreadCount()), [&](size_t) {
+    CellScanner scanner(store_, probes, options.stop);
     std::vector<uint32_t> cell_probes;
-    std::vector<HitCollector> collectors;
-    std::vector<Neighbor> bounds;
-    for (size_t index = part * kTaskCellCount; index < get_end_cell(part) && !options.stop.stop_requested();
-         ++index) {
+    for (size_t index = 0; (index = next_cell++) < cells.size();) {
       const Cell& cell = cells[index];
       selection.ListProbes(index, cell_probes);
-      if (cell_probes.empty()) continue;
-      collectors.resize(std::max(collectors.size(), cell.GetSize()));
-      bounds.resize(cell.GetSize());
-      std::ranges::transform(cell.balls, bounds.begin(), &Cell::Ball::bound);
-      scanner.ScanCell(cell, tolerances[index], cell_probes, [&](uint32_t probe, uint32_t row) {
-        const Neighbor hit{ComputeDistance(space, &cell.vectors[size_t{row} * space.dimension],
-                                           &items.vectors[size_t{probe} * space.dimension]),
-                           items.ids[probe]};
-        if (hit > bounds[row]) return false;
-        collectors[row].AddHit(hit, options.limit, bounds[row]);
-        tolerances[index][row] =
-            frame.ComputeTolerance(cell.balls[row].terms, bounds[row].distance, item_length);
-        return true;
-      });
-      for (size_t row = 0; row < cell.GetSize(); ++row)
-        collectors[row].MoveHits(cell.ids[row], parts[part].hits);
+      absl::flat_hash_map<uint32_t, HitCollector> collectors;
+      const auto add_hit = [&](uint32_t probe, uint32_t row, double distance) {
+        const Cell::Ball& ball = cell.GetBalls()[row];
+        if (Neighbor{distance, items.ids[probe]} > ball.bound) return;
+        HitCollector& collector = collectors.try_emplace(row, ball.bound).first->second;
+        if (collector.AddHit({distance, items.ids[probe]}, options.limit))
+          tolerances[index][row] =
+              frame.ComputeTolerance(ball.terms, collector.GetBound().distance, item_length);
+      };
+      parts[index].scanned_pair_count = scanner.ScanCell(cell, tolerances[index], cell_probes, add_hit);
+      std::vector<uint32_t> rows;
+      for (const auto& [row, collector] : collectors) rows.push_back(row);
+      std::ranges::sort(rows);
+      for (const uint32_t row : rows) {
+        collectors.at(row).MoveHits(store_.GetArena().GetRecord(cell.GetSlots()[row]).id, options.limit,
+                                    parts[index].hits);
+      }
     }
-    parts[part].scanned_pair_count = scanner.GetScannedPairCount();
   });
   return CombineResults(std::move(parts));
 }

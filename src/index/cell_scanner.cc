@@ -1,37 +1,26 @@
 #include "index/cell_scanner.h"
 
-#include <array>
-
-#include "kernel/quantize.h"
+#include <bit>
+#include <numeric>
 
 namespace snapknn {
 namespace {
 
-constexpr size_t kProbesPerWord = 64;
-constexpr size_t kChunkProbeCount = 4 * kTileProbeCount;
-
-// Rescoring a survivor costs as much as one more level for about this many pairs.
-constexpr uint64_t kPairsPerSurvivor = 3000;
-// A level less lets about this many times more pairs survive.
-constexpr uint64_t kSurvivorsPerLevel = 12;
-
+// The points of this many probes stay in the L2 cache from their sorting until their encoding.
+constexpr size_t kSortedProbeCount = 3072;
+constexpr size_t kChunkProbeCount = 1024;
+// A chunk has one scale, so it ends before a probe that needs this many times that of its first.
+constexpr float kMaxScaleRatio = 4;
+constexpr size_t kSampleProbeCount = 48;
 // Survivors are scored in batches, so that their vectors' cache misses overlap.
 constexpr size_t kSurvivorBatchSize = 32;
 
-void PrefetchFloats(const float* values, size_t count) {
-  for (size_t index = 0; index < count; index += 16) __builtin_prefetch(values + index);
-  __builtin_prefetch(values + count - 1);
-}
+// Scales within a quarter of an octave share a class.
+uint32_t GetScaleClass(float scale) { return std::bit_cast<uint32_t>(scale) >> 21; }
 
-// Sets `bit` in the word of each cell whose sphere the probe may reach.
-[[gnu::target_clones("avx512f", "avx2", "default")]] void SelectCells(
-    const float* __restrict center_distances, float squared_length, float tolerance,
-    const float* __restrict radii, const float* __restrict max_tolerances, size_t cell_count, uint64_t bit,
-    uint64_t* __restrict words) {
-  for (size_t cell = 0; cell < cell_count; ++cell) {
-    const float reach = radii[cell] + std::sqrt(std::max(tolerance + max_tolerances[cell], 0.0F));
-    words[cell] |= center_distances[cell] + squared_length <= reach * reach * 1.001F ? bit : 0;
-  }
+size_t DivideEvenly(size_t count, size_t max_part_size) {
+  const size_t part_count = (count + max_part_size - 1) / max_part_size;
+  return (count + part_count - 1) / part_count;
 }
 
 [[gnu::target_clones("avx512f", "avx2", "default")]] void SubtractRows(const float* __restrict left,
@@ -44,168 +33,180 @@ void PrefetchFloats(const float* values, size_t count) {
 
 }  // namespace
 
-CellSelection::CellSelection(const CellStore& store, const Probes& probes,
-                             std::span<const float> max_tolerances, ParallelRunner& runner)
-    : stride_(store.GetCells().size()) {
-  const size_t probe_count = probes.tolerances.size();
-  const size_t word_count = (probe_count + kProbesPerWord - 1) / kProbesPerWord;
-  const size_t width = store.GetFrame().GetPointWidth();
-  const LinearMap& center_distances = store.GetCenterDistances();
-  std::vector<float> radii;
-  for (const Cell& cell : store.GetCells()) radii.push_back(cell.radius);
-  words_.resize(word_count * stride_);
-  runner.RunTasks(word_count, [&](size_t word) {
-    const size_t first = word * kProbesPerWord;
-    const size_t count = std::min(kProbesPerWord, probe_count - first);
-    const auto distances =
-        std::make_unique_for_overwrite<float[]>(count * center_distances.GetOutputStride());
-    center_distances.MapRows(&probes.points[first * width], count, distances.get());
-    for (size_t index = 0; index < count; ++index) {
-      const float* point = &probes.points[(first + index) * width];
-      const double squared_length =
-          -ComputeDistance({static_cast<uint32_t>(width), Metric::kInnerProduct}, point, point);
-      SelectCells(&distances[index * center_distances.GetOutputStride()],
-                  static_cast<float>(squared_length * (1 - store.GetCenterDistanceError())),
-                  probes.tolerances[first + index], radii.data(), max_tolerances.data(), stride_,
-                  uint64_t{1} << index, &words_[word * stride_]);
-    }
-  });
-}
+CellScanner::CellScanner(const CellStore& store, const Probes& probes, std::stop_token stop)
+    : store_(store),
+      kernel_(store.GetKernel()),
+      shape_(store.GetFrame().GetShape()),
+      probes_(probes),
+      stop_(std::move(stop)),
+      planner_(shape_),
+      // An odd number of cache lines spreads a probe's columns over the cache's sets.
+      stride_(RoundUp(std::min(kChunkProbeCount, probes.tolerances.size()), 2 * kListPadding) + kListPadding),
+      codes_(stride_ * shape_.GetWidth() / kGroupWidth),
+      squared_lengths_(stride_ * shape_.level_count),
+      box_coordinates_(stride_ * kBoxWidth),
+      tolerances_(stride_),
+      thresholds_(stride_ * shape_.level_count),
+      list_(stride_),
+      masks_(stride_) {}
 
-void CellSelection::ListProbes(size_t cell, std::vector<uint32_t>& probes) const {
-  probes.clear();
-  for (size_t word = 0; word * stride_ < words_.size(); ++word) {
-    for (uint64_t bits = words_[word * stride_ + cell]; bits != 0; bits &= bits - 1) {
-      probes.push_back(word * kProbesPerWord + std::countr_zero(bits));
-    }
-  }
-}
-
-void CellScanner::ScanCell(const Cell& cell, std::span<const float> row_tolerances,
-                           std::span<const uint32_t> probes, Rescorer rescore) {
-  if (cell.GetSize() == 0) return;
-  const Frame& frame = store_.GetFrame();
-  std::optional<size_t> bias_level;
-  for (size_t first = 0; first < probes.size(); first += kChunkProbeCount) {
-    if (std::exchange(bias_level, level_) != level_) {
-      biases_.resize(cell.GetBlockCount() * kBlockRowCount);
-      SubtractRows(row_tolerances.data(), cell.squared_lengths[level_].data(), cell.GetSize(),
-                   biases_.data());
-      std::fill(biases_.begin() + cell.GetSize(), biases_.end(), -std::numeric_limits<float>::infinity());
-    }
-    EncodeProbes(cell, probes.subspan(first, std::min(kChunkProbeCount, probes.size() - first)));
-    for (size_t probe = 0; probe < encoded_probes_.size(); probe += kTileProbeCount) {
-      // The next chunk's points arrive while this tile runs.
-      for (size_t next = first + kChunkProbeCount + probe;
-           next < std::min(probes.size(), first + kChunkProbeCount + probe + kTileProbeCount); ++next) {
-        PrefetchFloats(&probes_.points[probes[next] * frame.GetPointWidth()],
-                       (level_ + 1) * frame.GetLevelWidth());
+uint64_t CellScanner::ScanCell(const Cell& cell, std::span<const float> row_tolerances,
+                               std::span<const uint32_t> probes, PairVisitor visit) {
+  cell_ = &cell;
+  row_tolerances_ = row_tolerances;
+  const size_t block_count = cell.GetBlocks().size();
+  uint64_t pair_count = 0;
+  while (!probes.empty() && cell.GetSize() > 0 && !stop_.stop_requested()) {
+    SortProbesByScale(probes.first(DivideEvenly(probes.size(), kSortedProbeCount)));
+    probes = probes.subspan(sorted_probes_.size());
+    for (size_t first = 0, end = 0; first < sorted_probes_.size(); first = end) {
+      const size_t max_end = first + DivideEvenly(sorted_probes_.size() - first, kChunkProbeCount);
+      float scale = 0;
+      for (; end < max_end && sorted_scales_[end] <= kMaxScaleRatio * sorted_scales_[first]; ++end)
+        scale = std::max(scale, sorted_scales_[end]);
+      EncodeChunk(std::span(sorted_probes_).subspan(first, end - first), scale);
+      for (size_t block = 0; block < block_count; ++block) {
+        if (block + 2 < block_count) PrefetchBlock(block + 2);
+        pair_count += ScanBlock(block, visit);
       }
-      ScanTile(cell, row_tolerances, probe, rescore);
+      ScoreSurvivors(visit);
     }
-    RescoreSurvivors(cell, row_tolerances, rescore);
-    AdaptLevel(encoded_probes_.size() * cell.GetSize());
   }
+  return pair_count;
 }
 
-void CellScanner::EncodeProbes(const Cell& cell, std::span<const uint32_t> probes) {
-  const Frame& frame = store_.GetFrame();
-  const size_t width = (level_ + 1) * frame.GetLevelWidth();
-  const int32_t max_code = store_.GetKernel().max_code;
-  // Each of the two code vectors is at most sqrt(width) / 2 from its exact value, whose length is at most
-  // max_code.
-  const auto margin = static_cast<int32_t>(max_code * std::sqrt(width) + width / 4.0 + 8);
-  const float scale_factor = 2.0F / static_cast<float>(max_code * max_code);
-  encoded_probes_.resize(probes.size());
-  probe_codes_.resize(kChunkProbeCount * frame.GetPointWidth());
+void CellScanner::SortProbesByScale(std::span<const uint32_t> probes) {
+  scales_.resize(probes.size());
+  MeasureScales({shape_, probes_.points.data(), probes, cell_->GetCenter().data()}, kernel_.probe_limits,
+                scales_.data());
+  // Codes much finer than the rows' gain nothing.
+  const float min_scale = cell_->GetTypicalScale() / 2;
+  uint32_t min_class = UINT32_MAX;
+  uint32_t max_class = 0;
+  for (float& scale : scales_) {
+    scale = std::max(scale, min_scale);
+    min_class = std::min(min_class, GetScaleClass(scale));
+    max_class = std::max(max_class, GetScaleClass(scale));
+  }
+  absl::InlinedVector<uint32_t, 32> offsets(max_class - min_class + 1);
+  for (const float scale : scales_) ++offsets[GetScaleClass(scale) - min_class];
+  std::exclusive_scan(offsets.begin(), offsets.end(), offsets.begin(), 0U);
+  sorted_probes_.resize(probes.size());
+  sorted_scales_.resize(probes.size());
   for (size_t index = 0; index < probes.size(); ++index) {
-    const QuantizedResidual residual =
-        QuantizeResidual(&probes_.points[probes[index] * frame.GetPointWidth()], cell.center.data(), width,
-                         max_code, &probe_codes_[index * frame.GetPointWidth()]);
-    encoded_probes_[index] = {probes[index], margin - (max_code + 1) * residual.code_sum,
-                              residual.scale * scale_factor,
-                              residual.squared_length * (1 - frame.GetRoundingBound())};
+    const uint32_t offset = offsets[GetScaleClass(scales_[index]) - min_class]++;
+    sorted_probes_[offset] = probes[index];
+    sorted_scales_[offset] = scales_[index];
   }
 }
 
-void CellScanner::ScanTile(const Cell& cell, std::span<const float> row_tolerances, size_t first_probe,
-                           Rescorer rescore) {
-  const Frame& frame = store_.GetFrame();
-  const size_t probe_count = std::min(kTileProbeCount, encoded_probes_.size() - first_probe);
-  const auto get_threshold = [&](const EncodedProbe& probe) {
-    return probe.squared_length - probes_.tolerances[probe.index];
+void CellScanner::EncodeChunk(std::span<const uint32_t> probes, float scale) {
+  chunk_ = probes;
+  bounds_ = QuantizeResiduals({shape_, probes_.points.data(), probes, cell_->GetCenter().data()}, scale,
+                              kProbeCodeOffset, 1 - store_.GetFrame().GetRoundingBound(),
+                              {stride_, codes_.data(), squared_lengths_.data(), box_coordinates_.data()});
+  for (size_t index = 0; index < probes.size(); ++index)
+    tolerances_[index] = probes_.tolerances[probes[index]];
+  for (size_t level = 0; level < shape_.level_count; ++level) {
+    SubtractRows(&squared_lengths_[level * stride_], tolerances_.data(), RoundUp(probes.size(), kListPadding),
+                 &thresholds_[level * stride_]);
+  }
+}
+
+void CellScanner::PrefetchBlock(size_t block) const {
+  const Cascade& cascade = planner_.GetCascade();
+  const size_t level = cascade.levels.empty() ? shape_.level_count - 1 : cascade.levels.front();
+  PrefetchFloats(cell_->GetCodes(block), std::min<size_t>(shape_.GetGroupCount(level), 8) * kBlockRowCount);
+  PrefetchFloats(cell_->GetSquaredLengths(block, level), kBlockRowCount);
+}
+
+uint64_t CellScanner::ScanBlock(size_t block, PairVisitor visit) {
+  const uint64_t live_rows = cell_->GetBlocks()[block].live_rows;
+  if (live_rows == 0) return 0;
+  if (planner_.CountProbes(chunk_.size())) SampleFilters(block);
+  const Cascade& cascade = planner_.GetCascade();
+  size_t count = chunk_.size();
+  if (cascade.tests_box) {
+    count = SelectProbes(block);
+  } else {
+    std::iota(list_.begin(), list_.begin() + count, 0);
+  }
+  const uint64_t pair_count = count * std::popcount(live_rows);
+  for (const size_t level : cascade.levels) {
+    if (count > 0) count = kernel_.filter_probes(CreateCodeTest(block, level), list_.data(), count);
+  }
+  if (count == 0) return pair_count;
+
+  kernel_.find_rows(CreateCodeTest(block, shape_.level_count - 1), list_.data(), count, masks_.data());
+  for (size_t index = 0; index < count; ++index) {
+    for (uint64_t bits = masks_[index] & live_rows; bits != 0; bits &= bits - 1) {
+      const auto row = static_cast<uint32_t>(block * kBlockRowCount + std::countr_zero(bits));
+      __builtin_prefetch(&cell_->GetSlots()[row]);
+      survivors_.push_back({row, list_[index]});
+    }
+  }
+  if (survivors_.size() >= kSurvivorBatchSize) ScoreSurvivors(visit);
+  return pair_count;
+}
+
+size_t CellScanner::SelectProbes(size_t block) {
+  return kernel_.select_probes({box_coordinates_.data(), tolerances_.data(), stride_,
+                                &cell_->GetBlocks()[block].box, &row_tolerances_[block * kBlockRowCount]},
+                               chunk_.size(), list_.data());
+}
+
+CodeTest CellScanner::CreateCodeTest(size_t block, size_t level) const {
+  const CodeBounds& row_bounds = cell_->GetBlocks()[block].bounds;
+  return {.probe_codes = codes_.data(),
+          .probe_thresholds = &thresholds_[level * stride_],
+          .probe_stride = stride_,
+          .row_codes = cell_->GetCodes(block),
+          .row_tolerances = &row_tolerances_[block * kBlockRowCount],
+          .row_squared_lengths = cell_->GetSquaredLengths(block, level),
+          .group_count = shape_.GetGroupCount(level),
+          .scale = 2 * bounds_.scale * row_bounds.scale,
+          .margin = bounds_.errors[level] * row_bounds.lengths[level] +
+                    (bounds_.lengths[level] + bounds_.errors[level]) * row_bounds.errors[level]};
+}
+
+void CellScanner::SampleFilters(size_t block) {
+  const size_t box_count = SelectProbes(block);
+  CascadePlanner::Sample sample{static_cast<float>(box_count) / static_cast<float>(chunk_.size())};
+  const size_t sample_size = std::min(box_count, kSampleProbeCount);
+  for (size_t index = 0; index < sample_size; ++index) list_[index] = list_[index * box_count / sample_size];
+  for (size_t level = 0, count = sample_size; level < shape_.level_count && count > 0; ++level) {
+    count = kernel_.filter_probes(CreateCodeTest(block, level), list_.data(), count);
+    sample.level_shares[level] =
+        sample.box_share * static_cast<float>(count) / static_cast<float>(sample_size);
+  }
+  planner_.AddSample(sample);
+}
+
+void CellScanner::ScoreSurvivors(PairVisitor visit) {
+  constexpr size_t kPrefetchDistance = 8;
+  const Space space = store_.GetSpace();
+  const RowArena& arena = store_.GetArena();
+  const std::span<const uint32_t> slots = cell_->GetSlots();
+  const auto get_probe_vector = [&](Survivor survivor) {
+    return &probes_.vectors[size_t{chunk_[survivor.probe]} * space.dimension];
   };
-  ProbeTile tile;
-  for (size_t slot = 0; slot < kTileProbeCount; ++slot) {
-    const size_t index = first_probe + std::min(slot, probe_count - 1);
-    tile.codes[slot] = &probe_codes_[index * frame.GetPointWidth()];
-    tile.offsets[slot] = encoded_probes_[index].offset;
-    tile.scales[slot] = encoded_probes_[index].scale;
-    tile.thresholds[slot] =
-        slot < probe_count ? get_threshold(encoded_probes_[index]) : std::numeric_limits<float>::infinity();
-  }
-  const RowBlocks rows{cell.codes.data(),    kBlockRowCount * frame.GetPointWidth(),
-                       cell.GetBlockCount(), (level_ + 1) * frame.GetLevelWidth() / kGroupWidth,
-                       cell.scales.data(),   biases_.data()};
-  const size_t dimension = store_.GetSpace().dimension;
-  std::array<uint64_t, kTileProbeCount> masks;
-  for (size_t block = 0;
-       (block = store_.GetKernel().find_block(tile, rows, block, masks.data())) < rows.block_count; ++block) {
-    for (size_t slot = 0; slot < probe_count; ++slot) {
-      for (uint64_t bits = masks[slot]; bits != 0; bits &= bits - 1) {
-        const size_t row = block * kBlockRowCount + std::countr_zero(bits);
-        if (row >= cell.GetSize()) break;
-        const uint32_t probe = encoded_probes_[first_probe + slot].index;
-        PrefetchFloats(&cell.vectors[row * dimension], dimension);
-        PrefetchFloats(&probes_.vectors[probe * dimension], dimension);
-        survivors_.push_back({probe, static_cast<uint32_t>(row)});
-      }
+  for (size_t index = 0, prefetched_count = 0; index < survivors_.size(); ++index) {
+    for (; prefetched_count < std::min(survivors_.size(), index + kPrefetchDistance); ++prefetched_count) {
+      arena.PrefetchRow(slots[survivors_[prefetched_count].row]);
+      PrefetchFloats(get_probe_vector(survivors_[prefetched_count]), space.dimension);
     }
-    if (survivors_.size() < kSurvivorBatchSize) continue;
-    RescoreSurvivors(cell, row_tolerances, rescore);
-    for (size_t slot = 0; slot < probe_count; ++slot)
-      tile.thresholds[slot] = get_threshold(encoded_probes_[first_probe + slot]);
-  }
-}
-
-void CellScanner::RescoreSurvivors(const Cell& cell, std::span<const float> row_tolerances,
-                                   Rescorer rescore) {
-  for (const auto [probe, row] : survivors_) {
-    if (rescore(probe, row)) {
-      biases_[row] = row_tolerances[row] - cell.squared_lengths[level_][row];
-    } else {
-      ++false_survivor_count_;
-    }
+    const Survivor survivor = survivors_[index];
+    const uint32_t probe = chunk_[survivor.probe];
+    // The canonical distance is symmetric.
+    visit(probe, survivor.row,
+          ComputeDistance(space, get_probe_vector(survivor), arena.GetVector(slots[survivor.row])));
+    const float tolerance = probes_.tolerances[probe];
+    if (tolerance == tolerances_[survivor.probe]) continue;
+    tolerances_[survivor.probe] = tolerance;
+    for (size_t offset = survivor.probe; offset < thresholds_.size(); offset += stride_)
+      thresholds_[offset] = squared_lengths_[offset] - tolerance;
   }
   survivors_.clear();
-}
-
-void CellScanner::AdaptLevel(uint64_t pair_count) {
-  constexpr uint64_t kMinObservedPairCount = 16 * kPairsPerSurvivor;
-  scanned_pair_count_ += pair_count;
-  observed_pair_count_ += pair_count;
-  const uint64_t survivor_cost = false_survivor_count_ * kPairsPerSurvivor;
-  if (std::max(observed_pair_count_, survivor_cost) < kMinObservedPairCount) return;
-  if (survivor_cost > observed_pair_count_) {
-    const size_t step = survivor_cost > kSurvivorsPerLevel * observed_pair_count_ ? 2 : 1;
-    level_ = std::min(level_ + step, store_.GetFrame().GetLevelCount() - 1);
-  } else if (survivor_cost * kSurvivorsPerLevel < observed_pair_count_ && level_ > 0) {
-    --level_;
-  }
-  observed_pair_count_ = 0;
-  false_survivor_count_ = 0;
-}
-
-JoinResult CombineResults(std::vector<JoinResult> parts) {
-  JoinResult result;
-  size_t hit_count = 0;
-  for (const JoinResult& part : parts) hit_count += part.hits.size();
-  result.hits.reserve(hit_count);
-  for (JoinResult& part : parts) {
-    result.hits.insert(result.hits.end(), part.hits.begin(), part.hits.end());
-    result.scanned_pair_count += std::exchange(part, {}).scanned_pair_count;
-  }
-  return result;
 }
 
 }  // namespace snapknn

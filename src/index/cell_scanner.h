@@ -2,104 +2,65 @@
 // search, and items probe users in a match.
 #pragma once
 
-#include <algorithm>
-#include <bit>
-
-#include "index/cell_store.h"
+#include "index/cascade_planner.h"
+#include "index/cell_selection.h"
 
 namespace snapknn {
 
-// Probes as points of a store's frame.
-struct Probes {
-  std::span<const float> vectors;
-  std::vector<float> points;
-  std::vector<float> tolerances;
-};
-
-// A bit per (probe, cell): whether the cell's bounding sphere leaves a hit possible.
-class CellSelection {
- public:
-  // `max_tolerances` has the largest row tolerance of each cell.
-  CellSelection(const CellStore& store, const Probes& probes, std::span<const float> max_tolerances,
-                ParallelRunner& runner);
-
-  void ListProbes(size_t cell, std::vector<uint32_t>& probes) const;
-
- private:
-  size_t stride_;
-  std::vector<uint64_t> words_;  // [probe / 64][cell]
-};
-
-// Keeps a user's best hits, and lowers its bound once there are `limit`.
-class HitCollector {
- public:
-  // `hit` must be within `bound`.
-  void AddHit(Neighbor hit, uint32_t limit, Neighbor& bound) {
-    if (hits_.size() == limit) {
-      std::ranges::pop_heap(hits_);
-      hits_.back() = hit;
-      std::ranges::push_heap(hits_);
-    } else if (hits_.push_back(hit); hits_.size() == limit) {
-      std::ranges::make_heap(hits_);
-    } else {
-      return;
-    }
-    bound = hits_.front();
-  }
-
-  void MoveHits(uint64_t user_id, std::vector<Hit>& output) {
-    std::ranges::sort(hits_);
-    for (const Neighbor& hit : hits_) output.push_back({user_id, hit});
-    hits_.clear();
-  }
-
- private:
-  std::vector<Neighbor> hits_;
-};
-
-// Runs the filter. Between chunks of probes, it adapts the number of coordinates to the rate of false
-// survivors.
+// Encodes the probes for a cell in chunks, and passes each chunk through the filters of each block.
 class CellScanner {
  public:
-  // Gets each pair that passes, and returns whether it is a hit. It may lower the pair's two tolerances.
-  using Rescorer = absl::FunctionRef<bool(uint32_t probe, uint32_t row)>;
+  // Gets each pair that passes, with its canonical distance. It may lower the pair's two tolerances.
+  using PairVisitor = absl::FunctionRef<void(uint32_t probe, uint32_t row, double distance)>;
 
-  CellScanner(const CellStore& store, const Probes& probes)
-      : store_(store), probes_(probes), level_(store.GetFrame().GetLevelCount() - 1) {}
+  CellScanner(const CellStore& store, const Probes& probes, std::stop_token stop);
 
-  void ScanCell(const Cell& cell, std::span<const float> row_tolerances, std::span<const uint32_t> probes,
-                Rescorer rescore);
-
-  uint64_t GetScannedPairCount() const { return scanned_pair_count_; }
+  // The tolerance of a hole is -infinity. Returns the number of pairs whose codes were tested.
+  uint64_t ScanCell(const Cell& cell, std::span<const float> row_tolerances, std::span<const uint32_t> probes,
+                    PairVisitor visit);
 
  private:
-  struct EncodedProbe {
-    uint32_t index;
-    int32_t offset;
-    float scale;
-    float squared_length;
+  struct Survivor {
+    uint32_t row;
+    ProbeIndex probe;
   };
 
-  void EncodeProbes(const Cell& cell, std::span<const uint32_t> probes);
-  void ScanTile(const Cell& cell, std::span<const float> row_tolerances, size_t first_probe,
-                Rescorer rescore);
-  void RescoreSurvivors(const Cell& cell, std::span<const float> row_tolerances, Rescorer rescore);
-  void AdaptLevel(uint64_t pair_count);
+  void SortProbesByScale(std::span<const uint32_t> probes);
+  void EncodeChunk(std::span<const uint32_t> probes, float scale);
+  // Returns the number of pairs whose codes were tested.
+  uint64_t ScanBlock(size_t block, PairVisitor visit);
+  size_t SelectProbes(size_t block);
+  CodeTest CreateCodeTest(size_t block, size_t level) const;
+  void SampleFilters(size_t block);
+  void PrefetchBlock(size_t block) const;
+  void ScoreSurvivors(PairVisitor visit);
 
   const CellStore& store_;
+  const FilterKernel& kernel_;
+  const PointShape shape_;
   const Probes& probes_;
-  size_t level_;
-  std::vector<EncodedProbe> encoded_probes_;
-  std::vector<int8_t> probe_codes_;
-  AlignedVector<float> biases_;
-  std::vector<std::pair<uint32_t, uint32_t>> survivors_;  // Probe and row.
-  uint64_t scanned_pair_count_ = 0;
-  // Since the last decision on the level.
-  uint64_t observed_pair_count_ = 0;
-  uint64_t false_survivor_count_ = 0;
-};
+  const std::stop_token stop_;
+  CascadePlanner planner_;
 
-// Concatenates the results of parallel tasks.
-JoinResult CombineResults(std::vector<JoinResult> parts);
+  const Cell* cell_ = nullptr;
+  std::span<const float> row_tolerances_;
+  std::vector<float> scales_;
+  std::vector<uint32_t> sorted_probes_;
+  std::vector<float> sorted_scales_;
+
+  // The current chunk. Its arrays have one column per probe, as in CodeColumns.
+  std::span<const uint32_t> chunk_;
+  const size_t stride_;
+  CodeBounds bounds_{};
+  AlignedVector<uint32_t> codes_;
+  AlignedVector<float> squared_lengths_;
+  AlignedVector<float> box_coordinates_;
+  AlignedVector<float> tolerances_;
+  AlignedVector<float> thresholds_;  // Each squared length less the tolerance.
+
+  std::vector<ProbeIndex> list_;
+  std::vector<uint64_t> masks_;
+  std::vector<Survivor> survivors_;
+};
 
 }  // namespace snapknn

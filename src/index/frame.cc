@@ -4,12 +4,11 @@
 #include <array>
 #include <cstring>
 
-#include "kernel/quantize.h"
+#include "index/aligned_vector.h"
 
 namespace snapknn {
 namespace {
 
-constexpr size_t kMaxLevelCount = 8;
 constexpr size_t kMaxWidth = 1024;
 constexpr size_t kMedianRowCount = 63;
 // A rotation pays only in a large index, and costs the square of the dimension per row.
@@ -19,7 +18,10 @@ constexpr size_t kRotationPanelWidth = 32;
 // A longer point could overflow float32 when it is squared.
 constexpr double kMaxSquaredLength = 1e24;
 
-size_t RoundUp(size_t value, size_t multiple) { return (value + multiple - 1) / multiple * multiple; }
+PointShape ChooseShape(size_t dimension) {
+  const size_t level_width = RoundUp((dimension + kMaxLevelCount - 1) / kMaxLevelCount, kQuantizerWidth);
+  return {level_width, (dimension + level_width - 1) / level_width};
+}
 
 double FindMedian(std::vector<double> values) {
   std::ranges::nth_element(values, values.begin() + values.size() / 2);
@@ -80,15 +82,14 @@ double EstimateLength(uint32_t dimension, std::span<const float> vectors) {
 
 Frame::Frame(Space space, RowKind kind, std::span<const float> sample)
     : space_(space),
-      level_width_(RoundUp((space.dimension + kMaxLevelCount - 1) / kMaxLevelCount, kQuantizerWidth)),
-      level_count_((space.dimension + level_width_ - 1) / level_width_),
+      shape_(ChooseShape(space.dimension)),
       rounding_bound_(0x1p-24F * (static_cast<float>(space.dimension) / 4 + 32)) {
   const size_t dimension = space.dimension;
   if (space.metric == Metric::kInnerProduct && kind == RowKind::kItem)
     item_length_ = EstimateLength(dimension, sample);
   const size_t sample_size = sample.size() / dimension;
   const bool is_rotated =
-      sample_size >= kMinRotationRowCount && dimension <= kMaxRotationDimension && level_count_ > 1;
+      sample_size >= kMinRotationRowCount && dimension <= kMaxRotationDimension && shape_.level_count > 1;
   const size_t row_count = std::min(sample_size, is_rotated ? kMinRotationRowCount : kMedianRowCount);
   std::vector<double> rows;
   for (size_t row = 0; row < row_count; ++row) {

@@ -8,6 +8,7 @@
 #include <span>
 #include <vector>
 
+#include "kernel/quantize.h"
 #include "kernel/space.h"
 
 namespace snapknn {
@@ -28,10 +29,8 @@ class Frame {
   // Fits the frame to a sample of rows of one kind, which must not be empty.
   Frame(Space space, RowKind kind, std::span<const float> sample);
 
-  // The cascade tests a prefix of (level + 1) * GetLevelWidth() coordinates.
-  size_t GetLevelWidth() const { return level_width_; }
-  size_t GetLevelCount() const { return level_count_; }
-  size_t GetPointWidth() const { return level_width_ * level_count_; }
+  PointShape GetShape() const { return shape_; }
+  size_t GetPointWidth() const { return shape_.GetWidth(); }
   // Bounds the relative rounding error of any squared length that is computed from points in float32.
   float GetRoundingBound() const { return rounding_bound_; }
 
@@ -61,8 +60,7 @@ class Frame {
   void FitRotation(std::span<const double> rows);
 
   Space space_;
-  size_t level_width_;
-  size_t level_count_;
+  PointShape shape_;
   float rounding_bound_;
   double item_length_ = 1;
   std::vector<double> origin_;

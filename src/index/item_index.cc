@@ -1,6 +1,7 @@
 #include "index/item_index.h"
 
 #include "index/cell_scanner.h"
+#include "index/hit_collector.h"
 
 namespace snapknn {
 
@@ -36,12 +37,12 @@ JoinResult ItemIndex::SearchPart(BallSpan balls, const JoinOptions& options) con
   const size_t width = frame.GetPointWidth();
   ParallelRunner serial_runner;
 
-  Probes probes{balls.vectors, std::vector<float>(ball_count * width), std::vector<float>(ball_count)};
+  Probes probes{balls.vectors, AlignedVector<float>(ball_count * width), std::vector<float>(ball_count)};
   std::vector<ToleranceTerms> terms(ball_count);
-  std::vector<Neighbor> bounds(balls.bounds.begin(), balls.bounds.end());
+  std::vector<HitCollector> collectors(balls.bounds.begin(), balls.bounds.end());
   const auto update_tolerance = [&](size_t probe) {
     probes.tolerances[probe] =
-        frame.ComputeTolerance(terms[probe], bounds[probe].distance, frame.GetItemLength());
+        frame.ComputeTolerance(terms[probe], collectors[probe].GetBound().distance, frame.GetItemLength());
   };
   for (size_t probe = 0; probe < ball_count; ++probe) {
     terms[probe] = frame.MapRow(RowKind::kUser, &balls.vectors[probe * space.dimension], 1,
@@ -49,43 +50,39 @@ JoinResult ItemIndex::SearchPart(BallSpan balls, const JoinOptions& options) con
     update_tolerance(probe);
   }
 
-  std::vector<HitCollector> collectors(ball_count);
-  CellScanner scanner(store_, probes);
-  const auto scan_cell = [&](const Cell& cell, std::span<const uint32_t> cell_probes) {
-    if (options.stop.stop_requested()) return;
-    scanner.ScanCell(cell, cell.tolerances, cell_probes, [&](uint32_t probe, uint32_t row) {
-      const double distance = ComputeDistance(space, &balls.vectors[size_t{probe} * space.dimension],
-                                              &cell.vectors[size_t{row} * space.dimension]);
-      if (distance > bounds[probe].distance || Neighbor{distance, cell.ids[row]} > bounds[probe])
-        return false;
-      collectors[probe].AddHit({distance, cell.ids[row]}, options.limit, bounds[probe]);
-      update_tolerance(probe);
-      return true;
-    });
+  JoinResult result;
+  const auto scan_cell = [&](CellScanner& scanner, const Cell& cell, std::span<const uint32_t> cell_probes) {
+    result.scanned_pair_count += scanner.ScanCell(
+        cell, cell.GetTolerances(), cell_probes, [&](uint32_t probe, uint32_t row, double distance) {
+          if (distance > collectors[probe].GetBound().distance) return;
+          const uint64_t item_id = store_.GetArena().GetRecord(cell.GetSlots()[row]).id;
+          if (collectors[probe].AddHit({distance, item_id}, options.limit)) update_tolerance(probe);
+        });
   };
 
   // An unbounded ball gets a bound from its nearest cell before the others are selected.
   std::vector<uint32_t> first_cells(ball_count, kNoCell);
-  if (cells.size() > 1 && std::ranges::count(bounds, kUnbounded) > 0) {
+  if (cells.size() > 2 && std::ranges::count(balls.bounds, kUnbounded) > 0) {
     first_cells = store_.AssignPoints(probes.points, serial_runner);
     std::vector<std::vector<uint32_t>> members(cells.size());
     for (uint32_t probe = 0; probe < ball_count; ++probe) members[first_cells[probe]].push_back(probe);
-    for (size_t cell = 0; cell < cells.size(); ++cell) scan_cell(cells[cell], members[cell]);
+    CellScanner scanner(store_, probes, options.stop);
+    for (size_t cell = 0; cell < cells.size(); ++cell) scan_cell(scanner, cells[cell], members[cell]);
   }
 
   std::vector<float> max_tolerances;
-  for (const Cell& cell : cells) max_tolerances.push_back(cell.max_tolerance);
+  for (const Cell& cell : cells) max_tolerances.push_back(cell.GetMaxTolerance());
   const CellSelection selection(store_, probes, max_tolerances, serial_runner);
+  CellScanner scanner(store_, probes, options.stop);
   std::vector<uint32_t> cell_probes;
   for (size_t cell = 0; cell < cells.size(); ++cell) {
     selection.ListProbes(cell, cell_probes);
     std::erase_if(cell_probes, [&](uint32_t probe) { return first_cells[probe] == cell; });
-    scan_cell(cells[cell], cell_probes);
+    scan_cell(scanner, cells[cell], cell_probes);
   }
 
-  JoinResult result{.scanned_pair_count = scanner.GetScannedPairCount()};
   for (size_t probe = 0; probe < ball_count; ++probe)
-    collectors[probe].MoveHits(balls.ids[probe], result.hits);
+    collectors[probe].MoveHits(balls.ids[probe], options.limit, result.hits);
   return result;
 }
 

@@ -47,9 +47,9 @@ uint32_t FindMinimum(const float* values, size_t count) {
 
 }  // namespace
 
-std::vector<float> EstimateMedian(uint32_t dimension, std::span<const float> vectors) {
+std::vector<float> EstimateMedian(uint32_t dimension, std::span<const float> vectors, size_t sample_size) {
   const size_t row_count = vectors.size() / dimension;
-  std::vector<float> column(std::min<size_t>(row_count, 255));
+  std::vector<float> column(std::min(row_count, sample_size));
   std::vector<float> median(dimension);
   for (size_t axis = 0; axis < dimension && row_count > 0; ++axis) {
     for (size_t index = 0; index < column.size(); ++index) {

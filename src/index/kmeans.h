@@ -41,7 +41,8 @@ class CentroidSet {
   LinearMap scores_;  // Half the squared distance to each centroid, less a term that depends on the row only.
 };
 
-// Returns the median of each coordinate, estimated from at most 255 evenly spaced rows.
-std::vector<float> EstimateMedian(uint32_t dimension, std::span<const float> vectors);
+// Returns the median of each coordinate, estimated from at most `sample_size` evenly spaced rows.
+std::vector<float> EstimateMedian(uint32_t dimension, std::span<const float> vectors,
+                                  size_t sample_size = 255);
 
 }  // namespace snapknn

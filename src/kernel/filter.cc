@@ -1,8 +1,10 @@
 #include "kernel/filter.h"
 
 #include <cpuid.h>
+#include <emmintrin.h>
 
 #include <cstdlib>
+#include <string_view>
 #include <vector>
 
 #include "base/error.h"
@@ -11,20 +13,22 @@
 namespace snapknn {
 namespace {
 
-struct Portable {
+struct Portable : WideSums {
   using Ints [[gnu::vector_size(16)]] = int32_t;
   using Floats [[gnu::vector_size(16)]] = float;
-  static constexpr size_t kColumnCount = 1;
+  static constexpr size_t kProbeCount = 2;
+  static constexpr size_t kColumnCount = 4;
 
-  static Ints AddProducts(Ints sums, Ints rows, Ints probes) {
-    for (int shift = 0; shift < 32; shift += 8)
-      sums += ((rows >> shift) & 0xff) * static_cast<int8_t>(probes[0] >> shift);
-    return sums;
+  // Multiplies the even and the odd bytes as 16-bit values.
+  static Ints AddProducts(Ints sums, Ints probes, Ints rows) {
+    const __m128i even_probes = _mm_and_si128(probes, _mm_set1_epi16(0xff));
+    const __m128i even_rows = _mm_srai_epi16(_mm_slli_epi16(rows, 8), 8);
+    return sums + Ints(_mm_madd_epi16(even_probes, even_rows)) +
+           Ints(_mm_madd_epi16(_mm_srli_epi16(probes, 8), _mm_srai_epi16(rows, 8)));
   }
   static Floats MultiplyAdd(Floats left, Floats right, Floats addend) { return left * right + addend; }
-  static uint64_t CompareAtLeast(Floats left, Floats right) {
-    const Ints bits = (left >= right) & Ints{1, 2, 4, 8};
-    return bits[0] | bits[1] | bits[2] | bits[3];
+  static uint32_t CompareAtLeast(Floats left, Floats right) {
+    return _mm_movemask_ps(_mm_cmpge_ps(left, right));
   }
 };
 
@@ -37,10 +41,10 @@ bool HasAvxVnni() {
 std::vector<FilterKernel> DetectKernels() {
   std::vector<FilterKernel> kernels;
   const bool has_avx2 = __builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma");
-  if (__builtin_cpu_supports("avx512vnni")) kernels.push_back({"avx512_vnni", 127, FindBlockAvx512Vnni});
-  if (has_avx2 && HasAvxVnni()) kernels.push_back({"avx_vnni", 127, FindBlockAvxVnni});
-  if (has_avx2) kernels.push_back({"avx2", 63, FindBlockAvx2});
-  kernels.push_back({"portable", 127, FindBlock<Portable>});
+  if (__builtin_cpu_supports("avx512vnni")) kernels.push_back(CreateAvx512VnniKernel());
+  if (has_avx2 && HasAvxVnni()) kernels.push_back(CreateAvxVnniKernel());
+  if (has_avx2) kernels.push_back(CreateAvx2Kernel());
+  kernels.push_back(FilterLoops<Portable>::CreateKernel("portable"));
   return kernels;
 }
 
@@ -48,7 +52,7 @@ const FilterKernel& ChooseKernel() {
   const char* name = std::getenv("SNAPKNN_KERNEL");
   std::string names;
   for (const FilterKernel& kernel : ListFilterKernels()) {
-    if (name == nullptr || kernel.name == name) return kernel;
+    if (name == nullptr || std::string_view(kernel.name) == name) return kernel;
     names.append(names.empty() ? "" : ", ").append(kernel.name);
   }
   throw Error(ErrorCode::kInvalid, "SNAPKNN_KERNEL is '{}', but this CPU supports {}", name, names);

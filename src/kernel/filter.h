@@ -1,45 +1,65 @@
-// The 8-bit filter. A pair of a probe and a row passes if
-//   (probe.offset + dot(probe codes, row codes)) * row scale * probe.scale + row bias >= probe.threshold.
-// docs/kernel.md shows how the terms are chosen so that no true hit fails.
+// The filters that test a list of probes against one block of rows. docs/kernel.md shows why no hit fails.
 #pragma once
 
 #include <cstddef>
 #include <cstdint>
 #include <span>
-#include <string_view>
 
 namespace snapknn {
 
-constexpr size_t kTileProbeCount = 6;
 constexpr size_t kBlockRowCount = 64;
-constexpr size_t kGroupWidth = 4;  // Consecutive codes of one row.
+constexpr size_t kGroupWidth = 4;  // The consecutive codes of one point that share a word.
+constexpr size_t kBoxWidth = 8;    // The leading coordinates that a block's bounding box covers.
+constexpr uint8_t kProbeCodeOffset = 128;
+// A kernel may read and write this many entries after the end of a list, or of an array of probes.
+constexpr size_t kListPadding = 16;
 
-struct ProbeTile {
-  const int8_t* codes[kTileProbeCount];
-  int32_t offsets[kTileProbeCount];
-  float scales[kTileProbeCount];
-  float thresholds[kTileProbeCount];
+using ProbeIndex = uint16_t;
+
+struct BoundingBox {
+  float lower[kBoxWidth];
+  float upper[kBoxWidth];
 };
 
-struct RowBlocks {
-  const uint8_t* codes;  // [block][group][kBlockRowCount][kGroupWidth]
-  size_t block_bytes;
-  size_t block_count;
-  size_t group_count;  // The leading groups that take part.
-  const float* scales;
-  const float* biases;
+// A probe passes if its squared distance to the box is at most its tolerance plus the largest row tolerance.
+struct BoxTest {
+  const float* probe_coordinates;  // [kBoxWidth][probe_stride]
+  const float* probe_tolerances;
+  size_t probe_stride;
+  const BoundingBox* box;
+  const float* row_tolerances;
 };
 
-// Returns the first block from `first_block` on in which a pair passes, or rows.block_count. Sets the bits of
-// the passing rows of that block in masks[probe].
-using FilterFunction = size_t(const ProbeTile& tile, const RowBlocks& rows, size_t first_block,
-                              uint64_t* masks);
+// A pair passes if
+//   (dot(probe codes, row codes) + margin) * scale + row tolerance - row squared length >= probe threshold,
+// and may pass if it fails by less than `scale`, or if another row of the block passes by 2^30 * scale.
+struct CodeTest {
+  const uint32_t* probe_codes;  // [group][probe_stride], plus kProbeCodeOffset.
+  const float* probe_thresholds;
+  size_t probe_stride;
+  const uint32_t* row_codes;  // [group][kBlockRowCount]
+  const float* row_tolerances;
+  const float* row_squared_lengths;
+  size_t group_count;
+  float scale;
+  float margin;
+};
+
+struct CodeLimits {
+  float max_code;    // Of each code's magnitude.
+  float max_length;  // Of the vector of codes.
+};
 
 struct FilterKernel {
-  std::string_view name;
-  // Probe codes are within +-max_code. Row codes are too, and are stored plus max_code + 1.
-  int32_t max_code;
-  FilterFunction* find_block;
+  const char* name;
+  CodeLimits row_limits;
+  CodeLimits probe_limits;
+  // Lists the probes below `probe_count` that pass, and returns their number.
+  size_t (*select_probes)(const BoxTest& test, size_t probe_count, ProbeIndex* list);
+  // Keeps the listed probes for which a row passes, and returns their number.
+  size_t (*filter_probes)(const CodeTest& test, ProbeIndex* list, size_t count);
+  // Writes for each listed probe a mask of the rows that pass.
+  void (*find_rows)(const CodeTest& test, ProbeIndex* list, size_t count, uint64_t* masks);
 };
 
 // Returns the kernels that this CPU can run, fastest first.

@@ -8,25 +8,30 @@ namespace {
 struct Avx2 {
   using Ints [[gnu::vector_size(32)]] = int32_t;
   using Floats [[gnu::vector_size(32)]] = float;
-  static constexpr size_t kColumnCount = 1;
+  static constexpr size_t kProbeCount = 6;
+  static constexpr size_t kColumnCount = 2;
+  // vpmaddubsw saturates above 2 * 255 * 64. Each half of a sum has 16 bits and may wrap on the way, but
+  // ends within +-181 * 181.
+  static constexpr CodeLimits kRowLimits{64, 180.9F};
+  static constexpr CodeLimits kProbeLimits{127, 180.9F};
 
-  // maddubs saturates at 16 bits, so this kernel takes 7-bit codes.
-  static Ints AddProducts(Ints sums, Ints rows, Ints probes) {
-    return _mm256_add_epi32(sums,
-                            _mm256_madd_epi16(_mm256_maddubs_epi16(rows, probes), _mm256_set1_epi16(1)));
+  static Ints AddProducts(Ints sums, Ints probes, Ints rows) {
+    return _mm256_add_epi16(sums, _mm256_maddubs_epi16(probes, rows));
+  }
+  static Ints StartSums(Ints zero_sums, Ints /*biases*/) { return _mm256_sub_epi16(Ints{}, zero_sums); }
+  static Ints FinishSums(Ints sums, Ints biases) {
+    return Ints(_mm256_madd_epi16(sums, _mm256_set1_epi16(1))) + biases;
   }
   static Floats MultiplyAdd(Floats left, Floats right, Floats addend) {
     return _mm256_fmadd_ps(left, right, addend);
   }
-  static uint64_t CompareAtLeast(Floats left, Floats right) {
+  static uint32_t CompareAtLeast(Floats left, Floats right) {
     return _mm256_movemask_ps(_mm256_cmp_ps(left, right, _CMP_GE_OQ));
   }
 };
 
 }  // namespace
 
-size_t FindBlockAvx2(const ProbeTile& tile, const RowBlocks& rows, size_t first_block, uint64_t* masks) {
-  return FindBlock<Avx2>(tile, rows, first_block, masks);
-}
+FilterKernel CreateAvx2Kernel() { return FilterLoops<Avx2>::CreateKernel("avx2"); }
 
 }  // namespace snapknn

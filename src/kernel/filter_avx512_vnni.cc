@@ -5,27 +5,25 @@
 namespace snapknn {
 namespace {
 
-struct Avx512Vnni {
+struct Avx512Vnni : WideSums {
   using Ints [[gnu::vector_size(64)]] = int32_t;
   using Floats [[gnu::vector_size(64)]] = float;
+  static constexpr size_t kProbeCount = 6;
   static constexpr size_t kColumnCount = 4;
 
-  static Ints AddProducts(Ints sums, Ints rows, Ints probes) {
-    return _mm512_dpbusd_epi32(sums, rows, probes);
+  static Ints AddProducts(Ints sums, Ints probes, Ints rows) {
+    return _mm512_dpbusd_epi32(sums, probes, rows);
   }
   static Floats MultiplyAdd(Floats left, Floats right, Floats addend) {
     return _mm512_fmadd_ps(left, right, addend);
   }
-  static uint64_t CompareAtLeast(Floats left, Floats right) {
+  static uint32_t CompareAtLeast(Floats left, Floats right) {
     return _mm512_cmp_ps_mask(left, right, _CMP_GE_OQ);
   }
 };
 
 }  // namespace
 
-size_t FindBlockAvx512Vnni(const ProbeTile& tile, const RowBlocks& rows, size_t first_block,
-                           uint64_t* masks) {
-  return FindBlock<Avx512Vnni>(tile, rows, first_block, masks);
-}
+FilterKernel CreateAvx512VnniKernel() { return FilterLoops<Avx512Vnni>::CreateKernel("avx512_vnni"); }
 
 }  // namespace snapknn

@@ -3,6 +3,7 @@
 #include <benchmark/benchmark.h>
 #include <immintrin.h>
 
+#include <numeric>
 #include <random>
 #include <vector>
 
@@ -30,29 +31,26 @@ void MeasureRoofline(benchmark::State& state) {
 }
 
 void MeasureFilter(benchmark::State& state) {
-  constexpr size_t kDimension = 64;
-  constexpr size_t kRowCount = 2048;
+  constexpr size_t kGroupCount = 16;
+  constexpr size_t kProbeCount = 600;
+  constexpr size_t kProbeStride = kProbeCount + kListPadding;
   if (static_cast<size_t>(state.range(0)) >= ListFilterKernels().size())
     return state.SkipWithError("no such kernel");
   const FilterKernel& kernel = ListFilterKernels()[state.range(0)];
   std::mt19937 generator(1);
-  alignas(64) static uint8_t codes[kRowCount * kDimension];
-  for (uint8_t& code : codes) code = generator() % 128;
-  alignas(64) static float terms[kRowCount];
-  std::ranges::fill(terms, 1);
-  ProbeTile tile{};
-  for (size_t probe = 0; probe < kTileProbeCount; ++probe) {
-    tile.codes[probe] = reinterpret_cast<const int8_t*>(&codes[probe * kDimension]);
-    tile.scales[probe] = 1;
-    tile.thresholds[probe] = 1e9;
-  }
-  const RowBlocks rows{
-      codes, kBlockRowCount * kDimension, kRowCount / kBlockRowCount, state.range(1) / kGroupWidth, terms,
-      terms};
-  uint64_t masks[kTileProbeCount];
-  for (auto iteration : state) benchmark::DoNotOptimize(kernel.find_block(tile, rows, 0, masks));
-  state.SetLabel(std::string(kernel.name));
-  state.SetItemsProcessed(state.iterations() * kRowCount * kTileProbeCount);
+  alignas(64) static uint32_t codes[kGroupCount * kProbeStride];
+  for (uint32_t& group : codes) group = generator() & 0x0f0f0f0f;
+  alignas(64) static float row_terms[kBlockRowCount];
+  // Every probe passes, so the list stays whole. The time does not depend on that.
+  const std::vector<float> thresholds(kProbeStride, -1e9);
+  const CodeTest test{
+      codes, thresholds.data(), kProbeStride, codes, row_terms, row_terms, state.range(1) / kGroupWidth, 1,
+      0};
+  std::vector<ProbeIndex> list(kProbeStride);
+  std::iota(list.begin(), list.end(), 0);
+  for (auto iteration : state) benchmark::DoNotOptimize(kernel.filter_probes(test, list.data(), kProbeCount));
+  state.SetLabel(kernel.name);
+  state.SetItemsProcessed(state.iterations() * kProbeCount * kBlockRowCount);
 }
 
 BENCHMARK(MeasureRoofline);

@@ -1,100 +1,251 @@
-// The filter, written once for all instruction sets. Each filter_*.cc instantiates it with its own compiler
-// flags, so nothing here may call an inline function that other files share.
+// The filters, written once for all instruction sets. Each filter_*.cc instantiates them with its own
+// compiler flags, so nothing here may call an inline function that other files share.
 #pragma once
 
 #include "kernel/filter.h"
 
 namespace snapknn {
 
-FilterFunction FindBlockAvx512Vnni;
-FilterFunction FindBlockAvxVnni;
-FilterFunction FindBlockAvx2;
+FilterKernel CreateAvx512VnniKernel();
+FilterKernel CreateAvxVnniKernel();
+FilterKernel CreateAvx2Kernel();
 
-// Isa has the vector types Ints and Floats, kColumnCount (the vectors of rows that fit in registers beside a
-// tile), and the functions AddProducts, MultiplyAdd and CompareAtLeast.
+// The part of an Isa whose sums have 32 bits.
+struct WideSums {
+  static constexpr CodeLimits kRowLimits{127, 1e4F};
+  static constexpr CodeLimits kProbeLimits{127, 1e4F};
+
+  // `zero_sums` is what AddProducts gives for a probe whose codes are 0 before their offset.
+  [[gnu::always_inline]] static auto StartSums(auto zero_sums, auto biases) { return biases - zero_sums; }
+  [[gnu::always_inline]] static auto FinishSums(auto sums, auto /*biases*/) { return sums; }
+};
+
+// The positions of the set bits of each byte.
+struct BitPositions {
+  constexpr BitPositions() {
+    for (unsigned bits = 0; bits < 256; ++bits) {
+      for (unsigned bit = 0; bit < 8; ++bit) {
+        if ((bits >> bit & 1) != 0) positions[bits][counts[bits]++] = bit;
+      }
+    }
+  }
+
+  ProbeIndex positions[256][8] = {};
+  uint8_t counts[256] = {};
+};
+constexpr BitPositions kBitPositions;
+
+// Isa has the members of WideSums, the vector types Ints and Floats, the functions AddProducts, MultiplyAdd
+// and CompareAtLeast, and the shape of the sums that fit in registers: kProbeCount by kColumnCount vectors.
 template <typename Isa>
-size_t FindBlock(const ProbeTile& tile, const RowBlocks& rows, size_t first_block, uint64_t* masks) {
+class FilterLoops {
+ public:
+  static FilterKernel CreateKernel(const char* name) {
+    return {name, Isa::kRowLimits, Isa::kProbeLimits, SelectProbes, FilterProbes, FindRows};
+  }
+
+ private:
   using Ints = typename Isa::Ints;
   using Floats = typename Isa::Floats;
-  constexpr size_t kLaneCount = sizeof(Ints) / sizeof(int32_t);
-  constexpr size_t kColumnCount = Isa::kColumnCount;
-  const auto load = []<typename T>(T& value, const void* source) {
-    __builtin_memcpy(&value, source, sizeof(T));
+  static constexpr size_t kLaneCount = sizeof(Ints) / sizeof(int32_t);
+  static constexpr size_t kColumnCount = Isa::kColumnCount;
+  static constexpr size_t kBlockColumnCount = kBlockRowCount / kLaneCount;
+  static constexpr size_t kShortTileSize = 2;
+
+  // A pair's value is (its dot product + its row's bias) * scale + offset.
+  struct RowTerms {
+    Ints starts[kBlockColumnCount];
+    Ints biases[kBlockColumnCount];
+    Floats scale;
+    Floats offset;
   };
 
-  for (size_t probe = 0; probe < kTileProbeCount; ++probe) masks[probe] = 0;
-  for (size_t block = first_block; block < rows.block_count; ++block) {
-    bool has_passed = false;
-    for (size_t first_row = 0; first_row < kBlockRowCount; first_row += kColumnCount * kLaneCount) {
-      Ints sums[kTileProbeCount][kColumnCount];
+  template <typename Vector>
+  static Vector LoadVector(const void* source) {
+    Vector values;
+    __builtin_memcpy(&values, source, sizeof(values));
+    return values;
+  }
+  static Floats FillLanes(float value) { return value - Floats{}; }
+  static Ints FillLanes(uint32_t value) { return static_cast<int32_t>(value) + Ints{}; }
+  static auto GetMaximum(auto left, auto right) { return left > right ? left : right; }
+
+  static float FindMaximum(const Floats (&columns)[kBlockColumnCount]) {
+    Floats maxima = columns[0];
 #pragma unroll
-      for (size_t probe = 0; probe < kTileProbeCount; ++probe) {
+    for (size_t column = 1; column < kBlockColumnCount; ++column)
+      maxima = GetMaximum(maxima, columns[column]);
+    // Flipping the magnitudes of negative floats gives integers of the same order.
+    const auto flip = [](auto bits) { return bits ^ ((bits >> 31) & INT32_MAX); };
+    return __builtin_bit_cast(float, flip(__builtin_reduce_max(flip(__builtin_bit_cast(Ints, maxima)))));
+  }
+
+  static size_t SelectProbes(const BoxTest& input, size_t probe_count, ProbeIndex* list) {
+    using Indices [[gnu::vector_size(16)]] = ProbeIndex;
+    const BoxTest test = input;
+    const BoundingBox box = *test.box;
+    Floats row_tolerances[kBlockColumnCount];
+    __builtin_memcpy(row_tolerances, test.row_tolerances, sizeof(row_tolerances));
+    const float row_tolerance = FindMaximum(row_tolerances);
+    size_t count = 0;
+    Indices first_indices{};
+    for (size_t first = 0; first < probe_count; first += kListPadding) {
+      uint32_t bits = 0;
+#pragma unroll
+      for (size_t lane = 0; lane < kListPadding; lane += kLaneCount) {
+        Floats distances{};
+#pragma unroll
+        for (size_t axis = 0; axis < kBoxWidth; ++axis) {
+          const auto values =
+              LoadVector<Floats>(test.probe_coordinates + axis * test.probe_stride + first + lane);
+          const Floats raised = GetMaximum(values, FillLanes(box.lower[axis]));
+          const Floats gaps = values - (raised < box.upper[axis] ? raised : FillLanes(box.upper[axis]));
+          distances = Isa::MultiplyAdd(gaps, gaps, distances);
+        }
+        const Floats tolerances = LoadVector<Floats>(test.probe_tolerances + first + lane) + row_tolerance;
+        bits |= Isa::CompareAtLeast(tolerances, distances) << lane;
+      }
+#pragma unroll
+      for (size_t half = 0; half < 2; ++half, bits >>= 8, first_indices += 8) {
+        const Indices indices = LoadVector<Indices>(kBitPositions.positions[bits & 0xff]) + first_indices;
+        __builtin_memcpy(list + count, &indices, sizeof(indices));
+        count += kBitPositions.counts[bits & 0xff];
+      }
+    }
+    while (count > 0 && list[count - 1] >= probe_count) --count;
+    return count;
+  }
+
+  // Moves the rows' terms into the integer sums, so that one conversion serves a probe's whole block.
+  [[gnu::always_inline]] static void PrepareRows(const CodeTest& test, RowTerms& terms) {
+    constexpr float kMinBias = -0x1p30F;
+    Floats biases[kBlockColumnCount];
+    Ints zero_sums[kBlockColumnCount] = {};
+#pragma unroll
+    for (size_t column = 0; column < kBlockColumnCount; ++column) {
+      biases[column] = LoadVector<Floats>(test.row_tolerances + column * kLaneCount) -
+                       LoadVector<Floats>(test.row_squared_lengths + column * kLaneCount);
+    }
+#pragma nounroll
+    for (size_t group = 0; group < test.group_count; ++group) {
+#pragma unroll
+      for (size_t column = 0; column < kBlockColumnCount; ++column) {
+        zero_sums[column] =
+            Isa::AddProducts(zero_sums[column], FillLanes(kProbeCodeOffset * 0x01010101U),
+                             LoadVector<Ints>(test.row_codes + group * kBlockRowCount + column * kLaneCount));
+      }
+    }
+    const float max_bias = FindMaximum(biases);
+    const float inverse_scale = 1 / test.scale;
+#pragma unroll
+    for (size_t column = 0; column < kBlockColumnCount; ++column) {
+      // The conversion rounds up. If max_bias is infinite, the maximum discards a NaN and every pair passes.
+      terms.biases[column] = __builtin_convertvector(
+          GetMaximum((biases[column] - max_bias) * inverse_scale, FillLanes(kMinBias)), Ints);
+      terms.starts[column] = Isa::StartSums(zero_sums[column], terms.biases[column]);
+    }
+    terms.scale = FillLanes(test.scale);
+    terms.offset = FillLanes(max_bias + (test.margin * test.scale + 0x1p-20F * __builtin_fabsf(max_bias)));
+  }
+
+  // Calls visit(probe of the tile, column of the block, dot products plus biases).
+  template <size_t kTileSize>
+  [[gnu::always_inline]] static void MultiplyTile(const CodeTest& test, const RowTerms& terms,
+                                                  const size_t (&probes)[kTileSize], const auto& visit) {
+#pragma unroll
+    for (size_t first_column = 0; first_column < kBlockColumnCount; first_column += kColumnCount) {
+      Ints sums[kTileSize][kColumnCount];
+#pragma unroll
+      for (size_t probe = 0; probe < kTileSize; ++probe) {
 #pragma unroll
         for (size_t column = 0; column < kColumnCount; ++column)
-          sums[probe][column] = Ints{} + tile.offsets[probe];
+          sums[probe][column] = terms.starts[first_column + column];
       }
-      const uint8_t* codes = rows.codes + block * rows.block_bytes + first_row * kGroupWidth;
+      const uint32_t* row_codes = test.row_codes + first_column * kLaneCount;
+      const uint32_t* probe_codes = test.probe_codes;
+      size_t group_count = test.group_count;
       // Unrolling this loop makes the compiler spill the sums.
 #pragma nounroll
-      for (size_t group = 0; group < rows.group_count; ++group, codes += kBlockRowCount * kGroupWidth) {
-        Ints row_codes[kColumnCount];
+      do {
+        Ints rows[kColumnCount];
 #pragma unroll
         for (size_t column = 0; column < kColumnCount; ++column)
-          load(row_codes[column], codes + column * sizeof(Ints));
+          rows[column] = LoadVector<Ints>(row_codes + column * kLaneCount);
 #pragma unroll
-        for (size_t probe = 0; probe < kTileProbeCount; ++probe) {
-          int32_t probe_codes;
-          load(probe_codes, tile.codes[probe] + group * kGroupWidth);
+        for (size_t probe = 0; probe < kTileSize; ++probe) {
+          const Ints codes = FillLanes(probe_codes[probes[probe]]);
 #pragma unroll
-          for (size_t column = 0; column < kColumnCount; ++column) {
-            sums[probe][column] =
-                Isa::AddProducts(sums[probe][column], row_codes[column], Ints{} + probe_codes);
-          }
+          for (size_t column = 0; column < kColumnCount; ++column)
+            sums[probe][column] = Isa::AddProducts(sums[probe][column], codes, rows[column]);
         }
-      }
-
-      const float* scales = rows.scales + block * kBlockRowCount + first_row;
-      const float* biases = rows.biases + block * kBlockRowCount + first_row;
-      const auto get_value = [&](size_t probe, size_t column) {
-        Floats scale;
-        Floats bias;
-        load(scale, scales + column * kLaneCount);
-        load(bias, biases + column * kLaneCount);
-        return Isa::MultiplyAdd(__builtin_convertvector(sums[probe][column], Floats) * scale,
-                                tile.scales[probe] - Floats{}, bias);
-      };
-      const auto compare = [&](size_t probe, Floats values) {
-        return Isa::CompareAtLeast(values, tile.thresholds[probe] - Floats{});
-      };
-      // The sums fill the registers, so the terms must be read from memory each time instead of being kept.
-      const auto forget_terms = [&] { asm volatile("" : "+r"(scales), "+r"(biases) : : "memory"); };
-      uint64_t passing_lanes = 0;
+        row_codes += kBlockRowCount;
+        probe_codes += test.probe_stride;
+      } while (--group_count > 0);
 #pragma unroll
-      for (size_t probe = 0; probe < kTileProbeCount; ++probe) {
-        forget_terms();
-        Floats maximum = get_value(probe, 0);
-#pragma unroll
-        for (size_t column = 1; column < kColumnCount; ++column) {
-          const Floats values = get_value(probe, column);
-          maximum = maximum > values ? maximum : values;
-        }
-        passing_lanes |= compare(probe, maximum);
-      }
-      if (passing_lanes == 0) [[likely]]
-        continue;
-      has_passed = true;
-#pragma unroll
-      for (size_t probe = 0; probe < kTileProbeCount; ++probe) {
-        forget_terms();
+      for (size_t probe = 0; probe < kTileSize; ++probe) {
 #pragma unroll
         for (size_t column = 0; column < kColumnCount; ++column) {
-          masks[probe] |= compare(probe, get_value(probe, column)) << (first_row + column * kLaneCount);
+          visit(probe, first_column + column,
+                Isa::FinishSums(sums[probe][column], terms.biases[first_column + column]));
         }
       }
     }
-    if (has_passed) return block;
   }
-  return rows.block_count;
-}
+
+  static uint32_t CompareSums(const RowTerms& terms, Ints sums, float threshold) {
+    return Isa::CompareAtLeast(
+        Isa::MultiplyAdd(__builtin_convertvector(sums, Floats), terms.scale, terms.offset),
+        FillLanes(threshold));
+  }
+
+  // Returns the end of the output, which may overlap the input.
+  template <size_t kTileSize>
+  [[gnu::always_inline]] static ProbeIndex* FilterTile(const CodeTest& test, const RowTerms& terms,
+                                                       const ProbeIndex* input, ProbeIndex* output) {
+    size_t probes[kTileSize];
+    Ints maxima[kTileSize];
+#pragma unroll
+    for (size_t probe = 0; probe < kTileSize; ++probe) probes[probe] = input[probe];
+    MultiplyTile(test, terms, probes, [&](size_t probe, size_t column, Ints sums) {
+      maxima[probe] = column == 0 ? sums : GetMaximum(maxima[probe], sums);
+    });
+#pragma unroll
+    for (size_t probe = 0; probe < kTileSize; ++probe) {
+      *output = probes[probe];
+      output += CompareSums(terms, maxima[probe], test.probe_thresholds[probes[probe]]) != 0;
+    }
+    return output;
+  }
+
+  static size_t FilterProbes(const CodeTest& input, ProbeIndex* list, size_t count) {
+    const CodeTest test = input;
+    RowTerms terms;
+    PrepareRows(test, terms);
+    list[count] = list[count - 1];
+    ProbeIndex* output = list;
+    size_t first = 0;
+    for (; first + Isa::kProbeCount <= count + 1; first += Isa::kProbeCount)
+      output = FilterTile<Isa::kProbeCount>(test, terms, list + first, output);
+    for (; first < count; first += kShortTileSize)
+      output = FilterTile<kShortTileSize>(test, terms, list + first, output);
+    return output - list - (output - list > 1 && output[-1] == output[-2] ? 1 : 0);
+  }
+
+  static void FindRows(const CodeTest& input, ProbeIndex* list, size_t count, uint64_t* masks) {
+    const CodeTest test = input;
+    RowTerms terms;
+    PrepareRows(test, terms);
+    list[count] = list[count - 1];
+    for (size_t first = 0; first < count; first += kShortTileSize) {
+      const size_t probes[kShortTileSize] = {list[first], list[first + 1]};
+      uint64_t bits[kShortTileSize] = {};
+      MultiplyTile(test, terms, probes, [&](size_t probe, size_t column, Ints sums) {
+        bits[probe] |= uint64_t{CompareSums(terms, sums, test.probe_thresholds[probes[probe]])}
+                       << (column * kLaneCount);
+      });
+      __builtin_memcpy(masks + first, bits, sizeof(bits));
+    }
+  }
+};
 
 }  // namespace snapknn

@@ -5,9 +5,9 @@
 #include <optional>
 
 #include "base/error.h"
+#include "index/cell_training.h"
 #include "index/kmeans.h"
 #include "partition/cell_packing.h"
-#include "partition/cell_training.h"
 
 namespace snapknn {
 namespace {

@@ -1,7 +1,8 @@
-#include "partition/cell_training.h"
+#include "index/cell_training.h"
 
 #include <Eigen/Core>
 #include <limits>
+#include <utility>
 
 #include "index/kmeans.h"
 
@@ -10,24 +11,35 @@ namespace {
 
 // Farthest-first traversal (Gonzalez). Returns the row-major points of each cluster.
 std::vector<std::vector<float>> FindClusters(uint32_t dimension, std::span<const float> points,
-                                             uint32_t cluster_count) {
+                                             const CoverOptions& options) {
+  struct Move {
+    uint32_t row;
+    uint32_t old_label;
+  };
   const Eigen::Map<const Eigen::MatrixXf> columns(points.data(), dimension, points.size() / dimension);
   std::vector<float> distances(columns.cols(), std::numeric_limits<float>::infinity());
   std::vector<uint32_t> labels(columns.cols());
-  uint32_t label = 0;
-  for (size_t center = 0; label < cluster_count && distances[center] > 0; ++label) {
+  std::vector<std::vector<Move>> moves;  // Into each cluster.
+  std::vector<float> radii;              // Squared, after each cluster was added.
+  for (size_t center = 0; radii.size() < options.cluster_count && distances[center] > 0;) {
     const Eigen::VectorXf center_point = columns.col(center);
     center = 0;
-    for (size_t row = 0; row < labels.size(); ++row) {
+    moves.emplace_back();
+    for (uint32_t row = 0; row < labels.size(); ++row) {
       const float distance = (columns.col(row) - center_point).squaredNorm();
       if (distance < distances[row]) {
         distances[row] = distance;
-        labels[row] = label;
+        moves.back().push_back({row, std::exchange(labels[row], radii.size())});
       }
       if (distances[row] > distances[center]) center = row;
     }
+    radii.push_back(distances[center]);
   }
-  std::vector<std::vector<float>> clusters(label);
+  while (moves.size() > 1 && radii[moves.size() - 2] < options.squared_radius_factor * radii.back()) {
+    for (const Move move : moves.back()) labels[move.row] = move.old_label;
+    moves.pop_back();
+  }
+  std::vector<std::vector<float>> clusters(moves.size());
   for (size_t row = 0; row < labels.size(); ++row) {
     const auto point = points.subspan(row * dimension, dimension);
     clusters[labels[row]].insert(clusters[labels[row]].end(), point.begin(), point.end());
@@ -40,7 +52,7 @@ std::vector<std::vector<float>> FindClusters(uint32_t dimension, std::span<const
 std::vector<float> TrainCoveringCentroids(uint32_t dimension, std::span<const float> points,
                                           const CoverOptions& options, ParallelRunner& runner) {
   std::vector<float> centroids;
-  for (const std::vector<float>& cluster : FindClusters(dimension, points, options.cluster_count)) {
+  for (const std::vector<float>& cluster : FindClusters(dimension, points, options)) {
     const uint32_t cell_count = 1 + cluster.size() / dimension / options.points_per_cell;
     const std::vector<float> cluster_centroids = TrainCentroids(
         dimension, cluster,

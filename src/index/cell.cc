@@ -1,0 +1,119 @@
+#include "index/cell.h"
+
+#include "index/block_order.h"
+#include "index/kmeans.h"
+
+namespace snapknn {
+namespace {
+
+constexpr float kInfinity = std::numeric_limits<float>::infinity();
+
+}  // namespace
+
+void Cell::ListRows(size_t first_row, std::vector<NewRow>& rows) const {
+  for (size_t row = first_row; row < end_row_; ++row) {
+    if (slots_[row] != kHole) rows.push_back({slots_[row], balls_.empty() ? Neighbor{} : balls_[row].bound});
+  }
+}
+
+void Cell::RemoveRow(size_t row) {
+  --size_;
+  ++changed_row_count_;
+  slots_[row] = kHole;
+  blocks_[row / kBlockRowCount].live_rows &= ~(uint64_t{1} << row % kBlockRowCount);
+  if (!tolerances_.empty()) tolerances_[row] = -kInfinity;
+}
+
+bool Cell::NeedsSort(uint32_t cell_index, size_t new_row_count) const {
+  // The threshold varies, so that the cells do not all sort in the same round.
+  const double factor = 4.5 + 4.5 * std::fmod(cell_index * 0.618, 1.0);
+  return static_cast<double>(changed_row_count_ + new_row_count) * factor > static_cast<double>(size_);
+}
+
+void Cell::AddRows(const CellContext& context, std::vector<NewRow> rows) {
+  const size_t first_block = NeedsSort(context.cell_index, rows.size()) ? 0 : end_row_ / kBlockRowCount;
+  changed_row_count_ = first_block == 0 ? 0 : changed_row_count_ + rows.size();
+  size_ += rows.size();
+  ListRows(first_block * kBlockRowCount, rows);
+
+  const size_t row_count = RoundUp(end_row_ = first_block * kBlockRowCount + rows.size(), kBlockRowCount);
+  ResizeTightly(slots_, row_count);
+  ResizeTightly(balls_, context.kind == RowKind::kUser ? row_count : 0);
+  ResizeTightly(tolerances_, context.kind == RowKind::kItem ? row_count : 0);
+  ResizeTightly(blocks_, row_count / kBlockRowCount);
+  ResizeTightly(codes_, row_count * center_.size() / kGroupWidth);
+  ResizeTightly(squared_lengths_, row_count * level_count_);
+  std::fill(slots_.begin() + end_row_, slots_.end(), kHole);
+  if (!tolerances_.empty()) std::fill(tolerances_.begin() + end_row_, tolerances_.end(), -kInfinity);
+  if (!rows.empty()) EncodeRows(context, first_block, rows);
+  UpdateExtents();
+}
+
+void Cell::EncodeRows(const CellContext& context, size_t first_block, std::span<const NewRow> rows) {
+  constexpr size_t kPrefetchDistance = 6;
+  const Frame& frame = context.frame;
+  const size_t width = center_.size();
+  const auto point_buffer = std::make_unique_for_overwrite<float[]>(rows.size() * width);
+  const std::span<float> points(point_buffer.get(), rows.size() * width);
+  std::vector<ToleranceTerms> terms(rows.size());
+  std::vector<double> tolerances(rows.size());
+  for (size_t index = 0; index < rows.size(); ++index) {
+    context.arena.PrefetchRow(rows[std::min(index + kPrefetchDistance, rows.size() - 1)].slot);
+    terms[index] = frame.MapRow(context.kind, context.arena.GetVector(rows[index].slot),
+                                frame.GetItemLength(), &points[index * width]);
+    tolerances[index] = frame.ComputeTolerance(terms[index], rows[index].bound.distance);
+  }
+  // With a median, a burst that dominates the cell is quantized around itself.
+  if (first_block == 0) center_ = EstimateMedian(width, points, 63);
+  const std::vector<uint32_t> order = OrderRowsIntoBlocks(width, points, tolerances);
+
+  for (size_t index = 0; index < order.size(); ++index) {
+    const size_t row = first_block * kBlockRowCount + index;
+    const NewRow& source = rows[order[index]];
+    slots_[row] = source.slot;
+    context.arena.SetLocation(source.slot, context.cell_index, row);
+    if (context.kind == RowKind::kUser) {
+      balls_[row] = {source.bound, terms[order[index]]};
+    } else {
+      tolerances_[row] = static_cast<float>(tolerances[order[index]]);
+    }
+  }
+
+  for (size_t index = first_block; index < blocks_.size(); ++index) {
+    // The last row is repeated as padding.
+    const size_t first = (index - first_block) * kBlockRowCount;
+    const size_t count = std::min(kBlockRowCount, order.size() - first);
+    std::array<uint32_t, kBlockRowCount> members;
+    members.fill(order.back());
+    std::copy_n(&order[first], count, members.begin());
+    const Residuals residuals{frame.GetShape(), points.data(), members, center_.data()};
+    std::array<float, kBlockRowCount> scales;
+    MeasureScales(residuals, context.kernel.row_limits, scales.data());
+    std::array<std::array<float, kBlockRowCount>, kBoxWidth> coordinates;
+    Block& block = blocks_[index];
+    block.live_rows = UINT64_MAX >> (kBlockRowCount - count);
+    block.bounds =
+        QuantizeResiduals(residuals, std::ranges::max(scales), 0, 1 - frame.GetRoundingBound(),
+                          {kBlockRowCount, const_cast<uint32_t*>(GetCodes(index)),
+                           const_cast<float*>(GetSquaredLengths(index, 0)), coordinates[0].data()});
+    for (size_t axis = 0; axis < kBoxWidth; ++axis) {
+      block.box.lower[axis] = std::ranges::min(coordinates[axis]);
+      block.box.upper[axis] = std::ranges::max(coordinates[axis]);
+    }
+  }
+}
+
+void Cell::UpdateExtents() {
+  radius_ = 0;
+  std::vector<float> scales;
+  for (const Block& block : blocks_) {
+    radius_ = std::max(radius_, block.bounds.lengths[level_count_ - 1] * block.bounds.scale);
+    scales.push_back(block.bounds.scale);
+  }
+  std::ranges::nth_element(scales, scales.begin() + scales.size() / 2);
+  typical_scale_ = scales.empty() ? 0 : scales[scales.size() / 2];
+  max_tolerance_ = 0;
+  for (const float tolerance : tolerances_) max_tolerance_ = std::max(max_tolerance_, tolerance);
+}
+
+}  // namespace snapknn
