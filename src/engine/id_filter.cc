@@ -6,44 +6,69 @@
 namespace snapknn {
 namespace {
 
-uint64_t HashId(uint64_t id) { return (id ^ (id >> 32)) * 0x9e3779b97f4a7c15; }
+constexpr size_t kBatchSize = 32;
 
-uint64_t GetBitMask(uint64_t hash) {
-  return uint64_t{1} << ((hash >> 20) & 63) | uint64_t{1} << ((hash >> 26) & 63) |
-         uint64_t{1} << ((hash >> 32) & 63);
+// The word index takes the hash's high bits, so the mask takes the low ones.
+uint32_t GetBitMask(uint32_t hash) {
+  return 1U << (hash & 31) | 1U << ((hash >> 5) & 31) | 1U << ((hash >> 10) & 31);
 }
 
-// Returns a bit for each of up to 64 entries that passes the Bloom filter. The loop has no branch, so that it
-// compiles to vector gathers.
-[[gnu::target_clones("arch=x86-64-v4", "arch=x86-64-v3", "default")]] uint64_t FindCandidates(
-    const Neighbor* entries, size_t count, const uint64_t* words, int word_shift) {
-  uint64_t candidates = 0;
-  for (size_t index = 0; index < count; ++index) {
-    const uint64_t hash = HashId(entries[index].item_id);
-    candidates |= static_cast<uint64_t>((GetBitMask(hash) & ~words[hash >> word_shift]) == 0) << index;
+// Returns a bit for each of up to kBatchSize hashes that passes the Bloom filter. The loop has no branch, so
+// that it compiles to vector gathers.
+template <typename Getter>
+[[gnu::always_inline]] inline uint32_t TestHashes(Getter get_hash, uint32_t count, const uint32_t* words,
+                                                  int word_shift) {
+  uint32_t candidates = 0;
+  for (uint32_t index = 0; index < count; ++index) {
+    const uint32_t hash = get_hash(index);
+    candidates |= static_cast<uint32_t>((GetBitMask(hash) & ~words[hash >> word_shift]) == 0) << index;
   }
   return candidates;
+}
+
+[[gnu::target_clones("arch=x86-64-v4", "arch=x86-64-v3", "default")]] uint32_t FindCandidates(
+    const Neighbor* entries, uint32_t count, const uint32_t* words, int word_shift) {
+  return TestHashes([&](uint32_t index) { return HashItemId(entries[index].item_id); }, count, words,
+                    word_shift);
+}
+
+[[gnu::target_clones("arch=x86-64-v4", "arch=x86-64-v3", "default")]] uint32_t FindCandidates(
+    const uint32_t* hashes, uint32_t count, const uint32_t* words, int word_shift) {
+  return TestHashes([&](uint32_t index) { return hashes[index]; }, count, words, word_shift);
 }
 
 }  // namespace
 
 IdFilter::IdFilter(std::span<const uint64_t> ids)
     : ids_(ids.begin(), ids.end()),
-      words_(std::bit_ceil(std::max<size_t>(ids.size() / 4, 1024))),
-      word_shift_(64 - std::countr_zero(words_.size())) {
-  for (const uint64_t id : ids) words_[HashId(id) >> word_shift_] |= GetBitMask(HashId(id));
+      hashes_(ids.size()),
+      words_(std::bit_ceil(std::max<size_t>(ids.size(), 4096))),
+      word_shift_(32 - std::countr_zero(words_.size())) {
+  std::ranges::transform(ids, hashes_.begin(), HashItemId);
+  std::ranges::sort(hashes_);
+  for (const uint32_t hash : hashes_) words_[hash >> word_shift_] |= GetBitMask(hash);
+}
+
+template <typename Element, typename Index, typename Predicate>
+void IdFilter::ScanElements(std::span<const Element> elements, std::vector<Index>& indices,
+                            Predicate is_member) const {
+  indices.clear();
+  for (size_t first = 0; first < elements.size(); first += kBatchSize) {
+    const size_t count = std::min(kBatchSize, elements.size() - first);
+    for (uint32_t bits = FindCandidates(&elements[first], count, words_.data(), word_shift_); bits != 0;
+         bits &= bits - 1) {
+      const size_t index = first + std::countr_zero(bits);
+      if (is_member(elements[index])) indices.push_back(static_cast<Index>(index));
+    }
+  }
 }
 
 void IdFilter::FindMembers(std::span<const Neighbor> entries, std::vector<uint16_t>& indices) const {
-  indices.clear();
-  for (size_t first = 0; first < entries.size(); first += 64) {
-    const size_t count = std::min<size_t>(64, entries.size() - first);
-    for (uint64_t bits = FindCandidates(&entries[first], count, words_.data(), word_shift_); bits != 0;
-         bits &= bits - 1) {
-      const size_t index = first + std::countr_zero(bits);
-      if (ids_.contains(entries[index].item_id)) indices.push_back(static_cast<uint16_t>(index));
-    }
-  }
+  ScanElements(entries, indices, [&](const Neighbor& entry) { return ids_.contains(entry.item_id); });
+}
+
+void IdFilter::FindHashes(std::span<const uint32_t> hashes, std::vector<uint32_t>& indices) const {
+  ScanElements(hashes, indices, [&](uint32_t hash) { return std::ranges::binary_search(hashes_, hash); });
 }
 
 }  // namespace snapknn

@@ -1,4 +1,4 @@
-// A set of item IDs, built for scanning lists in which almost no ID is a member.
+// A set of item IDs, built for scans in which almost no ID is a member.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -10,20 +10,29 @@
 
 namespace snapknn {
 
+constexpr uint32_t HashItemId(uint64_t id) { return ((id ^ (id >> 32)) * 0x9e3779b97f4a7c15) >> 32; }
+
 class IdFilter {
  public:
   explicit IdFilter(std::span<const uint64_t> ids);
 
-  bool IsEmpty() const { return ids_.empty(); }
+  // The members' hashes, ascending.
+  std::span<const uint32_t> GetHashes() const { return hashes_; }
 
-  // Replaces `indices` with the ascending indices of the entries whose items are members.
+  // Both replace `indices` with the ascending indices of the members.
   void FindMembers(std::span<const Neighbor> entries, std::vector<uint16_t>& indices) const;
+  void FindHashes(std::span<const uint32_t> hashes, std::vector<uint32_t>& indices) const;
 
  private:
+  template <typename Element, typename Index, typename Predicate>
+  void ScanElements(std::span<const Element> elements, std::vector<Index>& indices,
+                    Predicate is_member) const;
+
   absl::flat_hash_set<uint64_t> ids_;
-  // A Bloom filter that sets three bits of one word per ID. With 16 to 32 bits per ID it stays in the cache
-  // and passes about 1% of the other IDs or fewer.
-  std::vector<uint64_t> words_;
+  std::vector<uint32_t> hashes_;
+  // A Bloom filter that sets three bits of one word per ID. With 32 to 64 bits per ID it stays in the cache
+  // and passes under 0.5% of the other IDs.
+  std::vector<uint32_t> words_;
   int word_shift_;
 };
 

@@ -25,21 +25,29 @@ class ShardMerger {
   ShardMerger(StepContext& context, Shard& shard, const ItemIndex& hot_items)
       : context_(context), shard_(shard), users_(*shard.users), hot_items_(hot_items) {}
 
-  // One pass over the lists: all of them if items were removed, otherwise those with hits.
+  // One pass over the lists that have hits or may hold a removed item.
   void ApplyRemovalsAndHits(const IdFilter& removed, const ShardedRows<Neighbor>& hit_rows) {
-    constexpr size_t kPrefetchDistance = 3;
+    constexpr size_t kPrefetchDistance = 4;
     const std::vector<SlotHit> hits = SortHits(hit_rows);
+    const std::vector<Slot> holders = users_.FindHolders(removed);
+    std::vector<Slot> slots(hits.size());
+    std::ranges::transform(hits, slots.begin(), &SlotHit::slot);
+    slots.insert(slots.end(), holders.begin(), holders.end());
+    std::ranges::inplace_merge(slots, slots.begin() + std::ssize(hits));
+    slots.erase(std::unique(slots.begin(), slots.end()), slots.end());
+
     const std::vector<User>& users = users_.GetUsers();
     std::vector<uint16_t> removed_indices;
     std::vector<Neighbor> added_entries;
     size_t next_hit = 0;
-    for (Slot slot = 0; slot < users.size(); ++slot) {
-      if (removed.IsEmpty()) {
-        if (next_hit == hits.size()) break;
-        slot = hits[next_hit].slot;
-        PrefetchList(users[hits[std::min(next_hit + kPrefetchDistance, hits.size() - 1)].slot].list);
-      } else {
-        if (slot + kPrefetchDistance < users.size()) PrefetchList(users[slot + kPrefetchDistance].list);
+    size_t next_holder = 0;
+    for (size_t index = 0; index < slots.size(); ++index) {
+      const Slot slot = slots[index];
+      __builtin_prefetch(&users[slots[std::min(index + 2 * kPrefetchDistance, slots.size() - 1)]]);
+      PrefetchList(users[slots[std::min(index + kPrefetchDistance, slots.size() - 1)]].list);
+      removed_indices.clear();
+      if (next_holder < holders.size() && holders[next_holder] == slot) {
+        ++next_holder;
         removed.FindMembers(users[slot].list.entries, removed_indices);
       }
       for (added_entries.clear(); next_hit < hits.size() && hits[next_hit].slot == slot; ++next_hit) {

@@ -73,6 +73,11 @@ UserShard::Slot UserShard::FindOrAddSlot(uint64_t id) {
   return slot;
 }
 
+std::vector<UserShard::Slot> UserShard::FindHolders(const IdFilter& items) {
+  return reverse_table_.FindSlots(items, users_.size(),
+                                  [&](Slot slot) { return std::span(users_[slot].list.entries); });
+}
+
 void UserShard::BeginRound(uint64_t round) { round_ = round; }
 
 void UserShard::SetStateAndVector(Slot slot, const UserEdit& edit) {
@@ -86,6 +91,7 @@ void UserShard::SetStateAndVector(Slot slot, const UserEdit& edit) {
 }
 
 void UserShard::ApplyEdit(Slot slot, const UserEdit& edit) {
+  reverse_table_.AddEntries(slot, edit.added_entries);
   const std::lock_guard user_lock(GetUserMutex(slot));
   User& user = users_[slot];
   const std::array old_bounds{user.list.ball, user.list.hot_bound};
@@ -184,6 +190,7 @@ void UserShard::AbortRound(uint64_t round) {
     UndoLink link{user.undo_round, user.undo_record};
     while (link.round == round) {
       const UserEdit edit = FollowLink(link, dimension_);
+      reverse_table_.AddEntries(slot, edit.added_entries);
       EditList(user.list, edit, displaced_);
       SetStateAndVector(slot, edit);
     }

@@ -9,6 +9,7 @@
 #include <mutex>
 #include <optional>
 
+#include "engine/reverse_table.h"
 #include "engine/user_edit.h"
 
 namespace snapknn {
@@ -50,6 +51,8 @@ class UserShard {
   }
   std::optional<Slot> FindSlot(uint64_t id) const;
   size_t CountUsers(UserState state) const { return state_counts_[static_cast<size_t>(state)]; }
+  // Returns, in ascending order, slots that include every list with a member of `items`.
+  std::vector<Slot> FindHolders(const IdFilter& items);
 
   // Sets the round of the edits that follow.
   void BeginRound(uint64_t round);
@@ -92,7 +95,7 @@ class UserShard {
   const uint32_t dimension_;
   // Readers hold table_mutex_ and the user's mutex. The writer takes the first only to add or free a slot.
   mutable std::mutex table_mutex_;
-  mutable std::array<std::mutex, 16> user_mutexes_;
+  mutable std::array<std::mutex, 256> user_mutexes_;
   uint64_t oldest_round_;
   absl::flat_hash_map<uint64_t, Slot> slots_;
   std::vector<User> users_;
@@ -103,6 +106,7 @@ class UserShard {
   std::vector<Slot> absent_slots_;  // Freed once no readable round holds their users.
   std::vector<Slot> free_slots_;
   std::deque<UndoLog> undo_logs_;
+  ReverseTable reverse_table_;
   Changes changes_;
   DisplacedEntries displaced_;
 };

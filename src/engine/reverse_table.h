@@ -1,0 +1,38 @@
+// Finds the lists of a shard that may hold given items, without reading the lists.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <string_view>
+
+#include "engine/id_filter.h"
+
+namespace snapknn {
+
+// A superset of the shard's (item hash, slot) pairs: a table of 4.5 bytes per entry that is built from the
+// lists, and a log of the entries added since. Removals are not recorded. When the log is full the table is
+// discarded, and the next use builds it again, so a shard that is never asked (a backup) pays nothing.
+class ReverseTable {
+ public:
+  using ListGetter = absl::FunctionRef<std::span<const Neighbor>(uint32_t slot)>;
+
+  // `entries` is a packed array of Neighbor values.
+  void AddEntries(uint32_t slot, std::string_view entries);
+
+  // Returns, in ascending order, slots below `slot_count` that include every list with a member of `items`.
+  std::vector<uint32_t> FindSlots(const IdFilter& items, uint32_t slot_count, ListGetter get_list);
+
+ private:
+  void BuildTable(uint32_t slot_count, ListGetter get_list);
+
+  // A hash's high bits select a bucket. A posting holds its other bits, followed by the slot.
+  int bucket_bits_ = 0;
+  std::vector<uint32_t> bucket_offsets_;  // Empty until the table is built.
+  std::vector<uint32_t> postings_;
+
+  size_t log_capacity_ = 0;
+  std::vector<uint32_t> log_hashes_;
+  std::vector<uint32_t> log_slots_;
+};
+
+}  // namespace snapknn
