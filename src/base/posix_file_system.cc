@@ -78,6 +78,9 @@ void PosixFileSystem::File::Sync() const {
   if (fsync(descriptor_) != 0) ThrowSystemError("sync", path_);
 }
 
+// Most segments are never read, and the next write can reuse their pages.
+void PosixFileSystem::File::DropCache() const { posix_fadvise(descriptor_, 0, 0, POSIX_FADV_DONTNEED); }
+
 PosixFileSystem::PosixFileSystem(path directory)
     : directory_(CreateDirectory(std::move(directory))), lock_(directory_, kDirectoryFlags) {
   lock_.Lock();
@@ -124,6 +127,7 @@ void PosixFileSystem::WriteFile(const std::string& name, std::string_view conten
     const File file(temporary, O_WRONLY | O_CREAT | O_TRUNC);
     file.Write(contents);
     file.Sync();
+    file.DropCache();
     if (rename(temporary.c_str(), target.c_str()) != 0) ThrowSystemError("replace", target);
   } catch (const Error&) {
     unlink(temporary.c_str());

@@ -35,6 +35,7 @@ class PosixFileSystem : public FileSystem {
     void Write(std::string_view contents) const;
     std::string Read(uint64_t offset, uint64_t size) const;
     void Sync() const;
+    void DropCache() const;
 
    private:
     std::filesystem::path path_;
