@@ -1,6 +1,7 @@
 #include "coordinator/cluster_state.h"
 
 #include <absl/strings/numbers.h>
+#include <xxhash.h>
 
 #include <algorithm>
 
@@ -9,6 +10,8 @@
 
 namespace snapknn {
 namespace {
+
+uint64_t HashKey(std::string_view key) { return XXH3_64bits(key.data(), key.size()); }
 
 std::vector<pb::Segment> ListSegments(const google::protobuf::MessageLite&) { return {}; }
 
@@ -67,6 +70,13 @@ SNAPKNN_INSTANTIATE_TABLE(Checkpoint);
 SNAPKNN_INSTANTIATE_TABLE(StoredSnapshot);
 
 void ClusterState::LoadValues(const std::vector<KeyValue>& values) {
+  uint64_t key_checksum = 0;
+  for (const KeyValue& pair : values) key_checksum ^= HashKey(pair.key);
+  if (key_checksum != head.key_checksum()) {
+    throw Error(ErrorCode::kStorage,
+                "a metadata member returned {} keys with a wrong checksum: its database is corrupt",
+                values.size());
+  }
   for (const auto& [key, value] : values) {
     const auto load_row = [&]<typename Message>(Table<Message>& table) {
       uint64_t number = 0;
@@ -114,6 +124,10 @@ bool ClusterState::ContainsRevision(const pb::Revision& revision) const {
 
 std::string Transaction::FormatKey(std::string_view prefix, uint64_t key) {
   return fmt::format("{}{:016x}", prefix, key);
+}
+
+void Transaction::ToggleKey(std::string_view key) {
+  head.set_key_checksum(head.key_checksum() ^ HashKey(key));
 }
 
 const pb::Segment& Transaction::AdoptSegment(const pb::StoredSegment& stored) {

@@ -22,7 +22,7 @@ constexpr uint64_t GetCheckpointKey(uint32_t shard, uint64_t round) { return uin
 
 class ClusterState {
  public:
-  // Throws Error(kStorage) for a malformed value.
+  // Throws Error(kStorage) for a malformed value, or if the keys differ from the head's checksum.
   void LoadValues(const std::vector<KeyValue>& values);
 
   const pb::StoredSnapshot& GetPublishedSnapshot() const {
@@ -72,6 +72,7 @@ class Transaction {
   template <typename Message>
   void PutRow(Table<Message>& table, uint64_t key, Message message) {
     changes_.puts.push_back({FormatKey(table.prefix, key), message.SerializeAsString()});
+    if (!table.rows.contains(key)) ToggleKey(changes_.puts.back().key);
     RunAfterCommit([&state = state_, &table, key, message = std::move(message)]() mutable {
       state.PutRow(table, key, std::move(message));
     });
@@ -79,7 +80,10 @@ class Transaction {
 
   template <typename Message>
   void DeleteRows(Table<Message>& table, uint64_t first_key, uint64_t end_key) {
-    if (table.rows.lower_bound(first_key) == table.rows.lower_bound(end_key)) return;
+    const auto first = table.rows.lower_bound(first_key);
+    const auto end = table.rows.lower_bound(end_key);
+    if (first == end) return;
+    for (auto row = first; row != end; ++row) ToggleKey(FormatKey(table.prefix, row->first));
     changes_.deleted_ranges.emplace_back(FormatKey(table.prefix, first_key),
                                          FormatKey(table.prefix, end_key));
     RunAfterCommit(
@@ -99,6 +103,7 @@ class Transaction {
   friend class MetadataSession;
 
   static std::string FormatKey(std::string_view prefix, uint64_t key);
+  void ToggleKey(std::string_view key);
   void ApplyToState();
 
   ClusterState& state_;

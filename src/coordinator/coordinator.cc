@@ -45,7 +45,7 @@ Task<> Coordinator::LoadState() {
   if (state.topology) CheckSchema(CreateSchema(context_.config), state.topology->GetPlacement().schema());
   co_await context_.CommitTransaction([&](Transaction& transaction) {
     transaction.head.mutable_revision()->set_term_nonce(context_.runtime.GetRandom());
-    pb::Lineage lineage = state.lineage.rows[0];
+    pb::Lineage lineage = state.lineage.rows.empty() ? pb::Lineage() : state.lineage.rows.at(0);
     if (lineage.term_starts_size() >= kMaxLineageLength) lineage.mutable_term_starts()->DeleteSubrange(0, 1);
     *lineage.add_term_starts() = transaction.head.revision();
     lineage.mutable_term_starts()->rbegin()->set_sequence(state.head.revision().sequence() + 1);

@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>
+#include <spdlog/spdlog.h>
 
 #include <boost/asio/as_tuple.hpp>
 #include <boost/asio/co_spawn.hpp>
@@ -83,9 +84,18 @@ struct EtcdClient::Call {
     const auto connection = call->members->TakeConnection(member_index);
     call->active_connections.insert(connection);
     try {
-      const HttpResponse response = co_await connection->SendRequest(call->request, call->timeout);
+      const HttpResponse response = co_await connection->SendRequest(call->request, call->options.timeout);
       if (call->is_finished) co_return;
-      call->outcome = ParseResponse(member.address, response);
+      Result<json::object> outcome = ParseResponse(member.address, response);
+      if (outcome.IsOk() && call->options.validate_response != nullptr) {
+        try {
+          call->options.validate_response(outcome.GetValue());
+        } catch (const Error& error) {
+          spdlog::error("metadata member {}: {}", FormatAddress(member.address), error.what());
+          throw;
+        }
+      }
+      call->outcome = std::move(outcome);
       call->members->preferred_index = member_index;
       if (response.keep_alive() && member.idle_connections.size() < kMaxIdleConnectionsPerMember) {
         member.idle_connections.push_back(connection);
@@ -115,7 +125,7 @@ struct EtcdClient::Call {
 
   std::shared_ptr<Members> members;
   HttpRequest request;
-  Duration timeout;
+  EtcdCallOptions options;
   asio::steady_timer wakeup;
   std::set<std::shared_ptr<HttpConnection>> active_connections;
   std::map<size_t, std::string> errors;  // By member index.
@@ -131,10 +141,14 @@ EtcdClient::EtcdClient(asio::any_io_executor executor, const std::vector<std::st
   members_->preferred_index = std::random_device()() % endpoints.size();
 }
 
+void EtcdClient::SkipPreferredMember() {
+  members_->preferred_index = (members_->preferred_index + 1) % members_->list.size();
+}
+
 Task<json::object> EtcdClient::CallMethod(std::string path, json::object request, EtcdCallOptions options) {
   const std::shared_ptr<Call> call(new Call{members_,
                                             {http::verb::post, path, 11, json::serialize(request)},
-                                            options.timeout,
+                                            options,
                                             asio::steady_timer(members_->executor)});
   // A member without a leader then refuses the request at once instead of holding it.
   call->request.set("Grpc-Metadata-hasleader", "true");

@@ -19,6 +19,8 @@ struct EtcdCallOptions {
   Duration hedge_delay = 400ms;
   // The pause after each pass over the members, if the last one refused the request.
   Duration retry_delay = 100ms;
+  // If this throws Error for a response, the next member is asked.
+  void (*validate_response)(const boost::json::object&) = nullptr;
 };
 
 // Used on the thread of `executor` only. Calls may overlap.
@@ -33,6 +35,9 @@ class EtcdClient {
   // Error(kUnreachable).
   Task<boost::json::object> CallMethod(std::string path, boost::json::object request,
                                        EtcdCallOptions options = {});
+
+  // Makes the next call start with another member.
+  void SkipPreferredMember();
 
  private:
   struct Members;

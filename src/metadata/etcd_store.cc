@@ -1,8 +1,11 @@
 #include "metadata/etcd_store.h"
 
 #include <absl/strings/escaping.h>
+#include <xxhash.h>
 
 #include <algorithm>
+
+#include "base/bytes.h"
 
 namespace snapknn {
 namespace {
@@ -14,18 +17,47 @@ constexpr std::string_view kHeadKey = "snapknn/1/head";
 constexpr std::string_view kDataPrefix = "snapknn/1/data/";
 constexpr std::string_view kDataEnd = "snapknn/1/data0";
 
+std::string EncodeBytes(std::string_view bytes) { return absl::Base64Escape({bytes.data(), bytes.size()}); }
+
+std::string EncodeDataKey(const std::string& key) { return EncodeBytes(std::string(kDataPrefix) + key); }
+
+// etcd does not detect corruption of its database, so each value ends in a checksum of itself and its key.
+std::string AppendChecksum(std::string_view key, std::string value) {
+  const uint64_t checksum =
+      XXH3_64bits_withSeed(value.data(), value.size(), XXH3_64bits(key.data(), key.size()));
+  AppendValue(value, checksum);
+  return value;
+}
+
+std::string RemoveChecksum(std::string stored) {
+  stored.resize(stored.size() - std::min(stored.size(), sizeof(uint64_t)));
+  return stored;
+}
+
+void VerifyChecksums(const json::object& response) {
+  for (const json::value& nested : GetRepeatedField(response, "responses"))
+    VerifyChecksums(GetMessageField(nested.as_object(), "response_range"));
+  for (const json::value& pair : GetRepeatedField(response, "kvs")) {
+    const std::string key = GetBytesField(pair.as_object(), "key");
+    const std::string stored = GetBytesField(pair.as_object(), "value");
+    if (AppendChecksum(key, RemoveChecksum(stored)) != stored) {
+      throw Error(ErrorCode::kUnreachable,
+                  "key '{}' has a wrong checksum: restart the member with an empty data directory",
+                  absl::CEscape(key));
+    }
+  }
+}
+
+constexpr EtcdCallOptions kTransactionOptions{.validate_response = VerifyChecksums};
 // Every node may call ReadHead at once, so it retries less often than the coordinator's calls do.
-constexpr EtcdCallOptions kReadHeadOptions{.timeout = 2s, .retry_delay = 500ms};
+constexpr EtcdCallOptions kReadHeadOptions{
+    .timeout = 2s, .retry_delay = 500ms, .validate_response = VerifyChecksums};
 
 // etcd limits a page by its key count only, so ReadAll adapts the count to the sizes that it has seen.
 constexpr size_t kTargetPageBytes = 4 << 20;
 constexpr size_t kFirstPageKeyCount = 32;
 constexpr size_t kMaxPageKeyCount = 32'768;
-constexpr EtcdCallOptions kPageOptions{.hedge_delay = 1s};
-
-std::string EncodeBytes(std::string_view bytes) { return absl::Base64Escape({bytes.data(), bytes.size()}); }
-
-std::string EncodeDataKey(const std::string& key) { return EncodeBytes(std::string(kDataPrefix) + key); }
+constexpr EtcdCallOptions kPageOptions{.hedge_delay = 1s, .validate_response = VerifyChecksums};
 
 uint64_t GetRevision(const json::object& response) {
   return GetIntegerField(GetMessageField(response, "header"), "revision");
@@ -33,7 +65,7 @@ uint64_t GetRevision(const json::object& response) {
 
 std::string GetHead(const json::object& range_response) {
   const json::array& pairs = GetRepeatedField(range_response, "kvs");
-  return pairs.empty() ? "" : GetBytesField(pairs[0].as_object(), "value");
+  return pairs.empty() ? "" : RemoveChecksum(GetBytesField(pairs[0].as_object(), "value"));
 }
 
 json::object CreateTransactionRequest(const MetadataTransaction& transaction) {
@@ -42,15 +74,17 @@ json::object CreateTransactionRequest(const MetadataTransaction& transaction) {
   if (transaction.expected_head.empty()) {  // A comparison of values fails on an absent key.
     comparison.insert({{"target", "VERSION"}, {"version", "0"}});
   } else {
-    comparison.insert({{"target", "VALUE"}, {"value", EncodeBytes(transaction.expected_head)}});
+    comparison.insert(
+        {{"target", "VALUE"}, {"value", EncodeBytes(AppendChecksum(kHeadKey, transaction.expected_head))}});
   }
 
   json::array writes;
-  const auto add_put = [&](const std::string& encoded_key, const std::string& value) {
-    writes.push_back({{"request_put", {{"key", encoded_key}, {"value", EncodeBytes(value)}}}});
+  const auto add_put = [&](std::string_view key, const std::string& value) {
+    writes.push_back(
+        {{"request_put", {{"key", EncodeBytes(key)}, {"value", EncodeBytes(AppendChecksum(key, value))}}}});
   };
-  add_put(head_key, transaction.new_head);
-  for (const KeyValue& put : transaction.puts) add_put(EncodeDataKey(put.key), put.value);
+  add_put(kHeadKey, transaction.new_head);
+  for (const KeyValue& put : transaction.puts) add_put(std::string(kDataPrefix) + put.key, put.value);
   for (const auto& [first_key, end_key] : transaction.deleted_ranges) {
     if (first_key >= end_key) continue;
     writes.push_back({{"request_delete_range",
@@ -81,8 +115,9 @@ Task<std::string> EtcdStore::ReadHead() {
 // that branch.
 Task<std::string> EtcdStore::CompareAndSwap(MetadataTransaction transaction) {
   SNAPKNN_CHECK(!transaction.new_head.empty());
+  if (!transaction.puts.empty()) is_last_read_unused_ = false;
   const json::object response =
-      co_await client_.CallMethod("/v3/kv/txn", CreateTransactionRequest(transaction));
+      co_await client_.CallMethod("/v3/kv/txn", CreateTransactionRequest(transaction), kTransactionOptions);
   last_swap_revision_ = GetRevision(response);
   if (GetBooleanField(response, "succeeded")) co_return std::move(transaction.new_head);
   co_return GetHead(
@@ -90,6 +125,8 @@ Task<std::string> EtcdStore::CompareAndSwap(MetadataTransaction transaction) {
 }
 
 Task<std::vector<KeyValue>> EtcdStore::ReadAll() {
+  // The caller may have rejected the last result, as that of a corrupt member.
+  if (std::exchange(is_last_read_unused_, true)) client_.SkipPreferredMember();
   const uint64_t min_revision = last_swap_revision_;
   std::vector<KeyValue> pairs;
   uint64_t revision = 0;  // The first page reads the newest revision, and the others the same one.
@@ -108,7 +145,7 @@ Task<std::vector<KeyValue>> EtcdStore::ReadAll() {
     size_t page_bytes = 1;
     for (const json::value& pair : GetRepeatedField(page, "kvs")) {
       pairs.push_back({GetBytesField(pair.as_object(), "key").substr(kDataPrefix.size()),
-                       GetBytesField(pair.as_object(), "value")});
+                       RemoveChecksum(GetBytesField(pair.as_object(), "value"))});
       page_bytes += pairs.back().key.size() + pairs.back().value.size();
     }
     if (!GetBooleanField(page, "more")) co_return pairs;

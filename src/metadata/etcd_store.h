@@ -1,4 +1,4 @@
-// The MetadataStore of a real cluster. docs/metadata.md describes the keys.
+// The MetadataStore of a real cluster. docs/formats.md describes the keys.
 #pragma once
 
 #include <boost/asio/any_io_executor.hpp>
@@ -25,6 +25,7 @@ class EtcdStore : public MetadataStore {
  private:
   EtcdClient client_;
   uint64_t last_swap_revision_ = 0;
+  bool is_last_read_unused_ = false;  // No key has been put since the last ReadAll.
 };
 
 }  // namespace snapknn

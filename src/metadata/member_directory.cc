@@ -61,7 +61,9 @@ MemberFile ReadMemberFile(const fs::path& path) {
   google::protobuf::util::JsonParseOptions options;
   options.ignore_unknown_fields = true;
   if (!google::protobuf::util::JsonStringToMessage(text, &file, options).ok()) {
-    throw Error(ErrorCode::kStorage, "{} is unreadable or malformed", path.string());
+    // The result is that of an old disk, which recovery tolerates.
+    spdlog::error("{} is unreadable or malformed; replacing it", path.string());
+    return {};
   }
   if (file.version() != kFormatVersion) {
     throw Error(ErrorCode::kInvalid, "{} has format version {}, but this program reads version {}",

@@ -1,5 +1,6 @@
 #include "metadata/raft_log.h"
 
+#include <algorithm>
 #include <boost/crc.hpp>
 #include <boost/json/serialize.hpp>
 #include <boost/json/value.hpp>
@@ -247,6 +248,25 @@ LogPosition GetLastPosition(const RaftLog& log) {
 
 bool IsBehind(const LogPosition& left, const LogPosition& right) {
   return std::pair(left.term(), left.index()) < std::pair(right.term(), right.index());
+}
+
+bool ExtendPrefix(RaftLog& prefix, const RaftLog& log) {
+  const LogPosition end = GetLastPosition(prefix);
+  const uint64_t snapshot_index = log.snapshot_position().index();
+  if (end.index() < snapshot_index || end.index() > GetLastPosition(log).index()) return false;
+  const auto rest = log.entries().begin() + static_cast<int>(end.index() - snapshot_index);
+  const bool ends_at_snapshot = rest == log.entries().begin();
+  if (end.term() != (ends_at_snapshot ? log.snapshot_position().term() : std::prev(rest)->term()))
+    return false;
+  // Equal positions imply equal entries only within one cluster, and the disk may come from another.
+  const auto overlap_count = std::min<ptrdiff_t>(prefix.entries_size(), rest - log.entries().begin());
+  if (!std::ranges::equal(prefix.entries().end() - overlap_count, prefix.entries().end(),
+                          rest - overlap_count, rest, {}, &etcd::Entry::data, &etcd::Entry::data)) {
+    return false;
+  }
+  prefix.mutable_entries()->Add(rest, log.entries().end());
+  prefix.set_current_term(log.current_term());
+  return true;
 }
 
 void AppendMembershipChange(RaftLog& log, const RecoveryPlan& plan) {

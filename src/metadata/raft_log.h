@@ -25,6 +25,9 @@ LogPosition GetLastPosition(const RaftLog& log);
 // Returns whether a log that ends at `left` is less advanced than one that ends at `right`.
 bool IsBehind(const LogPosition& left, const LogPosition& right);
 
+// If `prefix` is a prefix of `log` and reaches its snapshot, appends the rest of `log` and returns true.
+bool ExtendPrefix(RaftLog& prefix, const RaftLog& log);
+
 // Appends entries of the plan's term that replace all members and learners of `log` with the plan's members.
 void AppendMembershipChange(RaftLog& log, const RecoveryPlan& plan);
 

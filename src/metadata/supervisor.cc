@@ -137,12 +137,28 @@ class Supervisor {
     if (plan.source_replica_id() == 0) {
       spdlog::info("no member has data: creating an empty cluster");
     } else {
-      log = co_await peers_.DownloadReplica(plan, database_path, GetStallTimeout());
+      log = co_await peers_.DownloadLog(plan, GetStallTimeout());
       spdlog::info("recovering at term {} from the log of {}, which ends at term {}, index {}", plan.term(),
                    plan.source_address(), GetLastPosition(log).term(), GetLastPosition(log).index());
     }
     AppendMembershipChange(log, plan);
+    if (plan.source_replica_id() != 0 && !ReuseOwnDatabase(log, database_path))
+      co_await peers_.DownloadDatabase(plan, database_path, GetStallTimeout());
     StartEtcd(log, state_.session_id(), plan.cluster_id());
+  }
+
+  // etcd's database has no checksums, so copying the source's would spread its corruption to every member.
+  // On success, `log` starts at this member's own snapshot, which its database covers.
+  bool ReuseOwnDatabase(RaftLog& log, const std::filesystem::path& database_path) {
+    if (state_.disk().replica_id() == 0) return false;
+    const std::filesystem::path replica_path = directory_.GetReplicaPath(state_.disk().replica_id());
+    RaftLog own_log = ReadRaftLog(replica_path);
+    if (!ExtendPrefix(own_log, log)) return false;
+    const std::filesystem::path own_database_path = GetDatabasePath(replica_path, own_log);
+    if (std::filesystem::exists(own_database_path))
+      std::filesystem::copy_file(own_database_path, database_path);
+    log = std::move(own_log);
+    return true;
   }
 
   // etcd's own way to join takes the ID from any member's list, and a stale list has the previous, voting ID.

@@ -59,19 +59,22 @@ Task<MemberState> SupervisorClient::FetchState(size_t index, Duration timeout) {
   co_return state;
 }
 
-Task<RaftLog> SupervisorClient::DownloadReplica(RecoveryPlan plan, std::filesystem::path database_path,
-                                                Duration timeout) {
+Task<RaftLog> SupervisorClient::DownloadLog(RecoveryPlan plan, Duration timeout) {
   HttpConnection connection(runtime_.GetExecutor(), ParseAddress(plan.source_address()), tls_);
-  const std::string prefix = fmt::format("/replicas/{:x}/", plan.source_replica_id());
-  const HttpResponse response =
-      co_await connection.SendRequest({http::verb::get, prefix + "log", 11}, timeout);
+  const std::string target = fmt::format("/replicas/{:x}/log", plan.source_replica_id());
+  const HttpResponse response = co_await connection.SendRequest({http::verb::get, target, 11}, timeout);
   RaftLog log;
   if (response.result() != http::status::ok || !log.ParseFromString(response.body())) {
-    throw Error(ErrorCode::kUnreachable, "{}: GET {}log has status {}", plan.source_address(), prefix,
+    throw Error(ErrorCode::kUnreachable, "{}: GET {} has status {}", plan.source_address(), target,
                 response.result_int());
   }
-  co_await connection.DownloadFile(prefix + "database", database_path, timeout);
   co_return log;
+}
+
+Task<> SupervisorClient::DownloadDatabase(RecoveryPlan plan, std::filesystem::path path, Duration timeout) {
+  HttpConnection connection(runtime_.GetExecutor(), ParseAddress(plan.source_address()), tls_);
+  co_await connection.DownloadFile(fmt::format("/replicas/{:x}/database", plan.source_replica_id()), path,
+                                   timeout);
 }
 
 }  // namespace snapknn

@@ -20,8 +20,9 @@ class SupervisorClient {
   // Omits a member that does not answer within `timeout`, or whose version or member list differs from ours.
   Task<ClusterView> PollMembers(Duration timeout);
 
-  // Returns the log of the plan's source replica, and writes its database to `database_path`. Throws Error.
-  Task<RaftLog> DownloadReplica(RecoveryPlan plan, std::filesystem::path database_path, Duration timeout);
+  // Both read the plan's source replica, and throw Error.
+  Task<RaftLog> DownloadLog(RecoveryPlan plan, Duration timeout);
+  Task<> DownloadDatabase(RecoveryPlan plan, std::filesystem::path path, Duration timeout);
 
  private:
   struct Peer {

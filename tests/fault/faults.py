@@ -56,15 +56,17 @@ def drop_unsynced_writes(host: Host) -> None:
         host.shim.drop_unsynced_writes()
 
 
-def inject_corruption(testbed: Testbed, victims: list[Host]) -> Injection:
-    """Damages every segment of the victims, and restarts all nodes so that the segments are read."""
-    kill_together(testbed.nodes)
-    paths = [path for victim in victims for path in victim.data_directory.rglob("*.segment")]
+def inject_corruption(testbed: Testbed, victims: list[Host], pattern: str) -> Injection:
+    """Damages each file of the victims that matches `pattern`, and restarts all hosts of their roles."""
+    kill_together([host for host in testbed.hosts if host.role in {victim.role for victim in victims}])
+    paths = [path for victim in victims for path in victim.data_directory.rglob(pattern)]
     if not paths:
-        raise RuntimeError(f"{victims} hold no segment")
+        raise RuntimeError(f"{victims} hold no file that matches {pattern}")
     for path in paths:
         contents = bytearray(path.read_bytes())
-        offset = testbed.random.randrange(len(contents))
+        # etcd preallocates its files with zeros.
+        used_size = len(contents) if path.suffix == ".segment" else len(contents.rstrip(b"\0"))
+        offset = testbed.random.randrange(used_size)
         contents[offset] ^= 1 << testbed.random.randrange(8)
         path.write_bytes(contents[:offset] if testbed.random.random() < 0.2 else contents)
     yield
@@ -170,7 +172,9 @@ FAULTS = {
         partial(inject_kill, change_disk=Host.restore_disk), False, 0, needs_disk_copy=True
     ),
     "power_loss": Fault(partial(inject_kill, change_disk=drop_unsynced_writes), False, duration_s=0),
-    "corrupt_segments": Fault(inject_corruption, requires_progress=False, duration_s=0),
+    "corrupt_segments": Fault(partial(inject_corruption, pattern="*.segment"), False, 0),
+    "corrupt_database": Fault(partial(inject_corruption, pattern="db"), False, 0),
+    "corrupt_wal": Fault(partial(inject_corruption, pattern="*.wal"), False, 0),
     "full_disk": Fault(inject_full_disk, may_end_process=True),
     "failed_sync": Fault(
         partial(inject_with_shim, field="sync_errno", value=errno.EIO), may_end_process=True

@@ -86,6 +86,7 @@ _OPTION_SCENARIOS = {
         ]
         for fault, target in (("kill", "node"), ("power_loss", "coordinator"), ("pause", "node"))
     },
+    **_combine(("corrupt_database", "corrupt_wal"), ("leader", "follower") * 4),
 }
 
 # A scenario's index is its seed, so new scenarios go last.

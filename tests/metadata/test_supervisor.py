@@ -1,5 +1,6 @@
 """An old or empty disk must not erase acknowledged metadata. docs/metadata.md describes the protocol."""
 
+import os
 import time
 
 import pytest
@@ -100,5 +101,29 @@ def test_member_is_replaced_under_another_address(start_three_members, tmp_path)
     kill_members(members)
     hosts = [*create_hosts(1), members[1].host, members[2].host]
     members[:] = [create_supervised_member(tmp_path, host, hosts, FLAGS) for host in hosts]
+    start_members(members)
+    assert members[0].read_all() == pairs
+
+
+@pytest.mark.parametrize("kept_byte_count", [0, 8192])
+def test_recovery_does_not_spread_a_corrupt_database(start_three_members, kept_byte_count):
+    members = start_three_members()
+    pairs = members[0].write_keys("key", 50)
+    for member in members:
+        member.read_all()
+    kill_members(members)
+    # The logs are equal, so the first member is the source of the recovery.
+    (database,) = members[0].data_directory.glob("replica-*/member/snap/db")
+    os.truncate(database, kept_byte_count)
+    start_members(members)
+    for member in members:
+        assert member.read_all() == pairs
+
+
+def test_malformed_member_file_counts_as_an_old_disk(start_three_members):
+    members = start_three_members()
+    pairs = members[0].write_keys("key", 30)
+    kill_members(members)
+    (members[0].data_directory / "member.json").write_text("{")
     start_members(members)
     assert members[0].read_all() == pairs
