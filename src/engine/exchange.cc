@@ -9,36 +9,52 @@ namespace {
 
 // A message is closed once it has this size.
 constexpr size_t kMessageBytes = 16 << 20;
+// The broadcast bytes that one node forwards for its whole block: 50 ms at 10 Gb/s.
+constexpr double kMaxSharedRelayBytes = 64 << 20;
 
 }  // namespace
 
-void Outbox::SendParcel(pb::Parcel parcel, std::span<const NodeId> destinations) {
-  RouteParcel(std::move(parcel), destinations, topology_.GetRankInBlock(self_));
-}
-
 void Outbox::BroadcastParcel(pb::Parcel parcel) {
-  // What one relay would send if every node broadcast a parcel of this size through it.
+  // What one relay per block would send if every node broadcast a parcel of this size.
   const double relay_bytes = std::pow(topology_.GetLiveNodes().size(), 1.5) * parcel.ByteSizeLong();
-  RouteParcel(std::move(parcel), topology_.GetLiveNodes(),
-              relay_bytes <= kMessageBytes ? 0 : topology_.GetRankInBlock(self_));
+  const NodeId relay = topology_.GetRelay(topology_.GetBlock(self_), 0);
+  if (!uses_relays_ || relay == self_ || relay_bytes > kMaxSharedRelayBytes) {
+    return SendParcel(std::move(parcel), topology_.GetLiveNodes());
+  }
+  parcel.set_is_broadcast(true);
+  SendToRelay(parcel, relay);
 }
 
-void Outbox::RouteParcel(pb::Parcel parcel, std::span<const NodeId> destinations, uint32_t relay_rank) {
+void Outbox::ForwardParcel(pb::Parcel parcel) {
+  if (parcel.is_broadcast()) {
+    parcel.clear_is_broadcast();
+    return SendParcel(std::move(parcel), topology_.GetLiveNodes());
+  }
+  const std::vector<NodeId> destinations(parcel.destinations().begin(), parcel.destinations().end());
+  parcel.clear_destinations();
+  SendParcelDirectly(std::move(parcel), destinations);
+}
+
+void Outbox::SendToRelay(const pb::Parcel& parcel, NodeId relay) {
+  const std::lock_guard lock(mutex_);
+  AppendParcel(parcel, relay);
+  links_[relay].is_relay = true;
+}
+
+void Outbox::SendParcel(pb::Parcel parcel, std::span<const NodeId> destinations) {
   if (!uses_relays_) return SendParcelDirectly(std::move(parcel), destinations);
   std::map<uint32_t, std::vector<NodeId>> blocks;
   for (const NodeId node : destinations) blocks[topology_.GetBlock(node)].push_back(node);
   std::vector<NodeId> direct_nodes;
   for (const auto& [block, nodes] : blocks) {
-    const NodeId relay = topology_.GetRelay(block, relay_rank);
+    const NodeId relay = topology_.GetRelay(block, topology_.GetRankInBlock(self_));
     const bool is_own_block = block == topology_.GetBlock(self_);
     if (relay == self_ || (is_own_block && blocks.size() == 1) || nodes == std::vector{relay}) {
       direct_nodes.insert(direct_nodes.end(), nodes.begin(), nodes.end());
       continue;
     }
     parcel.mutable_destinations()->Assign(nodes.begin(), nodes.end());
-    const std::lock_guard lock(mutex_);
-    AppendParcel(parcel, relay);
-    links_[relay].is_relay = true;
+    SendToRelay(parcel, relay);
   }
   parcel.clear_destinations();
   SendParcelDirectly(std::move(parcel), direct_nodes);
@@ -112,19 +128,14 @@ void Inbox::AddMessage(std::string_view message) {
 }
 
 void Inbox::AddParcel(pb::Parcel parcel) {
-  (parcel.destinations().empty() ? parcels_.at(parcel.kind()) : relayed_parcels_)
-      .push_back(std::move(parcel));
+  const bool is_relayed = parcel.is_broadcast() || !parcel.destinations().empty();
+  (is_relayed ? relayed_parcels_ : parcels_.at(parcel.kind())).push_back(std::move(parcel));
 }
 
 // The rows of parcels that differ in nothing else are concatenated, or a broadcast by all P nodes would
 // arrive as P^2 parcels.
 void Inbox::ForwardParcels(Outbox& outbox) {
   CountProbe("relay");
-  const auto forward_parcel = [&](pb::Parcel parcel) {
-    const std::vector<NodeId> destinations(parcel.destinations().begin(), parcel.destinations().end());
-    parcel.clear_destinations();
-    outbox.SendParcelDirectly(std::move(parcel), destinations);
-  };
   std::map<std::string, pb::Parcel> parcels_by_header;
   for (pb::Parcel& parcel : std::exchange(relayed_parcels_, {})) {
     const std::string ids = std::exchange(*parcel.mutable_ids(), {});
@@ -137,10 +148,10 @@ void Inbox::ForwardParcels(Outbox& outbox) {
     merged.mutable_vectors()->append(vectors);
     merged.mutable_attributes()->append(attributes);
     if (merged.ByteSizeLong() < kMessageBytes) continue;
-    forward_parcel(std::move(merged));
+    outbox.ForwardParcel(std::move(merged));
     parcels_by_header.erase(entry);
   }
-  for (auto& [header, parcel] : parcels_by_header) forward_parcel(std::move(parcel));
+  for (auto& [header, parcel] : parcels_by_header) outbox.ForwardParcel(std::move(parcel));
 }
 
 }  // namespace snapknn

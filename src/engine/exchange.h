@@ -21,8 +21,10 @@ class Outbox {
 
   void SendParcel(pb::Parcel parcel, std::span<const NodeId> destinations);
   void SendParcel(pb::Parcel parcel, NodeId destination) { SendParcel(std::move(parcel), {&destination, 1}); }
-  // All senders of small parcels share the relays, so each node receives one forwarded message.
+  // A small parcel first goes to the block's first member, which sends those of the whole block as one.
   void BroadcastParcel(pb::Parcel parcel);
+  // Sends a parcel that arrived at this node as its relay to the next hop.
+  void ForwardParcel(pb::Parcel parcel);
   // For large parcels to a fixed, small set of peers.
   void SendParcelDirectly(pb::Parcel parcel, std::span<const NodeId> destinations);
 
@@ -38,7 +40,7 @@ class Outbox {
     bool is_relay = false;
   };
 
-  void RouteParcel(pb::Parcel parcel, std::span<const NodeId> destinations, uint32_t relay_rank);
+  void SendToRelay(const pb::Parcel& parcel, NodeId relay);
   void AppendParcel(const pb::Parcel& parcel, NodeId next_hop);
 
   const Topology& topology_;
