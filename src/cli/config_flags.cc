@@ -85,7 +85,7 @@ void AddConfigFlags(CLI::App& app, ClusterConfig& config) {
            add_integer("--region-count", config.region_count, "Spatial regions; 0: chosen by the planner"),
            add_integer("--hot-item-limit", config.hot_item_limit,
                        "Most items that every node may hold to absorb viral topics; 0: none"),
-           add_integer("--reserve", config.reserve, "List entries kept beyond k; -1: max(k, 16)"),
+           add_integer("--reserve", config.reserve, "List entries kept beyond k; -1: max(16, 4.5 sqrt(k))"),
        }) {
     flag->group(std::string(kGroup));
   }

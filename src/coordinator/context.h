@@ -28,16 +28,11 @@ struct CoordinatorContext : CoordinatorDependencies {
   bool IsStopped() const { return stop.stop_requested(); }
   const Topology& GetTopology() const { return *state.topology; }
 
-  // Returns k plus the reserve.
-  uint32_t GetListLength() const {
-    return config.k + (config.reserve < 0 ? std::max(config.k, 16U) : config.reserve);
-  }
-
   // Estimates the size of all shards' checkpoints.
   double EstimateLiveBytes() const {
     const pb::SnapshotRecord& totals = state.head.totals();
     const double vector_bytes = sizeof(float) * config.space.dimension;
-    const double list_bytes = sizeof(Neighbor) * std::min<double>(GetListLength(), totals.item_count());
+    const double list_bytes = sizeof(Neighbor) * std::min<double>(GetListLength(config), totals.item_count());
     return totals.item_count() * (vector_bytes + 17) + totals.user_count() * (vector_bytes + 45) +
            (totals.user_count() - state.head.pending_search_count()) * list_bytes;
   }

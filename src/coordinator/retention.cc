@@ -13,6 +13,10 @@ constexpr Duration kExportLifetime = 10min;
 constexpr size_t kMaxRowsPerTransaction = 64;
 // What a checkpoint costs beyond its bytes, in syncs and metadata.
 constexpr double kCheckpointOverheadBytes = 256 << 10;
+// A recovery reads a delta of a few bytes in about the time of this many bytes of a checkpoint.
+constexpr double kDeltaOverheadBytes = 64 << 10;
+// Bounds the metadata of large shards: every round adds about one delta per node.
+constexpr double kMaxDeltaCount = 1 << 20;
 
 }  // namespace
 
@@ -89,9 +93,12 @@ std::vector<uint32_t> Retention::ChooseCheckpoints(double garbage_bytes) {
   const ClusterState& state = context_.state;
   const double shard_count = context_.GetTopology().GetShardCount();
   const double shard_bytes = context_.EstimateLiveBytes() / shard_count + kCheckpointOverheadBytes;
-  checkpoint_credit_ =
-      std::min(shard_count, checkpoint_credit_ + std::max(garbage_bytes / shard_bytes,
-                                                          shard_count / context_.tuning.max_checkpoint_age));
+  const double max_age =
+      std::max<double>(context_.tuning.max_checkpoint_age,
+                       std::min(context_.EstimateLiveBytes() / shard_count / kDeltaOverheadBytes,
+                                kMaxDeltaCount / context_.GetTopology().GetLiveNodes().size()));
+  checkpoint_credit_ += std::max(garbage_bytes / shard_bytes, shard_count / max_age);
+  checkpoint_credit_ = std::min(checkpoint_credit_, shard_count);
   if (is_storing_) return {};
 
   // The shards that keep the oldest deltas alive go first.

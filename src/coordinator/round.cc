@@ -124,7 +124,7 @@ bool RoundRunner::ShouldRejoin(const pb::SnapshotRecord& old_levels, uint64_t ne
   if (old_levels.user_count() == 0) return true;
   const Topology& topology = context_.GetTopology();
   const double hit_count = static_cast<double>(old_levels.user_count()) *
-                           std::min<uint64_t>(new_item_count, context_.GetListLength());
+                           std::min<uint64_t>(new_item_count, GetListLength(context_.config));
   const double copy_count = static_cast<double>(new_item_count) * topology.GetLiveNodes().size() /
                             topology.GetPlans().front()->groups_size();
   const bool is_rejoin = new_item_count > old_levels.item_count() / 2 &&

@@ -11,7 +11,7 @@ void StepCaller::EndEpoch() {
 void StepCaller::AddHeader(pb::StepRequest& request) const {
   request.set_epoch(context_.GetTopology().GetEpoch());
   *request.mutable_publication() = context_.state.GetPublication();
-  request.set_list_length(context_.GetListLength());
+  request.set_list_length(GetListLength(context_.config));
 }
 
 Task<StepResult> StepCaller::RunStep(pb::StepRequest request, std::vector<NodeId> nodes) {

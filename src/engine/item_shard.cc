@@ -10,6 +10,7 @@ namespace {
 
 constexpr char kIsHot = 1;
 constexpr char kIsPublished = 2;
+constexpr size_t kBlockSize = 64;
 
 }  // namespace
 
@@ -44,6 +45,26 @@ const ItemState* ItemShard::FindItem(uint64_t id) const {
   return found == row_indices_.end() ? nullptr : &items_.attributes[found->second];
 }
 
+// The negative expire times, which never expire, convert to the largest values.
+void ItemShard::LowerBlockTime(size_t row) {
+  if (row / kBlockSize == block_times_.size()) block_times_.push_back(UINT64_MAX);
+  uint64_t& block_time = block_times_[row / kBlockSize];
+  block_time = std::min<uint64_t>(block_time, items_.attributes[row].expire_time_ms);
+}
+
+std::vector<uint64_t> ItemShard::FindExpiredItems(int64_t cutoff_time_ms) {
+  std::vector<uint64_t> ids;
+  for (size_t block = 0; block < block_times_.size(); ++block) {
+    if (!IsExpired(static_cast<int64_t>(block_times_[block]), cutoff_time_ms)) continue;
+    block_times_[block] = UINT64_MAX;
+    for (size_t row = block * kBlockSize; row < std::min((block + 1) * kBlockSize, items_.GetSize()); ++row) {
+      LowerBlockTime(row);
+      if (IsExpired(items_.attributes[row].expire_time_ms, cutoff_time_ms)) ids.push_back(items_.ids[row]);
+    }
+  }
+  return ids;
+}
+
 pb::InspectReply ItemShard::InspectItem(uint64_t id) const {
   const std::lock_guard lock(mutex_);
   pb::InspectReply reply;
@@ -70,6 +91,7 @@ void ItemShard::RemoveItem(uint64_t id) {
     items_.attributes[row] = items_.attributes[last_row];
     std::ranges::copy(last_vector, &items_.vectors[row * last_vector.size()]);
     row_indices_[items_.ids[row]] = row;
+    LowerBlockTime(row);
   }
   items_.ids.pop_back();
   items_.attributes.pop_back();
@@ -82,15 +104,18 @@ void ItemShard::ApplyChanges(const ItemChanges& changes) {
   for (size_t row = 0; row < changes.inserted.GetSize(); ++row) {
     SNAPKNN_CHECK(row_indices_.emplace(changes.inserted.ids[row], items_.GetSize()).second);
     items_.CopyRow(changes.inserted, row);
+    LowerBlockTime(items_.GetSize() - 1);
     hot_count_ += changes.inserted.attributes[row].is_hot;
     unpublished_count_ += !changes.inserted.attributes[row].is_published;
   }
   if (!changes.window_end_ms) return;
   // New items are appended, so a scan from the end usually finds them all early.
-  for (auto state = items_.attributes.rbegin(); unpublished_count_ > 0; ++state) {
-    if (state->is_published) continue;
-    if (state->expire_time_ms == kWindowNotStarted) state->expire_time_ms = *changes.window_end_ms;
-    state->is_published = true;
+  for (size_t row = items_.GetSize(); unpublished_count_ > 0;) {
+    ItemState& state = items_.attributes[--row];
+    if (state.is_published) continue;
+    if (state.expire_time_ms == kWindowNotStarted) state.expire_time_ms = *changes.window_end_ms;
+    LowerBlockTime(row);
+    state.is_published = true;
     --unpublished_count_;
   }
 }

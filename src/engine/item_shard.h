@@ -38,6 +38,7 @@ class ItemShard {
   const ItemState* FindItem(uint64_t id) const;
   size_t GetHotCount() const { return hot_count_; }
   bool HasUnpublishedItems() const { return unpublished_count_ > 0; }
+  std::vector<uint64_t> FindExpiredItems(int64_t cutoff_time_ms);
   pb::InspectReply InspectItem(uint64_t id) const;
 
   void ApplyChanges(const ItemChanges& changes);
@@ -47,10 +48,13 @@ class ItemShard {
 
  private:
   void RemoveItem(uint64_t id);
+  void LowerBlockTime(size_t row);
 
   mutable std::mutex mutex_;
   absl::flat_hash_map<uint64_t, uint32_t> row_indices_;
   Rows<ItemState> items_;
+  // For each block of rows, a time before which none of them expires.
+  std::vector<uint64_t> block_times_;
   size_t hot_count_ = 0;
   size_t unpublished_count_ = 0;
 };

@@ -183,9 +183,8 @@ BallRows ChooseQueries(StepContext& context, size_t limit, const std::vector<std
     const UserShard& users = *shard->users;
     pending_count += users.CountUsers(UserState::kPending);
     ready_count += users.CountUsers(UserState::kReady);
-    for (Slot slot = 0; queries.GetSize() < std::min(limit, pending_count); ++slot) {
-      const User& user = users.GetUsers()[slot];
-      if (user.state == UserState::kPending) queries.AddRow(user.id, users.GetVector(slot), kUnbounded);
+    for (const Slot slot : users.FindPendingSlots(limit - queries.GetSize())) {
+      queries.AddRow(users.GetUsers()[slot].id, users.GetVector(slot), kUnbounded);
     }
   }
   const size_t required_count = queries.GetSize();

@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "base/hash.h"
 #include "base/probe.h"
+#include "engine/slot_set.h"
 
 namespace snapknn {
 namespace {
@@ -61,18 +62,16 @@ std::vector<uint32_t> ReverseTable::FindSlots(const IdFilter& items, uint32_t sl
                                               ListGetter get_list) {
   constexpr size_t kPrefetchDistance = 16;
   const std::span<const uint32_t> hashes = items.GetHashes();
-  std::vector<uint32_t> slots;
-  if (hashes.empty()) return slots;
+  if (hashes.empty()) return {};
   if (hashes.size() > kProbesPerList * slot_count) {
     CountProbe("list_scan");
-    slots.resize(slot_count);
+    std::vector<uint32_t> slots(slot_count);
     std::iota(slots.begin(), slots.end(), 0);
     return slots;
   }
   if (bucket_offsets_.empty()) BuildTable(slot_count, get_list);
 
-  std::vector<uint64_t> slot_bits(slot_count / 64 + 1);
-  const auto add_slot = [&](uint32_t slot) { slot_bits[slot / 64] |= uint64_t{1} << slot % 64; };
+  SlotSet slots;
   const auto get_bucket = [&](size_t index) {
     return &bucket_offsets_[hashes[std::min(index, hashes.size() - 1)] >> (32 - bucket_bits_)];
   };
@@ -82,19 +81,13 @@ std::vector<uint32_t> ReverseTable::FindSlots(const IdFilter& items, uint32_t sl
     const uint32_t* bucket = get_bucket(index);
     for (uint32_t offset = bucket[0]; offset < bucket[1]; ++offset) {
       const uint32_t slot = postings_[offset] ^ (hashes[index] << bucket_bits_);
-      if (slot >> bucket_bits_ == 0) add_slot(slot);
+      if (slot >> bucket_bits_ == 0) slots.AddSlot(slot);
     }
   }
   std::vector<uint32_t> log_indices;
   items.FindHashes(log_hashes_, log_indices);
-  for (const uint32_t index : log_indices) add_slot(log_slots_[index]);
-
-  for (uint32_t word = 0; word < slot_bits.size(); ++word) {
-    for (uint64_t bits = slot_bits[word]; bits != 0; bits &= bits - 1) {
-      slots.push_back(64 * word + std::countr_zero(bits));
-    }
-  }
-  return slots;
+  for (const uint32_t index : log_indices) slots.AddSlot(log_slots_[index]);
+  return slots.ListSlots();
 }
 
 }  // namespace snapknn

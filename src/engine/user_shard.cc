@@ -84,6 +84,8 @@ void UserShard::SetStateAndVector(Slot slot, const UserEdit& edit) {
   User& user = users_[slot];
   --state_counts_[static_cast<size_t>(user.state)];
   ++state_counts_[static_cast<size_t>(edit.state)];
+  if (user.state == UserState::kPending) pending_slots_.RemoveSlot(slot);
+  if (edit.state == UserState::kPending) pending_slots_.AddSlot(slot);
   user.state = edit.state;
   if (edit.state == UserState::kAbsent) absent_slots_.push_back(slot);
   if (!edit.vector.empty())

@@ -10,6 +10,7 @@
 #include <optional>
 
 #include "engine/reverse_table.h"
+#include "engine/slot_set.h"
 #include "engine/user_edit.h"
 
 namespace snapknn {
@@ -51,6 +52,8 @@ class UserShard {
   }
   std::optional<Slot> FindSlot(uint64_t id) const;
   size_t CountUsers(UserState state) const { return state_counts_[static_cast<size_t>(state)]; }
+  // Returns the first `limit` slots of kPending users.
+  std::vector<Slot> FindPendingSlots(size_t limit) const { return pending_slots_.ListSlots(limit); }
   // Returns, in ascending order, slots that include every list with a member of `items`.
   std::vector<Slot> FindHolders(const IdFilter& items);
 
@@ -103,6 +106,7 @@ class UserShard {
 
   uint64_t round_ = 0;
   std::array<size_t, 3> state_counts_{};
+  SlotSet pending_slots_;
   std::vector<Slot> absent_slots_;  // Freed once no readable round holds their users.
   std::vector<Slot> free_slots_;
   std::deque<UndoLog> undo_logs_;

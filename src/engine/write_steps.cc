@@ -119,13 +119,7 @@ void ResolveWrites(StepContext& context, const pb::StepRequest::Resolve& request
 
   context.VisitPrimaries([&](Shard& shard) {
     ItemChanges& changes = shard.item_changes;
-    if (request.has_cutoff_time_ms()) {
-      const Rows<ItemState>& items = shard.items->GetItems();
-      for (size_t row = 0; row < items.GetSize(); ++row) {
-        if (IsExpired(items.attributes[row].expire_time_ms, time_ms))
-          changes.removed_ids.push_back(items.ids[row]);
-      }
-    }
+    if (request.has_cutoff_time_ms()) changes.removed_ids = shard.items->FindExpiredItems(time_ms);
     VisitLastOperations(shard, item_writes, item_expiries, [&](uint64_t id, std::optional<uint32_t> row) {
       const ItemState* old_state = shard.items->FindItem(id);
       if (old_state != nullptr &&
@@ -146,7 +140,8 @@ void ResolveWrites(StepContext& context, const pb::StepRequest::Resolve& request
 
 void FindHotCandidates(StepContext& context, uint64_t item_count, double hot_item_factor) {
   constexpr size_t kSampleSize = 1024;
-  constexpr size_t kPassSize = 256;  // A candidate leaves the join after its pass, which bounds the hits.
+  // The first pass takes out the items that are inside many balls, which bounds the hits of the second.
+  constexpr size_t kFirstPassSize = 128;
   constexpr double kMinHitCount = 4;
 
   // A row's ID is its index in `states`.
@@ -166,10 +161,11 @@ void FindHotCandidates(StepContext& context, uint64_t item_count, double hot_ite
   const double min_hit_count = std::max(kMinHitCount, hot_item_factor * expected_hit_count);
 
   std::vector<uint32_t> hit_counts(states.size());
-  for (size_t first = 0; first < sample.GetSize() && !undecided.IsEmpty(); first += kPassSize) {
+  size_t sample_row = 0;
+  for (const size_t end_row : {std::min(kFirstPassSize, sample.GetSize()), sample.GetSize()}) {
+    if (sample_row == end_row || undecided.IsEmpty()) break;
     BallRows balls;
-    for (size_t row = first; row < std::min(first + kPassSize, sample.GetSize()); ++row)
-      balls.CopyRow(sample, row);
+    while (sample_row < end_row) balls.CopyRow(sample, sample_row++);
     BallIndex index(context.space);
     index.InsertBalls(ViewBalls(balls), context.runner);
     const JoinResult result = context.CountPairs(
@@ -177,6 +173,7 @@ void FindHotCandidates(StepContext& context, uint64_t item_count, double hot_ite
     for (const Hit& hit : result.hits) {
       states[hit.neighbor.item_id]->is_hot = ++hit_counts[hit.neighbor.item_id] >= min_hit_count;
     }
+    if (std::ranges::none_of(undecided.ids, [&](uint64_t id) { return states[id]->is_hot; })) continue;
     ItemRows remaining;
     for (size_t row = 0; row < undecided.GetSize(); ++row) {
       if (!states[undecided.ids[row]]->is_hot) remaining.CopyRow(undecided, row);

@@ -1,5 +1,8 @@
 #include "protocol/cluster_config.h"
 
+#include <algorithm>
+#include <cmath>
+
 #include "base/error.h"
 
 namespace snapknn {
@@ -24,6 +27,13 @@ void ValidateConfig(const ClusterConfig& config) {
   RequireRange("failure timeout in ms", config.failure_timeout.count(), 100, 600'000);
   RequireRange("region count", config.region_count, 0, 4096);
   RequireRange("reserve", config.reserve, -1, 1024);
+}
+
+// A list's length is about Poisson distributed. The default reserve is 3.5 standard deviations or more, which
+// makes refills about 1% of the searches (journal/performance.md).
+uint32_t GetListLength(const ClusterConfig& config) {
+  const auto default_reserve = static_cast<int32_t>(std::max(16.0, std::ceil(4.5 * std::sqrt(config.k))));
+  return config.k + (config.reserve < 0 ? default_reserve : config.reserve);
 }
 
 }  // namespace snapknn

@@ -31,11 +31,14 @@ struct ClusterConfig {
   uint32_t region_count = 0;                            // 0: chosen by the planner.
   // The most items that every node may hold to absorb viral topics. 0 disables the mechanism.
   uint32_t hot_item_limit = 250'000;
-  // Entries that a search fetches beyond k. Negative: max(k, 16).
+  // Entries that a search fetches beyond k. Negative: GetListLength chooses.
   int32_t reserve = -1;
 };
 
 // Throws Error(kInvalid) for a value outside its limits.
 void ValidateConfig(const ClusterConfig& config);
+
+// Returns k plus the reserve.
+uint32_t GetListLength(const ClusterConfig& config);
 
 }  // namespace snapknn

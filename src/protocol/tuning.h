@@ -23,7 +23,7 @@ struct Tuning {
   uint64_t rebuild_bytes_per_node = 128 << 20;
   // The item count, and the count of searched users, below which growth does not cause a replan.
   uint64_t min_replan_count = 1024;
-  // Every shard gets a checkpoint at least once in this many rounds.
+  // A small shard gets a checkpoint at least once in this many rounds. A large one may wait longer.
   uint32_t max_checkpoint_age = 1024;
   // An item is a candidate for the hot set if it is inside this many times more balls than an average item.
   double hot_item_factor = 16;

@@ -1,0 +1,46 @@
+#include "engine/item_shard.h"
+
+#include <gmock/gmock.h>
+
+#include <map>
+#include <random>
+
+#include "protocol/write_request.h"
+
+namespace snapknn {
+namespace {
+
+TEST(ItemShardTest, FindsExactlyTheExpiredItemsWhileRowsMove) {
+  std::mt19937 generator(1);
+  ItemShard shard;
+  std::map<uint64_t, int64_t> expire_times;
+  uint64_t next_id = 0;
+  size_t expired_count = 0;
+  for (int64_t time_ms = 0; time_ms < 400; ++time_ms) {
+    std::vector<uint64_t> expected_ids;
+    for (const auto& [id, expire_time_ms] : expire_times) {
+      if (IsExpired(expire_time_ms, time_ms)) expected_ids.push_back(id);
+    }
+    ItemChanges changes{.removed_ids = shard.FindExpiredItems(time_ms)};
+    ASSERT_THAT(changes.removed_ids, testing::UnorderedElementsAreArray(expected_ids));
+    if (generator() % 4 == 0) continue;  // An aborted round.
+    expired_count += expected_ids.size();
+    for (const uint64_t id : expected_ids) expire_times.erase(id);
+    if (const uint64_t id = generator() % (next_id + 1); expire_times.erase(id) > 0) {
+      changes.removed_ids.push_back(id);
+    }
+    changes.window_end_ms = time_ms + 100;
+    for (int count = 0; count < 10; ++count, ++next_id) {
+      const auto explicit_time_ms = static_cast<int64_t>(time_ms + 1 + generator() % 300);
+      const int64_t expire_time_ms =
+          std::array{kNeverExpires, kWindowNotStarted, explicit_time_ms}[generator() % 3];
+      changes.inserted.AddRow(next_id, std::array{1.0F}, {expire_time_ms});
+      expire_times[next_id] = expire_time_ms == kWindowNotStarted ? *changes.window_end_ms : expire_time_ms;
+    }
+    shard.ApplyChanges(changes);
+  }
+  EXPECT_GT(expired_count, 1000);
+}
+
+}  // namespace
+}  // namespace snapknn

@@ -1,0 +1,35 @@
+// A set of user slots, as a bitmap.
+#pragma once
+
+#include <bit>
+#include <cstdint>
+#include <vector>
+
+namespace snapknn {
+
+class SlotSet {
+ public:
+  void AddSlot(uint32_t slot) {
+    if (slot / 64 >= words_.size()) words_.resize(slot / 64 + 1);
+    words_[slot / 64] |= uint64_t{1} << slot % 64;
+  }
+
+  // The slot must be a member.
+  void RemoveSlot(uint32_t slot) { words_[slot / 64] &= ~(uint64_t{1} << slot % 64); }
+
+  // Returns the first `limit` members, in ascending order.
+  std::vector<uint32_t> ListSlots(size_t limit = SIZE_MAX) const {
+    std::vector<uint32_t> slots;
+    for (uint32_t word = 0; word < words_.size() && slots.size() < limit; ++word) {
+      for (uint64_t bits = words_[word]; bits != 0 && slots.size() < limit; bits &= bits - 1) {
+        slots.push_back(64 * word + std::countr_zero(bits));
+      }
+    }
+    return slots;
+  }
+
+ private:
+  std::vector<uint64_t> words_;
+};
+
+}  // namespace snapknn
