@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <atomic>
+#include <future>
 #include <thread>
 
 #include "base/error.h"
@@ -10,6 +11,38 @@
 #include "transfer/progress_bar.h"
 
 namespace snapknn {
+namespace {
+
+constexpr auto kWaitReportPeriod = std::chrono::seconds(5);
+
+pb::SnapshotRecord WaitForRecord(const ClientOptions& options, uint64_t position,
+                                 std::optional<int64_t> cutoff_time_ms) {
+  Client client(options);
+  const pb::ClusterStatus cluster = client.GetStatus();
+  if (cluster.snapshot_interval_ms() == 0 && cluster.snapshot().cutoff_position() < position) {
+    pb::SnapshotRequest request;
+    if (cutoff_time_ms)
+      request.set_cutoff_time_ms(std::max(*cutoff_time_ms, cluster.snapshot().cutoff_time_ms()));
+    client.TakeSnapshot(request);
+  }
+  pb::RecordRequest request;
+  request.set_position(position);
+  return client.GetRecord(request);
+}
+
+void PrintRemainingWork(ClientOptions options) {
+  options.request_timeout = kWaitReportPeriod;
+  options.retry_timeout = {};
+  try {
+    const pb::ClusterStatus cluster = Client(options).GetStatus();
+    fmt::print(stderr, "Waiting for the snapshot: {} MiB of backlog, {} pending searches, phase {}\n",
+               cluster.backlog_bytes() >> 20, cluster.pending_search_count(), cluster.phase());
+  } catch (const Error& error) {
+    fmt::print(stderr, "Waiting for the snapshot: {}\n", error.what());
+  }
+}
+
+}  // namespace
 
 void RunImport(const ImportOptions& options) {
   Client client(options.send.client);
@@ -23,7 +56,8 @@ void RunImport(const ImportOptions& options) {
   }
   progress.StartRecording();
   SendBatches(plan, options.send, progress);
-  if (options.wait && !plan.batches.empty()) WaitUntilVisible(client, progress.GetLastPosition());
+  if (options.wait && !plan.batches.empty())
+    WaitUntilVisible(options.send.client, progress.GetLastPosition());
   progress.RemoveFile();
 }
 
@@ -88,17 +122,12 @@ void SendBatches(const ImportPlan& plan, const SendOptions& options, ImportProgr
   std::fflush(stdout);
 }
 
-void WaitUntilVisible(Client& client, uint64_t position, std::optional<int64_t> cutoff_time_ms) {
-  const pb::ClusterStatus cluster = client.GetStatus();
-  if (cluster.snapshot_interval_ms() == 0 && cluster.snapshot().cutoff_position() < position) {
-    pb::SnapshotRequest request;
-    if (cutoff_time_ms)
-      request.set_cutoff_time_ms(std::max(*cutoff_time_ms, cluster.snapshot().cutoff_time_ms()));
-    client.TakeSnapshot(request);
-  }
-  pb::RecordRequest request;
-  request.set_position(position);
-  const pb::SnapshotRecord record = client.GetRecord(request);
+void WaitUntilVisible(const ClientOptions& options, uint64_t position,
+                      std::optional<int64_t> cutoff_time_ms) {
+  std::future<pb::SnapshotRecord> result =
+      std::async(std::launch::async, WaitForRecord, std::cref(options), position, cutoff_time_ms);
+  while (result.wait_for(kWaitReportPeriod) == std::future_status::timeout) PrintRemainingWork(options);
+  const pb::SnapshotRecord record = result.get();
   fmt::print("Snapshot {} is published, with {} items and {} users.\n", record.snapshot(),
              record.item_count(), record.user_count());
 }

@@ -37,8 +37,8 @@ ImportPlan CheckInput(const ImportInput& input, size_t batch_bytes, const pb::Cl
 void SendBatches(const ImportPlan& plan, const SendOptions& options, ImportProgress& progress);
 
 // Waits for a snapshot that contains `position`. If the snapshot interval is 0, takes one, at
-// `cutoff_time_ms` or by default at the current time.
-void WaitUntilVisible(Client& client, uint64_t position,
+// `cutoff_time_ms` or by default at the current time. Prints the remaining work every few seconds.
+void WaitUntilVisible(const ClientOptions& options, uint64_t position,
                       std::optional<int64_t> cutoff_time_ms = std::nullopt);
 
 }  // namespace snapknn

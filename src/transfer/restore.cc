@@ -89,7 +89,7 @@ void RunRestore(const RestoreOptions& options) {
   SendBatches(plan, options.send, progress);
   // A backup without rows still needs a snapshot with an advanced number.
   const uint64_t position = plan.batches.empty() ? client.SendWrite({}) : progress.GetLastPosition();
-  WaitUntilVisible(client, position, manifest.cutoff_time_ms);
+  WaitUntilVisible(options.send.client, position, manifest.cutoff_time_ms);
   progress.RemoveFile();
 }
 
