@@ -40,6 +40,7 @@ Task<> Election::RunElections() {
   while (!has_resigned_) {
     co_await link_.GetChangeSignal().WaitUntil([&] { return !link_.IsConnected(); });
     const std::optional<Error> error = co_await CatchError(WatchHead());
+    last_error_ = error;
     if (error && error->GetCode() == ErrorCode::kInvalid) throw Error(*error);
     if (error) spdlog::warn("{}", error->what());
     co_await SleepFor(runtime,
@@ -56,6 +57,7 @@ bool Election::IsRolledBack(const pb::Head& head) const {
 Task<> Election::WatchHead() {
   Runtime& runtime = dependencies_.runtime;
   std::string bytes = co_await dependencies_.metadata.ReadHead();
+  last_error_.reset();
   const auto head = ParseMessage<pb::Head>(bytes);
   if (!bytes.empty() && head.format_version() != kMetadataFormatVersion) {
     throw Error(ErrorCode::kInvalid, "the metadata has format version {}, but this release reads version {}",

@@ -14,6 +14,8 @@ class Election {
   // Returns after Resign. Throws Error(kInvalid) if this node can never work with the metadata.
   Task<> RunElections();
   Task<> Resign();
+  // Why the last attempt to find or become the coordinator failed, if it did.
+  const std::optional<Error>& GetLastError() const { return last_error_; }
 
  private:
   template <typename Request, typename Reply>
@@ -28,6 +30,7 @@ class Election {
   CoordinatorLink& link_;
   std::shared_ptr<Coordinator> coordinator_;
   bool has_resigned_ = false;
+  std::optional<Error> last_error_;
   // The last head that was read, and when it was first read.
   std::optional<std::string> head_bytes_;
   Duration head_time_{};

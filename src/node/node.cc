@@ -62,8 +62,12 @@ class ClusterNode : public Node {
   }
 
   Task<pb::ClusterStatus> GetStatus() override {
-    co_return co_await CallOnce(
-        link_.Call<pb::ClusterStatus>(Method::kGetStatus, pb::Empty(), {failure_timeout_}));
+    Result<pb::ClusterStatus> status = co_await CatchError(
+        CallOnce(link_.Call<pb::ClusterStatus>(Method::kGetStatus, pb::Empty(), {failure_timeout_})));
+    if (status.IsOk()) co_return std::move(status.GetValue());
+    const std::optional<Error>& cause = election_.GetLastError();
+    if (!cause || link_.IsConnected()) throw Error(status.GetError());
+    throw Error(status.GetError().GetCode(), "{}; {}", status.GetError().what(), cause->what());
   }
 
   pb::RoutingTable GetRoutingTable() const override {

@@ -1,6 +1,10 @@
 """What the commands print when their arguments or the cluster are wrong."""
 
-from tests.support.cluster import run_snapknn
+import subprocess
+
+from tests.metadata.members import create_hosts
+from tests.support.client import wait_until
+from tests.support.cluster import BINARY, run_snapknn
 
 
 def test_missing_or_misspelled_command():
@@ -24,3 +28,18 @@ def test_long_retries_are_reported_once(module_cluster):
     flags = ["--endpoint", module_cluster.endpoints[0], "--snapshot", 999, "--retry-timeout", "6s"]
     result = run_snapknn("lookup", *flags, 1, check=False)
     assert result.returncode != 0 and result.stderr.count("warning: retrying KNN.GET") == 1
+
+
+def test_status_names_unreachable_metadata(tmp_path):
+    (host,) = create_hosts(1)
+    flags = [f"--data-directory={tmp_path}", "--nodes=1", f"--metadata={host}:7379", f"--listen={host}:7001"]
+    flags += [f"--http-listen={host}:8001", f"--peer-listen={host}:9001"]
+
+    def get_status_error():
+        return run_snapknn("status", "--endpoint", f"{host}:7001", "--retry-timeout", 0, check=False).stderr
+
+    with subprocess.Popen([BINARY, "node", *flags]) as node:
+        try:
+            wait_until(lambda: f"{host}:7379" in get_status_error(), "status names the metadata member")
+        finally:
+            node.kill()
