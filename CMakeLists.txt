@@ -34,6 +34,7 @@ find_package(spdlog REQUIRED)
 find_package(Threads REQUIRED)
 
 enable_testing()
+include(GoogleTest)
 include(cmake/modules.cmake)
 
 file(GLOB module_files CONFIGURE_DEPENDS src/*/CMakeLists.txt tests/*/CMakeLists.txt bench/*/CMakeLists.txt)

@@ -9,6 +9,7 @@ JOBS ?= $(shell nproc)
 TEST_JOBS ?= $(shell echo $$(( $(JOBS) < 8 ? 2 : $(JOBS) / 4 )))
 # Debian's interpreter, which sees Debian's Python packages.
 PYTHON := /usr/bin/python3
+CTEST = ctest --parallel $(JOBS) --output-on-failure --no-tests=error
 FIRST_SEED ?= 0
 SEED_COUNT ?= 10000
 RUFF ?= build/conda/bin/ruff
@@ -53,7 +54,7 @@ package: build ## Build a .deb and a wheel in build/
 
 test: dependencies build ## Run the unit, simulation, integration and fault tests
 	cmake --build build/release --parallel $(JOBS)
-	ctest --test-dir build/release --parallel $(JOBS) --output-on-failure
+	$(CTEST) --test-dir build/release
 	$(PYTHON) -m pytest --numprocesses $(TEST_JOBS)
 
 test-clients: dependencies build ## Test with current redis-py, pyarrow, Node.js and a browser (needs micromamba)
@@ -68,14 +69,14 @@ simulate: build ## Run the simulation for SEED_COUNT seeds from FIRST_SEED
 	build/release/simulate --seed $(FIRST_SEED) --count $(SEED_COUNT) --jobs $(JOBS)
 
 sanitize: build/asan/build.ninja build/tsan/build.ninja ## Run the C++ tests under the sanitizers
-	for preset in asan tsan; do \
-	  cmake --build build/$$preset --parallel $(JOBS); \
-	  ctest --test-dir build/$$preset --parallel $(JOBS) --output-on-failure; \
-	done
+	cmake --build build/asan --parallel $(JOBS)
+	$(CTEST) --test-dir build/asan
+	cmake --build build/tsan --parallel $(JOBS)
+	$(CTEST) --test-dir build/tsan --exclude-regex ^simulation  # The simulation has one thread.
 
 fuzz: build/fuzz/build.ninja ## Fuzz the parsers briefly, with a fixed seed
 	cmake --build build/fuzz --parallel $(JOBS) --target fuzzers
-	ctest --test-dir build/fuzz --parallel $(JOBS) --output-on-failure --tests-regex _fuzzer
+	$(CTEST) --test-dir build/fuzz --tests-regex _fuzzer
 
 lint-tools:
 	@tools/install-packages lint

@@ -1,6 +1,6 @@
 # add_module(<name> <dependency>...) builds the current directory:
 #   *.cc            the static library snapknn_<name>, without main.cc
-#   *_test.cc       the executable <name>_test, registered with CTest
+#   *_test.cc       the executable <name>_test, whose cases CTest runs as separate processes
 #   *_benchmark.cc  the executable <name>_benchmark
 function(add_module name)
   file(GLOB sources CONFIGURE_DEPENDS *.cc)
@@ -15,7 +15,8 @@ function(add_module name)
   if(test_sources)
     add_executable(${name}_test ${test_sources})
     target_link_libraries(${name}_test PRIVATE snapknn_${name} GTest::gmock GTest::gtest_main rapidcheck)
-    add_test(NAME ${name}_test COMMAND ${name}_test)
+    gtest_discover_tests(${name}_test TEST_PREFIX ${name}_test. NO_PRETTY_VALUES DISCOVERY_MODE PRE_TEST
+                         DISCOVERY_TIMEOUT 120 PROPERTIES TIMEOUT 1800)
   endif()
   if(benchmark_sources)
     add_executable(${name}_benchmark ${benchmark_sources})
