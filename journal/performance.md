@@ -1,80 +1,1 @@
 # Performance against Faiss
-
-## First measurement: commit 21f32c2, AVX2 kernel
-
-A 32-core machine that ran nothing else (AMD EPYC). It lacks AVX-512 VNNI, so **every figure here is for the AVX2
-kernel**. Every cluster figure comes from **one run**; only the Faiss and kernel figures have three. All cluster runs used
-`snapknn bench --nodes 16 --warmup-snapshots 1 --verify-every 3`, and those that finished verified 1,000 users per check.
-
-### Slice 0.01
-
-`--slice 0.01 --snapshots 3 --lookup-rate 0 --workload <workload>`: 3M users, 20M items; 100k inserts, 100k expiries and
-15k user updates per snapshot.
-
-**The overlapping and isotropic runs produced no snapshot figures.** Their timeouts ended them 9 minutes after the user
-load began, before the initial join was reported complete. The timeouts assumed the VNNI kernel. The overlapping run was
-also the only one with `--scenario steady,viral,edge`, so no storm was measured.
-
-| Separated data | Value |
-|---|---|
-| Core-seconds per snapshot | mean 43.66, worst 46.80 |
-| Lag of the three snapshots | 2,100, 2,001 and 2,264 ms |
-| Resident memory; disk after the load | 36.74 GB; 34.42 GB |
-| Network bytes per snapshot | 790.7 MB |
-| Item fan-out, search fan-out, ball copies per user | 6.813, 1.908, 1.016 (8 regions) |
-| CPU skew | 1.324 |
-| Refills | 0 |
-| Scanned pairs per snapshot | 2.73e10, of 6e11 unpruned |
-| Phases of 20 ms or more (ms) | match 1,214, search 415, idle 196, publish 189, finish 176, merge 118, prepare 71, resolve 42, route 41, scatter 23 |
-| Item load | 45.0 s, 664.8 core-seconds |
-| Initial join | 111.4 s, 2,251 core-seconds |
-| Idle cores after the load | 1.133 |
-
-### Faiss
-
-Faiss 1.10 with OpenBLAS 0.3.34, one thread on the otherwise idle machine. `measure_faiss` in `bench/compare_faiss.py` timed
-a sample of the two scans and scaled it to the slice's 6e11 pairs. These runs followed the separated run by a few minutes;
-they did not alternate with it.
-
-| Workload | Core-seconds per snapshot, three runs | Billion pairs/s |
-|---|---|---|
-| Isotropic | 1,419.9, 1,529.5, 1,648.8 | 0.423, 0.392, 0.364 |
-| Overlapping | 1,385.3, 1,585.1, 1,547.1 | 0.433, 0.379, 0.388 |
-| Separated | 1,399.7, 1,427.8, 1,571.2 | 0.429, 0.420, 0.382 |
-
-On separated data Faiss needs 33.6 times our core-seconds (mean over mean), and 29.9 times for its best run over our worst
-snapshot. The target is 100 times, so it is missed on this machine. Matching is the largest phase, at over half of the lag.
-
-### Kernel
-
-`build/release/kernel_benchmark --benchmark_min_time=0.3 --benchmark_repetitions=3`, medians in billion pairs/s:
-
-| Kernel | 64 components | 32 | 16 |
-|---|---|---|---|
-| AVX2 | 1.184 | 1.908 | 2.884 |
-| Portable | 0.114 | 0.218 | 0.400 |
-
-### Lookups
-
-`--scaled 0.001 --lookup-rate 400000 --snapshot-interval 2s --snapshots 10` (300k users, 2M items, overlapping; the load
-generator shares the machine): p50 0.540 ms, p99 2.182 ms, p99.9 3.651 ms, maximum 14.4 ms. The target is a p99 of 2 ms.
-The worst lag was 99 ms, and a snapshot cost 9.382 core-seconds including its lookups. The initial join took 34.72 s and
-848.5 core-seconds.
-
-### Failures
-
-`--scaled 0.001 --scenario kill-node,kill-coordinator,kill-node,kill-coordinator`, with 400 lookups per second and the
-default failure timeout of 3 s. All four kills ran in one cluster.
-
-| Killed process | Snapshot delay (ms) | Longest lookup (ms) | Core-seconds | Worst delay of the next two snapshots (ms) |
-|---|---|---|---|---|
-| Node | 3,063 | 7.7 | 2.69 | 80 |
-| Coordinator | 5,846 | 1,631 | 4.92 | 93 |
-| Node | 3,324 | 7.3 | 3.07 | 72 |
-| Coordinator | 5,769 | 1,657 | 4.70 | 65 |
-
-### Next measurement
-
-Check the CPU flags before choosing timeouts, and give the overlapping and isotropic slices well over 10 minutes each:
-
-    build/faiss/bin/python bench/compare_faiss.py --repeats 3 -- --slice 0.01 --nodes 16 --snapshots 3 --lookup-rate 0
