@@ -56,8 +56,8 @@ JoinResult BallIndex::MatchItems(ItemSpan items, const JoinOptions& options) con
       const auto add_hit = [&](uint32_t probe, uint32_t row, double distance) {
         const Cell::Ball& ball = cell.GetBalls()[row];
         if (Neighbor{distance, items.ids[probe]} > ball.bound) return;
-        HitCollector& collector = collectors.try_emplace(row, ball.bound).first->second;
-        if (collector.AddHit({distance, items.ids[probe]}, options.limit))
+        HitCollector& collector = collectors.try_emplace(row, ball.bound, options.limit).first->second;
+        if (collector.AddHit({distance, items.ids[probe]}))
           tolerances[index][row] =
               frame.ComputeTolerance(ball.terms, collector.GetBound().distance, item_length);
       };
@@ -66,8 +66,7 @@ JoinResult BallIndex::MatchItems(ItemSpan items, const JoinOptions& options) con
       for (const auto& [row, collector] : collectors) rows.push_back(row);
       std::ranges::sort(rows);
       for (const uint32_t row : rows) {
-        collectors.at(row).MoveHits(store_.GetArena().GetRecord(cell.GetSlots()[row]).id, options.limit,
-                                    parts[index].hits);
+        collectors.at(row).MoveHits(store_.GetArena().GetRecord(cell.GetSlots()[row]).id, parts[index].hits);
       }
     }
   });

@@ -5,6 +5,7 @@
 #include <bit>
 #include <cmath>
 
+#include "index/selection.h"
 #include "kernel/filter.h"
 
 namespace snapknn {
@@ -52,26 +53,6 @@ void AddTolerances(std::span<const double> tolerances, std::span<const uint64_t>
   }
 }
 
-// std::nth_element for distinct values, without its unpredictable branches.
-void SelectEntry(std::span<uint64_t> entries, size_t rank) {
-  constexpr size_t kMaxPassCount = 48;
-  for (size_t pass = 0; entries.size() > 4 && pass < kMaxPassCount; ++pass) {
-    const auto [low, high] = std::minmax(entries.front(), entries.back());
-    const uint64_t pivot = std::clamp(entries[entries.size() / 2], low, high);
-    size_t lower_count = 0;
-    for (uint64_t& entry : entries) {
-      const uint64_t value = entry;
-      entry = entries[lower_count];
-      entries[lower_count] = value;
-      lower_count += value < pivot ? 1 : 0;
-    }
-    if (lower_count == rank) return;
-    entries = rank < lower_count ? entries.first(lower_count) : entries.subspan(lower_count);
-    if (rank > lower_count) rank -= lower_count;
-  }
-  std::ranges::nth_element(entries, entries.begin() + rank);
-}
-
 void SplitRows(std::span<const Features> features, std::span<uint64_t> entries) {
   if (entries.size() <= kBlockRowCount) return;
   const Features variances = EstimateVariances(features, entries);
@@ -81,7 +62,7 @@ void SplitRows(std::span<const Features> features, std::span<uint64_t> entries) 
     entry = uint64_t{static_cast<uint32_t>(bits ^ ((bits >> 31) | INT32_MIN))} << 32 | GetRow(entry);
   }
   const size_t middle = (entries.size() + kBlockRowCount - 1) / kBlockRowCount / 2 * kBlockRowCount;
-  SelectEntry(entries, middle);
+  SelectSmallest(entries, middle, std::less());
   SplitRows(features, entries.first(middle));
   SplitRows(features, entries.subspan(middle));
 }

@@ -2,7 +2,31 @@
 
 #include <utility>
 
+#include "index/selection.h"
+
 namespace snapknn {
+namespace {
+
+// Equal distances are rare, so that branch is predictable.
+constexpr auto kIsNearer = [](const Neighbor& left, const Neighbor& right) {
+  if (left.distance == right.distance) [[unlikely]]
+    return left.item_id < right.item_id;
+  return left.distance < right.distance;
+};
+
+}  // namespace
+
+void HitCollector::DropWorstHits() {
+  SelectSmallest(std::span(hits_), limit_, kIsNearer);
+  hits_.resize(limit_);
+  bound_ = std::ranges::max(hits_, kIsNearer);
+}
+
+void HitCollector::MoveHits(uint64_t user_id, std::vector<Hit>& output) {
+  if (hits_.size() > limit_) DropWorstHits();
+  std::ranges::sort(hits_, kIsNearer);
+  for (const Neighbor& hit : std::exchange(hits_, {})) output.push_back({user_id, hit});
+}
 
 JoinResult CombineResults(std::vector<JoinResult> parts) {
   if (parts.size() == 1) return std::move(parts.front());

@@ -1,43 +1,36 @@
 // Gathers the hits of a join.
 #pragma once
 
-#include <algorithm>
-
 #include "index/join.h"
 
 namespace snapknn {
 
-// Keeps a user's best hits, and lowers its bound once there are `limit`.
+// Keeps a user's best `limit` hits. Selecting them from a buffer now and then is cheaper than a heap.
 class HitCollector {
  public:
-  explicit HitCollector(Neighbor bound) : bound_(bound) {}
+  HitCollector(Neighbor bound, uint32_t limit) : bound_(bound), limit_(limit) {}
 
   Neighbor GetBound() const { return bound_; }
+  bool IsFull() const { return hits_.size() >= limit_; }
 
   // Ignores a hit beyond the bound. Returns whether the bound has moved.
-  bool AddHit(Neighbor hit, uint32_t limit) {
+  bool AddHit(Neighbor hit) {
     if (hit > bound_) return false;
-    if (hits_.size() == limit) {
-      std::ranges::pop_heap(hits_);
-      hits_.back() = hit;
-      std::ranges::push_heap(hits_);
-    } else if (hits_.push_back(hit); hits_.size() == limit) {
-      std::ranges::make_heap(hits_);
-    } else {
-      return false;
-    }
-    bound_ = hits_.front();
+    hits_.push_back(hit);
+    if (hits_.size() <= limit_ + limit_ / 2) return false;
+    DropWorstHits();
     return true;
   }
 
-  void MoveHits(uint64_t user_id, uint32_t /*limit*/, std::vector<Hit>& output) {
-    std::ranges::sort(hits_);
-    for (const Neighbor& hit : hits_) output.push_back({user_id, hit});
-    hits_.clear();
-  }
+  // Lowers the bound to the worst of the best `limit` hits. The collector must be full.
+  void DropWorstHits();
+
+  // Appends the hits in ascending order.
+  void MoveHits(uint64_t user_id, std::vector<Hit>& output);
 
  private:
   Neighbor bound_;
+  size_t limit_;
   std::vector<Neighbor> hits_;
 };
 

@@ -1,9 +1,119 @@
 #include "index/item_index.h"
 
+#include "base/hash.h"
 #include "index/cell_scanner.h"
 #include "index/hit_collector.h"
 
 namespace snapknn {
+namespace {
+
+constexpr size_t kItemsPerSampleItem = 32;
+
+// Hashes twice, because a node's IDs are chosen by their hash.
+bool IsSampled(uint64_t id) { return MixBits(MixBits(id) + 1) % kItemsPerSampleItem == 0; }
+
+// Copies of the selected rows of a BallSpan.
+class BallSubset {
+ public:
+  BallSubset(BallSpan balls, std::span<const uint32_t> rows, size_t dimension) {
+    for (const uint32_t row : rows) {
+      ids_.push_back(balls.ids[row]);
+      vectors_.insert(vectors_.end(), &balls.vectors[row * dimension], &balls.vectors[row * dimension] + dimension);
+      if (!balls.bounds.empty()) bounds_.push_back(balls.bounds[row]);
+    }
+  }
+
+  BallSpan GetRows() const { return {ids_, vectors_, bounds_}; }
+
+ private:
+  std::vector<uint64_t> ids_;
+  std::vector<float> vectors_;
+  std::vector<Neighbor> bounds_;
+};
+
+// Returns each ball's hits in a store that is not empty.
+std::vector<HitCollector> SearchStore(const CellStore& store, BallSpan balls, uint32_t limit,
+                                      const std::stop_token& stop, uint64_t& scanned_pair_count) {
+  constexpr uint32_t kNoCell = UINT32_MAX;
+  const Frame& frame = store.GetFrame();
+  const std::vector<Cell>& cells = store.GetCells();
+  const size_t ball_count = balls.ids.size();
+  const size_t width = frame.GetPointWidth();
+  if (ball_count == 0) return {};
+  ParallelRunner serial_runner;
+
+  Probes probes{balls.vectors, AlignedVector<float>(ball_count * width), std::vector<float>(ball_count)};
+  std::vector<ToleranceTerms> terms(ball_count);
+  std::vector<HitCollector> collectors;
+  collectors.reserve(ball_count);
+  const auto update_tolerance = [&](size_t probe) {
+    probes.tolerances[probe] =
+        frame.ComputeTolerance(terms[probe], collectors[probe].GetBound().distance, frame.GetItemLength());
+  };
+  for (size_t probe = 0; probe < ball_count; ++probe) {
+    terms[probe] = frame.MapRow(RowKind::kUser, &balls.vectors[probe * store.GetSpace().dimension], 1,
+                                &probes.points[probe * width]);
+    collectors.emplace_back(balls.bounds[probe], limit);
+    update_tolerance(probe);
+  }
+  const auto scan_cell = [&](CellScanner& scanner, const Cell& cell, std::span<const uint32_t> cell_probes) {
+    const auto add_hit = [&](uint32_t probe, uint32_t row, double distance) {
+      if (distance > collectors[probe].GetBound().distance) return;
+      const uint64_t item_id = store.GetArena().GetRecord(cell.GetSlots()[row]).id;
+      if (collectors[probe].AddHit({distance, item_id})) update_tolerance(probe);
+    };
+    scanned_pair_count += scanner.ScanCell(cell, cell.GetTolerances(), cell_probes, add_hit);
+  };
+
+  // An unbounded ball gets a bound from its nearest cell before the others are selected.
+  std::vector<uint32_t> first_cells(ball_count, kNoCell);
+  if (cells.size() > 2 && std::ranges::count(balls.bounds, kUnbounded) > 0) {
+    first_cells = store.AssignPoints(probes.points, serial_runner);
+    std::vector<std::vector<uint32_t>> members(cells.size());
+    for (uint32_t probe = 0; probe < ball_count; ++probe) {
+      if (balls.bounds[probe] != kUnbounded) first_cells[probe] = kNoCell;
+      if (first_cells[probe] != kNoCell) members[first_cells[probe]].push_back(probe);
+    }
+    CellScanner scanner(store, probes, stop);
+    for (size_t cell = 0; cell < cells.size(); ++cell) scan_cell(scanner, cells[cell], members[cell]);
+  }
+
+  std::vector<float> max_tolerances;
+  for (const Cell& cell : cells) max_tolerances.push_back(cell.GetMaxTolerance());
+  const CellSelection selection(store, probes, max_tolerances, serial_runner);
+  CellScanner scanner(store, probes, stop);
+  std::vector<uint32_t> cell_probes;
+  for (size_t cell = 0; cell < cells.size(); ++cell) {
+    selection.ListProbes(cell, cell_probes);
+    std::erase_if(cell_probes, [&](uint32_t probe) { return first_cells[probe] == cell; });
+    scan_cell(scanner, cells[cell], cell_probes);
+  }
+  return collectors;
+}
+
+}  // namespace
+
+void ItemIndex::InsertItems(ItemSpan items, ParallelRunner& runner) {
+  const BallSpan rows{items.ids, items.vectors};
+  store_.InsertRows(rows, runner);
+  std::vector<uint32_t> sampled_rows;
+  for (uint32_t row = 0; row < items.ids.size(); ++row) {
+    if (IsSampled(items.ids[row])) sampled_rows.push_back(row);
+  }
+  sample_.InsertRows(BallSubset(rows, sampled_rows, store_.GetSpace().dimension).GetRows(), runner);
+}
+
+void ItemIndex::RemoveItems(std::span<const uint64_t> ids) {
+  store_.RemoveRows(ids);
+  std::vector<uint64_t> sampled_ids;
+  std::ranges::copy_if(ids, std::back_inserter(sampled_ids), IsSampled);
+  sample_.RemoveRows(sampled_ids);
+}
+
+void ItemIndex::RemoveItemsIf(absl::FunctionRef<bool(uint64_t)> predicate) {
+  store_.RemoveRowsIf(predicate);
+  sample_.RemoveRowsIf(predicate);
+}
 
 JoinResult ItemIndex::SearchBalls(BallSpan balls, const JoinOptions& options) const {
   // Each part streams the cells that it selects once, so parts are as large as the threads allow.
@@ -28,61 +138,62 @@ JoinResult ItemIndex::SearchBalls(BallSpan balls, const JoinOptions& options) co
   return CombineResults(std::move(parts));
 }
 
+std::vector<Neighbor> ItemIndex::GuessBounds(BallSpan balls, const JoinOptions& options,
+                                             uint64_t& scanned_pair_count) const {
+  constexpr size_t kMinSampleItemsPerRank = 8;
+  constexpr size_t kTrialBallCount = 64;
+  // About one ball in a hundred has `rank` sample items among its best options.limit items.
+  const double mean = static_cast<double>(options.limit) / kItemsPerSampleItem;
+  const auto rank = static_cast<uint32_t>(mean + 2.3 * std::sqrt(mean) + 2);
+  std::vector<Neighbor> bounds(balls.bounds.begin(), balls.bounds.end());
+  if (sample_.GetSize() < kMinSampleItemsPerRank * rank) return bounds;
+
+  const auto guess_bounds = [&](std::span<const uint32_t> rows) {
+    const BallSubset subset(balls, rows, store_.GetSpace().dimension);
+    size_t guess_count = 0;
+    for (size_t index = 0; HitCollector & collector : SearchStore(sample_, subset.GetRows(), rank, options.stop, scanned_pair_count)) {
+      if (collector.IsFull()) {
+        collector.DropWorstHits();
+        bounds[rows[index]] = collector.GetBound();
+        ++guess_count;
+      }
+      ++index;
+    }
+    return guess_count;
+  };
+  // Bounded balls are worth a guess only if some hold many times the limit, as inside a burst.
+  std::vector<uint32_t> rows;
+  const size_t stride = balls.ids.size() / kTrialBallCount + 1;
+  for (uint32_t row = 0; row < balls.ids.size(); row += stride) {
+    if (bounds[row] != kUnbounded) rows.push_back(row);
+  }
+  const bool has_large_balls = guess_bounds(rows) > 1;
+  rows.clear();
+  for (uint32_t row = 0; row < balls.ids.size(); ++row) {
+    if (bounds[row] == kUnbounded || (has_large_balls && row % stride != 0)) rows.push_back(row);
+  }
+  guess_bounds(rows);
+  return bounds;
+}
+
 JoinResult ItemIndex::SearchPart(BallSpan balls, const JoinOptions& options) const {
-  constexpr uint32_t kNoCell = UINT32_MAX;
-  const Space space = store_.GetSpace();
-  const Frame& frame = store_.GetFrame();
-  const std::vector<Cell>& cells = store_.GetCells();
-  const size_t ball_count = balls.ids.size();
-  const size_t width = frame.GetPointWidth();
-  ParallelRunner serial_runner;
-
-  Probes probes{balls.vectors, AlignedVector<float>(ball_count * width), std::vector<float>(ball_count)};
-  std::vector<ToleranceTerms> terms(ball_count);
-  std::vector<HitCollector> collectors(balls.bounds.begin(), balls.bounds.end());
-  const auto update_tolerance = [&](size_t probe) {
-    probes.tolerances[probe] =
-        frame.ComputeTolerance(terms[probe], collectors[probe].GetBound().distance, frame.GetItemLength());
-  };
-  for (size_t probe = 0; probe < ball_count; ++probe) {
-    terms[probe] = frame.MapRow(RowKind::kUser, &balls.vectors[probe * space.dimension], 1,
-                                &probes.points[probe * width]);
-    update_tolerance(probe);
-  }
-
   JoinResult result;
-  const auto scan_cell = [&](CellScanner& scanner, const Cell& cell, std::span<const uint32_t> cell_probes) {
-    result.scanned_pair_count += scanner.ScanCell(
-        cell, cell.GetTolerances(), cell_probes, [&](uint32_t probe, uint32_t row, double distance) {
-          if (distance > collectors[probe].GetBound().distance) return;
-          const uint64_t item_id = store_.GetArena().GetRecord(cell.GetSlots()[row]).id;
-          if (collectors[probe].AddHit({distance, item_id}, options.limit)) update_tolerance(probe);
-        });
+  const auto search = [&](BallSpan rows) {
+    return SearchStore(store_, rows, options.limit, options.stop, result.scanned_pair_count);
   };
+  const std::vector<Neighbor> bounds = GuessBounds(balls, options, result.scanned_pair_count);
+  std::vector<HitCollector> collectors = search({balls.ids, balls.vectors, bounds});
 
-  // An unbounded ball gets a bound from its nearest cell before the others are selected.
-  std::vector<uint32_t> first_cells(ball_count, kNoCell);
-  if (cells.size() > 2 && std::ranges::count(balls.bounds, kUnbounded) > 0) {
-    first_cells = store_.AssignPoints(probes.points, serial_runner);
-    std::vector<std::vector<uint32_t>> members(cells.size());
-    for (uint32_t probe = 0; probe < ball_count; ++probe) members[first_cells[probe]].push_back(probe);
-    CellScanner scanner(store_, probes, options.stop);
-    for (size_t cell = 0; cell < cells.size(); ++cell) scan_cell(scanner, cells[cell], members[cell]);
+  // With `limit` items inside its guessed bound, a ball has its best items. Otherwise it is searched again.
+  std::vector<uint32_t> short_rows;
+  for (uint32_t row = 0; row < bounds.size(); ++row) {
+    if (bounds[row] != balls.bounds[row] && !collectors[row].IsFull()) short_rows.push_back(row);
   }
+  const BallSubset short_balls(balls, short_rows, store_.GetSpace().dimension);
+  for (size_t index = 0; HitCollector & collector : search(short_balls.GetRows()))
+    collectors[short_rows[index++]] = std::move(collector);
 
-  std::vector<float> max_tolerances;
-  for (const Cell& cell : cells) max_tolerances.push_back(cell.GetMaxTolerance());
-  const CellSelection selection(store_, probes, max_tolerances, serial_runner);
-  CellScanner scanner(store_, probes, options.stop);
-  std::vector<uint32_t> cell_probes;
-  for (size_t cell = 0; cell < cells.size(); ++cell) {
-    selection.ListProbes(cell, cell_probes);
-    std::erase_if(cell_probes, [&](uint32_t probe) { return first_cells[probe] == cell; });
-    scan_cell(scanner, cells[cell], cell_probes);
-  }
-
-  for (size_t probe = 0; probe < ball_count; ++probe)
-    collectors[probe].MoveHits(balls.ids[probe], options.limit, result.hits);
+  for (size_t row = 0; row < bounds.size(); ++row) collectors[row].MoveHits(balls.ids[row], result.hits);
   return result;
 }
 

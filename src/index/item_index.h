@@ -9,26 +9,27 @@ namespace snapknn {
 class ItemIndex {
  public:
   explicit ItemIndex(Space space, const FilterKernel& kernel = GetDefaultFilterKernel())
-      : store_(space, RowKind::kItem, kernel) {}
+      : store_(space, RowKind::kItem, kernel), sample_(space, RowKind::kItem, kernel) {}
 
   size_t GetSize() const { return store_.GetSize(); }
   // Returns null for an absent ID. A modification invalidates the pointer.
   const float* FindVector(uint64_t id) const { return store_.FindVector(id); }
 
   // No ID may be present already.
-  void InsertItems(ItemSpan items, ParallelRunner& runner) {
-    store_.InsertRows({items.ids, items.vectors}, runner);
-  }
+  void InsertItems(ItemSpan items, ParallelRunner& runner);
   // Ignores absent IDs.
-  void RemoveItems(std::span<const uint64_t> ids) { store_.RemoveRows(ids); }
-  void RemoveItemsIf(absl::FunctionRef<bool(uint64_t id)> predicate) { store_.RemoveRowsIf(predicate); }
+  void RemoveItems(std::span<const uint64_t> ids);
+  void RemoveItemsIf(absl::FunctionRef<bool(uint64_t id)> predicate);
 
   JoinResult SearchBalls(BallSpan balls, const JoinOptions& options) const;
 
  private:
   JoinResult SearchPart(BallSpan balls, const JoinOptions& options) const;
+  // Returns for each ball its own bound, or a smaller one that very likely holds options.limit items.
+  std::vector<Neighbor> GuessBounds(BallSpan balls, const JoinOptions& options, uint64_t& scanned_pair_count) const;
 
   CellStore store_;
+  CellStore sample_;  // A pseudorandom share of the items.
 };
 
 }  // namespace snapknn
