@@ -18,6 +18,7 @@ struct RunOptions {
   std::vector<std::string> phases = {"match", "search", "initial", "update"};
   size_t batch_count = 1;
   size_t turnover_count = 0;
+  size_t repeat_count = 1;
 };
 
 double MeasureSeconds(absl::FunctionRef<void()> run) {
@@ -47,7 +48,11 @@ class NodeBenchmark {
     });
     fmt::print("build    {:7.3f} s\n", build_seconds);
     for (size_t snapshot = 0; snapshot < options_.turnover_count; ++snapshot) ReplaceRows();
+    for (size_t repeat = 0; repeat < options_.repeat_count; ++repeat) MeasurePhases();
+  }
 
+ private:
+  void MeasurePhases() {
     if (HasPhase("match")) {
       MeasureJoin("match", shape_.match_pair_count, [&] {
         RunBatches(workload_.new_items, options_.batch_count, [&](BallSpan items) {
@@ -76,7 +81,6 @@ class NodeBenchmark {
     }
   }
 
- private:
   bool HasPhase(std::string_view phase) const { return std::ranges::count(options_.phases, phase) > 0; }
 
   // Removes one snapshot's share of the rows, and inserts those that the previous call removed.
@@ -157,6 +161,7 @@ int RunBenchmark(int argc, char** argv) {
   app.add_option("--phases", options.phases, "Phases to run")->delimiter(',');
   app.add_option("--batches", options.batch_count, "Rounds per snapshot")->check(CLI::PositiveNumber);
   app.add_option("--turnover", options.turnover_count, "Snapshots of index updates before the joins");
+  app.add_option("--repeats", options.repeat_count, "Runs of the phases");
   CLI11_PARSE(app, argc, argv);
   workload_options.metric = ParseMetric(metric);
   const bool is_cached = std::filesystem::exists(cache_path);

@@ -35,7 +35,7 @@ struct NodeWorkload {
     // The node's equal share of the cluster's unpruned pairs.
     double match_pair_count;
     double search_pair_count;
-    double pair_count_per_home_query;
+    double unused;
   };
 
   Shape shape;

@@ -20,12 +20,13 @@ JoinResult BallIndex::MatchItems(ItemSpan items, const JoinOptions& options) con
 
   Probes probes{items.vectors, AlignedVector<float>(item_count * width), std::vector<float>(item_count)};
   options.runner.RunTasks((item_count + kTaskItemCount - 1) / kTaskItemCount, [&](size_t task) {
-    for (size_t probe = task * kTaskItemCount; probe < std::min(item_count, (task + 1) * kTaskItemCount);
-         ++probe) {
-      probes.tolerances[probe] =
-          frame.ComputeTolerance(frame.MapRow(RowKind::kItem, &items.vectors[probe * space.dimension],
-                                              item_length, &probes.points[probe * width]));
-    }
+    const size_t first = task * kTaskItemCount;
+    std::vector<ToleranceTerms> terms(std::min(kTaskItemCount, item_count - first));
+    const auto get_vector = [&](size_t row) { return &items.vectors[(first + row) * space.dimension]; };
+    frame.MapRows(RowKind::kItem, terms.size(), get_vector, item_length, &probes.points[first * width],
+                  terms.data());
+    for (size_t row = 0; row < terms.size(); ++row)
+      probes.tolerances[first + row] = frame.ComputeTolerance(terms[row]);
   });
 
   std::vector<AlignedVector<float>> tolerances(cells.size());

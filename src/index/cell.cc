@@ -45,24 +45,23 @@ void Cell::AddRows(const CellContext& context, std::vector<NewRow> rows) {
   ResizeTightly(squared_lengths_, row_count * level_count_);
   std::fill(slots_.begin() + end_row_, slots_.end(), kHole);
   if (!tolerances_.empty()) std::fill(tolerances_.begin() + end_row_, tolerances_.end(), -kInfinity);
+  if (first_block == 0) max_tolerance_ = 0;
   if (!rows.empty()) EncodeRows(context, first_block, rows);
   UpdateExtents();
 }
 
 void Cell::EncodeRows(const CellContext& context, size_t first_block, std::span<const NewRow> rows) {
-  constexpr size_t kPrefetchDistance = 6;
+  constexpr size_t kPrefetchDistance = 16;
   const Frame& frame = context.frame;
   const size_t width = center_.size();
   const auto point_buffer = std::make_unique_for_overwrite<float[]>(rows.size() * width);
   const std::span<float> points(point_buffer.get(), rows.size() * width);
   std::vector<ToleranceTerms> terms(rows.size());
   std::vector<double> tolerances(rows.size());
-  for (size_t index = 0; index < rows.size(); ++index) {
-    context.arena.PrefetchRow(rows[std::min(index + kPrefetchDistance, rows.size() - 1)].slot);
-    terms[index] = frame.MapRow(context.kind, context.arena.GetVector(rows[index].slot),
-                                frame.GetItemLength(), &points[index * width]);
+  const auto get_vector = [&](size_t index) { return context.arena.GetVector(rows[index].slot); };
+  frame.MapRows(context.kind, rows.size(), get_vector, frame.GetItemLength(), points.data(), terms.data());
+  for (size_t index = 0; index < rows.size(); ++index)
     tolerances[index] = frame.ComputeTolerance(terms[index], rows[index].bound.distance);
-  }
   // With a median, a burst that dominates the cell is quantized around itself.
   if (first_block == 0) center_ = EstimateMedian(width, points, 63);
   const std::vector<uint32_t> order = OrderRowsIntoBlocks(width, points, tolerances);
@@ -71,11 +70,14 @@ void Cell::EncodeRows(const CellContext& context, size_t first_block, std::span<
     const size_t row = first_block * kBlockRowCount + index;
     const NewRow& source = rows[order[index]];
     slots_[row] = source.slot;
+    __builtin_prefetch(
+        &context.arena.GetRecord(rows[order[std::min(index + kPrefetchDistance, order.size() - 1)]].slot));
     context.arena.SetLocation(source.slot, context.cell_index, row);
     if (context.kind == RowKind::kUser) {
       balls_[row] = {source.bound, terms[order[index]]};
     } else {
       tolerances_[row] = static_cast<float>(tolerances[order[index]]);
+      max_tolerance_ = std::max(max_tolerance_, tolerances_[row]);
     }
   }
 
@@ -112,8 +114,6 @@ void Cell::UpdateExtents() {
   }
   std::ranges::nth_element(scales, scales.begin() + scales.size() / 2);
   typical_scale_ = scales.empty() ? 0 : scales[scales.size() / 2];
-  max_tolerance_ = 0;
-  for (const float tolerance : tolerances_) max_tolerance_ = std::max(max_tolerance_, tolerance);
 }
 
 }  // namespace snapknn

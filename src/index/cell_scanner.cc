@@ -8,10 +8,11 @@ namespace {
 
 // The points of this many probes stay in the L2 cache from their sorting until their encoding.
 constexpr size_t kSortedProbeCount = 3072;
-constexpr size_t kChunkProbeCount = 1024;
+
 // A chunk has one scale, so it ends before a probe that needs this many times that of its first.
 constexpr float kMaxScaleRatio = 4;
 constexpr size_t kSampleProbeCount = 48;
+constexpr size_t kMaxPrefetchGroupCount = 16;
 // Survivors are scored in batches, so that their vectors' cache misses overlap.
 constexpr size_t kSurvivorBatchSize = 32;
 
@@ -41,7 +42,7 @@ CellScanner::CellScanner(const CellStore& store, const Probes& probes, std::stop
       stop_(std::move(stop)),
       planner_(shape_),
       // An odd number of cache lines spreads a probe's columns over the cache's sets.
-      stride_(RoundUp(std::min(kChunkProbeCount, probes.tolerances.size()), 2 * kListPadding) + kListPadding),
+      stride_(RoundUp(std::min(kMaxListSize, probes.tolerances.size()), 2 * kListPadding) + kListPadding),
       codes_(stride_ * shape_.GetWidth() / kGroupWidth),
       squared_lengths_(stride_ * shape_.level_count),
       box_coordinates_(stride_ * kBoxWidth),
@@ -60,7 +61,7 @@ uint64_t CellScanner::ScanCell(const Cell& cell, std::span<const float> row_tole
     SortProbesByScale(probes.first(DivideEvenly(probes.size(), kSortedProbeCount)));
     probes = probes.subspan(sorted_probes_.size());
     for (size_t first = 0, end = 0; first < sorted_probes_.size(); first = end) {
-      const size_t max_end = first + DivideEvenly(sorted_probes_.size() - first, kChunkProbeCount);
+      const size_t max_end = first + DivideEvenly(sorted_probes_.size() - first, kMaxListSize);
       float scale = 0;
       for (; end < max_end && sorted_scales_[end] <= kMaxScaleRatio * sorted_scales_[first]; ++end)
         scale = std::max(scale, sorted_scales_[end]);
@@ -114,10 +115,15 @@ void CellScanner::EncodeChunk(std::span<const uint32_t> probes, float scale) {
 }
 
 void CellScanner::PrefetchBlock(size_t block) const {
-  const Cascade& cascade = planner_.GetCascade();
-  const size_t level = cascade.levels.empty() ? shape_.level_count - 1 : cascade.levels.front();
-  PrefetchFloats(cell_->GetCodes(block), std::min<size_t>(shape_.GetGroupCount(level), 8) * kBlockRowCount);
-  PrefetchFloats(cell_->GetSquaredLengths(block, level), kBlockRowCount);
+  // The filters that the last block needed.
+  const auto& levels = planner_.GetCascade().levels;
+  size_t level = 0;
+  for (size_t stage = 0; stage < std::min(stage_count_, levels.size() + 1); ++stage) {
+    level = stage < levels.size() ? levels[stage] : shape_.level_count - 1;
+    PrefetchFloats(cell_->GetSquaredLengths(block, level), kBlockRowCount);
+  }
+  PrefetchFloats(cell_->GetCodes(block),
+                 std::min(shape_.GetGroupCount(level), kMaxPrefetchGroupCount) * kBlockRowCount);
 }
 
 uint64_t CellScanner::ScanBlock(size_t block, PairVisitor visit) {
@@ -132,11 +138,11 @@ uint64_t CellScanner::ScanBlock(size_t block, PairVisitor visit) {
     std::iota(list_.begin(), list_.begin() + count, 0);
   }
   const uint64_t pair_count = count * std::popcount(live_rows);
-  for (const size_t level : cascade.levels) {
-    if (count > 0) count = kernel_.filter_probes(CreateCodeTest(block, level), list_.data(), count);
-  }
+  for (stage_count_ = 0; stage_count_ < cascade.levels.size() && count > 0; ++stage_count_)
+    count = kernel_.filter_probes(CreateCodeTest(block, cascade.levels[stage_count_]), list_.data(), count);
   if (count == 0) return pair_count;
 
+  ++stage_count_;
   kernel_.find_rows(CreateCodeTest(block, shape_.level_count - 1), list_.data(), count, masks_.data());
   for (size_t index = 0; index < count; ++index) {
     for (uint64_t bits = masks_[index] & live_rows; bits != 0; bits &= bits - 1) {
@@ -192,7 +198,9 @@ void CellScanner::ScoreSurvivors(PairVisitor visit) {
   };
   for (size_t index = 0, prefetched_count = 0; index < survivors_.size(); ++index) {
     for (; prefetched_count < std::min(survivors_.size(), index + kPrefetchDistance); ++prefetched_count) {
-      arena.PrefetchRow(slots[survivors_[prefetched_count].row]);
+      const uint32_t row = survivors_[prefetched_count].row;
+      arena.PrefetchRow(slots[row]);
+      if (!cell_->GetBalls().empty()) __builtin_prefetch(&cell_->GetBalls()[row]);
       PrefetchFloats(get_probe_vector(survivors_[prefetched_count]), space.dimension);
     }
     const Survivor survivor = survivors_[index];

@@ -58,6 +58,7 @@ class CellScanner {
   AlignedVector<float> tolerances_;
   AlignedVector<float> thresholds_;  // Each squared length less the tolerance.
 
+  size_t stage_count_ = 1;  // The filters on codes that the last block needed.
   std::vector<ProbeIndex> list_;
   std::vector<uint64_t> masks_;
   std::vector<Survivor> survivors_;

@@ -8,11 +8,11 @@ namespace {
 constexpr size_t kTaskRowCount = 1024;
 // A probe is encoded once for each cell that it reaches, so a cell is large unless it is a separate cluster.
 constexpr size_t kCellRowCount = 8192;
-constexpr size_t kSampleRowsPerCluster = 24;
+constexpr size_t kSampleRowsPerCluster = 16;
 
 size_t GetMaxClusterCount(size_t row_count) {
   constexpr size_t kMinMeanClusterSize = 256;
-  return std::max<size_t>(1, std::min<size_t>(row_count / kMinMeanClusterSize, 0.8 * std::sqrt(row_count)));
+  return std::max<size_t>(1, std::min<size_t>(row_count / kMinMeanClusterSize, 1.5 * std::sqrt(row_count)));
 }
 
 }  // namespace
@@ -57,7 +57,7 @@ void CellStore::FitModel(ParallelRunner& runner) {
   inserted_row_count_ = 0;
   const size_t cluster_count = GetMaxClusterCount(GetSize());
   const size_t sample_size = std::min(
-      GetSize(), std::max<size_t>(kSampleRowsPerCluster * cluster_count, cluster_count > 16 ? 2048 : 64));
+      GetSize(), std::max<size_t>(kSampleRowsPerCluster * cluster_count, cluster_count > 32 ? 2048 : 64));
   std::vector<float> sample;
   for (size_t index = 0; index < sample_size; ++index) {
     const float* vector = arena_.GetVector(index * GetSize() / sample_size);
@@ -67,13 +67,14 @@ void CellStore::FitModel(ParallelRunner& runner) {
   Frame frame(space_, kind_, sample);
   const size_t width = frame.GetPointWidth();
   std::vector<float> points(sample_size * width);
-  for (size_t row = 0; row < sample_size; ++row)
-    frame.MapRow(kind_, &sample[row * dimension], frame.GetItemLength(), &points[row * width]);
+  std::vector<ToleranceTerms> terms(sample_size);
+  const auto get_vector = [&](size_t row) { return &sample[row * dimension]; };
+  frame.MapRows(kind_, sample_size, get_vector, frame.GetItemLength(), points.data(), terms.data());
   const std::vector<float> centroids =
       TrainCoveringCentroids(width, points,
                              {.cluster_count = static_cast<uint32_t>(cluster_count),
                               .points_per_cell = 1 + kCellRowCount * sample_size / GetSize(),
-                              .squared_radius_factor = 1.6F},
+                              .distance_factor = 1.4F},
                              runner);
   model_.emplace(Model{std::move(frame), centroids, CentroidSet(width, centroids)});
   std::vector<double> distances;
@@ -91,15 +92,12 @@ void CellStore::AddRows(std::span<const Cell::NewRow> rows, ParallelRunner& runn
   const size_t task_count = (rows.size() + kTaskRowCount - 1) / kTaskRowCount;
   std::vector<uint32_t> labels(rows.size());
   runner.RunTasks(task_count, [&](size_t task) {
-    constexpr size_t kPrefetchDistance = 6;
     const size_t first = task * kTaskRowCount;
     const size_t count = std::min(kTaskRowCount, rows.size() - first);
     std::vector<float> points(count * width);
-    for (size_t index = 0; index < count; ++index) {
-      arena_.PrefetchRow(rows[first + std::min(index + kPrefetchDistance, count - 1)].slot);
-      frame.MapRow(kind_, arena_.GetVector(rows[first + index].slot), frame.GetItemLength(),
-                   &points[index * width]);
-    }
+    std::vector<ToleranceTerms> terms(count);
+    const auto get_vector = [&](size_t index) { return arena_.GetVector(rows[first + index].slot); };
+    frame.MapRows(kind_, count, get_vector, frame.GetItemLength(), points.data(), terms.data());
     ParallelRunner serial_runner;
     for (size_t index = 0; const uint32_t cell : AssignPoints(points, serial_runner)) {
       const bool is_outlier =

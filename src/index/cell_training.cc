@@ -20,22 +20,25 @@ std::vector<std::vector<float>> FindClusters(uint32_t dimension, std::span<const
   std::vector<float> distances(columns.cols(), std::numeric_limits<float>::infinity());
   std::vector<uint32_t> labels(columns.cols());
   std::vector<std::vector<Move>> moves;  // Into each cluster.
-  std::vector<float> radii;              // Squared, after each cluster was added.
-  for (size_t center = 0; radii.size() < options.cluster_count && distances[center] > 0;) {
+  std::vector<double> distance_sums;     // After each cluster was added.
+  for (size_t center = 0; moves.size() < options.cluster_count && distances[center] > 0;) {
     const Eigen::VectorXf center_point = columns.col(center);
     center = 0;
     moves.emplace_back();
+    double distance_sum = 0;
     for (uint32_t row = 0; row < labels.size(); ++row) {
       const float distance = (columns.col(row) - center_point).squaredNorm();
       if (distance < distances[row]) {
         distances[row] = distance;
-        moves.back().push_back({row, std::exchange(labels[row], radii.size())});
+        moves.back().push_back({row, std::exchange(labels[row], moves.size() - 1)});
       }
       if (distances[row] > distances[center]) center = row;
+      distance_sum += distances[row];
     }
-    radii.push_back(distances[center]);
+    distance_sums.push_back(distance_sum);
   }
-  while (moves.size() > 1 && radii[moves.size() - 2] < options.squared_radius_factor * radii.back()) {
+  while (moves.size() > 1 &&
+         distance_sums[moves.size() - 2] < options.distance_factor * distance_sums.back()) {
     for (const Move move : moves.back()) labels[move.row] = move.old_label;
     moves.pop_back();
   }

@@ -2,19 +2,17 @@
 
 #include <Eigen/Eigenvalues>
 #include <array>
-#include <cstring>
-
-#include "index/aligned_vector.h"
 
 namespace snapknn {
 namespace {
 
-constexpr size_t kMaxWidth = 1024;
 constexpr size_t kMedianRowCount = 63;
 // A rotation pays only in a large index, and costs the square of the dimension per row.
 constexpr size_t kMinRotationRowCount = 2048;
 constexpr size_t kMaxRotationDimension = 256;
-constexpr size_t kRotationPanelWidth = 32;
+constexpr size_t kRotationPanelWidth = 16;
+constexpr size_t kRotationRowCount = 3;  // Their sums fit in AVX2's registers.
+constexpr size_t kBatchRowCount = 4 * kRotationRowCount;
 // A longer point could overflow float32 when it is squared.
 constexpr double kMaxSquaredLength = 1e24;
 
@@ -41,14 +39,11 @@ double ComputeLength(uint32_t dimension, const float* vector) {
   return std::sqrt(-ComputeDistance({dimension, Metric::kInnerProduct}, vector, vector));
 }
 
-// Computes (vector * multiplier - origin) * scale, rotated, and returns its squared length.
-[[gnu::target_clones("avx512f", "avx2", "default")]] double TransformRow(const float* vector,
+// Computes (vector * multiplier - origin) * scale, and returns its squared length.
+[[gnu::target_clones("avx512f", "avx2", "default")]] double TranslateRow(const float* vector,
                                                                          size_t dimension, double multiplier,
                                                                          const double* origin, double scale,
-                                                                         const double* rotation,
-                                                                         float* point) {
-  using Panel [[gnu::vector_size(kRotationPanelWidth * sizeof(double)), gnu::aligned(8)]] = double;
-  std::array<double, kMaxWidth> values;
+                                                                         double* __restrict values) {
   for (size_t index = 0; index < dimension; ++index)
     values[index] = (vector[index] * multiplier - origin[index]) * scale;
   double squared_length = 0;
@@ -56,19 +51,34 @@ double ComputeLength(uint32_t dimension, const float* vector) {
 #pragma clang fp reassociate(on)
     squared_length += values[index] * values[index];
   }
-  if (squared_length > kMaxSquaredLength) return squared_length;
-  std::array<Panel, kMaxRotationDimension / kRotationPanelWidth> rotated;
-  const size_t panel_count = (dimension + kRotationPanelWidth - 1) / kRotationPanelWidth;
-  for (size_t panel = 0; rotation != nullptr && panel < panel_count; ++panel) {
-    Panel sums{};
-    for (size_t input = 0; input < dimension; ++input) {
-      sums += reinterpret_cast<const Panel*>(rotation)[input * panel_count + panel] * values[input];
-    }
-    rotated[panel] = sums;
-  }
-  if (rotation != nullptr) std::memcpy(values.data(), rotated.data(), dimension * sizeof(double));
-  for (size_t index = 0; index < dimension; ++index) point[index] = static_cast<float>(values[index]);
   return squared_length;
+}
+
+// Rounds up to a multiple of kRotationRowCount rows, which `values` must have.
+[[gnu::target_clones("arch=x86-64-v4", "arch=x86-64-v3", "default")]] void RotateRows(
+    const double* values, size_t row_count, size_t dimension, const double* rotation, size_t stride,
+    double* outputs) {
+#pragma clang fp contract(fast)
+  using Panel [[gnu::vector_size(kRotationPanelWidth * sizeof(double)), gnu::aligned(8)]] = double;
+  for (size_t output = 0; output < dimension; output += kRotationPanelWidth) {
+    const auto* weights = reinterpret_cast<const Panel*>(rotation + output * dimension);
+    for (size_t first = 0; first < row_count; first += kRotationRowCount) {
+      Panel sums[kRotationRowCount] = {};
+      for (size_t input = 0; input < dimension; ++input) {
+#pragma unroll
+        for (size_t row = 0; row < kRotationRowCount; ++row)
+          sums[row] += weights[input] * values[(first + row) * stride + input];
+      }
+#pragma unroll
+      for (size_t row = 0; row < kRotationRowCount; ++row)
+        *reinterpret_cast<Panel*>(outputs + (first + row) * stride + output) = sums[row];
+    }
+  }
+}
+
+[[gnu::target_clones("avx512f", "avx2", "default")]] void NarrowRow(const double* values, size_t count,
+                                                                    float* __restrict point) {
+  for (size_t index = 0; index < count; ++index) point[index] = static_cast<float>(values[index]);
 }
 
 }  // namespace
@@ -122,11 +132,11 @@ void Frame::FitRotation(std::span<const double> rows) {
   if (!((components.transpose() * components - Eigen::MatrixXd::Identity(dimension, dimension)).norm() <
         1e-9))
     return;
-  const size_t stride = RoundUp(dimension, kRotationPanelWidth);
-  rotation_.resize(dimension * stride);
+  rotation_.resize(dimension * RoundUp(dimension, kRotationPanelWidth));
   for (Eigen::Index input = 0; input < dimension; ++input) {
     for (Eigen::Index output = 0; output < dimension; ++output) {
-      rotation_[input * stride + output] = components(input, dimension - 1 - output);
+      rotation_[(output / kRotationPanelWidth * dimension + input) * kRotationPanelWidth +
+                output % kRotationPanelWidth] = components(input, dimension - 1 - output);
     }
   }
 }
@@ -138,11 +148,34 @@ double Frame::GetMultiplier(RowKind kind, const float* vector, double item_lengt
   return length > 0 ? 1 / length : 1;
 }
 
-ToleranceTerms Frame::MapRow(RowKind kind, const float* vector, double item_length, float* point) const {
-  const double multiplier = GetMultiplier(kind, vector, item_length);
-  std::fill_n(point, GetPointWidth(), 0);
-  const double squared_length = TransformRow(vector, space_.dimension, multiplier, origin_.data(), scale_,
-                                             rotation_.empty() ? nullptr : rotation_.data(), point);
+void Frame::MapRows(RowKind kind, size_t row_count, absl::FunctionRef<const float*(size_t)> get_vector,
+                    double item_length, float* points, ToleranceTerms* terms) const {
+  const size_t dimension = space_.dimension;
+  const size_t width = GetPointWidth();
+  const size_t stride = RoundUp(width, kRotationPanelWidth);
+  AlignedVector<double> values(kBatchRowCount * stride);
+  AlignedVector<double> rotated(rotation_.empty() ? 0 : values.size());
+  for (size_t first = 0; first < row_count; first += kBatchRowCount) {
+    const size_t count = std::min(kBatchRowCount, row_count - first);
+    for (size_t row = 0; row < count; ++row) {
+      if (first + row + kBatchRowCount < row_count)
+        PrefetchFloats(get_vector(first + row + kBatchRowCount), dimension);
+      const float* vector = get_vector(first + row);
+      const double multiplier = GetMultiplier(kind, vector, item_length);
+      const double squared_length =
+          TranslateRow(vector, dimension, multiplier, origin_.data(), scale_, &values[row * stride]);
+      if (squared_length > kMaxSquaredLength) std::fill_n(&values[row * stride], dimension, 0);
+      terms[first + row] = ComputeTerms(kind, vector, multiplier, squared_length);
+    }
+    if (!rotation_.empty())
+      RotateRows(values.data(), count, dimension, rotation_.data(), stride, rotated.data());
+    for (size_t row = 0; row < count; ++row)
+      NarrowRow(&(rotation_.empty() ? values : rotated)[row * stride], width, points + (first + row) * width);
+  }
+}
+
+ToleranceTerms Frame::ComputeTerms(RowKind kind, const float* vector, double multiplier,
+                                   double squared_length) const {
   // An outlier passes every filter.
   if (squared_length > kMaxSquaredLength) return {kMaxTolerance, 0};
 

@@ -3,11 +3,14 @@
 // The points are centered, of about unit length, and ordered by principal component.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <algorithm>
 #include <cmath>
 #include <span>
 #include <vector>
 
+#include "index/aligned_vector.h"
 #include "kernel/quantize.h"
 #include "kernel/space.h"
 
@@ -37,8 +40,9 @@ class Frame {
   // For kInnerProduct, items are divided by a typical length: this one, if the frame was fitted to items.
   double GetItemLength() const { return item_length_; }
 
-  // Writes GetPointWidth() coordinates. `item_length` applies to items only.
-  ToleranceTerms MapRow(RowKind kind, const float* vector, double item_length, float* point) const;
+  // Writes GetPointWidth() coordinates and the terms of each row. `item_length` applies to items only.
+  void MapRows(RowKind kind, size_t row_count, absl::FunctionRef<const float*(size_t row)> get_vector,
+               double item_length, float* points, ToleranceTerms* terms) const;
 
   // Returns a row's tolerance, rounded up; possibly infinite.
   float ComputeTolerance(ToleranceTerms terms, double ball_distance = 0, double item_length = 1) const {
@@ -57,6 +61,8 @@ class Frame {
   static constexpr double kScoreRoundingBound = 1e-12;
 
   double GetMultiplier(RowKind kind, const float* vector, double item_length) const;
+  ToleranceTerms ComputeTerms(RowKind kind, const float* vector, double multiplier,
+                              double squared_length) const;
   void FitRotation(std::span<const double> rows);
 
   Space space_;
@@ -65,7 +71,7 @@ class Frame {
   double item_length_ = 1;
   std::vector<double> origin_;
   double scale_ = 1;
-  std::vector<double> rotation_;  // [input][output], with padded rows. Empty: the identity.
+  AlignedVector<double> rotation_;  // [panel of outputs][input][output]. Empty: the identity.
 };
 
 }  // namespace snapknn

@@ -12,13 +12,23 @@ constexpr size_t kItemsPerSampleItem = 32;
 // Hashes twice, because a node's IDs are chosen by their hash.
 bool IsSampled(uint64_t id) { return MixBits(MixBits(id) + 1) % kItemsPerSampleItem == 0; }
 
+// Returns a number of sample items that a ball's best `limit` items rarely include: for about 1 ball in 200,
+// or 1 in 2,000 in a small batch, where a second pass over the index costs nearly as much as the first.
+uint32_t ChooseSampleRank(uint32_t limit, size_t ball_count) {
+  const double deviation_count = ball_count < 1000 ? 3.3 : 2.5;
+  const double mean = static_cast<double>(limit) / kItemsPerSampleItem;
+  return static_cast<uint32_t>(mean + deviation_count * std::sqrt(mean) +
+                               deviation_count * deviation_count / 6 + 1);
+}
+
 // Copies of the selected rows of a BallSpan.
 class BallSubset {
  public:
   BallSubset(BallSpan balls, std::span<const uint32_t> rows, size_t dimension) {
     for (const uint32_t row : rows) {
       ids_.push_back(balls.ids[row]);
-      vectors_.insert(vectors_.end(), &balls.vectors[row * dimension], &balls.vectors[row * dimension] + dimension);
+      vectors_.insert(vectors_.end(), &balls.vectors[row * dimension],
+                      &balls.vectors[row * dimension] + dimension);
       if (!balls.bounds.empty()) bounds_.push_back(balls.bounds[row]);
     }
   }
@@ -50,9 +60,9 @@ std::vector<HitCollector> SearchStore(const CellStore& store, BallSpan balls, ui
     probes.tolerances[probe] =
         frame.ComputeTolerance(terms[probe], collectors[probe].GetBound().distance, frame.GetItemLength());
   };
+  const auto get_vector = [&](size_t probe) { return &balls.vectors[probe * store.GetSpace().dimension]; };
+  frame.MapRows(RowKind::kUser, ball_count, get_vector, 1, probes.points.data(), terms.data());
   for (size_t probe = 0; probe < ball_count; ++probe) {
-    terms[probe] = frame.MapRow(RowKind::kUser, &balls.vectors[probe * store.GetSpace().dimension], 1,
-                                &probes.points[probe * width]);
     collectors.emplace_back(balls.bounds[probe], limit);
     update_tolerance(probe);
   }
@@ -142,16 +152,15 @@ std::vector<Neighbor> ItemIndex::GuessBounds(BallSpan balls, const JoinOptions& 
                                              uint64_t& scanned_pair_count) const {
   constexpr size_t kMinSampleItemsPerRank = 8;
   constexpr size_t kTrialBallCount = 64;
-  // About one ball in a hundred has `rank` sample items among its best options.limit items.
-  const double mean = static_cast<double>(options.limit) / kItemsPerSampleItem;
-  const auto rank = static_cast<uint32_t>(mean + 2.3 * std::sqrt(mean) + 2);
+  const uint32_t rank = ChooseSampleRank(options.limit, balls.ids.size());
   std::vector<Neighbor> bounds(balls.bounds.begin(), balls.bounds.end());
   if (sample_.GetSize() < kMinSampleItemsPerRank * rank) return bounds;
 
   const auto guess_bounds = [&](std::span<const uint32_t> rows) {
     const BallSubset subset(balls, rows, store_.GetSpace().dimension);
     size_t guess_count = 0;
-    for (size_t index = 0; HitCollector & collector : SearchStore(sample_, subset.GetRows(), rank, options.stop, scanned_pair_count)) {
+    for (size_t index = 0; HitCollector & collector :
+                           SearchStore(sample_, subset.GetRows(), rank, options.stop, scanned_pair_count)) {
       if (collector.IsFull()) {
         collector.DropWorstHits();
         bounds[rows[index]] = collector.GetBound();

@@ -26,7 +26,8 @@ class ItemIndex {
  private:
   JoinResult SearchPart(BallSpan balls, const JoinOptions& options) const;
   // Returns for each ball its own bound, or a smaller one that very likely holds options.limit items.
-  std::vector<Neighbor> GuessBounds(BallSpan balls, const JoinOptions& options, uint64_t& scanned_pair_count) const;
+  std::vector<Neighbor> GuessBounds(BallSpan balls, const JoinOptions& options,
+                                    uint64_t& scanned_pair_count) const;
 
   CellStore store_;
   CellStore sample_;  // A pseudorandom share of the items.

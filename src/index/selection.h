@@ -11,7 +11,8 @@ template <typename T, typename Less>
 void SelectSmallest(std::span<T> values, size_t count, Less is_less) {
   constexpr size_t kMaxPassCount = 48;  // Bounds the time for bad pivots and equal values.
   for (size_t pass = 0; count > 0 && count < values.size(); ++pass) {
-    if (pass == kMaxPassCount) return std::nth_element(values.begin(), values.begin() + count, values.end(), is_less);
+    if (pass == kMaxPassCount)
+      return std::nth_element(values.begin(), values.begin() + count, values.end(), is_less);
     const auto [low, high] = std::minmax(values.front(), values.back(), is_less);
     // With two values, the middle one is the larger, so that every pass splits distinct values.
     const T pivot = values.size() == 2 ? high : std::clamp(values[values.size() / 2], low, high, is_less);

@@ -11,6 +11,7 @@ constexpr size_t kBlockRowCount = 64;
 constexpr size_t kGroupWidth = 4;  // The consecutive codes of one point that share a word.
 constexpr size_t kBoxWidth = 8;    // The leading coordinates that a block's bounding box covers.
 constexpr uint8_t kProbeCodeOffset = 128;
+constexpr size_t kMaxListSize = 1024;
 // A kernel may read and write this many entries after the end of a list, or of an array of probes.
 constexpr size_t kListPadding = 16;
 

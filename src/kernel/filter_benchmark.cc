@@ -41,8 +41,8 @@ void MeasureFilter(benchmark::State& state) {
   alignas(64) static uint32_t codes[kGroupCount * kProbeStride];
   for (uint32_t& group : codes) group = generator() & 0x0f0f0f0f;
   alignas(64) static float row_terms[kBlockRowCount];
-  // Every probe passes, so the list stays whole. The time does not depend on that.
-  const std::vector<float> thresholds(kProbeStride, -1e9);
+  // No probe passes, which leaves the list as it is.
+  const std::vector<float> thresholds(kProbeStride, 1e9);
   const CodeTest test{
       codes, thresholds.data(), kProbeStride, codes, row_terms, row_terms, state.range(1) / kGroupWidth, 1,
       0};

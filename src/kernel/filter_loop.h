@@ -2,6 +2,8 @@
 // compiler flags, so nothing here may call an inline function that other files share.
 #pragma once
 
+#include <emmintrin.h>
+
 #include "kernel/filter.h"
 
 namespace snapknn {
@@ -80,15 +82,32 @@ class FilterLoops {
     return __builtin_bit_cast(float, flip(__builtin_reduce_max(flip(__builtin_bit_cast(Ints, maxima)))));
   }
 
-  static size_t SelectProbes(const BoxTest& input, size_t probe_count, ProbeIndex* list) {
+  // Lists the indices below `count` whose bits are set. get_bits(first) returns kListPadding of them.
+  [[gnu::always_inline]] static size_t ListSetBits(size_t count, ProbeIndex* list, const auto& get_bits) {
     using Indices [[gnu::vector_size(16)]] = ProbeIndex;
+    size_t size = 0;
+    Indices first_indices{};
+    for (size_t first = 0; first < count; first += kListPadding) {
+      uint32_t bits = get_bits(first);
+      if (count - first < kListPadding) bits &= (1U << (count - first)) - 1;
+#pragma unroll
+      for (size_t half = 0; half < 2; ++half, bits >>= 8, first_indices += 8) {
+        const Indices indices = LoadVector<Indices>(kBitPositions.positions[bits & 0xff]) + first_indices;
+        __builtin_memcpy(list + size, &indices, sizeof(indices));
+        size += kBitPositions.counts[bits & 0xff];
+      }
+    }
+    return size;
+  }
+
+  static size_t SelectProbes(const BoxTest& input, size_t probe_count, ProbeIndex* list) {
     const BoxTest test = input;
     const BoundingBox box = *test.box;
     Floats row_tolerances[kBlockColumnCount];
     __builtin_memcpy(row_tolerances, test.row_tolerances, sizeof(row_tolerances));
     const float row_tolerance = FindMaximum(row_tolerances);
-    size_t count = 0;
-    Indices first_indices{};
+    // A separate pass lists the probes, so that no vector instruction waits for a mask.
+    uint16_t masks[kMaxListSize / kListPadding];
     for (size_t first = 0; first < probe_count; first += kListPadding) {
       uint32_t bits = 0;
 #pragma unroll
@@ -105,15 +124,9 @@ class FilterLoops {
         const Floats tolerances = LoadVector<Floats>(test.probe_tolerances + first + lane) + row_tolerance;
         bits |= Isa::CompareAtLeast(tolerances, distances) << lane;
       }
-#pragma unroll
-      for (size_t half = 0; half < 2; ++half, bits >>= 8, first_indices += 8) {
-        const Indices indices = LoadVector<Indices>(kBitPositions.positions[bits & 0xff]) + first_indices;
-        __builtin_memcpy(list + count, &indices, sizeof(indices));
-        count += kBitPositions.counts[bits & 0xff];
-      }
+      masks[first / kListPadding] = bits;
     }
-    while (count > 0 && list[count - 1] >= probe_count) --count;
-    return count;
+    return ListSetBits(probe_count, list, [&](size_t first) { return masks[first / kListPadding]; });
   }
 
   // Moves the rows' terms into the integer sums, so that one conversion serves a probe's whole block.
@@ -198,23 +211,20 @@ class FilterLoops {
         FillLanes(threshold));
   }
 
-  // Returns the end of the output, which may overlap the input.
+  // Writes a nonzero flag for each probe that passes.
   template <size_t kTileSize>
-  [[gnu::always_inline]] static ProbeIndex* FilterTile(const CodeTest& test, const RowTerms& terms,
-                                                       const ProbeIndex* input, ProbeIndex* output) {
+  [[gnu::always_inline]] static void FilterTile(const CodeTest& test, const RowTerms& terms,
+                                                const ProbeIndex* list, uint16_t* flags) {
     size_t probes[kTileSize];
     Ints maxima[kTileSize];
 #pragma unroll
-    for (size_t probe = 0; probe < kTileSize; ++probe) probes[probe] = input[probe];
+    for (size_t probe = 0; probe < kTileSize; ++probe) probes[probe] = list[probe];
     MultiplyTile(test, terms, probes, [&](size_t probe, size_t column, Ints sums) {
       maxima[probe] = column == 0 ? sums : GetMaximum(maxima[probe], sums);
     });
 #pragma unroll
-    for (size_t probe = 0; probe < kTileSize; ++probe) {
-      *output = probes[probe];
-      output += CompareSums(terms, maxima[probe], test.probe_thresholds[probes[probe]]) != 0;
-    }
-    return output;
+    for (size_t probe = 0; probe < kTileSize; ++probe)
+      flags[probe] = CompareSums(terms, maxima[probe], test.probe_thresholds[probes[probe]]);
   }
 
   static size_t FilterProbes(const CodeTest& input, ProbeIndex* list, size_t count) {
@@ -222,13 +232,21 @@ class FilterLoops {
     RowTerms terms;
     PrepareRows(test, terms);
     list[count] = list[count - 1];
-    ProbeIndex* output = list;
+    uint16_t flags[kMaxListSize + kListPadding];
     size_t first = 0;
     for (; first + Isa::kProbeCount <= count + 1; first += Isa::kProbeCount)
-      output = FilterTile<Isa::kProbeCount>(test, terms, list + first, output);
+      FilterTile<Isa::kProbeCount>(test, terms, list + first, flags + first);
     for (; first < count; first += kShortTileSize)
-      output = FilterTile<kShortTileSize>(test, terms, list + first, output);
-    return output - list - (output - list > 1 && output[-1] == output[-2] ? 1 : 0);
+      FilterTile<kShortTileSize>(test, terms, list + first, flags + first);
+
+    ProbeIndex positions[kMaxListSize + kListPadding];
+    const size_t passing_count = ListSetBits(count, positions, [&](size_t offset) {
+      const __m128i bytes =
+          _mm_packs_epi16(LoadVector<__m128i>(flags + offset), LoadVector<__m128i>(flags + offset + 8));
+      return _mm_movemask_epi8(_mm_cmpeq_epi8(bytes, __m128i{})) ^ 0xffff;
+    });
+    for (size_t index = 0; index < passing_count; ++index) list[index] = list[positions[index]];
+    return passing_count;
   }
 
   static void FindRows(const CodeTest& input, ProbeIndex* list, size_t count, uint64_t* masks) {
