@@ -17,8 +17,7 @@ namespace {
 struct RunOptions {
   std::vector<std::string> phases = {"match", "search", "initial", "update"};
   size_t batch_count = 1;
-  size_t turnover_count = 0;
-  size_t repeat_count = 1;
+  size_t snapshot_count = 1;
 };
 
 double MeasureSeconds(absl::FunctionRef<void()> run) {
@@ -47,8 +46,7 @@ class NodeBenchmark {
         items_.InsertItems({workload_.items.ids, workload_.items.vectors}, runner_);
     });
     fmt::print("build    {:7.3f} s\n", build_seconds);
-    for (size_t snapshot = 0; snapshot < options_.turnover_count; ++snapshot) ReplaceRows();
-    for (size_t repeat = 0; repeat < options_.repeat_count; ++repeat) MeasurePhases();
+    for (size_t snapshot = 0; snapshot < options_.snapshot_count; ++snapshot) MeasurePhases();
   }
 
  private:
@@ -72,13 +70,7 @@ class NodeBenchmark {
       MeasureJoin("initial", workload_.items.ids.size() * workload_.initial_queries.ids.size(),
                   [&] { SearchBalls(workload_.initial_queries, 1, home_limit); });
     }
-    if (HasPhase("update")) {
-      constexpr size_t kSnapshotCount = 50;
-      const double seconds = MeasureSeconds([&] {
-        for (size_t snapshot = 0; snapshot < kSnapshotCount; ++snapshot) ReplaceRows();
-      });
-      fmt::print("update   {:7.3f} s\n", seconds / kSnapshotCount);
-    }
+    if (HasPhase("update")) fmt::print("update   {:7.3f} s\n", MeasureSeconds([&] { ReplaceRows(); }));
   }
 
   bool HasPhase(std::string_view phase) const { return std::ranges::count(options_.phases, phase) > 0; }
@@ -160,8 +152,7 @@ int RunBenchmark(int argc, char** argv) {
   app.add_option("--cache", cache_path, "Read the workload from this file if it exists, and else write it");
   app.add_option("--phases", options.phases, "Phases to run")->delimiter(',');
   app.add_option("--batches", options.batch_count, "Rounds per snapshot")->check(CLI::PositiveNumber);
-  app.add_option("--turnover", options.turnover_count, "Snapshots of index updates before the joins");
-  app.add_option("--repeats", options.repeat_count, "Runs of the phases");
+  app.add_option("--snapshots", options.snapshot_count, "Runs of the phases");
   CLI11_PARSE(app, argc, argv);
   workload_options.metric = ParseMetric(metric);
   const bool is_cached = std::filesystem::exists(cache_path);

@@ -190,7 +190,7 @@ NodeWorkload CreateNodeWorkload(const NodeWorkloadOptions& options, ParallelRunn
   NodeWorkload workload{
       .shape = {space, group_size,
                 static_cast<double>(data.new_item_count * data.user_count) / options.node_count,
-                data.query_count * item_share, static_cast<double>(data.item_count) / group_size}};
+                data.query_count * item_share}};
 
   const auto add_items = [&](size_t first, size_t end, size_t stride, RowSet& output) {
     const RowSet items = CreateRows(space, data.ReadItems(first, end, stride));

@@ -35,7 +35,6 @@ struct NodeWorkload {
     // The node's equal share of the cluster's unpruned pairs.
     double match_pair_count;
     double search_pair_count;
-    double unused;
   };
 
   Shape shape;

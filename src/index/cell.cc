@@ -18,21 +18,30 @@ void Cell::ListRows(size_t first_row, std::vector<NewRow>& rows) const {
 
 void Cell::RemoveRow(size_t row) {
   --size_;
-  ++changed_row_count_;
+  ++removed_row_count_;
   slots_[row] = kHole;
   blocks_[row / kBlockRowCount].live_rows &= ~(uint64_t{1} << row % kBlockRowCount);
   if (!tolerances_.empty()) tolerances_[row] = -kInfinity;
 }
 
 bool Cell::NeedsSort(uint32_t cell_index, size_t new_row_count) const {
-  // The threshold varies, so that the cells do not all sort in the same round.
-  const double factor = 4.5 + 4.5 * std::fmod(cell_index * 0.618, 1.0);
-  return static_cast<double>(changed_row_count_ + new_row_count) * factor > static_cast<double>(size_);
+  constexpr double kSlowPairsPerSortedRow = 8'000;  // Equal in cost.
+  constexpr double kMaxChangedShare = 0.75;
+  constexpr double kMaxGrowth = 0.2;
+  // The thresholds vary, so that the cells do not all sort in the same round.
+  const double size = static_cast<double>(size_) * (0.7 + 0.6 * std::fmod(cell_index * 0.618, 1.0));
+  const auto added_count = static_cast<double>(added_row_count_ + new_row_count);
+  const double changed_count = added_count + removed_row_count_;
+  // A load has no probes yet, but the initial join follows it.
+  return slow_pair_count_ > kSlowPairsPerSortedRow * size || changed_count > kMaxChangedShare * size ||
+         added_count - removed_row_count_ > kMaxGrowth * size;
 }
 
 void Cell::AddRows(const CellContext& context, std::vector<NewRow> rows) {
-  const size_t first_block = NeedsSort(context.cell_index, rows.size()) ? 0 : end_row_ / kBlockRowCount;
-  changed_row_count_ = first_block == 0 ? 0 : changed_row_count_ + rows.size();
+  const size_t first_block =
+      rows.empty() || NeedsSort(context.cell_index, rows.size()) ? 0 : end_row_ / kBlockRowCount;
+  added_row_count_ += rows.size();
+  if (first_block == 0) added_row_count_ = removed_row_count_ = slow_pair_count_ = 0;
   size_ += rows.size();
   ListRows(first_block * kBlockRowCount, rows);
 

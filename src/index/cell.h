@@ -1,6 +1,8 @@
 // A cluster of an index's rows, in blocks of nearby rows that are encoded for the filter.
 #pragma once
 
+#include <atomic>
+
 #include "index/frame.h"
 #include "index/row_arena.h"
 #include "kernel/quantize.h"
@@ -66,9 +68,14 @@ class Cell {
   void ListRows(size_t first_row, std::vector<NewRow>& rows) const;
   void RemoveRow(size_t row);
   void SetSlot(size_t row, uint32_t slot) { slots_[row] = slot; }
+  // May run concurrently with other const methods.
+  void CountProbes(size_t probe_count) const {
+    std::atomic_ref(slow_pair_count_)
+        .fetch_add(probe_count * (added_row_count_ + removed_row_count_), std::memory_order_relaxed);
+  }
   // Whether holes and unsorted rows slow the scans enough to pay for a sort.
   bool NeedsSort(uint32_t cell_index, size_t new_row_count) const;
-  // Also sorts the cell, which moves its center, if NeedsSort.
+  // Also sorts the cell, which moves its center, if NeedsSort or `rows` is empty.
   void AddRows(const CellContext& context, std::vector<NewRow> rows);
 
  private:
@@ -77,8 +84,11 @@ class Cell {
 
   size_t level_count_;
   size_t size_ = 0;
-  size_t changed_row_count_ = 0;  // Added or removed since the last sort.
-  size_t end_row_ = 0;            // Only padding follows.
+  // Since the last sort.
+  size_t added_row_count_ = 0;
+  size_t removed_row_count_ = 0;
+  mutable size_t slow_pair_count_ = 0;  // Of a probe and a hole or an unsorted row.
+  size_t end_row_ = 0;                  // Only padding follows.
   std::vector<float> center_;
   float radius_ = 0;
   float typical_scale_ = 0;

@@ -53,6 +53,7 @@ CellScanner::CellScanner(const CellStore& store, const Probes& probes, std::stop
 
 uint64_t CellScanner::ScanCell(const Cell& cell, std::span<const float> row_tolerances,
                                std::span<const uint32_t> probes, PairVisitor visit) {
+  cell.CountProbes(probes.size());
   cell_ = &cell;
   row_tolerances_ = row_tolerances;
   const size_t block_count = cell.GetBlocks().size();

@@ -1,5 +1,7 @@
 #include "index/cell_store.h"
 
+#include <ranges>
+
 #include "index/cell_training.h"
 
 namespace snapknn {
@@ -7,8 +9,9 @@ namespace {
 
 constexpr size_t kTaskRowCount = 1024;
 // A probe is encoded once for each cell that it reaches, so a cell is large unless it is a separate cluster.
-constexpr size_t kCellRowCount = 8192;
+constexpr size_t kCellRowCount = 16384;
 constexpr size_t kSampleRowsPerCluster = 16;
+constexpr double kMaxDistanceGrowth = 1.25;
 
 size_t GetMaxClusterCount(size_t row_count) {
   constexpr size_t kMinMeanClusterSize = 256;
@@ -35,19 +38,31 @@ void CellStore::InsertRows(BallSpan rows, ParallelRunner& runner) {
                        rows.bounds.empty() ? Neighbor{} : rows.bounds[index]};
   }
   inserted_row_count_ += rows.ids.size();
-  const bool needs_fit = NeedsFit();
   arena_.AppendRows(rows.ids, rows.vectors);
-  if (needs_fit) {
-    for (const Cell& cell : cells_) cell.ListRows(0, new_rows);
-    FitModel(runner);
+  if (!NeedsFit()) {
+    if (AddRows(new_rows, runner) > kMaxDistanceGrowth * fitted_distance_)
+      drifted_row_count_ += new_rows.size();
+    return;
   }
-  AddRows(new_rows, runner);
+  for (const Cell& cell : cells_) cell.ListRows(0, new_rows);
+  FitModel(runner);
+  fitted_distance_ = AddRows(new_rows, runner);
+  fitted_cell_size_ = GetLargestCellSize();
+}
+
+size_t CellStore::GetLargestCellSize() const {
+  return std::ranges::max(cells_ | std::views::transform(&Cell::GetSize));
 }
 
 bool CellStore::NeedsFit() const {
   constexpr size_t kRowsPerOutlier = 16;
-  return inserted_row_count_ >= std::min(fitted_row_count_, 2 * GetSize()) ||
-         std::min(inserted_row_count_, cells_.back().GetSize()) > kCellRowCount + GetSize() / kRowsPerOutlier;
+  constexpr size_t kMaxTurnoverCount = 8;
+  const size_t size = GetSize();
+  if (size >= 2 * fitted_row_count_ || inserted_row_count_ >= kMaxTurnoverCount * size) return true;
+  if (cells_.back().GetSize() > kCellRowCount + size / kRowsPerOutlier)
+    return inserted_row_count_ > size / kRowsPerOutlier;
+  return 2 * inserted_row_count_ >= size && (3 * size < fitted_row_count_ || 2 * drifted_row_count_ >= size ||
+                                             GetLargestCellSize() > 3 * fitted_cell_size_);
 }
 
 void CellStore::FitModel(ParallelRunner& runner) {
@@ -55,6 +70,7 @@ void CellStore::FitModel(ParallelRunner& runner) {
   const size_t dimension = space_.dimension;
   fitted_row_count_ = GetSize();
   inserted_row_count_ = 0;
+  drifted_row_count_ = 0;
   const size_t cluster_count = GetMaxClusterCount(GetSize());
   const size_t sample_size = std::min(
       GetSize(), std::max<size_t>(kSampleRowsPerCluster * cluster_count, cluster_count > 32 ? 2048 : 64));
@@ -74,7 +90,7 @@ void CellStore::FitModel(ParallelRunner& runner) {
       TrainCoveringCentroids(width, points,
                              {.cluster_count = static_cast<uint32_t>(cluster_count),
                               .points_per_cell = 1 + kCellRowCount * sample_size / GetSize(),
-                              .distance_factor = 1.4F},
+                              .limits_clusters = true},
                              runner);
   model_.emplace(Model{std::move(frame), centroids, CentroidSet(width, centroids)});
   std::vector<double> distances;
@@ -86,11 +102,12 @@ void CellStore::FitModel(ParallelRunner& runner) {
   cells_.assign(centroids.size() / width + 1, Cell(GetFrame().GetShape()));
 }
 
-void CellStore::AddRows(std::span<const Cell::NewRow> rows, ParallelRunner& runner) {
+double CellStore::AddRows(std::span<const Cell::NewRow> rows, ParallelRunner& runner) {
   const Frame& frame = GetFrame();
   const size_t width = frame.GetPointWidth();
   const size_t task_count = (rows.size() + kTaskRowCount - 1) / kTaskRowCount;
   std::vector<uint32_t> labels(rows.size());
+  std::vector<double> distances(rows.size());
   runner.RunTasks(task_count, [&](size_t task) {
     const size_t first = task * kTaskRowCount;
     const size_t count = std::min(kTaskRowCount, rows.size() - first);
@@ -100,9 +117,9 @@ void CellStore::AddRows(std::span<const Cell::NewRow> rows, ParallelRunner& runn
     frame.MapRows(kind_, count, get_vector, frame.GetItemLength(), points.data(), terms.data());
     ParallelRunner serial_runner;
     for (size_t index = 0; const uint32_t cell : AssignPoints(points, serial_runner)) {
-      const bool is_outlier =
-          model_->MeasureDistance(&points[index * width], cell) > model_->outlier_distance;
-      labels[first + index++] = is_outlier ? cells_.size() - 1 : cell;
+      distances[first + index] = model_->MeasureDistance(&points[index * width], cell);
+      labels[first + index] = distances[first + index] > model_->outlier_distance ? cells_.size() - 1 : cell;
+      ++index;
     }
   });
 
@@ -117,6 +134,8 @@ void CellStore::AddRows(std::span<const Cell::NewRow> rows, ParallelRunner& runn
     cells_[cell].AddRows(GetContext(cell), std::move(members[cell]));
   });
   UpdateCenterDistances();
+  std::ranges::nth_element(distances, distances.begin() + distances.size() / 2);
+  return distances[distances.size() / 2];
 }
 
 void CellStore::UpdateCenterDistances() {

@@ -10,8 +10,7 @@
 namespace snapknn {
 
 // The last cell takes the rows that are far from every centroid, so that they do not widen the other cells.
-// The store fits its frame and cells again when it has received as many rows as it held at the last fit, or
-// earlier if the last cell grows large.
+// The store fits its frame and cells again when its size or its rows have changed too much for them.
 class CellStore {
  public:
   CellStore(Space space, RowKind kind, const FilterKernel& kernel)
@@ -53,8 +52,10 @@ class CellStore {
   };
 
   bool NeedsFit() const;
+  size_t GetLargestCellSize() const;
   void FitModel(ParallelRunner& runner);
-  void AddRows(std::span<const Cell::NewRow> rows, ParallelRunner& runner);
+  // Returns the median squared distance between a row and its centroid.
+  double AddRows(std::span<const Cell::NewRow> rows, ParallelRunner& runner);
   CellContext GetContext(uint32_t cell) { return {GetFrame(), kind_, *kernel_, arena_, cell}; }
   void UpdateCenterDistances();
 
@@ -65,8 +66,13 @@ class CellStore {
   std::optional<Model> model_;
   std::vector<Cell> cells_;
   LinearMap center_distances_;
+  // At the last fit.
   size_t fitted_row_count_ = 0;
-  size_t inserted_row_count_ = 0;  // Since the fit.
+  size_t fitted_cell_size_ = 0;  // The largest.
+  double fitted_distance_ = 0;   // As AddRows returns it.
+  // Since the last fit.
+  size_t inserted_row_count_ = 0;
+  size_t drifted_row_count_ = 0;  // In batches that were farther from the centroids.
 };
 
 }  // namespace snapknn

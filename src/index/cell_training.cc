@@ -9,6 +9,9 @@
 namespace snapknn {
 namespace {
 
+// Doubling the centers multiplies the mean squared distance by less than this while they find new clusters.
+constexpr double kSeparateClusterFactor = 0.75;
+
 // Farthest-first traversal (Gonzalez). Returns the row-major points of each cluster.
 std::vector<std::vector<float>> FindClusters(uint32_t dimension, std::span<const float> points,
                                              const CoverOptions& options) {
@@ -37,8 +40,8 @@ std::vector<std::vector<float>> FindClusters(uint32_t dimension, std::span<const
     }
     distance_sums.push_back(distance_sum);
   }
-  while (moves.size() > 1 &&
-         distance_sums[moves.size() - 2] < options.distance_factor * distance_sums.back()) {
+  while (options.limits_clusters && moves.size() > 1 &&
+         distance_sums[moves.size() - 1] >= kSeparateClusterFactor * distance_sums[moves.size() / 2 - 1]) {
     for (const Move move : moves.back()) labels[move.row] = move.old_label;
     moves.pop_back();
   }

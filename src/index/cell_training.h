@@ -13,9 +13,8 @@ struct CoverOptions {
   uint32_t cluster_count;  // The largest number of separate clusters that each get a centroid.
   size_t points_per_cell;  // A larger cluster is split by k-means.
   uint64_t seed = 0;
-  // Uses the fewest clusters for which the mean squared distance to a cluster's first point is below this
-  // multiple of that with cluster_count clusters.
-  float distance_factor = 0;
+  // If set, there are only as many clusters as are separate: doubling their number shrinks them by little.
+  bool limits_clusters = false;
 };
 
 // Returns row-major centroids, at least one. Unlike k-means from a random start, which follows the density,

@@ -87,6 +87,14 @@ Lists GroupHits(const JoinResult& result) {
   return lists;
 }
 
+void KeepBestHits(Lists& lists, size_t limit) {
+  for (auto& [user_id, hits] : lists) {
+    const auto end = hits.begin() + std::min(limit, hits.size());
+    std::ranges::partial_sort(hits, end);
+    hits = {hits.begin(), end};
+  }
+}
+
 std::vector<uint64_t> CreateIds(size_t count) {
   std::vector<uint64_t> ids(count);
   std::iota(ids.begin(), ids.end(), UINT64_MAX - 4);
@@ -171,10 +179,123 @@ TEST_P(JoinTest, EqualsBruteForce) {
   CheckJoin({37, metric}, static_cast<Shape>(shape), 9500, 100, ++seed);
 }
 
+// Rows of one kind that change in small steps, so that cells have holes, unsorted rows and sorts.
+class ChangingRows {
+ public:
+  ChangingRows(Space space, VectorGenerator& generator)
+      : dimension_(space.dimension), generator_(generator) {}
+
+  const std::map<uint64_t, std::vector<float>>& GetVectors() const { return vectors_; }
+
+  std::pair<std::vector<uint64_t>, std::vector<float>> AddRows(size_t count) {
+    std::vector<uint64_t> ids(count);
+    std::iota(ids.begin(), ids.end(), std::exchange(next_id_, next_id_ + count));
+    const std::vector<float> vectors = generator_.DrawVectors(count);
+    for (size_t row = 0; row < count; ++row)
+      vectors_[ids[row]].assign(&vectors[row * dimension_], &vectors[row * dimension_] + dimension_);
+    return {ids, vectors};
+  }
+
+  // Removes one row in `stride`, or with `is_local` every row on one side of a plane.
+  std::vector<uint64_t> RemoveRows(size_t stride, bool is_local) {
+    std::vector<uint64_t> ids;
+    for (size_t index = 0; const auto& [id, vector] : vectors_) {
+      if (is_local ? vector[0] > vector[1] : ++index % stride == 0) ids.push_back(id);
+    }
+    for (const uint64_t id : ids) vectors_.erase(id);
+    return ids;
+  }
+
+ private:
+  size_t dimension_;
+  VectorGenerator& generator_;
+  std::map<uint64_t, std::vector<float>> vectors_;
+  uint64_t next_id_ = 0;
+};
+
+TEST_P(JoinTest, EqualsBruteForceWhileRowsChange) {
+  constexpr uint32_t kLimit = 5;
+  constexpr size_t kProbeCount = 20;
+  const auto [metric, shape] = GetParam();
+  const Space space{20, metric};
+  VectorGenerator generator(static_cast<Shape>(shape), space.dimension, shape);
+  const FilterKernel& kernel = ListFilterKernels()[shape % ListFilterKernels().size()];
+  ParallelRunner runner;
+  ItemIndex items(space, kernel);
+  BallIndex balls(space, kernel);
+  ChangingRows rows(space, generator);
+  const std::vector<uint64_t> probe_ids = CreateIds(kProbeCount);
+  const std::vector<float> probes = generator.DrawVectors(kProbeCount);
+  const auto get_key = [&](const float* vector, size_t probe, uint64_t item_id) {
+    return Neighbor{ComputeDistance(space, vector, &probes[probe * space.dimension]), item_id};
+  };
+  // A row's ball ends exactly at one of the probes.
+  const auto get_bound = [&](uint64_t id) {
+    return get_key(rows.GetVectors().at(id).data(), id % kProbeCount, probe_ids[id % kProbeCount]);
+  };
+
+  for (size_t step = 0; step < 16; ++step) {
+    SCOPED_TRACE(step);
+    const auto [ids, vectors] = rows.AddRows(step % 10 == 0 ? 3000 : step * 17);
+    std::vector<Neighbor> bounds;
+    std::ranges::transform(ids, std::back_inserter(bounds), get_bound);
+    items.InsertItems({ids, vectors}, runner);
+    balls.InsertBalls({ids, vectors, bounds}, runner);
+    const std::vector<uint64_t> removed_ids = rows.RemoveRows(20, step == 7);
+    items.RemoveItems(removed_ids);
+    balls.RemoveBalls(removed_ids);
+
+    Lists searched;
+    Lists matched;
+    for (const auto& [id, vector] : rows.GetVectors()) {
+      ASSERT_TRUE(std::ranges::equal(vector, std::span(items.FindVector(id), space.dimension)));
+      const Neighbor bound = get_bound(id);
+      for (size_t probe = 0; probe < kProbeCount; ++probe) {
+        const Neighbor key = get_key(vector.data(), probe, probe_ids[probe]);
+        searched[probe_ids[probe]].push_back({key.distance, id});
+        if (key <= bound) matched[id].push_back(key);
+      }
+    }
+    KeepBestHits(searched, kLimit);
+    KeepBestHits(matched, kLimit);
+    const std::vector no_bounds(kProbeCount, kUnbounded);
+    ASSERT_TRUE(GroupHits(items.SearchBalls({probe_ids, probes, no_bounds}, {kLimit, runner})) == searched);
+    ASSERT_TRUE(GroupHits(balls.MatchItems({probe_ids, probes}, {kLimit, runner})) == matched);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(AllShapes, JoinTest,
                          testing::Combine(testing::Values(Metric::kL2, Metric::kInnerProduct,
                                                           Metric::kCosine),
                                           testing::Range<int>(0, kShapeCount)));
+
+// About 1 guessed bound in 200 is too small.
+TEST(JoinGuessTest, FindsAllHitsOfUnboundedAndLargeBalls) {
+  constexpr uint32_t kLimit = 40;
+  constexpr size_t kCount = 2500;
+  const Space space{8, Metric::kL2};
+  VectorGenerator generator(kClusters, space.dimension, 1);
+  const std::vector<uint64_t> ids = CreateIds(kCount);
+  const std::vector<float> items = generator.DrawVectors(kCount);
+  const std::vector<float> users = generator.DrawVectors(kCount);
+  Lists expected;
+  for (size_t user = 0; user < kCount; ++user) {
+    Lists list;
+    for (size_t item = 0; item < kCount; ++item) {
+      list[ids[user]].push_back(
+          {ComputeDistance(space, &users[user * space.dimension], &items[item * space.dimension]),
+           ids[item]});
+    }
+    KeepBestHits(list, kLimit);
+    expected.merge(list);
+  }
+  ParallelRunner runner;
+  ItemIndex index(space);
+  index.InsertItems({ids, items}, runner);
+  for (const Neighbor bound : {kUnbounded, Neighbor{1000, 0}})
+    EXPECT_TRUE(GroupHits(index.SearchBalls({ids, users, std::vector(kCount, bound)}, {kLimit, runner})) ==
+                expected);
+}
 
 TEST(JoinPruningTest, SkipsMostCellsDespiteAnOffsetAndOutliers) {
   for (const Shape shape : {kClusters, kLargeOffset}) {
