@@ -1,5 +1,6 @@
 #include "base/thread_pool.h"
 
+#include <sched.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -11,6 +12,13 @@
 #include <utility>
 
 namespace snapknn {
+
+uint32_t CountUsableCores() {
+  cpu_set_t cores;
+  if (sched_getaffinity(0, sizeof(cores), &cores) != 0)
+    return std::max(std::thread::hardware_concurrency(), 1U);
+  return CPU_COUNT(&cores);
+}
 
 ThreadPool::ThreadPool(size_t thread_count, int niceness) {
   for (size_t index = 0; index < thread_count; ++index) {

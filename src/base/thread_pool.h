@@ -2,6 +2,7 @@
 #pragma once
 
 #include <condition_variable>
+#include <cstdint>
 #include <deque>
 #include <functional>
 #include <mutex>
@@ -11,6 +12,9 @@
 #include "base/parallel.h"
 
 namespace snapknn {
+
+// Returns the number of cores that this process may run on.
+uint32_t CountUsableCores();
 
 class ThreadPool : public ParallelRunner {
  public:

@@ -9,6 +9,7 @@
 
 #include "base/posix_file_system.h"
 #include "base/system_runtime.h"
+#include "base/thread_pool.h"
 #include "cli/config_flags.h"
 #include "cli/server_flags.h"
 #include "kernel/filter.h"
@@ -30,7 +31,7 @@ struct NodeFlags {
   Address peer_address{"127.0.0.1", 9001};
   std::string advertise_host;
   std::vector<std::string> metadata_endpoints;
-  uint32_t thread_count = std::max(1U, std::thread::hardware_concurrency());
+  uint32_t thread_count = CountUsableCores();
   std::string failure_domain = boost::asio::ip::host_name();
   std::string tls_directory;
   std::string credentials_file;

@@ -31,7 +31,7 @@ struct Flags {
   std::optional<uint64_t> snapshot;
   uint32_t count = 0;
   VerifyOptions verify{.seed = std::random_device()()};
-  uint32_t thread_count = std::clamp(std::thread::hardware_concurrency(), 1U, 8U);
+  uint32_t thread_count = std::min(CountUsableCores(), 8U);
   std::string node_name;
 };
 

@@ -23,8 +23,22 @@ bool ParseNumber(std::string_view text, Number& number) {
   return error == std::errc() && end == text.data() + text.size();
 }
 
-// Builds a JsonRow from the events of one line. It converts numbers from their text, because the doubles of
-// Boost.JSON 1.81 are not correctly rounded.
+// Returns the float32 nearest to the float64 nearest to `text`. `approximation` is from Boost.JSON 1.81,
+// which errs by a few units in the last place of a float64. That matters only next to a midpoint of two
+// float32 values.
+float RoundToFloat(std::string_view text, double approximation) {
+  constexpr double kMaxRelativeError = 1e-12;
+  constexpr size_t kMaxShortestBytes = 24;  // The longest shortest representation of a float64.
+  const auto rounded = static_cast<float>(approximation * (1 - kMaxRelativeError));
+  if (text.size() <= kMaxShortestBytes && std::isnormal(rounded) &&
+      rounded == static_cast<float>(approximation * (1 + kMaxRelativeError))) {
+    return rounded;
+  }
+  ParseNumber(text, approximation);  // Leaves it unchanged outside the range of float64.
+  return static_cast<float>(approximation);
+}
+
+// Builds a JsonRow from the events of one line.
 class RowHandler {
  public:
   // NOLINTBEGIN(readability-identifier-naming): json::basic_parser prescribes these names.
@@ -113,9 +127,7 @@ class RowHandler {
     if (field_ != kVector || depth_ != 2) {
       return StoreInteger(text) || RefuseUnlessIgnored(text.substr(0, kMaxQuotedBytes));
     }
-    double value = approximation;  // Kept if the text is outside the range of float64.
-    ParseNumber(text, value);
-    if (!std::isfinite(row_.vector.emplace_back(static_cast<float>(value)))) {
+    if (!std::isfinite(row_.vector.emplace_back(RoundToFloat(text, approximation)))) {
       throw Error(ErrorCode::kInvalid, "vector[{}]: {} overflows float32", row_.vector.size() - 1,
                   text.substr(0, kMaxQuotedBytes));
     }

@@ -1,9 +1,11 @@
 #include "formats/json_lines.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <cmath>
+#include <random>
 
 #include "formats/temporary_directory.h"
 
@@ -48,6 +50,23 @@ TEST(JsonLinesTest, RoundsLikeACastFromFloat64) {
     const float upper = std::nextafter(lower, INFINITY);
     const double value = std::nextafter((double{lower} + upper) / 2, INFINITY);
     EXPECT_THAT(ReadRows(fmt::format(R"({{"id": 0, "vector": [{}]}})", value))[0].vector, ElementsAre(upper));
+  }
+}
+
+TEST(JsonLinesTest, EqualsStrtodInEveryNotation) {
+  std::mt19937_64 generator(1);
+  std::vector<std::string> numbers = {"-0.0", "0", "18446744073709551615", "-9223372036854775808", "1e-45"};
+  while (numbers.size() < 200'000) {
+    const double value = std::ldexp(static_cast<double>(static_cast<int64_t>(generator())),
+                                    static_cast<int>(generator() % 280) - 220);
+    const int precision = static_cast<int>(generator() % 30);
+    numbers.insert(numbers.end(), {fmt::format("{}", value), fmt::format("{:.{}e}", value, precision),
+                                   fmt::format("{:.{}f}", value, precision)});
+  }
+  const JsonRow row = ReadRows(fmt::format(R"({{"id": 0, "vector": [{}]}})", fmt::join(numbers, ","))).at(0);
+  for (size_t index = 0; index < numbers.size(); ++index) {
+    ASSERT_EQ(row.vector.at(index), static_cast<float>(std::strtod(numbers[index].c_str(), nullptr)))
+        << numbers[index];
   }
 }
 

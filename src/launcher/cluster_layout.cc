@@ -7,6 +7,7 @@
 #include <array>
 
 #include "base/error.h"
+#include "base/thread_pool.h"
 #include "launcher/certificates.h"
 #include "launcher/port_allocator.h"
 #include "metadata/supervisor_config.h"

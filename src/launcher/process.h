@@ -34,7 +34,4 @@ void StopProcessGroups(std::span<const ProcessId> leaders, Duration grace_period
 // Raises the soft limit on open files, which children inherit, to the hard limit.
 void RaiseOpenFileLimit();
 
-// Returns the number of cores that this process may run on.
-uint32_t CountUsableCores();
-
 }  // namespace snapknn

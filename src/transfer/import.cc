@@ -4,7 +4,6 @@
 
 #include <atomic>
 #include <future>
-#include <thread>
 
 #include "base/error.h"
 #include "base/thread_pool.h"
@@ -13,6 +12,7 @@
 namespace snapknn {
 namespace {
 
+constexpr size_t kCacheBytes = size_t{1} << 30;
 constexpr auto kWaitReportPeriod = std::chrono::seconds(5);
 
 pb::SnapshotRecord WaitForRecord(const ClientOptions& options, uint64_t position,
@@ -62,8 +62,8 @@ void RunImport(const ImportOptions& options) {
 }
 
 ImportPlan CheckInput(const ImportInput& input, size_t batch_bytes, const pb::ClusterStatus& cluster) {
-  ThreadPool pool(std::max(std::thread::hardware_concurrency(), 1U));
-  ImportPlan plan = PlanImport(input, batch_bytes, cluster, pool);
+  ThreadPool pool(CountUsableCores());
+  ImportPlan plan = PlanImport(input, batch_bytes, kCacheBytes, cluster, pool);
   if (plan.superseded_row_count > 0) {
     fmt::print(stderr, "warning: {} rows are skipped because a later row has the same ID\n",
                plan.superseded_row_count);

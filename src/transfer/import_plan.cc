@@ -33,7 +33,7 @@ uint64_t HashRows(RowKind kind, const RowBatch& rows) {
 }
 
 // Returns the IDs of each batch.
-std::vector<IdBatch> ValidateBatches(ImportPlan& plan, ParallelRunner& runner) {
+std::vector<IdBatch> ValidateBatches(ImportPlan& plan, size_t cache_bytes, ParallelRunner& runner) {
   const int64_t now_ms = absl::ToUnixMillis(absl::Now());
   std::vector<IdBatch> ids(plan.batches.size());
   ProgressBar progress_bar("Checking", plan.batches.size());
@@ -47,12 +47,18 @@ std::vector<IdBatch> ValidateBatches(ImportPlan& plan, ParallelRunner& runner) {
       RowBatch rows = batch.source->ReadBatch(batch.batch_index);
       batch.content_hash = HashRows(batch.kind, rows);
       batch.is_superseded.resize(rows.ids.size());
-      ids[index] = std::move(rows.ids);
+      ids[index] = rows.ids;
       const auto expired_row_count =
           std::ranges::count_if(rows.expire_times, [&](int64_t time) { return time >= 0 && time <= now_ms; });
       const std::lock_guard lock(mutex);
       plan.expired_row_count += expired_row_count;
       plan.ignored_fields.merge(rows.ignored_fields);
+      const size_t byte_count = rows.vectors.capacity() * sizeof(float) +
+                                (rows.ids.capacity() + rows.expire_times.capacity()) * sizeof(uint64_t);
+      if (batch.source->IsText() && byte_count <= cache_bytes) {
+        cache_bytes -= byte_count;
+        batch.cached_rows = std::move(rows);
+      }
     } catch (const Error& error) {
       const std::lock_guard lock(mutex);
       if (index < first_invalid_index) first_error = error;
@@ -106,8 +112,8 @@ std::string SelectRows(const std::vector<T>& values, const PlannedBatch& batch) 
 
 }  // namespace
 
-ImportPlan PlanImport(const ImportInput& input, size_t batch_bytes, const pb::ClusterStatus& cluster,
-                      ParallelRunner& runner) {
+ImportPlan PlanImport(const ImportInput& input, size_t batch_bytes, size_t cache_bytes,
+                      const pb::ClusterStatus& cluster, ParallelRunner& runner) {
   const RowRules rules = {{cluster.dimension(), ParseMetric(cluster.metric())}, cluster.window_ms() > 0};
   ImportPlan plan;
   const auto add_batches = [&](RowKind kind, const InputFiles& files) {
@@ -121,7 +127,7 @@ ImportPlan PlanImport(const ImportInput& input, size_t batch_bytes, const pb::Cl
   const size_t item_batch_count = plan.batches.size();
   add_batches(RowKind::kUser, input.users);
 
-  const std::vector<IdBatch> ids = ValidateBatches(plan, runner);
+  const std::vector<IdBatch> ids = ValidateBatches(plan, cache_bytes, runner);
   MarkSupersededRows(std::span(plan.batches).first(item_batch_count), std::span(ids).first(item_batch_count));
   MarkSupersededRows(std::span(plan.batches).subspan(item_batch_count),
                      std::span(ids).subspan(item_batch_count));
@@ -143,7 +149,7 @@ ImportPlan PlanImport(const ImportInput& input, size_t batch_bytes, const pb::Cl
 }
 
 pb::WriteRequest BuildWriteRequest(const PlannedBatch& batch) {
-  const RowBatch rows = batch.source->ReadBatch(batch.batch_index);
+  const RowBatch rows = batch.cached_rows ? *batch.cached_rows : batch.source->ReadBatch(batch.batch_index);
   if (HashRows(batch.kind, rows) != batch.content_hash) {
     throw Error(ErrorCode::kInvalid, "{}: the rows changed during the import",
                 batch.source->GetPath().string());

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -24,6 +25,7 @@ struct PlannedBatch {
   RowKind kind;
   std::shared_ptr<const RowSource> source;
   size_t batch_index;  // Within `source`.
+  std::optional<RowBatch> cached_rows;
   uint64_t content_hash = 0;
   std::vector<bool> is_superseded;  // Per row: a later row has the same ID.
   uint64_t row_count = 0;           // Of the other rows.
@@ -43,11 +45,12 @@ struct ImportPlan {
 };
 
 // Of several rows with one ID, the last one is kept, in the order of the files and then of the rows. Needs 8
-// bytes of memory per row. Throws Error(kInvalid) for the first invalid row.
-ImportPlan PlanImport(const ImportInput& input, size_t batch_bytes, const pb::ClusterStatus& cluster,
-                      ParallelRunner& runner);
+// bytes of memory per row, and keeps up to `cache_bytes` of rows that were parsed from text. Throws
+// Error(kInvalid) for the first invalid row.
+ImportPlan PlanImport(const ImportInput& input, size_t batch_bytes, size_t cache_bytes,
+                      const pb::ClusterStatus& cluster, ParallelRunner& runner);
 
-// Reads the batch again. Throws Error(kInvalid) if its file has changed since PlanImport.
+// Reads the batch again unless it is cached. Throws Error(kInvalid) if its file has changed since PlanImport.
 pb::WriteRequest BuildWriteRequest(const PlannedBatch& batch);
 
 }  // namespace snapknn

@@ -21,14 +21,14 @@ using Rows = std::vector<std::pair<uint8_t, int16_t>>;  // An ID and its one-dim
 class ImportTest : public ::testing::Test {
  protected:
   // Every row is its own batch, unless `batch_bytes` is larger than a line.
-  ImportPlan PlanItems(const std::vector<Rows>& files, size_t batch_bytes = 1) {
+  ImportPlan PlanItems(const std::vector<Rows>& files, size_t batch_bytes = 1, size_t cache_bytes = 0) {
     ImportInput input;
     for (const Rows& rows : files) input.items.vectors.push_back(WriteRows(input.items.vectors.size(), rows));
     pb::ClusterStatus cluster;
     cluster.set_dimension(1);
     cluster.set_metric("l2");
     ParallelRunner runner;
-    return PlanImport(input, batch_bytes, cluster, runner);
+    return PlanImport(input, batch_bytes, cache_bytes, cluster, runner);
   }
 
   std::filesystem::path WriteRows(size_t file_index, const Rows& rows) {
@@ -51,13 +51,13 @@ class ImportTest : public ::testing::Test {
 };
 
 RC_GTEST_FIXTURE_PROP(ImportTest, SendsOnlyTheLastRowOfEachId,
-                      (const std::vector<Rows>& files, uint8_t batch_bytes)) {
+                      (const std::vector<Rows>& files, uint8_t batch_bytes, uint8_t cache_bytes)) {
   std::map<uint64_t, float> expected;
   for (const Rows& rows : files) {
     for (const auto& [id, value] : rows) expected[id] = value;
   }
   std::map<uint64_t, float> sent;
-  for (const PlannedBatch& batch : PlanItems(files, batch_bytes).batches) {
+  for (const PlannedBatch& batch : PlanItems(files, batch_bytes, cache_bytes).batches) {
     const pb::WriteRequest request = BuildWriteRequest(batch);
     RC_ASSERT(request.expire_times().size() == request.item_ids().size());
     for (size_t row = 0; row < batch.row_count; ++row) {

@@ -40,6 +40,7 @@ class ArraySource : public RowSource {
   }
 
   const Path& GetPath() const override { return vectors_.GetPath(); }
+  bool IsText() const override { return false; }
 
   size_t GetBatchCount() const override {
     return (vectors_.GetRowCount() + batch_row_count_ - 1) / batch_row_count_;
@@ -91,6 +92,7 @@ class JsonLinesSource : public RowSource {
       : file_(path, batch_bytes), kind_(kind), rules_(rules) {}
 
   const Path& GetPath() const override { return file_.GetPath(); }
+  bool IsText() const override { return true; }
   size_t GetBatchCount() const override { return file_.GetChunkCount(); }
 
   RowBatch ReadBatch(size_t batch_index) const override {

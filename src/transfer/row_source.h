@@ -40,6 +40,7 @@ class RowSource {
   virtual ~RowSource() = default;
 
   virtual const std::filesystem::path& GetPath() const = 0;
+  virtual bool IsText() const = 0;
   virtual size_t GetBatchCount() const = 0;
   // Throws Error(kInvalid) naming the file and the first invalid row.
   virtual RowBatch ReadBatch(size_t batch_index) const = 0;
