@@ -12,6 +12,17 @@ namespace {
 // Doubling the centers multiplies the mean squared distance by less than this while they find new clusters.
 constexpr double kSeparateClusterFactor = 0.75;
 
+// Returns the center count after the last sharp drop of the covering radius, which occurs when the last
+// separate cluster gets a center, or else all centers. The first quarter is ignored, where any radius drops.
+size_t FindLastRadiusDrop(std::span<const float> squared_radii) {
+  constexpr size_t kWindowSize = 8;
+  constexpr float kDropFactor = 0.8F;
+  for (size_t count = squared_radii.size(); count > kWindowSize + squared_radii.size() / 4; --count) {
+    if (squared_radii[count - 1] < kDropFactor * squared_radii[count - 1 - kWindowSize]) return count;
+  }
+  return squared_radii.size();
+}
+
 // Farthest-first traversal (Gonzalez). Returns the row-major points of each cluster.
 std::vector<std::vector<float>> FindClusters(uint32_t dimension, std::span<const float> points,
                                              const CoverOptions& options) {
@@ -24,6 +35,7 @@ std::vector<std::vector<float>> FindClusters(uint32_t dimension, std::span<const
   std::vector<uint32_t> labels(columns.cols());
   std::vector<std::vector<Move>> moves;  // Into each cluster.
   std::vector<double> distance_sums;     // After each cluster was added.
+  std::vector<float> squared_radii;      // The same.
   for (size_t center = 0; moves.size() < options.cluster_count && distances[center] > 0;) {
     const Eigen::VectorXf center_point = columns.col(center);
     center = 0;
@@ -39,9 +51,12 @@ std::vector<std::vector<float>> FindClusters(uint32_t dimension, std::span<const
       distance_sum += distances[row];
     }
     distance_sums.push_back(distance_sum);
+    squared_radii.push_back(distances[center]);
   }
-  while (options.limits_clusters && moves.size() > 1 &&
-         distance_sums[moves.size() - 1] >= kSeparateClusterFactor * distance_sums[moves.size() / 2 - 1]) {
+  const size_t max_count = options.stops_at_radius_drop ? FindLastRadiusDrop(squared_radii) : moves.size();
+  while (moves.size() > max_count ||
+         (options.limits_clusters && moves.size() > 1 &&
+          distance_sums[moves.size() - 1] >= kSeparateClusterFactor * distance_sums[moves.size() / 2 - 1])) {
     for (const Move move : moves.back()) labels[move.row] = move.old_label;
     moves.pop_back();
   }

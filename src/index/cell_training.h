@@ -15,6 +15,8 @@ struct CoverOptions {
   uint64_t seed = 0;
   // If set, there are only as many clusters as are separate: doubling their number shrinks them by little.
   bool limits_clusters = false;
+  // If set, the clusters end at the last sharp drop of the covering radius, so that no small one is split.
+  bool stops_at_radius_drop = false;
 };
 
 // Returns row-major centroids, at least one. Unlike k-means from a random start, which follows the density,

@@ -134,7 +134,8 @@ std::vector<CellSet> TrainCellSets(const PlannerInput& input, std::span<const fl
     const CoverOptions options{
         .cluster_count = cluster_count,
         .points_per_cell = std::max(point_count / std::max(2 * input.node_count, coarse_count), 4U),
-        .seed = input.seed};
+        .seed = input.seed,
+        .stops_at_radius_drop = true};
     cell_sets.emplace_back(transform, TrainCoveringCentroids(dimension, points, options, runner));
   }
   return cell_sets;
