@@ -1,0 +1,199 @@
+"""Compares snapknn's lookups per server core-second with Redis's GETs, under redis-benchmark.
+
+    /usr/bin/python3 bench/compare_redis.py --repeats 3
+
+Each server is pinned to one core, and redis-benchmark runs on the others. Both servers hold --users keys,
+which are drawn uniformly, and their replies have the same size. snapknn is charged for the CPU time of all
+its nodes and of etcd. The contenders alternate.
+"""
+
+import argparse
+import contextlib
+import json
+import os
+import socket
+import statistics
+import subprocess
+import tempfile
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+import psutil
+
+DIMENSION, K, ITEM_COUNT = 16, 50, 10_000
+# The bytes that `*2 :1 *1` adds to the reply of a KNN.GET, compared with that of a GET.
+ENVELOPE_BYTES = 12
+CONNECTION_COUNT = 50
+UNPIPELINED_REQUEST_COUNT = 400_000
+
+
+@dataclass(frozen=True)
+class Server:
+    name: str
+    client_flags: list[str]  # For redis-cli and redis-benchmark.
+    command: list[str]
+    processes: list[psutil.Process]
+
+    def get_cpu_seconds(self) -> float:
+        return float(sum(sum(process.cpu_times()[:2]) for process in self.processes))
+
+
+@dataclass(frozen=True)
+class Security:
+    """The credentials of a cluster that was started with --secure. Redis uses them too."""
+
+    authority_file: Path
+    password: str
+
+
+def run_command(*arguments: object, stdin: bytes | None = None) -> bytes:
+    command = [str(argument) for argument in arguments]
+    return subprocess.run(command, input=stdin, stdout=subprocess.PIPE, check=True).stdout
+
+
+def create_client_flags(port: int, security: Security | None) -> list[str]:
+    flags = ["-h", "127.0.0.1", "-p", str(port)]
+    if security is None:
+        return flags
+    return [*flags, "--tls", "--cacert", str(security.authority_file), "-a", security.password]
+
+
+def pin_process(process: psutil.Process, core: int) -> None:
+    for thread in process.threads():
+        with contextlib.suppress(ProcessLookupError):
+            os.sched_setaffinity(thread.id, {core})
+
+
+@contextlib.contextmanager
+def start_snapknn(
+    options: argparse.Namespace, directory: Path, core: int
+) -> Iterator[tuple[Server, Security | None]]:
+    generator = np.random.default_rng(1)
+    for name, row_count in [("users", options.users), ("items", ITEM_COUNT)]:
+        np.save(directory / name, generator.standard_normal((row_count, DIMENSION), dtype=np.float32))
+    cluster_flags = ["--directory", directory / "cluster"]
+    try:
+        run_command(
+            *(options.binary, "cluster", "up", *cluster_flags, "--nodes", options.nodes),
+            *("--dimension", DIMENSION, "--k", K, "--snapshot-interval", 0),
+            *(["--secure"] if options.secure else []),
+        )
+        cluster = json.loads((directory / "cluster/cluster.json").read_text())
+        endpoint = next(entry["endpoint"] for entry in cluster["processes"] if entry["role"] == "node")
+        security, security_flags = None, []
+        if options.secure:
+            authority_file, password_file = Path(cluster["tls_ca_file"]), Path(cluster["password_file"])
+            security = Security(authority_file, password_file.read_text().strip())
+            security_flags = ["--tls-ca-file", authority_file, "--password-file", password_file]
+        run_command(
+            *(options.binary, "import", "--endpoint", endpoint, *security_flags, "--wait"),
+            *("--users", directory / "users.npy", "--items", directory / "items.npy"),
+        )
+        leaders = [psutil.Process(entry["pid"]) for entry in cluster["processes"]]
+        processes = leaders + [child for leader in leaders for child in leader.children()]
+        for leader, entry in zip(leaders, cluster["processes"], strict=True):
+            if entry["role"] == "node":
+                pin_process(leader, core)
+        client_flags = create_client_flags(int(endpoint.rsplit(":", 1)[1]), security)
+        yield Server("snapknn", client_flags, ["KNN.GET", "USERS", "__rand_int__"], processes), security
+    finally:
+        run_command(options.binary, "cluster", "down", *cluster_flags)
+
+
+@contextlib.contextmanager
+def start_redis(key_count: int, security: Security | None, directory: Path, core: int) -> Iterator[Server]:
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        port = listener.getsockname()[1]
+    settings: dict[str, object] = {"bind": "127.0.0.1", "port": port, "dir": directory, "save": '""'}
+    if security is not None:
+        certificate_file = next(security.authority_file.parent.rglob("node.pem"))
+        settings |= {"port": 0, "tls-port": port, "tls-auth-clients": "no", "requirepass": security.password}
+        settings |= {"tls-cert-file": certificate_file}
+        settings |= {"tls-key-file": certificate_file.with_name("node-key.pem")}
+    config_file = directory / "redis.conf"
+    config_file.write_text("".join(f"{name} {value}\n" for name, value in settings.items()))
+    with subprocess.Popen(["redis-server", config_file], stdout=subprocess.DEVNULL) as child:
+        try:
+            process = psutil.Process(child.pid)
+            while not process.connections():
+                if child.poll() is not None:
+                    raise OSError(f"redis-server exited with code {child.returncode}")
+                time.sleep(0.01)
+            pin_process(process, core)
+            client_flags = create_client_flags(port, security)
+            value = b"x" * (8 * K + ENVELOPE_BYTES)
+            commands = b"".join(b"SET %012d %s\r\n" % (key, value) for key in range(key_count))
+            run_command("redis-cli", "--no-auth-warning", *client_flags, "--pipe", stdin=commands)
+            yield Server("Redis", client_flags, ["GET", "__rand_int__"], [process])
+        finally:
+            child.terminate()
+
+
+def check_reply(server: Server, key_count: int) -> None:
+    """redis-benchmark exits on an error reply, but does not notice a nil."""
+    command = [*server.command[:-1], f"{key_count - 1:012d}"]
+    reply = run_command("redis-cli", "--no-auth-warning", *server.client_flags, *command)
+    if len(reply) < 8 * K:
+        raise OSError(f"{server.name} answered {command} with {reply!r}")
+
+
+def measure_rates(server: Server, depth: int, key_count: int) -> tuple[float, float]:
+    """Returns the requests per core-second of the server, and per second of wall time."""
+    request_count = int(UNPIPELINED_REQUEST_COUNT * min(depth, 64) ** 0.6)
+    start_cpu_seconds, start_time = server.get_cpu_seconds(), time.monotonic()
+    run_command(
+        *("redis-benchmark", *server.client_flags, "-q", "-c", CONNECTION_COUNT, "-P", depth),
+        *("--threads", min(len(os.sched_getaffinity(0)), 8), "-n", request_count, "-r", key_count),
+        *server.command,
+    )
+    cpu_seconds, seconds = server.get_cpu_seconds() - start_cpu_seconds, time.monotonic() - start_time
+    return request_count / cpu_seconds, request_count / seconds
+
+
+def compare_servers(servers: list[Server], depth: int, options: argparse.Namespace) -> None:
+    runs = [
+        [measure_rates(server, depth, options.users) for server in servers] for _ in range(options.repeats)
+    ]
+    print(f"pipeline depth {depth}")
+    for index, server in enumerate(servers):
+        core_rates = " ".join(f"{run[index][0]:>11,.0f}" for run in runs)
+        wall_rate = statistics.median(run[index][1] for run in runs)
+        print(f"  {server.name:<8} per core-second: {core_rates}   per second, median: {wall_rate:>11,.0f}")
+    ratios = [run[0][0] / run[1][0] for run in runs]
+    print(f"  snapknn / Redis: median {statistics.median(ratios):.2f}, worst {min(ratios):.2f}", flush=True)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("--binary", type=Path, default=Path("build/release/snapknn"))
+    parser.add_argument("--repeats", type=int, default=3, help="alternating runs per depth (default: 3)")
+    parser.add_argument("--depths", type=int, nargs="+", default=[1, 16, 64], help="default: 1 16 64")
+    parser.add_argument("--users", type=int, default=200_000, help="users and keys (default: 200000)")
+    parser.add_argument("--nodes", type=int, default=1, help="above 2, the first node forwards some lookups")
+    parser.add_argument("--secure", action="store_true", help="use TLS and a password on both servers")
+    options = parser.parse_args()
+    if min(options.repeats, options.users, *options.depths) < 1:
+        parser.error("--repeats, --users and --depths must be at least 1")
+    server_core, *client_cores = sorted(os.sched_getaffinity(0))
+    if not client_cores:
+        parser.error("the comparison needs at least 2 cores")
+    try:
+        with (
+            tempfile.TemporaryDirectory() as directory,
+            start_snapknn(options, Path(directory), server_core) as (snapknn, security),
+            start_redis(options.users, security, Path(directory), server_core) as redis,
+        ):
+            os.sched_setaffinity(0, client_cores)
+            for server in (snapknn, redis):
+                check_reply(server, options.users)
+            for depth in options.depths:
+                compare_servers([snapknn, redis], depth, options)
+    except (OSError, subprocess.CalledProcessError) as error:
+        raise SystemExit(f"error: {error}") from error
+
+
+if __name__ == "__main__":
+    main()
