@@ -8,6 +8,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/scheduling.h"
 
 namespace snapknn {
 namespace {
@@ -50,8 +51,12 @@ void PosixFileSystem::File::Lock() const {
 }
 
 void PosixFileSystem::File::Write(std::string_view contents) const {
+  // The kernel may not be preemptible while it fills the page cache.
+  constexpr size_t kMaxWriteBytes = 256 << 10;
   while (!contents.empty()) {
-    const ssize_t count = TEMP_FAILURE_RETRY(write(descriptor_, contents.data(), contents.size()));
+    YieldIfDue();
+    const ssize_t count =
+        TEMP_FAILURE_RETRY(write(descriptor_, contents.data(), std::min(contents.size(), kMaxWriteBytes)));
     if (count < 0) ThrowSystemError("write", path_);
     contents.remove_prefix(count);
   }

@@ -11,6 +11,7 @@ namespace snapknn {
 namespace {
 
 constexpr int kComputeNiceness = 10;
+constexpr int kStorageNiceness = 5;
 constexpr size_t kStorageThreadCount = 4;
 
 Duration ReadClock(clockid_t clock) {
@@ -31,7 +32,7 @@ SystemRuntime::SystemRuntime(boost::asio::io_context& context, size_t compute_th
     : context_(context),
       generator_(CreateGenerator()),
       compute_pool_(compute_thread_count, kComputeNiceness),
-      storage_pool_(kStorageThreadCount) {}
+      storage_pool_(kStorageThreadCount, kStorageNiceness) {}
 
 // Unlike CLOCK_MONOTONIC, CLOCK_BOOTTIME includes system suspension, which must consume a lease.
 Duration SystemRuntime::GetMonotonicTime() { return ReadClock(CLOCK_BOOTTIME); }

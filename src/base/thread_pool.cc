@@ -1,8 +1,6 @@
 #include "base/thread_pool.h"
 
 #include <sched.h>
-#include <sys/resource.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
@@ -10,6 +8,8 @@
 #include <latch>
 #include <memory>
 #include <utility>
+
+#include "base/scheduling.h"
 
 namespace snapknn {
 
@@ -23,7 +23,7 @@ uint32_t CountUsableCores() {
 ThreadPool::ThreadPool(size_t thread_count, int niceness) {
   for (size_t index = 0; index < thread_count; ++index) {
     threads_.emplace_back([this, niceness](const std::stop_token& stop) {
-      setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, gettid()) + niceness);
+      if (niceness > 0) MarkBackgroundThread(niceness);
       RunJobs(stop);
     });
   }
@@ -69,6 +69,7 @@ void ThreadPool::RunTasks(size_t task_count, absl::FunctionRef<void(size_t)> tas
         if (!progress->has_failed.test_and_set()) progress->failure = std::current_exception();
       }
       progress->unfinished.count_down();
+      YieldIfDue();
     }
   };
   for (size_t job = 1; job < std::min(task_count, threads_.size()); ++job) PostJob(claim_tasks);

@@ -18,7 +18,7 @@ uint32_t CountUsableCores();
 
 class ThreadPool : public ParallelRunner {
  public:
-  // `niceness` lowers the threads' scheduling priority, so that they cannot starve an event loop.
+  // With a positive `niceness`, these are background threads (base/scheduling.h).
   explicit ThreadPool(size_t thread_count, int niceness = 0);
 
   size_t GetThreadCount() const override { return threads_.size(); }

@@ -7,7 +7,7 @@
 namespace snapknn {
 namespace {
 
-constexpr double kMaxRatePerWorker = 135'000;
+constexpr double kMaxRatePerWorker = 100'000;
 constexpr auto kRefreshPeriod = 1s;
 
 }  // namespace
@@ -15,11 +15,11 @@ constexpr auto kRefreshPeriod = 1s;
 LookupLoad::LookupLoad(const ClientOptions& connection, const LookupOptions& options) {
   if (options.rate == 0) return;
   const pb::RoutingTable table = Client(connection).GetRoutingTable();
-  const double worker_count = std::ceil(options.rate / kMaxRatePerWorker);
   LookupOptions worker_options = options;
-  worker_options.rate /= worker_count;
-  for (; static_cast<double>(workers_.size()) < worker_count; ++worker_options.seed) {
-    workers_.emplace_back(connection, worker_options, table);
+  worker_options.worker_count = std::ceil(options.rate / kMaxRatePerWorker);
+  for (; worker_options.worker_index < worker_options.worker_count; ++worker_options.worker_index) {
+    workers_.emplace_back(connection, worker_options, table, newest_snapshot_);
+    ++worker_options.seed;
   }
   refresher_ =
       std::jthread([this, connection](const std::stop_token& stop) { RefreshRoutes(connection, stop); });

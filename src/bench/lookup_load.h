@@ -20,6 +20,7 @@ class LookupLoad {
  private:
   void RefreshRoutes(ClientOptions connection, const std::stop_token& stop);
 
+  std::atomic<uint64_t> newest_snapshot_ = 0;
   std::deque<LookupWorker> workers_;
   std::jthread refresher_;
 };

@@ -12,6 +12,7 @@
 #include <deque>
 
 #include "base/hash.h"
+#include "base/scheduling.h"
 #include "client/connection.h"
 
 namespace snapknn {
@@ -38,10 +39,18 @@ struct LookupWorker::Link {
   bool has_failed = false;
 };
 
-LookupWorker::LookupWorker(ClientOptions connection, const LookupOptions& options, pb::RoutingTable table)
-    : connection_(std::move(connection)), options_(options), table_(std::move(table)), random_(options.seed) {
+LookupWorker::LookupWorker(ClientOptions connection, const LookupOptions& options, pb::RoutingTable table,
+                           std::atomic<uint64_t>& newest_snapshot)
+    : connection_(std::move(connection)),
+      options_(options),
+      newest_snapshot_(newest_snapshot),
+      table_(std::move(table)),
+      random_(options.seed) {
   StartTask(GenerateLookups());
-  thread_ = std::jthread([this] { event_loop_.run(); });
+  thread_ = std::jthread([this] {
+    MarkLatencySensitiveThread();
+    event_loop_.run();
+  });
 }
 
 LookupWorker::~LookupWorker() { event_loop_.stop(); }
@@ -78,8 +87,10 @@ Task<> LookupWorker::GenerateLookups() {
     const Clock::time_point now = Clock::now();
     for (; !is_finishing_ && due_time <= now;
          due_time += Duration(std::llround(1e9 * gap_seconds(random_)))) {
+      const Lookup lookup{DrawUser(), due_time, random_() >> 1};
+      if (!IsOwnLookup(lookup)) continue;
       ++outstanding_count_;
-      QueueLookup({DrawUser(), due_time}, now);
+      QueueLookup(lookup, now);
     }
     while (!retries_.empty() && retries_.begin()->first <= now) {
       QueueLookup(retries_.extract(retries_.begin()).mapped(), now);
@@ -102,14 +113,27 @@ uint64_t LookupWorker::DrawUser() {
   return std::clamp<uint64_t>(static_cast<uint64_t>(rank), 1, options_.user_count) - 1;
 }
 
+bool LookupWorker::IsOwnLookup(const Lookup& lookup) const {
+  uint64_t key = lookup.copy_choice;
+  // With few nodes, some workers would get no lookups.
+  if (table_.shards_size() > 0 &&
+      std::cmp_greater_equal(table_.endpoints_size(), 2 * options_.worker_count)) {
+    const auto& owners =
+        table_.shards(GetShardIndex(lookup.user_id, table_.shards_size())).endpoint_indices();
+    key = owners[static_cast<int>(key % owners.size())];
+  } else {
+    key = MixBits(key);
+  }
+  return key % options_.worker_count == options_.worker_index;
+}
+
 void LookupWorker::QueueLookup(Lookup lookup, Clock::time_point now) {
   Link* link = nullptr;
   if (table_.shards_size() > 0) {
     const auto& owners =
         table_.shards(GetShardIndex(lookup.user_id, table_.shards_size())).endpoint_indices();
-    const uint64_t first_owner = random_() >> 1;
     for (int index = 0; index < owners.size() && link == nullptr; ++index) {
-      link = GetLink(table_.endpoints(owners[(first_owner + index) % owners.size()]), now);
+      link = GetLink(table_.endpoints(owners[(lookup.copy_choice + index) % owners.size()]), now);
     }
   }
   if (link == nullptr) return RetryLookup(lookup, now);
@@ -122,12 +146,13 @@ void LookupWorker::QueueLookup(Lookup lookup, Clock::time_point now) {
   link->unanswered.push_back(lookup);
 }
 
-void LookupWorker::RetryLookup(const Lookup& lookup, Clock::time_point now) {
+void LookupWorker::RetryLookup(Lookup lookup, Clock::time_point now) {
   const Duration age = now - lookup.due_time;
   if (age > connection_.retry_timeout) {
     throw Error(ErrorCode::kTryAgain, "the lookup of user {} got no answer within {} ms", lookup.user_id,
                 connection_.retry_timeout.count());
   }
+  ++lookup.copy_choice;
   retries_.emplace(now + std::clamp(age / 4, kMinRetryDelay, kMaxRetryDelay), lookup);
 }
 
@@ -193,7 +218,8 @@ void LookupWorker::HandleReply(Link& link, RespReply reply, Clock::time_point no
   if (reply.elements[1].GetElements(1)[0].type == RespReply::Type::kNil) {
     throw Error(ErrorCode::kInvalid, "user {} is absent from snapshot {}", lookup.user_id, snapshot);
   }
-  newest_snapshot_ = std::max(newest_snapshot_, snapshot);
+  for (uint64_t newest = newest_snapshot_; newest < snapshot;)
+    newest_snapshot_.compare_exchange_weak(newest, snapshot);
   --outstanding_count_;
   const std::lock_guard lock(mutex_);
   latencies_.AddLatency(now - lookup.due_time);

@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <atomic>
 #include <boost/asio/io_context.hpp>
 #include <exception>
 #include <map>
@@ -25,6 +26,10 @@ struct LookupOptions {
   uint64_t user_count = 1;
   double zipf_exponent = 1;
   uint64_t seed = 1;
+  // Each worker draws lookups at the full rate, and keeps those for its share of the nodes. It then sends on
+  // few connections, and a lookup does not wait behind the system calls for all the others.
+  uint32_t worker_index = 0;
+  uint32_t worker_count = 1;
 };
 
 // Sends single-user default lookups to the users' owners as a Poisson process, whatever the replies do. A
@@ -32,7 +37,9 @@ struct LookupOptions {
 // every lookup that it delays. Methods are thread-safe.
 class LookupWorker {
  public:
-  LookupWorker(ClientOptions connection, const LookupOptions& options, pb::RoutingTable table);
+  // The workers share `newest_snapshot`, the highest number in any answer.
+  LookupWorker(ClientOptions connection, const LookupOptions& options, pb::RoutingTable table,
+               std::atomic<uint64_t>& newest_snapshot);
 
   void SetRoutingTable(pb::RoutingTable table);
 
@@ -50,14 +57,16 @@ class LookupWorker {
   struct Lookup {
     uint64_t user_id = 0;
     Clock::time_point due_time;
+    uint64_t copy_choice = 0;  // Selects the owner that is tried first.
     uint64_t min_snapshot = 0;
   };
   struct Link;
 
   Task<> GenerateLookups();
   uint64_t DrawUser();
+  bool IsOwnLookup(const Lookup& lookup) const;
   void QueueLookup(Lookup lookup, Clock::time_point now);
-  void RetryLookup(const Lookup& lookup, Clock::time_point now);
+  void RetryLookup(Lookup lookup, Clock::time_point now);
   // Returns null while the endpoint is avoided after a failure.
   Link* GetLink(const std::string& endpoint, Clock::time_point now);
   void FlushLinks(Clock::time_point now);
@@ -69,6 +78,7 @@ class LookupWorker {
 
   ClientOptions connection_;
   LookupOptions options_;
+  std::atomic<uint64_t>& newest_snapshot_;
   boost::asio::io_context event_loop_{1};
 
   // Used only on the event loop.
@@ -77,7 +87,6 @@ class LookupWorker {
   absl::flat_hash_map<std::string, std::shared_ptr<Link>> links_;  // By endpoint.
   std::multimap<Clock::time_point, Lookup> retries_;
   uint64_t outstanding_count_ = 0;
-  uint64_t newest_snapshot_ = 0;
   bool is_finishing_ = false;
   std::exception_ptr failure_;
 

@@ -8,6 +8,7 @@
 #include <boost/asio/signal_set.hpp>
 
 #include "base/posix_file_system.h"
+#include "base/scheduling.h"
 #include "base/system_runtime.h"
 #include "base/thread_pool.h"
 #include "cli/config_flags.h"
@@ -122,6 +123,7 @@ void RunNode(const NodeFlags& flags) {
     });
   });
   spdlog::info("listening on {}", FormatAddress(flags.client_address));
+  MarkLatencySensitiveThread();
   try {
     context.run();
   } catch (const std::exception& error) {

@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "base/hash.h"
 #include "base/probe.h"
+#include "base/scheduling.h"
 #include "engine/slot_set.h"
 
 namespace snapknn {
@@ -38,6 +39,7 @@ void ReverseTable::BuildTable(uint32_t slot_count, ListGetter get_list) {
   std::vector<uint32_t> hashes(entry_count);
   uint32_t* next_hash = hashes.data();
   for (uint32_t slot = 0; slot < slot_count; ++slot) {
+    CountIterationAndYield();
     for (const Neighbor& entry : get_list(slot)) *next_hash++ = HashItemId(entry.item_id);
   }
 
@@ -50,6 +52,7 @@ void ReverseTable::BuildTable(uint32_t slot_count, ListGetter get_list) {
   postings_.resize(entry_count);
   next_hash = hashes.data();
   for (uint32_t slot = 0; slot < slot_count; ++slot) {
+    CountIterationAndYield();
     for (const uint32_t* end = next_hash + get_list(slot).size(); next_hash < end; ++next_hash) {
       postings_[--bucket_offsets_[*next_hash >> bucket_shift]] = *next_hash << bucket_bits_ | slot;
     }
@@ -78,6 +81,7 @@ std::vector<uint32_t> ReverseTable::FindSlots(const IdFilter& items, uint32_t sl
   for (size_t index = 0; index < hashes.size(); ++index) {
     __builtin_prefetch(get_bucket(index + 2 * kPrefetchDistance));
     __builtin_prefetch(postings_.data() + *get_bucket(index + kPrefetchDistance));
+    CountIterationAndYield();
     const uint32_t* bucket = get_bucket(index);
     for (uint32_t offset = bucket[0]; offset < bucket[1]; ++offset) {
       const uint32_t slot = postings_[offset] ^ (hashes[index] << bucket_bits_);

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/scheduling.h"
 #include "index/join.h"
 #include "protocol/peer.pb.h"
 
@@ -26,6 +27,7 @@ struct Rows {
   }
 
   void AddRow(uint64_t id, std::span<const float> vector) {
+    CountIterationAndYield();
     ids.push_back(id);
     vectors.insert(vectors.end(), vector.begin(), vector.end());
   }

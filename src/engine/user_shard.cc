@@ -4,6 +4,7 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "base/scheduling.h"
 
 namespace snapknn {
 namespace {
@@ -52,6 +53,22 @@ bool UserShard::ReadUser(uint64_t id, uint64_t round, absl::FunctionRef<void(con
   return true;
 }
 
+void UserShard::PrefetchUser(uint64_t id, PrefetchStage stage, size_t entry_count) const {
+  const std::lock_guard table_lock(table_mutex_);
+  if (stage == PrefetchStage::kSlot) return slots_.prefetch(id);
+  const std::optional<Slot> slot = FindSlot(id);
+  if (!slot) return;
+  const User& user = users_[*slot];
+  if (stage == PrefetchStage::kUser) {
+    __builtin_prefetch(&user.list);
+    __builtin_prefetch(&user.undo_round);
+    __builtin_prefetch(&GetUserMutex(*slot));
+    return;
+  }
+  const std::lock_guard user_lock(GetUserMutex(*slot));
+  PrefetchList(user.list, entry_count);
+}
+
 std::optional<UserShard::Slot> UserShard::FindSlot(uint64_t id) const {
   const auto found = slots_.find(id);
   return found == slots_.end() ? std::nullopt : std::optional(found->second);
@@ -94,6 +111,7 @@ void UserShard::SetStateAndVector(Slot slot, const UserEdit& edit) {
 
 void UserShard::ApplyEdit(Slot slot, const UserEdit& edit) {
   reverse_table_.AddEntries(slot, edit.added_entries);
+  CountIterationAndYield();
   const std::lock_guard user_lock(GetUserMutex(slot));
   User& user = users_[slot];
   const std::array old_bounds{user.list.ball, user.list.hot_bound};

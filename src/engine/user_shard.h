@@ -43,6 +43,11 @@ class UserShard {
   // Calls `visit` with the user's state after `round`. Returns false if that round is no longer readable.
   bool ReadUser(uint64_t id, uint64_t round, absl::FunctionRef<void(const UserView&)> visit) const;
 
+  // Starts to load what ReadUser needs for `entry_count` entries. Each stage reads what the one before
+  // loaded.
+  enum class PrefetchStage : uint8_t { kSlot, kUser, kList };
+  void PrefetchUser(uint64_t id, PrefetchStage stage, size_t entry_count) const;
+
   // The remaining methods belong to the writer.
 
   // Indexed by slot; unused slots are kAbsent.
@@ -116,8 +121,8 @@ class UserShard {
 };
 
 // Starts to load a list into the cache.
-inline void PrefetchList(const NeighborList& list) {
-  for (size_t index = 0; index < list.entries.size(); index += 64 / sizeof(Neighbor)) {
+inline void PrefetchList(const NeighborList& list, size_t entry_count = SIZE_MAX) {
+  for (size_t index = 0; index < std::min(list.entries.size(), entry_count); index += 64 / sizeof(Neighbor)) {
     __builtin_prefetch(&list.entries[index]);
   }
 }

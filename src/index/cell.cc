@@ -1,5 +1,6 @@
 #include "index/cell.h"
 
+#include "base/scheduling.h"
 #include "index/block_order.h"
 #include "index/kmeans.h"
 
@@ -91,6 +92,7 @@ void Cell::EncodeRows(const CellContext& context, size_t first_block, std::span<
   }
 
   for (size_t index = first_block; index < blocks_.size(); ++index) {
+    YieldIfDue();
     // The last row is repeated as padding.
     const size_t first = (index - first_block) * kBlockRowCount;
     const size_t count = std::min(kBlockRowCount, order.size() - first);

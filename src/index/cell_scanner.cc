@@ -3,6 +3,8 @@
 #include <bit>
 #include <numeric>
 
+#include "base/scheduling.h"
+
 namespace snapknn {
 namespace {
 
@@ -68,6 +70,7 @@ uint64_t CellScanner::ScanCell(const Cell& cell, std::span<const float> row_tole
         scale = std::max(scale, sorted_scales_[end]);
       EncodeChunk(std::span(sorted_probes_).subspan(first, end - first), scale);
       for (size_t block = 0; block < block_count; ++block) {
+        CountIterationAndYield();
         if (block + 2 < block_count) PrefetchBlock(block + 2);
         pair_count += ScanBlock(block, visit);
       }
@@ -204,6 +207,7 @@ void CellScanner::ScoreSurvivors(PairVisitor visit) {
       if (!cell_->GetBalls().empty()) __builtin_prefetch(&cell_->GetBalls()[row]);
       PrefetchFloats(get_probe_vector(survivors_[prefetched_count]), space.dimension);
     }
+    CountIterationAndYield();
     const Survivor survivor = survivors_[index];
     const uint32_t probe = chunk_[survivor.probe];
     // The canonical distance is symmetric.

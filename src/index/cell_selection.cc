@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "base/scheduling.h"
+
 namespace snapknn {
 namespace {
 
@@ -37,6 +39,7 @@ CellSelection::CellSelection(const CellStore& store, const Probes& probes,
         std::make_unique_for_overwrite<float[]>(count * center_distances.GetOutputStride());
     center_distances.MapRows(&probes.points[first * width], count, distances.get());
     for (size_t index = 0; index < count; ++index) {
+      CountIterationAndYield();
       const float* point = &probes.points[(first + index) * width];
       const double squared_length =
           -ComputeDistance({static_cast<uint32_t>(width), Metric::kInnerProduct}, point, point);

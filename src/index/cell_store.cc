@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "base/scheduling.h"
 #include "index/cell_training.h"
 
 namespace snapknn {
@@ -154,6 +155,7 @@ void CellStore::UpdateCenterDistances() {
 
 void CellStore::RemoveRows(std::span<const uint64_t> ids) {
   for (const uint64_t id : ids) {
+    CountIterationAndYield();
     const std::optional<uint32_t> slot = arena_.FindSlot(id);
     if (!slot) continue;
     const RowArena::Record removed = arena_.GetRecord(*slot);

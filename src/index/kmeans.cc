@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "base/hash.h"
+#include "base/scheduling.h"
 
 namespace snapknn {
 namespace {
@@ -102,6 +103,7 @@ std::vector<uint32_t> CentroidSet::AssignRows(std::span<const float> vectors, Pa
     std::vector<float> scores(kStepRowCount * stride);
     const size_t end = std::min(labels.size(), (task + 1) * kTaskRowCount);
     for (size_t first = task * kTaskRowCount; first < end; first += kStepRowCount) {
+      YieldIfDue();
       const size_t count = std::min(kStepRowCount, end - first);
       NormalizeRows(vectors.subspan(first * dimension_, count * dimension_), inputs.data());
       scores_.MapRows(inputs.data(), count, scores.data());

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <utility>
+#include <vector>
 
 namespace snapknn {
 namespace {
@@ -11,8 +12,9 @@ constexpr size_t kPayloadGrowthFactor = 64;
 constexpr size_t kMaxCoalescedBytes = 16 << 10;
 constexpr size_t kMaxTailBytes = 128 << 10;
 
-// A written tail is kept for the next queue that needs one, so steady traffic allocates nothing.
-thread_local std::string spare_tail;
+// Written tails are kept for the next queues that need one, so steady traffic allocates nothing.
+constexpr size_t kMaxSpareTailCount = 64;
+thread_local std::vector<std::string> spare_tails;
 
 }  // namespace
 
@@ -31,7 +33,10 @@ bool AppendPayload(std::string& payload, size_t declared_size, std::string_view&
 
 std::string& OutputQueue::GetTail() {
   if (tail_.size() >= kMaxTailBytes) SealTail();
-  if (tail_.empty() && tail_.capacity() < spare_tail.capacity()) tail_.swap(spare_tail);
+  if (tail_.capacity() == std::string().capacity() && tail_.empty() && !spare_tails.empty()) {
+    tail_.swap(spare_tails.back());
+    spare_tails.pop_back();
+  }
   return tail_;
 }
 
@@ -72,8 +77,9 @@ void OutputQueue::RemovePrefix(size_t byte_count) {
   if (byte_count == GetByteCount()) {
     std::string written = std::exchange(tail_, {});
     written.clear();
-    if (written.capacity() > spare_tail.capacity() && written.capacity() <= 2 * kMaxTailBytes) {
-      spare_tail.swap(written);
+    if (written.capacity() > tail_.capacity() && written.capacity() <= 2 * kMaxTailBytes &&
+        spare_tails.size() < kMaxSpareTailCount) {
+      spare_tails.push_back(std::move(written));
     }
     byte_count = sealed_byte_count_;
   } else if (byte_count > sealed_byte_count_) {

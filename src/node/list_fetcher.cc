@@ -23,33 +23,15 @@ ListFetcher::ListFetcher(Runtime& runtime, Transport& transport, Rpc& rpc, Engin
   rpc.ServeInline(Method::kLookup, [this](const std::string& queries) { return AnswerQueries(queries); });
 }
 
-ListFetcher::Outcome ListFetcher::ReadLocalList(const Query& query, LookupEntry& entry) {
-  const UserShard* users = engine_.FindUsers(query.user_id, query.round_number, query.round_epoch);
-  if (users == nullptr) return Outcome::kUnavailable;
-  const bool is_readable = users->ReadUser(query.user_id, query.round_number, [&](const UserView& user) {
-    entry.is_present = user.state != UserState::kAbsent;
-    const size_t count = std::min<size_t>(query.count, user.list.entries.size());
-    entry.ids.resize(count * sizeof(uint64_t));
-    entry.scores.resize(query.with_scores ? count * sizeof(double) : 0);
-    const Neighbor* neighbors = user.list.entries.data();
-    char* ids = entry.ids.data();
-    for (size_t rank = 0; rank < count; ++rank) std::memcpy(ids + rank * 8, &neighbors[rank].item_id, 8);
-    for (size_t rank = 0; query.with_scores && rank < count; ++rank) {
-      const double score = ConvertDistanceToScore(metric_, neighbors[rank].distance);
-      std::memcpy(&entry.scores[rank * 8], &score, 8);
-    }
-  });
-  if (!is_readable) return Outcome::kGone;
-  return entry.is_present ? Outcome::kPresent : Outcome::kAbsent;
-}
-
-std::string ListFetcher::AnswerQueries(std::string_view queries) {
+std::string ListFetcher::AnswerQueries(std::string_view bytes) {
+  const std::vector<ListQuery> queries = CopyArray<ListQuery>(bytes);
+  ListReader reader(engine_, metric_, queries);
   std::string reply;
   LookupEntry entry;
-  for (size_t index = 0; index < queries.size() / sizeof(Query); ++index) {
+  for (size_t index = 0; index < queries.size(); ++index) {
     entry.ids.clear();
     entry.scores.clear();
-    AppendValue(reply, ReadLocalList(LoadValue<Query>(queries, index), entry));
+    AppendValue(reply, reader.ReadNextList(entry));
     AppendValue(reply, static_cast<uint16_t>(entry.ids.size() / sizeof(uint64_t)));
     reply += entry.ids;
     reply += entry.scores;
@@ -57,44 +39,76 @@ std::string ListFetcher::AnswerQueries(std::string_view queries) {
   return reply;
 }
 
-void ListFetcher::FetchLists(LookupRequest request, const pb::ReadableSnapshot& snapshot,
+void ListFetcher::FetchLists(const LookupRequest& request, const pb::ReadableSnapshot& snapshot,
                              Callback<LookupReply> callback) {
-  const Topology* topology = engine_.GetTopology().get();
-  if (topology == nullptr)
+  if (!engine_.GetTopology())
     return callback(Error(ErrorCode::kTryAgain, "this node has not joined the cluster yet"));
-  LookupReply reply{snapshot.snapshot(), snapshot.cutoff_time_ms(),
-                    std::vector<LookupEntry>(request.user_ids.size())};
-  std::shared_ptr<PendingLookup> lookup;
-  for (uint32_t index = 0; index < request.user_ids.size(); ++index) {
-    const Query query{request.user_ids[index], snapshot.round().number(), snapshot.round().epoch(),
-                      static_cast<uint16_t>(request.count), request.with_scores};
-    if (ReadLocalList(query, reply.entries[index]) <= Outcome::kPresent) continue;
-    if (!lookup) lookup = std::make_shared<PendingLookup>();
-    ++lookup->unanswered_count;
-    const uint32_t shard = topology->GetShard(query.user_id);
-    NodeId first = topology->GetPrimary(shard);
-    NodeId second = topology->GetBackup(shard);
-    const auto is_avoided = [&](NodeId node) {
-      const auto slow = slow_until_.find(node);
-      return node == engine_.GetSelf() ||
-             (slow != slow_until_.end() && slow->second > runtime_.GetMonotonicTime());
-    };
-    // Half of the nodes prefer each copy, so that both share a hot user.
-    if (engine_.GetSelf() % 2 == 1) std::swap(first, second);
-    if (is_avoided(first)) std::swap(first, second);
-    QueueAttempt(first, {lookup, index, query, second == first ? kNoNode : second});
+  for (const uint64_t user_id : request.user_ids) {
+    queued_queries_.push_back({user_id, snapshot.round().number(), snapshot.round().epoch(),
+                               static_cast<uint16_t>(request.count), request.with_scores});
   }
-  if (!lookup) return callback(std::move(reply));
-  lookup->is_answered.resize(reply.entries.size());
-  lookup->is_exact = request.mode == LookupRequest::Mode::kExactSnapshot;
-  lookup->reply = std::move(reply);
-  lookup->callback = std::move(callback);
+  queued_lookups_.push_back(
+      {{snapshot.snapshot(), snapshot.cutoff_time_ms(), std::vector<LookupEntry>(request.user_ids.size())},
+       std::move(callback),
+       request.mode == LookupRequest::Mode::kExactSnapshot});
+  ScheduleFlush();
+}
+
+// The lookups that have already arrived, on any connection, get to share cache misses and messages.
+void ListFetcher::ScheduleFlush() {
+  if (std::exchange(is_flush_scheduled_, true)) return;
+  boost::asio::post(runtime_.GetExecutor(), [this] {
+    ReadQueuedLookups();
+    is_flush_scheduled_ = false;
+    if (!queued_lookups_.empty()) ScheduleFlush();
+    SendBatches();
+  });
+}
+
+void ListFetcher::ReadQueuedLookups() {
+  std::vector<QueuedLookup> lookups = std::exchange(queued_lookups_, {});
+  const std::vector<ListQuery> queries = std::exchange(queued_queries_, {});
+  queued_lookups_.reserve(lookups.size());
+  queued_queries_.reserve(lookups.size());
+  ListReader reader(engine_, metric_, queries);
+  size_t first_index = 0;
+  for (QueuedLookup& lookup : lookups) {
+    const size_t user_count = lookup.reply.entries.size();
+    ReadLookup(lookup, std::span(queries).subspan(first_index, user_count), reader);
+    first_index += user_count;
+  }
+}
+
+void ListFetcher::ReadLookup(QueuedLookup& lookup, std::span<const ListQuery> queries, ListReader& reader) {
+  std::shared_ptr<PendingLookup> pending;
+  for (uint32_t index = 0; index < queries.size(); ++index) {
+    if (reader.ReadNextList(lookup.reply.entries[index]) <= ListOutcome::kPresent) continue;
+    if (!pending) pending = std::make_shared<PendingLookup>();
+    ++pending->unanswered_count;
+    const auto [first, second] = ChooseCopies(queries[index].user_id);
+    QueueAttempt(first, {pending, index, queries[index], second});
+  }
+  if (!pending) return lookup.callback(std::move(lookup.reply));
+  pending->is_answered.resize(queries.size());
+  static_cast<QueuedLookup&>(*pending) = std::move(lookup);
+}
+
+std::pair<NodeId, NodeId> ListFetcher::ChooseCopies(uint64_t user_id) const {
+  const Topology& topology = *engine_.GetTopology();
+  const uint32_t shard = topology.GetShard(user_id);
+  NodeId first = topology.GetPrimary(shard);
+  NodeId second = topology.GetBackup(shard);
+  // Half of the nodes prefer each copy, so that both share a hot user.
+  if (engine_.GetSelf() % 2 == 1) std::swap(first, second);
+  const auto slow = slow_until_.find(first);
+  if (first == engine_.GetSelf() || (slow != slow_until_.end() && slow->second > runtime_.GetMonotonicTime()))
+    std::swap(first, second);
+  return {first, second == first ? kNoNode : second};
 }
 
 void ListFetcher::QueueAttempt(NodeId node, Attempt attempt) {
-  // Lookups that are already buffered get to share the messages.
-  if (queued_attempts_.empty()) boost::asio::post(runtime_.GetExecutor(), [this] { SendBatches(); });
   queued_attempts_[node].push_back(std::move(attempt));
+  ScheduleFlush();
 }
 
 void ListFetcher::SendBatches() {
@@ -143,11 +157,11 @@ void ListFetcher::CompleteBatch(Batch& batch, std::string_view reply) {
     return bytes;
   };
   for (Attempt& attempt : batch.attempts) {
-    if (reply.size() < sizeof(Outcome) + sizeof(uint16_t)) {
-      CompleteAttempt(attempt, Outcome::kUnavailable, {}, {});
+    if (reply.size() < sizeof(ListOutcome) + sizeof(uint16_t)) {
+      CompleteAttempt(attempt, ListOutcome::kUnavailable, {}, {});
       continue;
     }
-    const auto outcome = LoadValue<Outcome>(take_bytes(sizeof(Outcome)));
+    const auto outcome = LoadValue<ListOutcome>(take_bytes(sizeof(ListOutcome)));
     const size_t count = LoadValue<uint16_t>(take_bytes(sizeof(uint16_t)));
     const std::string_view ids = take_bytes(count * sizeof(uint64_t));
     CompleteAttempt(attempt, outcome, ids,
@@ -155,16 +169,16 @@ void ListFetcher::CompleteBatch(Batch& batch, std::string_view reply) {
   }
 }
 
-void ListFetcher::CompleteAttempt(Attempt& attempt, Outcome outcome, std::string_view ids,
+void ListFetcher::CompleteAttempt(Attempt& attempt, ListOutcome outcome, std::string_view ids,
                                   std::string_view scores) {
   PendingLookup& lookup = *attempt.lookup;
   if (!lookup.callback || lookup.is_answered[attempt.index]) return;
-  if (outcome <= Outcome::kPresent) {
+  if (outcome <= ListOutcome::kPresent) {
     lookup.is_answered[attempt.index] = true;
-    lookup.reply.entries[attempt.index] = {outcome == Outcome::kPresent, std::string(ids),
+    lookup.reply.entries[attempt.index] = {outcome == ListOutcome::kPresent, std::string(ids),
                                            std::string(scores)};
     if (--lookup.unanswered_count == 0) std::exchange(lookup.callback, nullptr)(std::move(lookup.reply));
-  } else if (outcome == Outcome::kGone) {
+  } else if (outcome == ListOutcome::kGone) {
     std::exchange(lookup.callback,
                   nullptr)(Error(lookup.is_exact ? ErrorCode::kGone : ErrorCode::kTryAgain,
                                  "snapshot {} is no longer retained", lookup.reply.snapshot));

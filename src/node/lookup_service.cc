@@ -41,7 +41,7 @@ void LookupService::StartLookup(LookupRequest request, Callback<LookupReply> cal
   const bool is_latest = request.mode == LookupRequest::Mode::kLatest;
   size_t& waiting_count = waiting_counts_[static_cast<size_t>(request.mode)];
   if (waiting_count == 0 && ((!is_latest && IsSnapshotKnown(request)) || link_.IsPublicationCurrent())) {
-    return AnswerRequest(std::move(request), std::move(callback));
+    return AnswerRequest(request, std::move(callback));
   }
   ++waiting_count;
   link_.RefreshPublication([this, is_latest, &waiting_count, request = std::move(request),
@@ -51,18 +51,18 @@ void LookupService::StartLookup(LookupRequest request, Callback<LookupReply> cal
       return callback(
           Error(ErrorCode::kTryAgain, "the newest snapshot is unknown: {}", link_.GetLastFailure()));
     }
-    AnswerRequest(std::move(request), std::move(callback));
+    AnswerRequest(request, std::move(callback));
   });
 }
 
-void LookupService::AnswerRequest(LookupRequest request, Callback<LookupReply> callback) {
+void LookupService::AnswerRequest(const LookupRequest& request, Callback<LookupReply> callback) {
   if (!IsSnapshotKnown(request)) {
     return callback(
         Error(ErrorCode::kTryAgain, "snapshot {} is not known to be published", request.snapshot));
   }
   const auto& snapshots = engine_.GetPublication().snapshots();
   if (request.mode != LookupRequest::Mode::kExactSnapshot) {
-    return fetcher_.FetchLists(std::move(request), *snapshots.rbegin(), std::move(callback));
+    return fetcher_.FetchLists(request, *snapshots.rbegin(), std::move(callback));
   }
   const auto snapshot = std::ranges::find(snapshots, request.snapshot, &pb::ReadableSnapshot::snapshot);
   if (snapshot == snapshots.end()) {
@@ -70,7 +70,7 @@ void LookupService::AnswerRequest(LookupRequest request, Callback<LookupReply> c
                           "snapshot {} is no longer retained; the oldest readable one is {}",
                           request.snapshot, snapshots[0].snapshot()));
   }
-  fetcher_.FetchLists(std::move(request), *snapshot, std::move(callback));
+  fetcher_.FetchLists(request, *snapshot, std::move(callback));
 }
 
 }  // namespace snapknn

@@ -17,7 +17,7 @@ class LookupService {
   std::optional<Error> ValidateRequest(const LookupRequest& request) const;
   // Returns whether the node knows of a snapshot at least as new as request.snapshot.
   bool IsSnapshotKnown(const LookupRequest& request) const;
-  void AnswerRequest(LookupRequest request, Callback<LookupReply> callback);
+  void AnswerRequest(const LookupRequest& request, Callback<LookupReply> callback);
 
   const uint32_t k_;
   Engine& engine_;

@@ -1,0 +1,39 @@
+// Reads a sequence of lists from this node's shards.
+#pragma once
+
+#include "engine/engine.h"
+#include "node/service.h"
+
+namespace snapknn {
+
+enum class ListOutcome : uint8_t { kAbsent, kPresent, kGone, kUnavailable };
+
+// One requested list. Also its wire format, whose reply is a ListOutcome, a uint16 entry count, the IDs and
+// the scores.
+struct [[gnu::packed]] ListQuery {
+  uint64_t user_id;
+  uint64_t round_number;
+  uint64_t round_epoch;
+  uint16_t count;
+  bool with_scores;
+};
+
+// A list costs three dependent cache misses. The reader overlaps those of several queries.
+class ListReader {
+ public:
+  ListReader(Engine& engine, Metric metric, std::span<const ListQuery> queries);
+
+  // Answers the next query. Changes `entry` only for kAbsent and kPresent.
+  ListOutcome ReadNextList(LookupEntry& entry);
+
+ private:
+  const UserShard* FindUsers(const ListQuery& query);
+  void PrefetchLists(std::span<const ListQuery> queries);
+
+  Engine& engine_;
+  const Metric metric_;
+  const std::span<const ListQuery> queries_;
+  size_t next_index_ = 0;
+};
+
+}  // namespace snapknn
