@@ -106,3 +106,18 @@ about one node either way, but raised the memory skew from 1.42 to 1.80 in one o
 
 **Rounding margins.** The property test fails in 14 of 21 cases without the float32 margin, and in 1 without the
 float64 margin.
+
+## On a running cluster
+
+64 node processes, `--scaled 0.0002 --inserts 2000 --user-updates 300 --region-count G`, one run each, shortly before the
+[baseline](baseline.md). Each entry is **item fan-out / nodes per search / ball copies / MB per snapshot**. The fan-out counts the log,
+the shard and the deltas too, which add five copies at every G.
+
+| Data | G = 1 | G = 8 | G = 64 | Planner's G |
+|---|---|---|---|---|
+| `isotropic` | 68 / 63 / 1 / 54.4 | 12.9 / 63 / 8 / 27.7 | 6.0 / 63 / 64 / 48.4 | 8 |
+| `overlapping` | 68 / 63 / 1 / 54.6 | 12.9 / 59 / 7.5 / 24.6 | 6.0 / 58 / 57.7 / 26.6 | 8 |
+| `separated` | 68 / 63 / 1 / 54.4 | 12.9 / 13.4 / 1.7 / 19.1 | 6.0 / 4.4 / 4.1 / 14.7 | 32: 7.0 / 6.1 / 3.0 / 15.2 |
+| GloVe | 68 / 63.7 / 1 / 56.5 | 12.9 / 62.8 / 8.0 / 27.5 | 6.0 / 62.8 / 63.9 / 33.4 | 8 |
+
+G = sqrt(P) halves the broadcast's bytes where nothing prunes, with an eighth of the ball copies of G = P.

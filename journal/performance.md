@@ -1,1 +1,99 @@
-# Performance against Faiss
+# The cost of a round outside the join
+
+[kernel.md](kernel.md) covers the join, and [measurements.md](measurements.md) the whole-cluster runs. All figures here are from
+a 32-core AMD EPYC (Zen 5) virtual machine that other work shared: repeats differ by 10% to 30%.
+
+## Problem
+
+A profile of the baseline at slice 0.01 on `separated` data (21.3 core-seconds per snapshot) put 57% in the join. The target
+of 100 times below Faiss allows about 14 core-seconds, so the other 9 mattered as much.
+
+| Part | Share | Bound |
+|---|---|---|
+| The kernel clearing new pages | 10.6% | None: a steady round needs no new memory |
+| Applying 2.1M list edits on two copies, and sorting the hits | 8% | Reading 1.6 KB per edit at about 10 GB/s per core: 3% |
+| Reading all lists for removed IDs | 4.6% | The 39% of the lists that lose an entry: 1.8% |
+| Other kernel time: sockets, files, scheduling | 10.7% | Copying 780 MB twice and writing 700 MB: about 2% |
+
+## Memory and the page cache
+
+This virtual machine returns free pages to its host after 2 s, so a page that is freed and used again costs a host fault.
+jemalloc released every block of 8 MB or more at once, and every segment stayed in the page cache.
+
+Three nodes, 375,000 users and 2.5M items, one run per setting:
+
+| jemalloc setting | Item load, core-seconds | Snapshot, core-seconds | Resident GB |
+|---|---|---|---|
+| Defaults | 39.9 | 3.11 | 4.98 |
+| Huge pages | 23.1 | 2.81 | 5.35 |
+| One arena, no separate large blocks, 60 s retention | 33.7 | 2.93 | 4.76 |
+| Both | 20.6 | 3.13 | 4.93 |
+
+Huge pages with the default retention of 10 s measured 37.9 in a later run, with half of the load's time in clearing pages: they
+only pay while they are kept. Four arenas raised 32 small nodes from 1.46 to 2.11 GB, and one arena to 1.48; the node uses two.
+
+Three nodes, 30,000 users, 5M items and 100,000 inserts and expiries per snapshot, two alternating runs:
+
+| Version | Item load, core-seconds | Snapshot, core-seconds | Resident GB |
+|---|---|---|---|
+| Baseline | 99.8, 100.8 | 4.44, 4.43 | 4.9 |
+| Huge pages and retention (the reverse table is unused at this size) | 52.7, 76.9 | 3.76, 3.98 | 5.5 |
+| And synced files dropped from the page cache | 47.7, 55.2 | 2.94, 3.44 | 5.4 |
+
+`O_DIRECT` would also save the copy, but needs aligned buffers and a fallback for file systems without it; not tried.
+Retention costs too much memory when dozens of nodes share a machine (24 GB instead of 7 for 64), so large local clusters turn it off.
+
+## The reserve
+
+The design gave a list 2k entries. Hits, rescoring, deltas and list memory are all proportional to that length. One node, 30,000
+users, 200,000 items, 1% of the items and of the users changed per snapshot, snapshots 151 to 300:
+
+| Reserve at k = 50 | Refills per 100 changed users | Per 100 lists that lost an entry | Core-seconds |
+|---|---|---|---|
+| 50 | 0.02 | 0.0002 | 0.190 |
+| **32** | 0.95 | 0.017 | 0.176 |
+| 24 | 3.6 | 0.069 | 0.175 |
+| 16 | 12.8 | 0.27 | 0.173 |
+
+These are `separated` data, where a search is cheap. On `isotropic` data searches are half of the work, so a reserve of 32 costs
+0.5% there and 16 would cost 6%. The length is about Poisson distributed, so the default is 4.5 sqrt(k), which also makes lists
+36% shorter at k = 256. A benchmark of a few snapshots starts with full lists and does not see these refills.
+
+## Work that did not follow the changes
+
+Three passes read every row in every round. They are small at slice 0.01 with one round, but grow with the data and the round count.
+
+| Pass | Bytes per round at full size (arithmetic) | Now |
+|---|---|---|
+| Lists, for removed IDs | 480 GB | A [reverse table](removals.md) |
+| Items, for expire times | 32 GB | A lower bound on the expire time per 64 rows |
+| Users, for those that await a search | 26 GB, on one thread per node | A bitmap |
+
+The last two were not timed separately. Likewise, a checkpoint of every shard within 1,024 rounds would rewrite 4 GB per
+snapshot at full size, so the age limit now grows with the shard's size.
+
+## Tried without gain
+
+**etcd's idle time.** Three idle members take 0.12 to 0.15 cores here, or 4 core-seconds per 30 s interval, in Go's timers and
+wakeups; 16 idle nodes take 0.02. `GOMAXPROCS` of 2 instead of 4 gave 0.115, and 1 gave 0.103. Not adopted: the cost does not grow
+with the data, and one thread would let a compaction delay Raft's heartbeats.
+
+**A scan of fingerprints instead of IDs.** Not built: 100,000 removed IDs saturate 16 bits, and 32 bits cost as much memory as the
+reverse table and still read every list.
+
+## Other shapes
+
+Four nodes, 60,000 users, 400,000 `overlapping` items, 20,000 inserts and expiries and 3,000 user updates per snapshot, verified,
+one run each. The search was for a cliff; there was none.
+
+| Variant | Initial join, core-seconds | Snapshot, core-seconds |
+|---|---|---|
+| 64 components, k = 50, `l2` | 13.6 | 1.51 |
+| k = 1; k = 256 | 8.4; 30.7 | 0.95; 2.66 |
+| 4; 100; 384; 1,024 components | 5.1; 16.4; 56.1; 193 | 0.65; 1.89; 6.85; 20.7 |
+| `cosine`; `inner_product` | 13.0; 11.1 | 1.46; 1.45 |
+| Expiry by time | 15.2 | 1.53 |
+| Log-normal norms (sigma 0.5): `l2`; `cosine`; `inner_product` | 19.8; 14.5; 18.7 | 2.17; 1.77; 1.53 |
+| 100 added to every component: the same metrics | 15.4; 13.5; 13.6 | 1.47; 1.62; 0.97 |
+| Components of +1 or -1, so that scores tie | 16.9 | 1.82 |
+| Items sorted along one axis, so that the window moves through space | 13.0 | 3.40, with 5,700 refills |
