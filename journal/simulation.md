@@ -1,0 +1,42 @@
+# Run the production node in a deterministic simulation
+
+## Problem
+
+Most of the protocol's cases are interleavings: a commit whose reply is lost, a step that arrives after the next epoch, a disk
+that comes back old during a repair. The tests with real processes inject about one fault in five seconds and cannot replay a
+failure. The simulation runs 68 simulated seconds with overlapping faults in 0.2 core-seconds, and replays exactly.
+
+## Decision
+
+The protocol code reaches time, threads, disk, network and metadata only through four interfaces, and the simulation replaces
+those. A separate model of the protocol was the alternative; it would not have found the bugs below that are in the engine's
+bookkeeping and not in the protocol. The price is that jobs run atomically and that etcd, TCP and POSIX files are not covered.
+[verification.md](verification.md) has a bug that sat exactly there.
+
+Each seed enables a random subset of the faults and lowers a random subset of the thresholds. Probes count the rare paths, and
+CI fails if its 300 seeds no longer reach one, so a change cannot silently remove coverage.
+
+## Bugs that it found
+
+| Symptom | Cause | Commit subject |
+|---|---|---|
+| Wrong lists after an abort | An aborted round kept its removed IDs | Fix the faults that the simulation found |
+| A segment without copies | One transient read error marked it corrupt for good | The same |
+| A drained node was back in the placement | Retirement did not outlast its next heartbeat | The same |
+| An export failed after a failover | Only the old coordinator's memory held its round | The same |
+| An undetected rollback of the metadata | The newest revision was lost when all nodes stopped | The same |
+| Acknowledged writes lost | Deltas written with a node down had two copies, and two disks were then lost | Store every delta on the full number of nodes |
+| A failed assertion | A node left out of an epoch learned of later rounds from heartbeats, then got a delayed step | Refuse a delayed step that a later round has overtaken |
+| A drain never ended | The draining node was the only one in its failure domain, so it kept getting segments | Let a drain end under load |
+| A removed file reported as corrupt | An inventory overlapped the removal | The same |
+| A pipeline saw snapshot 1, then 0 | A lookup that failed at once overtook a queued one | Fix lookup order, the cluster time and recovery in a partial partition |
+| A cutoff time from a wrong clock | Old reports of retired nodes widened the tolerance | The same |
+| No progress in a partial partition | A coordinator that reached no holder of a segment never resigned | The same |
+
+The table is reconstructed from the commit messages; the failing seeds were not recorded.
+
+## Runs
+
+| Commit subject | Seeds | Result |
+|---|---|---|
+| Turn off the clang-tidy checks that flag idioms of this code | 0 to 9,999 | All passed: 887 million events, 675,259 simulated seconds |

@@ -1,0 +1,66 @@
+# Check histories of real processes against brute force
+
+## Problem
+
+The [simulation](simulation.md) replaces etcd, TCP, threads and the file system, and shares C++ types with the engine. A second
+check had to cover those parts and share nothing: Python, the public commands only, and its own brute force.
+
+## Decision
+
+A load records every request and reply, and a checker tests the record afterwards. A general linearizability search is not needed,
+because replies state positions and snapshot numbers: they give the order, and each promise becomes a direct test. Every write
+inserts an item with a new ID, so a lost write changes a record's counts even if no list shows it.
+
+## One corrupt etcd database destroyed all metadata
+
+Neither the simulation nor 57 passing fault scenarios showed this. It came from comparing the claim "nothing is lost while a minority
+of the disks are old, empty or corrupt" with what etcd checks: its WAL and snapshot files have checksums, its database has none, and
+no test corrupted a member.
+
+A recovery copied the source member's database to every member. With that file truncated, all three etcd processes panicked. The next
+session found the new replica more advanced and deleted the intact old one, on every member: total loss from one bad file and a restart.
+
+| Option | Verdict |
+|---|---|
+| Validate the database before using it | Needs a reader for bbolt's pages, and still misses changed bytes inside values |
+| Keep every old replica until a new one serves | Saves the data, but the cluster stays down until an operator finds the good copy |
+| Each member keeps its own database if its log is a prefix of the source's | Chosen. Corruption stays on one member, which rejoins as a learner. It also saves the transfer |
+
+A member that is behind the source's Raft snapshot still needs the source's database. That takes a second fault, and the third
+member keeps its data.
+
+The same reading gave a second bug: etcd returns a value with a flipped bit, and omits a key whose prefix is damaged, without an
+error. With a damaged head or round record on the member that the coordinator happened to read, the cluster did not come back.
+A missing round record would have given wrong lists. Values now carry a checksum, and the head carries the XOR of the keys' hashes.
+etcd's `--experimental-initial-corrupt-check` was not used: it runs only at startup and cannot tell which side is wrong.
+
+Checked against etcd 3.4.23 without finding a mismatch: 128 operations and 1.5 MiB per transaction (the engine stays below 100 and
+1 MiB), no size limit on the gateway's responses (24 MB passed), duplicate keys in a transaction, and periodic compaction. The engine
+uses no leases and no watches.
+
+## Coverage that was missing
+
+Counting record fields in the histories showed that hot items and several regions occurred in most snapshots, but refills in 0 of 60
+and unpublished rounds in 1 of 60: the reserve absorbed every removal, and a 400 ms interval has no early rounds. No scenario used TLS.
+The `refills_*` scenarios (no reserve, 2 s interval) and the `secure` ones fill these gaps; the first has refills in 24 of 28 snapshots.
+
+## Separate machines
+
+The first run gave each of 12 nodes its own failure domain. Every promise held, but cutting off one zone of four nodes stopped snapshots
+for the whole fault (14 to 18 s), because some segment had all three copies there. Writes went on. With `--failure-domain` set to the
+zone, the same faults delayed snapshots by 4 to 7 s. In a partial partition (two zones cut from each other, both reaching the third),
+snapshots stopped for 22 s in the first setting and 5 s in the second.
+
+## The soak
+
+A first look of 19 minutes suggested that etcd's memory grows without bound. Over the hour it levels: the Raft log in memory fills up to
+10,000 entries before the first Raft snapshot. Disk use rose from 3.4 to 6.5 GB in the first 1,100 snapshots, which looked like a leak
+too. The deltas of the initial load stay until every shard has a checkpoint, and idle shards get one in 1,024 rounds. It then fell to
+3.4 GB and stayed there. Between minutes 4 and 7 another job exhausted the machine's memory, and the kernel killed the etcd processes;
+the cluster recovered by itself.
+
+## Failover time
+
+A killed coordinator delays a snapshot by 7 s, and another node by 4 s. The difference is a second wait: the new coordinator gives its
+predecessor 3/4 of a timeout to send a heartbeat. Skipping that would gain only about 1.3 s (estimated), because inherited read leases
+block publication for 2.2 s anyway, and the wait is what lets the last coordinator reveal a rollback after a full restart. It stays.
