@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -24,7 +25,17 @@ struct Control {
   std::atomic<int64_t> affected_call_count;
 };
 
-// Both are set before main. Allocators and sanitizers read the clock even earlier.
+template <typename Function>
+Function* FindOriginal(const char* name) {
+  return reinterpret_cast<Function*>(dlsym(RTLD_NEXT, name));
+}
+
+int ReadKernelClock(clockid_t clock, timespec* time) {
+  return static_cast<int>(syscall(SYS_clock_gettime, clock, time));
+}
+
+// These are set before main. Allocators read the clock even earlier, and under a lock that dlsym would need.
+int (*read_clock)(clockid_t, timespec*) = ReadKernelClock;
 Control* control = nullptr;
 int sync_log = -1;
 
@@ -36,11 +47,7 @@ int sync_log = -1;
   sync_log = open((std::string(directory) + "/sync.log").c_str(), O_WRONLY | O_APPEND | O_CLOEXEC);
   if (address == MAP_FAILED || sync_log < 0) std::abort();
   control = static_cast<Control*>(address);
-}
-
-template <typename Function>
-Function* FindOriginal(const char* name) {
-  return reinterpret_cast<Function*>(dlsym(RTLD_NEXT, name));
+  read_clock = FindOriginal<int(clockid_t, timespec*)>("clock_gettime");
 }
 
 int SyncFile(int descriptor, int (*original)(int)) {
@@ -76,8 +83,7 @@ int rename(const char* source, const char* target) noexcept {
 }
 
 int clock_gettime(clockid_t clock, timespec* time) noexcept {
-  static auto* const kOriginal = FindOriginal<int(clockid_t, timespec*)>("clock_gettime");
-  if (kOriginal(clock, time) != 0) return -1;
+  if (read_clock(clock, time) != 0) return -1;
   const bool is_wall_clock = clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE;
   if (const int64_t offset_s = is_wall_clock && control != nullptr ? control->clock_offset_s.load() : 0) {
     time->tv_sec += offset_s;
