@@ -5,14 +5,14 @@
 
 Arguments after `--` go to `snapknn bench`, whose scenarios must include `steady`. snapknn is charged for
 all of its processes. Faiss is charged for two scans only: new items against all users, and changed users
-against all items. Each scan is timed on a sample of the same generator and scaled by its pair count.
+against all items. Each scan is timed on a sample of the same data and scaled by its pair count.
+With several --binaries, each repeat runs all of them in order, and then Faiss.
 """
 
 import argparse
 import json
 import multiprocessing
 import os
-import statistics
 import subprocess
 import tempfile
 import time
@@ -35,18 +35,24 @@ JsonObject = dict[str, Any]
 
 @dataclass(frozen=True)
 class Run:
-    """The measurements of one `snapknn bench` run and of the Faiss run that followed it."""
+    """The parts of one `snapknn bench` report that the comparison uses."""
 
-    steady: JsonObject
+    settings: JsonObject
     load: JsonObject
-    faiss_core_seconds: float
-    faiss_pair_rate: float
+    steady: JsonObject
+
+
+def build_data_flags(workload: str) -> list[str]:
+    """Returns the `snapknn bench` flags for a generator's name or a data set's directory."""
+    if workload in WORKLOADS:
+        return [f"--workload={workload}"]
+    return [f"--{name}-file={Path(workload, name)}.npy" for name in ("users", "items")]
 
 
 def measure_pair_rate(query_path: Path, database_path: Path, k: int) -> float:
     """Returns the pairs per CPU second of a top-k scan with the fastest of BLOCK_SIZES.
 
-    The generators produce unit vectors, for which IndexFlatIP, the fastest flat index, serves every metric.
+    All workloads have unit vectors, for which IndexFlatIP, the fastest flat index, serves every metric.
     """
     queries, database = np.load(query_path), np.load(database_path)
 
@@ -62,15 +68,14 @@ def measure_pair_rate(query_path: Path, database_path: Path, k: int) -> float:
     return len(queries) * len(database) / time_scan(best_sizes, len(database))
 
 
-def measure_faiss(binary: Path, settings: JsonObject) -> tuple[float, float]:
-    """Returns Faiss's core-seconds per snapshot and pairs per second for a bench report's `settings`."""
+def measure_faiss(binary: Path, workload: str, settings: JsonObject) -> float:
+    """Returns Faiss's core-seconds per snapshot for a bench report's `settings`."""
     sample_flags = {
-        "workload": settings["workload"],
         "seed": settings["seed"],
         "dimension": settings["dimension"],
         "users": SAMPLE_QUERY_COUNT,
         "user-updates": SAMPLE_QUERY_COUNT,
-        "items": SAMPLE_ITEM_COUNT,
+        "items": min(settings["item_count"], SAMPLE_ITEM_COUNT),
         "inserts": min(max(settings["insert_count"], TUNING_ROW_COUNT), SAMPLE_ITEM_COUNT),
     }
     scans = [
@@ -83,61 +88,93 @@ def measure_faiss(binary: Path, settings: JsonObject) -> tuple[float, float]:
     os.environ.pop("OPENBLAS_L2_SIZE", None)
     os.environ.update(OPENBLAS_NUM_THREADS="1", OMP_NUM_THREADS="1")
     with tempfile.TemporaryDirectory() as directory, multiprocessing.get_context("spawn").Pool(1) as pool:
-        flags = [f"--{name}={value}" for name, value in sample_flags.items()]
+        flags = build_data_flags(workload) + [f"--{name}={value}" for name, value in sample_flags.items()]
         subprocess.run([binary, "bench", *flags, "--write-vectors", directory], check=True)
-        core_seconds = sum(
+        core_seconds: float = sum(
             pair_count
             / pool.apply(measure_pair_rate, (Path(directory, query), Path(directory, rows), settings["k"]))
             for query, rows, pair_count in scans
         )
-    return core_seconds, sum(pair_count for _, _, pair_count in scans) / core_seconds
+    return core_seconds
 
 
-def run_comparison(binary: Path, workload: str, bench_arguments: list[str]) -> Run:
-    command = [str(binary), "bench", "--json", "--workload", workload, *bench_arguments]
-    report = json.loads(subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout)
+def run_bench(binary: Path, workload: str, bench_arguments: list[str], report_path: Path) -> Run:
+    command = [str(binary), "bench", f"--output={report_path}", *build_data_flags(workload), *bench_arguments]
+    subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+    report = json.loads(report_path.read_text())
     steady = next((entry for entry in report["scenarios"] if entry["name"] == "steady"), None)
     if steady is None:
         raise SystemExit("error: --scenario must include steady")
-    return Run(steady["stages"]["steady"], report["load"], *measure_faiss(binary, report["settings"]))
+    return Run(report["settings"], report["load"], steady["stages"]["steady"])
 
 
-def print_summary(workload: str, runs: list[Run]) -> None:
-    rows = {
-        "snapknn core-seconds, mean": statistics.mean(run.steady["core_seconds"] for run in runs),
-        "snapknn core-seconds, worst snapshot": max(run.steady["core_seconds_max"] for run in runs),
-        "Faiss core-seconds, mean (scaled sample)": statistics.mean(run.faiss_core_seconds for run in runs),
-        "Faiss billion pairs/s, mean": statistics.mean(run.faiss_pair_rate for run in runs) / 1e9,
-        "Faiss / snapknn, worst run": min(
-            run.faiss_core_seconds / run.steady["core_seconds"] for run in runs
-        ),
-        "lag p99 (ms), worst run": max(run.steady["lag_p99_ms"] for run in runs),
-        "resident memory (GB), worst run": max(run.steady["resident_bytes"] for run in runs) / 1e9,
-        "initial join (s), worst run": max(run.load["initial_join_seconds"] for run in runs),
-    }
-    print(f"{workload} (runs: {len(runs)})")
-    for label, value in rows.items():
-        print(f"  {label:<42}{value:>10.3f}", flush=True)
+def print_row(label: str, values: list[float]) -> None:
+    print(f"    {label:<32}" + "".join(f"{value:>10.2f}" for value in values), flush=True)
+
+
+def print_runs(runs: list[Run], faiss_core_seconds: list[float]) -> None:
+    core_seconds = [run.steady["core_seconds"] for run in runs]
+    print_row("core-seconds per snapshot", core_seconds)
+    print_row(
+        "Faiss / snapknn", [peer / own for peer, own in zip(faiss_core_seconds, core_seconds, strict=True)]
+    )
+    print_row("lag p99 (ms)", [run.steady["lag_p99_ms"] for run in runs])
+    print_row("resident memory (GB)", [run.steady["resident_bytes"] / 1e9 for run in runs])
+    print_row("initial join (core-seconds)", [run.load["initial_join_core_seconds"] for run in runs])
+
+
+def compare_workload(workload: str, arguments: argparse.Namespace) -> None:
+    """Runs the binaries and Faiss alternately, and prints one column per repeat."""
+    runs: dict[Path, list[Run]] = {binary: [] for binary in arguments.binaries}
+    faiss_core_seconds = []
+    for repeat in range(arguments.repeats):
+        for index, binary in enumerate(runs):
+            report_path = arguments.output_directory / f"{Path(workload).name}-{index}-{repeat}.json"
+            run = run_bench(binary, workload, arguments.bench_arguments, report_path)
+            runs[binary].append(run)
+        faiss_core_seconds.append(measure_faiss(binary, workload, run.settings))
+    print(f"{workload}\n  Faiss")
+    print_row("core-seconds per snapshot", faiss_core_seconds)
+    for binary, binary_runs in runs.items():
+        print(f"  {binary}")
+        print_runs(binary_runs, faiss_core_seconds)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("--binary", type=Path, default=Path("build/release/snapknn"))
-    parser.add_argument("--workloads", nargs="+", choices=WORKLOADS, default=WORKLOADS)
+    parser.add_argument(
+        "--binaries",
+        nargs="+",
+        type=Path,
+        default=[Path("build/release/snapknn")],
+        help="versions to compare (default: build/release/snapknn)",
+    )
+    parser.add_argument(
+        "--workloads",
+        nargs="+",
+        default=WORKLOADS,
+        help="generators (default: all three), or directories written by download_datasets.py",
+    )
     parser.add_argument("--repeats", type=int, default=3, help="alternating runs per workload (default: 3)")
+    parser.add_argument(
+        "--output-directory",
+        type=Path,
+        default=Path("build/reports"),
+        help="receives each run's report as WORKLOAD-BINARY_INDEX-REPEAT.json (default: build/reports)",
+    )
     parser.add_argument("bench_arguments", nargs="*", help="arguments for `snapknn bench`, after --")
     arguments = parser.parse_args()
     if arguments.repeats < 1:
         parser.error(f"--repeats is {arguments.repeats}; it must be at least 1")
     for workload in arguments.workloads:
-        try:
-            runs = [
-                run_comparison(arguments.binary, workload, arguments.bench_arguments)
-                for _ in range(arguments.repeats)
-            ]
-        except (OSError, subprocess.CalledProcessError) as error:
-            raise SystemExit(f"error: {error}") from error
-        print_summary(workload, runs)
+        if workload not in WORKLOADS and not Path(workload).is_dir():
+            parser.error(f"--workloads has {workload!r}, which is neither a directory nor one of {WORKLOADS}")
+    try:
+        arguments.output_directory.mkdir(parents=True, exist_ok=True)
+        for workload in arguments.workloads:
+            compare_workload(workload, arguments)
+    except (OSError, subprocess.CalledProcessError) as error:
+        raise SystemExit(f"error: {error}") from error
 
 
 if __name__ == "__main__":

@@ -74,3 +74,25 @@ default failure timeout of 3 s. All four kills ran in one cluster.
 | Coordinator | 5,846 | 1,631 | 4.92 | 93 |
 | Node | 3,324 | 7.3 | 3.07 | 72 |
 | Coordinator | 5,769 | 1,657 | 4.70 | 65 |
+
+## Scheduled snapshots: commits 4ea83b5 and 4ebc67d
+
+An idle 32-core AMD EPYC (Zen 3, AVX2). The initial join of slice 0.01 would take 9 minutes per run there, so these use
+`--slice 0.005 --nodes 16 --workload overlapping`, with 2,000 lookups per second. **One run each**, verified at its last snapshot.
+4ebc67d adds the reverse table, huge pages, the page-cache drop and the shorter reserve.
+
+| | 4ea83b5, 1 s | 4ebc67d, 1 s | 4ebc67d, 30 s |
+|---|---|---|---|
+| Snapshots; rounds per snapshot | 45; 1 | 45; 1 | 3; 4 |
+| Core-seconds per snapshot, mean and worst | 6.20, 6.71 | 5.07, 5.37 | 106.6, 107.7 |
+| Lag p50 and maximum, ms | 283, 339 | 243, 271 | 284, 286 |
+| Visibility p99, ms | 1,296 | 1,246 | 30,210 |
+| Lookup p99, ms | 5.0 | 4.7 | 2.4 |
+| Resident GB after the load; disk GB | 22.0; 18.6 | 22.2; 17.2 | 22.2; 17.9 |
+| Network MB per snapshot | 35.8 | 32.3 | 846 |
+| Match; search, ms | 99; 105 | 93; 100 | 1,822; 1,761 |
+| Merge; publish; finish, ms | 37; 22; 15 | 14; 15; 13 | 160; 175; 171 |
+| Item load; initial join, core-seconds | 329; 4,211 | 199; 3,505 | 196; 3,634 |
+
+Thirty 1 s snapshots cost 152 core-seconds, 1.43 times one 30 s snapshot. The join is 85% of the 30 s run's busy time: cells
+prune only 53% of the 3e11 pairs, and the rest go through the filter at about 1.5 billion per core-second.
