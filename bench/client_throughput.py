@@ -6,6 +6,7 @@ Each run uses a new local cluster. The contenders alternate.
 
 import argparse
 import concurrent.futures
+import functools
 import json
 import os
 import socket
@@ -135,6 +136,23 @@ def compare_writes(vectors: Vectors, repeat_count: int, directory: Path) -> None
     print_times("Write", len(vectors), times)
 
 
+def compare_single_writes(client: snapknn.Client, vector: Vectors, repeat_count: int) -> None:
+    times = defaultdict(list)
+    with open_socket(client.endpoints[0]) as connection, connection.makefile("rb") as replies:
+
+        def send_raw_write(command: bytes) -> None:
+            connection.sendall(command)
+            assert replies.readline().startswith(b":")
+
+        for index in range(repeat_count):
+            command = encode_command(
+                b"KNN.WRITE", b"REQUEST", b"%d" % index, b"ITEMS", bytes(8), vector.tobytes()
+            )
+            times["raw"].append(measure_seconds(functools.partial(send_raw_write, command)))
+            times["python"].append(measure_seconds(lambda: client.upsert_items(0, vector)))
+    print_times("Write", 1, times)
+
+
 def compare_lookups(client: snapknn.Client, user_count: int, repeat_count: int) -> None:
     user_ids = np.arange(user_count)
     snapshot = b"%d" % client.get_snapshot_record().snapshot
@@ -173,6 +191,7 @@ def main() -> None:
         client.wait_until_visible(client.upsert_users(np.arange(4000), vectors[:4000]))
         compare_lookups(client, 4000, 100)
         compare_lookups(client, 1, 2000)
+        compare_single_writes(client, vectors[0], 500)
 
 
 if __name__ == "__main__":

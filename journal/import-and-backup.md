@@ -12,7 +12,7 @@ Options without a number were rejected by argument, not by measurement.
 
 | Question | Options | Choice |
 |---|---|---|
-| Bad rows | Check while sending; check everything first | First. A NaN in the last file would otherwise leave half a data set. It costs a second read, and a second parse of JSON Lines |
+| Bad rows | Check while sending; check everything first | First. A NaN in the last file would otherwise leave half a data set. It costs a second read, and a second parse of JSON Lines beyond 1 GiB of rows |
 | Duplicate IDs | Refuse; send in order on one connection; drop all but the last row before sending | Drop. Each ID is then in one request, so order, parallelism and retries cannot change the result. Increasing IDs skip the hash set |
 | What a resumed run skips | Files by size and modification time; row offsets; batches by content hash | Content. `cp -p` and edits in place defeat the other two |
 | Where progress is stored | Always, under the home directory; only with a flag | A flag. Hidden state would outlive a recreated cluster. The file also holds the cluster ID |
@@ -31,8 +31,35 @@ ahead by a bound on what the original can have used.
 
 Boost.JSON 1.81 returned another float64 than the one printed for 118,015 of 1,000,000 normal samples. None of those changed
 after rounding to float32, but 29,745 of 1,000,000 values next to a float32 midpoint did. The reader therefore takes the
-text from the event parser and calls `std::from_chars`. simdjson would be less code, but Debian ships it only as a shared
+text from the event parser and, next to a midpoint, calls `std::from_chars`. simdjson would be less code, but Debian ships it only as a shared
 library, which would be a further run-time dependency.
+
+## Throughput
+
+`bench/client_throughput.py`, 1,000,000 items, with the client and the cluster on four cores of a machine that other work
+shared. Each figure is the median rate as a share of the raw protocol's in the same run. The Python client did not change
+between the runs, so its column shows the noise.
+
+| Version | Repeats | Python | .npy | JSON Lines |
+|---|---|---|---|---|
+| First | 3 | 94% | 77% | 21% |
+| Parsed rows cached; `from_chars` only next to a midpoint | 5 | 78% | 68% | 25% |
+| Four times the text per request; vectorized .npy conversion | 5 | 97% | 86% | 43% |
+
+The client's user CPU time separates the changes better:
+
+| Change | Input | Before | After |
+|---|---|---|---|
+| `from_chars` only next to a midpoint | One pass over 500,000 lines | 2.23 s | 1.81 s |
+| Caching the parsed rows, with that change | An import of those lines | 4.54 s | 1.86 s |
+| A constant stride, and the finiteness check as its own loop | One pass over 1,000,000 .npy rows | 0.12 s | 0.08 s |
+
+Halving the CPU time hardly moved the JSON import. `--batch-size` counted text, so a request held only 0.8 MB of rows, and
+four connections spent their time waiting for syncs. What remains is Boost.JSON's number parser, at about 55 ns per value
+in a pass that cannot overlap with sending.
+
+A write of one row takes 3 ms with the data directories on tmpfs and 8 to 12 ms on disk. Starting the `snapknn` process takes
+20 ms, which explains most of a small import's gap.
 
 ## Wrong guesses
 
