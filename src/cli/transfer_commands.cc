@@ -19,7 +19,7 @@ void AddConnectionCountFlag(CLI::App& command, size_t& connection_count) {
 void AddSendFlags(CLI::App& command, SendOptions& options) {
   AddConnectionFlags(command, options.client);
   AddConnectionCountFlag(command, options.connection_count);
-  command.add_option("--batch-size", options.batch_bytes, "Input bytes per request")
+  command.add_option("--batch-size", options.batch_bytes, "Approximate bytes per request")
       ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false).description(""))
       ->check(CLI::Range(1, 16 << 20).description("up to 16MiB"))
       ->type_name("SIZE")

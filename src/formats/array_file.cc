@@ -59,10 +59,15 @@ std::vector<Output> ArrayFile::ConvertRows(uint64_t first_row, uint64_t row_coun
     Output* output = values.data();
     for (uint64_t row = first_row; row < first_row + row_count; ++row) {
       const char* address = file_.GetBytes().data() + layout.offset + row * layout.row_stride;
-      for (uint64_t column = 0; column < layout.column_count; ++column) {
-        const auto value =
-            LoadElement<Element>(address + column * layout.column_stride, layout.type.is_big_endian);
-        *output++ = convert(value, row, column);
+      const auto convert_row = [&](uint64_t stride, bool is_big_endian) {
+        for (uint64_t column = 0; column < layout.column_count; ++column) {
+          *output++ = convert(LoadElement<Element>(address + column * stride, is_big_endian), row, column);
+        }
+      };
+      if (layout.column_stride == sizeof(Element) && !layout.type.is_big_endian) {
+        convert_row(sizeof(Element), false);  // With constant arguments, the loop is vectorized.
+      } else {
+        convert_row(layout.column_stride, layout.type.is_big_endian);
       }
     }
   });
@@ -76,9 +81,13 @@ std::vector<float> ArrayFile::ReadVectors(uint64_t first_row, uint64_t row_count
                 GetPath().string(), DescribeArray());
   }
   if (layout_.has_row_prefix) CheckRowPrefixes(first_row, row_count);
+  std::vector<float> vectors = ConvertRows<float>(
+      first_row, row_count, [](auto value, uint64_t, uint64_t) { return static_cast<float>(value); });
+  if (std::ranges::count_if(vectors, [](float value) { return !std::isfinite(value); }) == 0) return vectors;
+  // A slower pass names the first invalid value.
   return ConvertRows<float>(first_row, row_count, [&](auto value, uint64_t row, uint64_t column) {
     const auto rounded = static_cast<float>(value);
-    if (!std::isfinite(rounded)) [[unlikely]] {
+    if (!std::isfinite(rounded)) {
       const auto original = static_cast<double>(value);
       throw Error(ErrorCode::kInvalid, "{}: row {}{}, column {}: {} {}", GetPath().string(), row,
                   ids.empty() ? "" : fmt::format(" (ID {})", ids[row - first_row]), column, original,

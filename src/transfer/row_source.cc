@@ -18,6 +18,10 @@ constexpr std::string_view kZeroVectorProblem = "a zero vector has no cosine sco
 constexpr std::string_view kWindowProblem =
     "the cluster has a --window, so items without expire times would all expire together";
 constexpr size_t kMaxIgnoredFieldCount = 8;
+// A float32 typically takes 12 to 20 bytes of JSON. At worst it takes 2, and the request is still below 64
+// MiB.
+constexpr size_t kTextBytesPerByte = 4;
+constexpr size_t kMaxTextBytes = 16 << 20;
 
 bool IsScorable(Metric metric, std::span<const float> vector) {
   return metric != Metric::kCosine || std::ranges::any_of(vector, [](float value) { return value != 0; });
@@ -89,7 +93,7 @@ class ArraySource : public RowSource {
 class JsonLinesSource : public RowSource {
  public:
   JsonLinesSource(const Path& path, RowKind kind, RowRules rules, size_t batch_bytes)
-      : file_(path, batch_bytes), kind_(kind), rules_(rules) {}
+      : file_(path, std::min(kTextBytesPerByte * batch_bytes, kMaxTextBytes)), kind_(kind), rules_(rules) {}
 
   const Path& GetPath() const override { return file_.GetPath(); }
   bool IsText() const override { return true; }

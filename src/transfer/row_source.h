@@ -47,7 +47,7 @@ class RowSource {
 };
 
 // Returns one source per vector file. Files named *.jsonl, *.ndjson or *.json are JSON Lines. A single array
-// file without an ID file has its row indices as IDs. A batch covers about `batch_bytes` of input. Throws
+// file without an ID file has its row indices as IDs. A batch covers about `batch_bytes` of rows. Throws
 // Error(kInvalid) if the files do not match each other or the rules.
 std::vector<std::shared_ptr<const RowSource>> OpenRowSources(RowKind kind, const InputFiles& files,
                                                              RowRules rules, size_t batch_bytes);
