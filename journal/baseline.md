@@ -3,7 +3,7 @@
 Commit `52d223d817759c895e98b816e970e9f2a07047e9`, tagged `baseline`, is the first on which the whole main job was run and
 verified: a real cluster with etcd, all three metrics, the SIMD filter, restarts and stock clients. Later gains are stated
 against it, with the same `snapknn bench` command line. It already has groups, hot items, failover and checkpoints, because
-the round was built with epochs and durable deltas from the start; it is no straw man.
+the round was built with epochs and durable deltas from the start.
 
 ## Figures
 

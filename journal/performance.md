@@ -84,7 +84,7 @@ reverse table and still read every list.
 ## Other shapes
 
 Four nodes, 60,000 users, 400,000 `overlapping` items, 20,000 inserts and expiries and 3,000 user updates per snapshot, verified,
-one run each. The search was for a cliff; there was none.
+one run each. No variant costs disproportionately more.
 
 | Variant | Initial join, core-seconds | Snapshot, core-seconds |
 |---|---|---|
