@@ -1,0 +1,112 @@
+"""Writes and checks an archive of one release's stored data: a cluster's directory and a backup.
+
+    /usr/bin/python3 -m tests.compatibility.stored_data write tests/compatibility/VERSION.tar.xz
+
+Add an archive with each release that changes a format. Never rewrite one, and never change the history below.
+"""
+
+import shutil
+import sys
+import tarfile
+import tempfile
+from contextlib import closing
+from pathlib import Path
+
+import numpy as np
+
+from tests.fault.network import run_command
+from tests.support.checked_cluster import CheckedCluster
+from tests.support.client import call_with_retries, wait_until
+from tests.support.cluster import Cluster, run_snapknn
+from tests.support.write import NEVER, Write
+
+SETTINGS = {"dimension": 8, "k": 5, "metric": "cosine", "window_ms": 100_000}
+FLAGS = ["--shard-count", 6, "--region-count", 2]
+TOKEN = "unpublished"
+
+
+def create_history():
+    """Returns the writes of each snapshot, and one more that no snapshot holds."""
+    generator = np.random.RandomState(0)  # NumPy guarantees this stream across its versions.
+
+    def draw_vectors(count, spread=1.0):
+        return 1 + spread * generator.standard_normal((count, SETTINGS["dimension"]))
+
+    history = [
+        Write(
+            item_ids=range(1500),
+            item_vectors=draw_vectors(1500),
+            user_ids=range(200),
+            user_vectors=np.vstack([draw_vectors(120), draw_vectors(80, spread=0.01)]),
+        ),
+        # A viral topic, which makes hot items and hot bounds.
+        Write(item_ids=range(2000, 2100), item_vectors=draw_vectors(100, spread=0.001)),
+    ]
+    for index in range(12):
+        history.append(
+            Write(
+                item_ids=[3000 + index, 2**63 + index, 100 + index],
+                item_vectors=draw_vectors(3),
+                expire_times=[NEVER, 1000 * (index + 5), 50_000],
+                expired_item_ids=[index],
+                user_ids=[index, 1000 + index],
+                user_vectors=draw_vectors(2),
+                deleted_user_ids=[100 + index],
+            )
+        )
+    return history[:-1], history[-1]
+
+
+def write_archive(path, directory):
+    history, last_write = create_history()
+    with closing(Cluster(directory / "cluster", flags=FLAGS, **SETTINGS)) as cluster:
+        cluster.start()
+        checked = CheckedCluster(cluster)
+        for index, write in enumerate(history):
+            checked.send_write(write)
+            record = checked.check_snapshot(1000 * index)
+        assert record["hot_item_count"] > 0 and record["region_count"] > 1
+        run_snapknn("backup", "--endpoint", cluster.endpoints[0], "--directory", directory / "backup")
+        wait_until(lambda: checked.get_client().get_status()["phase"] == "idle", "the cluster is idle")
+        checked.get_client().send_write(last_write, TOKEN)
+    shutil.rmtree(directory / "cluster/logs")
+    with tarfile.open(path, "w:xz", preset=9) as archive:
+        for name in ("cluster", "backup"):
+            archive.add(directory / name, name)
+
+
+def check_archive(path, directory):
+    """Needs its own network namespace, since the stored cluster has fixed ports."""
+    run_command("ip", "link", "set", "lo", "up")
+    run_command("tar", "--extract", "--no-same-owner", "--file", path, "--directory", directory)
+    history, last_write = create_history()
+    with closing(Cluster(directory / "cluster", **SETTINGS)) as cluster:
+        cluster.start()
+        checked = CheckedCluster(cluster)
+        for index, write in enumerate(history):
+            checked.oracle.apply_write(write)
+            checked.oracle.take_snapshot(1000 * index)
+        checked.check_lists()
+        checked.check_lists(snapshot=len(history) - 1)
+        user_ids = checked.oracle.list_user_ids(with_deleted=True)
+        expected_lists = checked.get_client().get_lists(user_ids).entries
+
+        checked.oracle.apply_write(last_write)
+        position = call_with_retries(lambda: checked.get_client().send_write(last_write, TOKEN))
+        assert position == checked.get_client().get_record()["cutoff_position"] + 1
+        checked.check_snapshot(20_000)
+        checked.send_write(Write(expired_item_ids=range(2000, 2100)))
+        # These times pass the explicit expire times, and then the window.
+        for time_ms in (20_000, 50_000, 100_000):
+            checked.check_snapshot(time_ms)
+
+    with closing(Cluster(directory / "restored", node_count=1, **SETTINGS)) as cluster:
+        cluster.start()
+        run_snapknn("restore", "--endpoint", cluster.endpoints[0], "--directory", directory / "backup")
+        assert cluster.connect().get_lists(user_ids).entries == expected_lists
+
+
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory() as temporary_directory:
+        action = {"write": write_archive, "check": check_archive}[sys.argv[1]]
+        action(Path(sys.argv[2]), Path(temporary_directory))
