@@ -10,21 +10,26 @@ TEST_JOBS ?= $(shell echo $$(( $(JOBS) < 8 ? 2 : $(JOBS) / 4 )))
 # Debian's interpreter, which sees Debian's Python packages.
 PYTHON := /usr/bin/python3
 CTEST = ctest --parallel $(JOBS) --output-on-failure --no-tests=error
+REPORT_PREFIX := $(CURDIR)/build/sanitizer-report
 FIRST_SEED ?= 0
 SEED_COUNT ?= 10000
 RUFF ?= build/conda/bin/ruff
 WITH_CONDA := PATH="$(CURDIR)/build/conda/bin:$$PATH"
+
+# Checkouts in different directories share the compiler cache.
+export CCACHE_BASEDIR := $(CURDIR)
+export CCACHE_NOHASHDIR := true
 
 list_files = $(wildcard $(shell git ls-files --cached --others --exclude-standard $(1)))
 CXX_FILES = $(call list_files,'*.cc' '*.h')
 TYPED_PYTHON_FILES = $(call list_files,'*.py' ':!:tests/*' ':!:*/tests/*')
 SHELL_FILES = $(shell git grep --untracked -lE '^.!/bin/(ba)?sh')
 
-.PHONY: help dependencies build demo package test test-clients simulate sanitize fuzz lint format clean
-.PHONY: build-tools sanitizer-tools lint-tools
+.PHONY: help dependencies build demo package test test-clients simulate sanitize sanitize-cluster fuzz
+.PHONY: lint format clean build-tools sanitizer-tools lint-tools
 
 help: ## List the targets
-	@sed -nE 's/^([a-z-]+):.*## (.*)/\1\t\2/p' Makefile | expand -t 16
+	@sed -nE 's/^([a-z-]+):.*## (.*)/\1\t\2/p' Makefile | expand -t 18
 
 dependencies: ## Install the missing packages that building, running and testing need
 	@tools/install-packages build run package test
@@ -73,6 +78,17 @@ sanitize: build/asan/build.ninja build/tsan/build.ninja ## Run the C++ tests und
 	$(CTEST) --test-dir build/asan
 	cmake --build build/tsan --parallel $(JOBS)
 	$(CTEST) --test-dir build/tsan --exclude-regex ^simulation  # The simulation has one thread.
+
+# A test may pass although a node has crashed, so the reports go to files.
+sanitize-cluster: dependencies build/asan/build.ninja build/tsan/build.ninja ## Run cluster tests on sanitized nodes
+	rm -f $(REPORT_PREFIX).*
+	for preset in asan tsan; do \
+	  cmake --build build/$$preset --parallel $(JOBS) --target snapknn; \
+	  env {ASAN,UBSAN,TSAN}_OPTIONS=log_path=$(REPORT_PREFIX) SNAPKNN_BINARY=build/$$preset/snapknn \
+	    $(PYTHON) -m pytest --numprocesses $(TEST_JOBS) tests/integration/test_{exactness,lookups,restarts,storms}.py \
+	    tests/tools/test_{backup,deployment,operations}.py; \
+	done
+	! ls $(REPORT_PREFIX).* 2>/dev/null
 
 fuzz: build/fuzz/build.ninja ## Fuzz the parsers briefly, with a fixed seed
 	cmake --build build/fuzz --parallel $(JOBS) --target fuzzers
