@@ -1,1 +1,2 @@
+add_module(protocol snapknn_kernel protobuf::libprotobuf xxhash)
 add_proto_sources(protocol)
