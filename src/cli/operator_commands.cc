@@ -133,8 +133,10 @@ void RunReplan(const Flags& flags) {
 }  // namespace
 
 void AddOperatorCommands(CLI::App& app) {
-  const auto flags = std::make_shared<Flags>();
+  // Each command has its own flags, because CLI11 also applies the environment to those that are not run.
+  std::shared_ptr<Flags> flags;
   const auto add_command = [&](const char* name, const char* description, void (*run)(const Flags&)) {
+    flags = std::make_shared<Flags>();
     CLI::App* const command = app.add_subcommand(name, description);
     AddConnectionFlags(*command, flags->connection);
     return command->callback([flags, run] { run(*flags); });

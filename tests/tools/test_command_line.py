@@ -19,6 +19,12 @@ def test_endpoint_from_the_environment(module_cluster, monkeypatch):
     assert "SNAPKNN_ENDPOINT" not in run_snapknn("bench", "--help").stdout
 
 
+def test_endpoint_flag_overrides_the_environment(module_cluster, monkeypatch):
+    monkeypatch.setenv("SNAPKNN_ENDPOINT", "not-an-endpoint")
+    for command in (["status"], ["lookup", 1], ["verify"], ["replan"]):
+        run_snapknn(*command, "--endpoint", module_cluster.endpoints[0])
+
+
 def test_http_port_as_the_endpoint(module_cluster):
     endpoint = module_cluster.list_processes("node")[0].http_endpoint
     assert "is an HTTP port" in run_snapknn("status", "--endpoint", endpoint, check=False).stderr
