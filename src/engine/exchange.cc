@@ -1,5 +1,7 @@
 #include "engine/exchange.h"
 
+#include <absl/functional/function_ref.h>
+
 #include <cmath>
 
 #include "base/probe.h"
@@ -11,6 +13,29 @@ namespace {
 constexpr size_t kMessageBytes = 16 << 20;
 // The broadcast bytes that one node forwards for its whole block: 50 ms at 10 Gb/s.
 constexpr double kMaxSharedRelayBytes = 64 << 20;
+// A larger parcel is split by rows, so that no message exceeds kMaxPeerMessageBytes.
+constexpr size_t kMaxParcelBytes = 64 << 20;
+
+// Calls `visit` with parcels of about kMessageBytes that have the same header and together the same rows.
+void SplitParcel(pb::Parcel parcel, absl::FunctionRef<void(const pb::Parcel&)> visit) {
+  const size_t part_count = parcel.ByteSizeLong() / kMessageBytes;
+  const std::string ids = std::exchange(*parcel.mutable_ids(), {});
+  const std::string vectors = std::exchange(*parcel.mutable_vectors(), {});
+  const std::string attributes = std::exchange(*parcel.mutable_attributes(), {});
+  const size_t row_count = ids.size() / sizeof(uint64_t);
+  for (size_t part = 0; part < part_count; ++part) {
+    const size_t first = part * row_count / part_count;
+    const size_t count = (part + 1) * row_count / part_count - first;
+    const auto get_rows = [&](const std::string& column) {
+      const size_t row_bytes = column.size() / row_count;
+      return column.substr(first * row_bytes, count * row_bytes);
+    };
+    parcel.set_ids(get_rows(ids));
+    parcel.set_vectors(get_rows(vectors));
+    parcel.set_attributes(get_rows(attributes));
+    visit(parcel);
+  }
+}
 
 }  // namespace
 
@@ -42,6 +67,9 @@ void Outbox::SendToRelay(const pb::Parcel& parcel, NodeId relay) {
 }
 
 void Outbox::SendParcel(pb::Parcel parcel, std::span<const NodeId> destinations) {
+  if (parcel.ByteSizeLong() > kMaxParcelBytes) {
+    return SplitParcel(std::move(parcel), [&](const pb::Parcel& part) { SendParcel(part, destinations); });
+  }
   if (!uses_relays_) return SendParcelDirectly(std::move(parcel), destinations);
   std::map<uint32_t, std::vector<NodeId>> blocks;
   for (const NodeId node : destinations) blocks[topology_.GetBlock(node)].push_back(node);

@@ -19,6 +19,7 @@ class Outbox {
   Outbox(const Topology& topology, NodeId self, bool uses_relays)
       : topology_(topology), self_(self), uses_relays_(uses_relays) {}
 
+  // The parcel must consist of rows, which may arrive in several parcels.
   void SendParcel(pb::Parcel parcel, std::span<const NodeId> destinations);
   void SendParcel(pb::Parcel parcel, NodeId destination) { SendParcel(std::move(parcel), {&destination, 1}); }
   // A small parcel first goes to the block's first member, which sends those of the whole block as one.

@@ -51,7 +51,9 @@ class ShardMerger {
         removed.FindMembers(users[slot].list.entries, removed_indices);
       }
       for (added_entries.clear(); next_hit < hits.size() && hits[next_hit].slot == slot; ++next_hit) {
-        added_entries.push_back(hits[next_hit].neighbor);
+        // The ball shrinks below any further hit, and the hits of all regions could overflow an edit's count.
+        if (added_entries.size() <= context_.policy.GetMaxLength())
+          added_entries.push_back(hits[next_hit].neighbor);
       }
       if (removed_indices.empty() && added_entries.empty()) continue;
       users_.EditUser(slot, {.user_id = users[slot].id,

@@ -65,6 +65,7 @@ size_t UserEdit::GetEncodedSize() const {
 }
 
 void UserEdit::Encode(char* output) const {
+  SNAPKNN_CHECK(added_entries.size() / sizeof(Neighbor) <= UINT16_MAX);
   const EditHeader header{
       user_id,
       static_cast<uint8_t>(static_cast<uint8_t>(state) | (bounds.empty() ? 0 : kHasBounds) |

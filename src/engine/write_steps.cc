@@ -143,6 +143,8 @@ void FindHotCandidates(StepContext& context, uint64_t item_count, double hot_ite
   // The first pass takes out the items that are inside many balls, which bounds the hits of the second.
   constexpr size_t kFirstPassSize = 128;
   constexpr double kMinHitCount = 4;
+  // Bounds the memory for hits if many items are inside many balls.
+  constexpr size_t kBatchItemCount = 4096;
 
   // A row's ID is its index in `states`.
   ItemRows undecided;
@@ -159,6 +161,7 @@ void FindHotCandidates(StepContext& context, uint64_t item_count, double hot_ite
   const double expected_hit_count =
       static_cast<double>(sample.GetSize()) * context.policy.target_length / item_count;
   const double min_hit_count = std::max(kMinHitCount, hot_item_factor * expected_hit_count);
+  if (min_hit_count > static_cast<double>(sample.GetSize())) return;
 
   std::vector<uint32_t> hit_counts(states.size());
   size_t sample_row = 0;
@@ -168,10 +171,15 @@ void FindHotCandidates(StepContext& context, uint64_t item_count, double hot_ite
     while (sample_row < end_row) balls.CopyRow(sample, sample_row++);
     BallIndex index(context.space);
     index.InsertBalls(ViewBalls(balls), context.runner);
-    const JoinResult result = context.CountPairs(
-        index.MatchItems(ViewItems(undecided), context.GetJoinOptions(undecided.GetSize())));
-    for (const Hit& hit : result.hits) {
-      states[hit.neighbor.item_id]->is_hot = ++hit_counts[hit.neighbor.item_id] >= min_hit_count;
+    const size_t dimension = context.space.dimension;
+    for (size_t first = 0; first < undecided.GetSize(); first += kBatchItemCount) {
+      const size_t count = std::min(kBatchItemCount, undecided.GetSize() - first);
+      const ItemSpan batch{std::span(undecided.ids).subspan(first, count),
+                           std::span(undecided.vectors).subspan(first * dimension, count * dimension)};
+      const JoinResult result = context.CountPairs(index.MatchItems(batch, context.GetJoinOptions(count)));
+      for (const Hit& hit : result.hits) {
+        states[hit.neighbor.item_id]->is_hot = ++hit_counts[hit.neighbor.item_id] >= min_hit_count;
+      }
     }
     if (std::ranges::none_of(undecided.ids, [&](uint64_t id) { return states[id]->is_hot; })) continue;
     ItemRows remaining;
