@@ -144,6 +144,7 @@ int RunBenchmark(int argc, char** argv) {
                  "separated, overlapping, isotropic, or a directory of .npy files")
       ->required();
   app.add_option("--metric", metric, "l2, inner_product or cosine");
+  app.add_option("--dimension", workload_options.space.dimension, "Of generated vectors");
   app.add_option("--slice", workload_options.slice, "Share of the full load")->check(CLI::Range(1e-4, 0.1));
   app.add_option("--nodes", workload_options.node_count, "Nodes of the cluster")->check(CLI::Range(1, 1000));
   app.add_option("--region", workload_options.region, "The node's region");
@@ -154,7 +155,7 @@ int RunBenchmark(int argc, char** argv) {
   app.add_option("--batches", options.batch_count, "Rounds per snapshot")->check(CLI::PositiveNumber);
   app.add_option("--snapshots", options.snapshot_count, "Runs of the phases");
   CLI11_PARSE(app, argc, argv);
-  workload_options.metric = ParseMetric(metric);
+  workload_options.space.metric = ParseMetric(metric);
   const bool is_cached = std::filesystem::exists(cache_path);
   ThreadPool pool(std::thread::hardware_concurrency());
   const NodeWorkload workload =

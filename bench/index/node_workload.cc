@@ -23,7 +23,7 @@ class Data {
  public:
   Data(const NodeWorkloadOptions& options, ParallelRunner& runner)
       : length_spread_(options.length_spread), runner_(runner) {
-    space.metric = options.metric;
+    space = options.space;
     if (std::filesystem::is_directory(options.data)) {
       users_.emplace(std::filesystem::path(options.data) / "users.npy");
       items_.emplace(std::filesystem::path(options.data) / "items.npy");
@@ -37,8 +37,9 @@ class Data {
       item_count = 2e9 * options.slice;
       new_item_count = item_count / 200;
       query_count = user_count / 200;
-      source_ = CreateSyntheticSource(
-          {.distribution = ParseDistribution(options.data), .window_item_count = item_count});
+      source_ = CreateSyntheticSource({.distribution = ParseDistribution(options.data),
+                                       .dimension = space.dimension,
+                                       .window_item_count = item_count});
     }
   }
 

@@ -20,8 +20,8 @@ struct RowSet {
 };
 
 struct NodeWorkloadOptions {
-  std::string data;  // A distribution, or a directory with users.npy and items.npy.
-  Metric metric = Metric::kL2;
+  std::string data;     // A distribution, or a directory with users.npy and items.npy.
+  Space space;          // Files have their own dimension.
   double slice = 0.01;  // Of 300 million users and 2 billion items. Files are used whole.
   uint32_t node_count = 16;
   uint32_t region = 0;
