@@ -297,6 +297,19 @@ TEST(JoinGuessTest, FindsAllHitsOfUnboundedAndLargeBalls) {
                 expected);
 }
 
+TEST(JoinRemovalTest, FindsItemsAfterTheirCellHasMovedItsCenter) {
+  const std::vector<uint64_t> ids = CreateIds(500);
+  std::vector<float> items(ids.size());
+  std::iota(items.begin(), items.end(), 0);
+  ParallelRunner runner;
+  ItemIndex index({1, Metric::kL2});
+  index.InsertItems({ids, items}, runner);
+  index.RemoveItems(std::span(ids).first(490));
+  const Neighbor bound{0, ids.back()};
+  const JoinResult result = index.SearchBalls({{&ids[0], 1}, {&items.back(), 1}, {&bound, 1}}, {1, runner});
+  EXPECT_EQ(GroupHits(result), (Lists{{ids[0], {bound}}}));
+}
+
 TEST(JoinPruningTest, SkipsMostCellsDespiteAnOffsetAndOutliers) {
   for (const Shape shape : {kClusters, kLargeOffset}) {
     VectorGenerator generator(shape, 32, 1);

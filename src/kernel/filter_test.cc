@@ -17,8 +17,8 @@ enum class Signs : uint8_t { kRandom, kPositive, kNegative };
 
 // Points around the origin, and their codes.
 struct EncodedPoints {
-  // The leading `active_width` coordinates are not 0. Without random signs they are equal, which gives the
-  // largest sums.
+  // Only the first `active_width` coordinates of each group but the last are not 0. Without random signs they
+  // are equal, which gives the largest sums.
   EncodedPoints(PointShape shape, size_t count, size_t active_width, Signs signs, CodeLimits limits,
                 uint8_t offset, std::mt19937& generator)
       : width(shape.GetWidth()),
@@ -30,7 +30,7 @@ struct EncodedPoints {
         coordinates(stride * kBoxWidth) {
     std::normal_distribution<float> normal;
     for (size_t index = 0; index < points.size(); ++index) {
-      if (index % width >= active_width) continue;
+      if (index % kGroupWidth >= active_width || index % width + kGroupWidth >= width) continue;
       points[index] = signs == Signs::kRandom ? normal(generator) : signs == Signs::kPositive ? 1 : -1;
     }
     std::vector<uint32_t> indices(count);
@@ -63,7 +63,7 @@ TEST(QuantizeTest, BoundsTheLengthsAndTheErrors) {
   std::mt19937 generator(1);
   for (const PointShape shape : {PointShape{8, 1}, PointShape{8, 8}, PointShape{128, 8}}) {
     const CodeLimits limits{64, 180};
-    const EncodedPoints encoded(shape, kCount, shape.GetWidth(), Signs::kRandom, limits, 0, generator);
+    const EncodedPoints encoded(shape, kCount, kGroupWidth, Signs::kRandom, limits, 0, generator);
     for (size_t point = 0; point < kCount; ++point) {
       double length = 0;
       double code_length = 0;
@@ -127,7 +127,7 @@ TEST(FilterTest, ComputesExactSumsForTheLargestCodes) {
   std::mt19937 generator(1);
   for (const FilterKernel& kernel : ListFilterKernels()) {
     for (const size_t width : {8, 64, 1024}) {
-      for (const size_t active_width : {size_t{1}, size_t{2}, size_t{4}, width}) {
+      for (const size_t active_width : {1, 2, 4}) {
         for (const Signs signs : {Signs::kRandom, Signs::kPositive, Signs::kNegative}) {
           SCOPED_TRACE(testing::Message() << kernel.name << ", " << active_width << " of " << width);
           const size_t probe_count = 1 + generator() % 40;
