@@ -45,7 +45,7 @@ void AddTolerances(std::span<const double> tolerances, std::span<const uint64_t>
   const double median = sample[sample.size() / 2];
   const double deviation = (sample[sample.size() * 5 / 6] - sample[sample.size() / 6]) / 2;
   const double spread = std::sqrt(std::max(std::ranges::max(EstimateVariances(features, entries)), 1e-30F));
-  const double factor = 1 / std::max(3 * spread, deviation / spread);
+  const double factor = 1 / std::max(1.5 * spread, deviation / (2 * spread));
   for (size_t row = 0; row < features.size(); ++row) {
     features[row].back() =
         static_cast<float>(std::clamp((std::min(tolerances[row], 1e300) - median) * factor,

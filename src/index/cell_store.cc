@@ -16,7 +16,9 @@ constexpr double kMaxDistanceGrowth = 1.25;
 
 size_t GetMaxClusterCount(size_t row_count) {
   constexpr size_t kMinMeanClusterSize = 256;
-  return std::max<size_t>(1, std::min<size_t>(row_count / kMinMeanClusterSize, 1.5 * std::sqrt(row_count)));
+  constexpr size_t kMaxClusterCount = 2048;  // The time of a fit grows with the square.
+  const auto count = static_cast<size_t>(1.5 * std::sqrt(row_count));
+  return std::clamp<size_t>(std::min(count, row_count / kMinMeanClusterSize), 1, kMaxClusterCount);
 }
 
 }  // namespace

@@ -30,7 +30,7 @@ struct Hit {
 };
 
 struct JoinOptions {
-  // Each user gets the best `limit` items inside its ball, or all of them if there are fewer.
+  // Each user gets the best `limit` items inside its ball, or all of them if there are fewer. Positive.
   uint32_t limit;
   ParallelRunner& runner;
   // When a stop is requested, the join returns early with an incomplete result.

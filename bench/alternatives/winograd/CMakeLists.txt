@@ -1,0 +1,2 @@
+add_executable(compare_winograd compare_winograd.cc)
+target_link_libraries(compare_winograd PRIVATE benchmark::benchmark_main)
