@@ -5,6 +5,7 @@
 #include <bit>
 #include <cmath>
 
+#include "base/scheduling.h"
 #include "index/selection.h"
 #include "kernel/filter.h"
 
@@ -55,6 +56,7 @@ void AddTolerances(std::span<const double> tolerances, std::span<const uint64_t>
 
 void SplitRows(std::span<const Features> features, std::span<uint64_t> entries) {
   if (entries.size() <= kBlockRowCount) return;
+  CountIterationAndYield();
   const Features variances = EstimateVariances(features, entries);
   const size_t axis = std::ranges::max_element(variances) - variances.begin();
   for (uint64_t& entry : entries) {

@@ -4,6 +4,7 @@
 #include <limits>
 #include <utility>
 
+#include "base/scheduling.h"
 #include "index/kmeans.h"
 
 namespace snapknn {
@@ -40,6 +41,7 @@ std::vector<std::vector<float>> FindClusters(uint32_t dimension, std::span<const
     const Eigen::VectorXf center_point = columns.col(center);
     center = 0;
     moves.emplace_back();
+    YieldIfDue();
     double distance_sum = 0;
     for (uint32_t row = 0; row < labels.size(); ++row) {
       const float distance = (columns.col(row) - center_point).squaredNorm();

@@ -3,6 +3,8 @@
 #include <Eigen/Eigenvalues>
 #include <array>
 
+#include "base/scheduling.h"
+
 namespace snapknn {
 namespace {
 
@@ -156,6 +158,7 @@ void Frame::MapRows(RowKind kind, size_t row_count, absl::FunctionRef<const floa
   AlignedVector<double> values(kBatchRowCount * stride);
   AlignedVector<double> rotated(rotation_.empty() ? 0 : values.size());
   for (size_t first = 0; first < row_count; first += kBatchRowCount) {
+    CountIterationAndYield();
     const size_t count = std::min(kBatchRowCount, row_count - first);
     for (size_t row = 0; row < count; ++row) {
       if (first + row + kBatchRowCount < row_count)
