@@ -2,7 +2,7 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
-#include <chrono>
+#include <ctime>
 #include <thread>
 
 #include "base/hash.h"
@@ -20,10 +20,11 @@ struct RunOptions {
   size_t snapshot_count = 1;
 };
 
+// Returns CPU time, so that versions can be compared while they share one core and its noise.
 double MeasureSeconds(absl::FunctionRef<void()> run) {
-  const auto start = std::chrono::steady_clock::now();
+  const std::clock_t start = std::clock();
   run();
-  return std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count();
+  return static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC;
 }
 
 class NodeBenchmark {
