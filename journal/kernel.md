@@ -1,4 +1,6 @@
-# The filter: unit-direction codes with a scale per row
+# The filter and the join
+
+The first part describes the first design, with a scale per row. [The second](#second-design-blocks-lists-and-common-scales) replaced it.
 
 ## Problem
 
@@ -35,3 +37,127 @@ only ratios within one run mean anything here.
 
 The rotation was going to be in float32. Its worst-case error, d^1.5 * 2^-24, needs a margin of about 1e-3 of the squared length, which
 would have disabled the filter inside any burst tighter than 1e-2. It runs in float64 instead.
+
+# Second design: blocks, lists and common scales
+
+## Problem
+
+One node's share of a snapshot at slice 0.01 took 6 s on `overlapping` and 10.5 s on `isotropic`: 100 and 170 core-seconds for 16
+nodes, against targets of 50 to 75 and 143 to 214 for the whole system. The old benchmark had only searches, on a random sixteenth of
+the items. `bench/index/join_benchmark` now takes its shapes from the planner, and prints a checksum of all hits. That checksum was
+equal for the old and the new join on every input below.
+
+Spheres of 1,000 rows left 88% of the pairs, and the one prefix had to be wide enough to leave 1 pair in 3,000.
+
+## What can prune
+
+A NumPy study of one node's data on `overlapping`. The figures are the percentage of (probe, block of 64 rows) that pass. "Any w" is
+an exact test of each pair on w coordinates, with the tolerance raised by 4%.
+
+| Rows and order | Box 4 | Box 8 | Box 16 | Sphere 8 | Any 8 | Any 16 | Any 24 | Any 32 |
+|---|---|---|---|---|---|---|---|---|
+| Balls, k-means cells of 1,000, then k-d | 75 | 70 | 70 | 70 | 35 | 11 | 3.2 | 0.9 |
+| Balls, one k-d tree | 68 | 62 | 60 | 67 | 34 | 12 | 3.5 | 1.1 |
+| The same, also split by radius | 62 | 55 | 54 | 65 | 30 | 11 | 3.3 | 1.1 |
+| Items, cells of 4,000, then k-d | 57 | 25 | 21 | 28 | 10 | 2.6 | 0.8 | 0.3 |
+
+I had expected boxes to leave 20% of the balls; a squared radius is 0.38, not the 0.2 that I assumed. Two things followed anyway. Small
+k-means cells are worse than a k-d tree, so cells should be large and serve only separate clusters. And 16 coordinates reject 89% of
+the blocks, if the other 11% can be continued one probe at a time, so filters pass lists of probes.
+
+At 16 coordinates, the old epilogue (convert, multiply, add, maximum for each vector) cost as much as the products. With one scale per
+block and per chunk of probes, the row terms become the sums' start values and one conversion serves 64 pairs. The objection to common scales
+above was their margin. Scaling by the largest coordinate instead of the length, and measuring the error instead of bounding it by
+sqrt(w) / 2, made the margin smaller than before. On AVX2, bounding the codes' length lets the sums stay in 16 bits, which saves one
+of three instructions.
+
+## Result
+
+Seconds on one core, as the best, median and worst of three alternating runs. Other work shared the machine, and seemingly the physical cores:
+the issue rate of `vpdpbusd` moved between 4.2 and 6.4 billion per second.
+
+| Data | Old match | New match | Old search | New search |
+|---|---|---|---|---|
+| `isotropic` | 5.5, 5.6, 5.6 | 3.2, 3.7, 5.0 | 5.8, 6.7, 7.2 | 3.9, 4.5, 5.2 |
+| `overlapping` | 3.8, 4.3, 4.4 | 1.0, 1.5, 1.9 | 2.9, 3.2, 3.4 | 1.0, 2.0, 2.1 |
+| `overlapping`, `inner_product` | 3.5, 3.7, 4.5 | 1.0, 1.7, 1.8 | 2.8, 3.3, 3.5 | 1.0, 1.5, 1.8 |
+| `overlapping`, `cosine` | 3.2, 3.8, 4.6 | 0.9, 1.1, 1.3 | 3.3, 3.9, 5.0 | 0.9, 1.1, 1.1 |
+| `separated` | 0.38, 0.41, 0.65 | 0.06, 0.07, 0.07 | 0.13, 0.14, 0.21 | 0.09, 0.10, 0.11 |
+| `separated`, `inner_product` | 1.2, 2.0, 2.0 | 0.11, 0.12, 0.14 | 0.9, 1.0, 1.1 | 0.26, 0.27, 0.37 |
+| GloVe | 0.53, 0.54, 0.60 | 0.37, 0.43, 0.60 | 0.76, 0.76, 0.95 | 0.49, 0.54, 0.71 |
+| `isotropic`, `avx2` | 18, 22, 25 | 8.4, 10, 15 | 21, 22, 23 | 9.2, 9.2, 17 |
+| `overlapping`, `avx2` | 12, 13, 14 | 3.6, 4.1, 5.8 | 9.9, 11, 14 | 2.8, 3.4, 5.2 |
+
+| Unbounded searches of the initial join | Old | New |
+|---|---|---|
+| `isotropic` | 16.9, 17.9, 20.0 | 9.9, 11.2, 12.8 |
+| `overlapping` | 10.8, 13.7, 14.9 | 6.3, 6.6, 7.1 |
+| `separated` | 1.03, 1.25, 1.46 | 0.86, 0.98, 0.99 |
+| GloVe | 8.3, 8.9, 8.9 | 5.1, 5.1, 6.0 |
+
+Over 40 snapshots with updates, `overlapping` averaged 1.07 s per match and 1.10 s per search, so holes and unsorted rows do not
+accumulate. Two runs each at 8, 128 and 768 dimensions and on Fashion-MNIST were 1.0 to 2.2 times as fast as before.
+
+The price is in updates: a mean of 0.078 s per snapshot instead of 0.028 s on `overlapping`, and 0.029 s instead of 0.022 s on `separated`. A
+fixed rule, to sort once 1 row in 14 has been replaced, took 0.065 s on `separated`, where few probes reach a cell. Cells now count the work that
+their disorder causes.
+
+## Each change's own gain
+
+Alternating runs could not resolve 10%. Running the variants at the same time on one core, and comparing CPU time, gives them the same
+noise: an unaffected phase then agrees within 1.3%. The table gives the time without one change, relative to the time with all, on three cores.
+
+| Without | Data and phase | Time |
+|---|---|---|
+| The k-d order (and so useful boxes) | `overlapping` match; search | 1.21, 1.28, 1.29; 1.58, 1.56, 1.26 |
+| Boxes | the same | 1.08, 1.17, 1.13; 1.40, 1.33, 1.19 |
+| More than one prefix | the same | 1.08, 1.07, 1.05; 1.04, 1.06, 1.04 |
+| Guessed bounds | `overlapping` search; initial join | 1.06, 1.07, 1.06; 1.07, 1.08, 1.08 |
+| Guessed bounds | Initial join on `isotropic`; `separated`; GloVe | 1.08, 1.08, 1.10; 1.34, 1.31, 1.27; 1.30, 1.38, 1.29 |
+
+These explain less than half of the gain. The rest is the lists and the integer epilogue, which cannot be switched off separately:
+
+| Filter alone, billion pairs/s | Roofline | 64 wide | 32 wide | 16 wide |
+|---|---|---|---|---|
+| `avx512_vnni`, old | 6.0 | 4.95 | 8.6 | 13.1 |
+| `avx512_vnni`, new | 5.9 | 5.7 | 10.9 | 20.6 |
+| `avx2`, old | | 1.18 | 1.9 | 2.9 |
+| `avx2`, new | | 2.2 | 4.0 | 6.5 |
+
+Storing each probe's mask and compacting the list in a second pass, instead of appending inside the tile, gave 17% at 16 coordinates
+(15.5 to 18.2 in a test loop).
+
+On `separated`, the match gained from farthest-first clusters and the outlier cell. The rule for the cluster count took three
+attempts. Stopping at 1.6 times the final covering radius failed when there were more topics than centers, since the radius then never
+drops: the `inner_product` match took 0.8 s. Stopping at 1.4 times the final mean distance took 0.3 s, but cut `overlapping` into needless
+cells. Stopping where doubling the centers no longer lowers the mean by a quarter takes 0.12 s, and leaves unclustered data whole.
+
+## What did not pay
+
+"Model" is a count of each filter's calls, probes and survivors, weighted by their cycles. It gave 0.95 s for a match that took 1.0 s.
+
+| Attempt | Result |
+|---|---|
+| Winograd's inner product, which moves work from Zen 5's 2 multipliers to its 4 adders | 1.5 times the roofline without loads, but 4% in a tile (`bench/alternatives/winograd`), and it needs 7-bit codes |
+| The tail's length as one more coordinate | Any 16 falls from 10.7% to 8.4%, about what the coordinate that it displaces gives |
+| A sphere around each block's tail | 10.7% stays 10.7%; blocks do not share a topic |
+| No quantization margin at all, as a limit for finer codes | Model: 9% of a match, 16% of a search |
+| A cascade for each range of the box's pass rate | Model: 2% |
+| Scanning the nearest cell first after a guess | Model: 4% of a search; measured: none |
+| A sample of 1 item in 16 or 64 | Model: within 1% |
+| Cells of 4,096 or 65,536 rows | Model: 11% slower; equal |
+| Integer thresholds | 11% at 16 coordinates in a test loop, less about half for converting them per block; not built |
+| Chunks of 512 or 256 probes, to fit the L1 cache | 3% and 8% slower |
+| Other AVX2 tiles: 4 by 2, 5 by 2, 2 by 4, 1 by 8, 3 by 4 | Within 3%, and the last one 10% slower |
+
+## What is left
+
+On `overlapping`, a match spends 62% of its time in the code filter, which runs at 88% of its roofline, 11% on boxes and 8% on encoding
+probes. Only a bound that rejects more than half of the blocks before their codes are read would gain much. On `separated`, the model gives 80%
+of a search to scoring about 350 survivors, the sample's included, for 67 results; ranking them by their codes first might halve that.
+
+## Planted bugs
+
+Seven were planted: either half of the margin halved, the radius at 80%, no second search after a guess, row codes of 65 or code lengths
+of 200 on AVX2, and a stale center after a removal. The last three passed the join's property tests, so the kernel and the removal got
+tests of their own. All seven now fail.
