@@ -24,6 +24,7 @@ Error ConvertErrorReply(std::string_view text) {
     const std::string prefix = fmt::format("{} ", GetErrorCodeName(code));
     if (text.starts_with(prefix)) return Error(code, "{}", text.substr(prefix.size()));
   }
+  if (text.starts_with("NOAUTH")) return Error(kInvalid, "{} Pass --password-file.", text);
   return Error(kInvalid, "{}", text);
 }
 

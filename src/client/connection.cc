@@ -25,6 +25,7 @@ struct ClientConnection::Streams {
   tcp::socket socket;
   std::optional<asio::ssl::stream<tcp::socket&>> tls;
   bool is_closed = false;
+  bool has_received = false;
 };
 
 ClientConnection::ClientConnection(const asio::any_io_executor& executor, std::string endpoint,
@@ -85,7 +86,13 @@ Task<RespReply> ClientConnection::Receive() {
     const auto [error, byte_count] = streams_->tls
                                          ? co_await streams_->tls->async_read_some(buffer, kAsTuple)
                                          : co_await streams_->socket.async_read_some(buffer, kAsTuple);
+    if (error && !streams_->is_closed && !streams_->tls && !streams_->has_received) {
+      throw Error(ErrorCode::kUnreachable,
+                  "{} closed the connection without a reply; a secured cluster needs --tls-ca-file",
+                  endpoint_);
+    }
     CheckResult(error);
+    streams_->has_received = true;
     parser_.CommitBytes(byte_count);
   }
 }

@@ -65,6 +65,12 @@ def test_secured_machines(tmp_path):
 
     with run_machines(tmp_path, hosts, edit_config):
         wait_until(lambda: run_as("read", "status", check=False).returncode == 0, "status")
+        command = ["status", "--endpoint", f"{hosts[0]}:7001", "--retry-timeout", 0]
+        assert "--tls-ca-file" in run_snapknn(*command, check=False).stderr
+        assert (
+            "--password-file"
+            in run_snapknn(*command, "--tls-ca-file", security / "ca.pem", check=False).stderr
+        )
         path = save_array(tmp_path / "vectors.npy", VECTORS)
         assert "NOPERM" in run_as("read", "import", "--items", path, check=False).stderr
         run_as("write", "import", "--items", path, "--users", path, "--wait")

@@ -30,6 +30,7 @@ class ConnectionPool:
         self._password = password
         self._use_tls = use_tls
         self._tls_ca_file = tls_ca_file
+        self._has_received = False
         self._process_id = os.getpid()
         # By endpoint and timeout, because redis-py cannot change the timeout of an open connection.
         self._idle: dict[tuple[str, float], collections.deque[Any]] = {}
@@ -53,12 +54,15 @@ class ConnectionPool:
             raise _translate_error_reply(error, endpoint) from None
         except redis.RedisError as error:
             idle.clear()  # After a restart of the node, its other connections are closed too.
+            may_need_tls = not (self._use_tls or self._has_received) and "closed by server" in str(error)
+            hint = " (a secured cluster needs tls_ca_file)" if may_need_tls else ""
             raise TransientError(
-                f"{endpoint}: {error}", is_node_down=True, is_outcome_unknown=connection is not None
+                f"{endpoint}: {error}{hint}", is_node_down=True, is_outcome_unknown=connection is not None
             ) from error
         # After any other exception, such as KeyboardInterrupt, a reply may be pending, so the connection is
         # not reused.
         idle.append(connection)
+        self._has_received = True
         return reply
 
     def close_connections(self) -> None:
