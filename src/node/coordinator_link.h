@@ -24,9 +24,14 @@ class CoordinatorLink {
   Signal& GetChangeSignal() { return changed_; }
   const std::string& GetLastFailure() const { return last_failure_; }
 
-  bool HasLease() const { return runtime_.GetMonotonicTime() < lease_end_; }
-  // Returns whether no snapshot newer than the engine's can have been published.
-  bool IsPublicationCurrent() const { return HasLease() && !engine_.HasPreparedSnapshot(); }
+  // `time` is in the past, and defaults to now.
+  bool HasLease(std::optional<Duration> time = std::nullopt) const {
+    return (time ? *time : runtime_.GetMonotonicTime()) < lease_end_;
+  }
+  // Returns whether no snapshot newer than the engine's can have been published by `time`.
+  bool IsPublicationCurrent(std::optional<Duration> time = std::nullopt) const {
+    return HasLease(time) && !engine_.HasPreparedSnapshot();
+  }
 
   // Calls back with true once the engine has observed every publication that preceded this call, or with
   // false if the coordinator does not answer. Callbacks run in order, and concurrent calls share a heartbeat.

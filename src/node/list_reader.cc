@@ -3,39 +3,31 @@
 #include "base/scheduling.h"
 
 namespace snapknn {
-namespace {
-
-constexpr size_t kPrefetchCount = 32;
-
-}  // namespace
 
 ListReader::ListReader(Engine& engine, Metric metric, std::span<const ListQuery> queries)
     : engine_(engine), metric_(metric), queries_(queries) {
   RequestYields();
 }
 
-const UserShard* ListReader::FindUsers(const ListQuery& query) {
-  return engine_.FindUsers(query.user_id, query.round_number, query.round_epoch);
-}
-
-void ListReader::PrefetchLists(std::span<const ListQuery> queries) {
+void ListReader::StartWindow(std::span<const ListQuery> queries) {
   using enum UserShard::PrefetchStage;
-  std::array<const UserShard*, kPrefetchCount> shards;
-  std::ranges::transform(queries, shards.begin(), [&](const ListQuery& query) { return FindUsers(query); });
+  std::ranges::transform(queries, shards_.begin(), [&](const ListQuery& query) {
+    return engine_.FindUsers(query.user_id, query.round_number, query.round_epoch);
+  });
+  if (queries.size() == 1) return;
   for (const UserShard::PrefetchStage stage : {kSlot, kUser, kList}) {
     for (size_t index = 0; index < queries.size(); ++index) {
-      if (shards[index] != nullptr)
-        shards[index]->PrefetchUser(queries[index].user_id, stage, queries[index].count);
+      if (shards_[index] != nullptr)
+        shards_[index]->PrefetchUser(queries[index].user_id, stage, queries[index].count);
     }
   }
 }
 
 ListOutcome ListReader::ReadNextList(LookupEntry& entry) {
-  const size_t remaining_count = queries_.size() - next_index_;
-  if (next_index_ % kPrefetchCount == 0 && remaining_count > 1)
-    PrefetchLists(queries_.subspan(next_index_, std::min(remaining_count, kPrefetchCount)));
+  if (next_index_ % kWindowSize == 0)
+    StartWindow(queries_.subspan(next_index_, std::min(queries_.size() - next_index_, kWindowSize)));
+  const UserShard* users = shards_[next_index_ % kWindowSize];
   const ListQuery& query = queries_[next_index_++];
-  const UserShard* users = FindUsers(query);
   if (users == nullptr) return ListOutcome::kUnavailable;
   const bool is_readable = users->ReadUser(query.user_id, query.round_number, [&](const UserView& user) {
     entry.is_present = user.state != UserState::kAbsent;

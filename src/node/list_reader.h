@@ -18,7 +18,8 @@ struct [[gnu::packed]] ListQuery {
   bool with_scores;
 };
 
-// A list costs three dependent cache misses. The reader overlaps those of several queries.
+// A list costs three dependent cache misses. The reader overlaps those of several queries. It is valid only
+// within one handler of the event loop.
 class ListReader {
  public:
   ListReader(Engine& engine, Metric metric, std::span<const ListQuery> queries);
@@ -27,13 +28,15 @@ class ListReader {
   ListOutcome ReadNextList(LookupEntry& entry);
 
  private:
-  const UserShard* FindUsers(const ListQuery& query);
-  void PrefetchLists(std::span<const ListQuery> queries);
+  static constexpr size_t kWindowSize = 32;
+
+  void StartWindow(std::span<const ListQuery> queries);
 
   Engine& engine_;
   const Metric metric_;
   const std::span<const ListQuery> queries_;
   size_t next_index_ = 0;
+  std::array<const UserShard*, kWindowSize> shards_;  // Of the current window. Null: unavailable.
 };
 
 }  // namespace snapknn

@@ -40,7 +40,8 @@ void LookupService::StartLookup(LookupRequest request, Callback<LookupReply> cal
     callback = LimitReplySize(std::move(callback));
   const bool is_latest = request.mode == LookupRequest::Mode::kLatest;
   size_t& waiting_count = waiting_counts_[static_cast<size_t>(request.mode)];
-  if (waiting_count == 0 && ((!is_latest && IsSnapshotKnown(request)) || link_.IsPublicationCurrent())) {
+  if (waiting_count == 0 &&
+      ((!is_latest && IsSnapshotKnown(request)) || link_.IsPublicationCurrent(request.receive_time))) {
     return AnswerRequest(request, std::move(callback));
   }
   ++waiting_count;

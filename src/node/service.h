@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -19,6 +20,8 @@ struct LookupRequest {
   uint32_t count = 0;     // 0: k.
   bool with_scores = false;
   std::vector<uint64_t> user_ids;
+  // A monotonic time at which the whole request had been received. Saves a clock read.
+  std::optional<Duration> receive_time;
 };
 
 struct LookupEntry {

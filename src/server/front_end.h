@@ -17,9 +17,9 @@ struct LookupHistogram {
   static constexpr std::array<Duration, 10> kBounds = {100us, 250us, 500us, 1ms,   2ms,
                                                        5ms,   10ms,  50ms,  250ms, 1s};
 
-  void AddLatency(Duration latency) {
-    ++counts[std::ranges::lower_bound(kBounds, latency) - kBounds.begin()];
-    sum += latency;
+  void AddLatency(Duration latency, uint64_t count = 1) {
+    counts[std::ranges::lower_bound(kBounds, latency) - kBounds.begin()] += count;
+    sum += latency * count;
   }
 
   std::array<uint64_t, kBounds.size() + 1> counts{};

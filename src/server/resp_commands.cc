@@ -34,17 +34,19 @@ void RespConnection::RunGet(Arguments arguments) {
   LookupFormat format;
   const uint32_t k = front_end_.service.GetConfig().k;
   LookupRequest request = ParseLookup(arguments, k, format);
+  request.receive_time = input_time_;
   const auto kind = static_cast<Kind>(request.mode);
   StartInOrder(kind, [this, k, format, request = std::move(request)]() mutable {
-    const uint64_t number = AddReply(request.user_ids.size() * k * 16);
-    const Duration start_time = front_end_.runtime.GetMonotonicTime();
-    front_end_.service.StartLookup(std::move(request), [self = GetSelf(), number, format,
-                                                        start_time](Result<LookupReply> result) {
+    auto callback = [self = GetSelf(), number = AddReply(request.user_ids.size() * k * 16), format,
+                     receive_time = *request.receive_time](Result<LookupReply> result) {
       self->CompleteReply(number, [&](RespWriter& writer) {
         result.IsOk() ? writer.WriteLookup(result.GetValue(), format) : writer.WriteError(result.GetError());
       });
-      self->front_end_.lookup_latencies.AddLatency(self->front_end_.runtime.GetMonotonicTime() - start_time);
-    });
+      auto& answered = self->answered_lookups_;
+      if (answered.empty() || answered.back().first != receive_time) answered.emplace_back(receive_time, 0);
+      ++answered.back().second;
+    };
+    front_end_.service.StartLookup(std::move(request), std::move(callback));
   });
 }
 

@@ -40,6 +40,12 @@ void RespConnection::HandleClose(std::string_view) {
 }
 
 void RespConnection::HandleEndOfTurn() {
+  if (!answered_lookups_.empty()) {
+    const Duration now = front_end_.runtime.GetMonotonicTime();
+    for (const auto& [receive_time, count] : answered_lookups_)
+      front_end_.lookup_latencies.AddLatency(now - receive_time, count);
+    answered_lookups_.clear();
+  }
   charge_.SetByteCount(GetBufferedByteCount() + parser_.GetPartialByteCount() + pending_byte_count_);
   if (front_end_.IsMemoryShort() && parser_.GetPartialByteCount() > kSmallRequestBytes) {
     parser_.DiscardCommand();
@@ -71,6 +77,7 @@ bool RespConnection::CanStart(Kind kind) const {
 }
 
 bool RespConnection::ConsumeInput(std::string_view& input) {
+  if (!input.empty()) input_time_ = front_end_.runtime.GetMonotonicTime();
   while (!IsFinishing()) {
     if (deferred_) {
       if (!CanStart(deferred_->first)) return false;
@@ -170,6 +177,7 @@ void RespConnection::RunCommand(std::vector<std::string>& arguments) {
 }
 
 void RespConnection::RunPing(Arguments arguments) {
+  RequireArgumentCount("PING", arguments, 0, 1);
   if (!arguments.empty()) return RunEcho(arguments);
   Reply([](RespWriter& writer) { writer.WriteStatus("PONG"); });
 }

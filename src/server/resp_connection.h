@@ -1,6 +1,8 @@
 // One client's connection: it runs pipelined commands so that they take effect and reply in order.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <deque>
 
 #include "net/connection.h"
@@ -94,6 +96,9 @@ class RespConnection : public Connection {
   Role role_;
   bool is_resp3_ = false;
   bool is_in_transaction_ = false;
+  Duration input_time_{};  // After the input that is being parsed was read.
+  // The receive times of the lookups that were answered since the last turn, each with their count.
+  absl::InlinedVector<std::pair<Duration, uint64_t>, 2> answered_lookups_;
 
   std::deque<PendingReply> replies_;
   uint64_t first_reply_number_ = 0;

@@ -1,5 +1,6 @@
 #include "server/resp_parser.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
@@ -19,6 +20,19 @@ std::optional<size_t> ParseLength(std::string_view line, char marker) {
   if (!line.starts_with(marker)) return std::nullopt;
   const auto [end, error] = std::from_chars(line.data() + 1, line.data() + line.size(), length);
   return error == std::errc() && end == line.data() + line.size() ? std::optional(length) : std::nullopt;
+}
+
+// Consumes a line of `marker` and at most 4 digits, and returns their value.
+std::optional<size_t> ConsumeShortLength(std::string_view& input, char marker) {
+  constexpr size_t kMaxDigitCount = 4;
+  if (!input.starts_with(marker)) return std::nullopt;
+  size_t length = 0;
+  size_t end = 1;
+  for (; end <= kMaxDigitCount && end < input.size() && absl::ascii_isdigit(input[end]); ++end)
+    length = 10 * length + (input[end] - '0');
+  if (end == 1 || !input.substr(end).starts_with("\r\n")) return std::nullopt;
+  input.remove_prefix(end + 2);
+  return length;
 }
 
 }  // namespace
@@ -42,7 +56,25 @@ void RespParser::DiscardCommand() {
   if (arguments_.capacity() > kRetainedArgumentCount) arguments_.shrink_to_fit();
 }
 
+bool RespParser::ParseSmallCommand(std::string_view& input, Limits limits) {
+  std::string_view rest = input;
+  const size_t count = ConsumeShortLength(rest, '*').value_or(0);
+  if (count == 0 || count > limits.argument_count) return false;
+  arguments_.clear();
+  while (arguments_.size() < count) {
+    const std::optional<size_t> size = ConsumeShortLength(rest, '$');
+    if (!size || *size > rest.size() || !rest.substr(*size).starts_with("\r\n")) return false;
+    arguments_.emplace_back(rest.substr(0, *size));
+    rest.remove_prefix(*size + 2);
+  }
+  if (input.size() - rest.size() > limits.byte_count) return false;
+  input = rest;
+  return true;
+}
+
 RespParser::Status RespParser::ParseCommand(std::string_view& input, Limits limits) {
+  if (state_ == State::kCommandLine && partial_line_.empty() && ParseSmallCommand(input, limits))
+    return Status::kCommand;
   while (!input.empty()) {
     if (state_ == State::kPayload && is_skipping_) {
       const size_t size = std::min(payload_size_, input.size());

@@ -38,6 +38,9 @@ class RespParser {
  private:
   enum class State : uint8_t { kCommandLine, kLengthLine, kPayload, kPayloadEnd };
 
+  // The fast path for a well-formed array that `input` holds in full. Otherwise returns false and consumes
+  // nothing.
+  bool ParseSmallCommand(std::string_view& input, Limits limits);
   Status HandleLine(std::string_view line, Limits limits);
   Status Report(Status status, std::string problem);
 
