@@ -52,7 +52,6 @@ class Member:
         self.command = command
         self.data_directory = directory / host / "data"
         self.log_file = directory / f"{host}.log"
-        self.group_id: int | None = None  # The Unix group to run as.
         self.process: subprocess.Popen[bytes] | None = None
         self.data_directory.parent.mkdir(exist_ok=True)
 
@@ -64,7 +63,6 @@ class Member:
                 stdout=log,
                 stderr=log,
                 start_new_session=True,
-                group=self.group_id,
             )
 
     def send_signal(self, signal_number: int) -> None:
