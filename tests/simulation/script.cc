@@ -150,6 +150,23 @@ Task<> Script::ReadWholeSnapshot() {
   }
 }
 
+// The history requires both attempts to return the same position.
+Task<> Script::RetryTokenAfter(Duration delay) {
+  pb::WriteRequest request;
+  request.set_token("long-lived");
+  AppendValue(*request.mutable_expired_item_ids(), ConvertIndexToId(0));
+  const Knowledge before = history_.GetKnowledge();
+  const auto send_write = [&](size_t machine) -> Task<bool> {
+    co_return co_await client_.SendWrite(machine, request, before, false) == WriteOutcome::kAcknowledged;
+  };
+  co_await RetryUntil(send_write);
+  co_await PublishSnapshot();
+  co_await SleepFor(cluster_.GetClient(), delay);
+  // Tokens expire after a round.
+  co_await PublishSnapshot();
+  co_await RetryUntil(send_write);
+}
+
 // With no user or item left, nothing may remain of the run's writes, rounds and faults.
 Task<> Script::CheckStorageBounds() {
   constexpr Duration kRetentionTime = 12min;  // Of tokens and exports.
@@ -159,7 +176,9 @@ Task<> Script::CheckStorageBounds() {
   co_await workload_.DeleteEverything();
   co_await PublishSnapshot();
   if (scenario_.has_long_idle_phase) {
-    co_await SleepFor(cluster_.GetClient(), kRetentionTime);
+    constexpr Duration kPromisedTokenLifetime = 10min;
+    co_await RetryTokenAfter(kPromisedTokenLifetime);
+    co_await SleepFor(cluster_.GetClient(), kRetentionTime - kPromisedTokenLifetime);
   } else if (scenario_.has_exports) {
     co_return;
   }
