@@ -102,6 +102,8 @@ def plot_scaling(report_directory: Path) -> Any:
             axes.set(title=metric.title, xscale="log", xlabel="Nodes")
             axes.set_xticks(NODE_COUNTS, map(str, NODE_COUNTS))
             axes.set(ylim=0) if metric is LAG else axes.set(yscale="log")
+            if metric is NETWORK:
+                axes.set_yticks([100, 300, 1000, 3000, 10_000])
             axes.yaxis.set_major_formatter("{x:g}")
             axes.minorticks_off()
             axes.grid(alpha=0.3)

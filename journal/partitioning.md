@@ -98,8 +98,13 @@ term it gives G = 137 and 3.7.
 
 **Stopping the traversal at the true topic count** (1,010 instead of 1,280) gave 16.7 instead of 21.2 nodes per
 search at 400k items. The surplus centroids probably split small topics, which leaves a home region with fewer
-than 100 near items. Not adopted: that count is knowledge of the benchmark. Detecting the drop in the covering
-radius would be general, and was not tried.
+than 100 near items. That count is knowledge of the benchmark, so it was not adopted
+until a cluster showed 29.4 nodes per search with relays, above the limit of 25. The traversal now stops at the
+last sharp drop of the covering radius. A drop of 20% in one step missed it on one seed of three, where it took
+three steps, and stopped at an early drop instead: 63 nodes per search. With a window of 8 steps, and the first
+quarter ignored, three seeds went from 20.8, 21.3 and 19.4 to 16.3, 16.3 and 16.2, and the cluster to 16.7. At 2M
+items it changes the copies little, but locates an item in 1.1 µs instead of 1.6 on 16 nodes. The tables above
+predate it.
 
 **Half as many cells in large clusters** saved a quarter of the routing time, and changed the search reach by
 about one node either way, but raised the memory skew from 1.42 to 1.80 in one of three runs. Not adopted.

@@ -45,3 +45,21 @@ The price is memory. With 10% sparse users there are 7 times as many copies, abo
 without them (22 per ball), which the cluster must be sized for anyway.
 
 Neither design changes that a sparse user's search reaches nearly every node: the mean rises from 7 to 65 nodes.
+
+## On a cluster
+
+`bench/run_scaling.py DIR 'sparse-*'`: 500 nodes, scaled 0.001, `separated`, on a 32-core machine that other work shared. 7.5% of the
+users turn sparse, and each then has a copy in every region. Means of 5 snapshots before and after; bytes as the kernel counts them.
+
+| Changes per snapshot | G | Network, MB | Ratio | Ball copies | Nodes per search |
+|---|---|---|---|---|---|
+| Scaled rates | 215 | 7.8, 9.9 | 1.28 | 2.2, 18.3 | 12, 46 |
+| 20,000 inserts | 215 | 106, 109 | 1.03 | 2.3, 18.3 | |
+| 20,000 inserts and expiries, 3,000 user updates | 215 | 278, 356 | 1.28 | 2.3, 18.4 | 8.5, 59 |
+| The same with G = P | 500 | 289, 424 | 1.47 | 5.8, 43.2 | 12, 84 |
+
+The mean stayed below 1.25 sqrt(P) = 28 copies, so no replan followed. What remains is the searches of changed sparse users. The
+first snapshot after the change also carries its checkpoints; at the scaled rates, the other four average 8.2 MB.
+
+The records' `network_bytes` gave 5.0 and 13.6 MB at the scaled rates, which looked like a miss. That count runs from one snapshot
+to the next, so it includes those checkpoints in full, and the heartbeats during the benchmark's sampling.
