@@ -132,6 +132,12 @@ attempts. Stopping at 1.6 times the final covering radius failed when there were
 drops: the `inner_product` match took 0.8 s. Stopping at 1.4 times the final mean distance took 0.3 s, but cut `overlapping` into needless
 cells. Stopping where doubling the centers no longer lowers the mean by a quarter takes 0.12 s, and leaves unclustered data whole.
 
+A real cluster then showed what the benchmark had not. It loads in rounds, so its last fit may have seen half of the rows, and with 4 nodes each
+holds about 500 topics. The limit of min(N / 256, 1.5 sqrt(N)) clusters was then probably too low: encoding probes topped the profile. With
+min(N / 96, 3 sqrt(N), 2,048), `snapknn bench --slice 0.002 --nodes 4 --workload separated --lookup-rate 0` fell from 8.9 to 5.5 core-seconds per
+snapshot, and from 5.9e9 to 1.3e9 scanned pairs. Loading the items rose from 61 to 73 core-seconds. Those are single runs; the tables above
+are from before this change.
+
 ## What did not pay
 
 "Model" is a count of each filter's calls, probes and survivors, weighted by their cycles. It gave 0.95 s for a match that took 1.0 s.

@@ -15,9 +15,9 @@ constexpr size_t kSampleRowsPerCluster = 16;
 constexpr double kMaxDistanceGrowth = 1.25;
 
 size_t GetMaxClusterCount(size_t row_count) {
-  constexpr size_t kMinMeanClusterSize = 256;
+  constexpr size_t kMinMeanClusterSize = 96;
   constexpr size_t kMaxClusterCount = 2048;  // The time of a fit grows with the square.
-  const auto count = static_cast<size_t>(1.5 * std::sqrt(row_count));
+  const auto count = static_cast<size_t>(3 * std::sqrt(row_count));
   return std::clamp<size_t>(std::min(count, row_count / kMinMeanClusterSize), 1, kMaxClusterCount);
 }
 
@@ -76,7 +76,7 @@ void CellStore::FitModel(ParallelRunner& runner) {
   drifted_row_count_ = 0;
   const size_t cluster_count = GetMaxClusterCount(GetSize());
   const size_t sample_size = std::min(
-      GetSize(), std::max<size_t>(kSampleRowsPerCluster * cluster_count, cluster_count > 32 ? 2048 : 64));
+      GetSize(), std::max<size_t>(kSampleRowsPerCluster * cluster_count, GetSize() > 8192 ? 2048 : 64));
   std::vector<float> sample;
   for (size_t index = 0; index < sample_size; ++index) {
     const float* vector = arena_.GetVector(index * GetSize() / sample_size);
