@@ -136,7 +136,8 @@ A real cluster then showed what the benchmark had not. It loads in rounds, so it
 holds about 500 topics. The limit of min(N / 256, 1.5 sqrt(N)) clusters was then probably too low: encoding probes topped the profile. With
 min(N / 96, 3 sqrt(N), 2,048), `snapknn bench --slice 0.002 --nodes 4 --workload separated --lookup-rate 0` fell from 8.9 to 5.5 core-seconds per
 snapshot, and from 5.9e9 to 1.3e9 scanned pairs. Loading the items rose from 61 to 73 core-seconds. Those are single runs; the tables above
-are from before this change.
+are from before this change. Side by side on one core, it moved the benchmark's times by under 5%, except for `separated` with
+`inner_product` (match 0.16 to 0.19 s, search 0.38 to 0.33 s). Building both indexes on `overlapping` rose from about 3.3 to 5.2 s.
 
 ## What did not pay
 
