@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 import snapknn
 
-NODE_COUNT = 4
+CLUSTER_SIZE = 4
 DIMENSION = 64
 K = 50
 SNAPSHOT_COUNT = 5
@@ -86,8 +86,8 @@ def main() -> None:
     item_count = parser.parse_args().items
     user_count, change_count = item_count // 10, item_count // 300
 
-    print_step(f"Starting {NODE_COUNT} nodes and 3 metadata members (dimension {DIMENSION}, k {K})")
-    with snapknn.start_local_cluster(node_count=NODE_COUNT, dimension=DIMENSION, k=K) as client:
+    print_step(f"Starting {CLUSTER_SIZE} nodes and 3 metadata members (dimension {DIMENSION}, k {K})")
+    with snapknn.start_local_cluster(node_count=CLUSTER_SIZE, dimension=DIMENSION, k=K) as client:
         print("Endpoints:", ", ".join(client.endpoints))
         print_step(f"Loading {user_count:,} users and {item_count:,} items, and computing every list")
         load_data(client, user_count, item_count)
