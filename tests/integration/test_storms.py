@@ -95,14 +95,18 @@ def test_window_edge(start_cluster, is_concentrated):
 
 
 def test_overload_gives_busy_and_drops_nothing_that_was_accepted(start_cluster):
-    """Each write replaces every item and adds one marker user, faster than one thread can process it."""
+    """Each write replaces every item and adds one marker user, while one thread works on an initial join."""
     row_count, dimension, max_write_count = 30_000, 256, 200
     cluster = start_cluster(node_count=1, dimension=dimension)
     client = cluster.connect()
     vectors = np.random.default_rng(8).standard_normal((row_count + max_write_count, dimension), np.float32)
     ids = np.arange(row_count)
     client.send_write(Write(ids, vectors[:row_count], user_ids=ids, user_vectors=-vectors[:row_count]))
-    client.take_snapshot(timeout_ms=0)
+    for first_id in range(2 * row_count, 8 * row_count, row_count):
+        write = Write(user_ids=first_id + ids, user_vectors=vectors[:row_count])
+        call_with_retries(lambda write=write: client.send_write(write))
+    with pytest.raises(redis.ResponseError, match="TRYAGAIN"):
+        client.take_snapshot(timeout_ms=1)
     indices_by_position, refused_indices = {}, []
 
     def create_write(index):
