@@ -142,7 +142,9 @@ Task<> Replanner::ComputePlan(Sample sample) {
 
   pb::Plan plan;
   plan.set_item_count(sample.item_count);
-  plan.set_ball_count(sample.ball_count);
+  // A full sample of balls also stands for the users that still await their first search.
+  const bool is_full_sample = sample.ball_count >= GetSampleSizes(input.space, input.node_count).ball_count;
+  plan.set_ball_count(is_full_sample ? std::max(input.user_count, sample.ball_count) : sample.ball_count);
   for (auto node = sample.nodes.begin(); const uint32_t group_size : group_sizes) {
     plan.add_groups()->mutable_nodes()->Assign(node, node + group_size);
     node += group_size;
