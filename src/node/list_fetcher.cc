@@ -51,7 +51,8 @@ void ListFetcher::FetchLists(const LookupRequest& request, const pb::ReadableSna
       {{snapshot.snapshot(), snapshot.cutoff_time_ms(), std::vector<LookupEntry>(request.user_ids.size())},
        std::move(callback),
        request.mode == LookupRequest::Mode::kExactSnapshot});
-  ScheduleFlush();
+  // A longer queue would overlap no more cache misses, and would itself leave the cache.
+  queued_queries_.size() < ListReader::kWindowSize ? ScheduleFlush() : ReadQueuedLookups();
 }
 
 // The lookups that have already arrived, on any connection, get to share cache misses and messages.
@@ -66,10 +67,11 @@ void ListFetcher::ScheduleFlush() {
 }
 
 void ListFetcher::ReadQueuedLookups() {
+  if (queued_lookups_.empty()) return;
   std::vector<QueuedLookup> lookups = std::exchange(queued_lookups_, {});
   const std::vector<ListQuery> queries = std::exchange(queued_queries_, {});
-  queued_lookups_.reserve(lookups.size());
-  queued_queries_.reserve(lookups.size());
+  queued_lookups_.reserve(ListReader::kWindowSize);
+  queued_queries_.reserve(ListReader::kWindowSize);
   ListReader reader(engine_, metric_, queries);
   size_t first_index = 0;
   for (QueuedLookup& lookup : lookups) {

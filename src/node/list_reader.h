@@ -22,20 +22,22 @@ struct [[gnu::packed]] ListQuery {
 // within one handler of the event loop.
 class ListReader {
  public:
+  static constexpr size_t kWindowSize = 16;
+
   ListReader(Engine& engine, Metric metric, std::span<const ListQuery> queries);
 
   // Answers the next query. Changes `entry` only for kAbsent and kPresent.
   ListOutcome ReadNextList(LookupEntry& entry);
 
  private:
-  static constexpr size_t kWindowSize = 32;
-
-  void StartWindow(std::span<const ListQuery> queries);
+  void StartWindow();
+  void PrefetchUser(size_t index, UserShard::PrefetchStage stage) const;
 
   Engine& engine_;
   const Metric metric_;
-  const std::span<const ListQuery> queries_;
-  size_t next_index_ = 0;
+  std::span<const ListQuery> queries_;  // After the window.
+  std::span<const ListQuery> window_;
+  size_t next_index_ = 0;                             // In the window.
   std::array<const UserShard*, kWindowSize> shards_;  // Of the current window. Null: unavailable.
 };
 
