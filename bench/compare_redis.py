@@ -1,10 +1,11 @@
 """Compares snapknn's lookups per server core-second with Redis's GETs, under redis-benchmark.
 
+    sudo apt-get install redis-server redis-tools python3-numpy python3-psutil
     /usr/bin/python3 bench/compare_redis.py --repeats 3
 
 Each server is pinned to one core, and redis-benchmark runs on the others. Both servers hold --users keys,
-which are drawn uniformly, and their replies have the same size. snapknn is charged for the CPU time of all
-its nodes and of etcd. The contenders alternate.
+which are drawn uniformly, and their replies have the same size. The contenders alternate. The metadata
+members take no part in a lookup, so their constant CPU use is reported apart.
 """
 
 import argparse
@@ -36,9 +37,14 @@ class Server:
     client_flags: list[str]  # For redis-cli and redis-benchmark.
     command: list[str]
     processes: list[psutil.Process]
+    metadata_processes: list[psutil.Process]
 
-    def get_cpu_seconds(self) -> float:
-        return float(sum(sum(process.cpu_times()[:2]) for process in self.processes))
+
+@dataclass(frozen=True)
+class Run:
+    requests_per_core_second: float
+    requests_per_second: float
+    metadata_cores: float
 
 
 @dataclass(frozen=True)
@@ -52,6 +58,10 @@ class Security:
 def run_command(*arguments: object, stdin: bytes | None = None) -> bytes:
     command = [str(argument) for argument in arguments]
     return subprocess.run(command, input=stdin, stdout=subprocess.PIPE, check=True).stdout
+
+
+def get_cpu_seconds(processes: list[psutil.Process]) -> float:
+    return float(sum(sum(process.cpu_times()[:2]) for process in processes))
 
 
 def create_client_flags(port: int, security: Security | None) -> list[str]:
@@ -92,13 +102,15 @@ def start_snapknn(
             *(options.binary, "import", "--endpoint", endpoint, *security_flags, "--wait"),
             *("--users", directory / "users.npy", "--items", directory / "items.npy"),
         )
-        leaders = [psutil.Process(entry["pid"]) for entry in cluster["processes"]]
-        processes = leaders + [child for leader in leaders for child in leader.children()]
-        for leader, entry in zip(leaders, cluster["processes"], strict=True):
-            if entry["role"] == "node":
-                pin_process(leader, core)
+        nodes, members = (
+            [psutil.Process(entry["pid"]) for entry in cluster["processes"] if entry["role"] == role]
+            for role in ("node", "metadata")
+        )
+        members += [child for member in members for child in member.children()]
+        for node in nodes:
+            pin_process(node, core)
         client_flags = create_client_flags(int(endpoint.rsplit(":", 1)[1]), security)
-        yield Server("snapknn", client_flags, ["KNN.GET", "USERS", "__rand_int__"], processes), security
+        yield Server("snapknn", client_flags, ["KNN.GET", "USERS", "__rand_int__"], nodes, members), security
     finally:
         run_command(options.binary, "cluster", "down", *cluster_flags)
 
@@ -127,7 +139,7 @@ def start_redis(key_count: int, security: Security | None, directory: Path, core
             value = b"x" * (8 * K + ENVELOPE_BYTES)
             commands = b"".join(b"SET %012d %s\r\n" % (key, value) for key in range(key_count))
             run_command("redis-cli", "--no-auth-warning", *client_flags, "--pipe", stdin=commands)
-            yield Server("Redis", client_flags, ["GET", "__rand_int__"], [process])
+            yield Server("Redis", client_flags, ["GET", "__rand_int__"], [process], [])
         finally:
             child.terminate()
 
@@ -140,29 +152,37 @@ def check_reply(server: Server, key_count: int) -> None:
         raise OSError(f"{server.name} answered {command} with {reply!r}")
 
 
-def measure_rates(server: Server, depth: int, key_count: int) -> tuple[float, float]:
-    """Returns the requests per core-second of the server, and per second of wall time."""
+def measure_run(server: Server, depth: int, key_count: int) -> Run:
     request_count = int(UNPIPELINED_REQUEST_COUNT * min(depth, 64) ** 0.6)
-    start_cpu_seconds, start_time = server.get_cpu_seconds(), time.monotonic()
+    start_cpu_seconds, start_time = get_cpu_seconds(server.processes), time.monotonic()
+    start_metadata_seconds = get_cpu_seconds(server.metadata_processes)
     run_command(
         *("redis-benchmark", *server.client_flags, "-q", "-c", CONNECTION_COUNT, "-P", depth),
         *("--threads", min(len(os.sched_getaffinity(0)), 8), "-n", request_count, "-r", key_count),
         *server.command,
     )
-    cpu_seconds, seconds = server.get_cpu_seconds() - start_cpu_seconds, time.monotonic() - start_time
-    return request_count / cpu_seconds, request_count / seconds
+    seconds = time.monotonic() - start_time
+    return Run(
+        request_count / (get_cpu_seconds(server.processes) - start_cpu_seconds),
+        request_count / seconds,
+        (get_cpu_seconds(server.metadata_processes) - start_metadata_seconds) / seconds,
+    )
 
 
 def compare_servers(servers: list[Server], depth: int, options: argparse.Namespace) -> None:
-    runs = [
-        [measure_rates(server, depth, options.users) for server in servers] for _ in range(options.repeats)
+    pairs = [
+        [measure_run(server, depth, options.users) for server in servers] for _ in range(options.repeats)
     ]
     print(f"pipeline depth {depth}")
-    for index, server in enumerate(servers):
-        core_rates = " ".join(f"{run[index][0]:>11,.0f}" for run in runs)
-        wall_rate = statistics.median(run[index][1] for run in runs)
-        print(f"  {server.name:<8} per core-second: {core_rates}   per second, median: {wall_rate:>11,.0f}")
-    ratios = [run[0][0] / run[1][0] for run in runs]
+    for server, runs in zip(servers, zip(*pairs, strict=True), strict=True):
+        core_rates = " ".join(f"{run.requests_per_core_second:>9,.0f}" for run in runs)
+        wall_rate = statistics.median(run.requests_per_second for run in runs)
+        metadata_cores = statistics.median(run.metadata_cores for run in runs)
+        print(
+            f"  {server.name:<8} per core-second: {core_rates}   per second: {wall_rate:>9,.0f}"
+            f"   metadata cores: {metadata_cores:.2f}"
+        )
+    ratios = [own.requests_per_core_second / other.requests_per_core_second for own, other in pairs]
     print(f"  snapknn / Redis: median {statistics.median(ratios):.2f}, worst {min(ratios):.2f}", flush=True)
 
 

@@ -81,6 +81,22 @@ def test_malformed_lookup_is_invalid(client, command, numbers):
         client.execute("KNN.GET", *command.split())
 
 
+def test_pipelined_lookups_of_mixed_sizes_and_options_equal_single_ones(checked, client):
+    """The node batches them across commands, and forwards the users that it does not hold."""
+    generator = np.random.default_rng(1)
+    user_ids = np.array([*checked.oracle.list_user_ids(), ABSENT_USER_ID], np.uint64)
+    commands = [
+        [
+            *("KNN.GET", "COUNT", 1 + index % K, *["WITHSCORES"] * (index % 2), "USERS"),
+            *generator.choice(user_ids, generator.choice([1, 1, 1, 2, 17, 40])).tolist(),
+        ]
+        for index in range(300)
+    ]
+    expected = [client.execute(*command) for command in commands]
+    assert any(entry is not None for _, entries in expected for entry in entries)
+    assert client.execute_pipeline(commands) == expected
+
+
 def test_user_count_limit(client):
     """COUNT 1 keeps the largest possible reply below its own limit."""
     assert len(client.get_lists(range(10_000), count=1).entries) == 10_000
