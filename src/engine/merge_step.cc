@@ -142,6 +142,7 @@ class ShardMerger {
     std::vector<SlotHit> hits;
     hits.reserve(sharded_rows.GetRowIndices(shard_).size());
     for (const uint32_t row : sharded_rows.GetRowIndices(shard_)) {
+      CountIterationAndYield();
       const std::optional<Slot> slot = users_.FindSlot(rows.ids[row]);
       SNAPKNN_CHECK(slot.has_value());
       hits.push_back({*slot, rows.attributes[row]});

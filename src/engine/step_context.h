@@ -71,6 +71,7 @@ class ShardedRows {
   ShardedRows(StepContext& context, pb::Parcel::Kind kind) : rows_(context.TakeRows<Attribute>(kind)) {
     if (!rows_.IsEmpty()) row_indices_.resize(context.topology.GetShardCount());
     for (uint32_t row = 0; row < rows_.GetSize(); ++row) {
+      CountIterationAndYield();
       row_indices_[context.topology.GetShard(rows_.ids[row])].push_back(row);
     }
   }

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/scheduling.h"
 #include "index/selection.h"
 
 namespace snapknn {
@@ -23,6 +24,7 @@ void HitCollector::DropWorstHits() {
 }
 
 void HitCollector::MoveHits(uint64_t user_id, std::vector<Hit>& output) {
+  CountIterationAndYield();
   if (hits_.size() > limit_) DropWorstHits();
   std::ranges::sort(hits_, kIsNearer);
   for (const Neighbor& hit : std::exchange(hits_, {})) output.push_back({user_id, hit});
