@@ -96,3 +96,21 @@ An idle 32-core AMD EPYC (Zen 3, AVX2). The initial join of slice 0.01 would tak
 
 Thirty 1 s snapshots cost 152 core-seconds, 1.43 times one 30 s snapshot. The join is 85% of the 30 s run's busy time: cells
 prune only 53% of the 3e11 pairs, and the rest go through the filter at about 1.5 billion per core-second.
+
+## The baseline against commit 0e2b78b
+
+The same machine type, three alternating runs of `--slice 0.001 --nodes 16 --lookup-rate 0 --snapshots 3 --warmup-snapshots 1
+--verify-every 3`. Faiss followed each run of 0e2b78b.
+
+| Data | Core-seconds per snapshot, baseline | 0e2b78b | Faiss | Scanned pairs of 6e10, baseline; 0e2b78b |
+|---|---|---|---|---|
+| `isotropic` | 127.8, 127.6, 132.3 | 62.2, 60.3, 65.6 | 136.1, 135.4, 139.2 | 6.0e10; 6.0e10 |
+| `overlapping` | 90.5, 89.8, 91.1 | 31.5, 31.6, 31.9 | 138.3, 137.9, 147.5 | 5.5e10; 3.5e10 |
+| `separated` | 13.8, 13.6, 13.9 | 9.6, 9.1, 9.3 | 141.0, 144.8, 138.7 | 3.8e9; 2.0e9 |
+
+On AVX2 the baseline was no faster than Faiss on `isotropic` data. The new code runs there at 0.96 billion pairs per
+core-second overall, against 1.18 for the bare 64-component kernel. On `separated` data 2e9 pairs explain under 2 of the 9.3
+core-seconds: at this size, the rest is the cost of moving and storing 215,000 changes.
+
+What got worse: resident memory, from 6.6 to 6.8 GB to 8.0 to 8.9 GB. The lag on `separated` data did not improve (medians of 697 to
+765 ms before, 567 to 849 ms after).
