@@ -24,6 +24,7 @@ ROUND_PHASES = (
     "publish",
 )
 PHASES = (*ROUND_PHASES, "replan", "recover", "rebuild")
+TRIGGER_PERIOD_S = 3
 
 
 @dataclass(frozen=True)
@@ -74,22 +75,25 @@ def hold_phase(testbed: Testbed, phase: str, coordinator: Host, victims: list[Ho
     members = [member for member in testbed.members if member not in victims]
     blockers = members if phase in ("publish", "recover") else bystanders[:1]
 
-    def is_in_phase() -> bool:
+    def get_phase() -> str | None:
         status = testbed.call_node(coordinator, Client.get_status)
-        return bool(status) and status["phase"] == phase
+        return status and status["phase"]
 
     deadline, trigger_time = time.monotonic() + PROGRESS_TIMEOUT_S, 0.0
     while (now := time.monotonic()) < deadline:
         if now > trigger_time:
-            trigger_time = now + 3
+            trigger_time = now + TRIGGER_PERIOD_S
             if phase == "replan":
                 testbed.call_node(coordinator, Client.execute, "KNN.ADMIN", "REPLAN")
             elif phase in ("recover", "rebuild"):
                 restarted.kill()
                 restarted.start()
-        if is_in_phase():
+        current_phase = get_phase()
+        if current_phase == "recover":  # Another restart would keep it from reaching the rebuild.
+            trigger_time = now + TRIGGER_PERIOD_S
+        if current_phase == phase:
             send_signal(blockers, signal.SIGSTOP)
-            if is_in_phase():
+            if get_phase() == phase:
                 yield
                 send_signal(blockers, signal.SIGCONT)
                 return
