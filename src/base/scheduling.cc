@@ -32,6 +32,7 @@ struct SchedulingAttributes {
 
 struct YieldState {
   bool is_background = false;
+  bool is_requested = false;
   uint32_t seen_request_count = 0;
   Clock::time_point request_time;
   Clock::time_point due_time;
@@ -65,12 +66,15 @@ void RequestYields() {
 void YieldIfDue() {
   YieldState& state = yield_state;
   if (!state.is_background) return;
+  if (!state.is_requested && yield_request_count.load(std::memory_order_relaxed) == state.seen_request_count)
+    return;
   const Clock::time_point start_time = Clock::now();
   if (start_time < state.due_time) return;
   const uint32_t request_count = yield_request_count.load(std::memory_order_relaxed);
   if (request_count != state.seen_request_count) state.request_time = start_time;
   state.seen_request_count = request_count;
-  if (start_time - state.request_time < kYieldRequestLifetime) sched_yield();
+  state.is_requested = start_time - state.request_time < kYieldRequestLifetime;
+  if (state.is_requested) sched_yield();
   // A yield forfeits the rest of the time slice. Beside a busy thread, a fixed period would starve this one.
   const Clock::time_point end_time = Clock::now();
   state.due_time = end_time + std::max(kYieldPeriod, (end_time - start_time) / 8);

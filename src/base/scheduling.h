@@ -20,8 +20,8 @@ void MarkLatencySensitiveThread();
 // Makes the background threads of this process yield during the next 100 ms. Costs one store.
 void RequestYields();
 
-// A yield point: a background thread yields here about every 200 us, on request. Costs one clock read. The
-// caller must not hold a lock that an event loop takes.
+// A yield point: a background thread yields here about every 200 us, on request. It then costs one clock
+// read. The caller must not hold a lock that an event loop takes.
 void YieldIfDue();
 
 // The yield point for a loop whose iterations take 10 us at most.
