@@ -115,16 +115,9 @@ path PosixFileSystem::GetPath(const std::string& name) const {
   return directory_ / name;
 }
 
-void PosixFileSystem::RequireDurableDirectory() const {
-  if (has_failed_directory_sync_) {
-    throw Error(ErrorCode::kStorage, "an earlier sync of {} failed: check the disk and restart the node",
-                directory_.string());
-  }
-}
-
 void PosixFileSystem::WriteFile(const std::string& name, std::string_view contents) {
-  RequireDurableDirectory();
   const path target = GetPath(name);
+  const bool is_new_name = access(target.c_str(), F_OK) != 0;
   const path temporary = directory_ / fmt::format("{}{}", kTemporaryPrefix, ++temporary_file_count_);
   // Each open file reports a writeback failure once, so concurrent writers must not share this one.
   const File directory(directory_, kDirectoryFlags);
@@ -141,10 +134,10 @@ void PosixFileSystem::WriteFile(const std::string& name, std::string_view conten
   try {
     directory.Sync();
   } catch (const Error&) {
-    has_failed_directory_sync_ = true;
+    // The name may not be durable, so an inventory must not count it. A later write syncs its own name.
+    if (is_new_name) unlink(target.c_str());
     throw;
   }
-  RequireDurableDirectory();
 }
 
 std::string PosixFileSystem::ReadFile(const std::string& name, uint64_t offset, uint64_t size) {

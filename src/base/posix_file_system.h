@@ -15,8 +15,8 @@ class PosixFileSystem : public FileSystem {
   // temporary files of interrupted writes. Throws Error(kStorage).
   explicit PosixFileSystem(std::filesystem::path directory);
 
-  // If the final sync of the directory fails, the file is visible but may not be durable. The kernel reports
-  // such a failure only once, so every later call fails too, until the process restarts.
+  // If the final sync of the directory fails, a new file is removed again, and a replaced one may have either
+  // contents after a power loss.
   void WriteFile(const std::string& name, std::string_view contents) override;
   std::string ReadFile(const std::string& name, uint64_t offset, uint64_t size) override;
   void RemoveFile(const std::string& name) override;
@@ -44,12 +44,10 @@ class PosixFileSystem : public FileSystem {
 
   static std::filesystem::path CreateDirectory(std::filesystem::path directory);
   std::filesystem::path GetPath(const std::string& name) const;
-  void RequireDurableDirectory() const;
 
   const std::filesystem::path directory_;
   const File lock_;
   std::atomic<uint64_t> temporary_file_count_ = 0;
-  std::atomic<bool> has_failed_directory_sync_ = false;
 };
 
 }  // namespace snapknn

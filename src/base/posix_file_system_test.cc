@@ -2,11 +2,28 @@
 
 #include <gmock/gmock.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <fstream>
 
 #include "base/error.h"
+
+namespace {
+bool fails_directory_syncs = false;
+}  // namespace
+
+// NOLINTNEXTLINE(readability-identifier-naming,readability-inconsistent-declaration-parameter-name)
+extern "C" int fsync(int descriptor) {
+  if (struct stat status{};
+      fails_directory_syncs && fstat(descriptor, &status) == 0 && S_ISDIR(status.st_mode)) {
+    errno = EIO;
+    return -1;
+  }
+  return static_cast<int>(syscall(SYS_fsync, descriptor));
+}
 
 namespace snapknn {
 namespace {
@@ -54,6 +71,17 @@ TEST_F(PosixFileSystemTest, RemovesTemporaryFilesAndOmitsSubdirectories) {
   PosixFileSystem file_system(directory);
   EXPECT_THAT(file_system.ListFiles(), ElementsAre());
   EXPECT_EQ(CountEntries(), 1);
+}
+
+TEST_F(PosixFileSystemTest, FailedDirectorySyncFailsOnlyItsOwnWrite) {
+  PosixFileSystem file_system(directory);
+  file_system.WriteFile("existing", "previous");
+  fails_directory_syncs = true;
+  EXPECT_THROW(file_system.WriteFile("existing", "next"), Error);
+  EXPECT_THROW(file_system.WriteFile("failed", ""), Error);
+  fails_directory_syncs = false;
+  file_system.WriteFile("later", "");
+  EXPECT_THAT(file_system.ListFiles(), ElementsAre("existing", "later"));
 }
 
 TEST_F(PosixFileSystemTest, FailedWriteKeepsThePreviousContents) {
