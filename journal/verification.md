@@ -43,6 +43,8 @@ uses no leases and no watches.
 Counting record fields in the histories showed that hot items and several regions occurred in most snapshots, but refills in 0 of 60
 and unpublished rounds in 1 of 60: the reserve absorbed every removal, and a 400 ms interval has no early rounds. No scenario used TLS.
 The `refills_*` scenarios (no reserve, 2 s interval) and the `secure` ones fill these gaps; the first has refills in 24 of 28 snapshots.
+Nothing tested that a token lasts 10 minutes; the simulation now does, and a lifetime of 9 minutes fails 5 of 100 seeds. The fault
+scenarios had never run under a sanitizer: the preloaded shim deadlocked in `dlsym`, called from the allocator's first clock read.
 
 ## Separate machines
 
@@ -53,11 +55,29 @@ snapshots stopped for 22 s in the first setting and 5 s in the second.
 
 ## The soak
 
-A first look of 19 minutes suggested that etcd's memory grows without bound. Over the hour it levels: the Raft log in memory fills up to
-10,000 entries before the first Raft snapshot. Disk use rose from 3.4 to 6.5 GB in the first 1,100 snapshots, which looked like a leak
+A first look of 19 minutes suggested that etcd's memory grows without bound. Over the hour it is a sawtooth: each member holds 5,000 to
+15,000 Raft entries in memory, and the three fell from 229 to 207 MiB at the second Raft snapshot. Nothing was changed. Disk use rose from 3.4 to 6.5 GB in the first 1,100 snapshots, which looked like a leak
 too. The deltas of the initial load stay until every shard has a checkpoint, and idle shards get one in 1,024 rounds. It then fell to
 3.4 GB and stayed there. Between minutes 4 and 7 another job exhausted the machine's memory, and the kernel killed the etcd processes;
-the cluster recovered by itself.
+the cluster recovered by itself, with one snapshot 164 s late.
+
+A second soak of 35 minutes, after the allocator got huge pages, showed the nodes' memory rising by 20 MiB per minute. Per process it was
+a step, not a slope: `khugepaged` went through the nodes in turn, and the first ten moved by at most 7 MiB each in the next five minutes.
+
+## Runs of the fault matrix
+
+| Build | Result |
+|---|---|
+| Before the checksums and the speed work | 57 of 57 |
+| After the speed work, on a machine with a load average of 60 to 90 | 58 of 64; the six failures are below, and passed after their fixes |
+
+Five failures were the test's own. To reach the phase `rebuild`, it restarted a node every 3 s, and on the overloaded machine a recovery
+took longer (up to 17 s), so the phase never came. It now waits while a recovery runs; its deadline and checks are the same. A recovery
+reads every delta since the shard's checkpoint separately, on low-priority threads, which is the likely reason that it suffers so much.
+
+The sixth, `failed_sync`, was a bug. A failed sync of the data directory made every later write on that node fail until a restart. A
+transient error that struck between a file's sync and the directory's therefore removed a disk for good, and snapshots stopped during
+the next fault. The latch protected a name that is visible but not durable; the failed write now removes that name instead.
 
 ## Failover time
 
