@@ -97,3 +97,28 @@ one run each. No variant costs disproportionately more.
 | 100 added to every component: the same metrics | 15.4; 13.5; 13.6 | 1.47; 1.62; 0.97 |
 | Components of +1 or -1, so that scores tie | 16.9 | 1.82 |
 | Items sorted along one axis, so that the window moves through space | 13.0 | 3.40, with 5,700 refills |
+
+## On separate machines
+
+**A second replan inside the initial join.** At scaled 0.1 the first round searched 622,592 users, and the planner ran on their
+balls. When the searched users had grown 16 times, the growth rule ran it again, with the same result: 17 regions, after another
+32 epochs of moving every item. The guess that the ball count measures growth was wrong while users await their first search. A plan
+made from a full sample now records the user count.
+
+**Each replan epoch moves one shard per node** at that size and ends with a barrier, so it takes 3 to 8 s for 44 MB per node, and the
+cores are mostly idle. Overlapping the epochs was not tried.
+
+**Recovery is bound by one receiver.** With separated data a group has two members, so the survivor received all the lost
+partitions: 26.5 s. Spreading them over other groups would be faster, but raises the fan-out until the next replan; not tried.
+
+**An unplanned failure.** During the initial join at scaled 0.03, the coordinator's virtual machine disappeared. Its logs went with
+it, so the cause is unknown; the other nodes held about 3 GB of their 16. Another node took over, and the run ended exact on 36 nodes.
+
+## What remains, at slice 0.01
+
+On `overlapping` data, match and search are about 85% of the time. They cover 2.4e11 pairs at about 5.5 billion per core-second,
+where the filter alone does 11 at 32 components and 21 at 16. One node's share takes 2.0 s alone on a core and about 2.8 s with all
+cores busy, so memory bandwidth or shared cores are the next thing to check.
+
+On `separated` data the profile is flat (a quarter of the slice on 4 nodes, before the last index change): match 25%, search 17%,
+merge 15%, system calls 13%, index updates 6%, backups 6%.
