@@ -114,3 +114,21 @@ core-seconds: at this size, the rest is the cost of moving and storing 215,000 c
 
 What got worse: resident memory, from 6.6 to 6.8 GB to 8.0 to 8.9 GB. The lag on `separated` data did not improve (medians of 697 to
 765 ms before, 567 to 849 ms after).
+
+## Scheduled snapshots at slices 0.01 and 0.02: commit 7b2b705
+
+The AVX2 machine again. An `overlapping` run takes 9 to 11 minutes, so each setting ran **once**, and no older commit alternated
+with it. The 30 s runs had `--warmup-snapshots 0`. The figures are in [docs/performance.md](../docs/performance.md).
+
+| Phase, ms per snapshot | match | search | merge | publish | finish | prepare |
+|---|---|---|---|---|---|---|
+| `overlapping`, 0.01, 30 s | 2,939 | 3,245 | 244 | 199 | 153 | 102 |
+| `overlapping`, 0.01, 1 s | 143 | 174 | 15 | 24 | 13 | 5 |
+| `separated`, 0.02, 30 s | 434 | 673 | 356 | 134 | 184 | 106 |
+| `separated`, 0.01, one round | 151 | 226 | 112 | 90 | 130 | 51 |
+
+- Doubling slice 0.005's 22 GB predicted 44 GB; it was 39.8, because about 5 GB belong to the 16 processes and not to the data.
+- Thirty 1 s snapshots cost 1.36 times one 30 s snapshot.
+- `separated` at slice 0.02 and 30 s cost 51 core-seconds, 3.3 times the one-round slice 0.01, for twice the scanned pairs. Idle
+  time explains about 6. The rest was not profiled; four smaller rounds and 240,000 lookups are the candidates. The sizing
+  model misses this run by 4 times.
