@@ -101,8 +101,8 @@ one run each. No variant costs disproportionately more.
 ## On separate machines
 
 **A second replan inside the initial join.** At scaled 0.1 the first round searched 622,592 users, and the planner ran on their
-balls. When the searched users had grown 16 times, the growth rule ran it again, with the same result: 17 regions, after another
-32 epochs of moving every item. The guess that the ball count measures growth was wrong while users await their first search. A plan
+balls. When the searched users had grown 16 times, the growth rule ran it again, with the same result: 17 regions, after moving
+every item again. The guess that the ball count measures growth was wrong while users await their first search. A plan
 made from a full sample now records the user count.
 
 **Each replan epoch moves one shard per node** at that size and ends with a barrier, so it takes 3 to 8 s for 44 MB per node, and the
