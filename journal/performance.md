@@ -120,5 +120,8 @@ On `overlapping` data, match and search are about 85% of the time. They cover 2.
 where the filter alone does 11 at 32 components and 21 at 16. One node's share takes 2.0 s alone on a core and about 2.8 s with all
 cores busy, so memory bandwidth or shared cores are the next thing to check.
 
+The guess that the other work on the machine explains the miss did not hold. Two later runs, whose snapshots had the virtual machine to
+themselves, took 61.9 and 46.9 core-seconds, against 48.7 to 54.1 under load; Faiss was not timed beside them.
+
 On `separated` data the profile is flat (a quarter of the slice on 4 nodes, before the last index change): match 25%, search 17%,
 merge 15%, system calls 13%, index updates 6%, backups 6%.

@@ -42,3 +42,4 @@ The table is reconstructed from the commit messages; the failing seeds were not 
 | Turn off the clang-tidy checks that flag idioms of this code | 0 to 9,999 | All passed: 887 million events, 675,259 simulated seconds |
 | Let the fault shim run under the sanitizers | 10,000 to 12,999 | All passed |
 | Do not restart a node again while the fault test awaits its rebuild | 0 to 1,749 | All passed |
+| Correct a figure of the soak | 0 to 9,999 | All passed: 892 million events, 676,619 simulated seconds |
