@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "engine/id_filter.h"
+#include "engine/slot_set.h"
 
 namespace snapknn {
 namespace {
@@ -30,11 +31,10 @@ class ShardMerger {
     constexpr size_t kPrefetchDistance = 4;
     const std::vector<SlotHit> hits = SortHits(hit_rows);
     const std::vector<Slot> holders = users_.FindHolders(removed);
-    std::vector<Slot> slots(hits.size());
-    std::ranges::transform(hits, slots.begin(), &SlotHit::slot);
-    slots.insert(slots.end(), holders.begin(), holders.end());
-    std::ranges::inplace_merge(slots, slots.begin() + std::ssize(hits));
-    slots.erase(std::unique(slots.begin(), slots.end()), slots.end());
+    SlotSet slot_set;
+    for (const SlotHit& hit : hits) slot_set.AddSlot(hit.slot);
+    for (const Slot slot : holders) slot_set.AddSlot(slot);
+    const std::vector<Slot> slots = slot_set.ListSlots();
 
     const std::vector<User>& users = users_.GetUsers();
     std::vector<uint16_t> removed_indices;
