@@ -35,6 +35,17 @@ CI fails if its 300 seeds no longer reach one, so a change cannot silently remov
 
 The table is reconstructed from the commit messages; the failing seeds were not recorded.
 
+## A bug that it missed
+
+`KNN.SNAPSHOT` and `KNN.INFO` take their record from the coordinator, and that reply could overtake the step that tells the node
+of the publication. A `MINSNAPSHOT 0` lookup on the same connection then read the previous snapshot. Reading the code found it;
+on four local nodes it happened once in 4,236 pipelined pairs. The simulation compared lookups only with earlier lookups.
+
+Comparing them with the node's earlier records too failed none of 40 seeds, because the window is one message long. With a
+lookup right after each record, 35 of 40 failed. The node now refreshes its publication before it returns a record of a snapshot
+that it has not observed. A floor kept by each connection was the alternative; it would turn these lookups into waits or
+`TRYAGAIN`, and each front end would need it.
+
 ## Runs
 
 | Commit subject | Seeds | Result |

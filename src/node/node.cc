@@ -57,8 +57,7 @@ class ClusterNode : public Node {
                                        runtime_.GetMonotonicTime() + ConvertTimeout(request.timeout_ms()));
     }
     request.clear_timeout_ms();
-    co_return co_await CallOnce(
-        link_.Call<pb::SnapshotRecord>(Method::kGetRecord, request, {failure_timeout_}));
+    co_return co_await CallOnce(FetchRecord(request, failure_timeout_));
   }
 
   Task<pb::ClusterStatus> GetStatus() override {
@@ -97,8 +96,7 @@ class ClusterNode : public Node {
                                                      {failure_timeout_});
     };
     // The primary must have applied every round that was committed before this call.
-    const auto refresh = [&](const Callback<bool>& callback) { link_.RefreshPublication(callback); };
-    co_await AwaitCallback<bool>(runtime_, refresh);
+    co_await RefreshPublication();
     request.set_min_round(engine_.GetPublication().round().number());
     co_return co_await RetryCall<pb::InspectReply>(runtime_.GetMonotonicTime() + failure_timeout_, inspect);
   }
@@ -150,13 +148,29 @@ class ClusterNode : public Node {
     return std::clamp(deadline - runtime_.GetMonotonicTime(), failure_timeout_ / 3, 3 * failure_timeout_);
   }
 
+  Task<bool> RefreshPublication() {
+    return AwaitCallback<bool>(
+        runtime_, [this](const Callback<bool>& callback) { link_.RefreshPublication(callback); });
+  }
+
+  // The record may arrive before this node observes its publication. A MINSNAPSHOT lookup that followed the
+  // reply would then read an older snapshot.
+  Task<pb::SnapshotRecord> FetchRecord(pb::RecordRequest request, Duration timeout) {
+    auto record = co_await link_.Call<pb::SnapshotRecord>(Method::kGetRecord, request, {timeout});
+    const auto& snapshots = engine_.GetPublication().snapshots();
+    const bool is_observed = !snapshots.empty() && snapshots.rbegin()->snapshot() >= record.snapshot();
+    if (!is_observed && !co_await RefreshPublication())
+      throw Error(ErrorCode::kTryAgain, "{}", link_.GetLastFailure());
+    co_return record;
+  }
+
   // Waits at the coordinator in short calls, so that the wait continues through a failover.
   Task<pb::SnapshotRecord> WaitForRecord(pb::RecordRequest request, Duration deadline) {
     co_return co_await RetryCall<pb::SnapshotRecord>(deadline, [&] {
       const Duration wait =
           std::clamp<Duration>(deadline - runtime_.GetMonotonicTime(), 0s, 10 * failure_timeout_);
       request.set_timeout_ms(std::chrono::ceil<std::chrono::milliseconds>(wait).count());
-      return link_.Call<pb::SnapshotRecord>(Method::kGetRecord, request, {wait + failure_timeout_ / 3});
+      return FetchRecord(request, wait + failure_timeout_ / 3);
     });
   }
 

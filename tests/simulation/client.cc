@@ -76,11 +76,11 @@ Task<std::optional<pb::SnapshotRecord>> Client::TakeSnapshot(size_t machine) {
   pb::SnapshotRequest request;
   request.set_timeout_ms(kRequestTimeoutMs);
   if (cluster_.GetScenario().has_explicit_cutoff_times) request.set_cutoff_time_ms(GetCutoffClockMs());
-  const std::optional<pb::SnapshotRecord> record = UnwrapReply(
-      "snapshot", machine, co_await cluster_.CallNode<pb::SnapshotRecord>(machine, [request](Node& node) {
-        return node.TakeSnapshot(request);
-      }));
+  const Reply<pb::SnapshotRecord> reply = co_await cluster_.CallNode<pb::SnapshotRecord>(
+      machine, [request](Node& node) { return node.TakeSnapshot(request); });
+  const std::optional<pb::SnapshotRecord> record = UnwrapReply("snapshot", machine, reply);
   if (!record) co_return record;
+  history_.RecordReportedSnapshot(reply.order, record->snapshot());
   history_.RecordSnapshot(*record);
   RequireThat(
       record->snapshot() > before.snapshot && record->cutoff_position() >= before.acknowledged_position,
@@ -94,11 +94,11 @@ Task<std::optional<pb::SnapshotRecord>> Client::TakeSnapshot(size_t machine) {
 Task<std::optional<pb::SnapshotRecord>> Client::GetRecord(size_t machine, pb::RecordRequest request) {
   const Knowledge before = history_.GetKnowledge();
   request.set_timeout_ms(kRequestTimeoutMs);
-  const std::optional<pb::SnapshotRecord> record = UnwrapReply(
-      "info", machine, co_await cluster_.CallNode<pb::SnapshotRecord>(machine, [request](Node& node) {
-        return node.GetRecord(request);
-      }));
+  const Reply<pb::SnapshotRecord> reply = co_await cluster_.CallNode<pb::SnapshotRecord>(
+      machine, [request](Node& node) { return node.GetRecord(request); });
+  const std::optional<pb::SnapshotRecord> record = UnwrapReply("info", machine, reply);
   if (!record) co_return record;
+  history_.RecordReportedSnapshot(reply.order, record->snapshot());
   if (request.has_position()) {
     history_.RecordFirstSnapshot(request.position(), *record);
     co_return record;

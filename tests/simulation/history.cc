@@ -55,6 +55,10 @@ void History::RecordSnapshot(const pb::SnapshotRecord& record) {
   knowledge_.cutoff_position = std::max(knowledge_.cutoff_position, record.cutoff_position());
 }
 
+void History::RecordReportedSnapshot(const CallOrder& order, uint64_t snapshot) {
+  CheckLookupOrder({Mode::kExactSnapshot, order, snapshot});
+}
+
 void History::RecordFirstSnapshot(uint64_t position, const pb::SnapshotRecord& record) {
   RecordSnapshot(record);
   RequireThat(record.cutoff_position() >= position, "snapshot {} does not contain position {}",
@@ -84,8 +88,8 @@ void History::RecordLookup(const LookupRequest& request, const Knowledge& before
     const uint64_t minimum = request.mode == Mode::kLatest ? before.snapshot : request.snapshot;
     RequireThat(snapshot >= minimum, "a lookup in mode {} returns snapshot {}, expected at least {}",
                 static_cast<int>(request.mode), snapshot, minimum);
-    CheckLookupOrder({request.mode, reply.order, snapshot});
   }
+  CheckLookupOrder({request.mode, reply.order, snapshot});
   RequireEqual("the entry count of a lookup", answer.entries.size(), request.user_ids.size());
   knowledge_.snapshot = std::max(knowledge_.snapshot, snapshot);
   AddObservation(snapshot, [this, request, answer = std::move(answer)](const Reference& reference,
@@ -100,9 +104,11 @@ void History::RecordLookup(const LookupRequest& request, const Knowledge& before
 
 void History::CheckLookupOrder(const OrderedLookup& lookup) {
   const auto check_pair = [](const OrderedLookup& first, const OrderedLookup& second) {
+    if (second.mode == Mode::kExactSnapshot) return;
     const uint64_t first_index = first.mode == second.mode ? first.order.start_index : first.order.end_index;
     RequireThat(first_index > second.order.start_index || first.snapshot <= second.snapshot,
-                "successive lookups on one node return snapshots {} and {}", first.snapshot, second.snapshot);
+                "a node reports snapshot {}, and then answers a lookup from snapshot {}", first.snapshot,
+                second.snapshot);
   };
   std::vector<OrderedLookup>& others = ordered_lookups_[lookup.order.incarnation];
   for (const OrderedLookup& other : others) {

@@ -34,6 +34,8 @@ class History {
   // Records a write of one user, whose ID no other write has, that may be applied now, later or never.
   void RecordUncertainWrite(const pb::WriteRequest& request);
   void RecordSnapshot(const pb::SnapshotRecord& record);
+  // Records a reply that names `snapshot`, which bounds the later lookups on the same node.
+  void RecordReportedSnapshot(const CallOrder& order, uint64_t snapshot);
   // `record` claims to be the first snapshot that contains `position`.
   void RecordFirstSnapshot(uint64_t position, const pb::SnapshotRecord& record);
   void RecordLookup(const LookupRequest& request, const Knowledge& before, Reply<LookupReply> reply);

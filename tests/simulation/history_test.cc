@@ -60,6 +60,11 @@ TEST_F(HistoryTest, RejectsDecreasingSnapshotsOnOneNode) {
   EXPECT_THROW(RecordList(Mode::kMinSnapshot, 0, {}), Violation);
 }
 
+TEST_F(HistoryTest, RejectsALookupOlderThanARecordFromTheSameNode) {
+  history_.RecordReportedSnapshot({1, ++call_index_, ++call_index_}, 1);
+  EXPECT_THROW(RecordList(Mode::kMinSnapshot, 0, {}), Violation);
+}
+
 TEST_F(HistoryTest, RejectsARetryWithAnotherPosition) {
   EXPECT_NO_THROW(history_.RecordWrite(write_, 10, {}, nullptr));
   EXPECT_THROW(history_.RecordWrite(write_, 11, {}, nullptr), Violation);

@@ -106,14 +106,21 @@ Task<> Workload::ReadRecord() {
   } else if (random_.DrawBool()) {
     request.set_snapshot(random_.DrawInteger(0, known.snapshot + 1));
   }
-  co_await client_.GetRecord(cluster_.DrawMachine(), request);
+  const size_t machine = cluster_.DrawMachine();
+  if (co_await client_.GetRecord(machine, request)) co_await LookUpAfterRecord(machine);
   FollowNewSnapshot();
+}
+
+// With MINSNAPSHOT 0, only the node's earlier answers bound the snapshot.
+Task<> Workload::LookUpAfterRecord(size_t machine) {
+  co_await client_.SendLookup(machine, {.mode = Mode::kMinSnapshot, .user_ids = {0}});
 }
 
 Task<> Workload::RequestSnapshots() {
   const Duration max_gap = cluster_.GetScenario().config.snapshot_interval == 0ms ? 5s : 20s;
   while (!tasks_.IsStopping()) {
-    co_await client_.TakeSnapshot(cluster_.DrawMachine());
+    const size_t machine = cluster_.DrawMachine();
+    if (co_await client_.TakeSnapshot(machine)) co_await LookUpAfterRecord(machine);
     FollowNewSnapshot();
     co_await tasks_.SleepUnlessStopping(random_.DrawDuration(max_gap / 30, max_gap));
   }

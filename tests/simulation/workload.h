@@ -26,6 +26,7 @@ class Workload {
   Task<> RepeatAcknowledgedWrite();
   Task<> LookUpUsers(LookupRequest::Mode mode);
   Task<> ReadRecord();
+  Task<> LookUpAfterRecord(size_t machine);
   Task<> RequestSnapshots();
   Task<> ExportSnapshot();
   // A stale copy is likeliest right after a publication, so each new snapshot starts a few lookups.
