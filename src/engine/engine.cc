@@ -52,9 +52,9 @@ pb::InspectReply Engine::InspectId(const pb::InspectRequest& request) {
     if (user.state == UserState::kAbsent) return;
     reply.set_is_present(true);
     reply.mutable_vector()->assign(user.vector);
-    reply.set_list_length(user.list.entries.size());
-    if (user.list.ball != kUnbounded)
-      reply.set_ball_score(ConvertDistanceToScore(space_.metric, user.list.ball.distance));
+    reply.set_list_length(user.list.GetSize());
+    if (user.list.GetBall() != kUnbounded)
+      reply.set_ball_score(ConvertDistanceToScore(space_.metric, user.list.GetBall().distance));
   });
   return reply;
 }

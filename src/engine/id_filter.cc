@@ -27,9 +27,8 @@ template <typename Getter>
 }
 
 [[gnu::target_clones("arch=x86-64-v4", "arch=x86-64-v3", "default")]] uint32_t FindCandidates(
-    const Neighbor* entries, uint32_t count, const uint32_t* words, int word_shift) {
-  return TestHashes([&](uint32_t index) { return HashItemId(entries[index].item_id); }, count, words,
-                    word_shift);
+    const uint64_t* ids, uint32_t count, const uint32_t* words, int word_shift) {
+  return TestHashes([&](uint32_t index) { return HashItemId(ids[index]); }, count, words, word_shift);
 }
 
 [[gnu::target_clones("arch=x86-64-v4", "arch=x86-64-v3", "default")]] uint32_t FindCandidates(
@@ -63,8 +62,8 @@ void IdFilter::ScanElements(std::span<const Element> elements, std::vector<Index
   }
 }
 
-void IdFilter::FindMembers(std::span<const Neighbor> entries, std::vector<uint16_t>& indices) const {
-  ScanElements(entries, indices, [&](const Neighbor& entry) { return ids_.contains(entry.item_id); });
+void IdFilter::FindMembers(std::span<const uint64_t> ids, std::vector<uint16_t>& indices) const {
+  ScanElements(ids, indices, [&](uint64_t id) { return ids_.contains(id); });
 }
 
 void IdFilter::FindHashes(std::span<const uint32_t> hashes, std::vector<uint32_t>& indices) const {

@@ -3,10 +3,9 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <cstdint>
 #include <span>
 #include <vector>
-
-#include "kernel/space.h"
 
 namespace snapknn {
 
@@ -20,7 +19,7 @@ class IdFilter {
   std::span<const uint32_t> GetHashes() const { return hashes_; }
 
   // Both replace `indices` with the ascending indices of the members.
-  void FindMembers(std::span<const Neighbor> entries, std::vector<uint16_t>& indices) const;
+  void FindMembers(std::span<const uint64_t> ids, std::vector<uint16_t>& indices) const;
   void FindHashes(std::span<const uint32_t> hashes, std::vector<uint32_t>& indices) const;
 
  private:

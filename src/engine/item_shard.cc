@@ -12,19 +12,41 @@ constexpr char kIsHot = 1;
 constexpr char kIsPublished = 2;
 constexpr size_t kBlockSize = 64;
 
+// Removals precede insertions and the window starts last, as within one delta.
+std::vector<std::string> EncodeDeltas(std::span<const uint64_t> removed_ids, const Rows<ItemState>& inserted,
+                                      std::optional<int64_t> window_end_ms, size_t delta_bytes) {
+  const size_t dimension = inserted.IsEmpty() ? 0 : inserted.GetVector(0).size();
+  const size_t row_bytes = dimension * sizeof(float) + sizeof(uint64_t) + sizeof(int64_t) + 1;
+  std::vector<std::string> deltas;
+  for (size_t row = 0; !removed_ids.empty() || row < inserted.GetSize() || window_end_ms;) {
+    pb::ItemDelta delta;
+    const size_t removed_count = std::min(removed_ids.size(), delta_bytes / sizeof(uint64_t) + 1);
+    delta.mutable_removed_ids()->assign(ViewBytes(removed_ids.first(removed_count)));
+    removed_ids = removed_ids.subspan(removed_count);
+    if (delta.removed_ids().size() <= delta_bytes) {
+      const size_t count =
+          std::min(inserted.GetSize() - row, (delta_bytes - delta.removed_ids().size()) / row_bytes + 1);
+      delta.mutable_ids()->assign(ViewBytes(std::span(inserted.ids).subspan(row, count)));
+      delta.mutable_vectors()->assign(
+          ViewBytes(std::span(inserted.vectors).subspan(row * dimension, count * dimension)));
+      for (const ItemState& state : std::span(inserted.attributes).subspan(row, count)) {
+        AppendValue(*delta.mutable_expire_times(), state.expire_time_ms);
+        delta.mutable_flags()->push_back((state.is_hot ? kIsHot : 0) |
+                                         (state.is_published ? kIsPublished : 0));
+      }
+      row += count;
+    }
+    if (removed_ids.empty() && row == inserted.GetSize() && window_end_ms)
+      delta.set_window_end_ms(*std::exchange(window_end_ms, std::nullopt));
+    deltas.push_back(delta.SerializeAsString());
+  }
+  return deltas;
+}
+
 }  // namespace
 
-std::string ItemChanges::Encode() const {
-  pb::ItemDelta delta;
-  delta.mutable_removed_ids()->assign(ViewBytes(removed_ids));
-  delta.mutable_ids()->assign(ViewBytes(inserted.ids));
-  delta.mutable_vectors()->assign(ViewBytes(inserted.vectors));
-  for (const ItemState& state : inserted.attributes) {
-    AppendValue(*delta.mutable_expire_times(), state.expire_time_ms);
-    delta.mutable_flags()->push_back((state.is_hot ? kIsHot : 0) | (state.is_published ? kIsPublished : 0));
-  }
-  if (window_end_ms) delta.set_window_end_ms(*window_end_ms);
-  return delta.SerializeAsString();
+std::vector<std::string> ItemChanges::Encode(size_t delta_bytes) const {
+  return EncodeDeltas(removed_ids, inserted, window_end_ms, delta_bytes);
 }
 
 ItemChanges ItemChanges::Decode(std::string_view bytes) {
@@ -121,17 +143,7 @@ void ItemShard::ApplyChanges(const ItemChanges& changes) {
 }
 
 std::vector<std::string> ItemShard::CreateCheckpoint(size_t delta_bytes) const {
-  std::vector<std::string> deltas;
-  ItemChanges changes;
-  changes.inserted.vectors.reserve(std::min(items_.vectors.size(), delta_bytes / sizeof(float)));
-  for (size_t row = 0; row < items_.GetSize(); ++row) {
-    changes.inserted.CopyRow(items_, row);
-    const size_t row_bytes = items_.GetVector(row).size_bytes() + sizeof(uint64_t) + sizeof(ItemState);
-    if (changes.inserted.GetSize() * row_bytes >= delta_bytes || row + 1 == items_.GetSize()) {
-      deltas.push_back(std::exchange(changes, {}).Encode());
-    }
-  }
-  return deltas;
+  return EncodeDeltas({}, items_, std::nullopt, delta_bytes);
 }
 
 }  // namespace snapknn

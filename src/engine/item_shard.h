@@ -25,8 +25,8 @@ struct ItemChanges {
   Rows<ItemState> inserted;
   std::optional<int64_t> window_end_ms;  // Set if the round publishes a snapshot.
 
-  // No change encodes to an empty string.
-  std::string Encode() const;
+  // Returns deltas of about `delta_bytes` at most, to be applied in order. There is none if nothing changed.
+  std::vector<std::string> Encode(size_t delta_bytes) const;
   static ItemChanges Decode(std::string_view delta);
 };
 

@@ -37,7 +37,9 @@ TEST(ItemShardTest, FindsExactlyTheExpiredItemsWhileRowsMove) {
       changes.inserted.AddRow(next_id, std::array{1.0F}, {expire_time_ms});
       expire_times[next_id] = expire_time_ms == kWindowNotStarted ? *changes.window_end_ms : expire_time_ms;
     }
-    shard.ApplyChanges(changes);
+    // A delta holds at most 2 removals or 1 insertion in even rounds, and everything in odd ones.
+    for (const std::string& delta : changes.Encode(time_ms % 2 == 0 ? 8 : 1 << 20))
+      shard.ApplyChanges(ItemChanges::Decode(delta));
   }
   EXPECT_GT(expired_count, 1000);
 }

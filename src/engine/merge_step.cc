@@ -14,25 +14,46 @@ using Slot = UserShard::Slot;
 // At most one user in this many is topped up per round.
 constexpr size_t kTopUpPeriod = 4096;
 
-struct SlotHit {
-  Slot slot;
+struct UserHit {
+  uint64_t user;  // The ID on arrival, and then the slot.
   Neighbor neighbor;
 
-  friend auto operator<=>(const SlotHit&, const SlotHit&) = default;
+  friend auto operator<=>(const UserHit&, const UserHit&) = default;
 };
+
+// Returns the hits that have arrived, indexed by shard. Each parcel is freed as soon as it is read.
+std::vector<std::vector<UserHit>> TakeHits(StepContext& context, pb::Parcel::Kind kind) {
+  std::vector<pb::Parcel> parcels = context.inbox.TakeParcels(kind);
+  std::vector<size_t> hit_counts(context.topology.GetShardCount());
+  for (const pb::Parcel& parcel : parcels) {
+    for (size_t row = 0; row < parcel.ids().size() / sizeof(uint64_t); ++row)
+      ++hit_counts[context.topology.GetShard(LoadValue<uint64_t>(parcel.ids(), row))];
+  }
+  std::vector<std::vector<UserHit>> hits(hit_counts.size());
+  for (const Shard* shard : context.primaries) hits[shard->index].reserve(hit_counts[shard->index]);
+  for (; !parcels.empty(); parcels.pop_back()) {
+    const pb::Parcel& parcel = parcels.back();
+    for (size_t row = 0; row < parcel.ids().size() / sizeof(uint64_t); ++row) {
+      CountIterationAndYield();
+      const auto id = LoadValue<uint64_t>(parcel.ids(), row);
+      hits[context.topology.GetShard(id)].push_back({id, LoadValue<Neighbor>(parcel.attributes(), row)});
+    }
+  }
+  return hits;
+}
 
 class ShardMerger {
  public:
   ShardMerger(StepContext& context, Shard& shard, const ItemIndex& hot_items)
-      : context_(context), shard_(shard), users_(*shard.users), hot_items_(hot_items) {}
+      : context_(context), users_(*shard.users), hot_items_(hot_items) {}
 
   // One pass over the lists that have hits or may hold a removed item.
-  void ApplyRemovalsAndHits(const IdFilter& removed, const ShardedRows<Neighbor>& hit_rows) {
+  void ApplyRemovalsAndHits(const IdFilter& removed, std::vector<UserHit> hits) {
     constexpr size_t kPrefetchDistance = 4;
-    const std::vector<SlotHit> hits = SortHits(hit_rows);
+    SortHits(hits);
     const std::vector<Slot> holders = users_.FindHolders(removed);
     SlotSet slot_set;
-    for (const SlotHit& hit : hits) slot_set.AddSlot(hit.slot);
+    for (const UserHit& hit : hits) slot_set.AddSlot(hit.user);
     for (const Slot slot : holders) slot_set.AddSlot(slot);
     const std::vector<Slot> slots = slot_set.ListSlots();
 
@@ -43,37 +64,44 @@ class ShardMerger {
     size_t next_holder = 0;
     for (size_t index = 0; index < slots.size(); ++index) {
       const Slot slot = slots[index];
-      __builtin_prefetch(&users[slots[std::min(index + 2 * kPrefetchDistance, slots.size() - 1)]]);
-      PrefetchList(users[slots[std::min(index + kPrefetchDistance, slots.size() - 1)]].list);
+      PrefetchUserFields(users[slots[std::min(index + 2 * kPrefetchDistance, slots.size() - 1)]]);
+      const StoredList& next_list = users[slots[std::min(index + kPrefetchDistance, slots.size() - 1)]].list;
+      next_list.PrefetchIds();
+      next_list.PrefetchDistances();
+      const StoredList& list = users[slot].list;
       removed_indices.clear();
       if (next_holder < holders.size() && holders[next_holder] == slot) {
         ++next_holder;
-        removed.FindMembers(users[slot].list.entries, removed_indices);
+        removed.FindMembers(list.GetIds(), removed_indices);
       }
-      for (added_entries.clear(); next_hit < hits.size() && hits[next_hit].slot == slot; ++next_hit) {
+      for (added_entries.clear(); next_hit < hits.size() && hits[next_hit].user == slot; ++next_hit) {
         // The ball shrinks below any further hit, and the hits of all regions could overflow an edit's count.
         if (added_entries.size() <= context_.policy.GetMaxLength())
           added_entries.push_back(hits[next_hit].neighbor);
       }
-      if (removed_indices.empty() && added_entries.empty()) continue;
+      // A user that this round changed or deleted drops its hits.
+      if (users[slot].state != UserState::kReady || (removed_indices.empty() && added_entries.empty()))
+        continue;
       users_.EditUser(slot, {.user_id = users[slot].id,
                              .removed_indices = ViewBytes(removed_indices),
                              .added_entries = ViewBytes(added_entries)});
       shortened_list_count_ += !removed_indices.empty();
-      const NeighborList& list = users[slot].list;
-      if (list.entries.size() > context_.policy.GetMaxLength()) StoreList(slot, list);
-      if (!context_.policy.IsProven(list) || list.entries.size() < context_.policy.GetLowLength()) {
+      if (list.GetSize() > context_.policy.GetMaxLength()) StoreList(slot, list.CopyList());
+      if (!context_.policy.IsProven(list) || list.GetSize() < context_.policy.GetLowLength()) {
         short_slots_.push_back(slot);
       }
     }
   }
 
   // A member that cut off a user's hits has shown nothing about the items beyond the last one.
-  void ApplyLimits(const ShardedRows<Neighbor>& limit_rows) {
-    for (const SlotHit& limit : SortHits(limit_rows)) {
-      NeighborList list = users_.GetUsers()[limit.slot].list;
+  void ApplyLimits(std::vector<UserHit> limits) {
+    SortHits(limits);
+    for (const UserHit& limit : limits) {
+      const User& user = users_.GetUsers()[limit.user];
+      if (user.state != UserState::kReady) continue;
+      NeighborList list = user.list.CopyList();
       list.ball = std::min(list.ball, limit.neighbor);
-      StoreList(limit.slot, std::move(list));
+      StoreList(limit.user, std::move(list));
     }
   }
 
@@ -83,11 +111,11 @@ class ShardMerger {
     for (Slot slot = 0; slot < users_.GetUsers().size(); ++slot) {
       const User& user = users_.GetUsers()[slot];
       if (user.state != UserState::kReady) continue;
-      balls.AddRow(slot, users_.GetVector(slot), std::min(user.list.ball, user.list.hot_bound));
+      balls.AddRow(slot, users_.GetVector(slot), std::min(user.list.GetBall(), user.list.GetHotBound()));
     }
     const uint32_t limit = context_.policy.GetMaxHotLength();
     VisitUsers(SearchHotItems(new_hot_items, balls), [&](uint64_t slot, std::span<const Neighbor> hits) {
-      NeighborList list = users_.GetUsers()[slot].list;
+      NeighborList list = users_.GetUsers()[slot].list.CopyList();
       AddHotEntries(list, hits, limit);
       StoreList(slot, std::move(list));
     });
@@ -99,16 +127,16 @@ class ShardMerger {
     const ListPolicy& policy = context_.policy;
     BallRows balls;
     for (const Slot slot : short_slots_) {
-      const NeighborList& list = users_.GetUsers()[slot].list;
-      if (!policy.IsProven(list) && list.hot_bound != kUnbounded)
-        balls.AddRow(slot, users_.GetVector(slot), list.ball);
+      const StoredList& list = users_.GetUsers()[slot].list;
+      if (!policy.IsProven(list) && list.GetHotBound() != kUnbounded)
+        balls.AddRow(slot, users_.GetVector(slot), list.GetBall());
     }
     absl::flat_hash_map<uint64_t, std::vector<Neighbor>> hot_hits;
     VisitUsers(SearchHotItems(hot_items_, balls), [&](uint64_t slot, std::span<const Neighbor> hits) {
       hot_hits[slot].assign(hits.begin(), hits.end());
     });
     for (const uint64_t slot : balls.ids) {
-      NeighborList list = users_.GetUsers()[slot].list;
+      NeighborList list = users_.GetUsers()[slot].list.CopyList();
       list.hot_bound = kUnbounded;
       AddHotEntries(list, hot_hits[slot], policy.GetMaxHotLength());
       StoreList(slot, std::move(list));
@@ -117,11 +145,11 @@ class ShardMerger {
     std::vector<Slot> low_slots;
     uint64_t refill_count = 0;
     for (const Slot slot : short_slots_) {
-      const NeighborList& list = users_.GetUsers()[slot].list;
+      const StoredList& list = users_.GetUsers()[slot].list;
       if (!policy.IsProven(list)) {
         users_.SetList(slot, UserState::kPending, {});
         ++refill_count;
-      } else if (list.entries.size() < policy.GetLowLength() && list.ball != kUnbounded) {
+      } else if (list.GetSize() < policy.GetLowLength() && list.GetBall() != kUnbounded) {
         low_slots.push_back(slot);
       }
     }
@@ -136,21 +164,17 @@ class ShardMerger {
   }
 
  private:
-  // Drops the hits of users that this round changed or deleted.
-  std::vector<SlotHit> SortHits(const ShardedRows<Neighbor>& sharded_rows) const {
-    const HitRows& rows = sharded_rows.GetRows();
-    std::vector<SlotHit> hits;
-    hits.reserve(sharded_rows.GetRowIndices(shard_).size());
-    for (const uint32_t row : sharded_rows.GetRowIndices(shard_)) {
+  // Replaces each user ID with its slot, and sorts.
+  void SortHits(std::vector<UserHit>& hits) const {
+    constexpr size_t kPrefetchDistance = 16;
+    for (size_t index = 0; index < hits.size(); ++index) {
       CountIterationAndYield();
-      const std::optional<Slot> slot = users_.FindSlot(rows.ids[row]);
+      users_.PrefetchSlot(hits[std::min(index + kPrefetchDistance, hits.size() - 1)].user);
+      const std::optional<Slot> slot = users_.FindSlot(hits[index].user);
       SNAPKNN_CHECK(slot.has_value());
-      hits.push_back({*slot, rows.attributes[row]});
+      hits[index].user = *slot;
     }
     std::ranges::sort(hits);
-    std::erase_if(hits,
-                  [&](const SlotHit& hit) { return users_.GetUsers()[hit.slot].state != UserState::kReady; });
-    return hits;
   }
 
   JoinResult SearchHotItems(const ItemIndex& index, const BallRows& balls) {
@@ -165,7 +189,6 @@ class ShardMerger {
   }
 
   StepContext& context_;
-  Shard& shard_;
   UserShard& users_;
   const ItemIndex& hot_items_;
   std::vector<Slot> short_slots_;
@@ -211,8 +234,8 @@ BallRows ChooseQueries(StepContext& context, size_t limit, const std::vector<std
 }  // namespace
 
 BallRows MergeChanges(StepContext& context, const pb::StepRequest::Merge& request, const MergeInput& input) {
-  const ShardedRows<Neighbor> hits(context, pb::Parcel::HITS);
-  const ShardedRows<Neighbor> limits(context, pb::Parcel::HIT_LIMITS);
+  std::vector<std::vector<UserHit>> hits = TakeHits(context, pb::Parcel::HITS);
+  std::vector<std::vector<UserHit>> limits = TakeHits(context, pb::Parcel::HIT_LIMITS);
   const IdFilter removed(input.removed_ids);
   // If every hot item is new, the index of all hot items serves as the index of the new ones.
   ItemIndex new_hot_items(context.space);
@@ -225,8 +248,8 @@ BallRows MergeChanges(StepContext& context, const pb::StepRequest::Merge& reques
     if (context.stop.stop_requested()) return;
     if (request.is_rejoin()) return MarkAllPending(*shard.users);
     ShardMerger merger(context, shard, input.hot_items);
-    merger.ApplyRemovalsAndHits(removed, hits);
-    merger.ApplyLimits(limits);
+    merger.ApplyRemovalsAndHits(removed, std::move(hits[shard.index]));
+    merger.ApplyLimits(std::move(limits[shard.index]));
     if (!input.new_hot_items.IsEmpty()) merger.MatchHotItems(are_all_new ? input.hot_items : new_hot_items);
     low_slots[index] = merger.RepairLists();
   });

@@ -4,11 +4,6 @@
 
 namespace snapknn {
 
-bool ListPolicy::IsProven(const NeighborList& list) const {
-  if (list.entries.size() >= k) return list.entries[k - 1] <= list.hot_bound;
-  return list.ball == kUnbounded && list.hot_bound == kUnbounded;
-}
-
 void ListPolicy::TrimList(NeighborList& list, HotPredicate is_hot) const {
   size_t kept_count = 0;
   uint32_t hot_count = 0;

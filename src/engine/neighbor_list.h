@@ -17,6 +17,11 @@ struct NeighborList {
   Neighbor ball = kUnbounded;
   Neighbor hot_bound = kUnbounded;
 
+  size_t GetSize() const { return entries.size(); }
+  Neighbor GetEntry(size_t rank) const { return entries[rank]; }
+  Neighbor GetBall() const { return ball; }
+  Neighbor GetHotBound() const { return hot_bound; }
+
   friend bool operator==(const NeighborList&, const NeighborList&) = default;
 };
 
@@ -33,7 +38,12 @@ struct ListPolicy {
   uint32_t GetMaxHotLength() const { return k + (target_length - k) / 4; }
 
   // Returns whether the first k entries, or all if there are fewer, are the user's true nearest items.
-  bool IsProven(const NeighborList& list) const;
+  // `List` is NeighborList or StoredList.
+  template <typename List>
+  bool IsProven(const List& list) const {
+    if (list.GetSize() >= k) return list.GetEntry(k - 1) <= list.GetHotBound();
+    return list.GetBall() == kUnbounded && list.GetHotBound() == kUnbounded;
+  }
 
   // Drops the entries beyond the bounds, and lowers the bounds of a list that is too long.
   void TrimList(NeighborList& list, HotPredicate is_hot) const;

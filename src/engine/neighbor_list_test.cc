@@ -57,18 +57,18 @@ TEST(ListPolicyTest, KeepsTheOrdinaryEntriesThroughABurst) {
 
 TEST(IdFilterTest, FindsExactlyTheMembers) {
   std::mt19937_64 generator(3);
-  std::vector<Neighbor> entries;
+  std::vector<uint64_t> list_ids;
   std::vector<uint64_t> ids(5000);
   std::ranges::generate(ids, std::ref(generator));
   std::vector<uint16_t> expected;
   for (uint16_t index = 0; index < 1001; ++index) {
-    entries.push_back({0, index == 0 ? UINT64_MAX : generator()});
+    list_ids.push_back(index == 0 ? UINT64_MAX : generator());
     if (index % 7 != 0 && index != 1000) continue;
-    ids.push_back(entries.back().item_id);
+    ids.push_back(list_ids.back());
     expected.push_back(index);
   }
   std::vector<uint16_t> indices{42};
-  IdFilter(ids).FindMembers(entries, indices);
+  IdFilter(ids).FindMembers(list_ids, indices);
   EXPECT_EQ(indices, expected);
 }
 

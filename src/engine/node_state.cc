@@ -1,5 +1,6 @@
 #include "engine/node_state.h"
 
+#include "base/probe.h"
 #include "engine/merge_step.h"
 #include "engine/partition_steps.h"
 #include "engine/write_steps.h"
@@ -29,7 +30,7 @@ std::vector<DeltaBundle> NodeState::RunStep(StepContext& context, const pb::Step
       break;
     case pb::StepRequest::kResolve:
       for (auto& [index, shard] : shards_)
-        shard.users->BeginRound(request.publication().round().number() + 1);
+        shard.users->BeginRound(request.publication().round().number() + 1, tuning_.delta_bytes);
       ResolveWrites(context, request.resolve());
       if (request.resolve().finds_hot_candidates()) {
         FindHotCandidates(context, request.resolve().item_count(), tuning_.hot_item_factor);
@@ -65,7 +66,8 @@ std::vector<DeltaBundle> NodeState::RunStep(StepContext& context, const pb::Step
     case pb::StepRequest::kCommit: {
       std::vector<DeltaBundle> bundles;
       for (const uint32_t shard : request.commit().checkpoint_shards()) {
-        std::ranges::move(CreateCheckpoint(shards_.at(shard)), std::back_inserter(bundles));
+        std::ranges::move(CreateCheckpoint(shards_.at(shard), tuning_.delta_bytes),
+                          std::back_inserter(bundles));
       }
       return bundles;
     }
@@ -79,43 +81,50 @@ std::vector<DeltaBundle> NodeState::FinishRound(StepContext& context,
                                                 const pb::StepRequest::Finish& request) {
   std::exchange(searches_, {}).StoreLists(context, member_.GetHotItems());
 
-  std::vector<std::string> user_deltas(context.primaries.size());
-  std::vector<std::string> item_deltas(context.primaries.size());
+  std::vector<std::vector<std::string>> user_deltas(context.primaries.size());
+  std::vector<std::vector<std::string>> item_deltas(context.primaries.size());
   context.runner.RunTasks(context.primaries.size(), [&](size_t index) {
     Shard& shard = *context.primaries[index];
     UserShard::Changes changes = shard.users->TakeChanges();
     SendBallChanges(context, shard, changes);
     const NodeId backup = context.topology.GetBackup(shard.index);
-    if (!changes.delta.empty() && backup != context.topology.GetPrimary(shard.index)) {
+    for (const std::string& delta : changes.deltas) {
+      if (backup == context.topology.GetPrimary(shard.index)) break;
       pb::Parcel parcel;
       parcel.set_kind(pb::Parcel::USER_DELTA);
       parcel.set_shard(shard.index);
-      parcel.set_attributes(changes.delta);
+      parcel.set_attributes(delta);
       context.outbox.SendParcelDirectly(std::move(parcel), {&backup, 1});
     }
-    user_deltas[index] = std::move(changes.delta);
+    user_deltas[index] = std::move(changes.deltas);
     if (request.has_window_end_ms() &&
         (shard.items->HasUnpublishedItems() || !shard.item_changes.inserted.IsEmpty())) {
       shard.item_changes.window_end_ms = request.window_end_ms();
     }
-    item_deltas[index] = shard.item_changes.Encode();
+    item_deltas[index] = shard.item_changes.Encode(tuning_.delta_bytes);
   });
 
   std::vector<DeltaBundle> bundles;
   for (size_t index = 0; index < context.primaries.size(); ++index) {
     if (user_deltas[index].empty() && item_deltas[index].empty()) continue;
-    if (bundles.empty() || bundles.back().byte_count >= kDeltaSegmentBytes) bundles.emplace_back();
+    if (user_deltas[index].size() > 1) CountProbe("user_delta_split");
+    if (item_deltas[index].size() > 1) CountProbe("item_delta_split");
     const Shard& shard = *context.primaries[index];
-    bundles.back().AddDeltas(shard.index, std::move(user_deltas[index]), std::move(item_deltas[index]));
+    BundleDeltas(bundles, shard.index, std::move(user_deltas[index]), std::move(item_deltas[index]),
+                 tuning_.delta_bytes);
     bundles.back().new_item_count += shard.item_changes.inserted.GetSize();
   }
   return bundles;
 }
 
 void NodeState::ApplyBackupDeltas(StepContext& context) {
-  const std::vector<pb::Parcel> parcels = context.inbox.TakeParcels(pb::Parcel::USER_DELTA);
-  context.runner.RunTasks(parcels.size(), [&](size_t index) {
-    shards_.at(parcels[index].shard()).users->ApplyDelta(parcels[index].attributes());
+  // One primary sent a shard's deltas, so they arrived in order.
+  std::map<uint32_t, std::vector<std::string>> shard_deltas;
+  for (pb::Parcel& parcel : context.inbox.TakeParcels(pb::Parcel::USER_DELTA))
+    shard_deltas[parcel.shard()].push_back(std::move(*parcel.mutable_attributes()));
+  context.runner.RunTasks(shard_deltas.size(), [&](size_t index) {
+    auto& [shard, deltas] = *std::next(shard_deltas.begin(), static_cast<ptrdiff_t>(index));
+    for (std::string& delta : deltas) shards_.at(shard).users->ApplyDelta(std::exchange(delta, {}));
   });
 }
 

@@ -12,7 +12,7 @@ BallRows CollectBalls(const UserShard& users, Predicate is_selected) {
   for (UserShard::Slot slot = 0; slot < users.GetUsers().size(); ++slot) {
     const User& user = users.GetUsers()[slot];
     if (user.state == UserState::kReady && is_selected(user)) {
-      balls.AddRow(user.id, users.GetVector(slot), user.list.ball);
+      balls.AddRow(user.id, users.GetVector(slot), user.list.GetBall());
     }
   }
   return balls;
@@ -74,7 +74,8 @@ void SendBallChanges(StepContext& context, const Shard& shard, UserShard::Change
   BallRows balls;
   for (const UserShard::Slot slot : changes.new_ball_slots) {
     const User& user = shard.users->GetUsers()[slot];
-    if (user.state == UserState::kReady) balls.AddRow(user.id, shard.users->GetVector(slot), user.list.ball);
+    if (user.state == UserState::kReady)
+      balls.AddRow(user.id, shard.users->GetVector(slot), user.list.GetBall());
   }
   SendBalls(context, shard.index, balls, regions);
 }

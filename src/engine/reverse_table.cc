@@ -40,7 +40,7 @@ void ReverseTable::BuildTable(uint32_t slot_count, ListGetter get_list) {
   uint32_t* next_hash = hashes.data();
   for (uint32_t slot = 0; slot < slot_count; ++slot) {
     CountIterationAndYield();
-    for (const Neighbor& entry : get_list(slot)) *next_hash++ = HashItemId(entry.item_id);
+    for (const uint64_t id : get_list(slot)) *next_hash++ = HashItemId(id);
   }
 
   // A counting sort. There are at least as many buckets as slots, so that a posting has room for a slot.

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "engine/id_filter.h"
+#include "kernel/space.h"
 
 namespace snapknn {
 
@@ -14,7 +15,8 @@ namespace snapknn {
 // discarded, and the next use builds it again, so a shard that is never asked (a backup) pays nothing.
 class ReverseTable {
  public:
-  using ListGetter = absl::FunctionRef<std::span<const Neighbor>(uint32_t slot)>;
+  // Returns the item IDs of a list.
+  using ListGetter = absl::FunctionRef<std::span<const uint64_t>(uint32_t slot)>;
 
   // `entries` is a packed array of Neighbor values.
   void AddEntries(uint32_t slot, std::string_view entries);

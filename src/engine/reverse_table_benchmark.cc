@@ -18,9 +18,9 @@ void FindHolders(benchmark::State& state) {
   const size_t user_count = state.range(0);
   const uint64_t item_count = state.range(1);
   std::mt19937_64 generator(1);
-  std::vector<std::vector<Neighbor>> lists(kUsersPerNode, std::vector<Neighbor>(kListLength));
-  for (std::vector<Neighbor>& list : lists) {
-    for (Neighbor& entry : list) entry.item_id = generator() % item_count;
+  std::vector<std::vector<uint64_t>> lists(kUsersPerNode, std::vector<uint64_t>(kListLength));
+  for (std::vector<uint64_t>& list : lists) {
+    for (uint64_t& id : list) id = generator() % item_count;
   }
   std::vector<uint64_t> ids(state.range(2));
   for (uint64_t& id : ids) id = generator() % item_count;

@@ -14,7 +14,7 @@ TEST(ReverseTableTest, FindsEveryListThatHoldsAnItemAndFewOthers) {
   constexpr uint64_t kItemCount = 100'000;
   std::mt19937_64 generator(1);
   ReverseTable table;
-  std::vector<std::vector<Neighbor>> lists;
+  std::vector<std::vector<uint64_t>> lists;
   size_t holder_count = 0;
   size_t found_count = 0;
   for (int round = 0; round < 300; ++round) {
@@ -25,7 +25,7 @@ TEST(ReverseTableTest, FindsEveryListThatHoldsAnItemAndFewOthers) {
       // Item 0 is in most lists, as a viral item would be.
       std::vector<Neighbor> added{{1, 0}};
       for (int count = 0; count < 10; ++count) added.push_back({1, generator() % kItemCount});
-      lists[slot].insert(lists[slot].end(), added.begin(), added.end());
+      for (const Neighbor& entry : added) lists[slot].push_back(entry.item_id);
       table.AddEntries(slot, ViewBytes(added));
     }
     std::vector<uint64_t> ids(generator() % 200);
@@ -36,7 +36,7 @@ TEST(ReverseTableTest, FindsEveryListThatHoldsAnItemAndFewOthers) {
     ASSERT_TRUE(std::ranges::is_sorted(slots));
     found_count += slots.size();
     for (uint32_t slot = 0; slot < lists.size(); ++slot) {
-      if (std::ranges::find_first_of(lists[slot], ids, {}, &Neighbor::item_id) == lists[slot].end()) continue;
+      if (std::ranges::find_first_of(lists[slot], ids) == lists[slot].end()) continue;
       ASSERT_TRUE(std::ranges::binary_search(slots, slot)) << "round " << round << ", slot " << slot;
       ++holder_count;
     }

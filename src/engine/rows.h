@@ -42,6 +42,13 @@ struct Rows {
     if (!source.attributes.empty()) attributes.push_back(source.attributes[row]);
   }
 
+  // Keeps the capacity.
+  void ClearRows() {
+    ids.clear();
+    vectors.clear();
+    attributes.clear();
+  }
+
   void AddParcel(const pb::Parcel& parcel) {
     AppendArray(ids, parcel.ids());
     AppendArray(vectors, parcel.vectors());

@@ -44,9 +44,9 @@ void SearchBatch::SendHomeQueries(StepContext& context, BallRows queries) {
 }
 
 void SearchBatch::CollectHits(StepContext& context) {
-  for (const pb::Parcel& parcel : context.inbox.TakeParcels(pb::Parcel::HITS)) {
+  for (pb::Parcel& parcel : context.inbox.TakeParcels(pb::Parcel::HITS)) {
     HitRows hits;
-    hits.AddParcel(parcel);
+    hits.AddParcel(std::exchange(parcel, {}));
     for (size_t first = 0, end = 0; first < hits.GetSize(); first = end) {
       while (end < hits.GetSize() && hits.ids[end] == hits.ids[first]) ++end;
       std::vector<Neighbor>& candidates = candidates_[rows_.at(hits.ids[first])];

@@ -2,23 +2,27 @@
 
 namespace snapknn {
 
-void DeltaBundle::AddDeltas(uint32_t shard, std::string user_delta, std::string item_delta) {
-  if (user_delta.empty() && item_delta.empty()) return;
-  shards.push_back(shard);
-  byte_count += user_delta.size() + item_delta.size();
-  if (!user_delta.empty()) sections.push_back({GetUserSection(shard), std::move(user_delta)});
-  if (!item_delta.empty()) sections.push_back({GetItemSection(shard), std::move(item_delta)});
+void BundleDeltas(std::vector<DeltaBundle>& bundles, uint32_t shard, std::vector<std::string> user_deltas,
+                  std::vector<std::string> item_deltas, size_t delta_bytes) {
+  for (size_t index = 0; index < std::max(user_deltas.size(), item_deltas.size()); ++index) {
+    // A segment has one section per key.
+    if (index > 0 || bundles.empty() || bundles.back().byte_count >= delta_bytes) bundles.emplace_back();
+    DeltaBundle& bundle = bundles.back();
+    bundle.shards.push_back(shard);
+    const auto add_section = [&](uint64_t key, std::vector<std::string>& deltas) {
+      if (index >= deltas.size()) return;
+      bundle.byte_count += deltas[index].size();
+      bundle.sections.push_back({key, std::move(deltas[index])});
+    };
+    add_section(GetUserSection(shard), user_deltas);
+    add_section(GetItemSection(shard), item_deltas);
+  }
 }
 
-std::vector<DeltaBundle> CreateCheckpoint(const Shard& shard) {
-  std::vector<std::string> user_deltas = shard.users->CreateCheckpoint(kDeltaSegmentBytes);
-  std::vector<std::string> item_deltas = shard.items->CreateCheckpoint(kDeltaSegmentBytes);
-  std::vector<DeltaBundle> bundles(std::max(user_deltas.size(), item_deltas.size()));
-  user_deltas.resize(bundles.size());
-  item_deltas.resize(bundles.size());
-  for (size_t index = 0; index < bundles.size(); ++index) {
-    bundles[index].AddDeltas(shard.index, std::move(user_deltas[index]), std::move(item_deltas[index]));
-  }
+std::vector<DeltaBundle> CreateCheckpoint(const Shard& shard, size_t delta_bytes) {
+  std::vector<DeltaBundle> bundles;
+  BundleDeltas(bundles, shard.index, shard.users->CreateCheckpoint(delta_bytes),
+               shard.items->CreateCheckpoint(delta_bytes), delta_bytes);
   return bundles;
 }
 
@@ -75,11 +79,10 @@ pb::ExportReply ExportShard(const Shard& shard, const pb::ExportRequest& request
     if (user.state == UserState::kAbsent) continue;
     AppendValue(*reply.mutable_user_ids(), user.id);
     if (request.with_users()) reply.mutable_user_vectors()->append(ViewBytes(shard.users->GetVector(slot)));
-    for (size_t rank = 0; request.with_lists() && rank < std::min<size_t>(k, user.list.entries.size());
-         ++rank) {
-      AppendValue(*reply.mutable_neighbor_ids(), user.list.entries[rank].item_id);
+    for (size_t rank = 0; request.with_lists() && rank < std::min<size_t>(k, user.list.GetSize()); ++rank) {
+      AppendValue(*reply.mutable_neighbor_ids(), user.list.GetIds()[rank]);
       AppendValue(*reply.mutable_neighbor_scores(),
-                  ConvertDistanceToScore(metric, user.list.entries[rank].distance));
+                  ConvertDistanceToScore(metric, user.list.GetDistance(rank)));
     }
   }
   if (!shard.items) return reply;

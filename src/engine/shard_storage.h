@@ -6,9 +6,6 @@
 
 namespace snapknn {
 
-// Deltas are packed into segments of about this size.
-constexpr size_t kDeltaSegmentBytes = 32 << 20;
-
 // The section keys are part of the stored format.
 constexpr uint64_t GetUserSection(uint32_t shard) { return uint64_t{shard} * 2; }
 constexpr uint64_t GetItemSection(uint32_t shard) { return uint64_t{shard} * 2 + 1; }
@@ -19,12 +16,14 @@ struct DeltaBundle {
   std::vector<Section> sections;
   size_t byte_count = 0;
   uint64_t new_item_count = 0;
-
-  // Ignores empty deltas.
-  void AddDeltas(uint32_t shard, std::string user_delta, std::string item_delta);
 };
 
-std::vector<DeltaBundle> CreateCheckpoint(const Shard& shard);
+// Adds a shard's deltas, in order, to the last bundle and to new ones. A bundle is closed once it has
+// `delta_bytes`. Shards must be added in ascending order.
+void BundleDeltas(std::vector<DeltaBundle>& bundles, uint32_t shard, std::vector<std::string> user_deltas,
+                  std::vector<std::string> item_deltas, size_t delta_bytes);
+
+std::vector<DeltaBundle> CreateCheckpoint(const Shard& shard, size_t delta_bytes);
 
 // Makes the bundles durable and lists their segments in `reply`, in order.
 Task<> StoreBundles(Runtime& runtime, SegmentClient& segments, std::vector<DeltaBundle> bundles,

@@ -93,18 +93,28 @@ class PrimarySender {
   PrimarySender(StepContext& context, pb::Parcel::Kind kind)
       : context_(context), kind_(kind), rows_(context.topology.GetPlacement().members_size()) {}
 
+  // The reference is valid until the next call.
   Rows<Attribute>& GetRows(uint64_t id) {
-    return rows_[context_.topology.GetPrimary(context_.topology.GetShard(id))];
+    const NodeId node = context_.topology.GetPrimary(context_.topology.GetShard(id));
+    if (rows_[node].GetSize() >= kParcelRowCount) SendParcel(node);
+    return rows_[node];
   }
 
   void SendRows() {
     for (NodeId node = 0; node < rows_.size(); ++node) {
-      if (!rows_[node].IsEmpty())
-        context_.outbox.SendParcel(std::exchange(rows_[node], {}).ToParcel(kind_), node);
+      if (!rows_[node].IsEmpty()) SendParcel(node);
     }
   }
 
  private:
+  // Rows leave in parcels of about this many, so that a burst exists only once, in the messages.
+  static constexpr size_t kParcelRowCount = 4096;
+
+  void SendParcel(NodeId node) {
+    context_.outbox.SendParcel(rows_[node].ToParcel(kind_), node);
+    rows_[node].ClearRows();
+  }
+
   StepContext& context_;
   pb::Parcel::Kind kind_;
   std::vector<Rows<Attribute>> rows_;

@@ -56,10 +56,10 @@ TEST_F(StepsTest, DeltaReplaysAMergeOfOver65535HitsForOneUser) {
 
   const NeighborList expected{{hits.attributes.begin(), hits.attributes.begin() + kPolicy.target_length},
                               hits.attributes[kPolicy.target_length - 1]};
-  EXPECT_EQ(shard_.users->GetUsers()[0].list, expected);
+  EXPECT_EQ(shard_.users->GetUsers()[0].list.CopyList(), expected);
   UserShard backup(kSpace.dimension, 0);
-  backup.ApplyDelta(shard_.users->TakeChanges().delta);
-  EXPECT_EQ(backup.GetUsers()[0].list, expected);
+  backup.ApplyDelta(shard_.users->TakeChanges().deltas.at(0));
+  EXPECT_EQ(backup.GetUsers()[0].list.CopyList(), expected);
 }
 
 TEST_F(StepsTest, TestsNoItemIfAnAverageItemIsInsideMostBalls) {

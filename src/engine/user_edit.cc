@@ -21,43 +21,6 @@ struct [[gnu::packed]] EditHeader {
   uint16_t added_count;
 };
 
-void RemoveEntries(std::vector<Neighbor>& entries, std::string_view indices, std::vector<Neighbor>& removed) {
-  const size_t count = indices.size() / sizeof(uint16_t);
-  removed.resize(count);
-  for (size_t rank = 0; rank < count; ++rank) {
-    const size_t index = LoadValue<uint16_t>(indices, rank);
-    const size_t end = rank + 1 < count ? LoadValue<uint16_t>(indices, rank + 1) : entries.size();
-    SNAPKNN_CHECK(index < end && end <= entries.size());
-    removed[rank] = entries[index];
-    std::copy(entries.begin() + index + 1, entries.begin() + end, entries.begin() + index - rank);
-  }
-  entries.resize(entries.size() - count);
-}
-
-// Lists dominate a node's memory, so their capacity moves in small steps instead of doubling.
-void FitCapacity(std::vector<Neighbor>& entries, size_t size) {
-  constexpr size_t kStep = 16;
-  if (size <= entries.capacity() && entries.capacity() < size + 3 * kStep) return;
-  std::vector<Neighbor> fitted;
-  fitted.reserve((size + kStep - 1) / kStep * kStep);
-  fitted.assign(entries.begin(), entries.end());
-  entries = std::move(fitted);
-}
-
-void AddEntries(std::vector<Neighbor>& entries, std::string_view added, std::vector<uint16_t>& indices) {
-  const size_t count = added.size() / sizeof(Neighbor);
-  indices.resize(count);
-  size_t end = entries.size();
-  FitCapacity(entries, end + count);
-  entries.resize(end + count);
-  for (size_t rank = count; rank-- > 0;) {
-    const auto entry = LoadValue<Neighbor>(added, rank);
-    for (; end > 0 && entry < entries[end - 1]; --end) entries[end + rank] = entries[end - 1];
-    entries[end + rank] = entry;
-    indices[rank] = static_cast<uint16_t>(end + rank);
-  }
-}
-
 }  // namespace
 
 size_t UserEdit::GetEncodedSize() const {
@@ -79,7 +42,9 @@ void UserEdit::Encode(char* output) const {
   }
 }
 
-void UserEdit::AppendTo(std::string& bytes) const {
+void UserEdit::AppendTo(std::vector<std::string>& deltas, size_t delta_bytes) const {
+  if (deltas.empty() || deltas.back().size() >= delta_bytes) deltas.emplace_back();
+  std::string& bytes = deltas.back();
   const size_t offset = bytes.size();
   bytes.resize(offset + GetEncodedSize());
   Encode(bytes.data() + offset);
@@ -101,15 +66,6 @@ UserEdit UserEdit::Decode(const char*& input, uint32_t dimension) {
 std::string_view ViewBounds(const NeighborList& list) {
   static_assert(offsetof(NeighborList, hot_bound) == offsetof(NeighborList, ball) + sizeof(Neighbor));
   return {reinterpret_cast<const char*>(&list.ball), kBoundsBytes};
-}
-
-void EditList(NeighborList& list, const UserEdit& edit, DisplacedEntries& displaced) {
-  if (!edit.bounds.empty()) {
-    list.ball = LoadValue<Neighbor>(edit.bounds, 0);
-    list.hot_bound = LoadValue<Neighbor>(edit.bounds, 1);
-  }
-  RemoveEntries(list.entries, edit.removed_indices, displaced.removed_entries);
-  AddEntries(list.entries, edit.added_entries, displaced.added_indices);
 }
 
 }  // namespace snapknn

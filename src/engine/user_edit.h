@@ -28,7 +28,8 @@ struct UserEdit {
   size_t GetEncodedSize() const;
   // Writes GetEncodedSize() bytes.
   void Encode(char* output) const;
-  void AppendTo(std::string& bytes) const;
+  // Appends the edit to the last delta, or to a new one if that has `delta_bytes` or more.
+  void AppendTo(std::vector<std::string>& deltas, size_t delta_bytes) const;
 
   // Decodes the edit at `input`, which must be intact, and advances `input` past it.
   static UserEdit Decode(const char*& input, uint32_t dimension);
@@ -36,14 +37,5 @@ struct UserEdit {
 
 // Returns the bytes of list.ball and list.hot_bound.
 std::string_view ViewBounds(const NeighborList& list);
-
-// What an edit's inverse needs. Reused between edits.
-struct DisplacedEntries {
-  std::vector<Neighbor> removed_entries;
-  std::vector<uint16_t> added_indices;
-};
-
-// Applies the bounds and the entries of `edit`.
-void EditList(NeighborList& list, const UserEdit& edit, DisplacedEntries& displaced);
 
 }  // namespace snapknn

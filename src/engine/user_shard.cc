@@ -29,7 +29,7 @@ bool UserShard::ReadUser(uint64_t id, uint64_t round, absl::FunctionRef<void(con
   if (round < oldest_round_) return false;
   const std::optional<Slot> slot = FindSlot(id);
   if (!slot) {
-    visit({UserState::kAbsent, {}, NeighborList()});
+    visit({UserState::kAbsent, {}, StoredList()});
     return true;
   }
   const std::lock_guard user_lock(GetUserMutex(*slot));
@@ -40,12 +40,12 @@ bool UserShard::ReadUser(uint64_t id, uint64_t round, absl::FunctionRef<void(con
     visit({state, vector, user.list});
     return true;
   }
-  thread_local NeighborList list;
+  thread_local StoredList list;
   thread_local DisplacedEntries displaced;
   list = user.list;
   for (UndoLink link{user.undo_round, user.undo_record}; link.round > round;) {
     const UserEdit edit = FollowLink(link, dimension_);
-    EditList(list, edit, displaced);
+    list.ApplyEdit(edit, displaced);
     state = edit.state;
     if (!edit.vector.empty()) vector = edit.vector;
   }
@@ -60,13 +60,12 @@ void UserShard::PrefetchUser(uint64_t id, PrefetchStage stage, size_t entry_coun
   if (!slot) return;
   const User& user = users_[*slot];
   if (stage == PrefetchStage::kUser) {
-    __builtin_prefetch(&user.list);
-    __builtin_prefetch(&user.undo_round);
+    PrefetchUserFields(user);
     __builtin_prefetch(&GetUserMutex(*slot));
     return;
   }
   const std::lock_guard user_lock(GetUserMutex(*slot));
-  PrefetchList(user.list, entry_count);
+  user.list.PrefetchIds(entry_count);
 }
 
 std::optional<UserShard::Slot> UserShard::FindSlot(uint64_t id) const {
@@ -92,10 +91,13 @@ UserShard::Slot UserShard::FindOrAddSlot(uint64_t id) {
 
 std::vector<UserShard::Slot> UserShard::FindHolders(const IdFilter& items) {
   return reverse_table_.FindSlots(items, users_.size(),
-                                  [&](Slot slot) { return std::span(users_[slot].list.entries); });
+                                  [&](Slot slot) { return users_[slot].list.GetIds(); });
 }
 
-void UserShard::BeginRound(uint64_t round) { round_ = round; }
+void UserShard::BeginRound(uint64_t round, size_t delta_bytes) {
+  round_ = round;
+  delta_bytes_ = delta_bytes;
+}
 
 void UserShard::SetStateAndVector(Slot slot, const UserEdit& edit) {
   User& user = users_[slot];
@@ -114,8 +116,8 @@ void UserShard::ApplyEdit(Slot slot, const UserEdit& edit) {
   CountIterationAndYield();
   const std::lock_guard user_lock(GetUserMutex(slot));
   User& user = users_[slot];
-  const std::array old_bounds{user.list.ball, user.list.hot_bound};
-  EditList(user.list, edit, displaced_);
+  const std::array old_bounds{user.list.GetBall(), user.list.GetHotBound()};
+  user.list.ApplyEdit(edit, displaced_);
   if (round_ > oldest_round_) {
     // A deleted user keeps its vector, so that the vector needs an undo record only when it is overwritten.
     const bool is_new_slot = user.state == UserState::kAbsent && user.undo_round <= oldest_round_;
@@ -138,11 +140,11 @@ void UserShard::ApplyEdit(Slot slot, const UserEdit& edit) {
 void UserShard::EditUser(Slot slot, const UserEdit& edit) {
   const User& user = users_[slot];
   if (edit.state != user.state ||
-      (!edit.bounds.empty() && LoadValue<Neighbor>(edit.bounds) != user.list.ball)) {
+      (!edit.bounds.empty() && LoadValue<Neighbor>(edit.bounds) != user.list.GetBall())) {
     if (user.state == UserState::kReady) changes_.removed_ball_ids.push_back(user.id);
     if (edit.state == UserState::kReady) changes_.new_ball_slots.push_back(slot);
   }
-  edit.AppendTo(changes_.delta);
+  edit.AppendTo(changes_.deltas, delta_bytes_);
   ApplyEdit(slot, edit);
 }
 
@@ -152,8 +154,8 @@ void UserShard::ReplaceUser(Slot slot, UserState state, const NeighborList& list
   std::vector<Neighbor> added_entries;
   added_entries.reserve(list.entries.size());
   auto next = list.entries.begin();
-  for (size_t index = 0; index < user.list.entries.size(); ++index) {
-    const Neighbor& old_entry = user.list.entries[index];
+  for (size_t index = 0; index < user.list.GetSize(); ++index) {
+    const Neighbor old_entry = user.list.GetEntry(index);
     while (next != list.entries.end() && *next < old_entry) added_entries.push_back(*next++);
     if (next != list.entries.end() && *next == old_entry) {
       ++next;
@@ -162,7 +164,7 @@ void UserShard::ReplaceUser(Slot slot, UserState state, const NeighborList& list
     }
   }
   added_entries.insert(added_entries.end(), next, list.entries.end());
-  const bool has_same_bounds = list.ball == user.list.ball && list.hot_bound == user.list.hot_bound;
+  const bool has_same_bounds = list.ball == user.list.GetBall() && list.hot_bound == user.list.GetHotBound();
   if (state == user.state && has_same_bounds && vector.empty() && removed_indices.empty() &&
       added_entries.empty()) {
     return;
@@ -184,19 +186,23 @@ void UserShard::DeleteUser(uint64_t id) {
 }
 
 void UserShard::ApplyDelta(std::string_view delta) {
-  // Slots are looked up a batch ahead, so that the cache misses of several users overlap.
-  constexpr size_t kBatchSize = 256;
+  // Each pass over a batch prefetches for the next one, so that the cache misses of several users overlap.
+  constexpr size_t kBatchSize = 128;
   constexpr size_t kPrefetchDistance = 4;
-  std::vector<std::pair<Slot, UserEdit>> batch;
-  for (const char* input = delta.data(); input < delta.data() + delta.size(); batch.clear()) {
-    while (batch.size() < kBatchSize && input < delta.data() + delta.size()) {
-      const UserEdit edit = UserEdit::Decode(input, dimension_);
-      batch.emplace_back(FindOrAddSlot(edit.user_id), edit);
+  std::vector<UserEdit> edits;
+  std::array<Slot, kBatchSize> slots;
+  for (const char* input = delta.data(); input < delta.data() + delta.size(); edits.clear()) {
+    while (edits.size() < kBatchSize && input < delta.data() + delta.size())
+      PrefetchSlot(edits.emplace_back(UserEdit::Decode(input, dimension_)).user_id);
+    for (size_t index = 0; index < edits.size(); ++index) {
+      slots[index] = FindOrAddSlot(edits[index].user_id);
+      PrefetchUserFields(users_[slots[index]]);
     }
-    for (size_t index = 0; index < batch.size(); ++index) {
-      if (index + kPrefetchDistance < batch.size())
-        PrefetchList(users_[batch[index + kPrefetchDistance].first].list);
-      ApplyEdit(batch[index].first, batch[index].second);
+    for (size_t index = 0; index < edits.size(); ++index) {
+      const StoredList& list = users_[slots[std::min(index + kPrefetchDistance, edits.size() - 1)]].list;
+      list.PrefetchIds();
+      list.PrefetchDistances();
+      ApplyEdit(slots[index], edits[index]);
     }
   }
 }
@@ -211,7 +217,7 @@ void UserShard::AbortRound(uint64_t round) {
     while (link.round == round) {
       const UserEdit edit = FollowLink(link, dimension_);
       reverse_table_.AddEntries(slot, edit.added_entries);
-      EditList(user.list, edit, displaced_);
+      user.list.ApplyEdit(edit, displaced_);
       SetStateAndVector(slot, edit);
     }
     user.undo_round = link.round;
@@ -241,17 +247,13 @@ std::vector<std::string> UserShard::CreateCheckpoint(size_t delta_bytes) const {
   for (Slot slot = 0; slot < users_.size(); ++slot) {
     const User& user = users_[slot];
     if (user.state == UserState::kAbsent) continue;
-    const UserEdit edit{user.id,
-                        user.state,
-                        ViewBounds(user.list),
-                        ViewBytes(GetVector(slot)),
-                        {},
-                        ViewBytes(user.list.entries)};
-    if (deltas.empty() || deltas.back().size() >= delta_bytes) {
-      deltas.emplace_back().reserve(std::min(delta_bytes, (users_.size() - slot) * edit.GetEncodedSize()) *
-                                    5 / 4);
-    }
-    edit.AppendTo(deltas.back());
+    const NeighborList list = user.list.CopyList();
+    const UserEdit edit{
+        user.id, user.state, ViewBounds(list), ViewBytes(GetVector(slot)), {}, ViewBytes(list.entries)};
+    const size_t delta_count = deltas.size();
+    edit.AppendTo(deltas, delta_bytes);
+    if (deltas.size() > delta_count)
+      deltas.back().reserve(std::min(delta_bytes, (users_.size() - slot) * edit.GetEncodedSize()) * 5 / 4);
   }
   return deltas;
 }

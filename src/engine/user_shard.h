@@ -11,24 +11,24 @@
 
 #include "engine/reverse_table.h"
 #include "engine/slot_set.h"
-#include "engine/user_edit.h"
+#include "engine/stored_list.h"
 
 namespace snapknn {
 
 struct User {
   uint64_t id = 0;
   UserState state = UserState::kAbsent;
-  NeighborList list;
   // The newest undo record. It may be followed only if undo_round is after the shard's oldest round.
   uint64_t undo_round = 0;
   const char* undo_record = nullptr;
+  StoredList list;
 };
 
 // A user as of some round. The references are valid only inside the visitor that received them.
 struct UserView {
   UserState state;
   std::string_view vector;
-  const NeighborList& list;
+  const StoredList& list;
 };
 
 // Edits apply in place and leave undo records, which serve both reads of older rounds and aborts.
@@ -43,7 +43,7 @@ class UserShard {
   // Calls `visit` with the user's state after `round`. Returns false if that round is no longer readable.
   bool ReadUser(uint64_t id, uint64_t round, absl::FunctionRef<void(const UserView&)> visit) const;
 
-  // Starts to load what ReadUser needs for `entry_count` entries. Each stage reads what the one before
+  // Starts to load what ReadUser needs for `entry_count` IDs. Each stage reads what the one before
   // loaded.
   enum class PrefetchStage : uint8_t { kSlot, kUser, kList };
   void PrefetchUser(uint64_t id, PrefetchStage stage, size_t entry_count) const;
@@ -56,14 +56,15 @@ class UserShard {
     return {&vectors_[size_t{slot} * dimension_], dimension_};
   }
   std::optional<Slot> FindSlot(uint64_t id) const;
+  void PrefetchSlot(uint64_t id) const { slots_.prefetch(id); }
   size_t CountUsers(UserState state) const { return state_counts_[static_cast<size_t>(state)]; }
   // Returns the first `limit` slots of kPending users.
   std::vector<Slot> FindPendingSlots(size_t limit) const { return pending_slots_.ListSlots(limit); }
   // Returns, in ascending order, slots that include every list with a member of `items`.
   std::vector<Slot> FindHolders(const IdFilter& items);
 
-  // Sets the round of the edits that follow.
-  void BeginRound(uint64_t round);
+  // Sets the round of the edits that follow, and the size at which a delta of their changes is closed.
+  void BeginRound(uint64_t round, size_t delta_bytes = SIZE_MAX);
 
   // These methods also record the edit in the round's changes.
   void EditUser(Slot slot, const UserEdit& edit);
@@ -72,7 +73,7 @@ class UserShard {
   void DeleteUser(uint64_t id);
 
   struct Changes {
-    std::string delta;
+    std::vector<std::string> deltas;         // To be applied in this order.
     std::vector<uint64_t> removed_ball_ids;  // May repeat IDs, or list a ball that was never sent.
     std::vector<Slot> new_ball_slots;        // May repeat slots, or list a user that is no longer kReady.
   };
@@ -110,6 +111,7 @@ class UserShard {
   std::vector<float> vectors_;
 
   uint64_t round_ = 0;
+  size_t delta_bytes_ = SIZE_MAX;
   std::array<size_t, 3> state_counts_{};
   SlotSet pending_slots_;
   std::vector<Slot> absent_slots_;  // Freed once no readable round holds their users.
@@ -120,11 +122,10 @@ class UserShard {
   DisplacedEntries displaced_;
 };
 
-// Starts to load a list into the cache.
-inline void PrefetchList(const NeighborList& list, size_t entry_count = SIZE_MAX) {
-  for (size_t index = 0; index < std::min(list.entries.size(), entry_count); index += 64 / sizeof(Neighbor)) {
-    __builtin_prefetch(&list.entries[index]);
-  }
+// Starts to load a user, apart from the entries of its list.
+inline void PrefetchUserFields(const User& user) {
+  __builtin_prefetch(&user);
+  __builtin_prefetch(reinterpret_cast<const char*>(&user + 1) - 1);
 }
 
 }  // namespace snapknn

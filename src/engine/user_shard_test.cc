@@ -30,7 +30,7 @@ Model ReadAllUsers(const UserShard& shard, uint64_t round) {
   for (uint64_t id = 0; id < kUserCount; ++id) {
     EXPECT_TRUE(shard.ReadUser(id, round, [&](const UserView& user) {
       if (user.state != UserState::kAbsent)
-        model[id] = {user.state, CopyArray<float>(user.vector), user.list};
+        model[id] = {user.state, CopyArray<float>(user.vector), user.list.CopyList()};
     }));
   }
   return model;
@@ -62,10 +62,10 @@ TEST(UserShardTest, ReadsRecentRoundsThroughEditsAbortsAndReplication) {
   while (history.size() < 300) {
     const uint64_t round = history.size();
     Model model = history.back();
-    primary.BeginRound(round);
+    primary.BeginRound(round, 1000);
     backup.BeginRound(round);
     for (int edit = 0; edit < 30; ++edit) EditRandomUser(generator, primary, model);
-    backup.ApplyDelta(primary.TakeChanges().delta);
+    for (const std::string& delta : primary.TakeChanges().deltas) backup.ApplyDelta(delta);
     const bool is_aborted = generator() % 4 == 0;
     if (!is_aborted) history.push_back(model);
 

@@ -67,8 +67,8 @@ BallRows SampleBoundedBalls(const StepContext& context, size_t sample_size) {
     const std::vector<User>& users = shard->users->GetUsers();
     const size_t stride = std::max<size_t>(1, users.size() * context.primaries.size() / sample_size);
     for (size_t slot = shard->index % stride; slot < users.size(); slot += stride) {
-      if (users[slot].state != UserState::kReady || users[slot].list.ball == kUnbounded) continue;
-      balls.AddRow(users[slot].id, shard->users->GetVector(slot), users[slot].list.ball);
+      if (users[slot].state != UserState::kReady || users[slot].list.GetBall() == kUnbounded) continue;
+      balls.AddRow(users[slot].id, shard->users->GetVector(slot), users[slot].list.GetBall());
     }
   }
   return balls;

@@ -15,7 +15,7 @@ namespace snapknn {
 
 // Nodes communicate only if their versions are equal. Raise it for an incompatible change to the frames or to
 // the messages that they carry.
-constexpr uint16_t kPeerProtocolVersion = 1;
+constexpr uint16_t kPeerProtocolVersion = 2;
 
 enum class FrameType : uint8_t { kHello = 0, kRequest = 1, kReply = 2, kError = 3 };
 

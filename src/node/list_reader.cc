@@ -43,14 +43,11 @@ ListOutcome ListReader::ReadNextList(LookupEntry& entry) {
   if (users == nullptr) return ListOutcome::kUnavailable;
   const bool is_readable = users->ReadUser(query.user_id, query.round_number, [&](const UserView& user) {
     entry.is_present = user.state != UserState::kAbsent;
-    const size_t count = std::min<size_t>(query.count, user.list.entries.size());
-    entry.ids.resize(count * sizeof(uint64_t));
+    const size_t count = std::min<size_t>(query.count, user.list.GetSize());
+    entry.ids.assign(ViewBytes(user.list.GetIds().first(count)));
     entry.scores.resize(query.with_scores ? count * sizeof(double) : 0);
-    const Neighbor* neighbors = user.list.entries.data();
-    char* ids = entry.ids.data();
-    for (size_t rank = 0; rank < count; ++rank) std::memcpy(ids + rank * 8, &neighbors[rank].item_id, 8);
     for (size_t rank = 0; query.with_scores && rank < count; ++rank) {
-      const double score = ConvertDistanceToScore(metric_, neighbors[rank].distance);
+      const double score = ConvertDistanceToScore(metric_, user.list.GetDistance(rank));
       std::memcpy(&entry.scores[rank * 8], &score, 8);
     }
   });

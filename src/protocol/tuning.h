@@ -21,6 +21,9 @@ struct Tuning {
   uint32_t searches_per_round = 16'384;
   // The shard bytes that one node sends in one step of a rebuild, or moves to a new plan between rounds.
   uint64_t rebuild_bytes_per_node = 128 << 20;
+  // A shard's changes in one round, and its checkpoints, are split into deltas of about this size, and small
+  // deltas are packed into segments of about this size.
+  uint64_t delta_bytes = 32 << 20;
   // The item count, and the count of searched users, below which growth does not cause a replan.
   uint64_t min_replan_count = 1024;
   // A small shard gets a checkpoint at least once in this many rounds. A large one may wait longer.
