@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/probe.h"
+
 namespace snapknn {
 namespace {
 
@@ -35,6 +37,8 @@ void GroupMember::ApplyTopology(const Topology& topology, NodeId self, pb::StepR
   for (const pb::Plan* plan : topology.GetPlans()) {
     for (uint32_t region = 0; region < static_cast<uint32_t>(plan->groups_size()); ++region) {
       if (std::ranges::count(topology.GetGroup(plan->id(), region), self) == 0) continue;
+      if (std::ranges::count(plan->groups(static_cast<int>(region)).nodes(), self) == 0)
+        CountProbe("substitute");
       std::vector<bool>& is_owned = owned_shards[{plan->id(), region}];
       for (uint32_t shard = 0; shard < shard_count; ++shard) {
         is_owned.push_back(&topology.GetPlan(shard) == plan && topology.GetOwner(region, shard) == self);

@@ -38,7 +38,10 @@ void SearchBatch::SendHomeQueries(StepContext& context, BallRows queries) {
     region_queries[home_regions_[row]].CopyRow(queries_, row);
   }
   for (const auto& [region, batch] : region_queries) {
-    const size_t member_count = context.topology.GetGroup(plan_id, region).size();
+    // Substitutes share only the partitions of lost members, so they do not reduce the largest share.
+    const size_t member_count =
+        std::min<size_t>(context.topology.GetGroup(plan_id, region).size(),
+                         context.topology.GetPlans().front()->groups(static_cast<int>(region)).nodes_size());
     SendQueries(context, batch, plan_id, region, GetHomeLimit(context.policy.target_length, member_count));
   }
 }

@@ -6,9 +6,14 @@
 namespace snapknn {
 namespace {
 
-// Rendezvous hashing: when a node leaves, only its own keys move.
-NodeId ChooseNode(const std::vector<NodeId>& nodes, uint64_t key) {
-  return *std::ranges::max_element(nodes, {}, [&](NodeId node) { return MixBits(MixBits(key) + node); });
+// More nodes rebuild a lost member's partitions sooner, but each of them then receives the region's new items
+// and searches. All nodes must agree on the value, so a change needs a new kPeerProtocolVersion.
+constexpr size_t kMinRebuildNodeCount = 16;
+
+// Rendezvous hashing: a key prefers the nodes with the largest weights, so when a node leaves, only its own
+// keys move.
+auto GetWeightFunction(uint64_t key) {
+  return [key](NodeId node) { return MixBits(MixBits(key) + node); };
 }
 
 }  // namespace
@@ -21,12 +26,14 @@ Topology::Topology(pb::Placement placement) : placement_(std::move(placement)) {
   if (live_nodes_.empty()) return;
   plans_.push_back(&placement_.plan());
   groups_ = FindLiveGroups(placement_.plan());
+  AssignBlocks();
+  AddSubstitutes(placement_.plan(), groups_);
   if (placement_.moved_shard_count() > 0) {
     const bool is_larger = 2 * placement_.moved_shard_count() > GetShardCount();
     plans_.insert(is_larger ? plans_.begin() : plans_.end(), &placement_.next_plan());
     next_groups_ = FindLiveGroups(placement_.next_plan());
+    AddSubstitutes(placement_.next_plan(), next_groups_);
   }
-  AssignBlocks();
 }
 
 std::vector<std::vector<NodeId>> Topology::FindLiveGroups(const pb::Plan& plan) const {
@@ -34,9 +41,21 @@ std::vector<std::vector<NodeId>> Topology::FindLiveGroups(const pb::Plan& plan) 
   for (const pb::Plan::Group& group : plan.groups()) {
     std::vector<NodeId>& nodes = groups.emplace_back();
     std::ranges::copy_if(group.nodes(), std::back_inserter(nodes), [&](NodeId node) { return IsLive(node); });
-    if (nodes.empty()) nodes.push_back(ChooseNode(live_nodes_, groups.size()));
   }
   return groups;
+}
+
+void Topology::AddSubstitutes(const pb::Plan& plan, std::vector<std::vector<NodeId>>& groups) const {
+  const size_t min_size = std::min(kMinRebuildNodeCount, live_nodes_.size());
+  for (int region = 0; region < plan.groups_size(); ++region) {
+    std::vector<NodeId>& nodes = groups[region];
+    if (std::ssize(nodes) == plan.groups(region).nodes_size() || nodes.size() >= min_size) continue;
+    std::vector<NodeId> candidates = live_nodes_;
+    std::erase_if(candidates, [&](NodeId node) { return std::ranges::count(nodes, node) > 0; });
+    const auto end = candidates.begin() + static_cast<ptrdiff_t>(min_size - nodes.size());
+    std::ranges::partial_sort(candidates, end, std::greater(), GetWeightFunction(region + 1));
+    nodes.insert(nodes.end(), candidates.begin(), end);
+  }
 }
 
 void Topology::AssignBlocks() {
@@ -82,7 +101,8 @@ NodeId Topology::GetOwner(uint32_t region, uint32_t shard) const {
   const pb::Plan& plan = GetPlan(shard);
   const auto& nodes = plan.groups(static_cast<int>(region)).nodes();
   const NodeId node = nodes[static_cast<int>(shard % nodes.size())];
-  return IsLive(node) ? node : ChooseNode(GetGroup(plan.id(), region), shard);
+  if (IsLive(node)) return node;
+  return *std::ranges::max_element(GetGroup(plan.id(), region), {}, GetWeightFunction(shard));
 }
 
 }  // namespace snapknn

@@ -40,7 +40,8 @@ class Topology {
   const std::vector<const pb::Plan*>& GetPlans() const { return plans_; }
   const pb::Plan& GetPlan(uint32_t shard) const;
 
-  // Returns the live members of a region's group, or one substitute if there is none.
+  // Returns the live members of a region's group. If a member is down, substitutes from other groups follow
+  // them, up to 16 nodes in all, and all of these share its partitions.
   const std::vector<NodeId>& GetGroup(uint64_t plan_id, uint32_t region) const;
   // Returns the member that holds the partition (region, shard) of the shard's plan.
   NodeId GetOwner(uint32_t region, uint32_t shard) const;
@@ -55,6 +56,7 @@ class Topology {
 
  private:
   std::vector<std::vector<NodeId>> FindLiveGroups(const pb::Plan& plan) const;
+  void AddSubstitutes(const pb::Plan& plan, std::vector<std::vector<NodeId>>& groups) const;
   void AssignBlocks();
 
   pb::Placement placement_;
