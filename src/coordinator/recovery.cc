@@ -7,6 +7,7 @@
 
 #include "base/probe.h"
 #include "coordinator/placement.h"
+#include "coordinator/rebuild_batch.h"
 
 namespace snapknn {
 
@@ -148,7 +149,7 @@ Task<> Recovery::RebuildPartitions(const StepResult& configuration) {
       missing[partitions.shard()].MergeFrom(partitions);
     if (reply.is_missing_hot_items()) hot_item_destinations.push_back(node);
   }
-  const auto shards_per_step = static_cast<int>(GetShardsPerStep(context_, *topology->GetPlans().front()));
+  const uint32_t shard_limit = GetShardsPerStep(context_, *topology->GetPlans().front());
   while (!missing.empty() || !hot_item_destinations.empty()) {
     std::map<NodeId, pb::StepRequest> sends;
     pb::StepRequest install;
@@ -161,14 +162,11 @@ Task<> Recovery::RebuildPartitions(const StepResult& configuration) {
       }
     }
     hot_item_destinations.clear();
-    std::erase_if(missing, [&](const auto& entry) {
-      pb::StepRequest::SendPartitions& send =
-          *sends[topology->GetPrimary(entry.first)].mutable_send_partitions();
-      if (send.partitions_size() >= shards_per_step) return false;
-      *send.add_partitions() = entry.second;
-      install.mutable_install_partitions()->add_shards(entry.first);
-      return true;
-    });
+    for (const pb::Partitions& partitions : TakeRebuildBatch(*topology, shard_limit, missing)) {
+      *sends[topology->GetPrimary(partitions.shard())].mutable_send_partitions()->add_partitions() =
+          partitions;
+      install.mutable_install_partitions()->add_shards(partitions.shard());
+    }
     co_await steps_.RunStep(std::move(sends));
     co_await steps_.RunStep(std::move(install));
   }

@@ -28,17 +28,11 @@ void CollectItems(const ItemShard& shard, ItemRows& output, Predicate is_selecte
 }
 
 template <typename Attribute>
-void SendToOwners(StepContext& context, pb::Parcel::Kind kind, uint32_t shard, const Rows<Attribute>& rows,
-                  const std::vector<std::vector<uint32_t>>& rows_by_region,
-                  std::span<const uint32_t> regions) {
-  for (const uint32_t region : regions) {
-    if (rows_by_region[region].empty()) continue;
-    Rows<Attribute> selected;
-    selected.vectors.reserve(rows_by_region[region].size() * context.space.dimension);
-    for (const uint32_t row : rows_by_region[region]) selected.CopyRow(rows, row);
-    context.outbox.SendParcel(selected.ToParcel(kind, context.topology.GetPlan(shard).id(), region),
-                              context.topology.GetOwner(region, shard));
-  }
+void SendToOwner(StepContext& context, pb::Parcel::Kind kind, uint32_t shard, uint32_t region,
+                 const Rows<Attribute>& rows) {
+  if (rows.IsEmpty()) return;
+  context.outbox.SendParcel(rows.ToParcel(kind, context.topology.GetPlan(shard).id(), region),
+                            context.topology.GetOwner(region, shard));
 }
 
 const RegionMap& GetRegionMap(const StepContext& context, uint32_t shard) {
@@ -48,8 +42,31 @@ const RegionMap& GetRegionMap(const StepContext& context, uint32_t shard) {
 void SendBalls(StepContext& context, uint32_t shard, const BallRows& balls,
                std::span<const uint32_t> regions) {
   if (balls.IsEmpty()) return;
-  SendToOwners(context, pb::Parcel::BALLS, shard, balls,
-               GetRegionMap(context, shard).FindCrossingBalls(ViewBalls(balls), context.runner), regions);
+  const auto rows_by_region =
+      GetRegionMap(context, shard).FindCrossingBalls(ViewBalls(balls), context.runner);
+  for (const uint32_t region : regions) {
+    BallRows selected;
+    selected.vectors.reserve(rows_by_region[region].size() * context.space.dimension);
+    for (const uint32_t row : rows_by_region[region]) selected.CopyRow(balls, row);
+    SendToOwner(context, pb::Parcel::BALLS, shard, region, selected);
+  }
+}
+
+void SendOrdinaryItems(StepContext& context, const Shard& shard, std::span<const uint32_t> regions) {
+  const Rows<ItemState>& items = shard.items->GetItems();
+  const RegionMap& region_map = GetRegionMap(context, shard.index);
+  std::vector<std::vector<uint32_t>> rows_by_region(region_map.GetRegionCount());
+  for (uint32_t row = 0; const uint32_t region : region_map.LocateItems(items.vectors, context.runner)) {
+    if (!items.attributes[row].is_hot) rows_by_region[region].push_back(row);
+    ++row;
+  }
+  context.runner.RunTasks(regions.size(), [&](size_t index) {
+    const std::vector<uint32_t>& rows = rows_by_region[regions[index]];
+    ItemRows selected;
+    selected.vectors.reserve(rows.size() * context.space.dimension);
+    for (const uint32_t row : rows) selected.AddRow(items.ids[row], items.GetVector(row));
+    SendToOwner(context, pb::Parcel::RESIDENT_ITEMS, shard.index, regions[index], selected);
+  });
 }
 
 template <typename T>
@@ -86,16 +103,7 @@ void SendPartitions(StepContext& context, const pb::StepRequest::SendPartitions&
     if (partitions == request.partitions().end() || context.stop.stop_requested()) return;
     const std::span<const uint32_t> regions(partitions->regions().data(), partitions->regions().size());
     SendBalls(context, shard.index, CollectBalls(*shard.users, [](const User&) { return true; }), regions);
-
-    ItemRows items;
-    items.vectors.reserve(shard.items->GetItems().vectors.size());
-    CollectItems(*shard.items, items, [](uint64_t, const ItemState& state) { return !state.is_hot; });
-    const RegionMap& region_map = GetRegionMap(context, shard.index);
-    std::vector<std::vector<uint32_t>> rows_by_region(region_map.GetRegionCount());
-    for (uint32_t row = 0; const uint32_t region : region_map.LocateItems(items.vectors, context.runner)) {
-      rows_by_region[region].push_back(row++);
-    }
-    SendToOwners(context, pb::Parcel::RESIDENT_ITEMS, shard.index, items, rows_by_region, regions);
+    SendOrdinaryItems(context, shard, regions);
   });
 
   if (request.hot_item_destinations().empty()) return;
