@@ -39,6 +39,7 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
   Task<> FinishRound(double garbage_bytes);
   Task<> TrimMetadata();
   // Returns when the next round should start; Duration::max() if there is nothing to do.
+  Duration GetMoveTimeLimit() const;
   Duration GetNextRoundTime() const;
 
   CoordinatorContext context_;

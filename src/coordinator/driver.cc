@@ -11,7 +11,7 @@ Task<> Coordinator::DriveEpochs() {
   bool has_background_work = false;
   co_await recovery_.WaitForNodes();
   while (!context_.IsStopped()) {
-    std::optional<Error> error = co_await CatchError(recovery_.StartEpoch());
+    std::optional<Error> error = co_await CatchError(recovery_.StartEpoch(GetMoveTimeLimit()));
     if (context_.state.topology && !std::exchange(has_background_work, true)) {
       SpawnWork([this] { return schedule_.RunSchedule(); });
       SpawnWork([this] { return repair_.RunRepairs(); });
@@ -70,6 +70,16 @@ Task<> Coordinator::DriveRounds() {
     }
     co_await context_.changed.Wait(std::min<Duration>(round_time - context_.GetTime(), 1s));
   }
+}
+
+// No round runs while shards move to a new plan. A bulk load waits for the whole move anyway; otherwise a
+// move may take half of the time until the next scheduled cutoff.
+Duration Coordinator::GetMoveTimeLimit() const {
+  if (!context_.state.topology) return 0s;
+  if (IsBulkLoad(context_.state, context_.state.head.totals())) return Duration::max();
+  if (schedule_.GetNextDueTime() == Duration::max() || context_.state.FindPendingSnapshot() != nullptr)
+    return 0s;
+  return std::max<Duration>(0s, schedule_.GetNextDueTime() - context_.GetTime()) / 2;
 }
 
 Duration Coordinator::GetNextRoundTime() const {

@@ -89,7 +89,7 @@ Task<> Recovery::DrainNode(std::string name) {
   });
 }
 
-void Recovery::BuildPlacement(Transaction& transaction) {
+uint32_t Recovery::BuildPlacement(Transaction& transaction, Duration move_time_limit) {
   if (!membership_.HasQuorum()) throw Error(ErrorCode::kTryAgain, "too few nodes respond");
   const bool is_new = !context_.state.topology;
   pb::Placement placement = is_new ? CreatePlacement(context_.config) : context_.GetTopology().GetPlacement();
@@ -108,20 +108,26 @@ void Recovery::BuildPlacement(Transaction& transaction) {
   AssignShards(placement);
   pb::Placement next_placement = placement;
   are_shards_unbalanced_ = AssignShards(next_placement);
+  uint32_t moved_count = 0;
   if (is_new) {
     pb::Plan::Group* group = placement.mutable_plan()->add_groups();
     for (int node = 0; node < placement.members_size(); ++node) group->add_nodes(node);
     placement.mutable_plan()->set_id(1);
   } else if (!membership_.HasFailedNode()) {
-    replanner_.MoveShards(transaction, placement);
+    moved_count = replanner_.MoveShards(transaction, placement, move_time_limit);
   }
   transaction.PutRow(context_.state.placement, 0, std::move(placement));
+  return moved_count;
 }
 
-Task<> Recovery::StartEpoch() {
+Task<> Recovery::StartEpoch(Duration move_time_limit) {
+  const Duration start_time = context_.GetTime();
   const bool is_planned = context_.phase != "recover" && replanner_.HasShardsToMove();
   context_.SetPhase(is_planned ? "replan" : "recover", "the metadata store");
-  co_await context_.CommitTransaction([&](Transaction& transaction) { BuildPlacement(transaction); });
+  uint32_t moved_count = 0;
+  co_await context_.CommitTransaction([&](Transaction& transaction) {
+    moved_count = BuildPlacement(transaction, is_planned ? move_time_limit : 0s);
+  });
   steps_.BeginEpoch();
   if (context_.IsStopped()) steps_.EndEpoch();
   const std::shared_ptr<const Topology> topology = context_.state.topology;
@@ -138,6 +144,7 @@ Task<> Recovery::StartEpoch() {
   const StepResult configuration = co_await steps_.RunStep(std::move(request));
   context_.SetPhase(is_planned ? "replan" : "rebuild", "partitions to be built");
   co_await RebuildPartitions(configuration);
+  if (moved_count > 0) replanner_.RecordMove(moved_count, context_.GetTime() - start_time);
 }
 
 Task<> Recovery::RebuildPartitions(const StepResult& configuration) {

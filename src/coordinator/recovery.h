@@ -14,7 +14,8 @@ class Recovery {
 
   // Waits until it is known which nodes survived whatever ended the last epoch, and until they are a quorum.
   Task<> WaitForNodes();
-  Task<> StartEpoch();
+  // `move_time_limit` is the time that the epoch may spend on moving shards to a new plan.
+  Task<> StartEpoch(Duration move_time_limit);
 
   // Returns whether a new placement would improve on the current one.
   bool IsPlacementOutdated();
@@ -24,7 +25,8 @@ class Recovery {
 
  private:
   void QuarantineFailingNode();
-  void BuildPlacement(Transaction& transaction);
+  // Returns the number of shards that move to a new plan.
+  uint32_t BuildPlacement(Transaction& transaction, Duration move_time_limit);
   bool IsDrained(NodeId node) const;
   Task<> RebuildPartitions(const StepResult& configuration);
 

@@ -166,8 +166,9 @@ Task<> Replanner::ComputePlan(Sample sample) {
   context_.changed.NotifyAll();
 }
 
-void Replanner::MoveShards(Transaction& transaction, pb::Placement& placement) {
+uint32_t Replanner::MoveShards(Transaction& transaction, pb::Placement& placement, Duration time_limit) {
   if (new_plan_) {
+    time_per_shard_ = 0s;
     auto [plan, stored] = *std::exchange(new_plan_, std::nullopt);
     if (stored.has_segment()) *plan.mutable_region_map() = transaction.AdoptSegment(stored);
     // One region on the same nodes is the same plan, whatever the data.
@@ -176,19 +177,25 @@ void Replanner::MoveShards(Transaction& transaction, pb::Placement& placement) {
     plan.set_id(placement.plan().id() + (is_same ? 0 : 1));
     *(is_same ? placement.mutable_plan() : placement.mutable_next_plan()) = std::move(plan);
   }
-  if (!placement.has_next_plan()) return;
-  const uint64_t moved_count =
-      placement.moved_shard_count() + uint64_t{GetShardsPerStep(context_, placement.next_plan())} *
-                                          context_.GetTopology().GetLiveNodes().size();
-  if (moved_count < placement.schema().shard_count()) {
+  if (!placement.has_next_plan()) return 0;
+  const uint32_t remaining_count = placement.schema().shard_count() - placement.moved_shard_count();
+  // Consecutive shards have different primaries, so a multiple of the node count loads them evenly.
+  const uint64_t node_count = context_.GetTopology().GetLiveNodes().size();
+  uint64_t shard_count = GetShardsPerStep(context_, placement.next_plan()) * node_count;
+  if (time_per_shard_ > 0s && time_limit / time_per_shard_ / node_count * node_count > shard_count) {
+    CountProbe("enlarged_plan_move");
+    shard_count = time_limit / time_per_shard_ / node_count * node_count;
+  }
+  if (shard_count < remaining_count && time_limit != Duration::max()) {
     CountProbe("partial_plan_move");
-    placement.set_moved_shard_count(moved_count);
-    return;
+    placement.set_moved_shard_count(placement.moved_shard_count() + shard_count);
+    return shard_count;
   }
   CountProbe("replan");
   placement.mutable_plan()->Swap(placement.mutable_next_plan());
   placement.clear_next_plan();
   placement.clear_moved_shard_count();
+  return remaining_count;
 }
 
 }  // namespace snapknn

@@ -35,8 +35,10 @@ class Replanner {
   Task<Sample> TakeSample();
   // Runs beside the rounds.
   Task<> ComputePlan(Sample sample);
-  // Moves the next few shards to the new plan.
-  void MoveShards(Transaction& transaction, pb::Placement& placement);
+  // Moves as many shards to the new plan as are expected to take `time_limit`, and at least those of one
+  // step. Returns their number.
+  uint32_t MoveShards(Transaction& transaction, pb::Placement& placement, Duration time_limit);
+  void RecordMove(uint32_t shard_count, Duration duration) { time_per_shard_ = duration / shard_count; }
 
  private:
   std::vector<NodeId> ListEligibleNodes() const;
@@ -50,6 +52,7 @@ class Replanner {
   bool is_requested_ = false;
   bool is_computing_ = false;
   std::optional<std::pair<pb::Plan, pb::StoredSegment>> new_plan_;
+  Duration time_per_shard_ = 0s;  // In the last move to the same plan; 0 if there was none.
 
   uint64_t sampled_copy_count_ = 0;
   // Since the last sample.
