@@ -174,6 +174,7 @@ Task<> Recovery::RebuildPartitions(const StepResult& configuration) {
           partitions;
       install.mutable_install_partitions()->add_shards(partitions.shard());
     }
+    install.mutable_install_partitions()->set_is_last(missing.empty());
     co_await steps_.RunStep(std::move(sends));
     co_await steps_.RunStep(std::move(install));
   }

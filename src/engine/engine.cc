@@ -194,8 +194,9 @@ Task<pb::StepReply> Engine::Configure(const pb::StepRequest::Configure& request,
   co_await SettleRound();
   co_await DropShards(committed_round_ != publication_.round());
   pb::StepReply reply;
-  co_await RunJob(dependencies_.runtime, Pool::kCompute,
-                  [&] { state_.GetMember().ApplyTopology(*topology_, self_, reply); });
+  co_await RunJob(dependencies_.runtime, Pool::kCompute, [&] {
+    state_.GetMember().ApplyTopology(*topology_, self_, dependencies_.runtime.GetParallelRunner(), reply);
+  });
   co_await LoadShards(stop);
   is_configured_ = true;
   co_await LoadRegionMaps(request, stop);

@@ -31,7 +31,15 @@ std::map<GroupMember::RegionKey, Rows<Attribute>> GroupMember::TakeRowsByRegion(
   return rows;
 }
 
-void GroupMember::ApplyTopology(const Topology& topology, NodeId self, pb::StepReply& reply) {
+void GroupMember::IndexPartitions(ParallelRunner& runner) {
+  for (auto& [key, region] : regions_) {
+    region.items.GetCommittedIndex().IndexItems(runner);
+    region.balls.IndexBalls(runner);
+  }
+}
+
+void GroupMember::ApplyTopology(const Topology& topology, NodeId self, ParallelRunner& runner,
+                                pb::StepReply& reply) {
   const uint32_t shard_count = topology.GetShardCount();
   std::map<RegionKey, std::vector<bool>> owned_shards;
   for (const pb::Plan* plan : topology.GetPlans()) {
@@ -46,6 +54,8 @@ void GroupMember::ApplyTopology(const Topology& topology, NodeId self, pb::StepR
     }
   }
   std::erase_if(regions_, [&](const auto& entry) { return !owned_shards.contains(entry.first); });
+  // The previous epoch may have ended before its last install step.
+  IndexPartitions(runner);
 
   for (auto& [key, is_owned] : owned_shards) {
     Region& region = regions_.try_emplace(key, space_).first->second;
@@ -72,11 +82,12 @@ void GroupMember::ApplyTopology(const Topology& topology, NodeId self, pb::StepR
 
 void GroupMember::InstallPartitions(StepContext& context, const pb::StepRequest::InstallPartitions& request) {
   for (const auto& [key, items] : TakeRowsByRegion<NoAttribute>(context, pb::Parcel::RESIDENT_ITEMS)) {
-    regions_.at(key).items.GetCommittedIndex().InsertItems(ViewItems(items), context.runner);
+    regions_.at(key).items.GetCommittedIndex().AppendItems(ViewItems(items));
   }
   for (const auto& [key, balls] : TakeRowsByRegion<Neighbor>(context, pb::Parcel::BALLS)) {
-    regions_.at(key).balls.InsertBalls(ViewBalls(balls), context.runner);
+    regions_.at(key).balls.AppendBalls(ViewBalls(balls));
   }
+  if (request.is_last()) IndexPartitions(context.runner);
   for (auto& [key, region] : regions_) {
     for (const uint32_t shard : request.shards()) region.is_installed[shard] = region.is_owned[shard];
   }

@@ -15,7 +15,7 @@ class GroupMember {
   const ItemIndex& GetHotItems() const { return hot_items_.GetIndex(); }
 
   // Drops the partitions that `self` no longer owns, and lists in `reply` those that it owns but lacks.
-  void ApplyTopology(const Topology& topology, NodeId self, pb::StepReply& reply);
+  void ApplyTopology(const Topology& topology, NodeId self, ParallelRunner& runner, pb::StepReply& reply);
   void InstallPartitions(StepContext& context, const pb::StepRequest::InstallPartitions& request);
 
   // Applies the round's item changes to the indexes and sends each hit to its user's primary.
@@ -44,6 +44,7 @@ class GroupMember {
 
   template <typename Attribute>
   static std::map<RegionKey, Rows<Attribute>> TakeRowsByRegion(StepContext& context, pb::Parcel::Kind kind);
+  void IndexPartitions(ParallelRunner& runner);
 
   Space space_;
   std::map<RegionKey, Region> regions_;

@@ -15,7 +15,13 @@ class BallIndex {
   bool ContainsBall(uint64_t id) const { return store_.FindVector(id) != nullptr; }
 
   // No ID may be present already.
-  void InsertBalls(BallSpan balls, ParallelRunner& runner) { store_.InsertRows(balls, runner); }
+  void InsertBalls(BallSpan balls, ParallelRunner& runner) {
+    AppendBalls(balls);
+    IndexBalls(runner);
+  }
+  // The two halves of InsertBalls, as in ItemIndex.
+  void AppendBalls(BallSpan balls) { store_.AppendRows(balls); }
+  void IndexBalls(ParallelRunner& runner) { store_.IndexRows(runner); }
   // Ignores absent IDs.
   void RemoveBalls(std::span<const uint64_t> ids) { store_.RemoveRows(ids); }
   void RemoveBallsIf(absl::FunctionRef<bool(uint64_t id)> predicate) { store_.RemoveRowsIf(predicate); }

@@ -33,15 +33,18 @@ double CellStore::Model::MeasureDistance(const float* point, uint32_t cell) cons
   return ComputeDistance({static_cast<uint32_t>(width), Metric::kL2}, point, &centroids[cell * width]);
 }
 
-void CellStore::InsertRows(BallSpan rows, ParallelRunner& runner) {
-  if (rows.ids.empty()) return;
-  std::vector<Cell::NewRow> new_rows(rows.ids.size());
-  for (size_t index = 0; index < new_rows.size(); ++index) {
-    new_rows[index] = {static_cast<uint32_t>(GetSize() + index),
-                       rows.bounds.empty() ? Neighbor{} : rows.bounds[index]};
+void CellStore::AppendRows(BallSpan rows) {
+  for (size_t index = 0; index < rows.ids.size(); ++index) {
+    unindexed_rows_.push_back(
+        {static_cast<uint32_t>(GetSize() + index), rows.bounds.empty() ? Neighbor{} : rows.bounds[index]});
   }
   inserted_row_count_ += rows.ids.size();
   arena_.AppendRows(rows.ids, rows.vectors);
+}
+
+void CellStore::IndexRows(ParallelRunner& runner) {
+  if (unindexed_rows_.empty()) return;
+  std::vector<Cell::NewRow> new_rows = std::exchange(unindexed_rows_, {});
   if (!NeedsFit()) {
     if (AddRows(new_rows, runner) > kMaxDistanceGrowth * fitted_distance_)
       drifted_row_count_ += new_rows.size();

@@ -22,8 +22,10 @@ class CellStore {
   size_t GetSize() const { return arena_.GetSize(); }
   const float* FindVector(uint64_t id) const;
 
-  // `rows.bounds` is empty for items. No ID may be present already.
-  void InsertRows(BallSpan rows, ParallelRunner& runner);
+  // `rows.bounds` is empty for items. No ID may be present already. Until IndexRows, the rows are in no cell,
+  // and the store must be neither scanned nor have rows removed.
+  void AppendRows(BallSpan rows);
+  void IndexRows(ParallelRunner& runner);
   // Ignores absent IDs.
   void RemoveRows(std::span<const uint64_t> ids);
   void RemoveRowsIf(absl::FunctionRef<bool(uint64_t id)> predicate);
@@ -63,6 +65,7 @@ class CellStore {
   RowKind kind_;
   const FilterKernel* kernel_;
   RowArena arena_;
+  std::vector<Cell::NewRow> unindexed_rows_;
   std::optional<Model> model_;
   std::vector<Cell> cells_;
   LinearMap center_distances_;

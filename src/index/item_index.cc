@@ -103,14 +103,19 @@ std::vector<HitCollector> SearchStore(const CellStore& store, BallSpan balls, ui
 
 }  // namespace
 
-void ItemIndex::InsertItems(ItemSpan items, ParallelRunner& runner) {
+void ItemIndex::AppendItems(ItemSpan items) {
   const BallSpan rows{items.ids, items.vectors};
-  store_.InsertRows(rows, runner);
+  store_.AppendRows(rows);
   std::vector<uint32_t> sampled_rows;
   for (uint32_t row = 0; row < items.ids.size(); ++row) {
     if (IsSampled(items.ids[row])) sampled_rows.push_back(row);
   }
-  sample_.InsertRows(BallSubset(rows, sampled_rows, store_.GetSpace().dimension).GetRows(), runner);
+  sample_.AppendRows(BallSubset(rows, sampled_rows, store_.GetSpace().dimension).GetRows());
+}
+
+void ItemIndex::IndexItems(ParallelRunner& runner) {
+  store_.IndexRows(runner);
+  sample_.IndexRows(runner);
 }
 
 void ItemIndex::RemoveItems(std::span<const uint64_t> ids) {

@@ -16,7 +16,14 @@ class ItemIndex {
   const float* FindVector(uint64_t id) const { return store_.FindVector(id); }
 
   // No ID may be present already.
-  void InsertItems(ItemSpan items, ParallelRunner& runner);
+  void InsertItems(ItemSpan items, ParallelRunner& runner) {
+    AppendItems(items);
+    IndexItems(runner);
+  }
+  // The two halves of InsertItems. Indexing several batches at once saves refits, but no search or removal
+  // may come in between.
+  void AppendItems(ItemSpan items);
+  void IndexItems(ParallelRunner& runner);
   // Ignores absent IDs.
   void RemoveItems(std::span<const uint64_t> ids);
   void RemoveItemsIf(absl::FunctionRef<bool(uint64_t id)> predicate);
