@@ -60,9 +60,16 @@ def test_times_become_milliseconds(times, expected):
     assert arrays.convert_times(times, "times", 2).tolist() == expected
 
 
-def test_time_in_seconds_gives_a_warning():
-    with pytest.warns(UserWarning, match=r"times\[1\] is 1900000000, .* milliseconds"):
-        arrays.convert_times([NEVER, 1_900_000_000], "times", 2)
+@pytest.mark.parametrize(("unit", "factor"), [("seconds", 1), ("nanoseconds", 10**9)])
+def test_time_in_another_unit_gives_a_warning(unit, factor):
+    time = 1_900_000_000 * factor
+    with pytest.warns(UserWarning, match=rf"times\[1\] is {time}, probably {unit}; .* milliseconds"):
+        arrays.convert_times([NEVER, time], "times", 2)
+
+
+def test_array_is_refused_as_one_id():
+    with pytest.raises(InvalidError, match=re.escape("user_id is array([7, 8]); expected an integer")):
+        arrays.convert_id(np.array([7, 8]), "user_id")
 
 
 @pytest.mark.parametrize(
@@ -83,7 +90,7 @@ def test_time_in_seconds_gives_a_warning():
         ([8, 9], [[1, 1], [1e39, 1]], None, "row 1 (ID 9), column 0: 1e+39 overflows float32"),
         ([8, 9], [[1, 1], [1e-60, 0]], None, "row 1 (ID 9) is a zero vector"),
         ([1, 2, 3], CLEAN, [1, 2], "expire_times has 2 rows, but there are 3 IDs"),
-        ([1, 2, 3], CLEAN, 1.7e9, "expire_times has dtype float64"),
+        ([1, 2, 3], CLEAN, 1.7e9, "expire_times has dtype float64; expected integer Unix milliseconds"),
         ([1, 2, 3], CLEAN, [1, -2, 3], "expire_times[1] is -2"),
     ],
 )

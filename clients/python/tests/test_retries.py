@@ -146,3 +146,16 @@ def test_unreachable_cluster_is_reported_without_retries(nodes):
     nodes.stop_servers()
     with pytest.raises(snapknn.UnavailableError, match=nodes.endpoints[1]):
         snapknn.Client(nodes.endpoints)
+
+
+@pytest.mark.parametrize(
+    ("endpoints", "options", "message"),
+    [
+        ("redis://127.0.0.1:7001", {}, "expected HOST:PORT"),
+        (("127.0.0.1", 7001), {}, "expected HOST:PORT"),
+        (None, {"tls_ca_file": "missing.pem"}, "tls_ca_file is 'missing.pem', which is not a file"),
+    ],
+)
+def test_invalid_connection_arguments_are_named(nodes, endpoints, options, message):
+    with pytest.raises(snapknn.InvalidError, match=message):
+        snapknn.Client(endpoints or nodes.endpoints[0], **options)

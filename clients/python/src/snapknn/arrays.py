@@ -53,11 +53,12 @@ def convert_times(values: ArrayLike, name: str, row_count: int) -> Times:
         raise InvalidError(f"{name} has {len(array)} rows, but there are {row_count} IDs")
     if array.dtype.kind == "M":
         array = np.where(np.isnat(array), NEVER, array.astype("M8[ms]").astype(np.int64))
-    _check_integers(array, name, NEVER, 2**63 - 1)
-    # As seconds, this range is the years 2001 to 2286. A replay may use any times, so it is not an error.
-    if len(rows := np.flatnonzero((array >= 10**9) & (array < 10**10))) > 0:
-        message = f"{name}[{rows[0]}] is {array[rows[0]]}, a time in 1970; the unit is Unix milliseconds"
-        warnings.warn(message, stacklevel=4)
+    _check_integers(array, name, NEVER, 2**63 - 1, "integer Unix milliseconds or datetime64")
+    # Each range is the years 2001 to 2096 in its unit. A replay may use any times, so it is not an error.
+    for unit, minimum in (("seconds", 10**9), ("nanoseconds", 10**18)):
+        if len(rows := np.flatnonzero((array >= minimum) & (array < 4 * minimum))) > 0:
+            message = f"{name}[{rows[0]}] is {array[rows[0]]}, probably {unit}; the unit is Unix milliseconds"
+            warnings.warn(message, stacklevel=4)
     return np.ascontiguousarray(array, "<i8")
 
 
@@ -127,7 +128,8 @@ def _convert_column(values: ArrayLike, name: str) -> NDArray[Any]:
 
 
 def _convert_integer(value: Any, name: str, minimum: int, maximum: int) -> int:
-    if isinstance(value, bool | np.bool_) or not hasattr(value, "__index__"):
+    is_array = getattr(value, "ndim", 0) > 0
+    if is_array or isinstance(value, bool | np.bool_) or not hasattr(value, "__index__"):
         raise InvalidError(f"{name} is {value!r}; expected an integer")
     integer = operator.index(value)
     if not minimum <= integer <= maximum:
@@ -135,10 +137,12 @@ def _convert_integer(value: Any, name: str, minimum: int, maximum: int) -> int:
     return integer
 
 
-def _check_integers(array: NDArray[Any], name: str, minimum: int, maximum: int) -> None:
+def _check_integers(
+    array: NDArray[Any], name: str, minimum: int, maximum: int, expected: str = "integers"
+) -> None:
     if array.size == 0:
         return
     if array.dtype.kind not in "iu":
-        raise InvalidError(f"{name} has dtype {array.dtype}; expected integers")
+        raise InvalidError(f"{name} has dtype {array.dtype}; expected {expected}")
     for row in (array.argmin(), array.argmax()):
         _convert_integer(array[row], f"{name}[{row}]", minimum, maximum)

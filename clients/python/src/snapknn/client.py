@@ -7,6 +7,7 @@ import os
 import secrets
 import threading
 from collections.abc import Callable, Sequence
+from pathlib import Path
 from typing import Any, Self, SupportsIndex
 
 import numpy as np
@@ -63,9 +64,11 @@ class Client:
     ) -> None:
         if isinstance(endpoints, str):
             endpoints = endpoints.split(",")
-        self.endpoints = tuple(endpoint.strip() for endpoint in endpoints)
+        self.endpoints = tuple(str(endpoint).strip() for endpoint in endpoints)
         for endpoint in self.endpoints or [""]:
             split_endpoint(endpoint)
+        if tls_ca_file is not None and not Path(tls_ca_file).is_file():
+            raise InvalidError(f"tls_ca_file is {os.fspath(tls_ca_file)!r}, which is not a file")
         self._lookup_timeout = lookup_timeout
         self._request_timeout = request_timeout
         self._retry_timeout = retry_timeout

@@ -18,7 +18,7 @@ def get_shard_index(user_id: int, shard_count: int) -> int:
 
 def split_endpoint(endpoint: str) -> tuple[str, int]:
     host, _, port = endpoint.rpartition(":")
-    if not (host and port.isdecimal() and 0 < int(port) < 2**16):
+    if "/" in host or not (host and port.isdecimal() and 0 < int(port) < 2**16):
         raise InvalidError(f"endpoint is {endpoint!r}; expected HOST:PORT")
     return host.strip("[]"), int(port)
 
