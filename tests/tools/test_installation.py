@@ -46,12 +46,13 @@ def run_page(page: str, working_directory: Path, *bin_directories: Path) -> None
         if not INSTALLATION_COMMANDS.search(code)
     ]
     assert commands, f"{page} has no commands"
-    check_target = f'make() {{ grep -q "^$1:" "{REPOSITORY_DIRECTORY}/Makefile"; }}\n'
+    functions = f'make() {{ grep -q "^$1:" "{REPOSITORY_DIRECTORY}/Makefile"; }}\n'
+    functions += 'curl() { command curl --fail "$@"; }\n'
     (working_directory / "build/release").mkdir(parents=True)
     (working_directory / "build/release/snapknn").symlink_to(BINARY)
     environment = {"PATH": os.pathsep.join([*map(str, bin_directories), os.defpath])}
     try:
-        run_program("bash", "-euxc", check_target + "".join(commands), cwd=working_directory, env=environment)
+        run_program("bash", "-euxc", functions + "".join(commands), cwd=working_directory, env=environment)
     finally:
         for path in working_directory.glob("*/cluster.json"):
             Cluster(path.parent).kill()
@@ -67,7 +68,7 @@ def test_debian_package_contents(package_directory):
         assert all((root / path.lstrip("/")).is_file() for path in command.groups())
 
 
-@pytest.mark.parametrize("page", ["README.md", "docs/quick-start.md", "docs/python.md"])
+@pytest.mark.parametrize("page", ["README.md", "docs/quick-start.md", "docs/python.md", "docs/http.md"])
 def test_page_runs_with_the_packages(package_directory, tmp_path, page):
     run_page(page, tmp_path, package_directory / "environment/bin", package_directory / "root/usr/bin")
 
