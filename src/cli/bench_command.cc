@@ -2,7 +2,6 @@
 
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
@@ -126,14 +125,6 @@ std::string DescribeScenarios() {
   return "Scenarios:\n" + FormatTable(rows, 2);
 }
 
-// The lookup threads each hold a connection to every node.
-void RaiseFileLimit() {
-  rlimit limit{};
-  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
-
 boost::json::object RunOnLocalCluster(BenchFlags& flags) {
   ValidateBenchOptions(flags.options, flags.config, true);
   flags.launch.node_count = flags.config.node_count;
@@ -161,7 +152,7 @@ void RunBench(BenchFlags& flags) {
 
   std::optional<OutputFile> output;  // Opened first, so that a bad path does not waste a run.
   if (!flags.output_file.empty()) output.emplace(flags.output_file);
-  RaiseFileLimit();
+  RaiseOpenFileLimit();  // The lookup threads each hold a connection to every node.
   const boost::json::object report = flags.connection.endpoints.empty()
                                          ? RunOnLocalCluster(flags)
                                          : RunBenchmark(flags.options, flags.connection, std::nullopt);

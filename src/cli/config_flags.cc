@@ -20,20 +20,6 @@ struct DurationUnit {
 constexpr std::array<DurationUnit, 5> kDurationUnits{
     {{"d", 86'400'000}, {"h", 3'600'000}, {"m", 60'000}, {"s", 1'000}, {"ms", 1}}};
 
-// Adds a flag whose text is converted by `parse`. An Error is reported with the flag's name.
-template <typename T>
-CLI::Option* AddParsedFlag(CLI::App& app, const std::string& name, T& value, T (*parse)(std::string_view),
-                           const std::string& description) {
-  const auto store_value = [name, &value, parse](const std::string& text) {
-    try {
-      value = parse(text);
-    } catch (const Error& error) {
-      throw CLI::ValidationError(name, error.what());
-    }
-  };
-  return app.add_option_function<std::string>(name, store_value, description);
-}
-
 }  // namespace
 
 std::chrono::milliseconds ParseDuration(std::string_view text) {

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/error.h"
 #include "protocol/cluster_config.h"
 
 namespace snapknn {
@@ -16,6 +17,20 @@ std::chrono::milliseconds ParseDuration(std::string_view text);
 
 // The inverse of ParseDuration. Uses the largest unit that divides `duration`.
 std::string FormatDuration(std::chrono::milliseconds duration);
+
+// Adds a flag whose text is converted by `parse`. An Error is reported with the flag's name.
+template <typename T>
+CLI::Option* AddParsedFlag(CLI::App& app, const std::string& name, T& value, T (*parse)(std::string_view),
+                           const std::string& description) {
+  const auto store_value = [name, &value, parse](const std::string& text) {
+    try {
+      value = parse(text);
+    } catch (const Error& error) {
+      throw CLI::ValidationError(name, error.what());
+    }
+  };
+  return app.add_option_function<std::string>(name, store_value, description);
+}
 
 // Adds a flag that stores into `duration`, whose current value is the default.
 CLI::Option* AddDurationFlag(CLI::App& app, const std::string& name, std::chrono::milliseconds& duration,

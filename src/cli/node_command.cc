@@ -1,7 +1,6 @@
 #include "cli/node_command.h"
 
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
 #include <boost/asio/ip/host_name.hpp>
@@ -14,6 +13,7 @@
 #include "cli/config_flags.h"
 #include "cli/server_flags.h"
 #include "kernel/filter.h"
+#include "launcher/process.h"
 #include "metadata/etcd_store.h"
 #include "net/tcp_transport.h"
 #include "net/tls.h"
@@ -80,10 +80,7 @@ void RunNode(const NodeFlags& flags) {
   CheckListeners(flags);
   spdlog::info("using the {} kernel", GetDefaultFilterKernel().name);
   std::signal(SIGPIPE, SIG_IGN);
-  rlimit file_limit{};
-  getrlimit(RLIMIT_NOFILE, &file_limit);
-  file_limit.rlim_cur = file_limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &file_limit);
+  RaiseOpenFileLimit();
 
   std::optional<TlsContext> peer_tls;
   std::optional<TlsContext> client_tls;
@@ -117,7 +114,7 @@ void RunNode(const NodeFlags& flags) {
   signals.async_wait([&](boost::system::error_code, int) {
     SpawnTask(runtime, [&]() -> Task<> {
       spdlog::info("shutting down");
-      co_await node->Stop();
+      co_await node->StopGracefully();
       co_await SleepFor(runtime, 20ms);  // The last replies leave the process.
       ExitProcess(0);
     });

@@ -6,7 +6,7 @@
 #include <CLI/CLI.hpp>
 #include <fstream>
 
-#include "base/error.h"
+#include "cli/config_flags.h"
 
 namespace snapknn {
 namespace {
@@ -32,14 +32,7 @@ void ApplyConfigFile(CLI::App& app, const std::string& path) {
 
 void AddAddressFlag(CLI::App& app, const std::string& name, Address& address,
                     const std::string& description) {
-  const auto store_address = [name, &address](const std::string& text) {
-    try {
-      address = ParseAddress(text);
-    } catch (const Error& error) {
-      throw CLI::ValidationError(name, error.what());
-    }
-  };
-  app.add_option_function<std::string>(name, store_address, description)
+  AddParsedFlag(app, name, address, ParseAddress, description)
       ->type_name("HOST:PORT")
       ->default_str(FormatAddress(address));
 }

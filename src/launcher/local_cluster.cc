@@ -140,7 +140,8 @@ class Launch {
     log_offsets_[entry.name] = fs::exists(entry.log_file) ? fs::file_size(entry.log_file) : 0;
     std::vector<std::string> arguments = CreateProcessArguments(cluster_, entry);
     arguments.insert(arguments.begin(), executable_);
-    // The allocator's defaults in cli/main.cc spend memory as if a node had the machine to itself.
+    // The allocator's defaults in cli/main.cc spend memory as if a node had the machine to itself. A node
+    // cannot choose these itself: jemalloc fixes `thp` before the flags are parsed.
     constexpr size_t kMaxDefaultProcessCount = 40;
     std::vector<std::string> variables;
     if (cluster_.processes.size() > kMaxDefaultProcessCount) {

@@ -17,7 +17,9 @@ struct LaunchOptions {
   std::filesystem::path directory;
   uint32_t node_count = 0;        // Default: 3. A larger count than an existing cluster's adds nodes.
   uint32_t threads_per_node = 0;  // Default: the cores divided by the nodes, at least 1.
-  bool is_secure = false;         // Generates certificates and passwords, and uses TLS on every port.
+  // Generates certificates and passwords, and uses TLS on every port. Off because every client would
+  // then need both, and the ports are on loopback. Turn it on if other users share the machine.
+  bool is_secure = false;
   // Settings of the nodes, each "--name=value" as FormatConfigArguments writes it.
   std::vector<std::string> config_arguments;
   // In the same form: the settings that a new cluster gets where config_arguments has none.

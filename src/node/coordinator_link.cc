@@ -110,7 +110,7 @@ Task<> CoordinatorLink::RunHeartbeats() {
   }
 }
 
-Task<> CoordinatorLink::Leave() {
+Task<> CoordinatorLink::LeaveCluster() {
   heartbeat_.set_is_leaving(true);
   lease_end_ = Duration::min();
   co_await CatchError(SendHeartbeat());

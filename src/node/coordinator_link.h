@@ -15,7 +15,7 @@ class CoordinatorLink {
   // Never returns. Throws Error(kInvalid) if the coordinator rejects this node for good.
   Task<> RunHeartbeats();
   // Gives up the lease and asks the coordinator to continue without this node.
-  Task<> Leave();
+  Task<> LeaveCluster();
 
   void SetAddress(const std::string& address);
   // Returns whether the last heartbeat was answered.

@@ -37,7 +37,7 @@ Task<> Election::RunElections() {
   Runtime& runtime = dependencies_.runtime;
   const Duration period =
       dependencies_.config.failure_timeout / (dependencies_.config.node_count > 128 ? 5 : 30);
-  while (!has_resigned_) {
+  while (!is_stopped_) {
     co_await link_.GetChangeSignal().WaitUntil([&] { return !link_.IsConnected(); });
     const std::optional<Error> error = co_await CatchError(WatchHead());
     last_error_ = error;
@@ -74,16 +74,16 @@ Task<> Election::WatchHead() {
   const bool is_vacant =
       head_bytes_->empty() || head.has_resigned() ||
       runtime.GetMonotonicTime() - head_time_ >= std::chrono::milliseconds(head.failure_timeout_ms());
-  if (!is_vacant || has_resigned_) co_return;
+  if (!is_vacant || is_stopped_) co_return;
   if (IsRolledBack(head)) {
     CountProbe("rolled_back_head_refused");
     throw Error(ErrorCode::kStorage, "the metadata has transaction {}, but this node has seen transaction {}",
                 head.revision().sequence(), dependencies_.revision_file.GetRevision().sequence());
   }
-  co_await TakeOver(head);
+  co_await BecomeCoordinator(head);
 }
 
-Task<> Election::TakeOver(pb::Head head) {
+Task<> Election::BecomeCoordinator(pb::Head head) {
   Runtime& runtime = dependencies_.runtime;
   const Duration failure_timeout = dependencies_.config.failure_timeout;
   // Leases may date from before the previous coordinator, if its term was short.
@@ -100,15 +100,15 @@ Task<> Election::TakeOver(pb::Head head) {
 
   const auto coordinator = coordinator_ = std::make_shared<Coordinator>(dependencies_, transaction.new_head);
   link_.SetAddress(head.coordinator_address());
-  co_await (has_resigned_ ? coordinator->Resign() : coordinator->RunTerm(previous_timeout));
+  co_await (is_stopped_ ? coordinator->Resign() : coordinator->RunTerm(previous_timeout));
   coordinator_.reset();
   spdlog::info("no longer the coordinator");
   // Another node gets the first chance.
   co_await SleepFor(runtime, failure_timeout / 6);
 }
 
-Task<> Election::Resign() {
-  has_resigned_ = true;
+Task<> Election::StopElections() {
+  is_stopped_ = true;
   if (const std::shared_ptr<Coordinator> coordinator = coordinator_) co_await coordinator->Resign();
 }
 

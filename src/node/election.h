@@ -11,9 +11,10 @@ class Election {
  public:
   Election(CoordinatorDependencies dependencies, CoordinatorLink& link);
 
-  // Returns after Resign. Throws Error(kInvalid) if this node can never work with the metadata.
+  // Returns after StopElections. Throws Error(kInvalid) if this node can never work with the metadata.
   Task<> RunElections();
-  Task<> Resign();
+  // Also resigns, if this node is the coordinator.
+  Task<> StopElections();
   // Why the last attempt to find or become the coordinator failed, if it did.
   const std::optional<Error>& GetLastError() const { return last_error_; }
 
@@ -24,12 +25,12 @@ class Election {
 
   Task<> WatchHead();
   bool IsRolledBack(const pb::Head& head) const;
-  Task<> TakeOver(pb::Head head);
+  Task<> BecomeCoordinator(pb::Head head);
 
   CoordinatorDependencies dependencies_;
   CoordinatorLink& link_;
   std::shared_ptr<Coordinator> coordinator_;
-  bool has_resigned_ = false;
+  bool is_stopped_ = false;
   std::optional<Error> last_error_;
   // The last head that was read, and when it was first read.
   std::optional<std::string> head_bytes_;

@@ -57,12 +57,12 @@ class ClusterNode : public Node {
                                        runtime_.GetMonotonicTime() + ConvertTimeout(request.timeout_ms()));
     }
     request.clear_timeout_ms();
-    co_return co_await CallOnce(FetchRecord(request, failure_timeout_));
+    co_return co_await TranslateErrors(FetchRecord(request, failure_timeout_));
   }
 
   Task<pb::ClusterStatus> GetStatus() override {
     Result<pb::ClusterStatus> status = co_await CatchError(
-        CallOnce(link_.Call<pb::ClusterStatus>(Method::kGetStatus, pb::Empty(), {failure_timeout_})));
+        TranslateErrors(link_.Call<pb::ClusterStatus>(Method::kGetStatus, pb::Empty(), {failure_timeout_})));
     if (status.IsOk()) co_return std::move(status.GetValue());
     const std::optional<Error>& cause = election_.GetLastError();
     if (!cause || link_.IsConnected()) throw Error(status.GetError());
@@ -102,29 +102,29 @@ class ClusterNode : public Node {
   }
 
   Task<pb::ExportReply> ExportShard(pb::ExportRequest request) override {
-    return CallOnce(engine_.ExportShard(std::move(request)));
+    return TranslateErrors(engine_.ExportShard(std::move(request)));
   }
 
   Task<> RunAdminAction(pb::AdminRequest request) override {
-    co_await CallOnce(link_.Call<pb::Empty>(Method::kAdminister, request, {failure_timeout_}));
+    co_await TranslateErrors(link_.Call<pb::Empty>(Method::kAdminister, request, {failure_timeout_}));
   }
 
-  Task<> Stop() override {
-    co_await writes_.Close(failure_timeout_);
-    co_await link_.Leave();
+  Task<> StopGracefully() override {
+    co_await writes_.DrainWrites(failure_timeout_);
+    co_await link_.LeaveCluster();
     // The resignation waits for the metadata store, which may be stopping too.
     const auto resigned = std::make_shared<std::stop_source>();
     SpawnTask(runtime_, [this, resigned]() -> Task<> {
-      co_await election_.Resign();
+      co_await election_.StopElections();
       resigned->request_stop();
     });
     co_await SleepFor(runtime_, 1s, resigned->get_token());
   }
 
  private:
-  // Translates the internal error codes.
+  // Replaces the internal error codes with kTryAgain.
   template <typename Reply>
-  static Task<Reply> CallOnce(Task<Reply> call) {
+  static Task<Reply> TranslateErrors(Task<Reply> call) {
     Result<Reply> result = co_await CatchError(std::move(call));
     if (!result.IsOk() && result.GetError().GetCode() >= ErrorCode::kUnreachable) {
       throw Error(ErrorCode::kTryAgain, "{}", result.GetError().what());
@@ -135,7 +135,7 @@ class ClusterNode : public Node {
   template <typename Reply>
   Task<Reply> RetryCall(Duration deadline, std::function<Task<Reply>()> call) {
     for (Duration delay = 1ms;; delay = std::min(2 * delay, failure_timeout_ / 30)) {
-      Result<Reply> result = co_await CatchError(CallOnce(call()));
+      Result<Reply> result = co_await CatchError(TranslateErrors(call()));
       if (result.IsOk() || result.GetError().GetCode() != ErrorCode::kTryAgain ||
           runtime_.GetMonotonicTime() + delay >= deadline) {
         co_return std::move(result.GetValue());

@@ -34,7 +34,7 @@ class Node : public Service {
  public:
   // Refuses new writes, completes the accepted ones and leaves the cluster, so that the process can exit
   // without a failure timeout. Returns within a few seconds.
-  virtual Task<> Stop() = 0;
+  virtual Task<> StopGracefully() = 0;
 };
 
 // Starts the node's coroutines on the event loop. A fatal condition, such as a configuration that contradicts

@@ -131,7 +131,7 @@ Task<> WriteBatcher::RunBatch(std::vector<PendingWrite> writes, uint64_t batch_n
   StartBatches();
 }
 
-Task<> WriteBatcher::Close(Duration timeout) {
+Task<> WriteBatcher::DrainWrites(Duration timeout) {
   is_closed_ = true;
   co_await batch_finished_.WaitUntil([&] { return accepted_bytes_ == 0; }, timeout);
 }

@@ -14,7 +14,7 @@ class WriteBatcher {
 
   void StartWrite(pb::WriteRequest request, Callback<uint64_t> callback);
   // Refuses new writes and waits for the accepted ones.
-  Task<> Close(Duration timeout);
+  Task<> DrainWrites(Duration timeout);
 
  private:
   struct PendingWrite {

@@ -28,7 +28,9 @@ struct ClusterConfig {
   // The values of the node that is the coordinator apply.
   std::chrono::milliseconds snapshot_interval{30'000};  // 0: only on request.
   std::chrono::milliseconds failure_timeout{3'000};     // A node that is silent this long is replaced.
-  uint32_t region_count = 0;                            // 0: chosen by the planner.
+  // 0: chosen by the planner, whose choice follows the data. A fixed count serves only to measure the
+  // fan-out of other plans, or to test them (journal/partitioning.md).
+  uint32_t region_count = 0;
   // The most items that every node may hold to absorb viral topics. 0 disables the mechanism.
   uint32_t hot_item_limit = 250'000;
   // Entries that a search fetches beyond k. Negative: GetListLength chooses.

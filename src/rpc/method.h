@@ -17,7 +17,7 @@ enum class Method : uint8_t {
   // Served by every node.
   kRunStep = 16,         // StepRequest -> StepReply
   kDeliverParcels = 17,  // The epoch as a uint64, then Parcels after their uint32 sizes -> nothing
-  kLookup = 18,          // See node/lookup_router.cc.
+  kLookup = 18,          // Packed ListQuery values -> their lists (node/list_reader.h)
   kInspect = 19,         // InspectRequest -> InspectReply
   kWriteSegment = 20,    // A segment file -> nothing
   kReadSegment = 21,     // ReadSegmentRequest -> its bytes

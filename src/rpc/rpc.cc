@@ -27,7 +27,7 @@ Rpc::Rpc(Runtime& runtime, Transport& transport, std::string own_address, Durati
       own_address_(std::move(own_address)),
       failure_timeout_(failure_timeout) {
   transport_.SetHandler([this](uint8_t method, std::string request, Callback<std::string> reply) {
-    Dispatch(static_cast<Method>(method), std::move(request), std::move(reply));
+    DispatchRequest(static_cast<Method>(method), std::move(request), std::move(reply));
   });
 }
 
@@ -36,7 +36,7 @@ Duration Rpc::GetTransferTimeout(uint64_t byte_count) const {
   return 3 * failure_timeout_ + kTimePerByte * byte_count;
 }
 
-void Rpc::Dispatch(Method method, std::string request, Callback<std::string> reply) {
+void Rpc::DispatchRequest(Method method, std::string request, Callback<std::string> reply) {
   const auto handler = handlers_.find(method);
   if (handler == handlers_.end()) {
     return reply(
@@ -83,7 +83,7 @@ Task<std::string> Rpc::CallBytes(std::string address, Method method, SharedBytes
     throw Error(ErrorCode::kUnreachable, "the call to {} was cancelled", address);
   std::optional<Transport::CallId> call;
   if (address == own_address_) {
-    Dispatch(method, *request, std::move(callback));
+    DispatchRequest(method, *request, std::move(callback));
   } else {
     call = transport_.StartCall(address, GetChannel(method), static_cast<uint8_t>(method), std::move(request),
                                 std::move(callback));

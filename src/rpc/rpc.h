@@ -52,7 +52,7 @@ class Rpc {
     co_return ParseMessage<Reply>(co_await std::move(call));
   }
 
-  void Dispatch(Method method, std::string request, Callback<std::string> reply);
+  void DispatchRequest(Method method, std::string request, Callback<std::string> reply);
 
   Runtime& runtime_;
   Transport& transport_;

@@ -89,11 +89,11 @@ Task<> FaultInjector::InjectFault(Fault fault) {
       break;
     case Fault::kKillAtFaultPoint:
       cluster_.GetScheduler().ArmFaultPoint(
-          random_.DrawInteger(1, random_.DrawOneOf({5, 200})), [this](size_t victim) {
-            cluster_.GetClient().PostCallback([this, victim] {
+          random_.DrawInteger(1, random_.DrawOneOf({5, 200})), [this](size_t machine_index) {
+            cluster_.GetClient().PostCallback([this, machine_index] {
               if (tasks_.GetRunningCount() == 0 || tasks_.IsStopping()) return;
               const Fault kind = random_.DrawOneOf({Fault::kKill, Fault::kPowerLoss, Fault::kPause});
-              tasks_.StartTask([this, victim, kind] { return StopProcess(victim, kind); });
+              tasks_.StartTask([this, machine_index, kind] { return StopProcess(machine_index, kind); });
             });
           });
       break;
@@ -165,7 +165,7 @@ Task<> FaultInjector::StopProcess(size_t machine, Fault fault) {
   Disk& disk = cluster_.GetDisk(machine);
   if (fault == Fault::kGracefulStop) {
     co_await cluster_.CallNode<bool>(machine, [](Node& node) -> Task<bool> {
-      co_await node.Stop();
+      co_await node.StopGracefully();
       co_return true;
     });
   }
