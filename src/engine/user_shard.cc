@@ -22,24 +22,95 @@ UserEdit FollowLink(UndoLink& link, uint32_t dimension) {
   return UserEdit::Decode(input, dimension);
 }
 
+// Holds the distinct mutexes of a batch of queries. It locks them in the order of their addresses.
+class LockSet {
+ public:
+  LockSet() = default;
+  LockSet(const LockSet&) = delete;
+  LockSet& operator=(const LockSet&) = delete;
+  ~LockSet() {
+    for (std::mutex* mutex : std::span(mutexes_).first(count_)) mutex->unlock();
+  }
+
+  void AddMutex(std::mutex& mutex) { mutexes_[count_++] = &mutex; }
+
+  void LockAll() {
+    std::ranges::sort(std::span(mutexes_).first(count_));
+    count_ = std::unique(mutexes_.begin(), mutexes_.begin() + count_) - mutexes_.begin();
+    for (std::mutex* mutex : std::span(mutexes_).first(count_)) mutex->lock();
+  }
+
+ private:
+  std::array<std::mutex*, UserShard::kMaxQueryCount> mutexes_;
+  size_t count_ = 0;
+};
+
 }  // namespace
 
 bool UserShard::ReadUser(uint64_t id, uint64_t round, absl::FunctionRef<void(const UserView&)> visit) const {
-  const std::lock_guard table_lock(table_mutex_);
-  if (round < oldest_round_) return false;
-  const std::optional<Slot> slot = FindSlot(id);
-  if (!slot) {
-    visit({UserState::kAbsent, {}, StoredList()});
-    return true;
+  bool is_readable = false;
+  ReadUsers({{{this, id, round, 0}}}, [&](size_t, const UserView* user) {
+    is_readable = user != nullptr;
+    if (is_readable) visit(*user);
+  });
+  return is_readable;
+}
+
+// A user costs three dependent cache misses, most with a TLB miss: the hash slot, the user and the list. An
+// atomic instruction waits for the page walks before it, so no loop that prefetches takes a lock.
+void UserShard::ReadUsers(std::span<const Query> queries,
+                          absl::FunctionRef<void(size_t, const UserView*)> visit) {
+  SNAPKNN_CHECK(queries.size() <= kMaxQueryCount);
+  LockSet table_locks;
+  for (const Query& query : queries) {
+    if (query.shard != nullptr) table_locks.AddMutex(query.shard->table_mutex_);
   }
-  const std::lock_guard user_lock(GetUserMutex(*slot));
-  const User& user = users_[*slot];
+  table_locks.LockAll();
+  for (const Query& query : queries) {
+    if (query.shard != nullptr) query.shard->slots_.prefetch(query.id);
+  }
+
+  std::array<const User*, kMaxQueryCount> users{};
+  LockSet user_locks;
+  for (size_t index = 0; index < queries.size(); ++index) {
+    const UserShard* shard = queries[index].shard;
+    const std::optional<Slot> slot = shard != nullptr ? shard->FindSlot(queries[index].id) : std::nullopt;
+    if (!slot) continue;
+    users[index] = &shard->users_[*slot];
+    user_locks.AddMutex(shard->GetUserMutex(*slot));
+    __builtin_prefetch(&shard->GetUserMutex(*slot));
+  }
+  for (const User* user : std::span(users).first(queries.size())) {
+    if (user != nullptr) PrefetchUserFields(*user);
+  }
+  user_locks.LockAll();
+  // The first cache lines start all page walks, before the other lines fill the miss queue.
+  for (const User* user : std::span(users).first(queries.size())) {
+    if (user != nullptr) user->list.PrefetchIds(1);
+  }
+  for (size_t index = 0; index < queries.size(); ++index) {
+    if (users[index] != nullptr) users[index]->list.PrefetchIds(queries[index].prefetch_count);
+  }
+
+  for (size_t index = 0; index < queries.size(); ++index) {
+    const auto& [shard, id, round, prefetch_count] = queries[index];
+    if (shard == nullptr || round < shard->oldest_round_) {
+      visit(index, nullptr);
+      continue;
+    }
+    static const StoredList empty_list;
+    const UserView view = users[index] != nullptr
+                              ? shard->ViewUser(users[index] - shard->users_.data(), round)
+                              : UserView{UserState::kAbsent, {}, empty_list};
+    visit(index, &view);
+  }
+}
+
+UserView UserShard::ViewUser(Slot slot, uint64_t round) const {
+  const User& user = users_[slot];
   UserState state = user.state;
-  std::string_view vector = ViewBytes(GetVector(*slot));
-  if (user.undo_round <= round) {
-    visit({state, vector, user.list});
-    return true;
-  }
+  std::string_view vector = ViewBytes(GetVector(slot));
+  if (user.undo_round <= round) return {state, vector, user.list};
   thread_local StoredList list;
   thread_local DisplacedEntries displaced;
   list = user.list;
@@ -49,23 +120,7 @@ bool UserShard::ReadUser(uint64_t id, uint64_t round, absl::FunctionRef<void(con
     state = edit.state;
     if (!edit.vector.empty()) vector = edit.vector;
   }
-  visit({state, vector, list});
-  return true;
-}
-
-void UserShard::PrefetchUser(uint64_t id, PrefetchStage stage, size_t entry_count) const {
-  const std::lock_guard table_lock(table_mutex_);
-  if (stage == PrefetchStage::kSlot) return slots_.prefetch(id);
-  const std::optional<Slot> slot = FindSlot(id);
-  if (!slot) return;
-  const User& user = users_[*slot];
-  if (stage == PrefetchStage::kUser) {
-    PrefetchUserFields(user);
-    __builtin_prefetch(&GetUserMutex(*slot));
-    return;
-  }
-  const std::lock_guard user_lock(GetUserMutex(*slot));
-  user.list.PrefetchIds(entry_count);
+  return {state, vector, list};
 }
 
 std::optional<UserShard::Slot> UserShard::FindSlot(uint64_t id) const {

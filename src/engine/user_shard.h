@@ -32,7 +32,7 @@ struct UserView {
 };
 
 // Edits apply in place and leave undo records, which serve both reads of older rounds and aborts.
-// One thread at a time writes; ReadUser may run beside it.
+// One thread at a time writes; ReadUser and ReadUsers may run beside it.
 class UserShard {
  public:
   using Slot = uint32_t;
@@ -43,10 +43,18 @@ class UserShard {
   // Calls `visit` with the user's state after `round`. Returns false if that round is no longer readable.
   bool ReadUser(uint64_t id, uint64_t round, absl::FunctionRef<void(const UserView&)> visit) const;
 
-  // Starts to load what ReadUser needs for `entry_count` IDs. Each stage reads what the one before
-  // loaded.
-  enum class PrefetchStage : uint8_t { kSlot, kUser, kList };
-  void PrefetchUser(uint64_t id, PrefetchStage stage, size_t entry_count) const;
+  struct Query {
+    const UserShard* shard;  // May be null.
+    uint64_t id;
+    uint64_t round;
+    uint16_t prefetch_count;  // Of the list's IDs.
+  };
+  static constexpr size_t kMaxQueryCount = 16;
+
+  // Reads users of several shards so that their cache misses overlap. Calls `visit` for each query in order,
+  // with null if it has no shard or its round is no longer readable. `visit` must not read a shard.
+  static void ReadUsers(std::span<const Query> queries,
+                        absl::FunctionRef<void(size_t index, const UserView* user)> visit);
 
   // The remaining methods belong to the writer.
 
@@ -95,6 +103,8 @@ class UserShard {
     std::pmr::monotonic_buffer_resource records;
   };
 
+  // The caller holds both mutexes.
+  UserView ViewUser(Slot slot, uint64_t round) const;
   Slot FindOrAddSlot(uint64_t id);
   void ReplaceUser(Slot slot, UserState state, const NeighborList& list, std::string_view vector);
   void ApplyEdit(Slot slot, const UserEdit& edit);

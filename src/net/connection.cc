@@ -77,6 +77,18 @@ void Connection::RunTurn() {
   HandleEndOfTurn();
 }
 
+void Connection::HandleReadable() {
+  if (IsClosed()) return;
+  // The turn is posted last, so that it follows the handlers that the protocol posts to complete its replies.
+  const bool is_posted = std::exchange(is_turn_pending_, true);
+  if (CanRead()) {
+    const std::string_view input = ReadInput();
+    if (!IsClosed()) OfferInput(input);
+  }
+  is_turn_pending_ = is_posted;
+  ScheduleTurn();
+}
+
 bool Connection::CanRead() const {
   return !is_waiting_for_input_ && !has_input_ended_ &&
          (backlog_.empty() || (is_waiting_for_output_ && backlog_byte_count_ < read_ahead_limit_));
@@ -140,7 +152,8 @@ void Connection::WaitForSocket(TcpSocket::wait_type event, bool& is_waiting) {
   GetTcpSocket().async_wait(event,
                             [self = shared_from_this(), event, &is_waiting](boost::system::error_code) {
                               is_waiting = false;
-                              event == TcpSocket::wait_error ? self->Close(kClosedByPeer) : self->RunTurn();
+                              if (event == TcpSocket::wait_error) return self->Close(kClosedByPeer);
+                              event == TcpSocket::wait_read ? self->HandleReadable() : self->RunTurn();
                             });
 }
 

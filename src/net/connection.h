@@ -2,6 +2,9 @@
 //
 // One turn makes at most one read, hands the input to the protocol, and makes at most one write. The read
 // buffer belongs to the thread, so an idle connection holds no buffer.
+//
+// When a socket becomes readable, its input is consumed at once, and the turn that writes follows the reads
+// of all other ready sockets. Consecutive writes wake a client's thread less often (journal/lookups.md).
 #pragma once
 
 #include <list>
@@ -63,6 +66,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void ContinueHandshake();
   void RunTurn();
+  void HandleReadable();
   bool CanRead() const;
   std::string_view ReadInput();
   bool OfferInput(std::string_view input);

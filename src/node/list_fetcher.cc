@@ -11,6 +11,12 @@ namespace {
 constexpr Duration kHedgeDelay = 5ms;
 constexpr Duration kAvoidanceTime = 100ms;
 
+void FillEntry(LookupEntry& entry, ListOutcome outcome, std::string_view ids, std::string_view scores) {
+  entry.is_present = outcome == ListOutcome::kPresent;
+  entry.ids = ids;
+  if (!scores.empty()) entry.scores = scores;
+}
+
 }  // namespace
 
 ListFetcher::ListFetcher(Runtime& runtime, Transport& transport, Rpc& rpc, Engine& engine,
@@ -19,40 +25,36 @@ ListFetcher::ListFetcher(Runtime& runtime, Transport& transport, Rpc& rpc, Engin
       transport_(transport),
       engine_(engine),
       metric_(config.space.metric),
+      k_(config.k),
       failure_timeout_(config.failure_timeout) {
   rpc.ServeInline(Method::kLookup, [this](const std::string& queries) { return AnswerQueries(queries); });
 }
 
 std::string ListFetcher::AnswerQueries(std::string_view bytes) {
-  const std::vector<ListQuery> queries = CopyArray<ListQuery>(bytes);
-  ListReader reader(engine_, metric_, queries);
   std::string reply;
-  LookupEntry entry;
-  for (size_t index = 0; index < queries.size(); ++index) {
-    entry.ids.clear();
-    entry.scores.clear();
-    AppendValue(reply, reader.ReadNextList(entry));
-    AppendValue(reply, static_cast<uint16_t>(entry.ids.size() / sizeof(uint64_t)));
-    reply += entry.ids;
-    reply += entry.scores;
-  }
+  ReadLists(engine_, metric_, CopyArray<ListQuery>(bytes),
+            [&](ListOutcome outcome, std::string_view ids, std::string_view scores) {
+              AppendValue(reply, outcome);
+              AppendValue(reply, static_cast<uint16_t>(ids.size() / sizeof(uint64_t)));
+              reply.append(ids).append(scores);
+            });
   return reply;
 }
 
 void ListFetcher::FetchLists(const LookupRequest& request, const pb::ReadableSnapshot& snapshot,
-                             Callback<LookupReply> callback) {
+                             Callback<LookupReply>&& callback) {
   if (!engine_.GetTopology())
     return callback(Error(ErrorCode::kTryAgain, "this node has not joined the cluster yet"));
   for (const uint64_t user_id : request.user_ids) {
     queued_queries_.push_back({user_id, snapshot.round().number(), snapshot.round().epoch(),
-                               static_cast<uint16_t>(request.count), request.with_scores});
+                               static_cast<uint16_t>(request.GetCount(k_)), request.with_scores});
   }
   queued_lookups_.push_back(
       {{snapshot.snapshot(), snapshot.cutoff_time_ms(), std::vector<LookupEntry>(request.user_ids.size())},
        std::move(callback),
        request.mode == LookupRequest::Mode::kExactSnapshot});
   // A longer queue would overlap no more cache misses, and would itself leave the cache.
-  queued_queries_.size() < ListReader::kWindowSize ? ScheduleFlush() : ReadQueuedLookups();
+  queued_queries_.size() < UserShard::kMaxQueryCount ? ScheduleFlush() : ReadQueuedLookups();
 }
 
 // The lookups that have already arrived, on any connection, get to share cache misses and messages.
@@ -70,29 +72,33 @@ void ListFetcher::ReadQueuedLookups() {
   if (queued_lookups_.empty()) return;
   std::vector<QueuedLookup> lookups = std::exchange(queued_lookups_, {});
   const std::vector<ListQuery> queries = std::exchange(queued_queries_, {});
-  queued_lookups_.reserve(ListReader::kWindowSize);
-  queued_queries_.reserve(ListReader::kWindowSize);
-  ListReader reader(engine_, metric_, queries);
+  queued_lookups_.reserve(UserShard::kMaxQueryCount);
+  queued_queries_.reserve(UserShard::kMaxQueryCount);
+  auto next_lookup = lookups.begin();
+  uint32_t next_index = 0;
+  ReadLists(engine_, metric_, queries,
+            [&](ListOutcome outcome, std::string_view ids, std::string_view scores) {
+              for (; next_index == next_lookup->reply.entries.size(); next_index = 0) ++next_lookup;
+              if (outcome > ListOutcome::kPresent) next_lookup->missing_indices.push_back(next_index);
+              FillEntry(next_lookup->reply.entries[next_index++], outcome, ids, scores);
+            });
   size_t first_index = 0;
   for (QueuedLookup& lookup : lookups) {
-    const size_t user_count = lookup.reply.entries.size();
-    ReadLookup(lookup, std::span(queries).subspan(first_index, user_count), reader);
-    first_index += user_count;
+    const auto own_queries = std::span(queries).subspan(first_index, lookup.reply.entries.size());
+    first_index += own_queries.size();
+    lookup.missing_indices.empty() ? lookup.callback(std::move(lookup.reply))
+                                   : ForwardLookup(std::move(lookup), own_queries);
   }
 }
 
-void ListFetcher::ReadLookup(QueuedLookup& lookup, std::span<const ListQuery> queries, ListReader& reader) {
-  std::shared_ptr<PendingLookup> pending;
-  for (uint32_t index = 0; index < queries.size(); ++index) {
-    if (reader.ReadNextList(lookup.reply.entries[index]) <= ListOutcome::kPresent) continue;
-    if (!pending) pending = std::make_shared<PendingLookup>();
-    ++pending->unanswered_count;
+void ListFetcher::ForwardLookup(QueuedLookup lookup, std::span<const ListQuery> queries) {
+  const auto pending =
+      std::make_shared<PendingLookup>(PendingLookup{std::move(lookup), std::vector<bool>(queries.size())});
+  pending->unanswered_count = pending->missing_indices.size();
+  for (const uint32_t index : pending->missing_indices) {
     const auto [first, second] = ChooseCopies(queries[index].user_id);
     QueueAttempt(first, {pending, index, queries[index], second});
   }
-  if (!pending) return lookup.callback(std::move(lookup.reply));
-  pending->is_answered.resize(queries.size());
-  static_cast<QueuedLookup&>(*pending) = std::move(lookup);
 }
 
 std::pair<NodeId, NodeId> ListFetcher::ChooseCopies(uint64_t user_id) const {
@@ -177,8 +183,7 @@ void ListFetcher::CompleteAttempt(Attempt& attempt, ListOutcome outcome, std::st
   if (!lookup.callback || lookup.is_answered[attempt.index]) return;
   if (outcome <= ListOutcome::kPresent) {
     lookup.is_answered[attempt.index] = true;
-    lookup.reply.entries[attempt.index] = {outcome == ListOutcome::kPresent, std::string(ids),
-                                           std::string(scores)};
+    FillEntry(lookup.reply.entries[attempt.index], outcome, ids, scores);
     if (--lookup.unanswered_count == 0) std::exchange(lookup.callback, nullptr)(std::move(lookup.reply));
   } else if (outcome == ListOutcome::kGone) {
     std::exchange(lookup.callback,

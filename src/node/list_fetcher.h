@@ -10,9 +10,9 @@ class ListFetcher {
  public:
   ListFetcher(Runtime& runtime, Transport& transport, Rpc& rpc, Engine& engine, const ClusterConfig& config);
 
-  // request.count is from 1 to k. Only a request for an exact snapshot can fail with kGone.
+  // request.count is at most k. Only a request for an exact snapshot can fail with kGone.
   void FetchLists(const LookupRequest& request, const pb::ReadableSnapshot& snapshot,
-                  Callback<LookupReply> callback);
+                  Callback<LookupReply>&& callback);
 
  private:
   // A request that waits for the other requests of this iteration of the event loop.
@@ -20,6 +20,7 @@ class ListFetcher {
     LookupReply reply;
     Callback<LookupReply> callback;
     bool is_exact;
+    std::vector<uint32_t> missing_indices;  // Of the entries that this node lacks.
   };
 
   // A request that waits for other nodes.
@@ -47,8 +48,7 @@ class ListFetcher {
 
   void ScheduleFlush();
   void ReadQueuedLookups();
-  // Completes `lookup`, or queues attempts for the lists that this node lacks.
-  void ReadLookup(QueuedLookup& lookup, std::span<const ListQuery> queries, ListReader& reader);
+  void ForwardLookup(QueuedLookup lookup, std::span<const ListQuery> queries);
   std::string AnswerQueries(std::string_view bytes);
 
   // Returns the two nodes that hold the user, the preferred one first. The second may be kNoNode.
@@ -64,6 +64,7 @@ class ListFetcher {
   Transport& transport_;
   Engine& engine_;
   const Metric metric_;
+  const uint32_t k_;
   const Duration failure_timeout_;
   bool is_flush_scheduled_ = false;
   std::vector<QueuedLookup> queued_lookups_;

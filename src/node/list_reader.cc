@@ -4,55 +4,29 @@
 
 namespace snapknn {
 
-namespace {
-
-// One list's cache lines fill the miss queue, so they load while the caller writes the replies before it.
-constexpr size_t kListPrefetchDistance = 2;
-
-}  // namespace
-
-ListReader::ListReader(Engine& engine, Metric metric, std::span<const ListQuery> queries)
-    : engine_(engine), metric_(metric), queries_(queries) {
+void ReadLists(Engine& engine, Metric metric, std::span<const ListQuery> queries, ListVisitor visit) {
   RequestYields();
-}
-
-void ListReader::PrefetchUser(size_t index, UserShard::PrefetchStage stage) const {
-  if (index >= window_.size() || shards_[index] == nullptr) return;
-  shards_[index]->PrefetchUser(window_[index].user_id, stage, window_[index].count);
-}
-
-void ListReader::StartWindow() {
-  using enum UserShard::PrefetchStage;
-  window_ = queries_.first(std::min(queries_.size(), kWindowSize));
-  queries_ = queries_.subspan(window_.size());
-  next_index_ = 0;
-  std::ranges::transform(window_, shards_.begin(), [&](const ListQuery& query) {
-    return engine_.FindUsers(query.user_id, query.round_number, query.round_epoch);
-  });
-  if (window_.size() == 1) return;
-  for (size_t index = 0; index < window_.size(); ++index) PrefetchUser(index, kSlot);
-  for (size_t index = 0; index < window_.size(); ++index) PrefetchUser(index, kUser);
-  for (size_t index = 0; index < kListPrefetchDistance; ++index) PrefetchUser(index, kList);
-}
-
-ListOutcome ListReader::ReadNextList(LookupEntry& entry) {
-  if (next_index_ == window_.size()) StartWindow();
-  PrefetchUser(next_index_ + kListPrefetchDistance, UserShard::PrefetchStage::kList);
-  const UserShard* users = shards_[next_index_];
-  const ListQuery& query = window_[next_index_++];
-  if (users == nullptr) return ListOutcome::kUnavailable;
-  const bool is_readable = users->ReadUser(query.user_id, query.round_number, [&](const UserView& user) {
-    entry.is_present = user.state != UserState::kAbsent;
-    const size_t count = std::min<size_t>(query.count, user.list.GetSize());
-    entry.ids.assign(ViewBytes(user.list.GetIds().first(count)));
-    entry.scores.resize(query.with_scores ? count * sizeof(double) : 0);
-    for (size_t rank = 0; query.with_scores && rank < count; ++rank) {
-      const double score = ConvertDistanceToScore(metric_, user.list.GetDistance(rank));
-      std::memcpy(&entry.scores[rank * 8], &score, 8);
-    }
-  });
-  if (!is_readable) return ListOutcome::kGone;
-  return entry.is_present ? ListOutcome::kPresent : ListOutcome::kAbsent;
+  std::array<UserShard::Query, UserShard::kMaxQueryCount> window;
+  std::vector<double> scores;
+  const auto visit_user = [&](size_t index, const UserView* user) {
+    if (user == nullptr)
+      return visit(window[index].shard == nullptr ? ListOutcome::kUnavailable : ListOutcome::kGone, {}, {});
+    const size_t count = std::min<size_t>(queries[index].count, user->list.GetSize());
+    scores.resize(queries[index].with_scores ? count : 0);
+    for (size_t rank = 0; rank < scores.size(); ++rank)
+      scores[rank] = ConvertDistanceToScore(metric, user->list.GetDistance(rank));
+    visit(user->state == UserState::kAbsent ? ListOutcome::kAbsent : ListOutcome::kPresent,
+          ViewBytes(user->list.GetIds().first(count)), ViewBytes(scores));
+  };
+  while (!queries.empty()) {
+    const size_t count = std::min(queries.size(), window.size());
+    std::ranges::transform(queries.first(count), window.begin(), [&](const ListQuery& query) {
+      return UserShard::Query{engine.FindUsers(query.user_id, query.round_number, query.round_epoch),
+                              query.user_id, query.round_number, query.count};
+    });
+    UserShard::ReadUsers(std::span(window).first(count), visit_user);
+    queries = queries.subspan(count);
+  }
 }
 
 }  // namespace snapknn

@@ -18,27 +18,11 @@ struct [[gnu::packed]] ListQuery {
   bool with_scores;
 };
 
-// A list costs three dependent cache misses. The reader overlaps those of several queries. It is valid only
-// within one handler of the event loop.
-class ListReader {
- public:
-  static constexpr size_t kWindowSize = 16;
+// `ids` and `scores` are packed arrays, which are valid only during the call.
+using ListVisitor =
+    absl::FunctionRef<void(ListOutcome outcome, std::string_view ids, std::string_view scores)>;
 
-  ListReader(Engine& engine, Metric metric, std::span<const ListQuery> queries);
-
-  // Answers the next query. Changes `entry` only for kAbsent and kPresent.
-  ListOutcome ReadNextList(LookupEntry& entry);
-
- private:
-  void StartWindow();
-  void PrefetchUser(size_t index, UserShard::PrefetchStage stage) const;
-
-  Engine& engine_;
-  const Metric metric_;
-  std::span<const ListQuery> queries_;  // After the window.
-  std::span<const ListQuery> window_;
-  size_t next_index_ = 0;                             // In the window.
-  std::array<const UserShard*, kWindowSize> shards_;  // Of the current window. Null: unavailable.
-};
+// Calls `visit` once per query, in order. `visit` runs under the shards' locks, so it must not read a list.
+void ReadLists(Engine& engine, Metric metric, std::span<const ListQuery> queries, ListVisitor visit);
 
 }  // namespace snapknn

@@ -33,10 +33,9 @@ bool LookupService::IsSnapshotKnown(const LookupRequest& request) const {
   return !snapshots.empty() && snapshots.rbegin()->snapshot() >= request.snapshot;
 }
 
-void LookupService::StartLookup(LookupRequest request, Callback<LookupReply> callback) {
-  if (request.count == 0) request.count = k_;
+void LookupService::StartLookup(const LookupRequest& request, Callback<LookupReply>&& callback) {
   if (std::optional<Error> error = ValidateRequest(request)) return callback(*std::move(error));
-  if (request.user_ids.size() * request.count * 2 * sizeof(uint64_t) > kMaxLookupReplyBytes)
+  if (request.user_ids.size() * request.GetCount(k_) * 2 * sizeof(uint64_t) > kMaxLookupReplyBytes)
     callback = LimitReplySize(std::move(callback));
   const bool is_latest = request.mode == LookupRequest::Mode::kLatest;
   size_t& waiting_count = waiting_counts_[static_cast<size_t>(request.mode)];
@@ -45,18 +44,18 @@ void LookupService::StartLookup(LookupRequest request, Callback<LookupReply> cal
     return AnswerRequest(request, std::move(callback));
   }
   ++waiting_count;
-  link_.RefreshPublication([this, is_latest, &waiting_count, request = std::move(request),
-                            callback = std::move(callback)](bool is_refreshed) mutable {
-    --waiting_count;
-    if (is_latest && !is_refreshed && !link_.IsPublicationCurrent()) {
-      return callback(
-          Error(ErrorCode::kTryAgain, "the newest snapshot is unknown: {}", link_.GetLastFailure()));
-    }
-    AnswerRequest(request, std::move(callback));
-  });
+  link_.RefreshPublication(
+      [this, is_latest, &waiting_count, request, callback = std::move(callback)](bool is_refreshed) mutable {
+        --waiting_count;
+        if (is_latest && !is_refreshed && !link_.IsPublicationCurrent()) {
+          return callback(
+              Error(ErrorCode::kTryAgain, "the newest snapshot is unknown: {}", link_.GetLastFailure()));
+        }
+        AnswerRequest(request, std::move(callback));
+      });
 }
 
-void LookupService::AnswerRequest(const LookupRequest& request, Callback<LookupReply> callback) {
+void LookupService::AnswerRequest(const LookupRequest& request, Callback<LookupReply>&& callback) {
   if (!IsSnapshotKnown(request)) {
     return callback(
         Error(ErrorCode::kTryAgain, "snapshot {} is not known to be published", request.snapshot));

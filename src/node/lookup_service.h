@@ -11,13 +11,13 @@ class LookupService {
   LookupService(uint32_t k, Engine& engine, CoordinatorLink& link, ListFetcher& fetcher)
       : k_(k), engine_(engine), link_(link), fetcher_(fetcher) {}
 
-  void StartLookup(LookupRequest request, Callback<LookupReply> callback);
+  void StartLookup(const LookupRequest& request, Callback<LookupReply>&& callback);
 
  private:
   std::optional<Error> ValidateRequest(const LookupRequest& request) const;
   // Returns whether the node knows of a snapshot at least as new as request.snapshot.
   bool IsSnapshotKnown(const LookupRequest& request) const;
-  void AnswerRequest(const LookupRequest& request, Callback<LookupReply> callback);
+  void AnswerRequest(const LookupRequest& request, Callback<LookupReply>&& callback);
 
   const uint32_t k_;
   Engine& engine_;

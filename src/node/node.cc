@@ -37,8 +37,8 @@ class ClusterNode : public Node {
     writes_.StartWrite(std::move(request), std::move(callback));
   }
 
-  void StartLookup(LookupRequest request, Callback<LookupReply> callback) override {
-    lookups_.StartLookup(std::move(request), std::move(callback));
+  void StartLookup(const LookupRequest& request, Callback<LookupReply> callback) override {
+    lookups_.StartLookup(request, std::move(callback));
   }
 
   Task<pb::SnapshotRecord> TakeSnapshot(pb::SnapshotRequest request) override {

@@ -15,6 +15,8 @@ namespace snapknn {
 struct LookupRequest {
   enum class Mode : uint8_t { kLatest, kMinSnapshot, kExactSnapshot };
 
+  uint32_t GetCount(uint32_t k) const { return count == 0 ? k : count; }
+
   Mode mode = Mode::kLatest;
   uint64_t snapshot = 0;  // With kMinSnapshot and kExactSnapshot.
   uint32_t count = 0;     // 0: k.
@@ -52,7 +54,7 @@ class Service {
 
   // Lookups of one mode other than kExactSnapshot get non-decreasing snapshots in the order of these calls.
   // So does any such lookup that starts after another has completed.
-  virtual void StartLookup(LookupRequest request, Callback<LookupReply> callback) = 0;
+  virtual void StartLookup(const LookupRequest& request, Callback<LookupReply> callback) = 0;
 
   virtual Task<pb::SnapshotRecord> TakeSnapshot(pb::SnapshotRequest request) = 0;
   virtual Task<pb::SnapshotRecord> GetRecord(pb::RecordRequest request) = 0;

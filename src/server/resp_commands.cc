@@ -36,17 +36,29 @@ void RespConnection::RunGet(Arguments arguments) {
   LookupRequest request = ParseLookup(arguments, k, format);
   request.receive_time = input_time_;
   const auto kind = static_cast<Kind>(request.mode);
-  StartInOrder(kind, [this, k, format, request = std::move(request)]() mutable {
-    auto callback = [self = GetSelf(), number = AddReply(request.user_ids.size() * k * 16), format,
-                     receive_time = *request.receive_time](Result<LookupReply> result) {
-      self->CompleteReply(number, [&](RespWriter& writer) {
-        result.IsOk() ? writer.WriteLookup(result.GetValue(), format) : writer.WriteError(result.GetError());
-      });
-      auto& answered = self->answered_lookups_;
-      if (answered.empty() || answered.back().first != receive_time) answered.emplace_back(receive_time, 0);
-      ++answered.back().second;
-    };
-    front_end_.service.StartLookup(std::move(request), std::move(callback));
+  StartInOrder(kind, [this, k, format, request = std::move(request)] {
+    const uint64_t number = AddReply(request.user_ids.size() * k * 16);
+    replies_.back().format = format;
+    replies_.back().receive_time = *request.receive_time;
+    ++running_lookup_count_;
+    front_end_.service.StartLookup(
+        request, [this, number](Result<LookupReply> result) { CompleteLookup(number, result); });
+  });
+}
+
+void RespConnection::CompleteLookup(uint64_t number, Result<LookupReply>& result) {
+  --running_lookup_count_;
+  if (IsClosed()) {
+    if (running_lookup_count_ == 0) closed_self_.reset();
+    return;
+  }
+  const PendingReply& reply = replies_[number - first_reply_number_];
+  if (answered_lookups_.empty() || answered_lookups_.back().first != reply.receive_time)
+    answered_lookups_.emplace_back(reply.receive_time, 0);
+  ++answered_lookups_.back().second;
+  CompleteReply(number, [&](RespWriter& writer) {
+    result.IsOk() ? writer.WriteLookup(result.GetValue(), reply.format)
+                  : writer.WriteError(result.GetError());
   });
 }
 

@@ -37,6 +37,7 @@ void RespConnection::AcceptClient(FrontEnd& front_end, TcpSocket socket) {
 void RespConnection::HandleClose(std::string_view) {
   --front_end_.connection_count;
   front_end_.runtime.CancelTimer(stall_timer_);
+  if (running_lookup_count_ > 0) closed_self_ = GetSelf();
 }
 
 void RespConnection::HandleEndOfTurn() {
@@ -108,7 +109,7 @@ bool RespConnection::ConsumeInput(std::string_view& input) {
 
 uint64_t RespConnection::AddReply(size_t byte_count) {
   pending_byte_count_ += byte_count;
-  replies_.push_back({byte_count});
+  replies_.emplace_back().byte_count = byte_count;
   return first_reply_number_ + replies_.size() - 1;
 }
 

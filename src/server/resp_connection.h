@@ -33,6 +33,9 @@ class RespConnection : public Connection {
   struct PendingReply {
     size_t byte_count;  // Of the request or the expected reply.
     std::optional<std::string> bytes;
+    // Of a lookup.
+    LookupFormat format;
+    Duration receive_time;
   };
 
   bool ConsumeInput(std::string_view& input) override;
@@ -45,7 +48,7 @@ class RespConnection : public Connection {
   bool CanStart(Kind kind) const;
   // Calls `start` now, or once the earlier commands allow it. No further input is read until then.
   template <typename Function>
-  void StartInOrder(Kind kind, Function start);
+  void StartInOrder(Kind kind, Function&& start);
   uint64_t AddReply(size_t byte_count = 0);
   void CompleteReply(uint64_t number, absl::FunctionRef<void(RespWriter&)> write);
   void Reply(absl::FunctionRef<void(RespWriter&)> write) { CompleteReply(AddReply(), write); }
@@ -67,6 +70,7 @@ class RespConnection : public Connection {
 
   // In resp_commands.cc.
   void RunGet(Arguments arguments);
+  void CompleteLookup(uint64_t number, Result<LookupReply>& result);
   void RunWrite(Arguments arguments);
   void RunSnapshot(Arguments arguments);
   void RunRecord(Arguments arguments);
@@ -100,6 +104,11 @@ class RespConnection : public Connection {
   // The receive times of the lookups that were answered since the last turn, each with their count.
   absl::InlinedVector<std::pair<Duration, uint64_t>, 2> answered_lookups_;
 
+  // The callback of a lookup holds no reference count, so that it needs no allocation. Instead, a closed
+  // connection owns itself until its lookups have completed.
+  size_t running_lookup_count_ = 0;
+  std::shared_ptr<RespConnection> closed_self_;
+
   std::deque<PendingReply> replies_;
   uint64_t first_reply_number_ = 0;
   size_t pending_byte_count_ = 0;
@@ -108,9 +117,9 @@ class RespConnection : public Connection {
 };
 
 template <typename Function>
-void RespConnection::StartInOrder(Kind kind, Function start) {
+void RespConnection::StartInOrder(Kind kind, Function&& start) {
   if (!CanStart(kind)) {
-    deferred_.emplace(kind, std::move(start));
+    deferred_.emplace(kind, std::forward<Function>(start));
     return;
   }
   running_kind_ = kind;

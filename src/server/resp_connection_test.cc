@@ -23,7 +23,7 @@ class FakeService : public Service {
   void StartWrite(pb::WriteRequest, Callback<uint64_t> callback) override {
     writes.push_back(std::move(callback));
   }
-  void StartLookup(LookupRequest, Callback<LookupReply> callback) override {
+  void StartLookup(const LookupRequest&, Callback<LookupReply> callback) override {
     lookups.push_back(std::move(callback));
   }
   Task<pb::SnapshotRecord> TakeSnapshot(pb::SnapshotRequest) override { co_return pb::SnapshotRecord(); }
@@ -107,6 +107,19 @@ TEST_F(RespConnectionTest, RunsWritesTogetherAndRepliesInOrder) {
   RunUntil([&] { return service.lookups.size() == 2; });
   service.lookups[1](LookupReply{.snapshot = 4});
   EXPECT_EQ(ReceiveAll(), "-BUSY full\r\n:8\r\n*2\r\n:3\r\n*0\r\n*2\r\n:4\r\n*0\r\n+PONG\r\n");
+}
+
+TEST_F(RespConnectionTest, OutlivesItsSocketUntilItsLookupsComplete) {
+  Send("KNN.GET USERS 1\r\nKNN.GET USERS 2\r\n");
+  RunUntil([&] { return service.lookups.size() == 2; });
+  client.set_option(TcpSocket::linger(true, 0));
+  client.close();
+  RunUntil([&] { return front_end.connection_count == 0; });
+  context.poll();
+  service.lookups[1](LookupReply());
+  EXPECT_GT(front_end.buffered_byte_count, 0);
+  service.lookups[0](LookupReply());
+  EXPECT_EQ(front_end.buffered_byte_count, 0);
 }
 
 TEST_F(RespConnectionTest, ParsesACommandThatArrivesByteByByte) {
