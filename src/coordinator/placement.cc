@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "base/probe.h"
 #include "rpc/topology.h"
 
 namespace snapknn {
@@ -11,11 +12,12 @@ namespace {
 
 constexpr uint32_t kMaxCopyCount = 3;
 
-// The nodes that can take one kind of copy, ordered by how many they have.
+// The nodes that can take one kind of copy, ordered by how many they have. Withheld copies count too.
 class LoadOrder {
  public:
-  LoadOrder(std::span<const NodeId> nodes, std::span<const NodeId> holders) {
-    for (const NodeId node : nodes) loads_[node] = 0;
+  LoadOrder(const pb::Placement& placement, std::span<const NodeId> nodes, std::span<const NodeId> holders) {
+    for (const NodeId node : nodes)
+      loads_[node] = placement.members(static_cast<int>(node)).withheld_shard_count() / std::ssize(nodes);
     for (const NodeId holder : holders) {
       if (loads_.contains(holder)) ++loads_[holder];
     }
@@ -52,6 +54,36 @@ class LoadOrder {
   std::set<std::pair<int64_t, NodeId>> order_;
 };
 
+void WithholdShards(const pb::Placement& previous, uint32_t shards_per_epoch, pb::Placement& placement) {
+  const auto set_withheld_count = [&](int node, uint32_t old_count) {
+    placement.mutable_members(node)->set_withheld_shard_count(old_count -
+                                                              std::min(old_count, shards_per_epoch));
+  };
+  std::vector<int> joining_nodes;
+  size_t live_count = 0;
+  size_t complete_count = 0;
+  for (int node = 0; node < placement.members_size(); ++node) {
+    const uint64_t incarnation = placement.members(node).incarnation();
+    if (incarnation == 0) continue;
+    ++live_count;
+    if (node < previous.members_size() && previous.members(node).incarnation() == incarnation) {
+      complete_count += previous.members(node).withheld_shard_count() == 0;
+      set_withheld_count(node, previous.members(node).withheld_shard_count());
+    } else {
+      joining_nodes.push_back(node);
+    }
+  }
+  // The limit bounds the additional memory of the nodes that hold the withheld data.
+  if (4 * complete_count < 3 * live_count || shards_per_epoch >= placement.schema().shard_count()) return;
+  for (const int node : joining_nodes) {
+    CountProbe("shards_withheld");
+    set_withheld_count(node, placement.schema().shard_count());
+    // A process that restarted within the failure timeout is still listed for the copies that it has lost.
+    std::ranges::replace(*placement.mutable_primaries(), static_cast<NodeId>(node), kNoNode);
+    std::ranges::replace(*placement.mutable_backups(), static_cast<NodeId>(node), kNoNode);
+  }
+}
+
 }  // namespace
 
 pb::Schema CreateSchema(const ClusterConfig& config) {
@@ -74,10 +106,13 @@ pb::Placement CreatePlacement(const ClusterConfig& config) {
   return placement;
 }
 
-void SetLiveMembers(pb::Placement& placement, std::span<const pb::Member> responsive) {
+void SetLiveMembers(pb::Placement& placement, std::span<const pb::Member> responsive,
+                    uint32_t shards_per_epoch) {
+  const pb::Placement previous = placement;
   std::map<std::string, pb::Member*> members;
   for (pb::Member& member : *placement.mutable_members()) {
     member.clear_incarnation();
+    member.clear_withheld_shard_count();
     members[member.name()] = &member;
   }
   for (const pb::Member& process : responsive) {
@@ -88,6 +123,7 @@ void SetLiveMembers(pb::Placement& placement, std::span<const pb::Member> respon
     member.set_is_draining(is_draining);
     member.set_last_incarnation(process.incarnation());
   }
+  WithholdShards(previous, shards_per_epoch, placement);
   const auto member_count =
       static_cast<uint32_t>(std::ranges::count(placement.members(), false, &pb::Member::is_draining));
   placement.mutable_schema()->set_copy_count(
@@ -122,8 +158,8 @@ bool AssignShards(pb::Placement& placement) {
     if (!is_live(primaries[shard])) std::swap(primaries[shard], backups[shard]);
     if (backups[shard] == primaries[shard]) backups[shard] = kNoNode;
   }
-  LoadOrder primary_loads(nodes, primaries);
-  LoadOrder backup_loads(nodes, backups);
+  LoadOrder primary_loads(placement, nodes, primaries);
+  LoadOrder backup_loads(placement, nodes, backups);
   for (size_t shard = 0; shard < primaries.size(); ++shard) {
     NodeId& primary = primaries[shard];
     NodeId& backup = backups[shard];

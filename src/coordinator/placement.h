@@ -13,8 +13,11 @@ pb::Schema CreateSchema(const ClusterConfig& config);
 // Returns the first placement of a cluster, without members.
 pb::Placement CreatePlacement(const ClusterConfig& config);
 
-// Makes exactly the processes in `responsive` live, adding those that are no members yet.
-void SetLiveMembers(pb::Placement& placement, std::span<const pb::Member> responsive);
+// Makes exactly the processes in `responsive` live, adding those that are no members yet. A joining
+// process has nothing in memory, and loading its whole share would delay the next snapshot. So if most nodes
+// are unaffected, it gets only its share of `shards_per_epoch` further shards in each call.
+void SetLiveMembers(pb::Placement& placement, std::span<const pb::Member> responsive,
+                    uint32_t shards_per_epoch = UINT32_MAX);
 
 // Gives every shard a live primary and a live backup, in distinct failure domains where possible, and evens
 // out the nodes' loads. It moves at most one live copy of a shard, so that the other keeps serving lookups.

@@ -62,7 +62,10 @@ bool Recovery::IsDrained(NodeId node) const {
 }
 
 bool Recovery::IsPlacementOutdated() {
-  if (are_shards_unbalanced_ || replanner_.HasShardsToMove() || membership_.HasJoiningNode()) return true;
+  if (are_shards_unbalanced_ || replanner_.HasShardsToMove() || membership_.HasJoiningNode() ||
+      context_.GetTopology().HasWithheldShards()) {
+    return true;
+  }
   for (NodeId node = 0; node < static_cast<NodeId>(context_.GetTopology().GetPlacement().members_size());
        ++node) {
     if (IsDrained(node)) return true;
@@ -104,7 +107,8 @@ uint32_t Recovery::BuildPlacement(Transaction& transaction, Duration move_time_l
       member.set_last_incarnation(incarnation);
     std::erase_if(responsive, [&](const pb::Member& process) { return process.name() == member.name(); });
   }
-  SetLiveMembers(placement, responsive);
+  SetLiveMembers(placement, responsive,
+                 is_new ? UINT32_MAX : GetShardsPerStep(context_, placement.plan()) * responsive.size());
   AssignShards(placement);
   pb::Placement next_placement = placement;
   are_shards_unbalanced_ = AssignShards(next_placement);

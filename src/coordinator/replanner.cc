@@ -65,7 +65,7 @@ bool Replanner::HasWrongNodes() const {
       if (topology.GetMember(node).is_draining() || membership_.IsLongDown(node)) return true;
     }
   }
-  return !unused_nodes.empty();
+  return !unused_nodes.empty() && !topology.HasWithheldShards();
 }
 
 // Drift shows as uneven work. Half a turnover between replans bounds their cost if the skew is inherent.

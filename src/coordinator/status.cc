@@ -40,10 +40,12 @@ void DescribeNodes(const CoordinatorContext& context, const Membership& membersh
     entry.set_http_endpoint(record.member.http_endpoint());
     entry.set_failure_domain(record.member.failure_domain());
     entry.set_primary_shard_count(shard_counts[node]);
-    entry.set_state(!is_responsive                                        ? "down"
-                    : placed.incarnation() != record.member.incarnation() ? "joining"
-                    : placed.is_draining()                                ? "draining"
-                                                                          : "live");
+    const bool is_joining =
+        placed.incarnation() != record.member.incarnation() || placed.withheld_shard_count() > 0;
+    entry.set_state(!is_responsive         ? "down"
+                    : is_joining           ? "joining"
+                    : placed.is_draining() ? "draining"
+                                           : "live");
     if (record.member.peer_address() == context.rpc.GetOwnAddress()) status.set_coordinator(name);
   }
 }

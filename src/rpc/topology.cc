@@ -49,7 +49,8 @@ void Topology::AddSubstitutes(const pb::Plan& plan, std::vector<std::vector<Node
   const size_t min_size = std::min(kMinRebuildNodeCount, live_nodes_.size());
   for (int region = 0; region < plan.groups_size(); ++region) {
     std::vector<NodeId>& nodes = groups[region];
-    if (std::ssize(nodes) == plan.groups(region).nodes_size() || nodes.size() >= min_size) continue;
+    const auto is_complete = [&](NodeId node) { return HoldsPartitions(node, GetShardCount() - 1); };
+    if (nodes.size() >= min_size || std::ranges::all_of(plan.groups(region).nodes(), is_complete)) continue;
     std::vector<NodeId> candidates = live_nodes_;
     std::erase_if(candidates, [&](NodeId node) { return std::ranges::count(nodes, node) > 0; });
     const auto end = candidates.begin() + static_cast<ptrdiff_t>(min_size - nodes.size());
@@ -89,6 +90,14 @@ bool Topology::IsLive(NodeId node) const {
   return node < static_cast<NodeId>(placement_.members_size()) && GetMember(node).incarnation() != 0;
 }
 
+bool Topology::HasWithheldShards() const {
+  return std::ranges::any_of(placement_.members(), &pb::Member::withheld_shard_count);
+}
+
+bool Topology::HoldsPartitions(NodeId node, uint32_t shard) const {
+  return IsLive(node) && shard + GetMember(node).withheld_shard_count() < GetShardCount();
+}
+
 const pb::Plan& Topology::GetPlan(uint32_t shard) const {
   return shard < placement_.moved_shard_count() ? placement_.next_plan() : placement_.plan();
 }
@@ -101,7 +110,7 @@ NodeId Topology::GetOwner(uint32_t region, uint32_t shard) const {
   const pb::Plan& plan = GetPlan(shard);
   const auto& nodes = plan.groups(static_cast<int>(region)).nodes();
   const NodeId node = nodes[static_cast<int>(shard % nodes.size())];
-  if (IsLive(node)) return node;
+  if (HoldsPartitions(node, shard)) return node;
   return *std::ranges::max_element(GetGroup(plan.id(), region), {}, GetWeightFunction(shard));
 }
 

@@ -30,6 +30,8 @@ class Topology {
   NodeId FindNode(std::string_view name) const;
   bool IsLive(NodeId node) const;
   const std::vector<NodeId>& GetLiveNodes() const { return live_nodes_; }
+  // Returns whether a joining node still lacks a part of its share.
+  bool HasWithheldShards() const;
 
   uint32_t GetShardCount() const { return placement_.schema().shard_count(); }
   uint32_t GetShard(uint64_t id) const { return GetShardIndex(id, GetShardCount()); }
@@ -40,8 +42,8 @@ class Topology {
   const std::vector<const pb::Plan*>& GetPlans() const { return plans_; }
   const pb::Plan& GetPlan(uint32_t shard) const;
 
-  // Returns the live members of a region's group. If a member is down, substitutes from other groups follow
-  // them, up to 16 nodes in all, and all of these share its partitions.
+  // Returns the live members of a region's group. If a member is down or joining, substitutes from other
+  // groups follow them, up to 16 nodes in all, and all of these share its partitions.
   const std::vector<NodeId>& GetGroup(uint64_t plan_id, uint32_t region) const;
   // Returns the member that holds the partition (region, shard) of the shard's plan.
   NodeId GetOwner(uint32_t region, uint32_t shard) const;
@@ -55,6 +57,8 @@ class Topology {
   uint32_t GetRankInBlock(NodeId node) const { return block_ranks_[node]; }
 
  private:
+  // Returns whether `node` holds the partitions of `shard` that a plan gives it.
+  bool HoldsPartitions(NodeId node, uint32_t shard) const;
   std::vector<std::vector<NodeId>> FindLiveGroups(const pb::Plan& plan) const;
   void AddSubstitutes(const pb::Plan& plan, std::vector<std::vector<NodeId>>& groups) const;
   void AssignBlocks();

@@ -60,6 +60,20 @@ TEST(TopologyTest, MovesFewPartitionsWhenASubstituteIsLost) {
   }
 }
 
+TEST(TopologyTest, ReturnsPartitionsToAJoiningMemberInShardOrder) {
+  pb::Placement placement = CreatePlacement(20, 2, {});
+  placement.mutable_members(1)->set_withheld_shard_count(kShardCount - 100);
+  const Topology topology(placement);
+  EXPECT_TRUE(topology.HasWithheldShards());
+  EXPECT_THAT(topology.GetGroup(kPlanId, 0), SizeIs(16));
+  uint32_t owned_count = 0;
+  for (uint32_t shard = 1; shard < kShardCount; shard += 2) {
+    EXPECT_TRUE(shard >= 100 || topology.GetOwner(0, shard) == 1);
+    owned_count += topology.GetOwner(0, shard) == 1;
+  }
+  EXPECT_LT(owned_count, 50 + kShardCount / 2 / 10);
+}
+
 TEST(TopologyTest, LimitsSubstitutesByGroupSizeAndLiveNodeCount) {
   EXPECT_THAT(Topology(CreatePlacement(2, 20, {1})).GetGroup(kPlanId, 0), SizeIs(19));
   EXPECT_THAT(Topology(CreatePlacement(3, 2, {0, 1})).GetGroup(kPlanId, 0),
