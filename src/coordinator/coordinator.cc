@@ -69,7 +69,7 @@ Task<> Coordinator::RunTerm(Duration previous_failure_timeout) {
     StopWork();
   });
   if (const std::optional<Error> error = co_await CatchError(LoadState())) {
-    co_await Resign();
+    co_await ResignTerm();
     if (error->GetCode() == ErrorCode::kInvalid) throw Error(*error);
     spdlog::warn("cannot load the metadata: {}", error->what());
     co_return;
@@ -95,7 +95,7 @@ Task<> Coordinator::MonitorNodes() {
     // A node on the other side of a partition may reach more nodes.
     if (context_.GetTime() - quorum_time > 2 * context_.config.failure_timeout) {
       spdlog::warn("resigning, because no majority of the nodes responds");
-      co_await Resign();
+      co_await ResignTerm();
     }
   }
 }
@@ -107,7 +107,7 @@ void Coordinator::StopWork() {
   schedule_.NotifyWaiters();
 }
 
-Task<> Coordinator::Resign() {
+Task<> Coordinator::ResignTerm() {
   StopWork();
   co_await CatchError(context_.session.RenewLease(/*resigns=*/true));
 }
@@ -144,9 +144,10 @@ pb::HeartbeatReply Coordinator::HandleHeartbeat(const pb::HeartbeatRequest& requ
   }
   membership_.RecordHeartbeat(request);
   // After a restart of all nodes, perhaps only the last coordinator has the newest revision, so it gets time
-  // to speak.
+  // to send a heartbeat.
   if (!is_confirmed_)
-    is_confirmed_ = membership_.HasQuorum() && (membership_.HasSurvivor() || membership_.IsSettled({}));
+    is_confirmed_ =
+        membership_.HasQuorum() && (membership_.HasHeardLiveNode() || membership_.HasAllHeartbeatsSince({}));
   RequireAuthority();
 
   pb::HeartbeatReply reply;

@@ -15,7 +15,7 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
 
   // Returns when the term has ended. Throws Error(kInvalid) if the configuration contradicts the cluster's.
   Task<> RunTerm(Duration previous_failure_timeout);
-  Task<> Resign();
+  Task<> ResignTerm();
 
   // The methods below serve the calls of rpc/method.h. Error(kTryAgain) means that nothing was changed.
   pb::HeartbeatReply HandleHeartbeat(const pb::HeartbeatRequest& request);

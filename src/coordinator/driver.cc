@@ -25,7 +25,7 @@ Task<> Coordinator::DriveEpochs() {
     // In a partial partition, another coordinator may reach the holders.
     if (blocked_epoch_count == kMaxBlockedEpochCount) {
       spdlog::warn("resigning, because no live node holds a segment");
-      co_return co_await Resign();
+      co_return co_await ResignTerm();
     }
     co_await recovery_.WaitForNodes();
   }

@@ -41,7 +41,7 @@ void Membership::RecordHeartbeat(const pb::HeartbeatRequest& request) {
   }
   // A node that gets no replies cannot take part in rounds. It is answered, but does not count as heard.
   if (request.is_missing_replies()) return;
-  const bool is_news =
+  const bool has_changed =
       !record.is_heard || !IsResponsive(record) || request.is_leaving() || context_.phase == "recover";
   record.is_heard = true;
   record.last_heartbeat = now;
@@ -55,7 +55,7 @@ void Membership::RecordHeartbeat(const pb::HeartbeatRequest& request) {
     context_.state.stale_inventories.insert(context_.GetTopology().FindNode(record.member.name()));
   }
   // Each wakeup scans all records, so a large cluster relies on the periodic one.
-  if (is_news && (records_.size() <= 64 || request.is_leaving())) context_.changed.NotifyAll();
+  if (has_changed && (records_.size() <= 64 || request.is_leaving())) context_.changed.NotifyAll();
 }
 
 Duration Membership::GrantLease(const pb::Member& member) {
@@ -112,14 +112,14 @@ bool Membership::HasQuorum() const {
          std::ranges::count_if(context_.GetTopology().GetPlacement().members(), is_member);
 }
 
-bool Membership::IsSettled(Duration time) const {
+bool Membership::HasAllHeartbeatsSince(Duration time) const {
   return std::ranges::none_of(records_, [&](const auto& entry) {
     const NodeRecord& record = entry.second;
     return IsResponsive(record) && (!record.is_heard || record.last_heartbeat < time);
   });
 }
 
-bool Membership::HasSurvivor() const {
+bool Membership::HasHeardLiveNode() const {
   return std::ranges::any_of(
       records_, [&](const auto& entry) { return entry.second.is_heard && IsLive(entry.second.member); });
 }

@@ -36,9 +36,9 @@ class Membership {
   // Returns whether those are a majority of the members, or enough nodes to create the cluster.
   bool HasQuorum() const;
   // Returns whether every live node has either sent a heartbeat since `time` or timed out.
-  bool IsSettled(Duration time) const;
+  bool HasAllHeartbeatsSince(Duration time) const;
   // Returns whether a process of the stored placement has sent a heartbeat.
-  bool HasSurvivor() const;
+  bool HasHeardLiveNode() const;
   bool HasFailedNode() const;
   bool HasJoiningNode() const;
   bool IsLongDown(NodeId node) const;

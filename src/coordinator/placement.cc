@@ -163,7 +163,7 @@ bool AssignShards(pb::Placement& placement) {
   for (size_t shard = 0; shard < primaries.size(); ++shard) {
     NodeId& primary = primaries[shard];
     NodeId& backup = backups[shard];
-    const auto improve = [&](LoadOrder& loads, NodeId& holder, NodeId other, NodeId start) {
+    const auto rebalance_copy = [&](LoadOrder& loads, NodeId& holder, NodeId other, NodeId start) {
       const NodeId target = loads.FindNode(start, [&](NodeId node) { return are_separate(node, other); });
       const bool is_better = target != kNoNode && (loads.GetLoad(target) + 1 < loads.GetLoad(holder) ||
                                                    !are_separate(holder, other));
@@ -173,9 +173,9 @@ bool AssignShards(pb::Placement& placement) {
     // Backups start from a pseudorandom node, so that many peers share a lost node's shards.
     const auto backup_start = static_cast<NodeId>(MixBits(shard) % node_count);
     if (!is_live(backup)) {
-      if (!is_live(primary)) improve(primary_loads, primary, backup, 0);
+      if (!is_live(primary)) rebalance_copy(primary_loads, primary, backup, 0);
       backup = kNoNode;
-      if (!improve(backup_loads, backup, primary, backup_start)) backup = primary;
+      if (!rebalance_copy(backup_loads, backup, primary, backup_start)) backup = primary;
     } else if (primary_loads.GetLoad(backup) + 1 < primary_loads.GetLoad(primary) &&
                primary_loads.GetLoad(backup) == primary_loads.GetLoad(primary_loads.FindNode(0, is_live))) {
       const NodeId old_primary = primary;
@@ -183,8 +183,8 @@ bool AssignShards(pb::Placement& placement) {
       backup_loads.MoveCopy(backup, old_primary);
     } else if (nodes == std::vector{primary}) {
       backup = primary;
-    } else if (!improve(primary_loads, primary, backup, 0)) {
-      improve(backup_loads, backup, primary, backup_start);
+    } else if (!rebalance_copy(primary_loads, primary, backup, 0)) {
+      rebalance_copy(backup_loads, backup, primary, backup_start);
     }
   }
   const bool has_changed = !std::ranges::equal(primaries, placement.primaries()) ||

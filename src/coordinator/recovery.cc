@@ -16,7 +16,7 @@ Task<> Recovery::WaitForNodes() {
   context_.SetPhase("recover", "heartbeats from the nodes that may have failed");
   co_await context_.changed.WaitUntil([&] {
     if (context_.IsStopped()) return true;
-    if (!membership_.IsSettled(failure_time)) return false;
+    if (!membership_.HasAllHeartbeatsSince(failure_time)) return false;
     if (membership_.HasQuorum()) return true;
     context_.waiting_for = fmt::format(
         "{} nodes; {} respond",
@@ -143,7 +143,8 @@ Task<> Recovery::StartEpoch(Duration move_time_limit) {
   pb::StepRequest request;
   *request.mutable_configure()->mutable_placement() = topology->GetPlacement();
   for (const pb::Plan* plan : topology->GetPlans()) {
-    *request.mutable_configure()->add_region_maps() = context_.state.segments.Locate(plan->region_map());
+    *request.mutable_configure()->add_region_maps() =
+        context_.state.segments.LocateSegment(plan->region_map());
   }
   const StepResult configuration = co_await steps_.RunStep(std::move(request));
   context_.SetPhase(is_planned ? "replan" : "rebuild", "partitions to be built");

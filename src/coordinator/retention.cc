@@ -73,7 +73,7 @@ pb::Chain Retention::BuildChain(const pb::ChainRequest& request) const {
   const auto add_link = [&](uint64_t round, const pb::Segment& segment) {
     pb::Chain::Link* link = chain.add_links();
     link->set_round(round);
-    *link->mutable_location() = state.segments.Locate(segment);
+    *link->mutable_location() = state.segments.LocateSegment(segment);
   };
   if (const pb::Checkpoint* checkpoint = FindCheckpoint(request.shard(), oldest_round)) {
     for (const pb::Segment& segment : checkpoint->segments()) add_link(checkpoint->round(), segment);

@@ -74,7 +74,7 @@ Task<> RoundRunner::ScatterLog(Round& round) {
   uint64_t item_delivery_count = 0;
   for (const pb::LogEntry& entry : round.entries) {
     if (!entry.has_segment()) continue;
-    pb::SegmentLocation location = context_.state.segments.Locate(entry.segment());
+    pb::SegmentLocation location = context_.state.segments.LocateSegment(entry.segment());
     NodeId reader = kNoNode;
     for (const NodeId node : location.nodes()) {
       if (topology.IsLive(node) && (reader == kNoNode || byte_counts[node] < byte_counts[reader]))
@@ -98,8 +98,8 @@ Task<> RoundRunner::ScatterLog(Round& round) {
 // A few items that many users share are hubs, and cheaper to treat as ordinary. A burst is at least k of
 // them.
 bool RoundRunner::AreCandidatesHot(const pb::Counters& counters) {
-  hot_pressure_ += static_cast<double>(counters.hot_candidate_count());
-  return counters.hot_candidate_count() > 0 && hot_pressure_ >= context_.config.k &&
+  recent_hot_candidate_count_ += static_cast<double>(counters.hot_candidate_count());
+  return counters.hot_candidate_count() > 0 && recent_hot_candidate_count_ >= context_.config.k &&
          counters.record().hot_item_count() + counters.hot_candidate_count() <=
              context_.config.hot_item_limit;
 }
@@ -229,7 +229,7 @@ Task<> RoundRunner::CommitRound(Round& round) {
       for (const pb::LogEntry& entry : round.entries) sequencer_.RemoveFromBacklog(entry);
     });
   });
-  if (round.publishes) hot_pressure_ *= 15.0 / 16;
+  if (round.publishes) recent_hot_candidate_count_ *= 15.0 / 16;
   CountProbe(round.publishes ? "published_round" : "unpublished_round");
 }
 

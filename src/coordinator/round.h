@@ -54,7 +54,7 @@ class RoundRunner {
   Sequencer& sequencer_;
   SnapshotSchedule& schedule_;
   Replanner& replanner_;
-  double hot_pressure_ = 0;  // Recent hot candidates, decaying with each snapshot.
+  double recent_hot_candidate_count_ = 0;  // Recent hot candidates, decaying with each snapshot.
 };
 
 }  // namespace snapknn

@@ -2,7 +2,7 @@
 
 namespace snapknn {
 
-pb::SegmentLocation SegmentDirectory::Locate(const pb::Segment& segment) const {
+pb::SegmentLocation SegmentDirectory::LocateSegment(const pb::Segment& segment) const {
   pb::SegmentLocation location;
   *location.mutable_segment() = segment;
   if (const auto entry = entries_.find(SegmentId::FromMessage(segment.id())); entry != entries_.end()) {

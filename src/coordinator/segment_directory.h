@@ -20,7 +20,7 @@ class SegmentDirectory {
   };
 
   const std::map<SegmentId, Entry>& GetEntries() const { return entries_; }
-  pb::SegmentLocation Locate(const pb::Segment& segment) const;
+  pb::SegmentLocation LocateSegment(const pb::Segment& segment) const;
   std::set<SegmentId> GetHeldSegments(NodeId node) { return held_segments_[node]; }
 
   void AddReference(const pb::Segment& segment);

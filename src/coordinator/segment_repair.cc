@@ -132,7 +132,7 @@ Task<> SegmentRepair::CopySegments() {
     if (failed_targets.contains(target)) co_return;
     const CallOptions options{2 * context_.rpc.GetTransferTimeout(segment.size()), context_.stop.get_token()};
     const Result<pb::Empty> result = co_await CatchError(context_.rpc.Call<pb::Empty>(
-        topology->GetAddress(target), Method::kCopySegment, directory.Locate(segment), options));
+        topology->GetAddress(target), Method::kCopySegment, directory.LocateSegment(segment), options));
     if (!result.IsOk()) {
       if (result.GetError().GetCode() == ErrorCode::kUnreachable) failed_targets.insert(target);
     } else if (context_.GetTopology().GetMember(target).incarnation() ==

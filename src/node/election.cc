@@ -100,7 +100,7 @@ Task<> Election::BecomeCoordinator(pb::Head head) {
 
   const auto coordinator = coordinator_ = std::make_shared<Coordinator>(dependencies_, transaction.new_head);
   link_.SetAddress(head.coordinator_address());
-  co_await (is_stopped_ ? coordinator->Resign() : coordinator->RunTerm(previous_timeout));
+  co_await (is_stopped_ ? coordinator->ResignTerm() : coordinator->RunTerm(previous_timeout));
   coordinator_.reset();
   spdlog::info("no longer the coordinator");
   // Another node gets the first chance.
@@ -109,7 +109,7 @@ Task<> Election::BecomeCoordinator(pb::Head head) {
 
 Task<> Election::StopElections() {
   is_stopped_ = true;
-  if (const std::shared_ptr<Coordinator> coordinator = coordinator_) co_await coordinator->Resign();
+  if (const std::shared_ptr<Coordinator> coordinator = coordinator_) co_await coordinator->ResignTerm();
 }
 
 }  // namespace snapknn
