@@ -41,20 +41,20 @@ class ClusterNode : public Node {
     lookups_.StartLookup(request, std::move(callback));
   }
 
-  Task<pb::SnapshotRecord> TakeSnapshot(pb::SnapshotRequest request) override {
+  Task<pb::SnapshotRecord> TakeSnapshot(pb::SnapshotRequest request, std::stop_token stop) override {
     const Duration deadline = runtime_.GetMonotonicTime() + ConvertTimeout(request.timeout_ms());
-    const pb::SnapshotRecord cutoff = co_await RetryCall<pb::SnapshotRecord>(deadline, [&] {
+    const pb::SnapshotRecord cutoff = co_await RetryCall<pb::SnapshotRecord>(deadline, stop, [&] {
       return link_.Call<pb::SnapshotRecord>(Method::kTakeSnapshot, request, {GetCallTimeout(deadline)});
     });
     pb::RecordRequest record_request;
     record_request.set_snapshot(cutoff.snapshot());
-    co_return co_await WaitForRecord(record_request, deadline);
+    co_return co_await WaitForRecord(record_request, deadline, stop);
   }
 
-  Task<pb::SnapshotRecord> GetRecord(pb::RecordRequest request) override {
+  Task<pb::SnapshotRecord> GetRecord(pb::RecordRequest request, std::stop_token stop) override {
     if (request.has_position()) {
-      co_return co_await WaitForRecord(request,
-                                       runtime_.GetMonotonicTime() + ConvertTimeout(request.timeout_ms()));
+      const Duration deadline = runtime_.GetMonotonicTime() + ConvertTimeout(request.timeout_ms());
+      co_return co_await WaitForRecord(request, deadline, stop);
     }
     request.clear_timeout_ms();
     co_return co_await TranslateErrors(FetchRecord(request, failure_timeout_));
@@ -98,7 +98,8 @@ class ClusterNode : public Node {
     // The primary must have applied every round that was committed before this call.
     co_await RefreshPublication();
     request.set_min_round(engine_.GetPublication().round().number());
-    co_return co_await RetryCall<pb::InspectReply>(runtime_.GetMonotonicTime() + failure_timeout_, inspect);
+    co_return co_await RetryCall<pb::InspectReply>(runtime_.GetMonotonicTime() + failure_timeout_, {},
+                                                   inspect);
   }
 
   Task<pb::ExportReply> ExportShard(pb::ExportRequest request) override {
@@ -133,10 +134,10 @@ class ClusterNode : public Node {
   }
 
   template <typename Reply>
-  Task<Reply> RetryCall(Duration deadline, std::function<Task<Reply>()> call) {
+  Task<Reply> RetryCall(Duration deadline, std::stop_token stop, std::function<Task<Reply>()> call) {
     for (Duration delay = 1ms;; delay = std::min(2 * delay, failure_timeout_ / 30)) {
       Result<Reply> result = co_await CatchError(TranslateErrors(call()));
-      if (result.IsOk() || result.GetError().GetCode() != ErrorCode::kTryAgain ||
+      if (result.IsOk() || result.GetError().GetCode() != ErrorCode::kTryAgain || stop.stop_requested() ||
           runtime_.GetMonotonicTime() + delay >= deadline) {
         co_return std::move(result.GetValue());
       }
@@ -165,8 +166,8 @@ class ClusterNode : public Node {
   }
 
   // Waits at the coordinator in short calls, so that the wait continues through a failover.
-  Task<pb::SnapshotRecord> WaitForRecord(pb::RecordRequest request, Duration deadline) {
-    co_return co_await RetryCall<pb::SnapshotRecord>(deadline, [&] {
+  Task<pb::SnapshotRecord> WaitForRecord(pb::RecordRequest request, Duration deadline, std::stop_token stop) {
+    co_return co_await RetryCall<pb::SnapshotRecord>(deadline, stop, [&] {
       const Duration wait =
           std::clamp<Duration>(deadline - runtime_.GetMonotonicTime(), 0s, 10 * failure_timeout_);
       request.set_timeout_ms(std::chrono::ceil<std::chrono::milliseconds>(wait).count());

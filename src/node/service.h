@@ -56,8 +56,9 @@ class Service {
   // So does any such lookup that starts after another has completed.
   virtual void StartLookup(const LookupRequest& request, Callback<LookupReply> callback) = 0;
 
-  virtual Task<pb::SnapshotRecord> TakeSnapshot(pb::SnapshotRequest request) = 0;
-  virtual Task<pb::SnapshotRecord> GetRecord(pb::RecordRequest request) = 0;
+  // After `stop`, these two end their wait within a few failure timeouts, whatever request.timeout_ms() is.
+  virtual Task<pb::SnapshotRecord> TakeSnapshot(pb::SnapshotRequest request, std::stop_token stop) = 0;
+  virtual Task<pb::SnapshotRecord> GetRecord(pb::RecordRequest request, std::stop_token stop) = 0;
   virtual Task<pb::ClusterStatus> GetStatus() = 0;
   virtual pb::RoutingTable GetRoutingTable() const = 0;
   virtual Task<pb::InspectReply> InspectId(pb::InspectRequest request) = 0;

@@ -75,20 +75,20 @@ Task<HttpReply> WriteChanges(FrontEnd& front_end, std::string body) {
 Task<HttpReply> TakeSnapshot(FrontEnd& front_end, std::string body) {
   pb::SnapshotRequest request;
   co_await RunBySize(front_end, body.size(), [&] { request = ParseJsonSnapshot(body); });
-  co_return CreateJsonReply(ConvertToJson(co_await front_end.service.TakeSnapshot(request)));
+  co_return CreateJsonReply(ConvertToJson(co_await front_end.service.TakeSnapshot(request, {})));
 }
 
 Task<HttpReply> GetSnapshot(FrontEnd& front_end, std::string number) {
   pb::RecordRequest request;
   if (number != "latest") request.set_snapshot(ParseNumber("the snapshot", number));
-  co_return CreateJsonReply(ConvertToJson(co_await front_end.service.GetRecord(request)));
+  co_return CreateJsonReply(ConvertToJson(co_await front_end.service.GetRecord(request, {})));
 }
 
 Task<HttpReply> WaitForPosition(FrontEnd& front_end, std::string position) {
   pb::RecordRequest request;
   request.set_position(ParseNumber("the position", position));
   request.set_timeout_ms(kDefaultTimeoutMs);
-  co_return CreateJsonReply(ConvertToJson(co_await front_end.service.GetRecord(request)));
+  co_return CreateJsonReply(ConvertToJson(co_await front_end.service.GetRecord(request, {})));
 }
 
 template <bool kIsItem>

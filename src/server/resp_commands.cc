@@ -75,13 +75,14 @@ void RespConnection::RunWrite(Arguments arguments) {
 }
 
 void RespConnection::RunSnapshot(Arguments arguments) {
-  RunExclusively(
-      [request = ParseSnapshot(arguments)](Service& service) { return service.TakeSnapshot(request); },
-      WriteRecord);
+  RunExclusively([this, request = ParseSnapshot(arguments)](
+                     Service& service) { return service.TakeSnapshot(request, closed_.get_token()); },
+                 WriteRecord);
 }
 
 void RespConnection::RunRecord(Arguments arguments) {
-  RunExclusively([request = ParseInfo(arguments)](Service& service) { return service.GetRecord(request); },
+  RunExclusively([this, request = ParseInfo(arguments)](
+                     Service& service) { return service.GetRecord(request, closed_.get_token()); },
                  WriteRecord);
 }
 

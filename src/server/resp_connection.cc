@@ -38,6 +38,7 @@ void RespConnection::HandleClose(std::string_view) {
   --front_end_.connection_count;
   front_end_.runtime.CancelTimer(stall_timer_);
   if (running_lookup_count_ > 0) closed_self_ = GetSelf();
+  closed_.request_stop();
 }
 
 void RespConnection::HandleEndOfTurn() {

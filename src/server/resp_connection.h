@@ -96,6 +96,7 @@ class RespConnection : public Connection {
   FrontEnd& front_end_;
   BufferCharge charge_;
   Runtime::TimerId stall_timer_ = 0;
+  std::stop_source closed_;
   RespParser parser_;
   Role role_;
   bool is_resp3_ = false;

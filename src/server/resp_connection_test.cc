@@ -26,8 +26,12 @@ class FakeService : public Service {
   void StartLookup(const LookupRequest&, Callback<LookupReply> callback) override {
     lookups.push_back(std::move(callback));
   }
-  Task<pb::SnapshotRecord> TakeSnapshot(pb::SnapshotRequest) override { co_return pb::SnapshotRecord(); }
-  Task<pb::SnapshotRecord> GetRecord(pb::RecordRequest) override { co_return pb::SnapshotRecord(); }
+  Task<pb::SnapshotRecord> TakeSnapshot(pb::SnapshotRequest, std::stop_token) override {
+    co_return pb::SnapshotRecord();
+  }
+  Task<pb::SnapshotRecord> GetRecord(pb::RecordRequest, std::stop_token) override {
+    co_return pb::SnapshotRecord();
+  }
   Task<pb::ClusterStatus> GetStatus() override { co_return pb::ClusterStatus(); }
   pb::RoutingTable GetRoutingTable() const override { return {}; }
   Task<pb::InspectReply> InspectId(pb::InspectRequest) override { co_return pb::InspectReply(); }

@@ -2,7 +2,10 @@
 
 import itertools
 import os
+import re
 import signal
+import socket
+import struct
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -11,6 +14,7 @@ import pytest
 
 from tests.integration.errors import expect_error
 from tests.integration.random_writes import RandomWriter
+from tests.server.http_client import connect_http
 from tests.support.checked_cluster import CheckedCluster
 from tests.support.client import call_with_retries, wait_until
 from tests.support.oracle import Oracle
@@ -161,6 +165,25 @@ def test_cutoff_is_published_after_its_caller_leaves(cluster, reason):
     nodes[1].send_signal(signal.SIGCONT)
     record = call_with_retries(lambda: observer.get_record(position=position))
     assert record["snapshot"] == 1
+
+
+def test_wait_without_a_timeout_ends_with_its_connection(start_cluster):
+    cluster = start_cluster(node_count=1, flags=["--failure-timeout", "1s"])
+
+    def get_buffered_bytes():
+        with connect_http(cluster) as client:
+            metrics = client.send_request("GET", "/metrics").body
+        return float(re.search(rb"^snapknn_buffered_bytes (.*)", metrics, re.M)[1])
+
+    host, port = cluster.endpoints[0].split(":")
+    with socket.create_connection((host, port)) as connection:
+        connection.setsockopt(
+            socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0)
+        )  # Closes by reset.
+        # The reply to ECHO is buffered for as long as the wait before it lasts.
+        connection.sendall(b"KNN.INFO POSITION 1 TIMEOUT 0\r\nECHO " + b"x" * 1000 + b"\r\n")
+        wait_until(lambda: get_buffered_bytes() >= 1000, "the node buffers the reply")
+    wait_until(lambda: get_buffered_bytes() == 0, "the node frees the connection", timeout_s=60)
 
 
 def test_backlog_drains_without_a_snapshot(cluster):

@@ -77,7 +77,7 @@ Task<std::optional<pb::SnapshotRecord>> Client::TakeSnapshot(size_t machine) {
   request.set_timeout_ms(kRequestTimeoutMs);
   if (cluster_.GetScenario().has_explicit_cutoff_times) request.set_cutoff_time_ms(GetCutoffClockMs());
   const Reply<pb::SnapshotRecord> reply = co_await cluster_.CallNode<pb::SnapshotRecord>(
-      machine, [request](Node& node) { return node.TakeSnapshot(request); });
+      machine, [request](Node& node) { return node.TakeSnapshot(request, {}); });
   const std::optional<pb::SnapshotRecord> record = UnwrapReply("snapshot", machine, reply);
   if (!record) co_return record;
   history_.RecordReportedSnapshot(reply.order, record->snapshot());
@@ -95,7 +95,7 @@ Task<std::optional<pb::SnapshotRecord>> Client::GetRecord(size_t machine, pb::Re
   const Knowledge before = history_.GetKnowledge();
   request.set_timeout_ms(kRequestTimeoutMs);
   const Reply<pb::SnapshotRecord> reply = co_await cluster_.CallNode<pb::SnapshotRecord>(
-      machine, [request](Node& node) { return node.GetRecord(request); });
+      machine, [request](Node& node) { return node.GetRecord(request, {}); });
   const std::optional<pb::SnapshotRecord> record = UnwrapReply("info", machine, reply);
   if (!record) co_return record;
   history_.RecordReportedSnapshot(reply.order, record->snapshot());
