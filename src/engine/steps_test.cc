@@ -1,6 +1,7 @@
 // Steps on one node with one shard, with more rows than the tests of a whole cluster can afford.
 #include <gtest/gtest.h>
 
+#include "engine/group_member.h"
 #include "engine/merge_step.h"
 #include "engine/write_steps.h"
 
@@ -46,6 +47,27 @@ class StepsTest : public testing::Test {
   StepContext context_{topology_, region_maps_, kSpace, kPolicy, {&primary_, 1},
                        runner_,   {},           inbox_, outbox_, reply_};
 };
+
+TEST_F(StepsTest, NextEpochIndexesThePartitionsOfAnInterruptedRebuild) {
+  GroupMember member(kSpace);
+  member.ApplyTopology(topology_, 0, runner_, reply_);
+  inbox_.AddParcel(ItemRows{{7}, {1.0F}}.ToParcel(pb::Parcel::RESIDENT_ITEMS));
+  pb::StepRequest::InstallPartitions install;
+  install.add_shards(0);
+  install.set_is_last(false);
+  member.InstallPartitions(context_, install);
+
+  pb::StepReply configuration;
+  member.ApplyTopology(topology_, 0, runner_, configuration);
+  EXPECT_EQ(configuration.missing_partitions_size(), 0);
+  pb::Parcel queries = BallRows{{1}, {0.0F}, {kUnbounded}}.ToParcel(pb::Parcel::QUERIES);
+  queries.set_limit(2);
+  inbox_.AddParcel(std::move(queries));
+  member.AnswerQueries(context_);
+  HitRows hits;
+  hits.AddParcel(outbox_.TakeLocalParcels().at(0));
+  EXPECT_EQ(hits.attributes, (std::vector<Neighbor>{{1, 7}}));
+}
 
 TEST_F(StepsTest, DeltaReplaysAMergeOfOver65535HitsForOneUser) {
   AddUsers(1, kUnbounded);
