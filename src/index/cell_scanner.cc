@@ -148,13 +148,7 @@ uint64_t CellScanner::ScanBlock(size_t block, PairVisitor visit) {
 
   ++stage_count_;
   kernel_.find_rows(CreateCodeTest(block, shape_.level_count - 1), list_.data(), count, masks_.data());
-  for (size_t index = 0; index < count; ++index) {
-    for (uint64_t bits = masks_[index] & live_rows; bits != 0; bits &= bits - 1) {
-      const auto row = static_cast<uint32_t>(block * kBlockRowCount + std::countr_zero(bits));
-      __builtin_prefetch(&cell_->GetSlots()[row]);
-      survivors_.push_back({row, list_[index]});
-    }
-  }
+  AddSurvivors(block, count);
   if (survivors_.size() >= kSurvivorBatchSize) ScoreSurvivors(visit);
   return pair_count;
 }
@@ -190,6 +184,39 @@ void CellScanner::SampleFilters(size_t block) {
         sample.box_share * static_cast<float>(count) / static_cast<float>(sample_size);
   }
   planner_.AddSample(sample);
+}
+
+// The codes are in the cache and the rows' vectors are not, so each pair first gets a test in which only the
+// row is quantized.
+void CellScanner::AddSurvivors(size_t block, size_t count) {
+  const auto& [live_rows, box, row_bounds] = cell_->GetBlocks()[block];
+  const size_t width = shape_.GetWidth();
+  const size_t level = shape_.level_count - 1;
+  const float error =
+      row_bounds.errors[level] * row_bounds.scale + 0x1p-22F * bounds_.lengths[level] * bounds_.scale;
+  const float factor = 1 - store_.GetFrame().GetRoundingBound();
+  const auto get_point = [&](size_t index) { return &probes_.points[chunk_[list_[index]] * width]; };
+  size_t size = survivors_.size();
+  for (size_t index = 0; index < count; ++index) {
+    size += std::popcount(masks_[index] &= live_rows);
+    if (masks_[index] != 0) PrefetchFloats(get_point(index), width);
+  }
+  const size_t first = survivors_.size();
+  survivors_.resize(size);
+  size = first;
+  for (size_t index = 0; index < count; ++index) {
+    for (uint64_t bits = masks_[index]; bits != 0; bits &= bits - 1) {
+      const size_t column = std::countr_zero(bits);
+      const auto row = static_cast<uint32_t>(block * kBlockRowCount + column);
+      const float squared_distance = MeasureCodeDistance(width, get_point(index), cell_->GetCenter().data(),
+                                                         cell_->GetCodes(block) + column, row_bounds.scale);
+      const float reach = std::sqrt(std::max(tolerances_[list_[index]] + row_tolerances_[row], 0.0F)) + error;
+      __builtin_prefetch(&cell_->GetSlots()[row]);
+      survivors_[size] = {row, list_[index]};
+      size += squared_distance * factor <= reach * reach ? 1 : 0;
+    }
+  }
+  survivors_.resize(size);
 }
 
 void CellScanner::ScoreSurvivors(PairVisitor visit) {

@@ -33,6 +33,7 @@ class CellScanner {
   CodeTest CreateCodeTest(size_t block, size_t level) const;
   void SampleFilters(size_t block);
   void PrefetchBlock(size_t block) const;
+  void AddSurvivors(size_t block, size_t count);
   void ScoreSurvivors(PairVisitor visit);
 
   const CellStore& store_;

@@ -143,6 +143,23 @@ static_assert(kBoxWidth == kQuantizerWidth);
   return bounds;
 }
 
+[[gnu::target_clones("arch=x86-64-v3", "default")]] float SumSquaredGaps(size_t width, const float* point,
+                                                                         const float* center,
+                                                                         const uint32_t* codes, float scale) {
+#pragma clang fp contract(fast)
+  using Groups [[gnu::vector_size(kQuantizerWidth)]] = uint32_t;
+  using Codes [[gnu::vector_size(kQuantizerWidth)]] = int8_t;
+  Row sums{};
+  for (size_t axis = 0; axis < width; axis += kQuantizerWidth, codes += 2 * kBlockRowCount) {
+    const Groups groups{codes[0], codes[kBlockRowCount]};
+    const Row gaps = *reinterpret_cast<const Row*>(point + axis) - *reinterpret_cast<const Row*>(center + axis) -
+                     scale * __builtin_convertvector(reinterpret_cast<Codes>(groups), Row);
+    sums += gaps * gaps;
+  }
+  sums += __builtin_shufflevector(sums, sums, 4, 5, 6, 7, 0, 1, 2, 3);
+  return (sums[0] + sums[2]) + (sums[1] + sums[3]);
+}
+
 }  // namespace
 
 void MeasureScales(const Residuals& residuals, CodeLimits limits, float* scales) {
@@ -152,6 +169,11 @@ void MeasureScales(const Residuals& residuals, CodeLimits limits, float* scales)
 CodeBounds QuantizeResiduals(const Residuals& residuals, float scale, uint8_t code_offset,
                              float length_factor, const CodeColumns& output) {
   return QuantizeColumns(residuals, scale, code_offset, length_factor, output);
+}
+
+float MeasureCodeDistance(size_t width, const float* point, const float* center, const uint32_t* codes,
+                          float scale) {
+  return SumSquaredGaps(width, point, center, codes, scale);
 }
 
 }  // namespace snapknn

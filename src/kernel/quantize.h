@@ -53,4 +53,9 @@ struct CodeBounds {
 CodeBounds QuantizeResiduals(const Residuals& residuals, float scale, uint8_t code_offset,
                              float length_factor, const CodeColumns& output);
 
+// Returns the squared distance between a point's residual and the decoded row of a block. `codes` points to
+// the row's first group.
+float MeasureCodeDistance(size_t width, const float* point, const float* center, const uint32_t* codes,
+                          float scale);
+
 }  // namespace snapknn
