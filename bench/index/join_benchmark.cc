@@ -148,6 +148,7 @@ int RunBenchmark(int argc, char** argv) {
   app.add_option("--dimension", workload_options.space.dimension, "Of generated vectors");
   app.add_option("--slice", workload_options.slice, "Share of the full load")->check(CLI::Range(1e-4, 0.1));
   app.add_option("--nodes", workload_options.node_count, "Nodes of the cluster")->check(CLI::Range(1, 1000));
+  app.add_option("--region-count", workload_options.region_count, "Regions of the plan (0: automatic)");
   app.add_option("--region", workload_options.region, "The node's region");
   app.add_option("--length-spread", workload_options.length_spread,
                  "Deviation of log(item length), for files");

@@ -180,6 +180,7 @@ NodeWorkload CreateNodeWorkload(const NodeWorkloadOptions& options, ParallelRunn
   const PlannerOutput plan = CreatePlan(
       {.space = space,
        .node_count = options.node_count,
+       .region_count = options.region_count,
        .item_count = data.item_count,
        .user_count = data.user_count,
        .item_sample = data.ReadItems(0, data.item_count, data.item_count / (sizes.item_count + 1) + 1),

@@ -24,6 +24,7 @@ struct NodeWorkloadOptions {
   Space space;          // Files have their own dimension.
   double slice = 0.01;  // Of 300 million users and 2 billion items. Files are used whole.
   uint32_t node_count = 16;
+  uint32_t region_count = 0;  // 0 lets the planner choose.
   uint32_t region = 0;
   double length_spread = 0;  // The standard deviation of the logarithm of an item's length.
 };
