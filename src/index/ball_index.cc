@@ -6,6 +6,19 @@
 #include "index/hit_collector.h"
 
 namespace snapknn {
+namespace {
+
+AlignedVector<float> ComputeTolerances(const Frame& frame, const Cell& cell, double item_length) {
+  AlignedVector<float> tolerances(cell.GetSlots().size(), -std::numeric_limits<float>::infinity());
+  for (size_t row = 0; row < tolerances.size(); ++row) {
+    if (cell.GetSlots()[row] == Cell::kHole) continue;
+    const Cell::Ball& ball = cell.GetBalls()[row];
+    tolerances[row] = frame.ComputeTolerance(ball.terms, ball.bound.distance, item_length);
+  }
+  return tolerances;
+}
+
+}  // namespace
 
 JoinResult BallIndex::MatchItems(ItemSpan items, const JoinOptions& options) const {
   constexpr size_t kTaskItemCount = 1024;
@@ -29,19 +42,13 @@ JoinResult BallIndex::MatchItems(ItemSpan items, const JoinOptions& options) con
       probes.tolerances[first + row] = frame.ComputeTolerance(terms[row]);
   });
 
-  std::vector<AlignedVector<float>> tolerances(cells.size());
-  std::vector<float> max_tolerances(cells.size());
-  options.runner.RunTasks(cells.size(), [&](size_t index) {
-    const Cell& cell = cells[index];
-    tolerances[index].assign(cell.GetSlots().size(), -std::numeric_limits<float>::infinity());
-    float max_tolerance = -std::numeric_limits<float>::infinity();
-    for (size_t row = 0; row < cell.GetSlots().size(); ++row) {
-      if (cell.GetSlots()[row] == Cell::kHole) continue;
-      const Cell::Ball& ball = cell.GetBalls()[row];
-      tolerances[index][row] = frame.ComputeTolerance(ball.terms, ball.bound.distance, item_length);
-      max_tolerance = std::max(max_tolerance, tolerances[index][row]);
-    }
-    max_tolerances[index] = cell.GetSize() == 0 ? 0 : max_tolerance;
+  // Only the balls of inner products depend on the items' length.
+  std::vector<AlignedVector<float>> scaled_tolerances(item_length == 1 ? 0 : cells.size());
+  std::vector<float> max_tolerances;
+  for (const Cell& cell : cells) max_tolerances.push_back(cell.GetMaxTolerance());
+  options.runner.RunTasks(scaled_tolerances.size(), [&](size_t index) {
+    scaled_tolerances[index] = ComputeTolerances(frame, cells[index], item_length);
+    if (cells[index].GetSize() > 0) max_tolerances[index] = std::ranges::max(scaled_tolerances[index]);
   });
 
   const CellSelection selection(store_, probes, max_tolerances, options.runner);
@@ -50,25 +57,33 @@ JoinResult BallIndex::MatchItems(ItemSpan items, const JoinOptions& options) con
   options.runner.RunTasks(std::min(cells.size(), options.runner.GetThreadCount()), [&](size_t) {
     CellScanner scanner(store_, probes, options.stop);
     std::vector<uint32_t> cell_probes;
+    AlignedVector<float> tolerances;
+    std::vector<std::pair<uint32_t, HitCollector>> collectors;  // Of the rows with hits.
+    std::vector<uint32_t> collector_numbers;                    // For each row, 0 or its index + 1.
     for (size_t index = 0; (index = next_cell++) < cells.size();) {
       const Cell& cell = cells[index];
       selection.ListProbes(index, cell_probes);
-      absl::flat_hash_map<uint32_t, HitCollector> collectors;
+      if (cell_probes.empty()) continue;
+      const auto initial_tolerances = item_length == 1 ? cell.GetTolerances() : scaled_tolerances[index];
+      tolerances.assign(initial_tolerances.begin(), initial_tolerances.end());
+      collector_numbers.resize(std::max(collector_numbers.size(), tolerances.size()));
       const auto add_hit = [&](uint32_t probe, uint32_t row, double distance) {
         const Cell::Ball& ball = cell.GetBalls()[row];
         if (Neighbor{distance, items.ids[probe]} > ball.bound) return;
-        HitCollector& collector = collectors.try_emplace(row, ball.bound, options.limit).first->second;
+        if (collector_numbers[row] == 0) {
+          collectors.emplace_back(row, HitCollector(ball.bound, options.limit));
+          collector_numbers[row] = collectors.size();
+        }
+        HitCollector& collector = collectors[collector_numbers[row] - 1].second;
         if (collector.AddHit({distance, items.ids[probe]}))
-          tolerances[index][row] =
-              frame.ComputeTolerance(ball.terms, collector.GetBound().distance, item_length);
+          tolerances[row] = frame.ComputeTolerance(ball.terms, collector.GetBound().distance, item_length);
       };
-      parts[index].scanned_pair_count = scanner.ScanCell(cell, tolerances[index], cell_probes, add_hit);
-      std::vector<uint32_t> rows;
-      for (const auto& [row, collector] : collectors) rows.push_back(row);
-      std::ranges::sort(rows);
-      for (const uint32_t row : rows) {
-        collectors.at(row).MoveHits(store_.GetArena().GetRecord(cell.GetSlots()[row]).id, parts[index].hits);
+      parts[index].scanned_pair_count = scanner.ScanCell(cell, tolerances, cell_probes, add_hit);
+      for (auto& [row, collector] : collectors) {
+        collector.MoveHits(store_.GetArena().GetRecord(cell.GetSlots()[row]).id, parts[index].hits);
+        collector_numbers[row] = 0;
       }
+      collectors.clear();
     }
   });
   return CombineResults(std::move(parts));

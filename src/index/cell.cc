@@ -22,7 +22,7 @@ void Cell::RemoveRow(size_t row) {
   ++removed_row_count_;
   slots_[row] = kHole;
   blocks_[row / kBlockRowCount].live_rows &= ~(uint64_t{1} << row % kBlockRowCount);
-  if (!tolerances_.empty()) tolerances_[row] = -kInfinity;
+  tolerances_[row] = -kInfinity;
 }
 
 bool Cell::NeedsSort(uint32_t cell_index, size_t new_row_count) const {
@@ -49,12 +49,12 @@ void Cell::AddRows(const CellContext& context, std::vector<NewRow> rows) {
   const size_t row_count = RoundUp(end_row_ = first_block * kBlockRowCount + rows.size(), kBlockRowCount);
   ResizeTightly(slots_, row_count);
   ResizeTightly(balls_, context.kind == RowKind::kUser ? row_count : 0);
-  ResizeTightly(tolerances_, context.kind == RowKind::kItem ? row_count : 0);
+  ResizeTightly(tolerances_, row_count);
   ResizeTightly(blocks_, row_count / kBlockRowCount);
   ResizeTightly(codes_, row_count * center_.size() / kGroupWidth);
   ResizeTightly(squared_lengths_, row_count * level_count_);
   std::fill(slots_.begin() + end_row_, slots_.end(), kHole);
-  if (!tolerances_.empty()) std::fill(tolerances_.begin() + end_row_, tolerances_.end(), -kInfinity);
+  std::fill(tolerances_.begin() + end_row_, tolerances_.end(), -kInfinity);
   if (first_block == 0) max_tolerance_ = 0;
   if (!rows.empty()) EncodeRows(context, first_block, rows);
   UpdateExtents();
@@ -83,12 +83,9 @@ void Cell::EncodeRows(const CellContext& context, size_t first_block, std::span<
     __builtin_prefetch(
         &context.arena.GetRecord(rows[order[std::min(index + kPrefetchDistance, order.size() - 1)]].slot));
     context.arena.SetLocation(source.slot, context.cell_index, row);
-    if (context.kind == RowKind::kUser) {
-      balls_[row] = {source.bound, terms[order[index]]};
-    } else {
-      tolerances_[row] = static_cast<float>(tolerances[order[index]]);
-      max_tolerance_ = std::max(max_tolerance_, tolerances_[row]);
-    }
+    if (context.kind == RowKind::kUser) balls_[row] = {source.bound, terms[order[index]]};
+    tolerances_[row] = static_cast<float>(tolerances[order[index]]);
+    max_tolerance_ = std::max(max_tolerance_, tolerances_[row]);
   }
 
   for (size_t index = first_block; index < blocks_.size(); ++index) {

@@ -51,7 +51,7 @@ class Cell {
   // These have an entry for each row of each block, holes included.
   std::span<const uint32_t> GetSlots() const { return slots_; }
   std::span<const Ball> GetBalls() const { return balls_; }  // If the rows are users.
-  // If the rows are items. That of a hole is -infinity.
+  // That of a hole is -infinity. A ball's is for an item length of 1.
   std::span<const float> GetTolerances() const { return tolerances_; }
   float GetMaxTolerance() const { return max_tolerance_; }
 

@@ -1,6 +1,8 @@
 // Gathers the hits of a join.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include "index/join.h"
 
 namespace snapknn {
@@ -31,7 +33,7 @@ class HitCollector {
  private:
   Neighbor bound_;
   size_t limit_;
-  std::vector<Neighbor> hits_;
+  absl::InlinedVector<Neighbor, 2> hits_;  // A match gives most balls one hit.
 };
 
 // Concatenates the results of parallel tasks.

@@ -152,7 +152,8 @@ static_assert(kBoxWidth == kQuantizerWidth);
   Row sums{};
   for (size_t axis = 0; axis < width; axis += kQuantizerWidth, codes += 2 * kBlockRowCount) {
     const Groups groups{codes[0], codes[kBlockRowCount]};
-    const Row gaps = *reinterpret_cast<const Row*>(point + axis) - *reinterpret_cast<const Row*>(center + axis) -
+    const Row gaps = *reinterpret_cast<const Row*>(point + axis) -
+                     *reinterpret_cast<const Row*>(center + axis) -
                      scale * __builtin_convertvector(reinterpret_cast<Codes>(groups), Row);
     sums += gaps * gaps;
   }
