@@ -6,6 +6,7 @@
 Arguments after `--` go to `snapknn bench`, whose scenarios must include `steady`. snapknn is charged for
 all of its processes. Faiss is charged for two scans only: new items against all users, and changed users
 against all items. Each scan is timed on a sample of the same data and scaled by its pair count.
+The ratios use Faiss's time on one core of the idle machine, although snapknn keeps all cores busy.
 With several --binaries, each repeat runs all of them in order, and then Faiss.
 """
 
@@ -13,6 +14,7 @@ import argparse
 import json
 import multiprocessing
 import os
+import statistics
 import subprocess
 import tempfile
 import time
@@ -68,8 +70,8 @@ def measure_pair_rate(query_path: Path, database_path: Path, k: int) -> float:
     return len(queries) * len(database) / time_scan(best_sizes, len(database))
 
 
-def measure_faiss(binary: Path, workload: str, settings: JsonObject) -> float:
-    """Returns Faiss's core-seconds per snapshot for a bench report's `settings`."""
+def measure_faiss(binary: Path, workload: str, settings: JsonObject, process_count: int) -> float:
+    """Returns Faiss's core-seconds per snapshot, while `process_count` processes run the same scans."""
     sample_flags = {
         "seed": settings["seed"],
         "dimension": settings["dimension"],
@@ -87,14 +89,15 @@ def measure_faiss(binary: Path, workload: str, settings: JsonObject) -> float:
     os.environ.pop("OPENBLAS_CORETYPE", None)
     os.environ.pop("OPENBLAS_L2_SIZE", None)
     os.environ.update(OPENBLAS_NUM_THREADS="1", OMP_NUM_THREADS="1")
-    with tempfile.TemporaryDirectory() as directory, multiprocessing.get_context("spawn").Pool(1) as pool:
+    context = multiprocessing.get_context("spawn")
+    with tempfile.TemporaryDirectory() as directory, context.Pool(process_count) as pool:
         flags = build_data_flags(workload) + [f"--{name}={value}" for name, value in sample_flags.items()]
         subprocess.run([binary, "bench", *flags, "--write-vectors", directory], check=True)
-        core_seconds: float = sum(
-            pair_count
-            / pool.apply(measure_pair_rate, (Path(directory, query), Path(directory, rows), settings["k"]))
-            for query, rows, pair_count in scans
-        )
+        core_seconds = 0.0
+        for query, rows, pair_count in scans:
+            scan = (Path(directory, query), Path(directory, rows), settings["k"])
+            rates = pool.starmap(measure_pair_rate, [scan] * process_count, chunksize=1)
+            core_seconds += pair_count / statistics.mean(rates)
     return core_seconds
 
 
@@ -127,14 +130,17 @@ def compare_workload(workload: str, arguments: argparse.Namespace) -> None:
     """Runs the binaries and Faiss alternately, and prints one column per repeat."""
     runs: dict[Path, list[Run]] = {binary: [] for binary in arguments.binaries}
     faiss_core_seconds = []
+    busy_core_seconds = []
     for repeat in range(arguments.repeats):
         for index, binary in enumerate(runs):
             report_path = arguments.output_directory / f"{Path(workload).name}-{index}-{repeat}.json"
             run = run_bench(binary, workload, arguments.bench_arguments, report_path)
             runs[binary].append(run)
-        faiss_core_seconds.append(measure_faiss(binary, workload, run.settings))
+        faiss_core_seconds.append(measure_faiss(binary, workload, run.settings, 1))
+        busy_core_seconds.append(measure_faiss(binary, workload, run.settings, len(os.sched_getaffinity(0))))
     print(f"{workload}\n  Faiss")
     print_row("core-seconds per snapshot", faiss_core_seconds)
+    print_row("the same, with all cores busy", busy_core_seconds)
     for binary, binary_runs in runs.items():
         print(f"  {binary}")
         print_runs(binary_runs, faiss_core_seconds)

@@ -168,3 +168,63 @@ of a search to scoring about 350 survivors, the sample's included, for 67 result
 Seven were planted: either half of the margin halved, the radius at 80%, no second search after a guess, row codes of 65 or code lengths
 of 200 on AVX2, and a stale center after a removal. The last three passed the join's property tests, so the kernel and the removal got
 tests of their own. All seven now fail.
+
+# Third pass: what was left
+
+The join was 85% of a snapshot on `overlapping` data and 40% on `separated`. Variants ran at the same time on one core, on three
+cores, with the node's allocator settings. Without huge pages, scoring looked twice as expensive as it is in a node.
+
+## Kept
+
+| Change | Data and phase | Time after / before |
+|---|---|---|
+| Test a survivor against the decoded row before reading its vector | `overlapping` match; search | 0.99, 0.97, 0.99; 0.96, 0.95, 0.98 |
+| | `separated` match; search | 1.00, 1.01, 1.00; 1.03, 1.00, 0.97 |
+| Keep the balls' tolerances, and find collectors by row instead of by hash | `separated` match, 4 rounds | 0.79, 0.74, 0.77 |
+| | `overlapping` match, 30 rounds | 0.96, 0.96 |
+| Rotate above 256 dimensions (one run each; 250,000 items, 74,000 balls) | `overlapping` match; search, 384 wide | 0.46; 0.60 |
+| | The same, 768 wide | 0.58; 0.62 |
+| | `separated` match; search, 768 wide | 0.50; 0.70 |
+
+Counters showed 12 survivors per hit in a search on `overlapping` and 4 in a match, so I expected 10% from the decoded rows and got 4%.
+
+The rotation has a price in updates, because each changed cell encodes its last block again: 0.007 to 0.084 s per snapshot on
+`overlapping` and 0.16 to 0.69 s on `separated` at 768 dimensions, which cancels the gain at that size. Hence the threshold of d^2 / 2
+rows. Farthest-first traversal was 64% of an index's build at 768 dimensions, bound by memory, so it now reads 64 coordinates. With
+both changes a build at 384 dimensions fell from 10.0 to 6.9 s, and one at 768 rose from 14.9 to 22.1 s.
+
+## Winograd's inner product, in full
+
+The earlier 4% was the compiler's tile on a busy machine. Generated assembly reached 8.8 billion pairs/s against 6.5 at the 95th
+percentile of 101 samples, but only 1.06 times while another program shared the physical core. So I built it as a first filter on halved
+codes, with a wider margin, chosen by the cascade planner (`bench/alternatives/winograd/coarse_filter.patch`). All checksums were equal.
+
+| Measurement, `isotropic` | Direct | Paired |
+|---|---|---|
+| Filter alone on a quiet core, billion pairs/s | 6.2 | 7.3 |
+| The same with the machine busy | 5.1 to 5.9 | 4.8 to 5.7 |
+| Match, seconds, on three cores | 4.70, 4.05, 4.82 | 5.50, 4.89, 5.68 |
+
+It needs twice the instructions, so it loses as soon as a sibling thread takes half of the dispatch slots. And the direct cascade starts
+at 56 coordinates, so even on a quiet core the gain would be 8%. Not adopted.
+
+## Also without gain
+
+| Attempt | Result |
+|---|---|
+| A bounding box per cell, to encode fewer probes | It kept 99% of the probes |
+| Guessing a tighter bound (rank 3 or 4 of the sample instead of 6) | Within 2% on `overlapping`, up to 10% slower on `separated`: the repeated searches cost what the others save |
+| The exact final bound as the guess, as a limit for any guess | 25% of a search on `overlapping` |
+
+## More regions trade memory for time
+
+On `overlapping` data with 16 nodes, `join_benchmark --region-count G` gave, for three nodes each (one for 16):
+
+| G | Balls per node | Match + search, seconds |
+|---|---|---|
+| 4, the planner's choice | 0.62M to 0.73M | 2.25, 2.36, 2.47 |
+| 8 | 1.13M to 1.39M | 1.88, 1.98, 2.11 |
+| 16 | 2.46M | 1.84 |
+
+Blocks get denser, and a search gets its bound from fewer members. But the copies of a ball double, and memory, not CPU time, sets
+the machine count at full size. The default stays.

@@ -133,15 +133,15 @@ class StepRunner {
     if (fault == Fault::kNone) return;
     const std::string coordinator = Client(context_.connection).GetStatus().coordinator();
     const std::vector<ProcessGroup> groups = context_.local_cluster->list_process_groups();
-    const auto victim = std::ranges::find_if(groups, [&](const ProcessGroup& group) {
+    const auto target = std::ranges::find_if(groups, [&](const ProcessGroup& group) {
       return group.is_node && (group.name == coordinator) == (fault == Fault::kKillCoordinator);
     });
-    if (victim == groups.end()) {
+    if (target == groups.end()) {
       throw Error(ErrorCode::kInvalid, "no node to kill: the coordinator is \"{}\"", coordinator);
     }
-    spdlog::info("killing {}", victim->name);
+    spdlog::info("killing {}", target->name);
     context_.meter.ReadProcessCounters();
-    killpg(victim->id, SIGKILL);
+    killpg(target->id, SIGKILL);
   }
 
   void MeasureSnapshot(pb::SnapshotRecord record, Clock::time_point due_time, bool is_last) {

@@ -11,6 +11,7 @@ namespace {
 constexpr size_t kTaskRowCount = 1024;
 // A probe is encoded once for each cell that it reaches, so a cell is large unless it is a separate cluster.
 constexpr size_t kCellRowCount = 16384;
+constexpr uint32_t kMaxClusterWidth = 64;
 constexpr size_t kSampleRowsPerCluster = 16;
 constexpr double kMaxDistanceGrowth = 1.25;
 
@@ -86,7 +87,7 @@ void CellStore::FitModel(ParallelRunner& runner) {
     sample.insert(sample.end(), vector, vector + dimension);
   }
 
-  Frame frame(space_, kind_, sample);
+  Frame frame(space_, kind_, sample, GetSize());
   const size_t width = frame.GetPointWidth();
   std::vector<float> points(sample_size * width);
   std::vector<ToleranceTerms> terms(sample_size);
@@ -96,7 +97,8 @@ void CellStore::FitModel(ParallelRunner& runner) {
       TrainCoveringCentroids(width, points,
                              {.cluster_count = static_cast<uint32_t>(cluster_count),
                               .points_per_cell = 1 + kCellRowCount * sample_size / GetSize(),
-                              .limits_clusters = true},
+                              .limits_clusters = true,
+                              .max_cluster_width = kMaxClusterWidth},
                              runner);
   model_.emplace(Model{std::move(frame), centroids, CentroidSet(width, centroids)});
   std::vector<double> distances;

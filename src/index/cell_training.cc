@@ -37,10 +37,11 @@ std::vector<std::vector<float>> FindClusters(uint32_t dimension, std::span<const
     double distance_sum;
     std::vector<Move> moves;
   };
-  const Eigen::Map<const Eigen::MatrixXf> columns(points.data(), dimension, points.size() / dimension);
+  const Eigen::MatrixXf columns = Eigen::MatrixXf::Map(points.data(), dimension, points.size() / dimension)
+                                      .topRows(std::min(dimension, options.max_cluster_width));
   std::vector<float> distances(columns.cols(), std::numeric_limits<float>::infinity());
   std::vector<uint32_t> labels(columns.cols());
-  Eigen::MatrixXf centers(dimension, options.cluster_count);
+  Eigen::MatrixXf centers(columns.rows(), options.cluster_count);
   std::vector<std::vector<Move>> moves;  // Into each cluster.
   std::vector<double> distance_sums;     // After each cluster was added.
   std::vector<float> squared_radii;      // The same.

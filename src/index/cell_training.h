@@ -17,6 +17,8 @@ struct CoverOptions {
   bool limits_clusters = false;
   // If set, the clusters end at the last sharp drop of the covering radius, so that no small one is split.
   bool stops_at_radius_drop = false;
+  // Clusters are found in this many leading coordinates.
+  uint32_t max_cluster_width = UINT32_MAX;
 };
 
 // Returns row-major centroids, at least one. Unlike k-means from a random start, which follows the density,

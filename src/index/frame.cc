@@ -11,10 +11,9 @@ namespace {
 constexpr size_t kMedianRowCount = 63;
 // A rotation pays only in a large index, and costs the square of the dimension per row.
 constexpr size_t kMinRotationRowCount = 2048;
-constexpr size_t kMaxRotationDimension = 256;
 constexpr size_t kRotationPanelWidth = 16;
 constexpr size_t kRotationRowCount = 3;  // Their sums fit in AVX2's registers.
-constexpr size_t kBatchRowCount = 4 * kRotationRowCount;
+constexpr size_t kBatchRowCount = 8 * kRotationRowCount;
 // A longer point could overflow float32 when it is squared.
 constexpr double kMaxSquaredLength = 1e24;
 
@@ -92,7 +91,7 @@ double EstimateLength(uint32_t dimension, std::span<const float> vectors) {
   return length > 0 ? length : 1;
 }
 
-Frame::Frame(Space space, RowKind kind, std::span<const float> sample)
+Frame::Frame(Space space, RowKind kind, std::span<const float> sample, size_t index_size)
     : space_(space),
       shape_(ChooseShape(space.dimension)),
       rounding_bound_(0x1p-24F * (static_cast<float>(space.dimension) / 4 + 32)) {
@@ -100,8 +99,8 @@ Frame::Frame(Space space, RowKind kind, std::span<const float> sample)
   if (space.metric == Metric::kInnerProduct && kind == RowKind::kItem)
     item_length_ = EstimateLength(dimension, sample);
   const size_t sample_size = sample.size() / dimension;
-  const bool is_rotated =
-      sample_size >= kMinRotationRowCount && dimension <= kMaxRotationDimension && shape_.level_count > 1;
+  const bool is_rotated = sample_size >= kMinRotationRowCount && 2 * index_size >= dimension * dimension &&
+                          shape_.level_count > 1;
   const size_t row_count = std::min(sample_size, is_rotated ? kMinRotationRowCount : kMedianRowCount);
   std::vector<double> rows;
   for (size_t row = 0; row < row_count; ++row) {

@@ -29,8 +29,8 @@ double EstimateLength(uint32_t dimension, std::span<const float> vectors);
 
 class Frame {
  public:
-  // Fits the frame to a sample of rows of one kind, which must not be empty.
-  Frame(Space space, RowKind kind, std::span<const float> sample);
+  // Fits the frame to a sample, which must not be empty, of `index_size` rows of one kind.
+  Frame(Space space, RowKind kind, std::span<const float> sample, size_t index_size);
 
   PointShape GetShape() const { return shape_; }
   size_t GetPointWidth() const { return shape_.GetWidth(); }

@@ -48,6 +48,7 @@ std::vector<FilterKernel> DetectKernels() {
   return kernels;
 }
 
+// SNAPKNN_KERNEL lets a benchmark time another CPU's kernel. It gains nothing else: journal/kernel.md.
 const FilterKernel& ChooseKernel() {
   const char* name = std::getenv("SNAPKNN_KERNEL");
   std::string names;
