@@ -2,6 +2,9 @@
 
 Every whole-cluster measurement, in order. [docs/performance.md](../docs/performance.md) has the current figures.
 
+The nodes count their own network bytes. `--count-loopback` adds the kernel's count as a cross-check, which is only meaningful in a
+separate network namespace.
+
 ## First measurement: commit 21f32c2, AVX2 kernel
 
 A 32-core machine that ran nothing else (AMD EPYC). It lacks AVX-512 VNNI, so **every figure here is for the AVX2

@@ -39,7 +39,7 @@ struct BenchOptions {
   uint32_t verify_period = 1;   // Of the steady snapshots, every verify_period-th and the last are verified.
   uint32_t thread_count = 8;    // For writing and for brute force.
   // Cross-checks network_bytes. Off, because the kernel also counts all other programs; turn it on in a
-  // network namespace of its own (journal/thousand-nodes.md).
+  // network namespace of its own (journal/measurements.md).
   bool counts_loopback = false;
 };
 
