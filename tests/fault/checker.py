@@ -4,18 +4,11 @@ import argparse
 from collections import Counter
 from pathlib import Path
 
+from tests.fault.coverage import count_covered_snapshots
 from tests.fault.history import read_history
 from tests.fault.promises import CHECKS, Facts
 
 MAX_PRINTED_VIOLATION_COUNT = 3
-# A record field above its limit shows hot items, repairs, refills, unpublished rounds or several regions.
-COVERAGE_LIMITS = {
-    "hot_item_count": 0,
-    "repair_count": 0,
-    "refill_count": 0,
-    "round_count": 1,
-    "region_count": 1,
-}
 
 
 def find_violations(facts: Facts) -> dict[str, list[str]]:
@@ -26,27 +19,25 @@ def find_violations(facts: Facts) -> dict[str, list[str]]:
 def format_summary(facts: Facts) -> str:
     list_count = sum(len(call.reply["entries"]) for call in facts.lookups)
     error_counts = Counter(f"{call.operation} {call.error_code}" for call in facts.calls if call.error)
-    records = facts.records.values()
-    coverage = {
-        name: sum(record.get(name, 0) > limit for record in records)
-        for name, limit in COVERAGE_LIMITS.items()
-    }
     return (
         f"{len(facts.calls)} calls, {len(facts.applied)} acknowledged writes, {len(facts.records)} "
-        f"snapshots, {list_count} lists\nerrors: {dict(sorted(error_counts.items()))}\n"
-        f"snapshots above {COVERAGE_LIMITS}: {list(coverage.values())}"
+        f"snapshots, {list_count} lists\nerrors: {dict(sorted(error_counts.items()))}"
     )
 
 
-def check_history_file(path: Path, clock_tolerance_ms: float = 0) -> bool:
-    """Prints a report, and returns whether every promise held."""
+def check_history_file(path: Path, clock_tolerance_ms: float = 0, requires_coverage: bool = False) -> bool:
+    """Prints a report, and returns whether every promise held and any required coverage was reached."""
     facts = Facts(read_history(path), clock_tolerance_ms)
-    print(format_summary(facts))
+    coverage = count_covered_snapshots(facts)
+    print(format_summary(facts), f"snapshots with each event: {coverage}", sep="\n")
     violations = find_violations(facts)
     for name, messages in violations.items():
         print(f"VIOLATED {name}: {len(messages)} times", *messages[:MAX_PRINTED_VIOLATION_COUNT], sep="\n  ")
     print(f"{len(CHECKS) - len(violations)} of {len(CHECKS)} checks passed")
-    return not violations
+    missing_events = [name for name, count in coverage.items() if requires_coverage and count == 0]
+    if missing_events:
+        print(f"FAILED: coverage is required, but no snapshot has {missing_events}")
+    return not violations and not missing_events
 
 
 def main() -> None:

@@ -45,7 +45,7 @@ class Call:
     operation: str
     endpoint: str
     connection: int  # Unique per TCP connection.
-    start_ms: float  # Unix time on the load's machine, from a clock that never steps.
+    start_ms: float  # Unix time on the load's machine, from a monotonic clock. Shared by a pipeline.
     end_ms: float
     request: dict[str, Any]
     reply: Any = None
@@ -54,6 +54,11 @@ class Call:
     @property
     def error_code(self) -> str | None:
         return self.error and self.error.split(" ", 1)[0]
+
+    @property
+    def is_refused(self) -> bool:
+        """Whether the outcome proves that this call applied nothing."""
+        return self.error_code in ("BUSY", NOT_SENT)
 
     @property
     def snapshot(self) -> int | None:

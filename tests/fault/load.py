@@ -13,11 +13,19 @@ from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 
-from tests.fault.history import NOT_SENT, Call, HistoryWriter, Settings
-from tests.fault.recording_client import RecordingClient, get_time_ms
+from tests.fault.history import Call, HistoryWriter, Settings
+from tests.fault.recording_client import (
+    RecordingClient,
+    Request,
+    build_lookup_request,
+    build_record_request,
+    build_write_request,
+    get_time_ms,
+)
 from tests.fault.security import Security
 from tests.fault.write_source import WriteSource, convert_indices_to_ids
 from tests.support.client import MAX_LOOKUP_USER_COUNT, call_with_retries
@@ -27,6 +35,7 @@ WRITER_COUNT = 4
 SNAPSHOT_CALLER_COUNT = 2
 CONNECTIONS_PER_READER = 4  # Some stay open through a pause, and carry the first requests after it.
 TOKEN_RETENTION_MS = 9 * 60_000  # The promise is 10 minutes.
+PIPELINE_LENGTH = 16
 LOAD_TIMEOUT_S, FINAL_TIMEOUT_S = 1.5, 20
 
 
@@ -48,10 +57,11 @@ class Actor:
 
 class Load:
     def __init__(
-        self, settings: Settings, security: Security, history: HistoryWriter, user_count: int, seed: int
+        self, settings: Settings, security: Security, history: HistoryWriter, arguments: argparse.Namespace
     ) -> None:
-        self.settings, self.security, self.history, self.seed = settings, security, history, seed
-        self.user_ids = convert_indices_to_ids(np.arange(user_count)).tolist()
+        self.settings, self.security, self.history = settings, security, history
+        self.seed, self._storm_period_s = arguments.seed, arguments.storm_period_s
+        self.user_ids = convert_indices_to_ids(np.arange(arguments.user_count)).tolist()
         self.actor_numbers = itertools.count()
         self.stop_event = threading.Event()
         self._token_numbers = itertools.count()
@@ -68,6 +78,7 @@ class Load:
         tasks = [self._run_writer] * WRITER_COUNT + [self._run_snapshot_caller] * SNAPSHOT_CALLER_COUNT
         tasks += [self._run_storms, self._run_retries, self._run_record_reader, self._run_full_reader]
         tasks += [partial(self._run_reader, endpoint) for endpoint in self.settings.endpoints]
+        tasks += [self._run_pipelines]
         with ThreadPoolExecutor(len(tasks)) as pool:
             for future in [pool.submit(task, Actor(self)) for task in tasks]:
                 future.result()
@@ -103,11 +114,16 @@ class Load:
         starts = range(0, len(self.user_ids), MAX_LOOKUP_USER_COUNT)
         return [self.user_ids[start : start + MAX_LOOKUP_USER_COUNT] for start in starts]
 
-    def _send_new_write(self, actor: Actor, write: Write, attempt_count: int) -> None:
-        """A write that every attempt refused is abandoned, so the checker can tell if it was applied."""
+    def _register_write(self, write: Write) -> str:
+        """Returns a new token for `write`."""
         token = f"{self.seed}-{next(self._token_numbers)}"
         self.history.append_write(token, write)
         self._first_attempt_times[token] = get_time_ms()
+        return token
+
+    def _send_new_write(self, actor: Actor, write: Write, attempt_count: int) -> None:
+        """A write that every attempt refused is abandoned, so the checker can tell if it was applied."""
+        token = self._register_write(write)
         may_be_applied = False
         for _ in range(attempt_count):
             call = actor.draw_client().send_write(token, write)
@@ -115,7 +131,7 @@ class Load:
                 self._newest_position = call.reply
                 self._acknowledged.append((token, write))
                 return
-            may_be_applied |= call.error_code not in ("BUSY", NOT_SENT)
+            may_be_applied |= not call.is_refused
             if self.stop_event.wait(0.02):
                 break
         if may_be_applied:
@@ -126,9 +142,10 @@ class Load:
             self._send_new_write(actor, actor.source.create_change(), attempt_count=1 + actor.draw_index(3))
 
     def _run_storms(self, actor: Actor) -> None:
-        writes = itertools.chain(actor.source.create_population(), actor.source.create_storms())
-        for index, write in enumerate(writes):
-            if self.stop_event.wait(0.1 if index < 8 else actor.generator.uniform(0.5, 1.5)):
+        storms = actor.source.create_storms(lifetime_ms=int(2500 * self._storm_period_s))
+        for index, write in enumerate(itertools.chain(actor.source.create_population(), storms)):
+            pause_s = 0.1 if index < 8 else actor.generator.uniform(0.5, 1.5) * self._storm_period_s
+            if self.stop_event.wait(pause_s):
                 return
             self._send_new_write(actor, write, attempt_count=1000)
 
@@ -150,7 +167,7 @@ class Load:
                 actor.draw_client().send_write(token, actor.source.create_change(), "conflict_write")
 
     def _run_snapshot_caller(self, actor: Actor) -> None:
-        for _ in self._repeat_with_pauses(0.6, actor):
+        for _ in self._repeat_with_pauses(0.6 * self._storm_period_s, actor):
             self._note_snapshot(actor.draw_client().take_snapshot(timeout_ms=1000))
 
     def _run_record_reader(self, actor: Actor) -> None:
@@ -178,14 +195,40 @@ class Load:
         """Stays on one node, so that it keeps asking a node that is paused or cut off."""
         clients = [self.create_client(endpoint, 1) for _ in range(CONNECTIONS_PER_READER)]
         for _ in self._repeat_with_pauses(0.002 * len(self.settings.endpoints), actor):
-            # Offset +1 names a snapshot that may be prepared but is not known to be published.
-            snapshot = max(0, self._newest_snapshot + (0, 0, 0, 1, -1, -2)[actor.draw_index(6)])
-            options = ({}, {}, {"min_snapshot": snapshot}, {"snapshot": snapshot})[actor.draw_index(4)]
-            if actor.draw_index(8) == 0:
-                options |= {"count": 1 + actor.draw_index(self.settings.k), "with_scores": False}
-            indices = actor.generator.zipf(1.1, (1, 1, 2, 8)[actor.draw_index(4)]) % len(self.user_ids)
-            client = clients[actor.draw_index(len(clients))]
-            self._note_snapshot(client.get_lists(user_ids=[self.user_ids[i] for i in indices], **options))
+            arguments = self._draw_lookup_arguments(actor)
+            self._note_snapshot(clients[actor.draw_index(len(clients))].get_lists(**arguments))
+
+    def _draw_lookup_arguments(self, actor: Actor) -> dict[str, Any]:
+        # Offset +1 names a snapshot that may be prepared but is not known to be published.
+        snapshot = max(0, self._newest_snapshot + (0, 0, 0, 1, -1, -2)[actor.draw_index(6)])
+        options = ({}, {}, {"min_snapshot": snapshot}, {"snapshot": snapshot})[actor.draw_index(4)]
+        if actor.draw_index(8) == 0:
+            options |= {"count": 1 + actor.draw_index(self.settings.k), "with_scores": False}
+        indices = actor.generator.zipf(1.1, (1, 1, 2, 8)[actor.draw_index(4)]) % len(self.user_ids)
+        return {"user_ids": [self.user_ids[index] for index in indices], **options}
+
+    def _run_pipelines(self, actor: Actor) -> None:
+        """Sends runs of writes and runs of lookups of one mode, which a node executes concurrently."""
+        for _ in self._repeat_with_pauses(0.1, actor):
+            writes = {}
+            requests: list[Request] = []
+            while len(requests) < PIPELINE_LENGTH:
+                run_length = 1 + actor.draw_index(6)
+                if (fraction := actor.generator.random()) < 0.01 / self._storm_period_s:
+                    requests.append(build_record_request("snapshot", timeout_ms=1000))
+                elif fraction < 0.15:
+                    for write in (actor.source.create_change() for _ in range(run_length)):
+                        writes[token := self._register_write(write)] = write
+                        requests.append(build_write_request(token, write))
+                else:
+                    arguments = self._draw_lookup_arguments(actor)
+                    for _ in range(run_length):
+                        arguments["user_ids"] = self._draw_lookup_arguments(actor)["user_ids"]
+                        requests.append(build_lookup_request(**arguments))
+            for call in actor.draw_client().send_pipeline(requests):
+                self._note_snapshot(call)
+                if call.operation == "write" and call.error and not call.is_refused:
+                    self._unsettled[call.request["token"]] = writes[call.request["token"]]
 
 
 def read_settings(endpoints: list[str], security: Security) -> Settings:
@@ -204,6 +247,9 @@ def main() -> None:
     parser.add_argument("--duration-s", type=float, default=60)
     parser.add_argument("--recovery-timeout-s", type=float, default=120, help="for the final requests")
     parser.add_argument("--user-count", type=int, default=1400)
+    parser.add_argument(
+        "--storm-period-s", type=float, default=1, help="about 3 snapshots are requested in each period"
+    )
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--security-directory", type=Path, help="the output of `snapknn certificates`")
     arguments = parser.parse_args()
@@ -211,7 +257,7 @@ def main() -> None:
     security = Security(arguments.security_directory)
     settings = read_settings(arguments.endpoints, security)
     history = HistoryWriter(arguments.history, settings)
-    load = Load(settings, security, history, arguments.user_count, arguments.seed)
+    load = Load(settings, security, history, arguments)
     for signal_number in (signal.SIGTERM, signal.SIGALRM):
         signal.signal(signal_number, lambda *_: load.stop_event.set())
     signal.setitimer(signal.ITIMER_REAL, arguments.duration_s)

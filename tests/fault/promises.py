@@ -5,16 +5,18 @@ import itertools
 import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
 from tests.fault.history import NO_REPLY, NOT_SENT, Call, History
 from tests.fault.recording_client import encode_entry
 from tests.support.client import Record
-from tests.support.oracle import Oracle
+from tests.support.oracle import LANE_COUNT, Oracle
 
 # A correct cutoff time may be sampled a little before the request arrives. A wrong clock is further off.
 MAX_CUTOFF_AGE_MS = 60_000
 SNAPSHOTS_PER_ORACLE_BATCH = 32
+SELECTORS = {"snapshot", "min_snapshot", "position"}
 
 ALLOWED_ERRORS = {
     "write": {"BUSY", "UNKNOWN", "TRYAGAIN"},
@@ -65,7 +67,7 @@ class Facts:
 
         outcomes: dict[str, WriteOutcome] = {}
         for call in self.calls:
-            if call.operation == "write" and call.error_code not in ("BUSY", NOT_SENT):
+            if call.operation == "write" and not call.is_refused:
                 outcome = outcomes.setdefault(call.request["token"], WriteOutcome([], call))
                 if call.error is None:
                     outcome.acknowledgments.append(call)
@@ -165,8 +167,7 @@ def check_cutoff_times(facts: Facts) -> Iterator[str]:
 def check_monotonic_snapshots(facts: Facts) -> Iterator[str]:
     """A default lookup or KNN.INFO is at least as new as any snapshot reported to anyone before the call."""
     for call in facts.reports:
-        has_selector = call.request.keys() & {"snapshot", "min_snapshot", "position"}
-        if call.operation in ("lookup", "info") and not has_selector:
+        if call.operation in ("lookup", "info") and not call.request.keys() & SELECTORS:
             earlier = facts.snapshot_timeline.find_maximum_before(call.start_ms)
             if earlier and earlier.snapshot > call.snapshot:
                 yield f"{call} follows {earlier}"
@@ -184,13 +185,48 @@ def check_snapshot_selectors(facts: Facts) -> Iterator[str]:
         newest_by_connection[call.connection] = max(newest, call.snapshot)
 
 
-def check_retention(facts: Facts) -> Iterator[str]:
-    """Snapshot n is GONE only once snapshot n + 2 exists."""
+def check_pipelines(facts: Facts) -> Iterator[str]:
+    """The commands of a pipeline take effect in order. A pipeline's writes have new tokens."""
+    pipelines = defaultdict(list)
     for call in facts.calls:
-        if call.operation == "lookup" and call.error_code == "GONE":
-            record = facts.records.get(call.request.get("snapshot", math.inf) + 2)
-            if record is None or record["cutoff_time_ms"] > call.end_ms + facts.clock_tolerance_ms:
-                yield f"one of the two newest snapshots is unreadable: {call}"
+        if call.error is None:
+            pipelines[call.connection, call.start_ms].append(call)
+    for calls in pipelines.values():
+        for earlier, later in itertools.combinations(calls, 2):
+            if not _is_in_order(earlier, later):
+                yield f"{later} took effect before an earlier command of its pipeline: {earlier}"
+
+
+def _is_in_order(earlier: Call, later: Call) -> bool:
+    match earlier.operation, later.operation:
+        case "write", "write":
+            return earlier.reply < later.reply
+        case "write", "snapshot":
+            return earlier.reply <= later.reply["cutoff_position"]
+        case "snapshot", "write":
+            return earlier.reply["cutoff_position"] < later.reply
+        case (("lookup" | "snapshot"), "lookup") if not later.request.keys() & SELECTORS:
+            return earlier.snapshot <= later.snapshot
+    return True
+
+
+def check_retention(facts: Facts) -> Iterator[str]:
+    """Snapshot n is GONE only once snapshot n + 2 is published."""
+
+    def get_min_newest_snapshot(call: Call) -> float:
+        return call.request.get("snapshot", math.inf) + 2
+
+    gone_calls = [call for call in facts.calls if call.operation == "lookup" and call.error_code == "GONE"]
+    for call in gone_calls:
+        record = facts.records.get(get_min_newest_snapshot(call))
+        if record is None or record["cutoff_time_ms"] > call.end_ms + facts.clock_tolerance_ms:
+            yield f"one of the two newest snapshots is unreadable: {call}"
+    gone_timeline = Timeline(gone_calls, get_min_newest_snapshot)
+    for call in facts.record_calls:
+        if call.operation == "info" and not call.request.keys() & SELECTORS:
+            earlier = gone_timeline.find_maximum_before(call.start_ms)
+            if earlier and get_min_newest_snapshot(earlier) > call.snapshot:
+                yield f"one of the two newest snapshots is unreadable: {earlier}, and then {call}"
 
 
 def check_exactness(facts: Facts) -> Iterator[str]:
@@ -224,9 +260,16 @@ def check_exactness(facts: Facts) -> Iterator[str]:
 
 
 def _compare_lists(oracle: Oracle, lookups: list[Call]) -> Iterator[str]:
-    lists = oracle.compute_lists(
-        (call.snapshot, user) for call in lookups for user in call.request["user_ids"]
-    )
+    # NumPy releases the interpreter lock, so threads gain more as the dimension grows.
+    thread_count = math.ceil(oracle.dimension / LANE_COUNT)
+    queries_by_thread = defaultdict(list)
+    for call in lookups:
+        for user_id in call.request["user_ids"]:
+            queries_by_thread[user_id % thread_count].append((call.snapshot, user_id))
+    lists = {}
+    with ThreadPoolExecutor(thread_count) as pool:
+        for thread_lists in pool.map(oracle.compute_lists, queries_by_thread.values()):
+            lists.update(thread_lists)
     for call in lookups:
         user_ids, entries = call.request["user_ids"], call.reply["entries"]
         if len(entries) != len(user_ids):
@@ -266,6 +309,7 @@ CHECKS = (
     check_cutoff_times,
     check_monotonic_snapshots,
     check_snapshot_selectors,
+    check_pipelines,
     check_retention,
     check_exactness,
     check_progress,

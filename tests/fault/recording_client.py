@@ -1,18 +1,21 @@
 """A client that appends each of its calls to a history."""
 
 import itertools
+import json
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
 from typing import Any
 
 import redis
 
 from tests.fault.history import NO_REPLY, NOT_SENT, Call, HistoryWriter
-from tests.support.client import CONNECTION_ERRORS, Client
+from tests.support.client import CONNECTION_ERRORS, Client, build_lookup_command, parse_lookup, parse_record
 from tests.support.oracle import Neighbors
-from tests.support.write import Write
+from tests.support.write import Argument, Write
 
 _CLOCK_OFFSET_S = time.time() - time.monotonic()
+_RECORD_COMMANDS = {"snapshot": "KNN.SNAPSHOT", "info": "KNN.INFO"}
 _connection_numbers = itertools.count()
 
 
@@ -26,6 +29,34 @@ def encode_entry(entry: Neighbors | None) -> list[str] | None:
     return [array.tobytes().hex() for array in (entry.ids, entry.scores) if array is not None]
 
 
+@dataclass(frozen=True)
+class Request:
+    """`operation`, `arguments` and the result of `parse_reply` are stored in the Call."""
+
+    operation: str
+    arguments: dict[str, Any]
+    command: Sequence[Argument]
+    parse_reply: Callable[[Any], Any]
+
+
+def build_write_request(token: str, write: Write, operation: str = "write") -> Request:
+    return Request(operation, {"token": token}, write.build_command(token), int)
+
+
+def build_lookup_request(**arguments: Any) -> Request:
+    def parse_reply(reply: Any) -> dict[str, Any]:
+        lookup = parse_lookup(reply)
+        return {"snapshot": lookup.snapshot, "entries": list(map(encode_entry, lookup.entries))}
+
+    return Request("lookup", arguments, build_lookup_command(**arguments), parse_reply)
+
+
+def build_record_request(operation: str, **arguments: int) -> Request:
+    """`operation` is "snapshot" or "info"."""
+    options = [word for name, value in arguments.items() for word in (name.removesuffix("_ms"), value)]
+    return Request(operation, arguments, [_RECORD_COMMANDS[operation], *options], parse_record)
+
+
 class RecordingClient:
     """For one thread. Errors are returned in the Call, never raised."""
 
@@ -35,39 +66,51 @@ class RecordingClient:
         self._connection: int | None = None
 
     def send_write(self, token: str, write: Write, operation: str = "write") -> Call:
-        return self._record_call(operation, {"token": token}, lambda: self._client.send_write(write, token))
+        return self._send_request(build_write_request(token, write, operation))
 
-    def get_lists(self, **request: Any) -> Call:
-        def send_lookup() -> dict[str, Any]:
-            lookup = self._client.get_lists(**request)
-            return {"snapshot": lookup.snapshot, "entries": list(map(encode_entry, lookup.entries))}
+    def get_lists(self, **arguments: Any) -> Call:
+        return self._send_request(build_lookup_request(**arguments))
 
-        return self._record_call("lookup", request, send_lookup)
+    def take_snapshot(self, **arguments: int) -> Call:
+        return self._send_request(build_record_request("snapshot", **arguments))
 
-    def take_snapshot(self, **request: int) -> Call:
-        return self._record_call("snapshot", request, lambda: self._client.take_snapshot(**request))
-
-    def get_record(self, **request: int) -> Call:
-        return self._record_call("info", request, lambda: self._client.get_record(**request))
+    def get_record(self, **arguments: int) -> Call:
+        return self._send_request(build_record_request("info", **arguments))
 
     def get_status(self) -> Call:
-        return self._record_call("status", {}, lambda: self._client.get_status().get("snapshot"))
+        request = Request("status", {}, ["KNN.STATUS"], lambda reply: json.loads(reply).get("snapshot"))
+        return self._send_request(request)
 
-    def _record_call(self, operation: str, request: dict[str, Any], send_request: Callable[[], Any]) -> Call:
-        call = Call(operation, self._client.endpoint, -1, get_time_ms(), 0, request)
+    def send_pipeline(self, requests: Sequence[Request]) -> list[Call]:
+        """Sends all of `requests` before reading a reply. Their calls share one `start_ms`."""
+        connection = self._client.connection
+        calls: list[Call] = []
+        start_ms = get_time_ms()
+
+        def append_call(reply: Any = None, error: str | None = None) -> None:
+            request, number = requests[len(calls)], -1 if self._connection is None else self._connection
+            fields = (self._client.endpoint, number, start_ms, get_time_ms(), request.arguments, reply, error)
+            calls.append(Call(request.operation, *fields))
+            self._history.append_call(calls[-1])
+
         try:
             if self._connection is None:
-                self._client.connection.connect()
+                connection.connect()
                 self._connection = next(_connection_numbers)
-            call.connection = self._connection
-            call.start_ms = get_time_ms()
-            call.reply = send_request()
-        except redis.ResponseError as error:
-            call.error = str(error)
-        except CONNECTION_ERRORS as error:
-            call.error = f"{NOT_SENT if self._connection is None else NO_REPLY} {error}"
+            packed_commands = connection.pack_commands([request.command for request in requests])
+            start_ms = get_time_ms()
+            connection.send_packed_command(packed_commands)
+            for request in requests:
+                try:
+                    append_call(request.parse_reply(connection.read_response()))
+                except redis.ResponseError as error:
+                    append_call(error=str(error))
+        except (redis.ResponseError, *CONNECTION_ERRORS) as error:  # AUTH may get an error reply.
+            while len(calls) < len(requests):
+                append_call(error=f"{NOT_SENT if self._connection is None else NO_REPLY} {error}")
             self._client.close()
             self._connection = None
-        call.end_ms = get_time_ms()
-        self._history.append_call(call)
-        return call
+        return calls
+
+    def _send_request(self, request: Request) -> Call:
+        return self.send_pipeline([request])[0]

@@ -35,9 +35,9 @@ def run_steps(testbed: Testbed, steps: list[Step]) -> None:
         print(run_step(testbed, step), flush=True)
 
 
-def run_scenario(
-    steps: list[Step], output_directory: Path, seed: int, node_flags: list[object], is_secure: bool
-) -> bool:
+def run_scenario(arguments: argparse.Namespace) -> bool:
+    seed, is_secure, output_directory = arguments.seed, arguments.secure, arguments.output_directory.resolve()
+    node_flags = build_node_flags(seed, dict(text.split("=", 1) for text in arguments.setting))
     hosts_directory, history_path = output_directory / "hosts", output_directory / "history.jsonl"
     hosts_directory.mkdir(parents=True)
     run_command("mount", "--types", "tmpfs", "tmpfs", hosts_directory)
@@ -53,7 +53,7 @@ def run_scenario(
     load = subprocess.Popen(list(map(str, [*load_command, "--recovery-timeout-s", PROGRESS_TIMEOUT_S])))
     is_successful = True
     try:
-        run_steps(testbed, steps)
+        run_steps(testbed, arguments.steps)
     except (RuntimeError, TimeoutError):
         print("FAILED", traceback.format_exc(), testbed.format_statuses(), sep="\n", flush=True)
         is_successful = False
@@ -62,7 +62,7 @@ def run_scenario(
     is_successful &= all(host.get_exit_code() is None for host in testbed.hosts)
     for host in testbed.hosts:
         host.kill()
-    is_successful &= check_history_file(history_path)
+    is_successful &= check_history_file(history_path, requires_coverage=arguments.require_coverage)
     for node in () if is_successful else testbed.nodes:
         node.copy_disk(output_directory / node.name)
     return is_successful
@@ -75,13 +75,11 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=0, help="selects the settings, the data and the victims")
     parser.add_argument("--secure", action="store_true", help="use TLS and passwords on every connection")
     parser.add_argument("--setting", action="append", default=[], metavar="NAME=VALUE", help="a node flag")
+    parser.add_argument("--require-coverage", action="store_true", help="fail unless every storm occurs")
     arguments = parser.parse_args()
     if os.getpid() != 1:
         os.execvp(UNSHARE_COMMAND[0], [*UNSHARE_COMMAND, sys.executable, "-m", __spec__.name, *sys.argv[1:]])
-    node_flags = build_node_flags(arguments.seed, dict(text.split("=", 1) for text in arguments.setting))
-    directory = arguments.output_directory.resolve()
-    is_successful = run_scenario(arguments.steps, directory, arguments.seed, node_flags, arguments.secure)
-    raise SystemExit(0 if is_successful else 1)
+    raise SystemExit(0 if run_scenario(arguments) else 1)
 
 
 if __name__ == "__main__":

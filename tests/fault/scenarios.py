@@ -87,6 +87,10 @@ _OPTION_SCENARIOS = {
         for fault, target in (("kill", "node"), ("power_loss", "coordinator"), ("pause", "node"))
     },
     **_combine(("corrupt_database", "corrupt_wal"), ("leader", "follower") * 4),
+    "storms": [
+        *("--require-coverage", "--secure", *_REFILL_OPTIONS, "--setting=metric=l2"),
+        *(f"{fault}:{target}" for fault in _PHASED_FAULTS for target in ("coordinator", "node")),
+    ],
 }
 
 # A scenario's index is its seed, so new scenarios go last.

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from tests.fault.checker import find_violations
+from tests.fault.coverage import count_covered_snapshots
 from tests.fault.history import NO_REPLY, Call, History, HistoryWriter, Settings, read_history
 from tests.fault.promises import CHECKS, Facts
 from tests.support.write import Write
@@ -104,7 +105,18 @@ DEFECTS = {
         {"min_lookup": {"request": {"user_ids": [7], "min_snapshot": 3}}},
     ),
     "other_snapshot": ("snapshot_selectors", {"exact_lookup": {"reply": create_reply(2, [2, 5], [1, 4])}}),
+    "pipelined_writes_reordered": ("pipelines", {"second_retry": {"start_ms": 100_014, "reply": 19}}),
+    "pipelined_write_after_cutoff": ("pipelines", {"write": {"start_ms": 100_004, "reply": 16}}),
+    "pipelined_write_before_cutoff": ("pipelines", {"retry": {"start_ms": 100_012}}),
+    "pipelined_lookup_stale": ("pipelines", {"lookup_3": {"start_ms": 100_030, "reply": STALE_REPLY}}),
     "gone_too_early": ("retention", {"gone_lookup": {"request": {"user_ids": [7], "snapshot": 1}}}),
+    "gone_before_publication": (
+        "retention",
+        {
+            "gone_lookup": {"request": {"user_ids": [7], "snapshot": 1}, "end_ms": 100_030},
+            "position_info": {"request": {}, "start_ms": 100_030.5, "end_ms": 100_031},
+        },
+    ),
     "gone_without_selector": ("retention", {"gone_lookup": {"request": {"user_ids": [7]}}}),
     "tie_order": ("exactness", {"lookup_1": {"reply": create_reply(1, [2, 1], [1, 1])}}),
     "score_off_by_one_ulp": ("exactness", {"lookup_1": {"reply": create_reply(1, [1, 2], [1, 1 + 2**-52])}}),
@@ -145,6 +157,22 @@ def test_permitted_anomalies_pass():
     vars(calls["min_lookup"]).update(connection=2, reply=STALE_REPLY)
     calls["snapshot_3"].reply["cutoff_time_ms"] += 5
     assert list_failed_checks(calls, clock_tolerance_ms=5) == set()
+
+
+def test_coverage_distinguishes_a_takedown_from_a_window_edge():
+    writes = {"burst": Write(item_ids=range(800)), "takedown": Write(expired_item_ids=range(400))}
+    calls = [Call("write", "a:1", 0, 0, 1, {"token": token}, 1 + i) for i, token in enumerate(writes)]
+    constants = {"ball_copy_count": 1, "region_count": 2, "repair_count": 0, "refill_count": 0}
+    for snapshot, (hot_count, removed_count) in enumerate([(0, 0), (800, 0), (400, 400), (0, 400)]):
+        record = create_record(snapshot, snapshot, 0, hot_count, 0, removed_count) | constants
+        record |= {"hot_item_count": hot_count, "round_count": 1}
+        calls.append(Call("info", "a:1", 0, 2, 3, {}, record))
+    counts = count_covered_snapshots(Facts(History(Settings(1, 2, "l2", 0, ["a:1"]), writes, calls)))
+    assert {name: count for name, count in counts.items() if count} == {
+        "hot_burst": 1,
+        "hot_takedown": 1,
+        "window_edge": 1,
+    }
 
 
 def test_history_file_preserves_calls_and_writes(tmp_path):

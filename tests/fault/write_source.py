@@ -56,7 +56,7 @@ class WriteSource:
             deleted_user_ids=user_ids[1:] if self._generator.random() < 0.1 else None,
         )
 
-    def create_storms(self) -> Iterator[Write]:
+    def create_storms(self, lifetime_ms: int) -> Iterator[Write]:
         """Cycles through a viral burst, its takedown in two parts, a burst that expires and a window edge."""
         count = self._user_count // 2
         while True:
@@ -65,7 +65,7 @@ class WriteSource:
             yield Write(expired_item_ids=burst_ids[: count * 9 // 10])
             yield Write(expired_item_ids=burst_ids)
             for draw_items in (self._vectors.draw_viral_items, self._vectors.draw_vectors):
-                expire_times = np.full(count, int(get_time_ms()) + 2500)
+                expire_times = np.full(count, int(get_time_ms()) + lifetime_ms)
                 yield Write(self._draw_new_ids(count), draw_items(count), expire_times)
 
     def _draw_new_ids(self, count: int) -> Ids:
