@@ -137,6 +137,7 @@ Task<> Recovery::StartEpoch(Duration move_time_limit) {
   const std::shared_ptr<const Topology> topology = context_.state.topology;
   spdlog::info("epoch {} has {} live nodes", topology->GetEpoch(), topology->GetLiveNodes().size());
 
+  context_.rpc.ObservePlacement(topology->GetPlacement());
   context_.waiting_for = "the nodes' segment inventories";
   co_await repair_.FetchNewInventories(steps_.GetStopToken());
   context_.waiting_for = "shards to load";

@@ -185,6 +185,7 @@ Task<pb::StepReply> Engine::Configure(const pb::StepRequest::Configure& request,
   topology_ = std::make_shared<Topology>(request.placement());
   self_ = topology_->FindNode(node_name_);
   SNAPKNN_CHECK(topology_->IsLive(self_));
+  dependencies_.rpc.ObservePlacement(request.placement());
   dependencies_.segments.SetTopology(topology_, self_);
   received_messages_.clear();
   inbox_ = {};

@@ -56,6 +56,14 @@ Transport::CallId TcpTransport::StartCall(const std::string& address, Channel ch
   return call;
 }
 
+void TcpTransport::CloseIdleConnections(const std::string& address) {
+  for (const auto& peers : outgoing_peers_) {
+    const auto entry = peers.find(address);
+    if (entry != peers.end() && entry->second->pending_call_count == 0)
+      entry->second->connection->Close("idle");
+  }
+}
+
 void TcpTransport::HandleFrame(PeerConnection& connection, Frame frame) {
   const CallId call = frame.header.call_id;
   if (frame.header.type == FrameType::kRequest) {

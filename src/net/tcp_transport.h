@@ -38,6 +38,7 @@ class TcpTransport : public Transport, private PeerConnection::Owner {
   CallId StartCall(const std::string& address, Channel channel, uint8_t method, SharedBytes request,
                    Callback<std::string> callback) override;
   void CancelCall(CallId call) override { TakeCallback(call); }
+  void CloseIdleConnections(const std::string& address) override;
   uint64_t GetSentByteCount() const override { return sent_byte_count_; }
 
   uint16_t GetPort() const { return listener_.GetPort(); }

@@ -142,6 +142,16 @@ TEST_P(TcpTransportTest, ClosesOnlyIdleConnections) {
   EXPECT_EQ(Call(address, kEcho, "again").GetValue(), "again");
 }
 
+TEST_P(TcpTransportTest, CloseIdleConnectionsKeepsPendingCalls) {
+  client->StartCall(address, Channel::kControl, kDefer, ShareBytes(""),
+                    [](const Result<std::string>&) { ADD_FAILURE(); });
+  Call(address, kEcho, "");
+  Call(address, kEcho, "", Channel::kLookup);
+  client->CloseIdleConnections(address);
+  EXPECT_EQ(client->GetConnectionCount(), 1);
+  EXPECT_EQ(Call(address, kEcho, "again").GetValue(), "again");
+}
+
 TEST_P(TcpTransportTest, TimesOutOnAPeerThatNeverAnswers) {
   client = CreateTransport({.handshake_timeout = 20ms});
   const asio::ip::tcp::acceptor silent(context, {asio::ip::address_v4::loopback(), 0});

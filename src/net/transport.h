@@ -34,6 +34,9 @@ class Transport {
   // After this call the callback does not run. Ignores a completed call.
   virtual void CancelCall(CallId call) = 0;
 
+  // Closes the connections to `address` that have no pending call.
+  virtual void CloseIdleConnections(const std::string& address) = 0;
+
   // Returns the bytes of requests and replies sent so far, framing included and Channel::kLookup excluded.
   virtual uint64_t GetSentByteCount() const = 0;
 };

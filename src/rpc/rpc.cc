@@ -36,6 +36,14 @@ Duration Rpc::GetTransferTimeout(uint64_t byte_count) const {
   return 3 * failure_timeout_ + kTimePerByte * byte_count;
 }
 
+void Rpc::ObservePlacement(const pb::Placement& placement) {
+  for (const pb::Member& member : placement.members()) {
+    if (member.incarnation() == 0) continue;
+    if (std::exchange(incarnations_[member.peer_address()], member.incarnation()) != member.incarnation())
+      transport_.CloseIdleConnections(member.peer_address());
+  }
+}
+
 void Rpc::DispatchRequest(Method method, std::string request, Callback<std::string> reply) {
   const auto handler = handlers_.find(method);
   if (handler == handlers_.end()) {

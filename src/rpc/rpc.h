@@ -25,6 +25,10 @@ class Rpc {
   // Returns a timeout that a healthy peer meets for a call that moves `byte_count` bytes.
   Duration GetTransferTimeout(uint64_t byte_count) const;
 
+  // Closes the idle connections to each member that has restarted. A machine that loses power leaves them
+  // half-open, and the next call on each would fail.
+  void ObservePlacement(const pb::Placement& placement);
+
   // A handler reports a failure by throwing Error.
   void ServeInline(Method method, std::function<std::string(std::string)> handler);
   void ServeBytes(Method method, std::function<Task<std::string>(std::string)> handler);
@@ -58,6 +62,7 @@ class Rpc {
   Transport& transport_;
   std::string own_address_;
   Duration failure_timeout_;
+  std::map<std::string, uint64_t> incarnations_;  // By address.
   std::map<Method, std::function<void(std::string, Callback<std::string>)>> handlers_;
 };
 

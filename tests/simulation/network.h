@@ -63,6 +63,7 @@ class SimulatedTransport : public Transport {
   CallId StartCall(const std::string& address, Channel channel, uint8_t method, SharedBytes request,
                    Callback<std::string> callback) override;
   void CancelCall(CallId call) override { callbacks_.erase(call); }
+  void CloseIdleConnections(const std::string& /*address*/) override {}  // Calls share no connection.
   uint64_t GetSentByteCount() const override { return sent_byte_count_; }
 
   // Drops the handler and the callbacks, and fails the calls that this process is serving.
