@@ -1,4 +1,4 @@
-"""The faults. Each is a generator that injects its fault into `victims`, yields, and heals it.
+"""The faults. Each is a generator that injects its fault into `targets`, yields, and heals it.
 
 The caller restarts stopped processes afterwards.
 """
@@ -30,25 +30,25 @@ def kill_together(hosts: list[Host]) -> None:
 
 
 def inject_kill(
-    _: Testbed, victims: list[Host], change_disk: Callable[[Host], None] | None = None
+    _: Testbed, targets: list[Host], change_disk: Callable[[Host], None] | None = None
 ) -> Injection:
-    kill_together(victims)
+    kill_together(targets)
     yield
-    for victim in victims if change_disk else ():
-        change_disk(victim)
+    for host in targets if change_disk else ():
+        change_disk(host)
 
 
-def inject_termination(_: Testbed, victims: list[Host]) -> Injection:
-    send_signal(victims, signal.SIGTERM)
+def inject_termination(_: Testbed, targets: list[Host]) -> Injection:
+    send_signal(targets, signal.SIGTERM)
     yield
-    for victim in victims:
-        victim.kill(signal.SIGCONT)
+    for host in targets:
+        host.kill(signal.SIGCONT)
 
 
-def inject_pause(_: Testbed, victims: list[Host]) -> Injection:
-    send_signal(victims, signal.SIGSTOP)
+def inject_pause(_: Testbed, targets: list[Host]) -> Injection:
+    send_signal(targets, signal.SIGSTOP)
     yield
-    send_signal(victims, signal.SIGCONT)
+    send_signal(targets, signal.SIGCONT)
 
 
 def drop_unsynced_writes(host: Host) -> None:
@@ -56,12 +56,12 @@ def drop_unsynced_writes(host: Host) -> None:
         host.shim.drop_unsynced_writes()
 
 
-def inject_corruption(testbed: Testbed, victims: list[Host], pattern: str) -> Injection:
-    """Damages each file of the victims that matches `pattern`, and restarts all hosts of their roles."""
-    kill_together([host for host in testbed.hosts if host.role in {victim.role for victim in victims}])
-    paths = [path for victim in victims for path in victim.data_directory.rglob(pattern)]
+def inject_corruption(testbed: Testbed, targets: list[Host], pattern: str) -> Injection:
+    """Damages each file of the targets that matches `pattern`, and restarts all hosts of their roles."""
+    kill_together([host for host in testbed.hosts if host.role in {target.role for target in targets}])
+    paths = [path for host in targets for path in host.data_directory.rglob(pattern)]
     if not paths:
-        raise RuntimeError(f"{victims} hold no file that matches {pattern}")
+        raise RuntimeError(f"{targets} hold no file that matches {pattern}")
     for path in paths:
         contents = bytearray(path.read_bytes())
         # etcd preallocates its files with zeros.
@@ -72,53 +72,83 @@ def inject_corruption(testbed: Testbed, victims: list[Host], pattern: str) -> In
     yield
 
 
-def inject_partition(testbed: Testbed, victims: list[Host], direction: str, kind: str = "cut") -> Injection:
-    """Impairs the links between the victims and the other hosts. Clients still reach every node."""
-    others = [host for host in testbed.hosts if host not in victims]
-    outbound, inbound = list(itertools.product(victims, others)), list(itertools.product(others, victims))
+def inject_partition(testbed: Testbed, targets: list[Host], direction: str, kind: str = "cut") -> Injection:
+    """Impairs the links between the targets and the other hosts. Clients still reach every node."""
+    others = [host for host in testbed.hosts if host not in targets]
+    outbound, inbound = list(itertools.product(targets, others)), list(itertools.product(others, targets))
     links = {
         "both": outbound + inbound,
         "outbound": outbound,
         "inbound": inbound,
-        "between": itertools.permutations(victims, 2),
-        "metadata": itertools.product(victims, testbed.members),
-        "nodes": itertools.product(victims, (node for node in testbed.nodes if node not in victims)),
+        "between": itertools.permutations(targets, 2),
+        "metadata": itertools.product(targets, testbed.members),
+        "nodes": itertools.product(targets, (node for node in testbed.nodes if node not in targets)),
     }[direction]
-    testbed.network.impair_links(((source.address, target.address) for source, target in links), kind)
+    testbed.network.impair_links(
+        ((source.address, destination.address) for source, destination in links), kind
+    )
     yield
     testbed.network.heal_links()
 
 
-def inject_full_disk(_: Testbed, victims: list[Host]) -> Injection:
-    for victim in victims:
-        victim.set_disk_full(True)
+def inject_reboot(testbed: Testbed, targets: list[Host]) -> Injection:
+    """A power loss that leaves the peers' connections half-open. Those must not fail any later phase."""
+
+    def count_failed_phases() -> int:
+        pattern = r"phase '\w+' failed: .*(reset by peer|cannot reach node-|gave no inventory)"
+        return sum(node.count_log_matches(pattern) for node in testbed.nodes)
+
+    # A call would reveal the failure, so the load is paused until the peers have stopped calling.
+    testbed.load_process.send_signal(signal.SIGSTOP)
+    testbed.wait_for_status(lambda status: status["phase"] == "idle", "the coordinator is idle")
+    partition = inject_partition(testbed, targets, "both")
+    next(partition)
+    kill_together(targets)
+    for host in targets:
+        host.destroy_sockets()
+        drop_unsynced_writes(host)
+    time.sleep(3 * FAILURE_TIMEOUT_S)
+    testbed.load_process.send_signal(signal.SIGCONT)
     yield
-    for victim in victims:
-        victim.set_disk_full(False)
+    next(partition, None)
+    previous_count = count_failed_phases()
+    for host in targets:
+        host.start()
+    testbed.wait_for_progress()
+    if failure_count := count_failed_phases() - previous_count:
+        raise RuntimeError(f"half-open connections to {targets} failed {failure_count} phases")
 
 
-def inject_with_shim(_: Testbed, victims: list[Host], field: str, value: int) -> Injection:
-    for victim in victims:
-        victim.shim.control["affected_call_count"] = 0
-        victim.shim.control[field] = value
+def inject_full_disk(_: Testbed, targets: list[Host]) -> Injection:
+    for host in targets:
+        host.set_disk_full(True)
     yield
-    for victim in victims:
-        victim.shim.control[field] = 0
-    if not any(victim.shim.control["affected_call_count"] for victim in victims):
-        raise RuntimeError(f"setting {field} to {value} affected no call of {victims}")
+    for host in targets:
+        host.set_disk_full(False)
 
 
-def inject_slowness(_: Testbed, victims: list[Host]) -> Injection:
-    """Lets the victims run a tenth of the time, with pauses below the failure timeout."""
+def inject_with_shim(_: Testbed, targets: list[Host], field: str, value: int) -> Injection:
+    for host in targets:
+        host.shim.control["affected_call_count"] = 0
+        host.shim.control[field] = value
+    yield
+    for host in targets:
+        host.shim.control[field] = 0
+    if not any(host.shim.control["affected_call_count"] for host in targets):
+        raise RuntimeError(f"setting {field} to {value} affected no call of {targets}")
+
+
+def inject_slowness(_: Testbed, targets: list[Host]) -> Injection:
+    """Lets the targets run a tenth of the time, with pauses below the failure timeout."""
     healed = threading.Event()
 
-    def throttle_victims() -> None:
+    def throttle_targets() -> None:
         while not healed.wait(0.02):
-            send_signal(victims, signal.SIGSTOP)
+            send_signal(targets, signal.SIGSTOP)
             time.sleep(0.18)
-            send_signal(victims, signal.SIGCONT)
+            send_signal(targets, signal.SIGCONT)
 
-    thread = threading.Thread(target=throttle_victims, daemon=True)
+    thread = threading.Thread(target=throttle_targets, daemon=True)
     thread.start()
     yield
     healed.set()
@@ -126,15 +156,15 @@ def inject_slowness(_: Testbed, victims: list[Host]) -> Injection:
 
 
 def inject_quorum_rollback(
-    testbed: Testbed, victims: list[Host], change_disk: Callable[[Host], None]
+    testbed: Testbed, targets: list[Host], change_disk: Callable[[Host], None]
 ) -> Injection:
-    """The sequence in which a plain etcd cluster of the three `victims` loses acknowledged writes."""
-    only_witness, amnesiac, lagging = victims
+    """The sequence in which a plain etcd cluster of the three `targets` loses acknowledged writes."""
+    intact, rolled_back, lagging = targets
     lagging.kill()
     testbed.wait_for_progress([lagging])
-    kill_together([only_witness, amnesiac])
-    change_disk(amnesiac)
-    amnesiac.start()
+    kill_together([intact, rolled_back])
+    change_disk(rolled_back)
+    rolled_back.start()
     lagging.start()
     time.sleep(5 * FAILURE_TIMEOUT_S)  # Long enough for the two to elect a leader.
     yield
@@ -143,7 +173,7 @@ def inject_quorum_rollback(
 @dataclass(frozen=True)
 class Fault:
     inject: Callable[[Testbed, list[Host]], Injection]
-    # Whether writes and snapshots must continue during the fault, if its victims are a minority.
+    # Whether writes and snapshots must continue during the fault, if its targets are a minority.
     requires_progress: bool = True
     # How long the fault lasts at least.
     duration_s: float = 2 * FAILURE_TIMEOUT_S
@@ -172,6 +202,7 @@ FAULTS = {
         partial(inject_kill, change_disk=Host.restore_disk), False, 0, needs_disk_copy=True
     ),
     "power_loss": Fault(partial(inject_kill, change_disk=drop_unsynced_writes), False, duration_s=0),
+    "reboot": Fault(inject_reboot, duration_s=5),
     "corrupt_segments": Fault(partial(inject_corruption, pattern="*.segment"), False, 0),
     "corrupt_database": Fault(partial(inject_corruption, pattern="db"), False, 0),
     "corrupt_wal": Fault(partial(inject_corruption, pattern="*.wal"), False, 0),

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -62,6 +63,13 @@ class Host:
             wait_until(lambda: not list_group_members(process.pid), f"{self.name} exits")
             process.wait()
             self._process = None
+
+    def destroy_sockets(self) -> None:
+        command = [*self._command_prefix, "ss", "--kill", "--tcp", "state", "connected"]
+        subprocess.run(command, stdout=subprocess.DEVNULL, check=True)
+
+    def count_log_matches(self, pattern: str) -> int:
+        return len(re.findall(pattern, self._log_path.read_text()))
 
     def copy_disk(self, destination: Path | None = None) -> None:
         """Pauses the process for a consistent copy. restore_disk reads the default destination."""

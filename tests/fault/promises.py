@@ -176,7 +176,7 @@ def check_monotonic_snapshots(facts: Facts) -> Iterator[str]:
 def check_snapshot_selectors(facts: Facts) -> Iterator[str]:
     """MINSNAPSHOT n gives at least n and every earlier answer on the connection; SNAPSHOT n gives n."""
     newest_by_connection: dict[int, int] = defaultdict(int)
-    for call in facts.lookups:
+    for call in (call for call in facts.reports if call.operation != "status"):
         newest = newest_by_connection[call.connection]
         if "min_snapshot" in call.request and call.snapshot < max(call.request["min_snapshot"], newest):
             yield f"{call}; the newest earlier answer on its connection has snapshot {newest}"
@@ -282,7 +282,7 @@ def _compare_lists(oracle: Oracle, lookups: list[Call]) -> Iterator[str]:
 
 
 def check_progress(facts: Facts) -> Iterator[str]:
-    """After healing, every write is settled and every node serves a snapshot that contains them all."""
+    """After healing, every write has a known outcome, and every node serves a snapshot with all of them."""
     for call in facts.unsettled:
         yield f"no retry settled {call}"
     newest_snapshot = max((call.snapshot for call in facts.reports), default=0)

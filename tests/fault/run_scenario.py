@@ -5,6 +5,7 @@ It runs in its own network, mount and PID namespaces, and needs either root or u
 
 import argparse
 import os
+import signal
 import subprocess
 import sys
 import time
@@ -51,12 +52,14 @@ def run_scenario(arguments: argparse.Namespace) -> bool:
     load_command += ["--history", history_path, "--seed", seed, "--duration-s", MAX_LOAD_DURATION_S]
     load_command += ["--security-directory", testbed.security.directory] if is_secure else []
     load = subprocess.Popen(list(map(str, [*load_command, "--recovery-timeout-s", PROGRESS_TIMEOUT_S])))
+    testbed.load_process = load
     is_successful = True
     try:
         run_steps(testbed, arguments.steps)
     except (RuntimeError, TimeoutError):
         print("FAILED", traceback.format_exc(), testbed.format_statuses(), sep="\n", flush=True)
         is_successful = False
+    load.send_signal(signal.SIGCONT)
     load.terminate()
     is_successful &= load.wait() == 0
     is_successful &= all(host.get_exit_code() is None for host in testbed.hosts)
@@ -72,7 +75,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, epilog=Step.__doc__)
     parser.add_argument("steps", nargs="*", type=Step.parse_text, metavar="STEP")
     parser.add_argument("--output-directory", type=Path, required=True, help="for the logs and the history")
-    parser.add_argument("--seed", type=int, default=0, help="selects the settings, the data and the victims")
+    parser.add_argument("--seed", type=int, default=0, help="selects the settings, the data and the targets")
     parser.add_argument("--secure", action="store_true", help="use TLS and passwords on every connection")
     parser.add_argument("--setting", action="append", default=[], metavar="NAME=VALUE", help="a node flag")
     parser.add_argument("--require-coverage", action="store_true", help="fail unless every storm occurs")

@@ -91,6 +91,7 @@ _OPTION_SCENARIOS = {
         *("--require-coverage", "--secure", *_REFILL_OPTIONS, "--setting=metric=l2"),
         *(f"{fault}:{target}" for fault in _PHASED_FAULTS for target in ("coordinator", "node")),
     ],
+    "ci_reboot": ["reboot:node", "reboot:node+node", "reboot:coordinator+leader"],
 }
 
 # A scenario's index is its seed, so new scenarios go last.

@@ -1,4 +1,4 @@
-"""One step of a scenario: choose the victims, wait for a phase, inject a fault, heal it, demand progress."""
+"""One step of a scenario: choose the targets, wait for a phase, inject a fault, heal it, demand progress."""
 
 import contextlib
 import signal
@@ -50,7 +50,7 @@ class Step:
         return f"{self.fault}:{'+'.join(self.targets)}" + (f"@{self.phase}" if self.phase else "")
 
 
-def choose_victims(testbed: Testbed, targets: tuple[str, ...], coordinator: Host) -> list[Host]:
+def choose_hosts(testbed: Testbed, targets: tuple[str, ...], coordinator: Host) -> list[Host]:
     leader = testbed.find_metadata_leader()
     nodes = [node for node in testbed.random.sample(testbed.nodes, NODE_HOST_COUNT) if node != coordinator]
     followers = [
@@ -68,12 +68,12 @@ def choose_victims(testbed: Testbed, targets: tuple[str, ...], coordinator: Host
 
 
 @contextlib.contextmanager
-def hold_phase(testbed: Testbed, phase: str, coordinator: Host, victims: list[Host]) -> Iterator[None]:
+def hold_phase(testbed: Testbed, phase: str, coordinator: Host, hosts: list[Host]) -> Iterator[None]:
     """Enters while the coordinator is in `phase`, and is waiting for a host that this function has paused."""
-    bystanders = [node for node in testbed.nodes if node != coordinator and node not in victims]
-    restarted = bystanders.pop()
-    members = [member for member in testbed.members if member not in victims]
-    blockers = members if phase in ("publish", "recover") else bystanders[:1]
+    other_nodes = [node for node in testbed.nodes if node != coordinator and node not in hosts]
+    restarted = other_nodes.pop()
+    members = [member for member in testbed.members if member not in hosts]
+    blockers = members if phase in ("publish", "recover") else other_nodes[:1]
 
     def get_phase() -> str | None:
         status = testbed.call_node(coordinator, Client.get_status)
@@ -105,22 +105,22 @@ def run_step(testbed: Testbed, step: Step) -> str:
     """Returns a line for the log. Raises an exception if the cluster does not heal or a process crashes."""
     fault = FAULTS[step.fault]
     coordinator = testbed.find_coordinator()
-    victims = choose_victims(testbed, step.targets, coordinator)
+    hosts = choose_hosts(testbed, step.targets, coordinator)
     if fault.needs_disk_copy:
-        for victim in victims:
-            victim.copy_disk()
+        for host in hosts:
+            host.copy_disk()
         testbed.wait_for_progress()
 
-    injection = fault.inject(testbed, victims)
-    with hold_phase(testbed, step.phase, coordinator, victims) if step.phase else contextlib.nullcontext():
+    injection = fault.inject(testbed, hosts)
+    with hold_phase(testbed, step.phase, coordinator, hosts) if step.phase else contextlib.nullcontext():
         next(injection)
     start_time = time.monotonic()
-    is_minority = sum(host.role == "node" for host in victims) <= NODE_HOST_COUNT // 2
-    is_minority &= sum(host.role == "metadata" for host in victims) <= MEMBER_HOST_COUNT // 2
+    is_minority = sum(host.role == "node" for host in hosts) <= NODE_HOST_COUNT // 2
+    is_minority &= sum(host.role == "metadata" for host in hosts) <= MEMBER_HOST_COUNT // 2
     if fault.requires_progress and is_minority:
-        testbed.wait_for_progress(victims)
+        testbed.wait_for_progress(hosts)
     time.sleep(max(0, start_time + fault.duration_s - time.monotonic()))
-    testbed.check_processes(victims if fault.may_end_process else ())
+    testbed.check_processes(hosts if fault.may_end_process else ())
 
     next(injection, None)
     heal_time = time.monotonic()
@@ -129,4 +129,4 @@ def run_step(testbed: Testbed, step: Step) -> str:
     testbed.wait_for_progress()
     testbed.wait_until_healthy()
     fault_s, recovery_s = heal_time - start_time, time.monotonic() - heal_time
-    return f"{victims} failed for {fault_s:.1f} s, and the cluster was healthy {recovery_s:.1f} s later"
+    return f"{hosts} failed for {fault_s:.1f} s, and the cluster was healthy {recovery_s:.1f} s later"

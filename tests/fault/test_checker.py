@@ -100,6 +100,10 @@ DEFECTS = {
     "stale_lookup": ("monotonic_snapshots", {"lookup_2": {"reply": STALE_REPLY, "connection": 1}}),
     "stale_record": ("monotonic_snapshots", {"record_0": {"request": {}, "start_ms": 100_006}}),
     "backward_on_connection": ("snapshot_selectors", {"min_lookup": {"reply": STALE_REPLY}}),
+    "backward_after_a_record": (
+        "snapshot_selectors",
+        {"min_lookup": {"reply": STALE_REPLY, "connection": 1}, "snapshot_2": {"connection": 1}},
+    ),
     "below_minimum": (
         "snapshot_selectors",
         {"min_lookup": {"request": {"user_ids": [7], "min_snapshot": 3}}},

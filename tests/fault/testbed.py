@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import json
 import random
+import subprocess
 from collections.abc import Callable, Collection
 from pathlib import Path
 from typing import Any
@@ -30,6 +31,7 @@ class Testbed:
         self, directory: Path, log_directory: Path, node_flags: list[object], seed: int, is_secure: bool
     ) -> None:
         self.random = random.Random(seed)
+        self.load_process: subprocess.Popen[bytes] | None = None
         self.network = Network(directory)
 
         def create_hosts(role: str, count: int) -> list[Host]:
