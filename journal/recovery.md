@@ -1,0 +1,69 @@
+# Moving partitions: a lost node, a joining node and a replan
+
+## Problem
+
+No round runs while partitions move, so the longest epoch is the delay of a snapshot. At scaled 0.1 on 38 machines, a lost machine
+delayed one by 26.5 s: its group had two members, and the survivor received 1.6 GB in 16 steps and refitted an index of twice its size.
+A replan took two minutes with mostly idle cores.
+
+Local figures below are from 4 cores of a shared machine and `separated` data; repeats differ by up to 60%.
+
+## A lost node
+
+| Option | Result |
+|---|---|
+| A lower bound on the group size | Not built. Groups of 8 would cost 6 more copies of every item and search at all times, and still leave only 7 receivers |
+| Spread over all nodes | Not built. On 1,000 nodes each would get a few rows, and the region's items would be broadcast |
+| Spread over 16 nodes, with substitutes | Chosen. It costs fan-out only between the failure and the next replan |
+
+On 24 nodes with 1M items, one run each:
+
+| | One survivor | 16 nodes |
+|---|---|---|
+| Rebuild | 546 ms | 268 ms |
+| Core-seconds of the busiest node in that snapshot | 0.47 | 0.18 |
+| Afterwards: nodes per item; nodes per search | 6.8; 2.2 | 7.9; 3.6 |
+| Afterwards: network bytes; core-seconds | 47 MiB; 1.27 | 53 MiB; 1.23 |
+
+With 5 nodes and 5M items, the rebuild fell from 6.7 s to 2.0 s. Both comparisons include the step and index changes below. Values other
+than 16 were not measured.
+
+Owners are derived from the placement, so no stored value changed. A first version had each member announce the count, so that it could run
+beside version 0.1.0. It was dropped when another change raised the peer protocol version anyway.
+
+The home search asks each member for its share of the list. Dividing by the size of the enlarged group would have asked the survivor, which
+holds half of the region, for a sixteenth; the limit uses the planned size.
+
+## A joining node
+
+The same problem has a mirror image, and a more common one: a process that restarts has nothing in memory, and received all its shards and
+partitions in one epoch, through one link. Now `Member.withheld_shard_count` starts at the shard count and falls by one step per epoch. It
+serves as a load offset in `AssignShards` and as a bound in `GetOwner`. With 5 nodes and 5M items at 1 s snapshots, one epoch of 3.0 s became
+three, and the worst lag was 1.4 s.
+
+## A replan
+
+The guess was that barriers and fixed costs per epoch left the cores idle. The profile showed something else as well: 25% of the CPU time was the
+farthest-first traversal of an index fit, which ran on one thread. An index is refitted whenever it doubles, and a cell is sorted again after
+growing by 20%.
+
+| Change | Gain by itself |
+|---|---|
+| The traversal runs in parallel and skips rows by the triangle inequality | From 25% to 14% of a replan's CPU time. No gain in wall time was measurable on saturated cores |
+| Rows are indexed after an epoch's last step | A full restart with 4M items: 39 to 28 core-seconds, one run |
+| Epochs are sized by the time until the next cutoff, and a bulk load moves in one | Needs a snapshot interval or a bulk load; see the run on separate machines |
+
+4 nodes of one thread, `--snapshot-interval 0`, three alternating runs:
+
+| Items | | Before | After |
+|---|---|---|---|
+| 400,000 | Full restart | 1.7 to 1.8 s | 1.7 to 2.0 s |
+| | Replan | 1.1 to 1.4 s | 1.2 to 1.4 s |
+| 4M | Full restart | 9.5 to 15.7 s | 7.2 to 8.2 s |
+| | Replan | 10.2 to 15.1 s | 10.4 to 12.1 s |
+
+Without an interval, the next cutoff is unknown, so a replan keeps its small epochs and gains nothing measurable. Its largest remaining cost, 31%, is the
+matrix product that finds an item's region at the sender and its cell at the receiver.
+
+Removing the line that indexes the rows of an interrupted rebuild passed 300 simulation seeds, because the next epoch nearly always has an install
+step of its own. A unit test now covers it.
