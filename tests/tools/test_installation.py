@@ -61,9 +61,11 @@ def run_page(page: str, working_directory: Path, *bin_directories: Path) -> None
 def test_debian_package_contents(package_directory):
     dependencies = run_program("dpkg-deb", "--field", *package_directory.glob("*.deb"), "Depends")
     assert {"etcd-server", "libc6", "libprotobuf32"} <= set(dependencies.split())
+    assert "etcd-server (<< 3.5)" in dependencies  # `snapknn metadata` refuses other versions.
     root = package_directory / "root"
     for role in ("node", "metadata"):
         unit = (root / f"lib/systemd/system/snapknn-{role}.service").read_text()
+        assert "\nStartLimitIntervalSec=0\n" in unit.split("[Service]")[0]
         command = re.search(r"^ExecStart=(/usr/bin/snapknn) .*(/etc/snapknn/\S+)", unit, re.M)
         assert all((root / path.lstrip("/")).is_file() for path in command.groups())
 
