@@ -7,6 +7,7 @@
 
 #include <algorithm>
 
+#include "base/directories.h"
 #include "base/error.h"
 #include "base/scheduling.h"
 
@@ -17,11 +18,6 @@ using std::filesystem::path;
 
 constexpr std::string_view kTemporaryPrefix = ".temporary-";
 constexpr int kDirectoryFlags = O_RDONLY | O_DIRECTORY;
-
-[[noreturn]] void ThrowSystemError(std::string_view operation, const path& file, int code = errno) {
-  throw Error(ErrorCode::kStorage, "cannot {} {}: {}", operation, file.string(),
-              std::system_category().message(code));
-}
 
 std::vector<std::string> ListRegularFiles(const path& directory) {
   std::vector<std::string> names;
@@ -86,8 +82,8 @@ void PosixFileSystem::File::Sync() const {
 // Most segments are never read, and the next write can reuse their pages.
 void PosixFileSystem::File::DropCache() const { posix_fadvise(descriptor_, 0, 0, POSIX_FADV_DONTNEED); }
 
-PosixFileSystem::PosixFileSystem(path directory)
-    : directory_(CreateDirectory(std::move(directory))), lock_(directory_, kDirectoryFlags) {
+PosixFileSystem::PosixFileSystem(const path& directory)
+    : directory_(CreateDirectory(directory)), lock_(directory_, kDirectoryFlags) {
   lock_.Lock();
   for (const std::string& name : ListRegularFiles(directory_)) {
     if (name.starts_with(kTemporaryPrefix)) unlink((directory_ / name).c_str());
@@ -96,15 +92,9 @@ PosixFileSystem::PosixFileSystem(path directory)
   lock_.Sync();
 }
 
-path PosixFileSystem::CreateDirectory(path directory) {
-  directory = std::filesystem::absolute(directory).lexically_normal();
-  if (!directory.has_filename()) directory = directory.parent_path();
-  const path parent = directory.parent_path();
-  if (access(parent.c_str(), F_OK) != 0) CreateDirectory(parent);
-  if (mkdir(directory.c_str(), S_IRWXU) != 0 && errno != EEXIST) ThrowSystemError("create", directory);
-  // Also syncs an existing directory, which an installer or launcher may have just created.
-  if (access(parent.c_str(), R_OK) == 0) File(parent, kDirectoryFlags).Sync();
-  return directory;
+path PosixFileSystem::CreateDirectory(const path& directory) {
+  CreateDurableDirectory(directory);
+  return absolute(directory);
 }
 
 path PosixFileSystem::GetPath(const std::string& name) const {

@@ -13,7 +13,7 @@ class PosixFileSystem : public FileSystem {
  public:
   // Creates `directory` if it is missing, locks it against other instances and processes, and removes the
   // temporary files of interrupted writes. Throws Error(kStorage).
-  explicit PosixFileSystem(std::filesystem::path directory);
+  explicit PosixFileSystem(const std::filesystem::path& directory);
 
   // If the final sync of the directory fails, a new file is removed again, and a replaced one may have either
   // contents after a power loss.
@@ -42,7 +42,7 @@ class PosixFileSystem : public FileSystem {
     int descriptor_;
   };
 
-  static std::filesystem::path CreateDirectory(std::filesystem::path directory);
+  static std::filesystem::path CreateDirectory(const std::filesystem::path& directory);
   std::filesystem::path GetPath(const std::string& name) const;
 
   const std::filesystem::path directory_;

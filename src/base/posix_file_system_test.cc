@@ -13,6 +13,7 @@
 
 namespace {
 bool fails_directory_syncs = false;
+std::vector<std::filesystem::path>* synced_paths = nullptr;
 }  // namespace
 
 // NOLINTNEXTLINE(readability-identifier-naming,readability-inconsistent-declaration-parameter-name)
@@ -22,6 +23,8 @@ extern "C" int fsync(int descriptor) {
     errno = EIO;
     return -1;
   }
+  if (synced_paths != nullptr)
+    synced_paths->push_back(std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", descriptor)));
   return static_cast<int>(syscall(SYS_fsync, descriptor));
 }
 
@@ -55,6 +58,16 @@ TEST_F(PosixFileSystemTest, ReplacesReadsListsAndRemoves) {
   file_system.RemoveFile("b");
   EXPECT_THROW(file_system.ReadFile("b", 0, 1), Error);
   EXPECT_THROW(file_system.WriteFile("../escaped", ""), Error);
+}
+
+TEST_F(PosixFileSystemTest, SyncsAncestorsThatAnotherProgramHasCreated) {
+  std::filesystem::create_directories(directory);
+  std::vector<std::filesystem::path> paths;
+  synced_paths = &paths;
+  const PosixFileSystem file_system(directory / "");
+  synced_paths = nullptr;
+  EXPECT_THAT(paths, testing::IsSupersetOf({canonical(directory), canonical(root / "nested"), canonical(root),
+                                            canonical(root.parent_path())}));
 }
 
 TEST_F(PosixFileSystemTest, LocksTheDirectory) {

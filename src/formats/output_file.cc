@@ -1,30 +1,21 @@
 #include "formats/output_file.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <system_error>
 
+#include "base/directories.h"
 #include "base/error.h"
 
 namespace snapknn {
-namespace {
-
-void CheckResult(int64_t result, const std::filesystem::path& path, std::string_view operation) {
-  if (result >= 0) return;
-  throw Error(ErrorCode::kStorage, "{}: {} failed: {}", path.string(), operation,
-              std::generic_category().message(errno));
-}
-
-}  // namespace
-
 OutputFile::OutputFile(std::filesystem::path path)
-    : path_(std::move(path)),
-      temporary_path_(fmt::format("{}.{}.partial", path_.string(), getpid())),
-      descriptor_(open(temporary_path_.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0666)) {
-  CheckResult(descriptor_, path_, "open");
+    : path_(std::move(path)), temporary_path_(fmt::format("{}.{}.partial", path_.string(), getpid())) {
+  // rename would replace a device or a pipe instead of writing to it.
+  if (std::error_code error; exists(path_, error) && !is_regular_file(path_))
+    throw Error(ErrorCode::kStorage, "cannot replace {}: not a regular file", path_.string());
+  descriptor_ = open(temporary_path_.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0666);
+  if (descriptor_ < 0) ThrowSystemError("create", path_);
 }
 
 OutputFile::~OutputFile() {
@@ -35,25 +26,21 @@ OutputFile::~OutputFile() {
 void OutputFile::WriteBytes(uint64_t offset, std::string_view bytes) {
   while (!bytes.empty()) {
     const ssize_t written_size = pwrite(descriptor_, bytes.data(), bytes.size(), offset);
-    CheckResult(written_size, path_, "write");
+    if (written_size < 0) ThrowSystemError("write", path_);
     bytes.remove_prefix(written_size);
     offset += written_size;
   }
   size_ = std::max(size_, offset);
 }
 
-void OutputFile::Commit() {
-  CheckResult(fsync(descriptor_), path_, "fsync");
-  CheckResult(rename(temporary_path_.c_str(), path_.c_str()), path_, "rename");
-  SyncParentDirectory(path_);
+void OutputFile::SyncContents() {
+  if (fsync(descriptor_) != 0) ThrowSystemError("sync", path_);
 }
 
-void SyncParentDirectory(const std::filesystem::path& path) {
-  const std::filesystem::path directory = canonical(path).parent_path();
-  const int descriptor = open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-  CheckResult(descriptor, directory, "open");
-  const absl::Cleanup close_descriptor = [descriptor] { close(descriptor); };
-  CheckResult(fsync(descriptor), directory, "fsync");
+void OutputFile::Commit() {
+  SyncContents();
+  if (rename(temporary_path_.c_str(), path_.c_str()) != 0) ThrowSystemError("replace", path_);
+  SyncPath(absolute(path_).parent_path());
 }
 
 }  // namespace snapknn

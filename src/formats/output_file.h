@@ -20,17 +20,16 @@ class OutputFile {
   void AppendBytes(std::string_view bytes) { WriteBytes(size_, bytes); }
   void WriteBytes(uint64_t offset, std::string_view bytes);
 
-  // Creates or replaces `path`, and returns once the contents and the name are durable.
+  // Creates or replaces `path`, and returns once the contents and the name are durable. Later writes go to
+  // `path`, and are durable after SyncContents.
   void Commit();
+  void SyncContents();
 
  private:
   std::filesystem::path path_;
   std::filesystem::path temporary_path_;
-  int descriptor_;
+  int descriptor_ = -1;
   uint64_t size_ = 0;
 };
-
-// Makes the name of an existing file or directory durable. Throws Error(kStorage).
-void SyncParentDirectory(const std::filesystem::path& path);
 
 }  // namespace snapknn

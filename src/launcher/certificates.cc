@@ -15,6 +15,7 @@
 #include <regex>
 #include <set>
 
+#include "base/directories.h"
 #include "base/error.h"
 #include "base/runtime.h"
 #include "formats/output_file.h"
@@ -176,7 +177,7 @@ void GenerateCertificates(const CertificateOptions& options) {
   for (const std::string& host : options.hosts) FormatAlternativeName("--host", host);
 
   const absl::Cleanup restore_mask = [mask = umask(0077)] { umask(mask); };
-  fs::create_directories(options.directory);
+  CreateDurableDirectory(options.directory);
   const Identity authority = LoadOrCreateAuthority(options.directory);
   const std::string credentials = LoadOrCreateCredentials(options.directory);
   for (const std::string& host : options.hosts) {
@@ -191,7 +192,7 @@ void GenerateCertificates(const CertificateOptions& options) {
                                               {NID_subject_alt_name, absl::StrJoin(names, ",")}},
                                              &authority);
     const fs::path directory = GetHostDirectory(options.directory, host);
-    fs::create_directories(directory);
+    CreateDurableDirectory(directory);
     WriteKey(directory / kPrivateKeyFileName, identity);
     WriteCertificate(directory / kCertificateFileName, identity);
     WriteCertificate(directory / kAuthorityFileName, authority);

@@ -10,6 +10,7 @@
 #include <fstream>
 #include <thread>
 
+#include "base/directories.h"
 #include "base/error.h"
 #include "base/runtime.h"
 #include "metadata/raft_log.h"
@@ -26,19 +27,6 @@ constexpr std::string_view kReplicaPrefix = "replica-";
 // The etcd of a killed supervisor holds the lock until the kernel has ended it too.
 constexpr Duration kLockTimeout = 5s;
 constexpr Duration kLockRetryDelay = 10ms;
-
-[[noreturn]] void ThrowSystemError(std::string_view operation, const fs::path& path, int error = errno) {
-  throw Error(ErrorCode::kStorage, "cannot {} {}: {}", operation, path.string(),
-              std::system_category().message(error));
-}
-
-void SyncPath(const fs::path& path) {
-  const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
-  if (descriptor < 0) ThrowSystemError("open", path);
-  const int error = fsync(descriptor) == 0 ? 0 : errno;
-  close(descriptor);
-  if (error != 0) ThrowSystemError("sync", path, error);
-}
 
 int LockDirectory(const fs::path& path) {
   const int descriptor = open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
@@ -75,11 +63,7 @@ MemberFile ReadMemberFile(const fs::path& path) {
 }  // namespace
 
 MemberDirectory::MemberDirectory(fs::path path) : path_(std::move(path)), scratch_path_(path_ / "scratch") {
-  if (fs::create_directories(path_)) {
-    fs::permissions(path_, fs::perms::owner_all);
-    const fs::path absolute_path = fs::canonical(path_);
-    SyncPath(absolute_path.parent_path());
-  }
+  CreateDurableDirectory(path_);
   lock_descriptor_ = LockDirectory(path_);
   try {
     file_ = ReadMemberFile(path_ / kMemberFileName);

@@ -8,6 +8,7 @@
 #include <future>
 
 #include "base/bytes.h"
+#include "base/directories.h"
 #include "base/error.h"
 #include "client/client.h"
 #include "formats/npy_writer.h"
@@ -47,7 +48,6 @@ class ExportFiles {
       manifest_.file_checksums[column.name] = ComputeFileChecksum(directory_ / column.name);
     }
     WriteManifest(directory_, manifest_);
-    SyncParentDirectory(directory_);
   }
 
  private:
@@ -159,7 +159,7 @@ void RunExport(const ExportOptions& options) {
   }
   const pb::SnapshotRecord record = PinSnapshot(client, options.snapshot);
 
-  create_directories(options.directory);
+  CreateDurableDirectory(options.directory, std::filesystem::perms::all);
   ExportFiles files(options, CreateManifest(cluster, record));
   CopyShards(options, record.snapshot(), cluster.shard_count(), files);
   files.Commit();

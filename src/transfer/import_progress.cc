@@ -8,7 +8,6 @@
 #include "base/error.h"
 #include "base/hash.h"
 #include "formats/mapped_file.h"
-#include "formats/output_file.h"
 
 namespace snapknn {
 namespace {
@@ -76,10 +75,8 @@ void ImportProgress::StartRecording() {
   if (path_.empty()) return;
   std::string text = fmt::format("{}{} {} {}\n", kSignature, cluster_id_, plan_hash_, token_prefix_);
   for (const auto& [key, position] : positions_) text += fmt::format("{} {}\n", key, position);
-  OutputFile file(path_);
-  file.AppendBytes(text);
-  file.Commit();
-  file_.open(path_, std::ios::app);
+  file_.emplace(path_).AppendBytes(text);
+  file_->Commit();
 }
 
 void ImportProgress::RemoveFile() {
@@ -96,11 +93,12 @@ bool ImportProgress::IsAcknowledged(const PlannedBatch& batch) const {
 }
 
 void ImportProgress::RecordAcknowledgment(const PlannedBatch& batch, uint64_t position) {
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   positions_[batch.key] = position;
-  if (!path_.empty() && !(file_ << fmt::format("{} {}\n", batch.key, position) << std::flush)) {
-    throw Error(ErrorCode::kStorage, "--progress-file {}: write failed", path_.string());
-  }
+  if (!file_) return;
+  file_->AppendBytes(fmt::format("{} {}\n", batch.key, position));
+  lock.unlock();
+  file_->SyncContents();
 }
 
 uint64_t ImportProgress::GetLastPosition() const {

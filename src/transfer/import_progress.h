@@ -9,10 +9,11 @@
 
 #include <cstdint>
 #include <filesystem>
-#include <fstream>
 #include <mutex>
+#include <optional>
 #include <string>
 
+#include "formats/output_file.h"
 #include "transfer/import_plan.h"
 
 namespace snapknn {
@@ -49,7 +50,7 @@ class ImportProgress {
 
   mutable std::mutex mutex_;
   absl::flat_hash_map<uint64_t, uint64_t> positions_;  // By batch key.
-  std::ofstream file_;
+  std::optional<OutputFile> file_;
 };
 
 }  // namespace snapknn

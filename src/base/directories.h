@@ -1,0 +1,23 @@
+// Makes names durable. A name survives a power loss only once the directory that holds it has been synced.
+#pragma once
+
+#include <cerrno>
+#include <filesystem>
+#include <string_view>
+
+namespace snapknn {
+
+// Throws Error(kStorage) with the message "cannot OPERATION PATH: " and the description of `code`.
+[[noreturn]] void ThrowSystemError(std::string_view operation, const std::filesystem::path& path,
+                                   int code = errno);
+
+// Syncs a file's contents, or a directory's names. Throws Error(kStorage).
+void SyncPath(const std::filesystem::path& path);
+
+// Creates `directory` and its missing ancestors with `permissions`, less the umask. Then syncs it and every
+// readable ancestor on its file system, since an installer or an interrupted process may have changed those.
+// Throws Error(kStorage).
+void CreateDurableDirectory(const std::filesystem::path& directory,
+                            std::filesystem::perms permissions = std::filesystem::perms::owner_all);
+
+}  // namespace snapknn
