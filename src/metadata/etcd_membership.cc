@@ -1,11 +1,16 @@
 #include "metadata/etcd_membership.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
+#include <boost/json/serialize.hpp>
 
 namespace snapknn {
 namespace {
 
 namespace json = boost::json;
+
+constexpr Duration kMaintenanceTimeout = 15s;
 
 Task<json::object> CallWithMemberId(EtcdClient& cluster, std::string path, uint64_t id,
                                     EtcdCallOptions options) {
@@ -32,7 +37,8 @@ uint64_t FindMemberId(const json::object& response,
 
 }  // namespace
 
-// The list may be stale. That costs a retry at most, since no ID is used twice and the old one is dead.
+// The list may be stale. That costs a retry at most, since etcd refuses to reuse an ID and the old one is
+// dead.
 Task<Learner> ReplaceWithLearner(EtcdClient& cluster, const MemberState& self, const ClusterView& view,
                                  EtcdCallOptions options) {
   const auto is_own = [&](const json::object& member) { return BelongsTo(member, self); };
@@ -71,6 +77,24 @@ Task<bool> PromoteLearner(EtcdClient& cluster, EtcdClient& own_etcd, Learner lea
 Task<bool> HasQuorum(EtcdClient& member, EtcdCallOptions options) {
   json::object request{{"key", "AA=="}};  // Any key will do.
   co_return (co_await CatchError(member.CallMethod("/v3/kv/range", std::move(request), options))).IsOk();
+}
+
+// A member whose database is still too large sets the alarm again, and its own supervisor then shrinks it.
+Task<> ClearSpaceAlarm(EtcdClient& member, EtcdCallOptions options) {
+  const json::object status = co_await member.CallMethod("/v3/maintenance/status", {}, options);
+  if (json::serialize(GetRepeatedField(status, "errors")).find("NOSPACE") == std::string::npos) co_return;
+  spdlog::error("etcd has reached its space quota; discarding its history. Lower --history-retention");
+  options.hedge_delay = options.timeout = kMaintenanceTimeout;
+  json::object request{{"revision", GetMessageField(status, "header").at("revision")}, {"physical", true}};
+  // This fails if another member has compacted first.
+  co_await CatchError(member.CallMethod("/v3/kv/compaction", std::move(request), options));
+  co_await member.CallMethod("/v3/maintenance/defragment", {}, options);
+  const json::object response = co_await member.CallMethod("/v3/maintenance/alarm", {}, options);
+  for (json::value alarm : GetRepeatedField(response, "alarms")) {
+    alarm.as_object()["action"] = "DEACTIVATE";
+    if (alarm.at("alarm") == "NOSPACE")
+      co_await member.CallMethod("/v3/maintenance/alarm", alarm.as_object(), options);
+  }
 }
 
 }  // namespace snapknn

@@ -1,4 +1,4 @@
-// The etcd calls with which a member rejoins a live cluster. They throw Error.
+// The etcd calls with which a member rejoins a live cluster and keeps it writable. They throw Error.
 #pragma once
 
 #include <functional>
@@ -26,5 +26,9 @@ Task<bool> PromoteLearner(EtcdClient& cluster, EtcdClient& own_etcd, Learner lea
 
 // Returns whether `member` answers a linearizable read, which needs a quorum.
 Task<bool> HasQuorum(EtcdClient& member, EtcdCallOptions options);
+
+// Once a database has reached its quota, etcd refuses all writes until the alarm is cleared, also after a
+// restart. If that alarm is set, discards the history, shrinks the database of `member` and clears the alarm.
+Task<> ClearSpaceAlarm(EtcdClient& member, EtcdCallOptions options);
 
 }  // namespace snapknn

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/bytes.h"
+#include "metadata/page_cursor.h"
 
 namespace snapknn {
 namespace {
@@ -53,10 +54,6 @@ constexpr EtcdCallOptions kTransactionOptions{.validate_response = VerifyChecksu
 constexpr EtcdCallOptions kReadHeadOptions{
     .timeout = 2s, .retry_delay = 500ms, .validate_response = VerifyChecksums};
 
-// etcd limits a page by its key count only, so ReadAll adapts the count to the sizes that it has seen.
-constexpr size_t kTargetPageBytes = 4 << 20;
-constexpr size_t kFirstPageKeyCount = 32;
-constexpr size_t kMaxPageKeyCount = 32'768;
 constexpr EtcdCallOptions kPageOptions{.hedge_delay = 1s, .validate_response = VerifyChecksums};
 
 uint64_t GetRevision(const json::object& response) {
@@ -130,11 +127,12 @@ Task<std::vector<KeyValue>> EtcdStore::ReadAll() {
   const uint64_t min_revision = last_swap_revision_;
   std::vector<KeyValue> pairs;
   uint64_t revision = 0;  // The first page reads the newest revision, and the others the same one.
-  for (size_t key_count = kFirstPageKeyCount;;) {
-    json::object request{{"key", EncodeDataKey(pairs.empty() ? "" : pairs.back().key + '\0')},
-                         {"range_end", EncodeBytes(kDataEnd)},
-                         {"limit", std::to_string(key_count)},
-                         {"revision", std::to_string(revision)}};
+  for (PageCursor cursor;;) {
+    json::object request{
+        {"key", EncodeDataKey(cursor.first_key)},
+        {"range_end", cursor.end_key.empty() ? EncodeBytes(kDataEnd) : EncodeDataKey(cursor.end_key)},
+        {"limit", std::to_string(cursor.max_key_count)},
+        {"revision", std::to_string(revision)}};
     const json::object page = co_await client_.CallMethod("/v3/kv/range", std::move(request), kPageOptions);
     if (revision == 0) revision = GetRevision(page);
     if (revision < min_revision) {
@@ -142,15 +140,13 @@ Task<std::vector<KeyValue>> EtcdStore::ReadAll() {
                   "etcd answered at revision {}, before the last write's revision {}", revision,
                   min_revision);
     }
-    size_t page_bytes = 1;
+    const size_t first_index = pairs.size();
     for (const json::value& pair : GetRepeatedField(page, "kvs")) {
       pairs.push_back({GetBytesField(pair.as_object(), "key").substr(kDataPrefix.size()),
                        RemoveChecksum(GetBytesField(pair.as_object(), "value"))});
-      page_bytes += pairs.back().key.size() + pairs.back().value.size();
     }
-    if (!GetBooleanField(page, "more")) co_return pairs;
-    key_count = std::clamp<size_t>(key_count * kTargetPageBytes / page_bytes, 1,
-                                   std::min(4 * key_count, kMaxPageKeyCount));
+    if (!cursor.SkipPage(std::span(pairs).subspan(first_index), GetBooleanField(page, "more")))
+      co_return pairs;
   }
 }
 

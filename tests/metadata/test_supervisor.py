@@ -13,6 +13,7 @@ from tests.metadata.members import (
     start_members,
     wait_for_phase,
 )
+from tests.support.client import wait_until
 
 FLAGS = ["--snapshot-entry-count=20"]  # The logs then also have snapshots.
 
@@ -127,3 +128,25 @@ def test_malformed_member_file_counts_as_an_old_disk(start_three_members):
     (members[0].data_directory / "member.json").write_text("{")
     start_members(members)
     assert members[0].read_all() == pairs
+
+
+def test_value_above_the_default_request_limit_survives_a_recovery(start_three_members):
+    members = start_three_members()
+    wait_for_phase(members)
+    pairs = {"placement": "x" * (2 << 20)}
+    wait_until(lambda: members[0].try_write("placement", pairs["placement"]), "the value is accepted")
+    kill_members(members)
+    start_members(members)
+    assert members[1].read_all() == pairs
+
+
+def test_space_alarm_is_cleared_and_the_history_is_discarded(start_three_members):
+    members = start_three_members()
+    wait_for_phase(members)
+    for _ in range(16):
+        wait_until(lambda: members[0].try_write("key", "x" * (1 << 20)), "the value is accepted")
+    # The alarm outlives the member that has set it.
+    members[0].call_etcd("maintenance/alarm", {"action": "ACTIVATE", "memberID": "1", "alarm": "NOSPACE"})
+    pairs = members[0].write_keys("late", 1)
+    assert members[1].read_all() == pairs | {"key": "x" * (1 << 20)}
+    assert min(int(member.call_etcd("maintenance/status", {}, 30)["dbSize"]) for member in members) < 8 << 20
