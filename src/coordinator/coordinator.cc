@@ -52,7 +52,7 @@ Task<> Coordinator::LoadState() {
     transaction.PutRow(state.lineage, 0, std::move(lineage));
     if (state.snapshots.rows.empty()) transaction.PutRow(state.snapshots, 0, pb::StoredSnapshot());
   });
-  sequencer_.LoadLog();
+  co_await sequencer_.LoadLog();
   retention_.InheritExports();
 }
 

@@ -12,11 +12,13 @@ constexpr size_t kRowBytes = 256 << 10;  // A row is closed once it has this siz
 
 }  // namespace
 
-void Sequencer::LoadLog() {
+Task<> Sequencer::LoadLog() {
   for (const auto& [position, record] : context_.state.log.rows) IndexRecord(record);
   for (const auto& [position, record] : context_.state.tokens.rows) {
     IndexRecord(record);
     token_row_times_[position] = context_.GetTime();
+    // Millions of tokens take seconds, during which the lease must be renewed.
+    if (tokens_.size() > kMaxTokenCount / 64) co_await SleepFor(context_.runtime, 1us);
   }
 }
 

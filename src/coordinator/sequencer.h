@@ -22,7 +22,7 @@ class Sequencer {
 
   explicit Sequencer(CoordinatorContext& context) : context_(context) {}
 
-  void LoadLog();
+  Task<> LoadLog();
 
   // Throws Error(kBusy) or Error(kTryAgain) if the batch is certain not to be committed.
   Task<pb::CommitWritesReply> CommitWrites(pb::CommitWritesRequest request);
