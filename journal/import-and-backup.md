@@ -58,6 +58,18 @@ Halving the CPU time hardly moved the JSON import. `--batch-size` counted text, 
 four connections spent their time waiting for syncs. What remains is Boost.JSON's number parser, at about 55 ns per value
 in a pass that cannot overlap with sending.
 
+No other parser closes that gap. On 300,000 lines of 64 values with about 17 digits each, in CPU time on a shared machine:
+
+| Parser | ns per value |
+|---|---|
+| The whole check pass with Boost.JSON, user time | 41 to 44 |
+| The same, with vector elements taken by `std::from_chars` | 38 to 42 |
+| A bare loop of `std::from_chars`; of fast_float 3.9 | 34; 35 |
+| A bare loop of simdjson 3.0: DOM; On Demand | 37; 26 |
+
+The expected threefold gain from `std::from_chars` was 6%, so that change was dropped. simdjson On Demand would save at most 40% of a
+pass that already runs on all cores, at the cost of a dependency and of the error messages' byte offsets. Large loads should use .npy.
+
 A write of one row takes 3 ms with the data directories on tmpfs and 8 to 12 ms on disk. Starting the `snapknn` process takes
 20 ms, which explains most of a small import's gap.
 

@@ -50,6 +50,11 @@ TEST_F(ArrayFileTest, ReadsEveryHeaderVersion) {
   EXPECT_THAT([&] { OpenNpy("<f4", "(0, 2)", "", "False", 4); }, ThrowsError("version 4"));
 }
 
+TEST_F(ArrayFileTest, AcceptsAnyWhitespaceInTheHeader) {
+  EXPECT_THAT(OpenNpy("<f4", "\t(1,\n\t2\n)", PackValues<float>({1, 2}), "\nFalse").ReadVectors(0, 1),
+              ElementsAre(1, 2));
+}
+
 TEST_F(ArrayFileTest, ReadsFortranOrder) {
   EXPECT_THAT(OpenNpy("<f8", "(3L, 2L)", PackValues<double>({1, 3, 5, 2, 4, 6}), "True").ReadVectors(1, 2),
               ElementsAre(3, 4, 5, 6));

@@ -21,7 +21,8 @@ constexpr size_t kWrittenNpyHeaderBytes = 128;
 // Returns the rest of the header's Python dictionary literal, from the value of `key`.
 std::string_view FindHeaderValue(std::string_view header, std::string_view key) {
   const size_t colon = header.find(':', header.find(key));
-  const size_t start = colon == std::string_view::npos ? colon : header.find_first_not_of(' ', colon + 1);
+  const size_t start =
+      colon == std::string_view::npos ? colon : header.find_first_not_of(" \t\r\n", colon + 1);
   if (start == std::string_view::npos) throw Error(ErrorCode::kInvalid, "the .npy header has no '{}'", key);
   return header.substr(start);
 }
@@ -53,7 +54,7 @@ ElementType ParseElementType(std::string_view value) {
   const auto entry = kTypes.find(descriptor.substr(has_byte_order ? 1 : 0));
   if (entry == kTypes.end()) {
     throw Error(ErrorCode::kInvalid,
-                "dtype '{}' is not supported; expected float16, float32, float64, an integer or datetime64",
+                "dtype '{}' is not supported; expected f2, f4, f8, i1 to i8, u1 to u8, or M8[D] to M8[ns]",
                 absl::CEscape(std::string(descriptor.substr(0, 32))));
   }
   ElementType type = entry->second;
@@ -68,8 +69,8 @@ std::vector<uint64_t> ParseShape(std::string_view value) {
   }
   std::vector<uint64_t> shape;
   // Python 2 wrote long integers with the suffix L.
-  for (const auto length :
-       absl::StrSplit(std::string(value.substr(1, end - 1)), absl::ByAnyChar(", L"), absl::SkipEmpty())) {
+  for (const auto length : absl::StrSplit(std::string(value.substr(1, end - 1)), absl::ByAnyChar(", \t\r\nL"),
+                                          absl::SkipEmpty())) {
     if (!absl::SimpleAtoi(length, &shape.emplace_back())) {
       throw Error(ErrorCode::kInvalid,
                   "the .npy header's shape has a length that is not an unsigned integer");
