@@ -7,7 +7,7 @@ Read against Debian's source of that version (`golang-etcd-server-dev`), and etc
 | Topic | What etcd does | Finding |
 |---|---|---|
 | Range pages (`mvcc/kvstore_txn.go`) | Limits a page by key count only | **Fixed**, see below |
-| Space quota (`quota.go`, `apply.go`) | Refuses every put until the alarm is cleared. The alarm is in the database, and the quota counts free pages | **Fixed.** Every transaction puts the head, so all writes stopped for good while the members reported `SERVING`. It takes a long `--history-retention`. The supervisor now compacts, defragments and clears the alarm |
+| Space quota (`quota.go`, `apply.go`) | Refuses every put until the alarm is cleared. The alarm is in the database, and the quota counts free pages | **Fixed.** Every transaction puts the head, so all writes stopped for good while the members reported `SERVING`. It takes a long `--history-retention`. The supervisor now compacts, defragments and clears the alarm. Reacting to the alarm alone failed with a 32 MiB quota: one member cleared each alarm before the others saw it, so they also watch their size |
 | Request size (`v3_server.go`, `wal/decoder.go`) | 1.5 MiB by default; cannot read a WAL record of 10 MiB | **Fixed.** By calculation, a placement of 4,096 nodes with 70-character names exceeds it, and would be retried forever. Now 8 MiB |
 | Versions | One member alone could lose an acknowledged write before 3.4.21 | **Fixed.** The package accepted any version from 3.4, although the supervisor refuses 3.5 |
 | Removing a voter | The quorum is a majority of the remaining voters | **Documented.** While two of five members rejoin, two disks commit a write. Refusing the second removal would lock a member out whenever another one died as a learner |

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <boost/json/serialize.hpp>
 
+#include "metadata/etcd_process.h"
+
 namespace snapknn {
 namespace {
 
@@ -79,11 +81,13 @@ Task<bool> HasQuorum(EtcdClient& member, EtcdCallOptions options) {
   co_return (co_await CatchError(member.CallMethod("/v3/kv/range", std::move(request), options))).IsOk();
 }
 
-// A member whose database is still too large sets the alarm again, and its own supervisor then shrinks it.
-Task<> ClearSpaceAlarm(EtcdClient& member, EtcdCallOptions options) {
+Task<> ReclaimSpace(EtcdClient& member, EtcdCallOptions options) {
   const json::object status = co_await member.CallMethod("/v3/maintenance/status", {}, options);
-  if (json::serialize(GetRepeatedField(status, "errors")).find("NOSPACE") == std::string::npos) co_return;
-  spdlog::error("etcd has reached its space quota; discarding its history. Lower --history-retention");
+  const bool has_alarm =
+      json::serialize(GetRepeatedField(status, "errors")).find("NOSPACE") != std::string::npos;
+  // The size counts too, since another member may clear each alarm before this one sees it.
+  if (!has_alarm && GetIntegerField(status, "dbSize") < kEtcdQuotaBytes / 4 * 3) co_return;
+  spdlog::error("etcd is near its space quota; discarding its history. Lower --history-retention");
   options.hedge_delay = options.timeout = kMaintenanceTimeout;
   json::object request{{"revision", GetMessageField(status, "header").at("revision")}, {"physical", true}};
   // This fails if another member has compacted first.

@@ -28,7 +28,8 @@ Task<bool> PromoteLearner(EtcdClient& cluster, EtcdClient& own_etcd, Learner lea
 Task<bool> HasQuorum(EtcdClient& member, EtcdCallOptions options);
 
 // Once a database has reached its quota, etcd refuses all writes until the alarm is cleared, also after a
-// restart. If that alarm is set, discards the history, shrinks the database of `member` and clears the alarm.
-Task<> ClearSpaceAlarm(EtcdClient& member, EtcdCallOptions options);
+// restart. If that alarm is set or the database of `member` is near the quota, discards the history, shrinks
+// that database and clears the alarm.
+Task<> ReclaimSpace(EtcdClient& member, EtcdCallOptions options);
 
 }  // namespace snapknn

@@ -20,7 +20,6 @@ namespace snapknn {
 namespace {
 
 constexpr int kHeartbeatsPerElectionTimeout = 10;
-constexpr uint64_t kQuotaBytes = uint64_t{8} << 30;
 // The default of 1.5 MiB is too small for the placement of 4,096 nodes with long host names. etcd cannot read
 // a WAL record of 10 MiB.
 constexpr uint64_t kMaxRequestBytes = 8 << 20;
@@ -53,7 +52,7 @@ std::vector<std::string> CreateArguments(const SupervisorConfig& config,
       "--auto-compaction-mode=periodic",
       fmt::format("--auto-compaction-retention={}ms", config.history_retention.count()),
       fmt::format("--snapshot-count={}", config.snapshot_entry_count),
-      fmt::format("--quota-backend-bytes={}", kQuotaBytes),
+      fmt::format("--quota-backend-bytes={}", kEtcdQuotaBytes),
       fmt::format("--max-request-bytes={}", kMaxRequestBytes),
       "--max-wals=2",
       "--enable-v2=false",

@@ -10,6 +10,8 @@
 
 namespace snapknn {
 
+constexpr uint64_t kEtcdQuotaBytes = uint64_t{8} << 30;
+
 // Throws Error(kInvalid) unless `etcd` on the PATH has version 3.4, whose files raft_log.h reads and writes.
 void RequireSupportedEtcd();
 

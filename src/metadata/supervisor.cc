@@ -21,7 +21,7 @@ constexpr uint32_t kProtocolVersion = 1;
 constexpr Duration kMinPollInterval = 10ms;
 constexpr Duration kMaxPollInterval = 250ms;
 constexpr Duration kSessionRetryDelay = 50ms;
-constexpr Duration kAlarmPollInterval = 5s;
+constexpr Duration kSpacePollInterval = 5s;
 constexpr int kMaxBackoffExponent = 6;
 
 // In election timeouts. No timeout affects safety.
@@ -185,7 +185,7 @@ class Supervisor {
     while (!etcd_->HasExited()) {
       if (!learner_ && co_await HasQuorum(own_etcd_, GetCallOptions())) {
         EnterServingPhase();
-        co_await PollSpaceAlarm();
+        co_await PollSpaceUsage();
         co_await SleepFor(runtime_, kMaxPollInterval);
         stall_start_time = runtime_.GetMonotonicTime();
         continue;
@@ -209,12 +209,12 @@ class Supervisor {
     spdlog::error("etcd has exited");
   }
 
-  Task<> PollSpaceAlarm() {
-    if (runtime_.GetMonotonicTime() < next_alarm_poll_time_) co_return;
-    if (const auto error = co_await CatchError(ClearSpaceAlarm(own_etcd_, GetCallOptions()))) {
-      spdlog::warn("cannot check or clear etcd's space alarm: {}", error->what());
+  Task<> PollSpaceUsage() {
+    if (runtime_.GetMonotonicTime() < next_space_poll_time_) co_return;
+    if (const auto error = co_await CatchError(ReclaimSpace(own_etcd_, GetCallOptions()))) {
+      spdlog::warn("cannot check or reclaim the space of etcd: {}", error->what());
     }
-    next_alarm_poll_time_ = runtime_.GetMonotonicTime() + kAlarmPollInterval;
+    next_space_poll_time_ = runtime_.GetMonotonicTime() + kSpacePollInterval;
   }
 
   Task<bool> TryPromotion(const ClusterView& view) {
@@ -271,7 +271,7 @@ class Supervisor {
   uint64_t member_id_ = 0;          // Of etcd_.
   std::optional<Learner> learner_;  // Until the promotion.
   int failed_session_count_ = 0;    // Since etcd last served.
-  Duration next_alarm_poll_time_{};
+  Duration next_space_poll_time_{};
 };
 
 }  // namespace
