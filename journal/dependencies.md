@@ -24,7 +24,7 @@ and 3 members on two cores, started and then failed over once, a coordinator los
 calls to it timed out in 3. Ending pages at table boundaries left a timeout in 1 of 2 runs, from the indexing. With yields there
 too, 3 runs had neither. The failover itself took 7 to 12 s before and 8 to 9 s after. Only the paging has a regression test.
 
-In those runs the metadata members took 8 to 14 s to restart, much of it in Boost's bytewise CRC-32C of the WAL. That is unchanged.
+In those runs the metadata members took up to 16 s to restart, much of it in Boost's bytewise CRC-32C of the WAL. That is unchanged.
 
 ## Files
 
