@@ -38,7 +38,6 @@ Duration Rpc::GetTransferTimeout(uint64_t byte_count) const {
 
 void Rpc::ObservePlacement(const pb::Placement& placement) {
   for (const pb::Member& member : placement.members()) {
-    if (member.incarnation() == 0) continue;
     if (std::exchange(incarnations_[member.peer_address()], member.incarnation()) != member.incarnation())
       transport_.CloseIdleConnections(member.peer_address());
   }

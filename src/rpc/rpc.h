@@ -25,8 +25,8 @@ class Rpc {
   // Returns a timeout that a healthy peer meets for a call that moves `byte_count` bytes.
   Duration GetTransferTimeout(uint64_t byte_count) const;
 
-  // Closes the idle connections to each member that has restarted. A machine that loses power leaves them
-  // half-open, and the next call on each would fail.
+  // Closes the idle connections to each member that has failed, returned or restarted. A power loss or a
+  // partition can leave them half-open, and the next call on each would fail.
   void ObservePlacement(const pb::Placement& placement);
 
   // A handler reports a failure by throwing Error.
