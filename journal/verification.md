@@ -53,6 +53,41 @@ for the whole fault (14 to 18 s), because some segment had all three copies ther
 zone, the same faults delayed snapshots by 4 to 7 s. In a partial partition (two zones cut from each other, both reaching the third),
 snapshots stopped for 22 s in the first setting and 5 s in the second.
 
+## Half-open connections
+
+Relays had run under the checker only in the simulation. With 108 nodes on 12 VMs every check passed, but the log showed recoveries
+that failed with "Connection reset by peer" long after a machine was back. A power loss sends no FIN, idle connections have a keepalive
+of 300 s, and a node learns of each dead connection only by losing a call on it. Each lost call aborted a round or a recovery, and two
+of them quarantined the healthy node. Once that happened while another zone was down, and left segments without a live copy. The local
+`power_loss` is a kill, so its kernel closes the connections, and the simulation has no connections at all.
+
+| Option | Verdict |
+|---|---|
+| A short keepalive on idle connections | Not tried: one probe per second on every connection, and a fast reboot still wins the race |
+| Resend a call that fails on a reused connection | Not tried: the transport promises at-most-once delivery |
+| Close the idle connections to a member whose incarnation changes in a placement | Chosen. It cannot fail a call |
+
+With the same faults, from the first power loss until the replaced machines had rejoined, phases that lost a connection to a running
+node fell from 20 to 0, and quarantines from 3 to 0. The new fault `reboot` destroys the sockets behind a partition. It first passed without
+the fix, because the load's calls revealed every dead connection within the outage; with the load paused it fails 2 of 2 runs.
+
+The same failures remained after partitions, where only the side with unacknowledged data times out: about 10 phases and one
+quarantine. Leaving or rejoining a placement now counts as a change too. That covers the calls to a node that was cut off, but not its
+own, nor an outage without a majority.
+
+The wrong guess was that these failures explained a gap of 91 s between snapshots. After the fix the gap was 25 s and then 84 s, mostly
+in the step that loads shards. It reads each round's delta of each shard separately, with nine nodes on two cores. It was not profiled.
+
+## Pipelines and storm coverage
+
+The load sent one command at a time, although a node runs a pipeline's commands concurrently. With pipelines, the checker found on release
+0.1.0 a default lookup that returned snapshot 18 right after `KNN.SNAPSHOT` had returned 19 on its connection: the record had overtaken
+the publication. "Observe a snapshot before returning its record" fixes it.
+
+Counting storms in the history showed that the first 108-node run had no hot burst in 373 snapshots. It used `inner_product`, and a primary
+had 13 users, of which 4 must contain a candidate. With `l2` and 3,500 users it had 32. A burst and its takedown also cancel out inside one long
+snapshot, so `--storm-period-s` slows the storms together with the snapshot requests.
+
 ## The soak
 
 A first look of 19 minutes suggested that etcd's memory grows without bound. Over the hour it is a sawtooth: each member holds 5,000 to
