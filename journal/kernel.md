@@ -182,6 +182,9 @@ cores, with the node's allocator settings. Without huge pages, scoring looked tw
 | | `separated` match; search | 1.00, 1.01, 1.00; 1.03, 1.00, 0.97 |
 | Keep the balls' tolerances, and find collectors by row instead of by hash | `separated` match, 4 rounds | 0.79, 0.74, 0.77 |
 | | `overlapping` match, 30 rounds | 0.96, 0.96 |
+| Test boxes on the probes' codes instead of on floats, which had filled the L1 cache | `overlapping` match; search | 0.94, 0.94, 0.96; 0.97, 0.95, 0.94 |
+| | The same with `avx2` | 0.89, 0.98; 0.97, 0.99 |
+| Chunks of 2,048 probes instead of 1,024 | `overlapping` match; search | 0.99, 0.99, 0.96; 0.97, 0.97, 0.99 |
 | Rotate above 256 dimensions (one run each; 250,000 items, 74,000 balls) | `overlapping` match; search, 384 wide | 0.46; 0.60 |
 | | The same, 768 wide | 0.58; 0.62 |
 | | `separated` match; search, 768 wide | 0.50; 0.70 |
@@ -212,6 +215,7 @@ at 56 coordinates, so even on a quiet core the gain would be 8%. Not adopted.
 
 | Attempt | Result |
 |---|---|
+| Cells of 49,152 rows; sorting 8,192 probes by scale | Within 2% |
 | A bounding box per cell, to encode fewer probes | It kept 99% of the probes |
 | Guessing a tighter bound (rank 3 or 4 of the sample instead of 6) | Within 2% on `overlapping`, up to 10% slower on `separated`: the repeated searches cost what the others save |
 | The exact final bound as the guess, as a limit for any guess | 25% of a search on `overlapping` |

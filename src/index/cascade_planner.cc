@@ -6,7 +6,7 @@ namespace snapknn {
 namespace {
 
 // Costs are per probe and block, in units of one group of codes.
-constexpr float kBoxCost = 0.5F;
+constexpr float kBoxCost = 0.25F;
 constexpr float kCompareCost = 1.0F;
 constexpr float kFindRowsCostFactor = 1.5F;
 // Starting a filter costs as much as testing this share of a block's probes.

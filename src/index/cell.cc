@@ -9,6 +9,20 @@ namespace {
 
 constexpr float kInfinity = std::numeric_limits<float>::infinity();
 
+BoundingBox MeasureBox(const Residuals& residuals) {
+  BoundingBox box;
+  std::ranges::fill(box.lower, kInfinity);
+  std::ranges::fill(box.upper, -kInfinity);
+  for (const uint32_t index : residuals.indices) {
+    const float* point = residuals.points + index * residuals.shape.GetWidth();
+    for (size_t axis = 0; axis < kBoxWidth; ++axis) {
+      box.lower[axis] = std::min(box.lower[axis], point[axis]);
+      box.upper[axis] = std::max(box.upper[axis], point[axis]);
+    }
+  }
+  return box;
+}
+
 }  // namespace
 
 void Cell::ListRows(size_t first_row, std::vector<NewRow>& rows) const {
@@ -99,17 +113,12 @@ void Cell::EncodeRows(const CellContext& context, size_t first_block, std::span<
     const Residuals residuals{frame.GetShape(), points.data(), members, center_.data()};
     std::array<float, kBlockRowCount> scales;
     MeasureScales(residuals, context.kernel.row_limits, scales.data());
-    std::array<std::array<float, kBlockRowCount>, kBoxWidth> coordinates;
     Block& block = blocks_[index];
     block.live_rows = UINT64_MAX >> (kBlockRowCount - count);
-    block.bounds =
-        QuantizeResiduals(residuals, std::ranges::max(scales), 0, 1 - frame.GetRoundingBound(),
-                          {kBlockRowCount, const_cast<uint32_t*>(GetCodes(index)),
-                           const_cast<float*>(GetSquaredLengths(index, 0)), coordinates[0].data()});
-    for (size_t axis = 0; axis < kBoxWidth; ++axis) {
-      block.box.lower[axis] = std::ranges::min(coordinates[axis]);
-      block.box.upper[axis] = std::ranges::max(coordinates[axis]);
-    }
+    block.bounds = QuantizeResiduals(residuals, std::ranges::max(scales), 0, 1 - frame.GetRoundingBound(),
+                                     {kBlockRowCount, const_cast<uint32_t*>(GetCodes(index)),
+                                      const_cast<float*>(GetSquaredLengths(index, 0))});
+    block.box = MeasureBox(residuals);
   }
 }
 

@@ -8,8 +8,8 @@
 namespace snapknn {
 namespace {
 
-// The points of this many probes stay in the L2 cache from their sorting until their encoding.
-constexpr size_t kSortedProbeCount = 3072;
+// The points of this many probes stay in the caches from their sorting until their encoding.
+constexpr size_t kSortedProbeCount = 6144;
 
 // A chunk has one scale, so it ends before a probe that needs this many times that of its first.
 constexpr float kMaxScaleRatio = 4;
@@ -47,7 +47,6 @@ CellScanner::CellScanner(const CellStore& store, const Probes& probes, std::stop
       stride_(RoundUp(std::min(kMaxListSize, probes.tolerances.size()), 2 * kListPadding) + kListPadding),
       codes_(stride_ * shape_.GetWidth() / kGroupWidth),
       squared_lengths_(stride_ * shape_.level_count),
-      box_coordinates_(stride_ * kBoxWidth),
       tolerances_(stride_),
       thresholds_(stride_ * shape_.level_count),
       list_(stride_),
@@ -109,7 +108,7 @@ void CellScanner::EncodeChunk(std::span<const uint32_t> probes, float scale) {
   chunk_ = probes;
   bounds_ = QuantizeResiduals({shape_, probes_.points.data(), probes, cell_->GetCenter().data()}, scale,
                               kProbeCodeOffset, 1 - store_.GetFrame().GetRoundingBound(),
-                              {stride_, codes_.data(), squared_lengths_.data(), box_coordinates_.data()});
+                              {stride_, codes_.data(), squared_lengths_.data()});
   for (size_t index = 0; index < probes.size(); ++index)
     tolerances_[index] = probes_.tolerances[probes[index]];
   for (size_t level = 0; level < shape_.level_count; ++level) {
@@ -154,9 +153,10 @@ uint64_t CellScanner::ScanBlock(size_t block, PairVisitor visit) {
 }
 
 size_t CellScanner::SelectProbes(size_t block) {
-  return kernel_.select_probes({box_coordinates_.data(), tolerances_.data(), stride_,
-                                &cell_->GetBlocks()[block].box, &row_tolerances_[block * kBlockRowCount]},
-                               chunk_.size(), list_.data());
+  return kernel_.select_probes(
+      {codes_.data(), tolerances_.data(), stride_, cell_->GetCenter().data(), bounds_.scale,
+       &cell_->GetBlocks()[block].box, &row_tolerances_[block * kBlockRowCount]},
+      chunk_.size(), list_.data());
 }
 
 CodeTest CellScanner::CreateCodeTest(size_t block, size_t level) const {

@@ -55,7 +55,6 @@ class CellScanner {
   CodeBounds bounds_{};
   AlignedVector<uint32_t> codes_;
   AlignedVector<float> squared_lengths_;
-  AlignedVector<float> box_coordinates_;
   AlignedVector<float> tolerances_;
   AlignedVector<float> thresholds_;  // Each squared length less the tolerance.
 

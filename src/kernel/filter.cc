@@ -41,7 +41,8 @@ bool HasAvxVnni() {
 std::vector<FilterKernel> DetectKernels() {
   std::vector<FilterKernel> kernels;
   const bool has_avx2 = __builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma");
-  if (__builtin_cpu_supports("avx512vnni")) kernels.push_back(CreateAvx512VnniKernel());
+  if (__builtin_cpu_supports("avx512vnni") && __builtin_cpu_supports("avx512bw"))
+    kernels.push_back(CreateAvx512VnniKernel());
   if (has_avx2 && HasAvxVnni()) kernels.push_back(CreateAvxVnniKernel());
   if (has_avx2) kernels.push_back(CreateAvx2Kernel());
   kernels.push_back(FilterLoops<Portable>::CreateKernel("portable"));

@@ -11,7 +11,7 @@ constexpr size_t kBlockRowCount = 64;
 constexpr size_t kGroupWidth = 4;  // The consecutive codes of one point that share a word.
 constexpr size_t kBoxWidth = 8;    // The leading coordinates that a block's bounding box covers.
 constexpr uint8_t kProbeCodeOffset = 128;
-constexpr size_t kMaxListSize = 1024;
+constexpr size_t kMaxListSize = 2048;
 // A kernel may read and write this many entries after the end of a list, or of an array of probes.
 constexpr size_t kListPadding = 16;
 
@@ -23,10 +23,13 @@ struct BoundingBox {
 };
 
 // A probe passes if its squared distance to the box is at most its tolerance plus the largest row tolerance.
+// It is known only to be within half a code of center + scale * codes, so a farther probe may pass too.
 struct BoxTest {
-  const float* probe_coordinates;  // [kBoxWidth][probe_stride]
+  const uint32_t* probe_codes;  // As in CodeTest.
   const float* probe_tolerances;
   size_t probe_stride;
+  const float* center;
+  float scale;
   const BoundingBox* box;
   const float* row_tolerances;
 };

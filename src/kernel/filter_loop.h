@@ -49,6 +49,8 @@ class FilterLoops {
  private:
   using Ints = typename Isa::Ints;
   using Floats = typename Isa::Floats;
+  using Bytes [[gnu::vector_size(sizeof(Ints))]] = uint8_t;
+  static constexpr size_t kBoxGroupCount = kBoxWidth / kGroupWidth;
   static constexpr size_t kLaneCount = sizeof(Ints) / sizeof(int32_t);
   static constexpr size_t kColumnCount = Isa::kColumnCount;
   static constexpr size_t kBlockColumnCount = kBlockRowCount / kLaneCount;
@@ -100,27 +102,53 @@ class FilterLoops {
     return size;
   }
 
+  // Writes the probe codes of one corner of a box, rounded outward. `sign` is -1 for the lower corner.
+  static void EncodeCorner(const BoxTest& test, const float* corner, int32_t sign,
+                           Bytes (&groups)[kBoxGroupCount]) {
+    using Coordinates [[gnu::vector_size(kBoxWidth * sizeof(float))]] = float;
+    using WideCodes [[gnu::vector_size(kBoxWidth * sizeof(int32_t))]] = int32_t;
+    using Codes [[gnu::vector_size(kBoxWidth)]] = uint8_t;
+    Coordinates values, center;
+    __builtin_memcpy(&values, corner, sizeof(values));
+    __builtin_memcpy(&center, test.center, sizeof(center));
+    // The conversion rounds down, so this adds at least 0.51: the probe's own error, and rounding.
+    values = (values - center) * (static_cast<float>(sign) / test.scale) + (kProbeCodeOffset + 1.51F);
+    values =
+        __builtin_elementwise_min(__builtin_elementwise_max(values, Coordinates{} + 1), Coordinates{} + 255);
+    const Codes codes = __builtin_convertvector(
+        (__builtin_convertvector(values, WideCodes) - kProbeCodeOffset) * sign + kProbeCodeOffset, Codes);
+    const auto words = __builtin_bit_cast(uint64_t, codes);
+    for (size_t group = 0; group < kBoxGroupCount; ++group)
+      groups[group] = Bytes(FillLanes(static_cast<uint32_t>(words >> 32 * group)));
+  }
+
   static size_t SelectProbes(const BoxTest& input, size_t probe_count, ProbeIndex* list) {
     const BoxTest test = input;
-    const BoundingBox box = *test.box;
+    Bytes lower[kBoxGroupCount];
+    Bytes upper[kBoxGroupCount];
+    EncodeCorner(test, test.box->lower, -1, lower);
+    EncodeCorner(test, test.box->upper, 1, upper);
     Floats row_tolerances[kBlockColumnCount];
     __builtin_memcpy(row_tolerances, test.row_tolerances, sizeof(row_tolerances));
     const float row_tolerance = FindMaximum(row_tolerances);
+    const float squared_scale = test.scale * test.scale;
     // A separate pass lists the probes, so that no vector instruction waits for a mask.
     uint16_t masks[kMaxListSize / kListPadding];
     for (size_t first = 0; first < probe_count; first += kListPadding) {
       uint32_t bits = 0;
 #pragma unroll
       for (size_t lane = 0; lane < kListPadding; lane += kLaneCount) {
-        Floats distances{};
+        Ints sums{};
 #pragma unroll
-        for (size_t axis = 0; axis < kBoxWidth; ++axis) {
-          const auto values =
-              LoadVector<Floats>(test.probe_coordinates + axis * test.probe_stride + first + lane);
-          const Floats raised = GetMaximum(values, FillLanes(box.lower[axis]));
-          const Floats gaps = values - (raised < box.upper[axis] ? raised : FillLanes(box.upper[axis]));
-          distances = Isa::MultiplyAdd(gaps, gaps, distances);
+        for (size_t group = 0; group < kBoxGroupCount; ++group) {
+          const auto codes = LoadVector<Bytes>(test.probe_codes + group * test.probe_stride + first + lane);
+          const Bytes gaps = __builtin_elementwise_sub_sat(lower[group], codes) |
+                             __builtin_elementwise_sub_sat(codes, upper[group]);
+          // The second factor is signed. Its limit, like an overflow of 16-bit sums, only lowers the result.
+          sums = Isa::AddProducts(sums, Ints(gaps), Ints(__builtin_elementwise_min(gaps, Bytes{} + 127)));
         }
+        const Floats distances =
+            __builtin_convertvector(Isa::FinishSums(sums, Ints{}), Floats) * squared_scale;
         const Floats tolerances = LoadVector<Floats>(test.probe_tolerances + first + lane) + row_tolerance;
         bits |= Isa::CompareAtLeast(tolerances, distances) << lane;
       }

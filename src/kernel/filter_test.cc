@@ -26,8 +26,7 @@ struct EncodedPoints {
         code_offset(offset),
         points(count * width),
         codes(stride * width / kGroupWidth),
-        squared_lengths(stride * shape.level_count),
-        coordinates(stride * kBoxWidth) {
+        squared_lengths(stride * shape.level_count) {
     std::normal_distribution<float> normal;
     for (size_t index = 0; index < points.size(); ++index) {
       if (index % kGroupWidth >= active_width || index % width + kGroupWidth >= width) continue;
@@ -40,7 +39,7 @@ struct EncodedPoints {
     std::vector<float> scales(count);
     MeasureScales(residuals, limits, scales.data());
     bounds = QuantizeResiduals(residuals, std::ranges::max(scales), offset, 1,
-                               {stride, codes.data(), squared_lengths.data(), coordinates.data()});
+                               {stride, codes.data(), squared_lengths.data()});
   }
 
   int GetCode(size_t point, size_t axis) const {
@@ -54,7 +53,6 @@ struct EncodedPoints {
   std::vector<float> points;
   std::vector<uint32_t> codes;
   std::vector<float> squared_lengths;
-  std::vector<float> coordinates;
   CodeBounds bounds;
 };
 
@@ -143,30 +141,38 @@ TEST(FilterTest, ComputesExactSumsForTheLargestCodes) {
   }
 }
 
+// A probe with its exact distance as its tolerance passes. With two codes less per axis, it fails.
 TEST(FilterTest, SelectsTheProbesNearABox) {
-  constexpr size_t kStride = kMaxListSize + kListPadding;
   std::mt19937 generator(1);
-  BoundingBox box{};
-  std::ranges::fill(box.upper, 2);
+  const std::vector<float> center(2 * kBoxWidth);
   std::vector<float> row_tolerances(kBlockRowCount, -std::numeric_limits<float>::infinity());
   row_tolerances[41] = -3;
-  std::vector<float> coordinates(kBoxWidth * kStride);
-  std::vector<float> tolerances(kStride, 3);
-  for (size_t index = 0; index < coordinates.size(); ++index) {
-    coordinates[index] = static_cast<float>(generator() % 9) - 3;
-    tolerances[index % kStride] +=
-        std::pow(coordinates[index] - std::clamp(coordinates[index], 0.0F, 2.0F), 2);
-  }
-  for (size_t probe = 0; probe < kStride; probe += 3) --tolerances[probe];
   for (const FilterKernel& kernel : ListFilterKernels()) {
-    for (const size_t probe_count : {size_t{1}, size_t{17}, size_t{32}, kMaxListSize}) {
-      std::vector<ProbeIndex> expected(probe_count);
-      std::iota(expected.begin(), expected.end(), 0);
-      std::erase_if(expected, [](ProbeIndex probe) { return probe % 3 == 0; });
-      std::vector<ProbeIndex> list(kStride);
-      list.resize(
-          kernel.select_probes({coordinates.data(), tolerances.data(), kStride, &box, row_tolerances.data()},
-                               probe_count, list.data()));
+    for (const size_t probe_count : {size_t{1}, size_t{17}, size_t{32}, size_t{500}, kMaxListSize}) {
+      const EncodedPoints probes({center.size(), 1}, probe_count, kGroupWidth, Signs::kRandom,
+                                 kernel.probe_limits, kProbeCodeOffset, generator);
+      const float scale = probes.bounds.scale;
+      BoundingBox box{};
+      for (size_t axis = 0; axis < kBoxWidth; ++axis) {
+        box.lower[axis] = axis == 0 ? -1e6F : -0.013F * static_cast<float>(generator() % 50);
+        box.upper[axis] = axis == 1 ? 1e6F : 0.013F * static_cast<float>(generator() % 50);
+      }
+      std::vector<float> tolerances(probes.stride, 3);
+      std::vector<ProbeIndex> expected;
+      for (size_t probe = 0; probe < probe_count; ++probe) {
+        const bool is_near = probe % 3 != 0;
+        for (size_t axis = 0; axis < kBoxWidth; ++axis) {
+          const float value = probes.points[probe * probes.width + axis];
+          const float gap = std::abs(value - std::clamp(value, box.lower[axis], box.upper[axis]));
+          tolerances[probe] += std::pow(is_near ? gap : std::max(gap - 2.1F * scale, 0.0F), 2);
+        }
+        if (is_near) expected.push_back(probe);
+        if (!is_near) tolerances[probe] -= 1e-3F;
+      }
+      std::vector<ProbeIndex> list(probe_count + kListPadding);
+      list.resize(kernel.select_probes({probes.codes.data(), tolerances.data(), probes.stride, center.data(),
+                                        scale, &box, row_tolerances.data()},
+                                       probe_count, list.data()));
       EXPECT_EQ(list, expected) << kernel.name;
     }
   }

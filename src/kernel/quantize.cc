@@ -17,8 +17,6 @@ constexpr float kMinScale = 1e-17F;
 // Adding this rounds to an integer, which then fills the low bits.
 constexpr float kRoundingOffset = 0x1.8p23F;
 
-static_assert(kBoxWidth == kQuantizerWidth);
-
 // No value may be negative.
 [[gnu::always_inline]] inline float FindMaximum(const Floats& values) {
   return std::bit_cast<float>(__builtin_reduce_max(reinterpret_cast<Words>(values)));
@@ -106,11 +104,6 @@ static_assert(kBoxWidth == kQuantizerWidth);
       for (; axis < (level + 1) * shape.level_width; axis += kQuantizerWidth) {
         Floats columns[kQuantizerWidth];
         TransposePoints(points, axis, columns);
-        if (axis == 0) {
-#pragma unroll
-          for (size_t index = 0; index < kBoxWidth; ++index)
-            *reinterpret_cast<Floats*>(get_column(output.box_coordinates, index, first)) = columns[index];
-        }
 #pragma unroll
         for (size_t group = 0; group < kQuantizerWidth; group += kGroupWidth) {
           Words codes = Words{} + code_offset * 0x01010101U;

@@ -39,7 +39,6 @@ struct CodeColumns {
   size_t stride;
   uint32_t* codes;         // [group][column]
   float* squared_lengths;  // [level][column], multiplied by `length_factor`.
-  float* box_coordinates;  // [kBoxWidth][column], of the points themselves.
 };
 
 // For each level, upper bounds over all residuals, in units of the scale.
