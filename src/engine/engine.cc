@@ -93,7 +93,7 @@ Task<pb::StepReply> Engine::RunStep(pb::StepRequest request) {
   }
   is_step_running_ = true;
   Result<pb::StepReply> result = co_await CatchError(
-      request.has_configure() ? Configure(request.configure(), stop) : RunComputeStep(request, stop));
+      request.has_configure() ? ApplyPlacement(request.configure(), stop) : RunComputeStep(request, stop));
   is_step_running_ = false;
   step_finished_.NotifyAll();
   if (stop.stop_requested()) throw Error(ErrorCode::kTryAgain, "epoch {} has ended", request.epoch());
@@ -114,7 +114,7 @@ Task<std::vector<std::string>> Engine::ReadWriteBatches(const pb::StepRequest::S
 
 Task<pb::StepReply> Engine::RunComputeStep(const pb::StepRequest& request, std::stop_token stop) {
   Runtime& runtime = dependencies_.runtime;
-  if (is_commit_unapplied_) co_await SettleRound();
+  if (is_commit_unapplied_) co_await CommitOrAbortRound();
   SNAPKNN_CHECK(committed_round_ == request.publication().round());
   if (request.has_resolve()) {
     open_round_.emplace().set_number(committed_round_.number() + 1);
@@ -164,7 +164,7 @@ Task<pb::StepReply> Engine::RunComputeStep(const pb::StepRequest& request, std::
 }
 
 // Applies a committed round or reverts an aborted one. An open round's outcome must be known.
-Task<> Engine::SettleRound() {
+Task<> Engine::CommitOrAbortRound() {
   Runtime& runtime = dependencies_.runtime;
   ParallelRunner& runner = runtime.GetParallelRunner();
   if (is_commit_unapplied_) {
@@ -181,7 +181,7 @@ Task<> Engine::SettleRound() {
 
 // A new epoch is committed after every round of the earlier epochs, so its publication settles the open
 // round.
-Task<pb::StepReply> Engine::Configure(const pb::StepRequest::Configure& request, std::stop_token stop) {
+Task<pb::StepReply> Engine::ApplyPlacement(const pb::StepRequest::Configure& request, std::stop_token stop) {
   topology_ = std::make_shared<Topology>(request.placement());
   self_ = topology_->FindNode(node_name_);
   SNAPKNN_CHECK(topology_->IsLive(self_));
@@ -192,7 +192,7 @@ Task<pb::StepReply> Engine::Configure(const pb::StepRequest::Configure& request,
   checkpoint_bundles_.clear();
   checkpoint_round_.reset();
 
-  co_await SettleRound();
+  co_await CommitOrAbortRound();
   co_await DropShards(committed_round_ != publication_.round());
   pb::StepReply reply;
   co_await RunJob(dependencies_.runtime, Pool::kCompute, [&] {

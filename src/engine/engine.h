@@ -46,11 +46,11 @@ class Engine {
   Task<pb::ExportReply> ExportShard(pb::ExportRequest request);
 
  private:
-  Task<pb::StepReply> Configure(const pb::StepRequest::Configure& request, std::stop_token stop);
+  Task<pb::StepReply> ApplyPlacement(const pb::StepRequest::Configure& request, std::stop_token stop);
   Task<pb::StepReply> RunComputeStep(const pb::StepRequest& request, std::stop_token stop);
   Task<std::vector<std::string>> ReadWriteBatches(const pb::StepRequest::Scatter& request,
                                                   std::stop_token stop);
-  Task<> SettleRound();
+  Task<> CommitOrAbortRound();
   Task<> DropShards(bool drops_all);
   Task<> LoadRegionMaps(const pb::StepRequest::Configure& request, std::stop_token stop);
   Task<> LoadShards(std::stop_token stop);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "engine/radix_sort.h"
+
 namespace snapknn {
 namespace {
 
@@ -39,13 +41,16 @@ template <typename Getter>
 }  // namespace
 
 IdFilter::IdFilter(std::span<const uint64_t> ids)
-    : ids_(ids.begin(), ids.end()),
-      hashes_(ids.size()),
-      words_(std::bit_ceil(std::max<size_t>(ids.size(), 4096))),
+    : words_(std::bit_ceil(std::max<size_t>(ids.size(), 4096))),
       word_shift_(32 - std::countr_zero(words_.size())) {
-  std::ranges::transform(ids, hashes_.begin(), HashItemId);
-  std::ranges::sort(hashes_);
-  for (const uint32_t hash : hashes_) words_[hash >> word_shift_] |= GetBitMask(hash);
+  members_.reserve(ids.size());
+  for (const uint64_t id : ids) members_.push_back({HashItemId(id), id});
+  SortByKey(members_, UINT32_MAX, &Member::hash);
+  for (const Member& member : members_) words_[member.hash >> word_shift_] |= GetBitMask(member.hash);
+}
+
+std::span<const IdFilter::Member> IdFilter::GetMembers(uint32_t hash) const {
+  return std::ranges::equal_range(members_, hash, {}, &Member::hash);
 }
 
 template <typename Element, typename Index, typename Predicate>
@@ -63,11 +68,15 @@ void IdFilter::ScanElements(std::span<const Element> elements, std::vector<Index
 }
 
 void IdFilter::FindMembers(std::span<const uint64_t> ids, std::vector<uint16_t>& indices) const {
+  std::call_once(has_ids_, [&] {
+    ids_.reserve(members_.size());
+    for (const Member& member : members_) ids_.insert(member.id);
+  });
   ScanElements(ids, indices, [&](uint64_t id) { return ids_.contains(id); });
 }
 
 void IdFilter::FindHashes(std::span<const uint32_t> hashes, std::vector<uint32_t>& indices) const {
-  ScanElements(hashes, indices, [&](uint32_t hash) { return std::ranges::binary_search(hashes_, hash); });
+  ScanElements(hashes, indices, [&](uint32_t hash) { return !GetMembers(hash).empty(); });
 }
 
 }  // namespace snapknn

@@ -13,8 +13,8 @@ constexpr char kIsPublished = 2;
 constexpr size_t kBlockSize = 64;
 
 // Removals precede insertions and the window starts last, as within one delta.
-std::vector<std::string> EncodeDeltas(std::span<const uint64_t> removed_ids, const Rows<ItemState>& inserted,
-                                      std::optional<int64_t> window_end_ms, size_t delta_bytes) {
+std::vector<std::string> EncodeRows(std::span<const uint64_t> removed_ids, const Rows<ItemState>& inserted,
+                                    std::optional<int64_t> window_end_ms, size_t delta_bytes) {
   const size_t dimension = inserted.IsEmpty() ? 0 : inserted.GetVector(0).size();
   const size_t row_bytes = dimension * sizeof(float) + sizeof(uint64_t) + sizeof(int64_t) + 1;
   std::vector<std::string> deltas;
@@ -45,11 +45,11 @@ std::vector<std::string> EncodeDeltas(std::span<const uint64_t> removed_ids, con
 
 }  // namespace
 
-std::vector<std::string> ItemChanges::Encode(size_t delta_bytes) const {
-  return EncodeDeltas(removed_ids, inserted, window_end_ms, delta_bytes);
+std::vector<std::string> ItemChanges::EncodeDeltas(size_t delta_bytes) const {
+  return EncodeRows(removed_ids, inserted, window_end_ms, delta_bytes);
 }
 
-ItemChanges ItemChanges::Decode(std::string_view bytes) {
+ItemChanges ItemChanges::DecodeDelta(std::string_view bytes) {
   const auto delta = ParseMessage<pb::ItemDelta>(bytes);
   ItemChanges changes{CopyArray<uint64_t>(delta.removed_ids()),
                       {CopyArray<uint64_t>(delta.ids()), CopyArray<float>(delta.vectors())}};
@@ -143,7 +143,7 @@ void ItemShard::ApplyChanges(const ItemChanges& changes) {
 }
 
 std::vector<std::string> ItemShard::CreateCheckpoint(size_t delta_bytes) const {
-  return EncodeDeltas({}, items_, std::nullopt, delta_bytes);
+  return EncodeRows({}, items_, std::nullopt, delta_bytes);
 }
 
 }  // namespace snapknn

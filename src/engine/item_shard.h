@@ -26,8 +26,8 @@ struct ItemChanges {
   std::optional<int64_t> window_end_ms;  // Set if the round publishes a snapshot.
 
   // Returns deltas of about `delta_bytes` at most, to be applied in order. There is none if nothing changed.
-  std::vector<std::string> Encode(size_t delta_bytes) const;
-  static ItemChanges Decode(std::string_view delta);
+  std::vector<std::string> EncodeDeltas(size_t delta_bytes) const;
+  static ItemChanges DecodeDelta(std::string_view delta);
 };
 
 // A round only reads the shard; its changes are applied after the commit. One thread at a time writes, and

@@ -38,8 +38,8 @@ TEST(ItemShardTest, FindsExactlyTheExpiredItemsWhileRowsMove) {
       expire_times[next_id] = expire_time_ms == kWindowNotStarted ? *changes.window_end_ms : expire_time_ms;
     }
     // A delta holds at most 2 removals or 1 insertion in even rounds, and everything in odd ones.
-    for (const std::string& delta : changes.Encode(time_ms % 2 == 0 ? 8 : 1 << 20))
-      shard.ApplyChanges(ItemChanges::Decode(delta));
+    for (const std::string& delta : changes.EncodeDeltas(time_ms % 2 == 0 ? 8 : 1 << 20))
+      shard.ApplyChanges(ItemChanges::DecodeDelta(delta));
   }
   EXPECT_GT(expired_count, 1000);
 }

@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "engine/id_filter.h"
+#include "engine/radix_sort.h"
 #include "engine/slot_set.h"
 
 namespace snapknn {
@@ -12,13 +13,11 @@ namespace {
 using Slot = UserShard::Slot;
 
 // At most one user in this many is topped up per round.
-constexpr size_t kTopUpPeriod = 4096;
+constexpr size_t kUsersPerEarlySearch = 4096;
 
 struct UserHit {
   uint64_t user;  // The ID on arrival, and then the slot.
   Neighbor neighbor;
-
-  friend auto operator<=>(const UserHit&, const UserHit&) = default;
 };
 
 // Returns the hits that have arrived, indexed by shard. Each parcel is freed as soon as it is read.
@@ -42,6 +41,27 @@ std::vector<std::vector<UserHit>> TakeHits(StepContext& context, pb::Parcel::Kin
   return hits;
 }
 
+// Removes and returns the leading elements that belong to `slot`.
+template <typename Element, typename SlotGetter>
+std::span<const Element> TakePrefix(std::span<const Element>& elements, Slot slot, SlotGetter get_slot) {
+  size_t count = 0;
+  while (count < elements.size() && std::invoke(get_slot, elements[count]) == slot) ++count;
+  return std::exchange(elements, elements.subspan(count)).first(count);
+}
+
+// Replaces `indices` with the ascending indices in `ids` of the holders' items.
+void FindIndices(std::span<const uint64_t> ids, std::span<const ItemHolder> holders,
+                 std::vector<uint16_t>& indices) {
+  indices.clear();
+  for (const ItemHolder& holder : holders) {
+    const auto found = std::ranges::find(ids, holder.item_id);
+    if (found != ids.end()) indices.push_back(static_cast<uint16_t>(found - ids.begin()));
+  }
+  if (indices.size() < 2) return;
+  std::ranges::sort(indices);
+  indices.erase(std::unique(indices.begin(), indices.end()), indices.end());
+}
+
 class ShardMerger {
  public:
   ShardMerger(StepContext& context, Shard& shard, const ItemIndex& hot_items)
@@ -51,17 +71,17 @@ class ShardMerger {
   void ApplyRemovalsAndHits(const IdFilter& removed, std::vector<UserHit> hits) {
     constexpr size_t kPrefetchDistance = 4;
     SortHits(hits);
-    const std::vector<Slot> holders = users_.FindHolders(removed);
+    const std::vector<ItemHolder> holders = users_.FindHolders(removed);
     SlotSet slot_set;
     for (const UserHit& hit : hits) slot_set.AddSlot(hit.user);
-    for (const Slot slot : holders) slot_set.AddSlot(slot);
+    for (const ItemHolder& holder : holders) slot_set.AddSlot(holder.slot);
     const std::vector<Slot> slots = slot_set.ListSlots();
 
     const std::vector<User>& users = users_.GetUsers();
     std::vector<uint16_t> removed_indices;
     std::vector<Neighbor> added_entries;
-    size_t next_hit = 0;
-    size_t next_holder = 0;
+    std::span<const UserHit> next_hits = hits;
+    std::span<const ItemHolder> next_holders = holders;
     for (size_t index = 0; index < slots.size(); ++index) {
       const Slot slot = slots[index];
       PrefetchUserFields(users[slots[std::min(index + 2 * kPrefetchDistance, slots.size() - 1)]]);
@@ -69,16 +89,13 @@ class ShardMerger {
       next_list.PrefetchIds();
       next_list.PrefetchDistances();
       const StoredList& list = users[slot].list;
-      removed_indices.clear();
-      if (next_holder < holders.size() && holders[next_holder] == slot) {
-        ++next_holder;
-        removed.FindMembers(list.GetIds(), removed_indices);
-      }
-      for (added_entries.clear(); next_hit < hits.size() && hits[next_hit].user == slot; ++next_hit) {
-        // The ball shrinks below any further hit, and the hits of all regions could overflow an edit's count.
-        if (added_entries.size() <= context_.policy.GetMaxLength())
-          added_entries.push_back(hits[next_hit].neighbor);
-      }
+      FindIndices(list.GetIds(), TakePrefix(next_holders, slot, &ItemHolder::slot), removed_indices);
+      added_entries.clear();
+      for (const UserHit& hit : TakePrefix(next_hits, slot, &UserHit::user))
+        added_entries.push_back(hit.neighbor);
+      if (added_entries.size() > 1) std::ranges::sort(added_entries);
+      // The ball shrinks below any further hit, and the hits of all regions could overflow an edit's count.
+      added_entries.resize(std::min<size_t>(added_entries.size(), context_.policy.GetMaxLength() + 1));
       // A user that this round changed or deleted drops its hits.
       if (users[slot].state != UserState::kReady || (removed_indices.empty() && added_entries.empty()))
         continue;
@@ -164,7 +181,7 @@ class ShardMerger {
   }
 
  private:
-  // Replaces each user ID with its slot, and sorts.
+  // Replaces each user ID with its slot, and sorts by that.
   void SortHits(std::vector<UserHit>& hits) const {
     constexpr size_t kPrefetchDistance = 16;
     for (size_t index = 0; index < hits.size(); ++index) {
@@ -174,7 +191,7 @@ class ShardMerger {
       SNAPKNN_CHECK(slot.has_value());
       hits[index].user = *slot;
     }
-    std::ranges::sort(hits);
+    SortByKey(hits, users_.GetUsers().size(), &UserHit::user);
   }
 
   JoinResult SearchHotItems(const ItemIndex& index, const BallRows& balls) {
@@ -214,7 +231,7 @@ BallRows ChooseQueries(StepContext& context, size_t limit, const std::vector<std
     }
   }
   const size_t required_count = queries.GetSize();
-  limit = std::min(limit, required_count + 1 + ready_count / kTopUpPeriod);
+  limit = std::min(limit, required_count + 1 + ready_count / kUsersPerEarlySearch);
   for (size_t index = 0; index < low_slots.size(); ++index) {
     const UserShard& users = *context.primaries[index]->users;
     for (const Slot slot : low_slots[index]) {

@@ -101,7 +101,7 @@ std::vector<DeltaBundle> NodeState::FinishRound(StepContext& context,
         (shard.items->HasUnpublishedItems() || !shard.item_changes.inserted.IsEmpty())) {
       shard.item_changes.window_end_ms = request.window_end_ms();
     }
-    item_deltas[index] = shard.item_changes.Encode(tuning_.delta_bytes);
+    item_deltas[index] = shard.item_changes.EncodeDeltas(tuning_.delta_bytes);
   });
 
   std::vector<DeltaBundle> bundles;

@@ -68,8 +68,9 @@ TEST(NodeStateTest, SplitsAShardsChangesIntoBoundedParcelsAndSections) {
     EXPECT_EQ(bundle.shards, std::vector{0U});
     for (const Section& section : bundle.sections) {
       EXPECT_LT(section.contents.size(), kDeltaBytes + kSlackBytes);
-      section.key == GetUserSection(0) ? restored.users->ApplyDelta(section.contents)
-                                       : restored.items->ApplyChanges(ItemChanges::Decode(section.contents));
+      section.key == GetUserSection(0)
+          ? restored.users->ApplyDelta(section.contents)
+          : restored.items->ApplyChanges(ItemChanges::DecodeDelta(section.contents));
     }
   }
   ExpectFinalUsers(*restored.users);

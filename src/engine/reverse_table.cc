@@ -8,14 +8,57 @@
 #include "base/hash.h"
 #include "base/probe.h"
 #include "base/scheduling.h"
-#include "engine/slot_set.h"
+#include "engine/radix_sort.h"
 
 namespace snapknn {
 namespace {
 
 constexpr size_t kPostingsPerBucket = 8;
 // Reading one list costs about as much as this many probes of the table (journal/removals.md).
-constexpr size_t kProbesPerList = 8;
+constexpr size_t kProbesPerList = 48;
+// A probe first tests this many postings from the start of its bucket, whatever the bucket's size.
+constexpr uint32_t kWindowSize = 32;
+
+// Returns the index of the first member from `first` on whose bucket may have a posting with its hash, or the
+// member count. The window test has no branch, so that it compiles to vector instructions.
+[[gnu::target_clones("arch=x86-64-v4", "arch=x86-64-v3", "default")]] size_t FindCandidate(
+    std::span<const IdFilter::Member> members, size_t first, const uint32_t* bucket_offsets,
+    const uint32_t* postings, int bucket_bits) {
+  constexpr size_t kPrefetchDistance = 32;
+  const auto get_bucket = [&](size_t index) {
+    return &bucket_offsets[members[std::min(index, members.size() - 1)].hash >> (32 - bucket_bits)];
+  };
+  for (size_t index = first; index < members.size(); ++index) {
+    __builtin_prefetch(get_bucket(index + 2 * kPrefetchDistance));
+    const uint32_t* next_window = postings + *get_bucket(index + kPrefetchDistance);
+    __builtin_prefetch(next_window);
+    __builtin_prefetch(next_window + kWindowSize / 2);
+    __builtin_prefetch(next_window + kWindowSize - 1);
+    const uint32_t* bucket = get_bucket(index);
+    const uint32_t* window = postings + bucket[0];
+    const uint32_t key = members[index].hash << bucket_bits;
+    bool has_match = false;
+#pragma clang loop vectorize(enable) unroll(disable)
+    for (uint32_t offset = 0; offset < kWindowSize; ++offset)
+      has_match |= window[offset] - key < 1U << bucket_bits;
+    if (has_match || bucket[1] - bucket[0] > kWindowSize) return index;
+  }
+  return members.size();
+}
+
+std::vector<ItemHolder> ScanLists(const IdFilter& items, uint32_t slot_count,
+                                  ReverseTable::ListGetter get_list) {
+  CountProbe("list_scan");
+  std::vector<ItemHolder> holders;
+  std::vector<uint16_t> indices;
+  for (uint32_t slot = 0; slot < slot_count; ++slot) {
+    CountIterationAndYield();
+    const std::span<const uint64_t> ids = get_list(slot);
+    items.FindMembers(ids, indices);
+    for (const uint16_t index : indices) holders.push_back({slot, ids[index]});
+  }
+  return holders;
+}
 
 }  // namespace
 
@@ -49,7 +92,7 @@ void ReverseTable::BuildTable(uint32_t slot_count, ListGetter get_list) {
   bucket_offsets_.resize((size_t{1} << bucket_bits_) + 1);
   for (const uint32_t hash : hashes) ++bucket_offsets_[hash >> bucket_shift];
   std::partial_sum(bucket_offsets_.begin(), bucket_offsets_.end(), bucket_offsets_.begin());
-  postings_.resize(entry_count);
+  postings_.resize(entry_count + kWindowSize);
   next_hash = hashes.data();
   for (uint32_t slot = 0; slot < slot_count; ++slot) {
     CountIterationAndYield();
@@ -61,37 +104,41 @@ void ReverseTable::BuildTable(uint32_t slot_count, ListGetter get_list) {
   log_capacity_ = MixBits(std::reduce(hashes.begin(), hashes.end())) % (entry_count / 2 + 1);
 }
 
-std::vector<uint32_t> ReverseTable::FindSlots(const IdFilter& items, uint32_t slot_count,
-                                              ListGetter get_list) {
-  constexpr size_t kPrefetchDistance = 16;
-  const std::span<const uint32_t> hashes = items.GetHashes();
-  if (hashes.empty()) return {};
-  if (hashes.size() > kProbesPerList * slot_count) {
-    CountProbe("list_scan");
-    std::vector<uint32_t> slots(slot_count);
-    std::iota(slots.begin(), slots.end(), 0);
-    return slots;
-  }
-  if (bucket_offsets_.empty()) BuildTable(slot_count, get_list);
-
-  SlotSet slots;
-  const auto get_bucket = [&](size_t index) {
-    return &bucket_offsets_[hashes[std::min(index, hashes.size() - 1)] >> (32 - bucket_bits_)];
-  };
-  for (size_t index = 0; index < hashes.size(); ++index) {
-    __builtin_prefetch(get_bucket(index + 2 * kPrefetchDistance));
-    __builtin_prefetch(postings_.data() + *get_bucket(index + kPrefetchDistance));
+std::optional<std::vector<ItemHolder>> ReverseTable::ProbeTable(const IdFilter& items) const {
+  const size_t max_holder_count = postings_.size() + log_hashes_.size();
+  const std::span<const IdFilter::Member> members = items.GetMembers();
+  std::vector<ItemHolder> holders;
+  for (size_t index = 0;; ++index) {
     CountIterationAndYield();
-    const uint32_t* bucket = get_bucket(index);
+    index = FindCandidate(members, index, bucket_offsets_.data(), postings_.data(), bucket_bits_);
+    if (index == members.size()) break;
+    const auto [hash, id] = members[index];
+    const uint32_t* bucket = &bucket_offsets_[hash >> (32 - bucket_bits_)];
     for (uint32_t offset = bucket[0]; offset < bucket[1]; ++offset) {
-      const uint32_t slot = postings_[offset] ^ (hashes[index] << bucket_bits_);
-      if (slot >> bucket_bits_ == 0) slots.AddSlot(slot);
+      const uint32_t slot = postings_[offset] ^ (hash << bucket_bits_);
+      if (slot >> bucket_bits_ == 0) holders.push_back({slot, id});
     }
+    if (holders.size() > max_holder_count) return std::nullopt;
   }
   std::vector<uint32_t> log_indices;
   items.FindHashes(log_hashes_, log_indices);
-  for (const uint32_t index : log_indices) slots.AddSlot(log_slots_[index]);
-  return slots.ListSlots();
+  for (const uint32_t index : log_indices) {
+    for (const IdFilter::Member& member : items.GetMembers(log_hashes_[index]))
+      holders.push_back({log_slots_[index], member.id});
+    if (holders.size() > max_holder_count) return std::nullopt;
+  }
+  return holders;
+}
+
+std::vector<ItemHolder> ReverseTable::FindHolders(const IdFilter& items, uint32_t slot_count,
+                                                  ListGetter get_list) {
+  if (items.GetMembers().empty()) return {};
+  if (items.GetMembers().size() > kProbesPerList * slot_count) return ScanLists(items, slot_count, get_list);
+  if (bucket_offsets_.empty()) BuildTable(slot_count, get_list);
+  std::optional<std::vector<ItemHolder>> holders = ProbeTable(items);
+  if (!holders) return ScanLists(items, slot_count, get_list);
+  SortByKey(*holders, slot_count, &ItemHolder::slot);
+  return *std::move(holders);
 }
 
 }  // namespace snapknn

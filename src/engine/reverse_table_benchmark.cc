@@ -35,9 +35,7 @@ void FindHolders(benchmark::State& state) {
       for (uint32_t slot = 0; slot < user_count; ++slot) removed.FindMembers(get_list(slot), indices);
       return;
     }
-    for (const uint32_t slot : tables[shard].FindSlots(removed, user_count, get_list)) {
-      removed.FindMembers(get_list(slot), indices);
-    }
+    benchmark::DoNotOptimize(tables[shard].FindHolders(removed, user_count, get_list));
     for (size_t count = 0; count < added_count; ++count) {
       const Neighbor entry{0, generator() % item_count};
       tables[shard].AddEntries(generator() % user_count, ViewBytes(std::span(&entry, 1)));

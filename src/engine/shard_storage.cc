@@ -66,7 +66,7 @@ Task<> LoadShard(Runtime& runtime, SegmentClient& segments, const pb::Chain& cha
           shard.users->ApplyDelta(std::exchange(user_deltas[index], {}));
         }
         if (shard.items)
-          shard.items->ApplyChanges(ItemChanges::Decode(std::exchange(item_deltas[index], {})));
+          shard.items->ApplyChanges(ItemChanges::DecodeDelta(std::exchange(item_deltas[index], {})));
       }
     });
   }

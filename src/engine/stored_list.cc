@@ -68,6 +68,13 @@ void StoredList::AddEntries(std::string_view added, std::vector<uint16_t>& indic
   }
 }
 
+void StoredList::PrefetchEdit(const UserEdit& edit) const {
+  const bool only_removes = edit.added_entries.empty() && !edit.removed_indices.empty();
+  const size_t first = only_removes ? LoadValue<uint16_t>(edit.removed_indices) : 0;
+  PrefetchWords(GetCapacity(), first, size_);
+  PrefetchWords(0, first, size_);
+}
+
 void StoredList::ApplyEdit(const UserEdit& edit, DisplacedEntries& displaced) {
   if (!edit.bounds.empty()) {
     ball_ = LoadValue<Neighbor>(edit.bounds, 0);

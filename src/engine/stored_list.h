@@ -28,14 +28,17 @@ class StoredList {
   void ApplyEdit(const UserEdit& edit, DisplacedEntries& displaced);
 
   // Both start to load the first `count` values into the cache.
-  void PrefetchIds(size_t count = SIZE_MAX) const { PrefetchWords(0, count); }
-  void PrefetchDistances(size_t count = SIZE_MAX) const { PrefetchWords(GetCapacity(), count); }
+  void PrefetchIds(size_t count = SIZE_MAX) const { PrefetchWords(0, 0, count); }
+  void PrefetchDistances(size_t count = SIZE_MAX) const { PrefetchWords(GetCapacity(), 0, count); }
+  // Starts to load the entries that `edit` may move.
+  void PrefetchEdit(const UserEdit& edit) const;
 
  private:
   size_t GetCapacity() const { return words_.size() / 2; }
-  void PrefetchWords(size_t first, size_t count) const {
-    for (size_t index = 0; index < std::min(size_, count); index += 64 / sizeof(uint64_t))
-      __builtin_prefetch(&words_[first + index]);
+  void PrefetchWords(size_t column, size_t first, size_t end) const {
+    constexpr size_t kLineWords = 64 / sizeof(uint64_t);
+    for (size_t rank = first / kLineWords * kLineWords; rank < std::min(size_, end); rank += kLineWords)
+      __builtin_prefetch(&words_[column + rank]);
   }
   void FitCapacity(size_t size);
   void MoveEntries(size_t first, size_t end, size_t target);

@@ -27,7 +27,7 @@ size_t UserEdit::GetEncodedSize() const {
   return sizeof(EditHeader) + bounds.size() + vector.size() + removed_indices.size() + added_entries.size();
 }
 
-void UserEdit::Encode(char* output) const {
+void UserEdit::EncodeEdit(char* output) const {
   SNAPKNN_CHECK(added_entries.size() / sizeof(Neighbor) <= UINT16_MAX);
   const EditHeader header{
       user_id,
@@ -47,10 +47,10 @@ void UserEdit::AppendTo(std::vector<std::string>& deltas, size_t delta_bytes) co
   std::string& bytes = deltas.back();
   const size_t offset = bytes.size();
   bytes.resize(offset + GetEncodedSize());
-  Encode(bytes.data() + offset);
+  EncodeEdit(bytes.data() + offset);
 }
 
-UserEdit UserEdit::Decode(const char*& input, uint32_t dimension) {
+UserEdit UserEdit::DecodeEdit(const char*& input, uint32_t dimension) {
   const auto take_bytes = [&](size_t size) {
     return std::string_view(std::exchange(input, input + size), size);
   };

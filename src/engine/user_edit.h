@@ -27,12 +27,12 @@ struct UserEdit {
 
   size_t GetEncodedSize() const;
   // Writes GetEncodedSize() bytes.
-  void Encode(char* output) const;
+  void EncodeEdit(char* output) const;
   // Appends the edit to the last delta, or to a new one if that has `delta_bytes` or more.
   void AppendTo(std::vector<std::string>& deltas, size_t delta_bytes) const;
 
   // Decodes the edit at `input`, which must be intact, and advances `input` past it.
-  static UserEdit Decode(const char*& input, uint32_t dimension);
+  static UserEdit DecodeEdit(const char*& input, uint32_t dimension);
 };
 
 // Returns the bytes of list.ball and list.hot_bound.

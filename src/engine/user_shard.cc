@@ -19,7 +19,7 @@ struct UndoLink {
 UserEdit FollowLink(UndoLink& link, uint32_t dimension) {
   const char* input = link.record + sizeof(UndoLink);
   link = LoadValue<UndoLink>({link.record, sizeof(UndoLink)});
-  return UserEdit::Decode(input, dimension);
+  return UserEdit::DecodeEdit(input, dimension);
 }
 
 // Holds the distinct mutexes of a batch of queries. It locks them in the order of their addresses.
@@ -144,9 +144,9 @@ UserShard::Slot UserShard::FindOrAddSlot(uint64_t id) {
   return slot;
 }
 
-std::vector<UserShard::Slot> UserShard::FindHolders(const IdFilter& items) {
-  return reverse_table_.FindSlots(items, users_.size(),
-                                  [&](Slot slot) { return users_[slot].list.GetIds(); });
+std::vector<ItemHolder> UserShard::FindHolders(const IdFilter& items) {
+  return reverse_table_.FindHolders(items, users_.size(),
+                                    [&](Slot slot) { return users_[slot].list.GetIds(); });
 }
 
 void UserShard::BeginRound(uint64_t round, size_t delta_bytes) {
@@ -187,7 +187,7 @@ void UserShard::ApplyEdit(Slot slot, const UserEdit& edit) {
         undo_logs_.back().records.allocate(sizeof(UndoLink) + inverse.GetEncodedSize(), 1));
     const UndoLink link{std::exchange(user.undo_round, round_), std::exchange(user.undo_record, record)};
     std::memcpy(record, &link, sizeof(link));
-    inverse.Encode(record + sizeof(link));
+    inverse.EncodeEdit(record + sizeof(link));
   }
   SetStateAndVector(slot, edit);
 }
@@ -248,15 +248,14 @@ void UserShard::ApplyDelta(std::string_view delta) {
   std::array<Slot, kBatchSize> slots;
   for (const char* input = delta.data(); input < delta.data() + delta.size(); edits.clear()) {
     while (edits.size() < kBatchSize && input < delta.data() + delta.size())
-      PrefetchSlot(edits.emplace_back(UserEdit::Decode(input, dimension_)).user_id);
+      PrefetchSlot(edits.emplace_back(UserEdit::DecodeEdit(input, dimension_)).user_id);
     for (size_t index = 0; index < edits.size(); ++index) {
       slots[index] = FindOrAddSlot(edits[index].user_id);
       PrefetchUserFields(users_[slots[index]]);
     }
     for (size_t index = 0; index < edits.size(); ++index) {
-      const StoredList& list = users_[slots[std::min(index + kPrefetchDistance, edits.size() - 1)]].list;
-      list.PrefetchIds();
-      list.PrefetchDistances();
+      const size_t next_index = std::min(index + kPrefetchDistance, edits.size() - 1);
+      users_[slots[next_index]].list.PrefetchEdit(edits[next_index]);
       ApplyEdit(slots[index], edits[index]);
     }
   }

@@ -68,8 +68,8 @@ class UserShard {
   size_t CountUsers(UserState state) const { return state_counts_[static_cast<size_t>(state)]; }
   // Returns the first `limit` slots of kPending users.
   std::vector<Slot> FindPendingSlots(size_t limit) const { return pending_slots_.ListSlots(limit); }
-  // Returns, in ascending order, slots that include every list with a member of `items`.
-  std::vector<Slot> FindHolders(const IdFilter& items);
+  // See ReverseTable::FindHolders.
+  std::vector<ItemHolder> FindHolders(const IdFilter& items);
 
   // Sets the round of the edits that follow, and the size at which a delta of their changes is closed.
   void BeginRound(uint64_t round, size_t delta_bytes = SIZE_MAX);

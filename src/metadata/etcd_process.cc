@@ -108,6 +108,8 @@ EtcdProcess::EtcdProcess(const SupervisorConfig& config, const std::filesystem::
   if (pid_ < 0) throw Error(ErrorCode::kBusy, "cannot start etcd: {}", std::system_category().message(errno));
   if (pid_ > 0) return;
   prctl(PR_SET_PDEATHSIG, SIGKILL);
+  // After each wakeup, Go's monitor thread polls every 20 us. This makes it 1 ms (journal/performance.md).
+  prctl(PR_SET_TIMERSLACK, 1'000'000);
   if (getppid() == parent_pid) {
     constexpr int kLockDescriptor = STDERR_FILENO + 1;
     dup2(lock_descriptor, kLockDescriptor);
