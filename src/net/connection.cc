@@ -24,11 +24,11 @@ void Connection::Start(TcpSocket socket, TlsContext* tls, Socket::Side side) {
 void Connection::Close(std::string_view reason) {
   if (IsClosed()) return;
   const auto self = shared_from_this();
-  Abandon();
+  CloseSilently();
   HandleClose(reason);
 }
 
-void Connection::Abandon() {
+void Connection::CloseSilently() {
   state_ = State::kClosed;
   output_.RemovePrefix(output_.GetByteCount());
   boost::system::error_code ignored;
@@ -70,7 +70,7 @@ void Connection::RunTurn() {
   const bool has_output = output_.GetByteCount() > 0;
   if (!is_blocked && backlog_.empty() && !has_output && !HasPendingReplies()) {
     if (has_input_ended_) return Close(kClosedByPeer);
-    if (is_finishing_ && !std::exchange(has_output_ended_, true)) socket_->ShutDownOutput();
+    if (is_closing_ && !std::exchange(has_output_ended_, true)) socket_->ShutDownOutput();
   }
   const bool can_consume = is_blocked ? has_written : !backlog_.empty();
   if (CanRead() || can_consume || (has_output && !is_waiting_for_output_)) ScheduleTurn();
@@ -111,16 +111,16 @@ std::string_view Connection::ReadInput() {
 
 bool Connection::OfferInput(std::string_view input) {
   bool is_consumed = true;
-  if (!is_finishing_ && backlog_.empty()) {
+  if (!is_closing_ && backlog_.empty()) {
     is_consumed = ConsumeInput(input);
-  } else if (!is_finishing_) {
+  } else if (!is_closing_) {
     std::string_view rest = backlog_.front();
     is_consumed = ConsumeInput(rest);
     const size_t consumed_count = backlog_.front().size() - rest.size();
     backlog_byte_count_ -= consumed_count;
     if (backlog_.front().erase(0, consumed_count).empty()) backlog_.pop_front();
   }
-  if (is_finishing_) {
+  if (is_closing_) {
     backlog_.clear();
     backlog_byte_count_ = 0;
     return true;

@@ -29,7 +29,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Discards the queued output and calls HandleClose, unless the connection is already closed.
   void Close(std::string_view reason);
   // The same without HandleClose, for the destructor of the connection's owner.
-  void Abandon();
+  void CloseSilently();
 
   bool IsEstablished() const { return state_ == State::kOpen; }
   bool IsClosed() const { return state_ == State::kClosed; }
@@ -49,8 +49,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   // Discards further input, and ends the output after the pending replies. The socket stays open until the
   // peer closes it, since closing it with unread input would reset the connection and lose the last reply.
-  void Finish() { is_finishing_ = true; }
-  bool IsFinishing() const { return is_finishing_; }
+  void CloseAfterReplies() { is_closing_ = true; }
+  bool IsClosing() const { return is_closing_; }
 
   // Valid while IsEstablished.
   TcpSocket& GetTcpSocket() { return socket_->GetTcpSocket(); }
@@ -86,7 +86,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool is_waiting_for_error_ = false;
   bool has_input_ended_ = false;
   bool has_output_ended_ = false;
-  bool is_finishing_ = false;
+  bool is_closing_ = false;
 };
 
 }  // namespace snapknn

@@ -90,7 +90,7 @@ bool PeerConnection::ConsumeInput(std::string_view& input) {
         Close(error.what());
       } else {
         spdlog::warn("refused the peer connection from {}: {}", address_, error.what());
-        Finish();
+        CloseAfterReplies();
       }
       break;
     }

@@ -25,7 +25,7 @@ TcpTransport::TcpTransport(Runtime& runtime, TcpTransportOptions options)
 
 TcpTransport::~TcpTransport() {
   runtime_.CancelTimer(sweep_timer_);
-  for (const auto& [key, peer] : peers_) peer.connection->Abandon();
+  for (const auto& [key, peer] : peers_) peer.connection->CloseSilently();
 }
 
 Transport::CallId TcpTransport::StartCall(const std::string& address, Channel channel, uint8_t method,

@@ -3,7 +3,7 @@
 namespace snapknn {
 namespace {
 
-// Absent users and short lists take less room, so only the assembled reply can be judged.
+// Absent users and short lists are smaller, so only the assembled reply's size is known.
 Callback<LookupReply> LimitReplySize(Callback<LookupReply> callback) {
   return [callback = std::move(callback)](Result<LookupReply> result) {
     if (!result.IsOk()) return callback(std::move(result));

@@ -53,7 +53,8 @@ class Service {
   virtual void StartWrite(pb::WriteRequest request, Callback<uint64_t> callback) = 0;
 
   // Lookups of one mode other than kExactSnapshot get non-decreasing snapshots in the order of these calls.
-  // So does any such lookup that starts after another has completed.
+  // So does any such lookup that starts after another has completed. They also get at least the snapshot of
+  // any record that this node has returned.
   virtual void StartLookup(const LookupRequest& request, Callback<LookupReply> callback) = 0;
 
   // After `stop`, these two end their wait within a few failure timeouts, whatever request.timeout_ms() is.

@@ -36,7 +36,7 @@ class OptionReader {
 
   [[noreturn]] void RejectNext(std::string_view expected) const {
     throw Error(ErrorCode::kInvalid, "expected {}, but found '{}'", expected,
-                HasMore() ? Abbreviate(arguments_[0]) : "");
+                HasMore() ? TruncateText(arguments_[0]) : "");
   }
 
  private:
@@ -53,7 +53,7 @@ bool IsKeyword(std::string_view argument, std::string_view keyword) {
                             [](char byte) { return byte >= 'a' && byte <= 'z' ? byte - 32 : byte; });
 }
 
-std::string_view Abbreviate(std::string_view text) {
+std::string_view TruncateText(std::string_view text) {
   return text.substr(0, std::min<size_t>(text.find('\0'), 64));
 }
 
@@ -62,7 +62,7 @@ uint64_t ParseNumber(std::string_view name, std::string_view text, uint64_t mini
   const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
   if (error != std::errc() || end != text.data() + text.size() || value < minimum || value > maximum) {
     throw Error(ErrorCode::kInvalid, "{} is '{}', but must be a decimal integer from {} to {}", name,
-                Abbreviate(text), minimum, maximum);
+                TruncateText(text), minimum, maximum);
   }
   return value;
 }
@@ -184,7 +184,7 @@ pb::AdminRequest ParseAdmin(Arguments arguments) {
   if (reader.Accept("DRAIN")) {
     const std::string name = reader.TakeValue();
     if (!std::ranges::all_of(name, [](char byte) { return byte >= ' ' && byte <= '~'; })) {
-      throw Error(ErrorCode::kInvalid, "no node is named '{}'", Abbreviate(name));
+      throw Error(ErrorCode::kInvalid, "no node is named '{}'", TruncateText(name));
     }
     request.set_drain_node(name);
   } else if (reader.Accept("REPLAN")) {

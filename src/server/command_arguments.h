@@ -13,7 +13,7 @@ using Arguments = std::span<std::string>;
 // Compares ignoring case. `keyword` is in upper case.
 bool IsKeyword(std::string_view argument, std::string_view keyword);
 // Returns the start of a client's text, for an error message.
-std::string_view Abbreviate(std::string_view text);
+std::string_view TruncateText(std::string_view text);
 uint64_t ParseNumber(std::string_view name, std::string_view text, uint64_t minimum = 0,
                      uint64_t maximum = UINT64_MAX);
 

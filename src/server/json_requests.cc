@@ -22,7 +22,7 @@ const json::object& RequireObject(const json::value& value, std::string_view nam
   if (!value.is_object()) throw Error(ErrorCode::kInvalid, "{} must be an object", name);
   for (const auto& [key, member] : value.get_object()) {
     if (std::ranges::count(fields, std::string_view(key)) > 0) continue;
-    throw Error(ErrorCode::kInvalid, "{} has the field '{}', but takes only {}", name, Abbreviate(key),
+    throw Error(ErrorCode::kInvalid, "{} has the field '{}', but takes only {}", name, TruncateText(key),
                 fmt::join(fields, ", "));
   }
   return value.get_object();
@@ -84,7 +84,7 @@ void AppendRow(const json::object& row, const std::string& name, uint32_t dimens
     const float number = value.is_number() ? static_cast<float>(value.to_number<double>()) : NAN;
     if (!std::isfinite(number)) {
       throw Error(ErrorCode::kInvalid, "{} (ID {}): {} is not a finite float32 value", name, id,
-                  Abbreviate(json::serialize(value)));
+                  TruncateText(json::serialize(value)));
     }
     AppendValue(vectors, number);
   }

@@ -28,7 +28,7 @@ void RespConnection::AcceptClient(FrontEnd& front_end, TcpSocket socket) {
   if (front_end.connection_count > kMaxClientConnections) {
     connection->ReplyError(
         fmt::format("BUSY the node has {} connections, which is the limit", kMaxClientConnections));
-    connection->Finish();
+    connection->CloseAfterReplies();
   }
   connection->StartStallTimer();
   connection->Start(std::move(socket), front_end.tls, Socket::Side::kServer);
@@ -60,7 +60,7 @@ void RespConnection::StartStallTimer() {
   const auto check_progress = [this, self = GetSelf(), earlier_count = GetTransferredByteCount()] {
     const bool awaits_client =
         GetOutput().GetByteCount() > 0 ||
-        (!HasPendingReplies() && (!IsEstablished() || IsFinishing() || parser_.GetPartialByteCount() > 0));
+        (!HasPendingReplies() && (!IsEstablished() || IsClosing() || parser_.GetPartialByteCount() > 0));
     const bool is_stalled = awaits_client && GetTransferredByteCount() == earlier_count;
     is_stalled || role_ == Role::kNone ? Close("stalled") : StartStallTimer();
   };
@@ -80,7 +80,7 @@ bool RespConnection::CanStart(Kind kind) const {
 
 bool RespConnection::ConsumeInput(std::string_view& input) {
   if (!input.empty()) input_time_ = front_end_.runtime.GetMonotonicTime();
-  while (!IsFinishing()) {
+  while (!IsClosing()) {
     if (deferred_) {
       if (!CanStart(deferred_->first)) return false;
       running_kind_ = deferred_->first;
@@ -101,7 +101,7 @@ bool RespConnection::ConsumeInput(std::string_view& input) {
         break;
       case RespParser::Status::kMalformed:
         ReplyError("ERR Protocol error: " + parser_.GetProblem());
-        Finish();
+        CloseAfterReplies();
         break;
     }
   }
@@ -164,7 +164,7 @@ void RespConnection::RunCommand(std::vector<std::string>& arguments) {
   const auto command =
       std::ranges::find_if(kCommands, [&](const Command& entry) { return IsKeyword(name, entry.name); });
   if (command == kCommands.end())
-    return ReplyError(fmt::format("ERR unknown command '{}'", Abbreviate(name)));
+    return ReplyError(fmt::format("ERR unknown command '{}'", TruncateText(name)));
   if (role_ < command->role) {
     return ReplyError(role_ == Role::kNone
                           ? "NOAUTH Authentication required."
@@ -191,7 +191,7 @@ void RespConnection::RunEcho(Arguments arguments) {
 
 void RespConnection::RunQuit(Arguments) {
   ReplyOk();
-  Finish();
+  CloseAfterReplies();
 }
 
 void RespConnection::RunSelect(Arguments arguments) {
@@ -253,7 +253,7 @@ void RespConnection::RunHello(Arguments arguments) {
 void RespConnection::RunClient(Arguments arguments) {
   RequireArgumentCount("CLIENT", arguments, 1, 16);
   if (IsKeyword(arguments[0], "SETNAME") || IsKeyword(arguments[0], "SETINFO")) return ReplyOk();
-  ReplyError(fmt::format("ERR unknown command 'CLIENT {}'", Abbreviate(arguments[0])));
+  ReplyError(fmt::format("ERR unknown command 'CLIENT {}'", TruncateText(arguments[0])));
 }
 
 void RespConnection::RunMulti(Arguments) {
@@ -265,7 +265,7 @@ void RespConnection::RunMulti(Arguments) {
 // A web page can make a browser post to this port, and the body would parse as commands.
 void RespConnection::RefuseHttp(Arguments) {
   ReplyError("ERR this port speaks the Redis protocol, not HTTP");
-  Finish();
+  CloseAfterReplies();
 }
 
 }  // namespace snapknn

@@ -37,7 +37,7 @@ std::optional<size_t> ConsumeShortLength(std::string_view& input, char marker) {
 
 }  // namespace
 
-RespParser::Status RespParser::Report(Status status, std::string problem) {
+RespParser::Status RespParser::ReportProblem(Status status, std::string problem) {
   problem_ = std::move(problem);
   DiscardCommand();
   return status;
@@ -88,7 +88,7 @@ RespParser::Status RespParser::ParseCommand(std::string_view& input, Limits limi
       input.remove_prefix(std::min(line.size() + 1, input.size()));
       if (end == std::string_view::npos || !partial_line_.empty()) line = partial_line_.append(line);
       if (line.size() > kMaxLineBytes) {
-        return Report(Status::kMalformed, fmt::format("a line exceeds {} bytes", kMaxLineBytes));
+        return ReportProblem(Status::kMalformed, fmt::format("a line exceeds {} bytes", kMaxLineBytes));
       }
       if (end == std::string_view::npos) break;
       if (line.ends_with('\r')) line.remove_suffix(1);
@@ -102,22 +102,23 @@ RespParser::Status RespParser::ParseCommand(std::string_view& input, Limits limi
 
 RespParser::Status RespParser::HandleLine(std::string_view line, Limits limits) {
   if (state_ == State::kPayloadEnd) {
-    if (!line.empty()) return Report(Status::kMalformed, "a bulk string is longer than its declared length");
+    if (!line.empty())
+      return ReportProblem(Status::kMalformed, "a bulk string is longer than its declared length");
     state_ = --remaining_argument_count_ > 0 ? State::kLengthLine : State::kCommandLine;
     return state_ == State::kCommandLine && !is_skipping_ ? Status::kCommand : Status::kIncomplete;
   }
   if (state_ == State::kLengthLine) {
     const std::optional<size_t> size = ParseLength(line, '$');
-    if (!size) return Report(Status::kMalformed, "expected '$' and a length");
+    if (!size) return ReportProblem(Status::kMalformed, "expected '$' and a length");
     state_ = State::kPayload;
     payload_size_ = *size;
     if (is_skipping_) return Status::kIncomplete;
     if (*size > limits.byte_count - byte_count_) {
       arguments_.clear();
-      return Report(Status::kTooLarge,
-                    fmt::format("the request has an argument of {} bytes after {} others, but the "
-                                "limit is {} bytes",
-                                *size, byte_count_, limits.byte_count));
+      return ReportProblem(Status::kTooLarge,
+                           fmt::format("the request has an argument of {} bytes after {} others, but the "
+                                       "limit is {} bytes",
+                                       *size, byte_count_, limits.byte_count));
     }
     byte_count_ += *size;
     arguments_.emplace_back();
@@ -133,12 +134,12 @@ RespParser::Status RespParser::HandleLine(std::string_view line, Limits limits) 
     return arguments_.empty() ? Status::kIncomplete : Status::kCommand;
   }
   const std::optional<size_t> count = ParseLength(line, '*');
-  if (!count) return Report(Status::kMalformed, "expected a number of arguments after '*'");
+  if (!count) return ReportProblem(Status::kMalformed, "expected a number of arguments after '*'");
   remaining_argument_count_ = *count;
   if (*count > 0) state_ = State::kLengthLine;
   if (*count <= limits.argument_count) return Status::kIncomplete;
-  return Report(Status::kTooLarge, fmt::format("the request has {} arguments, but the limit is {}", *count,
-                                               limits.argument_count));
+  return ReportProblem(Status::kTooLarge, fmt::format("the request has {} arguments, but the limit is {}",
+                                                      *count, limits.argument_count));
 }
 
 }  // namespace snapknn

@@ -42,7 +42,7 @@ class RespParser {
   // nothing.
   bool ParseSmallCommand(std::string_view& input, Limits limits);
   Status HandleLine(std::string_view line, Limits limits);
-  Status Report(Status status, std::string problem);
+  Status ReportProblem(Status status, std::string problem);
 
   State state_ = State::kCommandLine;
   std::string partial_line_;
