@@ -34,8 +34,8 @@ const UserShard* Engine::FindUsers(uint64_t user_id, uint64_t round_number, uint
   const bool is_open_round =
       open_round_ && open_round_->number() == round_number && open_round_->epoch() == round_epoch;
   if (!topology_ || (round_number > committed_round_.number() && !is_open_round)) return nullptr;
-  const auto found = state_.GetShards().find(topology_->GetShard(user_id));
-  return found == state_.GetShards().end() ? nullptr : found->second.users.get();
+  const uint32_t shard = topology_->GetShard(user_id);
+  return shard < users_by_shard_.size() ? users_by_shard_[shard] : nullptr;
 }
 
 pb::InspectReply Engine::InspectId(const pb::InspectRequest& request) {
@@ -210,6 +210,7 @@ Task<> Engine::DropShards(bool drops_all) {
   for (auto& [index, shard] : state_.GetShards()) {
     const bool is_primary = !drops_all && topology_->GetPrimary(index) == self_;
     const bool is_backup = !drops_all && topology_->GetBackup(index) == self_;
+    if (!is_primary && !is_backup) users_by_shard_[index] = nullptr;
     if (!is_primary)
       dropped.push_back({index, is_backup ? nullptr : std::move(shard.users), std::move(shard.items)});
   }
@@ -224,6 +225,7 @@ Task<> Engine::DropShards(bool drops_all) {
 Task<> Engine::LoadShards(std::stop_token stop) {
   constexpr size_t kConcurrency = 4;
   std::map<uint32_t, Shard>& shards = state_.GetShards();
+  users_by_shard_.resize(topology_->GetShardCount());
   std::vector<Shard> missing;
   for (uint32_t index = 0; index < topology_->GetShardCount(); ++index) {
     const bool is_primary = topology_->GetPrimary(index) == self_;
@@ -252,6 +254,7 @@ Task<> Engine::LoadShards(std::stop_token stop) {
     Shard& shard = shards.try_emplace(loaded.index, loaded.index).first->second;
     if (loaded.users) shard.users = std::move(loaded.users);
     if (loaded.items) shard.items = std::move(loaded.items);
+    users_by_shard_[shard.index] = shard.users.get();
   };
   const auto try_shard = [&](size_t index) -> Task<> {
     if (auto error = co_await CatchError(load_shard(missing[index]))) failure = std::move(error);

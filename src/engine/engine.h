@@ -72,6 +72,7 @@ class Engine {
   pb::Publication publication_;
 
   NodeState state_;
+  std::vector<const UserShard*> users_by_shard_;  // Indexes the shards of state_ for lookups. Null: not held.
   RegionMaps region_maps_;
   pb::RoundId committed_round_;            // The newest committed round that state_ holds.
   std::optional<pb::RoundId> open_round_;  // state_ holds some of its changes, and its outcome is unknown.
