@@ -99,6 +99,31 @@ TEST(UserShardTest, ReusesTheSlotsOfDeletedUsers) {
   EXPECT_LE(shard.GetUsers().size(), 4);
 }
 
+TEST(UserShardTest, ReadsRepeatedUsersOfSeveralShardsAndRoundsInOneCall) {
+  UserShard first(kDimension, 1);
+  UserShard second(kDimension, 0);
+  first.BeginRound(1);
+  first.PutUser(7, std::vector<float>{1, 0, 0});
+  first.BeginRound(2);
+  first.PutUser(7, std::vector<float>{2, 0, 0});
+  second.BeginRound(1);
+  second.PutUser(7, std::vector<float>{3, 0, 0});
+  const std::vector<UserShard::Query> queries{{&first, 7, 2}, {&second, 7, 1}, {nullptr, 7, 1},
+                                              {&first, 7, 1}, {&first, 7, 0},  {&second, 8, 1},
+                                              {&second, 7, 0}};
+  std::vector<std::string> outcomes;
+  UserShard::ReadUsers(queries, [&](size_t index, const UserView* user) {
+    EXPECT_EQ(index, outcomes.size());
+    if (user == nullptr || user->state == UserState::kAbsent) {
+      outcomes.emplace_back(user == nullptr ? "unreadable" : "absent");
+    } else {
+      outcomes.push_back(std::to_string(static_cast<int>(LoadValue<float>(user->vector))));
+    }
+  });
+  EXPECT_EQ(outcomes,
+            (std::vector<std::string>{"2", "3", "unreadable", "1", "unreadable", "absent", "absent"}));
+}
+
 TEST(UserShardTest, ReadsACommittedRoundWhileTheNextIsWrittenAndAborted) {
   std::mt19937 generator(2);
   UserShard shard(kDimension, 0);
