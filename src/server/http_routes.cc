@@ -1,5 +1,7 @@
 #include "server/http_routes.h"
 
+#include <fmt/compile.h>
+
 #include <boost/json/serialize.hpp>
 
 #include "base/bytes.h"
@@ -12,6 +14,7 @@ namespace snapknn {
 namespace {
 
 namespace json = boost::json;
+using namespace std::string_view_literals;
 
 constexpr std::string_view kDashboard =
 #include "dashboard.html.inc"
@@ -30,14 +33,20 @@ Task<> RunBySize(FrontEnd& front_end, size_t byte_count, std::function<void()> j
   co_await RunJob(front_end.runtime, Pool::kStorage, std::move(job));
 }
 
-json::value ConvertEntry(uint64_t user_id, const LookupEntry& entry, bool with_scores) {
-  if (!entry.is_present) return nullptr;
-  json::array ids;
-  for (const uint64_t id : CopyArray<uint64_t>(entry.ids)) ids.emplace_back(std::to_string(id));
-  json::object list{{"user", std::to_string(user_id)}, {"items", std::move(ids)}};
-  const std::vector<double> scores = CopyArray<double>(entry.scores);
-  if (with_scores) list["scores"] = json::array(scores.begin(), scores.end());
-  return list;
+// Writes the text directly, since a JSON tree of the IDs would cost more than the rest of the request.
+void AppendEntry(fmt::memory_buffer& text, uint64_t user_id, const LookupEntry& entry, bool with_scores) {
+  if (!entry.is_present) return text.append("null"sv);
+  fmt::format_to(fmt::appender(text), FMT_COMPILE(R"({{"user":"{}","items":[)"), user_id);
+  for (size_t rank = 0; rank < entry.ids.size() / sizeof(uint64_t); ++rank) {
+    if (rank > 0) text.push_back(',');
+    fmt::format_to(fmt::appender(text), FMT_COMPILE(R"("{}")"), LoadValue<uint64_t>(entry.ids, rank));
+  }
+  text.push_back(']');
+  if (with_scores) {
+    const std::vector<double> scores = CopyArray<double>(entry.scores);
+    text.append(R"(,"scores":)" + json::serialize(json::array(scores.begin(), scores.end())));
+  }
+  text.push_back('}');
 }
 
 Task<HttpReply> LookUpUsers(FrontEnd& front_end, std::string body) {
@@ -51,13 +60,15 @@ Task<HttpReply> LookUpUsers(FrontEnd& front_end, std::string body) {
   front_end.lookup_latencies.AddLatency(front_end.runtime.GetMonotonicTime() - start_time);
   HttpReply result;
   co_await RunBySize(front_end, reply.entries.size() * k * 20, [&] {
-    json::array lists;
+    fmt::memory_buffer text;
+    fmt::format_to(fmt::appender(text), FMT_COMPILE(R"({{"snapshot":{},"cutoff_time_ms":{},"lists":[)"),
+                   reply.snapshot, reply.cutoff_time_ms);
     for (size_t index = 0; index < reply.entries.size(); ++index) {
-      lists.push_back(ConvertEntry(request.user_ids[index], reply.entries[index], request.with_scores));
+      if (index > 0) text.push_back(',');
+      AppendEntry(text, request.user_ids[index], reply.entries[index], request.with_scores);
     }
-    result = CreateJsonReply({{"snapshot", reply.snapshot},
-                              {"cutoff_time_ms", reply.cutoff_time_ms},
-                              {"lists", std::move(lists)}});
+    text.append("]}"sv);
+    result.body = fmt::to_string(text);
   });
   co_return result;
 }

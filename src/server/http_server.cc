@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 
 #include <boost/asio/use_awaitable.hpp>
+#include <boost/asio/write.hpp>
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
 #include <boost/beast/ssl.hpp>
@@ -67,17 +68,18 @@ std::optional<HttpReply> CheckHeader(const FrontEnd& front_end, const http::requ
   return std::nullopt;
 }
 
-http::response<http::string_body> CreateResponse(HttpReply reply, bool keeps_alive) {
-  http::response<http::string_body> response(static_cast<http::status>(reply.status), 11,
-                                             std::move(reply.body));
-  response.set(http::field::content_type, reply.content_type);
-  response.set(http::field::cache_control, "no-store");
-  response.set("X-Content-Type-Options", "nosniff");
-  if (reply.status == 429 || reply.status == 503) response.set(http::field::retry_after, "1");
-  if (reply.status == 401) response.set(http::field::www_authenticate, "Basic realm=\"snapknn\"");
-  response.keep_alive(keeps_alive);
-  response.prepare_payload();
-  return response;
+// Beast's serializer would take a tenth of a lookup's CPU time.
+std::string FormatHeader(const HttpReply& reply, bool keeps_alive) {
+  std::string header = fmt::format(
+      "HTTP/1.1 {} {}\r\nContent-Type: {}\r\nContent-Length: {}\r\n"
+      "Cache-Control: no-store\r\nX-Content-Type-Options: nosniff\r\n",
+      reply.status, std::string_view(http::obsolete_reason(http::int_to_status(reply.status))),
+      reply.content_type, reply.body.size());
+  if (reply.status == 429 || reply.status == 503) header += "Retry-After: 1\r\n";
+  if (reply.status == 401) header += "WWW-Authenticate: Basic realm=\"snapknn\"\r\n";
+  if (!keeps_alive) header += "Connection: close\r\n";
+  header += "\r\n";
+  return header;
 }
 
 // Reads one request and runs it. After a refusal, `parser` may be incomplete.
@@ -147,7 +149,10 @@ Task<> ServeRequests(FrontEnd& front_end, Stream& stream) {
     keeps_alive =
         parser.is_done() && parser.get().keep_alive() && front_end.connection_count <= kMaxClientConnections;
     tcp.expires_after(kTransferTimeout);
-    co_await http::async_write(stream, CreateResponse(std::move(reply), keeps_alive), use_awaitable);
+    const std::string header = FormatHeader(reply, keeps_alive);
+    const std::array<boost::asio::const_buffer, 2> response{boost::asio::buffer(header),
+                                                            boost::asio::buffer(reply.body)};
+    co_await boost::asio::async_write(stream, response, use_awaitable);
   }
   // Closing with unread input would reset the connection and lose the reply.
   tcp.socket().shutdown(TcpSocket::shutdown_send);
