@@ -88,9 +88,9 @@ def test_cluster_up_restarts_only_what_is_not_running(cluster):
         assert ("etcd" in [member.name() for member in list_group_members(process.pid)]) == (
             process.role == "metadata"
         )
-    victims = [cluster.list_processes(role)[0] for role in ("node", "metadata")]
-    cluster.kill(victims)
+    targets = [cluster.list_processes(role)[0] for role in ("node", "metadata")]
+    cluster.kill(targets)
     cluster.start()
     for old, new in zip(before, cluster.list_processes(), strict=True):
         assert new.is_running()
-        assert (new.name, new.endpoint, new.pid != old.pid) == (old.name, old.endpoint, old in victims)
+        assert (new.name, new.endpoint, new.pid != old.pid) == (old.name, old.endpoint, old in targets)
