@@ -114,6 +114,68 @@ partitions: 26.5 s. Spreading them over other groups would be faster, but raises
 **An unplanned failure.** During the initial join at scaled 0.03, the coordinator's virtual machine disappeared. Its logs went with
 it, so the cause is unknown; the other nodes held about 3 GB of their 16. Another node took over, and the run ended exact on 36 nodes.
 
+## Deltas above 1 GiB
+
+A shard's changes in one round were one parcel and one section, so above the peer message limit the round failed at every retry.
+Bounding a round's work cannot fix that, because one viral item can edit every list. User and item deltas are now closed at 32 MiB.
+The stored format already allowed several segments per shard and round. A backup of version 1 would apply a shard's parcels in
+parallel, so the peer protocol became version 2. The simulation lowers the size to 500 bytes.
+
+## The memory of a burst
+
+A hit was copied from the join's result to rows, a parcel, a message, a parsed parcel, concatenated rows and a sorted array, and most
+of these lived until the step ended. The sender now emits parcels of 4,096 rows, and the receiver moves each parcel into its shard's
+array and frees it. Four nodes, 300,000 users, half of them fans of 5,000 viral items, `--hot-item-limit 0`, one simultaneous pair:
+
+| | Before | After |
+|---|---|---|
+| Growth of resident memory in the burst | 2.25 GiB | 1.64 GiB |
+| Core-seconds of the burst; of the takedown | 51.2; 20.4 | 43.2; 19.2 |
+
+The growth includes the longer lists and the undo records of both copies. The join's result and the messages still coexist.
+
+## List edits
+
+Merging and replicating were about 24% of a `separated` snapshot, at 740 ns per edited list. `engine_benchmark` has one node's share
+of slice 0.01 (`MergeAndReplicate`). Milliseconds per round, two runs; the second ran both binaries at once:
+
+| Changes per round | IDs apart from distances, prefetched slots | And the [branchless probe](removals.md), radix sorts |
+|---|---|---|
+| 3,333 | 23.7, 23.8 | 12.4, 11.5 |
+| 25,000 | 73.6, 84.4 | 41.6, 41.9 |
+| 100,000 | 189, 137 | 116, 117 |
+
+The first column's own gain was not isolated; its main purpose is that a lookup reads 7 cache lines instead of 13. Both together, on
+four nodes with 375,000 users, 2.5M items and an eighth of the changes, one simultaneous pair of 30 snapshots: 1.76 to 1.63
+core-seconds, and the merge step from 66 to 44 ms. What remains is mostly the wait for each edited list's 21 cache lines.
+
+| Tried, at that size | Result |
+|---|---|
+| Prefetching 8 lists ahead instead of 4, or into the second-level cache only | No gain within a noise of 30% |
+| `O_DIRECT` for segments | 1.61 to 1.60. The guess that clearing pages (7%) served the page cache was wrong: they are huge pages of the heap, mostly for message and segment buffers |
+| jemalloc without decay; with `lg_extent_max_active_fit:64`; that and one arena | Clearing pages took 0.7%, 1.0% and 1.1%, against 1.0% for the defaults beside them. Without decay, memory rose from 4.9 to 7.2 GiB. The share was 6% to 7% in two runs of twice the size, so it depends on the size or on the host |
+| One lock per shard, held for a batch of edits | Not built: the mutexes are 2%, and a preempted writer would block all lookups of its shard |
+
+## Scheduled snapshots
+
+A quarter of slice 0.01 on four nodes cost about 3 core-seconds per snapshot in one round, and 17.6 with 30 s snapshots of four rounds
+(both under `perf`, which inflates context switches). The guess was a fixed cost per round. But 57% of the samples were etcd, and 19%
+the nodes' system calls. A cluster with almost no data shows why: 10 s with 100 writes cost 3.2 core-seconds, of which 1.35 are idle
+time. The rest, about 18 ms per write batch, is mostly one etcd transaction and three synced files. Neither grows with the data.
+
+| etcd setting; simultaneous runs of three 10 s snapshots | Idle cores | Core-seconds |
+|---|---|---|
+| Unchanged | 0.135 | 3.22 |
+| Timer slack of 0.3 ms | 0.108 | 2.97 |
+| **Timer slack of 1 ms** | 0.106 | 2.70 |
+| `--backend-batch-interval=1s` | 0.133 | 3.01 |
+| Both, and `GOMAXPROCS=2` | 0.085 | 2.39 |
+
+The slack coalesces the 20 µs sleeps of Go's monitor thread, and left the median write latency at 21.9 ms. The batch interval was not
+adopted, because it changes what a member's database holds after a crash. With an eighth of slice 0.01, a 30 s snapshot fell from 12.5
+to 10.3 core-seconds in one simultaneous pair; that includes the list edits above and changes to the join. Not tried: fewer health checks
+by the supervisors (12 linearizable reads per second), and appending small write batches to one file.
+
 ## What remains, at slice 0.01
 
 On `overlapping` data, match and search are about 85% of the time. They cover 2.4e11 pairs at about 5.5 billion per core-second,

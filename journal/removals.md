@@ -39,3 +39,25 @@ Over 1,600 shards, the full-size row extrapolates to 118 core-seconds per round 
 The guess was that the table always wins. It does not in the headline benchmark: a slice has the full removal rate on 1% of
 the users, so 39% of the lists lose an entry and must be read anyway. The two meet at about 8 removed IDs per user of the
 shard, and above that the shard scans and never builds the table.
+
+## A probe without branches
+
+The probe's loop over a bucket of 8 to 16 postings mispredicted once per ID. It now compares a fixed window of 32 postings with
+vector instructions, and walks the bucket only after a match. It also returns the matching item with the slot, so a list is
+searched for that one ID instead of passing through the Bloom filter and a hash set. If colliding hashes yield more pairs than the
+shard has entries, the shard scans.
+
+The same benchmark, one run. The scan now reads 8 bytes per entry, and the table's column no longer includes reading the lists.
+
+| Users per shard | Removed IDs | Scan | Reverse table |
+|---|---|---|---|
+| 5,860 | 3,333 | 1,424 | 114 |
+| 5,860 | 15,000 | 1,489 | 256 |
+| 5,860 | 40,000 | 1,641 | 492 |
+| 5,860 | 100,000 | 1,812 | 1,382 |
+| 187,500 | 100,000 | 55,404 | 3,002 |
+| 187,500 | 1,400,000 | 92,656 | 14,243 |
+
+By extrapolation the two meet at about 24 removed IDs per user, which is the new threshold. Slice 0.01 in one round has 17, so it now
+builds the tables, at about 1.3 GB in total (arithmetic). A table per node would need 32 times fewer probes, but its rebuild would
+read 500M entries at once at full size; not built.

@@ -15,7 +15,7 @@ namespace {
 
 constexpr size_t kPostingsPerBucket = 8;
 // Reading one list costs about as much as this many probes of the table (journal/removals.md).
-constexpr size_t kProbesPerList = 48;
+constexpr size_t kProbesPerList = 24;
 // A probe first tests this many postings from the start of its bucket, whatever the bucket's size.
 constexpr uint32_t kWindowSize = 32;
 
