@@ -28,7 +28,9 @@ DIMENSION, K, ITEM_COUNT = 16, 50, 10_000
 # The bytes that `*2 :1 *1` adds to the reply of a KNN.GET, compared with that of a GET.
 ENVELOPE_BYTES = 12
 CONNECTION_COUNT = 50
-UNPIPELINED_REQUEST_COUNT = 400_000
+# A run alternates between the servers in slices of about a second, since the machine's speed drifts.
+SLICE_COUNT = 8
+UNPIPELINED_SLICE_REQUEST_COUNT = 50_000
 
 
 @dataclass(frozen=True)
@@ -41,10 +43,10 @@ class Server:
 
 
 @dataclass(frozen=True)
-class Run:
-    requests_per_core_second: float
-    requests_per_second: float
-    metadata_cores: float
+class Usage:
+    core_seconds: float
+    seconds: float
+    metadata_core_seconds: float
 
 
 @dataclass(frozen=True)
@@ -152,8 +154,7 @@ def check_reply(server: Server, key_count: int) -> None:
         raise OSError(f"{server.name} answered {command} with {reply!r}")
 
 
-def measure_run(server: Server, depth: int, key_count: int) -> Run:
-    request_count = int(UNPIPELINED_REQUEST_COUNT * min(depth, 64) ** 0.6)
+def measure_slice(server: Server, depth: int, request_count: int, key_count: int) -> Usage:
     start_cpu_seconds, start_time = get_cpu_seconds(server.processes), time.monotonic()
     start_metadata_seconds = get_cpu_seconds(server.metadata_processes)
     run_command(
@@ -161,29 +162,29 @@ def measure_run(server: Server, depth: int, key_count: int) -> Run:
         *("--threads", min(len(os.sched_getaffinity(0)), 8), "-n", request_count, "-r", key_count),
         *server.command,
     )
-    seconds = time.monotonic() - start_time
-    return Run(
-        request_count / (get_cpu_seconds(server.processes) - start_cpu_seconds),
-        request_count / seconds,
-        (get_cpu_seconds(server.metadata_processes) - start_metadata_seconds) / seconds,
+    return Usage(
+        get_cpu_seconds(server.processes) - start_cpu_seconds,
+        time.monotonic() - start_time,
+        get_cpu_seconds(server.metadata_processes) - start_metadata_seconds,
     )
 
 
 def compare_servers(servers: list[Server], depth: int, options: argparse.Namespace) -> None:
+    request_count = int(UNPIPELINED_SLICE_REQUEST_COUNT * min(depth, 64) ** 0.6)
     pairs = [
-        [measure_run(server, depth, options.users) for server in servers] for _ in range(options.repeats)
+        [measure_slice(server, depth, request_count, options.users) for server in servers]
+        for _ in range(options.repeats * SLICE_COUNT)
     ]
     print(f"pipeline depth {depth}")
-    for server, runs in zip(servers, zip(*pairs, strict=True), strict=True):
-        core_rates = " ".join(f"{run.requests_per_core_second:>9,.0f}" for run in runs)
-        wall_rate = statistics.median(run.requests_per_second for run in runs)
-        metadata_cores = statistics.median(run.metadata_cores for run in runs)
-        print(
-            f"  {server.name:<8} per core-second: {core_rates}   per second: {wall_rate:>9,.0f}"
-            f"   metadata cores: {metadata_cores:.2f}"
-        )
-    ratios = [own.requests_per_core_second / other.requests_per_core_second for own, other in pairs]
-    print(f"  snapknn / Redis: median {statistics.median(ratios):.2f}, worst {min(ratios):.2f}", flush=True)
+    rates = []
+    for server, slices in zip(servers, zip(*pairs, strict=True), strict=True):
+        run_core_seconds = np.reshape([usage.core_seconds for usage in slices], (-1, SLICE_COUNT)).sum(axis=1)
+        rates.append(SLICE_COUNT * request_count / run_core_seconds)
+        metadata_cores = statistics.median(usage.metadata_core_seconds / usage.seconds for usage in slices)
+        rate_text = " ".join(f"{rate:>9,.0f}" for rate in rates[-1])
+        print(f"  {server.name:<8} per core-second: {rate_text}   metadata cores: {metadata_cores:.2f}")
+    ratios = rates[0] / rates[1]
+    print(f"  snapknn / Redis: median {np.median(ratios):.2f}, worst {min(ratios):.2f}", flush=True)
 
 
 def main() -> None:
