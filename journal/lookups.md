@@ -1,8 +1,8 @@
 # Serving lookups
 
 Targets: 400,000 default lookups per second on 16 nodes and 32 cores at p99 <= 2 ms while rounds run; Redis's rate per core
-unpipelined, and twice that pipelined. The first is met over whole intervals at slice 0.005, the second narrowly, and the third
-is missed (1.33 at depth 16, 1.76 at depth 64). [docs/lookups.md](../docs/lookups.md) has the current figures.
+unpipelined, and twice that pipelined. The first is met over whole intervals at slice 0.005. The other two are met on a busy machine
+(worst runs: 1.09 unpipelined, 2.08 at depth 16), whose load costs Redis more than snapknn. [docs/lookups.md](../docs/lookups.md) has the current figures.
 
 Unless stated, measurements used 6 cores of a nested virtual machine (Zen 5, Linux 7.3, 250 Hz tick) that other work shared.
 That work often ran on the same cores, so most single comparisons below are weak evidence. Each says how many runs it has.
@@ -55,7 +55,7 @@ and works for 25 µs; three runs, with and without sessions.
 We kept nice 10, since 19 adds nothing and starves rounds beside any busy thread. Yields happen only within 100 ms of a lookup,
 and less often after a yield that took long. The yield points' clock reads took 1% of a round's user time until they were gated too.
 
-**The yields' own gain in the finished system is not established.** With and without them, three alternating runs each:
+**A first comparison in the finished system was inconclusive.** With and without the yields, three alternating runs each:
 
 | Load | p99 without (ms) | p99 with (ms) |
 |---|---|---|
@@ -64,7 +64,27 @@ and less often after a yield that took long. The yield points' clock reads took 
 | The same, after more yield points | 8.4, 8.6, 11.7 | 8.1, 8.2, 5.8 |
 
 Traces of the last two loads show a second cluster's compute threads on the same cores. In the last, they caused 313 ms of the
-loops' waits, and the measured cluster's own threads 62 ms. Repeat this comparison on an idle machine.
+loops' waits, and the measured cluster's own threads 62 ms.
+
+**The yields stay.** We repeated the comparison on 6 reserved cores of a busy machine, in nine alternating pairs of runs. The build without
+yields lacks the call of `RequestYields`. Rounds ran back to back:
+
+```
+snapknn bench --nodes 3 --threads-per-node 2 --threads 2 --users 100000 --items 200000 --inserts 20000 \
+  --user-updates 4000 --lookup-rate 40000 --snapshots 25 --sample-size 0
+```
+
+| | Without | With |
+|---|---|---|
+| p99 of a run (ms): best, median, worst | 6.8, 7.8, 9.4 | 2.2, 6.5, 8.3 |
+| p99 of a snapshot (ms): quartiles of 225 | 3.7, 7.6, 9.2 | 1.8, 2.7, 7.9 |
+| Snapshots with p99 at most 2.5 ms | 20 | 105 |
+| Core-seconds per snapshot, median run | 3.45 | 3.48 |
+| Lag p50 (ms), median run | 785 | 839 |
+
+They cut the typical snapshot's p99 to a third, for 7% more lag under saturation. They do not fix the worst third of the snapshots,
+whose cause is unknown. Wrong guess: other work on the same cores. In the last four pairs we sampled the run queues, found almost no foreign
+thread and 0.1% steal time, and such snapshots remained. The load generator's own threads and first touches of huge pages are the next suspects.
 
 **A failed experiment.** Ten variants ran at 400,000 lookups/s on a 32-core machine, with rounds back to back. Its vCPUs waited
 for the host for 6% to 40% of their CPU time, and p99 (12 to 88 ms) followed that wait, not the variant. `SCHED_IDLE` with yields,
@@ -101,9 +121,49 @@ Redis went from 0.82 to 0.90 unpipelined and from 0.76 to 1.30 at depth 16, with
 charging etcd, whose 0.1 cores do not depend on the lookup rate and are not on the server's core. That, and noise, explain the step
 from 0.90 to 1.07; no code change does.
 
-What remains at depth 64: 21% waits for a list's 13 cache lines, since IDs and distances are interleaved; 12% is six mutex pairs.
-Storing IDs apart would halve the first. Unpipelined, Asio's `epoll_ctl` per request costs 4%. A nested epoll descriptor would
-save it at saturation but add a system call to every wakeup at low load, the usual case, so we did not build it.
+### Second pass: from 1.3 to 2 times Redis at depth 16
+
+**Roofline at depth 16.** The kernel takes 0.75 to 1.0 µs per lookup for one `recv`, one `send` with the whole loopback path, and the client's
+wakeup. Redis pays the same and 2.0 to 2.5 µs of its own, so a server without any code would reach about 3.4 times its rate. A lookup must load 12
+cache lines from 4 pages, which we estimate at 0.15 µs if 16 lookups overlap. Unpipelined, the kernel has 86% of the time and the limit is about 1.3.
+
+`perf annotate` showed 19% of all time on the `prefetch` instructions themselves. A prefetch that misses the TLB does not retire before its
+page walk ends, and the mutex between two prefetches kept their walks from overlapping.
+
+Each row adds to the one before. Figures are ns per lookup, user + kernel, as means of five alternating runs. The machine's load differed between
+the two sets, and single runs varied by 20%, so only the first and last steps are clearly above the noise.
+
+| Step | Depth 16 | Depth 64 | Depth 1 |
+|---|---|---|---|
+| Set 1: start | 991 + 1,039 | | 2,400 + 15,500 |
+| Write after the reads of all ready sockets: fewer wakeups of the client, and one `epoll_wait` less | 980 + 731 | | 3,100 + 13,800 |
+| Redis | 2,084 + 807 | | 3,900 + 14,700 |
+| Set 2: the step above | 1,321 + 1,056 | 954 + 297 | |
+| A callback without an allocation or a reference count; the request passed by reference | 1,131 + 958 | 1,004 + 386 | |
+| A list's IDs stored apart from its distances | 1,001 + 872 | 987 + 372 | |
+| Lock once per window, then prefetch in loops without locks | 715 + 1,001 | 735 + 363 | |
+| Redis | 2,468 + 1,099 | 2,535 + 445 | |
+
+Rows 2 to 4 of set 2 also kept up to two user IDs inside the request. That saved one allocation, and we reverted it, since it changed a type
+that tests share. Finding the shard by index instead of in a `std::map` then removed 2.7% of the profile.
+
+**The benchmark's worst run measured drift.** With whole runs alternating, Redis itself ranged from 49,800 to 71,300 per core-second, and the final code's
+ratios were (median, worst) 1.12, 0.98 at depth 1; 2.40, 1.53 at depth 16; 2.26, 2.12 at depth 64. The script now alternates 8 times within each run. The
+next measurement, of the same binary, gave 1.15, 1.09; 2.13, 2.08; 3.18, 2.98. Both ran at a load average of 70 to 90 on the other cores, where Redis
+reached 240,000 at depth 16. At a load of 17 it reached 350,000, so expect a lower ratio on an idle machine.
+
+Not built:
+
+- **No `epoll_ctl` per read.** Asio's `async_wait` makes one, which costs 4% unpipelined and 2.5% at depth 16. `async_receive` would trade it for a `recv`
+  that returns `EAGAIN`. A nested epoll descriptor would save it at saturation but add a system call to every wakeup at low load, the usual case.
+- **io_uring.** It saves system call entries and that `epoll_ctl`, about 7% of the unpipelined profile. TCP and the wakeups stay. It would be a second I/O path.
+- **A faster forwarded path.** With 8 nodes on one core, the kernel has 60% of the time at depth 16 and 74% unpipelined, led by wakeups and
+  context switches. No function of the fetcher exceeds 1.5%. The steps above left it unchanged: 46.0 to 47.0 µs unpipelined and
+  5.2 to 5.0 µs at depth 16 (means of eight alternating runs).
+
+**HTTP.** Writing a lookup's JSON text directly cut user time from 11.3 to 11.6 µs to 9.2 to 9.8 µs (two undisturbed runs each). Beast's response
+serializer had about 8% of the remaining profile, so the header is now formatted directly too. The kernel has 60%. Under a heavier load of the machine,
+both changes and the steps above took 24,700 to 26,400 lookups per core-second to 36,900 to 40,100 (three alternating runs).
 
 ## Other costs
 
