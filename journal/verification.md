@@ -106,6 +106,7 @@ a step, not a slope: `khugepaged` went through the nodes in turn, and the first 
 | Before the checksums and the speed work | 57 of 57 |
 | After the speed work, on a machine with a load average of 60 to 90 | 58 of 64; the six failures are below, and passed after their fixes |
 | With those fixes ("Correct a figure of the soak"), in one run | 64 of 64 |
+| With pipelines in the load: 56 scenarios at "Also close idle connections to a node that returns from a partition", the other 10 on a later build | 66 of 66 |
 
 Five failures were the test's own. To reach the phase `rebuild`, it restarted a node every 3 s, and on the overloaded machine a recovery
 took longer (up to 17 s), so the phase never came. It now waits while a recovery runs; its deadline and checks are the same. A recovery
