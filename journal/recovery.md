@@ -51,7 +51,7 @@ growing by 20%.
 |---|---|
 | The traversal runs in parallel and skips rows by the triangle inequality | From 25% to 14% of a replan's CPU time. No gain in wall time was measurable on saturated cores |
 | Rows are indexed after an epoch's last step | A full restart with 4M items: 39 to 28 core-seconds, one run |
-| Epochs are sized by the time until the next cutoff, and a bulk load moves in one | Needs a snapshot interval or a bulk load; see the run on separate machines |
+| Epochs are sized by the time until the next cutoff, and a bulk load moves in one | Needs a snapshot interval or a bulk load; see below |
 
 4 nodes of one thread, `--snapshot-interval 0`, three alternating runs:
 
@@ -67,3 +67,27 @@ matrix product that finds an item's region at the sender and its cell at the rec
 
 Removing the line that indexes the rows of an interrupted rebuild passed 300 simulation seeds, because the next epoch nearly always has an install
 step of its own. A unit test now covers it.
+
+## On separate machines
+
+Scaled 0.1, `separated`, 38 machines, one run of each commit on different sets of machines. The last snapshot was verified.
+
+| | 1116136 | db51d5b |
+|---|---|---|
+| Item load | 184 s, 4,318 core-seconds | 319 s, 4,749 core-seconds |
+| Initial join | 636 s, 18,900 core-seconds | 532 s, 15,500 core-seconds |
+| A replan of all items | About 120 s between snapshots | 45 s in one epoch, inside the initial join |
+| Core-seconds per snapshot | 9.1 | 9.5 |
+| Lag: median, worst | 0.86 s, 1.14 s | 1.37 s, 2.89 s |
+
+The two replans are not the same case. The join's gain also includes other changes, and the removal of its second replan.
+
+**Not measured.** The machines' time ran out before any was destroyed. The delay after a lost machine, a joining node, a full restart and a replan
+under a snapshot interval are therefore unmeasured at this size.
+
+**The lag and the item load got worse, and the cause was not found.** The route step averaged 0.89 s for 10,000 items, although snapshots with a
+lag of 0.4 s also occurred. During the load the client was 82% idle, and several steps were seen waiting for one node. That suggests stalls in the
+network, whose round trip was 3 ms instead of 2, but a regression is not ruled out.
+
+**Memory.** No machine had less than 4.3 GiB of its 16 available, sampled every 2 s, and none vanished. The planner's sample is at most 65,536 items
+and 8,192 balls, or 19 MB, so it cannot explain the coordinator that vanished earlier. That run had `overlapping` data, which was not repeated.

@@ -38,8 +38,8 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
   Task<> DriveRounds();
   Task<> FinishRound(double garbage_bytes);
   Task<> TrimMetadata();
-  // Returns when the next round should start; Duration::max() if there is nothing to do.
   Duration GetMoveTimeLimit() const;
+  // Returns when the next round should start; Duration::max() if there is nothing to do.
   Duration GetNextRoundTime() const;
 
   CoordinatorContext context_;
