@@ -46,6 +46,20 @@ lookup right after each record, 35 of 40 failed. The node now refreshes its publ
 that it has not observed. A floor kept by each connection was the alternative; it would turn these lookups into waits or
 `TRYAGAIN`, and each front end would need it.
 
+## A quarantine of the wrong node
+
+Seed 655 fails at commit b73ddea, in the phase "progress under a lasting fault". Four nodes remain, and the links from node 8 to nodes 0 and 7
+are cut. All three send heartbeats to the coordinator, node 2. It quarantines nodes 7 and 0 in turn, three times each, and never node 8.
+The run ends 239 s after the cut, with rounds still failing. Three things combine in `Recovery::QuarantineFailingNode`:
+
+- A failed link scores 2 for its destination and 1 for its source. `scatter` exposes only the link from 8 to 0, so node 0 reaches the threshold
+  first. In `recover`, node 7 returns the error of its own failed call, which `StepCaller::CallNode` records as a link from 7 to 7.
+- With one node quarantined, three remain, and `Membership::QuarantineNode` refuses to go below the copy count.
+- All scores are cleared after a quarantine and after a refusal, so the end that both links share never accumulates any.
+
+The scoring is the same as in the earlier runs below; changes elsewhere shifted the seeds. A fix shifts them again, so it needs a test of this
+partition, and a pass of seed 655 would show nothing.
+
 ## Runs
 
 | Commit subject | Seeds | Result |
@@ -54,3 +68,4 @@ that it has not observed. A floor kept by each connection was the alternative; i
 | Let the fault shim run under the sanitizers | 10,000 to 12,999 | All passed |
 | Do not restart a node again while the fault test awaits its rebuild | 0 to 1,749 | All passed |
 | Correct a figure of the soak | 0 to 9,999 | All passed: 892 million events, 676,619 simulated seconds |
+| Record the second run at scaled 0.1 on separate machines (b73ddea) | 0 to 9,999 | Seed 655 failed, as described above; 984 million events, 676,704 simulated seconds |

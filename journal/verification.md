@@ -53,6 +53,9 @@ for the whole fault (14 to 18 s), because some segment had all three copies ther
 zone, the same faults delayed snapshots by 4 to 7 s. In a partial partition (two zones cut from each other, both reaching the third),
 snapshots stopped for 22 s in the first setting and 5 s in the second.
 
+The run of commit b73ddea passed 13 of 13 checks in both clusters. The longest gap between snapshots was 30 s with 12 nodes, as before, and
+61 s with 108 nodes, after 84 s in the previous run. Status samples in that gap show the step that loads shards, after the power loss on all machines.
+
 ## Half-open connections
 
 Relays had run under the checker only in the simulation. With 108 nodes on 12 VMs every check passed, but the log showed recoveries
