@@ -144,11 +144,17 @@ bool Membership::IsLongDown(NodeId node) const {
 
 void Membership::QuarantineNode(NodeId node) {
   NodeRecord& record = records_.at(context_.GetTopology().GetMember(node).name());
-  record.quarantine_end = context_.GetTime() + 10 * context_.config.failure_timeout;
-  if (!HasQuorum() ||
-      ListResponsiveMembers().size() < context_.GetTopology().GetPlacement().schema().copy_count()) {
+  const auto try_quarantine = [&] {
+    record.quarantine_end = context_.GetTime() + 10 * context_.config.failure_timeout;
+    const uint32_t copy_count = context_.GetTopology().GetPlacement().schema().copy_count();
+    if (HasQuorum() && ListResponsiveMembers().size() >= copy_count) return true;
     record.quarantine_end = {};
-    return;
+    return false;
+  };
+  if (!try_quarantine()) {
+    for (auto& [name, other] : records_) other.quarantine_end = {};
+    if (!try_quarantine()) return;
+    CountProbe("quarantine_replaced");
   }
   CountProbe("node_quarantined");
   spdlog::warn("{} sends heartbeats but fails calls; continuing without it", record.member.name());

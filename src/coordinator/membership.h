@@ -43,7 +43,8 @@ class Membership {
   bool HasJoiningNode() const;
   bool IsLongDown(NodeId node) const;
 
-  // Keeps a node that sends heartbeats but cannot work with its peers out of the placement for a while.
+  // Keeps a node that sends heartbeats but cannot work with its peers out of the placement for a while. If
+  // too few nodes would remain, it takes the place of the nodes that are quarantined already.
   void QuarantineNode(NodeId node);
 
   // Returns when the last lease ends that a process outside the placement may hold.

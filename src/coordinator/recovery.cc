@@ -29,22 +29,9 @@ Task<> Recovery::WaitForNodes() {
 
 // Failed calls between nodes that all still send heartbeats point to a partial partition.
 void Recovery::QuarantineFailingNode() {
-  constexpr int kMaxScore = 4;
-  const std::vector<StepCaller::FailedLink> links = steps_.TakeFailedLinks();
+  const std::vector<FailedLink> links = steps_.TakeFailedLinks();
   if (links.empty() || membership_.HasFailedNode()) return;
-  std::set<NodeId> sources;
-  std::set<NodeId> destinations;
-  for (const auto& [source, destination] : links) {
-    sources.insert(source);
-    destinations.insert(destination);
-  }
-  for (const NodeId node : destinations) failure_scores_[node] += 2;
-  for (const NodeId node : sources) failure_scores_[node] += destinations.size() > 1 ? 3 : 1;
-  const auto worst =
-      std::ranges::max_element(failure_scores_, {}, [](const auto& entry) { return entry.second; });
-  if (worst->second < kMaxScore) return;
-  membership_.QuarantineNode(worst->first);
-  failure_scores_.clear();
+  if (const std::optional<NodeId> node = failure_scores_.AddAttempt(links)) membership_.QuarantineNode(*node);
 }
 
 bool Recovery::IsDrained(NodeId node) const {

@@ -21,7 +21,7 @@ class Recovery {
   bool IsPlacementOutdated();
   // Throws Error(kInvalid) for an unknown node, or if too few would remain.
   Task<> DrainNode(std::string name);
-  void RecordSuccessfulRound() { failure_scores_.clear(); }
+  void RecordSuccessfulRound() { failure_scores_.RecordRound(context_.GetTopology().GetLiveNodes()); }
 
  private:
   void QuarantineFailingNode();
@@ -36,7 +36,7 @@ class Recovery {
   SegmentRepair& repair_;
   Replanner& replanner_;
   bool are_shards_unbalanced_ = false;
-  std::map<NodeId, int> failure_scores_;  // Since the last successful round.
+  FailureScores failure_scores_;
 };
 
 }  // namespace snapknn

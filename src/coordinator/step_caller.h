@@ -2,6 +2,7 @@
 #pragma once
 
 #include "coordinator/context.h"
+#include "coordinator/failure_scores.h"
 
 namespace snapknn {
 
@@ -13,12 +14,6 @@ struct StepResult {
 
 class StepCaller {
  public:
-  // A call that failed between two nodes.
-  struct FailedLink {
-    NodeId source;
-    NodeId destination;
-  };
-
   explicit StepCaller(CoordinatorContext& context) : context_(context) {}
 
   void BeginEpoch() { epoch_stop_ = {}; }
