@@ -72,22 +72,39 @@ step of its own. A unit test now covers it.
 
 Scaled 0.1, `separated`, 38 machines, one run of each commit on different sets of machines. The last snapshot was verified.
 
-| | 1116136 | db51d5b |
+| | 1116136 | db51d5b | b73ddea |
+|---|---|---|---|
+| Item load | 184 s, 4,318 core-seconds | 319 s, 4,749 core-seconds | 228 s, 4,284 core-seconds |
+| Initial join | 636 s, 18,900 core-seconds | 532 s, 15,500 core-seconds | 463 s, 14,800 core-seconds |
+| A replan of all items | About 120 s between snapshots | 45 s in one epoch, inside the initial join | 36 s inside the join; 132 to 178 s between snapshots |
+| Core-seconds per snapshot | 9.1 | 9.5 | 7.6 |
+| Lag, back to back: median, worst | 0.86 s, 1.14 s | 1.37 s, 2.89 s | 1.09 s, 1.54 s |
+| Lag after a lost machine | 26.5 s | Not measured | 13.3, 13.3 and 14.2 s |
+
+The join's gain also includes other changes, and the removal of its second replan.
+
+**A lost machine still misses the target of 10 s.** Detection takes 3.1 s, loading the lost shards 3.0 to 3.7 s, the rebuild 5.6 to 6.9 s, and the
+repeated round about 1 s. The snapshot costs 6.0 to 7.8 GB of traffic. The next ones had their usual lag, with 7.4 nodes per item instead of 6.9.
+A joining node, a full restart and a replan under a snapshot interval are unmeasured at this size.
+
+**The route step waits for a checkpoint.** After the second run, the guess was stalls in the network. Pings from the client to every node, at 10 Hz,
+show none: 2 of 372,400 were lost, the median was 3.5 ms and the longest 216 ms. The snapshot records show the cause:
+
+| Median of the route step | db51d5b | b73ddea |
 |---|---|---|
-| Item load | 184 s, 4,318 core-seconds | 319 s, 4,749 core-seconds |
-| Initial join | 636 s, 18,900 core-seconds | 532 s, 15,500 core-seconds |
-| A replan of all items | About 120 s between snapshots | 45 s in one epoch, inside the initial join |
-| Core-seconds per snapshot | 9.1 | 9.5 |
-| Lag: median, worst | 0.86 s, 1.14 s | 1.37 s, 2.89 s |
+| Back to back, 58 MB sent: no checkpoint | 23 ms (17 snapshots) | 19 ms (5) |
+| Back to back, 227 MB or more: with a checkpoint | 991 ms (203) | 766 ms (35) |
+| The client suspended for 2.5 s before each snapshot | Not measured | 25 ms (20) |
 
-The two replans are not the same case. The join's gain also includes other changes, and the removal of its second replan.
+A checkpoint sends about 85 MB to each of two nodes after the commit. `kWriteSegment` and `kDeliverParcels` share the bulk connection, and a plain
+TCP transfer of 85 MB between neighbors ran at 65 to 231 MB/s, with a median of 82. The lag of back-to-back snapshots therefore follows the
+bandwidth; after a pause it is 0.39 s. Whether the shared connection or the saturated link delays the parcels was not separated, and a
+connection of its own for segments was not tried.
 
-**Not measured.** The machines' time ran out before any was destroyed. The delay after a lost machine, a joining node, a full restart and a replan
-under a snapshot interval are therefore unmeasured at this size.
+**The item load shows no regression.** Loading 20M items on the same 38 machines, alternately, took 33.5 and 33.2 s with a20d780, from before
+these changes, and 33.6 and 29.3 s with b73ddea. The full loads differ in wall time by 73%, but in core-seconds by 11%, which points to the
+machines. The bandwidth of the first two sets was not measured.
 
-**The lag and the item load got worse, and the cause was not found.** The route step averaged 0.89 s for 10,000 items, although snapshots with a
-lag of 0.4 s also occurred. During the load the client was 82% idle, and several steps were seen waiting for one node. That suggests stalls in the
-network, whose round trip was 3 ms instead of 2, but a regression is not ruled out.
-
-**Memory.** No machine had less than 4.3 GiB of its 16 available, sampled every 2 s, and none vanished. The planner's sample is at most 65,536 items
-and 8,192 balls, or 19 MB, so it cannot explain the coordinator that vanished earlier. That run had `overlapping` data, which was not repeated.
+**Memory.** Before the first loss, no machine had less than 4.7 GiB of its 16 available, sampled every 2 s. In the replan after the third loss,
+two had 1.6 GiB. The planner's sample is at most 65,536 items and 8,192 balls, or 19 MB, so it cannot explain the coordinator that vanished in an
+earlier run. That run had `overlapping` data, which was not repeated.
