@@ -102,6 +102,14 @@ the cluster recovered by itself, with one snapshot 164 s late.
 A second soak of 35 minutes, after the allocator got huge pages, showed the nodes' memory rising by 20 MiB per minute. Per process it was
 a step, not a slope: `khugepaged` went through the nodes in turn, and the first ten moved by at most 7 MiB each in the next five minutes.
 
+In a 63-minute run of commit a20d780, the nodes' memory rose by 22 MiB per minute, from 4,118 to 4,919 MiB at minute 42. Speeding up `khugepaged` for
+one minute raised it to 5,070 MiB, and it then fell to 4,922 MiB at minute 59. Two runs of b73ddea on separate VMs tested that explanation:
+with the default scan rate, memory rose from 4,141 MiB and stayed between 4,860 and 4,930 MiB from minute 45. With 100 times the rate, it was
+4,974 MiB at minute 2, and between 5,027 and 5,073 MiB from minute 20.
+
+In all three runs, `--verify-every 100` verified nothing, and `bench` exited with 0. It drops a sample when a lookup returns `GONE`, and a sample
+reads the previous snapshot, which is retained for only 1 s at this interval. `snapknn verify` checked the two runs of b73ddea instead.
+
 ## Runs of the fault matrix
 
 | Build | Result |
