@@ -23,3 +23,18 @@ The second is used. The question is an early heartbeat, so the same code covers 
 
 Rollback detection uses a list of coordinator terms rather than a hash chain. A node that was away holds an old link of a chain,
 which nobody can check without the whole history; a term and a sequence number can be checked against a few bytes per term.
+
+## Which node to leave out
+
+[A simulation seed](simulation.md#a-quarantine-of-the-wrong-node) showed the coordinator quarantining two healthy nodes in turn, because it
+cleared all scores after each choice. Better attribution would have fixed that seed, but one attempt often shows only one link, and nothing tells
+its two ends apart. So the fix is fairness instead (`coordinator/failure_scores.cc`):
+
+- Until a round commits, only the chosen node's score is cleared, so every suspect is chosen in turn.
+- A new choice replaces the earlier ones if too few nodes would remain.
+- A choice after which rounds commit keeps 3 of the 4 points. Otherwise the search would repeat whenever its quarantine ends.
+
+Choosing the suspect with the fewest failed quarantines was rejected on paper: with two bad nodes, it would try every healthy caller first.
+
+Seed 655 still draws the same cut, and now quarantines nodes 7, 0 and 8 within 8 s. A unit test has that sequence of links. With every lasting
+fault forced to a cut of half of one node's links, seeds 0 to 1,199 pass.
