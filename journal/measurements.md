@@ -135,3 +135,19 @@ with it. The 30 s runs had `--warmup-snapshots 0`. The figures are in [docs/perf
 - `separated` at slice 0.02 and 30 s cost 51 core-seconds, 3.3 times the one-round slice 0.01, for twice the scanned pairs. Idle
   time explains about 6. The rest was not profiled; four smaller rounds and 240,000 lookups are the candidates. The sizing
   model misses this run by 4 times.
+
+## Slice 0.01 on an idle machine: commit b73ddea
+
+The figures are in [docs/performance.md](../docs/performance.md). Since 1b47e4b, the join had gained about 12% on one core and the merge a third,
+so I expected 42 core-seconds on `overlapping` and 8.5 on `separated`. The runs gave 49.9 and 10.9, against 51.5 and 10.8 before: **no gain beyond
+the noise**. On the AVX2 machine, three alternating runs against a20d780 agree: 31.0 against 32.6 core-seconds for `cosine`, 30.5 against 31.5 for
+`inner_product`, 57.5 against 59.0 at 128 dimensions, and no difference on GloVe.
+
+A profile of all 32 cores on `overlapping` shows why. The code filter takes 27 core-seconds, and about 18 when each node's share runs alone. Virtual cores
+share their multipliers with a sibling, and no change reduced the multiplications.
+
+Faiss has the same effect, which explains its spread. One thread took 827 to 1,189 core-seconds, presumably depending on another tenant's use of the sibling.
+With a copy on every core it took 1,088 to 1,245. Against that figure all three targets are met in every run, but the targets name one tuned thread, so
+the ratios keep it.
+
+The `isotropic` passes were meant to follow the fault tests, which instead took 14 minutes and overlapped them.
