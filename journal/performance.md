@@ -180,7 +180,7 @@ by the supervisors (12 linearizable reads per second), and appending small write
 
 On `overlapping` data, match and search are about 85% of the time. They cover 2.4e11 pairs at about 5.5 billion per core-second,
 where the filter alone does 11 at 32 components and 21 at 16. One node's share takes 2.0 s alone on a core and about 2.8 s with all
-cores busy, so memory bandwidth or shared cores are the next thing to check.
+cores busy, so memory bandwidth or shared cores were the suspects. [A later profile](measurements.md#slice-001-on-an-idle-machine-commit-b73ddea) points to shared cores.
 
 The guess that the other work on the machine explains the miss did not hold. Two later runs, whose snapshots had the virtual machine to
 themselves, took 61.9 and 46.9 core-seconds, against 48.7 to 54.1 under load; Faiss was not timed beside them.
