@@ -71,12 +71,17 @@ std::optional<SampleStatistics> SnapshotChecker::TakeSample(Client& client, cons
     for (size_t index = 0; index < update_count; ++index) {
       sampled_ids.insert(change.user_updates[change.user_updates.size() * index / update_count].user_id);
     }
-    for (uint64_t offset = 0; offset < candidate_count && sampled_ids.size() < changed_count;
-         offset += kCandidateBatchSize) {
-      const std::vector<uint64_t> candidates = ListUsers(first_index + offset, kCandidateBatchSize);
-      for (const uint64_t user_id : SelectChangedUsers(client, candidates, change.inserts)) {
-        if (sampled_ids.size() < changed_count) sampled_ids.insert(user_id);
+    try {
+      for (uint64_t offset = 0; offset < candidate_count && sampled_ids.size() < changed_count;
+           offset += kCandidateBatchSize) {
+        const std::vector<uint64_t> candidates = ListUsers(first_index + offset, kCandidateBatchSize);
+        for (const uint64_t user_id : SelectChangedUsers(client, candidates, change.inserts)) {
+          if (sampled_ids.size() < changed_count) sampled_ids.insert(user_id);
+        }
       }
+    } catch (const Error& error) {
+      // The previous snapshot is displaced one interval before this one, so the users found so far suffice.
+      if (error.GetCode() != ErrorCode::kGone) throw;
     }
     statistics.changed_user_count = sampled_ids.size();
     while (sampled_ids.size() < sample_size_) sampled_ids.insert(random_() % user_versions_.size());
@@ -134,6 +139,11 @@ std::vector<uint64_t> SnapshotChecker::SelectChangedUsers(Client& client, std::s
 }
 
 void SnapshotChecker::VerifySamples() {
+  if (sample_size_ > 0 && pending_samples_.empty()) {
+    throw Error(ErrorCode::kInvalid,
+                "no list was verified, because every sampled snapshot was displaced before it was read; "
+                "raise --snapshot-interval, lower --verify-every, or pass --sample-size 0");
+  }
   for (const PendingSample& sample : std::exchange(pending_samples_, {})) {
     BruteForce expected(space_, k_, sample.lists.user_vectors);
     runner_.RunTasks(sample.items.GetBlockCount(), [&](size_t block_index) {

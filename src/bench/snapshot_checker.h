@@ -38,7 +38,7 @@ class SnapshotChecker {
   std::optional<SampleStatistics> TakeSample(Client& client, const Change& change);
 
   // Compares all samples since the previous call with brute force. It is separate from TakeSample, so that
-  // its CPU time does not disturb a measurement.
+  // its CPU time does not disturb a measurement. Throws if there is none.
   void VerifySamples();
 
  private:
