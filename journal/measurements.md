@@ -151,3 +151,7 @@ With a copy on every core it took 1,088 to 1,245. Against that figure all three 
 the ratios keep it.
 
 The `isotropic` passes were meant to follow the fault tests, which instead took 14 minutes and overlapped them.
+
+**Runs that verified nothing.** With 1 s snapshots at scaled 0.001, `bench` looked for changed users for longer than the previous snapshot was readable,
+dropped the sample on `GONE`, and exited with 0. Every soak up to b73ddea was affected; the last two were checked with `snapknn verify` instead. It now
+keeps the users that it has found, and a scenario without any sample fails.
