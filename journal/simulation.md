@@ -69,3 +69,4 @@ partition, and a pass of seed 655 would show nothing.
 | Do not restart a node again while the fault test awaits its rebuild | 0 to 1,749 | All passed |
 | Correct a figure of the soak | 0 to 9,999 | All passed: 892 million events, 676,619 simulated seconds |
 | Record the second run at scaled 0.1 on separate machines (b73ddea) | 0 to 9,999 | Seed 655 failed, as described above; 984 million events, 676,704 simulated seconds |
+| Document the quarantine of further suspects (7535342) | 0 to 9,999 | All passed, after [the fix](coordination.md#which-node-to-leave-out) |

@@ -132,3 +132,9 @@ the next fault. The latch protected a name that is visible but not durable; the 
 A killed coordinator delays a snapshot by 7 s, and another node by 4 s. The difference is a second wait: the new coordinator gives its
 predecessor 3/4 of a timeout to send a heartbeat. Skipping that would gain only about 1.3 s (estimated), because inherited read leases
 block publication for 2.2 s anyway, and the wait is what lets the last coordinator reveal a rollback after a full restart. It stays.
+
+## After the last fix
+
+At 7535342, the whole fault matrix passed in one run, on a machine that an initial join kept busy. The check on separate machines was repeated with the
+same faults, and both clusters passed all 13 checks. The storms on 64 nodes (`all-storms`, `all-storms-kill`, `viral`, `viral-expiry`, `edge` and
+`edge-concentrated`) were verified on 8-core machines: the worst lag was 2.7 s, and 5.7 s with a node killed.
