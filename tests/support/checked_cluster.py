@@ -2,11 +2,12 @@
 
 import itertools
 import uuid
-from functools import partial
+from collections.abc import Callable, Iterable
 
-from tests.support.client import MAX_LOOKUP_USER_COUNT, Client, Lookup, Record, call_with_retries
+from tests.support.client import MAX_LOOKUP_USER_COUNT, Client, Lookup, Record, Result, call_with_retries
 from tests.support.cluster import Cluster
 from tests.support.oracle import Oracle
+from tests.support.search import Search
 from tests.support.write import Write
 
 _MAX_REPLY_ENTRY_COUNT = 500_000  # 16 bytes each: half of the reply limit.
@@ -17,16 +18,25 @@ class CheckedCluster:
 
     def __init__(self, cluster: Cluster) -> None:
         self.cluster = cluster
-        self.oracle = Oracle(cluster.dimension, cluster.k, cluster.metric, cluster.window_ms)
-        self._clients = itertools.cycle([cluster.connect(index) for index in range(cluster.node_count)])
+        self.oracle = Oracle(
+            cluster.dimension, cluster.k, cluster.metric, cluster.window_ms, cluster.exclusion_limit
+        )
         self._last_position = 0
+        self.select_nodes(range(cluster.node_count))
+
+    def select_nodes(self, node_indices: Iterable[int]) -> None:
+        """Sends the later requests only to these nodes."""
+        self._clients = itertools.cycle([self.cluster.connect(index) for index in node_indices])
 
     def get_client(self) -> Client:
         return next(self._clients)
 
+    def call_any_node(self, method: Callable[..., Result], *arguments: object, **options: object) -> Result:
+        """Calls a method of Client, and repeats the call on the next node after a retryable error."""
+        return call_with_retries(lambda: method(self.get_client(), *arguments, **options))
+
     def send_write(self, write: Write) -> int:
-        token = uuid.uuid4().hex
-        position = call_with_retries(lambda: self.get_client().send_write(write, token))
+        position = self.call_any_node(Client.send_write, write, uuid.uuid4().hex)
         assert position > self._last_position
         self._last_position = position
         self.oracle.apply_write(write)
@@ -50,7 +60,7 @@ class CheckedCluster:
         batch_size = min(MAX_LOOKUP_USER_COUNT, _MAX_REPLY_ENTRY_COUNT // self.cluster.k)
         for start in range(0, len(user_ids), batch_size):
             batch = user_ids[start : start + batch_size]
-            lookup = call_with_retries(partial(self._get_lists, batch, snapshot))
+            lookup = self.call_any_node(Client.get_lists, batch, snapshot=snapshot)
             assert lookup.snapshot == expected_snapshot
             for user_id, actual in zip(batch, lookup.entries, strict=True):
                 expected = expected_lists[expected_snapshot, user_id]
@@ -58,8 +68,19 @@ class CheckedCluster:
                     f"user {user_id} in snapshot {expected_snapshot}: {actual} != {expected}"
                 )
 
-    def _get_lists(self, user_ids: list[int], snapshot: int | None) -> Lookup:
-        return self.get_client().get_lists(user_ids, snapshot=snapshot)
+    def check_searches(self, searches: list[Search]) -> None:
+        """Compares the reply to each search with the oracle's newest snapshot."""
+        snapshot = self.oracle.snapshot
+        for search, expected in zip(searches, self.oracle.search_items(snapshot, searches), strict=True):
+            assert self.call_any_node(Client.search_items, search) == Lookup(snapshot, [expected]), search
+
+    def check_changes(self, snapshot: int) -> list[int]:
+        """Compares the changed users of all shards with the oracle, and returns their IDs."""
+        shards = range(self.call_any_node(Client.get_status)["shard_count"])
+        replies = (self.call_any_node(Client.get_changed_users, snapshot, shard) for shard in shards)
+        user_ids = sorted(itertools.chain.from_iterable(replies))
+        assert user_ids == self.oracle.compute_changed_users([snapshot])[snapshot], f"snapshot {snapshot}"
+        return user_ids
 
     def _find_ready_client(self) -> Client:
         """KNN.SNAPSHOT cannot be retried without changing the numbering, so it needs a node that answers."""

@@ -11,6 +11,7 @@ import numpy as np
 import redis
 
 from tests.support.oracle import Neighbors
+from tests.support.search import Search
 from tests.support.write import Argument, Write
 
 Record = dict[str, int]
@@ -90,6 +91,18 @@ def parse_lookup(reply: Any) -> Lookup:
     return Lookup(snapshot, [_parse_entry(entry) for entry in entries])
 
 
+def parse_search(reply: Any) -> Lookup:
+    """Returns a Lookup with one entry."""
+    snapshot, entry = reply
+    return Lookup(snapshot, [_parse_entry(entry)])
+
+
+def parse_changes(reply: Any) -> tuple[int, list[int]]:
+    """Returns the snapshot number and the user IDs."""
+    snapshot, user_ids = reply
+    return snapshot, np.frombuffer(user_ids, "<u8").tolist()
+
+
 def parse_record(reply: Any) -> Record:
     return {name.decode(): value for name, value in zip(reply[::2], reply[1::2], strict=True)}
 
@@ -134,6 +147,20 @@ class Client:
     def get_lists(self, user_ids: Iterable[int], **options: Any) -> Lookup:
         """`options` are those of build_lookup_command."""
         return parse_lookup(self.execute(*build_lookup_command(user_ids, **options)))
+
+    def search_items(self, search: Search) -> Lookup:
+        return parse_search(self.execute(*search.build_command()))
+
+    def get_changed_users(self, snapshot: int, shard: int) -> list[int]:
+        stated_snapshot, user_ids = parse_changes(
+            self.execute("KNN.CHANGES", "SNAPSHOT", snapshot, "SHARD", shard)
+        )
+        assert stated_snapshot == snapshot
+        return user_ids
+
+    def get_offset(self, source_name: str) -> int:
+        offset: int = self.execute("KNN.OFFSET", source_name)
+        return offset
 
     def take_snapshot(self, time_ms: int | None = None, timeout_ms: int | None = None) -> Record:
         return parse_record(self.execute("KNN.SNAPSHOT", *_build_options(TIME=time_ms, TIMEOUT=timeout_ms)))

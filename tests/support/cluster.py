@@ -12,6 +12,7 @@ from pathlib import Path
 import psutil
 
 from tests.support.client import Client, call_with_retries, is_healthy, wait_until
+from tests.support.oracle import DEFAULT_EXCLUSION_LIMIT
 
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("SNAPKNN_BINARY", REPOSITORY_DIRECTORY / "build/release/snapknn")).resolve()
@@ -78,17 +79,20 @@ class Cluster:
         metric: str = "l2",
         snapshot_interval_ms: int = 0,
         window_ms: int = 0,
+        exclusion_limit: int | None = None,
         thread_count: int = 1,
         flags: Iterable[object] = (),
     ) -> None:
         self.directory = directory
         self.node_count, self.dimension, self.k, self.metric = node_count, dimension, k, metric
         self.window_ms = window_ms
+        self.exclusion_limit = DEFAULT_EXCLUSION_LIMIT if exclusion_limit is None else exclusion_limit
         self._creation_flags = [
             *("--nodes", node_count, "--threads-per-node", thread_count),
             *("--dimension", dimension, "--k", k, "--metric", metric),
             *("--snapshot-interval", f"{snapshot_interval_ms}ms" if snapshot_interval_ms else "0"),
             *(("--window", f"{window_ms}ms") if window_ms else ()),
+            *(() if exclusion_limit is None else ("--exclusion-limit", exclusion_limit)),
             *flags,
         ]
         self._clients: list[Client] = []

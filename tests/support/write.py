@@ -34,6 +34,11 @@ class Write:
     user_ids: ArrayLike | None = None
     user_vectors: ArrayLike = ()
     deleted_user_ids: ArrayLike | None = None
+    excluded_user_ids: ArrayLike | None = None
+    excluded_item_ids: ArrayLike = ()
+    updated_item_ids: ArrayLike | None = None
+    updated_item_vectors: ArrayLike = ()
+    source: tuple[str, int, int] | None = None  # The name, the expected offset and the next offset.
 
     def build_command(self, token: bytes | str | None = None) -> list[Argument]:
         command: list[Argument] = ["KNN.WRITE"]
@@ -49,4 +54,14 @@ class Write:
             command += ["USERS", pack_ids(self.user_ids), pack_vectors(self.user_vectors)]
         if self.deleted_user_ids is not None:
             command += ["DELUSERS", pack_ids(self.deleted_user_ids)]
+        if self.excluded_user_ids is not None:
+            command += ["EXCLUDE", pack_ids(self.excluded_user_ids), pack_ids(self.excluded_item_ids)]
+        if self.updated_item_ids is not None:
+            command += [
+                "UPDATEITEMS",
+                pack_ids(self.updated_item_ids),
+                pack_vectors(self.updated_item_vectors),
+            ]
+        if self.source is not None:
+            command += ["SOURCE", *self.source]
         return command
