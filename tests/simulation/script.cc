@@ -170,7 +170,7 @@ Task<> Script::RetryTokenAfter(Duration delay) {
 // With no user or item left, nothing may remain of the run's writes, rounds and faults.
 Task<> Script::CheckStorageBounds() {
   constexpr Duration kRetentionTime = 12min;  // Of tokens and exports.
-  constexpr size_t kMaxFileCount = 3;         // The revision, and the region maps of two plans.
+  constexpr size_t kMaxFileCount = 4;         // The cluster marker, the revision and two region maps.
   constexpr size_t kFixedRowCount = 3;        // The placement, the lineage and snapshot 0.
   BeginPhase("freeing the disks and the metadata", scenario_.has_long_idle_phase ? kRetentionTime : 0s);
   co_await workload_.DeleteEverything();
