@@ -37,7 +37,8 @@ enable_testing()
 include(GoogleTest)
 include(cmake/modules.cmake)
 
-file(GLOB module_files CONFIGURE_DEPENDS src/*/CMakeLists.txt tests/*/CMakeLists.txt bench/*/CMakeLists.txt)
+file(GLOB module_files CONFIGURE_DEPENDS src/*/CMakeLists.txt src/tools/*/CMakeLists.txt
+     tests/*/CMakeLists.txt bench/*/CMakeLists.txt)
 foreach(module_file IN LISTS module_files)
   cmake_path(GET module_file PARENT_PATH module_directory)
   add_subdirectory(${module_directory})

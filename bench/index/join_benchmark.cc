@@ -54,7 +54,7 @@ class NodeBenchmark {
   void MeasurePhases() {
     if (HasPhase("match")) {
       MeasureJoin("match", shape_.match_pair_count, [&] {
-        RunBatches(workload_.new_items, options_.batch_count, [&](BallSpan items) {
+        RunBatches(workload_.new_items, options_.batch_count, [&](index::BallSpan items) {
           return balls_.MatchItems({items.ids, items.vectors}, {2 * kBallItemCount, runner_});
         });
       });
@@ -90,12 +90,13 @@ class NodeBenchmark {
     }
     if (items_.GetSize() > 0) {
       items_.RemoveItems(get_share(workload_.items, snapshot_).ids);
-      const BallSpan items = get_share(workload_.items, snapshot_ - 1);
+      const index::BallSpan items = get_share(workload_.items, snapshot_ - 1);
       items_.InsertItems({items.ids, items.vectors}, runner_);
     }
   }
 
-  void RunBatches(const RowSet& rows, size_t batch_count, absl::FunctionRef<JoinResult(BallSpan)> join) {
+  void RunBatches(const RowSet& rows, size_t batch_count,
+                  absl::FunctionRef<index::JoinResult(index::BallSpan)> join) {
     for (size_t batch = 0; batch < batch_count; ++batch) {
       const size_t first = batch * rows.ids.size() / batch_count;
       const size_t end = (batch + 1) * rows.ids.size() / batch_count;
@@ -105,7 +106,7 @@ class NodeBenchmark {
 
   void SearchBalls(const RowSet& queries, size_t batch_count, uint32_t limit) {
     RunBatches(queries, batch_count,
-               [&](BallSpan balls) { return items_.SearchBalls(balls, {limit, runner_}); });
+               [&](index::BallSpan balls) { return items_.SearchBalls(balls, {limit, runner_}); });
   }
 
   // The checksum covers every hit, so it is equal for all kernels and for all exact implementations.
@@ -114,10 +115,11 @@ class NodeBenchmark {
     uint64_t scanned_pair_count = 0;
     uint64_t hit_count = 0;
     uint64_t checksum = 0;
-    for (const JoinResult& result : std::exchange(results_, {})) {
+    for (const index::JoinResult& result : std::exchange(results_, {})) {
       scanned_pair_count += result.scanned_pair_count;
       hit_count += result.hits.size();
-      for (const Hit& hit : result.hits) checksum += MixBits(MixBits(hit.user_id) + hit.neighbor.item_id);
+      for (const index::Hit& hit : result.hits)
+        checksum += MixBits(MixBits(hit.user_id) + hit.neighbor.item_id);
     }
     fmt::print("{:8} {:7.3f} s, {:7.2f} G pairs/s, {:6.2f}% scanned, {} hits, checksum {:08x}\n", name,
                seconds, pair_count / seconds / 1e9, 100 * scanned_pair_count / pair_count, hit_count,
@@ -128,10 +130,10 @@ class NodeBenchmark {
   const NodeWorkload::Shape& shape_;
   const RunOptions& options_;
   ParallelRunner runner_;
-  BallIndex balls_;
-  ItemIndex items_;
+  index::BallIndex balls_;
+  index::ItemIndex items_;
   size_t snapshot_ = 0;
-  std::vector<JoinResult> results_;
+  std::vector<index::JoinResult> results_;
 };
 
 int RunBenchmark(int argc, char** argv) {

@@ -4,11 +4,11 @@
 #include <fstream>
 #include <numeric>
 
-#include "formats/array_file.h"
 #include "index/item_index.h"
 #include "partition/planner.h"
-#include "workload/random_stream.h"
-#include "workload/synthetic_source.h"
+#include "tools/formats/array_file.h"
+#include "tools/workload/random_stream.h"
+#include "tools/workload/synthetic_source.h"
 
 namespace snapknn {
 namespace {
@@ -37,9 +37,9 @@ class Data {
       item_count = 2e9 * options.slice;
       new_item_count = item_count / 200;
       query_count = user_count / 200;
-      source_ = CreateSyntheticSource({.distribution = ParseDistribution(options.data),
-                                       .dimension = space.dimension,
-                                       .window_item_count = item_count});
+      source_ = workload::CreateSyntheticSource({.distribution = workload::ParseDistribution(options.data),
+                                                 .dimension = space.dimension,
+                                                 .window_item_count = item_count});
     }
   }
 
@@ -55,8 +55,8 @@ class Data {
       if (source_) source_->ReadItem(row, vector);
       if (items_) std::ranges::copy(items_->ReadVectors(row, 1), vector.begin());
       float normal = 0;
-      RandomStream(0, StreamKind::kItem, row).DrawNormals({&normal, 1});
-      MapVector(vector) *= std::exp(length_spread_ * normal);
+      workload::RandomStream(0, workload::StreamKind::kItem, row).DrawNormals({&normal, 1});
+      workload::MapVector(vector) *= std::exp(length_spread_ * normal);
     });
   }
 
@@ -81,9 +81,9 @@ class Data {
 
   float length_spread_;
   ParallelRunner& runner_;
-  std::unique_ptr<VectorSource> source_;
-  std::optional<ArrayFile> users_;
-  std::optional<ArrayFile> items_;
+  std::unique_ptr<workload::VectorSource> source_;
+  std::optional<formats::ArrayFile> users_;
+  std::optional<formats::ArrayFile> items_;
 };
 
 RowSet CreateRows(Space space, std::vector<float> vectors) {
@@ -94,7 +94,7 @@ RowSet CreateRows(Space space, std::vector<float> vectors) {
 }
 
 void CopyRow(Space space, const RowSet& input, size_t row, RowSet& output) {
-  const BallSpan copied = input.GetRows(row, 1, space.dimension);
+  const index::BallSpan copied = input.GetRows(row, 1, space.dimension);
   output.ids.push_back(output.ids.size());
   output.vectors.insert(output.vectors.end(), copied.vectors.begin(), copied.vectors.end());
   output.bounds.push_back(copied.bounds.front());
@@ -107,14 +107,15 @@ void CopyLabeledRows(Space space, const RowSet& input, std::span<const uint32_t>
   }
 }
 
-ItemIndex IndexItems(Space space, const RowSet& items, ParallelRunner& runner) {
-  ItemIndex index(space);
+index::ItemIndex IndexItems(Space space, const RowSet& items, ParallelRunner& runner) {
+  index::ItemIndex index(space);
   index.InsertItems({items.ids, items.vectors}, runner);
   return index;
 }
 
-void SetBounds(const ItemIndex& index, uint32_t rank, RowSet& users, ParallelRunner& runner) {
-  for (const Hit& hit : index.SearchBalls({users.ids, users.vectors, users.bounds}, {rank, runner}).hits)
+void SetBounds(const index::ItemIndex& index, uint32_t rank, RowSet& users, ParallelRunner& runner) {
+  for (const index::Hit& hit :
+       index.SearchBalls({users.ids, users.vectors, users.bounds}, {rank, runner}).hits)
     users.bounds[hit.user_id] = hit.neighbor;
 }
 
@@ -147,7 +148,7 @@ class RadiusEstimator {
  private:
   double origin_;
   size_t stride_;
-  ItemIndex index_;
+  index::ItemIndex index_;
   double factor_ = 1;
 };
 
@@ -162,7 +163,7 @@ void VisitArrays(auto& workload, const auto& visit) {
 
 }  // namespace
 
-BallSpan RowSet::GetRows(size_t first, size_t count, uint32_t dimension) const {
+index::BallSpan RowSet::GetRows(size_t first, size_t count, uint32_t dimension) const {
   return {std::span(ids).subspan(first, count),
           std::span(vectors).subspan(first * dimension, count * dimension),
           std::span(bounds).subspan(first, count)};
@@ -174,10 +175,10 @@ NodeWorkload CreateNodeWorkload(const NodeWorkloadOptions& options, ParallelRunn
   const RowSet reference_items = CreateRows(space, data.ReadItems(0, data.item_count, kItemStride));
   const RadiusEstimator estimator(data, reference_items, runner);
 
-  const SampleSizes sizes = GetSampleSizes(space, options.node_count);
+  const partition::SampleSizes sizes = partition::GetSampleSizes(space, options.node_count);
   RowSet ball_sample = CreateRows(space, data.ReadUsers(0, std::min(data.user_count, sizes.ball_count)));
   estimator.EstimateBounds(ball_sample, runner);
-  const PlannerOutput plan = CreatePlan(
+  const partition::PlannerOutput plan = partition::CreatePlan(
       {.space = space,
        .node_count = options.node_count,
        .region_count = options.region_count,

@@ -12,7 +12,7 @@ constexpr uint32_t kBallItemCount = 100;
 
 // Row i has the ID i. Items have no bounds.
 struct RowSet {
-  BallSpan GetRows(size_t first, size_t count, uint32_t dimension) const;
+  index::BallSpan GetRows(size_t first, size_t count, uint32_t dimension) const;
 
   std::vector<uint64_t> ids;
   std::vector<float> vectors;

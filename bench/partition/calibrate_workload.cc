@@ -23,13 +23,13 @@ struct CellResult {
 };
 
 CellResult MeasureCellBounds(const DataSet& data, uint32_t cell_count, ParallelRunner& runner) {
-  const std::vector<float> values = TrainCentroids(data.space.dimension, data.SampleItems(64 * cell_count),
-                                                   {.centroid_count = cell_count}, runner);
+  const std::vector<float> values = index::TrainCentroids(
+      data.space.dimension, data.SampleItems(64 * cell_count), {.centroid_count = cell_count}, runner);
   const Columns centroids = MapColumns(data.space, values);
   const Columns items = MapColumns(data.space, data.items);
   const Columns users = MapColumns(data.space, data.balls.vectors);
   const std::vector<uint32_t> labels =
-      CentroidSet(data.space.dimension, values).AssignRows(data.items, runner);
+      index::CentroidSet(data.space.dimension, values).AssignRows(data.items, runner);
   Eigen::ArrayXf sizes = Eigen::ArrayXf::Zero(centroids.cols());
   Eigen::ArrayXf radii = sizes;
   for (size_t row = 0; row < labels.size(); ++row) {

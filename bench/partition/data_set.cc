@@ -7,9 +7,9 @@
 
 #include "base/error.h"
 #include "base/thread_pool.h"
-#include "formats/array_file.h"
 #include "kernel/linear_map.h"
-#include "workload/storm_source.h"
+#include "tools/formats/array_file.h"
+#include "tools/workload/storm_source.h"
 
 namespace snapknn {
 namespace {
@@ -35,7 +35,7 @@ std::vector<Neighbor> ScanItems(uint32_t dimension, std::span<const float> users
   for (size_t offset = 0; offset < items.size(); offset += block_size) {
     const std::span<const float> block = GetSlice(items, offset, block_size);
     const Eigen::VectorXf bias = -ComputeHalfNorms(dimension, block);
-    const LinearMap map(dimension, block, {bias.data(), block.size() / dimension}, no_scores.front());
+    const kernel::LinearMap map(dimension, block, {bias.data(), block.size() / dimension}, no_scores.front());
     scores.resize(map.GetOutputStride(), best_scores.size());
     map.MapRows(users.data(), best_scores.size(), scores.data());
     for (size_t user = 0; user < best_scores.size(); ++user) {
@@ -56,8 +56,8 @@ std::vector<Neighbor> ScanItems(uint32_t dimension, std::span<const float> users
 }
 
 void ReadFiles(const DataSetOptions& options, DataSet& data) {
-  const ArrayFile items(std::filesystem::path(options.name) / "items.npy");
-  const ArrayFile users(std::filesystem::path(options.name) / "users.npy");
+  const formats::ArrayFile items(std::filesystem::path(options.name) / "items.npy");
+  const formats::ArrayFile users(std::filesystem::path(options.name) / "users.npy");
   if (users.GetColumnCount() != items.GetColumnCount()) {
     throw Error(ErrorCode::kInvalid, "users.npy has dimension {}, but items.npy has {}",
                 users.GetColumnCount(), items.GetColumnCount());
@@ -68,8 +68,9 @@ void ReadFiles(const DataSetOptions& options, DataSet& data) {
 }
 
 void GenerateRows(DataSetOptions options, DataSet& data) {
-  options.synthetic.distribution = ParseDistribution(options.name);
-  const StormSource source(CreateSyntheticSource(options.synthetic), {.sparse_share = options.sparse_share});
+  options.synthetic.distribution = workload::ParseDistribution(options.name);
+  const workload::StormSource source(workload::CreateSyntheticSource(options.synthetic),
+                                     {.sparse_share = options.sparse_share});
   const size_t dimension = source.GetDimension();
   data.space.dimension = dimension;
   data.items.resize(options.synthetic.window_item_count * dimension);
@@ -97,7 +98,7 @@ DataSet LoadDataSet(const DataSetOptions& options, ParallelRunner& runner) {
 
 }  // namespace
 
-BallSpan Balls::GetRows(size_t first, size_t count) const {
+index::BallSpan Balls::GetRows(size_t first, size_t count) const {
   const size_t dimension = ids.empty() ? 0 : vectors.size() / ids.size();
   return {std::span(ids).subspan(first, count),
           std::span(vectors).subspan(first * dimension, count * dimension),

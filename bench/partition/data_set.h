@@ -7,14 +7,14 @@
 #include <vector>
 
 #include "index/join.h"
-#include "workload/synthetic_source.h"
+#include "tools/workload/synthetic_source.h"
 
 namespace snapknn {
 
 struct Balls {
   // Returns rows `first` to `first + count - 1`.
-  BallSpan GetRows(size_t first, size_t count) const;
-  BallSpan GetRows() const { return GetRows(0, ids.size()); }
+  index::BallSpan GetRows(size_t first, size_t count) const;
+  index::BallSpan GetRows() const { return GetRows(0, ids.size()); }
 
   std::vector<uint64_t> ids;
   std::vector<float> vectors;
@@ -23,7 +23,7 @@ struct Balls {
 
 struct DataSetOptions {
   std::string name;  // A distribution, or a directory with users.npy and items.npy.
-  SyntheticOptions synthetic;
+  workload::SyntheticOptions synthetic;
   double sparse_share = 0;
   size_t ball_count = 12'288;
   uint32_t neighbor_count = 100;  // The items inside a ball.

@@ -18,14 +18,15 @@ double MeasureCpuSeconds(absl::FunctionRef<void()> function) {
 // `region_count` 0 lets the planner choose.
 void PrintPlan(const DataSet& data, uint32_t node_count, uint32_t region_count, ParallelRunner& runner) {
   const size_t seen_count = data.balls.ids.size() * 2 / 3;
-  const BallSpan balls = data.balls.GetRows(seen_count, data.balls.ids.size() - seen_count);
+  const index::BallSpan balls = data.balls.GetRows(seen_count, data.balls.ids.size() - seen_count);
   std::vector<float> item_sample;
-  PlannerInput input = CreatePlannerInput(data, data.balls.GetRows(0, seen_count), node_count, item_sample);
+  partition::PlannerInput input =
+      CreatePlannerInput(data, data.balls.GetRows(0, seen_count), node_count, item_sample);
   input.region_count = region_count;
 
   ParallelRunner one_thread;
-  PlannerOutput plan{RegionMap(data.space)};
-  const double plan_seconds = MeasureCpuSeconds([&] { plan = CreatePlan(input, one_thread); });
+  partition::PlannerOutput plan{partition::RegionMap(data.space)};
+  const double plan_seconds = MeasureCpuSeconds([&] { plan = partition::CreatePlan(input, one_thread); });
   const double item_seconds = MeasureCpuSeconds([&] { plan.regions.LocateItems(balls.vectors, one_thread); });
   const double ball_seconds = MeasureCpuSeconds([&] { plan.regions.FindCrossingBalls(balls, one_thread); });
   const PlanMetrics metrics = MeasurePlan(data, balls, plan, runner);

@@ -20,7 +20,7 @@ std::vector<std::vector<float>> SplitRows(std::span<const float> vectors, std::s
 
 // Returns each user's bound after a search of its home region alone.
 std::vector<Neighbor> FindHomeBounds(const DataSet& data, std::span<const float> users,
-                                     const RegionMap& regions,
+                                     const partition::RegionMap& regions,
                                      std::span<const std::vector<float>> region_items,
                                      ParallelRunner& runner) {
   const std::vector<uint32_t> homes = regions.FindHomeRegions(users, runner);
@@ -37,7 +37,8 @@ std::vector<Neighbor> FindHomeBounds(const DataSet& data, std::span<const float>
   return bounds;
 }
 
-Eigen::ArrayXd MeasureBallShares(const RegionMap& regions, BallSpan balls, ParallelRunner& runner) {
+Eigen::ArrayXd MeasureBallShares(const partition::RegionMap& regions, index::BallSpan balls,
+                                 ParallelRunner& runner) {
   const std::vector<std::vector<uint32_t>> rows = regions.FindCrossingBalls(balls, runner);
   Eigen::ArrayXd shares(rows.size());
   for (size_t region = 0; region < rows.size(); ++region) shares[region] = rows[region].size();
@@ -46,9 +47,9 @@ Eigen::ArrayXd MeasureBallShares(const RegionMap& regions, BallSpan balls, Paral
 
 }  // namespace
 
-PlannerInput CreatePlannerInput(const DataSet& data, BallSpan balls, uint32_t node_count,
-                                std::vector<float>& item_sample) {
-  const SampleSizes sizes = GetSampleSizes(data.space, node_count);
+partition::PlannerInput CreatePlannerInput(const DataSet& data, index::BallSpan balls, uint32_t node_count,
+                                           std::vector<float>& item_sample) {
+  const partition::SampleSizes sizes = partition::GetSampleSizes(data.space, node_count);
   const size_t ball_count = std::min(sizes.ball_count, balls.ids.size());
   item_sample = data.SampleItems(sizes.item_count);
   return {.space = data.space,
@@ -60,7 +61,7 @@ PlannerInput CreatePlannerInput(const DataSet& data, BallSpan balls, uint32_t no
                           balls.bounds.first(ball_count)}};
 }
 
-PlanMetrics MeasurePlan(const DataSet& data, BallSpan balls, const PlannerOutput& plan,
+PlanMetrics MeasurePlan(const DataSet& data, index::BallSpan balls, const partition::PlannerOutput& plan,
                         ParallelRunner& runner) {
   const size_t region_count = plan.group_sizes.size();
   const std::vector<std::vector<float>> region_items =

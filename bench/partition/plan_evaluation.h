@@ -17,10 +17,10 @@ struct PlanMetrics {
 };
 
 // Returns the planner's input, whose samples refer to `balls` and to the output `item_sample`.
-PlannerInput CreatePlannerInput(const DataSet& data, BallSpan balls, uint32_t node_count,
-                                std::vector<float>& item_sample);
+partition::PlannerInput CreatePlannerInput(const DataSet& data, index::BallSpan balls, uint32_t node_count,
+                                           std::vector<float>& item_sample);
 
-PlanMetrics MeasurePlan(const DataSet& data, BallSpan balls, const PlannerOutput& plan,
+PlanMetrics MeasurePlan(const DataSet& data, index::BallSpan balls, const partition::PlannerOutput& plan,
                         ParallelRunner& runner);
 
 }  // namespace snapknn

@@ -6,11 +6,11 @@
 
 #include "base/error.h"
 
-namespace snapknn {
+namespace snapknn::cli {
 
 namespace fs = std::filesystem;
 
-BenchCluster::BenchCluster(LaunchOptions options)
+BenchCluster::BenchCluster(launcher::LaunchOptions options)
     : options_(std::move(options)), is_temporary_(options_.directory.empty()) {
   if (is_temporary_) {
     std::string path = fs::temp_directory_path() / "snapknn-bench-XXXXXX";
@@ -18,7 +18,7 @@ BenchCluster::BenchCluster(LaunchOptions options)
       throw Error(ErrorCode::kStorage, "cannot create {}: {}", path, std::generic_category().message(errno));
     }
     options_.directory = path;
-  } else if (ReadClusterFile(options_.directory)) {
+  } else if (launcher::ReadClusterFile(options_.directory)) {
     throw Error(ErrorCode::kInvalid, "--directory {} already holds a cluster", options_.directory.string());
   }
   options_.report_progress = [](const std::string& message) { spdlog::info(message); };
@@ -35,14 +35,16 @@ BenchCluster::~BenchCluster() {
   StopProcesses(std::uncaught_exceptions() > 0);
 }
 
-ClientOptions BenchCluster::StartProcesses() { return GetClientOptions(StartLocalCluster(options_)); }
+client::ClientOptions BenchCluster::StartProcesses() {
+  return launcher::GetClientOptions(launcher::StartLocalCluster(options_));
+}
 
-LocalClusterControl BenchCluster::GetControl() {
+benchmarking::LocalClusterControl BenchCluster::GetControl() {
   const auto list_process_groups = [this] {
-    std::vector<ProcessGroup> groups;
-    const ClusterFile cluster = ReadClusterFile(options_.directory).value();
-    for (const ProcessEntry& entry : cluster.processes) {
-      groups.push_back({entry.name, entry.role == kNodeRole, entry.id.pid, entry.data_directory});
+    std::vector<benchmarking::ProcessGroup> groups;
+    const launcher::ClusterFile cluster = launcher::ReadClusterFile(options_.directory).value();
+    for (const launcher::ProcessEntry& entry : cluster.processes) {
+      groups.push_back({entry.name, entry.role == launcher::kNodeRole, entry.id.pid, entry.data_directory});
     }
     return groups;
   };
@@ -51,11 +53,11 @@ LocalClusterControl BenchCluster::GetControl() {
 
 void BenchCluster::StopProcesses(bool keeps_logs) const {
   try {
-    const std::optional<ClusterFile> cluster = ReadClusterFile(options_.directory);
-    if (cluster) StopLocalCluster(options_.directory);
+    const std::optional<launcher::ClusterFile> cluster = launcher::ReadClusterFile(options_.directory);
+    if (cluster) launcher::StopLocalCluster(options_.directory);
     if (!is_temporary_) return;
     if (cluster && keeps_logs) {
-      for (const ProcessEntry& entry : cluster->processes) fs::remove_all(entry.data_directory);
+      for (const launcher::ProcessEntry& entry : cluster->processes) fs::remove_all(entry.data_directory);
       spdlog::info("the cluster's logs are in {}", options_.directory.string());
     } else {
       fs::remove_all(options_.directory);
@@ -65,4 +67,4 @@ void BenchCluster::StopProcesses(bool keeps_logs) const {
   }
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::cli

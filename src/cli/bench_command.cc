@@ -9,25 +9,26 @@
 #include <memory>
 #include <thread>
 
-#include "bench/benchmark.h"
-#include "bench/scenarios.h"
-#include "bench/vector_export.h"
 #include "cli/bench_cluster.h"
 #include "cli/bench_text.h"
 #include "cli/config_flags.h"
 #include "cli/connection_flags.h"
 #include "cli/text_table.h"
-#include "formats/array_file.h"
-#include "formats/output_file.h"
+#include "tools/benchmarking/benchmark.h"
+#include "tools/benchmarking/scenarios.h"
+#include "tools/benchmarking/vector_export.h"
+#include "tools/formats/array_file.h"
+#include "tools/formats/output_file.h"
 
-namespace snapknn {
+namespace snapknn::cli {
 namespace {
 
 struct BenchFlags {
-  BenchOptions options{.thread_count = std::clamp(std::thread::hardware_concurrency(), 2U, 16U)};
+  benchmarking::BenchOptions options{.thread_count =
+                                         std::clamp(std::thread::hardware_concurrency(), 2U, 16U)};
   ClusterConfig config{.node_count = 8, .snapshot_interval{0}};
-  LaunchOptions launch;
-  ClientOptions connection{.retry_timeout = std::chrono::minutes(10)};
+  launcher::LaunchOptions launch;
+  client::ClientOptions connection{.retry_timeout = std::chrono::minutes(10)};
   bool prints_json = false;
   std::filesystem::path output_file;
   std::filesystem::path vector_directory;
@@ -41,9 +42,10 @@ CLI::Option* AddRangeFlag(CLI::App& group, const char* name, T& value, T minimum
       ->check(CLI::Range(minimum, maximum));
 }
 
-void AddWorkloadFlags(CLI::App& group, BenchOptions& options) {
+void AddWorkloadFlags(CLI::App& group, benchmarking::BenchOptions& options) {
   CLI::Option* const workload = group.add_option_function<std::string>(
-      "--workload", [&options](const std::string& name) { options.distribution = ParseDistribution(name); },
+      "--workload",
+      [&options](const std::string& name) { options.distribution = workload::ParseDistribution(name); },
       "separated, overlapping (default) or isotropic");
   CLI::Option* const users_file =
       group.add_option("--users-file", options.users_file, "Real user vectors (.npy)");
@@ -76,7 +78,7 @@ void AddWorkloadFlags(CLI::App& group, BenchOptions& options) {
       ->check(CLI::IsMember({"id", "time"}));
 }
 
-void AddScenarioFlags(CLI::App& group, BenchOptions& options) {
+void AddScenarioFlags(CLI::App& group, benchmarking::BenchOptions& options) {
   group.add_option("--scenario", options.scenarios, "Scenarios to run in order, separated by commas")
       ->delimiter(',')
       ->capture_default_str();
@@ -93,7 +95,7 @@ void AddScenarioFlags(CLI::App& group, BenchOptions& options) {
 }
 
 void AddReportFlags(CLI::App& group, BenchFlags& flags) {
-  BenchOptions& options = flags.options;
+  benchmarking::BenchOptions& options = flags.options;
   AddRangeFlag(group, "--sample-size", options.sample_size, 0U, 1'000'000U,
                "Users verified per snapshot; 0: none");
   AddRangeFlag(group, "--verify-every", options.verify_period, 1U, 1'000'000U,
@@ -119,22 +121,22 @@ void AddLocalClusterFlags(CLI::App& group, BenchFlags& flags) {
 
 std::string DescribeScenarios() {
   TableRows rows;
-  for (const Scenario& scenario : GetScenarios()) {
+  for (const benchmarking::Scenario& scenario : benchmarking::GetScenarios()) {
     rows.push_back({"  " + std::string(scenario.name), std::string(scenario.description)});
   }
   return "Scenarios:\n" + FormatTable(rows, 2);
 }
 
 boost::json::object RunOnLocalCluster(BenchFlags& flags) {
-  ValidateBenchOptions(flags.options, flags.config, true);
+  benchmarking::ValidateBenchOptions(flags.options, flags.config, true);
   flags.launch.node_count = flags.config.node_count;
   flags.launch.config_arguments = FormatConfigArguments(flags.config);
   BenchCluster cluster(flags.launch);
   spdlog::info("starting {} nodes", flags.config.node_count);
-  ClientOptions connection = cluster.StartProcesses();
+  client::ClientOptions connection = cluster.StartProcesses();
   connection.request_timeout = flags.connection.request_timeout;
   connection.retry_timeout = flags.connection.retry_timeout;
-  boost::json::object report = RunBenchmark(flags.options, connection, cluster.GetControl());
+  boost::json::object report = benchmarking::RunBenchmark(flags.options, connection, cluster.GetControl());
   report["cluster_arguments"] =
       boost::json::array(flags.launch.config_arguments.begin(), flags.launch.config_arguments.end());
   return report;
@@ -144,18 +146,19 @@ void RunBench(BenchFlags& flags) {
   spdlog::set_default_logger(spdlog::stderr_logger_mt("bench"));
   spdlog::set_pattern("%T %v");
   if (!flags.options.items_file.empty()) {
-    flags.config.space.dimension = ArrayFile(flags.options.items_file).GetColumnCount();
+    flags.config.space.dimension = formats::ArrayFile(flags.options.items_file).GetColumnCount();
   }
   ValidateConfig(flags.config);
   if (!flags.vector_directory.empty())
-    return ExportVectors(flags.options, flags.config, flags.vector_directory);
+    return benchmarking::ExportVectors(flags.options, flags.config, flags.vector_directory);
 
-  std::optional<OutputFile> output;  // Opened first, so that a bad path does not waste a run.
+  std::optional<formats::OutputFile> output;  // Opened first, so that a bad path does not waste a run.
   if (!flags.output_file.empty()) output.emplace(flags.output_file);
-  RaiseOpenFileLimit();  // The lookup threads each hold a connection to every node.
-  const boost::json::object report = flags.connection.endpoints.empty()
-                                         ? RunOnLocalCluster(flags)
-                                         : RunBenchmark(flags.options, flags.connection, std::nullopt);
+  launcher::RaiseOpenFileLimit();  // The lookup threads each hold a connection to every node.
+  const boost::json::object report =
+      flags.connection.endpoints.empty()
+          ? RunOnLocalCluster(flags)
+          : benchmarking::RunBenchmark(flags.options, flags.connection, std::nullopt);
   const std::string json_text = boost::json::serialize(report) + '\n';
   fmt::print("{}", flags.prints_json ? json_text : FormatBenchReport(report));
   if (!output) return;
@@ -193,4 +196,4 @@ void AddBenchCommand(CLI::App& app) {
   command.callback([flags] { RunBench(*flags); });
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::cli

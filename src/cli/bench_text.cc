@@ -5,7 +5,7 @@
 
 #include "cli/text_table.h"
 
-namespace snapknn {
+namespace snapknn::cli {
 namespace {
 
 namespace json = boost::json;
@@ -51,4 +51,4 @@ std::string FormatBenchReport(const json::object& report) {
   return text;
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::cli

@@ -4,9 +4,9 @@
 #include <boost/json/object.hpp>
 #include <string>
 
-namespace snapknn {
+namespace snapknn::cli {
 
 // One table per scenario, with a row per figure and a column per stage.
 std::string FormatBenchReport(const boost::json::object& report);
 
-}  // namespace snapknn
+}  // namespace snapknn::cli

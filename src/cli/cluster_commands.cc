@@ -7,17 +7,17 @@
 #include <memory>
 
 #include "cli/config_flags.h"
-#include "launcher/certificates.h"
-#include "launcher/local_cluster.h"
+#include "tools/launcher/certificates.h"
+#include "tools/launcher/local_cluster.h"
 
-namespace snapknn {
+namespace snapknn::cli {
 namespace {
 
 constexpr size_t kPrintedEndpointCount = 3;
 constexpr uint32_t kMaxLocalNodeCount = 4096;
 constexpr uint32_t kMaxThreadsPerNode = 1024;
 
-void PrintCluster(const LaunchOptions& options, const ClusterFile& cluster) {
+void PrintCluster(const launcher::LaunchOptions& options, const launcher::ClusterFile& cluster) {
   std::vector<std::string> endpoints = cluster.ListEndpoints();
   if (endpoints.size() > kPrintedEndpointCount) {
     endpoints.resize(kPrintedEndpointCount);
@@ -27,21 +27,23 @@ void PrintCluster(const LaunchOptions& options, const ClusterFile& cluster) {
              cluster.node_count, cluster.node_count == 1 ? "" : "s");
   fmt::print("  Endpoints: {}\n", absl::StrJoin(endpoints, ", "));
   fmt::print("  Dashboard: {}://{}/dashboard\n", cluster.tls_ca_file.empty() ? "http" : "https",
-             std::ranges::find(cluster.processes, kNodeRole, &ProcessEntry::role)->http_endpoint);
+             std::ranges::find(cluster.processes, launcher::kNodeRole, &launcher::ProcessEntry::role)
+                 ->http_endpoint);
   fmt::print("  Processes: {}\n", (options.directory / "cluster.json").string());
   if (!cluster.tls_ca_file.empty()) {
     fmt::print("  Connect with --tls-ca-file {} --password-file {}\n", cluster.tls_ca_file,
                cluster.password_file);
   }
-  for (const ProcessEntry& entry : cluster.processes) {
-    if (GetProcessState(entry.id) == ProcessState::kPaused) fmt::print("  {} is paused.\n", entry.name);
+  for (const launcher::ProcessEntry& entry : cluster.processes) {
+    if (launcher::GetProcessState(entry.id) == launcher::ProcessState::kPaused)
+      fmt::print("  {} is paused.\n", entry.name);
   }
 }
 
 void AddUpCommand(CLI::App& parent) {
   CLI::App* command = parent.add_subcommand(
       "up", "Start the nodes and three metadata members, or whichever of them are not running");
-  const auto options = std::make_shared<LaunchOptions>();
+  const auto options = std::make_shared<launcher::LaunchOptions>();
   const auto config = std::make_shared<ClusterConfig>();
   command->add_option("--directory", options->directory, "Holds the data, the logs and cluster.json")
       ->type_name("DIR")
@@ -63,7 +65,7 @@ void AddUpCommand(CLI::App& parent) {
           .push_back(std::move(argument));
     }
     options->report_progress = [](const std::string& message) { fmt::print(stderr, "{}\n", message); };
-    PrintCluster(*options, StartLocalCluster(*options));
+    PrintCluster(*options, launcher::StartLocalCluster(*options));
   });
 }
 
@@ -74,7 +76,7 @@ void AddDownCommand(CLI::App& parent) {
       ->type_name("DIR")
       ->required();
   command->callback([directory] {
-    StopLocalCluster(*directory);
+    launcher::StopLocalCluster(*directory);
     fmt::print("The cluster is down. Its data remains in {}.\n", directory->string());
   });
 }
@@ -82,7 +84,7 @@ void AddDownCommand(CLI::App& parent) {
 void AddCertificatesCommand(CLI::App& app) {
   CLI::App* command = app.add_subcommand(
       "certificates", "Generate a cluster's certificate authority, certificates and passwords");
-  const auto options = std::make_shared<CertificateOptions>();
+  const auto options = std::make_shared<launcher::CertificateOptions>();
   command
       ->add_option("--directory", options->directory, "Output; an existing authority and passwords are kept")
       ->type_name("DIR")
@@ -98,11 +100,11 @@ void AddCertificatesCommand(CLI::App& app) {
       ->delimiter(',');
   AddDurationFlag(*command, "--validity", options->validity, "Lifetime of the machines' certificates");
   command->callback([options] {
-    GenerateCertificates(*options);
+    launcher::GenerateCertificates(*options);
     fmt::print("Copy {}/ to each machine, as its --tls-directory.\n",
-               GetHostDirectory(options->directory, "HOST").string());
+               launcher::GetHostDirectory(options->directory, "HOST").string());
     fmt::print("Give clients {} and one of {}.\n", (options->directory / "ca.pem").string(),
-               GetPasswordFile(options->directory, "{read,write,admin}").string());
+               launcher::GetPasswordFile(options->directory, "{read,write,admin}").string());
     fmt::print("Keep {} off the cluster's machines.\n", (options->directory / "ca-key.pem").string());
   });
 }
@@ -117,4 +119,4 @@ void AddClusterCommands(CLI::App& app) {
   AddCertificatesCommand(app);
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::cli

@@ -7,7 +7,7 @@
 #include "cli/operator_commands.h"
 #include "cli/transfer_commands.h"
 
-namespace snapknn {
+namespace snapknn::cli {
 
 void AddCommands(CLI::App& app) {
   // With a required subcommand, CLI11 would neither name a misspelled one nor list the valid ones.
@@ -23,4 +23,4 @@ void AddCommands(CLI::App& app) {
   AddBenchCommand(app);
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::cli

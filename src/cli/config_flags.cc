@@ -7,7 +7,7 @@
 
 #include "base/error.h"
 
-namespace snapknn {
+namespace snapknn::cli {
 namespace {
 
 constexpr std::string_view kGroup = "Cluster settings";
@@ -88,4 +88,4 @@ std::vector<std::string> FormatConfigArguments(const ClusterConfig& config) {
   return arguments;
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::cli

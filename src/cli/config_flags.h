@@ -10,7 +10,7 @@
 #include "base/error.h"
 #include "protocol/cluster_config.h"
 
-namespace snapknn {
+namespace snapknn::cli {
 
 // Parses "0", or a non-negative integer followed by ms, s, m, h or d. Throws Error(kInvalid).
 std::chrono::milliseconds ParseDuration(std::string_view text);
@@ -42,4 +42,4 @@ void AddConfigFlags(CLI::App& app, ClusterConfig& config);
 // Returns one "--name=value" argument per flag of AddConfigFlags, which together reproduce `config`.
 std::vector<std::string> FormatConfigArguments(const ClusterConfig& config);
 
-}  // namespace snapknn
+}  // namespace snapknn::cli

@@ -7,7 +7,7 @@
 
 #include "base/error.h"
 
-namespace snapknn {
+namespace snapknn::cli {
 namespace {
 
 using namespace std::chrono_literals;
@@ -50,4 +50,4 @@ TEST(ConfigFlagsTest, ErrorNamesTheFlagAndValue) {
 }
 
 }  // namespace
-}  // namespace snapknn
+}  // namespace snapknn::cli

@@ -8,14 +8,14 @@
 #include "cli/config_flags.h"
 #include "net/tls.h"
 
-namespace snapknn {
+namespace snapknn::cli {
 
-CLI::Option* AddConnectionFlags(CLI::App& app, ClientOptions& options) {
+CLI::Option* AddConnectionFlags(CLI::App& app, client::ClientOptions& options) {
   const std::string group = "Connection";
   if (const char* password = std::getenv("SNAPKNN_PASSWORD")) options.password = password;
   options.report_retries = [](const std::string& message) { fmt::print(stderr, "warning: {}\n", message); };
   const auto read_password = [&options](const std::string& path) {
-    options.password = ReadSecretFile(path);
+    options.password = net::ReadSecretFile(path);
     absl::StripAsciiWhitespace(&options.password);
   };
 
@@ -42,4 +42,4 @@ CLI::Option* AddConnectionFlags(CLI::App& app, ClientOptions& options) {
   return endpoint;
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::cli

@@ -14,7 +14,7 @@ extern "C" const char* const malloc_conf =
 int main(int argument_count, char** arguments) {
   CLI::App app("Keeps every user's k nearest items exactly up to date.", "snapknn");
   app.set_version_flag("--version", SNAPKNN_VERSION);
-  snapknn::AddCommands(app);
+  snapknn::cli::AddCommands(app);
   try {
     app.parse(argument_count, arguments);
     return 0;

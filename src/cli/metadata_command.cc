@@ -7,11 +7,11 @@
 #include "cli/server_flags.h"
 #include "metadata/supervisor.h"
 
-namespace snapknn {
+namespace snapknn::cli {
 
 void AddMetadataCommand(CLI::App& app) {
   CLI::App* command = app.add_subcommand("metadata", "Run one supervised etcd member");
-  const auto config = std::make_shared<SupervisorConfig>();
+  const auto config = std::make_shared<metadata::SupervisorConfig>();
   command->add_option("--data-directory", config->data_directory, "Created if it is missing")
       ->type_name("DIR")
       ->required();
@@ -37,7 +37,7 @@ void AddMetadataCommand(CLI::App& app) {
                    "Log entries between etcd's snapshots")
       ->capture_default_str();
   AddSettingsSources(*command);
-  command->callback([config] { RunSupervisor(*config); });
+  command->callback([config] { metadata::RunSupervisor(*config); });
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::cli

@@ -3,8 +3,8 @@
 
 #include <CLI/App.hpp>
 
-namespace snapknn {
+namespace snapknn::cli {
 
 void AddMetadataCommand(CLI::App& app);
 
-}  // namespace snapknn
+}  // namespace snapknn::cli

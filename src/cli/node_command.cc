@@ -13,23 +13,23 @@
 #include "cli/config_flags.h"
 #include "cli/server_flags.h"
 #include "kernel/filter.h"
-#include "launcher/process.h"
 #include "metadata/etcd_store.h"
 #include "net/tcp_transport.h"
 #include "net/tls.h"
 #include "node/node.h"
 #include "server/http_server.h"
 #include "server/resp_connection.h"
+#include "tools/launcher/process.h"
 
-namespace snapknn {
+namespace snapknn::cli {
 namespace {
 
 struct NodeFlags {
   std::string name;
   std::string data_directory;
-  Address client_address{"127.0.0.1", 7001};
-  Address http_address{"127.0.0.1", 8001};
-  Address peer_address{"127.0.0.1", 9001};
+  net::Address client_address{"127.0.0.1", 7001};
+  net::Address http_address{"127.0.0.1", 8001};
+  net::Address peer_address{"127.0.0.1", 9001};
   std::string advertise_host;
   std::vector<std::string> metadata_endpoints;
   uint32_t thread_count = CountUsableCores();
@@ -47,17 +47,17 @@ void CheckListeners(const NodeFlags& flags) {
       flags.credentials_file.empty()
           ? missing_tls + (missing_tls.empty() ? "" : " and ") + "--credentials-file"
           : missing_tls;
-  RequireSecureListener("--listen", flags.client_address, missing_flags);
-  RequireSecureListener("--http-listen", flags.http_address, missing_flags);
-  RequireSecureListener("--peer-listen", flags.peer_address, missing_tls);
+  net::RequireSecureListener("--listen", flags.client_address, missing_flags);
+  net::RequireSecureListener("--http-listen", flags.http_address, missing_flags);
+  net::RequireSecureListener("--peer-listen", flags.peer_address, missing_tls);
 }
 
-NodeOptions CreateNodeOptions(const NodeFlags& flags) {
-  const auto advertise = [&](const Address& address) {
-    if (!IsLoopbackHost(address.host) && !flags.advertise_host.empty())
-      return FormatAddress({flags.advertise_host, address.port});
-    return FormatAddress(
-        {IsWildcardHost(address.host) ? boost::asio::ip::host_name() : address.host, address.port});
+node::NodeOptions CreateNodeOptions(const NodeFlags& flags) {
+  const auto advertise = [&](const net::Address& address) {
+    if (!net::IsLoopbackHost(address.host) && !flags.advertise_host.empty())
+      return net::FormatAddress({flags.advertise_host, address.port});
+    return net::FormatAddress(
+        {net::IsWildcardHost(address.host) ? boost::asio::ip::host_name() : address.host, address.port});
   };
   const std::string peer_address = advertise(flags.peer_address);
   return {.name = flags.name.empty() ? peer_address : flags.name,
@@ -78,37 +78,40 @@ NodeOptions CreateNodeOptions(const NodeFlags& flags) {
 void RunNode(const NodeFlags& flags) {
   ValidateConfig(flags.config);
   CheckListeners(flags);
-  spdlog::info("using the {} kernel", GetDefaultFilterKernel().name);
+  spdlog::info("using the {} kernel", kernel::GetDefaultFilterKernel().name);
   std::signal(SIGPIPE, SIG_IGN);
-  RaiseOpenFileLimit();
+  launcher::RaiseOpenFileLimit();
 
-  std::optional<TlsContext> peer_tls;
-  std::optional<TlsContext> client_tls;
+  std::optional<net::TlsContext> peer_tls;
+  std::optional<net::TlsContext> client_tls;
   if (!flags.tls_directory.empty()) {
-    peer_tls = CreateMutualTlsContext(flags.tls_directory);
-    client_tls = CreateServerTlsContext(flags.tls_directory);
+    peer_tls = net::CreateMutualTlsContext(flags.tls_directory);
+    client_tls = net::CreateServerTlsContext(flags.tls_directory);
   }
-  Credentials credentials;
-  if (!flags.credentials_file.empty()) credentials = Credentials(ReadSecretFile(flags.credentials_file));
+  server::Credentials credentials;
+  if (!flags.credentials_file.empty())
+    credentials = server::Credentials(net::ReadSecretFile(flags.credentials_file));
 
   boost::asio::io_context context(1);
   PosixFileSystem file_system(flags.data_directory);
   SystemRuntime runtime(context, flags.thread_count);
-  TcpTransport transport(
+  net::TcpTransport transport(
       runtime, {.listen_address = flags.peer_address,
                 .tls = peer_tls ? &*peer_tls : nullptr,
                 .silence_timeout = std::max<std::chrono::milliseconds>(flags.config.failure_timeout, 3s)});
-  EtcdStore metadata(context.get_executor(), flags.metadata_endpoints, peer_tls ? &*peer_tls : nullptr);
-  const std::unique_ptr<Node> node =
-      StartNode(CreateNodeOptions(flags), {runtime, transport, file_system, metadata});
+  metadata::EtcdStore metadata(context.get_executor(), flags.metadata_endpoints,
+                               peer_tls ? &*peer_tls : nullptr);
+  const std::unique_ptr<node::Node> node =
+      node::StartNode(CreateNodeOptions(flags), {runtime, transport, file_system, metadata});
 
-  FrontEnd front_end{runtime, *node, std::move(credentials), client_tls ? &*client_tls : nullptr};
-  const Listener resp_listener(context.get_executor(), flags.client_address, [&](TcpSocket socket) {
-    RespConnection::AcceptClient(front_end, std::move(socket));
+  server::FrontEnd front_end{runtime, *node, std::move(credentials), client_tls ? &*client_tls : nullptr};
+  const net::Listener resp_listener(context.get_executor(), flags.client_address, [&](net::TcpSocket socket) {
+    server::RespConnection::AcceptClient(front_end, std::move(socket));
   });
 
-  const Listener http_listener(context.get_executor(), flags.http_address,
-                               [&](TcpSocket socket) { AcceptHttpClient(front_end, std::move(socket)); });
+  const net::Listener http_listener(context.get_executor(), flags.http_address, [&](net::TcpSocket socket) {
+    server::AcceptHttpClient(front_end, std::move(socket));
+  });
 
   boost::asio::signal_set signals(context, SIGTERM, SIGINT);
   signals.async_wait([&](boost::system::error_code, int) {
@@ -119,7 +122,7 @@ void RunNode(const NodeFlags& flags) {
       ExitProcess(0);
     });
   });
-  spdlog::info("listening on {}", FormatAddress(flags.client_address));
+  spdlog::info("listening on {}", net::FormatAddress(flags.client_address));
   MarkLatencySensitiveThread();
   try {
     context.run();
@@ -166,4 +169,4 @@ void AddNodeCommand(CLI::App& app) {
   command->callback([flags] { RunNode(*flags); });
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::cli

@@ -16,21 +16,21 @@
 #include "cli/connection_flags.h"
 #include "cli/status_text.h"
 #include "cli/text_table.h"
-#include "client/client.h"
-#include "verify/verify_cluster.h"
+#include "tools/client/client.h"
+#include "tools/verify/verify_cluster.h"
 
-namespace snapknn {
+namespace snapknn::cli {
 namespace {
 
 constexpr auto kDrainPollPeriod = std::chrono::milliseconds(250);
 
 struct Flags {
-  ClientOptions connection;
+  client::ClientOptions connection;
   bool prints_json = false;
   std::vector<std::string> user_ids;
   std::optional<uint64_t> snapshot;
   uint32_t count = 0;
-  VerifyOptions verify{.seed = std::random_device()()};
+  verify::VerifyOptions verify{.seed = std::random_device()()};
   uint32_t thread_count = std::min(CountUsableCores(), 8U);
   std::string node_name;
 };
@@ -47,12 +47,12 @@ uint64_t ParseUserId(const std::string& text) {
 }
 
 // IDs are strings, because JSON parsers round integers above 2^53.
-std::string FormatListsAsJson(std::span<const uint64_t> user_ids, const NeighborLists& result) {
+std::string FormatListsAsJson(std::span<const uint64_t> user_ids, const client::NeighborLists& result) {
   boost::json::array users;
   for (size_t index = 0; index < user_ids.size(); ++index) {
     boost::json::object user{
         {"user_id", std::to_string(user_ids[index])}, {"item_ids", nullptr}, {"scores", nullptr}};
-    if (const std::optional<UserList>& list = result.lists[index]) {
+    if (const std::optional<client::UserList>& list = result.lists[index]) {
       boost::json::array& item_ids = user["item_ids"].emplace_array();
       for (const uint64_t item_id : list->item_ids) item_ids.emplace_back(std::to_string(item_id));
       user["scores"] = boost::json::value_from(list->scores);
@@ -62,10 +62,10 @@ std::string FormatListsAsJson(std::span<const uint64_t> user_ids, const Neighbor
   return boost::json::serialize(boost::json::object{{"snapshot", result.snapshot}, {"users", users}}) + '\n';
 }
 
-std::string FormatLists(std::span<const uint64_t> user_ids, const NeighborLists& result) {
+std::string FormatLists(std::span<const uint64_t> user_ids, const client::NeighborLists& result) {
   std::string text = fmt::format("snapshot {}\n", result.snapshot);
   for (size_t index = 0; index < user_ids.size(); ++index) {
-    const std::optional<UserList>& list = result.lists[index];
+    const std::optional<client::UserList>& list = result.lists[index];
     if (!list || list->item_ids.empty()) {
       text += fmt::format("user {}: {}\n", user_ids[index], list ? "no items" : "not in this snapshot");
       continue;
@@ -81,30 +81,31 @@ std::string FormatLists(std::span<const uint64_t> user_ids, const NeighborLists&
 }
 
 void RunStatus(const Flags& flags) {
-  Client client(flags.connection);
+  client::Client client(flags.connection);
   fmt::print("{}", flags.prints_json ? client.GetStatusJson() + '\n' : FormatStatus(client.GetStatus()));
 }
 
 void RunLookup(const Flags& flags) {
   std::vector<uint64_t> user_ids(flags.user_ids.size());
   std::ranges::transform(flags.user_ids, user_ids.begin(), ParseUserId);
-  const NeighborLists result = Client(flags.connection).GetLists(user_ids, flags.snapshot, flags.count);
+  const client::NeighborLists result =
+      client::Client(flags.connection).GetLists(user_ids, flags.snapshot, flags.count);
   fmt::print("{}", flags.prints_json ? FormatListsAsJson(user_ids, result) : FormatLists(user_ids, result));
 }
 
 void RunVerify(const Flags& flags) {
   ThreadPool pool(flags.thread_count);
   fmt::print(stderr, "sampling with --seed {}\n", flags.verify.seed);
-  const auto [record, verified_user_count] = VerifyCluster(flags.connection, flags.verify, pool);
+  const auto [record, verified_user_count] = verify::VerifyCluster(flags.connection, flags.verify, pool);
   fmt::print("snapshot {} is verified: the lists of {} of {} users equal brute force over {} items\n",
              record.snapshot(), verified_user_count, record.user_count(), record.item_count());
 }
 
 void RunDrain(const Flags& flags) {
-  Client client(flags.connection);
+  client::Client client(flags.connection);
   pb::AdminRequest request;
   request.set_drain_node(flags.node_name);
-  ClientOptions remaining_nodes = flags.connection;
+  client::ClientOptions remaining_nodes = flags.connection;
   remaining_nodes.endpoints.clear();
   const pb::ClusterStatus initial_status = client.GetStatus();
   for (const pb::NodeStatus& node : initial_status.nodes()) {
@@ -116,7 +117,7 @@ void RunDrain(const Flags& flags) {
   // The given endpoint may be the drained node. It stays the last resort, for a cluster behind a load
   // balancer.
   std::ranges::copy(flags.connection.endpoints, std::back_inserter(remaining_nodes.endpoints));
-  Client observer(remaining_nodes);
+  client::Client observer(remaining_nodes);
   while (std::ranges::count(observer.GetStatus().nodes(), flags.node_name, &pb::NodeStatus::name) > 0) {
     std::this_thread::sleep_for(kDrainPollPeriod);
   }
@@ -126,7 +127,7 @@ void RunDrain(const Flags& flags) {
 void RunReplan(const Flags& flags) {
   pb::AdminRequest request;
   request.set_replan(true);
-  Client(flags.connection).RunAdminAction(request);
+  client::Client(flags.connection).RunAdminAction(request);
   fmt::print("the replan is requested, and runs between rounds\n");
 }
 
@@ -167,4 +168,4 @@ void AddOperatorCommands(CLI::App& app) {
   add_command("replan", "Request a new partition of the vector space", RunReplan);
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::cli

@@ -3,8 +3,8 @@
 
 #include <CLI/App.hpp>
 
-namespace snapknn {
+namespace snapknn::cli {
 
 void AddOperatorCommands(CLI::App& app);
 
-}  // namespace snapknn
+}  // namespace snapknn::cli

@@ -8,7 +8,7 @@
 
 #include "cli/config_flags.h"
 
-namespace snapknn {
+namespace snapknn::cli {
 namespace {
 
 // CLI11 reads configuration files only for the top-level command, and ranks them above the environment.
@@ -30,11 +30,11 @@ void ApplyConfigFile(CLI::App& app, const std::string& path) {
 
 }  // namespace
 
-void AddAddressFlag(CLI::App& app, const std::string& name, Address& address,
+void AddAddressFlag(CLI::App& app, const std::string& name, net::Address& address,
                     const std::string& description) {
-  AddParsedFlag(app, name, address, ParseAddress, description)
+  AddParsedFlag(app, name, address, net::ParseAddress, description)
       ->type_name("HOST:PORT")
-      ->default_str(FormatAddress(address));
+      ->default_str(net::FormatAddress(address));
 }
 
 void AddSettingsSources(CLI::App& app) {
@@ -49,4 +49,4 @@ void AddSettingsSources(CLI::App& app) {
       ->type_name("FILE");
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::cli

@@ -7,7 +7,7 @@
 #include "cli/config_flags.h"
 #include "cli/text_table.h"
 
-namespace snapknn {
+namespace snapknn::cli {
 namespace {
 
 constexpr uint64_t kLatenessThresholdMs = 1000;
@@ -65,4 +65,4 @@ std::string FormatStatus(const pb::ClusterStatus& status) {
   return FormatSummary(status) + '\n' + FormatNodes(status);
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::cli

@@ -5,8 +5,8 @@
 
 #include "protocol/api.pb.h"
 
-namespace snapknn {
+namespace snapknn::cli {
 
 std::string FormatStatus(const pb::ClusterStatus& status);
 
-}  // namespace snapknn
+}  // namespace snapknn::cli

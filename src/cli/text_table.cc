@@ -7,7 +7,7 @@
 #include <array>
 #include <cmath>
 
-namespace snapknn {
+namespace snapknn::cli {
 
 std::string FormatTable(const TableRows& rows, size_t left_column_count) {
   std::vector<size_t> widths;
@@ -40,4 +40,4 @@ std::string FormatNumber(double value) {
   return std::abs(value) >= 100 ? fmt::format("{:.0f}", value) : fmt::format("{:.3g}", value);
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::cli

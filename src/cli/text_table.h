@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-namespace snapknn {
+namespace snapknn::cli {
 
 using TableRows = std::vector<std::vector<std::string>>;
 
@@ -17,4 +17,4 @@ std::string FormatByteCount(double byte_count);
 // Returns all integer digits, and decimals up to three significant digits, such as "1234" or "0.0123".
 std::string FormatNumber(double value);
 
-}  // namespace snapknn
+}  // namespace snapknn::cli

@@ -3,11 +3,11 @@
 #include <memory>
 
 #include "cli/connection_flags.h"
-#include "transfer/export.h"
-#include "transfer/import.h"
-#include "transfer/restore.h"
+#include "tools/transfer/export.h"
+#include "tools/transfer/import.h"
+#include "tools/transfer/restore.h"
 
-namespace snapknn {
+namespace snapknn::cli {
 namespace {
 
 void AddConnectionCountFlag(CLI::App& command, size_t& connection_count) {
@@ -16,7 +16,7 @@ void AddConnectionCountFlag(CLI::App& command, size_t& connection_count) {
       ->capture_default_str();
 }
 
-void AddSendFlags(CLI::App& command, SendOptions& options) {
+void AddSendFlags(CLI::App& command, transfer::SendOptions& options) {
   AddConnectionFlags(command, options.client);
   AddConnectionCountFlag(command, options.connection_count);
   command.add_option("--batch-size", options.batch_bytes, "Approximate bytes per request")
@@ -31,14 +31,14 @@ void AddSendFlags(CLI::App& command, SendOptions& options) {
 }
 
 void AddImportCommand(CLI::App& app) {
-  const auto options = std::make_shared<ImportOptions>();
+  const auto options = std::make_shared<transfer::ImportOptions>();
   CLI::App& command =
       *app.add_subcommand("import", "Load users and items from .npy, .fvecs, .fbin or .jsonl files");
   const auto add_files = [&](const char* flag, std::vector<std::filesystem::path>& paths,
                              const char* description) {
     return command.add_option(flag, paths, description)->type_name("FILE");
   };
-  ImportInput& input = options->input;
+  transfer::ImportInput& input = options->input;
   CLI::Option* const users = add_files("--users", input.users.vectors, "User vectors");
   add_files("--user-ids", input.users.ids, "One .npy file per --users file (default: row indices)")
       ->needs(users);
@@ -53,11 +53,11 @@ void AddImportCommand(CLI::App& app) {
   AddSendFlags(command, options->send);
   command.callback([=] {
     if (!*users && !*items) throw CLI::RequiredError("--users or --items");
-    RunImport(*options);
+    transfer::RunImport(*options);
   });
 }
 
-CLI::App& AddExportFlags(CLI::App& command, const std::shared_ptr<ExportOptions>& options) {
+CLI::App& AddExportFlags(CLI::App& command, const std::shared_ptr<transfer::ExportOptions>& options) {
   command.add_option("--directory", options->directory, "Output directory; missing or empty")
       ->type_name("DIR")
       ->required();
@@ -65,29 +65,30 @@ CLI::App& AddExportFlags(CLI::App& command, const std::shared_ptr<ExportOptions>
                      "One of the two newest snapshots (default: the newest)");
   AddConnectionFlags(command, options->client);
   AddConnectionCountFlag(command, options->connection_count);
-  return *command.callback([options] { RunExport(*options); });
+  return *command.callback([options] { transfer::RunExport(*options); });
 }
 
 void AddExportCommand(CLI::App& app) {
-  const auto options = std::make_shared<ExportOptions>();
+  const auto options = std::make_shared<transfer::ExportOptions>();
   AddExportFlags(*app.add_subcommand("export", "Write the lists of one snapshot as .npy files"), options)
       .add_flag("--vectors", options->with_vectors, "Also write the users' and items' vectors");
 }
 
 void AddBackupCommand(CLI::App& app) {
   AddExportFlags(*app.add_subcommand("backup", "Write the users and items of one snapshot, for restore"),
-                 std::make_shared<ExportOptions>(ExportOptions{.with_lists = false, .with_vectors = true}));
+                 std::make_shared<transfer::ExportOptions>(
+                     transfer::ExportOptions{.with_lists = false, .with_vectors = true}));
 }
 
 void AddRestoreCommand(CLI::App& app) {
-  const auto options = std::make_shared<RestoreOptions>();
+  const auto options = std::make_shared<transfer::RestoreOptions>();
   CLI::App& command = *app.add_subcommand("restore", "Load a backup into an empty cluster");
   command.add_option("--directory", options->directory, "The backup")->type_name("DIR")->required();
   command.add_flag("--dry-run", options->is_dry_run, "Check the backup and the cluster, and send nothing");
   command.add_flag("--allow-other-settings", options->allow_other_settings,
                    "Accept a cluster with another k, metric or window than the backup's");
   AddSendFlags(command, options->send);
-  command.callback([options] { RunRestore(*options); });
+  command.callback([options] { transfer::RunRestore(*options); });
 }
 
 }  // namespace
@@ -99,4 +100,4 @@ void AddTransferCommands(CLI::App& app) {
   AddRestoreCommand(app);
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::cli

@@ -8,7 +8,7 @@
 #include "base/probe.h"
 #include "protocol/records.h"
 
-namespace snapknn {
+namespace snapknn::coordinator {
 namespace {
 
 uint64_t HashKey(std::string_view key) { return XXH3_64bits(key.data(), key.size()); }
@@ -47,7 +47,7 @@ template <typename Message>
 void ClusterState::PutRow(Table<Message>& table, uint64_t key, Message message) {
   for (const pb::Segment& segment : ListSegments(message)) segments.AddReference(segment);
   DeleteRows(table, key, key + 1);
-  if constexpr (std::is_same_v<Message, pb::Placement>) topology = std::make_shared<Topology>(message);
+  if constexpr (std::is_same_v<Message, pb::Placement>) topology = std::make_shared<rpc::Topology>(message);
   table.rows.emplace(key, std::move(message));
 }
 
@@ -69,9 +69,9 @@ SNAPKNN_INSTANTIATE_TABLE(RoundRecord);
 SNAPKNN_INSTANTIATE_TABLE(Checkpoint);
 SNAPKNN_INSTANTIATE_TABLE(StoredSnapshot);
 
-void ClusterState::LoadValues(const std::vector<KeyValue>& values) {
+void ClusterState::LoadValues(const std::vector<metadata::KeyValue>& values) {
   uint64_t key_checksum = 0;
-  for (const KeyValue& pair : values) key_checksum ^= HashKey(pair.key);
+  for (const metadata::KeyValue& pair : values) key_checksum ^= HashKey(pair.key);
   if (key_checksum != head.key_checksum()) {
     throw Error(ErrorCode::kStorage,
                 "a metadata member returned {} keys with a wrong checksum: its database is corrupt",
@@ -147,7 +147,7 @@ void Transaction::ApplyToState() {
     for (const pb::Holder& holder : stored.holders()) {
       // A holder that has restarted since may have lost its disk.
       if (state_.topology->GetMember(holder.node()).incarnation() == holder.incarnation()) {
-        state_.segments.AddCopy(SegmentId::FromMessage(stored.segment().id()), holder.node());
+        state_.segments.AddCopy(storage::SegmentId::FromMessage(stored.segment().id()), holder.node());
       } else {
         state_.stale_inventories.insert(holder.node());
       }
@@ -155,4 +155,4 @@ void Transaction::ApplyToState() {
   }
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::coordinator

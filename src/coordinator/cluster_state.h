@@ -7,7 +7,7 @@
 #include "coordinator/segment_directory.h"
 #include "metadata/metadata_store.h"
 
-namespace snapknn {
+namespace snapknn::coordinator {
 
 constexpr uint32_t kMetadataFormatVersion = 1;
 
@@ -23,7 +23,7 @@ constexpr uint64_t GetCheckpointKey(uint32_t shard, uint64_t round) { return uin
 class ClusterState {
  public:
   // Throws Error(kStorage) for a malformed value, or if the keys differ from the head's checksum.
-  void LoadValues(const std::vector<KeyValue>& values);
+  void LoadValues(const std::vector<metadata::KeyValue>& values);
 
   const pb::StoredSnapshot& GetPublishedSnapshot() const {
     return snapshots.rows.at(head.published_snapshot());
@@ -50,10 +50,10 @@ class ClusterState {
   uint64_t committed_sequence = 0;
 
   // Derived from the tables.
-  std::shared_ptr<const Topology> topology;  // Null until the cluster is created.
+  std::shared_ptr<const rpc::Topology> topology;  // Null until the cluster is created.
   SegmentDirectory segments;
   // Nodes that may hold other segments than `segments` says.
-  std::set<NodeId> stale_inventories;
+  std::set<rpc::NodeId> stale_inventories;
 
  private:
   friend class Transaction;
@@ -107,9 +107,9 @@ class Transaction {
   void ApplyToState();
 
   ClusterState& state_;
-  MetadataTransaction changes_;
+  metadata::MetadataTransaction changes_;
   std::vector<std::function<void()>> effects_;
   std::vector<pb::StoredSegment> adopted_segments_;
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::coordinator

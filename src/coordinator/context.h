@@ -6,16 +6,16 @@
 #include "protocol/tuning.h"
 #include "storage/segment_client.h"
 
-namespace snapknn {
+namespace snapknn::coordinator {
 
 struct CoordinatorDependencies {
   Runtime& runtime;
-  Rpc& rpc;
-  SegmentClient& segment_client;
-  MetadataStore& metadata;
+  rpc::Rpc& rpc;
+  storage::SegmentClient& segment_client;
+  metadata::MetadataStore& metadata;
   ClusterConfig config;
   Tuning tuning;
-  RevisionFile& revision_file;
+  storage::RevisionFile& revision_file;
 };
 
 struct CoordinatorContext : CoordinatorDependencies {
@@ -26,7 +26,7 @@ struct CoordinatorContext : CoordinatorDependencies {
 
   Duration GetTime() const { return runtime.GetMonotonicTime(); }
   bool IsStopped() const { return stop.stop_requested(); }
-  const Topology& GetTopology() const { return *state.topology; }
+  const rpc::Topology& GetTopology() const { return *state.topology; }
 
   // Estimates the size of all shards' checkpoints.
   double EstimateLiveBytes() const {
@@ -62,4 +62,4 @@ struct CoordinatorContext : CoordinatorDependencies {
   std::map<std::string, double> phase_seconds;
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::coordinator

@@ -7,7 +7,7 @@
 #include "coordinator/placement.h"
 #include "coordinator/status.h"
 
-namespace snapknn {
+namespace snapknn::coordinator {
 namespace {
 
 constexpr int kMaxLineageLength = 1024;
@@ -38,7 +38,7 @@ void Coordinator::SpawnWork(std::function<Task<>()> work) {
 
 Task<> Coordinator::LoadState() {
   ClusterState& state = context_.state;
-  const std::vector<KeyValue> values = co_await context_.metadata.ReadAll();
+  const std::vector<metadata::KeyValue> values = co_await context_.metadata.ReadAll();
   // If the renewal succeeds, no other coordinator has changed what was read.
   co_await context_.session.RenewLease();
   state.LoadValues(values);
@@ -154,7 +154,8 @@ pb::HeartbeatReply Coordinator::HandleHeartbeat(const pb::HeartbeatRequest& requ
   *reply.mutable_publication() = state.GetPublication();
   reply.set_lease_ms(membership_.GrantLease(request.member()) / 1ms);
   reply.set_interval_ms(membership_.GetHeartbeatInterval() / 1ms);
-  for (const SegmentId id : state.segments.TakeGarbage(state.topology->FindNode(request.member().name()))) {
+  for (const storage::SegmentId id :
+       state.segments.TakeGarbage(state.topology->FindNode(request.member().name()))) {
     *reply.add_garbage_ids() = id.ToMessage();
   }
   return reply;
@@ -214,4 +215,4 @@ Task<pb::Empty> Coordinator::RunAdminAction(pb::AdminRequest request) {
   co_return pb::Empty();
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::coordinator

@@ -5,7 +5,7 @@
 #include "coordinator/retention.h"
 #include "coordinator/round.h"
 
-namespace snapknn {
+namespace snapknn::coordinator {
 
 // Methods run on the event loop. Callers keep a shared_ptr for the duration of a call.
 class Coordinator : public std::enable_shared_from_this<Coordinator> {
@@ -61,4 +61,4 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
   Duration segment_epoch_time_{};
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::coordinator

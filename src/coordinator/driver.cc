@@ -3,7 +3,7 @@
 
 #include "coordinator/coordinator.h"
 
-namespace snapknn {
+namespace snapknn::coordinator {
 
 Task<> Coordinator::DriveEpochs() {
   constexpr int kMaxBlockedEpochCount = 50;
@@ -108,8 +108,8 @@ Task<> Coordinator::FinishRound(double garbage_bytes) {
       context_.GetTime() - segment_epoch_time_ >= context_.tuning.collection_interval;
   if (is_collection_due) co_await TrimMetadata();
   std::vector<uint32_t> shards = retention_.ChooseCheckpoints(garbage_bytes);
-  std::map<NodeId, pb::StepRequest> requests;
-  for (const NodeId node : context_.GetTopology().GetLiveNodes()) requests[node].mutable_commit();
+  std::map<rpc::NodeId, pb::StepRequest> requests;
+  for (const rpc::NodeId node : context_.GetTopology().GetLiveNodes()) requests[node].mutable_commit();
   for (const uint32_t shard : shards) {
     requests[context_.GetTopology().GetPrimary(shard)].mutable_commit()->add_checkpoint_shards(shard);
   }
@@ -130,4 +130,4 @@ Task<> Coordinator::TrimMetadata() {
   });
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::coordinator

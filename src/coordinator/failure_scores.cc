@@ -3,22 +3,22 @@
 #include <algorithm>
 #include <set>
 
-namespace snapknn {
+namespace snapknn::coordinator {
 namespace {
 
 constexpr int kMaxScore = 4;
 
 }  // namespace
 
-std::optional<NodeId> FailureScores::AddAttempt(std::span<const FailedLink> links) {
-  std::set<NodeId> sources;
-  std::set<NodeId> destinations;
+std::optional<rpc::NodeId> FailureScores::AddAttempt(std::span<const FailedLink> links) {
+  std::set<rpc::NodeId> sources;
+  std::set<rpc::NodeId> destinations;
   for (const auto& [source, destination] : links) {
     sources.insert(source);
     destinations.insert(destination);
   }
-  for (const NodeId node : destinations) scores_[node] += 2;
-  for (const NodeId node : sources) scores_[node] += destinations.size() > 1 ? 3 : 1;
+  for (const rpc::NodeId node : destinations) scores_[node] += 2;
+  for (const rpc::NodeId node : sources) scores_[node] += destinations.size() > 1 ? 3 : 1;
   const auto worst = std::ranges::max_element(scores_, {}, [](const auto& entry) { return entry.second; });
   if (worst == scores_.end() || worst->second < kMaxScore) return std::nullopt;
   last_choice_ = worst->first;
@@ -26,10 +26,10 @@ std::optional<NodeId> FailureScores::AddAttempt(std::span<const FailedLink> link
   return last_choice_;
 }
 
-void FailureScores::RecordRound(std::span<const NodeId> live_nodes) {
+void FailureScores::RecordRound(std::span<const rpc::NodeId> live_nodes) {
   scores_.clear();
   if (last_choice_ && std::ranges::count(live_nodes, *last_choice_) > 0) last_choice_.reset();
   if (last_choice_) scores_[*last_choice_] = kMaxScore - 1;
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::coordinator

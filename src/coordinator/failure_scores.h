@@ -7,12 +7,12 @@
 
 #include "rpc/topology.h"
 
-namespace snapknn {
+namespace snapknn::coordinator {
 
 // A call that failed between two nodes. If the peer is unknown, both are the node that reported the failure.
 struct FailedLink {
-  NodeId source;
-  NodeId destination;
+  rpc::NodeId source;
+  rpc::NodeId destination;
 };
 
 // One attempt rarely shows which end of a link is at fault. So until a round commits, the nodes that were not
@@ -20,13 +20,13 @@ struct FailedLink {
 class FailureScores {
  public:
   // Scores one failed attempt, and returns a node once the evidence suffices.
-  std::optional<NodeId> AddAttempt(std::span<const FailedLink> links);
+  std::optional<rpc::NodeId> AddAttempt(std::span<const FailedLink> links);
   // Clears the scores. If the round succeeded without the last choice, one more failure repeats that choice.
-  void RecordRound(std::span<const NodeId> live_nodes);
+  void RecordRound(std::span<const rpc::NodeId> live_nodes);
 
  private:
-  std::map<NodeId, int> scores_;
-  std::optional<NodeId> last_choice_;
+  std::map<rpc::NodeId, int> scores_;
+  std::optional<rpc::NodeId> last_choice_;
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::coordinator

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace snapknn {
+namespace snapknn::coordinator {
 namespace {
 
 TEST(FailureScoresTest, ChoosesTheDestinationAfterTwoAttempts) {
@@ -16,7 +16,7 @@ TEST(FailureScoresTest, FindsAndRemembersTheCommonEndOfTwoLinks) {
   FailureScores scores;
   const auto count_attempts = [&]() {
     int attempt_count = 0;
-    for (NodeId excluded = kNoNode; excluded != 8 && attempt_count < 100; ++attempt_count) {
+    for (rpc::NodeId excluded = rpc::kNoNode; excluded != 8 && attempt_count < 100; ++attempt_count) {
       const FailedLink link = excluded == 0 ? FailedLink{7, 7} : FailedLink{8, 0};
       excluded = scores.AddAttempt({&link, 1}).value_or(excluded);
     }
@@ -36,4 +36,4 @@ TEST(FailureScoresTest, ClearsAllScoresAfterARoundWithTheChosenNode) {
 }
 
 }  // namespace
-}  // namespace snapknn
+}  // namespace snapknn::coordinator

@@ -6,7 +6,7 @@
 
 #include "base/probe.h"
 
-namespace snapknn {
+namespace snapknn::coordinator {
 namespace {
 
 Duration GetLeaseDuration(Duration failure_timeout) { return failure_timeout * 2 / 3; }
@@ -72,8 +72,8 @@ Duration Membership::GetHeartbeatInterval() const {
 
 const pb::Member* Membership::FindPlacedMember(const std::string& name) const {
   if (!context_.state.topology) return nullptr;
-  const NodeId node = context_.GetTopology().FindNode(name);
-  return node == kNoNode ? nullptr : &context_.GetTopology().GetMember(node);
+  const rpc::NodeId node = context_.GetTopology().FindNode(name);
+  return node == rpc::kNoNode ? nullptr : &context_.GetTopology().GetMember(node);
 }
 
 bool Membership::IsLive(const pb::Member& member) const {
@@ -125,7 +125,7 @@ bool Membership::HasHeardLiveNode() const {
 }
 
 bool Membership::HasFailedNode() const {
-  return std::ranges::any_of(context_.GetTopology().GetLiveNodes(), [&](NodeId node) {
+  return std::ranges::any_of(context_.GetTopology().GetLiveNodes(), [&](rpc::NodeId node) {
     const NodeRecord& record = records_.at(context_.GetTopology().GetMember(node).name());
     return !IsResponsive(record) || !IsLive(record.member);
   });
@@ -135,14 +135,14 @@ bool Membership::HasJoiningNode() const {
   return ListResponsiveMembers().size() > context_.GetTopology().GetLiveNodes().size();
 }
 
-bool Membership::IsLongDown(NodeId node) const {
-  const Topology& topology = context_.GetTopology();
+bool Membership::IsLongDown(rpc::NodeId node) const {
+  const rpc::Topology& topology = context_.GetTopology();
   return !topology.IsLive(node) &&
          context_.GetTime() - records_.at(topology.GetMember(node).name()).last_heartbeat >
              context_.tuning.repair_delay;
 }
 
-void Membership::QuarantineNode(NodeId node) {
+void Membership::QuarantineNode(rpc::NodeId node) {
   NodeRecord& record = records_.at(context_.GetTopology().GetMember(node).name());
   const auto try_quarantine = [&] {
     record.quarantine_end = context_.GetTime() + 10 * context_.config.failure_timeout;
@@ -188,4 +188,4 @@ int64_t Membership::GetClusterTimeMs() const {
   return std::abs(own_time - *median) <= tolerance_ms ? own_time : *median;
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::coordinator

@@ -3,7 +3,7 @@
 
 #include "coordinator/context.h"
 
-namespace snapknn {
+namespace snapknn::coordinator {
 
 class Membership {
  public:
@@ -41,11 +41,11 @@ class Membership {
   bool HasHeardLiveNode() const;
   bool HasFailedNode() const;
   bool HasJoiningNode() const;
-  bool IsLongDown(NodeId node) const;
+  bool IsLongDown(rpc::NodeId node) const;
 
   // Keeps a node that sends heartbeats but cannot work with its peers out of the placement for a while. If
   // too few nodes would remain, it takes the place of the nodes that are quarantined already.
-  void QuarantineNode(NodeId node);
+  void QuarantineNode(rpc::NodeId node);
 
   // Returns when the last lease ends that a process outside the placement may hold.
   Duration GetForeignLeaseEnd() const;
@@ -63,4 +63,4 @@ class Membership {
   Duration replaced_lease_end_{};  // Of processes whose names others have taken.
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::coordinator

@@ -4,10 +4,10 @@
 
 #include "base/probe.h"
 
-namespace snapknn {
+namespace snapknn::coordinator {
 
-MetadataSession::MetadataSession(Runtime& runtime, MetadataStore& store, RevisionFile& revision_file,
-                                 ClusterState& state, std::string head)
+MetadataSession::MetadataSession(Runtime& runtime, metadata::MetadataStore& store,
+                                 storage::RevisionFile& revision_file, ClusterState& state, std::string head)
     : runtime_(runtime),
       store_(store),
       revision_file_(revision_file),
@@ -79,4 +79,4 @@ Task<> MetadataSession::SendTransaction(Transaction& transaction) {
   transaction.ApplyToState();
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::coordinator

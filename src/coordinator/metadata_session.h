@@ -4,13 +4,13 @@
 #include "coordinator/cluster_state.h"
 #include "storage/revision_file.h"
 
-namespace snapknn {
+namespace snapknn::coordinator {
 
 class MetadataSession {
  public:
   // `head` is the value that this node's election wrote.
-  MetadataSession(Runtime& runtime, MetadataStore& store, RevisionFile& revision_file, ClusterState& state,
-                  std::string head);
+  MetadataSession(Runtime& runtime, metadata::MetadataStore& store, storage::RevisionFile& revision_file,
+                  ClusterState& state, std::string head);
 
   // While this holds, no other node can be the coordinator: a candidate first watches an unchanged head for a
   // whole failure timeout.
@@ -33,8 +33,8 @@ class MetadataSession {
   Task<> SendTransaction(Transaction& transaction);
 
   Runtime& runtime_;
-  MetadataStore& store_;
-  RevisionFile& revision_file_;
+  metadata::MetadataStore& store_;
+  storage::RevisionFile& revision_file_;
   ClusterState& state_;
   std::string head_bytes_;
   std::stop_source closed_;
@@ -45,4 +45,4 @@ class MetadataSession {
   Signal turn_ended_;
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::coordinator

@@ -7,7 +7,7 @@
 #include "base/probe.h"
 #include "rpc/topology.h"
 
-namespace snapknn {
+namespace snapknn::coordinator {
 namespace {
 
 constexpr uint32_t kMaxCopyCount = 3;
@@ -15,43 +15,44 @@ constexpr uint32_t kMaxCopyCount = 3;
 // The nodes that can take one kind of copy, ordered by how many they have. Withheld copies count too.
 class LoadOrder {
  public:
-  LoadOrder(const pb::Placement& placement, std::span<const NodeId> nodes, std::span<const NodeId> holders) {
-    for (const NodeId node : nodes)
+  LoadOrder(const pb::Placement& placement, std::span<const rpc::NodeId> nodes,
+            std::span<const rpc::NodeId> holders) {
+    for (const rpc::NodeId node : nodes)
       loads_[node] = placement.members(static_cast<int>(node)).withheld_shard_count() / std::ssize(nodes);
-    for (const NodeId holder : holders) {
+    for (const rpc::NodeId holder : holders) {
       if (loads_.contains(holder)) ++loads_[holder];
     }
     for (const auto& [node, load] : loads_) order_.emplace(load, node);
   }
 
   // A node that cannot take copies counts as overloaded.
-  int64_t GetLoad(NodeId node) const { return loads_.contains(node) ? loads_.at(node) : INT32_MAX; }
+  int64_t GetLoad(rpc::NodeId node) const { return loads_.contains(node) ? loads_.at(node) : INT32_MAX; }
 
   // Returns the least loaded node that `is_allowed`, or kNoNode. `start` rotates the choice among equals.
   template <typename Predicate>
-  NodeId FindNode(NodeId start, Predicate is_allowed) const {
+  rpc::NodeId FindNode(rpc::NodeId start, Predicate is_allowed) const {
     const auto first = order_.lower_bound({order_.begin()->first, start});
     for (auto entry = first; entry != order_.end() && entry->first == order_.begin()->first; ++entry) {
       if (is_allowed(entry->second)) return entry->second;
     }
-    const auto entry = std::ranges::find_if(order_, is_allowed, &std::pair<int64_t, NodeId>::second);
-    return entry == order_.end() ? kNoNode : entry->second;
+    const auto entry = std::ranges::find_if(order_, is_allowed, &std::pair<int64_t, rpc::NodeId>::second);
+    return entry == order_.end() ? rpc::kNoNode : entry->second;
   }
 
-  void MoveCopy(NodeId& holder, NodeId target) {
+  void MoveCopy(rpc::NodeId& holder, rpc::NodeId target) {
     AddLoad(std::exchange(holder, target), -1);
     AddLoad(target, 1);
   }
 
  private:
-  void AddLoad(NodeId node, int64_t change) {
+  void AddLoad(rpc::NodeId node, int64_t change) {
     if (!loads_.contains(node)) return;
     order_.erase({loads_[node], node});
     order_.emplace(loads_[node] += change, node);
   }
 
-  std::map<NodeId, int64_t> loads_;
-  std::set<std::pair<int64_t, NodeId>> order_;
+  std::map<rpc::NodeId, int64_t> loads_;
+  std::set<std::pair<int64_t, rpc::NodeId>> order_;
 };
 
 void WithholdShards(const pb::Placement& previous, uint32_t shards_per_epoch, pb::Placement& placement) {
@@ -79,8 +80,8 @@ void WithholdShards(const pb::Placement& previous, uint32_t shards_per_epoch, pb
     CountProbe("shards_withheld");
     set_withheld_count(node, placement.schema().shard_count());
     // A process that restarted within the failure timeout is still listed for the copies that it has lost.
-    std::ranges::replace(*placement.mutable_primaries(), static_cast<NodeId>(node), kNoNode);
-    std::ranges::replace(*placement.mutable_backups(), static_cast<NodeId>(node), kNoNode);
+    std::ranges::replace(*placement.mutable_primaries(), static_cast<rpc::NodeId>(node), rpc::kNoNode);
+    std::ranges::replace(*placement.mutable_backups(), static_cast<rpc::NodeId>(node), rpc::kNoNode);
   }
 }
 
@@ -101,8 +102,8 @@ pb::Schema CreateSchema(const ClusterConfig& config) {
 pb::Placement CreatePlacement(const ClusterConfig& config) {
   pb::Placement placement;
   const pb::Schema& schema = *placement.mutable_schema() = CreateSchema(config);
-  placement.mutable_primaries()->Resize(static_cast<int>(schema.shard_count()), kNoNode);
-  placement.mutable_backups()->Resize(static_cast<int>(schema.shard_count()), kNoNode);
+  placement.mutable_primaries()->Resize(static_cast<int>(schema.shard_count()), rpc::kNoNode);
+  placement.mutable_backups()->Resize(static_cast<int>(schema.shard_count()), rpc::kNoNode);
   return placement;
 }
 
@@ -131,54 +132,58 @@ void SetLiveMembers(pb::Placement& placement, std::span<const pb::Member> respon
 }
 
 bool AssignShards(pb::Placement& placement) {
-  const auto node_count = static_cast<NodeId>(placement.members_size());
-  const auto get_member = [&](NodeId node) -> const pb::Member& {
+  const auto node_count = static_cast<rpc::NodeId>(placement.members_size());
+  const auto get_member = [&](rpc::NodeId node) -> const pb::Member& {
     return placement.members(static_cast<int>(node));
   };
-  const auto is_live = [&](NodeId node) { return node < node_count && get_member(node).incarnation() != 0; };
-  std::vector<NodeId> nodes;
+  const auto is_live = [&](rpc::NodeId node) {
+    return node < node_count && get_member(node).incarnation() != 0;
+  };
+  std::vector<rpc::NodeId> nodes;
   for (const bool takes_draining : {false, true}) {
     if (takes_draining && !nodes.empty()) break;
-    for (NodeId node = 0; node < node_count; ++node) {
+    for (rpc::NodeId node = 0; node < node_count; ++node) {
       if (is_live(node) && (takes_draining || !get_member(node).is_draining())) nodes.push_back(node);
     }
   }
-  const bool has_domains = std::ranges::any_of(nodes, [&](NodeId node) {
+  const bool has_domains = std::ranges::any_of(nodes, [&](rpc::NodeId node) {
     return get_member(node).failure_domain() != get_member(nodes[0]).failure_domain();
   });
-  const auto are_separate = [&](NodeId node, NodeId other) {
+  const auto are_separate = [&](rpc::NodeId node, rpc::NodeId other) {
     return !is_live(other) ||
            (has_domains ? get_member(node).failure_domain() != get_member(other).failure_domain()
                         : node != other);
   };
 
-  std::vector<NodeId> primaries(placement.primaries().begin(), placement.primaries().end());
-  std::vector<NodeId> backups(placement.backups().begin(), placement.backups().end());
+  std::vector<rpc::NodeId> primaries(placement.primaries().begin(), placement.primaries().end());
+  std::vector<rpc::NodeId> backups(placement.backups().begin(), placement.backups().end());
   for (size_t shard = 0; shard < primaries.size(); ++shard) {
     if (!is_live(primaries[shard])) std::swap(primaries[shard], backups[shard]);
-    if (backups[shard] == primaries[shard]) backups[shard] = kNoNode;
+    if (backups[shard] == primaries[shard]) backups[shard] = rpc::kNoNode;
   }
   LoadOrder primary_loads(placement, nodes, primaries);
   LoadOrder backup_loads(placement, nodes, backups);
   for (size_t shard = 0; shard < primaries.size(); ++shard) {
-    NodeId& primary = primaries[shard];
-    NodeId& backup = backups[shard];
-    const auto rebalance_copy = [&](LoadOrder& loads, NodeId& holder, NodeId other, NodeId start) {
-      const NodeId target = loads.FindNode(start, [&](NodeId node) { return are_separate(node, other); });
-      const bool is_better = target != kNoNode && (loads.GetLoad(target) + 1 < loads.GetLoad(holder) ||
-                                                   !are_separate(holder, other));
+    rpc::NodeId& primary = primaries[shard];
+    rpc::NodeId& backup = backups[shard];
+    const auto rebalance_copy = [&](LoadOrder& loads, rpc::NodeId& holder, rpc::NodeId other,
+                                    rpc::NodeId start) {
+      const rpc::NodeId target =
+          loads.FindNode(start, [&](rpc::NodeId node) { return are_separate(node, other); });
+      const bool is_better = target != rpc::kNoNode && (loads.GetLoad(target) + 1 < loads.GetLoad(holder) ||
+                                                        !are_separate(holder, other));
       if (is_better) loads.MoveCopy(holder, target);
       return is_better;
     };
     // Backups start from a pseudorandom node, so that many peers share a lost node's shards.
-    const auto backup_start = static_cast<NodeId>(MixBits(shard) % node_count);
+    const auto backup_start = static_cast<rpc::NodeId>(MixBits(shard) % node_count);
     if (!is_live(backup)) {
       if (!is_live(primary)) rebalance_copy(primary_loads, primary, backup, 0);
-      backup = kNoNode;
+      backup = rpc::kNoNode;
       if (!rebalance_copy(backup_loads, backup, primary, backup_start)) backup = primary;
     } else if (primary_loads.GetLoad(backup) + 1 < primary_loads.GetLoad(primary) &&
                primary_loads.GetLoad(backup) == primary_loads.GetLoad(primary_loads.FindNode(0, is_live))) {
-      const NodeId old_primary = primary;
+      const rpc::NodeId old_primary = primary;
       primary_loads.MoveCopy(primary, backup);
       backup_loads.MoveCopy(backup, old_primary);
     } else if (nodes == std::vector{primary}) {
@@ -194,4 +199,4 @@ bool AssignShards(pb::Placement& placement) {
   return has_changed;
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::coordinator

@@ -6,7 +6,7 @@
 #include "protocol/cluster_config.h"
 #include "protocol/metadata.pb.h"
 
-namespace snapknn {
+namespace snapknn::coordinator {
 
 pb::Schema CreateSchema(const ClusterConfig& config);
 
@@ -24,4 +24,4 @@ void SetLiveMembers(pb::Placement& placement, std::span<const pb::Member> respon
 // Returns whether anything changed; if so, another call may improve the balance further.
 bool AssignShards(pb::Placement& placement);
 
-}  // namespace snapknn
+}  // namespace snapknn::coordinator

@@ -7,7 +7,7 @@
 
 #include "rpc/topology.h"
 
-namespace snapknn {
+namespace snapknn::coordinator {
 namespace {
 
 std::vector<pb::Member> CreateMembers(uint32_t node_count, uint32_t domain_count) {
@@ -26,8 +26,8 @@ int SettleShards(pb::Placement& placement) {
     const pb::Placement before = placement;
     if (!AssignShards(placement)) return step;
     for (int shard = 0; shard < placement.primaries_size(); ++shard) {
-      if (before.primaries(shard) == kNoNode) continue;
-      const std::set<NodeId> old_nodes{before.primaries(shard), before.backups(shard)};
+      if (before.primaries(shard) == rpc::kNoNode) continue;
+      const std::set<rpc::NodeId> old_nodes{before.primaries(shard), before.backups(shard)};
       EXPECT_TRUE(old_nodes.contains(placement.primaries(shard)) ||
                   old_nodes.contains(placement.backups(shard)));
     }
@@ -37,7 +37,7 @@ int SettleShards(pb::Placement& placement) {
 }
 
 void ExpectBalancedAndSeparate(const pb::Placement& placement, size_t node_count) {
-  std::map<NodeId, int> primary_counts;
+  std::map<rpc::NodeId, int> primary_counts;
   for (int shard = 0; shard < placement.primaries_size(); ++shard) {
     const pb::Member& primary = placement.members(placement.primaries(shard));
     const pb::Member& backup = placement.members(placement.backups(shard));
@@ -78,7 +78,7 @@ TEST(PlacementTest, SpreadsALostNodesShardsOverManyPeers) {
   pb::Placement placement = CreatePlacement({.node_count = 16});
   SetLiveMembers(placement, CreateMembers(16, 16));
   SettleShards(placement);
-  std::set<NodeId> peers;
+  std::set<rpc::NodeId> peers;
   for (int shard = 0; shard < placement.primaries_size(); ++shard) {
     if (placement.primaries(shard) == 0) peers.insert(placement.backups(shard));
   }
@@ -89,20 +89,20 @@ TEST(PlacementTest, GivesARestartedNodeItsShardsOverSeveralEpochs) {
   std::vector<pb::Member> members = CreateMembers(16, 16);
   pb::Placement placement = CreatePlacement({.node_count = 16});
   SetLiveMembers(placement, members, 16);
-  EXPECT_FALSE(Topology(placement).HasWithheldShards());
+  EXPECT_FALSE(rpc::Topology(placement).HasWithheldShards());
   SettleShards(placement);
 
   members[3].set_incarnation(2);
   int64_t copy_count = 0;
   for (int epoch = 0; epoch < placement.primaries_size() / 16; ++epoch) {
-    EXPECT_EQ(Topology(placement).HasWithheldShards(), epoch > 0);
+    EXPECT_EQ(rpc::Topology(placement).HasWithheldShards(), epoch > 0);
     SetLiveMembers(placement, members, 16);
     AssignShards(placement);
     const int64_t old_count = std::exchange(copy_count, std::ranges::count(placement.primaries(), 3) +
                                                             std::ranges::count(placement.backups(), 3));
     EXPECT_LE(copy_count, old_count + 6);
   }
-  EXPECT_FALSE(Topology(placement).HasWithheldShards());
+  EXPECT_FALSE(rpc::Topology(placement).HasWithheldShards());
   SettleShards(placement);
   ExpectBalancedAndSeparate(placement, 16);
 }
@@ -114,7 +114,7 @@ TEST(PlacementTest, WithholdsNothingIfOverAQuarterOfTheNodesRestart) {
   SettleShards(placement);
   for (int node = 0; node < 5; ++node) members[node].set_incarnation(2);
   SetLiveMembers(placement, members, 16);
-  EXPECT_FALSE(Topology(placement).HasWithheldShards());
+  EXPECT_FALSE(rpc::Topology(placement).HasWithheldShards());
   EXPECT_FALSE(AssignShards(placement));
 }
 
@@ -131,4 +131,4 @@ TEST(PlacementTest, AddsCopiesAsASingleNodeGetsPeers) {
 }
 
 }  // namespace
-}  // namespace snapknn
+}  // namespace snapknn::coordinator

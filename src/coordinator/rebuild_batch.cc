@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-namespace snapknn {
+namespace snapknn::coordinator {
 
-std::vector<pb::Partitions> TakeRebuildBatch(const Topology& topology, uint32_t shard_limit,
+std::vector<pb::Partitions> TakeRebuildBatch(const rpc::Topology& topology, uint32_t shard_limit,
                                              std::map<uint32_t, pb::Partitions>& missing) {
   // In shards, by node.
   std::vector<double> sent_sizes(topology.GetPlacement().members_size());
@@ -30,4 +30,4 @@ std::vector<pb::Partitions> TakeRebuildBatch(const Topology& topology, uint32_t 
   return batch;
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::coordinator

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-namespace snapknn {
+namespace snapknn::coordinator {
 namespace {
 
 constexpr uint32_t kNodeCount = 32;
@@ -12,7 +12,7 @@ constexpr uint32_t kShardCount = 16 * kNodeCount;
 pb::Placement CreatePairedPlacement() {
   pb::Placement placement;
   placement.mutable_schema()->set_shard_count(kShardCount);
-  for (NodeId node = 0; node < kNodeCount; ++node) {
+  for (rpc::NodeId node = 0; node < kNodeCount; ++node) {
     placement.add_members()->set_incarnation(1);
     if (node % 2 == 0) placement.mutable_plan()->add_groups();
     placement.mutable_plan()->mutable_groups()->rbegin()->add_nodes(node);
@@ -25,7 +25,7 @@ pb::Placement CreatePairedPlacement() {
 // below `region_count`.
 std::vector<size_t> ListBatchSizes(uint32_t shard_limit, uint32_t region_count,
                                    uint32_t (*get_region)(uint32_t shard)) {
-  const Topology topology(CreatePairedPlacement());
+  const rpc::Topology topology(CreatePairedPlacement());
   std::map<uint32_t, pb::Partitions> missing;
   for (uint32_t shard = 0; shard < kShardCount; ++shard) {
     missing[shard].set_shard(shard);
@@ -53,4 +53,4 @@ TEST(RebuildBatchTest, LimitsThePartitionsOfAnOwner) {
 }
 
 }  // namespace
-}  // namespace snapknn
+}  // namespace snapknn::coordinator

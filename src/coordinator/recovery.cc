@@ -9,7 +9,7 @@
 #include "coordinator/placement.h"
 #include "coordinator/rebuild_batch.h"
 
-namespace snapknn {
+namespace snapknn::coordinator {
 
 Task<> Recovery::WaitForNodes() {
   const Duration failure_time = context_.GetTime();
@@ -31,11 +31,12 @@ Task<> Recovery::WaitForNodes() {
 void Recovery::QuarantineFailingNode() {
   const std::vector<FailedLink> links = steps_.TakeFailedLinks();
   if (links.empty() || membership_.HasFailedNode()) return;
-  if (const std::optional<NodeId> node = failure_scores_.AddAttempt(links)) membership_.QuarantineNode(*node);
+  if (const std::optional<rpc::NodeId> node = failure_scores_.AddAttempt(links))
+    membership_.QuarantineNode(*node);
 }
 
-bool Recovery::IsDrained(NodeId node) const {
-  const Topology& topology = context_.GetTopology();
+bool Recovery::IsDrained(rpc::NodeId node) const {
+  const rpc::Topology& topology = context_.GetTopology();
   const pb::Placement& placement = topology.GetPlacement();
   const pb::Member& member = topology.GetMember(node);
   if (!member.is_draining() || member.is_retired() || placement.has_next_plan()) return false;
@@ -53,8 +54,8 @@ bool Recovery::IsPlacementOutdated() {
       context_.GetTopology().HasWithheldShards()) {
     return true;
   }
-  for (NodeId node = 0; node < static_cast<NodeId>(context_.GetTopology().GetPlacement().members_size());
-       ++node) {
+  for (rpc::NodeId node = 0;
+       node < static_cast<rpc::NodeId>(context_.GetTopology().GetPlacement().members_size()); ++node) {
     if (IsDrained(node)) return true;
   }
   return false;
@@ -62,8 +63,8 @@ bool Recovery::IsPlacementOutdated() {
 
 Task<> Recovery::DrainNode(std::string name) {
   co_await context_.CommitTransaction([&](Transaction& transaction) {
-    const NodeId node = context_.GetTopology().FindNode(name);
-    if (node == kNoNode) throw Error(ErrorCode::kInvalid, "no node is named '{}'", name);
+    const rpc::NodeId node = context_.GetTopology().FindNode(name);
+    if (node == rpc::kNoNode) throw Error(ErrorCode::kInvalid, "no node is named '{}'", name);
     pb::Placement placement = context_.GetTopology().GetPlacement();
     placement.mutable_members(static_cast<int>(node))->set_is_draining(true);
     const auto remaining_count = std::ranges::count(placement.members(), false, &pb::Member::is_draining);
@@ -121,7 +122,7 @@ Task<> Recovery::StartEpoch(Duration move_time_limit) {
   });
   steps_.BeginEpoch();
   if (context_.IsStopped()) steps_.EndEpoch();
-  const std::shared_ptr<const Topology> topology = context_.state.topology;
+  const std::shared_ptr<const rpc::Topology> topology = context_.state.topology;
   spdlog::info("epoch {} has {} live nodes", topology->GetEpoch(), topology->GetLiveNodes().size());
 
   context_.rpc.ObservePlacement(topology->GetPlacement());
@@ -141,9 +142,9 @@ Task<> Recovery::StartEpoch(Duration move_time_limit) {
 }
 
 Task<> Recovery::RebuildPartitions(const StepResult& configuration) {
-  const std::shared_ptr<const Topology> topology = context_.state.topology;
+  const std::shared_ptr<const rpc::Topology> topology = context_.state.topology;
   std::map<uint32_t, pb::Partitions> missing;
-  std::vector<NodeId> hot_item_destinations;
+  std::vector<rpc::NodeId> hot_item_destinations;
   for (const auto& [node, reply] : configuration.replies) {
     for (const pb::Partitions& partitions : reply.missing_partitions())
       missing[partitions.shard()].MergeFrom(partitions);
@@ -151,12 +152,12 @@ Task<> Recovery::RebuildPartitions(const StepResult& configuration) {
   }
   const uint32_t shard_limit = GetShardsPerStep(context_, *topology->GetPlans().front());
   while (!missing.empty() || !hot_item_destinations.empty()) {
-    std::map<NodeId, pb::StepRequest> sends;
+    std::map<rpc::NodeId, pb::StepRequest> sends;
     pb::StepRequest install;
     install.mutable_install_partitions()->set_has_hot_items(true);
     if (!hot_item_destinations.empty() && context_.state.head.totals().hot_item_count() > 0) {
       CountProbe("hot_items_rebuilt");
-      for (const NodeId node : topology->GetLiveNodes()) {
+      for (const rpc::NodeId node : topology->GetLiveNodes()) {
         sends[node].mutable_send_partitions()->mutable_hot_item_destinations()->Assign(
             hot_item_destinations.begin(), hot_item_destinations.end());
       }
@@ -173,4 +174,4 @@ Task<> Recovery::RebuildPartitions(const StepResult& configuration) {
   }
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::coordinator

@@ -4,7 +4,7 @@
 #include "coordinator/replanner.h"
 #include "coordinator/segment_repair.h"
 
-namespace snapknn {
+namespace snapknn::coordinator {
 
 class Recovery {
  public:
@@ -27,7 +27,7 @@ class Recovery {
   void QuarantineFailingNode();
   // Returns the number of shards that move to a new plan.
   uint32_t BuildPlacement(Transaction& transaction, Duration move_time_limit);
-  bool IsDrained(NodeId node) const;
+  bool IsDrained(rpc::NodeId node) const;
   Task<> RebuildPartitions(const StepResult& configuration);
 
   CoordinatorContext& context_;
@@ -39,4 +39,4 @@ class Recovery {
   FailureScores failure_scores_;
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::coordinator

@@ -9,7 +9,7 @@
 #include "engine/rows.h"
 #include "partition/planner.h"
 
-namespace snapknn {
+namespace snapknn::coordinator {
 namespace {
 
 constexpr uint64_t kItemGrowthFactor = 4;
@@ -40,10 +40,10 @@ void Replanner::RecordRound(const StepResult& match, uint64_t new_item_count) {
   }
 }
 
-std::vector<NodeId> Replanner::ListEligibleNodes() const {
-  const Topology& topology = context_.GetTopology();
-  std::vector<NodeId> nodes = topology.GetLiveNodes();
-  std::erase_if(nodes, [&](NodeId node) { return topology.GetMember(node).is_draining(); });
+std::vector<rpc::NodeId> Replanner::ListEligibleNodes() const {
+  const rpc::Topology& topology = context_.GetTopology();
+  std::vector<rpc::NodeId> nodes = topology.GetLiveNodes();
+  std::erase_if(nodes, [&](rpc::NodeId node) { return topology.GetMember(node).is_draining(); });
   return nodes.empty() ? topology.GetLiveNodes() : nodes;
 }
 
@@ -56,11 +56,11 @@ bool Replanner::IsOutgrown(uint64_t item_count, uint64_t ball_count) const {
 }
 
 bool Replanner::HasWrongNodes() const {
-  const Topology& topology = context_.GetTopology();
-  std::set<NodeId> unused_nodes;
-  for (const NodeId node : ListEligibleNodes()) unused_nodes.insert(node);
+  const rpc::Topology& topology = context_.GetTopology();
+  std::set<rpc::NodeId> unused_nodes;
+  for (const rpc::NodeId node : ListEligibleNodes()) unused_nodes.insert(node);
   for (const pb::Plan::Group& group : topology.GetPlacement().plan().groups()) {
-    for (const NodeId node : group.nodes()) {
+    for (const rpc::NodeId node : group.nodes()) {
       if (unused_nodes.erase(node) > 0) continue;
       if (topology.GetMember(node).is_draining() || membership_.IsLongDown(node)) return true;
     }
@@ -101,7 +101,7 @@ bool Replanner::IsPlanDue() const {
 Task<Replanner::Sample> Replanner::TakeSample() {
   Sample sample{ListEligibleNodes(), context_.state.head.totals().item_count(),
                 GetBallCount(context_.state.head)};
-  const SampleSizes sizes = GetSampleSizes(context_.config.space, sample.nodes.size());
+  const partition::SampleSizes sizes = partition::GetSampleSizes(context_.config.space, sample.nodes.size());
   pb::StepRequest request;
   request.mutable_sample()->set_item_share(static_cast<double>(sizes.item_count) /
                                            std::max<uint64_t>(sample.item_count, 1));
@@ -117,25 +117,25 @@ Task<Replanner::Sample> Replanner::TakeSample() {
 
 Task<> Replanner::ComputePlan(Sample sample) {
   is_computing_ = true;
-  PlannerInput input{.space = context_.config.space,
-                     .node_count = static_cast<uint32_t>(sample.nodes.size()),
-                     .region_count = context_.config.region_count,
-                     .item_count = sample.item_count,
-                     .user_count = context_.state.head.totals().user_count(),
-                     .seed = context_.GetTopology().GetEpoch()};
+  partition::PlannerInput input{.space = context_.config.space,
+                                .node_count = static_cast<uint32_t>(sample.nodes.size()),
+                                .region_count = context_.config.region_count,
+                                .item_count = sample.item_count,
+                                .user_count = context_.state.head.totals().user_count(),
+                                .seed = context_.GetTopology().GetEpoch()};
   std::vector<uint32_t> group_sizes;
-  std::vector<Section> sections(1);
+  std::vector<storage::Section> sections(1);
   // The job stays out of the compute pool's queue, where it would delay this node's steps.
   co_await RunJob(context_.runtime, Pool::kStorage, [&] {
-    ItemRows items;
-    BallRows balls;
+    engine::ItemRows items;
+    engine::BallRows balls;
     for (const auto& [node, reply] : std::exchange(sample.step.replies, {})) {
       items.AddParcel(reply.item_sample());
       balls.AddParcel(reply.ball_sample());
     }
     input.item_sample = items.vectors;
-    input.ball_sample = ViewBalls(balls);
-    PlannerOutput output = CreatePlan(input, context_.runtime.GetParallelRunner());
+    input.ball_sample = engine::ViewBalls(balls);
+    partition::PlannerOutput output = partition::CreatePlan(input, context_.runtime.GetParallelRunner());
     group_sizes = std::move(output.group_sizes);
     sections[0].contents = output.regions.Serialize();
   });
@@ -143,7 +143,8 @@ Task<> Replanner::ComputePlan(Sample sample) {
   pb::Plan plan;
   plan.set_item_count(sample.item_count);
   // A full sample of balls also stands for the users that still await their first search.
-  const bool is_full_sample = sample.ball_count >= GetSampleSizes(input.space, input.node_count).ball_count;
+  const bool is_full_sample =
+      sample.ball_count >= partition::GetSampleSizes(input.space, input.node_count).ball_count;
   plan.set_ball_count(is_full_sample ? std::max(input.user_count, sample.ball_count) : sample.ball_count);
   for (auto node = sample.nodes.begin(); const uint32_t group_size : group_sizes) {
     plan.add_groups()->mutable_nodes()->Assign(node, node + group_size);
@@ -198,4 +199,4 @@ uint32_t Replanner::MoveShards(Transaction& transaction, pb::Placement& placemen
   return remaining_count;
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::coordinator

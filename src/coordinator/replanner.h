@@ -4,7 +4,7 @@
 #include "coordinator/membership.h"
 #include "coordinator/step_caller.h"
 
-namespace snapknn {
+namespace snapknn::coordinator {
 
 // Returns how many shards' partitions one node sends in one step.
 uint32_t GetShardsPerStep(const CoordinatorContext& context, const pb::Plan& plan);
@@ -12,7 +12,7 @@ uint32_t GetShardsPerStep(const CoordinatorContext& context, const pb::Plan& pla
 class Replanner {
  public:
   struct Sample {
-    std::vector<NodeId> nodes;
+    std::vector<rpc::NodeId> nodes;
     uint64_t item_count;
     uint64_t ball_count;
     StepResult step;
@@ -41,7 +41,7 @@ class Replanner {
   void RecordMove(uint32_t shard_count, Duration duration) { time_per_shard_ = duration / shard_count; }
 
  private:
-  std::vector<NodeId> ListEligibleNodes() const;
+  std::vector<rpc::NodeId> ListEligibleNodes() const;
   bool HasWrongNodes() const;
   bool HasDrifted() const;
   bool HasTooManyCopies() const;
@@ -57,7 +57,7 @@ class Replanner {
   uint64_t sampled_copy_count_ = 0;
   // Since the last sample.
   uint64_t new_item_count_ = 0;
-  std::map<NodeId, double> matched_pair_counts_;
+  std::map<rpc::NodeId, double> matched_pair_counts_;
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::coordinator

@@ -6,7 +6,7 @@
 
 #include "base/probe.h"
 
-namespace snapknn {
+namespace snapknn::coordinator {
 namespace {
 
 constexpr Duration kExportLifetime = 10min;
@@ -131,13 +131,13 @@ Task<> Retention::StoreCheckpoints(std::vector<uint32_t> shards) {
   pb::StepRequest request;
   request.mutable_store_checkpoints();
   steps_.AddHeader(request);
-  const CallOptions options{.stop = steps_.GetStopToken()};
+  const rpc::CallOptions options{.stop = steps_.GetStopToken()};
 
   std::vector<pb::StepReply> replies(addresses.size());
   std::optional<Error> error =
       co_await CatchError(RunConcurrently(context_.runtime, addresses.size(), [&](size_t index) -> Task<> {
-        replies[index] =
-            co_await context_.rpc.Call<pb::StepReply>(addresses[index], Method::kRunStep, request, options);
+        replies[index] = co_await context_.rpc.Call<pb::StepReply>(addresses[index], rpc::Method::kRunStep,
+                                                                   request, options);
       }));
   if (!error) {
     error = co_await CatchError(context_.CommitTransaction([&](Transaction& transaction) {
@@ -192,4 +192,4 @@ void Retention::TrimChains(Transaction& transaction) {
   }
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::coordinator

@@ -4,7 +4,7 @@
 
 #include "coordinator/step_caller.h"
 
-namespace snapknn {
+namespace snapknn::coordinator {
 
 class Retention {
  public:
@@ -37,4 +37,4 @@ class Retention {
   bool is_storing_ = false;
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::coordinator

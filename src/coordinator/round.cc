@@ -4,13 +4,13 @@
 
 #include "base/probe.h"
 
-namespace snapknn {
+namespace snapknn::coordinator {
 namespace {
 
 // Returns the nodes whose reply has a nonzero counter.
 template <typename Getter>
-std::vector<NodeId> SelectNodes(const StepResult& result, Getter get_count) {
-  std::vector<NodeId> nodes;
+std::vector<rpc::NodeId> SelectNodes(const StepResult& result, Getter get_count) {
+  std::vector<rpc::NodeId> nodes;
   for (const auto& [node, reply] : result.replies) {
     if (get_count(reply.counters()) > 0) nodes.push_back(node);
   }
@@ -49,7 +49,7 @@ RoundRunner::Round RoundRunner::ChooseRange() const {
 }
 
 Task<StepResult> RoundRunner::RunStep(Round& round, std::string phase, pb::StepRequest request,
-                                      std::optional<std::vector<NodeId>> nodes) {
+                                      std::optional<std::vector<rpc::NodeId>> nodes) {
   context_.SetPhase(std::move(phase), "the step to finish");
   StepResult result = co_await steps_.RunStep(
       std::move(request), nodes ? *std::move(nodes) : context_.GetTopology().GetLiveNodes());
@@ -68,19 +68,19 @@ Task<uint64_t> RoundRunner::RunRound() {
 
 // Each segment is read by the least loaded of its live holders.
 Task<> RoundRunner::ScatterLog(Round& round) {
-  const Topology& topology = context_.GetTopology();
-  std::map<NodeId, pb::StepRequest> requests;
-  std::map<NodeId, uint64_t> byte_counts;
+  const rpc::Topology& topology = context_.GetTopology();
+  std::map<rpc::NodeId, pb::StepRequest> requests;
+  std::map<rpc::NodeId, uint64_t> byte_counts;
   uint64_t item_delivery_count = 0;
   for (const pb::LogEntry& entry : round.entries) {
     if (!entry.has_segment()) continue;
     pb::SegmentLocation location = context_.state.segments.LocateSegment(entry.segment());
-    NodeId reader = kNoNode;
-    for (const NodeId node : location.nodes()) {
-      if (topology.IsLive(node) && (reader == kNoNode || byte_counts[node] < byte_counts[reader]))
+    rpc::NodeId reader = rpc::kNoNode;
+    for (const rpc::NodeId node : location.nodes()) {
+      if (topology.IsLive(node) && (reader == rpc::kNoNode || byte_counts[node] < byte_counts[reader]))
         reader = node;
     }
-    if (reader == kNoNode) {
+    if (reader == rpc::kNoNode) {
       throw Error(ErrorCode::kTryAgain, "no live node holds the writes at position {}",
                   entry.first_position());
     }
@@ -122,7 +122,7 @@ uint32_t RoundRunner::GetSearchLimit(const Round& round) const {
 // copies to all members of a group.
 bool RoundRunner::ShouldRejoin(const pb::SnapshotRecord& old_levels, uint64_t new_item_count) const {
   if (old_levels.user_count() == 0) return true;
-  const Topology& topology = context_.GetTopology();
+  const rpc::Topology& topology = context_.GetTopology();
   const double hit_count = static_cast<double>(old_levels.user_count()) *
                            std::min<uint64_t>(new_item_count, GetListLength(context_.config));
   const double copy_count = static_cast<double>(new_item_count) * topology.GetLiveNodes().size() /
@@ -233,4 +233,4 @@ Task<> RoundRunner::CommitRound(Round& round) {
   CountProbe(round.publishes ? "published_round" : "unpublished_round");
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::coordinator

@@ -5,7 +5,7 @@
 #include "coordinator/sequencer.h"
 #include "coordinator/snapshot_schedule.h"
 
-namespace snapknn {
+namespace snapknn::coordinator {
 
 // Returns whether the users or the items have doubled since the published snapshot. Searches then wait for
 // the cutoff, and rounds wait for a plan that fits the new data.
@@ -38,7 +38,7 @@ class RoundRunner {
 
   Round ChooseRange() const;
   Task<StepResult> RunStep(Round& round, std::string phase, pb::StepRequest request,
-                           std::optional<std::vector<NodeId>> nodes = std::nullopt);
+                           std::optional<std::vector<rpc::NodeId>> nodes = std::nullopt);
   Task<> ScatterLog(Round& round);
   Task<> ApplyChanges(Round& round);
   Task<> SearchUsers(Round& round, StepResult merge);
@@ -57,4 +57,4 @@ class RoundRunner {
   double recent_hot_candidate_count_ = 0;  // Recent hot candidates, decaying with each snapshot.
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::coordinator

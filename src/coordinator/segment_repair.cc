@@ -4,58 +4,59 @@
 
 #include "base/probe.h"
 
-namespace snapknn {
+namespace snapknn::coordinator {
 namespace {
 
 constexpr size_t kConcurrency = 32;
 
-bool IsLastingHolder(const Topology& topology, NodeId node) {
+bool IsLastingHolder(const rpc::Topology& topology, rpc::NodeId node) {
   return topology.IsLive(node) && !topology.GetMember(node).is_draining();
 }
 
 }  // namespace
 
-Task<> SegmentRepair::FetchInventory(NodeId node, std::stop_token stop) {
+Task<> SegmentRepair::FetchInventory(rpc::NodeId node, std::stop_token stop) {
   ClusterState& state = context_.state;
   const pb::Member member = context_.GetTopology().GetMember(node);
   // Copies that are registered during the call may be newer than the listing.
-  std::set<SegmentId> unlisted_ids = state.segments.GetHeldSegments(node);
+  std::set<storage::SegmentId> unlisted_ids = state.segments.GetHeldSegments(node);
   state.stale_inventories.erase(node);
   Result<pb::Inventory> inventory = co_await CatchError(
-      context_.rpc.Call<pb::Inventory>(member.peer_address(), Method::kListSegments, pb::Empty(),
+      context_.rpc.Call<pb::Inventory>(member.peer_address(), rpc::Method::kListSegments, pb::Empty(),
                                        {20 * context_.config.failure_timeout, stop}));
   if (!inventory.IsOk() || context_.GetTopology().GetMember(node).incarnation() != member.incarnation()) {
     state.stale_inventories.insert(node);
     throw Error(ErrorCode::kTryAgain, "{} gave no inventory", member.name());
   }
-  const auto collect_orphan = [&](SegmentId id) {
+  const auto collect_orphan = [&](storage::SegmentId id) {
     if (state.segments.GetEntries().contains(id) || state.IsSegmentEpochOpen(id.epoch)) return;
     CountProbe("orphan_collected");
     state.segments.AddGarbage(id, node);
   };
   for (const pb::SegmentId& message : inventory.GetValue().intact_ids()) {
-    const SegmentId id = SegmentId::FromMessage(message);
+    const storage::SegmentId id = storage::SegmentId::FromMessage(message);
     unlisted_ids.erase(id);
     if (!state.segments.AddCopy(id, node)) collect_orphan(id);
   }
   for (const pb::SegmentId& message : inventory.GetValue().corrupt_ids())
-    collect_orphan(SegmentId::FromMessage(message));
-  for (const SegmentId id : unlisted_ids) state.segments.RemoveCopy(id, node);
+    collect_orphan(storage::SegmentId::FromMessage(message));
+  for (const storage::SegmentId id : unlisted_ids) state.segments.RemoveCopy(id, node);
   inventory_incarnations_[node] = member.incarnation();
 }
 
 Task<> SegmentRepair::FetchNewInventories(std::stop_token stop) {
-  std::vector<NodeId> nodes;
-  std::ranges::copy_if(context_.GetTopology().GetLiveNodes(), std::back_inserter(nodes), [&](NodeId node) {
-    return inventory_incarnations_[node] != context_.GetTopology().GetMember(node).incarnation() ||
-           context_.state.stale_inventories.contains(node);
-  });
+  std::vector<rpc::NodeId> nodes;
+  std::ranges::copy_if(
+      context_.GetTopology().GetLiveNodes(), std::back_inserter(nodes), [&](rpc::NodeId node) {
+        return inventory_incarnations_[node] != context_.GetTopology().GetMember(node).incarnation() ||
+               context_.state.stale_inventories.contains(node);
+      });
   co_await RunConcurrently(context_.runtime, nodes.size(),
                            [&](size_t index) { return FetchInventory(nodes[index], stop); });
 }
 
 bool SegmentRepair::AreInventoriesCurrent() const {
-  return std::ranges::all_of(context_.GetTopology().GetLiveNodes(), [&](NodeId node) {
+  return std::ranges::all_of(context_.GetTopology().GetLiveNodes(), [&](rpc::NodeId node) {
     const auto incarnation = inventory_incarnations_.find(node);
     return incarnation != inventory_incarnations_.end() && !context_.state.stale_inventories.contains(node) &&
            incarnation->second == context_.GetTopology().GetMember(node).incarnation();
@@ -63,38 +64,38 @@ bool SegmentRepair::AreInventoriesCurrent() const {
 }
 
 uint64_t SegmentRepair::CountUnderReplicatedSegments() const {
-  const Topology& topology = context_.GetTopology();
+  const rpc::Topology& topology = context_.GetTopology();
   // A copy counts only if its process is the one that reported it, and is not known to have failed.
   std::vector<bool> is_counted(topology.GetPlacement().members_size());
   for (const pb::Member& process : membership_.ListResponsiveMembers()) {
-    const NodeId node = topology.FindNode(process.name());
+    const rpc::NodeId node = topology.FindNode(process.name());
     const auto incarnation = inventory_incarnations_.find(node);
     if (incarnation == inventory_incarnations_.end()) continue;
     is_counted[node] = incarnation->second == process.incarnation() && IsLastingHolder(topology, node);
   }
   return std::ranges::count_if(context_.state.segments.GetEntries(), [&](const auto& entry) {
-    return std::ranges::count_if(entry.second.nodes, [&](NodeId node) { return is_counted[node]; }) <
+    return std::ranges::count_if(entry.second.nodes, [&](rpc::NodeId node) { return is_counted[node]; }) <
            topology.GetPlacement().schema().copy_count();
   });
 }
 
 bool SegmentRepair::HasUnreachableSegment() const {
-  const auto is_live = [&](NodeId node) { return context_.GetTopology().IsLive(node); };
+  const auto is_live = [&](rpc::NodeId node) { return context_.GetTopology().IsLive(node); };
   return std::ranges::any_of(context_.state.segments.GetEntries(), [&](const auto& entry) {
     return std::ranges::none_of(entry.second.nodes, is_live);
   });
 }
 
-NodeId SegmentRepair::ChooseTarget(const SegmentDirectory::Entry& entry,
-                                   std::span<const NodeId> candidates) const {
-  const Topology& topology = context_.GetTopology();
-  NodeId target = kNoNode;
+rpc::NodeId SegmentRepair::ChooseTarget(const SegmentDirectory::Entry& entry,
+                                        std::span<const rpc::NodeId> candidates) const {
+  const rpc::Topology& topology = context_.GetTopology();
+  rpc::NodeId target = rpc::kNoNode;
   const size_t first = context_.runtime.GetRandom() % candidates.size();
   for (size_t offset = 0; offset < candidates.size(); ++offset) {
-    const NodeId candidate = candidates[(first + offset) % candidates.size()];
+    const rpc::NodeId candidate = candidates[(first + offset) % candidates.size()];
     if (std::ranges::count(entry.nodes, candidate) > 0) continue;
     target = candidate;
-    const auto shares_domain = [&](NodeId node) {
+    const auto shares_domain = [&](rpc::NodeId node) {
       return IsLastingHolder(topology, node) &&
              topology.GetMember(node).failure_domain() == topology.GetMember(candidate).failure_domain();
     };
@@ -104,41 +105,44 @@ NodeId SegmentRepair::ChooseTarget(const SegmentDirectory::Entry& entry,
 }
 
 Task<> SegmentRepair::CopySegments() {
-  const std::shared_ptr<const Topology> topology = context_.state.topology;
+  const std::shared_ptr<const rpc::Topology> topology = context_.state.topology;
   SegmentDirectory& directory = context_.state.segments;
-  std::vector<NodeId> candidates;
+  std::vector<rpc::NodeId> candidates;
   std::vector<bool> is_counted;
-  for (NodeId node = 0; node < static_cast<NodeId>(topology->GetPlacement().members_size()); ++node) {
+  for (rpc::NodeId node = 0; node < static_cast<rpc::NodeId>(topology->GetPlacement().members_size());
+       ++node) {
     if (IsLastingHolder(*topology, node)) candidates.push_back(node);
     // A node that went down recently is likely to return with its disk.
     is_counted.push_back(!topology->GetMember(node).is_draining() && !membership_.IsLongDown(node));
   }
-  std::vector<std::pair<pb::Segment, NodeId>> copies;
+  std::vector<std::pair<pb::Segment, rpc::NodeId>> copies;
   for (const auto& [id, entry] : directory.GetEntries()) {
-    const auto copy_count = std::ranges::count_if(entry.nodes, [&](NodeId node) { return is_counted[node]; });
+    const auto copy_count =
+        std::ranges::count_if(entry.nodes, [&](rpc::NodeId node) { return is_counted[node]; });
     if (copy_count >= topology->GetPlacement().schema().copy_count() || candidates.empty()) continue;
-    const NodeId target = ChooseTarget(entry, candidates);
-    if (target == kNoNode ||
-        std::ranges::none_of(entry.nodes, [&](NodeId node) { return topology->IsLive(node); })) {
+    const rpc::NodeId target = ChooseTarget(entry, candidates);
+    if (target == rpc::kNoNode ||
+        std::ranges::none_of(entry.nodes, [&](rpc::NodeId node) { return topology->IsLive(node); })) {
       continue;
     }
     pb::Segment& segment = copies.emplace_back(pb::Segment(), target).first;
     *segment.mutable_id() = id.ToMessage();
     segment.set_size(entry.size);
   }
-  std::set<NodeId> failed_targets;
+  std::set<rpc::NodeId> failed_targets;
   const auto copy_segment = [&](size_t index) -> Task<> {
     const auto& [segment, target] = copies[index];
     if (failed_targets.contains(target)) co_return;
-    const CallOptions options{2 * context_.rpc.GetTransferTimeout(segment.size()), context_.stop.get_token()};
+    const rpc::CallOptions options{2 * context_.rpc.GetTransferTimeout(segment.size()),
+                                   context_.stop.get_token()};
     const Result<pb::Empty> result = co_await CatchError(context_.rpc.Call<pb::Empty>(
-        topology->GetAddress(target), Method::kCopySegment, directory.LocateSegment(segment), options));
+        topology->GetAddress(target), rpc::Method::kCopySegment, directory.LocateSegment(segment), options));
     if (!result.IsOk()) {
       if (result.GetError().GetCode() == ErrorCode::kUnreachable) failed_targets.insert(target);
     } else if (context_.GetTopology().GetMember(target).incarnation() ==
                topology->GetMember(target).incarnation()) {
       CountProbe("segment_repaired");
-      directory.AddCopy(SegmentId::FromMessage(segment.id()), target);
+      directory.AddCopy(storage::SegmentId::FromMessage(segment.id()), target);
     }
   };
   co_await RunConcurrently(context_.runtime, copies.size(), copy_segment, kConcurrency);
@@ -150,7 +154,7 @@ Task<> SegmentRepair::RunRepairs() {
     // A new segment epoch turns the unreferenced files of an old one into orphans.
     if (std::exchange(compared_epoch, context_.state.head.segment_epoch()) !=
         context_.state.head.segment_epoch()) {
-      const std::vector<NodeId>& nodes = context_.GetTopology().GetLiveNodes();
+      const std::vector<rpc::NodeId>& nodes = context_.GetTopology().GetLiveNodes();
       context_.state.stale_inventories.insert(nodes.begin(), nodes.end());
     }
     if (context_.phase != "recover") co_await CatchError(FetchNewInventories(context_.stop.get_token()));
@@ -162,4 +166,4 @@ Task<> SegmentRepair::RunRepairs() {
   }
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::coordinator

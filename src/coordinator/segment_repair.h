@@ -3,7 +3,7 @@
 
 #include "coordinator/membership.h"
 
-namespace snapknn {
+namespace snapknn::coordinator {
 
 class SegmentRepair {
  public:
@@ -24,13 +24,14 @@ class SegmentRepair {
   bool AreInventoriesCurrent() const;
 
  private:
-  Task<> FetchInventory(NodeId node, std::stop_token stop);
+  Task<> FetchInventory(rpc::NodeId node, std::stop_token stop);
   Task<> CopySegments();
-  NodeId ChooseTarget(const SegmentDirectory::Entry& entry, std::span<const NodeId> candidates) const;
+  rpc::NodeId ChooseTarget(const SegmentDirectory::Entry& entry,
+                           std::span<const rpc::NodeId> candidates) const;
 
   CoordinatorContext& context_;
   const Membership& membership_;
-  std::map<NodeId, uint64_t> inventory_incarnations_;
+  std::map<rpc::NodeId, uint64_t> inventory_incarnations_;
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::coordinator

@@ -2,7 +2,7 @@
 
 #include "base/probe.h"
 
-namespace snapknn {
+namespace snapknn::coordinator {
 namespace {
 
 constexpr Duration kTokenLifetime = 11min;  // The promised 10 minutes, and a margin for clock rates.
@@ -174,4 +174,4 @@ void Sequencer::TrimLog(Transaction& transaction) {
   transaction.DeleteRows(state.log, 0, trimmed_end);
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::coordinator

@@ -8,7 +8,7 @@
 #include "coordinator/context.h"
 #include "protocol/write_request.h"
 
-namespace snapknn {
+namespace snapknn::coordinator {
 
 class Sequencer {
  public:
@@ -63,4 +63,4 @@ class Sequencer {
   Duration last_write_time_{};
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::coordinator

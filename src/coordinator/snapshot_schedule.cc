@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace snapknn {
+namespace snapknn::coordinator {
 namespace {
 
 constexpr size_t kRetainedRecordCount = 10'000;
@@ -106,4 +106,4 @@ Task<pb::SnapshotRecord> SnapshotSchedule::GetRecord(pb::RecordRequest request) 
   co_return row->second.record();
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::coordinator

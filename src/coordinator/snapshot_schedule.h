@@ -3,7 +3,7 @@
 
 #include "coordinator/membership.h"
 
-namespace snapknn {
+namespace snapknn::coordinator {
 
 class SnapshotSchedule {
  public:
@@ -32,4 +32,4 @@ class SnapshotSchedule {
   Duration next_due_time_ = Duration::max();
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::coordinator

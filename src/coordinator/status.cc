@@ -2,14 +2,14 @@
 
 #include <algorithm>
 
-namespace snapknn {
+namespace snapknn::coordinator {
 namespace {
 
-std::string DescribeWait(const CoordinatorContext& context, const std::set<NodeId>& busy_nodes) {
+std::string DescribeWait(const CoordinatorContext& context, const std::set<rpc::NodeId>& busy_nodes) {
   constexpr size_t kMaxNameCount = 4;
   std::string text = context.waiting_for;
   size_t name_count = 0;
-  for (const NodeId node : busy_nodes) {
+  for (const rpc::NodeId node : busy_nodes) {
     if (text.empty()) break;
     if (name_count == kMaxNameCount)
       return fmt::format("{} and {} more", text, busy_nodes.size() - name_count);
@@ -20,8 +20,8 @@ std::string DescribeWait(const CoordinatorContext& context, const std::set<NodeI
 
 void DescribeNodes(const CoordinatorContext& context, const Membership& membership,
                    pb::ClusterStatus& status) {
-  const Topology* topology = context.state.topology.get();
-  std::map<NodeId, uint64_t> shard_counts;
+  const rpc::Topology* topology = context.state.topology.get();
+  std::map<rpc::NodeId, uint64_t> shard_counts;
   for (uint32_t shard = 0; topology != nullptr && shard < topology->GetShardCount(); ++shard) {
     ++shard_counts[topology->GetPrimary(shard)];
   }
@@ -30,10 +30,11 @@ void DescribeNodes(const CoordinatorContext& context, const Membership& membersh
     responsive_names.insert(process.name());
 
   for (const auto& [name, record] : membership.GetRecords()) {
-    const NodeId node = topology != nullptr ? topology->FindNode(name) : kNoNode;
-    const pb::Member& placed = node != kNoNode ? topology->GetMember(node) : pb::Member::default_instance();
+    const rpc::NodeId node = topology != nullptr ? topology->FindNode(name) : rpc::kNoNode;
+    const pb::Member& placed =
+        node != rpc::kNoNode ? topology->GetMember(node) : pb::Member::default_instance();
     const bool is_responsive = responsive_names.contains(name);
-    if (!is_responsive && (node == kNoNode || placed.is_retired())) continue;
+    if (!is_responsive && (node == rpc::kNoNode || placed.is_retired())) continue;
     pb::NodeStatus& entry = *status.add_nodes() = record.usage;
     entry.set_name(name);
     entry.set_endpoint(record.member.endpoint());
@@ -53,7 +54,7 @@ void DescribeNodes(const CoordinatorContext& context, const Membership& membersh
 }  // namespace
 
 pb::ClusterStatus DescribeCluster(const CoordinatorContext& context, const Membership& membership,
-                                  const std::set<NodeId>& busy_nodes) {
+                                  const std::set<rpc::NodeId>& busy_nodes) {
   const ClusterState& state = context.state;
   pb::ClusterStatus status;
   status.set_dimension(context.config.space.dimension);
@@ -82,4 +83,4 @@ pb::ClusterStatus DescribeCluster(const CoordinatorContext& context, const Membe
   return status;
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::coordinator

@@ -3,10 +3,10 @@
 
 #include "coordinator/membership.h"
 
-namespace snapknn {
+namespace snapknn::coordinator {
 
 // `busy_nodes` are those that the current step waits for.
 pb::ClusterStatus DescribeCluster(const CoordinatorContext& context, const Membership& membership,
-                                  const std::set<NodeId>& busy_nodes);
+                                  const std::set<rpc::NodeId>& busy_nodes);
 
-}  // namespace snapknn
+}  // namespace snapknn::coordinator

@@ -2,7 +2,7 @@
 
 #include <absl/container/btree_set.h>
 
-namespace snapknn {
+namespace snapknn::coordinator {
 
 void StepCaller::EndEpoch() {
   if (epoch_stop_.request_stop()) context_.changed.NotifyAll();
@@ -14,13 +14,13 @@ void StepCaller::AddHeader(pb::StepRequest& request) const {
   request.set_list_length(GetListLength(context_.config));
 }
 
-Task<StepResult> StepCaller::RunStep(pb::StepRequest request, std::vector<NodeId> nodes) {
+Task<StepResult> StepCaller::RunStep(pb::StepRequest request, std::vector<rpc::NodeId> nodes) {
   AddHeader(request);
   return CallNodes({{ShareBytes(request.SerializeAsString()), std::move(nodes)}});
 }
 
-Task<StepResult> StepCaller::RunStep(std::map<NodeId, pb::StepRequest> requests) {
-  std::map<std::string, std::vector<NodeId>> nodes_by_request;
+Task<StepResult> StepCaller::RunStep(std::map<rpc::NodeId, pb::StepRequest> requests) {
+  std::map<std::string, std::vector<rpc::NodeId>> nodes_by_request;
   for (auto& [node, request] : requests) {
     AddHeader(request);
     nodes_by_request[request.SerializeAsString()].push_back(node);
@@ -32,24 +32,24 @@ Task<StepResult> StepCaller::RunStep(std::map<NodeId, pb::StepRequest> requests)
 }
 
 std::vector<StepCaller::Batch> StepCaller::SplitBatches(const std::vector<Batch>& batches) const {
-  const Topology& topology = context_.GetTopology();
+  const rpc::Topology& topology = context_.GetTopology();
   const bool uses_relays = topology.GetLiveNodes().size() > context_.tuning.max_direct_node_count;
   std::vector<Batch> parts;
   for (const Batch& batch : batches) {
-    std::map<uint32_t, std::vector<NodeId>> groups;
-    for (const NodeId node : batch.nodes)
+    std::map<uint32_t, std::vector<rpc::NodeId>> groups;
+    for (const rpc::NodeId node : batch.nodes)
       groups[uses_relays ? topology.GetBlock(node) : node].push_back(node);
     for (auto& [key, nodes] : groups) parts.push_back({batch.request, std::move(nodes)});
   }
   return parts;
 }
 
-void StepCaller::FailStep(NodeId node, std::string_view message) {
+void StepCaller::FailStep(rpc::NodeId node, std::string_view message) {
   EndEpoch();
   throw Error(ErrorCode::kTryAgain, "{}: {}", context_.GetTopology().GetMember(node).name(), message);
 }
 
-Task<std::string> StepCaller::CallNode(NodeId node, Method method, SharedBytes request) {
+Task<std::string> StepCaller::CallNode(rpc::NodeId node, rpc::Method method, SharedBytes request) {
   Result<std::string> bytes = co_await CatchError(context_.rpc.CallBytes(
       context_.GetTopology().GetAddress(node), method, std::move(request), {.stop = GetStopToken()}));
   if (bytes.IsOk()) co_return std::move(bytes.GetValue());
@@ -61,21 +61,21 @@ Task<std::string> StepCaller::CallNode(NodeId node, Method method, SharedBytes r
 Task<std::vector<std::string>> StepCaller::CallBatch(Batch batch) {
   std::vector<std::string> replies;
   if (batch.nodes.size() == 1) {
-    replies.push_back(co_await CallNode(batch.nodes[0], Method::kRunStep, batch.request));
+    replies.push_back(co_await CallNode(batch.nodes[0], rpc::Method::kRunStep, batch.request));
     co_return replies;
   }
   // The relay of rank 0 forwards the broadcasts.
   constexpr uint32_t kForwarderRank = 1;
-  const std::shared_ptr<const Topology> topology = context_.state.topology;
-  const NodeId forwarder = topology->GetRelay(topology->GetBlock(batch.nodes[0]), kForwarderRank);
+  const std::shared_ptr<const rpc::Topology> topology = context_.state.topology;
+  const rpc::NodeId forwarder = topology->GetRelay(topology->GetBlock(batch.nodes[0]), kForwarderRank);
   pb::ForwardStepRequest request;
   request.set_epoch(topology->GetEpoch());
   request.set_step(*batch.request);
-  for (const NodeId node : batch.nodes) request.add_addresses(topology->GetAddress(node));
+  for (const rpc::NodeId node : batch.nodes) request.add_addresses(topology->GetAddress(node));
   auto reply = ParseMessage<pb::ForwardStepReply>(
-      co_await CallNode(forwarder, Method::kForwardStep, ShareBytes(request.SerializeAsString())));
+      co_await CallNode(forwarder, rpc::Method::kForwardStep, ShareBytes(request.SerializeAsString())));
   if (reply.has_failure()) {
-    const NodeId node = batch.nodes.at(reply.failure().index());
+    const rpc::NodeId node = batch.nodes.at(reply.failure().index());
     if (reply.failure().is_unreachable()) failed_links_.push_back({forwarder, node});
     FailStep(node, reply.failure().message());
   }
@@ -83,24 +83,24 @@ Task<std::vector<std::string>> StepCaller::CallBatch(Batch batch) {
   co_return replies;
 }
 
-pb::StepReply StepCaller::ParseReply(NodeId node, std::string_view bytes) {
+pb::StepReply StepCaller::ParseReply(rpc::NodeId node, std::string_view bytes) {
   auto reply = ParseMessage<pb::StepReply>(bytes);
   if (reply.unreachable_nodes().empty()) return reply;
-  for (const NodeId peer : reply.unreachable_nodes()) failed_links_.push_back({node, peer});
+  for (const rpc::NodeId peer : reply.unreachable_nodes()) failed_links_.push_back({node, peer});
   FailStep(node, "cannot reach " + context_.GetTopology().GetMember(reply.unreachable_nodes(0)).name());
 }
 
 Task<StepResult> StepCaller::CallNodes(std::vector<Batch> batches) {
   StepResult result;
-  absl::btree_set<NodeId> recipients;
-  absl::btree_set<NodeId> relays;
+  absl::btree_set<rpc::NodeId> recipients;
+  absl::btree_set<rpc::NodeId> relays;
   batches = SplitBatches(batches);
   busy_nodes_.clear();
   for (const Batch& batch : batches) busy_nodes_.insert(batch.nodes.begin(), batch.nodes.end());
   co_await RunConcurrently(context_.runtime, batches.size(), [&](size_t batch_index) -> Task<> {
-    const std::vector<NodeId>& nodes = batches[batch_index].nodes;
+    const std::vector<rpc::NodeId>& nodes = batches[batch_index].nodes;
     Result<std::vector<std::string>> replies = co_await CatchError(CallBatch(batches[batch_index]));
-    for (const NodeId node : nodes) busy_nodes_.erase(node);
+    for (const rpc::NodeId node : nodes) busy_nodes_.erase(node);
     for (size_t index = 0; index < nodes.size(); ++index) {
       pb::StepReply reply = ParseReply(nodes[index], replies.GetValue().at(index));
       AddCounters(result.counters, reply.counters());
@@ -120,4 +120,4 @@ Task<StepResult> StepCaller::CallNodes(std::vector<Batch> batches) {
   co_return result;
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::coordinator

@@ -4,12 +4,12 @@
 #include "coordinator/context.h"
 #include "coordinator/failure_scores.h"
 
-namespace snapknn {
+namespace snapknn::coordinator {
 
 struct StepResult {
   pb::Counters counters;
-  std::vector<NodeId> recipients;  // The nodes that have parcels for the next step.
-  std::map<NodeId, pb::StepReply> replies;
+  std::vector<rpc::NodeId> recipients;  // The nodes that have parcels for the next step.
+  std::map<rpc::NodeId, pb::StepReply> replies;
 };
 
 class StepCaller {
@@ -22,24 +22,24 @@ class StepCaller {
   bool HasEpochEnded() const { return epoch_stop_.stop_requested(); }
 
   // Runs the step, and a relay step if it needs one. Throws the first Error.
-  Task<StepResult> RunStep(pb::StepRequest request, std::vector<NodeId> nodes);
+  Task<StepResult> RunStep(pb::StepRequest request, std::vector<rpc::NodeId> nodes);
   Task<StepResult> RunStep(pb::StepRequest request) {
     return RunStep(std::move(request), context_.GetTopology().GetLiveNodes());
   }
-  Task<StepResult> RunStep(std::map<NodeId, pb::StepRequest> requests);
+  Task<StepResult> RunStep(std::map<rpc::NodeId, pb::StepRequest> requests);
 
   // Adds the fields that every step of the current epoch carries.
   void AddHeader(pb::StepRequest& request) const;
 
   // The nodes that the current step waits for.
-  const std::set<NodeId>& GetBusyNodes() const { return busy_nodes_; }
+  const std::set<rpc::NodeId>& GetBusyNodes() const { return busy_nodes_; }
   std::vector<FailedLink> TakeFailedLinks() { return std::exchange(failed_links_, {}); }
 
  private:
   // The nodes that get one request.
   struct Batch {
     SharedBytes request;
-    std::vector<NodeId> nodes;
+    std::vector<rpc::NodeId> nodes;
   };
 
   Task<StepResult> CallNodes(std::vector<Batch> batches);
@@ -47,15 +47,15 @@ class StepCaller {
   std::vector<Batch> SplitBatches(const std::vector<Batch>& batches) const;
   // Returns the serialized reply of each node.
   Task<std::vector<std::string>> CallBatch(Batch batch);
-  Task<std::string> CallNode(NodeId node, Method method, SharedBytes request);
-  pb::StepReply ParseReply(NodeId node, std::string_view bytes);
+  Task<std::string> CallNode(rpc::NodeId node, rpc::Method method, SharedBytes request);
+  pb::StepReply ParseReply(rpc::NodeId node, std::string_view bytes);
   // Ends the epoch, and throws Error(kTryAgain).
-  [[noreturn]] void FailStep(NodeId node, std::string_view message);
+  [[noreturn]] void FailStep(rpc::NodeId node, std::string_view message);
 
   CoordinatorContext& context_;
   std::stop_source epoch_stop_;
-  std::set<NodeId> busy_nodes_;
+  std::set<rpc::NodeId> busy_nodes_;
   std::vector<FailedLink> failed_links_;
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::coordinator

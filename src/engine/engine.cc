@@ -2,7 +2,7 @@
 
 #include "base/probe.h"
 
-namespace snapknn {
+namespace snapknn::engine {
 
 Engine::Engine(Dependencies dependencies, std::string node_name, const ClusterConfig& config,
                const Tuning& tuning)
@@ -13,7 +13,7 @@ Engine::Engine(Dependencies dependencies, std::string node_name, const ClusterCo
       tuning_(tuning),
       step_finished_(dependencies_.runtime),
       state_(config.space, tuning) {
-  dependencies_.rpc.ServeInline(Method::kDeliverParcels, [this](std::string message) {
+  dependencies_.rpc.ServeInline(rpc::Method::kDeliverParcels, [this](std::string message) {
     Inbox::CheckEpoch(message, epoch_);
     received_messages_.push_back(std::move(message));
     return std::string();
@@ -123,7 +123,7 @@ Task<pb::StepReply> Engine::RunComputeStep(const pb::StepRequest& request, std::
   std::vector<std::string> write_batches;
   if (request.has_scatter()) write_batches = co_await ReadWriteBatches(request.scatter(), stop);
 
-  const std::shared_ptr<const Topology> topology = topology_;
+  const std::shared_ptr<const rpc::Topology> topology = topology_;
   std::vector<Shard*> primaries;
   for (auto& [index, shard] : state_.GetShards()) {
     if (shard.items) primaries.push_back(&shard);
@@ -182,7 +182,7 @@ Task<> Engine::CommitOrAbortRound() {
 // A new epoch is committed after every round of the earlier epochs, so its publication settles the open
 // round.
 Task<pb::StepReply> Engine::ApplyPlacement(const pb::StepRequest::Configure& request, std::stop_token stop) {
-  topology_ = std::make_shared<Topology>(request.placement());
+  topology_ = std::make_shared<rpc::Topology>(request.placement());
   self_ = topology_->FindNode(node_name_);
   SNAPKNN_CHECK(topology_->IsLive(self_));
   dependencies_.rpc.ObservePlacement(request.placement());
@@ -270,12 +270,12 @@ Task<> Engine::LoadRegionMaps(const pb::StepRequest::Configure& request, std::st
   });
   for (size_t index = 0; index < plans.size(); ++index) {
     if (region_maps_.contains(plans[index]->id())) continue;
-    RegionMap region_map(space_);
+    partition::RegionMap region_map(space_);
     if (plans[index]->has_region_map()) {
       const std::string bytes =
           co_await dependencies_.segments.ReadSegment(request.region_maps(static_cast<int>(index)), 0, stop);
       co_await RunJob(dependencies_.runtime, Pool::kCompute,
-                      [&] { region_map = RegionMap::Parse(space_, bytes); });
+                      [&] { region_map = partition::RegionMap::Parse(space_, bytes); });
     }
     region_maps_.emplace(plans[index]->id(), std::move(region_map));
   }
@@ -293,10 +293,9 @@ Task<pb::ExportReply> Engine::ExportShard(pb::ExportRequest request) {
   if (request.with_items()) shard.items = std::make_unique<ItemShard>();
   co_await LoadShard(dependencies_.runtime, dependencies_.segments, chain, shard, {});
   pb::ExportReply reply;
-  co_await RunJob(dependencies_.runtime, Pool::kCompute, [&] {
-    reply = snapknn::ExportShard(std::exchange(shard, {}), request, space_.metric, k_);
-  });
+  co_await RunJob(dependencies_.runtime, Pool::kCompute,
+                  [&] { reply = engine::ExportShard(std::exchange(shard, {}), request, space_.metric, k_); });
   co_return reply;
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::engine

@@ -4,26 +4,26 @@
 #include "engine/node_state.h"
 #include "protocol/cluster_config.h"
 
-namespace snapknn {
+namespace snapknn::engine {
 
 // Methods run on the event loop.
 class Engine {
  public:
   struct Dependencies {
     Runtime& runtime;
-    Transport& transport;
-    Rpc& rpc;
-    SegmentClient& segments;
+    net::Transport& transport;
+    rpc::Rpc& rpc;
+    storage::SegmentClient& segments;
     std::function<Task<pb::Chain>(pb::ChainRequest, std::stop_token)> fetch_chain;
   };
 
   Engine(Dependencies dependencies, std::string node_name, const ClusterConfig& config, const Tuning& tuning);
 
   // Null until the first kConfigure step.
-  const std::shared_ptr<const Topology>& GetTopology() const { return topology_; }
+  const std::shared_ptr<const rpc::Topology>& GetTopology() const { return topology_; }
   // Returns whether this process has loaded its shards at least once.
   bool IsConfigured() const { return is_configured_; }
-  NodeId GetSelf() const { return self_; }
+  rpc::NodeId GetSelf() const { return self_; }
   uint64_t GetBallCount() const { return ball_count_; }
 
   // The newest publication that this node has seen; it has no snapshots before the first.
@@ -66,8 +66,8 @@ class Engine {
   std::stop_source epoch_stop_;
   bool is_step_running_ = false;
   Signal step_finished_;
-  std::shared_ptr<const Topology> topology_;
-  NodeId self_ = kNoNode;
+  std::shared_ptr<const rpc::Topology> topology_;
+  rpc::NodeId self_ = rpc::kNoNode;
   bool is_configured_ = false;
   pb::Publication publication_;
 
@@ -90,4 +90,4 @@ class Engine {
   uint64_t prepared_sent_bytes_ = 0;
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::engine

@@ -6,7 +6,7 @@
 
 #include "base/probe.h"
 
-namespace snapknn {
+namespace snapknn::engine {
 namespace {
 
 // A message is closed once it has this size.
@@ -42,7 +42,7 @@ void SplitParcel(pb::Parcel parcel, absl::FunctionRef<void(const pb::Parcel&)> v
 void Outbox::BroadcastParcel(pb::Parcel parcel) {
   // What one relay per block would send if every node broadcast a parcel of this size.
   const double relay_bytes = std::pow(topology_.GetLiveNodes().size(), 1.5) * parcel.ByteSizeLong();
-  const NodeId relay = topology_.GetRelay(topology_.GetBlock(self_), 0);
+  const rpc::NodeId relay = topology_.GetRelay(topology_.GetBlock(self_), 0);
   if (!uses_relays_ || relay == self_ || relay_bytes > kMaxSharedRelayBytes) {
     return SendParcel(std::move(parcel), topology_.GetLiveNodes());
   }
@@ -55,27 +55,27 @@ void Outbox::ForwardParcel(pb::Parcel parcel) {
     parcel.clear_is_broadcast();
     return SendParcel(std::move(parcel), topology_.GetLiveNodes());
   }
-  const std::vector<NodeId> destinations(parcel.destinations().begin(), parcel.destinations().end());
+  const std::vector<rpc::NodeId> destinations(parcel.destinations().begin(), parcel.destinations().end());
   parcel.clear_destinations();
   SendParcelDirectly(std::move(parcel), destinations);
 }
 
-void Outbox::SendToRelay(const pb::Parcel& parcel, NodeId relay) {
+void Outbox::SendToRelay(const pb::Parcel& parcel, rpc::NodeId relay) {
   const std::lock_guard lock(mutex_);
   AppendParcel(parcel, relay);
   links_[relay].is_relay = true;
 }
 
-void Outbox::SendParcel(pb::Parcel parcel, std::span<const NodeId> destinations) {
+void Outbox::SendParcel(pb::Parcel parcel, std::span<const rpc::NodeId> destinations) {
   if (parcel.ByteSizeLong() > kMaxParcelBytes) {
     return SplitParcel(std::move(parcel), [&](const pb::Parcel& part) { SendParcel(part, destinations); });
   }
   if (!uses_relays_) return SendParcelDirectly(std::move(parcel), destinations);
-  std::map<uint32_t, std::vector<NodeId>> blocks;
-  for (const NodeId node : destinations) blocks[topology_.GetBlock(node)].push_back(node);
-  std::vector<NodeId> direct_nodes;
+  std::map<uint32_t, std::vector<rpc::NodeId>> blocks;
+  for (const rpc::NodeId node : destinations) blocks[topology_.GetBlock(node)].push_back(node);
+  std::vector<rpc::NodeId> direct_nodes;
   for (const auto& [block, nodes] : blocks) {
-    const NodeId relay = topology_.GetRelay(block, topology_.GetRankInBlock(self_));
+    const rpc::NodeId relay = topology_.GetRelay(block, topology_.GetRankInBlock(self_));
     const bool is_own_block = block == topology_.GetBlock(self_);
     if (relay == self_ || (is_own_block && blocks.size() == 1) || nodes == std::vector{relay}) {
       direct_nodes.insert(direct_nodes.end(), nodes.begin(), nodes.end());
@@ -88,9 +88,9 @@ void Outbox::SendParcel(pb::Parcel parcel, std::span<const NodeId> destinations)
   SendParcelDirectly(std::move(parcel), direct_nodes);
 }
 
-void Outbox::SendParcelDirectly(pb::Parcel parcel, std::span<const NodeId> destinations) {
+void Outbox::SendParcelDirectly(pb::Parcel parcel, std::span<const rpc::NodeId> destinations) {
   const std::lock_guard lock(mutex_);
-  for (const NodeId node : destinations) {
+  for (const rpc::NodeId node : destinations) {
     if (node != self_) AppendParcel(parcel, node);
   }
   if (std::ranges::find(destinations, self_) == destinations.end()) return;
@@ -98,7 +98,7 @@ void Outbox::SendParcelDirectly(pb::Parcel parcel, std::span<const NodeId> desti
   has_local_parcels_ = true;
 }
 
-void Outbox::AppendParcel(const pb::Parcel& parcel, NodeId next_hop) {
+void Outbox::AppendParcel(const pb::Parcel& parcel, rpc::NodeId next_hop) {
   std::vector<std::string>& messages = links_[next_hop].messages;
   if (messages.empty() || messages.back().size() >= kMessageBytes) {
     AppendValue(messages.emplace_back(), topology_.GetEpoch());
@@ -114,12 +114,12 @@ void Outbox::AppendParcel(const pb::Parcel& parcel, NodeId next_hop) {
   if (kind == pb::Parcel::QUERIES) search_delivery_count_ += row_count;
 }
 
-Task<> Outbox::DeliverMessages(Runtime& runtime, Rpc& rpc, std::stop_token stop, pb::StepReply& reply) {
+Task<> Outbox::DeliverMessages(Runtime& runtime, rpc::Rpc& rpc, std::stop_token stop, pb::StepReply& reply) {
   pb::SnapshotRecord& record = *reply.mutable_counters()->mutable_record();
   record.set_item_delivery_count(record.item_delivery_count() + item_delivery_count_);
   record.set_search_delivery_count(search_delivery_count_);
   if (has_local_parcels_) reply.add_recipients(self_);
-  std::vector<NodeId> nodes;
+  std::vector<rpc::NodeId> nodes;
   size_t total_bytes = 0;
   for (const auto& [node, link] : links_) {
     nodes.push_back(node);
@@ -128,11 +128,11 @@ Task<> Outbox::DeliverMessages(Runtime& runtime, Rpc& rpc, std::stop_token stop,
     for (const std::string& message : link.messages) total_bytes += message.size();
   }
   // The messages share this node's bandwidth, and the receiver's with as many from other nodes.
-  const CallOptions options{rpc.GetTransferTimeout(total_bytes), stop};
+  const rpc::CallOptions options{rpc.GetTransferTimeout(total_bytes), stop};
   co_await RunConcurrently(runtime, nodes.size(), [&](size_t index) -> Task<> {
     for (std::string& message : links_[nodes[index]].messages) {
       const Result<std::string> result =
-          co_await CatchError(rpc.CallBytes(topology_.GetAddress(nodes[index]), Method::kDeliverParcels,
+          co_await CatchError(rpc.CallBytes(topology_.GetAddress(nodes[index]), rpc::Method::kDeliverParcels,
                                             ShareBytes(std::move(message)), options));
       if (result.IsOk()) continue;
       reply.add_unreachable_nodes(nodes[index]);
@@ -182,4 +182,4 @@ void Inbox::ForwardParcels(Outbox& outbox) {
   for (auto& [header, parcel] : parcels_by_header) outbox.ForwardParcel(std::move(parcel));
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::engine

@@ -8,7 +8,7 @@
 #include "rpc/rpc.h"
 #include "rpc/topology.h"
 
-namespace snapknn {
+namespace snapknn::engine {
 
 // Collects the parcels of one step and combines them into one message per next hop. Sending is thread-safe.
 //
@@ -16,24 +16,26 @@ namespace snapknn {
 // step. A node then talks to about 2 sqrt(P) of the P nodes.
 class Outbox {
  public:
-  Outbox(const Topology& topology, NodeId self, bool uses_relays)
+  Outbox(const rpc::Topology& topology, rpc::NodeId self, bool uses_relays)
       : topology_(topology), self_(self), uses_relays_(uses_relays) {}
 
   // The parcel must consist of rows, which may arrive in several parcels.
-  void SendParcel(pb::Parcel parcel, std::span<const NodeId> destinations);
-  void SendParcel(pb::Parcel parcel, NodeId destination) { SendParcel(std::move(parcel), {&destination, 1}); }
+  void SendParcel(pb::Parcel parcel, std::span<const rpc::NodeId> destinations);
+  void SendParcel(pb::Parcel parcel, rpc::NodeId destination) {
+    SendParcel(std::move(parcel), {&destination, 1});
+  }
   // A small parcel first goes to the block's first member, which sends those of the whole block as one.
   void BroadcastParcel(pb::Parcel parcel);
   // Sends a parcel that arrived at this node as its relay to the next hop.
   void ForwardParcel(pb::Parcel parcel);
   // For large parcels to a fixed, small set of peers.
-  void SendParcelDirectly(pb::Parcel parcel, std::span<const NodeId> destinations);
+  void SendParcelDirectly(pb::Parcel parcel, std::span<const rpc::NodeId> destinations);
 
   std::vector<pb::Parcel> TakeLocalParcels() { return std::move(local_parcels_); }
 
   // Returns once every message is acknowledged or has failed. Records the deliveries, the recipients, the
   // relays and the unreachable nodes in `reply`.
-  Task<> DeliverMessages(Runtime& runtime, Rpc& rpc, std::stop_token stop, pb::StepReply& reply);
+  Task<> DeliverMessages(Runtime& runtime, rpc::Rpc& rpc, std::stop_token stop, pb::StepReply& reply);
 
  private:
   struct Link {
@@ -41,14 +43,14 @@ class Outbox {
     bool is_relay = false;
   };
 
-  void SendToRelay(const pb::Parcel& parcel, NodeId relay);
-  void AppendParcel(const pb::Parcel& parcel, NodeId next_hop);
+  void SendToRelay(const pb::Parcel& parcel, rpc::NodeId relay);
+  void AppendParcel(const pb::Parcel& parcel, rpc::NodeId next_hop);
 
-  const Topology& topology_;
-  const NodeId self_;
+  const rpc::Topology& topology_;
+  const rpc::NodeId self_;
   const bool uses_relays_;
   std::mutex mutex_;
-  std::map<NodeId, Link> links_;
+  std::map<rpc::NodeId, Link> links_;
   std::vector<pb::Parcel> local_parcels_;
   bool has_local_parcels_ = false;
   uint64_t item_delivery_count_ = 0;
@@ -73,4 +75,4 @@ class Inbox {
   std::vector<pb::Parcel> relayed_parcels_;
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::engine

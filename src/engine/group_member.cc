@@ -4,10 +4,10 @@
 
 #include "base/probe.h"
 
-namespace snapknn {
+namespace snapknn::engine {
 namespace {
 
-void SendHits(StepContext& context, const JoinResult& result, uint32_t limit) {
+void SendHits(StepContext& context, const index::JoinResult& result, uint32_t limit) {
   PrimarySender<Neighbor> hits(context, pb::Parcel::HITS);
   PrimarySender<Neighbor> limits(context, pb::Parcel::HIT_LIMITS);
   VisitUsers(result, [&](uint64_t user_id, std::span<const Neighbor> neighbors) {
@@ -38,7 +38,7 @@ void GroupMember::IndexPartitions(ParallelRunner& runner) {
   }
 }
 
-void GroupMember::ApplyTopology(const Topology& topology, NodeId self, ParallelRunner& runner,
+void GroupMember::ApplyTopology(const rpc::Topology& topology, rpc::NodeId self, ParallelRunner& runner,
                                 pb::StepReply& reply) {
   const uint32_t shard_count = topology.GetShardCount();
   std::map<RegionKey, std::vector<bool>> owned_shards;
@@ -131,7 +131,7 @@ void GroupMember::AnswerQueries(StepContext& context) const {
   }
   for (const auto& [key, queries] : batches) {
     const auto& [region_key, limit] = key;
-    const ItemIndex& index = regions_.at(region_key).items.GetIndex();
+    const index::ItemIndex& index = regions_.at(region_key).items.GetIndex();
     SendHits(context,
              context.CountPairs(index.SearchBalls(ViewBalls(queries), context.GetJoinOptions(limit))), limit);
   }
@@ -168,4 +168,4 @@ void GroupMember::AbortRound(ParallelRunner& runner) {
   }
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::engine

@@ -6,16 +6,17 @@
 #include "engine/step_context.h"
 #include "index/ball_index.h"
 
-namespace snapknn {
+namespace snapknn::engine {
 
 class GroupMember {
  public:
   explicit GroupMember(Space space) : space_(space), hot_items_(space) {}
 
-  const ItemIndex& GetHotItems() const { return hot_items_.GetIndex(); }
+  const index::ItemIndex& GetHotItems() const { return hot_items_.GetIndex(); }
 
   // Drops the partitions that `self` no longer owns, and lists in `reply` those that it owns but lacks.
-  void ApplyTopology(const Topology& topology, NodeId self, ParallelRunner& runner, pb::StepReply& reply);
+  void ApplyTopology(const rpc::Topology& topology, rpc::NodeId self, ParallelRunner& runner,
+                     pb::StepReply& reply);
   void InstallPartitions(StepContext& context, const pb::StepRequest::InstallPartitions& request);
 
   // Applies the round's item changes to the indexes and sends each hit to its user's primary.
@@ -35,7 +36,7 @@ class GroupMember {
     explicit Region(Space space) : items(space), balls(space) {}
 
     StagedItemIndex items;
-    BallIndex balls;
+    index::BallIndex balls;
     std::vector<bool> is_owned;      // By shard.
     std::vector<bool> is_installed;  // By shard.
     std::vector<uint64_t> removed_ball_ids;
@@ -52,4 +53,4 @@ class GroupMember {
   bool has_hot_items_ = false;
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::engine

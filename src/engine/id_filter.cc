@@ -5,7 +5,7 @@
 
 #include "engine/radix_sort.h"
 
-namespace snapknn {
+namespace snapknn::engine {
 namespace {
 
 constexpr size_t kBatchSize = 32;
@@ -79,4 +79,4 @@ void IdFilter::FindHashes(std::span<const uint32_t> hashes, std::vector<uint32_t
   ScanElements(hashes, indices, [&](uint32_t hash) { return !GetMembers(hash).empty(); });
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::engine

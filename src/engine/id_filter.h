@@ -8,7 +8,7 @@
 #include <span>
 #include <vector>
 
-namespace snapknn {
+namespace snapknn::engine {
 
 constexpr uint32_t HashItemId(uint64_t id) { return ((id ^ (id >> 32)) * 0x9e3779b97f4a7c15) >> 32; }
 
@@ -44,4 +44,4 @@ class IdFilter {
   int word_shift_;
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::engine

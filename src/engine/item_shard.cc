@@ -5,7 +5,7 @@
 #include "base/error.h"
 #include "protocol/records.h"
 
-namespace snapknn {
+namespace snapknn::engine {
 namespace {
 
 constexpr char kIsHot = 1;
@@ -146,4 +146,4 @@ std::vector<std::string> ItemShard::CreateCheckpoint(size_t delta_bytes) const {
   return EncodeRows({}, items_, std::nullopt, delta_bytes);
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::engine

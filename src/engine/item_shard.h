@@ -8,7 +8,7 @@
 
 #include "engine/rows.h"
 
-namespace snapknn {
+namespace snapknn::engine {
 
 // The expire time of an item whose window starts with the next snapshot. Part of the stored format.
 constexpr int64_t kWindowNotStarted = -2;
@@ -63,4 +63,4 @@ inline bool IsExpired(int64_t expire_time_ms, int64_t cutoff_time_ms) {
   return expire_time_ms >= 0 && expire_time_ms <= cutoff_time_ms;
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::engine

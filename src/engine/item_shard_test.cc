@@ -7,7 +7,7 @@
 
 #include "protocol/write_request.h"
 
-namespace snapknn {
+namespace snapknn::engine {
 namespace {
 
 TEST(ItemShardTest, FindsExactlyTheExpiredItemsWhileRowsMove) {
@@ -45,4 +45,4 @@ TEST(ItemShardTest, FindsExactlyTheExpiredItemsWhileRowsMove) {
 }
 
 }  // namespace
-}  // namespace snapknn
+}  // namespace snapknn::engine

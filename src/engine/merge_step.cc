@@ -7,7 +7,7 @@
 #include "engine/radix_sort.h"
 #include "engine/slot_set.h"
 
-namespace snapknn {
+namespace snapknn::engine {
 namespace {
 
 using Slot = UserShard::Slot;
@@ -64,7 +64,7 @@ void FindIndices(std::span<const uint64_t> ids, std::span<const ItemHolder> hold
 
 class ShardMerger {
  public:
-  ShardMerger(StepContext& context, Shard& shard, const ItemIndex& hot_items)
+  ShardMerger(StepContext& context, Shard& shard, const index::ItemIndex& hot_items)
       : context_(context), users_(*shard.users), hot_items_(hot_items) {}
 
   // One pass over the lists that have hits or may hold a removed item.
@@ -122,7 +122,7 @@ class ShardMerger {
     }
   }
 
-  void MatchHotItems(const ItemIndex& new_hot_items) {
+  void MatchHotItems(const index::ItemIndex& new_hot_items) {
     BallRows balls;
     balls.vectors.reserve(users_.GetUsers().size() * context_.space.dimension);
     for (Slot slot = 0; slot < users_.GetUsers().size(); ++slot) {
@@ -194,7 +194,7 @@ class ShardMerger {
     SortByKey(hits, users_.GetUsers().size(), &UserHit::user);
   }
 
-  JoinResult SearchHotItems(const ItemIndex& index, const BallRows& balls) {
+  index::JoinResult SearchHotItems(const index::ItemIndex& index, const BallRows& balls) {
     if (balls.IsEmpty()) return {};
     return context_.CountPairs(
         index.SearchBalls(ViewBalls(balls), context_.GetJoinOptions(context_.policy.GetMaxHotLength())));
@@ -207,7 +207,7 @@ class ShardMerger {
 
   StepContext& context_;
   UserShard& users_;
-  const ItemIndex& hot_items_;
+  const index::ItemIndex& hot_items_;
   std::vector<Slot> short_slots_;
   uint64_t shortened_list_count_ = 0;
 };
@@ -255,7 +255,7 @@ BallRows MergeChanges(StepContext& context, const pb::StepRequest::Merge& reques
   std::vector<std::vector<UserHit>> limits = TakeHits(context, pb::Parcel::HIT_LIMITS);
   const IdFilter removed(input.removed_ids);
   // If every hot item is new, the index of all hot items serves as the index of the new ones.
-  ItemIndex new_hot_items(context.space);
+  index::ItemIndex new_hot_items(context.space);
   const bool are_all_new = input.new_hot_items.GetSize() == input.hot_items.GetSize();
   if (!are_all_new) new_hot_items.InsertItems(ViewItems(input.new_hot_items), context.runner);
 
@@ -273,4 +273,4 @@ BallRows MergeChanges(StepContext& context, const pb::StepRequest::Merge& reques
   return ChooseQueries(context, request.search_limit(), low_slots);
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::engine

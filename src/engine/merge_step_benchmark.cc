@@ -6,7 +6,7 @@
 
 #include "engine/merge_step.h"
 
-namespace snapknn {
+namespace snapknn::engine {
 namespace {
 
 constexpr Space kSpace{64, Metric::kL2};
@@ -32,7 +32,7 @@ void MergeAndReplicate(benchmark::State& state) {
   const auto draw_entry = [&](uint64_t first_id, uint64_t id_count) {
     return Neighbor{std::uniform_real_distribution()(generator), first_id + generator() % id_count};
   };
-  const Topology topology(CreatePlacement());
+  const rpc::Topology topology(CreatePlacement());
   std::vector<Shard> shards(kShardCount);
   std::vector<Shard*> primaries;
   std::deque<UserShard> backups;
@@ -79,7 +79,7 @@ void MergeAndReplicate(benchmark::State& state) {
         users->BeginRound(round);
       }
     }
-    MergeChanges(context, {}, {removed_ids, ItemRows(), ItemIndex(kSpace)});
+    MergeChanges(context, {}, {removed_ids, ItemRows(), index::ItemIndex(kSpace)});
     replicate();
   }
 }
@@ -92,4 +92,4 @@ BENCHMARK(MergeAndReplicate)
     ->Unit(benchmark::kMillisecond);
 
 }  // namespace
-}  // namespace snapknn
+}  // namespace snapknn::engine

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace snapknn {
+namespace snapknn::engine {
 
 void ListPolicy::TrimList(NeighborList& list, HotPredicate is_hot) const {
   size_t kept_count = 0;
@@ -42,4 +42,4 @@ void AddHotEntries(NeighborList& list, std::span<const Neighbor> hits, uint32_t 
   list.entries = std::move(entries);
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::engine

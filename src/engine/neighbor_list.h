@@ -6,9 +6,9 @@
 #include <span>
 #include <vector>
 
-#include "kernel/space.h"
+#include "base/space.h"
 
-namespace snapknn {
+namespace snapknn::engine {
 
 // Invariant: `entries` is ascending and holds exactly the live items whose keys are at most `ball`, except
 // the hot items beyond `hot_bound`. A burst of hot items therefore never displaces an ordinary entry.
@@ -52,4 +52,4 @@ struct ListPolicy {
 // Merges the hot items that a search with `limit` returned. A full result may have been cut off.
 void AddHotEntries(NeighborList& list, std::span<const Neighbor> hits, uint32_t limit);
 
-}  // namespace snapknn
+}  // namespace snapknn::engine

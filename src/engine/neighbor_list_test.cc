@@ -6,7 +6,7 @@
 
 #include "engine/id_filter.h"
 
-namespace snapknn {
+namespace snapknn::engine {
 namespace {
 
 constexpr ListPolicy kPolicy{.k = 4, .target_length = 8};
@@ -73,4 +73,4 @@ TEST(IdFilterTest, FindsExactlyTheMembers) {
 }
 
 }  // namespace
-}  // namespace snapknn
+}  // namespace snapknn::engine

@@ -5,7 +5,7 @@
 #include "engine/partition_steps.h"
 #include "engine/write_steps.h"
 
-namespace snapknn {
+namespace snapknn::engine {
 
 std::vector<DeltaBundle> NodeState::RunStep(StepContext& context, const pb::StepRequest& request,
                                             std::span<const std::string> write_batches) {
@@ -87,7 +87,7 @@ std::vector<DeltaBundle> NodeState::FinishRound(StepContext& context,
     Shard& shard = *context.primaries[index];
     UserShard::Changes changes = shard.users->TakeChanges();
     SendBallChanges(context, shard, changes);
-    const NodeId backup = context.topology.GetBackup(shard.index);
+    const rpc::NodeId backup = context.topology.GetBackup(shard.index);
     for (const std::string& delta : changes.deltas) {
       if (backup == context.topology.GetPrimary(shard.index)) break;
       pb::Parcel parcel;
@@ -153,4 +153,4 @@ void NodeState::AbortRound(ParallelRunner& runner, uint64_t round) {
   searches_ = {};
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::engine

@@ -6,7 +6,7 @@
 #include "engine/shard_storage.h"
 #include "protocol/tuning.h"
 
-namespace snapknn {
+namespace snapknn::engine {
 
 // Methods run on the compute pool, one at a time. `shards` changes only on the event loop, between them.
 class NodeState {
@@ -39,4 +39,4 @@ class NodeState {
   SearchBatch searches_;
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::engine

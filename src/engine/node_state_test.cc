@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace snapknn {
+namespace snapknn::engine {
 namespace {
 
 constexpr Space kSpace{4, Metric::kL2};
@@ -31,9 +31,9 @@ void ExpectFinalUsers(const UserShard& users) {
 }
 
 TEST(NodeStateTest, SplitsAShardsChangesIntoBoundedParcelsAndSections) {
-  const Topology topology(CreatePlacement());
+  const rpc::Topology topology(CreatePlacement());
   RegionMaps region_maps;
-  region_maps.emplace(0, RegionMap(kSpace));
+  region_maps.emplace(0, partition::RegionMap(kSpace));
   ParallelRunner runner;
   Inbox inbox;
   Outbox outbox(topology, 1, false);  // Keeps the backup's parcels local.
@@ -66,7 +66,7 @@ TEST(NodeStateTest, SplitsAShardsChangesIntoBoundedParcelsAndSections) {
   request.mutable_finish()->set_window_end_ms(7);
   for (const DeltaBundle& bundle : run_step(primary, request)) {
     EXPECT_EQ(bundle.shards, std::vector{0U});
-    for (const Section& section : bundle.sections) {
+    for (const storage::Section& section : bundle.sections) {
       EXPECT_LT(section.contents.size(), kDeltaBytes + kSlackBytes);
       section.key == GetUserSection(0)
           ? restored.users->ApplyDelta(section.contents)
@@ -87,4 +87,4 @@ TEST(NodeStateTest, SplitsAShardsChangesIntoBoundedParcelsAndSections) {
 }
 
 }  // namespace
-}  // namespace snapknn
+}  // namespace snapknn::engine

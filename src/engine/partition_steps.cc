@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
-namespace snapknn {
+namespace snapknn::engine {
 namespace {
 
 template <typename Predicate>
@@ -35,7 +35,7 @@ void SendToOwner(StepContext& context, pb::Parcel::Kind kind, uint32_t shard, ui
                             context.topology.GetOwner(region, shard));
 }
 
-const RegionMap& GetRegionMap(const StepContext& context, uint32_t shard) {
+const partition::RegionMap& GetRegionMap(const StepContext& context, uint32_t shard) {
   return context.region_maps.at(context.topology.GetPlan(shard).id());
 }
 
@@ -54,7 +54,7 @@ void SendBalls(StepContext& context, uint32_t shard, const BallRows& balls,
 
 void SendOrdinaryItems(StepContext& context, const Shard& shard, std::span<const uint32_t> regions) {
   const Rows<ItemState>& items = shard.items->GetItems();
-  const RegionMap& region_map = GetRegionMap(context, shard.index);
+  const partition::RegionMap& region_map = GetRegionMap(context, shard.index);
   std::vector<std::vector<uint32_t>> rows_by_region(region_map.GetRegionCount());
   for (uint32_t row = 0; const uint32_t region : region_map.LocateItems(items.vectors, context.runner)) {
     if (!items.attributes[row].is_hot) rows_by_region[region].push_back(row);
@@ -81,7 +81,7 @@ void SendBallChanges(StepContext& context, const Shard& shard, UserShard::Change
   std::vector<uint32_t> regions(GetRegionMap(context, shard.index).GetRegionCount());
   std::iota(regions.begin(), regions.end(), 0);
   if (!changes.removed_ball_ids.empty()) {
-    std::vector<NodeId> owners;
+    std::vector<rpc::NodeId> owners;
     for (const uint32_t region : regions) owners.push_back(context.topology.GetOwner(region, shard.index));
     SortAndDeduplicate(owners);
     SortAndDeduplicate(changes.removed_ball_ids);
@@ -136,4 +136,4 @@ void SampleShards(StepContext& context, const pb::StepRequest::Sample& request) 
   *context.reply.mutable_ball_sample() = balls.ToParcel(pb::Parcel::BALLS);
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::engine

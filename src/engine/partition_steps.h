@@ -3,7 +3,7 @@
 
 #include "engine/step_context.h"
 
-namespace snapknn {
+namespace snapknn::engine {
 
 // Replaces the copies of the balls that the round changed.
 void SendBallChanges(StepContext& context, const Shard& shard, UserShard::Changes& changes);
@@ -14,4 +14,4 @@ void SendPartitions(StepContext& context, const pb::StepRequest::SendPartitions&
 // Puts a sample of the ordinary items and of the balls into the reply.
 void SampleShards(StepContext& context, const pb::StepRequest::Sample& request);
 
-}  // namespace snapknn
+}  // namespace snapknn::engine

@@ -9,7 +9,7 @@
 
 #include "base/scheduling.h"
 
-namespace snapknn {
+namespace snapknn::engine {
 
 // Sorts stably by get_key(element), which is at most `max_key`.
 template <typename Element, typename KeyGetter>
@@ -29,4 +29,4 @@ void SortByKey(std::vector<Element>& elements, uint32_t max_key, KeyGetter get_k
   }
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::engine

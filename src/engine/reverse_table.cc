@@ -10,7 +10,7 @@
 #include "base/scheduling.h"
 #include "engine/radix_sort.h"
 
-namespace snapknn {
+namespace snapknn::engine {
 namespace {
 
 constexpr size_t kPostingsPerBucket = 8;
@@ -141,4 +141,4 @@ std::vector<ItemHolder> ReverseTable::FindHolders(const IdFilter& items, uint32_
   return *std::move(holders);
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::engine

@@ -6,10 +6,10 @@
 #include <optional>
 #include <string_view>
 
+#include "base/space.h"
 #include "engine/id_filter.h"
-#include "kernel/space.h"
 
-namespace snapknn {
+namespace snapknn::engine {
 
 // A list that may hold an item.
 struct ItemHolder {
@@ -47,4 +47,4 @@ class ReverseTable {
   std::vector<uint32_t> log_slots_;
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::engine

@@ -6,7 +6,7 @@
 #include "base/bytes.h"
 #include "engine/reverse_table.h"
 
-namespace snapknn {
+namespace snapknn::engine {
 namespace {
 
 constexpr size_t kListLength = 100;
@@ -54,4 +54,4 @@ BENCHMARK(FindHolders)
     ->Unit(benchmark::kMicrosecond);
 
 }  // namespace
-}  // namespace snapknn
+}  // namespace snapknn::engine

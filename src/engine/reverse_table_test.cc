@@ -8,7 +8,7 @@
 
 #include "base/bytes.h"
 
-namespace snapknn {
+namespace snapknn::engine {
 namespace {
 
 TEST(ReverseTableTest, FindsEveryListThatHoldsAnItemAndFewOthers) {
@@ -65,4 +65,4 @@ TEST(ReverseTableTest, ReturnsNoMorePairsThanEntriesIfAllHashesCollide) {
 }
 
 }  // namespace
-}  // namespace snapknn
+}  // namespace snapknn::engine

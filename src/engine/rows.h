@@ -7,9 +7,9 @@
 #include "base/bytes.h"
 #include "base/scheduling.h"
 #include "index/join.h"
-#include "protocol/peer.pb.h"
+#include "protocol/step.pb.h"
 
-namespace snapknn {
+namespace snapknn::engine {
 
 // Each row has an ID. The vectors and the attributes are each either present for all rows or absent.
 template <typename Attribute>
@@ -73,15 +73,17 @@ using ItemRows = Rows<NoAttribute>;
 using BallRows = Rows<Neighbor>;  // The attribute is the bound.
 using HitRows = Rows<Neighbor>;   // The ID is the user's; there are no vectors.
 
-inline ItemSpan ViewItems(const ItemRows& items) { return {items.ids, items.vectors}; }
-inline BallSpan ViewBalls(const BallRows& balls) { return {balls.ids, balls.vectors, balls.attributes}; }
+inline index::ItemSpan ViewItems(const ItemRows& items) { return {items.ids, items.vectors}; }
+inline index::BallSpan ViewBalls(const BallRows& balls) {
+  return {balls.ids, balls.vectors, balls.attributes};
+}
 
 // Calls visit(user_id, neighbors) for each user that has hits.
 template <typename Visitor>
-void VisitUsers(const JoinResult& result, Visitor visit) {
+void VisitUsers(const index::JoinResult& result, Visitor visit) {
   std::vector<Neighbor> neighbors;
   for (size_t index = 0; index < result.hits.size(); ++index) {
-    const Hit& hit = result.hits[index];
+    const index::Hit& hit = result.hits[index];
     neighbors.push_back(hit.neighbor);
     if (index + 1 < result.hits.size() && result.hits[index + 1].user_id == hit.user_id) continue;
     visit(hit.user_id, std::span<const Neighbor>(neighbors));
@@ -89,4 +91,4 @@ void VisitUsers(const JoinResult& result, Visitor visit) {
   }
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::engine

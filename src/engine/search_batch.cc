@@ -5,7 +5,7 @@
 
 #include "base/probe.h"
 
-namespace snapknn {
+namespace snapknn::engine {
 namespace {
 
 constexpr uint32_t kNoRegion = UINT32_MAX;
@@ -97,7 +97,7 @@ void SearchBatch::SendRemoteQueries(StepContext& context) {
   }
 }
 
-void SearchBatch::StoreLists(StepContext& context, const ItemIndex& hot_items) {
+void SearchBatch::StoreLists(StepContext& context, const index::ItemIndex& hot_items) {
   if (queries_.IsEmpty()) return;
   CollectHits(context);
   const ListPolicy& policy = context.policy;
@@ -108,7 +108,7 @@ void SearchBatch::StoreLists(StepContext& context, const ItemIndex& hot_items) {
   });
 
   const uint32_t hot_limit = 2 * policy.target_length;
-  const JoinResult hot_hits =
+  const index::JoinResult hot_hits =
       context.CountPairs(hot_items.SearchBalls(ViewBalls(queries_), context.GetJoinOptions(hot_limit)));
   VisitUsers(hot_hits, [&](uint64_t user_id, std::span<const Neighbor> hits) {
     NeighborList& list = lists[rows_.at(user_id)];
@@ -133,4 +133,4 @@ void SearchBatch::StoreLists(StepContext& context, const ItemIndex& hot_items) {
   });
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::engine

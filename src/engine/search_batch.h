@@ -7,7 +7,7 @@
 #include "engine/step_context.h"
 #include "index/item_index.h"
 
-namespace snapknn {
+namespace snapknn::engine {
 
 class SearchBatch {
  public:
@@ -15,7 +15,7 @@ class SearchBatch {
   void SendHomeQueries(StepContext& context, BallRows queries);
   void SendRemoteQueries(StepContext& context);
   // Adds the hot items and stores the new lists.
-  void StoreLists(StepContext& context, const ItemIndex& hot_items);
+  void StoreLists(StepContext& context, const index::ItemIndex& hot_items);
 
  private:
   // Merges the hits that have arrived, and lowers each bound to where the candidates are known to be
@@ -28,4 +28,4 @@ class SearchBatch {
   std::vector<std::vector<Neighbor>> candidates_;
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::engine

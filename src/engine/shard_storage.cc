@@ -1,6 +1,6 @@
 #include "engine/shard_storage.h"
 
-namespace snapknn {
+namespace snapknn::engine {
 
 void BundleDeltas(std::vector<DeltaBundle>& bundles, uint32_t shard, std::vector<std::string> user_deltas,
                   std::vector<std::string> item_deltas, size_t delta_bytes) {
@@ -26,7 +26,7 @@ std::vector<DeltaBundle> CreateCheckpoint(const Shard& shard, size_t delta_bytes
   return bundles;
 }
 
-Task<> StoreBundles(Runtime& runtime, SegmentClient& segments, std::vector<DeltaBundle> bundles,
+Task<> StoreBundles(Runtime& runtime, storage::SegmentClient& segments, std::vector<DeltaBundle> bundles,
                     uint64_t segment_epoch, std::stop_token stop, pb::StepReply& reply) {
   constexpr size_t kConcurrency = 2;
   for (const DeltaBundle& bundle : bundles) {
@@ -45,7 +45,7 @@ Task<> StoreBundles(Runtime& runtime, SegmentClient& segments, std::vector<Delta
   co_await RunConcurrently(runtime, bundles.size(), store_bundle, kConcurrency);
 }
 
-Task<> LoadShard(Runtime& runtime, SegmentClient& segments, const pb::Chain& chain, Shard& shard,
+Task<> LoadShard(Runtime& runtime, storage::SegmentClient& segments, const pb::Chain& chain, Shard& shard,
                  std::stop_token stop) {
   constexpr int kLinksPerBatch = 32;
   for (int first = 0; first < chain.links_size(); first += kLinksPerBatch) {
@@ -94,4 +94,4 @@ pb::ExportReply ExportShard(const Shard& shard, const pb::ExportRequest& request
   return reply;
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::engine

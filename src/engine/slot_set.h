@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <vector>
 
-namespace snapknn {
+namespace snapknn::engine {
 
 class SlotSet {
  public:
@@ -32,4 +32,4 @@ class SlotSet {
   std::vector<uint64_t> words_;
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::engine

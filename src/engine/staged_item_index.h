@@ -4,16 +4,16 @@
 #include "engine/rows.h"
 #include "index/item_index.h"
 
-namespace snapknn {
+namespace snapknn::engine {
 
 // A round removes items first and inserts afterwards.
 class StagedItemIndex {
  public:
   explicit StagedItemIndex(Space space) : dimension_(space.dimension), index_(space) {}
 
-  const ItemIndex& GetIndex() const { return index_; }
+  const index::ItemIndex& GetIndex() const { return index_; }
   // For changes between rounds.
-  ItemIndex& GetCommittedIndex() { return index_; }
+  index::ItemIndex& GetCommittedIndex() { return index_; }
 
   // Ignores absent IDs.
   void RemoveItems(std::span<const uint64_t> ids) {
@@ -41,9 +41,9 @@ class StagedItemIndex {
 
  private:
   uint32_t dimension_;
-  ItemIndex index_;
+  index::ItemIndex index_;
   ItemRows removed_;
   std::vector<uint64_t> inserted_ids_;
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::engine

@@ -10,7 +10,7 @@
 #include "engine/user_shard.h"
 #include "partition/region_map.h"
 
-namespace snapknn {
+namespace snapknn::engine {
 
 // A node's copy of a shard. Only the primary has the items.
 struct Shard {
@@ -20,10 +20,10 @@ struct Shard {
   ItemChanges item_changes;  // Of the round in progress.
 };
 
-using RegionMaps = std::map<uint64_t, RegionMap>;  // By plan ID.
+using RegionMaps = std::map<uint64_t, partition::RegionMap>;  // By plan ID.
 
 struct StepContext {
-  const Topology& topology;
+  const rpc::Topology& topology;
   const RegionMaps& region_maps;
   Space space;
   ListPolicy policy;
@@ -35,7 +35,7 @@ struct StepContext {
   pb::StepReply& reply;
   std::mutex reply_mutex = {};
 
-  JoinOptions GetJoinOptions(uint32_t limit) const { return {limit, runner, stop}; }
+  index::JoinOptions GetJoinOptions(uint32_t limit) const { return {limit, runner, stop}; }
 
   // Thread-safe.
   void AddCounters(const pb::Counters& counters) {
@@ -44,7 +44,7 @@ struct StepContext {
   }
 
   // Thread-safe. Returns `result` after counting its pairs.
-  JoinResult CountPairs(JoinResult result) {
+  index::JoinResult CountPairs(index::JoinResult result) {
     pb::Counters counters;
     counters.mutable_record()->set_scanned_pair_count(result.scanned_pair_count);
     AddCounters(counters);
@@ -95,13 +95,13 @@ class PrimarySender {
 
   // The reference is valid until the next call.
   Rows<Attribute>& GetRows(uint64_t id) {
-    const NodeId node = context_.topology.GetPrimary(context_.topology.GetShard(id));
+    const rpc::NodeId node = context_.topology.GetPrimary(context_.topology.GetShard(id));
     if (rows_[node].GetSize() >= kParcelRowCount) SendParcel(node);
     return rows_[node];
   }
 
   void SendRows() {
-    for (NodeId node = 0; node < rows_.size(); ++node) {
+    for (rpc::NodeId node = 0; node < rows_.size(); ++node) {
       if (!rows_[node].IsEmpty()) SendParcel(node);
     }
   }
@@ -110,7 +110,7 @@ class PrimarySender {
   // Rows leave in parcels of about this many, so that a burst exists only once, in the messages.
   static constexpr size_t kParcelRowCount = 4096;
 
-  void SendParcel(NodeId node) {
+  void SendParcel(rpc::NodeId node) {
     context_.outbox.SendParcel(rows_[node].ToParcel(kind_), node);
     rows_[node].ClearRows();
   }
@@ -120,4 +120,4 @@ class PrimarySender {
   std::vector<Rows<Attribute>> rows_;
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::engine

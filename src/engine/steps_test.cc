@@ -5,7 +5,7 @@
 #include "engine/merge_step.h"
 #include "engine/write_steps.h"
 
-namespace snapknn {
+namespace snapknn::engine {
 namespace {
 
 constexpr Space kSpace{1, Metric::kL2};
@@ -36,7 +36,7 @@ class StepsTest : public testing::Test {
     for (size_t index = 0; index < item_count; ++index) items.AddRow(items.GetSize(), {&coordinate, 1}, {});
   }
 
-  const Topology topology_{CreatePlacement()};
+  const rpc::Topology topology_{CreatePlacement()};
   const RegionMaps region_maps_;
   Shard shard_{0, std::make_unique<UserShard>(kSpace.dimension, 0), std::make_unique<ItemShard>()};
   Shard* const primary_ = &shard_;
@@ -74,7 +74,7 @@ TEST_F(StepsTest, DeltaReplaysAMergeOfOver65535HitsForOneUser) {
   HitRows hits;
   for (uint64_t id = 0; id < 70'000; ++id) hits.AddRow(0, {}, {static_cast<double>(id), id});
   inbox_.AddParcel(hits.ToParcel(pb::Parcel::HITS));
-  MergeChanges(context_, {}, {{}, ItemRows(), ItemIndex(kSpace)});
+  MergeChanges(context_, {}, {{}, ItemRows(), index::ItemIndex(kSpace)});
 
   const NeighborList expected{{hits.attributes.begin(), hits.attributes.begin() + kPolicy.target_length},
                               hits.attributes[kPolicy.target_length - 1]};
@@ -122,4 +122,4 @@ TEST_F(StepsTest, SplitsALargeParcelByRows) {
 }
 
 }  // namespace
-}  // namespace snapknn
+}  // namespace snapknn::engine

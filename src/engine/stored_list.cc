@@ -5,7 +5,7 @@
 #include "base/bytes.h"
 #include "base/error.h"
 
-namespace snapknn {
+namespace snapknn::engine {
 
 NeighborList StoredList::CopyList() const {
   NeighborList list{std::vector<Neighbor>(size_), ball_, hot_bound_};
@@ -84,4 +84,4 @@ void StoredList::ApplyEdit(const UserEdit& edit, DisplacedEntries& displaced) {
   AddEntries(edit.added_entries, displaced.added_indices);
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::engine

@@ -5,7 +5,7 @@
 
 #include "engine/user_edit.h"
 
-namespace snapknn {
+namespace snapknn::engine {
 
 // What an edit's inverse needs. Reused between edits.
 struct DisplacedEntries {
@@ -52,4 +52,4 @@ class StoredList {
   Neighbor hot_bound_ = kUnbounded;
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::engine

@@ -6,7 +6,7 @@
 #include "base/bytes.h"
 #include "base/error.h"
 
-namespace snapknn {
+namespace snapknn::engine {
 namespace {
 
 constexpr uint8_t kStateMask = 3;
@@ -68,4 +68,4 @@ std::string_view ViewBounds(const NeighborList& list) {
   return {reinterpret_cast<const char*>(&list.ball), kBoundsBytes};
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::engine

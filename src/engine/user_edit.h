@@ -7,7 +7,7 @@
 
 #include "engine/neighbor_list.h"
 
-namespace snapknn {
+namespace snapknn::engine {
 
 // The values are part of the stored format.
 enum class UserState : uint8_t {
@@ -38,4 +38,4 @@ struct UserEdit {
 // Returns the bytes of list.ball and list.hot_bound.
 std::string_view ViewBounds(const NeighborList& list);
 
-}  // namespace snapknn
+}  // namespace snapknn::engine

@@ -6,7 +6,7 @@
 #include "base/error.h"
 #include "base/scheduling.h"
 
-namespace snapknn {
+namespace snapknn::engine {
 namespace {
 
 // An undo record is this link to the user's previous record, then the inverse edit.
@@ -312,4 +312,4 @@ std::vector<std::string> UserShard::CreateCheckpoint(size_t delta_bytes) const {
   return deltas;
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::engine

@@ -13,7 +13,7 @@
 #include "engine/slot_set.h"
 #include "engine/stored_list.h"
 
-namespace snapknn {
+namespace snapknn::engine {
 
 struct User {
   uint64_t id = 0;
@@ -138,4 +138,4 @@ inline void PrefetchUserFields(const User& user) {
   __builtin_prefetch(reinterpret_cast<const char*>(&user + 1) - 1);
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::engine

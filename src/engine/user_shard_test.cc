@@ -10,7 +10,7 @@
 
 #include "base/bytes.h"
 
-namespace snapknn {
+namespace snapknn::engine {
 namespace {
 
 constexpr uint32_t kDimension = 3;
@@ -146,4 +146,4 @@ TEST(UserShardTest, ReadsACommittedRoundWhileTheNextIsWrittenAndAborted) {
 }
 
 }  // namespace
-}  // namespace snapknn
+}  // namespace snapknn::engine

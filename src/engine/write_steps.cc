@@ -5,7 +5,7 @@
 #include "index/ball_index.h"
 #include "protocol/write_request.h"
 
-namespace snapknn {
+namespace snapknn::engine {
 namespace {
 
 struct Operation {
@@ -169,15 +169,16 @@ void FindHotCandidates(StepContext& context, uint64_t item_count, double hot_ite
     if (sample_row == end_row || undecided.IsEmpty()) break;
     BallRows balls;
     while (sample_row < end_row) balls.CopyRow(sample, sample_row++);
-    BallIndex index(context.space);
+    index::BallIndex index(context.space);
     index.InsertBalls(ViewBalls(balls), context.runner);
     const size_t dimension = context.space.dimension;
     for (size_t first = 0; first < undecided.GetSize(); first += kBatchItemCount) {
       const size_t count = std::min(kBatchItemCount, undecided.GetSize() - first);
-      const ItemSpan batch{std::span(undecided.ids).subspan(first, count),
-                           std::span(undecided.vectors).subspan(first * dimension, count * dimension)};
-      const JoinResult result = context.CountPairs(index.MatchItems(batch, context.GetJoinOptions(count)));
-      for (const Hit& hit : result.hits) {
+      const index::ItemSpan batch{std::span(undecided.ids).subspan(first, count),
+                                  std::span(undecided.vectors).subspan(first * dimension, count * dimension)};
+      const index::JoinResult result =
+          context.CountPairs(index.MatchItems(batch, context.GetJoinOptions(count)));
+      for (const index::Hit& hit : result.hits) {
         states[hit.neighbor.item_id]->is_hot = ++hit_counts[hit.neighbor.item_id] >= min_hit_count;
       }
     }
@@ -211,20 +212,22 @@ void RouteChanges(StepContext& context, const pb::StepRequest::Route& request) {
     const std::vector<uint32_t> regions =
         context.region_maps.at(plan->id()).LocateItems(ordinary_items.vectors, context.runner);
     // The key is a region and one of its members, or kNoNode for all of them.
-    std::map<std::pair<uint32_t, NodeId>, ItemRows> batches;
+    std::map<std::pair<uint32_t, rpc::NodeId>, ItemRows> batches;
     for (size_t row = 0; row < regions.size(); ++row) {
       const uint32_t shard = context.topology.GetShard(ordinary_items.ids[row]);
       if (request.is_rejoin() && &context.topology.GetPlan(shard) != plan) continue;
-      const NodeId member = request.is_rejoin() ? context.topology.GetOwner(regions[row], shard) : kNoNode;
+      const rpc::NodeId member =
+          request.is_rejoin() ? context.topology.GetOwner(regions[row], shard) : rpc::kNoNode;
       batches[{regions[row], member}].CopyRow(ordinary_items, row);
     }
     for (const auto& [key, items] : batches) {
       const auto& [region, member] = key;
       context.outbox.SendParcel(items.ToParcel(pb::Parcel::NEW_ITEMS, plan->id(), region),
-                                member == kNoNode ? std::span(context.topology.GetGroup(plan->id(), region))
-                                                  : std::span(&member, 1));
+                                member == rpc::kNoNode
+                                    ? std::span(context.topology.GetGroup(plan->id(), region))
+                                    : std::span(&member, 1));
     }
   }
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::engine

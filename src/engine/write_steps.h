@@ -3,7 +3,7 @@
 
 #include "engine/step_context.h"
 
-namespace snapknn {
+namespace snapknn::engine {
 
 // Sends the operations of one log segment to the primaries of their IDs.
 void ScatterWrites(StepContext& context, const pb::LogEntry& entry, std::string_view write_batch);
@@ -17,4 +17,4 @@ void FindHotCandidates(StepContext& context, uint64_t item_count, double hot_ite
 // Sends each new item to its region's group, or to all nodes if it is hot, and the removed IDs to all nodes.
 void RouteChanges(StepContext& context, const pb::StepRequest::Route& request);
 
-}  // namespace snapknn
+}  // namespace snapknn::engine

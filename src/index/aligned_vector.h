@@ -4,7 +4,7 @@
 #include <boost/align/aligned_allocator.hpp>
 #include <vector>
 
-namespace snapknn {
+namespace snapknn::index {
 
 template <typename T>
 using AlignedVector = std::vector<T, boost::alignment::aligned_allocator<T, 64>>;
@@ -24,4 +24,4 @@ void ResizeTightly(Vector& values, size_t size) {
     __builtin_prefetch(static_cast<const char*>(values) + offset);
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::index

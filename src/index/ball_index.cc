@@ -5,7 +5,7 @@
 #include "index/cell_scanner.h"
 #include "index/hit_collector.h"
 
-namespace snapknn {
+namespace snapknn::index {
 namespace {
 
 AlignedVector<float> ComputeTolerances(const Frame& frame, const Cell& cell, double item_length) {
@@ -89,4 +89,4 @@ JoinResult BallIndex::MatchItems(ItemSpan items, const JoinOptions& options) con
   return CombineResults(std::move(parts));
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::index

@@ -3,12 +3,12 @@
 
 #include "index/cell_store.h"
 
-namespace snapknn {
+namespace snapknn::index {
 
 // Const methods may run concurrently.
 class BallIndex {
  public:
-  explicit BallIndex(Space space, const FilterKernel& kernel = GetDefaultFilterKernel())
+  explicit BallIndex(Space space, const kernel::FilterKernel& kernel = kernel::GetDefaultFilterKernel())
       : store_(space, RowKind::kUser, kernel) {}
 
   size_t GetSize() const { return store_.GetSize(); }
@@ -32,4 +32,4 @@ class BallIndex {
   CellStore store_;
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::index

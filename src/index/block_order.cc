@@ -9,10 +9,10 @@
 #include "index/selection.h"
 #include "kernel/filter.h"
 
-namespace snapknn {
+namespace snapknn::index {
 namespace {
 
-using Features = std::array<float, kBoxWidth + 1>;  // The tolerance is last.
+using Features = std::array<float, kernel::kBoxWidth + 1>;  // The tolerance is last.
 
 // An entry has a row index in its low half, and the sort key in its high half.
 uint32_t GetRow(uint64_t entry) { return static_cast<uint32_t>(entry); }
@@ -55,7 +55,7 @@ void AddTolerances(std::span<const double> tolerances, std::span<const uint64_t>
 }
 
 void SplitRows(std::span<const Features> features, std::span<uint64_t> entries) {
-  if (entries.size() <= kBlockRowCount) return;
+  if (entries.size() <= kernel::kBlockRowCount) return;
   CountIterationAndYield();
   const Features variances = EstimateVariances(features, entries);
   const size_t axis = std::ranges::max_element(variances) - variances.begin();
@@ -63,7 +63,8 @@ void SplitRows(std::span<const Features> features, std::span<uint64_t> entries) 
     const auto bits = std::bit_cast<int32_t>(features[GetRow(entry)][axis]);
     entry = uint64_t{static_cast<uint32_t>(bits ^ ((bits >> 31) | INT32_MIN))} << 32 | GetRow(entry);
   }
-  const size_t middle = (entries.size() + kBlockRowCount - 1) / kBlockRowCount / 2 * kBlockRowCount;
+  const size_t middle =
+      (entries.size() + kernel::kBlockRowCount - 1) / kernel::kBlockRowCount / 2 * kernel::kBlockRowCount;
   SelectSmallest(entries, middle, std::less());
   SplitRows(features, entries.first(middle));
   SplitRows(features, entries.subspan(middle));
@@ -76,14 +77,14 @@ std::vector<uint32_t> OrderRowsIntoBlocks(size_t width, std::span<const float> p
   std::vector<Features> features(tolerances.size());
   std::vector<uint64_t> entries(tolerances.size());
   for (size_t row = 0; row < entries.size(); ++row) {
-    std::copy_n(&points[row * width], kBoxWidth, features[row].begin());
+    std::copy_n(&points[row * width], kernel::kBoxWidth, features[row].begin());
     entries[row] = row;
   }
-  if (entries.size() > kBlockRowCount) AddTolerances(tolerances, entries, features);
+  if (entries.size() > kernel::kBlockRowCount) AddTolerances(tolerances, entries, features);
   SplitRows(features, entries);
   std::vector<uint32_t> rows(entries.size());
   std::ranges::transform(entries, rows.begin(), GetRow);
   return rows;
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::index

@@ -6,10 +6,10 @@
 #include <span>
 #include <vector>
 
-namespace snapknn {
+namespace snapknn::index {
 
 // Returns a permutation of the rows. `points` is row-major, and a tolerance may be infinite.
 std::vector<uint32_t> OrderRowsIntoBlocks(size_t width, std::span<const float> points,
                                           std::span<const double> tolerances);
 
-}  // namespace snapknn
+}  // namespace snapknn::index

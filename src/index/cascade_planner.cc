@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace snapknn {
+namespace snapknn::index {
 namespace {
 
 // Costs are per probe and block, in units of one group of codes.
@@ -32,7 +32,7 @@ void CascadePlanner::AddSample(const Sample& sample) {
     size_t next_level;  // level_count: find the rows.
   };
   const size_t level_count = shape_.level_count;
-  std::array<Route, kMaxLevelCount> routes;  // After each level.
+  std::array<Route, kernel::kMaxLevelCount> routes;  // After each level.
   const auto find_route = [&](float share, size_t first_level) {
     const auto get_cost = [&](size_t level) {
       return (share + kStartShare) * (static_cast<float>(shape_.GetGroupCount(level)) + kCompareCost);
@@ -56,4 +56,4 @@ void CascadePlanner::AddSample(const Sample& sample) {
   }
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::index

@@ -5,11 +5,11 @@
 
 #include "kernel/quantize.h"
 
-namespace snapknn {
+namespace snapknn::index {
 
 struct Cascade {
   bool tests_box = true;
-  absl::InlinedVector<uint8_t, kMaxLevelCount> levels;  // Ascending.
+  absl::InlinedVector<uint8_t, kernel::kMaxLevelCount> levels;  // Ascending.
 };
 
 class CascadePlanner {
@@ -17,10 +17,10 @@ class CascadePlanner {
   // The shares of a block's probes that pass the box, and then each level.
   struct Sample {
     float box_share;
-    std::array<float, kMaxLevelCount> level_shares;
+    std::array<float, kernel::kMaxLevelCount> level_shares;
   };
 
-  explicit CascadePlanner(PointShape shape) : shape_(shape) {}
+  explicit CascadePlanner(kernel::PointShape shape) : shape_(shape) {}
 
   const Cascade& GetCascade() const { return cascade_; }
 
@@ -29,7 +29,7 @@ class CascadePlanner {
   void AddSample(const Sample& sample);
 
  private:
-  PointShape shape_;
+  kernel::PointShape shape_;
   Cascade cascade_;
   Sample mean_{};
   size_t sample_count_ = 0;
@@ -37,4 +37,4 @@ class CascadePlanner {
   size_t sample_interval_ = 0;
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::index

@@ -4,18 +4,18 @@
 #include "index/block_order.h"
 #include "index/kmeans.h"
 
-namespace snapknn {
+namespace snapknn::index {
 namespace {
 
 constexpr float kInfinity = std::numeric_limits<float>::infinity();
 
-BoundingBox MeasureBox(const Residuals& residuals) {
-  BoundingBox box;
+kernel::BoundingBox MeasureBox(const kernel::Residuals& residuals) {
+  kernel::BoundingBox box;
   std::ranges::fill(box.lower, kInfinity);
   std::ranges::fill(box.upper, -kInfinity);
   for (const uint32_t index : residuals.indices) {
     const float* point = residuals.points + index * residuals.shape.GetWidth();
-    for (size_t axis = 0; axis < kBoxWidth; ++axis) {
+    for (size_t axis = 0; axis < kernel::kBoxWidth; ++axis) {
       box.lower[axis] = std::min(box.lower[axis], point[axis]);
       box.upper[axis] = std::max(box.upper[axis], point[axis]);
     }
@@ -35,7 +35,7 @@ void Cell::RemoveRow(size_t row) {
   --size_;
   ++removed_row_count_;
   slots_[row] = kHole;
-  blocks_[row / kBlockRowCount].live_rows &= ~(uint64_t{1} << row % kBlockRowCount);
+  blocks_[row / kernel::kBlockRowCount].live_rows &= ~(uint64_t{1} << row % kernel::kBlockRowCount);
   tolerances_[row] = -kInfinity;
 }
 
@@ -54,18 +54,19 @@ bool Cell::NeedsSort(uint32_t cell_index, size_t new_row_count) const {
 
 void Cell::AddRows(const CellContext& context, std::vector<NewRow> rows) {
   const size_t first_block =
-      rows.empty() || NeedsSort(context.cell_index, rows.size()) ? 0 : end_row_ / kBlockRowCount;
+      rows.empty() || NeedsSort(context.cell_index, rows.size()) ? 0 : end_row_ / kernel::kBlockRowCount;
   added_row_count_ += rows.size();
   if (first_block == 0) added_row_count_ = removed_row_count_ = slow_pair_count_ = 0;
   size_ += rows.size();
-  ListRows(first_block * kBlockRowCount, rows);
+  ListRows(first_block * kernel::kBlockRowCount, rows);
 
-  const size_t row_count = RoundUp(end_row_ = first_block * kBlockRowCount + rows.size(), kBlockRowCount);
+  const size_t row_count =
+      RoundUp(end_row_ = first_block * kernel::kBlockRowCount + rows.size(), kernel::kBlockRowCount);
   ResizeTightly(slots_, row_count);
   ResizeTightly(balls_, context.kind == RowKind::kUser ? row_count : 0);
   ResizeTightly(tolerances_, row_count);
-  ResizeTightly(blocks_, row_count / kBlockRowCount);
-  ResizeTightly(codes_, row_count * center_.size() / kGroupWidth);
+  ResizeTightly(blocks_, row_count / kernel::kBlockRowCount);
+  ResizeTightly(codes_, row_count * center_.size() / kernel::kGroupWidth);
   ResizeTightly(squared_lengths_, row_count * level_count_);
   std::fill(slots_.begin() + end_row_, slots_.end(), kHole);
   std::fill(tolerances_.begin() + end_row_, tolerances_.end(), -kInfinity);
@@ -91,7 +92,7 @@ void Cell::EncodeRows(const CellContext& context, size_t first_block, std::span<
   const std::vector<uint32_t> order = OrderRowsIntoBlocks(width, points, tolerances);
 
   for (size_t index = 0; index < order.size(); ++index) {
-    const size_t row = first_block * kBlockRowCount + index;
+    const size_t row = first_block * kernel::kBlockRowCount + index;
     const NewRow& source = rows[order[index]];
     slots_[row] = source.slot;
     __builtin_prefetch(
@@ -105,19 +106,20 @@ void Cell::EncodeRows(const CellContext& context, size_t first_block, std::span<
   for (size_t index = first_block; index < blocks_.size(); ++index) {
     YieldIfDue();
     // The last row is repeated as padding.
-    const size_t first = (index - first_block) * kBlockRowCount;
-    const size_t count = std::min(kBlockRowCount, order.size() - first);
-    std::array<uint32_t, kBlockRowCount> members;
+    const size_t first = (index - first_block) * kernel::kBlockRowCount;
+    const size_t count = std::min(kernel::kBlockRowCount, order.size() - first);
+    std::array<uint32_t, kernel::kBlockRowCount> members;
     members.fill(order.back());
     std::copy_n(&order[first], count, members.begin());
-    const Residuals residuals{frame.GetShape(), points.data(), members, center_.data()};
-    std::array<float, kBlockRowCount> scales;
-    MeasureScales(residuals, context.kernel.row_limits, scales.data());
+    const kernel::Residuals residuals{frame.GetShape(), points.data(), members, center_.data()};
+    std::array<float, kernel::kBlockRowCount> scales;
+    kernel::MeasureScales(residuals, context.kernel.row_limits, scales.data());
     Block& block = blocks_[index];
-    block.live_rows = UINT64_MAX >> (kBlockRowCount - count);
-    block.bounds = QuantizeResiduals(residuals, std::ranges::max(scales), 0, 1 - frame.GetRoundingBound(),
-                                     {kBlockRowCount, const_cast<uint32_t*>(GetCodes(index)),
-                                      const_cast<float*>(GetSquaredLengths(index, 0))});
+    block.live_rows = UINT64_MAX >> (kernel::kBlockRowCount - count);
+    block.bounds =
+        kernel::QuantizeResiduals(residuals, std::ranges::max(scales), 0, 1 - frame.GetRoundingBound(),
+                                  {kernel::kBlockRowCount, const_cast<uint32_t*>(GetCodes(index)),
+                                   const_cast<float*>(GetSquaredLengths(index, 0))});
     block.box = MeasureBox(residuals);
   }
 }
@@ -133,4 +135,4 @@ void Cell::UpdateExtents() {
   typical_scale_ = scales.empty() ? 0 : scales[scales.size() / 2];
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::index

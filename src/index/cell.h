@@ -7,13 +7,13 @@
 #include "index/row_arena.h"
 #include "kernel/quantize.h"
 
-namespace snapknn {
+namespace snapknn::index {
 
 // What a cell needs from its store.
 struct CellContext {
   const Frame& frame;
   RowKind kind;
-  const FilterKernel& kernel;
+  const kernel::FilterKernel& kernel;
   RowArena& arena;
   uint32_t cell_index;
 };
@@ -30,8 +30,8 @@ class Cell {
   };
   struct Block {
     uint64_t live_rows;
-    BoundingBox box;
-    CodeBounds bounds;
+    kernel::BoundingBox box;
+    kernel::CodeBounds bounds;
   };
   // A row that is not in a block. Items have no bound.
   struct NewRow {
@@ -39,7 +39,7 @@ class Cell {
     Neighbor bound;
   };
 
-  explicit Cell(PointShape shape) : level_count_(shape.level_count), center_(shape.GetWidth()) {}
+  explicit Cell(kernel::PointShape shape) : level_count_(shape.level_count), center_(shape.GetWidth()) {}
 
   size_t GetSize() const { return size_; }
   const std::vector<float>& GetCenter() const { return center_; }
@@ -58,10 +58,10 @@ class Cell {
   std::span<const Block> GetBlocks() const { return blocks_; }
   // Returns [group][kBlockRowCount].
   const uint32_t* GetCodes(size_t block) const {
-    return &codes_[block * center_.size() * kBlockRowCount / kGroupWidth];
+    return &codes_[block * center_.size() * kernel::kBlockRowCount / kernel::kGroupWidth];
   }
   const float* GetSquaredLengths(size_t block, size_t level) const {
-    return &squared_lengths_[(block * level_count_ + level) * kBlockRowCount];
+    return &squared_lengths_[(block * level_count_ + level) * kernel::kBlockRowCount];
   }
 
   // Appends the rows from `first_row` on.
@@ -101,4 +101,4 @@ class Cell {
   AlignedVector<float> squared_lengths_;  // Of each level's prefix of the residuals.
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::index

@@ -5,7 +5,7 @@
 
 #include "base/scheduling.h"
 
-namespace snapknn {
+namespace snapknn::index {
 namespace {
 
 // The points of this many probes stay in the caches from their sorting until their encoding.
@@ -44,8 +44,9 @@ CellScanner::CellScanner(const CellStore& store, const Probes& probes, std::stop
       stop_(std::move(stop)),
       planner_(shape_),
       // An odd number of cache lines spreads a probe's columns over the cache's sets.
-      stride_(RoundUp(std::min(kMaxListSize, probes.tolerances.size()), 2 * kListPadding) + kListPadding),
-      codes_(stride_ * shape_.GetWidth() / kGroupWidth),
+      stride_(RoundUp(std::min(kernel::kMaxListSize, probes.tolerances.size()), 2 * kernel::kListPadding) +
+              kernel::kListPadding),
+      codes_(stride_ * shape_.GetWidth() / kernel::kGroupWidth),
       squared_lengths_(stride_ * shape_.level_count),
       tolerances_(stride_),
       thresholds_(stride_ * shape_.level_count),
@@ -63,7 +64,7 @@ uint64_t CellScanner::ScanCell(const Cell& cell, std::span<const float> row_tole
     SortProbesByScale(probes.first(DivideEvenly(probes.size(), kSortedProbeCount)));
     probes = probes.subspan(sorted_probes_.size());
     for (size_t first = 0, end = 0; first < sorted_probes_.size(); first = end) {
-      const size_t max_end = first + DivideEvenly(sorted_probes_.size() - first, kMaxListSize);
+      const size_t max_end = first + DivideEvenly(sorted_probes_.size() - first, kernel::kMaxListSize);
       float scale = 0;
       for (; end < max_end && sorted_scales_[end] <= kMaxScaleRatio * sorted_scales_[first]; ++end)
         scale = std::max(scale, sorted_scales_[end]);
@@ -81,8 +82,8 @@ uint64_t CellScanner::ScanCell(const Cell& cell, std::span<const float> row_tole
 
 void CellScanner::SortProbesByScale(std::span<const uint32_t> probes) {
   scales_.resize(probes.size());
-  MeasureScales({shape_, probes_.points.data(), probes, cell_->GetCenter().data()}, kernel_.probe_limits,
-                scales_.data());
+  kernel::MeasureScales({shape_, probes_.points.data(), probes, cell_->GetCenter().data()},
+                        kernel_.probe_limits, scales_.data());
   // Codes much finer than the rows' gain nothing.
   const float min_scale = cell_->GetTypicalScale() / 2;
   uint32_t min_class = UINT32_MAX;
@@ -106,14 +107,14 @@ void CellScanner::SortProbesByScale(std::span<const uint32_t> probes) {
 
 void CellScanner::EncodeChunk(std::span<const uint32_t> probes, float scale) {
   chunk_ = probes;
-  bounds_ = QuantizeResiduals({shape_, probes_.points.data(), probes, cell_->GetCenter().data()}, scale,
-                              kProbeCodeOffset, 1 - store_.GetFrame().GetRoundingBound(),
-                              {stride_, codes_.data(), squared_lengths_.data()});
+  bounds_ = kernel::QuantizeResiduals(
+      {shape_, probes_.points.data(), probes, cell_->GetCenter().data()}, scale, kernel::kProbeCodeOffset,
+      1 - store_.GetFrame().GetRoundingBound(), {stride_, codes_.data(), squared_lengths_.data()});
   for (size_t index = 0; index < probes.size(); ++index)
     tolerances_[index] = probes_.tolerances[probes[index]];
   for (size_t level = 0; level < shape_.level_count; ++level) {
-    SubtractRows(&squared_lengths_[level * stride_], tolerances_.data(), RoundUp(probes.size(), kListPadding),
-                 &thresholds_[level * stride_]);
+    SubtractRows(&squared_lengths_[level * stride_], tolerances_.data(),
+                 RoundUp(probes.size(), kernel::kListPadding), &thresholds_[level * stride_]);
   }
 }
 
@@ -123,10 +124,10 @@ void CellScanner::PrefetchBlock(size_t block) const {
   size_t level = 0;
   for (size_t stage = 0; stage < std::min(stage_count_, levels.size() + 1); ++stage) {
     level = stage < levels.size() ? levels[stage] : shape_.level_count - 1;
-    PrefetchFloats(cell_->GetSquaredLengths(block, level), kBlockRowCount);
+    PrefetchFloats(cell_->GetSquaredLengths(block, level), kernel::kBlockRowCount);
   }
   PrefetchFloats(cell_->GetCodes(block),
-                 std::min(shape_.GetGroupCount(level), kMaxPrefetchGroupCount) * kBlockRowCount);
+                 std::min(shape_.GetGroupCount(level), kMaxPrefetchGroupCount) * kernel::kBlockRowCount);
 }
 
 uint64_t CellScanner::ScanBlock(size_t block, PairVisitor visit) {
@@ -155,17 +156,17 @@ uint64_t CellScanner::ScanBlock(size_t block, PairVisitor visit) {
 size_t CellScanner::SelectProbes(size_t block) {
   return kernel_.select_probes(
       {codes_.data(), tolerances_.data(), stride_, cell_->GetCenter().data(), bounds_.scale,
-       &cell_->GetBlocks()[block].box, &row_tolerances_[block * kBlockRowCount]},
+       &cell_->GetBlocks()[block].box, &row_tolerances_[block * kernel::kBlockRowCount]},
       chunk_.size(), list_.data());
 }
 
-CodeTest CellScanner::CreateCodeTest(size_t block, size_t level) const {
-  const CodeBounds& row_bounds = cell_->GetBlocks()[block].bounds;
+kernel::CodeTest CellScanner::CreateCodeTest(size_t block, size_t level) const {
+  const kernel::CodeBounds& row_bounds = cell_->GetBlocks()[block].bounds;
   return {.probe_codes = codes_.data(),
           .probe_thresholds = &thresholds_[level * stride_],
           .probe_stride = stride_,
           .row_codes = cell_->GetCodes(block),
-          .row_tolerances = &row_tolerances_[block * kBlockRowCount],
+          .row_tolerances = &row_tolerances_[block * kernel::kBlockRowCount],
           .row_squared_lengths = cell_->GetSquaredLengths(block, level),
           .group_count = shape_.GetGroupCount(level),
           .scale = 2 * bounds_.scale * row_bounds.scale,
@@ -207,9 +208,10 @@ void CellScanner::AddSurvivors(size_t block, size_t count) {
   for (size_t index = 0; index < count; ++index) {
     for (uint64_t bits = masks_[index]; bits != 0; bits &= bits - 1) {
       const size_t column = std::countr_zero(bits);
-      const auto row = static_cast<uint32_t>(block * kBlockRowCount + column);
-      const float squared_distance = MeasureCodeDistance(width, get_point(index), cell_->GetCenter().data(),
-                                                         cell_->GetCodes(block) + column, row_bounds.scale);
+      const auto row = static_cast<uint32_t>(block * kernel::kBlockRowCount + column);
+      const float squared_distance =
+          kernel::MeasureCodeDistance(width, get_point(index), cell_->GetCenter().data(),
+                                      cell_->GetCodes(block) + column, row_bounds.scale);
       const float reach = std::sqrt(std::max(tolerances_[list_[index]] + row_tolerances_[row], 0.0F)) + error;
       __builtin_prefetch(&cell_->GetSlots()[row]);
       survivors_[size] = {row, list_[index]};
@@ -249,4 +251,4 @@ void CellScanner::ScoreSurvivors(PairVisitor visit) {
   survivors_.clear();
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::index

@@ -5,7 +5,7 @@
 #include "index/cascade_planner.h"
 #include "index/cell_selection.h"
 
-namespace snapknn {
+namespace snapknn::index {
 
 // Encodes the probes for a cell in chunks, and passes each chunk through the filters of each block.
 class CellScanner {
@@ -22,7 +22,7 @@ class CellScanner {
  private:
   struct Survivor {
     uint32_t row;
-    ProbeIndex probe;
+    kernel::ProbeIndex probe;
   };
 
   void SortProbesByScale(std::span<const uint32_t> probes);
@@ -30,15 +30,15 @@ class CellScanner {
   // Returns the number of pairs whose codes were tested.
   uint64_t ScanBlock(size_t block, PairVisitor visit);
   size_t SelectProbes(size_t block);
-  CodeTest CreateCodeTest(size_t block, size_t level) const;
+  kernel::CodeTest CreateCodeTest(size_t block, size_t level) const;
   void SampleFilters(size_t block);
   void PrefetchBlock(size_t block) const;
   void AddSurvivors(size_t block, size_t count);
   void ScoreSurvivors(PairVisitor visit);
 
   const CellStore& store_;
-  const FilterKernel& kernel_;
-  const PointShape shape_;
+  const kernel::FilterKernel& kernel_;
+  const kernel::PointShape shape_;
   const Probes& probes_;
   const std::stop_token stop_;
   CascadePlanner planner_;
@@ -52,16 +52,16 @@ class CellScanner {
   // The current chunk. Its arrays have one column per probe, as in CodeColumns.
   std::span<const uint32_t> chunk_;
   const size_t stride_;
-  CodeBounds bounds_{};
+  kernel::CodeBounds bounds_{};
   AlignedVector<uint32_t> codes_;
   AlignedVector<float> squared_lengths_;
   AlignedVector<float> tolerances_;
   AlignedVector<float> thresholds_;  // Each squared length less the tolerance.
 
   size_t stage_count_ = 1;  // The filters on codes that the last block needed.
-  std::vector<ProbeIndex> list_;
+  std::vector<kernel::ProbeIndex> list_;
   std::vector<uint64_t> masks_;
   std::vector<Survivor> survivors_;
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::index

@@ -4,7 +4,7 @@
 
 #include "base/scheduling.h"
 
-namespace snapknn {
+namespace snapknn::index {
 namespace {
 
 constexpr size_t kProbesPerWord = 64;
@@ -28,7 +28,7 @@ CellSelection::CellSelection(const CellStore& store, const Probes& probes,
   const size_t probe_count = probes.tolerances.size();
   const size_t word_count = (probe_count + kProbesPerWord - 1) / kProbesPerWord;
   const size_t width = store.GetFrame().GetPointWidth();
-  const LinearMap& center_distances = store.GetCenterDistances();
+  const kernel::LinearMap& center_distances = store.GetCenterDistances();
   std::vector<float> radii;
   for (const Cell& cell : store.GetCells()) radii.push_back(cell.GetRadius());
   words_.resize(word_count * stride_);
@@ -60,4 +60,4 @@ void CellSelection::ListProbes(size_t cell, std::vector<uint32_t>& probes) const
   }
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::index

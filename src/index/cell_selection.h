@@ -3,7 +3,7 @@
 
 #include "index/cell_store.h"
 
-namespace snapknn {
+namespace snapknn::index {
 
 // Probes as points of a store's frame.
 struct Probes {
@@ -26,4 +26,4 @@ class CellSelection {
   std::vector<uint64_t> words_;  // [probe / 64][cell]
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::index

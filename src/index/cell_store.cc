@@ -5,7 +5,7 @@
 #include "base/scheduling.h"
 #include "index/cell_training.h"
 
-namespace snapknn {
+namespace snapknn::index {
 namespace {
 
 constexpr size_t kTaskRowCount = 1024;
@@ -157,7 +157,7 @@ void CellStore::UpdateCenterDistances() {
     }
     squared_lengths.push_back(static_cast<float>(squared_length * (1 - GetCenterDistanceError())));
   }
-  center_distances_ = LinearMap(GetFrame().GetPointWidth(), weights, squared_lengths);
+  center_distances_ = kernel::LinearMap(GetFrame().GetPointWidth(), weights, squared_lengths);
 }
 
 void CellStore::RemoveRows(std::span<const uint64_t> ids) {
@@ -176,7 +176,7 @@ void CellStore::RemoveRows(std::span<const uint64_t> ids) {
   // Other cells wait for the next insertion, which has threads.
   bool has_moved_center = false;
   for (uint32_t cell = 0; cell < cells_.size(); ++cell) {
-    if (cells_[cell].GetSlots().size() < 3 * cells_[cell].GetSize() + kBlockRowCount) continue;
+    if (cells_[cell].GetSlots().size() < 3 * cells_[cell].GetSize() + kernel::kBlockRowCount) continue;
     cells_[cell].AddRows(GetContext(cell), {});
     has_moved_center = true;
   }
@@ -191,4 +191,4 @@ void CellStore::RemoveRowsIf(absl::FunctionRef<bool(uint64_t)> predicate) {
   RemoveRows(ids);
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::index

@@ -7,17 +7,17 @@
 #include "index/join.h"
 #include "index/kmeans.h"
 
-namespace snapknn {
+namespace snapknn::index {
 
 // The last cell takes the rows that are far from every centroid, so that they do not widen the other cells.
 // The store fits its frame and cells again when its size or its rows have changed too much for them.
 class CellStore {
  public:
-  CellStore(Space space, RowKind kind, const FilterKernel& kernel)
+  CellStore(Space space, RowKind kind, const kernel::FilterKernel& kernel)
       : space_(space), kind_(kind), kernel_(&kernel), arena_(space.dimension) {}
 
   Space GetSpace() const { return space_; }
-  const FilterKernel& GetKernel() const { return *kernel_; }
+  const kernel::FilterKernel& GetKernel() const { return *kernel_; }
   const RowArena& GetArena() const { return arena_; }
   size_t GetSize() const { return arena_.GetSize(); }
   const float* FindVector(uint64_t id) const;
@@ -38,7 +38,7 @@ class CellStore {
     return model_->centroid_set.AssignRows(points, runner);
   }
   // Maps a point to a lower bound of its squared distance to each center, less about its own squared length.
-  const LinearMap& GetCenterDistances() const { return center_distances_; }
+  const kernel::LinearMap& GetCenterDistances() const { return center_distances_; }
   float GetCenterDistanceError() const {
     return 0x1p-22F * static_cast<float>(GetFrame().GetPointWidth() + 8);
   }
@@ -63,12 +63,12 @@ class CellStore {
 
   Space space_;
   RowKind kind_;
-  const FilterKernel* kernel_;
+  const kernel::FilterKernel* kernel_;
   RowArena arena_;
   std::vector<Cell::NewRow> unindexed_rows_;
   std::optional<Model> model_;
   std::vector<Cell> cells_;
-  LinearMap center_distances_;
+  kernel::LinearMap center_distances_;
   // At the last fit.
   size_t fitted_row_count_ = 0;
   size_t fitted_cell_size_ = 0;  // The largest.
@@ -78,4 +78,4 @@ class CellStore {
   size_t drifted_row_count_ = 0;  // In batches that were farther from the centroids.
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::index

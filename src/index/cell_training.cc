@@ -7,7 +7,7 @@
 #include "base/scheduling.h"
 #include "index/kmeans.h"
 
-namespace snapknn {
+namespace snapknn::index {
 namespace {
 
 // Doubling the centers multiplies the mean squared distance by less than this while they find new clusters.
@@ -110,4 +110,4 @@ std::vector<float> TrainCoveringCentroids(uint32_t dimension, std::span<const fl
   return centroids;
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::index

@@ -7,7 +7,7 @@
 
 #include "base/parallel.h"
 
-namespace snapknn {
+namespace snapknn::index {
 
 struct CoverOptions {
   uint32_t cluster_count;  // The largest number of separate clusters that each get a centroid.
@@ -27,4 +27,4 @@ struct CoverOptions {
 std::vector<float> TrainCoveringCentroids(uint32_t dimension, std::span<const float> points,
                                           const CoverOptions& options, ParallelRunner& runner);
 
-}  // namespace snapknn
+}  // namespace snapknn::index

@@ -4,7 +4,7 @@
 
 #include <random>
 
-namespace snapknn {
+namespace snapknn::index {
 namespace {
 
 constexpr uint32_t kDimension = 32;
@@ -38,4 +38,4 @@ TEST(CellTrainingTest, KeepsAllCentersIfTheRadiusShrinksEvenly) {
 }
 
 }  // namespace
-}  // namespace snapknn
+}  // namespace snapknn::index

@@ -5,7 +5,7 @@
 
 #include "base/scheduling.h"
 
-namespace snapknn {
+namespace snapknn::index {
 namespace {
 
 constexpr size_t kMedianRowCount = 63;
@@ -17,8 +17,9 @@ constexpr size_t kBatchRowCount = 8 * kRotationRowCount;
 // A longer point could overflow float32 when it is squared.
 constexpr double kMaxSquaredLength = 1e24;
 
-PointShape ChooseShape(size_t dimension) {
-  const size_t level_width = RoundUp((dimension + kMaxLevelCount - 1) / kMaxLevelCount, kQuantizerWidth);
+kernel::PointShape ChooseShape(size_t dimension) {
+  const size_t level_width =
+      RoundUp((dimension + kernel::kMaxLevelCount - 1) / kernel::kMaxLevelCount, kernel::kQuantizerWidth);
   return {level_width, (dimension + level_width - 1) / level_width};
 }
 
@@ -198,4 +199,4 @@ ToleranceTerms Frame::ComputeTerms(RowKind kind, const float* vector, double mul
   return terms;
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::index

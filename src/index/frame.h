@@ -10,11 +10,11 @@
 #include <span>
 #include <vector>
 
+#include "base/space.h"
 #include "index/aligned_vector.h"
 #include "kernel/quantize.h"
-#include "kernel/space.h"
 
-namespace snapknn {
+namespace snapknn::index {
 
 enum class RowKind : uint8_t { kUser, kItem };
 
@@ -32,7 +32,7 @@ class Frame {
   // Fits the frame to a sample, which must not be empty, of `index_size` rows of one kind.
   Frame(Space space, RowKind kind, std::span<const float> sample, size_t index_size);
 
-  PointShape GetShape() const { return shape_; }
+  kernel::PointShape GetShape() const { return shape_; }
   size_t GetPointWidth() const { return shape_.GetWidth(); }
   // Bounds the relative rounding error of any squared length that is computed from points in float32.
   float GetRoundingBound() const { return rounding_bound_; }
@@ -66,7 +66,7 @@ class Frame {
   void FitRotation(std::span<const double> rows);
 
   Space space_;
-  PointShape shape_;
+  kernel::PointShape shape_;
   float rounding_bound_;
   double item_length_ = 1;
   std::vector<double> origin_;
@@ -74,4 +74,4 @@ class Frame {
   AlignedVector<double> rotation_;  // [panel of outputs][input][output]. Empty: the identity.
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::index

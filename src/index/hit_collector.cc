@@ -5,7 +5,7 @@
 #include "base/scheduling.h"
 #include "index/selection.h"
 
-namespace snapknn {
+namespace snapknn::index {
 namespace {
 
 // Equal distances are rare, so that branch is predictable.
@@ -43,4 +43,4 @@ JoinResult CombineResults(std::vector<JoinResult> parts) {
   return result;
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::index

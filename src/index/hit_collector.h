@@ -5,7 +5,7 @@
 
 #include "index/join.h"
 
-namespace snapknn {
+namespace snapknn::index {
 
 // Keeps a user's best `limit` hits. Selecting them from a buffer now and then is cheaper than a heap.
 class HitCollector {
@@ -39,4 +39,4 @@ class HitCollector {
 // Concatenates the results of parallel tasks.
 JoinResult CombineResults(std::vector<JoinResult> parts);
 
-}  // namespace snapknn
+}  // namespace snapknn::index

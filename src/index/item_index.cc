@@ -4,7 +4,7 @@
 #include "index/cell_scanner.h"
 #include "index/hit_collector.h"
 
-namespace snapknn {
+namespace snapknn::index {
 namespace {
 
 constexpr size_t kItemsPerSampleItem = 32;
@@ -211,4 +211,4 @@ JoinResult ItemIndex::SearchPart(BallSpan balls, const JoinOptions& options) con
   return result;
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::index

@@ -3,12 +3,12 @@
 
 #include "index/cell_store.h"
 
-namespace snapknn {
+namespace snapknn::index {
 
 // Const methods may run concurrently.
 class ItemIndex {
  public:
-  explicit ItemIndex(Space space, const FilterKernel& kernel = GetDefaultFilterKernel())
+  explicit ItemIndex(Space space, const kernel::FilterKernel& kernel = kernel::GetDefaultFilterKernel())
       : store_(space, RowKind::kItem, kernel), sample_(space, RowKind::kItem, kernel) {}
 
   size_t GetSize() const { return store_.GetSize(); }
@@ -40,4 +40,4 @@ class ItemIndex {
   CellStore sample_;  // A pseudorandom share of the items.
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::index

@@ -7,9 +7,9 @@
 #include <vector>
 
 #include "base/parallel.h"
-#include "kernel/space.h"
+#include "base/space.h"
 
-namespace snapknn {
+namespace snapknn::index {
 
 // Items with distinct IDs. `vectors` is row-major.
 struct ItemSpan {
@@ -43,4 +43,4 @@ struct JoinResult {
   uint64_t scanned_pair_count = 0;  // Pairs that reached a filter kernel.
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::index

@@ -8,7 +8,7 @@
 #include "index/ball_index.h"
 #include "index/item_index.h"
 
-namespace snapknn {
+namespace snapknn::index {
 namespace {
 
 enum Shape {
@@ -136,7 +136,7 @@ void CheckJoin(Space space, Shape shape, size_t user_count, size_t item_count, u
   }
 
   static ThreadPool pool(2);
-  for (const FilterKernel& kernel : ListFilterKernels()) {
+  for (const kernel::FilterKernel& kernel : kernel::ListFilterKernels()) {
     SCOPED_TRACE(kernel.name);
     ItemIndex item_index(space, kernel);
     FillIndex(
@@ -219,7 +219,8 @@ TEST_P(JoinTest, EqualsBruteForceWhileRowsChange) {
   const auto [metric, shape] = GetParam();
   const Space space{20, metric};
   VectorGenerator generator(static_cast<Shape>(shape), space.dimension, shape);
-  const FilterKernel& kernel = ListFilterKernels()[shape % ListFilterKernels().size()];
+  const kernel::FilterKernel& kernel =
+      kernel::ListFilterKernels()[shape % kernel::ListFilterKernels().size()];
   ParallelRunner runner;
   ItemIndex items(space, kernel);
   BallIndex balls(space, kernel);
@@ -327,4 +328,4 @@ TEST(JoinPruningTest, SkipsMostCellsDespiteAnOffsetAndOutliers) {
 }
 
 }  // namespace
-}  // namespace snapknn
+}  // namespace snapknn::index

@@ -11,7 +11,7 @@
 #include "base/hash.h"
 #include "base/scheduling.h"
 
-namespace snapknn {
+namespace snapknn::index {
 namespace {
 
 // Returns up to `count` distinct rows in a random order.
@@ -32,17 +32,17 @@ std::vector<float> SampleDistinctRows(uint32_t dimension, std::span<const float>
 }
 
 uint32_t FindMinimum(const float* values, size_t count) {
-  using Floats [[gnu::vector_size(LinearMap::kPanelWidth * sizeof(float)), gnu::aligned(4)]] = float;
+  using Floats [[gnu::vector_size(kernel::LinearMap::kPanelWidth * sizeof(float)), gnu::aligned(4)]] = float;
   Floats minima = *reinterpret_cast<const Floats*>(values);
-  for (size_t index = 0; index < count; index += LinearMap::kPanelWidth) {
+  for (size_t index = 0; index < count; index += kernel::LinearMap::kPanelWidth) {
     const Floats panel = *reinterpret_cast<const Floats*>(values + index);
     minima = panel < minima ? panel : minima;
   }
   size_t index = 0;
-  for (size_t lane = 1; lane < LinearMap::kPanelWidth; ++lane)
+  for (size_t lane = 1; lane < kernel::LinearMap::kPanelWidth; ++lane)
     index = minima[lane] < minima[index] ? lane : index;
   const float minimum = minima[index];
-  while (values[index] != minimum) index += LinearMap::kPanelWidth;
+  while (values[index] != minimum) index += kernel::LinearMap::kPanelWidth;
   return index;
 }
 
@@ -80,7 +80,7 @@ CentroidSet::CentroidSet(uint32_t dimension, std::span<const float> centroids)
     bias[index / dimension] += weights[index] * weights[index] / 2;
     weights[index] = -weights[index];
   }
-  scores_ = LinearMap(dimension, weights, bias, std::numeric_limits<float>::infinity());
+  scores_ = kernel::LinearMap(dimension, weights, bias, std::numeric_limits<float>::infinity());
 }
 
 void CentroidSet::NormalizeRows(std::span<const float> vectors, float* output) const {
@@ -135,4 +135,4 @@ std::vector<float> TrainCentroids(uint32_t dimension, std::span<const float> vec
   return centroids;
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::index

@@ -8,7 +8,7 @@
 #include "base/parallel.h"
 #include "kernel/linear_map.h"
 
-namespace snapknn {
+namespace snapknn::index {
 
 struct KMeansOptions {
   uint32_t centroid_count;
@@ -38,11 +38,12 @@ class CentroidSet {
   uint32_t dimension_;
   std::vector<float> origin_;
   double scale_ = 1;
-  LinearMap scores_;  // Half the squared distance to each centroid, less a term that depends on the row only.
+  kernel::LinearMap
+      scores_;  // Half the squared distance to each centroid, less a term that depends on the row only.
 };
 
 // Returns the median of each coordinate, estimated from at most `sample_size` evenly spaced rows.
 std::vector<float> EstimateMedian(uint32_t dimension, std::span<const float> vectors,
                                   size_t sample_size = 255);
 
-}  // namespace snapknn
+}  // namespace snapknn::index

@@ -8,7 +8,7 @@
 
 #include "base/thread_pool.h"
 
-namespace snapknn {
+namespace snapknn::index {
 namespace {
 
 TEST(KMeansTest, SeparatesClustersAtAnyScaleAndOffset) {
@@ -43,4 +43,4 @@ TEST(KMeansTest, DoesNotDependOnThreadCount) {
 }
 
 }  // namespace
-}  // namespace snapknn
+}  // namespace snapknn::index

@@ -4,7 +4,7 @@
 
 #include "base/error.h"
 
-namespace snapknn {
+namespace snapknn::index {
 
 std::optional<uint32_t> RowArena::FindSlot(uint64_t id) const {
   const auto found = slots_.find(id);
@@ -47,4 +47,4 @@ void RowArena::RemoveRow(uint32_t slot) {
   if (last_chunk.empty()) chunks_.pop_back();
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::index

@@ -10,7 +10,7 @@
 
 #include "index/aligned_vector.h"
 
-namespace snapknn {
+namespace snapknn::index {
 
 class RowArena {
  public:
@@ -54,4 +54,4 @@ class RowArena {
   absl::flat_hash_map<uint64_t, uint32_t> slots_;
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::index

@@ -4,7 +4,7 @@
 #include <algorithm>
 #include <span>
 
-namespace snapknn {
+namespace snapknn::index {
 
 // Moves the `count` smallest values to the front, in any order.
 template <typename T, typename Less>
@@ -28,4 +28,4 @@ void SelectSmallest(std::span<T> values, size_t count, Less is_less) {
   }
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::index

@@ -4,7 +4,7 @@
 
 #include <random>
 
-namespace snapknn {
+namespace snapknn::index {
 namespace {
 
 TEST(SelectionTest, MovesTheSmallestValuesToTheFront) {
@@ -23,4 +23,4 @@ TEST(SelectionTest, MovesTheSmallestValuesToTheFront) {
 }
 
 }  // namespace
-}  // namespace snapknn
+}  // namespace snapknn::index

@@ -10,7 +10,7 @@
 #include "base/error.h"
 #include "kernel/filter_loop.h"
 
-namespace snapknn {
+namespace snapknn::kernel {
 namespace {
 
 struct Portable : WideSums {
@@ -72,4 +72,4 @@ const FilterKernel& GetDefaultFilterKernel() {
   return kernel;
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::kernel

@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <span>
 
-namespace snapknn {
+namespace snapknn::kernel {
 
 constexpr size_t kBlockRowCount = 64;
 constexpr size_t kGroupWidth = 4;  // The consecutive codes of one point that share a word.
@@ -72,4 +72,4 @@ std::span<const FilterKernel> ListFilterKernels();
 // Returns the kernel that $SNAPKNN_KERNEL names, or else the fastest. Throws Error(kInvalid).
 const FilterKernel& GetDefaultFilterKernel();
 
-}  // namespace snapknn
+}  // namespace snapknn::kernel

@@ -2,7 +2,7 @@
 
 #include "kernel/filter_loop.h"
 
-namespace snapknn {
+namespace snapknn::kernel {
 namespace {
 
 struct Avx2 {
@@ -34,4 +34,4 @@ struct Avx2 {
 
 FilterKernel CreateAvx2Kernel() { return FilterLoops<Avx2>::CreateKernel("avx2"); }
 
-}  // namespace snapknn
+}  // namespace snapknn::kernel

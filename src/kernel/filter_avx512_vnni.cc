@@ -2,7 +2,7 @@
 
 #include "kernel/filter_loop.h"
 
-namespace snapknn {
+namespace snapknn::kernel {
 namespace {
 
 struct Avx512Vnni : WideSums {
@@ -26,4 +26,4 @@ struct Avx512Vnni : WideSums {
 
 FilterKernel CreateAvx512VnniKernel() { return FilterLoops<Avx512Vnni>::CreateKernel("avx512_vnni"); }
 
-}  // namespace snapknn
+}  // namespace snapknn::kernel

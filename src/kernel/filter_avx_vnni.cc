@@ -2,7 +2,7 @@
 
 #include "kernel/filter_loop.h"
 
-namespace snapknn {
+namespace snapknn::kernel {
 namespace {
 
 struct AvxVnni : WideSums {
@@ -26,4 +26,4 @@ struct AvxVnni : WideSums {
 
 FilterKernel CreateAvxVnniKernel() { return FilterLoops<AvxVnni>::CreateKernel("avx_vnni"); }
 
-}  // namespace snapknn
+}  // namespace snapknn::kernel

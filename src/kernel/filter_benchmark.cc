@@ -9,7 +9,7 @@
 
 #include "kernel/filter.h"
 
-namespace snapknn {
+namespace snapknn::kernel {
 namespace {
 
 constexpr int kSumCount = 24;
@@ -57,4 +57,4 @@ BENCHMARK(MeasureRoofline);
 BENCHMARK(MeasureFilter)->ArgsProduct({{0, 1, 2, 3}, {64, 32, 16}})->ArgNames({"kernel", "width"});
 
 }  // namespace
-}  // namespace snapknn
+}  // namespace snapknn::kernel

@@ -6,7 +6,7 @@
 
 #include "kernel/filter.h"
 
-namespace snapknn {
+namespace snapknn::kernel {
 
 FilterKernel CreateAvx512VnniKernel();
 FilterKernel CreateAvxVnniKernel();
@@ -294,4 +294,4 @@ class FilterLoops {
   }
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::kernel

@@ -10,7 +10,7 @@
 
 #include "kernel/quantize.h"
 
-namespace snapknn {
+namespace snapknn::kernel {
 namespace {
 
 enum class Signs : uint8_t { kRandom, kPositive, kNegative };
@@ -179,4 +179,4 @@ TEST(FilterTest, SelectsTheProbesNearABox) {
 }
 
 }  // namespace
-}  // namespace snapknn
+}  // namespace snapknn::kernel

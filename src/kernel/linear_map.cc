@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
-namespace snapknn {
+namespace snapknn::kernel {
 namespace {
 
 using Panel [[gnu::vector_size(LinearMap::kPanelWidth * sizeof(float)), gnu::aligned(4)]] = float;
@@ -52,4 +52,4 @@ void LinearMap::MapRows(const float* inputs, size_t row_count, float* outputs) c
   MultiplyPanels(panels_.data(), bias_.data(), input_count_, bias_.size(), inputs, row_count, outputs);
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::kernel

@@ -6,7 +6,7 @@
 #include <span>
 #include <vector>
 
-namespace snapknn {
+namespace snapknn::kernel {
 
 // Computes output[j] = bias[j] + the sum of weights[j][i] * input[i], added in index order without fused
 // multiply-add.
@@ -31,4 +31,4 @@ class LinearMap {
   std::vector<float> bias_;
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::kernel

@@ -4,7 +4,7 @@
 #include <bit>
 #include <cmath>
 
-namespace snapknn {
+namespace snapknn::kernel {
 namespace {
 
 using Row [[gnu::vector_size(4 * kQuantizerWidth), gnu::aligned(4)]] = float;
@@ -170,4 +170,4 @@ float MeasureCodeDistance(size_t width, const float* point, const float* center,
   return SumSquaredGaps(width, point, center, codes, scale);
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::kernel

@@ -8,7 +8,7 @@
 
 #include "kernel/filter.h"
 
-namespace snapknn {
+namespace snapknn::kernel {
 
 constexpr size_t kQuantizerWidth = 8;
 constexpr size_t kQuantizerLaneCount = 16;
@@ -57,4 +57,4 @@ CodeBounds QuantizeResiduals(const Residuals& residuals, float scale, uint8_t co
 float MeasureCodeDistance(size_t width, const float* point, const float* center, const uint32_t* codes,
                           float scale);
 
-}  // namespace snapknn
+}  // namespace snapknn::kernel

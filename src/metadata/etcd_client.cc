@@ -19,7 +19,7 @@
 
 #include "metadata/http_connection.h"
 
-namespace snapknn {
+namespace snapknn::metadata {
 namespace {
 
 namespace asio = boost::asio;
@@ -33,7 +33,7 @@ constexpr size_t kMaxIdleConnectionsPerMember = 2;
 enum StatusCode : int64_t { kInvalidArgument = 3, kNotFound = 5, kFailedPrecondition = 9, kOutOfRange = 11 };
 
 // Returns the final outcome of a call. Throws Error(kUnreachable) if another attempt may succeed.
-Result<json::object> ParseResponse(const Address& address, const HttpResponse& response) {
+Result<json::object> ParseResponse(const net::Address& address, const HttpResponse& response) {
   boost::system::error_code parse_error;
   json::value body = json::parse(response.body(), parse_error);
   json::object* message = body.if_object();
@@ -42,7 +42,7 @@ Result<json::object> ParseResponse(const Address& address, const HttpResponse& r
   const json::value* field = message != nullptr ? message->if_contains("code") : nullptr;
   const int64_t code = field != nullptr && field->is_int64() ? field->get_int64() : 0;
   Error error(code == kInvalidArgument ? ErrorCode::kInvalid : ErrorCode::kUnreachable,
-              "{}: status {}: {:.200}", FormatAddress(address), response.result_int(),
+              "{}: status {}: {:.200}", net::FormatAddress(address), response.result_int(),
               code != 0 ? json::serialize((*message)["message"]) : response.body());
   if (code == kInvalidArgument || code == kNotFound || code == kFailedPrecondition || code == kOutOfRange) {
     return error;
@@ -59,7 +59,7 @@ std::string_view GetStringField(const json::object& message, std::string_view na
 
 struct EtcdClient::Members {
   struct Member {
-    Address address;
+    net::Address address;
     std::vector<std::shared_ptr<HttpConnection>> idle_connections;
   };
 
@@ -91,7 +91,7 @@ struct EtcdClient::Call {
         try {
           call->options.validate_response(outcome.GetValue());
         } catch (const Error& error) {
-          spdlog::error("metadata member {}: {}", FormatAddress(member.address), error.what());
+          spdlog::error("metadata member {}: {}", net::FormatAddress(member.address), error.what());
           throw;
         }
       }
@@ -137,7 +137,7 @@ EtcdClient::EtcdClient(asio::any_io_executor executor, const std::vector<std::st
                        asio::ssl::context* tls)
     : members_(new Members{std::move(executor), tls}) {
   if (endpoints.empty()) throw Error(ErrorCode::kInvalid, "the list of metadata endpoints is empty");
-  for (const std::string& endpoint : endpoints) members_->list.push_back({ParseAddress(endpoint)});
+  for (const std::string& endpoint : endpoints) members_->list.push_back({net::ParseAddress(endpoint)});
   members_->preferred_index = std::random_device()() % endpoints.size();
 }
 
@@ -178,7 +178,8 @@ Task<json::object> EtcdClient::CallMethod(std::string path, json::object request
 
   std::vector<std::string> causes;
   for (const auto& [index, error] : call->errors) {
-    causes.push_back(error.empty() ? FormatAddress(call->members->list[index].address) + ": timeout" : error);
+    causes.push_back(error.empty() ? net::FormatAddress(call->members->list[index].address) + ": timeout"
+                                   : error);
   }
   throw Error(ErrorCode::kUnreachable, "etcd did not answer {} ({})", path, absl::StrJoin(causes, "; "));
 }
@@ -214,4 +215,4 @@ const json::array& GetRepeatedField(const json::object& message, std::string_vie
   return field != nullptr && field->is_array() ? field->get_array() : kEmpty;
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::metadata

@@ -10,7 +10,7 @@
 
 #include "base/async.h"
 
-namespace snapknn {
+namespace snapknn::metadata {
 
 struct EtcdCallOptions {
   Duration timeout = 4s;
@@ -53,4 +53,4 @@ std::string GetBytesField(const boost::json::object& message, std::string_view n
 const boost::json::object& GetMessageField(const boost::json::object& message, std::string_view name);
 const boost::json::array& GetRepeatedField(const boost::json::object& message, std::string_view name);
 
-}  // namespace snapknn
+}  // namespace snapknn::metadata

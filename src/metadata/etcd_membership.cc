@@ -7,7 +7,7 @@
 
 #include "metadata/etcd_process.h"
 
-namespace snapknn {
+namespace snapknn::metadata {
 namespace {
 
 namespace json = boost::json;
@@ -101,4 +101,4 @@ Task<> ReclaimSpace(EtcdClient& member, EtcdCallOptions options) {
   }
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::metadata

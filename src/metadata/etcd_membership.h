@@ -7,7 +7,7 @@
 #include "metadata/etcd_client.h"
 #include "metadata/recovery_rules.h"
 
-namespace snapknn {
+namespace snapknn::metadata {
 
 struct Learner {
   uint64_t member_id = 0;
@@ -32,4 +32,4 @@ Task<bool> HasQuorum(EtcdClient& member, EtcdCallOptions options);
 // that database and clears the alarm.
 Task<> ReclaimSpace(EtcdClient& member, EtcdCallOptions options);
 
-}  // namespace snapknn
+}  // namespace snapknn::metadata

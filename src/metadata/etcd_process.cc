@@ -16,7 +16,7 @@
 #include "base/runtime.h"
 #include "net/tls.h"
 
-namespace snapknn {
+namespace snapknn::metadata {
 namespace {
 
 constexpr int kHeartbeatsPerElectionTimeout = 10;
@@ -28,10 +28,10 @@ constexpr Duration kExitPollInterval = 5ms;
 
 std::vector<std::string> CreateArguments(const SupervisorConfig& config,
                                          const std::filesystem::path& replica_path) {
-  const auto format_listen_url = [&](const Address& address) {
-    return FormatEtcdUrl(config, FormatAddress(address));
+  const auto format_listen_url = [&](const net::Address& address) {
+    return FormatEtcdUrl(config, net::FormatAddress(address));
   };
-  const auto format_advertised_url = [&](const Address& address) {
+  const auto format_advertised_url = [&](const net::Address& address) {
     return FormatEtcdUrl(config, GetAdvertisedAddress(config, address));
   };
   std::vector<std::string> arguments{
@@ -62,9 +62,10 @@ std::vector<std::string> CreateArguments(const SupervisorConfig& config,
   if (config.tls_directory.empty()) return arguments;
   for (const std::string prefix : {"--", "--peer-"}) {
     arguments.push_back(prefix + "client-cert-auth");
-    arguments.push_back(prefix + "trusted-ca-file=" + (config.tls_directory / kAuthorityFileName).string());
-    arguments.push_back(prefix + "cert-file=" + (config.tls_directory / kCertificateFileName).string());
-    arguments.push_back(prefix + "key-file=" + (config.tls_directory / kPrivateKeyFileName).string());
+    arguments.push_back(prefix +
+                        "trusted-ca-file=" + (config.tls_directory / net::kAuthorityFileName).string());
+    arguments.push_back(prefix + "cert-file=" + (config.tls_directory / net::kCertificateFileName).string());
+    arguments.push_back(prefix + "key-file=" + (config.tls_directory / net::kPrivateKeyFileName).string());
   }
   // As between nodes, the authority's signature proves membership, whatever the source address is.
   arguments.emplace_back("--experimental-peer-skip-client-san-verification");
@@ -138,4 +139,4 @@ void EtcdProcess::RequestExit() {
   }
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::metadata

@@ -8,7 +8,7 @@
 
 #include "metadata/supervisor_config.h"
 
-namespace snapknn {
+namespace snapknn::metadata {
 
 constexpr uint64_t kEtcdQuotaBytes = uint64_t{8} << 30;
 
@@ -34,4 +34,4 @@ class EtcdProcess {
   pid_t pid_ = 0;  // 0 once the child has been reaped.
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::metadata

@@ -8,7 +8,7 @@
 #include "base/bytes.h"
 #include "metadata/page_cursor.h"
 
-namespace snapknn {
+namespace snapknn::metadata {
 namespace {
 
 namespace json = boost::json;
@@ -150,4 +150,4 @@ Task<std::vector<KeyValue>> EtcdStore::ReadAll() {
   }
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::metadata

@@ -9,7 +9,7 @@
 #include "metadata/etcd_client.h"
 #include "metadata/metadata_store.h"
 
-namespace snapknn {
+namespace snapknn::metadata {
 
 class EtcdStore : public MetadataStore {
  public:
@@ -28,4 +28,4 @@ class EtcdStore : public MetadataStore {
   bool is_last_read_unused_ = false;  // No key has been put since the last ReadAll.
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::metadata

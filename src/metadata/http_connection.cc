@@ -9,7 +9,7 @@
 #include <boost/beast/http/write.hpp>
 #include <optional>
 
-namespace snapknn {
+namespace snapknn::metadata {
 
 namespace asio = boost::asio;
 namespace beast = boost::beast;
@@ -42,7 +42,7 @@ struct HttpConnection::Stream {
   // `timeout`.
   Task<> Exchange(HttpRequest request, http::basic_parser<false>& parser, Duration timeout,
                   bool renews_timeout) {
-    request.set(http::field::host, FormatAddress(address));
+    request.set(http::field::host, net::FormatAddress(address));
     request.prepare_payload();
     parser.body_limit(UINT64_MAX);
     parser.eager(true);
@@ -57,18 +57,18 @@ struct HttpConnection::Stream {
                              : http::async_read_some(socket, buffer, parser, use_awaitable));
       }
     } catch (const boost::system::system_error& error) {
-      throw Error(ErrorCode::kUnreachable, "{}: {}", FormatAddress(address), error.code().message());
+      throw Error(ErrorCode::kUnreachable, "{}: {}", net::FormatAddress(address), error.code().message());
     }
   }
 
-  Address address;
+  net::Address address;
   beast::tcp_stream socket;
   std::optional<asio::ssl::stream<beast::tcp_stream&>> tls_stream;
   beast::flat_buffer buffer;
   bool is_closed = false;
 };
 
-HttpConnection::HttpConnection(const asio::any_io_executor& executor, Address address,
+HttpConnection::HttpConnection(const asio::any_io_executor& executor, net::Address address,
                                asio::ssl::context* tls)
     : stream_(new Stream{std::move(address), beast::tcp_stream(executor)}) {
   if (tls != nullptr) stream_->tls_stream.emplace(stream_->socket, *tls);
@@ -89,8 +89,8 @@ Task<> HttpConnection::DownloadFile(std::string target, std::filesystem::path pa
   if (error) throw Error(ErrorCode::kStorage, "cannot create {}: {}", path.string(), error.message());
   co_await stream_->Exchange({http::verb::get, target, 11}, parser, timeout, /*renews_timeout=*/true);
   if (parser.get().result() != http::status::ok) {
-    throw Error(ErrorCode::kUnreachable, "{}: GET {} has status {}", FormatAddress(stream_->address), target,
-                parser.get().result_int());
+    throw Error(ErrorCode::kUnreachable, "{}: GET {} has status {}", net::FormatAddress(stream_->address),
+                target, parser.get().result_int());
   }
 }
 
@@ -99,4 +99,4 @@ void HttpConnection::Close() {
   stream_->socket.close();
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::metadata

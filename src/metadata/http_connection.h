@@ -11,7 +11,7 @@
 #include "base/async.h"
 #include "net/address.h"
 
-namespace snapknn {
+namespace snapknn::metadata {
 
 using HttpRequest = boost::beast::http::request<boost::beast::http::string_body>;
 using HttpResponse = boost::beast::http::response<boost::beast::http::string_body>;
@@ -21,7 +21,7 @@ using HttpResponse = boost::beast::http::response<boost::beast::http::string_bod
 class HttpConnection {
  public:
   // `tls` is null for a plain connection, and otherwise must outlive this object.
-  HttpConnection(const boost::asio::any_io_executor& executor, Address address,
+  HttpConnection(const boost::asio::any_io_executor& executor, net::Address address,
                  boost::asio::ssl::context* tls);
   ~HttpConnection();
 
@@ -40,4 +40,4 @@ class HttpConnection {
   std::unique_ptr<Stream> stream_;
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::metadata

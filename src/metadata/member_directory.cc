@@ -15,7 +15,7 @@
 #include "base/runtime.h"
 #include "metadata/raft_log.h"
 
-namespace snapknn {
+namespace snapknn::metadata {
 namespace {
 
 namespace fs = std::filesystem;
@@ -168,4 +168,4 @@ void MemberDirectory::RemoveReplica(uint64_t replica_id) {
   fs::remove_all(scratch_path_);
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::metadata

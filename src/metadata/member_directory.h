@@ -9,7 +9,7 @@
 
 #include "metadata/supervisor.pb.h"
 
-namespace snapknn {
+namespace snapknn::metadata {
 
 // Methods block, and throw Error or std::filesystem::filesystem_error.
 class MemberDirectory {
@@ -49,4 +49,4 @@ class MemberDirectory {
   MemberFile file_;
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::metadata

@@ -7,7 +7,7 @@
 
 #include "base/async.h"
 
-namespace snapknn {
+namespace snapknn::metadata {
 
 struct KeyValue {
   std::string key;
@@ -43,4 +43,4 @@ class MetadataStore {
   virtual Task<std::vector<KeyValue>> ReadAll() = 0;
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::metadata

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace snapknn {
+namespace snapknn::metadata {
 
 bool PageCursor::SkipPage(std::span<const KeyValue> page, bool has_more) {
   constexpr size_t kTargetPageBytes = 4 << 20;
@@ -19,4 +19,4 @@ bool PageCursor::SkipPage(std::span<const KeyValue> page, bool has_more) {
   return true;
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::metadata

@@ -6,7 +6,7 @@
 
 #include "metadata/metadata_store.h"
 
-namespace snapknn {
+namespace snapknn::metadata {
 
 // etcd limits a page by its key count only, so the count adapts to the sizes seen. A count that suits one
 // table (the keys with one prefix up to '/') can be 1,000 times too large for the next, so a page whose count
@@ -22,4 +22,4 @@ struct PageCursor {
   size_t max_key_count = kFirstKeyCount;
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::metadata

@@ -5,7 +5,7 @@
 
 #include <algorithm>
 
-namespace snapknn {
+namespace snapknn::metadata {
 namespace {
 
 TEST(PageCursorTest, ReadsLargeRowsAfterManySmallRowsInFewSmallPages) {
@@ -35,4 +35,4 @@ TEST(PageCursorTest, ReadsLargeRowsAfterManySmallRowsInFewSmallPages) {
 }
 
 }  // namespace
-}  // namespace snapknn
+}  // namespace snapknn::metadata

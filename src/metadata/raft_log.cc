@@ -12,7 +12,7 @@
 #include "base/bytes.h"
 #include "base/error.h"
 
-namespace snapknn {
+namespace snapknn::metadata {
 namespace {
 
 using etcd::ConfigurationChange;
@@ -300,4 +300,4 @@ void AppendMembershipChange(RaftLog& log, const RecoveryPlan& plan) {
   log.set_current_term(plan.term());
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::metadata

@@ -5,7 +5,7 @@
 
 #include "metadata/supervisor.pb.h"
 
-namespace snapknn {
+namespace snapknn::metadata {
 
 // Returns the newest snapshot and every later entry, including those beyond the commit index, up to the first
 // torn record of the last WAL file. Throws Error(kInvalid) if the files are corrupt, and Error(kStorage) if
@@ -31,4 +31,4 @@ bool ExtendPrefix(RaftLog& prefix, const RaftLog& log);
 // Appends entries of the plan's term that replace all members and learners of `log` with the plan's members.
 void AppendMembershipChange(RaftLog& log, const RecoveryPlan& plan);
 
-}  // namespace snapknn
+}  // namespace snapknn::metadata

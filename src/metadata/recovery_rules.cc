@@ -6,7 +6,7 @@
 
 #include "metadata/raft_log.h"
 
-namespace snapknn {
+namespace snapknn::metadata {
 namespace {
 
 bool IsPlanned(const RecoveryPlan& plan, const MemberState& state) {
@@ -88,4 +88,4 @@ StallCause GetStallCause(const ClusterView& view, const MemberState& self) {
   return waiting_count > 0 ? StallCause::kMinorityWaiting : StallCause::kNoQuorum;
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::metadata

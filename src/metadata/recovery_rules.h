@@ -8,7 +8,7 @@
 
 #include "metadata/supervisor.pb.h"
 
-namespace snapknn {
+namespace snapknn::metadata {
 
 // One poll of all supervisors, including the polling one.
 struct ClusterView {
@@ -45,4 +45,4 @@ enum class StallCause : uint8_t {
 };
 StallCause GetStallCause(const ClusterView& view, const MemberState& self);
 
-}  // namespace snapknn
+}  // namespace snapknn::metadata

@@ -12,7 +12,7 @@
 #include "metadata/supervisor_server.h"
 #include "net/tls.h"
 
-namespace snapknn {
+namespace snapknn::metadata {
 namespace {
 
 namespace asio = boost::asio;
@@ -40,9 +40,9 @@ MemberState CreateInitialState(const SupervisorConfig& config) {
   return state;
 }
 
-std::string GetLocalEndpoint(Address address) {
-  if (IsWildcardHost(address.host)) address.host = address.host == "0.0.0.0" ? "127.0.0.1" : "::1";
-  return FormatAddress(address);
+std::string GetLocalEndpoint(net::Address address) {
+  if (net::IsWildcardHost(address.host)) address.host = address.host == "0.0.0.0" ? "127.0.0.1" : "::1";
+  return net::FormatAddress(address);
 }
 
 // A session is one pass from WAITING to the end of one etcd process.
@@ -279,7 +279,7 @@ class Supervisor {
 void RunSupervisor(const SupervisorConfig& config) {
   ValidateSupervisorConfig(config);
   std::optional<asio::ssl::context> tls;
-  if (!config.tls_directory.empty()) tls = CreateMutualTlsContext(config.tls_directory);
+  if (!config.tls_directory.empty()) tls = net::CreateMutualTlsContext(config.tls_directory);
   RequireSupportedEtcd();
   MemberDirectory directory(config.data_directory);
 
@@ -301,4 +301,4 @@ void RunSupervisor(const SupervisorConfig& config) {
   supervisor.RequestExit();
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::metadata

@@ -7,9 +7,9 @@
 
 #include "metadata/supervisor_config.h"
 
-namespace snapknn {
+namespace snapknn::metadata {
 
 // Returns after SIGTERM or SIGINT. Throws if the member cannot start; later failures are logged and retried.
 void RunSupervisor(const SupervisorConfig& config);
 
-}  // namespace snapknn
+}  // namespace snapknn::metadata

@@ -4,7 +4,7 @@
 #include <google/protobuf/util/json_util.h>
 #include <spdlog/spdlog.h>
 
-namespace snapknn {
+namespace snapknn::metadata {
 
 namespace http = boost::beast::http;
 
@@ -44,7 +44,7 @@ Task<MemberState> SupervisorClient::FetchState(size_t index, Duration timeout) {
   if (address == self_.address()) co_return self_;
   auto& connection = peers_[index].connection;
   if (!connection) {
-    connection = std::make_unique<HttpConnection>(runtime_.GetExecutor(), ParseAddress(address), tls_);
+    connection = std::make_unique<HttpConnection>(runtime_.GetExecutor(), net::ParseAddress(address), tls_);
   }
   MemberState state = co_await FetchMemberState(*connection, timeout);
   if (state.version() != self_.version()) {
@@ -60,7 +60,7 @@ Task<MemberState> SupervisorClient::FetchState(size_t index, Duration timeout) {
 }
 
 Task<RaftLog> SupervisorClient::DownloadLog(RecoveryPlan plan, Duration timeout) {
-  HttpConnection connection(runtime_.GetExecutor(), ParseAddress(plan.source_address()), tls_);
+  HttpConnection connection(runtime_.GetExecutor(), net::ParseAddress(plan.source_address()), tls_);
   const std::string target = fmt::format("/replicas/{:x}/log", plan.source_replica_id());
   const HttpResponse response = co_await connection.SendRequest({http::verb::get, target, 11}, timeout);
   RaftLog log;
@@ -72,9 +72,9 @@ Task<RaftLog> SupervisorClient::DownloadLog(RecoveryPlan plan, Duration timeout)
 }
 
 Task<> SupervisorClient::DownloadDatabase(RecoveryPlan plan, std::filesystem::path path, Duration timeout) {
-  HttpConnection connection(runtime_.GetExecutor(), ParseAddress(plan.source_address()), tls_);
+  HttpConnection connection(runtime_.GetExecutor(), net::ParseAddress(plan.source_address()), tls_);
   co_await connection.DownloadFile(fmt::format("/replicas/{:x}/database", plan.source_replica_id()), path,
                                    timeout);
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::metadata

@@ -6,7 +6,7 @@
 #include "metadata/http_connection.h"
 #include "metadata/recovery_rules.h"
 
-namespace snapknn {
+namespace snapknn::metadata {
 
 // Returns a state of version 0 if the reply is not a MemberState. Throws Error(kUnreachable).
 Task<MemberState> FetchMemberState(HttpConnection& connection, Duration timeout);
@@ -38,4 +38,4 @@ class SupervisorClient {
   std::vector<Peer> peers_;  // In the order of self_.members().
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::metadata

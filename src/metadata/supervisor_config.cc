@@ -8,33 +8,33 @@
 #include "base/error.h"
 #include "base/runtime.h"
 
-namespace snapknn {
+namespace snapknn::metadata {
 namespace {
 
 constexpr size_t kMaxMemberCount = 7;
 constexpr std::chrono::milliseconds kMinElectionTimeout = 100ms;
 constexpr std::chrono::milliseconds kMaxElectionTimeout = 50s;  // etcd's limit.
 
-void ValidateListener(const SupervisorConfig& config, std::string_view flag, const Address& address) {
+void ValidateListener(const SupervisorConfig& config, std::string_view flag, const net::Address& address) {
   boost::system::error_code error;
   boost::asio::ip::make_address(address.host, error);
   if (error || address.port == 0) {
     throw Error(ErrorCode::kInvalid, "{} is {}, but must be an IP address with a port other than 0", flag,
-                FormatAddress(address));
+                net::FormatAddress(address));
   }
   if (!config.is_insecure) {
-    RequireSecureListener(flag, address, config.tls_directory.empty() ? "--tls-directory" : "");
+    net::RequireSecureListener(flag, address, config.tls_directory.empty() ? "--tls-directory" : "");
   }
-  if (IsWildcardHost(address.host) && config.advertise_host.empty()) {
+  if (net::IsWildcardHost(address.host) && config.advertise_host.empty()) {
     throw Error(ErrorCode::kInvalid, "{} is {}, which other machines cannot connect to: add --advertise-host",
-                flag, FormatAddress(address));
+                flag, net::FormatAddress(address));
   }
 }
 
 void ValidateMembers(const SupervisorConfig& config) {
   const std::set<std::string> members(config.members.begin(), config.members.end());
   const std::string text = absl::StrJoin(config.members, ",");
-  for (const std::string& member : members) ParseAddress(member);
+  for (const std::string& member : members) net::ParseAddress(member);
   if (members.size() != config.members.size() || members.size() % 2 == 0 ||
       members.size() > kMaxMemberCount) {
     throw Error(ErrorCode::kInvalid, "--members is '{}', but must list 1, 3, 5 or 7 distinct addresses",
@@ -51,8 +51,8 @@ void ValidateMembers(const SupervisorConfig& config) {
 
 }  // namespace
 
-std::string GetAdvertisedAddress(const SupervisorConfig& config, const Address& listen_address) {
-  return FormatAddress(
+std::string GetAdvertisedAddress(const SupervisorConfig& config, const net::Address& listen_address) {
+  return net::FormatAddress(
       {config.advertise_host.empty() ? listen_address.host : config.advertise_host, listen_address.port});
 }
 
@@ -78,4 +78,4 @@ void ValidateSupervisorConfig(const SupervisorConfig& config) {
   }
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::metadata

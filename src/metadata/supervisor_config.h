@@ -8,18 +8,18 @@
 
 #include "net/address.h"
 
-namespace snapknn {
+namespace snapknn::metadata {
 
 struct SupervisorConfig {
   std::filesystem::path data_directory;
   // The ports differ from those of the etcd.service that Debian's package starts.
-  Address client_address{"127.0.0.1", 7379};      // etcd's listener for the nodes.
-  Address peer_address{"127.0.0.1", 7380};        // etcd's listener for the other members.
-  Address supervisor_address{"127.0.0.1", 7381};  // The supervisor's listener for the other supervisors.
-  std::string advertise_host;                     // Empty: the host of each listener.
-  std::vector<std::string> members;               // The advertised addresses of all supervisors.
-  std::filesystem::path tls_directory;            // Empty: no TLS.
-  bool is_insecure = false;                       // Allows listeners beyond loopback without TLS.
+  net::Address client_address{"127.0.0.1", 7379};      // etcd's listener for the nodes.
+  net::Address peer_address{"127.0.0.1", 7380};        // etcd's listener for the other members.
+  net::Address supervisor_address{"127.0.0.1", 7381};  // The supervisor's listener for the other supervisors.
+  std::string advertise_host;                          // Empty: the host of each listener.
+  std::vector<std::string> members;                    // The advertised addresses of all supervisors.
+  std::filesystem::path tls_directory;                 // Empty: no TLS.
+  bool is_insecure = false;                            // Allows listeners beyond loopback without TLS.
 
   // A follower campaigns after one to two times this. The supervisor's own timeouts are multiples of it.
   std::chrono::milliseconds election_timeout{600};
@@ -30,7 +30,7 @@ struct SupervisorConfig {
 };
 
 // Returns HOST:PORT at which others reach `listen_address`.
-std::string GetAdvertisedAddress(const SupervisorConfig& config, const Address& listen_address);
+std::string GetAdvertisedAddress(const SupervisorConfig& config, const net::Address& listen_address);
 
 // Returns etcd's URL for HOST:PORT.
 std::string FormatEtcdUrl(const SupervisorConfig& config, const std::string& address);
@@ -38,4 +38,4 @@ std::string FormatEtcdUrl(const SupervisorConfig& config, const std::string& add
 // Throws Error(kInvalid), naming the flag.
 void ValidateSupervisorConfig(const SupervisorConfig& config);
 
-}  // namespace snapknn
+}  // namespace snapknn::metadata

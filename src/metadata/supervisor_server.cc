@@ -20,7 +20,7 @@
 #include "metadata/http_connection.h"
 #include "metadata/raft_log.h"
 
-namespace snapknn {
+namespace snapknn::metadata {
 namespace {
 
 namespace asio = boost::asio;
@@ -99,11 +99,11 @@ Task<> ServeConnection(beast::tcp_stream socket, asio::ssl::context* tls, const 
 }  // namespace
 
 tcp::acceptor OpenListener(const asio::any_io_executor& executor, std::string_view flag,
-                           const Address& address) {
+                           const net::Address& address) {
   try {
     return {executor, {asio::ip::make_address(address.host), address.port}};
   } catch (const boost::system::system_error& error) {
-    throw Error(ErrorCode::kInvalid, "cannot listen on {} {}: {}", flag, FormatAddress(address),
+    throw Error(ErrorCode::kInvalid, "cannot listen on {} {}: {}", flag, net::FormatAddress(address),
                 error.code().message());
   }
 }
@@ -122,4 +122,4 @@ Task<> ServeSupervisor(tcp::acceptor listener, asio::ssl::context* tls, const Me
   }
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::metadata

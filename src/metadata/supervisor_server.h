@@ -12,14 +12,14 @@
 #include "metadata/member_directory.h"
 #include "net/address.h"
 
-namespace snapknn {
+namespace snapknn::metadata {
 
 // Throws Error(kInvalid), naming `flag`, if `address` cannot be bound.
 boost::asio::ip::tcp::acceptor OpenListener(const boost::asio::any_io_executor& executor,
-                                            std::string_view flag, const Address& address);
+                                            std::string_view flag, const net::Address& address);
 
 // Never returns. `tls` may be null. Only the replica in state.disk() is served, since that one never changes.
 Task<> ServeSupervisor(boost::asio::ip::tcp::acceptor listener, boost::asio::ssl::context* tls,
                        const MemberState& state, const MemberDirectory& directory);
 
-}  // namespace snapknn
+}  // namespace snapknn::metadata

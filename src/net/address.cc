@@ -8,7 +8,7 @@
 
 #include "base/error.h"
 
-namespace snapknn {
+namespace snapknn::net {
 namespace {
 
 std::optional<boost::asio::ip::address> ParseIpAddress(std::string_view host) {
@@ -57,4 +57,4 @@ void RequireSecureListener(std::string_view flag, const Address& address, std::s
               FormatAddress(address), missing_flags);
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::net

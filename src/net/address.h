@@ -5,7 +5,7 @@
 #include <string>
 #include <string_view>
 
-namespace snapknn {
+namespace snapknn::net {
 
 struct Address {
   std::string host;  // A name, an IPv4 address, or an IPv6 address without brackets.
@@ -27,4 +27,4 @@ bool IsWildcardHost(std::string_view host);
 // were not given. Callers skip the check with --insecure.
 void RequireSecureListener(std::string_view flag, const Address& address, std::string_view missing_flags);
 
-}  // namespace snapknn
+}  // namespace snapknn::net

@@ -4,7 +4,7 @@
 #include <utility>
 #include <vector>
 
-namespace snapknn {
+namespace snapknn::net {
 namespace {
 
 // Growing a payload copies 1/63 of it in total. Pages of the unused capacity are never touched.
@@ -101,4 +101,4 @@ void OutputQueue::SealTail() {
   sealed_.push_back(ShareBytes(std::exchange(tail_, {})));
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::net

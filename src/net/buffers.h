@@ -10,7 +10,7 @@
 
 #include "base/bytes.h"
 
-namespace snapknn {
+namespace snapknn::net {
 
 // Moves bytes from `input` to `payload` until it has `declared_size` bytes, and returns whether it has. The
 // sender declares that size, so the capacity stays within a constant factor of the bytes actually received.
@@ -40,4 +40,4 @@ class OutputQueue {
   std::string tail_;
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::net

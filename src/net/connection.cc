@@ -3,7 +3,7 @@
 #include <array>
 #include <boost/asio/post.hpp>
 
-namespace snapknn {
+namespace snapknn::net {
 namespace {
 
 // These bound the time for which one connection occupies the event loop.
@@ -157,4 +157,4 @@ void Connection::WaitForSocket(TcpSocket::wait_type event, bool& is_waiting) {
                             });
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::net

@@ -16,7 +16,7 @@
 #include "net/buffers.h"
 #include "net/socket.h"
 
-namespace snapknn {
+namespace snapknn::net {
 
 // Must be owned by a shared_ptr. Not thread-safe.
 class Connection : public std::enable_shared_from_this<Connection> {
@@ -89,4 +89,4 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool is_closing_ = false;
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::net

@@ -2,7 +2,7 @@
 
 #include "net/buffers.h"
 
-namespace snapknn {
+namespace snapknn::net {
 namespace {
 
 constexpr uint64_t kHelloMagic = 0x006e6e6b70616e73;
@@ -55,4 +55,4 @@ void FrameParser::ValidateHeader() const {
   }
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::net

@@ -11,11 +11,11 @@
 
 #include "net/transport.h"
 
-namespace snapknn {
+namespace snapknn::net {
 
 // Nodes communicate only if their versions are equal. Raise it for an incompatible change to the frames or to
 // the messages that they carry.
-constexpr uint16_t kPeerProtocolVersion = 2;
+constexpr uint16_t kPeerProtocolVersion = 3;
 
 enum class FrameType : uint8_t { kHello = 0, kRequest = 1, kReply = 2, kError = 3 };
 
@@ -49,4 +49,4 @@ class FrameParser {
   bool has_hello_ = false;
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::net

@@ -4,7 +4,7 @@
 
 #include "base/error.h"
 
-namespace snapknn {
+namespace snapknn::net {
 namespace {
 
 using boost::asio::ip::tcp;
@@ -47,4 +47,4 @@ void Listener::AcceptNext() {
   });
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::net

@@ -7,7 +7,7 @@
 #include "net/address.h"
 #include "net/socket.h"
 
-namespace snapknn {
+namespace snapknn::net {
 
 class Listener {
  public:
@@ -27,4 +27,4 @@ class Listener {
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();  // Expires with this object.
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::net

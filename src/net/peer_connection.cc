@@ -4,7 +4,7 @@
 
 #include <boost/asio/post.hpp>
 
-namespace snapknn {
+namespace snapknn::net {
 namespace {
 
 using boost::asio::ip::tcp;
@@ -107,4 +107,4 @@ bool PeerConnection::ConsumeInput(std::string_view& input) {
   return true;
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::net

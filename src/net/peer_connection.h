@@ -9,7 +9,7 @@
 #include "net/connection.h"
 #include "net/frame.h"
 
-namespace snapknn {
+namespace snapknn::net {
 
 class PeerConnection : public Connection {
  public:
@@ -64,4 +64,4 @@ class PeerConnection : public Connection {
   bool is_awaiting_reply_ = false;
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::net

@@ -7,7 +7,7 @@
 
 #include "base/error.h"
 
-namespace snapknn {
+namespace snapknn::net {
 namespace {
 
 // A failure means that the connection is already lost, which the next transfer reports.
@@ -120,4 +120,4 @@ void SetSilenceTimeout(TcpSocket& socket, std::chrono::milliseconds timeout) {
   SetOption(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, timeout.count());
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::net

@@ -13,7 +13,7 @@
 #include <span>
 #include <string>
 
-namespace snapknn {
+namespace snapknn::net {
 
 using TcpSocket = boost::asio::ip::tcp::socket;
 using TlsContext = boost::asio::ssl::context;
@@ -61,4 +61,4 @@ void SetKeepAlive(TcpSocket& socket, std::chrono::seconds idle_time);
 // Makes the kernel abort the connection once a SYN, data or a probe has been unacknowledged for `timeout`.
 void SetSilenceTimeout(TcpSocket& socket, std::chrono::milliseconds timeout);
 
-}  // namespace snapknn
+}  // namespace snapknn::net

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <vector>
 
-namespace snapknn {
+namespace snapknn::net {
 namespace {
 
 Error CreateSizeError(std::string_view name, size_t size) {
@@ -151,4 +151,4 @@ void TcpTransport::SweepConnections() {
   for (const auto& connection : stalled) connection->Close("the handshake timed out");
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::net

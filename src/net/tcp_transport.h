@@ -11,7 +11,7 @@
 #include "net/peer_connection.h"
 #include "net/transport.h"
 
-namespace snapknn {
+namespace snapknn::net {
 
 struct TcpTransportOptions {
   Address listen_address;
@@ -77,4 +77,4 @@ class TcpTransport : public Transport, private PeerConnection::Owner {
   Runtime::TimerId sweep_timer_ = 0;
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::net

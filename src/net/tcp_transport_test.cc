@@ -7,7 +7,7 @@
 #include "base/system_runtime.h"
 #include "net/tls.h"
 
-namespace snapknn {
+namespace snapknn::net {
 namespace {
 
 namespace asio = boost::asio;
@@ -203,4 +203,4 @@ TEST(AppendPayloadTest, CapacityFollowsTheReceivedBytes) {
 }
 
 }  // namespace
-}  // namespace snapknn
+}  // namespace snapknn::net

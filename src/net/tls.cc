@@ -5,7 +5,7 @@
 
 #include "base/error.h"
 
-namespace snapknn {
+namespace snapknn::net {
 namespace {
 
 namespace ssl = boost::asio::ssl;
@@ -79,4 +79,4 @@ std::string ReadSecretFile(const path& path) {
   return contents;
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::net

@@ -9,7 +9,7 @@
 
 #include "net/address.h"
 
-namespace snapknn {
+namespace snapknn::net {
 
 constexpr const char* kAuthorityFileName = "ca.pem";
 constexpr const char* kCertificateFileName = "node.pem";
@@ -28,4 +28,4 @@ boost::asio::ssl::context CreateClientTlsContext(const std::filesystem::path& au
 // Returns the contents of a key or password file. Refuses a file that every user may read or write.
 std::string ReadSecretFile(const std::filesystem::path& path);
 
-}  // namespace snapknn
+}  // namespace snapknn::net

@@ -8,7 +8,7 @@
 #include "base/bytes.h"
 #include "base/result.h"
 
-namespace snapknn {
+namespace snapknn::net {
 
 // Each channel has its own connection to a peer, so that a bulk transfer cannot delay a heartbeat.
 enum class Channel : uint8_t { kControl, kBulk, kLookup };
@@ -41,4 +41,4 @@ class Transport {
   virtual uint64_t GetSentByteCount() const = 0;
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::net

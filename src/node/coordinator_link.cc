@@ -4,10 +4,11 @@
 
 #include "coordinator/placement.h"
 
-namespace snapknn {
+namespace snapknn::node {
 
-CoordinatorLink::CoordinatorLink(const NodeOptions& options, NodeEnvironment environment, Rpc& rpc,
-                                 Engine& engine, SegmentStore& store, RevisionFile& revision_file)
+CoordinatorLink::CoordinatorLink(const NodeOptions& options, NodeEnvironment environment, rpc::Rpc& rpc,
+                                 engine::Engine& engine, storage::SegmentStore& store,
+                                 storage::RevisionFile& revision_file)
     : runtime_(environment.runtime),
       transport_(environment.transport),
       rpc_(rpc),
@@ -26,7 +27,7 @@ CoordinatorLink::CoordinatorLink(const NodeOptions& options, NodeEnvironment env
   member.set_http_endpoint(options.http_endpoint);
   member.set_failure_domain(options.failure_domain);
   member.set_incarnation(runtime_.GetRandom() | 1);
-  *heartbeat_.mutable_schema() = CreateSchema(options.config);
+  *heartbeat_.mutable_schema() = coordinator::CreateSchema(options.config);
 }
 
 void CoordinatorLink::SetAddress(const std::string& address) {
@@ -43,8 +44,8 @@ void CoordinatorLink::RefreshPublication(std::function<void(bool)> callback) {
   if (refresh_callbacks_.size() == 1) heartbeat_due_.NotifyAll();
 }
 
-Task<std::string> CoordinatorLink::CallBytes(Method method, const google::protobuf::MessageLite& request,
-                                             CallOptions options) {
+Task<std::string> CoordinatorLink::CallBytes(rpc::Method method, const google::protobuf::MessageLite& request,
+                                             rpc::CallOptions options) {
   if (address_.empty()) throw Error(ErrorCode::kTryAgain, "{}", last_failure_);
   std::stop_source stop;
   const std::stop_callback on_address_change(address_stop_.get_token(), [&] { stop.request_stop(); });
@@ -75,14 +76,14 @@ pb::HeartbeatRequest CoordinatorLink::CreateHeartbeat() {
 Task<> CoordinatorLink::SendHeartbeat() {
   const Duration send_time = runtime_.GetMonotonicTime();
   const auto reply =
-      co_await Call<pb::HeartbeatReply>(Method::kHeartbeat, CreateHeartbeat(), {failure_timeout_ / 3});
+      co_await Call<pb::HeartbeatReply>(rpc::Method::kHeartbeat, CreateHeartbeat(), {failure_timeout_ / 3});
   engine_.ObservePublication(reply.publication());
   interval_ = std::chrono::milliseconds(reply.interval_ms());
   if (reply.lease_ms() > 0 && !heartbeat_.is_leaving())
     lease_end_ = send_time + std::chrono::milliseconds(reply.lease_ms());
   if (reply.garbage_ids().empty()) co_return;
-  std::vector<SegmentId> ids;
-  std::ranges::transform(reply.garbage_ids(), std::back_inserter(ids), SegmentId::FromMessage);
+  std::vector<storage::SegmentId> ids;
+  std::ranges::transform(reply.garbage_ids(), std::back_inserter(ids), storage::SegmentId::FromMessage);
   SpawnTask(runtime_,
             [this, ids = std::move(ids)]() -> Task<> { co_await CatchError(store_.RemoveSegments(ids)); });
 }
@@ -116,4 +117,4 @@ Task<> CoordinatorLink::LeaveCluster() {
   co_await CatchError(SendHeartbeat());
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::node

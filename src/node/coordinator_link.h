@@ -5,12 +5,12 @@
 #include "node/node.h"
 #include "storage/revision_file.h"
 
-namespace snapknn {
+namespace snapknn::node {
 
 class CoordinatorLink {
  public:
-  CoordinatorLink(const NodeOptions& options, NodeEnvironment environment, Rpc& rpc, Engine& engine,
-                  SegmentStore& store, RevisionFile& revision_file);
+  CoordinatorLink(const NodeOptions& options, NodeEnvironment environment, rpc::Rpc& rpc,
+                  engine::Engine& engine, storage::SegmentStore& store, storage::RevisionFile& revision_file);
 
   // Never returns. Throws Error(kInvalid) if the coordinator rejects this node for good.
   Task<> RunHeartbeats();
@@ -39,22 +39,23 @@ class CoordinatorLink {
 
   // Error(kTryAgain) means that the coordinator did not act; Error(kUnreachable) that it may have.
   template <typename Reply>
-  Task<Reply> Call(Method method, const google::protobuf::MessageLite& request, CallOptions options) {
+  Task<Reply> Call(rpc::Method method, const google::protobuf::MessageLite& request,
+                   rpc::CallOptions options) {
     co_return ParseMessage<Reply>(co_await CallBytes(method, request, std::move(options)));
   }
 
  private:
-  Task<std::string> CallBytes(Method method, const google::protobuf::MessageLite& request,
-                              CallOptions options);
+  Task<std::string> CallBytes(rpc::Method method, const google::protobuf::MessageLite& request,
+                              rpc::CallOptions options);
   pb::HeartbeatRequest CreateHeartbeat();
   Task<> SendHeartbeat();
 
   Runtime& runtime_;
-  Transport& transport_;
-  Rpc& rpc_;
-  Engine& engine_;
-  SegmentStore& store_;
-  RevisionFile& revision_file_;
+  net::Transport& transport_;
+  rpc::Rpc& rpc_;
+  engine::Engine& engine_;
+  storage::SegmentStore& store_;
+  storage::RevisionFile& revision_file_;
   const Duration failure_timeout_;
   pb::HeartbeatRequest heartbeat_;
   Duration usage_time_ = -1h;
@@ -71,4 +72,4 @@ class CoordinatorLink {
   Signal changed_;
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::node

@@ -4,30 +4,30 @@
 
 #include "base/probe.h"
 
-namespace snapknn {
+namespace snapknn::node {
 
 template <typename Request, typename Reply>
-void Election::ServeMethod(Method method, Task<Reply> (Coordinator::*handler)(Request)) {
+void Election::ServeMethod(rpc::Method method, Task<Reply> (coordinator::Coordinator::*handler)(Request)) {
   dependencies_.rpc.Serve<Request>(method, [this, handler](Request request) -> Task<Reply> {
-    const std::shared_ptr<Coordinator> coordinator = GetCoordinator();
+    const std::shared_ptr<coordinator::Coordinator> coordinator = GetCoordinator();
     co_return co_await (*coordinator.*handler)(std::move(request));
   });
 }
 
-Election::Election(CoordinatorDependencies dependencies, CoordinatorLink& link)
+Election::Election(coordinator::CoordinatorDependencies dependencies, CoordinatorLink& link)
     : dependencies_(dependencies), link_(link) {
-  dependencies_.rpc.ServeInline(Method::kHeartbeat, [this](const std::string& request) {
+  dependencies_.rpc.ServeInline(rpc::Method::kHeartbeat, [this](const std::string& request) {
     return GetCoordinator()->HandleHeartbeat(ParseMessage<pb::HeartbeatRequest>(request)).SerializeAsString();
   });
-  ServeMethod(Method::kCommitWrites, &Coordinator::CommitWrites);
-  ServeMethod(Method::kGetChain, &Coordinator::GetChain);
-  ServeMethod(Method::kTakeSnapshot, &Coordinator::TakeCutoff);
-  ServeMethod(Method::kGetRecord, &Coordinator::GetRecord);
-  ServeMethod(Method::kGetStatus, &Coordinator::GetStatus);
-  ServeMethod(Method::kAdminister, &Coordinator::RunAdminAction);
+  ServeMethod(rpc::Method::kCommitWrites, &coordinator::Coordinator::CommitWrites);
+  ServeMethod(rpc::Method::kGetChain, &coordinator::Coordinator::GetChain);
+  ServeMethod(rpc::Method::kTakeSnapshot, &coordinator::Coordinator::TakeCutoff);
+  ServeMethod(rpc::Method::kGetRecord, &coordinator::Coordinator::GetRecord);
+  ServeMethod(rpc::Method::kGetStatus, &coordinator::Coordinator::GetStatus);
+  ServeMethod(rpc::Method::kAdminister, &coordinator::Coordinator::RunAdminAction);
 }
 
-std::shared_ptr<Coordinator> Election::GetCoordinator() const {
+std::shared_ptr<coordinator::Coordinator> Election::GetCoordinator() const {
   if (!coordinator_)
     throw Error(ErrorCode::kTryAgain, "{} is not the coordinator", dependencies_.rpc.GetOwnAddress());
   return coordinator_;
@@ -59,9 +59,9 @@ Task<> Election::WatchHead() {
   std::string bytes = co_await dependencies_.metadata.ReadHead();
   last_error_.reset();
   const auto head = ParseMessage<pb::Head>(bytes);
-  if (!bytes.empty() && head.format_version() != kMetadataFormatVersion) {
+  if (!bytes.empty() && head.format_version() != coordinator::kMetadataFormatVersion) {
     throw Error(ErrorCode::kInvalid, "the metadata has format version {}, but this release reads version {}",
-                head.format_version(), kMetadataFormatVersion);
+                head.format_version(), coordinator::kMetadataFormatVersion);
   }
   if (bytes != head_bytes_) {
     head_bytes_ = std::move(bytes);
@@ -90,15 +90,16 @@ Task<> Election::BecomeCoordinator(pb::Head head) {
   const Duration previous_timeout =
       std::max<Duration>(failure_timeout, std::chrono::milliseconds(head.failure_timeout_ms()));
   if (head_bytes_->empty()) head.mutable_revision()->set_cluster_id(runtime.GetRandom());
-  head.set_format_version(kMetadataFormatVersion);
+  head.set_format_version(coordinator::kMetadataFormatVersion);
   head.set_renewal_count(head.renewal_count() + 1);
   head.set_coordinator_address(dependencies_.rpc.GetOwnAddress());
   head.set_failure_timeout_ms(failure_timeout / 1ms);
   head.set_has_resigned(false);
-  const MetadataTransaction transaction{*head_bytes_, head.SerializeAsString()};
+  const metadata::MetadataTransaction transaction{*head_bytes_, head.SerializeAsString()};
   if (co_await dependencies_.metadata.CompareAndSwap(transaction) != transaction.new_head) co_return;
 
-  const auto coordinator = coordinator_ = std::make_shared<Coordinator>(dependencies_, transaction.new_head);
+  const auto coordinator = coordinator_ =
+      std::make_shared<coordinator::Coordinator>(dependencies_, transaction.new_head);
   link_.SetAddress(head.coordinator_address());
   co_await (is_stopped_ ? coordinator->ResignTerm() : coordinator->RunTerm(previous_timeout));
   coordinator_.reset();
@@ -109,7 +110,8 @@ Task<> Election::BecomeCoordinator(pb::Head head) {
 
 Task<> Election::StopElections() {
   is_stopped_ = true;
-  if (const std::shared_ptr<Coordinator> coordinator = coordinator_) co_await coordinator->ResignTerm();
+  if (const std::shared_ptr<coordinator::Coordinator> coordinator = coordinator_)
+    co_await coordinator->ResignTerm();
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::node

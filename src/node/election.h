@@ -4,12 +4,12 @@
 #include "coordinator/coordinator.h"
 #include "node/coordinator_link.h"
 
-namespace snapknn {
+namespace snapknn::node {
 
 // Serves the coordinator's methods while this node holds that role.
 class Election {
  public:
-  Election(CoordinatorDependencies dependencies, CoordinatorLink& link);
+  Election(coordinator::CoordinatorDependencies dependencies, CoordinatorLink& link);
 
   // Returns after StopElections. Throws Error(kInvalid) if this node can never work with the metadata.
   Task<> RunElections();
@@ -20,16 +20,16 @@ class Election {
 
  private:
   template <typename Request, typename Reply>
-  void ServeMethod(Method method, Task<Reply> (Coordinator::*handler)(Request));
-  std::shared_ptr<Coordinator> GetCoordinator() const;
+  void ServeMethod(rpc::Method method, Task<Reply> (coordinator::Coordinator::*handler)(Request));
+  std::shared_ptr<coordinator::Coordinator> GetCoordinator() const;
 
   Task<> WatchHead();
   bool IsRolledBack(const pb::Head& head) const;
   Task<> BecomeCoordinator(pb::Head head);
 
-  CoordinatorDependencies dependencies_;
+  coordinator::CoordinatorDependencies dependencies_;
   CoordinatorLink& link_;
-  std::shared_ptr<Coordinator> coordinator_;
+  std::shared_ptr<coordinator::Coordinator> coordinator_;
   bool is_stopped_ = false;
   std::optional<Error> last_error_;
   // The last head that was read, and when it was first read.
@@ -37,4 +37,4 @@ class Election {
   Duration head_time_{};
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::node

@@ -4,7 +4,7 @@
 
 #include "base/probe.h"
 
-namespace snapknn {
+namespace snapknn::node {
 namespace {
 
 // If a copy has not answered after this delay, the other copy is asked too, and is preferred for a while.
@@ -19,7 +19,7 @@ void FillEntry(LookupEntry& entry, ListOutcome outcome, std::string_view ids, st
 
 }  // namespace
 
-ListFetcher::ListFetcher(Runtime& runtime, Transport& transport, Rpc& rpc, Engine& engine,
+ListFetcher::ListFetcher(Runtime& runtime, net::Transport& transport, rpc::Rpc& rpc, engine::Engine& engine,
                          const ClusterConfig& config)
     : runtime_(runtime),
       transport_(transport),
@@ -27,7 +27,8 @@ ListFetcher::ListFetcher(Runtime& runtime, Transport& transport, Rpc& rpc, Engin
       metric_(config.space.metric),
       k_(config.k),
       failure_timeout_(config.failure_timeout) {
-  rpc.ServeInline(Method::kLookup, [this](const std::string& queries) { return AnswerQueries(queries); });
+  rpc.ServeInline(rpc::Method::kLookup,
+                  [this](const std::string& queries) { return AnswerQueries(queries); });
 }
 
 std::string ListFetcher::AnswerQueries(std::string_view bytes) {
@@ -54,7 +55,7 @@ void ListFetcher::FetchLists(const LookupRequest& request, const pb::ReadableSna
        std::move(callback),
        request.mode == LookupRequest::Mode::kExactSnapshot});
   // A longer queue would overlap no more cache misses, and would itself leave the cache.
-  queued_queries_.size() < UserShard::kMaxQueryCount ? ScheduleFlush() : ReadQueuedLookups();
+  queued_queries_.size() < engine::UserShard::kMaxQueryCount ? ScheduleFlush() : ReadQueuedLookups();
 }
 
 // The lookups that have already arrived, on any connection, get to share cache misses and messages.
@@ -72,8 +73,8 @@ void ListFetcher::ReadQueuedLookups() {
   if (queued_lookups_.empty()) return;
   std::vector<QueuedLookup> lookups = std::exchange(queued_lookups_, {});
   const std::vector<ListQuery> queries = std::exchange(queued_queries_, {});
-  queued_lookups_.reserve(UserShard::kMaxQueryCount);
-  queued_queries_.reserve(UserShard::kMaxQueryCount);
+  queued_lookups_.reserve(engine::UserShard::kMaxQueryCount);
+  queued_queries_.reserve(engine::UserShard::kMaxQueryCount);
   auto next_lookup = lookups.begin();
   uint32_t next_index = 0;
   ReadLists(engine_, metric_, queries,
@@ -101,20 +102,20 @@ void ListFetcher::ForwardLookup(QueuedLookup lookup, std::span<const ListQuery> 
   }
 }
 
-std::pair<NodeId, NodeId> ListFetcher::ChooseCopies(uint64_t user_id) const {
-  const Topology& topology = *engine_.GetTopology();
+std::pair<rpc::NodeId, rpc::NodeId> ListFetcher::ChooseCopies(uint64_t user_id) const {
+  const rpc::Topology& topology = *engine_.GetTopology();
   const uint32_t shard = topology.GetShard(user_id);
-  NodeId first = topology.GetPrimary(shard);
-  NodeId second = topology.GetBackup(shard);
+  rpc::NodeId first = topology.GetPrimary(shard);
+  rpc::NodeId second = topology.GetBackup(shard);
   // Half of the nodes prefer each copy, so that both share a hot user.
   if (engine_.GetSelf() % 2 == 1) std::swap(first, second);
   const auto slow = slow_until_.find(first);
   if (first == engine_.GetSelf() || (slow != slow_until_.end() && slow->second > runtime_.GetMonotonicTime()))
     std::swap(first, second);
-  return {first, second == first ? kNoNode : second};
+  return {first, second == first ? rpc::kNoNode : second};
 }
 
-void ListFetcher::QueueAttempt(NodeId node, Attempt attempt) {
+void ListFetcher::QueueAttempt(rpc::NodeId node, Attempt attempt) {
   queued_attempts_[node].push_back(std::move(attempt));
   ScheduleFlush();
 }
@@ -133,9 +134,9 @@ void ListFetcher::SendBatches() {
       if (!reply.IsOk()) slow_until_[batch->node] = runtime_.GetMonotonicTime() + kAvoidanceTime;
       CompleteBatch(*batch, reply.IsOk() ? std::string_view(reply.GetValue()) : "");
     };
-    batch->call =
-        transport_.StartCall(engine_.GetTopology()->GetAddress(node), Channel::kLookup,
-                             static_cast<uint8_t>(Method::kLookup), ShareBytes(std::move(queries)), on_reply);
+    batch->call = transport_.StartCall(engine_.GetTopology()->GetAddress(node), net::Channel::kLookup,
+                                       static_cast<uint8_t>(rpc::Method::kLookup),
+                                       ShareBytes(std::move(queries)), on_reply);
     batch->timer =
         runtime_.StartTimer(kHedgeDelay + 2us * batch->attempts.size(), [this, batch] { HedgeBatch(batch); });
   }
@@ -152,9 +153,9 @@ void ListFetcher::HedgeBatch(const std::shared_ptr<Batch>& batch) {
 }
 
 void ListFetcher::AskOtherCopy(Attempt& attempt) {
-  if (attempt.other_copy == kNoNode) return;
+  if (attempt.other_copy == rpc::kNoNode) return;
   attempt.running_count = std::make_shared<uint8_t>(2);
-  const NodeId node = std::exchange(attempt.other_copy, kNoNode);
+  const rpc::NodeId node = std::exchange(attempt.other_copy, rpc::kNoNode);
   QueueAttempt(node, attempt);
 }
 
@@ -197,4 +198,4 @@ void ListFetcher::CompleteAttempt(Attempt& attempt, ListOutcome outcome, std::st
   }
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::node

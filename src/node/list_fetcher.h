@@ -3,12 +3,13 @@
 
 #include "node/list_reader.h"
 
-namespace snapknn {
+namespace snapknn::node {
 
 // Serves kLookup.
 class ListFetcher {
  public:
-  ListFetcher(Runtime& runtime, Transport& transport, Rpc& rpc, Engine& engine, const ClusterConfig& config);
+  ListFetcher(Runtime& runtime, net::Transport& transport, rpc::Rpc& rpc, engine::Engine& engine,
+              const ClusterConfig& config);
 
   // request.count is at most k. Only a request for an exact snapshot can fail with kGone.
   void FetchLists(const LookupRequest& request, const pb::ReadableSnapshot& snapshot,
@@ -34,15 +35,15 @@ class ListFetcher {
     std::shared_ptr<PendingLookup> lookup;
     uint32_t index;
     ListQuery query;
-    NodeId other_copy;  // kNoNode once both copies have been asked.
+    rpc::NodeId other_copy;  // kNoNode once both copies have been asked.
     // Shared with the attempt at the other copy. The lookup fails when both have.
     std::shared_ptr<uint8_t> running_count;
   };
 
   struct Batch {
-    NodeId node;
+    rpc::NodeId node;
     std::vector<Attempt> attempts;
-    Transport::CallId call = 0;
+    net::Transport::CallId call = 0;
     Runtime::TimerId timer = 0;
   };
 
@@ -52,8 +53,8 @@ class ListFetcher {
   std::string AnswerQueries(std::string_view bytes);
 
   // Returns the two nodes that hold the user, the preferred one first. The second may be kNoNode.
-  std::pair<NodeId, NodeId> ChooseCopies(uint64_t user_id) const;
-  void QueueAttempt(NodeId node, Attempt attempt);
+  std::pair<rpc::NodeId, rpc::NodeId> ChooseCopies(uint64_t user_id) const;
+  void QueueAttempt(rpc::NodeId node, Attempt attempt);
   void SendBatches();
   void HedgeBatch(const std::shared_ptr<Batch>& batch);
   void AskOtherCopy(Attempt& attempt);
@@ -61,16 +62,16 @@ class ListFetcher {
   void CompleteAttempt(Attempt& attempt, ListOutcome outcome, std::string_view ids, std::string_view scores);
 
   Runtime& runtime_;
-  Transport& transport_;
-  Engine& engine_;
+  net::Transport& transport_;
+  engine::Engine& engine_;
   const Metric metric_;
   const uint32_t k_;
   const Duration failure_timeout_;
   bool is_flush_scheduled_ = false;
   std::vector<QueuedLookup> queued_lookups_;
   std::vector<ListQuery> queued_queries_;  // Of queued_lookups_, in order.
-  std::map<NodeId, std::vector<Attempt>> queued_attempts_;
-  std::map<NodeId, Duration> slow_until_;
+  std::map<rpc::NodeId, std::vector<Attempt>> queued_attempts_;
+  std::map<rpc::NodeId, Duration> slow_until_;
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::node

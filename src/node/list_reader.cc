@@ -2,31 +2,31 @@
 
 #include "base/scheduling.h"
 
-namespace snapknn {
+namespace snapknn::node {
 
-void ReadLists(Engine& engine, Metric metric, std::span<const ListQuery> queries, ListVisitor visit) {
+void ReadLists(engine::Engine& engine, Metric metric, std::span<const ListQuery> queries, ListVisitor visit) {
   RequestYields();
-  std::array<UserShard::Query, UserShard::kMaxQueryCount> window;
+  std::array<engine::UserShard::Query, engine::UserShard::kMaxQueryCount> window;
   std::vector<double> scores;
-  const auto visit_user = [&](size_t index, const UserView* user) {
+  const auto visit_user = [&](size_t index, const engine::UserView* user) {
     if (user == nullptr)
       return visit(window[index].shard == nullptr ? ListOutcome::kUnavailable : ListOutcome::kGone, {}, {});
     const size_t count = std::min<size_t>(queries[index].count, user->list.GetSize());
     scores.resize(queries[index].with_scores ? count : 0);
     for (size_t rank = 0; rank < scores.size(); ++rank)
       scores[rank] = ConvertDistanceToScore(metric, user->list.GetDistance(rank));
-    visit(user->state == UserState::kAbsent ? ListOutcome::kAbsent : ListOutcome::kPresent,
+    visit(user->state == engine::UserState::kAbsent ? ListOutcome::kAbsent : ListOutcome::kPresent,
           ViewBytes(user->list.GetIds().first(count)), ViewBytes(scores));
   };
   while (!queries.empty()) {
     const size_t count = std::min(queries.size(), window.size());
     std::ranges::transform(queries.first(count), window.begin(), [&](const ListQuery& query) {
-      return UserShard::Query{engine.FindUsers(query.user_id, query.round_number, query.round_epoch),
-                              query.user_id, query.round_number, query.count};
+      return engine::UserShard::Query{engine.FindUsers(query.user_id, query.round_number, query.round_epoch),
+                                      query.user_id, query.round_number, query.count};
     });
-    UserShard::ReadUsers(std::span(window).first(count), visit_user);
+    engine::UserShard::ReadUsers(std::span(window).first(count), visit_user);
     queries = queries.subspan(count);
   }
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::node

@@ -4,7 +4,7 @@
 #include "engine/engine.h"
 #include "node/service.h"
 
-namespace snapknn {
+namespace snapknn::node {
 
 enum class ListOutcome : uint8_t { kAbsent, kPresent, kGone, kUnavailable };
 
@@ -23,6 +23,6 @@ using ListVisitor =
     absl::FunctionRef<void(ListOutcome outcome, std::string_view ids, std::string_view scores)>;
 
 // Calls `visit` once per query, in order. `visit` runs under the shards' locks, so it must not read a list.
-void ReadLists(Engine& engine, Metric metric, std::span<const ListQuery> queries, ListVisitor visit);
+void ReadLists(engine::Engine& engine, Metric metric, std::span<const ListQuery> queries, ListVisitor visit);
 
-}  // namespace snapknn
+}  // namespace snapknn::node

@@ -1,6 +1,6 @@
 #include "node/lookup_service.h"
 
-namespace snapknn {
+namespace snapknn::node {
 namespace {
 
 // Absent users and short lists are smaller, so only the assembled reply's size is known.
@@ -73,4 +73,4 @@ void LookupService::AnswerRequest(const LookupRequest& request, Callback<LookupR
   fetcher_.FetchLists(request, *snapshot, std::move(callback));
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::node

@@ -4,11 +4,11 @@
 #include "node/coordinator_link.h"
 #include "node/list_fetcher.h"
 
-namespace snapknn {
+namespace snapknn::node {
 
 class LookupService {
  public:
-  LookupService(uint32_t k, Engine& engine, CoordinatorLink& link, ListFetcher& fetcher)
+  LookupService(uint32_t k, engine::Engine& engine, CoordinatorLink& link, ListFetcher& fetcher)
       : k_(k), engine_(engine), link_(link), fetcher_(fetcher) {}
 
   void StartLookup(const LookupRequest& request, Callback<LookupReply>&& callback);
@@ -20,11 +20,11 @@ class LookupService {
   void AnswerRequest(const LookupRequest& request, Callback<LookupReply>&& callback);
 
   const uint32_t k_;
-  Engine& engine_;
+  engine::Engine& engine_;
   CoordinatorLink& link_;
   ListFetcher& fetcher_;
   // The lookups of each mode that wait for the coordinator. Later ones must not overtake them.
   std::array<size_t, 3> waiting_counts_{};
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::node

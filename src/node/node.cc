@@ -5,7 +5,7 @@
 #include "node/write_batcher.h"
 #include "rpc/step_forwarder.h"
 
-namespace snapknn {
+namespace snapknn::node {
 namespace {
 
 Duration ConvertTimeout(uint64_t timeout_ms) {
@@ -17,9 +17,10 @@ class ClusterNode : public Node {
  public:
   ClusterNode(NodeOptions options, NodeEnvironment environment)
       : options_(std::move(options)), environment_(environment) {
-    rpc_.Serve<pb::StepRequest>(
-        Method::kRunStep, [this](pb::StepRequest request) { return engine_.RunStep(std::move(request)); });
-    rpc_.ServeInline(Method::kInspect, [this](const std::string& request) {
+    rpc_.Serve<pb::StepRequest>(rpc::Method::kRunStep, [this](pb::StepRequest request) {
+      return engine_.RunStep(std::move(request));
+    });
+    rpc_.ServeInline(rpc::Method::kInspect, [this](const std::string& request) {
       return engine_.InspectId(ParseMessage<pb::InspectRequest>(request)).SerializeAsString();
     });
     SpawnTask(runtime_, [this]() -> Task<> {
@@ -44,7 +45,7 @@ class ClusterNode : public Node {
   Task<pb::SnapshotRecord> TakeSnapshot(pb::SnapshotRequest request, std::stop_token stop) override {
     const Duration deadline = runtime_.GetMonotonicTime() + ConvertTimeout(request.timeout_ms());
     const pb::SnapshotRecord cutoff = co_await RetryCall<pb::SnapshotRecord>(deadline, stop, [&] {
-      return link_.Call<pb::SnapshotRecord>(Method::kTakeSnapshot, request, {GetCallTimeout(deadline)});
+      return link_.Call<pb::SnapshotRecord>(rpc::Method::kTakeSnapshot, request, {GetCallTimeout(deadline)});
     });
     pb::RecordRequest record_request;
     record_request.set_snapshot(cutoff.snapshot());
@@ -61,8 +62,8 @@ class ClusterNode : public Node {
   }
 
   Task<pb::ClusterStatus> GetStatus() override {
-    Result<pb::ClusterStatus> status = co_await CatchError(
-        TranslateErrors(link_.Call<pb::ClusterStatus>(Method::kGetStatus, pb::Empty(), {failure_timeout_})));
+    Result<pb::ClusterStatus> status = co_await CatchError(TranslateErrors(
+        link_.Call<pb::ClusterStatus>(rpc::Method::kGetStatus, pb::Empty(), {failure_timeout_})));
     if (status.IsOk()) co_return std::move(status.GetValue());
     const std::optional<Error>& cause = election_.GetLastError();
     if (!cause || link_.IsConnected()) throw Error(status.GetError());
@@ -71,14 +72,14 @@ class ClusterNode : public Node {
 
   pb::RoutingTable GetRoutingTable() const override {
     pb::RoutingTable table;
-    const Topology* topology = engine_.GetTopology().get();
+    const rpc::Topology* topology = engine_.GetTopology().get();
     if (topology == nullptr) return table;
     table.set_epoch(topology->GetEpoch());
-    const std::vector<NodeId>& nodes = topology->GetLiveNodes();
-    for (const NodeId node : nodes) table.add_endpoints(topology->GetMember(node).endpoint());
+    const std::vector<rpc::NodeId>& nodes = topology->GetLiveNodes();
+    for (const rpc::NodeId node : nodes) table.add_endpoints(topology->GetMember(node).endpoint());
     for (uint32_t shard = 0; shard < topology->GetShardCount(); ++shard) {
       pb::RoutingTable::Shard* entry = table.add_shards();
-      const auto add_node = [&](NodeId node) {
+      const auto add_node = [&](rpc::NodeId node) {
         entry->add_endpoint_indices(std::ranges::lower_bound(nodes, node) - nodes.begin());
       };
       add_node(topology->GetPrimary(shard));
@@ -89,11 +90,12 @@ class ClusterNode : public Node {
 
   Task<pb::InspectReply> InspectId(pb::InspectRequest request) override {
     const auto inspect = [&]() -> Task<pb::InspectReply> {
-      const std::shared_ptr<const Topology> topology = engine_.GetTopology();
+      const std::shared_ptr<const rpc::Topology> topology = engine_.GetTopology();
       if (!topology) throw Error(ErrorCode::kTryAgain, "this node has not joined the cluster yet");
-      const NodeId primary = topology->GetPrimary(topology->GetShard(request.item_id() | request.user_id()));
-      co_return co_await rpc_.Call<pb::InspectReply>(topology->GetAddress(primary), Method::kInspect, request,
-                                                     {failure_timeout_});
+      const rpc::NodeId primary =
+          topology->GetPrimary(topology->GetShard(request.item_id() | request.user_id()));
+      co_return co_await rpc_.Call<pb::InspectReply>(topology->GetAddress(primary), rpc::Method::kInspect,
+                                                     request, {failure_timeout_});
     };
     // The primary must have applied every round that was committed before this call.
     co_await RefreshPublication();
@@ -107,7 +109,7 @@ class ClusterNode : public Node {
   }
 
   Task<> RunAdminAction(pb::AdminRequest request) override {
-    co_await TranslateErrors(link_.Call<pb::Empty>(Method::kAdminister, request, {failure_timeout_}));
+    co_await TranslateErrors(link_.Call<pb::Empty>(rpc::Method::kAdminister, request, {failure_timeout_}));
   }
 
   Task<> StopGracefully() override {
@@ -157,7 +159,7 @@ class ClusterNode : public Node {
   // The record may arrive before this node observes its publication. A MINSNAPSHOT lookup that followed the
   // reply would then read an older snapshot.
   Task<pb::SnapshotRecord> FetchRecord(pb::RecordRequest request, Duration timeout) {
-    auto record = co_await link_.Call<pb::SnapshotRecord>(Method::kGetRecord, request, {timeout});
+    auto record = co_await link_.Call<pb::SnapshotRecord>(rpc::Method::kGetRecord, request, {timeout});
     const auto& snapshots = engine_.GetPublication().snapshots();
     const bool is_observed = !snapshots.empty() && snapshots.rbegin()->snapshot() >= record.snapshot();
     if (!is_observed && !co_await RefreshPublication())
@@ -180,19 +182,19 @@ class ClusterNode : public Node {
   Runtime& runtime_ = environment_.runtime;
   const Duration failure_timeout_ = options_.config.failure_timeout;
 
-  Rpc rpc_{runtime_, environment_.transport, options_.peer_address, failure_timeout_};
-  StepForwarder step_forwarder_{runtime_, rpc_};
-  SegmentStore store_{runtime_, environment_.file_system, rpc_};
-  SegmentClient segments_{runtime_, rpc_, store_, failure_timeout_};
-  RevisionFile revision_file_{runtime_, environment_.file_system};
-  Engine engine_{{runtime_, environment_.transport, rpc_, segments_,
-                  [this](pb::ChainRequest request, std::stop_token stop) -> Task<pb::Chain> {
-                    co_return co_await link_.Call<pb::Chain>(Method::kGetChain, request,
-                                                             {3 * failure_timeout_, stop});
-                  }},
-                 options_.name,
-                 options_.config,
-                 options_.tuning};
+  rpc::Rpc rpc_{runtime_, environment_.transport, options_.peer_address, failure_timeout_};
+  rpc::StepForwarder step_forwarder_{runtime_, rpc_};
+  storage::SegmentStore store_{runtime_, environment_.file_system, rpc_};
+  storage::SegmentClient segments_{runtime_, rpc_, store_, failure_timeout_};
+  storage::RevisionFile revision_file_{runtime_, environment_.file_system};
+  engine::Engine engine_{{runtime_, environment_.transport, rpc_, segments_,
+                          [this](pb::ChainRequest request, std::stop_token stop) -> Task<pb::Chain> {
+                            co_return co_await link_.Call<pb::Chain>(rpc::Method::kGetChain, request,
+                                                                     {3 * failure_timeout_, stop});
+                          }},
+                         options_.name,
+                         options_.config,
+                         options_.tuning};
   CoordinatorLink link_{options_, environment_, rpc_, engine_, store_, revision_file_};
   Election election_{
       {runtime_, rpc_, segments_, environment_.metadata, options_.config, options_.tuning, revision_file_},
@@ -209,4 +211,4 @@ std::unique_ptr<Node> StartNode(NodeOptions options, NodeEnvironment environment
   return std::make_unique<ClusterNode>(std::move(options), environment);
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::node

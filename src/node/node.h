@@ -11,7 +11,7 @@
 #include "node/service.h"
 #include "protocol/tuning.h"
 
-namespace snapknn {
+namespace snapknn::node {
 
 struct NodeOptions {
   std::string name;          // Unique in the cluster and stable across restarts.
@@ -25,9 +25,9 @@ struct NodeOptions {
 
 struct NodeEnvironment {
   Runtime& runtime;
-  Transport& transport;
+  net::Transport& transport;
   FileSystem& file_system;
-  MetadataStore& metadata;
+  metadata::MetadataStore& metadata;
 };
 
 class Node : public Service {
@@ -42,4 +42,4 @@ class Node : public Service {
 // destroying the node; destroy the loop last.
 std::unique_ptr<Node> StartNode(NodeOptions options, NodeEnvironment environment);
 
-}  // namespace snapknn
+}  // namespace snapknn::node

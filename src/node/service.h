@@ -10,7 +10,7 @@
 #include "protocol/api.pb.h"
 #include "protocol/cluster_config.h"
 
-namespace snapknn {
+namespace snapknn::node {
 
 struct LookupRequest {
   enum class Mode : uint8_t { kLatest, kMinSnapshot, kExactSnapshot };
@@ -67,4 +67,4 @@ class Service {
   virtual Task<> RunAdminAction(pb::AdminRequest request) = 0;
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::node

@@ -4,7 +4,7 @@
 
 #include "protocol/write_request.h"
 
-namespace snapknn {
+namespace snapknn::node {
 namespace {
 
 constexpr size_t kMaxAcceptedBytes = 4 * kMaxRequestBytes;
@@ -16,8 +16,8 @@ constexpr uint64_t kMaxRunningBatchCount = 2;
 
 }  // namespace
 
-WriteBatcher::WriteBatcher(Runtime& runtime, const ClusterConfig& config, SegmentClient& segments,
-                           Engine& engine, CoordinatorLink& link)
+WriteBatcher::WriteBatcher(Runtime& runtime, const ClusterConfig& config, storage::SegmentClient& segments,
+                           engine::Engine& engine, CoordinatorLink& link)
     : runtime_(runtime),
       space_(config.space),
       failure_timeout_(config.failure_timeout),
@@ -84,7 +84,7 @@ Task<pb::StoredSegment> WriteBatcher::StoreBatch(std::string batch) {
                                                   failure_timeout_ / 3)) {
     throw Error(ErrorCode::kBusy, "{}", link_.GetLastFailure());
   }
-  std::vector<Section> sections(1);
+  std::vector<storage::Section> sections(1);
   sections[0].contents = std::move(batch);
   co_return co_await segments_.WriteSegment(engine_.GetPublication().segment_epoch(), std::move(sections));
 }
@@ -93,7 +93,7 @@ Task<pb::CommitWritesReply> WriteBatcher::CommitBatch(pb::CommitWritesRequest co
   commit.mutable_entry()->set_item_delivery_count(commit.entry().item_count() *
                                                   segments_.CountRemoteCopies(commit.stored()));
   Result<pb::CommitWritesReply> reply = co_await CatchError(
-      link_.Call<pb::CommitWritesReply>(Method::kCommitWrites, commit, {3 * failure_timeout_}));
+      link_.Call<pb::CommitWritesReply>(rpc::Method::kCommitWrites, commit, {3 * failure_timeout_}));
   if (reply.IsOk()) co_return std::move(reply.GetValue());
   const ErrorCode code = reply.GetError().GetCode();
   const bool is_refused = code == ErrorCode::kBusy || code == ErrorCode::kTryAgain;
@@ -136,4 +136,4 @@ Task<> WriteBatcher::DrainWrites(Duration timeout) {
   co_await batch_finished_.WaitUntil([&] { return accepted_bytes_ == 0; }, timeout);
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::node

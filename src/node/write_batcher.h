@@ -5,12 +5,12 @@
 
 #include "node/coordinator_link.h"
 
-namespace snapknn {
+namespace snapknn::node {
 
 class WriteBatcher {
  public:
-  WriteBatcher(Runtime& runtime, const ClusterConfig& config, SegmentClient& segments, Engine& engine,
-               CoordinatorLink& link);
+  WriteBatcher(Runtime& runtime, const ClusterConfig& config, storage::SegmentClient& segments,
+               engine::Engine& engine, CoordinatorLink& link);
 
   void StartWrite(pb::WriteRequest request, Callback<uint64_t> callback);
   // Refuses new writes and waits for the accepted ones.
@@ -33,8 +33,8 @@ class WriteBatcher {
   Runtime& runtime_;
   const Space space_;
   const Duration failure_timeout_;
-  SegmentClient& segments_;
-  Engine& engine_;
+  storage::SegmentClient& segments_;
+  engine::Engine& engine_;
   CoordinatorLink& link_;
   const uint64_t writer_id_;
 
@@ -47,4 +47,4 @@ class WriteBatcher {
   Signal batch_finished_;
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::node

@@ -5,7 +5,7 @@
 #include <numeric>
 #include <optional>
 
-namespace snapknn {
+namespace snapknn::partition {
 namespace {
 
 // The cost of receiving, indexing and removing an item in a group: 10 microseconds, at 0.2 ns per pair.
@@ -88,7 +88,7 @@ class RegionGrower {
 
 }  // namespace
 
-CellProfile MeasureCells(const CellSet& cells, std::span<const float> items, BallSpan balls,
+CellProfile MeasureCells(const CellSet& cells, std::span<const float> items, index::BallSpan balls,
                          double pairs_per_item, ParallelRunner& runner) {
   CellProfile profile;
   // The prior of half an item keeps the load of an unsampled cell positive.
@@ -121,4 +121,4 @@ std::vector<PackedRegion> PackCells(const CellSet& cells, const CellProfile& pro
   return regions;
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::partition

@@ -8,7 +8,7 @@
 
 #include "partition/cell_set.h"
 
-namespace snapknn {
+namespace snapknn::partition {
 
 // What a sample shows of each cell. Each array of shares sums to 1.
 struct CellProfile {
@@ -20,7 +20,7 @@ struct CellProfile {
 
 // `items` should not have been used to train `cells`. Either sample may be empty. `pairs_per_item` is the
 // count of user-item pairs per new item if every ball crosses every cell.
-CellProfile MeasureCells(const CellSet& cells, std::span<const float> items, BallSpan balls,
+CellProfile MeasureCells(const CellSet& cells, std::span<const float> items, index::BallSpan balls,
                          double pairs_per_item, ParallelRunner& runner);
 
 struct PackedRegion {
@@ -35,4 +35,4 @@ struct PackedRegion {
 std::vector<PackedRegion> PackCells(const CellSet& cells, const CellProfile& profile, uint32_t region_count,
                                     uint32_t node_count);
 
-}  // namespace snapknn
+}  // namespace snapknn::partition

@@ -7,7 +7,7 @@
 
 #include "base/error.h"
 
-namespace snapknn {
+namespace snapknn::partition {
 namespace {
 
 constexpr float kInfinity = std::numeric_limits<float>::infinity();
@@ -23,7 +23,7 @@ double ComputeSquaredNorm(uint32_t dimension, const float* point) {
 // Returns the first index of the minimum. `count` is a multiple of the panel width.
 __attribute__((target_clones("avx512f", "avx2", "default"))) uint32_t FindMinimum(const float* values,
                                                                                   size_t count) {
-  constexpr size_t kWidth = LinearMap::kPanelWidth;
+  constexpr size_t kWidth = kernel::LinearMap::kPanelWidth;
   using Floats [[gnu::vector_size(kWidth * sizeof(float)), gnu::aligned(4)]] = float;
   using Indices [[gnu::vector_size(kWidth * sizeof(int32_t))]] = int32_t;
   Floats minima = Floats{} + kInfinity;
@@ -152,7 +152,7 @@ CellSet::CellSet(PointTransform transform, std::vector<float> centroids)
   }
   std::vector<float> weights(centroids_.size());
   std::ranges::transform(centroids_, weights.begin(), std::negate());
-  scores_ = LinearMap(dimension, weights, half_norms_, kInfinity);
+  scores_ = kernel::LinearMap(dimension, weights, half_norms_, kInfinity);
 }
 
 std::vector<uint32_t> CellSet::LocateRows(std::span<const float> vectors, ParallelRunner& runner) const {
@@ -164,10 +164,11 @@ std::vector<uint32_t> CellSet::LocateRows(std::span<const float> vectors, Parall
   return cells;
 }
 
-void CellSet::VisitCrossedCells(BallSpan balls, ParallelRunner& runner, CrossingVisitor visitor) const {
+void CellSet::VisitCrossedCells(index::BallSpan balls, ParallelRunner& runner,
+                                CrossingVisitor visitor) const {
   Block::VisitBlocks(*this, balls.vectors, runner, [&](Block& block, size_t first_row) {
     block.VisitCrossedCells(balls.bounds, first_row, visitor);
   });
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::partition

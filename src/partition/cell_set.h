@@ -11,7 +11,7 @@
 #include "kernel/linear_map.h"
 #include "partition/point_transform.h"
 
-namespace snapknn {
+namespace snapknn::partition {
 
 // Immutable and thread-safe.
 class CellSet {
@@ -30,7 +30,7 @@ class CellSet {
   // Receives a ball's row index and one flag per cell. The flag is 1 for the cell of every vector inside the
   // ball, and may be 1 for others. Calls for different rows may be concurrent.
   using CrossingVisitor = absl::FunctionRef<void(size_t row, std::span<const uint8_t> is_crossed)>;
-  void VisitCrossedCells(BallSpan balls, ParallelRunner& runner, CrossingVisitor visitor) const;
+  void VisitCrossedCells(index::BallSpan balls, ParallelRunner& runner, CrossingVisitor visitor) const;
 
  private:
   class Block;
@@ -38,7 +38,7 @@ class CellSet {
   PointTransform transform_;
   std::vector<float> centroids_;
   std::vector<float> half_norms_;  // Half the squared norm of each centroid.
-  LinearMap scores_;               // half_norms_[cell] - centroid . point
+  kernel::LinearMap scores_;       // half_norms_[cell] - centroid . point
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::partition

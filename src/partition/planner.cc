@@ -9,7 +9,7 @@
 #include "index/kmeans.h"
 #include "partition/cell_packing.h"
 
-namespace snapknn {
+namespace snapknn::partition {
 namespace {
 
 constexpr uint32_t kMinGroupSize = 2;
@@ -127,16 +127,16 @@ std::vector<CellSet> TrainCellSets(const PlannerInput& input, std::span<const fl
   std::vector<CellSet> cell_sets;
   cell_sets.emplace_back(
       transform,
-      TrainCentroids(dimension, points, {.centroid_count = coarse_count, .seed = input.seed}, runner));
+      index::TrainCentroids(dimension, points, {.centroid_count = coarse_count, .seed = input.seed}, runner));
 
   const uint32_t cluster_count = std::min(kCellBudget * 64 / std::max(dimension, 64U), point_count / 4);
   if (!input.ball_sample.bounds.empty() && input.space.metric != Metric::kInnerProduct && cluster_count > 0) {
-    const CoverOptions options{
+    const index::CoverOptions options{
         .cluster_count = cluster_count,
         .points_per_cell = std::max(point_count / std::max(2 * input.node_count, coarse_count), 4U),
         .seed = input.seed,
         .stops_at_radius_drop = true};
-    cell_sets.emplace_back(transform, TrainCoveringCentroids(dimension, points, options, runner));
+    cell_sets.emplace_back(transform, index::TrainCoveringCentroids(dimension, points, options, runner));
   }
   return cell_sets;
 }
@@ -191,4 +191,4 @@ PlannerOutput CreatePlan(const PlannerInput& input, ParallelRunner& runner) {
   return CreateOutput(*best);
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::partition

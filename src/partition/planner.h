@@ -3,7 +3,7 @@
 
 #include "partition/region_map.h"
 
-namespace snapknn {
+namespace snapknn::partition {
 
 struct PlannerInput {
   Space space;
@@ -12,7 +12,7 @@ struct PlannerInput {
   uint64_t item_count = 0;
   uint64_t user_count = 0;
   std::span<const float> item_sample;
-  BallSpan ball_sample;  // Empty until users have been searched.
+  index::BallSpan ball_sample;  // Empty until users have been searched.
   uint64_t seed = 0;
 };
 
@@ -34,4 +34,4 @@ SampleSizes GetSampleSizes(Space space, uint32_t node_count);
 // docs/partitioning.md has the cost model.
 PlannerOutput CreatePlan(const PlannerInput& input, ParallelRunner& runner);
 
-}  // namespace snapknn
+}  // namespace snapknn::partition

@@ -7,17 +7,18 @@
 #include <numeric>
 
 #include "base/thread_pool.h"
-#include "workload/storm_source.h"
-#include "workload/synthetic_source.h"
+#include "tools/workload/storm_source.h"
+#include "tools/workload/synthetic_source.h"
 
-namespace snapknn {
+namespace snapknn::partition {
 namespace {
 
 constexpr Space kSpace;
 
 // Items, and balls of one radius.
 struct Sample {
-  Sample(const VectorSource& source, uint64_t first_row, size_t item_count, size_t ball_count, double radius)
+  Sample(const workload::VectorSource& source, uint64_t first_row, size_t item_count, size_t ball_count,
+         double radius)
       : items(item_count * kSpace.dimension),
         ids(ball_count),
         users(ball_count * kSpace.dimension),
@@ -77,7 +78,7 @@ PlannerOutput CreateCheckedPlan(const PlannerInput& input) {
 }
 
 TEST(PlannerTest, UsesASquareGridOfFewCellsWhenNothingPrunes) {
-  const auto source = CreateSyntheticSource({.distribution = Distribution::kIsotropic});
+  const auto source = workload::CreateSyntheticSource({.distribution = workload::Distribution::kIsotropic});
   const Sample sample(*source, 0, 8000, 200, 1);
   const Sample new_sample(*source, 1'000'000, 20'000, 200, 1);
   for (const uint32_t node_count : {4, 6, 8, 9, 12, 16, 50, 64}) {
@@ -91,7 +92,7 @@ TEST(PlannerTest, UsesASquareGridOfFewCellsWhenNothingPrunes) {
 }
 
 TEST(PlannerTest, UsesSmallGroupsForSeparatedTopics) {
-  const auto source = CreateSyntheticSource({.distribution = Distribution::kSeparated});
+  const auto source = workload::CreateSyntheticSource({.distribution = workload::Distribution::kSeparated});
   const PlannerOutput plan = CreateCheckedPlan(Sample(*source, 0, 32'768, 4096, 0.4).CreateInput(500));
   const Copies copies = MeasureCopies(plan, Sample(*source, 1'000'000, 20'000, 2000, 0.4));
   EXPECT_LE(copies.item, 4.5);
@@ -100,8 +101,9 @@ TEST(PlannerTest, UsesSmallGroupsForSeparatedTopics) {
 }
 
 TEST(PlannerTest, LimitsTheCopiesOfWideBalls) {
-  const StormSource source(CreateSyntheticSource({.distribution = Distribution::kSeparated}),
-                           {.sparse_share = 0.4});
+  const workload::StormSource source(
+      workload::CreateSyntheticSource({.distribution = workload::Distribution::kSeparated}),
+      {.sparse_share = 0.4});
   const Sample sample(source, 0, 16'384, 1000, 0.4);
   const PlannerOutput plan = CreateCheckedPlan(sample.CreateInput(100));
   EXPECT_LE(MeasureCopies(plan, sample).ball, 10);
@@ -109,13 +111,13 @@ TEST(PlannerTest, LimitsTheCopiesOfWideBalls) {
 }
 
 TEST(PlannerTest, LimitsTheGroupOfARegionThatCannotBeSplit) {
-  Sample sample(*CreateSyntheticSource({}), 0, 4000, 100, 1);
+  Sample sample(*workload::CreateSyntheticSource({}), 0, 4000, 100, 1);
   std::fill_n(sample.items.begin(), sample.items.size() / 2, 0.125F);
   EXPECT_THAT(CreateCheckedPlan(sample.CreateInput(100)).group_sizes, testing::Each(testing::Le(12)));
 }
 
 TEST(PlannerTest, UsesASquareGridWithoutBallsOrUnderInnerProduct) {
-  const auto source = CreateSyntheticSource({.distribution = Distribution::kSeparated});
+  const auto source = workload::CreateSyntheticSource({.distribution = workload::Distribution::kSeparated});
   EXPECT_EQ(CreateCheckedPlan(Sample(*source, 0, 2000, 0, 0).CreateInput(64)).group_sizes.size(), 8);
   const Sample sample(*source, 0, 2000, 100, 0.1);
   PlannerInput input = sample.CreateInput(64);
@@ -124,7 +126,7 @@ TEST(PlannerTest, UsesASquareGridWithoutBallsOrUnderInnerProduct) {
 }
 
 TEST(PlannerTest, AcceptsAnySampleSizeNodeCountAndRegionCount) {
-  const auto source = CreateSyntheticSource({.distribution = Distribution::kIsotropic});
+  const auto source = workload::CreateSyntheticSource({.distribution = workload::Distribution::kIsotropic});
   for (const size_t item_count : {0, 1, 2, 3, 9, 100}) {
     for (const size_t ball_count : {0, 1, 20}) {
       const Sample sample(*source, 0, item_count, ball_count, 0.01);
@@ -141,13 +143,14 @@ TEST(PlannerTest, AcceptsAnySampleSizeNodeCountAndRegionCount) {
 }
 
 TEST(PlannerTest, UsesOneRegionForIdenticalItems) {
-  Sample sample(*CreateSyntheticSource({}), 0, 100, 10, 1);
+  Sample sample(*workload::CreateSyntheticSource({}), 0, 100, 10, 1);
   std::ranges::fill(sample.items, 1);
   EXPECT_THAT(CreateCheckedPlan(sample.CreateInput(16)).group_sizes, testing::ElementsAre(16));
 }
 
 TEST(PlannerTest, PlanDoesNotDependOnTheThreadCount) {
-  const Sample sample(*CreateSyntheticSource({.distribution = Distribution::kSeparated}), 0, 8000, 1000, 0.3);
+  const Sample sample(*workload::CreateSyntheticSource({.distribution = workload::Distribution::kSeparated}),
+                      0, 8000, 1000, 0.3);
   const PlannerOutput expected = CreateCheckedPlan(sample.CreateInput(30));
   ThreadPool pool(2);
   const PlannerOutput plan = CreatePlan(sample.CreateInput(30), pool);
@@ -156,4 +159,4 @@ TEST(PlannerTest, PlanDoesNotDependOnTheThreadCount) {
 }
 
 }  // namespace
-}  // namespace snapknn
+}  // namespace snapknn::partition

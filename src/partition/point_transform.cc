@@ -5,7 +5,7 @@
 
 #include "index/kmeans.h"
 
-namespace snapknn {
+namespace snapknn::partition {
 namespace {
 
 double GetNormalizationFactor(Space space, const float* vector) {
@@ -44,7 +44,7 @@ PointTransform FitPointTransform(Space space, std::span<const float> vectors) {
       normalized[index] = static_cast<float>(vectors[index] * factor);
     }
   }
-  PointTransform transform{.space = space, .origin = EstimateMedian(space.dimension, normalized)};
+  PointTransform transform{.space = space, .origin = index::EstimateMedian(space.dimension, normalized)};
   std::vector<double> distances;
   for (size_t offset = 0; offset < normalized.size(); offset += space.dimension) {
     const double distance =
@@ -59,4 +59,4 @@ PointTransform FitPointTransform(Space space, std::span<const float> vectors) {
   return transform;
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::partition

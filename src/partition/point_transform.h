@@ -5,9 +5,9 @@
 #include <span>
 #include <vector>
 
-#include "kernel/space.h"
+#include "base/space.h"
 
-namespace snapknn {
+namespace snapknn::partition {
 
 // point = clamp((vector - origin) * scale), after normalization under kCosine. The result is bit-identical
 // on every CPU.
@@ -30,4 +30,4 @@ struct PointTransform {
 // Takes the origin and the scale from medians, so that outliers do not affect them.
 PointTransform FitPointTransform(Space space, std::span<const float> vectors);
 
-}  // namespace snapknn
+}  // namespace snapknn::partition

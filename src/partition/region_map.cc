@@ -8,7 +8,7 @@
 #include "base/bytes.h"
 #include "base/error.h"
 
-namespace snapknn {
+namespace snapknn::partition {
 namespace {
 
 constexpr uint32_t kFormatVersion = 1;
@@ -104,7 +104,7 @@ std::vector<uint32_t> RegionMap::FindHomeRegions(std::span<const float> user_vec
   return LocateItems(user_vectors, runner);
 }
 
-std::vector<std::vector<uint32_t>> RegionMap::FindCrossingBalls(BallSpan balls,
+std::vector<std::vector<uint32_t>> RegionMap::FindCrossingBalls(index::BallSpan balls,
                                                                 ParallelRunner& runner) const {
   const size_t ball_count = balls.bounds.size();
   const size_t region_count = GetRegionCount();
@@ -135,4 +135,4 @@ std::vector<std::vector<uint32_t>> RegionMap::FindCrossingBalls(BallSpan balls,
   return rows;
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::partition

@@ -11,7 +11,7 @@
 #include "index/join.h"
 #include "partition/cell_set.h"
 
-namespace snapknn {
+namespace snapknn::partition {
 
 // A region is a union of Voronoi cells. Immutable, thread-safe and cheap to copy.
 class RegionMap {
@@ -38,7 +38,7 @@ class RegionMap {
 
   // Returns for each region the ascending row indices of the balls that may cross it. If any finite vector
   // is inside a ball, the ball is listed for the region that LocateItems gives for that vector.
-  std::vector<std::vector<uint32_t>> FindCrossingBalls(BallSpan balls, ParallelRunner& runner) const;
+  std::vector<std::vector<uint32_t>> FindCrossingBalls(index::BallSpan balls, ParallelRunner& runner) const;
 
  private:
   Space space_;
@@ -46,4 +46,4 @@ class RegionMap {
   std::vector<uint32_t> cell_ends_;       // For each region, the index after its last cell.
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::partition

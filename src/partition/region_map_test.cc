@@ -10,9 +10,9 @@
 #include "base/error.h"
 #include "base/thread_pool.h"
 #include "partition/planner.h"
-#include "workload/random_stream.h"
+#include "tools/workload/random_stream.h"
 
-namespace snapknn {
+namespace snapknn::partition {
 namespace {
 
 using Vector = std::vector<float>;
@@ -36,10 +36,10 @@ constexpr Geometry kGeometries[] = {
     {"TightClusters", 1, 0, 1, 1e-6},
 };
 
-Vector DrawVector(RandomStream& random, const Geometry& geometry, uint32_t dimension) {
+Vector DrawVector(workload::RandomStream& random, const Geometry& geometry, uint32_t dimension) {
   Vector center(dimension);
   Vector vector(dimension);
-  RandomStream(random.DrawBits() % 6, StreamKind::kModel).DrawNormals(center);
+  workload::RandomStream(random.DrawBits() % 6, workload::StreamKind::kModel).DrawNormals(center);
   random.DrawNormals(vector);
   const double radius = random.DrawUniform() < 0.1 ? 0 : geometry.cluster_radius;
   const double scale = geometry.scale * (random.DrawUniform() < 0.1 ? geometry.outlier_scale : 1);
@@ -51,7 +51,8 @@ Vector DrawVector(RandomStream& random, const Geometry& geometry, uint32_t dimen
   return vector;
 }
 
-Vector DrawRows(RandomStream& random, const Geometry& geometry, uint32_t dimension, size_t row_count) {
+Vector DrawRows(workload::RandomStream& random, const Geometry& geometry, uint32_t dimension,
+                size_t row_count) {
   Vector rows;
   for (size_t row = 0; row < row_count; ++row) {
     std::ranges::copy(DrawVector(random, geometry, dimension), std::back_inserter(rows));
@@ -121,7 +122,7 @@ TEST_P(GeometryTest, BallIsListedForTheRegionOfEveryItemInside) {
     for (uint64_t seed = 0; seed < 4; ++seed) {
       SCOPED_TRACE(fmt::format("dimension {}, seed {}", dimension, seed));
       const Space space{dimension, metric};
-      RandomStream random(seed, StreamKind::kItem, dimension);
+      workload::RandomStream random(seed, workload::StreamKind::kItem, dimension);
       const RegionMap regions = CreateRegions(space, DrawRows(random, geometry, dimension, 100), 4 << seed);
       for (int trial = 0; trial < 20; ++trial) {
         // Half of the trials use vectors unlike those of the sample.
@@ -144,7 +145,7 @@ TEST_P(GeometryTest, SmallBallsCrossFewRegionsExceptUnderInnerProduct) {
   // With an offset of 1e6, the angles between the vectors are below the margin of the cosine radius.
   const bool is_pruned = metric == Metric::kL2 || (metric == Metric::kCosine && geometry.offset == 0);
   const Space space{16, metric};
-  RandomStream random(1, StreamKind::kItem);
+  workload::RandomStream random(1, workload::StreamKind::kItem);
   const RegionMap regions = CreateRegions(space, DrawRows(random, geometry, 16, 2000), 6);
   const Vector users = DrawRows(random, geometry, 16, 200);
   const std::vector<uint64_t> ids(200);
@@ -158,7 +159,7 @@ TEST_P(GeometryTest, SmallBallsCrossFewRegionsExceptUnderInnerProduct) {
 TEST_P(GeometryTest, ResultsDoNotDependOnBatchThreadsOrSerialization) {
   const auto& [metric, geometry] = GetParam();
   const Space space{13, metric};
-  RandomStream random(2, StreamKind::kItem);
+  workload::RandomStream random(2, workload::StreamKind::kItem);
   const RegionMap regions = CreateRegions(space, DrawRows(random, geometry, 13, 1000), 10);
   const RegionMap parsed = RegionMap::Parse(space, regions.Serialize());
   EXPECT_EQ(parsed.Serialize(), regions.Serialize());
@@ -190,7 +191,7 @@ TEST(RegionMapTest, ListsAscendingRowsForMoreRegionsThanOneWordHolds) {
 
 TEST(RegionMapTest, ParseRefusesDamagedBytes) {
   const Space space{4};
-  RandomStream random(3, StreamKind::kItem);
+  workload::RandomStream random(3, workload::StreamKind::kItem);
   const std::string bytes = CreateRegions(space, DrawRows(random, kGeometries[0], 4, 40), 3).Serialize();
   for (size_t size = 0; size < bytes.size(); ++size) {
     EXPECT_THROW(RegionMap::Parse(space, bytes.substr(0, size)), Error);
@@ -207,4 +208,4 @@ TEST(RegionMapTest, ParseRefusesDamagedBytes) {
 }
 
 }  // namespace
-}  // namespace snapknn
+}  // namespace snapknn::partition

@@ -4,7 +4,7 @@
 #include <chrono>
 #include <cstdint>
 
-#include "kernel/space.h"
+#include "base/space.h"
 
 namespace snapknn {
 
@@ -20,6 +20,7 @@ struct ClusterConfig {
   Space space;
   uint32_t k = 50;
   std::chrono::milliseconds window{0};  // 0: items without an expire time never expire.
+  uint32_t exclusion_limit = 4096;      // A user keeps this many of its newest excluded item IDs.
 
   // Used when the cluster is created, which waits for `node_count` nodes.
   uint32_t node_count = 1;
@@ -28,6 +29,8 @@ struct ClusterConfig {
   // The values of the node that is the coordinator apply.
   std::chrono::milliseconds snapshot_interval{30'000};  // 0: only on request.
   std::chrono::milliseconds failure_timeout{3'000};     // A node that is silent this long is replaced.
+  // A deleted user's vector leaves every file within this time after no readable snapshot contains the user.
+  std::chrono::milliseconds erase_timeout = std::chrono::hours(24);
   // 0: chosen by the planner, whose choice follows the data. A fixed count serves only to measure the
   // fan-out of other plans, or to test them (journal/partitioning.md).
   uint32_t region_count = 0;

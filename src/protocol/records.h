@@ -1,7 +1,7 @@
 // Comparison and arithmetic for protocol messages.
 #pragma once
 
-#include "protocol/peer.pb.h"
+#include "protocol/step.pb.h"
 
 namespace snapknn {
 

@@ -3,7 +3,7 @@
 
 #include <cstdint>
 
-#include "kernel/space.h"
+#include "base/space.h"
 #include "protocol/api.pb.h"
 
 namespace snapknn {

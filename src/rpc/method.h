@@ -3,7 +3,7 @@
 
 #include <cstdint>
 
-namespace snapknn {
+namespace snapknn::rpc {
 
 enum class Method : uint8_t {
   // Served by the coordinator.
@@ -27,4 +27,4 @@ enum class Method : uint8_t {
   kForwardStep = 25,     // ForwardStepRequest -> ForwardStepReply
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::rpc

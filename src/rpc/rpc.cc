@@ -1,27 +1,27 @@
 #include "rpc/rpc.h"
 
-namespace snapknn {
+namespace snapknn::rpc {
 namespace {
 
-Channel GetChannel(Method method) {
+net::Channel GetChannel(Method method) {
   switch (method) {
     case Method::kLookup:
     case Method::kInspect:
-      return Channel::kLookup;
+      return net::Channel::kLookup;
     case Method::kGetChain:
     case Method::kDeliverParcels:
     case Method::kWriteSegment:
     case Method::kReadSegment:
     case Method::kListSegments:
-      return Channel::kBulk;
+      return net::Channel::kBulk;
     default:
-      return Channel::kControl;
+      return net::Channel::kControl;
   }
 }
 
 }  // namespace
 
-Rpc::Rpc(Runtime& runtime, Transport& transport, std::string own_address, Duration failure_timeout)
+Rpc::Rpc(Runtime& runtime, net::Transport& transport, std::string own_address, Duration failure_timeout)
     : runtime_(runtime),
       transport_(transport),
       own_address_(std::move(own_address)),
@@ -88,7 +88,7 @@ Task<std::string> Rpc::CallBytes(std::string address, Method method, SharedBytes
   };
   if (options.stop.stop_requested())
     throw Error(ErrorCode::kUnreachable, "the call to {} was cancelled", address);
-  std::optional<Transport::CallId> call;
+  std::optional<net::Transport::CallId> call;
   if (address == own_address_) {
     DispatchRequest(method, *request, std::move(callback));
   } else {
@@ -104,4 +104,4 @@ Task<std::string> Rpc::CallBytes(std::string address, Method method, SharedBytes
               options.stop.stop_requested() ? "was cancelled" : "timed out");
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::rpc

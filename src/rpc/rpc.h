@@ -9,7 +9,7 @@
 #include "protocol/records.h"
 #include "rpc/method.h"
 
-namespace snapknn {
+namespace snapknn::rpc {
 
 struct CallOptions {
   Duration timeout = kNoTimeout;
@@ -18,7 +18,7 @@ struct CallOptions {
 
 class Rpc {
  public:
-  Rpc(Runtime& runtime, Transport& transport, std::string own_address, Duration failure_timeout);
+  Rpc(Runtime& runtime, net::Transport& transport, std::string own_address, Duration failure_timeout);
 
   const std::string& GetOwnAddress() const { return own_address_; }
 
@@ -59,11 +59,11 @@ class Rpc {
   void DispatchRequest(Method method, std::string request, Callback<std::string> reply);
 
   Runtime& runtime_;
-  Transport& transport_;
+  net::Transport& transport_;
   std::string own_address_;
   Duration failure_timeout_;
   std::map<std::string, uint64_t> incarnations_;  // By address.
   std::map<Method, std::function<void(std::string, Callback<std::string>)>> handlers_;
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::rpc

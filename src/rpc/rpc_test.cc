@@ -4,14 +4,14 @@
 
 #include "base/system_runtime.h"
 
-namespace snapknn {
+namespace snapknn::rpc {
 namespace {
 
-class MockTransport : public Transport {
+class MockTransport : public net::Transport {
  public:
   MOCK_METHOD(void, SetHandler, (Handler), (override));
-  MOCK_METHOD(CallId, StartCall, (const std::string&, Channel, uint8_t, SharedBytes, Callback<std::string>),
-              (override));
+  MOCK_METHOD(CallId, StartCall,
+              (const std::string&, net::Channel, uint8_t, SharedBytes, Callback<std::string>), (override));
   MOCK_METHOD(void, CancelCall, (CallId), (override));
   MOCK_METHOD(void, CloseIdleConnections, (const std::string&), (override));
   MOCK_METHOD(uint64_t, GetSentByteCount, (), (const, override));
@@ -35,4 +35,4 @@ TEST(RpcTest, ClosesIdleConnectionsWhenAMemberFailsReturnsOrRestarts) {
 }
 
 }  // namespace
-}  // namespace snapknn
+}  // namespace snapknn::rpc

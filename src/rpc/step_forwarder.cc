@@ -2,7 +2,7 @@
 
 #include "base/probe.h"
 
-namespace snapknn {
+namespace snapknn::rpc {
 
 StepForwarder::StepForwarder(Runtime& runtime, Rpc& rpc) : runtime_(runtime), rpc_(rpc) {
   rpc.Serve<pb::ForwardStepRequest>(Method::kForwardStep, [this](pb::ForwardStepRequest request) {
@@ -40,4 +40,4 @@ Task<pb::ForwardStepReply> StepForwarder::ForwardStep(pb::ForwardStepRequest req
   co_return reply;
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::rpc

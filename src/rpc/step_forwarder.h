@@ -4,7 +4,7 @@
 #include "protocol/peer.pb.h"
 #include "rpc/rpc.h"
 
-namespace snapknn {
+namespace snapknn::rpc {
 
 // Serves Method::kForwardStep.
 class StepForwarder {
@@ -22,4 +22,4 @@ class StepForwarder {
   std::stop_source epoch_stop_;
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::rpc

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-namespace snapknn {
+namespace snapknn::rpc {
 namespace {
 
 // More nodes rebuild a lost member's partitions sooner, but each of them then receives the region's new items
@@ -114,4 +114,4 @@ NodeId Topology::GetOwner(uint32_t region, uint32_t shard) const {
   return *std::ranges::max_element(GetGroup(plan.id(), region), {}, GetWeightFunction(shard));
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::rpc

@@ -10,7 +10,7 @@
 #include "base/hash.h"
 #include "protocol/metadata.pb.h"
 
-namespace snapknn {
+namespace snapknn::rpc {
 
 using NodeId = uint32_t;
 constexpr NodeId kNoNode = UINT32_MAX;
@@ -74,4 +74,4 @@ class Topology {
   std::vector<uint32_t> block_ranks_;
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::rpc

@@ -4,7 +4,7 @@
 
 #include <map>
 
-namespace snapknn {
+namespace snapknn::rpc {
 namespace {
 
 using testing::SizeIs;
@@ -81,4 +81,4 @@ TEST(TopologyTest, LimitsSubstitutesByGroupSizeAndLiveNodeCount) {
 }
 
 }  // namespace
-}  // namespace snapknn
+}  // namespace snapknn::rpc

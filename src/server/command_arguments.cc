@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <charconv>
 
-namespace snapknn {
+namespace snapknn::server {
 namespace {
 
 // Walks over keywords and their values. A keyword may occur once.
@@ -94,20 +94,20 @@ pb::WriteRequest ParseWrite(Arguments arguments) {
   return request;
 }
 
-LookupRequest ParseLookup(Arguments arguments, uint32_t k, LookupFormat& format) {
-  LookupRequest request;
+node::LookupRequest ParseLookup(Arguments arguments, uint32_t k, LookupFormat& format) {
+  node::LookupRequest request;
   OptionReader reader(arguments);
-  const auto set_mode = [&](LookupRequest::Mode mode) {
-    if (std::exchange(request.mode, mode) != LookupRequest::Mode::kLatest) {
+  const auto set_mode = [&](node::LookupRequest::Mode mode) {
+    if (std::exchange(request.mode, mode) != node::LookupRequest::Mode::kLatest) {
       throw Error(ErrorCode::kInvalid, "MINSNAPSHOT and SNAPSHOT exclude each other");
     }
     request.snapshot = reader.TakeNumber();
   };
   while (!reader.Accept("USERS")) {
     if (reader.Accept("MINSNAPSHOT")) {
-      set_mode(LookupRequest::Mode::kMinSnapshot);
+      set_mode(node::LookupRequest::Mode::kMinSnapshot);
     } else if (reader.Accept("SNAPSHOT")) {
-      set_mode(LookupRequest::Mode::kExactSnapshot);
+      set_mode(node::LookupRequest::Mode::kExactSnapshot);
     } else if (reader.Accept("COUNT")) {
       request.count = reader.TakeNumber(1, k);
     } else if (reader.Accept("WITHSCORES")) {
@@ -202,4 +202,4 @@ pb::AdminRequest ParseAdmin(Arguments arguments) {
   return request;
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::server

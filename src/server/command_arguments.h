@@ -5,7 +5,7 @@
 
 #include "server/resp_writer.h"
 
-namespace snapknn {
+namespace snapknn::server {
 
 // The arguments after the command's name. The parsers may move from them.
 using Arguments = std::span<std::string>;
@@ -18,7 +18,7 @@ uint64_t ParseNumber(std::string_view name, std::string_view text, uint64_t mini
                      uint64_t maximum = UINT64_MAX);
 
 pb::WriteRequest ParseWrite(Arguments arguments);
-LookupRequest ParseLookup(Arguments arguments, uint32_t k, LookupFormat& format);
+node::LookupRequest ParseLookup(Arguments arguments, uint32_t k, LookupFormat& format);
 pb::SnapshotRequest ParseSnapshot(Arguments arguments);
 pb::RecordRequest ParseInfo(Arguments arguments);
 pb::ExportRequest ParseExport(Arguments arguments);
@@ -27,4 +27,4 @@ pb::AdminRequest ParseAdmin(Arguments arguments);
 constexpr uint64_t kDefaultTimeoutMs = 60'000;
 constexpr uint64_t kMaxReplyInteger = (uint64_t{1} << 53) - 1;
 
-}  // namespace snapknn
+}  // namespace snapknn::server

@@ -8,7 +8,7 @@
 
 #include "base/error.h"
 
-namespace snapknn {
+namespace snapknn::server {
 namespace {
 
 constexpr std::array<std::string_view, 4> kRoleNames = {"none", "read", "write", "admin"};
@@ -52,4 +52,4 @@ Role Credentials::FindRole(std::string_view password) const {
   return found;
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::server

@@ -6,7 +6,7 @@
 #include <string_view>
 #include <vector>
 
-namespace snapknn {
+namespace snapknn::server {
 
 // Each role includes the ones before it.
 enum class Role : uint8_t { kNone, kRead, kWrite, kAdmin };
@@ -33,4 +33,4 @@ class Credentials {
   std::vector<std::pair<Digest, Role>> entries_;
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::server

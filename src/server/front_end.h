@@ -7,7 +7,7 @@
 #include "node/service.h"
 #include "server/credentials.h"
 
-namespace snapknn {
+namespace snapknn::server {
 
 constexpr size_t kMaxClientConnections = 10'000;
 constexpr size_t kSmallRequestBytes = 64 << 10;
@@ -31,9 +31,9 @@ struct FrontEnd {
   bool IsMemoryShort() const { return buffered_byte_count > max_buffered_bytes; }
 
   Runtime& runtime;
-  Service& service;
+  node::Service& service;
   Credentials credentials;
-  TlsContext* tls = nullptr;  // Null for plaintext.
+  net::TlsContext* tls = nullptr;  // Null for plaintext.
   size_t max_buffered_bytes = 1 << 30;
   // Closes a RESP connection that has not authenticated, or whose request or reply has stopped moving.
   Duration stall_timeout = 60s;
@@ -65,4 +65,4 @@ class BufferCharge {
   size_t byte_count_ = 0;
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::server

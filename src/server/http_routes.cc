@@ -10,7 +10,7 @@
 #include "server/json_requests.h"
 #include "server/metrics.h"
 
-namespace snapknn {
+namespace snapknn::server {
 namespace {
 
 namespace json = boost::json;
@@ -34,7 +34,8 @@ Task<> RunBySize(FrontEnd& front_end, size_t byte_count, std::function<void()> j
 }
 
 // Writes the text directly, since a JSON tree of the IDs would cost more than the rest of the request.
-void AppendEntry(fmt::memory_buffer& text, uint64_t user_id, const LookupEntry& entry, bool with_scores) {
+void AppendEntry(fmt::memory_buffer& text, uint64_t user_id, const node::LookupEntry& entry,
+                 bool with_scores) {
   if (!entry.is_present) return text.append("null"sv);
   fmt::format_to(fmt::appender(text), FMT_COMPILE(R"({{"user":"{}","items":[)"), user_id);
   for (size_t rank = 0; rank < entry.ids.size() / sizeof(uint64_t); ++rank) {
@@ -51,12 +52,13 @@ void AppendEntry(fmt::memory_buffer& text, uint64_t user_id, const LookupEntry& 
 
 Task<HttpReply> LookUpUsers(FrontEnd& front_end, std::string body) {
   const uint32_t k = front_end.service.GetConfig().k;
-  LookupRequest request;
+  node::LookupRequest request;
   co_await RunBySize(front_end, body.size(), [&] { request = ParseJsonLookup(body, k); });
   const Duration start_time = front_end.runtime.GetMonotonicTime();
-  const auto reply = co_await AwaitCallback<LookupReply>(
-      front_end.runtime,
-      [&](Callback<LookupReply> callback) { front_end.service.StartLookup(request, std::move(callback)); });
+  const auto reply =
+      co_await AwaitCallback<node::LookupReply>(front_end.runtime, [&](Callback<node::LookupReply> callback) {
+        front_end.service.StartLookup(request, std::move(callback));
+      });
   front_end.lookup_latencies.AddLatency(front_end.runtime.GetMonotonicTime() - start_time);
   HttpReply result;
   co_await RunBySize(front_end, reply.entries.size() * k * 20, [&] {
@@ -193,4 +195,4 @@ Task<HttpReply> RunHttpRoute(FrontEnd& front_end, const HttpRoute& route, std::s
   co_return CreateErrorReply(status, GetErrorCodeName(code), reply.GetError().what());
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::server

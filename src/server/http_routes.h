@@ -3,7 +3,7 @@
 
 #include "server/front_end.h"
 
-namespace snapknn {
+namespace snapknn::server {
 
 struct HttpReply {
   unsigned status = 200;
@@ -23,4 +23,4 @@ HttpReply CreateErrorReply(unsigned status, std::string_view code, std::string_v
 const HttpRoute* FindHttpRoute(std::string_view method, std::string_view path);
 Task<HttpReply> RunHttpRoute(FrontEnd& front_end, const HttpRoute& route, std::string path, std::string body);
 
-}  // namespace snapknn
+}  // namespace snapknn::server

@@ -12,7 +12,7 @@
 #include "server/command_arguments.h"
 #include "server/http_routes.h"
 
-namespace snapknn {
+namespace snapknn::server {
 namespace {
 
 namespace beast = boost::beast;
@@ -32,8 +32,8 @@ Role FindRole(const Credentials& credentials, std::string_view authorization) {
 }
 
 bool NamesLoopbackHost(std::string_view host) {
-  return host.starts_with('[') ? IsLoopbackHost(host.substr(1, host.find(']') - 1))
-                               : IsLoopbackHost(host.substr(0, host.find(':')));
+  return host.starts_with('[') ? net::IsLoopbackHost(host.substr(1, host.find(']') - 1))
+                               : net::IsLoopbackHost(host.substr(0, host.find(':')));
 }
 
 // Returns the reply for a request that must not run, judging by its header alone.
@@ -155,7 +155,7 @@ Task<> ServeRequests(FrontEnd& front_end, Stream& stream) {
     co_await boost::asio::async_write(stream, response, use_awaitable);
   }
   // Closing with unread input would reset the connection and lose the reply.
-  tcp.socket().shutdown(TcpSocket::shutdown_send);
+  tcp.socket().shutdown(net::TcpSocket::shutdown_send);
   tcp.expires_after(2s);
   buffer.clear();
   while (true) co_await tcp.async_read_some(buffer.prepare(kSmallRequestBytes), use_awaitable);
@@ -172,7 +172,7 @@ Task<> ServeClient(FrontEnd& front_end, beast::tcp_stream& tcp) {
 
 }  // namespace
 
-void AcceptHttpClient(FrontEnd& front_end, TcpSocket socket) {
+void AcceptHttpClient(FrontEnd& front_end, net::TcpSocket socket) {
   if (front_end.connection_count >= 2 * kMaxClientConnections) return;
   SpawnTask(front_end.runtime,
             [&front_end, tcp = std::make_shared<beast::tcp_stream>(std::move(socket))]() -> Task<> {
@@ -186,4 +186,4 @@ void AcceptHttpClient(FrontEnd& front_end, TcpSocket socket) {
             });
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::server

@@ -3,8 +3,8 @@
 
 #include "server/front_end.h"
 
-namespace snapknn {
+namespace snapknn::server {
 
-void AcceptHttpClient(FrontEnd& front_end, TcpSocket socket);
+void AcceptHttpClient(FrontEnd& front_end, net::TcpSocket socket);
 
-}  // namespace snapknn
+}  // namespace snapknn::server

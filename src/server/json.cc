@@ -4,7 +4,7 @@
 
 #include <boost/json/value.hpp>
 
-namespace snapknn {
+namespace snapknn::server {
 namespace {
 
 using google::protobuf::FieldDescriptor;
@@ -53,4 +53,4 @@ boost::json::object ConvertToJson(const google::protobuf::Message& message) {
   return object;
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::server

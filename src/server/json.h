@@ -5,9 +5,9 @@
 
 #include <boost/json/object.hpp>
 
-namespace snapknn {
+namespace snapknn::server {
 
 // Includes every field. Unlike protobuf's own mapping, 64-bit counts are numbers.
 boost::json::object ConvertToJson(const google::protobuf::Message& message);
 
-}  // namespace snapknn
+}  // namespace snapknn::server

@@ -11,7 +11,7 @@
 #include "protocol/write_request.h"
 #include "server/command_arguments.h"
 
-namespace snapknn {
+namespace snapknn::server {
 namespace {
 
 namespace json = boost::json;
@@ -130,11 +130,11 @@ pb::WriteRequest ParseJsonWrite(std::string_view body, const ClusterConfig& conf
   return request;
 }
 
-LookupRequest ParseJsonLookup(std::string_view body, uint32_t k) {
+node::LookupRequest ParseJsonLookup(std::string_view body, uint32_t k) {
   const json::value value = ParseBody(body);
   const json::object& object =
       RequireObject(value, "the body", {"users", "count", "with_scores", "min_snapshot", "snapshot"});
-  LookupRequest request;
+  node::LookupRequest request;
   std::string ids;
   AppendIds(object, "users", ids);
   request.user_ids = CopyArray<uint64_t>(ids);
@@ -145,7 +145,7 @@ LookupRequest ParseJsonLookup(std::string_view body, uint32_t k) {
     if (!with_scores->is_bool()) throw Error(ErrorCode::kInvalid, "with_scores must be true or false");
     request.with_scores = with_scores->get_bool();
   }
-  using Mode = LookupRequest::Mode;
+  using Mode = node::LookupRequest::Mode;
   for (const auto& [name, mode] :
        {std::pair{"min_snapshot", Mode::kMinSnapshot}, {"snapshot", Mode::kExactSnapshot}}) {
     const json::value* snapshot = FindField(object, name);
@@ -169,4 +169,4 @@ pb::SnapshotRequest ParseJsonSnapshot(std::string_view body) {
   return request;
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::server

@@ -5,10 +5,10 @@
 
 #include "node/service.h"
 
-namespace snapknn {
+namespace snapknn::server {
 
 pb::WriteRequest ParseJsonWrite(std::string_view body, const ClusterConfig& config);
-LookupRequest ParseJsonLookup(std::string_view body, uint32_t k);
+node::LookupRequest ParseJsonLookup(std::string_view body, uint32_t k);
 pb::SnapshotRequest ParseJsonSnapshot(std::string_view body);
 
-}  // namespace snapknn
+}  // namespace snapknn::server

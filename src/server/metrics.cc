@@ -3,7 +3,7 @@
 #include <prometheus/metric_family.h>
 #include <prometheus/text_serializer.h>
 
-namespace snapknn {
+namespace snapknn::server {
 namespace {
 
 using prometheus::MetricType;
@@ -98,4 +98,4 @@ std::string FormatMetrics(const FrontEnd& front_end, const pb::ClusterStatus* st
   return list.Serialize();
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::server

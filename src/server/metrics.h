@@ -3,9 +3,9 @@
 
 #include "server/front_end.h"
 
-namespace snapknn {
+namespace snapknn::server {
 
 // `status` is null if the coordinator does not answer; only the node's own metrics remain.
 std::string FormatMetrics(const FrontEnd& front_end, const pb::ClusterStatus* status);
 
-}  // namespace snapknn
+}  // namespace snapknn::server

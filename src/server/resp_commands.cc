@@ -5,7 +5,7 @@
 #include "server/json.h"
 #include "server/resp_connection.h"
 
-namespace snapknn {
+namespace snapknn::server {
 namespace {
 
 uint64_t ParseOnlyId(std::string_view command, Arguments arguments) {
@@ -33,7 +33,7 @@ void RespConnection::RunExclusively(Call call, Write write) {
 void RespConnection::RunGet(Arguments arguments) {
   LookupFormat format;
   const uint32_t k = front_end_.service.GetConfig().k;
-  LookupRequest request = ParseLookup(arguments, k, format);
+  node::LookupRequest request = ParseLookup(arguments, k, format);
   request.receive_time = input_time_;
   const auto kind = static_cast<Kind>(request.mode);
   StartInOrder(kind, [this, k, format, request = std::move(request)] {
@@ -42,11 +42,11 @@ void RespConnection::RunGet(Arguments arguments) {
     replies_.back().receive_time = *request.receive_time;
     ++running_lookup_count_;
     front_end_.service.StartLookup(
-        request, [this, number](Result<LookupReply> result) { CompleteLookup(number, result); });
+        request, [this, number](Result<node::LookupReply> result) { CompleteLookup(number, result); });
   });
 }
 
-void RespConnection::CompleteLookup(uint64_t number, Result<LookupReply>& result) {
+void RespConnection::CompleteLookup(uint64_t number, Result<node::LookupReply>& result) {
   --running_lookup_count_;
   if (IsClosed()) {
     if (running_lookup_count_ == 0) closed_self_.reset();
@@ -76,24 +76,24 @@ void RespConnection::RunWrite(Arguments arguments) {
 
 void RespConnection::RunSnapshot(Arguments arguments) {
   RunExclusively([this, request = ParseSnapshot(arguments)](
-                     Service& service) { return service.TakeSnapshot(request, closed_.get_token()); },
+                     node::Service& service) { return service.TakeSnapshot(request, closed_.get_token()); },
                  WriteRecord);
 }
 
 void RespConnection::RunRecord(Arguments arguments) {
   RunExclusively([this, request = ParseInfo(arguments)](
-                     Service& service) { return service.GetRecord(request, closed_.get_token()); },
+                     node::Service& service) { return service.GetRecord(request, closed_.get_token()); },
                  WriteRecord);
 }
 
 void RespConnection::RunExport(Arguments arguments) {
   RunExclusively(
-      [request = ParseExport(arguments)](Service& service) { return service.ExportShard(request); },
+      [request = ParseExport(arguments)](node::Service& service) { return service.ExportShard(request); },
       WriteRecord);
 }
 
 void RespConnection::RunStatus(Arguments) {
-  RunExclusively([](Service& service) { return service.GetStatus(); },
+  RunExclusively([](node::Service& service) { return service.GetStatus(); },
                  [](RespWriter& writer, const pb::ClusterStatus& status) {
                    writer.WriteBulk(boost::json::serialize(ConvertToJson(status)));
                  });
@@ -119,7 +119,7 @@ void RespConnection::RunNodes(Arguments) {
 void RespConnection::RunItem(Arguments arguments) {
   pb::InspectRequest request;
   request.set_item_id(ParseOnlyId("KNN.ITEM", arguments));
-  RunExclusively([request](Service& service) { return service.InspectId(request); },
+  RunExclusively([request](node::Service& service) { return service.InspectId(request); },
                  [](RespWriter& writer, const pb::InspectReply& reply) {
                    reply.is_present()
                        ? writer.WriteRecord(reply, {"vector", "shard", "expire_time_ms", "is_hot"})
@@ -130,7 +130,7 @@ void RespConnection::RunItem(Arguments arguments) {
 void RespConnection::RunUser(Arguments arguments) {
   pb::InspectRequest request;
   request.set_user_id(ParseOnlyId("KNN.USER", arguments));
-  RunExclusively([request](Service& service) { return service.InspectId(request); },
+  RunExclusively([request](node::Service& service) { return service.InspectId(request); },
                  [](RespWriter& writer, const pb::InspectReply& reply) {
                    reply.is_present()
                        ? writer.WriteRecord(reply, {"vector", "shard", "list_length", "ball_score"})
@@ -139,11 +139,11 @@ void RespConnection::RunUser(Arguments arguments) {
 }
 
 void RespConnection::RunAdmin(Arguments arguments) {
-  const auto run_action = [request = ParseAdmin(arguments)](Service& service) -> Task<bool> {
+  const auto run_action = [request = ParseAdmin(arguments)](node::Service& service) -> Task<bool> {
     co_await service.RunAdminAction(request);
     co_return true;
   };
   RunExclusively(run_action, [](RespWriter& writer, bool) { writer.WriteStatus("OK"); });
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::server

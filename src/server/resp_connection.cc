@@ -1,6 +1,6 @@
 #include "server/resp_connection.h"
 
-namespace snapknn {
+namespace snapknn::server {
 namespace {
 
 constexpr size_t kMaxPendingReplies = 8192;
@@ -20,8 +20,8 @@ void RequireArgumentCount(std::string_view command, Arguments arguments, size_t 
 
 }  // namespace
 
-void RespConnection::AcceptClient(FrontEnd& front_end, TcpSocket socket) {
-  SetKeepAlive(socket, 60s);
+void RespConnection::AcceptClient(FrontEnd& front_end, net::TcpSocket socket) {
+  net::SetKeepAlive(socket, 60s);
   const auto connection = std::make_shared<RespConnection>(front_end);
   if (++front_end.connection_count > 2 * kMaxClientConnections)
     return connection->Close("too many connections");
@@ -31,7 +31,7 @@ void RespConnection::AcceptClient(FrontEnd& front_end, TcpSocket socket) {
     connection->CloseAfterReplies();
   }
   connection->StartStallTimer();
-  connection->Start(std::move(socket), front_end.tls, Socket::Side::kServer);
+  connection->Start(std::move(socket), front_end.tls, net::Socket::Side::kServer);
 }
 
 void RespConnection::HandleClose(std::string_view) {
@@ -268,4 +268,4 @@ void RespConnection::RefuseHttp(Arguments) {
   CloseAfterReplies();
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::server

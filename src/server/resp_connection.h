@@ -10,12 +10,12 @@
 #include "server/front_end.h"
 #include "server/resp_parser.h"
 
-namespace snapknn {
+namespace snapknn::server {
 
-class RespConnection : public Connection {
+class RespConnection : public net::Connection {
  public:
   // The connection keeps itself alive until it closes.
-  static void AcceptClient(FrontEnd& front_end, TcpSocket socket);
+  static void AcceptClient(FrontEnd& front_end, net::TcpSocket socket);
 
   explicit RespConnection(FrontEnd& front_end)
       : front_end_(front_end), charge_(front_end), role_(front_end.credentials.GetAnonymousRole()) {}
@@ -70,7 +70,7 @@ class RespConnection : public Connection {
 
   // In resp_commands.cc.
   void RunGet(Arguments arguments);
-  void CompleteLookup(uint64_t number, Result<LookupReply>& result);
+  void CompleteLookup(uint64_t number, Result<node::LookupReply>& result);
   void RunWrite(Arguments arguments);
   void RunSnapshot(Arguments arguments);
   void RunRecord(Arguments arguments);
@@ -127,4 +127,4 @@ void RespConnection::StartInOrder(Kind kind, Function&& start) {
   start();
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::server

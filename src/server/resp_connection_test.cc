@@ -8,7 +8,7 @@
 #include "base/system_runtime.h"
 #include "net/listener.h"
 
-namespace snapknn {
+namespace snapknn::server {
 namespace {
 
 namespace asio = boost::asio;
@@ -16,14 +16,14 @@ using testing::HasSubstr;
 using testing::StartsWith;
 
 // Keeps the callbacks of writes and lookups, so that a test decides when they complete.
-class FakeService : public Service {
+class FakeService : public node::Service {
  public:
   const ClusterConfig& GetConfig() const override { return config; }
   bool IsReady() const override { return true; }
   void StartWrite(pb::WriteRequest, Callback<uint64_t> callback) override {
     writes.push_back(std::move(callback));
   }
-  void StartLookup(const LookupRequest&, Callback<LookupReply> callback) override {
+  void StartLookup(const node::LookupRequest&, Callback<node::LookupReply> callback) override {
     lookups.push_back(std::move(callback));
   }
   Task<pb::SnapshotRecord> TakeSnapshot(pb::SnapshotRequest, std::stop_token) override {
@@ -40,7 +40,7 @@ class FakeService : public Service {
 
   ClusterConfig config;
   std::vector<Callback<uint64_t>> writes;
-  std::vector<Callback<LookupReply>> lookups;
+  std::vector<Callback<node::LookupReply>> lookups;
 };
 
 std::string FormatEcho(size_t size) {
@@ -73,7 +73,7 @@ class RespConnectionTest : public testing::Test {
 
   // Ends the client's output and returns everything that the server sends until it closes.
   std::string ReceiveAll() {
-    client.shutdown(TcpSocket::shutdown_send);
+    client.shutdown(net::TcpSocket::shutdown_send);
     return ReceiveUntilClosed();
   }
 
@@ -91,11 +91,11 @@ class RespConnectionTest : public testing::Test {
   SystemRuntime runtime{context, 1};
   FrontEnd front_end{runtime, service};
   size_t accepted_count = 0;
-  Listener listener{context.get_executor(), {"127.0.0.1", 0}, [this](TcpSocket socket) {
-                      ++accepted_count;
-                      RespConnection::AcceptClient(front_end, std::move(socket));
-                    }};
-  TcpSocket client{context};
+  net::Listener listener{context.get_executor(), {"127.0.0.1", 0}, [this](net::TcpSocket socket) {
+                           ++accepted_count;
+                           RespConnection::AcceptClient(front_end, std::move(socket));
+                         }};
+  net::TcpSocket client{context};
 };
 
 TEST_F(RespConnectionTest, RunsWritesTogetherAndRepliesInOrder) {
@@ -107,22 +107,22 @@ TEST_F(RespConnectionTest, RunsWritesTogetherAndRepliesInOrder) {
   service.writes[0](Error(ErrorCode::kBusy, "full"));
   RunUntil([&] { return !service.lookups.empty(); });
   EXPECT_EQ(service.lookups.size(), 1);
-  service.lookups[0](LookupReply{.snapshot = 3});
+  service.lookups[0](node::LookupReply{.snapshot = 3});
   RunUntil([&] { return service.lookups.size() == 2; });
-  service.lookups[1](LookupReply{.snapshot = 4});
+  service.lookups[1](node::LookupReply{.snapshot = 4});
   EXPECT_EQ(ReceiveAll(), "-BUSY full\r\n:8\r\n*2\r\n:3\r\n*0\r\n*2\r\n:4\r\n*0\r\n+PONG\r\n");
 }
 
 TEST_F(RespConnectionTest, OutlivesItsSocketUntilItsLookupsComplete) {
   Send("KNN.GET USERS 1\r\nKNN.GET USERS 2\r\n");
   RunUntil([&] { return service.lookups.size() == 2; });
-  client.set_option(TcpSocket::linger(true, 0));
+  client.set_option(net::TcpSocket::linger(true, 0));
   client.close();
   RunUntil([&] { return front_end.connection_count == 0; });
   context.poll();
-  service.lookups[1](LookupReply());
+  service.lookups[1](node::LookupReply());
   EXPECT_GT(front_end.buffered_byte_count, 0);
-  service.lookups[0](LookupReply());
+  service.lookups[0](node::LookupReply());
   EXPECT_EQ(front_end.buffered_byte_count, 0);
 }
 
@@ -186,4 +186,4 @@ TEST(CredentialsTest, ParsesRolesAndNeverQuotesTheFile) {
 }
 
 }  // namespace
-}  // namespace snapknn
+}  // namespace snapknn::server

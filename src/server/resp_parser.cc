@@ -9,7 +9,7 @@
 
 #include "net/buffers.h"
 
-namespace snapknn {
+namespace snapknn::server {
 namespace {
 
 constexpr size_t kMaxLineBytes = 256 << 10;
@@ -81,7 +81,7 @@ RespParser::Status RespParser::ParseCommand(std::string_view& input, Limits limi
       input.remove_prefix(size);
       if ((payload_size_ -= size) == 0) state_ = State::kPayloadEnd;
     } else if (state_ == State::kPayload) {
-      if (AppendPayload(arguments_.back(), payload_size_, input)) state_ = State::kPayloadEnd;
+      if (net::AppendPayload(arguments_.back(), payload_size_, input)) state_ = State::kPayloadEnd;
     } else {
       const size_t end = input.find('\n');
       std::string_view line = input.substr(0, end);
@@ -142,4 +142,4 @@ RespParser::Status RespParser::HandleLine(std::string_view line, Limits limits) 
                                                       *count, limits.argument_count));
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::server

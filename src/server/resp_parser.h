@@ -6,7 +6,7 @@
 #include <string_view>
 #include <vector>
 
-namespace snapknn {
+namespace snapknn::server {
 
 class RespParser {
  public:
@@ -54,4 +54,4 @@ class RespParser {
   std::string problem_;
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::server

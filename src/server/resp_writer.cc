@@ -7,7 +7,7 @@
 
 #include "base/bytes.h"
 
-namespace snapknn {
+namespace snapknn::server {
 
 using google::protobuf::FieldDescriptor;
 
@@ -80,16 +80,16 @@ void RespWriter::WriteArray(std::string_view blob, bool is_text) {
     WriteBulk(fmt::to_string(LoadValue<T>(blob, index)));
 }
 
-void RespWriter::WriteLookup(const LookupReply& reply, LookupFormat format) {
+void RespWriter::WriteLookup(const node::LookupReply& reply, LookupFormat format) {
   BeginArray(format.with_cutoff ? 3 : 2);
   WriteInteger(static_cast<int64_t>(reply.snapshot));
   format.is_packed ? WritePackedEntries(reply, format.with_scores) : WriteEntries(reply, format);
   if (format.with_cutoff) WriteInteger(reply.cutoff_time_ms);
 }
 
-void RespWriter::WriteEntries(const LookupReply& reply, LookupFormat format) {
+void RespWriter::WriteEntries(const node::LookupReply& reply, LookupFormat format) {
   BeginArray(reply.entries.size());
-  for (const LookupEntry& entry : reply.entries) {
+  for (const node::LookupEntry& entry : reply.entries) {
     if (!entry.is_present) {
       WriteNil();
       continue;
@@ -100,20 +100,20 @@ void RespWriter::WriteEntries(const LookupReply& reply, LookupFormat format) {
   }
 }
 
-void RespWriter::WritePackedEntries(const LookupReply& reply, bool with_scores) {
-  const auto write_concatenation = [&](std::string LookupEntry::* blob) {
+void RespWriter::WritePackedEntries(const node::LookupReply& reply, bool with_scores) {
+  const auto write_concatenation = [&](std::string node::LookupEntry::* blob) {
     int64_t size = 0;
-    for (const LookupEntry& entry : reply.entries) size += std::ssize(entry.*blob);
+    for (const node::LookupEntry& entry : reply.entries) size += std::ssize(entry.*blob);
     WriteHeader('$', size);
-    for (const LookupEntry& entry : reply.entries) output_ += entry.*blob;
+    for (const node::LookupEntry& entry : reply.entries) output_ += entry.*blob;
     output_ += "\r\n";
   };
   std::string presence;
-  for (const LookupEntry& entry : reply.entries) presence += static_cast<char>(entry.is_present);
+  for (const node::LookupEntry& entry : reply.entries) presence += static_cast<char>(entry.is_present);
   BeginArray(with_scores ? 3 : 2);
   WriteBulk(presence);
-  write_concatenation(&LookupEntry::ids);
-  if (with_scores) write_concatenation(&LookupEntry::scores);
+  write_concatenation(&node::LookupEntry::ids);
+  if (with_scores) write_concatenation(&node::LookupEntry::scores);
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::server

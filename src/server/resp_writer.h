@@ -8,7 +8,7 @@
 
 #include "node/service.h"
 
-namespace snapknn {
+namespace snapknn::server {
 
 struct LookupFormat {
   bool with_scores = false;
@@ -38,14 +38,14 @@ class RespWriter {
   // empty.
   void WriteRecord(const google::protobuf::Message& message,
                    std::initializer_list<std::string_view> names = {});
-  void WriteLookup(const LookupReply& reply, LookupFormat format);
+  void WriteLookup(const node::LookupReply& reply, LookupFormat format);
 
  private:
   void WriteHeader(char marker, int64_t value);
   void WriteLine(char marker, std::string_view text);
   void WriteField(const google::protobuf::Message& message, const google::protobuf::FieldDescriptor* field);
-  void WritePackedEntries(const LookupReply& reply, bool with_scores);
-  void WriteEntries(const LookupReply& reply, LookupFormat format);
+  void WritePackedEntries(const node::LookupReply& reply, bool with_scores);
+  void WriteEntries(const node::LookupReply& reply, LookupFormat format);
   template <typename T>
   void WriteArray(std::string_view blob, bool is_text);
 
@@ -53,4 +53,4 @@ class RespWriter {
   bool is_resp3_;
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::server

@@ -3,7 +3,7 @@
 #include "protocol/records.h"
 #include "storage/segment_format.h"
 
-namespace snapknn {
+namespace snapknn::storage {
 namespace {
 
 // The file has the segment format, for its version and checksums.
@@ -51,4 +51,4 @@ Task<> RevisionFile::WriteRevisions() {
   is_writing_ = false;
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::storage

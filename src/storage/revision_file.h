@@ -6,7 +6,7 @@
 #include "base/file_system.h"
 #include "protocol/metadata.pb.h"
 
-namespace snapknn {
+namespace snapknn::storage {
 
 class RevisionFile {
  public:
@@ -33,4 +33,4 @@ class RevisionFile {
   Signal changed_;
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::storage

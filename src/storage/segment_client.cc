@@ -4,7 +4,7 @@
 
 #include "base/probe.h"
 
-namespace snapknn {
+namespace snapknn::storage {
 namespace {
 
 // Copies go to a few successors of the writer. That bounds its connections and the number of node triples
@@ -14,17 +14,17 @@ constexpr size_t kSuccessorCount = 8;
 // Shared with the copies' coroutines, which may outlive the write.
 struct WriteProgress {
   Signal changed;
-  std::vector<NodeId> running;
-  std::vector<NodeId> synced;
+  std::vector<rpc::NodeId> running;
+  std::vector<rpc::NodeId> synced;
   std::string last_failure = "too few nodes are live";
 };
 
 // Removes and returns the first candidate in a failure domain without a copy, or else the first one. A
 // draining node is not chosen for its domain, or its drain would never end.
-NodeId TakeCandidate(const Topology& topology, const WriteProgress& progress,
-                     std::vector<NodeId>& candidates) {
-  auto chosen = std::ranges::find_if(candidates, [&](NodeId candidate) {
-    const auto shares_domain = [&](NodeId node) {
+rpc::NodeId TakeCandidate(const rpc::Topology& topology, const WriteProgress& progress,
+                          std::vector<rpc::NodeId>& candidates) {
+  auto chosen = std::ranges::find_if(candidates, [&](rpc::NodeId candidate) {
+    const auto shares_domain = [&](rpc::NodeId node) {
       return topology.GetMember(node).failure_domain() == topology.GetMember(candidate).failure_domain();
     };
     return !topology.GetMember(candidate).is_draining() &&
@@ -32,23 +32,23 @@ NodeId TakeCandidate(const Topology& topology, const WriteProgress& progress,
            std::ranges::none_of(progress.synced, shares_domain);
   });
   if (chosen == candidates.end()) chosen = candidates.begin();
-  const NodeId node = *chosen;
+  const rpc::NodeId node = *chosen;
   candidates.erase(chosen);
   return node;
 }
 
 }  // namespace
 
-SegmentClient::SegmentClient(Runtime& runtime, Rpc& rpc, SegmentStore& store, Duration failure_timeout)
+SegmentClient::SegmentClient(Runtime& runtime, rpc::Rpc& rpc, SegmentStore& store, Duration failure_timeout)
     : runtime_(runtime), rpc_(rpc), store_(store), failure_timeout_(failure_timeout) {
   rpc.Serve<pb::SegmentLocation>(
-      Method::kCopySegment, [this](pb::SegmentLocation location) -> Task<pb::Empty> {
+      rpc::Method::kCopySegment, [this](pb::SegmentLocation location) -> Task<pb::Empty> {
         co_await store_.WriteSegment(ShareBytes(co_await ReadSegment(std::move(location), std::nullopt)));
         co_return pb::Empty();
       });
 }
 
-void SegmentClient::SetTopology(std::shared_ptr<const Topology> topology, NodeId self) {
+void SegmentClient::SetTopology(std::shared_ptr<const rpc::Topology> topology, rpc::NodeId self) {
   topology_ = std::move(topology);
   self_ = self;
 }
@@ -57,15 +57,15 @@ uint32_t SegmentClient::CountRemoteCopies(const pb::StoredSegment& stored) const
   return stored.holders_size() - std::ranges::count(stored.holders(), self_, &pb::Holder::node);
 }
 
-std::vector<NodeId> SegmentClient::ListCandidates() {
-  std::vector<NodeId> nodes = topology_->GetLiveNodes();
+std::vector<rpc::NodeId> SegmentClient::ListCandidates() {
+  std::vector<rpc::NodeId> nodes = topology_->GetLiveNodes();
   std::ranges::rotate(nodes, std::ranges::lower_bound(nodes, self_));
   if (const size_t count = std::min(kSuccessorCount, nodes.size() - 1); count > 1) {
     const auto first = nodes.begin() + 1;
     std::rotate(first, first + runtime_.GetRandom() % count, first + count);
   }
   std::erase_if(avoid_until_, [&](const auto& entry) { return entry.second < runtime_.GetMonotonicTime(); });
-  std::ranges::stable_partition(nodes, [&](NodeId node) {
+  std::ranges::stable_partition(nodes, [&](rpc::NodeId node) {
     return !avoid_until_.contains(node) && !topology_->GetMember(node).is_draining();
   });
   return nodes;
@@ -74,7 +74,7 @@ std::vector<NodeId> SegmentClient::ListCandidates() {
 Task<> SegmentClient::WriteCopy(std::string address, SharedBytes bytes, std::stop_token stop) {
   if (address == rpc_.GetOwnAddress()) co_return co_await store_.WriteSegment(std::move(bytes));
   const Duration timeout = rpc_.GetTransferTimeout(bytes->size());
-  co_await rpc_.CallBytes(std::move(address), Method::kWriteSegment, std::move(bytes),
+  co_await rpc_.CallBytes(std::move(address), rpc::Method::kWriteSegment, std::move(bytes),
                           {timeout, std::move(stop)});
 }
 
@@ -86,12 +86,12 @@ Task<pb::StoredSegment> SegmentClient::WriteSegment(uint64_t segment_epoch, std:
   co_await RunJob(runtime_, Pool::kStorage,
                   [&] { bytes = ShareBytes(EncodeSegment(id, std::exchange(sections, {}))); });
 
-  const std::shared_ptr<const Topology> topology = topology_;
-  std::vector<NodeId> candidates = ListCandidates();
+  const std::shared_ptr<const rpc::Topology> topology = topology_;
+  std::vector<rpc::NodeId> candidates = ListCandidates();
   const size_t copy_count = topology->GetPlacement().schema().copy_count();
   const auto progress = std::make_shared<WriteProgress>(WriteProgress{Signal(runtime_)});
   const auto start_copy = [&] {
-    const NodeId node = TakeCandidate(*topology, *progress, candidates);
+    const rpc::NodeId node = TakeCandidate(*topology, *progress, candidates);
     progress->running.push_back(node);
     SpawnTask(runtime_,
               [this, progress, node, address = topology->GetAddress(node), bytes, stop]() -> Task<> {
@@ -119,7 +119,7 @@ Task<pb::StoredSegment> SegmentClient::WriteSegment(uint64_t segment_epoch, std:
                                               hedge_delay) &&
         !candidates.empty()) {
       CountProbe("hedged_segment_write");
-      for (const NodeId node : progress->running)
+      for (const rpc::NodeId node : progress->running)
         avoid_until_[node] = runtime_.GetMonotonicTime() + failure_timeout_;
       start_copy();
     }
@@ -128,7 +128,7 @@ Task<pb::StoredSegment> SegmentClient::WriteSegment(uint64_t segment_epoch, std:
   pb::StoredSegment stored;
   *stored.mutable_segment()->mutable_id() = id.ToMessage();
   stored.mutable_segment()->set_size(bytes->size());
-  for (const NodeId node : progress->synced) {
+  for (const rpc::NodeId node : progress->synced) {
     pb::Holder* holder = stored.add_holders();
     holder->set_node(node);
     holder->set_incarnation(topology->GetMember(node).incarnation());
@@ -145,7 +145,7 @@ void SegmentClient::DiscardSegment(const pb::StoredSegment& stored) {
   for (const pb::Holder& holder : stored.holders()) {
     SpawnTask(runtime_, [this, request, address = topology_->GetAddress(holder.node())]() -> Task<> {
       co_await CatchError(
-          rpc_.Call<pb::Empty>(address, Method::kRemoveSegments, request, {failure_timeout_}));
+          rpc_.Call<pb::Empty>(address, rpc::Method::kRemoveSegments, request, {failure_timeout_}));
     });
   }
 }
@@ -153,30 +153,30 @@ void SegmentClient::DiscardSegment(const pb::StoredSegment& stored) {
 Task<std::string> SegmentClient::ReadSegment(pb::SegmentLocation location, std::optional<uint64_t> section,
                                              std::stop_token stop) {
   const SegmentId id = SegmentId::FromMessage(location.segment().id());
-  const std::shared_ptr<const Topology> topology = topology_;
-  std::vector<NodeId> nodes;
+  const std::shared_ptr<const rpc::Topology> topology = topology_;
+  std::vector<rpc::NodeId> nodes;
   std::ranges::copy_if(location.nodes(), std::back_inserter(nodes),
-                       [&](NodeId node) { return topology && topology->IsLive(node); });
+                       [&](rpc::NodeId node) { return topology && topology->IsLive(node); });
   if (!nodes.empty()) std::ranges::rotate(nodes, nodes.begin() + runtime_.GetRandom() % nodes.size());
-  std::ranges::stable_partition(nodes, [&](NodeId node) {
+  std::ranges::stable_partition(nodes, [&](rpc::NodeId node) {
     return !avoid_until_.contains(node) || avoid_until_[node] < runtime_.GetMonotonicTime();
   });
-  std::ranges::stable_partition(nodes, [&](NodeId node) { return node == self_; });
+  std::ranges::stable_partition(nodes, [&](rpc::NodeId node) { return node == self_; });
 
   pb::ReadSegmentRequest request;
   *request.mutable_id() = location.segment().id();
   if (section) request.set_section(*section);
-  const CallOptions options{rpc_.GetTransferTimeout(location.segment().size()), stop};
+  const rpc::CallOptions options{rpc_.GetTransferTimeout(location.segment().size()), stop};
   Result<std::string> result = Error(ErrorCode::kStorage, "no live node holds {}", id.GetFileName());
-  for (const NodeId node : nodes) {
-    result =
-        co_await CatchError(node == self_ ? store_.ReadSegment(id, section)
-                                          : rpc_.CallBytes(topology->GetAddress(node), Method::kReadSegment,
-                                                           ShareBytes(request.SerializeAsString()), options));
+  for (const rpc::NodeId node : nodes) {
+    result = co_await CatchError(node == self_
+                                     ? store_.ReadSegment(id, section)
+                                     : rpc_.CallBytes(topology->GetAddress(node), rpc::Method::kReadSegment,
+                                                      ShareBytes(request.SerializeAsString()), options));
     if (result.IsOk() || stop.stop_requested()) break;
     avoid_until_[node] = runtime_.GetMonotonicTime() + failure_timeout_;
   }
   co_return std::move(result.GetValue());
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::storage

@@ -4,14 +4,14 @@
 #include "rpc/topology.h"
 #include "storage/segment_store.h"
 
-namespace snapknn {
+namespace snapknn::storage {
 
 // Methods run on the event loop. Serves kCopySegment.
 class SegmentClient {
  public:
-  SegmentClient(Runtime& runtime, Rpc& rpc, SegmentStore& store, Duration failure_timeout);
+  SegmentClient(Runtime& runtime, rpc::Rpc& rpc, SegmentStore& store, Duration failure_timeout);
 
-  void SetTopology(std::shared_ptr<const Topology> topology, NodeId self);
+  void SetTopology(std::shared_ptr<const rpc::Topology> topology, rpc::NodeId self);
 
   // Returns once enough nodes, in distinct failure domains where possible, have synced the segment.
   // Throws Error(kBusy) if too few do.
@@ -28,17 +28,17 @@ class SegmentClient {
                                 std::stop_token stop = {});
 
  private:
-  std::vector<NodeId> ListCandidates();
+  std::vector<rpc::NodeId> ListCandidates();
   Task<> WriteCopy(std::string address, SharedBytes bytes, std::stop_token stop);
 
   Runtime& runtime_;
-  Rpc& rpc_;
+  rpc::Rpc& rpc_;
   SegmentStore& store_;
   Duration failure_timeout_;
-  std::shared_ptr<const Topology> topology_;
-  NodeId self_ = kNoNode;
+  std::shared_ptr<const rpc::Topology> topology_;
+  rpc::NodeId self_ = rpc::kNoNode;
   // Nodes that were slow or failed are tried last until this time.
-  std::map<NodeId, Duration> avoid_until_;
+  std::map<rpc::NodeId, Duration> avoid_until_;
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::storage

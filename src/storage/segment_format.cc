@@ -6,7 +6,7 @@
 #include "base/bytes.h"
 #include "base/error.h"
 
-namespace snapknn {
+namespace snapknn::storage {
 namespace {
 
 constexpr uint64_t kMagic = 0x67736e6e6b706e73;  // "snpknnsg"
@@ -99,4 +99,4 @@ SegmentHeader VerifySegment(std::string_view bytes) {
   return header;
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::storage

@@ -11,7 +11,7 @@
 
 #include "protocol/metadata.pb.h"
 
-namespace snapknn {
+namespace snapknn::storage {
 
 struct SegmentId {
   uint64_t epoch = 0;
@@ -56,4 +56,4 @@ void VerifySection(const SectionExtent& extent, std::string_view contents);
 // Checks a whole file.
 SegmentHeader VerifySegment(std::string_view bytes);
 
-}  // namespace snapknn
+}  // namespace snapknn::storage

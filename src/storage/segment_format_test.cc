@@ -5,7 +5,7 @@
 
 #include "base/error.h"
 
-namespace snapknn {
+namespace snapknn::storage {
 namespace {
 
 constexpr SegmentId kId{7, 0xfedcba9876543210};
@@ -47,4 +47,4 @@ TEST(SegmentFormatTest, ParsesOnlyItsOwnFileNames) {
 }
 
 }  // namespace
-}  // namespace snapknn
+}  // namespace snapknn::storage

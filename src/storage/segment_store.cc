@@ -6,7 +6,7 @@
 
 #include "base/probe.h"
 
-namespace snapknn {
+namespace snapknn::storage {
 namespace {
 
 uint64_t GetFileBytes(const SegmentHeader& header) {
@@ -15,24 +15,24 @@ uint64_t GetFileBytes(const SegmentHeader& header) {
 
 }  // namespace
 
-SegmentStore::SegmentStore(Runtime& runtime, FileSystem& file_system, Rpc& rpc)
+SegmentStore::SegmentStore(Runtime& runtime, FileSystem& file_system, rpc::Rpc& rpc)
     : runtime_(runtime), file_system_(file_system), scrub_requested_(runtime), directory_released_(runtime) {
-  rpc.ServeBytes(Method::kWriteSegment, [this](std::string bytes) -> Task<std::string> {
+  rpc.ServeBytes(rpc::Method::kWriteSegment, [this](std::string bytes) -> Task<std::string> {
     co_await WriteSegment(ShareBytes(std::move(bytes)));
     co_return std::string();
   });
-  rpc.ServeBytes(Method::kReadSegment, [this](std::string bytes) -> Task<std::string> {
+  rpc.ServeBytes(rpc::Method::kReadSegment, [this](std::string bytes) -> Task<std::string> {
     const auto request = ParseMessage<pb::ReadSegmentRequest>(bytes);
     co_return co_await ReadSegment(SegmentId::FromMessage(request.id()),
                                    request.has_section() ? std::optional(request.section()) : std::nullopt);
   });
-  rpc.Serve<pb::SegmentIds>(Method::kRemoveSegments, [this](pb::SegmentIds request) -> Task<pb::Empty> {
+  rpc.Serve<pb::SegmentIds>(rpc::Method::kRemoveSegments, [this](pb::SegmentIds request) -> Task<pb::Empty> {
     std::vector<SegmentId> ids;
     std::ranges::transform(request.ids(), std::back_inserter(ids), SegmentId::FromMessage);
     co_await RemoveSegments(std::move(ids));
     co_return pb::Empty();
   });
-  rpc.Serve<pb::Empty>(Method::kListSegments,
+  rpc.Serve<pb::Empty>(rpc::Method::kListSegments,
                        [this](const pb::Empty&) { return RunExclusively(GetInventory()); });
 }
 
@@ -182,4 +182,4 @@ Task<> SegmentStore::RunScrubber(Tuning tuning) {
   }
 }
 
-}  // namespace snapknn
+}  // namespace snapknn::storage

@@ -9,13 +9,13 @@
 #include "rpc/rpc.h"
 #include "storage/segment_format.h"
 
-namespace snapknn {
+namespace snapknn::storage {
 
 // Methods run on the event loop and throw Error(kStorage). Serves the segment methods other than
 // kCopySegment.
 class SegmentStore {
  public:
-  SegmentStore(Runtime& runtime, FileSystem& file_system, Rpc& rpc);
+  SegmentStore(Runtime& runtime, FileSystem& file_system, rpc::Rpc& rpc);
 
   // Verifies `bytes` and returns once the file is durable.
   Task<> WriteSegment(SharedBytes bytes);
@@ -59,4 +59,4 @@ class SegmentStore {
   Signal directory_released_;
 };
 
-}  // namespace snapknn
+}  // namespace snapknn::storage

@@ -3,9 +3,9 @@
 #include <cmath>
 #include <utility>
 
-#include "formats/array_file.h"
-#include "formats/json_lines.h"
-#include "formats/temporary_directory.h"
+#include "tools/formats/array_file.h"
+#include "tools/formats/json_lines.h"
+#include "tools/formats/temporary_directory.h"
 
 namespace snapknn {
 namespace {
@@ -22,7 +22,7 @@ void CatchInvalid(auto read) {
   }
 }
 
-void ReadArray(const ArrayFile& file) {
+void ReadArray(const formats::ArrayFile& file) {
   const uint64_t row_count = file.GetRowCount();
   CatchInvalid([&] { CheckFinite(file.ReadVectors(0, row_count)); });
   CatchInvalid([&] { SNAPKNN_CHECK(file.ReadIds(0, row_count).size() == row_count); });
@@ -31,21 +31,22 @@ void ReadArray(const ArrayFile& file) {
   });
 }
 
-void ReadJsonLines(const JsonLinesFile& file) {
+void ReadJsonLines(const formats::JsonLinesFile& file) {
   for (size_t index = 0; index < file.GetChunkCount(); ++index) {
-    CatchInvalid([&] { file.VisitRows(index, [](const JsonRow& row) { CheckFinite(row.vector); }); });
+    CatchInvalid(
+        [&] { file.VisitRows(index, [](const formats::JsonRow& row) { CheckFinite(row.vector); }); });
   }
 }
 
 }  // namespace
 
 extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size) {
-  static const TemporaryDirectory directory;
+  static const formats::TemporaryDirectory directory;
   std::filesystem::path path = directory.WriteFile("input.jsonl", {data, size});
-  CatchInvalid([&] { ReadJsonLines(JsonLinesFile(path, 64)); });
+  CatchInvalid([&] { ReadJsonLines(formats::JsonLinesFile(path, 64)); });
   for (const char* name : {"input.npy", "input.fvecs", "input.fbin"}) {
     rename(std::exchange(path, directory.GetPath() / name), directory.GetPath() / name);
-    CatchInvalid([&] { ReadArray(ArrayFile(path)); });
+    CatchInvalid([&] { ReadArray(formats::ArrayFile(path)); });
   }
   remove(path);
   return 0;

@@ -8,12 +8,12 @@ namespace {
 
 // Returns the encoding of the frames before the first invalid header.
 std::string ParseStream(std::string_view stream, size_t chunk_size) {
-  FrameParser parser;
+  net::FrameParser parser;
   std::string encoding;
   try {
     for (size_t offset = 0; offset < stream.size(); offset += chunk_size) {
       for (std::string_view chunk = stream.substr(offset, chunk_size); !chunk.empty();) {
-        if (const std::optional<Frame> frame = parser.Parse(chunk)) {
+        if (const std::optional<index::Frame> frame = parser.Parse(chunk)) {
           AppendValue(encoding, frame->header);
           encoding += frame->payload;
         }

@@ -10,13 +10,14 @@ namespace {
 using Command = std::vector<std::string>;
 
 std::vector<Command> ParseStream(std::string_view stream, size_t chunk_size) {
-  RespParser parser;
+  server::RespParser parser;
   std::vector<Command> commands;
   for (size_t offset = 0; offset < stream.size(); offset += chunk_size) {
     for (std::string_view chunk = stream.substr(offset, chunk_size); !chunk.empty();) {
-      const RespParser::Status status = parser.ParseCommand(chunk, {.argument_count = 20, .byte_count = 200});
-      if (status == RespParser::Status::kMalformed) return commands;
-      if (status == RespParser::Status::kCommand) commands.push_back(parser.GetArguments());
+      const server::RespParser::Status status =
+          parser.ParseCommand(chunk, {.argument_count = 20, .byte_count = 200});
+      if (status == server::RespParser::Status::kMalformed) return commands;
+      if (status == server::RespParser::Status::kCommand) commands.push_back(parser.GetArguments());
     }
   }
   return commands;
@@ -24,7 +25,7 @@ std::vector<Command> ParseStream(std::string_view stream, size_t chunk_size) {
 
 void ParseArguments(Command command, auto parse) {
   try {
-    parse(Arguments(command).subspan(1));
+    parse(server::Arguments(command).subspan(1));
   } catch (const Error& error) {
     SNAPKNN_CHECK(error.GetCode() == ErrorCode::kInvalid);
   }
@@ -37,14 +38,15 @@ extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size) {
   SNAPKNN_CHECK(commands == ParseStream({data, size}, 1));
   if (commands.empty()) return 0;
   const Command& command = commands.back();
-  LookupFormat format;
-  ParseArguments(command,
-                 [](Arguments arguments) { ValidateWrite({2, Metric::kCosine}, ParseWrite(arguments)); });
-  ParseArguments(command, [&](Arguments arguments) { ParseLookup(arguments, 10, format); });
-  ParseArguments(command, ParseSnapshot);
-  ParseArguments(command, ParseInfo);
-  ParseArguments(command, ParseExport);
-  ParseArguments(command, ParseAdmin);
+  server::LookupFormat format;
+  ParseArguments(command, [](server::Arguments arguments) {
+    ValidateWrite({2, Metric::kCosine}, server::ParseWrite(arguments));
+  });
+  ParseArguments(command, [&](server::Arguments arguments) { server::ParseLookup(arguments, 10, format); });
+  ParseArguments(command, server::ParseSnapshot);
+  ParseArguments(command, server::ParseInfo);
+  ParseArguments(command, server::ParseExport);
+  ParseArguments(command, server::ParseAdmin);
   return 0;
 }
 

@@ -22,9 +22,10 @@ std::optional<T> UnwrapReply(std::string_view command, size_t machine, Reply<T> 
 }
 
 Task<Reply<uint64_t>> CallWrite(Cluster& cluster, size_t machine, const pb::WriteRequest& request) {
-  return cluster.CallWithCallback<uint64_t>(machine, [request](Node& node, Callback<uint64_t> callback) {
-    node.StartWrite(request, std::move(callback));
-  });
+  return cluster.CallWithCallback<uint64_t>(machine,
+                                            [request](node::Node& node, Callback<uint64_t> callback) {
+                                              node.StartWrite(request, std::move(callback));
+                                            });
 }
 
 }  // namespace
@@ -56,10 +57,10 @@ Task<> Client::SendInvalidWrite(size_t machine, pb::WriteRequest request) {
     CountProbe(request.has_token() ? "client.token_conflict" : "client.invalid_write");
 }
 
-Task<bool> Client::SendLookup(size_t machine, LookupRequest request) {
+Task<bool> Client::SendLookup(size_t machine, node::LookupRequest request) {
   const Knowledge before = history_.GetKnowledge();
-  Reply<LookupReply> reply = co_await cluster_.CallWithCallback<LookupReply>(
-      machine, [request](Node& node, Callback<LookupReply> callback) {
+  Reply<node::LookupReply> reply = co_await cluster_.CallWithCallback<node::LookupReply>(
+      machine, [request](node::Node& node, Callback<node::LookupReply> callback) {
         node.StartLookup(request, std::move(callback));
       });
   const bool is_answered = reply.result.IsOk();
@@ -77,7 +78,7 @@ Task<std::optional<pb::SnapshotRecord>> Client::TakeSnapshot(size_t machine) {
   request.set_timeout_ms(kRequestTimeoutMs);
   if (cluster_.GetScenario().has_explicit_cutoff_times) request.set_cutoff_time_ms(GetCutoffClockMs());
   const Reply<pb::SnapshotRecord> reply = co_await cluster_.CallNode<pb::SnapshotRecord>(
-      machine, [request](Node& node) { return node.TakeSnapshot(request, {}); });
+      machine, [request](node::Node& node) { return node.TakeSnapshot(request, {}); });
   const std::optional<pb::SnapshotRecord> record = UnwrapReply("snapshot", machine, reply);
   if (!record) co_return record;
   history_.RecordReportedSnapshot(reply.order, record->snapshot());
@@ -95,7 +96,7 @@ Task<std::optional<pb::SnapshotRecord>> Client::GetRecord(size_t machine, pb::Re
   const Knowledge before = history_.GetKnowledge();
   request.set_timeout_ms(kRequestTimeoutMs);
   const Reply<pb::SnapshotRecord> reply = co_await cluster_.CallNode<pb::SnapshotRecord>(
-      machine, [request](Node& node) { return node.GetRecord(request, {}); });
+      machine, [request](node::Node& node) { return node.GetRecord(request, {}); });
   const std::optional<pb::SnapshotRecord> record = UnwrapReply("info", machine, reply);
   if (!record) co_return record;
   history_.RecordReportedSnapshot(reply.order, record->snapshot());
@@ -113,8 +114,9 @@ Task<std::optional<pb::SnapshotRecord>> Client::GetRecord(size_t machine, pb::Re
 
 Task<std::optional<pb::ClusterStatus>> Client::GetStatus(size_t machine) {
   const std::optional<pb::ClusterStatus> status = UnwrapReply(
-      "status", machine,
-      co_await cluster_.CallNode<pb::ClusterStatus>(machine, [](Node& node) { return node.GetStatus(); }));
+      "status", machine, co_await cluster_.CallNode<pb::ClusterStatus>(machine, [](node::Node& node) {
+        return node.GetStatus();
+      }));
   if (status) {
     last_status_ = *status;
     history_.RecordSnapshot(status->snapshot());
@@ -124,7 +126,7 @@ Task<std::optional<pb::ClusterStatus>> Client::GetStatus(size_t machine) {
 
 Task<std::optional<Error>> Client::ExportShard(size_t machine, pb::ExportRequest request) {
   Reply<pb::ExportReply> reply = co_await cluster_.CallNode<pb::ExportReply>(
-      machine, [request](Node& node) { return node.ExportShard(request); });
+      machine, [request](node::Node& node) { return node.ExportShard(request); });
   if (!reply.result.IsOk()) {
     const Error& error = reply.result.GetError();
     spdlog::debug("export [{}] on {}: {}", request.ShortDebugString(), GetNodeName(machine), error.what());
@@ -138,14 +140,15 @@ Task<std::optional<Error>> Client::ExportShard(size_t machine, pb::ExportRequest
 Task<std::optional<pb::InspectReply>> Client::InspectId(size_t machine, pb::InspectRequest request) {
   co_return UnwrapReply("inspect", machine,
                         co_await cluster_.CallNode<pb::InspectReply>(
-                            machine, [request](Node& node) { return node.InspectId(request); }));
+                            machine, [request](node::Node& node) { return node.InspectId(request); }));
 }
 
 Task<bool> Client::RunAdminAction(size_t machine, pb::AdminRequest request) {
-  const Reply<bool> reply = co_await cluster_.CallNode<bool>(machine, [request](Node& node) -> Task<bool> {
-    co_await node.RunAdminAction(request);
-    co_return true;
-  });
+  const Reply<bool> reply =
+      co_await cluster_.CallNode<bool>(machine, [request](node::Node& node) -> Task<bool> {
+        co_await node.RunAdminAction(request);
+        co_return true;
+      });
   if (!reply.result.IsOk())
     spdlog::info("admin [{}]: {}", request.ShortDebugString(), reply.result.GetError().what());
   co_return reply.result.IsOk();

@@ -22,7 +22,7 @@ class Client {
                                bool is_only_attempt);
   // Requires an error, which is INVALID if the node has examined the request.
   Task<> SendInvalidWrite(size_t machine, pb::WriteRequest request);
-  Task<bool> SendLookup(size_t machine, LookupRequest request);
+  Task<bool> SendLookup(size_t machine, node::LookupRequest request);
   // Calls must not overlap if the scenario has explicit cutoff times.
   Task<std::optional<pb::SnapshotRecord>> TakeSnapshot(size_t machine);
   Task<std::optional<pb::SnapshotRecord>> GetRecord(size_t machine, pb::RecordRequest request);

@@ -49,7 +49,7 @@ void Cluster::StartProcess(size_t machine) {
                                 [this, machine](const Error& error) { HandleFatalError(machine, error); });
   incarnation.transport = std::make_unique<SimulatedTransport>(network_, machine, *incarnation.process);
   incarnation.metadata = std::make_unique<SimulatedMetadataStore>(metadata_, machine, *incarnation.process);
-  const NodeOptions options{
+  const node::NodeOptions options{
       .name = GetNodeName(machine),
       .peer_address = GetMachineAddress(machine),
       .endpoint = fmt::format("endpoint:{}", machine),
@@ -57,7 +57,7 @@ void Cluster::StartProcess(size_t machine) {
       .config = scenario_.config,
       .tuning = scenario_.tuning};
   try {
-    incarnation.node = StartNode(
+    incarnation.node = node::StartNode(
         options, {*incarnation.process, *incarnation.transport, GetDisk(machine), *incarnation.metadata});
     incarnation.process->ResumeProcess();
   } catch (const Error& error) {

@@ -61,10 +61,10 @@ class Cluster {
 
   // Runs `start` on the node's event loop and returns what it passes to its callback.
   template <typename T>
-  Task<Reply<T>> CallWithCallback(size_t machine, std::function<void(Node&, Callback<T>)> start);
+  Task<Reply<T>> CallWithCallback(size_t machine, std::function<void(node::Node&, Callback<T>)> start);
   // The same for a coroutine.
   template <typename T>
-  Task<Reply<T>> CallNode(size_t machine, std::function<Task<T>(Node&)> function);
+  Task<Reply<T>> CallNode(size_t machine, std::function<Task<T>(node::Node&)> function);
 
   // Throws if a running node has left a call unanswered for `max_age`.
   void CheckCallsAnswered(Duration max_age) const;
@@ -77,7 +77,7 @@ class Cluster {
     std::shared_ptr<Process> process;
     std::unique_ptr<SimulatedTransport> transport;
     std::unique_ptr<SimulatedMetadataStore> metadata;
-    std::unique_ptr<Node> node;
+    std::unique_ptr<node::Node> node;
     uint64_t last_call_index = 0;
     std::map<uint64_t, Duration> open_calls;  // Start times by start_index.
   };
@@ -134,14 +134,15 @@ Task<Reply<T>> Cluster::AwaitReply(size_t machine, std::function<void(Incarnatio
 }
 
 template <typename T>
-Task<Reply<T>> Cluster::CallWithCallback(size_t machine, std::function<void(Node&, Callback<T>)> start) {
+Task<Reply<T>> Cluster::CallWithCallback(size_t machine,
+                                         std::function<void(node::Node&, Callback<T>)> start) {
   return AwaitReply<T>(machine, [start](Incarnation& incarnation, Callback<T> callback) {
     start(*incarnation.node, std::move(callback));
   });
 }
 
 template <typename T>
-Task<Reply<T>> Cluster::CallNode(size_t machine, std::function<Task<T>(Node&)> function) {
+Task<Reply<T>> Cluster::CallNode(size_t machine, std::function<Task<T>(node::Node&)> function) {
   return AwaitReply<T>(machine, [function](Incarnation& incarnation, Callback<T> callback) {
     SpawnTask(*incarnation.process, [function, callback, &node = *incarnation.node]() -> Task<> {
       callback(co_await CatchError(function(node)));

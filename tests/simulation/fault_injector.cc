@@ -164,7 +164,7 @@ Task<> FaultInjector::StopProcess(size_t machine, Fault fault) {
   CountProbe(fmt::format("fault.{}", GetFaultName(fault)));
   Disk& disk = cluster_.GetDisk(machine);
   if (fault == Fault::kGracefulStop) {
-    co_await cluster_.CallNode<bool>(machine, [](Node& node) -> Task<bool> {
+    co_await cluster_.CallNode<bool>(machine, [](node::Node& node) -> Task<bool> {
       co_await node.StopGracefully();
       co_return true;
     });

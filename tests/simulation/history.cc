@@ -7,7 +7,7 @@
 namespace snapknn::simulation {
 namespace {
 
-using Mode = LookupRequest::Mode;
+using Mode = node::LookupRequest::Mode;
 
 void RequireEqual(std::string_view name, uint64_t actual, uint64_t expected) {
   RequireThat(actual == expected, "{} is {}, expected {}", name, actual, expected);
@@ -68,7 +68,8 @@ void History::RecordFirstSnapshot(uint64_t position, const pb::SnapshotRecord& r
   });
 }
 
-void History::RecordLookup(const LookupRequest& request, const Knowledge& before, Reply<LookupReply> reply) {
+void History::RecordLookup(const node::LookupRequest& request, const Knowledge& before,
+                           Reply<node::LookupReply> reply) {
   if (!reply.result.IsOk()) {
     const Error& error = reply.result.GetError();
     if (error.GetCode() == ErrorCode::kGone && request.mode == Mode::kExactSnapshot) {
@@ -80,7 +81,7 @@ void History::RecordLookup(const LookupRequest& request, const Knowledge& before
                 "a lookup fails with {}: {}", GetErrorCodeName(error.GetCode()), error.what());
     return;
   }
-  LookupReply& answer = reply.result.GetValue();
+  node::LookupReply& answer = reply.result.GetValue();
   const uint64_t snapshot = answer.snapshot;
   if (request.mode == Mode::kExactSnapshot) {
     RequireEqual("the snapshot of a SNAPSHOT lookup", snapshot, request.snapshot);
@@ -149,8 +150,8 @@ void History::AddObservation(uint64_t snapshot,
   observations_.emplace(snapshot, Observation{scheduler_.GetTime(), std::move(check)});
 }
 
-void History::CheckList(const Reference& reference, uint64_t user_id, size_t count, const LookupEntry& entry,
-                        bool has_scores) const {
+void History::CheckList(const Reference& reference, uint64_t user_id, size_t count,
+                        const node::LookupEntry& entry, bool has_scores) const {
   const bool is_uncertain = uncertain_users_.contains(user_id);
   const auto& users = is_uncertain ? uncertain_users_ : reference.GetUsers();
   RequireThat(is_uncertain || entry.is_present == users.contains(user_id), "user {} is wrongly {}", user_id,

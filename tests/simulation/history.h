@@ -38,7 +38,8 @@ class History {
   void RecordReportedSnapshot(const CallOrder& order, uint64_t snapshot);
   // `record` claims to be the first snapshot that contains `position`.
   void RecordFirstSnapshot(uint64_t position, const pb::SnapshotRecord& record);
-  void RecordLookup(const LookupRequest& request, const Knowledge& before, Reply<LookupReply> reply);
+  void RecordLookup(const node::LookupRequest& request, const Knowledge& before,
+                    Reply<node::LookupReply> reply);
   void RecordExport(const pb::ExportRequest& request, uint32_t shard_count, pb::ExportReply reply);
   // Requires that `reply` shows `snapshot`: no write may follow that snapshot's cutoff.
   void RecordInspection(uint64_t snapshot, const pb::InspectRequest& request, pb::InspectReply reply);
@@ -53,7 +54,7 @@ class History {
   };
 
   struct OrderedLookup {
-    LookupRequest::Mode mode;
+    node::LookupRequest::Mode mode;
     CallOrder order;
     uint64_t snapshot;
   };
@@ -61,7 +62,7 @@ class History {
   void AddObservation(uint64_t snapshot,
                       std::function<void(const Reference&, const pb::SnapshotRecord&)> check);
   void CheckLookupOrder(const OrderedLookup& lookup);
-  void CheckList(const Reference& reference, uint64_t user_id, size_t count, const LookupEntry& entry,
+  void CheckList(const Reference& reference, uint64_t user_id, size_t count, const node::LookupEntry& entry,
                  bool has_scores) const;
   void CheckExport(const Reference& reference, const pb::ExportRequest& request, uint32_t shard_count,
                    const pb::ExportReply& reply) const;

@@ -5,7 +5,7 @@
 namespace snapknn::simulation {
 namespace {
 
-using Mode = LookupRequest::Mode;
+using Mode = node::LookupRequest::Mode;
 
 template <typename T>
 std::string PackValues(std::initializer_list<T> values) {
@@ -30,7 +30,7 @@ class HistoryTest : public ::testing::Test {
   }
 
   void RecordList(Mode mode, uint64_t snapshot, std::initializer_list<uint64_t> item_ids) {
-    const LookupReply reply{.snapshot = snapshot, .entries = {{true, PackValues(item_ids)}}};
+    const node::LookupReply reply{.snapshot = snapshot, .entries = {{true, PackValues(item_ids)}}};
     const CallOrder order{1, ++call_index_, ++call_index_};
     history_.RecordLookup({.mode = mode, .user_ids = {7}}, history_.GetKnowledge(), {reply, order});
   }

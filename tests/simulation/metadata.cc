@@ -8,10 +8,10 @@
 namespace snapknn::simulation {
 namespace {
 
-void CheckTransactionLimits(const MetadataTransaction& transaction) {
+void CheckTransactionLimits(const metadata::MetadataTransaction& transaction) {
   const size_t operation_count = transaction.puts.size() + transaction.deleted_ranges.size();
-  RequireThat(operation_count <= MetadataTransaction::kMaxOperationCount, "a transaction has {} operations",
-              operation_count);
+  RequireThat(operation_count <= metadata::MetadataTransaction::kMaxOperationCount,
+              "a transaction has {} operations", operation_count);
   size_t byte_count = transaction.new_head.size();
   std::set<std::string_view> keys;
   for (const auto& [key, value] : transaction.puts) {
@@ -21,20 +21,21 @@ void CheckTransactionLimits(const MetadataTransaction& transaction) {
       RequireThat(key < first_key || key >= end_key, "a transaction puts and deletes key '{}'", key);
     }
   }
-  RequireThat(byte_count <= MetadataTransaction::kMaxBytes, "a transaction has {} bytes", byte_count);
+  RequireThat(byte_count <= metadata::MetadataTransaction::kMaxBytes, "a transaction has {} bytes",
+              byte_count);
 }
 
 }  // namespace
 
-std::vector<KeyValue> MetadataServer::GetEntries(size_t version) const {
+std::vector<metadata::KeyValue> MetadataServer::GetEntries(size_t version) const {
   std::map<std::string_view, std::string_view> state;
-  for (const MetadataTransaction& transaction : std::span(transactions_).first(version)) {
+  for (const metadata::MetadataTransaction& transaction : std::span(transactions_).first(version)) {
     for (const auto& [first_key, end_key] : transaction.deleted_ranges) {
       if (first_key < end_key) state.erase(state.lower_bound(first_key), state.lower_bound(end_key));
     }
     for (const auto& [key, value] : transaction.puts) state[key] = value;
   }
-  std::vector<KeyValue> entries;
+  std::vector<metadata::KeyValue> entries;
   entries.reserve(state.size());
   for (const auto& [key, value] : state) entries.push_back({std::string(key), std::string(value)});
   return entries;
@@ -70,7 +71,7 @@ Task<std::string> SimulatedMetadataStore::ReadHead() {
   return SendRequest<std::string>([&server = server_] { return server.GetHead(server.DrawReadVersion(0)); });
 }
 
-Task<std::string> SimulatedMetadataStore::CompareAndSwap(MetadataTransaction transaction) {
+Task<std::string> SimulatedMetadataStore::CompareAndSwap(metadata::MetadataTransaction transaction) {
   CheckTransactionLimits(transaction);
   server_.scheduler_.TraceBytes(transaction.new_head);
   auto [version, head] = co_await SendRequest<std::pair<size_t, std::string>>(
@@ -85,8 +86,8 @@ Task<std::string> SimulatedMetadataStore::CompareAndSwap(MetadataTransaction tra
   co_return std::move(head);
 }
 
-Task<std::vector<KeyValue>> SimulatedMetadataStore::ReadAll() {
-  return SendRequest<std::vector<KeyValue>>([&server = server_, min_version = seen_version_] {
+Task<std::vector<metadata::KeyValue>> SimulatedMetadataStore::ReadAll() {
+  return SendRequest<std::vector<metadata::KeyValue>>([&server = server_, min_version = seen_version_] {
     return server.GetEntries(server.DrawReadVersion(min_version));
   });
 }

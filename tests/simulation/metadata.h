@@ -25,7 +25,7 @@ class MetadataServer {
 
   MetadataConditions& GetConditions() { return conditions_; }
   size_t GetVersion() const { return transactions_.size(); }
-  std::vector<KeyValue> GetEntries(size_t version) const;
+  std::vector<metadata::KeyValue> GetEntries(size_t version) const;
   // Erases the transactions after `version`, as etcd can when a member with an old disk votes.
   void RollBackTo(size_t version) { transactions_.resize(version); }
 
@@ -39,17 +39,17 @@ class MetadataServer {
 
   Scheduler& scheduler_;
   MetadataConditions conditions_;
-  std::vector<MetadataTransaction> transactions_;
+  std::vector<metadata::MetadataTransaction> transactions_;
 };
 
-class SimulatedMetadataStore : public MetadataStore {
+class SimulatedMetadataStore : public metadata::MetadataStore {
  public:
   SimulatedMetadataStore(MetadataServer& server, size_t machine, Runtime& runtime)
       : server_(server), machine_(machine), runtime_(runtime) {}
 
   Task<std::string> ReadHead() override;
-  Task<std::string> CompareAndSwap(MetadataTransaction transaction) override;
-  Task<std::vector<KeyValue>> ReadAll() override;
+  Task<std::string> CompareAndSwap(metadata::MetadataTransaction transaction) override;
+  Task<std::vector<metadata::KeyValue>> ReadAll() override;
 
  private:
   // Runs `operation` on the server and returns its result. If this throws, it may run all the same.

@@ -25,7 +25,7 @@ void Network::ChangeCutCount(size_t source, size_t destination, int change) {
   if ((cut_counts_[{source, destination}] += change) == 0) cut_counts_.erase({source, destination});
 }
 
-void Network::TransmitMessage(size_t source, size_t destination, Transport::CallId call,
+void Network::TransmitMessage(size_t source, size_t destination, net::Transport::CallId call,
                               std::function<void()> deliver) {
   Random& random = scheduler_.GetRandom();
   const bool is_slow =
@@ -53,12 +53,12 @@ Duration Network::DrawFailureDelay() {
   return random.DrawBool() ? random.DrawDuration(10us, 1ms) : random.DrawDuration(100ms, 30s);
 }
 
-void Network::FailCall(Transport::CallId call, Duration delay) {
+void Network::FailCall(net::Transport::CallId call, Duration delay) {
   scheduler_.ScheduleEvent(
       delay, [this, call] { CompleteCall(call, Error(ErrorCode::kUnreachable, "connection failed")); });
 }
 
-void Network::CompleteCall(Transport::CallId call, Result<std::string> result) {
+void Network::CompleteCall(net::Transport::CallId call, Result<std::string> result) {
   const auto entry = calls_.extract(call);
   if (!entry) return;
   const auto caller = transports_.find(entry.mapped().caller);
@@ -74,14 +74,15 @@ SimulatedTransport::SimulatedTransport(Network& network, size_t machine, Process
   network_.transports_[machine] = this;
 }
 
-Transport::CallId SimulatedTransport::StartCall(const std::string& address, Channel channel, uint8_t method,
-                                                SharedBytes request, Callback<std::string> callback) {
+net::Transport::CallId SimulatedTransport::StartCall(const std::string& address, net::Channel channel,
+                                                     uint8_t method, SharedBytes request,
+                                                     Callback<std::string> callback) {
   const size_t callee = ParseMachineAddress(address);
   RequireThat(callee != machine_, "machine {} calls its own address with method {}", machine_, method);
   const CallId call = ++network_.last_id_;
   callbacks_.emplace(call, std::move(callback));
   network_.calls_.emplace(call, Network::Call{machine_, callee, channel});
-  if (channel != Channel::kLookup) sent_byte_count_ += request->size();
+  if (channel != net::Channel::kLookup) sent_byte_count_ += request->size();
   network_.scheduler_.TraceBytes(*request);
   network_.TransmitMessage(machine_, callee, call,
                            [&network = network_, callee, channel, call, method, request] {
@@ -89,7 +90,7 @@ Transport::CallId SimulatedTransport::StartCall(const std::string& address, Chan
                              if (server == network.transports_.end())
                                return network.FailCall(call, network.DrawFailureDelay());
                              server->second->ServeRequest(call, method, request);
-                             if (channel == Channel::kBulk) network.scheduler_.PassFaultPoint(callee);
+                             if (channel == net::Channel::kBulk) network.scheduler_.PassFaultPoint(callee);
                            });
   return call;
 }
@@ -111,7 +112,7 @@ void SimulatedTransport::SendReply(CallId call, Result<std::string> result) {
   Network::Call& state = entry->second;
   RequireThat(!std::exchange(state.has_replied, true), "machine {} replies twice to one call", machine_);
   state.serving_incarnation = 0;
-  if (result.IsOk() && state.channel != Channel::kLookup) sent_byte_count_ += result.GetValue().size();
+  if (result.IsOk() && state.channel != net::Channel::kLookup) sent_byte_count_ += result.GetValue().size();
   network_.TransmitMessage(machine_, state.caller, call,
                            [&network = network_, call, result = std::move(result)]() mutable {
                              network.CompleteCall(call, std::move(result));

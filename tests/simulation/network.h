@@ -34,33 +34,33 @@ class Network {
   struct Call {
     size_t caller;
     size_t callee;
-    Channel channel;
+    net::Channel channel;
     uint64_t serving_incarnation = 0;  // Of the callee, from the request's delivery until its reply.
     bool has_replied = false;
   };
 
   // Runs `deliver` when a message arrives, or fails `call`. Messages wait at a cut, as with TCP.
-  void TransmitMessage(size_t source, size_t destination, Transport::CallId call,
+  void TransmitMessage(size_t source, size_t destination, net::Transport::CallId call,
                        std::function<void()> deliver);
-  void FailCall(Transport::CallId call, Duration delay);
-  void CompleteCall(Transport::CallId call, Result<std::string> result);
+  void FailCall(net::Transport::CallId call, Duration delay);
+  void CompleteCall(net::Transport::CallId call, Result<std::string> result);
   Duration DrawFailureDelay();
 
   Scheduler& scheduler_;
   NetworkConditions conditions_;
   std::map<std::pair<size_t, size_t>, int> cut_counts_;
   std::map<size_t, SimulatedTransport*> transports_;  // By machine.
-  std::map<Transport::CallId, Call> calls_;
+  std::map<net::Transport::CallId, Call> calls_;
   uint64_t last_id_ = 0;
 };
 
 // Attached to the network from its construction until Disconnect.
-class SimulatedTransport : public Transport {
+class SimulatedTransport : public net::Transport {
  public:
   SimulatedTransport(Network& network, size_t machine, Process& process);
 
   void SetHandler(Handler handler) override { handler_ = std::move(handler); }
-  CallId StartCall(const std::string& address, Channel channel, uint8_t method, SharedBytes request,
+  CallId StartCall(const std::string& address, net::Channel channel, uint8_t method, SharedBytes request,
                    Callback<std::string> callback) override;
   void CancelCall(CallId call) override { callbacks_.erase(call); }
   void CloseIdleConnections(const std::string& /*address*/) override {}  // Calls share no connection.

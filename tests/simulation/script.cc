@@ -110,7 +110,7 @@ Task<> Script::SurviveLastingFault() {
   co_await SleepFor(cluster_.GetClient(), 2 * scenario_.config.failure_timeout);
   co_await workload_.StopTraffic();
   co_await PublishSnapshot();
-  const LookupRequest request{.user_ids = workload_.GetUserIds()};
+  const node::LookupRequest request{.user_ids = workload_.GetUserIds()};
   co_await RetryUntil([&](size_t machine) { return client_.SendLookup(machine, request); });
   CountProbe("client.progress_under_lasting_fault");
   co_await faults_.HealFaults();
@@ -131,7 +131,7 @@ Task<> Script::ReadWholeSnapshot() {
     });
   }
   for (const size_t machine : cluster_.GetMachines()) {
-    const LookupRequest request{.with_scores = true, .user_ids = workload_.GetUserIds()};
+    const node::LookupRequest request{.with_scores = true, .user_ids = workload_.GetUserIds()};
     co_await RetryUntil([&](size_t) { return client_.SendLookup(machine, request); });
   }
   if (!scenario_.has_exports) co_return;

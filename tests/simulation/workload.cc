@@ -5,7 +5,7 @@
 namespace snapknn::simulation {
 namespace {
 
-using Mode = LookupRequest::Mode;
+using Mode = node::LookupRequest::Mode;
 
 constexpr size_t kMaxPendingWriteCount = 16;
 // Tokens and exported snapshots are retained for 10 minutes.
@@ -84,7 +84,7 @@ Task<> Workload::RepeatAcknowledgedWrite() {
 }
 
 Task<> Workload::LookUpUsers(Mode mode) {
-  LookupRequest request{.mode = mode, .with_scores = random_.DrawBool()};
+  node::LookupRequest request{.mode = mode, .with_scores = random_.DrawBool()};
   if (mode != Mode::kLatest) {
     request.snapshot =
         std::max<int64_t>(0, history_.GetKnowledge().snapshot + random_.DrawOneOf({-3, -2, -1, 0, 0, 0, 1}));

@@ -24,7 +24,7 @@ class Workload {
   Task<> WriteWithRetries(pb::WriteRequest request, double abandon_probability);
   Task<> WriteWithoutToken();
   Task<> RepeatAcknowledgedWrite();
-  Task<> LookUpUsers(LookupRequest::Mode mode);
+  Task<> LookUpUsers(node::LookupRequest::Mode mode);
   Task<> ReadRecord();
   Task<> LookUpAfterRecord(size_t machine);
   Task<> RequestSnapshots();

@@ -55,7 +55,7 @@ constexpr Bound kBounds[] = {{"1 bisector", 1, BoundByBestBisector},
                              {"64 jointly", 64, BoundByJointBisectors}};
 
 size_t CountCrossedRegions(const Bound& bound, const Eigen::MatrixXf& centroids,
-                           std::span<const PackedRegion> regions, const Eigen::VectorXf& user,
+                           std::span<const partition::PackedRegion> regions, const Eigen::VectorXf& user,
                            double squared_radius) {
   const Eigen::ArrayXf distances = (centroids.colwise() - user).colwise().squaredNorm();
   std::vector<uint32_t> nearest_cells(centroids.cols());
@@ -69,18 +69,20 @@ size_t CountCrossedRegions(const Bound& bound, const Eigen::MatrixXf& centroids,
            bound.compute_squared_distance({-(centroids(Eigen::all, pivots).colwise() - centroids.col(cell)),
                                            (distances[cell] - distances(pivots)) / 2}) <= squared_radius;
   };
-  return std::ranges::count_if(
-      regions, [&](const PackedRegion& region) { return std::ranges::any_of(region.cells, is_crossed); });
+  return std::ranges::count_if(regions, [&](const partition::PackedRegion& region) {
+    return std::ranges::any_of(region.cells, is_crossed);
+  });
 }
 
 void PrintComparison(const DataSet& data, ParallelRunner& runner) {
   const uint32_t dimension = data.space.dimension;
   const std::vector<float> sample = data.SampleItems(32'768);
-  const CellSet cells({.space = data.space, .origin = std::vector<float>(dimension)},
-                      TrainCentroids(dimension, sample, {.centroid_count = kCellCount}, runner));
-  const std::vector<PackedRegion> regions =
-      PackCells(cells, MeasureCells(cells, sample, data.balls.GetRows(), 0, runner),
-                std::min<size_t>(kRegionCount, cells.GetCellCount()), kNodeCount);
+  const partition::CellSet cells(
+      {.space = data.space, .origin = std::vector<float>(dimension)},
+      index::TrainCentroids(dimension, sample, {.centroid_count = kCellCount}, runner));
+  const std::vector<partition::PackedRegion> regions =
+      partition::PackCells(cells, partition::MeasureCells(cells, sample, data.balls.GetRows(), 0, runner),
+                           std::min<size_t>(kRegionCount, cells.GetCellCount()), kNodeCount);
   const Eigen::MatrixXf centroids =
       Eigen::MatrixXf::Map(cells.GetCentroids().data(), dimension, cells.GetCellCount());
   for (const Bound& bound : kBounds) {

@@ -24,20 +24,20 @@ struct Group {
 };
 
 void CopyBall(const Balls& source, size_t row, Balls& destination) {
-  const BallSpan ball = source.GetRows(row, 1);
+  const index::BallSpan ball = source.GetRows(row, 1);
   destination.ids.push_back(ball.ids[0]);
   destination.vectors.insert(destination.vectors.end(), ball.vectors.begin(), ball.vectors.end());
   destination.bounds.push_back(ball.bounds[0]);
 }
 
-PlannerOutput CreatePlanForBalls(const DataSet& data, const Balls& balls, uint32_t node_count,
-                                 ParallelRunner& runner) {
+partition::PlannerOutput CreatePlanForBalls(const DataSet& data, const Balls& balls, uint32_t node_count,
+                                            ParallelRunner& runner) {
   std::vector<float> item_sample;
-  return CreatePlan(CreatePlannerInput(data, balls.GetRows(), node_count, item_sample), runner);
+  return partition::CreatePlan(CreatePlannerInput(data, balls.GetRows(), node_count, item_sample), runner);
 }
 
-std::vector<Group> PlaceInRegions(const PlannerOutput& plan, const Balls& balls, std::span<const float> items,
-                                  ParallelRunner& runner) {
+std::vector<Group> PlaceInRegions(const partition::PlannerOutput& plan, const Balls& balls,
+                                  std::span<const float> items, ParallelRunner& runner) {
   std::vector<Group> groups(plan.group_sizes.size());
   const auto ball_rows = plan.regions.FindCrossingBalls(balls.GetRows(), runner);
   for (size_t region = 0; region < groups.size(); ++region) {
@@ -55,7 +55,7 @@ std::vector<Group> PlaceInRegions(const PlannerOutput& plan, const Balls& balls,
 }
 
 // A ball is wide if it crosses more than half of the regions of `resident_plan`.
-std::vector<Group> PlaceWithWideGroup(const DataSet& data, const PlannerOutput& resident_plan,
+std::vector<Group> PlaceWithWideGroup(const DataSet& data, const partition::PlannerOutput& resident_plan,
                                       uint32_t wide_group_size, uint32_t node_count,
                                       std::span<const float> items, ParallelRunner& runner) {
   std::vector<uint32_t> copy_counts(data.balls.ids.size());
@@ -72,7 +72,8 @@ std::vector<Group> PlaceWithWideGroup(const DataSet& data, const PlannerOutput& 
       PlaceInRegions(CreatePlanForBalls(data, narrow_balls, node_count - wide_group_size, runner),
                      narrow_balls, items, runner);
   groups.push_back(
-      PlaceInRegions({RegionMap(data.space), {wide_group_size}}, wide_balls, items, runner).front());
+      PlaceInRegions({partition::RegionMap(data.space), {wide_group_size}}, wide_balls, items, runner)
+          .front());
   return groups;
 }
 
@@ -89,11 +90,12 @@ uint64_t RunMatchPhase(std::string_view name, const DataSet& data, std::span<con
       CopyBall(group.balls, row, members[GetShardIndex(group.balls.ids[row], group.size)]);
     }
     for (const Balls& balls : members) {
-      BallIndex index(data.space);
+      index::BallIndex index(data.space);
       index.InsertBalls(balls.GetRows(), runner);
-      const JoinResult result = index.MatchItems({group.item_ids, group.item_vectors},
-                                                 {.limit = 2 * data.neighbor_count, .runner = runner});
-      for (const Hit& hit : result.hits) checksum += MixBits(MixBits(hit.user_id) + hit.neighbor.item_id);
+      const index::JoinResult result = index.MatchItems({group.item_ids, group.item_vectors},
+                                                        {.limit = 2 * data.neighbor_count, .runner = runner});
+      for (const index::Hit& hit : result.hits)
+        checksum += MixBits(MixBits(hit.user_id) + hit.neighbor.item_id);
       delivery_count += group.item_ids.size();
       ball_counts.push_back(balls.ids.size());
       pair_counts.push_back(result.scanned_pair_count);
@@ -113,7 +115,7 @@ void PrintComparison(const DataSet& data, uint32_t node_count, ParallelRunner& r
       "| Most pairs on a node, millions |\n|---|---|---|---|---|---|\n");
   const std::vector<float> items = data.SampleItems(kNewItemCount);
   const size_t item_count = items.size() / data.space.dimension;
-  const PlannerOutput plan = CreatePlanForBalls(data, data.balls, node_count, runner);
+  const partition::PlannerOutput plan = CreatePlanForBalls(data, data.balls, node_count, runner);
   const uint64_t expected_checksum = RunMatchPhase(
       "Resident copies", data, PlaceInRegions(plan, data.balls, items, runner), item_count, runner);
   for (uint32_t size = 2; size <= node_count / 2; size *= 4) {

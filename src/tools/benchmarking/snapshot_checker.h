@@ -1,0 +1,70 @@
+// Follows the state that each snapshot must have, samples its lists, and verifies the samples.
+#pragma once
+
+#include <optional>
+#include <random>
+#include <vector>
+
+#include "base/parallel.h"
+#include "tools/benchmarking/bench_options.h"
+#include "tools/benchmarking/dataset.h"
+#include "tools/benchmarking/live_items.h"
+#include "tools/client/client.h"
+#include "tools/verify/list_sample.h"
+
+namespace snapknn::benchmarking {
+
+// What one snapshot did to the lists. The shares are estimated from a uniform sample of users.
+struct SampleStatistics {
+  double changed_user_share = 0;
+  double lost_neighbor_user_share = 0;
+  double viral_user_share = 0;  // Users that list a viral item.
+  double mean_last_score = 0;
+  size_t user_count = 0;          // In the verified sample.
+  size_t changed_user_count = 0;  // Of those, the ones chosen because the snapshot must change their lists.
+};
+
+// Starts with the loaded state. Throws Error(kInvalid) when the cluster contradicts the expected state.
+class SnapshotChecker {
+ public:
+  SnapshotChecker(const Dataset& dataset, const BenchOptions& options, const WorkloadSize& size,
+                  const pb::ClusterStatus& status, ParallelRunner& runner);
+
+  // `change` holds all writes since the previous call. Compares the record's user and item counts.
+  void AdvanceSnapshot(const pb::SnapshotRecord& record, const Change& change);
+
+  // Reads the lists of the current snapshot, for users of whom half are uniform and half are changed by it.
+  // Returns nothing if newer snapshots have displaced it.
+  std::optional<SampleStatistics> TakeSample(client::Client& client, const Change& change);
+
+  // Compares all samples since the previous call with brute force. It is separate from TakeSample, so that
+  // its CPU time does not disturb a measurement. Throws if there is none.
+  void VerifySamples();
+
+ private:
+  struct PendingSample {
+    verify::ListSample lists;
+    LiveItems items;
+  };
+
+  std::vector<float> ReadUsers(std::span<const uint64_t> user_ids) const;
+  std::vector<uint64_t> ListUsers(uint64_t first_index, uint64_t count) const;
+  bool HasLostNeighbor(const client::UserList& list) const;
+  SampleStatistics EstimateShares(client::Client& client, std::span<const uint64_t> user_ids) const;
+  std::vector<uint64_t> SelectChangedUsers(client::Client& client, std::span<const uint64_t> user_ids,
+                                           std::span<const ItemInsert> inserts) const;
+
+  const Dataset& dataset_;
+  Space space_;
+  uint32_t k_;
+  size_t sample_size_;
+  ParallelRunner& runner_;
+  std::mt19937_64 random_;
+
+  uint64_t snapshot_ = 0;
+  LiveItems items_;
+  std::vector<UserVersion> user_versions_;
+  std::vector<PendingSample> pending_samples_;
+};
+
+}  // namespace snapknn::benchmarking

@@ -1,0 +1,119 @@
+#include "tools/benchmarking/usage_meter.h"
+
+#include <absl/strings/numbers.h>
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <ctime>
+#include <fstream>
+#include <utility>
+
+namespace snapknn::benchmarking {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::optional<double> ReadCpuSeconds(pid_t pid) {
+  clockid_t clock = 0;
+  timespec time{};
+  if (clock_getcpuclockid(pid, &clock) != 0 || clock_gettime(clock, &time) != 0) return std::nullopt;
+  return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) * 1e-9;
+}
+
+uint64_t ReadResidentBytes(pid_t pid) {
+  uint64_t virtual_pages = 0;
+  uint64_t resident_pages = 0;
+  std::ifstream(fmt::format("/proc/{}/statm", pid)) >> virtual_pages >> resident_pages;
+  return resident_pages * getpagesize();
+}
+
+// Unlike /sys/class/net, this file always describes the reader's network namespace.
+uint64_t ReadLoopbackBytes() {
+  std::ifstream file("/proc/net/dev");
+  std::string word;
+  uint64_t byte_count = 0;
+  while (file >> word) {
+    if (word == "lo:") file >> byte_count;
+  }
+  return byte_count;
+}
+
+// A counter that has decreased was restarted from 0.
+double GetIncrease(double old_value, double value) { return value >= old_value ? value - old_value : value; }
+
+}  // namespace
+
+UsageMeter::UsageMeter(std::optional<LocalClusterControl> local_cluster)
+    : local_cluster_(std::move(local_cluster)) {}
+
+Usage UsageMeter::TakeUsage(const pb::ClusterStatus& status) {
+  const std::lock_guard lock(mutex_);
+  if (local_cluster_) {
+    ReadProcessCounters();
+  } else {
+    for (const pb::NodeStatus& node : status.nodes()) {
+      if (node.state() == "down") continue;
+      UpdateCpuCounter(node.name(), node.cpu_seconds(), node.name(), true);
+      usage_.resident_bytes += node.resident_bytes();
+    }
+  }
+  for (const auto& [name, seconds] : node_core_seconds_) {
+    usage_.mean_node_core_seconds += seconds / static_cast<double>(node_core_seconds_.size());
+    usage_.busiest_node_core_seconds = std::max(usage_.busiest_node_core_seconds, seconds);
+  }
+  node_core_seconds_.clear();
+
+  const uint64_t old_loopback_counter = std::exchange(loopback_counter_, ReadLoopbackBytes());
+  usage_.loopback_bytes = loopback_counter_ - old_loopback_counter;
+  if (status.coordinator() != status_.coordinator()) status_.clear_phase_seconds();
+  for (const auto& [phase, seconds] : status.phase_seconds()) {
+    usage_.phase_seconds[phase] = GetIncrease((*status_.mutable_phase_seconds())[phase], seconds);
+  }
+  status_ = status;
+  return std::exchange(usage_, {});
+}
+
+void UsageMeter::ReadProcessCounters() {
+  const std::lock_guard lock(mutex_);
+  std::map<pid_t, ProcessGroup> groups;
+  for (const ProcessGroup& group : local_cluster_->list_process_groups()) groups[group.id] = group;
+  usage_.resident_bytes = 0;
+  for (const fs::directory_entry& entry : fs::directory_iterator("/proc")) {
+    const std::string name = entry.path().filename();
+    pid_t pid = 0;
+    if (!absl::SimpleAtoi(name, &pid)) continue;
+    const auto group = groups.find(getpgid(pid));
+    if (group == groups.end()) continue;
+    if (const std::optional<double> seconds = ReadCpuSeconds(pid)) {
+      UpdateCpuCounter(name, *seconds, group->second.name, group->second.is_node);
+      usage_.resident_bytes += ReadResidentBytes(pid);
+    }
+  }
+}
+
+void UsageMeter::UpdateCpuCounter(const std::string& key, double seconds, const std::string& owner,
+                                  bool is_node) {
+  const double increase = GetIncrease(std::exchange(cpu_counters_[key], seconds), seconds);
+  usage_.core_seconds += increase;
+  if (is_node) node_core_seconds_[owner] += increase;
+}
+
+uint64_t UsageMeter::MeasureDiskBytes(const pb::ClusterStatus& status) const {
+  uint64_t byte_count = 0;
+  if (!local_cluster_) {
+    for (const pb::NodeStatus& node : status.nodes()) byte_count += node.disk_bytes();
+    return byte_count;
+  }
+  for (const ProcessGroup& group : local_cluster_->list_process_groups()) {
+    std::error_code error;  // Files may be deleted during the walk.
+    for (fs::recursive_directory_iterator entry(group.data_directory, error); entry != fs::end(entry);
+         entry.increment(error)) {
+      const uint64_t size = entry->file_size(error);
+      if (!error) byte_count += size;
+    }
+  }
+  return byte_count;
+}
+
+}  // namespace snapknn::benchmarking

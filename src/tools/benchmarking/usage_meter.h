@@ -1,0 +1,56 @@
+// Measures the resources that a cluster consumes.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <string>
+
+#include "protocol/api.pb.h"
+#include "tools/benchmarking/local_cluster_control.h"
+
+namespace snapknn::benchmarking {
+
+struct Usage {
+  // Consumed during a period.
+  double core_seconds = 0;
+  double mean_node_core_seconds = 0;
+  double busiest_node_core_seconds = 0;
+  uint64_t loopback_bytes = 0;
+  std::map<std::string, double> phase_seconds;
+  // At its end.
+  uint64_t resident_bytes = 0;
+};
+
+// For a local cluster, CPU time and memory are the kernel's counts for every process in the cluster's process
+// groups, supervisors and etcd included. Otherwise they are those of the engine nodes in the status.
+// Thread-safe.
+class UsageMeter {
+ public:
+  explicit UsageMeter(std::optional<LocalClusterControl> local_cluster);
+
+  // Returns the usage since the previous call. `status` is current.
+  Usage TakeUsage(const pb::ClusterStatus& status);
+
+  // Records the counters now, so that a process that is about to be killed is charged in full.
+  void ReadProcessCounters();
+
+  uint64_t MeasureDiskBytes(const pb::ClusterStatus& status) const;
+
+ private:
+  // Adds the increase of the counter `key` to the period's total of `owner`.
+  void UpdateCpuCounter(const std::string& key, double seconds, const std::string& owner, bool is_node);
+
+  std::optional<LocalClusterControl> local_cluster_;
+  std::recursive_mutex mutex_;
+  Usage usage_;  // Of the current period.
+  std::map<std::string, double> node_core_seconds_;
+
+  // The last readings.
+  std::map<std::string, double> cpu_counters_;
+  uint64_t loopback_counter_ = 0;
+  pb::ClusterStatus status_;
+};
+
+}  // namespace snapknn::benchmarking

@@ -1,0 +1,119 @@
+#include "tools/client/channel.h"
+
+#include <algorithm>
+#include <boost/asio/co_spawn.hpp>
+#include <random>
+#include <thread>
+
+namespace snapknn::client {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+using std::chrono::milliseconds;
+
+constexpr milliseconds kConnectTimeout = 5s;
+constexpr milliseconds kFirstBackoff = 5ms;
+constexpr milliseconds kMaxBackoff = 500ms;
+constexpr milliseconds kRetryReportDelay = 3s;
+constexpr milliseconds kUnlimited = std::chrono::years(100);
+
+// NOAUTH, NOPERM, ERR and the like become kInvalid and keep their first word.
+Error ConvertErrorReply(std::string_view text) {
+  using enum ErrorCode;
+  for (const ErrorCode code : {kInvalid, kBusy, kUnknown, kTryAgain, kGone}) {
+    const std::string prefix = fmt::format("{} ", GetErrorCodeName(code));
+    if (text.starts_with(prefix)) return Error(code, "{}", text.substr(prefix.size()));
+  }
+  if (text.starts_with("NOAUTH")) return Error(kInvalid, "{} Pass --password-file.", text);
+  return Error(kInvalid, "{}", text);
+}
+
+void SleepWithJitter(milliseconds backoff) {
+  thread_local std::minstd_rand random(std::random_device{}());
+  std::this_thread::sleep_for(backoff * std::uniform_real_distribution(0.5, 1.0)(random));
+}
+
+}  // namespace
+
+ClientChannel::ClientChannel(ClientOptions options) : options_(std::move(options)) {
+  if (options_.endpoints.empty())
+    throw Error(ErrorCode::kInvalid, "endpoints is empty, but needs at least 1");
+}
+
+RespReply ClientChannel::RunCommand(const std::vector<std::string_view>& arguments,
+                                    std::optional<milliseconds> wait_timeout) {
+  std::string command;
+  AppendCommand(command, arguments);
+  const milliseconds attempt_timeout =
+      options_.request_timeout + (wait_timeout == 0ms ? kUnlimited : wait_timeout.value_or(0ms));
+  std::optional<Clock::time_point> deadline;
+  if (wait_timeout > 0ms) deadline = Clock::now() + *wait_timeout;
+  Clock::time_point report_time = Clock::now() + kRetryReportDelay;
+  bool may_be_applied = false;
+  milliseconds backoff = kFirstBackoff;
+
+  for (size_t attempt_count = 1;; ++attempt_count) {
+    bool is_sent = false;
+    try {
+      if (!connection_) Connect();
+      is_sent = true;
+      RespReply reply;
+      RunOperation(ExchangeCommand(command, reply), attempt_timeout);
+      if (reply.type == RespReply::Type::kError) throw ConvertErrorReply(reply.text);
+      return reply;
+    } catch (const Error& error) {
+      const ErrorCode code = error.GetCode();
+      if (code == ErrorCode::kInvalid || code == ErrorCode::kGone) throw;
+      if (!has_connected_ && attempt_count >= options_.endpoints.size()) throw;
+      may_be_applied |= is_sent && code != ErrorCode::kBusy && arguments.front() == "KNN.WRITE";
+      if (!deadline) deadline = Clock::now() + options_.retry_timeout;
+      if (Clock::now() >= *deadline) {
+        throw Error(may_be_applied ? ErrorCode::kUnknown : code, "{} failed after {} attempts: {}",
+                    arguments.front(), attempt_count, error.what());
+      }
+      if (options_.report_retries && Clock::now() >= report_time) {
+        report_time = Clock::time_point::max();
+        options_.report_retries(fmt::format(
+            "retrying {} for up to {} s: {}", arguments.front(),
+            std::chrono::ceil<std::chrono::seconds>(*deadline - Clock::now()).count(), error.what()));
+      }
+    }
+    if (options_.endpoints.size() > 1) connection_.reset();
+    endpoint_index_ = (endpoint_index_ + 1) % options_.endpoints.size();
+    if (!has_connected_) continue;
+    SleepWithJitter(backoff);
+    backoff = std::min(2 * backoff, kMaxBackoff);
+  }
+}
+
+void ClientChannel::Connect() {
+  connection_ = std::make_unique<ClientConnection>(event_loop_.get_executor(),
+                                                   options_.endpoints[endpoint_index_], options_);
+  RunOperation(connection_->Connect(), std::min(kConnectTimeout, options_.request_timeout));
+  has_connected_ = true;
+}
+
+Task<> ClientChannel::ExchangeCommand(std::string_view command, RespReply& reply) {
+  co_await connection_->Send(command);
+  reply = co_await connection_->Receive();
+}
+
+void ClientChannel::RunOperation(Task<> operation, milliseconds timeout) {
+  std::optional<std::exception_ptr> outcome;
+  boost::asio::co_spawn(event_loop_, std::move(operation),
+                        [&outcome](std::exception_ptr failure) { outcome = failure; });
+  event_loop_.restart();
+  event_loop_.run_for(timeout);
+  if (!outcome) {
+    connection_->Close();
+    event_loop_.restart();
+    event_loop_.run();
+    outcome = std::make_exception_ptr(Error(ErrorCode::kUnreachable, "{} did not answer within {} ms",
+                                            options_.endpoints[endpoint_index_], timeout.count()));
+  }
+  if (!*outcome) return;
+  connection_.reset();
+  std::rethrow_exception(*outcome);
+}
+
+}  // namespace snapknn::client

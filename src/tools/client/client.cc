@@ -1,0 +1,185 @@
+#include "tools/client/client.h"
+
+#include <absl/strings/numbers.h>
+#include <google/protobuf/util/json_util.h>
+
+#include <algorithm>
+#include <deque>
+#include <random>
+
+#include "base/bytes.h"
+#include "tools/client/channel.h"
+
+namespace snapknn::client {
+namespace {
+
+using std::chrono::milliseconds;
+
+// The arguments of a command. Strings are borrowed; numbers are formatted and owned.
+class Command {
+ public:
+  explicit Command(std::string_view name) : arguments_{name} {}
+
+  template <typename... Values>
+  Command& AddArguments(const Values&... values) {
+    (arguments_.push_back(ConvertArgument(values)), ...);
+    return *this;
+  }
+
+  const std::vector<std::string_view>& GetArguments() const { return arguments_; }
+
+ private:
+  std::string_view ConvertArgument(std::string_view text) { return text; }
+  std::string_view ConvertArgument(std::integral auto number) {
+    return numbers_.emplace_back(std::to_string(number));
+  }
+
+  std::vector<std::string_view> arguments_;
+  std::deque<std::string> numbers_;
+};
+
+std::string CreateToken() {
+  thread_local std::random_device random;
+  return fmt::format("{:08x}{:08x}{:08x}{:08x}", random(), random(), random(), random());
+}
+
+// Integers from 2^53 on arrive as decimal strings.
+template <typename Integer>
+Integer ConvertInteger(RespReply& reply) {
+  Integer value = 0;
+  if (reply.type == RespReply::Type::kString && absl::SimpleAtoi(reply.text, &value)) return value;
+  return reply.GetInteger();
+}
+
+// Fills a message of integers and blobs from a flat array of field names and values. Ignores other names.
+template <typename Message>
+Message ConvertRecord(RespReply reply) {
+  using Field = google::protobuf::FieldDescriptor;
+  Message message;
+  const google::protobuf::Reflection* const reflection = Message::GetReflection();
+  std::vector<RespReply>& elements = reply.GetElements();
+  for (size_t index = 0; index + 1 < elements.size(); index += 2) {
+    const Field* const field = Message::GetDescriptor()->FindFieldByName(elements[index].GetString());
+    if (field == nullptr) continue;
+    RespReply& value = elements[index + 1];
+    if (field->cpp_type() == Field::CPPTYPE_STRING) {
+      reflection->SetString(&message, field, std::move(value.GetString()));
+    } else if (field->cpp_type() == Field::CPPTYPE_INT64) {
+      reflection->SetInt64(&message, field, ConvertInteger<int64_t>(value));
+    } else {
+      reflection->SetUInt64(&message, field, ConvertInteger<uint64_t>(value));
+    }
+  }
+  return message;
+}
+
+}  // namespace
+
+Client::Client(ClientOptions options) : channel_(std::make_unique<ClientChannel>(std::move(options))) {}
+Client::Client(Client&&) noexcept = default;
+Client::~Client() = default;
+
+uint64_t Client::SendWrite(const pb::WriteRequest& request) {
+  const std::string token = request.has_token() ? request.token() : CreateToken();
+  Command command("KNN.WRITE");
+  command.AddArguments("REQUEST", token);
+  if (!request.item_ids().empty()) {
+    command.AddArguments("ITEMS", request.item_ids(), request.item_vectors());
+    if (request.has_expire_times()) command.AddArguments("EXPIREAT", request.expire_times());
+  }
+  if (!request.expired_item_ids().empty()) command.AddArguments("EXPIRE", request.expired_item_ids());
+  if (!request.user_ids().empty()) command.AddArguments("USERS", request.user_ids(), request.user_vectors());
+  if (!request.deleted_user_ids().empty()) command.AddArguments("DELUSERS", request.deleted_user_ids());
+  return channel_->RunCommand(command.GetArguments()).GetInteger();
+}
+
+NeighborLists Client::GetLists(std::span<const uint64_t> user_ids, std::optional<uint64_t> snapshot,
+                               uint32_t count) {
+  Command command("KNN.GET");
+  if (snapshot) command.AddArguments("SNAPSHOT", *snapshot);
+  if (count > 0) command.AddArguments("COUNT", count);
+  command.AddArguments("WITHSCORES", "USERS");
+  for (const uint64_t user_id : user_ids) command.AddArguments(user_id);
+
+  RespReply reply = channel_->RunCommand(command.GetArguments());
+  NeighborLists result{.snapshot = ConvertInteger<uint64_t>(reply.GetElements(2)[0])};
+  for (RespReply& entry : reply.elements[1].GetElements(user_ids.size())) {
+    std::optional<UserList>& list = result.lists.emplace_back();
+    if (entry.type == RespReply::Type::kNil) continue;
+    std::vector<RespReply>& blobs = entry.GetElements(2);
+    list = {CopyArray<uint64_t>(blobs[0].GetString()), CopyArray<double>(blobs[1].GetString())};
+  }
+  return result;
+}
+
+pb::SnapshotRecord Client::TakeSnapshot(const pb::SnapshotRequest& request) {
+  Command command("KNN.SNAPSHOT");
+  if (request.has_cutoff_time_ms()) command.AddArguments("TIME", request.cutoff_time_ms());
+  command.AddArguments("TIMEOUT", request.timeout_ms());
+  return ConvertRecord<pb::SnapshotRecord>(
+      channel_->RunCommand(command.GetArguments(), milliseconds(request.timeout_ms())));
+}
+
+pb::SnapshotRecord Client::GetRecord(const pb::RecordRequest& request) {
+  Command command("KNN.INFO");
+  std::optional<milliseconds> wait_timeout;
+  if (request.has_snapshot()) command.AddArguments("SNAPSHOT", request.snapshot());
+  if (request.has_position()) {
+    command.AddArguments("POSITION", request.position(), "TIMEOUT", request.timeout_ms());
+    wait_timeout = milliseconds(request.timeout_ms());
+  }
+  return ConvertRecord<pb::SnapshotRecord>(channel_->RunCommand(command.GetArguments(), wait_timeout));
+}
+
+std::string Client::GetStatusJson() { return std::move(channel_->RunCommand({"KNN.STATUS"}).GetString()); }
+
+pb::ClusterStatus Client::GetStatus() {
+  google::protobuf::util::JsonParseOptions options;
+  options.ignore_unknown_fields = true;
+  pb::ClusterStatus status;
+  const auto result = google::protobuf::util::JsonStringToMessage(GetStatusJson(), &status, options);
+  if (!result.ok()) throw Error(ErrorCode::kInvalid, "cannot parse KNN.STATUS: {}", result.ToString());
+  return status;
+}
+
+pb::RoutingTable Client::GetRoutingTable() {
+  RespReply reply = channel_->RunCommand({"KNN.NODES"});
+  std::vector<RespReply>& parts = reply.GetElements(3);
+  pb::RoutingTable table;
+  table.set_epoch(ConvertInteger<uint64_t>(parts[0]));
+  for (RespReply& endpoint : parts[1].GetElements()) table.add_endpoints(endpoint.GetString());
+  for (RespReply& owners : parts[2].GetElements()) {
+    pb::RoutingTable::Shard* const shard = table.add_shards();
+    for (const RespReply& owner : owners.GetElements()) shard->add_endpoint_indices(owner.GetInteger());
+  }
+  return table;
+}
+
+pb::ExportReply Client::ExportShard(const pb::ExportRequest& request) {
+  Command command("KNN.EXPORT");
+  command.AddArguments("SNAPSHOT", request.snapshot(), "SHARD", request.shard());
+  if (request.with_users()) command.AddArguments("USERS");
+  if (request.with_lists()) command.AddArguments("LISTS");
+  if (request.with_items()) command.AddArguments("ITEMS");
+  return ConvertRecord<pb::ExportReply>(channel_->RunCommand(command.GetArguments()));
+}
+
+void Client::RunAdminAction(const pb::AdminRequest& request) {
+  Command command("KNN.ADMIN");
+  if (request.has_drain_node()) command.AddArguments("DRAIN", request.drain_node());
+  if (request.has_replan()) command.AddArguments("REPLAN");
+  if (request.has_advance()) {
+    const pb::AdminRequest::Advance& advance = request.advance();
+    command.AddArguments("ADVANCE", "POSITION", advance.position(), "SNAPSHOT", advance.snapshot(), "TIME",
+                         advance.cutoff_time_ms());
+  }
+  channel_->RunCommand(command.GetArguments());
+}
+
+ClientOptions RotateEndpoints(ClientOptions options, size_t index) {
+  std::vector<std::string>& endpoints = options.endpoints;
+  if (!endpoints.empty()) std::ranges::rotate(endpoints, endpoints.begin() + index % endpoints.size());
+  return options;
+}
+
+}  // namespace snapknn::client

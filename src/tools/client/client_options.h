@@ -1,0 +1,24 @@
+// How a client reaches a cluster.
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <string>
+#include <vector>
+
+namespace snapknn::client {
+
+struct ClientOptions {
+  std::vector<std::string> endpoints;  // HOST:PORT of any nodes of one cluster. An IPv6 host is in brackets.
+  std::string password;                // Empty: no AUTH.
+  std::string tls_ca_file;             // The cluster's ca.pem. Empty: no TLS.
+
+  // The limit on one attempt, after which the client fails over to the next endpoint.
+  std::chrono::milliseconds request_timeout{30'000};
+  // How long after its first failure a call is still retried.
+  std::chrono::milliseconds retry_timeout{120'000};
+  // If set, it receives a message, at most once per call, when a call has been failing for several seconds.
+  std::function<void(const std::string&)> report_retries;
+};
+
+}  // namespace snapknn::client

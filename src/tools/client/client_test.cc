@@ -1,0 +1,153 @@
+#include "tools/client/client.h"
+
+#include <gmock/gmock.h>
+
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/detached.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/use_awaitable.hpp>
+#include <boost/asio/write.hpp>
+#include <deque>
+#include <mutex>
+#include <thread>
+
+#include "base/async.h"
+#include "base/bytes.h"
+#include "tools/client/resp_reply.h"
+
+namespace snapknn::client {
+namespace {
+
+namespace asio = boost::asio;
+using asio::ip::tcp;
+using testing::ElementsAre;
+
+using Arguments = std::vector<std::string>;
+
+constexpr const char* kDisconnect = "disconnect";
+constexpr const char* kNoReply = "";
+
+// Records commands and answers them from a script, whose last reply repeats.
+class ScriptedServer {
+ public:
+  explicit ScriptedServer(std::deque<std::string> replies) : replies_(std::move(replies)) {
+    asio::co_spawn(event_loop_, AcceptConnections(), asio::detached);
+    thread_ = std::jthread([this] { event_loop_.run(); });
+  }
+  ~ScriptedServer() { event_loop_.stop(); }
+
+  const std::string& GetEndpoint() const { return endpoint_; }
+  std::vector<Arguments> GetCommands() {
+    const std::lock_guard lock(mutex_);
+    return commands_;
+  }
+
+ private:
+  Task<> AcceptConnections() {
+    while (true) {
+      tcp::socket socket = co_await acceptor_.async_accept(asio::use_awaitable);
+      asio::co_spawn(event_loop_, ServeConnection(std::move(socket)), asio::detached);
+    }
+  }
+
+  Task<> ServeConnection(tcp::socket socket) {
+    RespReplyParser parser;
+    while (true) {
+      const std::span<char> space = parser.GetFreeSpace();
+      parser.CommitBytes(
+          co_await socket.async_read_some(asio::buffer(space.data(), space.size()), asio::use_awaitable));
+      const std::optional<RespReply> command = parser.TakeReply();
+      if (!command) continue;
+      const std::string reply = RecordCommand(*command);
+      if (reply == kDisconnect) co_return;
+      asio::write(socket, asio::buffer(reply));
+    }
+  }
+
+  std::string RecordCommand(const RespReply& command) {
+    const std::lock_guard lock(mutex_);
+    commands_.emplace_back();
+    for (const RespReply& argument : command.elements) commands_.back().push_back(argument.text);
+    std::string reply = replies_.front();
+    if (replies_.size() > 1) replies_.pop_front();
+    return reply;
+  }
+
+  asio::io_context event_loop_;
+  tcp::acceptor acceptor_{event_loop_, {asio::ip::address_v4::loopback(), 0}};
+  std::string endpoint_ = fmt::format("127.0.0.1:{}", acceptor_.local_endpoint().port());
+  std::deque<std::string> replies_;
+  std::mutex mutex_;
+  std::vector<Arguments> commands_;
+  std::jthread thread_;
+};
+
+pb::WriteRequest CreateWrite() {
+  pb::WriteRequest request;
+  request.set_expired_item_ids("12345678");
+  return request;
+}
+
+std::optional<ErrorCode> GetWriteError(const ClientOptions& options) {
+  try {
+    Client(options).SendWrite(CreateWrite());
+    return std::nullopt;
+  } catch (const Error& error) {
+    return error.GetCode();
+  }
+}
+
+TEST(ClientTest, RetriesAWriteWithTheSameToken) {
+  ScriptedServer server({"-BUSY x\r\n", "-UNKNOWN x\r\n", kDisconnect, "-TRYAGAIN x\r\n", ":7\r\n"});
+  Client client({.endpoints = {server.GetEndpoint()}});
+  EXPECT_EQ(client.SendWrite(CreateWrite()), 7);
+  client.SendWrite(CreateWrite());
+  const std::vector<Arguments> commands = server.GetCommands();
+  ASSERT_EQ(commands.size(), 6);
+  EXPECT_THAT(commands[0], ElementsAre("KNN.WRITE", "REQUEST", testing::SizeIs(32), "EXPIRE", "12345678"));
+  EXPECT_THAT(std::span(commands).first(5), testing::Each(commands[0]));
+  EXPECT_NE(commands[5], commands[0]);
+}
+
+TEST(ClientTest, FailsOverFromASilentEndpoint) {
+  ScriptedServer silent_server({kNoReply});
+  ScriptedServer server({":7\r\n"});
+  Client client({.endpoints = {silent_server.GetEndpoint(), server.GetEndpoint()}, .request_timeout = 200ms});
+  EXPECT_EQ(client.SendWrite(CreateWrite()), 7);
+}
+
+TEST(ClientTest, ReportsUnknownIfAnyAttemptMayHaveBeenApplied) {
+  ScriptedServer busy_server({"-BUSY x\r\n"});
+  EXPECT_EQ(GetWriteError({.endpoints = {busy_server.GetEndpoint()}, .retry_timeout = 20ms}),
+            ErrorCode::kBusy);
+  ScriptedServer server({kDisconnect, "-BUSY x\r\n"});
+  EXPECT_EQ(GetWriteError({.endpoints = {server.GetEndpoint()}, .retry_timeout = 20ms}), ErrorCode::kUnknown);
+}
+
+TEST(ClientTest, DoesNotRetryAnInvalidRequestOrAWrongPassword) {
+  ScriptedServer server({"+OK\r\n", "-INVALID x\r\n", "-WRONGPASS x\r\n"});
+  const ClientOptions options{.endpoints = {server.GetEndpoint()}, .password = "secret"};
+  EXPECT_EQ(GetWriteError(options), ErrorCode::kInvalid);
+  EXPECT_EQ(GetWriteError(options), ErrorCode::kInvalid);
+  EXPECT_THAT(server.GetCommands(),
+              ElementsAre(ElementsAre("AUTH", "secret"), testing::_, ElementsAre("AUTH", "secret")));
+}
+
+TEST(ClientTest, ConvertsListsAndRecords) {
+  const UserList expected{{UINT64_MAX}, {-0.5}};
+  ScriptedServer server({fmt::format("*2\r\n:3\r\n*2\r\n$-1\r\n*2\r\n$8\r\n{}\r\n$8\r\n{}\r\n",
+                                     ViewBytes(expected.item_ids), ViewBytes(expected.scores)),
+                         "*6\r\n+snapshot\r\n:4\r\n+new_name\r\n+x\r\n+cutoff_time_ms\r\n:-1\r\n"});
+  Client client({.endpoints = {server.GetEndpoint()}});
+  const NeighborLists result = client.GetLists(std::vector<uint64_t>{0, UINT64_MAX}, 3);
+  EXPECT_EQ(result.snapshot, 3);
+  EXPECT_THAT(result.lists, ElementsAre(std::nullopt, expected));
+  EXPECT_THAT(server.GetCommands()[0],
+              ElementsAre("KNN.GET", "SNAPSHOT", "3", "WITHSCORES", "USERS", "0", "18446744073709551615"));
+  const pb::SnapshotRecord record = client.GetRecord();
+  EXPECT_EQ(record.snapshot(), 4);
+  EXPECT_EQ(record.cutoff_time_ms(), -1);
+}
+
+}  // namespace
+}  // namespace snapknn::client

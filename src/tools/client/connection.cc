@@ -1,0 +1,112 @@
+#include "tools/client/connection.h"
+
+#include <array>
+#include <boost/asio/as_tuple.hpp>
+#include <boost/asio/connect.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ssl.hpp>
+#include <boost/asio/use_awaitable.hpp>
+#include <boost/asio/write.hpp>
+
+#include "net/address.h"
+#include "net/tls.h"
+
+namespace snapknn::client {
+namespace {
+
+namespace asio = boost::asio;
+using asio::ip::tcp;
+
+constexpr auto kAsTuple = asio::as_tuple(asio::use_awaitable);
+
+}  // namespace
+
+struct ClientConnection::Streams {
+  tcp::socket socket;
+  std::optional<asio::ssl::stream<tcp::socket&>> tls;
+  bool is_closed = false;
+  bool has_received = false;
+};
+
+ClientConnection::ClientConnection(const asio::any_io_executor& executor, std::string endpoint,
+                                   ClientOptions options)
+    : endpoint_(std::move(endpoint)),
+      options_(std::move(options)),
+      streams_(std::make_unique<Streams>(tcp::socket(executor))) {}
+
+ClientConnection::~ClientConnection() = default;
+
+Task<> ClientConnection::Connect() {
+  const auto [host, port] = net::ParseAddress(endpoint_);
+  tcp::resolver resolver(streams_->socket.get_executor());
+  boost::system::error_code error;
+  const auto addresses = resolver.resolve(host, std::to_string(port), error);
+  CheckResult(error);
+  CheckResult(std::get<0>(co_await asio::async_connect(streams_->socket, addresses, kAsTuple)));
+  streams_->socket.set_option(tcp::no_delay(true));
+  if (!options_.tls_ca_file.empty()) co_await StartTls(host);
+  if (options_.password.empty()) co_return;
+
+  std::string command;
+  AppendCommand(command, std::array<std::string_view, 2>{"AUTH", options_.password});
+  co_await Send(command);
+  const RespReply reply = co_await Receive();
+  if (reply.type == RespReply::Type::kError) {
+    throw Error(ErrorCode::kInvalid, "endpoint {} refused the password: {}", endpoint_, reply.text);
+  }
+}
+
+Task<> ClientConnection::StartTls(const std::string& host) {
+  asio::ssl::context context = net::CreateClientTlsContext(options_.tls_ca_file);
+  SSL* const session = streams_->tls.emplace(streams_->socket, context).native_handle();
+  if (X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(session), host.c_str()) != 1) {
+    SNAPKNN_CHECK(SSL_set1_host(session, host.c_str()) == 1);
+    SSL_set_tlsext_host_name(session, host.c_str());
+  }
+  const auto [error] = co_await streams_->tls->async_handshake(asio::ssl::stream_base::client, kAsTuple);
+  if (const int64_t result = SSL_get_verify_result(session); result != X509_V_OK) {
+    throw Error(ErrorCode::kInvalid, "the certificate of endpoint {} is not trusted: {}", endpoint_,
+                X509_verify_cert_error_string(result));
+  }
+  CheckResult(error);
+}
+
+Task<> ClientConnection::Send(std::string_view bytes) {
+  const auto [error, byte_count] =
+      streams_->tls ? co_await asio::async_write(*streams_->tls, asio::buffer(bytes), kAsTuple)
+                    : co_await asio::async_write(streams_->socket, asio::buffer(bytes), kAsTuple);
+  CheckResult(error);
+}
+
+Task<RespReply> ClientConnection::Receive() {
+  while (true) {
+    if (std::optional<RespReply> reply = parser_.TakeReply()) co_return std::move(*reply);
+    const std::span<char> space = parser_.GetFreeSpace();
+    const asio::mutable_buffer buffer(space.data(), space.size());
+    const auto [error, byte_count] = streams_->tls
+                                         ? co_await streams_->tls->async_read_some(buffer, kAsTuple)
+                                         : co_await streams_->socket.async_read_some(buffer, kAsTuple);
+    if (error && !streams_->is_closed && !streams_->tls && !streams_->has_received) {
+      throw Error(ErrorCode::kUnreachable,
+                  "{} closed the connection without a reply; a secured cluster needs --tls-ca-file",
+                  endpoint_);
+    }
+    CheckResult(error);
+    streams_->has_received = true;
+    parser_.CommitBytes(byte_count);
+  }
+}
+
+void ClientConnection::Close() {
+  streams_->is_closed = true;
+  boost::system::error_code ignored;
+  std::ignore = streams_->socket.close(ignored);
+}
+
+void ClientConnection::CheckResult(const boost::system::error_code& error) const {
+  if (streams_->is_closed) throw Error(ErrorCode::kUnreachable, "the connection to {} is closed", endpoint_);
+  if (error)
+    throw Error(ErrorCode::kUnreachable, "the connection to {} failed: {}", endpoint_, error.message());
+}
+
+}  // namespace snapknn::client

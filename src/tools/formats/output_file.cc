@@ -1,0 +1,46 @@
+#include "tools/formats/output_file.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "base/directories.h"
+#include "base/error.h"
+
+namespace snapknn::formats {
+OutputFile::OutputFile(std::filesystem::path path)
+    : path_(std::move(path)), temporary_path_(fmt::format("{}.{}.partial", path_.string(), getpid())) {
+  // rename would replace a device or a pipe instead of writing to it.
+  if (std::error_code error; exists(path_, error) && !is_regular_file(path_))
+    throw Error(ErrorCode::kStorage, "cannot replace {}: not a regular file", path_.string());
+  descriptor_ = open(temporary_path_.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0666);
+  if (descriptor_ < 0) ThrowSystemError("create", path_);
+}
+
+OutputFile::~OutputFile() {
+  close(descriptor_);
+  unlink(temporary_path_.c_str());
+}
+
+void OutputFile::WriteBytes(uint64_t offset, std::string_view bytes) {
+  while (!bytes.empty()) {
+    const ssize_t written_size = pwrite(descriptor_, bytes.data(), bytes.size(), offset);
+    if (written_size < 0) ThrowSystemError("write", path_);
+    bytes.remove_prefix(written_size);
+    offset += written_size;
+  }
+  size_ = std::max(size_, offset);
+}
+
+void OutputFile::SyncContents() {
+  if (fsync(descriptor_) != 0) ThrowSystemError("sync", path_);
+}
+
+void OutputFile::Commit() {
+  SyncContents();
+  if (rename(temporary_path_.c_str(), path_.c_str()) != 0) ThrowSystemError("replace", path_);
+  SyncPath(absolute(path_).parent_path());
+}
+
+}  // namespace snapknn::formats

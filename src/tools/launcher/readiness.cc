@@ -1,0 +1,74 @@
+#include "tools/launcher/readiness.h"
+
+#include <absl/strings/str_join.h>
+
+#include <array>
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/use_future.hpp>
+#include <deque>
+#include <fstream>
+
+#include "metadata/supervisor_client.h"
+#include "net/tls.h"
+#include "tools/client/client.h"
+#include "tools/launcher/certificates.h"
+#include "tools/launcher/cluster_layout.h"
+
+namespace snapknn::launcher {
+namespace {
+
+namespace asio = boost::asio;
+
+constexpr std::chrono::milliseconds kProbeTimeout = 2s;
+constexpr size_t kLogTailLineCount = 8;
+
+void ProbeNode(const ClusterFile& cluster, const ProcessEntry& entry) {
+  client::ClientOptions options = GetClientOptions(cluster);
+  options.endpoints = {entry.endpoint};
+  options.request_timeout = kProbeTimeout;
+  options.retry_timeout = {};
+  client::Client client(std::move(options));
+  client.GetRecord();
+  client.GetLists(std::array<uint64_t, 1>{0});
+}
+
+void ProbeMetadataMember(const ClusterFile& cluster, const ProcessEntry& entry) {
+  std::optional<asio::ssl::context> tls;
+  if (!cluster.tls_ca_file.empty()) {
+    tls = net::CreateMutualTlsContext(GetHostDirectory(GetSecurityDirectory(cluster), kLocalHost));
+  }
+  asio::io_context context;
+  metadata::HttpConnection connection(context.get_executor(), net::ParseAddress(entry.http_endpoint),
+                                      tls ? &*tls : nullptr);
+  auto state =
+      asio::co_spawn(context, metadata::FetchMemberState(connection, kProbeTimeout), asio::use_future);
+  context.run();
+  if (const MemberState::Phase phase = state.get().phase(); phase != MemberState::SERVING) {
+    throw Error(ErrorCode::kTryAgain, "its phase is {}", MemberState::Phase_Name(phase));
+  }
+}
+
+}  // namespace
+
+std::optional<std::string> ProbeProcess(const ClusterFile& cluster, const ProcessEntry& entry) {
+  try {
+    (entry.role == kNodeRole ? ProbeNode : ProbeMetadataMember)(cluster, entry);
+    return std::nullopt;
+  } catch (const Error& error) {
+    return error.what();
+  }
+}
+
+std::string ReadLogTail(const ProcessEntry& entry, uint64_t offset) {
+  std::ifstream log(entry.log_file);
+  log.seekg(offset);
+  std::deque<std::string> lines;
+  for (std::string line; std::getline(log, line);) {
+    lines.push_back("  " + line);
+    if (lines.size() > kLogTailLineCount) lines.pop_front();
+  }
+  return lines.empty() ? "  (no output)" : absl::StrJoin(lines, "\n");
+}
+
+}  // namespace snapknn::launcher

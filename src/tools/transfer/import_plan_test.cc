@@ -1,0 +1,119 @@
+#include "tools/transfer/import_plan.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <rapidcheck/gtest.h>
+
+#include <map>
+
+#include "base/bytes.h"
+#include "tools/formats/temporary_directory.h"
+#include "tools/transfer/import_progress.h"
+
+namespace snapknn::transfer {
+namespace {
+
+using ::testing::HasSubstr;
+using ::testing::ThrowsMessage;
+
+using Rows = std::vector<std::pair<uint8_t, int16_t>>;  // An ID and its one-dimensional vector.
+
+class ImportTest : public ::testing::Test {
+ protected:
+  // Every row is its own batch, unless `batch_bytes` is larger than a line.
+  ImportPlan PlanItems(const std::vector<Rows>& files, size_t batch_bytes = 1, size_t cache_bytes = 0) {
+    ImportInput input;
+    for (const Rows& rows : files) input.items.vectors.push_back(WriteRows(input.items.vectors.size(), rows));
+    pb::ClusterStatus cluster;
+    cluster.set_dimension(1);
+    cluster.set_metric("l2");
+    ParallelRunner runner;
+    return PlanImport(input, batch_bytes, cache_bytes, cluster, runner);
+  }
+
+  std::filesystem::path WriteRows(size_t file_index, const Rows& rows) {
+    std::string text;
+    for (const auto& [id, value] : rows) text += fmt::format("{{\"id\": {}, \"vector\": [{}]}}\n", id, value);
+    return directory.WriteFile(fmt::format("{}.jsonl", file_index), text);
+  }
+
+  // Acknowledges every batch, and returns the first one's token.
+  std::string RecordRun(const ImportPlan& plan) {
+    ImportProgress progress(progress_file, "cluster", plan);
+    progress.StartRecording();
+    for (const PlannedBatch& batch : plan.batches) progress.RecordAcknowledgment(batch, ++last_position);
+    return progress.GetToken(plan.batches[0]);
+  }
+
+  formats::TemporaryDirectory directory;
+  std::filesystem::path progress_file = directory.GetPath() / "progress";
+  uint64_t last_position = 0;
+};
+
+RC_GTEST_FIXTURE_PROP(ImportTest, SendsOnlyTheLastRowOfEachId,
+                      (const std::vector<Rows>& files, uint8_t batch_bytes, uint8_t cache_bytes)) {
+  std::map<uint64_t, float> expected;
+  for (const Rows& rows : files) {
+    for (const auto& [id, value] : rows) expected[id] = value;
+  }
+  std::map<uint64_t, float> sent;
+  for (const PlannedBatch& batch : PlanItems(files, batch_bytes, cache_bytes).batches) {
+    const pb::WriteRequest request = BuildWriteRequest(batch);
+    RC_ASSERT(request.expire_times().size() == request.item_ids().size());
+    for (size_t row = 0; row < batch.row_count; ++row) {
+      RC_ASSERT(sent.emplace(LoadValue<uint64_t>(request.item_ids(), row),
+                             LoadValue<float>(request.item_vectors(), row))
+                    .second);
+    }
+  }
+  RC_ASSERT(sent == expected);
+}
+
+TEST_F(ImportTest, RefusesAFileThatChangesAfterItsValidation) {
+  const ImportPlan plan = PlanItems({{{1, 1}}});
+  WriteRows(0, {{1, 2}});
+  EXPECT_THAT([&] { BuildWriteRequest(plan.batches[0]); },
+              ThrowsMessage<Error>(HasSubstr("0.jsonl: the rows changed during the import")));
+}
+
+TEST_F(ImportTest, ResumesWithTheSameTokens) {
+  const ImportPlan plan = PlanItems({{{1, 1}, {2, 2}}});
+  const std::string token = RecordRun(plan);
+  resize_file(progress_file, file_size(progress_file) - 1);  // The last append was interrupted.
+
+  const ImportProgress progress(progress_file, "cluster", plan);
+  EXPECT_TRUE(progress.IsResumed());
+  EXPECT_TRUE(progress.IsAcknowledged(plan.batches[0]));
+  EXPECT_FALSE(progress.IsAcknowledged(plan.batches[1]));
+  EXPECT_EQ(progress.GetLastPosition(), 1);
+  EXPECT_EQ(progress.GetToken(plan.batches[0]), token);
+}
+
+TEST_F(ImportTest, ResendsOnlyChangedBatches) {
+  RecordRun(PlanItems({{{1, 1}, {2, 2}}}));
+  const ImportPlan plan = PlanItems({{{1, 1}, {2, 3}}});
+  const ImportProgress progress(progress_file, "cluster", plan);
+  EXPECT_TRUE(progress.IsAcknowledged(plan.batches[0]));
+  EXPECT_FALSE(progress.IsAcknowledged(plan.batches[1]));
+}
+
+TEST_F(ImportTest, ResendsABatchThatAnotherRunOverwrote) {
+  const std::string first_token = RecordRun(PlanItems({{{1, 1}}}));
+  RecordRun(PlanItems({{{1, 1}}, {{1, 2}}}));
+  const ImportPlan plan = PlanItems({{{1, 1}}});
+  const ImportProgress progress(progress_file, "cluster", plan);
+  EXPECT_FALSE(progress.IsAcknowledged(plan.batches[0]));
+  EXPECT_NE(progress.GetToken(plan.batches[0]), first_token);
+}
+
+TEST_F(ImportTest, RefusesAnotherClustersProgressAndOtherFiles) {
+  const ImportPlan plan = PlanItems({{{1, 1}}});
+  RecordRun(plan);
+  EXPECT_THAT([&] { ImportProgress(progress_file, "other", plan); },
+              ThrowsMessage<Error>(HasSubstr("belongs to cluster cluster, but this is cluster other")));
+  EXPECT_THAT([&] { ImportProgress(directory.GetPath() / "0.jsonl", "cluster", plan); },
+              ThrowsMessage<Error>(HasSubstr("0.jsonl exists and does not start with")));
+}
+
+}  // namespace
+}  // namespace snapknn::transfer

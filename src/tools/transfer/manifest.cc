@@ -1,0 +1,90 @@
+#include "tools/transfer/manifest.h"
+
+#include <xxhash.h>
+
+#include <boost/json.hpp>
+
+#include "base/error.h"
+#include "tools/formats/mapped_file.h"
+#include "tools/formats/output_file.h"
+
+namespace snapknn::transfer {
+namespace {
+
+namespace json = boost::json;
+
+constexpr const char* kManifestFile = "manifest.json";
+constexpr int kFormatVersion = 1;
+
+template <typename ManifestType>
+void VisitFields(ManifestType& manifest, auto visit) {
+  visit("dimension", manifest.dimension);
+  visit("k", manifest.k);
+  visit("metric", manifest.metric);
+  visit("window_ms", manifest.window_ms);
+  visit("snapshot", manifest.snapshot);
+  visit("cutoff_position", manifest.cutoff_position);
+  visit("cutoff_time_ms", manifest.cutoff_time_ms);
+  visit("user_count", manifest.user_count);
+  visit("item_count", manifest.item_count);
+  visit("export_time_ms", manifest.export_time_ms);
+  visit("last_snapshot", manifest.last_snapshot);
+  visit("last_position", manifest.last_position);
+  visit("file_checksums", manifest.file_checksums);
+}
+
+std::string ComputeChecksum(std::string_view bytes) {
+  const XXH128_hash_t hash = XXH3_128bits(bytes.data(), bytes.size());
+  return fmt::format("{:016x}{:016x}", hash.high64, hash.low64);
+}
+
+// Includes the checksum of the other fields.
+json::object ConvertToJson(const Manifest& manifest) {
+  json::object object = {{"format_version", kFormatVersion}};
+  VisitFields(manifest, [&](const char* name, const auto& value) { object[name] = json::value_from(value); });
+  object["checksum"] = ComputeChecksum(json::serialize(object));
+  return object;
+}
+
+Manifest ParseManifest(std::string_view text) {
+  const json::value document = json::parse(text);
+  if (const json::value& version = document.at("format_version"); version != kFormatVersion) {
+    throw Error(ErrorCode::kInvalid, "format_version is {}, but this program reads version {}",
+                json::serialize(version), kFormatVersion);
+  }
+  Manifest manifest;
+  VisitFields(manifest,
+              [&]<typename T>(const char* name, T& value) { value = json::value_to<T>(document.at(name)); });
+  if (document.at("checksum") != ConvertToJson(manifest).at("checksum")) {
+    throw Error(ErrorCode::kInvalid, "the fields do not match the checksum");
+  }
+  return manifest;
+}
+
+}  // namespace
+
+std::string ComputeFileChecksum(const std::filesystem::path& path) {
+  return ComputeChecksum(formats::MappedFile(path).GetBytes());
+}
+
+void WriteManifest(const std::filesystem::path& directory, const Manifest& manifest) {
+  formats::OutputFile file(directory / kManifestFile);
+  file.AppendBytes(json::serialize(ConvertToJson(manifest)) + '\n');
+  file.Commit();
+}
+
+Manifest ReadManifest(const std::filesystem::path& directory) {
+  const std::filesystem::path path = directory / kManifestFile;
+  if (!exists(path)) {
+    throw Error(ErrorCode::kInvalid, "{} is not a complete backup: it has no {}", directory.string(),
+                kManifestFile);
+  }
+  const formats::MappedFile file(path);
+  try {
+    return ParseManifest(file.GetBytes());
+  } catch (const std::exception& error) {
+    throw Error(ErrorCode::kInvalid, "{}: invalid manifest: {}", path.string(), error.what());
+  }
+}
+
+}  // namespace snapknn::transfer

@@ -1,0 +1,40 @@
+// The exact top k of a set of users, by a scan of every item. It must share no code with src/kernel or
+// src/index, whose results it checks.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "base/space.h"
+#include "tools/client/client.h"
+
+namespace snapknn::verify {
+
+// A float32 matrix product gives a lower bound on each pair's rank key. A pair gets the reference score
+// unless that bound is beyond the user's current k-th key.
+class BruteForce {
+ public:
+  // `user_vectors` is row-major.
+  BruteForce(Space space, uint32_t k, std::vector<float> user_vectors);
+  ~BruteForce();
+
+  // Thread-safe. Each item must be added once.
+  void AddItems(std::span<const uint64_t> item_ids, std::span<const float> item_vectors);
+
+  // Returns the best of the items added so far.
+  client::UserList GetList(size_t user_index) const;
+
+ private:
+  struct Panel;
+  struct ItemBlock;
+
+  void ScanBlock(size_t panel_index, const ItemBlock& block);
+
+  Space space_;
+  uint32_t k_;
+  std::vector<float> user_vectors_;
+  std::vector<Panel> panels_;
+};
+
+}  // namespace snapknn::verify
