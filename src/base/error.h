@@ -17,9 +17,10 @@ enum class ErrorCode : uint8_t {
   kUnknown = 3,   // The write may or may not be applied.
   kTryAgain = 4,  // This node cannot give a right answer now.
   kGone = 5,      // The snapshot is no longer retained.
+  kConflict = 6,  // The stored offset of a SOURCE differs; nothing was applied. The message starts with it.
   // The remaining codes are internal. Service translates them to one of the codes above.
-  kUnreachable = 6,  // Timeout, cancellation or connection loss; the peer may have run the call.
-  kStorage = 7,      // A file is missing, corrupt or not writable.
+  kUnreachable = 7,  // Timeout, cancellation or connection loss; the peer may have run the call.
+  kStorage = 8,      // A file is missing, corrupt or not writable.
 };
 
 // Returns the first word of the RESP error reply, such as "INVALID".
