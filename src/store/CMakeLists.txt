@@ -1,0 +1,1 @@
+add_module(store snapknn_base xxhash)

@@ -1,0 +1,103 @@
+// Decides which chunks of a node's row stores stay in memory. docs/row-store.md describes the design.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <boost/dynamic_bitset.hpp>
+#include <mutex>
+#include <vector>
+
+#include "store/chunk.h"
+#include "store/extent_allocator.h"
+
+namespace snapknn::store {
+
+struct CacheStatistics {
+  uint64_t resident_bytes;
+  uint64_t spilled_bytes;  // This is the disk space of the scratch file.
+  // The remaining fields are totals since the cache was created.
+  uint64_t file_read_row_count;
+  uint64_t spilled_chunk_count;
+  uint64_t loaded_chunk_count;
+  uint64_t failure_count;  // These are failed file operations of the cache itself, which throw nothing.
+};
+
+// All methods are thread-safe. The cache has no thread and no clock, and its decisions depend only on the
+// order of the calls. It must outlive its stores.
+class RowCache {
+ public:
+  static constexpr size_t kDefaultChunkBytes = 64 << 10;
+
+  // A cache without a file keeps every row in memory, whatever its budget.
+  RowCache() : RowCache(nullptr) {}
+  // The budget is unlimited until SetBudget. A chunk has at most `chunk_bytes`, but at least one row.
+  explicit RowCache(std::unique_ptr<ScratchFile> file, size_t chunk_bytes = kDefaultChunkBytes);
+  ~RowCache();
+
+  // These three methods never block.
+  uint64_t GetResidentBytes() const { return resident_bytes_; }
+  uint64_t GetSpilledBytes() const { return spilled_bytes_; }
+  CacheStatistics GetStatistics() const;
+
+  // Spills chunks on the calling thread until the resident bytes are at most `budget_bytes`. A thread that
+  // allocates a chunk does the same. Pinned chunks stay in memory. After a failed write, all chunks stay in
+  // memory until the next RebalanceChunks.
+  void SetBudget(uint64_t budget_bytes);
+
+  // Decays the read counts, replaces cold resident chunks with hot spilled ones, and erases freed rows from
+  // the file. Call it about once per second, on a thread that may wait for the disk.
+  void RebalanceChunks();
+
+ private:
+  friend class RowStore;
+
+  struct Candidate {
+    float score;
+    uint32_t list_index;
+
+    friend auto operator<=>(const Candidate&, const Candidate&) = default;
+  };
+
+  // The caller must hold a pin of the unallocated `chunk`.
+  void AllocateChunk(Chunk& chunk);
+  // Frees the memory or the extent of `chunk`. Returns false if the chunk is pinned.
+  bool ReleaseChunk(Chunk& chunk);
+
+  // Returns the spilled chunks that deserve memory, hottest first.
+  std::vector<Candidate> AgeChunks();
+
+  // The methods below need `mutex_`.
+  void UnregisterChunk(Chunk& chunk);
+  void UpdateResidency(const Chunk& chunk);
+  bool TryFileOperation(absl::FunctionRef<void()> operation);
+  void SelectVictims();
+  // Spills chunks with scores below `max_score` until `needed_bytes` more fit into `limit_bytes`. Returns
+  // whether they fit.
+  bool EvictChunks(uint64_t needed_bytes, uint64_t limit_bytes, float max_score);
+  void SpillChunk(Chunk& chunk);
+  void LoadChunk(Chunk& chunk);
+
+  const std::unique_ptr<ScratchFile> file_;
+  const size_t chunk_bytes_;
+  std::atomic<uint64_t> resident_bytes_ = 0;
+  std::atomic<uint64_t> spilled_bytes_ = 0;
+  std::atomic<uint64_t> file_read_row_count_ = 0;
+  std::atomic<uint64_t> spilled_chunk_count_ = 0;
+  std::atomic<uint64_t> loaded_chunk_count_ = 0;
+  std::atomic<uint64_t> failure_count_ = 0;
+
+  // This mutex guards the fields below. Only its holder locks chunks.
+  std::mutex mutex_;
+  uint64_t budget_bytes_ = UINT64_MAX;
+  // This value follows the budget down at once and up slowly. Only it is filled with loaded chunks, so that
+  // the transient memory of each round does not evict the same chunks again.
+  uint64_t stable_budget_bytes_ = UINT64_MAX;
+  bool has_spill_failed_ = false;
+  ExtentAllocator extents_;
+  std::vector<Chunk*> chunks_;  // Chunk::list_index is the index. Unused entries are null.
+  std::vector<uint32_t> unused_list_indices_;
+  boost::dynamic_bitset<> resident_list_indices_;
+  std::vector<Candidate> victims_;  // The coldest chunk is last.
+};
+
+}  // namespace snapknn::store
