@@ -138,6 +138,72 @@ def inject_with_shim(_: Testbed, targets: list[Host], field: str, value: int) ->
         raise RuntimeError(f"setting {field} to {value} affected no call of {targets}")
 
 
+def inject_wrong_clocks_at_start(testbed: Testbed, targets: list[Host]) -> Injection:
+    """Restarts all nodes. The targets' clocks are 8 days ahead, and they outnumber the others at first."""
+    kill_together(testbed.nodes)
+    wrong_clocks = inject_with_shim(testbed, targets, "clock_offset_s", 8 * 86_400)
+    next(wrong_clocks)
+    for node in [*targets, next(node for node in testbed.nodes if node not in targets)]:
+        node.start()
+    time.sleep(8 * FAILURE_TIMEOUT_S)
+    for node in testbed.nodes:
+        node.start()
+    yield
+    next(wrong_clocks, None)
+
+
+def inject_wrong_directory(_: Testbed, targets: list[Host]) -> Injection:
+    """Runs the targets on empty directories, and then on their own again."""
+    kill_together(targets)
+    for host in targets:
+        host.detach_data_directory()
+        host.start()
+    yield
+    kill_together(targets)
+    for host in targets:
+        host.reattach_data_directory()
+
+
+def inject_foreign_directory(testbed: Testbed, targets: list[Host]) -> Injection:
+    """Restarts every host. The targets have the directories of another cluster with the same addresses."""
+    testbed.load_process.send_signal(signal.SIGSTOP)  # The load must not write to the other cluster.
+    kill_together(testbed.hosts)
+    for host in testbed.hosts:
+        host.detach_data_directory()
+    for _ in range(4):  # Each start raises the Raft term, so that the other cluster's log looks newer.
+        for host in testbed.hosts:
+            host.start()
+        testbed.wait_until_healthy()
+        kill_together(testbed.hosts)
+    for host in testbed.hosts:
+        if host not in targets:
+            host.reattach_data_directory()
+        host.start()
+    testbed.load_process.send_signal(signal.SIGCONT)
+    yield
+    kill_together(targets)
+    for host in targets:
+        host.reattach_data_directory()
+
+
+def inject_low_bandwidth(_: Testbed, targets: list[Host]) -> Injection:
+    for host in targets:
+        host.set_send_rate("2mbit")
+    yield
+    for host in targets:
+        host.set_send_rate(None)
+
+
+def inject_kill_and_restart(testbed: Testbed, targets: list[Host]) -> Injection:
+    """Kills all targets but the last one, and then restarts that one with its disk intact."""
+    *killed_hosts, restarted_host = targets
+    kill_together(killed_hosts)
+    testbed.wait_for_progress(killed_hosts)
+    restarted_host.kill()
+    restarted_host.start()
+    yield
+
+
 def inject_slowness(_: Testbed, targets: list[Host]) -> Injection:
     """Lets the targets run a tenth of the time, with pauses below the failure timeout."""
     healed = threading.Event()
@@ -213,6 +279,11 @@ FAULTS = {
     "slow_disk": Fault(partial(inject_with_shim, field="sync_delay_ms", value=300)),
     "clock_ahead": Fault(partial(inject_with_shim, field="clock_offset_s", value=86_400)),
     "clock_behind": Fault(partial(inject_with_shim, field="clock_offset_s", value=-86_400)),
+    "clock_ahead_at_start": Fault(inject_wrong_clocks_at_start),
+    "wrong_directory": Fault(inject_wrong_directory, False, duration_s=8, may_end_process=True),
+    "foreign_directory": Fault(inject_foreign_directory, False, duration_s=10, may_end_process=True),
+    "low_bandwidth": Fault(inject_low_bandwidth, duration_s=10),
+    "kill_and_restart": Fault(inject_kill_and_restart),
     "quorum_empty_disk": Fault(partial(inject_quorum_rollback, change_disk=Host.erase_disk), False, 0),
     "quorum_old_disk": Fault(partial(inject_quorum_rollback, change_disk=Host.restore_disk), False, 0, True),
 }

@@ -25,6 +25,7 @@ class Host:
         self.flags: list[object] = []
         self._disk = directory / name / "disk"
         self._disk_copy = directory / name / "disk-copy"
+        self._detached_directory = self._disk / "detached-data"
         self._log_path = log_directory / f"{name}.log"
         self._process: subprocess.Popen[bytes] | None = None
         self.data_directory = self._disk / "data"
@@ -91,6 +92,24 @@ class Host:
         self.erase_disk()
         run_command("cp", "--archive", self._disk_copy / self.data_directory.name, self.data_directory)
         self.shim.mark_files_durable()
+
+    def detach_data_directory(self) -> None:
+        """Makes the stopped process find no data, as with an unmounted volume or a wrong path."""
+        self.data_directory.rename(self._detached_directory)
+        self.shim.mark_files_durable()
+
+    def reattach_data_directory(self) -> None:
+        """Discards whatever the process has stored since detach_data_directory."""
+        shutil.rmtree(self.data_directory)
+        self._detached_directory.rename(self.data_directory)
+        self.shim.mark_files_durable()
+
+    def set_send_rate(self, rate: str | None) -> None:
+        """Limits what this host sends to a `rate` such as "2mbit", or removes that limit."""
+        action, *options = (
+            ["add", "tbf", "rate", rate, "burst", "16kb", "latency", "100ms"] if rate else ["del"]
+        )
+        run_command(*self._command_prefix, "tc", "qdisc", action, "dev", "eth0", "root", *options)
 
     def set_disk_full(self, is_full: bool) -> None:
         """Shrinks the disk to what it holds, or restores its size."""

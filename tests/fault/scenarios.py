@@ -92,6 +92,11 @@ _OPTION_SCENARIOS = {
         *(f"{fault}:{target}" for fault in _PHASED_FAULTS for target in ("coordinator", "node")),
     ],
     "ci_reboot": ["reboot:node", "reboot:node+node", "reboot:coordinator+leader"],
+    **_combine(("clock_ahead_at_start",), ("node+node", "coordinator+node")),
+    **_combine(("wrong_directory",), ("nodes", "node", "coordinator+node+node", "follower")),
+    **_combine(("foreign_directory",), ("leader", "follower", "node", "coordinator+follower")),
+    **_combine(("low_bandwidth",), _SINGLE_TARGETS),
+    **_combine(("kill_and_restart",), ("follower+leader", "leader+follower", "coordinator+leader+follower")),
 }
 
 # A scenario's index is its seed, so new scenarios go last.
