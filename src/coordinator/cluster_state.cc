@@ -41,6 +41,12 @@ std::vector<pb::Segment> ListSegments(const pb::Checkpoint& checkpoint) {
   return {checkpoint.segments().begin(), checkpoint.segments().end()};
 }
 
+std::vector<pb::Segment> ListSegments(const pb::TokenRun& run) { return {run.segment()}; }
+
+std::vector<pb::Segment> ListSegments(const pb::ChangeRecord& record) {
+  return ListSegments(record.segments());
+}
+
 }  // namespace
 
 template <typename Message>
@@ -68,6 +74,9 @@ SNAPKNN_INSTANTIATE_TABLE(LogRecord);
 SNAPKNN_INSTANTIATE_TABLE(RoundRecord);
 SNAPKNN_INSTANTIATE_TABLE(Checkpoint);
 SNAPKNN_INSTANTIATE_TABLE(StoredSnapshot);
+SNAPKNN_INSTANTIATE_TABLE(TokenRun);
+SNAPKNN_INSTANTIATE_TABLE(SourcePage);
+SNAPKNN_INSTANTIATE_TABLE(ChangeRecord);
 
 void ClusterState::LoadValues(const std::vector<metadata::KeyValue>& values) {
   uint64_t key_checksum = 0;
@@ -87,7 +96,8 @@ void ClusterState::LoadValues(const std::vector<metadata::KeyValue>& values) {
       return true;
     };
     if (!(load_row(lineage) || load_row(placement) || load_row(log) || load_row(tokens) || load_row(rounds) ||
-          load_row(checkpoints) || load_row(snapshots))) {
+          load_row(checkpoints) || load_row(snapshots) || load_row(token_runs) || load_row(sources) ||
+          load_row(changes))) {
       throw Error(ErrorCode::kStorage, "the metadata holds the unknown key '{}'", key);
     }
   }
@@ -96,6 +106,29 @@ void ClusterState::LoadValues(const std::vector<metadata::KeyValue>& values) {
 const pb::StoredSnapshot* ClusterState::FindPendingSnapshot() const {
   const auto row = snapshots.rows.upper_bound(head.published_snapshot());
   return row == snapshots.rows.end() ? nullptr : &row->second;
+}
+
+const pb::StoredSnapshot& ClusterState::GetOldestReadableSnapshot() const {
+  const auto newest = snapshots.rows.find(head.published_snapshot());
+  return (newest == snapshots.rows.begin() ? newest : std::prev(newest))->second;
+}
+
+bool ClusterState::ServesLists() const {
+  const pb::SnapshotRecord& record = GetPublishedSnapshot().record();
+  return record.user_count() > 0 && record.item_count() > 0;
+}
+
+void ClusterState::RequireShard(uint32_t shard) const {
+  if (shard >= topology->GetShardCount())
+    throw Error(ErrorCode::kInvalid, "SHARD is {}, but there are {} shards", shard,
+                topology->GetShardCount());
+}
+
+void ClusterState::RequirePublished(uint64_t snapshot) const {
+  if (snapshot > head.published_snapshot()) {
+    throw Error(ErrorCode::kTryAgain, "snapshot {} is not published; the newest snapshot is {}", snapshot,
+                head.published_snapshot());
+  }
 }
 
 pb::Publication ClusterState::GetPublication() const {
@@ -138,6 +171,12 @@ const pb::Segment& Transaction::AdoptSegment(const pb::StoredSegment& stored) {
   }
   adopted_segments_.push_back(stored);
   return stored.segment();
+}
+
+void Transaction::AdvanceUptime(Duration elapsed) {
+  // A transaction may commit long after it read the uptime, and its rows must not age in between.
+  constexpr Duration kMaxStep = 10s;
+  head.set_uptime_ns(head.uptime_ns() + std::min(elapsed, kMaxStep).count());
 }
 
 void Transaction::ApplyToState() {

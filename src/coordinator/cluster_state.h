@@ -10,6 +10,8 @@
 namespace snapknn::coordinator {
 
 constexpr uint32_t kMetadataFormatVersion = 1;
+// Tokens and changes are kept for the promised 10 minutes, plus a margin for clock rates.
+constexpr Duration kRetentionPeriod = 11min;
 
 // The values under one key prefix, by the number that follows the prefix.
 template <typename Message>
@@ -30,12 +32,32 @@ class ClusterState {
   }
   // Returns the oldest cutoff that is not yet published, or null.
   const pb::StoredSnapshot* FindPendingSnapshot() const;
+  // Returns the older of the two newest published snapshots.
+  const pb::StoredSnapshot& GetOldestReadableSnapshot() const;
   pb::Publication GetPublication() const;
+  // Returns whether the published snapshot has both users and items.
+  bool ServesLists() const;
+
+  // Throws Error(kInvalid) if the cluster has no such shard.
+  void RequireShard(uint32_t shard) const;
+  // Throws Error(kTryAgain) if `snapshot` is not published yet.
+  void RequirePublished(uint64_t snapshot) const;
 
   // Returns whether `revision` is part of this metadata's history. If not, the metadata was rolled back.
   bool ContainsRevision(const pb::Revision& revision) const;
 
   bool IsSegmentEpochOpen(uint64_t epoch) const { return epoch + 1 >= head.segment_epoch(); }
+
+  // Returns the end of the rows that were written more than kRetentionPeriod ago.
+  template <typename Message>
+  uint64_t FindExpiredEnd(const Table<Message>& table) const {
+    uint64_t end_key = 0;
+    for (const auto& [key, row] : table.rows) {
+      if (Duration(head.uptime_ns() - row.uptime_ns()) < kRetentionPeriod) break;
+      end_key = key + 1;
+    }
+    return end_key;
+  }
 
   pb::Head head;
   Table<pb::Lineage> lineage{"lineage/"};        // Row 0 only.
@@ -45,6 +67,9 @@ class ClusterState {
   Table<pb::RoundRecord> rounds{"round/"};       // By round number. Rounds without deltas have no row.
   Table<pb::Checkpoint> checkpoints{"checkpoint/"};
   Table<pb::StoredSnapshot> snapshots{"snapshot/"};
+  Table<pb::TokenRun> token_runs{"token_run/"};  // By the last position that they cover.
+  Table<pb::SourcePage> sources{"source/"};      // By page number.
+  Table<pb::ChangeRecord> changes{"changes/"};   // By snapshot.
 
   // Ahead of `head` between the commit of a transaction and its effect on this state.
   uint64_t committed_sequence = 0;
@@ -93,6 +118,9 @@ class Transaction {
   // Registers the copies of a segment that a row of this transaction refers to, and returns the reference.
   // Throws Error(kBusy) if garbage collection may already have deleted it.
   const pb::Segment& AdoptSegment(const pb::StoredSegment& stored);
+
+  // Adds the time since the term's previous transaction to head.uptime_ns.
+  void AdvanceUptime(Duration elapsed);
 
   void RunAfterCommit(std::function<void()> effect) { effects_.push_back(std::move(effect)); }
   size_t GetOperationCount() const { return changes_.puts.size() + changes_.deleted_ranges.size(); }

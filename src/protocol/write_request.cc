@@ -3,8 +3,9 @@
 #include <absl/container/flat_hash_set.h>
 #include <xxhash.h>
 
+#include <algorithm>
 #include <array>
-#include <cmath>
+#include <span>
 
 #include "base/bytes.h"
 #include "base/error.h"
@@ -13,17 +14,34 @@
 namespace snapknn {
 namespace {
 
-std::array<std::string_view, 7> GetBlobs(const pb::WriteRequest& request) {
-  return {request.item_ids(), request.item_vectors(), request.expire_times(),    request.expired_item_ids(),
-          request.user_ids(), request.user_vectors(), request.deleted_user_ids()};
+// A content hash covers the first kAlwaysHashedBlobCount blobs, and the others up to the last nonempty one. A
+// request of format version 1, which had no others, therefore keeps its hash.
+constexpr size_t kAlwaysHashedBlobCount = 7;
+
+std::array<std::string_view, 11> GetBlobs(const pb::WriteRequest& request) {
+  return {request.item_ids(),
+          request.item_vectors(),
+          request.expire_times(),
+          request.expired_item_ids(),
+          request.user_ids(),
+          request.user_vectors(),
+          request.deleted_user_ids(),
+          request.excluded_user_ids(),
+          request.excluded_item_ids(),
+          request.updated_item_ids(),
+          request.updated_item_vectors()};
 }
 
-void AddDistinctIds(std::string_view keyword, std::string_view ids, absl::flat_hash_set<uint64_t>& seen_ids) {
+size_t CountIds(std::string_view keyword, std::string_view ids) {
   if (ids.size() % sizeof(uint64_t) != 0) {
     throw Error(ErrorCode::kInvalid, "{} ids has {} bytes, which is not a multiple of 8", keyword,
                 ids.size());
   }
-  const size_t row_count = ids.size() / sizeof(uint64_t);
+  return ids.size() / sizeof(uint64_t);
+}
+
+void AddDistinctIds(std::string_view keyword, std::string_view ids, absl::flat_hash_set<uint64_t>& seen_ids) {
+  const size_t row_count = CountIds(keyword, ids);
   seen_ids.reserve(seen_ids.size() + row_count);
   for (size_t row = 0; row < row_count; ++row) {
     if (const auto id = LoadValue<uint64_t>(ids, row); !seen_ids.insert(id).second) {
@@ -59,21 +77,55 @@ void ValidateVectors(Space space, std::string_view keyword, std::string_view ids
   }
 }
 
-void ValidateExpireTimes(std::string_view ids, std::string_view times) {
-  if (times.size() != ids.size()) {
-    throw Error(ErrorCode::kInvalid, "EXPIREAT times has {} bytes, but {} IDs need {}", times.size(),
-                ids.size() / sizeof(uint64_t), ids.size());
+void ValidateExpireTimes(const pb::WriteRequest& request) {
+  if (const size_t id_bytes = request.item_ids().size(); request.expire_times().size() != id_bytes) {
+    throw Error(ErrorCode::kInvalid, "EXPIREAT times has {} bytes, but {} IDs need {}",
+                request.expire_times().size(), id_bytes / sizeof(uint64_t), id_bytes);
   }
-  for (size_t row = 0; row < times.size() / sizeof(int64_t); ++row) {
-    if (const auto time = LoadValue<int64_t>(times, row); time < kNeverExpires) {
-      throw Error(ErrorCode::kInvalid,
-                  "EXPIREAT row {} (ID {}): the time is {}, but must be -1 or at least 0", row,
-                  LoadValue<uint64_t>(ids, row), time);
-    }
+  if (const auto problem = FindInvalidExpireTime(request, /*is_on_unix_time=*/false))
+    throw Error(ErrorCode::kInvalid, "{}", *problem);
+}
+
+void ValidateExclusions(const pb::WriteRequest& request) {
+  const size_t user_count = CountIds("EXCLUDE user", request.excluded_user_ids());
+  const size_t item_count = CountIds("EXCLUDE item", request.excluded_item_ids());
+  if (user_count != item_count) {
+    throw Error(ErrorCode::kInvalid, "EXCLUDE has {} user IDs and {} item IDs, but they must form pairs",
+                user_count, item_count);
+  }
+}
+
+void ValidateSource(const pb::WriteRequest::Source& source) {
+  if (source.name().empty() || source.name().size() > kMaxSourceNameBytes) {
+    throw Error(ErrorCode::kInvalid, "SOURCE name has {} bytes, but must have 1 to {}", source.name().size(),
+                kMaxSourceNameBytes);
+  }
+  if (source.next_offset() <= source.expected_offset() || source.next_offset() > kMaxSourceOffset) {
+    throw Error(ErrorCode::kInvalid,
+                "SOURCE next_offset is {}, but must be above expected_offset {} and at most {}",
+                source.next_offset(), source.expected_offset(), kMaxSourceOffset);
   }
 }
 
 }  // namespace
+
+std::optional<std::string> FindInvalidExpireTime(const pb::WriteRequest& request, bool is_on_unix_time) {
+  const std::string_view times = request.expire_times();
+  for (size_t row = 0; row < times.size() / sizeof(int64_t); ++row) {
+    if (const auto problem = DescribeInvalidExpireTime(LoadValue<int64_t>(times, row), is_on_unix_time)) {
+      return fmt::format("EXPIREAT row {} (ID {}): {}", row, LoadValue<uint64_t>(request.item_ids(), row),
+                         *problem);
+    }
+  }
+  return std::nullopt;
+}
+
+void NormalizeExpireTimes(pb::WriteRequest& request) {
+  if (!request.has_expire_times()) return;
+  std::vector<int64_t> times = CopyArray<int64_t>(request.expire_times());
+  std::ranges::replace(times, INT64_MAX, kNeverExpires);
+  request.mutable_expire_times()->assign(ViewBytes(times));
+}
 
 size_t GetPayloadBytes(const pb::WriteRequest& request) {
   size_t total = 0;
@@ -93,18 +145,31 @@ void ValidateWrite(Space space, const pb::WriteRequest& request) {
   absl::flat_hash_set<uint64_t> item_ids;
   AddDistinctIds("ITEMS", request.item_ids(), item_ids);
   AddDistinctIds("EXPIRE", request.expired_item_ids(), item_ids);
+  AddDistinctIds("UPDATEITEMS", request.updated_item_ids(), item_ids);
   absl::flat_hash_set<uint64_t> user_ids;
   AddDistinctIds("USERS", request.user_ids(), user_ids);
   AddDistinctIds("DELUSERS", request.deleted_user_ids(), user_ids);
   ValidateVectors(space, "ITEMS", request.item_ids(), request.item_vectors());
   ValidateVectors(space, "USERS", request.user_ids(), request.user_vectors());
-  if (request.has_expire_times()) ValidateExpireTimes(request.item_ids(), request.expire_times());
+  ValidateVectors(space, "UPDATEITEMS", request.updated_item_ids(), request.updated_item_vectors());
+  ValidateExclusions(request);
+  if (request.has_expire_times()) ValidateExpireTimes(request);
+  if (request.has_source()) ValidateSource(request.source());
 }
 
 TokenRecord CreateTokenRecord(const pb::WriteRequest& request, uint64_t position) {
   uint64_t content_hash = 0;
-  for (const std::string_view blob : GetBlobs(request)) {
-    content_hash = XXH3_64bits_withSeed(blob.data(), blob.size(), content_hash + 1);
+  const auto hash_bytes = [&](std::string_view bytes) {
+    content_hash = XXH3_64bits_withSeed(bytes.data(), bytes.size(), content_hash + 1);
+  };
+  const auto blobs = GetBlobs(request);
+  size_t blob_count = blobs.size();
+  while (!request.has_source() && blob_count > kAlwaysHashedBlobCount && blobs[blob_count - 1].empty())
+    --blob_count;
+  std::ranges::for_each(std::span(blobs).first(blob_count), hash_bytes);
+  if (request.has_source()) {
+    hash_bytes(request.source().name());
+    hash_bytes(ViewBytes(std::array{request.source().expected_offset(), request.source().next_offset()}));
   }
   const XXH128_hash_t token_hash = XXH3_128bits(request.token().data(), request.token().size());
   return {token_hash.low64, token_hash.high64, content_hash, position};

@@ -5,18 +5,26 @@
 
 #include "base/space.h"
 #include "protocol/api.pb.h"
+#include "protocol/time_limits.h"
 
 namespace snapknn {
 
-constexpr int64_t kNeverExpires = -1;
+constexpr size_t kMaxSourceNameBytes = 128;
+constexpr uint64_t kMaxSourceOffset = (uint64_t{1} << 53) - 1;
 
 // Throws Error(kInvalid) naming the parameter, and the row and ID where there is one.
 void ValidateWrite(Space space, const pb::WriteRequest& request);
 
+// Returns the error text for the first invalid expire time of a request whose blobs have valid sizes.
+std::optional<std::string> FindInvalidExpireTime(const pb::WriteRequest& request, bool is_on_unix_time);
+
+// Replaces each expire time of 2^63-1 with kNeverExpires.
+void NormalizeExpireTimes(pb::WriteRequest& request);
+
 // Returns the total size of the request's blobs.
 size_t GetPayloadBytes(const pb::WriteRequest& request);
 
-// Stored in the metadata.
+// The layout and the hash functions are part of the stored format.
 struct TokenRecord {
   uint64_t token_hash_low;
   uint64_t token_hash_high;

@@ -91,7 +91,7 @@ def test_token_with_other_contents_is_invalid(cluster, client):
         [
             create_item_write(301),
             Write(item_ids=[300], item_vectors=[1, 2]),
-            Write(item_ids=[300], item_vectors=[1, 1], expire_times=[2**50]),
+            Write(item_ids=[300], item_vectors=[1, 1], expire_times=[2**45]),
             Write(user_ids=[300], user_vectors=[1, 1]),
         ]
     ):
