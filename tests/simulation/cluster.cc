@@ -83,9 +83,20 @@ void Cluster::SetPaused(size_t machine, bool is_paused) {
   if (!is_paused && IsRunning(machine)) machines_[machine].incarnation->process->ResumeProcess();
 }
 
+std::vector<std::string> Cluster::FindBytes(std::string_view bytes) const {
+  std::vector<std::string> paths;
+  for (const size_t machine : active_machines_) {
+    for (const auto& [name, contents] : machines_[machine].disk.GetImage()) {
+      if (contents->find(bytes) != std::string::npos) paths.push_back(GetNodeName(machine) + '/' + name);
+    }
+  }
+  return paths;
+}
+
 void Cluster::HandleFatalError(size_t machine, const Error& error) {
   spdlog::info("{} exits: {}", GetNodeName(machine), error.what());
-  RequireThat(allows_fatal_errors_, "{} exits: {}", GetNodeName(machine), error.what());
+  RequireThat(allows_fatal_errors_ || GetDisk(machine).IsDetached(), "{} exits: {}", GetNodeName(machine),
+              error.what());
   KillProcess(machine);
   scheduler_.ScheduleEvent(1s, [this, machine] { StartProcess(machine); });
 }

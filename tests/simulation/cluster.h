@@ -55,9 +55,12 @@ class Cluster {
   void StartProcess(size_t machine);
   void KillProcess(size_t machine);
   void SetPaused(size_t machine, bool is_paused);
-  // By default an Error out of a node's event loop is a violation. After this call the node is
-  // restarted instead, as by a service manager.
+  // An Error out of a node's event loop is a violation, unless the node's disk is detached. After this call
+  // the node is restarted instead, as by a service manager.
   void AllowFatalErrors() { allows_fatal_errors_ = true; }
+
+  // Returns the names of the files, on all machines, that contain `bytes`.
+  std::vector<std::string> FindBytes(std::string_view bytes) const;
 
   // Runs `start` on the node's event loop and returns what it passes to its callback.
   template <typename T>

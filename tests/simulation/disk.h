@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 
 #include "base/bytes.h"
@@ -12,7 +13,8 @@ namespace snapknn::simulation {
 
 struct DiskConditions {
   bool is_full = false;
-  double failure_probability = 0;  // Of each write, read and removal.
+  double failure_probability = 0;  // Each write, read and removal of a data file fails with this probability.
+  double scratch_failure_probability = 0;
 };
 
 class Disk : public FileSystem {
@@ -27,17 +29,29 @@ class Disk : public FileSystem {
   std::vector<std::string> ListFiles() override;
 
   DiskConditions& GetConditions() { return conditions_; }
-  const Image& GetImage() const { return files_; }
+  const Image& GetImage() const { return directory_.files; }
 
   void RestoreImage(Image image);
+  // Shows `replacement` instead of the machine's own files, as a wrong path or an unmounted volume does.
+  void DetachDirectory(Image replacement);
+  // Discards the replacement, and shows the machine's own files again.
+  void ReattachDirectory();
+  bool IsDetached() const { return detached_directory_.has_value(); }
   // Undoes a random subset of the removals and of the writes that reported a failure.
   void LosePower();
   // Flips a bit of a random file, or truncates it. Returns the file's name, or "" if there is no file.
   std::string CorruptFile();
   // Returns whether a corrupted file has been neither removed nor replaced.
-  bool HasCorruptFiles() const { return !corrupt_names_.empty(); }
+  bool HasCorruptFiles() const { return !directory_.corrupt_names.empty(); }
 
  private:
+  struct Directory {
+    Image files;
+    Image durable_states;  // These are the synced contents of the files with an unsynced change, or null if
+                           // absent.
+    std::set<std::string> corrupt_names;
+  };
+
   // Null `contents` remove the file.
   void SetFile(const std::string& name, SharedBytes contents);
   void SetFileWithoutSync(const std::string& name, SharedBytes contents);
@@ -46,9 +60,8 @@ class Disk : public FileSystem {
   Scheduler& scheduler_;
   size_t machine_;
   DiskConditions conditions_;
-  Image files_;
-  Image durable_states_;  // Of the files with an unsynced change. Null: absent.
-  std::set<std::string> corrupt_names_;
+  Directory directory_;
+  std::optional<Directory> detached_directory_;
 };
 
 }  // namespace snapknn::simulation

@@ -8,14 +8,13 @@
 namespace snapknn::simulation {
 namespace {
 
-constexpr size_t kMaxMachineCount = 12;
-
 size_t GetCopyCount(const Scenario& scenario) { return std::min(3U, scenario.config.node_count); }
 
 }  // namespace
 
-FaultInjector::FaultInjector(Cluster& cluster, Client& client)
+FaultInjector::FaultInjector(Cluster& cluster, const History& history, Client& client)
     : cluster_(cluster),
+      history_(history),
       client_(client),
       scenario_(cluster.GetScenario()),
       random_(cluster.GetScheduler().GetRandom()),
@@ -124,11 +123,17 @@ Task<> FaultInjector::InjectFault(Fault fault) {
     case Fault::kFailingDisk:
       co_await ChangeCondition(disk.failure_probability, random_.DrawOneOf({0.05, 0.5}));
       break;
+    case Fault::kFailingScratchFile:
+      co_await ChangeCondition(disk.scratch_failure_probability, random_.DrawOneOf({0.001, 0.03, 0.5}));
+      break;
+    case Fault::kForeignDirectory:
+      co_await StartOnForeignDirectory(target);
+      break;
+    case Fault::kEmptyDirectoriesEverywhere:
+      co_await StartOnEmptyDirectories();
+      break;
     case Fault::kWrongWallClock:
-      // Only a majority of right clocks can outvote a wrong one.
-      if (scenario_.config.node_count < 3 || wrong_clock_machine_.value_or(target) != target) break;
-      wrong_clock_machine_ = target;
-      machine.wall_clock_error_ms = random_.DrawOneOf({-1, 1}) * (random_.DrawDuration(1s, 24h * 365) / 1ms);
+      co_await SetWrongClocks(target);
       break;
     case Fault::kMetadataOutage: {
       int& count =
@@ -195,6 +200,84 @@ Task<> FaultInjector::CutPowerEverywhere() {
                            [&](size_t index) { return StopProcess(machines[index], Fault::kPowerLoss); });
 }
 
+// The node must not change a directory that names another cluster.
+Task<> FaultInjector::StartOnForeignDirectory(size_t machine) {
+  Disk& disk = cluster_.GetDisk(machine);
+  Disk::Image foreign_image = disk.GetImage();
+  const auto marker = std::ranges::find_if(
+      foreign_image, [](const auto& file) { return file.first.starts_with("cluster-"); });
+  if (marker == foreign_image.end() || !cluster_.IsRunning(machine) ||
+      !stopped_machines_.insert(machine).second)
+    co_return;
+  CountProbe("fault.foreign_directory");
+  foreign_image["cluster-0123456789abcdef"] = foreign_image.extract(marker).mapped();
+  cluster_.KillProcess(machine);
+  disk.DetachDirectory(foreign_image);
+  cluster_.StartProcess(machine);
+  co_await WaitFaultDuration();
+  cluster_.KillProcess(machine);
+  RequireThat(disk.GetImage() == foreign_image, "{} changed the directory of another cluster",
+              GetNodeName(machine));
+  disk.ReattachDirectory();
+  cluster_.StartProcess(machine);
+  stopped_machines_.erase(machine);
+}
+
+// No node then holds the committed segments, so a write that is accepted could never be published.
+Task<> FaultInjector::StartOnEmptyDirectories() {
+  // A write without a token is never a retry, and adds a user that no other write deletes.
+  const auto count_writes_without_token = [this] {
+    return std::ranges::count_if(history_.GetWrites(),
+                                 [](const auto& write) { return !write.second.has_token(); });
+  };
+  if (!stopped_machines_.empty() || is_draining_ || count_writes_without_token() == 0) co_return;
+  CountProbe("fault.empty_directories_everywhere");
+  const std::set<size_t> machines = stopped_machines_ = cluster_.GetMachines();
+  for (const size_t machine : machines) cluster_.KillProcess(machine);
+  for (const size_t machine : machines) cluster_.GetDisk(machine).DetachDirectory({});
+  co_await SleepFor(cluster_.GetClient(), 10ms);  // The client receives the replies that preceded the kill.
+  const auto write_count = count_writes_without_token();
+  for (const size_t machine : machines) cluster_.StartProcess(machine);
+  co_await tasks_.SleepUnlessStopping(6 * scenario_.config.failure_timeout);
+  RequireThat(count_writes_without_token() == write_count,
+              "a write was acknowledged while every node had an empty directory");
+  for (const size_t machine : machines) cluster_.KillProcess(machine);
+  for (const size_t machine : machines) {
+    cluster_.GetDisk(machine).ReattachDirectory();
+    cluster_.StartProcess(machine);
+    stopped_machines_.erase(machine);
+  }
+}
+
+// After the power loss the nodes start at different times, so the wrong clocks may be the first to be heard.
+Task<> FaultInjector::SetWrongClocks(size_t target) {
+  const int64_t error_ms = random_.DrawOneOf({-1, 1, 1}) * (random_.DrawDuration(1s, 24h * 365) / 1ms);
+  for (size_t machine = target; HasClockMajority(wrong_clock_machines_.size() + 1, is_draining_);
+       machine = cluster_.DrawMachine()) {
+    wrong_clock_machines_.insert(machine);
+    if (random_.DrawBool(0.2)) break;
+  }
+  spdlog::info("the clocks of machines {} are wrong by {} ms", wrong_clock_machines_, error_ms);
+  if (wrong_clock_machines_.size() > 1) CountProbe("fault.several_wrong_clocks");
+  for (const size_t machine : wrong_clock_machines_)
+    cluster_.GetConditions(machine).wall_clock_error_ms = error_ms;
+  if (random_.DrawBool()) co_await CutPowerEverywhere();
+}
+
+// An added machine counts only once a status has shown that it is a member.
+bool FaultInjector::HasClockMajority(size_t wrong_clock_count, bool is_draining) const {
+  const auto is_member = [this](size_t machine) {
+    return machine < scenario_.config.node_count ||
+           std::ranges::any_of(
+               client_.GetLastStatus().nodes(),
+               [machine](const pb::NodeStatus& node) {
+                 return node.name() == GetNodeName(machine) && node.state() == "live";
+               });
+  };
+  return std::cmp_greater(std::ranges::count_if(cluster_.GetMachines(), is_member),
+                          2 * wrong_clock_count + (is_draining ? 1 : 0));
+}
+
 Task<> FaultInjector::CutLinks(Fault fault, size_t target) {
   std::set<size_t> side = {target};
   const double side_probability = is_fault_lasting_ ? 0 : random_.DrawOneOf({0.0, 0.3});
@@ -231,9 +314,10 @@ Task<> FaultInjector::DrainNode(size_t machine) {
     return std::ranges::any_of(
         status.nodes(), [&](const pb::NodeStatus& node) { return node.name() == GetNodeName(machine); });
   };
-  const size_t min_machine_count = wrong_clock_machine_ ? 3 : GetCopyCount(scenario_);
-  if (is_draining_ || cluster_.GetMachines().size() <= min_machine_count ||
-      !is_listed(client_.GetLastStatus()))
+  const bool keeps_clock_majority =
+      wrong_clock_machines_.empty() || HasClockMajority(wrong_clock_machines_.size(), true);
+  if (is_draining_ || cluster_.GetMachines().size() <= GetCopyCount(scenario_) || !keeps_clock_majority ||
+      cluster_.GetDisk(machine).IsDetached() || !is_listed(client_.GetLastStatus()))
     co_return;
   is_draining_ = true;
   pb::AdminRequest request;
@@ -257,6 +341,7 @@ Task<> FaultInjector::DrainNode(size_t machine) {
 }
 
 bool FaultInjector::ReserveDiskLoss(size_t machine) {
+  if (cluster_.GetDisk(machine).IsDetached()) return false;
   if (!damaged_machines_.contains(machine) && damaged_machines_.size() + 1 >= GetCopyCount(scenario_))
     return false;
   damaged_machines_.insert(machine);
@@ -267,7 +352,8 @@ bool FaultInjector::ReserveDiskLoss(size_t machine) {
 // Allows further disk losses once the cluster reports that it has repaired the earlier ones. The status can
 // only reflect damage that the nodes have had time to report. Also takes the images of old disks.
 Task<> FaultInjector::TrackRepairs() {
-  if (const size_t machine = cluster_.DrawMachine(); !cluster_.GetDisk(machine).HasCorruptFiles())
+  if (const size_t machine = cluster_.DrawMachine();
+      !cluster_.GetDisk(machine).HasCorruptFiles() && !cluster_.GetDisk(machine).IsDetached())
     old_images_[machine] = cluster_.GetDisk(machine).GetImage();
   const auto is_damage_known = [&](size_t machine) {
     return !cluster_.GetMachines().contains(machine) ||

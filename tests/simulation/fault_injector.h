@@ -6,9 +6,11 @@
 
 namespace snapknn::simulation {
 
+constexpr size_t kMaxMachineCount = 12;
+
 class FaultInjector {
  public:
-  FaultInjector(Cluster& cluster, Client& client);
+  FaultInjector(Cluster& cluster, const History& history, Client& client);
 
   void StartFaults();
   // Starts one fault of one machine that lasts until HealFaults.
@@ -27,17 +29,23 @@ class FaultInjector {
 
   Task<> StopProcess(size_t machine, Fault fault);
   Task<> CutPowerEverywhere();
+  Task<> StartOnForeignDirectory(size_t machine);
+  Task<> StartOnEmptyDirectories();
+  Task<> SetWrongClocks(size_t target);
   Task<> CutLinks(Fault fault, size_t target);
   Task<> DrainNode(size_t machine);
   // Sets `condition` to `value` for the duration of a fault, unless another fault has changed it.
   template <typename T>
   Task<> ChangeCondition(T& condition, T value);
 
+  // Returns whether the right clocks would be a majority of the members with these changes.
+  bool HasClockMajority(size_t wrong_clock_count, bool is_draining) const;
   // Returns whether the data on `machine` may be destroyed, and if so counts it as lost.
   bool ReserveDiskLoss(size_t machine);
   Task<> TrackRepairs();
 
   Cluster& cluster_;
+  const History& history_;
   Client& client_;
   const Scenario& scenario_;
   Random& random_;
@@ -47,7 +55,7 @@ class FaultInjector {
   std::set<size_t> damaged_machines_;
   Duration last_damage_time_{};
   std::map<size_t, Disk::Image> old_images_;
-  std::optional<size_t> wrong_clock_machine_;
+  std::set<size_t> wrong_clock_machines_;
   bool is_draining_ = false;
   bool is_fault_lasting_ = false;
 };

@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <ranges>
+
 #include "base/hash.h"
 
 namespace snapknn::simulation {
@@ -11,6 +13,36 @@ using Mode = node::LookupRequest::Mode;
 
 void RequireEqual(std::string_view name, uint64_t actual, uint64_t expected) {
   RequireThat(actual == expected, "{} is {}, expected {}", name, actual, expected);
+}
+
+void CheckList(std::string_view subject, const NeighborList& expected, const node::LookupEntry& entry,
+               bool has_scores) {
+  if (entry.ids == ViewBytes(expected.ids) && (!has_scores || entry.scores == ViewBytes(expected.scores)))
+    return;
+  throw Violation("{} has items {} with scores {}, expected {} with scores {}", subject,
+                  CopyArray<uint64_t>(entry.ids), CopyArray<double>(entry.scores), expected.ids,
+                  expected.scores);
+}
+
+void CheckPresence(std::string_view subject, bool is_expected, const node::LookupEntry& entry) {
+  RequireThat(entry.is_present == is_expected, "{} is wrongly {}", subject,
+              entry.is_present ? "present" : "absent");
+}
+
+void CheckExportedExclusions(const Reference& reference, const pb::ExportReply& reply) {
+  RequireEqual("the size of the excluded item IDs", reply.excluded_item_ids().size(),
+               reply.excluded_user_ids().size());
+  std::map<uint64_t, std::vector<uint64_t>> actual;
+  size_t row = 0;
+  for (const uint64_t user_id : CopyArray<uint64_t>(reply.excluded_user_ids()))
+    actual[user_id].push_back(LoadValue<uint64_t>(reply.excluded_item_ids(), row++));
+  std::map<uint64_t, std::vector<uint64_t>> expected;
+  for (const uint64_t user_id : CopyArray<uint64_t>(reply.user_ids())) {
+    const auto user = reference.GetUsers().find(user_id);
+    if (user != reference.GetUsers().end() && !user->second.excluded_ids.empty())
+      expected[user_id] = user->second.excluded_ids;
+  }
+  RequireThat(actual == expected, "the exported exclusions are {}, expected {}", actual, expected);
 }
 
 }  // namespace
@@ -28,6 +60,7 @@ void History::RecordWrite(const pb::WriteRequest& request, uint64_t position, co
               position, before.acknowledged_position, before.cutoff_position);
   RequireThat(position < uint64_t{1} << 53, "position {} is not below 2^53", position);
   RequireThat(writes_.emplace(position, request).second, "two writes have position {}", position);
+  if (request.has_source()) offsets_.RecordAcknowledgment(request.source());
   acknowledgment_times_[position] = scheduler_.GetUnixTimeMs();
   knowledge_.acknowledged_position = std::max(knowledge_.acknowledged_position, position);
   if (!order) return;
@@ -97,8 +130,9 @@ void History::RecordLookup(const node::LookupRequest& request, const Knowledge& 
                                                                        const pb::SnapshotRecord& record) {
     RequireEqual("cutoff_time_ms of a lookup", answer.cutoff_time_ms, record.cutoff_time_ms());
     for (size_t index = 0; index < answer.entries.size(); ++index) {
-      CheckList(reference, request.user_ids[index], request.count == 0 ? scenario_.config.k : request.count,
-                answer.entries[index], request.with_scores);
+      CheckUserList(reference, request.user_ids[index],
+                    {.count = request.count == 0 ? scenario_.config.k : request.count}, answer.entries[index],
+                    request.with_scores);
     }
   });
 }
@@ -119,6 +153,31 @@ void History::CheckLookupOrder(const OrderedLookup& lookup) {
   others.push_back(lookup);
 }
 
+// The first observation saves the lists of the previous snapshot for the second one.
+void History::RecordChanges(uint64_t snapshot, uint32_t shard, uint32_t shard_count,
+                            std::vector<uint64_t> user_ids) {
+  knowledge_.snapshot = std::max(knowledge_.snapshot, snapshot);
+  std::ranges::sort(user_ids);
+  const auto previous_lists = std::make_shared<std::optional<std::map<uint64_t, NeighborList>>>();
+  AddObservation(snapshot - 1, [=, this](const Reference& reference, const pb::SnapshotRecord&) {
+    *previous_lists = ComputeShardLists(reference, shard, shard_count);
+  });
+  AddObservation(snapshot, [=, this](const Reference& reference, const pb::SnapshotRecord&) {
+    if (!*previous_lists) return;  // A record can be missing after a metadata rollback.
+    std::map<uint64_t, NeighborList> differences = **previous_lists;
+    for (const auto& [user_id, list] : ComputeShardLists(reference, shard, shard_count)) {
+      const auto [previous, is_new] = differences.emplace(user_id, list);
+      if (!is_new && previous->second == list) differences.erase(previous);
+    }
+    std::vector<uint64_t> actual = user_ids;
+    std::erase_if(actual, [this](uint64_t user_id) { return uncertain_users_.contains(user_id); });
+    const auto keys = std::views::keys(differences);
+    const std::vector<uint64_t> expected(keys.begin(), keys.end());
+    RequireThat(actual == expected, "the changed users of shard {} are {}, expected {}", shard, actual,
+                expected);
+  });
+}
+
 void History::RecordExport(const pb::ExportRequest& request, uint32_t shard_count, pb::ExportReply reply) {
   knowledge_.snapshot = std::max(knowledge_.snapshot, request.snapshot());
   AddObservation(request.snapshot(),
@@ -133,7 +192,7 @@ void History::RecordInspection(uint64_t snapshot, const pb::InspectRequest& requ
         std::vector<float> expected;
         if (request.has_user_id()) {
           if (reference.GetUsers().contains(request.user_id()))
-            expected = reference.GetUsers().at(request.user_id());
+            expected = reference.GetUsers().at(request.user_id()).vector;
         } else if (reference.GetItems().contains(request.item_id())) {
           const Reference::Item& item = reference.GetItems().at(request.item_id());
           expected = item.vector;
@@ -150,19 +209,28 @@ void History::AddObservation(uint64_t snapshot,
   observations_.emplace(snapshot, Observation{scheduler_.GetTime(), std::move(check)});
 }
 
-void History::CheckList(const Reference& reference, uint64_t user_id, size_t count,
-                        const node::LookupEntry& entry, bool has_scores) const {
+void History::CheckUserList(const Reference& reference, uint64_t user_id, Query query,
+                            const node::LookupEntry& entry, bool has_scores) const {
+  const std::string subject = fmt::format("user {} of {}", user_id, reference.GetUsers().size());
   const bool is_uncertain = uncertain_users_.contains(user_id);
-  const auto& users = is_uncertain ? uncertain_users_ : reference.GetUsers();
-  RequireThat(is_uncertain || entry.is_present == users.contains(user_id), "user {} is wrongly {}", user_id,
-              entry.is_present ? "present" : "absent");
+  if (!is_uncertain) CheckPresence(subject, reference.GetUsers().contains(user_id), entry);
   if (!entry.is_present) return;
-  const NeighborList expected = reference.ComputeList(users.at(user_id), count);
-  if (entry.ids == ViewBytes(expected.ids) && (!has_scores || entry.scores == ViewBytes(expected.scores)))
-    return;
-  throw Violation("user {} of {} has items {} with scores {}, expected {} with scores {}", user_id,
-                  reference.GetUsers().size(), CopyArray<uint64_t>(entry.ids),
-                  CopyArray<double>(entry.scores), expected.ids, expected.scores);
+  const Reference::User user =
+      is_uncertain ? Reference::User{uncertain_users_.at(user_id)} : reference.GetUsers().at(user_id);
+  query.vector = user.vector;
+  query.excluded_ids.insert(query.excluded_ids.end(), user.excluded_ids.begin(), user.excluded_ids.end());
+  CheckList(fmt::format("{} with {} exclusions", subject, user.excluded_ids.size()),
+            reference.ComputeList(query), entry, has_scores);
+}
+
+std::map<uint64_t, NeighborList> History::ComputeShardLists(const Reference& reference, uint32_t shard,
+                                                            uint32_t shard_count) const {
+  std::map<uint64_t, NeighborList> lists;
+  for (const auto& [user_id, user] : reference.GetUsers()) {
+    if (GetShardIndex(user_id, shard_count) == shard)
+      lists[user_id] = reference.ComputeList({user.vector, scenario_.config.k, user.excluded_ids});
+  }
+  return lists;
 }
 
 void History::CheckExport(const Reference& reference, const pb::ExportRequest& request, uint32_t shard_count,
@@ -180,24 +248,29 @@ void History::CheckExport(const Reference& reference, const pb::ExportRequest& r
     RequireThat(ids == expected, "shard {} exports {} {}, expected {}", request.shard(), name, ids, expected);
   };
   const size_t vector_bytes = scenario_.config.space.dimension * sizeof(float);
-  const size_t list_bytes =
-      std::min<size_t>(scenario_.config.k, reference.GetItems().size()) * sizeof(uint64_t);
 
   const std::vector<uint64_t> user_ids = CopyArray<uint64_t>(reply.user_ids());
   if (request.with_users() || request.with_lists()) check_ids("users", user_ids, reference.GetUsers());
+  if (request.with_users()) CheckExportedExclusions(reference, reply);
+  size_t list_offset = 0;
   for (size_t row = 0; row < user_ids.size(); ++row) {
     const uint64_t id = user_ids[row];
     const std::vector<float>& vector =
-        (uncertain_users_.contains(id) ? uncertain_users_ : reference.GetUsers()).at(id);
+        uncertain_users_.contains(id) ? uncertain_users_.at(id) : reference.GetUsers().at(id).vector;
     RequireThat(
         !request.with_users() || get_row(reply.user_vectors(), row, vector_bytes) == ViewBytes(vector),
         "user {} is exported with another vector", id);
     if (!request.with_lists()) continue;
-    CheckList(reference, id, scenario_.config.k,
-              {true, get_row(reply.neighbor_ids(), row, list_bytes),
-               get_row(reply.neighbor_scores(), row, list_bytes)},
-              true);
+    const size_t list_bytes =
+        sizeof(uint64_t) * (scenario_.has_exclusions
+                                ? LoadValue<uint32_t>(reply.list_lengths(), row)
+                                : std::min<size_t>(scenario_.config.k, reference.GetItems().size()));
+    const node::LookupEntry entry{true, reply.neighbor_ids().substr(list_offset, list_bytes),
+                                  reply.neighbor_scores().substr(list_offset, list_bytes)};
+    CheckUserList(reference, id, {.count = scenario_.config.k}, entry, true);
+    list_offset += entry.ids.size();
   }
+  RequireEqual("the size of the exported lists", reply.neighbor_ids().size(), list_offset);
 
   if (!request.with_items()) return;
   const std::vector<uint64_t> item_ids = CopyArray<uint64_t>(reply.item_ids());
@@ -240,6 +313,7 @@ void History::CheckRecord(const Reference& reference, const Reference::ItemChang
 }
 
 void History::CheckContents() const {
+  offsets_.CheckWrites(writes_);
   Reference reference(scenario_.config);
   auto next_write = writes_.begin();
   for (const auto& [snapshot, record] : records_) {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "simulation/cluster.h"
+#include "simulation/offset_history.h"
 #include "simulation/reference.h"
 
 namespace snapknn::simulation {
@@ -27,6 +28,7 @@ class History {
   const Knowledge& GetKnowledge() const { return knowledge_; }
   bool HasRecord(uint64_t snapshot) const { return records_.contains(snapshot); }
   const std::map<uint64_t, pb::WriteRequest>& GetWrites() const { return writes_; }
+  OffsetHistory& GetOffsets() { return offsets_; }
 
   // `before` precedes every attempt that may have been applied. `order` is set if there was only one.
   void RecordWrite(const pb::WriteRequest& request, uint64_t position, const Knowledge& before,
@@ -40,6 +42,7 @@ class History {
   void RecordFirstSnapshot(uint64_t position, const pb::SnapshotRecord& record);
   void RecordLookup(const node::LookupRequest& request, const Knowledge& before,
                     Reply<node::LookupReply> reply);
+  void RecordChanges(uint64_t snapshot, uint32_t shard, uint32_t shard_count, std::vector<uint64_t> user_ids);
   void RecordExport(const pb::ExportRequest& request, uint32_t shard_count, pb::ExportReply reply);
   // Requires that `reply` shows `snapshot`: no write may follow that snapshot's cutoff.
   void RecordInspection(uint64_t snapshot, const pb::InspectRequest& request, pb::InspectReply reply);
@@ -62,8 +65,11 @@ class History {
   void AddObservation(uint64_t snapshot,
                       std::function<void(const Reference&, const pb::SnapshotRecord&)> check);
   void CheckLookupOrder(const OrderedLookup& lookup);
-  void CheckList(const Reference& reference, uint64_t user_id, size_t count, const node::LookupEntry& entry,
-                 bool has_scores) const;
+  // `query` lacks the user's vector and exclusions, which this method adds.
+  void CheckUserList(const Reference& reference, uint64_t user_id, Query query,
+                     const node::LookupEntry& entry, bool has_scores) const;
+  std::map<uint64_t, NeighborList> ComputeShardLists(const Reference& reference, uint32_t shard,
+                                                     uint32_t shard_count) const;
   void CheckExport(const Reference& reference, const pb::ExportRequest& request, uint32_t shard_count,
                    const pb::ExportReply& reply) const;
   void CheckRecord(const Reference& reference, const Reference::ItemChanges& changes,
@@ -72,6 +78,7 @@ class History {
   const Scheduler& scheduler_;
   const Scenario& scenario_;
   Knowledge knowledge_;
+  OffsetHistory offsets_;
   std::map<uint64_t, pb::WriteRequest> writes_;       // By position.
   std::map<uint64_t, int64_t> acknowledgment_times_;  // Unix milliseconds by position.
   std::map<std::string, uint64_t> token_positions_;

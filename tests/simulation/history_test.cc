@@ -80,6 +80,44 @@ TEST_F(HistoryTest, RejectsASnapshotWithTwoCutoffs) {
   EXPECT_THROW(history_.RecordSnapshot(record_), Violation);
 }
 
+TEST_F(HistoryTest, RejectsAListWithAnExcludedItem) {
+  pb::WriteRequest exclusion;
+  exclusion.set_excluded_user_ids(PackValues<uint64_t>({7}));
+  exclusion.set_excluded_item_ids(PackValues<uint64_t>({2}));
+  history_.RecordWrite(exclusion, 11, {}, nullptr);
+  record_.set_snapshot(2);
+  record_.set_cutoff_position(11);
+  history_.RecordSnapshot(record_);
+  RecordList(Mode::kLatest, 2, {3, 1});
+  EXPECT_NO_THROW(history_.CheckContents());
+  RecordList(Mode::kLatest, 2, {2, 3});
+  EXPECT_THROW(history_.CheckContents(), Violation);
+}
+
+TEST_F(HistoryTest, RejectsChangesThatListAnUnchangedUser) {
+  record_.set_snapshot(2);
+  history_.RecordSnapshot(record_);
+  history_.RecordChanges(2, 0, 1, {});
+  EXPECT_NO_THROW(history_.CheckContents());
+  history_.RecordChanges(2, 0, 1, {7});
+  EXPECT_THROW(history_.CheckContents(), Violation);
+}
+
+TEST_F(HistoryTest, RejectsTwoWritesAtOneOffset) {
+  pb::WriteRequest request;
+  request.mutable_source()->set_name("topic");
+  request.mutable_source()->set_next_offset(5);
+  history_.RecordWrite(request, 11, {}, nullptr);
+  EXPECT_NO_THROW(history_.CheckContents());
+  history_.RecordWrite(request, 12, {}, nullptr);
+  EXPECT_THROW(history_.CheckContents(), Violation);
+}
+
+TEST_F(HistoryTest, RejectsAnOffsetThatNoWriteStored) {
+  history_.GetOffsets().RecordOffset("topic", 5, 0);
+  EXPECT_THROW(history_.CheckContents(), Violation);
+}
+
 TEST_F(HistoryTest, RejectsALostExpiry) {
   pb::WriteRequest expiry;
   expiry.set_expired_item_ids(PackValues<uint64_t>({1}));

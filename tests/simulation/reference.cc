@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <set>
 
 #include "base/bytes.h"
 
@@ -40,9 +41,27 @@ void Reference::ApplyWrite(const pb::WriteRequest& request) {
   }
   row = 0;
   for (const uint64_t id : CopyArray<uint64_t>(request.user_ids()))
-    users_[id] = copy_row(request.user_vectors(), row++);
+    users_[id].vector = copy_row(request.user_vectors(), row++);
   for (const uint64_t id : CopyArray<uint64_t>(request.expired_item_ids())) items_.erase(id);
   for (const uint64_t id : CopyArray<uint64_t>(request.deleted_user_ids())) users_.erase(id);
+  row = 0;
+  for (const uint64_t id : CopyArray<uint64_t>(request.updated_item_ids())) {
+    if (const auto item = items_.find(id); item != items_.end())
+      item->second = {copy_row(request.updated_item_vectors(), row), item->second.expire_time_ms};
+    ++row;
+  }
+  row = 0;
+  for (const uint64_t user_id : CopyArray<uint64_t>(request.excluded_user_ids()))
+    ExcludeItem(user_id, LoadValue<uint64_t>(request.excluded_item_ids(), row++));
+  if (request.has_source()) offsets_[request.source().name()] = request.source().next_offset();
+}
+
+void Reference::ExcludeItem(uint64_t user_id, uint64_t item_id) {
+  if (!users_.contains(user_id)) return;
+  std::vector<uint64_t>& excluded_ids = users_[user_id].excluded_ids;
+  std::erase(excluded_ids, item_id);
+  excluded_ids.push_back(item_id);
+  if (excluded_ids.size() > config_.exclusion_limit) excluded_ids.erase(excluded_ids.begin());
 }
 
 Reference::ItemChanges Reference::ApplyCutoff(int64_t cutoff_time_ms) {
@@ -70,12 +89,17 @@ double Reference::ComputeScore(const std::vector<float>& user, const std::vector
   return dot_product / (std::sqrt(ComputeDotProduct(user, user)) * std::sqrt(ComputeDotProduct(item, item)));
 }
 
-NeighborList Reference::ComputeList(const std::vector<float>& user, size_t count) const {
+NeighborList Reference::ComputeList(const Query& query) const {
   const double sign = config_.space.metric == Metric::kL2 ? 1 : -1;
   std::vector<std::pair<double, uint64_t>> keys;
   keys.reserve(items_.size());
-  for (const auto& [id, item] : items_) keys.emplace_back(sign * ComputeScore(user, item.vector), id);
-  count = std::min(count, keys.size());
+  const std::set<uint64_t> excluded_ids(query.excluded_ids.begin(), query.excluded_ids.end());
+  for (const auto& [id, item] : items_) {
+    const std::pair key(sign * ComputeScore(query.vector, item.vector), id);
+    const bool is_after = !query.after || key > std::pair(sign * query.after->first, query.after->second);
+    if (is_after && !excluded_ids.contains(id)) keys.push_back(key);
+  }
+  const size_t count = std::min(query.count, keys.size());
   std::partial_sort(keys.begin(), keys.begin() + count, keys.end());
   keys.resize(count);
   NeighborList list;

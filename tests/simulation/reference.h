@@ -15,6 +15,15 @@ constexpr int64_t kNeverExpires = -1;
 struct NeighborList {
   std::vector<uint64_t> ids;
   std::vector<double> scores;
+
+  friend bool operator==(const NeighborList&, const NeighborList&) = default;
+};
+
+struct Query {
+  std::vector<float> vector;
+  size_t count = 0;
+  std::vector<uint64_t> excluded_ids;
+  std::optional<std::pair<double, uint64_t>> after;  // Only the items after this score and ID qualify.
 };
 
 class Reference {
@@ -23,6 +32,11 @@ class Reference {
     std::vector<float> vector;
     std::optional<int64_t> expire_time_ms;  // Unset until a snapshot starts the item's window.
     bool is_in_snapshot = false;
+  };
+
+  struct User {
+    std::vector<float> vector;
+    std::vector<uint64_t> excluded_ids;  // The oldest exclusion is first.
   };
 
   struct ItemChanges {
@@ -37,15 +51,18 @@ class Reference {
   ItemChanges ApplyCutoff(int64_t cutoff_time_ms);
 
   const std::map<uint64_t, Item>& GetItems() const { return items_; }
-  const std::map<uint64_t, std::vector<float>>& GetUsers() const { return users_; }
-  NeighborList ComputeList(const std::vector<float>& user, size_t count) const;
+  const std::map<uint64_t, User>& GetUsers() const { return users_; }
+  const std::map<std::string, uint64_t>& GetOffsets() const { return offsets_; }
+  NeighborList ComputeList(const Query& query) const;
 
  private:
+  void ExcludeItem(uint64_t user_id, uint64_t item_id);
   double ComputeScore(const std::vector<float>& user, const std::vector<float>& item) const;
 
   ClusterConfig config_;
   std::map<uint64_t, Item> items_;
-  std::map<uint64_t, std::vector<float>> users_;
+  std::map<uint64_t, User> users_;
+  std::map<std::string, uint64_t> offsets_;
   uint64_t snapshot_item_count_ = 0;
 };
 

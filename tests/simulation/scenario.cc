@@ -23,6 +23,9 @@ constexpr std::array<std::string_view, kFaultCount> kFaultNames = {"kill",
                                                                    "corrupt_files",
                                                                    "full_disk",
                                                                    "failing_disk",
+                                                                   "failing_scratch_file",
+                                                                   "foreign_directory",
+                                                                   "empty_directories_everywhere",
                                                                    "wrong_wall_clock",
                                                                    "metadata_outage",
                                                                    "flaky_metadata",
@@ -44,6 +47,8 @@ ClusterConfig DrawConfig(Random& random) {
   config.region_count = random.DrawBool() ? 0 : random.DrawInteger(1, config.node_count + 1);
   config.hot_item_limit = random.DrawOneOf({0, 100, 250'000, 250'000});
   config.reserve = random.DrawOneOf({-1, 0, 1, 4});
+  config.exclusion_limit = random.DrawOneOf({1, 6, 40, 4096});
+  config.erase_timeout = random.DrawOneOf<std::chrono::milliseconds>({60s, 24h});
   return config;
 }
 
@@ -55,7 +60,6 @@ Tuning DrawTuning(Random& random) {
   lower_value(tuning.max_direct_node_count, {2, 4, 64});
   lower_value(tuning.round_bytes_per_node, {500, 5000});
   lower_value(tuning.backlog_bytes_per_node, {4000, 40'000});
-  lower_value(tuning.backlog_pairs_per_node, {3e4, 1e6});
   lower_value(tuning.searches_per_round, {8, 40});
   lower_value(tuning.rebuild_bytes_per_node, {1000, 20'000});
   tuning.delta_bytes = std::min(tuning.delta_bytes, tuning.rebuild_bytes_per_node / 2);
@@ -77,16 +81,24 @@ Scenario DrawScenario(Random& random) {
   scenario.failure_domain_count = random.DrawOneOf({1, 2, 3, 100, 100});
   scenario.max_network_latency = random.DrawOneOf({200us, 3000us, 20'000us});
   scenario.max_job_duration = random.DrawOneOf({200us, 5000us, 50'000us});
+  scenario.max_cache_bytes = random.DrawOneOf<uint64_t>({0, 2000, 30'000, UINT64_MAX, UINT64_MAX});
+  scenario.cache_chunk_bytes = random.DrawOneOf({100, 1000, 4096});
 
-  scenario.distribution =
-      random.DrawOneOf({Distribution::kClusters, Distribution::kClusters, Distribution::kIsotropic,
-                        Distribution::kLattice, Distribution::kUnevenNorms, Distribution::kLargeOffset});
+  scenario.distribution = random.DrawOneOf(
+      {Distribution::kClusters, Distribution::kClusters, Distribution::kIsotropic, Distribution::kLattice,
+       Distribution::kUnevenNorms, Distribution::kLargeOffset, Distribution::kOneHot});
   scenario.user_id_count = random.DrawOneOf({5, 60, 300});
   scenario.item_id_count = random.DrawOneOf({12, 300, 1000, 3000});
   scenario.has_explicit_cutoff_times = scenario.config.snapshot_interval == 0ms && random.DrawBool();
   scenario.has_bursts = random.DrawBool();
   scenario.has_mass_expiry = random.DrawBool();
   scenario.has_exports = random.DrawBool(0.3);
+  scenario.has_exclusions = random.DrawBool();
+  scenario.has_item_updates = random.DrawBool();
+  scenario.has_sources = random.DrawBool();
+  scenario.has_searches = random.DrawBool();
+  scenario.has_change_readers = random.DrawBool();
+  scenario.has_interval_changes = scenario.config.snapshot_interval > 0ms && random.DrawBool(0.3);
   scenario.mean_write_gap = random.DrawOneOf({150ms, 600ms});
 
   const double fault_probability = random.DrawOneOf({0.0, 0.1, 0.1, 0.3, 0.3, 0.3, 0.6, 1.0});
@@ -95,9 +107,19 @@ Scenario DrawScenario(Random& random) {
   }
   scenario.mean_fault_gap = random.DrawOneOf({1s, 3s, 6s});
   scenario.fault_phase_duration = random.DrawOneOf({10s, 25s, 45s});
+  // An export keeps its snapshot readable, and the 4 bytes of a single dimension can occur by chance.
+  scenario.has_erasure_phase = scenario.config.erase_timeout < 1h && !scenario.has_exports &&
+                               scenario.config.space.dimension > 1 && random.DrawBool();
   scenario.has_long_idle_phase =
       scenario.config.snapshot_interval == 0ms && scenario.config.node_count <= 4 && random.DrawBool(0.2);
   scenario.has_metadata_rollback = random.DrawBool(0.1);
+  // The node does not support these yet.
+  scenario.has_exclusions = scenario.has_item_updates = scenario.has_erasure_phase = false;
+  scenario.has_sources = scenario.has_searches = scenario.has_change_readers = scenario.has_interval_changes =
+      false;
+  for (const Fault fault :
+       {Fault::kForeignDirectory, Fault::kEmptyDirectoriesEverywhere, Fault::kWrongWallClock})
+    scenario.faults.erase(fault);
   return scenario;
 }
 
@@ -109,13 +131,14 @@ std::string DescribeScenario(const Scenario& scenario) {
       "interval_ms={} "
       "failure_timeout_ms={} hot_item_limit={} distribution={} user_ids={} item_ids={} "
       "max_direct_node_count={} "
-      "round_bytes={} searches_per_round={} max_checkpoint_age={} faults:",
+      "round_bytes={} searches_per_round={} max_checkpoint_age={} max_cache_bytes={} exclusion_limit={} "
+      "faults:",
       config.node_count, scenario.failure_domain_count, config.shard_count, config.region_count,
       GetMetricName(config.space.metric), config.space.dimension, config.k, config.reserve,
       config.window.count(), config.snapshot_interval.count(), config.failure_timeout.count(),
       config.hot_item_limit, static_cast<int>(scenario.distribution), scenario.user_id_count,
       scenario.item_id_count, tuning.max_direct_node_count, tuning.round_bytes_per_node,
-      tuning.searches_per_round, tuning.max_checkpoint_age);
+      tuning.searches_per_round, tuning.max_checkpoint_age, scenario.max_cache_bytes, config.exclusion_limit);
   for (const Fault fault : scenario.faults) text += fmt::format(" {}", GetFaultName(fault));
   return text;
 }

@@ -16,6 +16,7 @@ enum class Distribution : uint8_t {
   kLattice,      // Small integers, so that ties are common.
   kUnevenNorms,  // Clusters whose norms span six orders of magnitude.
   kLargeOffset,  // Clusters far from the origin.
+  kOneHot,       // Unit vectors on the axes, so that nearly all scores tie.
 };
 
 enum class Fault : uint8_t {
@@ -35,6 +36,9 @@ enum class Fault : uint8_t {
   kCorruptFiles,
   kFullDisk,
   kFailingDisk,
+  kFailingScratchFile,
+  kForeignDirectory,
+  kEmptyDirectoriesEverywhere,
   kWrongWallClock,
   kMetadataOutage,
   kFlakyMetadata,
@@ -52,6 +56,9 @@ struct Scenario {
   size_t failure_domain_count;
   Duration max_network_latency;
   Duration max_job_duration;
+  uint64_t max_cache_bytes =
+      UINT64_MAX;  // Each node's cache budget varies between 0 and this, unless it is unlimited.
+  size_t cache_chunk_bytes = 4096;
 
   Distribution distribution;
   size_t user_id_count;  // The workload draws from this many IDs.
@@ -60,11 +67,18 @@ struct Scenario {
   bool has_bursts;
   bool has_mass_expiry;
   bool has_exports;
+  bool has_exclusions;
+  bool has_item_updates;
+  bool has_sources;
+  bool has_searches;
+  bool has_change_readers;
+  bool has_interval_changes;
   Duration mean_write_gap;
 
   std::set<Fault> faults;  // Each seed enables a subset, so that no fault always hides another.
   Duration mean_fault_gap;
   Duration fault_phase_duration;
+  bool has_erasure_phase;
   bool has_long_idle_phase;  // Outlasts the request tokens and the exported snapshots.
   bool has_metadata_rollback;
 };

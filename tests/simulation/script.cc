@@ -1,5 +1,6 @@
 #include "simulation/script.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
@@ -21,7 +22,7 @@ Script::Script(Cluster& cluster)
       history_(cluster.GetScheduler(), scenario_),
       client_(cluster, history_),
       workload_(cluster, history_, client_),
-      faults_(cluster, client_) {}
+      faults_(cluster, history_, client_) {}
 
 Task<> Script::RunPhases() {
   BeginPhase("traffic under faults", scenario_.fault_phase_duration);
@@ -39,6 +40,7 @@ Task<> Script::RunPhases() {
   if (cluster_.GetMachines().size() > 3 && random_.DrawBool(0.3)) co_await SurviveLastingFault();
   BeginPhase("reading a whole snapshot");
   co_await ReadWholeSnapshot();
+  if (scenario_.has_erasure_phase) co_await CheckErasure();
   co_await CheckStorageBounds();
   BeginPhase("reading every record");
   co_await ReadAllRecords();
@@ -150,6 +152,39 @@ Task<> Script::ReadWholeSnapshot() {
   }
 }
 
+// Every vector that a deleted user has had must leave all files, although the cluster gets no request.
+Task<> Script::CheckErasure() {
+  BeginPhase("erasing deleted users", scenario_.config.erase_timeout);
+  const size_t vector_bytes = scenario_.config.space.dimension * sizeof(float);
+  std::string vectors;
+  pb::WriteRequest deletion;
+  for (int version = 0; version < 2; ++version) {
+    const pb::WriteRequest request = workload_.GetGenerator().DrawUniqueUsers(4);
+    co_await workload_.WriteWithRetries(request);
+    if (random_.DrawBool()) co_await PublishSnapshot();
+    RequireThat(!cluster_.FindBytes(request.user_vectors().substr(0, vector_bytes)).empty(),
+                "no file contains the vector of a live user");
+    vectors += request.user_vectors();
+    deletion.set_deleted_user_ids(request.user_ids());
+  }
+  co_await workload_.WriteWithRetries(deletion);
+  // The two newest snapshots are readable.
+  for (int index = 0; index < 2; ++index) co_await PublishSnapshot();
+
+  const Duration restart_delay = random_.DrawDuration(1ms, scenario_.config.erase_timeout / 4);
+  co_await SleepFor(cluster_.GetClient(), restart_delay);
+  if (random_.DrawBool()) {
+    for (const size_t machine : cluster_.GetMachines()) cluster_.KillProcess(machine);
+    for (const size_t machine : cluster_.GetMachines()) cluster_.StartProcess(machine);
+  }
+  co_await SleepFor(cluster_.GetClient(), scenario_.config.erase_timeout - restart_delay);
+  for (size_t offset = 0; offset < vectors.size(); offset += vector_bytes) {
+    const std::vector<std::string> paths = cluster_.FindBytes(vectors.substr(offset, vector_bytes));
+    RequireThat(paths.empty(), "the vector of a deleted user is in {} after the erase timeout", paths);
+  }
+  CountProbe("client.users_erased");
+}
+
 // The history requires both attempts to return the same position.
 Task<> Script::RetryTokenAfter(Duration delay) {
   pb::WriteRequest request;
@@ -169,12 +204,12 @@ Task<> Script::RetryTokenAfter(Duration delay) {
 
 // With no user or item left, nothing may remain of the run's writes, rounds and faults.
 Task<> Script::CheckStorageBounds() {
-  constexpr Duration kRetentionTime = 12min;  // Of tokens and exports.
-  constexpr size_t kMaxFileCount = 4;         // The cluster marker, the revision and two region maps.
+  constexpr Duration kRetentionTime = 12min;  // This outlasts tokens, changes and exports.
+  constexpr size_t kFixedFileCount = 4;       // The cluster marker, the revision and two region maps.
   constexpr size_t kFixedRowCount = 3;        // The placement, the lineage and snapshot 0.
   BeginPhase("freeing the disks and the metadata", scenario_.has_long_idle_phase ? kRetentionTime : 0s);
-  co_await workload_.DeleteEverything();
-  co_await PublishSnapshot();
+  co_await workload_.WriteWithRetries(workload_.GetGenerator().CreateFullDeletion());
+  const uint64_t last_changed_snapshot = co_await PublishSnapshot();
   if (scenario_.has_long_idle_phase) {
     constexpr Duration kPromisedTokenLifetime = 10min;
     co_await RetryTokenAfter(kPromisedTokenLifetime);
@@ -183,6 +218,10 @@ Task<> Script::CheckStorageBounds() {
     co_return;
   }
   const MetadataServer& metadata = cluster_.GetMetadata();
+  const auto count_rows = [&metadata](std::string_view prefix) -> size_t {
+    return std::ranges::count_if(metadata.GetEntries(metadata.GetVersion()),
+                                 [prefix](const auto& entry) { return entry.key.starts_with(prefix); });
+  };
   const size_t token_row_count = scenario_.has_long_idle_phase ? 0 : history_.GetWrites().size();
   co_await RetryUntil([&](size_t) -> Task<bool> {
     const uint64_t snapshot = co_await PublishSnapshot();
@@ -199,13 +238,18 @@ Task<> Script::CheckStorageBounds() {
     co_await client_.GetStatus(cluster_.DrawMachine());
     uint64_t reported_bytes = 0;
     for (const pb::NodeStatus& node : client_.GetLastStatus().nodes()) reported_bytes += node.disk_bytes();
-    const size_t max_row_count =
-        kFixedRowCount + snapshot + client_.GetLastStatus().shard_count() + token_row_count;
-    const size_t row_count = metadata.GetEntries(metadata.GetVersion()).size();
-    spdlog::info("a disk has {} files; the metadata has {} rows, limit {}", file_count, row_count,
-                 max_row_count);
-    co_return file_count <= kMaxFileCount&& row_count <= max_row_count &&
-        (has_corrupt_files || reported_bytes == byte_count);
+    // A row of changes has at most one segment per node, and a row of a token run has one segment.
+    const size_t change_row_count = snapshot - (scenario_.has_long_idle_phase ? last_changed_snapshot : 0);
+    const size_t change_file_count =
+        scenario_.has_long_idle_phase ? 0 : count_rows("changes/") * kMaxMachineCount;
+    const size_t max_file_count = kFixedFileCount + change_file_count + count_rows("token_run/");
+    const size_t max_row_count = kFixedRowCount + snapshot + client_.GetLastStatus().shard_count() +
+                                 token_row_count + change_row_count + (scenario_.has_sources ? 1 : 0);
+    const size_t row_count = count_rows("");
+    spdlog::info("a disk has {} files, limit {}; the metadata has {} rows, limit {}", file_count,
+                 max_file_count, row_count, max_row_count);
+    const bool are_counts_bounded = file_count <= max_file_count && row_count <= max_row_count;
+    co_return (has_corrupt_files || reported_bytes == byte_count) && are_counts_bounded;
   });
   CountProbe(scenario_.has_long_idle_phase ? "client.tokens_freed" : "client.storage_freed");
 }

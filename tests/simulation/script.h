@@ -24,6 +24,7 @@ class Script {
   Task<> WaitUntilRepaired();
   Task<> SurviveLastingFault();
   Task<> ReadWholeSnapshot();
+  Task<> CheckErasure();
   Task<> RetryTokenAfter(Duration delay);
   Task<> CheckStorageBounds();
   Task<> ReadAllRecords();

@@ -16,12 +16,14 @@ class Workload {
   // Returns once every request has ended and every write with a token has a known outcome.
   Task<> StopTraffic() { return tasks_.StopTasks(); }
 
-  Task<> DeleteEverything() { return WriteWithRetries(generator_.CreateFullDeletion(), 0); }
+  // Sends `request` with a new token until it has a known outcome. After each attempt that leaves no doubt
+  // that the write was not applied, it gives up with `abandon_probability`.
+  Task<> WriteWithRetries(pb::WriteRequest request, double abandon_probability = 0);
 
+  WriteGenerator& GetGenerator() { return generator_; }
   std::vector<uint64_t> GetUserIds() const { return generator_.GetUserIds(); }
 
  private:
-  Task<> WriteWithRetries(pb::WriteRequest request, double abandon_probability);
   Task<> WriteWithoutToken();
   Task<> RepeatAcknowledgedWrite();
   Task<> LookUpUsers(node::LookupRequest::Mode mode);

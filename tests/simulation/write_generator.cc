@@ -32,6 +32,7 @@ WriteGenerator::WriteGenerator(Random& random, const Scenario& scenario)
 std::vector<float> WriteGenerator::DrawVector() {
   if (!previous_vector_.empty() && random_.DrawBool(0.05)) return previous_vector_;
   std::vector<float> vector = random_.DrawElement(topics_);
+  const size_t axis = random_.DrawIndex(vector.size());
   const double norm_factor = std::pow(10, 6 * random_.DrawFraction() - 3);
   for (float& value : vector) {
     const double noise = random_.DrawNoise();
@@ -51,24 +52,40 @@ std::vector<float> WriteGenerator::DrawVector() {
       case Distribution::kLargeOffset:
         value += 10'000 + 0.1 * noise;
         break;
+      case Distribution::kOneHot:
+        value = &value == &vector[axis] ? 1 : 0;
+        break;
     }
   }
+  if (random_.DrawBool(0.01)) std::ranges::fill(vector, 0);
   const bool is_zero = std::ranges::all_of(vector, [](float value) { return value == 0; });
   if (is_zero && scenario_.config.space.metric == Metric::kCosine) vector[0] = 1;
   return previous_vector_ = vector;
 }
 
-std::string WriteGenerator::DrawVectors(size_t count) {
+std::string WriteGenerator::DrawVectors(const std::vector<uint64_t>& ids, VectorsById& previous_vectors) {
   std::string vectors;
-  for (size_t row = 0; row < count; ++row) vectors += ViewBytes(DrawVector());
+  for (const uint64_t id : ids) {
+    std::vector<float>& vector = previous_vectors[id];
+    if (vector.empty() || random_.DrawBool(0.7)) {
+      vector = DrawVector();
+    } else if (random_.DrawBool(0.3)) {
+      for (float& value : vector) value *= 1 + 1e-4 * random_.DrawNoise();
+    }
+    vectors += ViewBytes(vector);
+  }
   return vectors;
+}
+
+// A few IDs are far busier than the rest, so that one round sees several writes of one ID.
+uint64_t WriteGenerator::DrawId(size_t id_count) {
+  return ConvertIndexToId(random_.DrawIndex(random_.DrawBool(0.1) ? 4 : id_count));
 }
 
 std::vector<uint64_t> WriteGenerator::DrawIds(size_t count, size_t id_count, std::set<uint64_t>& used_ids) {
   std::vector<uint64_t> ids;
   for (size_t attempt = 0; attempt < count; ++attempt) {
-    // A few IDs are far busier than the rest, so that one round sees several writes of one ID.
-    const uint64_t id = ConvertIndexToId(random_.DrawIndex(random_.DrawBool(0.1) ? 4 : id_count));
+    const uint64_t id = DrawId(id_count);
     if (used_ids.insert(id).second) ids.push_back(id);
   }
   return ids;
@@ -76,7 +93,7 @@ std::vector<uint64_t> WriteGenerator::DrawIds(size_t count, size_t id_count, std
 
 void WriteGenerator::AddItems(pb::WriteRequest& request, const std::vector<uint64_t>& ids, int64_t time_ms) {
   request.set_item_ids(PackIds(ids));
-  request.set_item_vectors(DrawVectors(ids.size()));
+  request.set_item_vectors(DrawVectors(ids, item_vectors_));
   if (ids.empty() || random_.DrawBool()) return;
   for (size_t row = 0; row < ids.size(); ++row) {
     int64_t expire_time_ms =
@@ -89,7 +106,20 @@ void WriteGenerator::AddItems(pb::WriteRequest& request, const std::vector<uint6
 
 void WriteGenerator::AddUsers(pb::WriteRequest& request, const std::vector<uint64_t>& ids) {
   request.set_user_ids(PackIds(ids));
-  request.set_user_vectors(DrawVectors(ids.size()));
+  request.set_user_vectors(DrawVectors(ids, user_vectors_));
+}
+
+// Pairs may repeat, and may name absent rows or rows that the same request writes or removes.
+void WriteGenerator::AddExclusions(pb::WriteRequest& request) {
+  std::vector<uint64_t> user_ids = CopyArray<uint64_t>(request.user_ids() + request.deleted_user_ids());
+  std::vector<uint64_t> item_ids = CopyArray<uint64_t>(request.item_ids() + request.updated_item_ids());
+  user_ids.push_back(DrawId(scenario_.user_id_count));
+  for (int count = random_.DrawOneOf({0, 1, 8, 60}); count > 0; --count) {
+    item_ids.push_back(DrawId(next_burst_index_ + 50));
+    AppendValue(*request.mutable_excluded_user_ids(), random_.DrawElement(user_ids));
+    AppendValue(*request.mutable_excluded_item_ids(),
+                random_.DrawBool() ? item_ids.back() : random_.DrawElement(item_ids));
+  }
 }
 
 pb::WriteRequest WriteGenerator::DrawMixedWrite(int64_t time_ms, size_t item_count, size_t user_count) {
@@ -103,11 +133,18 @@ pb::WriteRequest WriteGenerator::DrawMixedWrite(int64_t time_ms, size_t item_cou
   request.set_expired_item_ids(PackIds(DrawIds(expiry_count, next_burst_index_, item_ids)));
   request.set_deleted_user_ids(
       PackIds(DrawIds(random_.DrawOneOf({0, 0, 0, 1, 3}), scenario_.user_id_count, user_ids)));
+  if (scenario_.has_item_updates) {
+    const std::vector<uint64_t> ids = DrawIds(random_.DrawOneOf({0, 1, 20}), next_burst_index_, item_ids);
+    request.set_updated_item_ids(PackIds(ids));
+    request.set_updated_item_vectors(DrawVectors(ids, item_vectors_));
+  }
   if (item_ids.empty() && user_ids.empty()) AddItems(request, {0}, time_ms);
+  if (scenario_.has_exclusions) AddExclusions(request);
   return request;
 }
 
-// A burst arrives in one to four parts. It then expires, is taken down in whole or in part, or stays.
+// A burst arrives in up to four large parts, or slowly in many small ones. It then expires, is taken down in
+// whole or in part, or stays.
 void WriteGenerator::ScheduleBurst(int64_t time_ms) {
   const std::vector<float> center = DrawVector();
   const double spread = random_.DrawOneOf({0.0, 1e-5, 1e-2});
@@ -115,9 +152,10 @@ void WriteGenerator::ScheduleBurst(int64_t time_ms) {
   const bool expires = random_.DrawBool(0.3);
   const double takedown_share = random_.DrawOneOf({0.0, 0.5, 0.95, 1.0, 1.0});
   pb::WriteRequest takedown;
-  for (int64_t part = random_.DrawInteger(1, 4); part > 0; --part) {
+  const bool is_slow = random_.DrawBool(0.25);
+  for (int64_t part = is_slow ? 15 : random_.DrawInteger(1, 4); part > 0; --part) {
     pb::WriteRequest request;
-    for (int row = random_.DrawOneOf({30, 100, 200}); row > 0; --row) {
+    for (int row = is_slow ? 3 : random_.DrawOneOf({30, 100, 200}); row > 0; --row) {
       const uint64_t id = ConvertIndexToId(next_burst_index_++);
       AppendValue(*request.mutable_item_ids(), id);
       for (const float value : center)
@@ -125,7 +163,8 @@ void WriteGenerator::ScheduleBurst(int64_t time_ms) {
       if (expires) AppendValue(*request.mutable_expire_times(), end_time_ms);
       if (random_.DrawBool(takedown_share)) AppendValue(*takedown.mutable_expired_item_ids(), id);
     }
-    scheduled_writes_.emplace(time_ms + random_.DrawInteger(0, 1000), std::move(request));
+    scheduled_writes_.emplace(time_ms + random_.DrawInteger(0, is_slow ? end_time_ms - time_ms : 1000),
+                              std::move(request));
   }
   if (!takedown.expired_item_ids().empty()) scheduled_writes_.emplace(end_time_ms, std::move(takedown));
 }
@@ -148,9 +187,19 @@ pb::WriteRequest WriteGenerator::DrawNewUser() {
   return request;
 }
 
+pb::WriteRequest WriteGenerator::DrawUniqueUsers(size_t count) {
+  pb::WriteRequest request;
+  for (size_t index = 0; index < count; ++index)
+    AppendValue(*request.mutable_user_ids(), ConvertIndexToId(index));
+  for (size_t index = 0; index < count * scenario_.config.space.dimension; ++index)
+    AppendValue<float>(*request.mutable_user_vectors(), random_.DrawNoise());
+  return request;
+}
+
 pb::WriteRequest WriteGenerator::DrawInvalidWrite() {
   pb::WriteRequest request;
   AddItems(request, {2, 3}, 0);
+  request.clear_expire_times();
   AddUsers(request, {2, 3});
   switch (random_.DrawIndex(4)) {
     case 0:

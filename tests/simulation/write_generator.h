@@ -22,6 +22,8 @@ class WriteGenerator {
   pb::WriteRequest DrawWrite(int64_t time_ms);
   // Returns a write of one user whose ID no other write has.
   pb::WriteRequest DrawNewUser();
+  // Returns a write of the first `count` users, with vectors whose bytes occur in no other write.
+  pb::WriteRequest DrawUniqueUsers(size_t count);
   // Returns a request that is invalid in one row, and would change some lists if its other rows were applied.
   pb::WriteRequest DrawInvalidWrite();
   // Returns a write that removes every user and item so far.
@@ -31,12 +33,17 @@ class WriteGenerator {
   std::vector<uint64_t> GetUserIds() const;
 
  private:
+  using VectorsById = std::map<uint64_t, std::vector<float>>;
+
   std::vector<float> DrawVector();
+  uint64_t DrawId(size_t id_count);
   // Returns up to `count` distinct IDs with an index below `id_count`, and adds them to `used_ids`.
   std::vector<uint64_t> DrawIds(size_t count, size_t id_count, std::set<uint64_t>& used_ids);
-  std::string DrawVectors(size_t count);
+  // Some of the IDs keep their vector in `previous_vectors`, or move very little. Updates that map.
+  std::string DrawVectors(const std::vector<uint64_t>& ids, VectorsById& previous_vectors);
   void AddItems(pb::WriteRequest& request, const std::vector<uint64_t>& ids, int64_t time_ms);
   void AddUsers(pb::WriteRequest& request, const std::vector<uint64_t>& ids);
+  void AddExclusions(pb::WriteRequest& request);
   pb::WriteRequest DrawMixedWrite(int64_t time_ms, size_t item_count, size_t user_count);
   void ScheduleBurst(int64_t time_ms);
 
@@ -44,6 +51,8 @@ class WriteGenerator {
   const Scenario& scenario_;
   std::vector<std::vector<float>> topics_;
   std::vector<float> previous_vector_;
+  VectorsById item_vectors_;
+  VectorsById user_vectors_;
   int remaining_load_count_;
   size_t new_user_count_ = 0;
   size_t next_burst_index_;
