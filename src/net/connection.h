@@ -33,6 +33,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   bool IsEstablished() const { return state_ == State::kOpen; }
   bool IsClosed() const { return state_ == State::kClosed; }
+  uint64_t GetTransferredByteCount() const { return transferred_byte_count_; }
 
  protected:
   // Removes a prefix of `input`, which may be empty, in every turn. Returns false if the protocol is blocked.
@@ -55,7 +56,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Valid while IsEstablished.
   TcpSocket& GetTcpSocket() { return socket_->GetTcpSocket(); }
   size_t GetBufferedByteCount() const { return backlog_byte_count_ + output_.GetByteCount(); }
-  uint64_t GetTransferredByteCount() const { return transferred_byte_count_; }
 
   // A client that sends a whole pipeline before it reads would deadlock with a server that stops reading
   // while its output is blocked. So in that state, up to `byte_count` bytes of input are still buffered.

@@ -38,8 +38,8 @@ void FrameParser::ValidateHeader() const {
     throw Error(ErrorCode::kInvalid, "peer protocol version is {}, but this node requires {}", header.version,
                 kPeerProtocolVersion);
   }
-  const bool is_valid_hello = header.type == FrameType::kHello && header.payload_size == 0 &&
-                              header.code <= static_cast<uint8_t>(Channel::kLookup);
+  const bool is_valid_hello =
+      header.type == FrameType::kHello && header.payload_size == 0 && header.code < kChannelCount;
   const bool is_valid_error = header.type == FrameType::kError &&
                               header.code >= static_cast<uint8_t>(ErrorCode::kInvalid) &&
                               header.code <= static_cast<uint8_t>(ErrorCode::kStorage);

@@ -98,6 +98,7 @@ bool PeerConnection::ConsumeInput(std::string_view& input) {
     if (frame->header.type == FrameType::kHello) {
       has_received_hello_ = true;
       if (!is_outgoing_) channel_ = static_cast<Channel>(frame->header.code);
+      if (channel_ == Channel::kBackground) LimitSendBuffer(GetTcpSocket());
     } else if ((frame->header.type == FrameType::kRequest) == is_outgoing_) {
       Close("received a frame of the opposite direction");
     } else {

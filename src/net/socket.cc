@@ -116,6 +116,9 @@ void SetKeepAlive(TcpSocket& socket, std::chrono::seconds idle_time) {
   SetOption(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
 }
 
+// The kernel doubles the requested size.
+void LimitSendBuffer(TcpSocket& socket) { SetOption(socket, SOL_SOCKET, SO_SNDBUF, 256 << 10); }
+
 void SetSilenceTimeout(TcpSocket& socket, std::chrono::milliseconds timeout) {
   SetOption(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, timeout.count());
 }

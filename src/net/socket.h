@@ -58,6 +58,9 @@ class Socket {
 // Makes the kernel probe the peer after `idle_time` without traffic.
 void SetKeepAlive(TcpSocket& socket, std::chrono::seconds idle_time);
 
+// Keeps the bytes that the socket has in flight below about 512 KiB.
+void LimitSendBuffer(TcpSocket& socket);
+
 // Makes the kernel abort the connection once a SYN, data or a probe has been unacknowledged for `timeout`.
 void SetSilenceTimeout(TcpSocket& socket, std::chrono::milliseconds timeout);
 

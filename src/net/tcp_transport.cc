@@ -64,6 +64,12 @@ void TcpTransport::CloseIdleConnections(const std::string& address) {
   }
 }
 
+uint64_t TcpTransport::GetTransferredByteCount() const {
+  uint64_t byte_count = closed_byte_count_;
+  for (const auto& [key, peer] : peers_) byte_count += peer.connection->GetTransferredByteCount();
+  return byte_count;
+}
+
 void TcpTransport::HandleFrame(PeerConnection& connection, Frame frame) {
   const CallId call = frame.header.call_id;
   if (frame.header.type == FrameType::kRequest) {
@@ -92,6 +98,7 @@ void TcpTransport::SendReply(PeerConnection& connection, CallId call, Result<std
 
 void TcpTransport::HandleClose(PeerConnection& connection, std::string_view reason) {
   const auto node = peers_.extract(&connection);
+  closed_byte_count_ += connection.GetTransferredByteCount();
   if (!connection.IsOutgoing()) return;
   // Erased first, so that a callback that retries opens a new connection.
   outgoing_peers_[static_cast<size_t>(connection.GetChannel())].erase(connection.GetAddress());

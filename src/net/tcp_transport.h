@@ -40,6 +40,7 @@ class TcpTransport : public Transport, private PeerConnection::Owner {
   void CancelCall(CallId call) override { TakeCallback(call); }
   void CloseIdleConnections(const std::string& address) override;
   uint64_t GetSentByteCount() const override { return sent_byte_count_; }
+  uint64_t GetTransferredByteCount() const override;
 
   uint16_t GetPort() const { return listener_.GetPort(); }
   size_t GetConnectionCount() const { return peers_.size(); }
@@ -70,10 +71,11 @@ class TcpTransport : public Transport, private PeerConnection::Owner {
   Listener listener_;
   Handler handler_;
   absl::node_hash_map<const PeerConnection*, Peer> peers_;
-  std::array<absl::flat_hash_map<std::string, Peer*>, 3> outgoing_peers_;  // By channel, then address.
+  std::array<absl::flat_hash_map<std::string, Peer*>, kChannelCount> outgoing_peers_;  // Keyed by address.
   absl::flat_hash_map<CallId, PendingCall> calls_;
   CallId last_call_ = 0;
   uint64_t sent_byte_count_ = 0;
+  uint64_t closed_byte_count_ = 0;  // The bytes that closed connections had transferred.
   Runtime::TimerId sweep_timer_ = 0;
 };
 

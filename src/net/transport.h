@@ -11,7 +11,9 @@
 namespace snapknn::net {
 
 // Each channel has its own connection to a peer, so that a bulk transfer cannot delay a heartbeat.
-enum class Channel : uint8_t { kControl, kBulk, kLookup };
+// kBackground carries checkpoints and repairs, and queues few bytes in front of the other channels.
+enum class Channel : uint8_t { kControl, kBulk, kLookup, kBackground };
+constexpr size_t kChannelCount = 4;
 
 constexpr size_t kMaxPeerMessageBytes = size_t{1} << 30;
 
@@ -39,6 +41,8 @@ class Transport {
 
   // Returns the bytes of requests and replies sent so far, framing included and Channel::kLookup excluded.
   virtual uint64_t GetSentByteCount() const = 0;
+  // Returns the bytes that have passed this node's sockets so far, in both directions and on all channels.
+  virtual uint64_t GetTransferredByteCount() const { return GetSentByteCount(); }
 };
 
 }  // namespace snapknn::net

@@ -32,6 +32,10 @@ class ClusterNode : public Node {
   }
 
   const ClusterConfig& GetConfig() const override { return options_.config; }
+  uint64_t GetClusterId() const override {
+    const uint64_t stored_id = revision_file_.GetRevision().cluster_id();
+    return stored_id != 0 ? stored_id : engine_.GetPublication().revision().cluster_id();
+  }
   bool IsReady() const override { return link_.HasLease() && engine_.IsConfigured(); }
 
   void StartWrite(pb::WriteRequest request, Callback<uint64_t> callback) override {

@@ -46,6 +46,9 @@ class Service {
 
   virtual const ClusterConfig& GetConfig() const = 0;
 
+  // Returns the ID of the cluster that the node's data belongs to, or 0 before it has joined one.
+  virtual uint64_t GetClusterId() const = 0;
+
   // Returns whether the node is a member of the cluster and can answer default lookups.
   virtual bool IsReady() const = 0;
 

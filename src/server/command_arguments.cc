@@ -1,7 +1,8 @@
 #include "server/command_arguments.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
-#include <charconv>
 
 namespace snapknn::server {
 namespace {
@@ -42,8 +43,54 @@ class OptionReader {
  private:
   Arguments arguments_;
   std::string_view keyword_;
-  std::array<std::string_view, 8> seen_;
+  std::array<std::string_view, 12> seen_;
   size_t seen_count_ = 0;
+};
+
+// Collects a command's blobs, whose FORMAT may follow them.
+class BlobReader {
+ public:
+  explicit BlobReader(OptionReader& reader) : reader_(reader) {}
+
+  bool IsText() const { return format_ == Format::kText; }
+
+  bool AcceptFormat() {
+    if (!reader_.Accept("FORMAT")) return false;
+    format_ = reader_.Accept("TEXT") ? Format::kText : Format::kBlob;
+    if (!IsText() && !reader_.Accept("BLOB")) reader_.RejectNext("BLOB or TEXT after FORMAT");
+    return true;
+  }
+
+  // Moves the next argument to `bytes`, which must stay at its address until DecodeBlobs.
+  void TakeBlob(std::string_view name, BlobType type, std::string* bytes) {
+    *bytes = reader_.TakeValue();
+    blobs_.push_back({name, type, bytes});
+  }
+
+  // Without a FORMAT, decimal text is refused: eight digits are also a valid blob, but of another ID.
+  void DecodeBlobs() {
+    for (const auto& [name, type, bytes] : blobs_) {
+      if (IsText()) *bytes = ParseDecimalList(name, *bytes, type);
+      if (format_ == Format::kUnspecified && ResemblesDecimalList(*bytes, type)) {
+        throw Error(ErrorCode::kInvalid,
+                    "{} has {} bytes that look like decimal text ('{}'): add FORMAT TEXT if they are, or "
+                    "FORMAT BLOB if they are a packed array",
+                    name, bytes->size(), TruncateText(*bytes));
+      }
+    }
+  }
+
+ private:
+  enum class Format : uint8_t { kUnspecified, kBlob, kText };
+  struct Blob {
+    std::string_view name;
+    BlobType type;
+    std::string* bytes;
+  };
+
+  OptionReader& reader_;
+  Format format_ = Format::kUnspecified;
+  absl::InlinedVector<Blob, 4> blobs_;
 };
 
 }  // namespace
@@ -53,43 +100,44 @@ bool IsKeyword(std::string_view argument, std::string_view keyword) {
                             [](char byte) { return byte >= 'a' && byte <= 'z' ? byte - 32 : byte; });
 }
 
-std::string_view TruncateText(std::string_view text) {
-  return text.substr(0, std::min<size_t>(text.find('\0'), 64));
-}
-
-uint64_t ParseNumber(std::string_view name, std::string_view text, uint64_t minimum, uint64_t maximum) {
-  uint64_t value = 0;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
-  if (error != std::errc() || end != text.data() + text.size() || value < minimum || value > maximum) {
-    throw Error(ErrorCode::kInvalid, "{} is '{}', but must be a decimal integer from {} to {}", name,
-                TruncateText(text), minimum, maximum);
-  }
-  return value;
-}
-
 pb::WriteRequest ParseWrite(Arguments arguments) {
+  using enum BlobType;
   pb::WriteRequest request;
   bool has_items = false;
-  for (OptionReader reader(arguments); reader.HasMore();) {
+  OptionReader reader(arguments);
+  BlobReader blobs(reader);
+  while (reader.HasMore()) {
     if (reader.Accept("REQUEST")) {
       request.set_token(reader.TakeValue());
     } else if (reader.Accept("ITEMS")) {
-      request.set_item_ids(reader.TakeValue());
-      request.set_item_vectors(reader.TakeValue());
+      blobs.TakeBlob("ITEMS ids", kIds, request.mutable_item_ids());
+      blobs.TakeBlob("ITEMS vectors", kVectors, request.mutable_item_vectors());
       has_items = true;
     } else if (reader.Accept("EXPIREAT")) {
-      request.set_expire_times(reader.TakeValue());
+      blobs.TakeBlob("EXPIREAT times", kTimes, request.mutable_expire_times());
     } else if (reader.Accept("EXPIRE")) {
-      request.set_expired_item_ids(reader.TakeValue());
+      blobs.TakeBlob("EXPIRE ids", kIds, request.mutable_expired_item_ids());
     } else if (reader.Accept("USERS")) {
-      request.set_user_ids(reader.TakeValue());
-      request.set_user_vectors(reader.TakeValue());
+      blobs.TakeBlob("USERS ids", kIds, request.mutable_user_ids());
+      blobs.TakeBlob("USERS vectors", kVectors, request.mutable_user_vectors());
     } else if (reader.Accept("DELUSERS")) {
-      request.set_deleted_user_ids(reader.TakeValue());
-    } else {
-      reader.RejectNext("REQUEST, ITEMS, EXPIREAT, EXPIRE, USERS or DELUSERS");
+      blobs.TakeBlob("DELUSERS ids", kIds, request.mutable_deleted_user_ids());
+    } else if (reader.Accept("EXCLUDE")) {
+      blobs.TakeBlob("EXCLUDE user_ids", kIds, request.mutable_excluded_user_ids());
+      blobs.TakeBlob("EXCLUDE item_ids", kIds, request.mutable_excluded_item_ids());
+    } else if (reader.Accept("UPDATEITEMS")) {
+      blobs.TakeBlob("UPDATEITEMS ids", kIds, request.mutable_updated_item_ids());
+      blobs.TakeBlob("UPDATEITEMS vectors", kVectors, request.mutable_updated_item_vectors());
+    } else if (reader.Accept("SOURCE")) {
+      request.mutable_source()->set_name(reader.TakeValue());
+      request.mutable_source()->set_expected_offset(reader.TakeNumber(0, kMaxReplyInteger));
+      request.mutable_source()->set_next_offset(reader.TakeNumber(0, kMaxReplyInteger));
+    } else if (!blobs.AcceptFormat()) {
+      reader.RejectNext(
+          "REQUEST, FORMAT, ITEMS, EXPIREAT, UPDATEITEMS, EXPIRE, USERS, DELUSERS, EXCLUDE or SOURCE");
     }
   }
+  blobs.DecodeBlobs();
   if (request.has_expire_times() && !has_items) throw Error(ErrorCode::kInvalid, "EXPIREAT needs ITEMS");
   return request;
 }
@@ -135,12 +183,16 @@ pb::SnapshotRequest ParseSnapshot(Arguments arguments) {
   for (OptionReader reader(arguments); reader.HasMore();) {
     if (reader.Accept("TIME")) {
       request.set_cutoff_time_ms(static_cast<int64_t>(reader.TakeNumber(0, kMaxReplyInteger)));
+    } else if (reader.Accept("KEEPTIME")) {
+      request.set_keeps_replay_time(true);
     } else if (reader.Accept("TIMEOUT")) {
       request.set_timeout_ms(reader.TakeNumber());
     } else {
-      reader.RejectNext("TIME or TIMEOUT");
+      reader.RejectNext("TIME, KEEPTIME or TIMEOUT");
     }
   }
+  if (request.has_cutoff_time_ms() && request.keeps_replay_time())
+    throw Error(ErrorCode::kInvalid, "TIME and KEEPTIME exclude each other");
   return request;
 }
 
@@ -189,6 +241,9 @@ pb::AdminRequest ParseAdmin(Arguments arguments) {
     request.set_drain_node(name);
   } else if (reader.Accept("REPLAN")) {
     request.set_replan(true);
+  } else if (reader.Accept("SET")) {
+    if (!reader.Accept("SNAPSHOT-INTERVAL")) reader.RejectNext("SNAPSHOT-INTERVAL after SET");
+    request.set_snapshot_interval_ms(reader.TakeNumber(0, kMaxReplyInteger));
   } else if (reader.Accept("ADVANCE")) {
     pb::AdminRequest::Advance& advance = *request.mutable_advance();
     if (reader.Accept("POSITION")) advance.set_position(reader.TakeNumber());
@@ -197,7 +252,8 @@ pb::AdminRequest ParseAdmin(Arguments arguments) {
       advance.set_cutoff_time_ms(static_cast<int64_t>(reader.TakeNumber(0, kMaxReplyInteger)));
   }
   if (reader.HasMore() || request.action_case() == pb::AdminRequest::ACTION_NOT_SET) {
-    reader.RejectNext("DRAIN name, REPLAN, or ADVANCE [POSITION p] [SNAPSHOT n] [TIME ms]");
+    reader.RejectNext(
+        "DRAIN name, REPLAN, SET SNAPSHOT-INTERVAL ms, or ADVANCE [POSITION p] [SNAPSHOT n] [TIME ms]");
   }
   return request;
 }

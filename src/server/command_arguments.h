@@ -3,6 +3,7 @@
 
 #include <span>
 
+#include "server/decimal_text.h"
 #include "server/resp_writer.h"
 
 namespace snapknn::server {
@@ -12,10 +13,6 @@ using Arguments = std::span<std::string>;
 
 // Compares ignoring case. `keyword` is in upper case.
 bool IsKeyword(std::string_view argument, std::string_view keyword);
-// Returns the start of a client's text, for an error message.
-std::string_view TruncateText(std::string_view text);
-uint64_t ParseNumber(std::string_view name, std::string_view text, uint64_t minimum = 0,
-                     uint64_t maximum = UINT64_MAX);
 
 pb::WriteRequest ParseWrite(Arguments arguments);
 node::LookupRequest ParseLookup(Arguments arguments, uint32_t k, LookupFormat& format);

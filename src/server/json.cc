@@ -9,6 +9,14 @@ namespace {
 
 using google::protobuf::FieldDescriptor;
 
+template <typename T>
+boost::json::array ConvertScalars(const google::protobuf::Message& message, const FieldDescriptor* field) {
+  boost::json::array array;
+  for (const T& value : message.GetReflection()->GetRepeatedFieldRef<T>(message, field))
+    array.emplace_back(value);
+  return array;
+}
+
 boost::json::value ConvertField(const google::protobuf::Message& message, const FieldDescriptor* field) {
   const auto& values = *message.GetReflection();
   if (field->is_map()) {
@@ -20,13 +28,19 @@ boost::json::value ConvertField(const google::protobuf::Message& message, const 
     return object;
   }
   if (field->is_repeated()) {
+    if (field->cpp_type() == FieldDescriptor::CPPTYPE_STRING)
+      return ConvertScalars<std::string>(message, field);
+    if (field->cpp_type() == FieldDescriptor::CPPTYPE_UINT64) return ConvertScalars<uint64_t>(message, field);
     boost::json::array array;
     for (int index = 0; index < values.FieldSize(message, field); ++index) {
       array.emplace_back(ConvertToJson(values.GetRepeatedMessage(message, field, index)));
     }
     return array;
   }
+  if (field->has_optional_keyword() && !values.HasField(message, field)) return nullptr;
   switch (field->cpp_type()) {
+    case FieldDescriptor::CPPTYPE_BOOL:
+      return values.GetBool(message, field);
     case FieldDescriptor::CPPTYPE_UINT64:
       return values.GetUInt64(message, field);
     case FieldDescriptor::CPPTYPE_INT64:

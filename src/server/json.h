@@ -7,7 +7,8 @@
 
 namespace snapknn::server {
 
-// Includes every field. Unlike protobuf's own mapping, 64-bit counts are numbers.
+// Includes every field; an unset optional one is null. Unlike protobuf's own mapping, 64-bit counts are
+// numbers.
 boost::json::object ConvertToJson(const google::protobuf::Message& message);
 
 }  // namespace snapknn::server

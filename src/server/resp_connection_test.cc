@@ -19,6 +19,7 @@ using testing::StartsWith;
 class FakeService : public node::Service {
  public:
   const ClusterConfig& GetConfig() const override { return config; }
+  uint64_t GetClusterId() const override { return 1; }
   bool IsReady() const override { return true; }
   void StartWrite(pb::WriteRequest, Callback<uint64_t> callback) override {
     writes.push_back(std::move(callback));

@@ -58,7 +58,7 @@ def test_resp_roles(secure_cluster, role, expected):
         return "OK"
 
     with redis.Redis(host, int(port), password=password, ssl=True, ssl_ca_certs=authority) as client:
-        commands = ["KNN.GET USERS 1", "KNN.WRITE EXPIRE 12345678", "KNN.ADMIN ADVANCE POSITION 1"]
+        commands = ["KNN.GET USERS 1", "KNN.WRITE FORMAT TEXT EXPIRE 1", "KNN.ADMIN ADVANCE POSITION 1"]
         assert " ".join(map(get_outcome, commands)) == expected
 
 
