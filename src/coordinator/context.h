@@ -1,65 +1,66 @@
-// What the parts of one coordinator term share.
+// The former interface of Term, ClusterState and PhaseTracker. It is deleted once no class takes it.
 #pragma once
 
-#include "coordinator/metadata_session.h"
-#include "protocol/cluster_config.h"
-#include "protocol/tuning.h"
+#include "coordinator/phase.h"
+#include "coordinator/term.h"
+#include "engine/size_estimates.h"
 #include "storage/segment_client.h"
 
 namespace snapknn::coordinator {
 
-struct CoordinatorDependencies {
-  Runtime& runtime;
+struct CoordinatorContext {
+  Duration GetTime() const { return term.GetTime(); }
+  bool IsStopped() const { return term.IsStopped(); }
+  const rpc::Topology& GetTopology() const { return *state.topology; }
+  double EstimateLiveBytes() const { return engine::EstimateCheckpointBytes(config, state.head); }
+  Task<> CommitTransaction(std::function<void(Transaction&)> build) {
+    return term.CommitTransaction(std::move(build));
+  }
+  void SetPhase(std::string_view name, std::string reason = {}) {
+    uint8_t index = 0;
+    while (GetPhaseName(static_cast<Phase>(index)) != name)
+      SNAPKNN_CHECK(static_cast<Phase>(++index) <= Phase::kPublish);
+    phases.SetPhase(static_cast<Phase>(index), std::move(reason));
+  }
+
+  Term& term;
+  ClusterState& state;
+  PhaseTracker& phases;
   rpc::Rpc& rpc;
   storage::SegmentClient& segment_client;
-  metadata::MetadataStore& metadata;
-  ClusterConfig config;
-  Tuning tuning;
-  storage::RevisionFile& revision_file;
+  Runtime& runtime = term.GetRuntime();
+  ClusterConfig config = term.GetConfig();
+  const Tuning& tuning = term.GetTuning();
+  Signal& changed = term.GetChangeSignal();
+  struct {
+    std::stop_token token;
+    std::stop_token get_token() const { return token; }
+  } stop{term.GetStopToken()};
+  std::string phase = {};
+  std::string waiting_for = {};
 };
 
-struct CoordinatorContext : CoordinatorDependencies {
-  CoordinatorContext(const CoordinatorDependencies& dependencies, std::string head)
-      : CoordinatorDependencies(dependencies),
-        session(runtime, metadata, revision_file, state, std::move(head)),
-        changed(runtime) {}
-
-  Duration GetTime() const { return runtime.GetMonotonicTime(); }
-  bool IsStopped() const { return stop.stop_requested(); }
-  const rpc::Topology& GetTopology() const { return *state.topology; }
-
-  // Estimates the size of all shards' checkpoints.
-  double EstimateLiveBytes() const {
-    const pb::SnapshotRecord& totals = state.head.totals();
-    const double vector_bytes = sizeof(float) * config.space.dimension;
-    const double list_bytes = sizeof(Neighbor) * std::min<double>(GetListLength(config), totals.item_count());
-    return totals.item_count() * (vector_bytes + 17) + totals.user_count() * (vector_bytes + 45) +
-           (totals.user_count() - state.head.pending_search_count()) * list_bytes;
+// Passes a constructor whichever of `parts` it declares, while the classes move off CoordinatorContext.
+template <typename... Types>
+struct AnyPart {
+  template <typename T>
+    requires(std::is_same_v<std::remove_const_t<T>, Types> || ...)
+  operator T&() const {
+    return std::get<std::remove_const_t<T>&>(parts);
   }
-
-  Task<> CommitTransaction(std::function<void(Transaction&)> build) {
-    if (IsStopped()) throw Error(ErrorCode::kTryAgain, "the coordinator has changed");
-    co_await session.CommitTransaction(std::move(build));
-    changed.NotifyAll();
-  }
-
-  // Reports the current work in the status.
-  void SetPhase(std::string name, std::string reason = {}) {
-    phase_seconds[phase] +=
-        std::chrono::duration<double>(GetTime() - std::exchange(phase_start, GetTime())).count();
-    phase = std::move(name);
-    waiting_for = std::move(reason);
-  }
-
-  ClusterState state;
-  MetadataSession session;
-  std::stop_source stop;  // Ends all work of the term.
-  Signal changed;         // After a commit, a stop, or anything else that may give the driver work.
-
-  std::string phase = "recover";
-  std::string waiting_for;
-  Duration phase_start = GetTime();
-  std::map<std::string, double> phase_seconds;
+  std::tuple<Types&...> parts;
 };
+
+template <typename Part, typename Parts, typename... Arguments>
+Part CreatePart(Parts parts, Arguments... arguments) {
+  static_assert(sizeof...(Arguments) < 14, "the constructor takes a type that Coordinator::GetParts lacks");
+  if constexpr (std::is_constructible_v<Part, CoordinatorContext&>) {
+    return Part(std::get<0>(parts.parts));
+  } else if constexpr (sizeof...(Arguments) > 0 && std::is_constructible_v<Part, Parts, Arguments...>) {
+    return Part(parts, arguments...);
+  } else if constexpr (sizeof...(Arguments) < 14) {
+    return CreatePart<Part>(parts, parts, arguments...);
+  }
+}
 
 }  // namespace snapknn::coordinator

@@ -1,7 +1,10 @@
 // Tracks the nodes through their heartbeats: who is responsive, who holds a read lease, and what time it is.
 #pragma once
 
+#include "coordinator/cluster_clock.h"
 #include "coordinator/context.h"
+#include "coordinator/phase.h"
+#include "coordinator/term.h"
 
 namespace snapknn::coordinator {
 
@@ -14,12 +17,12 @@ class Membership {
     Duration last_heartbeat{};
     Duration lease_end{};
     Duration quarantine_end{};
-    int64_t unix_time_ms = 0;  // In the last heartbeat.
     uint64_t corrupt_segment_count = 0;
     pb::NodeStatus usage;
   };
 
-  explicit Membership(CoordinatorContext& context) : context_(context) {}
+  Membership(Term& term, ClusterState& state, const PhaseTracker& phases)
+      : term_(term), state_(state), phases_(phases) {}
 
   // Assumes that every live node of the stored placement holds a lease from the previous coordinator.
   void InheritLeases(Duration previous_failure_timeout);
@@ -31,12 +34,18 @@ class Membership {
   Duration GetHeartbeatInterval() const;
 
   const std::map<std::string, NodeRecord>& GetRecords() const { return records_; }
+  bool IsSendingHeartbeats(const NodeRecord& record) const;
+  bool IsQuarantined(const NodeRecord& record) const { return term_.GetTime() < record.quarantine_end; }
+  // Returns whether a drain has removed `process`. A new process with its name joins again.
+  bool IsRetired(const pb::Member& process) const;
   // Returns the processes that the next placement should have as live nodes.
   std::vector<pb::Member> ListResponsiveMembers() const;
   // Returns whether those are a majority of the members, or enough nodes to create the cluster.
   bool HasQuorum() const;
   // Returns whether every live node has either sent a heartbeat since `time` or timed out.
   bool HasAllHeartbeatsSince(Duration time) const;
+  // Returns the live nodes whose heartbeats are late, but that have not timed out yet.
+  std::vector<rpc::NodeId> ListSilentNodes() const;
   // Returns whether a process of the stored placement has sent a heartbeat.
   bool HasHeardLiveNode() const;
   bool HasFailedNode() const;
@@ -50,15 +59,22 @@ class Membership {
   // Returns when the last lease ends that a process outside the placement may hold.
   Duration GetForeignLeaseEnd() const;
 
-  // Returns the Unix time that the majority of the nodes' clocks support.
+  // Returns the Unix time that the clocks of a majority of all members have reached. Until a majority has
+  // reported, it returns the newest cutoff time.
   int64_t GetClusterTimeMs() const;
+  // Returns the clock of each node that has reported minus that time, by name, or nothing without a majority.
+  std::map<std::string, int64_t> GetClockOffsetsMs() const;
 
  private:
   bool IsResponsive(const NodeRecord& record) const;
   bool IsLive(const pb::Member& member) const;
+  std::optional<int64_t> GetMajorityTimeMs() const;
   const pb::Member* FindPlacedMember(const std::string& name) const;
 
-  CoordinatorContext& context_;
+  Term& term_;
+  ClusterState& state_;
+  const PhaseTracker& phases_;
+  ClusterClock clock_;
   std::map<std::string, NodeRecord> records_;
   Duration replaced_lease_end_{};  // Of processes whose names others have taken.
 };

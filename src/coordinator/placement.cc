@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "base/error.h"
 #include "base/probe.h"
 #include "rpc/topology.h"
 
@@ -93,10 +94,25 @@ pb::Schema CreateSchema(const ClusterConfig& config) {
   schema.set_k(config.k);
   schema.set_metric(static_cast<uint32_t>(config.space.metric));
   schema.set_window_ms(config.window.count());
+  schema.set_exclusion_limit(config.exclusion_limit);
   schema.set_shard_count(config.shard_count > 0 ? config.shard_count
                                                 : std::clamp(32 * config.node_count, 64U,
                                                              4096 / config.node_count * config.node_count));
   return schema;
+}
+
+void CheckSchema(const pb::Schema& given, const pb::Schema& stored) {
+  const auto check_value = [](std::string_view flag, auto given_value, auto stored_value) {
+    if (given_value == stored_value) return;
+    throw Error(ErrorCode::kInvalid, "{} is {}, but the cluster has {}", flag, given_value, stored_value);
+  };
+  check_value("--dimension", given.dimension(), stored.dimension());
+  check_value("--k", given.k(), stored.k());
+  check_value("--metric", GetMetricName(static_cast<Metric>(given.metric())),
+              GetMetricName(static_cast<Metric>(stored.metric())));
+  check_value("--window in ms", given.window_ms(), stored.window_ms());
+  check_value("--exclusion-limit", given.exclusion_limit(),
+              stored.exclusion_limit() == 0 ? ClusterConfig().exclusion_limit : stored.exclusion_limit());
 }
 
 pb::Placement CreatePlacement(const ClusterConfig& config) {

@@ -9,6 +9,9 @@
 namespace snapknn::coordinator {
 
 pb::Schema CreateSchema(const ClusterConfig& config);
+// Throws Error(kInvalid) if `given` differs from `stored` in a setting that is fixed for a cluster's
+// lifetime.
+void CheckSchema(const pb::Schema& given, const pb::Schema& stored);
 
 // Returns the first placement of a cluster, without members.
 pb::Placement CreatePlacement(const ClusterConfig& config);

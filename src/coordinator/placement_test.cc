@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "base/error.h"
 #include "rpc/topology.h"
 
 namespace snapknn::coordinator {
@@ -116,6 +117,17 @@ TEST(PlacementTest, WithholdsNothingIfOverAQuarterOfTheNodesRestart) {
   SetLiveMembers(placement, members, 16);
   EXPECT_FALSE(rpc::Topology(placement).HasWithheldShards());
   EXPECT_FALSE(AssignShards(placement));
+}
+
+TEST(PlacementTest, FixesTheExclusionLimitAndReadsZeroAsTheDefault) {
+  const pb::Schema default_schema = CreateSchema({});
+  const pb::Schema custom_schema = CreateSchema({.exclusion_limit = 100});
+  EXPECT_NO_THROW(CheckSchema(custom_schema, custom_schema));
+  EXPECT_THROW(CheckSchema(default_schema, custom_schema), Error);
+  pb::Schema version_1_schema = default_schema;
+  version_1_schema.clear_exclusion_limit();
+  EXPECT_NO_THROW(CheckSchema(default_schema, version_1_schema));
+  EXPECT_THROW(CheckSchema(custom_schema, version_1_schema), Error);
 }
 
 TEST(PlacementTest, AddsCopiesAsASingleNodeGetsPeers) {

@@ -12,19 +12,33 @@
 namespace snapknn::coordinator {
 
 Task<> Recovery::WaitForNodes() {
-  const Duration failure_time = context_.GetTime();
-  context_.SetPhase("recover", "heartbeats from the nodes that may have failed");
-  co_await context_.changed.WaitUntil([&] {
-    if (context_.IsStopped()) return true;
-    if (!membership_.HasAllHeartbeatsSince(failure_time)) return false;
-    if (membership_.HasQuorum()) return true;
-    context_.waiting_for = fmt::format(
-        "{} nodes; {} respond",
-        context_.state.topology ? "a majority of the" : std::to_string(context_.config.node_count),
-        membership_.ListResponsiveMembers().size());
-    return false;
+  const Duration failure_time = term_.GetTime();
+  phases_.SetPhase(Phase::kRecover);
+  co_await term_.GetChangeSignal().WaitUntil([&] {
+    phases_.SetWaitingFor(DescribeMissingNodes());
+    return term_.IsStopped() || (membership_.HasAllHeartbeatsSince(failure_time) && membership_.HasQuorum());
   });
-  if (!context_.IsStopped()) QuarantineFailingNode();
+  if (!term_.IsStopped()) QuarantineFailingNode();
+}
+
+std::string Recovery::DescribeMissingNodes() const {
+  if (!membership_.HasQuorum()) {
+    return fmt::format("{} nodes; {} respond",
+                       state_.topology ? "a majority of the" : std::to_string(term_.GetConfig().node_count),
+                       membership_.ListResponsiveMembers().size());
+  }
+  const std::vector<rpc::NodeId> nodes = membership_.ListSilentNodes();
+  return nodes.empty() ? "the next attempt" : "heartbeats from " + state_.topology->FormatNames(nodes);
+}
+
+void Recovery::RecordSuccessfulRound() {
+  failure_scores_.RecordRound(state_.topology->GetLiveNodes());
+  phases_.ClearFailure();
+}
+
+bool Recovery::HasRequiredSegments() const {
+  const SegmentRepair::Availability& availability = repair_.GetAvailability();
+  return availability.unavailable_count == 0 || (are_shards_loaded_ && !availability.has_unavailable_writes);
 }
 
 // Failed calls between nodes that all still send heartbeats point to a partial partition.
@@ -36,7 +50,7 @@ void Recovery::QuarantineFailingNode() {
 }
 
 bool Recovery::IsDrained(rpc::NodeId node) const {
-  const rpc::Topology& topology = context_.GetTopology();
+  const rpc::Topology& topology = *state_.topology;
   const pb::Placement& placement = topology.GetPlacement();
   const pb::Member& member = topology.GetMember(node);
   if (!member.is_draining() || member.is_retired() || placement.has_next_plan()) return false;
@@ -51,39 +65,39 @@ bool Recovery::IsDrained(rpc::NodeId node) const {
 
 bool Recovery::IsPlacementOutdated() {
   if (are_shards_unbalanced_ || replanner_.HasShardsToMove() || membership_.HasJoiningNode() ||
-      context_.GetTopology().HasWithheldShards()) {
+      state_.topology->HasWithheldShards()) {
     return true;
   }
-  for (rpc::NodeId node = 0;
-       node < static_cast<rpc::NodeId>(context_.GetTopology().GetPlacement().members_size()); ++node) {
+  for (rpc::NodeId node = 0; node < static_cast<rpc::NodeId>(state_.topology->GetPlacement().members_size());
+       ++node) {
     if (IsDrained(node)) return true;
   }
   return false;
 }
 
 Task<> Recovery::DrainNode(std::string name) {
-  co_await context_.CommitTransaction([&](Transaction& transaction) {
-    const rpc::NodeId node = context_.GetTopology().FindNode(name);
+  co_await term_.CommitTransaction([&](Transaction& transaction) {
+    const rpc::NodeId node = state_.topology->FindNode(name);
     if (node == rpc::kNoNode) throw Error(ErrorCode::kInvalid, "no node is named '{}'", name);
-    pb::Placement placement = context_.GetTopology().GetPlacement();
+    pb::Placement placement = state_.topology->GetPlacement();
     placement.mutable_members(static_cast<int>(node))->set_is_draining(true);
     const auto remaining_count = std::ranges::count(placement.members(), false, &pb::Member::is_draining);
-    const uint32_t min_count = std::min(placement.schema().copy_count(), context_.config.node_count);
+    const uint32_t min_count = std::min(placement.schema().copy_count(), term_.GetConfig().node_count);
     if (remaining_count < min_count) {
       throw Error(ErrorCode::kInvalid, "draining '{}' would leave {} nodes, but data needs {}", name,
                   remaining_count, min_count);
     }
     placement.mutable_schema()->set_copy_count(
         std::min<uint32_t>(placement.schema().copy_count(), remaining_count));
-    transaction.PutRow(context_.state.placement, 0, std::move(placement));
+    transaction.PutRow(state_.placement, 0, std::move(placement));
     transaction.RunAfterCommit([this] { are_shards_unbalanced_ = true; });
   });
 }
 
 uint32_t Recovery::BuildPlacement(Transaction& transaction, Duration move_time_limit) {
   if (!membership_.HasQuorum()) throw Error(ErrorCode::kTryAgain, "too few nodes respond");
-  const bool is_new = !context_.state.topology;
-  pb::Placement placement = is_new ? CreatePlacement(context_.config) : context_.GetTopology().GetPlacement();
+  const bool is_new = !state_.topology;
+  pb::Placement placement = is_new ? CreatePlacement(term_.GetConfig()) : state_.topology->GetPlacement();
   placement.set_epoch(placement.epoch() + 1);
   std::vector<pb::Member> responsive = membership_.ListResponsiveMembers();
   for (int node = 0; node < placement.members_size(); ++node) {
@@ -96,7 +110,7 @@ uint32_t Recovery::BuildPlacement(Transaction& transaction, Duration move_time_l
     std::erase_if(responsive, [&](const pb::Member& process) { return process.name() == member.name(); });
   }
   SetLiveMembers(placement, responsive,
-                 is_new ? UINT32_MAX : GetShardsPerStep(context_, placement.plan()) * responsive.size());
+                 is_new ? UINT32_MAX : replanner_.GetShardsPerStep(placement.plan()) * responsive.size());
   AssignShards(placement);
   pb::Placement next_placement = placement;
   are_shards_unbalanced_ = AssignShards(next_placement);
@@ -108,41 +122,45 @@ uint32_t Recovery::BuildPlacement(Transaction& transaction, Duration move_time_l
   } else if (!membership_.HasFailedNode()) {
     moved_count = replanner_.MoveShards(transaction, placement, move_time_limit);
   }
-  transaction.PutRow(context_.state.placement, 0, std::move(placement));
+  transaction.PutRow(state_.placement, 0, std::move(placement));
+  transaction.RunAfterCommit([this] {
+    are_shards_loaded_ = false;
+    repair_.UpdateAvailability();
+  });
   return moved_count;
 }
 
 Task<> Recovery::StartEpoch(Duration move_time_limit) {
-  const Duration start_time = context_.GetTime();
-  const bool is_planned = context_.phase != "recover" && replanner_.HasShardsToMove();
-  context_.SetPhase(is_planned ? "replan" : "recover", "the metadata store");
+  const Duration start_time = term_.GetTime();
+  const bool is_planned = phases_.GetPhase() != Phase::kRecover && replanner_.HasShardsToMove();
+  phases_.SetPhase(is_planned ? Phase::kReplan : Phase::kRecover, "the metadata store");
   uint32_t moved_count = 0;
-  co_await context_.CommitTransaction([&](Transaction& transaction) {
+  co_await term_.CommitTransaction([&](Transaction& transaction) {
     moved_count = BuildPlacement(transaction, is_planned ? move_time_limit : 0s);
   });
   steps_.BeginEpoch();
-  if (context_.IsStopped()) steps_.EndEpoch();
-  const std::shared_ptr<const rpc::Topology> topology = context_.state.topology;
+  if (term_.IsStopped()) steps_.EndEpoch();
+  const std::shared_ptr<const rpc::Topology> topology = state_.topology;
   spdlog::info("epoch {} has {} live nodes", topology->GetEpoch(), topology->GetLiveNodes().size());
 
-  context_.rpc.ObservePlacement(topology->GetPlacement());
-  context_.waiting_for = "the nodes' segment inventories";
+  rpc_.ObservePlacement(topology->GetPlacement());
+  phases_.SetWaitingFor("the nodes' segment inventories");
   co_await repair_.FetchNewInventories(steps_.GetStopToken());
-  context_.waiting_for = "shards to load";
+  phases_.SetWaitingFor("shards to load");
   pb::StepRequest request;
   *request.mutable_configure()->mutable_placement() = topology->GetPlacement();
   for (const pb::Plan* plan : topology->GetPlans()) {
-    *request.mutable_configure()->add_region_maps() =
-        context_.state.segments.LocateSegment(plan->region_map());
+    *request.mutable_configure()->add_region_maps() = state_.segments.LocateSegment(plan->region_map());
   }
   const StepResult configuration = co_await steps_.RunStep(std::move(request));
-  context_.SetPhase(is_planned ? "replan" : "rebuild", "partitions to be built");
+  are_shards_loaded_ = true;
+  phases_.SetPhase(is_planned ? Phase::kReplan : Phase::kRebuild, "partitions to be built");
   co_await RebuildPartitions(configuration);
-  if (moved_count > 0) replanner_.RecordMove(moved_count, context_.GetTime() - start_time);
+  if (moved_count > 0) replanner_.RecordMove(moved_count, term_.GetTime() - start_time);
 }
 
 Task<> Recovery::RebuildPartitions(const StepResult& configuration) {
-  const std::shared_ptr<const rpc::Topology> topology = context_.state.topology;
+  const std::shared_ptr<const rpc::Topology> topology = state_.topology;
   std::map<uint32_t, pb::Partitions> missing;
   std::vector<rpc::NodeId> hot_item_destinations;
   for (const auto& [node, reply] : configuration.replies) {
@@ -150,12 +168,15 @@ Task<> Recovery::RebuildPartitions(const StepResult& configuration) {
       missing[partitions.shard()].MergeFrom(partitions);
     if (reply.is_missing_hot_items()) hot_item_destinations.push_back(node);
   }
-  const uint32_t shard_limit = GetShardsPerStep(context_, *topology->GetPlans().front());
+  // Searches of the published snapshot read its hot items, even if a later round has removed them.
+  const bool has_hot_items = state_.head.totals().hot_item_count() > 0 ||
+                             state_.GetPublishedSnapshot().record().hot_item_count() > 0;
+  const uint32_t shard_limit = replanner_.GetShardsPerStep(*topology->GetPlans().front());
   while (!missing.empty() || !hot_item_destinations.empty()) {
     std::map<rpc::NodeId, pb::StepRequest> sends;
     pb::StepRequest install;
     install.mutable_install_partitions()->set_has_hot_items(true);
-    if (!hot_item_destinations.empty() && context_.state.head.totals().hot_item_count() > 0) {
+    if (!hot_item_destinations.empty() && has_hot_items) {
       CountProbe("hot_items_rebuilt");
       for (const rpc::NodeId node : topology->GetLiveNodes()) {
         sends[node].mutable_send_partitions()->mutable_hot_item_destinations()->Assign(

@@ -8,9 +8,16 @@ namespace snapknn::coordinator {
 
 class Recovery {
  public:
-  Recovery(CoordinatorContext& context, Membership& membership, StepCaller& steps, SegmentRepair& repair,
-           Replanner& replanner)
-      : context_(context), membership_(membership), steps_(steps), repair_(repair), replanner_(replanner) {}
+  Recovery(Term& term, ClusterState& state, PhaseTracker& phases, rpc::Rpc& rpc, Membership& membership,
+           StepCaller& steps, SegmentRepair& repair, Replanner& replanner)
+      : term_(term),
+        state_(state),
+        phases_(phases),
+        rpc_(rpc),
+        membership_(membership),
+        steps_(steps),
+        repair_(repair),
+        replanner_(replanner) {}
 
   // Waits until it is known which nodes survived whatever ended the last epoch, and until they are a quorum.
   Task<> WaitForNodes();
@@ -21,20 +28,33 @@ class Recovery {
   bool IsPlacementOutdated();
   // Throws Error(kInvalid) for an unknown node, or if too few would remain.
   Task<> DrainNode(std::string name);
-  void RecordSuccessfulRound() { failure_scores_.RecordRound(context_.GetTopology().GetLiveNodes()); }
+  void RecordSuccessfulRound();
+
+  // Returns whether live nodes are known to hold every segment that the next rounds need. Until then a new
+  // write might never be published. A segment whose shard is in memory is not needed.
+  bool HasRequiredSegments() const;
+  // Returns whether one of those segments is known to be on no live node.
+  bool IsBlockedBySegments() const {
+    return !HasRequiredSegments() && repair_.GetAvailability().has_all_inventories;
+  }
 
  private:
+  std::string DescribeMissingNodes() const;
   void QuarantineFailingNode();
   // Returns the number of shards that move to a new plan.
   uint32_t BuildPlacement(Transaction& transaction, Duration move_time_limit);
   bool IsDrained(rpc::NodeId node) const;
   Task<> RebuildPartitions(const StepResult& configuration);
 
-  CoordinatorContext& context_;
+  Term& term_;
+  ClusterState& state_;
+  PhaseTracker& phases_;
+  rpc::Rpc& rpc_;
   Membership& membership_;
   StepCaller& steps_;
   SegmentRepair& repair_;
   Replanner& replanner_;
+  bool are_shards_loaded_ = false;
   bool are_shards_unbalanced_ = false;
   FailureScores failure_scores_;
 };

@@ -6,7 +6,7 @@
 #include <cmath>
 
 #include "base/probe.h"
-#include "engine/rows.h"
+#include "engine/size_estimates.h"
 #include "partition/planner.h"
 
 namespace snapknn::coordinator {
@@ -22,15 +22,12 @@ uint64_t GetBallCount(const pb::Head& head) {
 
 }  // namespace
 
-uint32_t GetShardsPerStep(const CoordinatorContext& context, const pb::Plan& plan) {
-  const pb::Head& head = context.state.head;
-  const double row_count =
-      head.totals().item_count() + static_cast<double>(GetBallCount(head)) * plan.groups_size();
-  const double shard_count = context.GetTopology().GetShardCount();
+uint32_t Replanner::GetShardsPerStep(const pb::Plan& plan) const {
+  const double shard_count = state_.topology->GetShardCount();
   const double shard_bytes =
-      1 + row_count * (sizeof(float) * context.config.space.dimension + 8) / shard_count;
+      1 + engine::EstimatePartitionBytes(term_.GetConfig(), state_.head, plan.groups_size()) / shard_count;
   return static_cast<uint32_t>(
-      std::clamp(context.tuning.rebuild_bytes_per_node / shard_bytes, 1.0, shard_count));
+      std::clamp(term_.GetTuning().rebuild_bytes_per_node / shard_bytes, 1.0, shard_count));
 }
 
 void Replanner::RecordRound(const StepResult& match, uint64_t new_item_count) {
@@ -41,22 +38,22 @@ void Replanner::RecordRound(const StepResult& match, uint64_t new_item_count) {
 }
 
 std::vector<rpc::NodeId> Replanner::ListEligibleNodes() const {
-  const rpc::Topology& topology = context_.GetTopology();
+  const rpc::Topology& topology = *state_.topology;
   std::vector<rpc::NodeId> nodes = topology.GetLiveNodes();
   std::erase_if(nodes, [&](rpc::NodeId node) { return topology.GetMember(node).is_draining(); });
   return nodes.empty() ? topology.GetLiveNodes() : nodes;
 }
 
 bool Replanner::IsOutgrown(uint64_t item_count, uint64_t ball_count) const {
-  const pb::Plan& plan = context_.GetTopology().GetPlacement().plan();
-  const uint64_t min_count = context_.tuning.min_replan_count;
+  const pb::Plan& plan = state_.topology->GetPlacement().plan();
+  const uint64_t min_count = term_.GetTuning().min_replan_count;
   return item_count >= min_count &&
          (item_count >= kItemGrowthFactor * plan.item_count() ||
           (ball_count >= min_count && ball_count >= kBallGrowthFactor * plan.ball_count()));
 }
 
 bool Replanner::HasWrongNodes() const {
-  const rpc::Topology& topology = context_.GetTopology();
+  const rpc::Topology& topology = *state_.topology;
   std::set<rpc::NodeId> unused_nodes;
   for (const rpc::NodeId node : ListEligibleNodes()) unused_nodes.insert(node);
   for (const pb::Plan::Group& group : topology.GetPlacement().plan().groups()) {
@@ -70,8 +67,7 @@ bool Replanner::HasWrongNodes() const {
 
 // Drift shows as uneven work. Half a turnover between replans bounds their cost if the skew is inherent.
 bool Replanner::HasDrifted() const {
-  if (new_item_count_ <
-      std::max(context_.state.head.totals().item_count() / 2, context_.tuning.min_replan_count)) {
+  if (new_item_count_ < std::max(state_.head.totals().item_count() / 2, term_.GetTuning().min_replan_count)) {
     return false;
   }
   double total = 0;
@@ -85,23 +81,23 @@ bool Replanner::HasDrifted() const {
 
 // Wide balls have arrived since the plan was made. It is made again only if their number has grown.
 bool Replanner::HasTooManyCopies() const {
-  const pb::Head& head = context_.state.head;
+  const pb::Head& head = state_.head;
   const double copy_count = static_cast<double>(head.totals().ball_copy_count());
-  const double max_copies_per_ball = 1.25 * std::sqrt(context_.GetTopology().GetLiveNodes().size());
-  return context_.config.region_count == 0 && GetBallCount(head) >= context_.tuning.min_replan_count &&
+  const double max_copies_per_ball = 1.25 * std::sqrt(state_.topology->GetLiveNodes().size());
+  return term_.GetConfig().region_count == 0 && GetBallCount(head) >= term_.GetTuning().min_replan_count &&
          copy_count > max_copies_per_ball * GetBallCount(head) && copy_count > 1.1 * sampled_copy_count_;
 }
 
 bool Replanner::IsPlanDue() const {
-  const pb::Head& head = context_.state.head;
+  const pb::Head& head = state_.head;
   return !IsBusy() && (is_requested_ || IsOutgrown(head.totals().item_count(), GetBallCount(head)) ||
                        HasWrongNodes() || HasDrifted() || HasTooManyCopies());
 }
 
 Task<Replanner::Sample> Replanner::TakeSample() {
-  Sample sample{ListEligibleNodes(), context_.state.head.totals().item_count(),
-                GetBallCount(context_.state.head)};
-  const partition::SampleSizes sizes = partition::GetSampleSizes(context_.config.space, sample.nodes.size());
+  Sample sample{ListEligibleNodes(), state_.head.totals().item_count(), GetBallCount(state_.head)};
+  const partition::SampleSizes sizes =
+      partition::GetSampleSizes(term_.GetConfig().space, sample.nodes.size());
   pb::StepRequest request;
   request.mutable_sample()->set_item_share(static_cast<double>(sizes.item_count) /
                                            std::max<uint64_t>(sample.item_count, 1));
@@ -109,7 +105,7 @@ Task<Replanner::Sample> Replanner::TakeSample() {
                                            std::max<uint64_t>(sample.ball_count, 1));
   sample.step = co_await steps_.RunStep(request);
   is_requested_ = false;
-  sampled_copy_count_ = context_.state.head.totals().ball_copy_count();
+  sampled_copy_count_ = state_.head.totals().ball_copy_count();
   new_item_count_ = 0;
   matched_pair_counts_.clear();
   co_return sample;
@@ -117,25 +113,29 @@ Task<Replanner::Sample> Replanner::TakeSample() {
 
 Task<> Replanner::ComputePlan(Sample sample) {
   is_computing_ = true;
-  partition::PlannerInput input{.space = context_.config.space,
+  partition::PlannerInput input{.space = term_.GetConfig().space,
                                 .node_count = static_cast<uint32_t>(sample.nodes.size()),
-                                .region_count = context_.config.region_count,
+                                .region_count = term_.GetConfig().region_count,
                                 .item_count = sample.item_count,
-                                .user_count = context_.state.head.totals().user_count(),
-                                .seed = context_.GetTopology().GetEpoch()};
+                                .user_count = state_.head.totals().user_count(),
+                                .seed = state_.topology->GetEpoch()};
   std::vector<uint32_t> group_sizes;
   std::vector<storage::Section> sections(1);
   // The job stays out of the compute pool's queue, where it would delay this node's steps.
-  co_await RunJob(context_.runtime, Pool::kStorage, [&] {
-    engine::ItemRows items;
-    engine::BallRows balls;
+  co_await RunJob(term_.GetRuntime(), Pool::kStorage, [&] {
+    std::vector<float> item_vectors;
+    std::vector<uint64_t> ball_ids;
+    std::vector<float> ball_vectors;
+    std::vector<Neighbor> ball_bounds;
     for (const auto& [node, reply] : std::exchange(sample.step.replies, {})) {
-      items.AddParcel(reply.item_sample());
-      balls.AddParcel(reply.ball_sample());
+      AppendArray(item_vectors, reply.item_sample().vectors());
+      AppendArray(ball_ids, reply.ball_sample().ids());
+      AppendArray(ball_vectors, reply.ball_sample().vectors());
+      AppendArray(ball_bounds, reply.ball_sample().attributes());
     }
-    input.item_sample = items.vectors;
-    input.ball_sample = engine::ViewBalls(balls);
-    partition::PlannerOutput output = partition::CreatePlan(input, context_.runtime.GetParallelRunner());
+    input.item_sample = item_vectors;
+    input.ball_sample = {ball_ids, ball_vectors, ball_bounds};
+    partition::PlannerOutput output = partition::CreatePlan(input, term_.GetRuntime().GetParallelRunner());
     group_sizes = std::move(output.group_sizes);
     sections[0].contents = output.regions.Serialize();
   });
@@ -152,8 +152,8 @@ Task<> Replanner::ComputePlan(Sample sample) {
   }
   Result<pb::StoredSegment> stored = pb::StoredSegment();
   if (group_sizes.size() > 1) {
-    stored = co_await CatchError(context_.segment_client.WriteSegment(
-        context_.state.head.segment_epoch(), std::move(sections), context_.stop.get_token()));
+    stored = co_await CatchError(
+        segment_client_.WriteSegment(state_.head.segment_epoch(), std::move(sections), term_.GetStopToken()));
   }
   if (stored.IsOk()) {
     spdlog::info("planned {} regions on {} nodes for {} items and {} balls", group_sizes.size(),
@@ -161,10 +161,10 @@ Task<> Replanner::ComputePlan(Sample sample) {
     new_plan_.emplace(std::move(plan), std::move(stored.GetValue()));
   } else {
     spdlog::warn("cannot store the plan: {}", stored.GetError().what());
-    co_await SleepFor(context_.runtime, context_.config.failure_timeout, context_.stop.get_token());
+    co_await SleepFor(term_.GetRuntime(), term_.GetConfig().failure_timeout, term_.GetStopToken());
   }
   is_computing_ = false;
-  context_.changed.NotifyAll();
+  term_.GetChangeSignal().NotifyAll();
 }
 
 uint32_t Replanner::MoveShards(Transaction& transaction, pb::Placement& placement, Duration time_limit) {
@@ -181,8 +181,8 @@ uint32_t Replanner::MoveShards(Transaction& transaction, pb::Placement& placemen
   if (!placement.has_next_plan()) return 0;
   const uint32_t remaining_count = placement.schema().shard_count() - placement.moved_shard_count();
   // Consecutive shards have different primaries, so a multiple of the node count loads them evenly.
-  const uint64_t node_count = context_.GetTopology().GetLiveNodes().size();
-  uint64_t shard_count = GetShardsPerStep(context_, placement.next_plan()) * node_count;
+  const uint64_t node_count = state_.topology->GetLiveNodes().size();
+  uint64_t shard_count = GetShardsPerStep(placement.next_plan()) * node_count;
   if (time_per_shard_ > 0s && time_limit / time_per_shard_ / node_count * node_count > shard_count) {
     CountProbe("enlarged_plan_move");
     shard_count = time_limit / time_per_shard_ / node_count * node_count;

@@ -3,11 +3,9 @@
 
 #include "coordinator/membership.h"
 #include "coordinator/step_caller.h"
+#include "storage/segment_client.h"
 
 namespace snapknn::coordinator {
-
-// Returns how many shards' partitions one node sends in one step.
-uint32_t GetShardsPerStep(const CoordinatorContext& context, const pb::Plan& plan);
 
 class Replanner {
  public:
@@ -18,8 +16,12 @@ class Replanner {
     StepResult step;
   };
 
-  Replanner(CoordinatorContext& context, const Membership& membership, StepCaller& steps)
-      : context_(context), membership_(membership), steps_(steps) {}
+  Replanner(Term& term, const ClusterState& state, const Membership& membership, StepCaller& steps,
+            storage::SegmentClient& segment_client)
+      : term_(term), state_(state), membership_(membership), steps_(steps), segment_client_(segment_client) {}
+
+  // Returns how many shards' partitions one node sends in one step under `plan`.
+  uint32_t GetShardsPerStep(const pb::Plan& plan) const;
 
   void RequestPlan() { is_requested_ = true; }
   void RecordRound(const StepResult& match, uint64_t new_item_count);
@@ -29,7 +31,7 @@ class Replanner {
   bool IsPlanDue() const;
   // Returns whether a plan is being computed or moved to.
   bool IsBusy() const { return is_computing_ || HasShardsToMove(); }
-  bool HasShardsToMove() const { return new_plan_ || context_.GetTopology().GetPlacement().has_next_plan(); }
+  bool HasShardsToMove() const { return new_plan_ || state_.topology->GetPlacement().has_next_plan(); }
 
   // Runs between rounds.
   Task<Sample> TakeSample();
@@ -46,9 +48,11 @@ class Replanner {
   bool HasDrifted() const;
   bool HasTooManyCopies() const;
 
-  CoordinatorContext& context_;
+  Term& term_;
+  const ClusterState& state_;
   const Membership& membership_;
   StepCaller& steps_;
+  storage::SegmentClient& segment_client_;
   bool is_requested_ = false;
   bool is_computing_ = false;
   std::optional<std::pair<pb::Plan, pb::StoredSegment>> new_plan_;

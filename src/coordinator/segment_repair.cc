@@ -16,17 +16,18 @@ bool IsLastingHolder(const rpc::Topology& topology, rpc::NodeId node) {
 }  // namespace
 
 Task<> SegmentRepair::FetchInventory(rpc::NodeId node, std::stop_token stop) {
-  ClusterState& state = context_.state;
-  const pb::Member member = context_.GetTopology().GetMember(node);
+  ClusterState& state = state_;
+  const pb::Member member = state_.topology->GetMember(node);
   // Copies that are registered during the call may be newer than the listing.
   std::set<storage::SegmentId> unlisted_ids = state.segments.GetHeldSegments(node);
   state.stale_inventories.erase(node);
   Result<pb::Inventory> inventory = co_await CatchError(
-      context_.rpc.Call<pb::Inventory>(member.peer_address(), rpc::Method::kListSegments, pb::Empty(),
-                                       {20 * context_.config.failure_timeout, stop}));
-  if (!inventory.IsOk() || context_.GetTopology().GetMember(node).incarnation() != member.incarnation()) {
+      rpc_.Call<pb::Inventory>(member.peer_address(), rpc::Method::kListSegments, pb::Empty(),
+                               {20 * term_.GetConfig().failure_timeout, stop}));
+  if (!inventory.IsOk() || state_.topology->GetMember(node).incarnation() != member.incarnation()) {
     state.stale_inventories.insert(node);
-    throw Error(ErrorCode::kTryAgain, "{} gave no inventory", member.name());
+    throw Error(ErrorCode::kTryAgain, "{} gave no inventory: {}", member.name(),
+                inventory.IsOk() ? "it has restarted" : inventory.GetError().what());
   }
   const auto collect_orphan = [&](storage::SegmentId id) {
     if (state.segments.GetEntries().contains(id) || state.IsSegmentEpochOpen(id.epoch)) return;
@@ -46,25 +47,27 @@ Task<> SegmentRepair::FetchInventory(rpc::NodeId node, std::stop_token stop) {
 
 Task<> SegmentRepair::FetchNewInventories(std::stop_token stop) {
   std::vector<rpc::NodeId> nodes;
-  std::ranges::copy_if(
-      context_.GetTopology().GetLiveNodes(), std::back_inserter(nodes), [&](rpc::NodeId node) {
-        return inventory_incarnations_[node] != context_.GetTopology().GetMember(node).incarnation() ||
-               context_.state.stale_inventories.contains(node);
-      });
-  co_await RunConcurrently(context_.runtime, nodes.size(),
-                           [&](size_t index) { return FetchInventory(nodes[index], stop); });
+  std::ranges::copy_if(state_.topology->GetLiveNodes(), std::back_inserter(nodes),
+                       [&](rpc::NodeId node) { return !IsInventoryCurrent(node); });
+  const std::optional<Error> error = co_await CatchError(RunConcurrently(
+      term_.GetRuntime(), nodes.size(), [&](size_t index) { return FetchInventory(nodes[index], stop); }));
+  if (!nodes.empty() || availability_.unavailable_count > 0) UpdateAvailability();
+  if (error) throw Error(*error);
+}
+
+bool SegmentRepair::HasInventory(rpc::NodeId node) const {
+  const auto incarnation = inventory_incarnations_.find(node);
+  return incarnation != inventory_incarnations_.end() &&
+         incarnation->second == state_.topology->GetMember(node).incarnation();
 }
 
 bool SegmentRepair::AreInventoriesCurrent() const {
-  return std::ranges::all_of(context_.GetTopology().GetLiveNodes(), [&](rpc::NodeId node) {
-    const auto incarnation = inventory_incarnations_.find(node);
-    return incarnation != inventory_incarnations_.end() && !context_.state.stale_inventories.contains(node) &&
-           incarnation->second == context_.GetTopology().GetMember(node).incarnation();
-  });
+  return std::ranges::all_of(state_.topology->GetLiveNodes(),
+                             [&](rpc::NodeId node) { return IsInventoryCurrent(node); });
 }
 
 uint64_t SegmentRepair::CountUnderReplicatedSegments() const {
-  const rpc::Topology& topology = context_.GetTopology();
+  const rpc::Topology& topology = *state_.topology;
   // A copy counts only if its process is the one that reported it, and is not known to have failed.
   std::vector<bool> is_counted(topology.GetPlacement().members_size());
   for (const pb::Member& process : membership_.ListResponsiveMembers()) {
@@ -73,24 +76,48 @@ uint64_t SegmentRepair::CountUnderReplicatedSegments() const {
     if (incarnation == inventory_incarnations_.end()) continue;
     is_counted[node] = incarnation->second == process.incarnation() && IsLastingHolder(topology, node);
   }
-  return std::ranges::count_if(context_.state.segments.GetEntries(), [&](const auto& entry) {
+  return std::ranges::count_if(state_.segments.GetEntries(), [&](const auto& entry) {
     return std::ranges::count_if(entry.second.nodes, [&](rpc::NodeId node) { return is_counted[node]; }) <
            topology.GetPlacement().schema().copy_count();
   });
 }
 
-bool SegmentRepair::HasUnreachableSegment() const {
-  const auto is_live = [&](rpc::NodeId node) { return context_.GetTopology().IsLive(node); };
-  return std::ranges::any_of(context_.state.segments.GetEntries(), [&](const auto& entry) {
-    return std::ranges::none_of(entry.second.nodes, is_live);
-  });
+void SegmentRepair::UpdateAvailability() {
+  std::vector<bool> has_inventory(state_.topology->GetPlacement().members_size());
+  for (rpc::NodeId node = 0; node < has_inventory.size(); ++node) has_inventory[node] = HasInventory(node);
+  const auto is_counted = [&](rpc::NodeId node) -> bool { return has_inventory[node]; };
+  availability_ = {.has_all_inventories = std::ranges::all_of(state_.topology->GetLiveNodes(), is_counted)};
+  for (const auto& [id, entry] : state_.segments.GetEntries())
+    availability_.unavailable_count += std::ranges::none_of(entry.nodes, is_counted);
+  for (auto row = state_.log.rows.upper_bound(state_.head.processed_position()); row != state_.log.rows.end();
+       ++row) {
+    for (const pb::LogEntry& entry : row->second.entries()) {
+      availability_.has_unavailable_writes |=
+          entry.has_segment() &&
+          std::ranges::none_of(state_.segments.LocateSegment(entry.segment()).nodes(), is_counted);
+    }
+  }
+  term_.GetChangeSignal().NotifyAll();
+}
+
+std::string SegmentRepair::DescribeUnavailableSegments() const {
+  std::vector<rpc::NodeId> down_nodes;
+  for (rpc::NodeId node = 0; const pb::Member& member : state_.topology->GetPlacement().members()) {
+    if (!state_.topology->IsLive(node) && !member.is_retired()) down_nodes.push_back(node);
+    ++node;
+  }
+  return fmt::format(
+      "{} committed segments that no live node holds: start {} with the original data directories, or "
+      "restore a backup",
+      availability_.unavailable_count,
+      down_nodes.empty() ? "the nodes" : state_.topology->FormatNames(down_nodes));
 }
 
 rpc::NodeId SegmentRepair::ChooseTarget(const SegmentDirectory::Entry& entry,
                                         std::span<const rpc::NodeId> candidates) const {
-  const rpc::Topology& topology = context_.GetTopology();
+  const rpc::Topology& topology = *state_.topology;
   rpc::NodeId target = rpc::kNoNode;
-  const size_t first = context_.runtime.GetRandom() % candidates.size();
+  const size_t first = term_.GetRuntime().GetRandom() % candidates.size();
   for (size_t offset = 0; offset < candidates.size(); ++offset) {
     const rpc::NodeId candidate = candidates[(first + offset) % candidates.size()];
     if (std::ranges::count(entry.nodes, candidate) > 0) continue;
@@ -105,8 +132,8 @@ rpc::NodeId SegmentRepair::ChooseTarget(const SegmentDirectory::Entry& entry,
 }
 
 Task<> SegmentRepair::CopySegments() {
-  const std::shared_ptr<const rpc::Topology> topology = context_.state.topology;
-  SegmentDirectory& directory = context_.state.segments;
+  const std::shared_ptr<const rpc::Topology> topology = state_.topology;
+  SegmentDirectory& directory = state_.segments;
   std::vector<rpc::NodeId> candidates;
   std::vector<bool> is_counted;
   for (rpc::NodeId node = 0; node < static_cast<rpc::NodeId>(topology->GetPlacement().members_size());
@@ -133,36 +160,34 @@ Task<> SegmentRepair::CopySegments() {
   const auto copy_segment = [&](size_t index) -> Task<> {
     const auto& [segment, target] = copies[index];
     if (failed_targets.contains(target)) co_return;
-    const rpc::CallOptions options{2 * context_.rpc.GetTransferTimeout(segment.size()),
-                                   context_.stop.get_token()};
-    const Result<pb::Empty> result = co_await CatchError(context_.rpc.Call<pb::Empty>(
+    const rpc::CallOptions options{2 * rpc_.GetTransferTimeout(segment.size()), term_.GetStopToken()};
+    const Result<pb::Empty> result = co_await CatchError(rpc_.Call<pb::Empty>(
         topology->GetAddress(target), rpc::Method::kCopySegment, directory.LocateSegment(segment), options));
     if (!result.IsOk()) {
       if (result.GetError().GetCode() == ErrorCode::kUnreachable) failed_targets.insert(target);
-    } else if (context_.GetTopology().GetMember(target).incarnation() ==
+    } else if (state_.topology->GetMember(target).incarnation() ==
                topology->GetMember(target).incarnation()) {
       CountProbe("segment_repaired");
       directory.AddCopy(storage::SegmentId::FromMessage(segment.id()), target);
     }
   };
-  co_await RunConcurrently(context_.runtime, copies.size(), copy_segment, kConcurrency);
+  co_await RunConcurrently(term_.GetRuntime(), copies.size(), copy_segment, kConcurrency);
 }
 
 Task<> SegmentRepair::RunRepairs() {
-  uint64_t compared_epoch = context_.state.head.segment_epoch();
-  while (!context_.IsStopped()) {
+  uint64_t compared_epoch = state_.head.segment_epoch();
+  while (!term_.IsStopped()) {
     // A new segment epoch turns the unreferenced files of an old one into orphans.
-    if (std::exchange(compared_epoch, context_.state.head.segment_epoch()) !=
-        context_.state.head.segment_epoch()) {
-      const std::vector<rpc::NodeId>& nodes = context_.GetTopology().GetLiveNodes();
-      context_.state.stale_inventories.insert(nodes.begin(), nodes.end());
+    if (std::exchange(compared_epoch, state_.head.segment_epoch()) != state_.head.segment_epoch()) {
+      const std::vector<rpc::NodeId>& nodes = state_.topology->GetLiveNodes();
+      state_.stale_inventories.insert(nodes.begin(), nodes.end());
     }
-    if (context_.phase != "recover") co_await CatchError(FetchNewInventories(context_.stop.get_token()));
+    if (phases_.GetPhase() != Phase::kRecover) co_await CatchError(FetchNewInventories(term_.GetStopToken()));
     if (AreInventoriesCurrent()) co_await CopySegments();
     // Each pass scans the whole directory, so a large one is scanned less often.
-    const Duration scan_delay = 10us * context_.state.segments.GetEntries().size();
-    co_await SleepFor(context_.runtime, context_.config.failure_timeout / 3 + scan_delay,
-                      context_.stop.get_token());
+    const Duration scan_delay = 10us * state_.segments.GetEntries().size();
+    co_await SleepFor(term_.GetRuntime(), term_.GetConfig().failure_timeout / 3 + scan_delay,
+                      term_.GetStopToken());
   }
 }
 

@@ -2,13 +2,22 @@
 #pragma once
 
 #include "coordinator/membership.h"
+#include "rpc/rpc.h"
 
 namespace snapknn::coordinator {
 
 class SegmentRepair {
  public:
-  SegmentRepair(CoordinatorContext& context, const Membership& membership)
-      : context_(context), membership_(membership) {}
+  // Describes the segments for which no live process has reported a copy.
+  struct Availability {
+    uint64_t unavailable_count = 0;
+    bool has_unavailable_writes = false;  // Some of them contain writes that no round has processed.
+    bool has_all_inventories = false;     // If not, a live process may still report them.
+  };
+
+  SegmentRepair(Term& term, ClusterState& state, const PhaseTracker& phases, const Membership& membership,
+                rpc::Rpc& rpc)
+      : term_(term), state_(state), phases_(phases), membership_(membership), rpc_(rpc) {}
 
   // Fetches the inventory of each live process that has not given one. Throws the first Error.
   Task<> FetchNewInventories(std::stop_token stop);
@@ -18,19 +27,32 @@ class SegmentRepair {
 
   // Returns the number of segments with too few copies on live nodes that are not draining.
   uint64_t CountUnderReplicatedSegments() const;
-  // Returns whether some segment has no copy on a live node.
-  bool HasUnreachableSegment() const;
-  // Returns whether that count reflects the inventories of all live processes.
-  bool AreInventoriesCurrent() const;
+
+  // Scans all segments. Call it after each change of the placement. A new inventory calls it too.
+  void UpdateAvailability();
+  bool HasUnreachableSegment() const { return availability_.unavailable_count > 0; }
+  const Availability& GetAvailability() const { return availability_; }
+  // Completes the sentence "The cluster is waiting for ...", and names the remedy.
+  std::string DescribeUnavailableSegments() const;
 
  private:
+  // Returns whether `node` is live, and its current process has given an inventory.
+  bool HasInventory(rpc::NodeId node) const;
+  bool IsInventoryCurrent(rpc::NodeId node) const {
+    return HasInventory(node) && !state_.stale_inventories.contains(node);
+  }
+  bool AreInventoriesCurrent() const;
   Task<> FetchInventory(rpc::NodeId node, std::stop_token stop);
   Task<> CopySegments();
   rpc::NodeId ChooseTarget(const SegmentDirectory::Entry& entry,
                            std::span<const rpc::NodeId> candidates) const;
 
-  CoordinatorContext& context_;
+  Term& term_;
+  ClusterState& state_;
+  const PhaseTracker& phases_;
   const Membership& membership_;
+  rpc::Rpc& rpc_;
+  Availability availability_;
   std::map<rpc::NodeId, uint64_t> inventory_incarnations_;
 };
 

@@ -5,82 +5,134 @@
 namespace snapknn::coordinator {
 namespace {
 
-std::string DescribeWait(const CoordinatorContext& context, const std::set<rpc::NodeId>& busy_nodes) {
-  constexpr size_t kMaxNameCount = 4;
-  std::string text = context.waiting_for;
-  size_t name_count = 0;
-  for (const rpc::NodeId node : busy_nodes) {
-    if (text.empty()) break;
-    if (name_count == kMaxNameCount)
-      return fmt::format("{} and {} more", text, busy_nodes.size() - name_count);
-    text += (name_count++ == 0 ? " on " : ", ") + context.GetTopology().GetMember(node).name();
-  }
-  return text;
+// A smaller offset may come from a delayed heartbeat.
+constexpr int64_t kMaxClockOffsetMs = 5000;
+
+const char* GetNodeState(const pb::Member& process, const pb::Member& placed) {
+  if (placed.incarnation() != process.incarnation() || placed.withheld_shard_count() > 0) return "joining";
+  return placed.is_draining() ? "draining" : "live";
 }
 
-void DescribeNodes(const CoordinatorContext& context, const Membership& membership,
-                   pb::ClusterStatus& status) {
-  const rpc::Topology* topology = context.state.topology.get();
-  std::map<rpc::NodeId, uint64_t> shard_counts;
-  for (uint32_t shard = 0; topology != nullptr && shard < topology->GetShardCount(); ++shard) {
-    ++shard_counts[topology->GetPrimary(shard)];
-  }
-  std::set<std::string> responsive_names;
-  for (const pb::Member& process : membership.ListResponsiveMembers())
-    responsive_names.insert(process.name());
+}  // namespace
 
-  for (const auto& [name, record] : membership.GetRecords()) {
+void StatusReporter::RecordProgress(uint64_t backlog_bytes) {
+  const Duration now = term_.GetTime();
+  uint64_t accepted_bytes = std::exchange(sampled_backlog_bytes_, backlog_bytes);
+  for (auto row = state_.log.rows.upper_bound(sampled_position_); row != state_.log.rows.end(); ++row) {
+    for (const pb::LogEntry& entry : row->second.entries()) accepted_bytes += entry.segment().size();
+  }
+  sampled_position_ = state_.head.last_position();
+  load_progress_.RecordWork(now, accepted_bytes - std::min(accepted_bytes, backlog_bytes), backlog_bytes);
+  join_progress_.RecordRemainingWork(now, state_.head.pending_search_count());
+  if (!state_.topology) return;
+  const pb::Placement& placement = state_.topology->GetPlacement();
+  replan_progress_.RecordRemainingWork(
+      now, placement.has_next_plan() ? placement.schema().shard_count() - placement.moved_shard_count() : 0);
+}
+
+std::string StatusReporter::DescribeWait() const {
+  if (recovery_.IsBlockedBySegments()) return repair_.DescribeUnavailableSegments();
+  std::string text = phases_.GetWaitingFor();
+  if (text.empty()) return text;
+  const std::set<rpc::NodeId>& busy_nodes = steps_.GetBusyNodes();
+  if (!busy_nodes.empty())
+    text += " on " + state_.topology->FormatNames({busy_nodes.begin(), busy_nodes.end()});
+  return phases_.GetFailure().empty() ? text : fmt::format("{}, after {}", text, phases_.GetFailure());
+}
+
+pb::ClusterStatus StatusReporter::DescribeCluster() const {
+  pb::ClusterStatus status;
+  DescribeSettings(status);
+  DescribeSnapshot(status);
+  DescribeWork(status);
+  if (state_.topology) DescribeSegments(status);
+  DescribeNodes(status);
+  return status;
+}
+
+void StatusReporter::DescribeSettings(pb::ClusterStatus& status) const {
+  const ClusterConfig& config = term_.GetConfig();
+  status.set_cluster_id(fmt::format("{:016x}", state_.head.revision().cluster_id()));
+  status.set_dimension(config.space.dimension);
+  status.set_k(config.k);
+  status.set_metric(std::string(GetMetricName(config.space.metric)));
+  status.set_snapshot_interval_ms(config.snapshot_interval.count());
+  status.set_window_ms(config.window.count());
+  status.set_exclusion_limit(config.exclusion_limit);
+  if (!state_.topology) return;
+  status.set_shard_count(state_.topology->GetShardCount());
+  status.set_epoch(state_.topology->GetEpoch());
+}
+
+void StatusReporter::DescribeSnapshot(pb::ClusterStatus& status) const {
+  const pb::StoredSnapshot& published = state_.GetPublishedSnapshot();
+  *status.mutable_snapshot() = published.record();
+  if (published.due_time_ms() <= 0) return;
+  const int64_t publication_time_ms =
+      published.due_time_ms() + static_cast<int64_t>(published.record().lag_ms());
+  status.set_snapshot_age_ms(std::max<int64_t>(0, membership_.GetClusterTimeMs() - publication_time_ms));
+}
+
+void StatusReporter::DescribeWork(pb::ClusterStatus& status) const {
+  status.set_phase(std::string(GetPhaseName(phases_.GetPhase())));
+  status.set_waiting_for(DescribeWait());
+  if (!phases_.GetFailure().empty()) status.add_problems(phases_.GetFailure());
+  status.set_last_position(state_.head.last_position());
+  status.set_pending_search_count(state_.head.pending_search_count());
+  for (const auto& [phase, duration] : phases_.GetPhaseDurations())
+    (*status.mutable_phase_seconds())[std::string(GetPhaseName(phase))] = duration / 1.0s;
+  for (const ProgressMeter* meter : {&load_progress_, &join_progress_, &replan_progress_})
+    meter->DescribeProgress(term_.GetTime(), status);
+}
+
+void StatusReporter::DescribeSegments(pb::ClusterStatus& status) const {
+  status.set_under_replicated_segment_count(repair_.CountUnderReplicatedSegments());
+  const SegmentRepair::Availability& availability = repair_.GetAvailability();
+  if (availability.unavailable_count == 0 || !availability.has_all_inventories) return;
+  status.set_unavailable_segment_count(availability.unavailable_count);
+  status.add_problems("the cluster lacks " + repair_.DescribeUnavailableSegments());
+}
+
+void StatusReporter::DescribeNodes(pb::ClusterStatus& status) const {
+  const rpc::Topology* topology = state_.topology.get();
+  std::map<rpc::NodeId, uint64_t> shard_counts;
+  for (uint32_t shard = 0; topology != nullptr && shard < topology->GetShardCount(); ++shard)
+    ++shard_counts[topology->GetPrimary(shard)];
+  std::map<std::string, int64_t> clock_offsets_ms = membership_.GetClockOffsetsMs();
+
+  for (const auto& [name, record] : membership_.GetRecords()) {
+    if (record.is_heard && record.member.peer_address() == state_.head.coordinator_address())
+      status.set_coordinator(name);
     const rpc::NodeId node = topology != nullptr ? topology->FindNode(name) : rpc::kNoNode;
     const pb::Member& placed =
         node != rpc::kNoNode ? topology->GetMember(node) : pb::Member::default_instance();
-    const bool is_responsive = responsive_names.contains(name);
-    if (!is_responsive && (node == rpc::kNoNode || placed.is_retired())) continue;
+    const bool is_running = record.is_heard && membership_.IsSendingHeartbeats(record);
+    if (membership_.IsRetired(record.member)) {
+      status.add_drained_nodes(name);
+      continue;
+    }
+    if (!is_running && (node == rpc::kNoNode || placed.is_retired())) continue;
+
     pb::NodeStatus& entry = *status.add_nodes() = record.usage;
     entry.set_name(name);
     entry.set_endpoint(record.member.endpoint());
     entry.set_http_endpoint(record.member.http_endpoint());
     entry.set_failure_domain(record.member.failure_domain());
     entry.set_primary_shard_count(shard_counts[node]);
-    const bool is_joining =
-        placed.incarnation() != record.member.incarnation() || placed.withheld_shard_count() > 0;
-    entry.set_state(!is_responsive         ? "down"
-                    : is_joining           ? "joining"
-                    : placed.is_draining() ? "draining"
-                                           : "live");
-    if (record.member.peer_address() == context.rpc.GetOwnAddress()) status.set_coordinator(name);
+    entry.set_state(is_running ? GetNodeState(record.member, placed) : "down");
+    if (!is_running) continue;
+    if (membership_.IsQuarantined(record)) {
+      entry.set_state("quarantined");
+      status.add_problems(
+          fmt::format("{} is quarantined, because calls between it and its peers fail", name));
+    }
+    const int64_t offset_ms = clock_offsets_ms[name];
+    entry.set_clock_offset_ms(offset_ms);
+    if (std::abs(offset_ms) > kMaxClockOffsetMs) {
+      status.add_problems(fmt::format("the clock of {} is {} s {} the cluster's time", name,
+                                      std::abs(offset_ms) / 1000, offset_ms > 0 ? "ahead of" : "behind"));
+    }
   }
-}
-
-}  // namespace
-
-pb::ClusterStatus DescribeCluster(const CoordinatorContext& context, const Membership& membership,
-                                  const std::set<rpc::NodeId>& busy_nodes) {
-  const ClusterState& state = context.state;
-  pb::ClusterStatus status;
-  status.set_dimension(context.config.space.dimension);
-  status.set_k(context.config.k);
-  status.set_metric(std::string(GetMetricName(context.config.space.metric)));
-  status.set_snapshot_interval_ms(context.config.snapshot_interval.count());
-  status.set_window_ms(context.config.window.count());
-  if (state.topology) {
-    status.set_shard_count(state.topology->GetShardCount());
-    status.set_epoch(state.topology->GetEpoch());
-  }
-  const pb::StoredSnapshot& published = state.GetPublishedSnapshot();
-  *status.mutable_snapshot() = published.record();
-  if (published.due_time_ms() > 0) {
-    const int64_t publication_time_ms =
-        published.due_time_ms() + static_cast<int64_t>(published.record().lag_ms());
-    status.set_snapshot_age_ms(std::max<int64_t>(0, membership.GetClusterTimeMs() - publication_time_ms));
-  }
-  status.set_cluster_id(fmt::format("{:016x}", state.head.revision().cluster_id()));
-  status.set_phase(context.phase);
-  status.set_waiting_for(DescribeWait(context, busy_nodes));
-  status.set_last_position(state.head.last_position());
-  status.set_pending_search_count(state.head.pending_search_count());
-  status.mutable_phase_seconds()->insert(context.phase_seconds.begin(), context.phase_seconds.end());
-  DescribeNodes(context, membership, status);
-  return status;
 }
 
 }  // namespace snapknn::coordinator

@@ -5,13 +5,13 @@
 namespace snapknn::coordinator {
 
 void StepCaller::EndEpoch() {
-  if (epoch_stop_.request_stop()) context_.changed.NotifyAll();
+  if (epoch_stop_.request_stop()) term_.GetChangeSignal().NotifyAll();
 }
 
 void StepCaller::AddHeader(pb::StepRequest& request) const {
-  request.set_epoch(context_.GetTopology().GetEpoch());
-  *request.mutable_publication() = context_.state.GetPublication();
-  request.set_list_length(GetListLength(context_.config));
+  request.set_epoch(state_.topology->GetEpoch());
+  *request.mutable_publication() = state_.GetPublication();
+  request.set_list_length(GetListLength(term_.GetConfig()));
 }
 
 Task<StepResult> StepCaller::RunStep(pb::StepRequest request, std::vector<rpc::NodeId> nodes) {
@@ -32,8 +32,8 @@ Task<StepResult> StepCaller::RunStep(std::map<rpc::NodeId, pb::StepRequest> requ
 }
 
 std::vector<StepCaller::Batch> StepCaller::SplitBatches(const std::vector<Batch>& batches) const {
-  const rpc::Topology& topology = context_.GetTopology();
-  const bool uses_relays = topology.GetLiveNodes().size() > context_.tuning.max_direct_node_count;
+  const rpc::Topology& topology = *state_.topology;
+  const bool uses_relays = topology.GetLiveNodes().size() > term_.GetTuning().max_direct_node_count;
   std::vector<Batch> parts;
   for (const Batch& batch : batches) {
     std::map<uint32_t, std::vector<rpc::NodeId>> groups;
@@ -46,12 +46,12 @@ std::vector<StepCaller::Batch> StepCaller::SplitBatches(const std::vector<Batch>
 
 void StepCaller::FailStep(rpc::NodeId node, std::string_view message) {
   EndEpoch();
-  throw Error(ErrorCode::kTryAgain, "{}: {}", context_.GetTopology().GetMember(node).name(), message);
+  throw Error(ErrorCode::kTryAgain, "{}: {}", state_.topology->GetMember(node).name(), message);
 }
 
 Task<std::string> StepCaller::CallNode(rpc::NodeId node, rpc::Method method, SharedBytes request) {
-  Result<std::string> bytes = co_await CatchError(context_.rpc.CallBytes(
-      context_.GetTopology().GetAddress(node), method, std::move(request), {.stop = GetStopToken()}));
+  Result<std::string> bytes = co_await CatchError(rpc_.CallBytes(
+      state_.topology->GetAddress(node), method, std::move(request), {.stop = GetStopToken()}));
   if (bytes.IsOk()) co_return std::move(bytes.GetValue());
   if (bytes.GetError().GetCode() == ErrorCode::kUnreachable && !HasEpochEnded())
     failed_links_.push_back({node, node});
@@ -66,7 +66,7 @@ Task<std::vector<std::string>> StepCaller::CallBatch(Batch batch) {
   }
   // The relay of rank 0 forwards the broadcasts.
   constexpr uint32_t kForwarderRank = 1;
-  const std::shared_ptr<const rpc::Topology> topology = context_.state.topology;
+  const std::shared_ptr<const rpc::Topology> topology = state_.topology;
   const rpc::NodeId forwarder = topology->GetRelay(topology->GetBlock(batch.nodes[0]), kForwarderRank);
   pb::ForwardStepRequest request;
   request.set_epoch(topology->GetEpoch());
@@ -87,7 +87,7 @@ pb::StepReply StepCaller::ParseReply(rpc::NodeId node, std::string_view bytes) {
   auto reply = ParseMessage<pb::StepReply>(bytes);
   if (reply.unreachable_nodes().empty()) return reply;
   for (const rpc::NodeId peer : reply.unreachable_nodes()) failed_links_.push_back({node, peer});
-  FailStep(node, "cannot reach " + context_.GetTopology().GetMember(reply.unreachable_nodes(0)).name());
+  FailStep(node, "cannot reach " + state_.topology->GetMember(reply.unreachable_nodes(0)).name());
 }
 
 Task<StepResult> StepCaller::CallNodes(std::vector<Batch> batches) {
@@ -97,7 +97,7 @@ Task<StepResult> StepCaller::CallNodes(std::vector<Batch> batches) {
   batches = SplitBatches(batches);
   busy_nodes_.clear();
   for (const Batch& batch : batches) busy_nodes_.insert(batch.nodes.begin(), batch.nodes.end());
-  co_await RunConcurrently(context_.runtime, batches.size(), [&](size_t batch_index) -> Task<> {
+  co_await RunConcurrently(term_.GetRuntime(), batches.size(), [&](size_t batch_index) -> Task<> {
     const std::vector<rpc::NodeId>& nodes = batches[batch_index].nodes;
     Result<std::vector<std::string>> replies = co_await CatchError(CallBatch(batches[batch_index]));
     for (const rpc::NodeId node : nodes) busy_nodes_.erase(node);

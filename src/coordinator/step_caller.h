@@ -3,6 +3,8 @@
 
 #include "coordinator/context.h"
 #include "coordinator/failure_scores.h"
+#include "coordinator/term.h"
+#include "rpc/rpc.h"
 
 namespace snapknn::coordinator {
 
@@ -14,7 +16,7 @@ struct StepResult {
 
 class StepCaller {
  public:
-  explicit StepCaller(CoordinatorContext& context) : context_(context) {}
+  StepCaller(Term& term, const ClusterState& state, rpc::Rpc& rpc) : term_(term), state_(state), rpc_(rpc) {}
 
   void BeginEpoch() { epoch_stop_ = {}; }
   void EndEpoch();
@@ -24,7 +26,7 @@ class StepCaller {
   // Runs the step, and a relay step if it needs one. Throws the first Error.
   Task<StepResult> RunStep(pb::StepRequest request, std::vector<rpc::NodeId> nodes);
   Task<StepResult> RunStep(pb::StepRequest request) {
-    return RunStep(std::move(request), context_.GetTopology().GetLiveNodes());
+    return RunStep(std::move(request), state_.topology->GetLiveNodes());
   }
   Task<StepResult> RunStep(std::map<rpc::NodeId, pb::StepRequest> requests);
 
@@ -52,7 +54,9 @@ class StepCaller {
   // Ends the epoch, and throws Error(kTryAgain).
   [[noreturn]] void FailStep(rpc::NodeId node, std::string_view message);
 
-  CoordinatorContext& context_;
+  Term& term_;
+  const ClusterState& state_;
+  rpc::Rpc& rpc_;
   std::stop_source epoch_stop_;
   std::set<rpc::NodeId> busy_nodes_;
   std::vector<FailedLink> failed_links_;

@@ -38,6 +38,12 @@ void CoordinatorLink::SetAddress(const std::string& address) {
   heartbeat_due_.NotifyAll();
 }
 
+void CoordinatorLink::SetElectionFailure(std::string message) {
+  if (is_connected_ || message == election_failure_) return;
+  election_failure_ = std::move(message);
+  if (!election_failure_.empty()) spdlog::warn("{}", election_failure_);
+}
+
 void CoordinatorLink::RefreshPublication(std::function<void(bool)> callback) {
   if (!is_connected_) return callback(false);
   refresh_callbacks_.push_back(std::move(callback));
@@ -46,12 +52,15 @@ void CoordinatorLink::RefreshPublication(std::function<void(bool)> callback) {
 
 Task<std::string> CoordinatorLink::CallBytes(rpc::Method method, const google::protobuf::MessageLite& request,
                                              rpc::CallOptions options) {
-  if (address_.empty()) throw Error(ErrorCode::kTryAgain, "{}", last_failure_);
+  if (address_.empty()) throw Error(ErrorCode::kTryAgain, "{}", GetLastFailure());
   std::stop_source stop;
   const std::stop_callback on_address_change(address_stop_.get_token(), [&] { stop.request_stop(); });
   const std::stop_callback on_caller_stop(options.stop, [&] { stop.request_stop(); });
-  co_return co_await rpc_.CallBytes(address_, method, ShareBytes(request.SerializeAsString()),
-                                    {options.timeout, stop.get_token()});
+  Result<std::string> reply = co_await CatchError(rpc_.CallBytes(
+      address_, method, ShareBytes(request.SerializeAsString()), {options.timeout, stop.get_token()}));
+  if (!reply.IsOk() && !election_failure_.empty())
+    throw Error(reply.GetError().GetCode(), "{}", election_failure_);
+  co_return std::move(reply.GetValue());
 }
 
 pb::HeartbeatRequest CoordinatorLink::CreateHeartbeat() {
@@ -64,6 +73,7 @@ pb::HeartbeatRequest CoordinatorLink::CreateHeartbeat() {
     heartbeat_.mutable_usage()->set_network_bytes(transport_.GetSentByteCount());
     heartbeat_.mutable_usage()->set_disk_bytes(store_.GetDiskBytes());
     heartbeat_.mutable_usage()->set_ball_copy_count(engine_.GetBallCount());
+    if (usage_reporter_) usage_reporter_(*heartbeat_.mutable_usage());
   }
   revision_file_.UpdateRevision(engine_.GetPublication().revision());
   *heartbeat_.mutable_revision() = revision_file_.GetRevision();
@@ -78,6 +88,8 @@ Task<> CoordinatorLink::SendHeartbeat() {
   const auto reply =
       co_await Call<pb::HeartbeatReply>(rpc::Method::kHeartbeat, CreateHeartbeat(), {failure_timeout_ / 3});
   engine_.ObservePublication(reply.publication());
+  election_failure_.clear();
+  missing_data_ = reply.missing_data();
   interval_ = std::chrono::milliseconds(reply.interval_ms());
   if (reply.lease_ms() > 0 && !heartbeat_.is_leaving())
     lease_end_ = send_time + std::chrono::milliseconds(reply.lease_ms());
@@ -89,14 +101,13 @@ Task<> CoordinatorLink::SendHeartbeat() {
 }
 
 Task<> CoordinatorLink::RunHeartbeats() {
-  heartbeat_.mutable_member()->set_started_empty(revision_file_.GetRevision().sequence() == 0);
   while (true) {
     const std::string address = address_;
     const std::vector<std::function<void(bool)>> callbacks = std::exchange(refresh_callbacks_, {});
     const std::optional<Error> error = co_await CatchError(SendHeartbeat());
     if (error && error->GetCode() == ErrorCode::kInvalid) throw Error(*error);
     if (!error || error->GetCode() != ErrorCode::kUnreachable) last_reply_time_ = runtime_.GetMonotonicTime();
-    if (error && std::exchange(last_failure_, error->what()) != error->what())
+    if (error && std::exchange(heartbeat_failure_, error->what()) != error->what())
       spdlog::info("no coordinator: {}", error->what());
     if (std::exchange(is_connected_, !error) != !error) changed_.NotifyAll();
     for (const auto& callback : callbacks) callback(!error);

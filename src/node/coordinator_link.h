@@ -22,7 +22,19 @@ class CoordinatorLink {
   bool IsConnected() const { return is_connected_; }
   // Notified when the address or IsConnected changes.
   Signal& GetChangeSignal() { return changed_; }
-  const std::string& GetLastFailure() const { return last_failure_; }
+  // Returns why this node has no coordinator.
+  const std::string& GetLastFailure() const {
+    return election_failure_.empty() ? heartbeat_failure_ : election_failure_;
+  }
+  // Records why no coordinator can be elected or found, which explains more than a failed call does. An empty
+  // `message` clears it.
+  void SetElectionFailure(std::string message);
+  // Describes the segments without which shards cannot be loaded. It is empty if there are none.
+  const std::string& GetMissingData() const { return missing_data_; }
+  // `reporter` adds its own fields to the usage that each heartbeat reports.
+  void SetUsageReporter(std::function<void(pb::NodeStatus&)> reporter) {
+    usage_reporter_ = std::move(reporter);
+  }
 
   // `time` is in the past, and defaults to now.
   bool HasLease(std::optional<Duration> time = std::nullopt) const {
@@ -59,11 +71,14 @@ class CoordinatorLink {
   const Duration failure_timeout_;
   pb::HeartbeatRequest heartbeat_;
   Duration usage_time_ = -1h;
+  std::function<void(pb::NodeStatus&)> usage_reporter_;
 
   std::string address_;
   std::stop_source address_stop_;  // Cancels the calls to a former coordinator.
   bool is_connected_ = false;
-  std::string last_failure_ = "no coordinator is known yet";
+  std::string heartbeat_failure_ = "no coordinator is known yet";
+  std::string election_failure_;
+  std::string missing_data_;
   Duration last_reply_time_;
   Duration interval_;
   Duration lease_end_ = Duration::min();

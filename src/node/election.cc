@@ -42,27 +42,29 @@ Task<> Election::RunElections() {
     const std::optional<Error> error = co_await CatchError(WatchHead());
     last_error_ = error;
     if (error && error->GetCode() == ErrorCode::kInvalid) throw Error(*error);
-    if (error) spdlog::warn("{}", error->what());
+    link_.SetElectionFailure(error ? error->what() : "");
     co_await SleepFor(runtime,
                       (error ? 4 : 1) * (period / 2 + Duration(runtime.GetRandom() % period.count())));
   }
 }
 
-bool Election::IsRolledBack(const pb::Head& head) const {
-  const pb::Revision& seen = dependencies_.revision_file.GetRevision();
-  return seen.sequence() > 0 &&
-         (head.revision().cluster_id() != seen.cluster_id() || head.revision().sequence() < seen.sequence());
+void Election::BindToCluster(const pb::Head& head) {
+  if (head.format_version() == 0 || head.format_version() > coordinator::kMetadataFormatVersion) {
+    throw Error(ErrorCode::kInvalid,
+                "the metadata has format version {}, but this release reads versions 1 to {}",
+                head.format_version(), coordinator::kMetadataFormatVersion);
+  }
+  if (directory_)
+    directory_->BindToCluster(head.revision().cluster_id(), dependencies_.revision_file.GetRevision());
 }
 
 Task<> Election::WatchHead() {
   Runtime& runtime = dependencies_.runtime;
+  const uint64_t seen_sequence = dependencies_.revision_file.GetRevision().sequence();
   std::string bytes = co_await dependencies_.metadata.ReadHead();
   last_error_.reset();
   const auto head = ParseMessage<pb::Head>(bytes);
-  if (!bytes.empty() && head.format_version() != coordinator::kMetadataFormatVersion) {
-    throw Error(ErrorCode::kInvalid, "the metadata has format version {}, but this release reads version {}",
-                head.format_version(), coordinator::kMetadataFormatVersion);
-  }
+  if (!bytes.empty()) BindToCluster(head);
   if (bytes != head_bytes_) {
     head_bytes_ = std::move(bytes);
     head_time_ = runtime.GetMonotonicTime();
@@ -70,16 +72,22 @@ Task<> Election::WatchHead() {
   if (!head.coordinator_address().empty() && !link_.IsConnected())
     link_.SetAddress(head.coordinator_address());
 
+  if (head.revision().sequence() < seen_sequence ||
+      (head_bytes_->empty() && directory_ && directory_->IsInUse())) {
+    CountProbe("rolled_back_head_refused");
+    throw Error(
+        ErrorCode::kStorage,
+        "the metadata was rolled back or erased: it ends at transaction {}, but this node has data from "
+        "transaction {}; start the metadata members with their newest data directories, or restore a backup",
+        head.revision().sequence(), std::max<uint64_t>(seen_sequence, 1));
+  }
+  link_.SetElectionFailure("");
+
   // The read may be stale. The compare-and-swap succeeds only if the head was current all along.
   const bool is_vacant =
       head_bytes_->empty() || head.has_resigned() ||
       runtime.GetMonotonicTime() - head_time_ >= std::chrono::milliseconds(head.failure_timeout_ms());
   if (!is_vacant || is_stopped_) co_return;
-  if (IsRolledBack(head)) {
-    CountProbe("rolled_back_head_refused");
-    throw Error(ErrorCode::kStorage, "the metadata has transaction {}, but this node has seen transaction {}",
-                head.revision().sequence(), dependencies_.revision_file.GetRevision().sequence());
-  }
   co_await BecomeCoordinator(head);
 }
 
@@ -97,6 +105,7 @@ Task<> Election::BecomeCoordinator(pb::Head head) {
   head.set_has_resigned(false);
   const metadata::MetadataTransaction transaction{*head_bytes_, head.SerializeAsString()};
   if (co_await dependencies_.metadata.CompareAndSwap(transaction) != transaction.new_head) co_return;
+  BindToCluster(head);
 
   const auto coordinator = coordinator_ =
       std::make_shared<coordinator::Coordinator>(dependencies_, transaction.new_head);
@@ -106,6 +115,17 @@ Task<> Election::BecomeCoordinator(pb::Head head) {
   spdlog::info("no longer the coordinator");
   // Another node gets the first chance.
   co_await SleepFor(runtime, failure_timeout / 6);
+}
+
+Task<> Election::LeaveCluster() {
+  co_await link_.LeaveCluster();
+  // The resignation waits for the metadata store, which may be stopping too.
+  const auto resigned = std::make_shared<std::stop_source>();
+  SpawnTask(dependencies_.runtime, [this, resigned]() -> Task<> {
+    co_await StopElections();
+    resigned->request_stop();
+  });
+  co_await SleepFor(dependencies_.runtime, 1s, resigned->get_token());
 }
 
 Task<> Election::StopElections() {

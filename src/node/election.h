@@ -3,6 +3,7 @@
 
 #include "coordinator/coordinator.h"
 #include "node/coordinator_link.h"
+#include "node/data_directory.h"
 
 namespace snapknn::node {
 
@@ -10,9 +11,15 @@ namespace snapknn::node {
 class Election {
  public:
   Election(coordinator::CoordinatorDependencies dependencies, CoordinatorLink& link);
+  Election(coordinator::CoordinatorDependencies dependencies, CoordinatorLink& link, DataDirectory& directory)
+      : Election(dependencies, link) {
+    directory_ = &directory;
+  }
 
   // Returns after StopElections. Throws Error(kInvalid) if this node can never work with the metadata.
   Task<> RunElections();
+  // Leaves the cluster, so that the process can exit without a failure timeout. Returns within a few seconds.
+  Task<> LeaveCluster();
   // Also resigns, if this node is the coordinator.
   Task<> StopElections();
   // Why the last attempt to find or become the coordinator failed, if it did.
@@ -24,11 +31,13 @@ class Election {
   std::shared_ptr<coordinator::Coordinator> GetCoordinator() const;
 
   Task<> WatchHead();
-  bool IsRolledBack(const pb::Head& head) const;
+  // Throws Error(kInvalid) unless this node can work with the cluster that `head` belongs to.
+  void BindToCluster(const pb::Head& head);
   Task<> BecomeCoordinator(pb::Head head);
 
   coordinator::CoordinatorDependencies dependencies_;
   CoordinatorLink& link_;
+  DataDirectory* directory_ = nullptr;
   std::shared_ptr<coordinator::Coordinator> coordinator_;
   bool is_stopped_ = false;
   std::optional<Error> last_error_;

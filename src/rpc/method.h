@@ -7,24 +7,38 @@ namespace snapknn::rpc {
 
 enum class Method : uint8_t {
   // Served by the coordinator.
-  kHeartbeat = 1,     // HeartbeatRequest -> HeartbeatReply
-  kCommitWrites = 2,  // CommitWritesRequest -> CommitWritesReply
-  kGetChain = 3,      // ChainRequest -> Chain
-  kTakeSnapshot = 4,  // SnapshotRequest -> SnapshotRecord
-  kGetRecord = 5,     // RecordRequest -> SnapshotRecord
-  kGetStatus = 6,     // Empty -> ClusterStatus
-  kAdminister = 7,    // AdminRequest -> Empty
+  kHeartbeat = 1,       // HeartbeatRequest -> HeartbeatReply
+  kCommitWrites = 2,    // CommitWritesRequest -> CommitWritesReply
+  kGetChain = 3,        // ChainRequest -> Chain
+  kTakeSnapshot = 4,    // SnapshotRequest -> SnapshotRecord
+  kGetRecord = 5,       // RecordRequest -> SnapshotRecord
+  kGetStatus = 6,       // Empty -> ClusterStatus
+  kAdminister = 7,      // AdminRequest -> Empty
+  kAdmitWrites = 8,     // RowCounts -> Empty
+  kGetOffsets = 9,      // OffsetsRequest -> Offsets
+  kLocateChanges = 10,  // ChangesRequest -> SegmentLocation
   // Served by every node.
   kRunStep = 16,         // StepRequest -> StepReply
   kDeliverParcels = 17,  // The epoch as a uint64, then Parcels after their uint32 sizes -> nothing
-  kLookup = 18,          // Packed ListQuery values -> their lists (node/list_reader.h)
-  kInspect = 19,         // InspectRequest -> InspectReply
-  kWriteSegment = 20,    // A segment file -> nothing
-  kReadSegment = 21,     // ReadSegmentRequest -> its bytes
-  kCopySegment = 22,     // SegmentLocation -> Empty
-  kRemoveSegments = 23,  // SegmentIds -> Empty
-  kListSegments = 24,    // Empty -> Inventory
-  kForwardStep = 25,     // ForwardStepRequest -> ForwardStepReply
+  kDeliverRows = kDeliverParcels,
+  kLookup = 18,                  // Packed ListQuery values -> their lists (node/list_reader.h)
+  kInspect = 19,                 // InspectRequest -> InspectReply
+  kWriteSegment = 20,            // A segment file -> nothing
+  kReadSegment = 21,             // ReadSegmentRequest -> its bytes
+  kCopySegment = 22,             // SegmentLocation -> Empty
+  kRemoveSegments = 23,          // SegmentIds -> Empty
+  kListSegments = 24,            // Empty -> Inventory
+  kForwardStep = 25,             // ForwardStepRequest -> ForwardStepReply
+  kAnnounceTerm = 26,            // TermAnnouncement -> Empty
+  kTimeSpeedTests = 27,          // TimeSpeedTestsRequest -> TimeSpeedTestsReply
+  kRunSpeedTest = 28,            // Any bytes -> the same bytes and a hash
+  kReadSearchSubjects = 29,      // SearchSubjectsRequest -> SearchSubjectsReply
+  kSearchItems = 30,             // SearchItemsRequest -> SearchItemsReply
+  kRecordCommit = 32,            // metadata::RecordCommitRequest -> nothing
+  kWriteBackgroundSegment = 40,  // Like kWriteSegment, but yields to it
+  kReadBackgroundSegment = 41,   // Like kReadSegment, but yields to it
+  kFindErasableVectors = 42,     // FindErasableRequest -> ErasableVectors
+  kEraseVectors = 43,            // EraseVectorsRequest -> StoredSegment
 };
 
 }  // namespace snapknn::rpc

@@ -7,13 +7,21 @@ net::Channel GetChannel(Method method) {
   switch (method) {
     case Method::kLookup:
     case Method::kInspect:
+    case Method::kReadSearchSubjects:
+    case Method::kSearchItems:
       return net::Channel::kLookup;
     case Method::kGetChain:
     case Method::kDeliverParcels:
     case Method::kWriteSegment:
     case Method::kReadSegment:
     case Method::kListSegments:
+    case Method::kGetOffsets:
       return net::Channel::kBulk;
+    case Method::kWriteBackgroundSegment:
+    case Method::kReadBackgroundSegment:
+    case Method::kFindErasableVectors:
+    case Method::kEraseVectors:
+      return net::Channel::kBackground;
     default:
       return net::Channel::kControl;
   }

@@ -1,5 +1,7 @@
 #include "rpc/topology.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <cmath>
 
@@ -84,6 +86,15 @@ void Topology::AssignBlocks() {
 NodeId Topology::FindNode(std::string_view name) const {
   const auto found = nodes_by_name_.find(name);
   return found == nodes_by_name_.end() ? kNoNode : found->second;
+}
+
+std::string Topology::FormatNames(const std::vector<NodeId>& nodes) const {
+  constexpr size_t kMaxNameCount = 4;
+  std::string text;
+  for (const NodeId node : std::span(nodes).first(std::min(nodes.size(), kMaxNameCount)))
+    text += (text.empty() ? "" : ", ") + GetMember(node).name();
+  return nodes.size() > kMaxNameCount ? fmt::format("{} and {} more", text, nodes.size() - kMaxNameCount)
+                                      : text;
 }
 
 bool Topology::IsLive(NodeId node) const {

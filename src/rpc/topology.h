@@ -28,6 +28,8 @@ class Topology {
   const pb::Member& GetMember(NodeId node) const { return placement_.members(static_cast<int>(node)); }
   const std::string& GetAddress(NodeId node) const { return GetMember(node).peer_address(); }
   NodeId FindNode(std::string_view name) const;
+  // Returns the names of the first few of `nodes` and the count of the others, for a message.
+  std::string FormatNames(const std::vector<NodeId>& nodes) const;
   bool IsLive(NodeId node) const;
   const std::vector<NodeId>& GetLiveNodes() const { return live_nodes_; }
   // Returns whether a joining node still lacks a part of its share.

@@ -1,0 +1,48 @@
+// The time during which one node is the coordinator. All of the coordinator's work ends with its term.
+#pragma once
+
+#include "coordinator/metadata_session.h"
+#include "protocol/cluster_config.h"
+#include "protocol/tuning.h"
+
+namespace snapknn::coordinator {
+
+// A const Term gives the time and the settings. Only a mutable one can commit, notify or stop.
+class Term {
+ public:
+  Term(Runtime& runtime, const ClusterConfig& config, const Tuning& tuning, MetadataSession& session)
+      : runtime_(runtime), config_(config), tuning_(tuning), session_(session), changed_(runtime) {}
+
+  Runtime& GetRuntime() const { return runtime_; }
+  const ClusterConfig& GetConfig() const { return config_; }
+  const Tuning& GetTuning() const { return tuning_; }
+  Duration GetTime() const { return runtime_.GetMonotonicTime(); }
+
+  bool IsStopped() const { return stop_.stop_requested(); }
+  std::stop_token GetStopToken() const { return stop_.get_token(); }
+  void RequestStop() {
+    stop_.request_stop();
+    changed_.NotifyAll();
+  }
+
+  // The signal is notified after a commit, after a stop, after any other event that may create work, and at
+  // least twice per heartbeat interval.
+  Signal& GetChangeSignal() { return changed_; }
+
+  // Behaves like MetadataSession::CommitTransaction, and also throws Error(kTryAgain) after RequestStop.
+  Task<> CommitTransaction(std::function<void(Transaction&)> build) {
+    if (IsStopped()) throw Error(ErrorCode::kTryAgain, "the coordinator has changed");
+    co_await session_.CommitTransaction(std::move(build));
+    changed_.NotifyAll();
+  }
+
+ private:
+  Runtime& runtime_;
+  const ClusterConfig config_;
+  const Tuning tuning_;
+  MetadataSession& session_;
+  std::stop_source stop_;
+  Signal changed_;
+};
+
+}  // namespace snapknn::coordinator

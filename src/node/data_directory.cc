@@ -1,0 +1,79 @@
+#include "node/data_directory.h"
+
+#include <absl/strings/numbers.h>
+
+#include "base/error.h"
+#include "storage/segment_format.h"
+
+namespace snapknn::node {
+namespace {
+
+constexpr std::string_view kMarkerPrefix = "cluster-";
+constexpr std::string_view kMarkerContents = "snapknn node data directory, format version 1\n";
+
+std::string FormatMarkerName(uint64_t cluster_id) {
+  return fmt::format("{}{:016x}", kMarkerPrefix, cluster_id);
+}
+
+std::optional<uint64_t> ParseMarkerName(const std::string& name) {
+  uint64_t cluster_id = 0;
+  const bool is_marker = name.starts_with(kMarkerPrefix) &&
+                         absl::SimpleHexAtoi(name.substr(kMarkerPrefix.size()), &cluster_id) &&
+                         name == FormatMarkerName(cluster_id);
+  return is_marker ? std::optional(cluster_id) : std::nullopt;
+}
+
+}  // namespace
+
+DataDirectory::DataDirectory(FileSystem& files) : files_(files) {
+  for (const std::string& name : files_.ListFiles()) {
+    if (const std::optional<uint64_t> cluster_id = ParseMarkerName(name))
+      stored_cluster_ids_.push_back(*cluster_id);
+    has_data_ |= name == "revision" || storage::SegmentId::FromFileName(name);
+  }
+}
+
+void DataDirectory::BindToCluster(uint64_t cluster_id, const pb::Revision& stored_revision) {
+  std::vector<uint64_t> owner_ids = stored_cluster_ids_;
+  if (stored_revision.sequence() > 0) owner_ids.push_back(stored_revision.cluster_id());
+  if (is_bound_) owner_ids.push_back(cluster_id_);
+  for (const uint64_t owner_id : owner_ids) {
+    if (owner_id == cluster_id) continue;
+    throw Error(
+        ErrorCode::kInvalid,
+        "the data directory belongs to another cluster than the metadata: --data-directory is of cluster "
+        "{:016x}, but --metadata is of cluster {:016x}",
+        owner_id, cluster_id);
+  }
+  if (has_data_ && owner_ids.empty()) {
+    throw Error(
+        ErrorCode::kInvalid,
+        "--data-directory has data files, but none names its cluster: use an empty directory, or create "
+        "the file '{}' there if the data belongs to this cluster",
+        FormatMarkerName(cluster_id));
+  }
+  if (is_bound_) return;
+  cluster_id_ = cluster_id;
+  is_bound_ = true;
+}
+
+void DataDirectory::RequireCluster() const {
+  if (!is_bound_)
+    throw Error(ErrorCode::kStorage, "the node has not yet matched its data directory with the metadata");
+}
+
+void DataDirectory::WriteFile(const std::string& name, std::string_view contents) {
+  RequireCluster();
+  if (const std::lock_guard lock(marker_mutex_); !is_marker_durable_) {
+    files_.WriteFile(FormatMarkerName(cluster_id_), kMarkerContents);
+    is_marker_durable_ = true;
+  }
+  files_.WriteFile(name, contents);
+}
+
+void DataDirectory::RemoveFile(const std::string& name) {
+  RequireCluster();
+  files_.RemoveFile(name);
+}
+
+}  // namespace snapknn::node

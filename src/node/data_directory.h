@@ -1,0 +1,49 @@
+// Ties a node's data directory to one cluster, so that no other cluster ever changes it.
+#pragma once
+
+#include <atomic>
+#include <mutex>
+
+#include "base/file_system.h"
+#include "protocol/metadata.pb.h"
+
+namespace snapknn::node {
+
+// Refuses writes and removals until BindToCluster has succeeded. The first file that it writes is a marker
+// whose name contains the cluster's ID, so corrupt contents cannot hide whose directory it is.
+class DataDirectory : public FileSystem {
+ public:
+  explicit DataDirectory(FileSystem& files);
+
+  // Returns whether the directory belongs to some cluster already.
+  bool IsInUse() const { return is_bound_ || has_data_ || !stored_cluster_ids_.empty(); }
+  bool IsBoundTo(uint64_t cluster_id) const { return is_bound_ && cluster_id_ == cluster_id; }
+
+  // Throws Error(kInvalid) unless the directory is unused or belongs to `cluster_id`. `stored_revision` is
+  // from the revision file, which identifies a directory from before the marker existed. Runs on the event
+  // loop.
+  void BindToCluster(uint64_t cluster_id, const pb::Revision& stored_revision);
+
+  void WriteFile(const std::string& name, std::string_view contents) override;
+  std::string ReadFile(const std::string& name, uint64_t offset, uint64_t size) override {
+    return files_.ReadFile(name, offset, size);
+  }
+  void RemoveFile(const std::string& name) override;
+  std::vector<std::string> ListFiles() override { return files_.ListFiles(); }
+
+ private:
+  void RequireCluster() const;
+
+  FileSystem& files_;
+  // These two describe the directory as the process found it.
+  std::vector<uint64_t> stored_cluster_ids_;
+  bool has_data_ = false;
+
+  uint64_t cluster_id_ = 0;  // Constant once is_bound_ is set.
+  std::atomic<bool> is_bound_ = false;
+  // Each process writes the marker again, since an earlier one may have exited before it was durable.
+  bool is_marker_durable_ = false;
+  std::mutex marker_mutex_;
+};
+
+}  // namespace snapknn::node
