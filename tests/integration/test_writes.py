@@ -145,7 +145,7 @@ def test_bad_vector_is_invalid_and_named_by_row_and_id(client, section, value):
     [
         pytest.param(["ITEMS", ONE_ID, pack_vectors([1, 2, 3]), *VALID_USERS], [2], id="long_vector"),
         pytest.param(["ITEMS", TWO_IDS, ONE_VECTOR, *VALID_USERS], [2], id="missing_vector"),
-        pytest.param(["ITEMS", ONE_ID, ONE_VECTOR, "USERS", ONE_ID, b"1234"], [2], id="short_user_vector"),
+        pytest.param(["ITEMS", ONE_ID, ONE_VECTOR, "USERS", ONE_ID, bytes(4)], [2], id="short_user_vector"),
         pytest.param(["ITEMS", b"1234567", ONE_VECTOR, *VALID_USERS], [7], id="partial_id"),
         pytest.param(["EXPIRE", b"123456789", *VALID_USERS], [9], id="partial_expired_id"),
         pytest.param([*VALID_USERS, "DELUSERS", b"123"], [3], id="partial_deleted_id"),
