@@ -78,7 +78,7 @@ class Testbed:
             connection = http.client.HTTPConnection(member.address, port, timeout=1)
         errors = (OSError, http.client.HTTPException, ValueError)
         with contextlib.closing(connection), contextlib.suppress(*errors):
-            connection.request(method, path, "{}" if method == "POST" else None)
+            connection.request(method, path, "{}" if method == "POST" else None, {"Host": "snapknn%.invalid"})
             return json.load(connection.getresponse())
         return {}
 

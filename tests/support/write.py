@@ -41,7 +41,7 @@ class Write:
     source: tuple[str, int, int] | None = None  # The name, the expected offset and the next offset.
 
     def build_command(self, token: bytes | str | None = None) -> list[Argument]:
-        command: list[Argument] = ["KNN.WRITE"]
+        command: list[Argument] = ["KNN.WRITE", "FORMAT", "BLOB"]
         if token is not None:
             command += ["REQUEST", token]
         if self.item_ids is not None:
