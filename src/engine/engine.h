@@ -3,8 +3,11 @@
 
 #include "engine/node_state.h"
 #include "protocol/cluster_config.h"
+#include "store/row_cache.h"
 
 namespace snapknn::engine {
+
+inline store::RowCache unlimited_row_cache;
 
 // Methods run on the event loop.
 class Engine {
@@ -15,6 +18,7 @@ class Engine {
     rpc::Rpc& rpc;
     storage::SegmentClient& segments;
     std::function<Task<pb::Chain>(pb::ChainRequest, std::stop_token)> fetch_chain;
+    store::RowCache& row_cache = unlimited_row_cache;
   };
 
   Engine(Dependencies dependencies, std::string node_name, const ClusterConfig& config, const Tuning& tuning);
@@ -39,6 +43,8 @@ class Engine {
   const UserShard* FindUsers(uint64_t user_id, uint64_t round_number, uint64_t round_epoch);
   // Throws Error(kTryAgain) unless this node is the primary of the ID's shard.
   pb::InspectReply InspectId(const pb::InspectRequest& request);
+  Task<pb::InspectReply> InspectStoredId(pb::InspectRequest request) { co_return InspectId(request); }
+  bool HasOpenRound() const { return open_round_.has_value(); }
 
   // Throws Error(kTryAgain) for a step of another epoch.
   Task<pb::StepReply> RunStep(pb::StepRequest request);

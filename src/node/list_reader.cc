@@ -29,4 +29,17 @@ void ReadLists(engine::Engine& engine, Metric metric, std::span<const ListQuery>
   }
 }
 
+void AppendListReply(std::string& reply, ListOutcome outcome, std::string_view ids, std::string_view scores) {
+  AppendValue(reply, outcome);
+  AppendValue(reply, static_cast<uint16_t>(ids.size() / sizeof(uint64_t)));
+  reply.append(ids).append(scores);
+}
+
+Task<std::string> ReadBlockedLists(Runtime&, engine::Engine& engine, Metric metric,
+                                   std::vector<ListQuery> queries) {
+  std::string reply;
+  ReadLists(engine, metric, queries, std::bind_front(AppendListReply, std::ref(reply)));
+  co_return reply;
+}
+
 }  // namespace snapknn::node

@@ -6,7 +6,13 @@
 
 namespace snapknn::node {
 
-enum class ListOutcome : uint8_t { kAbsent, kPresent, kGone, kUnavailable };
+enum class ListOutcome : uint8_t {
+  kAbsent,
+  kPresent,
+  kGone,
+  kUnavailable,
+  kWouldBlock,  // The list is spilled or being edited. ReadBlockedLists can read it.
+};
 
 // One requested list. Also its wire format, whose reply is a ListOutcome, a uint16 entry count, the IDs and
 // the scores.
@@ -22,7 +28,15 @@ struct [[gnu::packed]] ListQuery {
 using ListVisitor =
     absl::FunctionRef<void(ListOutcome outcome, std::string_view ids, std::string_view scores)>;
 
-// Calls `visit` once per query, in order. `visit` runs under the shards' locks, so it must not read a list.
+// Appends the wire format of one list to `reply`.
+void AppendListReply(std::string& reply, ListOutcome outcome, std::string_view ids, std::string_view scores);
+
+// Calls `visit` once per query, in order, and never waits for the disk. `visit` runs under the shards' locks,
+// so it must not read a list.
 void ReadLists(engine::Engine& engine, Metric metric, std::span<const ListQuery> queries, ListVisitor visit);
+
+// Reads the lists on the storage pool, and returns their wire format. No outcome is kWouldBlock.
+Task<std::string> ReadBlockedLists(Runtime& runtime, engine::Engine& engine, Metric metric,
+                                   std::vector<ListQuery> queries);
 
 }  // namespace snapknn::node
