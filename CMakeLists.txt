@@ -5,10 +5,11 @@ set(SNAPKNN_SANITIZERS "" CACHE STRING "Value of -fsanitize=; empty for none")
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_EXTENSIONS OFF)
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -DNDEBUG -gline-tables-only -gdwarf-4")
+set(CMAKE_CXX_FLAGS_DEBUG "-g -gdwarf-4 -D_GLIBCXX_ASSERTIONS -Wno-pass-failed")
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 
 # The canonical score forbids fused multiply-add.
-add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers -ffp-contract=off)
+add_compile_options(-Wall -Wextra -Wthread-safety -Werror -Wno-missing-field-initializers -ffp-contract=off)
 # libstdc++ 12 calls its own deprecated functions in std::stable_partition and std::stable_sort.
 add_compile_options(-Wno-deprecated-declarations)
 add_link_options(-fuse-ld=mold)
@@ -32,6 +33,7 @@ find_package(OpenSSL REQUIRED)
 find_package(Protobuf REQUIRED)
 find_package(spdlog REQUIRED)
 find_package(Threads REQUIRED)
+find_package(tomlplusplus REQUIRED)
 
 enable_testing()
 include(GoogleTest)

@@ -1,4 +1,4 @@
-# Every target installs the Debian 12 packages that it needs. `make help` lists the targets.
+# Every target installs the Debian 12 or 13 packages that it needs. `make help` lists the targets.
 SHELL := /bin/bash
 .SHELLFLAGS := -eu -o pipefail -c
 .DEFAULT_GOAL := build

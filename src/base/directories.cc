@@ -7,7 +7,6 @@
 #include "base/error.h"
 
 namespace snapknn {
-namespace {
 
 using std::filesystem::path;
 
@@ -16,8 +15,6 @@ dev_t GetDevice(const path& directory) {
   if (stat(directory.c_str(), &status) != 0) ThrowSystemError("stat", directory);
   return status.st_dev;
 }
-
-}  // namespace
 
 void ThrowSystemError(std::string_view operation, const path& path, int code) {
   throw Error(ErrorCode::kStorage, "cannot {} {}: {}", operation, path.string(),

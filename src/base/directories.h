@@ -1,6 +1,8 @@
 // Makes names durable. A name survives a power loss only once the directory that holds it has been synced.
 #pragma once
 
+#include <sys/types.h>
+
 #include <cerrno>
 #include <filesystem>
 #include <string_view>
@@ -10,6 +12,9 @@ namespace snapknn {
 // Throws Error(kStorage) with the message "cannot OPERATION PATH: " and the description of `code`.
 [[noreturn]] void ThrowSystemError(std::string_view operation, const std::filesystem::path& path,
                                    int code = errno);
+
+// Returns the ID of the file system that holds `directory`. Throws Error(kStorage).
+dev_t GetDevice(const std::filesystem::path& directory);
 
 // Syncs a file's contents, or a directory's names. Throws Error(kStorage).
 void SyncPath(const std::filesystem::path& path);

@@ -15,6 +15,8 @@ std::string_view GetErrorCodeName(ErrorCode code) {
       return "UNKNOWN";
     case ErrorCode::kGone:
       return "GONE";
+    case ErrorCode::kConflict:
+      return "CONFLICT";
     default:
       return "TRYAGAIN";
   }

@@ -9,6 +9,11 @@
 
 namespace snapknn {
 
+struct DiskUsage {
+  uint64_t used_bytes = 0;
+  uint64_t limit_bytes = 0;  // 0: none.
+};
+
 // Methods block, are thread-safe, and throw Error(kStorage).
 class FileSystem {
  public:
@@ -26,6 +31,9 @@ class FileSystem {
 
   // Returns the names in ascending order.
   virtual std::vector<std::string> ListFiles() = 0;
+
+  // Unlike the other methods, this one never blocks. The usage includes the node's scratch file.
+  virtual DiskUsage GetDiskUsage() const { return {}; }
 };
 
 }  // namespace snapknn

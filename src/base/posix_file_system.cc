@@ -19,6 +19,16 @@ using std::filesystem::path;
 constexpr std::string_view kTemporaryPrefix = ".temporary-";
 constexpr int kDirectoryFlags = O_RDONLY | O_DIRECTORY;
 
+bool IsTemporaryName(std::string_view name) {
+  return name.starts_with(kTemporaryPrefix) && name.size() > kTemporaryPrefix.size() &&
+         name.find_first_not_of("0123456789", kTemporaryPrefix.size()) == std::string_view::npos;
+}
+
+uint64_t RoundUpToBlocks(uint64_t byte_count) {
+  constexpr uint64_t kBlockBytes = 4096;
+  return (byte_count + kBlockBytes - 1) / kBlockBytes * kBlockBytes;
+}
+
 std::vector<std::string> ListRegularFiles(const path& directory) {
   std::vector<std::string> names;
   try {
@@ -46,15 +56,18 @@ void PosixFileSystem::File::Lock() const {
   throw Error(ErrorCode::kStorage, "data directory {} is in use by another process", path_.string());
 }
 
-void PosixFileSystem::File::Write(std::string_view contents) const {
+void PosixFileSystem::File::Write(std::string_view contents, DiskQuota& quota) const {
   // The kernel may not be preemptible while it fills the page cache.
   constexpr size_t kMaxWriteBytes = 256 << 10;
   while (!contents.empty()) {
     YieldIfDue();
     const ssize_t count =
         TEMP_FAILURE_RETRY(write(descriptor_, contents.data(), std::min(contents.size(), kMaxWriteBytes)));
-    if (count < 0) ThrowSystemError("write", path_);
-    contents.remove_prefix(count);
+    if (count >= 0) {
+      contents.remove_prefix(count);
+    } else if (const int code = errno; code != ENOSPC || !quota.ReleaseReserve()) {
+      ThrowSystemError("write", path_, code);
+    }
   }
 }
 
@@ -82,12 +95,21 @@ void PosixFileSystem::File::Sync() const {
 // Most segments are never read, and the next write can reuse their pages.
 void PosixFileSystem::File::DropCache() const { posix_fadvise(descriptor_, 0, 0, POSIX_FADV_DONTNEED); }
 
-PosixFileSystem::PosixFileSystem(const path& directory)
-    : directory_(CreateDirectory(directory)), lock_(directory_, kDirectoryFlags) {
+PosixFileSystem::PosixFileSystem(const path& directory, uint64_t limit_bytes)
+    : directory_(CreateDirectory(directory)),
+      lock_(directory_, kDirectoryFlags),
+      quota_(directory_, limit_bytes) {
   lock_.Lock();
   for (const std::string& name : ListRegularFiles(directory_)) {
-    if (name.starts_with(kTemporaryPrefix)) unlink((directory_ / name).c_str());
+    if (IsTemporaryName(name)) {
+      unlink((directory_ / name).c_str());
+      continue;
+    }
+    const uint64_t byte_count = RoundUpToBlocks(file_size(directory_ / name));
+    quota_.AddExistingFile(byte_count);
+    SetChargedBytes(name, byte_count);
   }
+  quota_.RefreshCapacity();
   // A process that was killed between a rename and its sync left a name that is visible but not durable.
   lock_.Sync();
 }
@@ -105,27 +127,37 @@ path PosixFileSystem::GetPath(const std::string& name) const {
   return directory_ / name;
 }
 
+void PosixFileSystem::SetChargedBytes(const std::string& name, uint64_t byte_count) {
+  const MutexLock lock(mutex_);
+  quota_.ReleaseFile(std::exchange(charged_bytes_[name], byte_count));
+  if (byte_count == 0) charged_bytes_.erase(name);
+}
+
 void PosixFileSystem::WriteFile(const std::string& name, std::string_view contents) {
   const path target = GetPath(name);
   const bool is_new_name = access(target.c_str(), F_OK) != 0;
   const path temporary = directory_ / fmt::format("{}{}", kTemporaryPrefix, ++temporary_file_count_);
   // Each open file reports a writeback failure once, so concurrent writers must not share this one.
   const File directory(directory_, kDirectoryFlags);
+  const uint64_t byte_count = RoundUpToBlocks(contents.size());
+  quota_.ChargeFile(byte_count);
   try {
     const File file(temporary, O_WRONLY | O_CREAT | O_TRUNC);
-    file.Write(contents);
+    file.Write(contents, quota_);
     file.Sync();
     file.DropCache();
     if (rename(temporary.c_str(), target.c_str()) != 0) ThrowSystemError("replace", target);
   } catch (const Error&) {
     unlink(temporary.c_str());
+    quota_.ReleaseFile(byte_count);
     throw;
   }
+  SetChargedBytes(name, byte_count);
   try {
     directory.Sync();
   } catch (const Error&) {
     // The name may not be durable, so an inventory must not count it. A later write syncs its own name.
-    if (is_new_name) unlink(target.c_str());
+    if (is_new_name && unlink(target.c_str()) == 0) SetChargedBytes(name, 0);
     throw;
   }
 }
@@ -137,6 +169,7 @@ std::string PosixFileSystem::ReadFile(const std::string& name, uint64_t offset, 
 void PosixFileSystem::RemoveFile(const std::string& name) {
   const path file = GetPath(name);
   if (unlink(file.c_str()) != 0 && errno != ENOENT) ThrowSystemError("remove", file);
+  SetChargedBytes(name, 0);
 }
 
 std::vector<std::string> PosixFileSystem::ListFiles() {

@@ -1,9 +1,12 @@
 // The FileSystem of a real process.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <atomic>
 #include <filesystem>
 
+#include "base/disk_quota.h"
 #include "base/file_system.h"
 
 namespace snapknn {
@@ -13,7 +16,9 @@ class PosixFileSystem : public FileSystem {
  public:
   // Creates `directory` if it is missing, locks it against other instances and processes, and removes the
   // temporary files of interrupted writes. Throws Error(kStorage).
-  explicit PosixFileSystem(const std::filesystem::path& directory);
+  explicit PosixFileSystem(const std::filesystem::path& directory, uint64_t limit_bytes = UINT64_MAX);
+
+  DiskQuota& GetQuota() { return quota_; }
 
   // If the final sync of the directory fails, a new file is removed again, and a replaced one may have either
   // contents after a power loss.
@@ -21,6 +26,7 @@ class PosixFileSystem : public FileSystem {
   std::string ReadFile(const std::string& name, uint64_t offset, uint64_t size) override;
   void RemoveFile(const std::string& name) override;
   std::vector<std::string> ListFiles() override;
+  DiskUsage GetDiskUsage() const override { return quota_.GetUsage(); }
 
  private:
   // An open file. Methods throw Error(kStorage).
@@ -32,7 +38,8 @@ class PosixFileSystem : public FileSystem {
     ~File();
 
     void Lock() const;
-    void Write(std::string_view contents) const;
+    // Releases the reserve of `quota` if the file system is full.
+    void Write(std::string_view contents, DiskQuota& quota) const;
     std::string Read(uint64_t offset, uint64_t size) const;
     void Sync() const;
     void DropCache() const;
@@ -44,10 +51,15 @@ class PosixFileSystem : public FileSystem {
 
   static std::filesystem::path CreateDirectory(const std::filesystem::path& directory);
   std::filesystem::path GetPath(const std::string& name) const;
+  // Records the bytes that the quota counts for `name`, and releases those that it counted before.
+  void SetChargedBytes(const std::string& name, uint64_t byte_count);
 
   const std::filesystem::path directory_;
   const File lock_;
   std::atomic<uint64_t> temporary_file_count_ = 0;
+  DiskQuota quota_;
+  Mutex mutex_;
+  absl::flat_hash_map<std::string, uint64_t> charged_bytes_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace snapknn

@@ -1,22 +1,22 @@
 #include "base/probe.h"
 
-#include <mutex>
+#include "base/mutex.h"
 
 namespace snapknn {
 namespace {
 
-std::mutex probe_mutex;
-std::map<std::string, uint64_t, std::less<>> probe_counts;
+Mutex probe_mutex;
+std::map<std::string, uint64_t, std::less<>> probe_counts ABSL_GUARDED_BY(probe_mutex);
 
 }  // namespace
 
 void CountProbe(std::string_view name) {
-  const std::lock_guard lock(probe_mutex);
+  const MutexLock lock(probe_mutex);
   ++probe_counts[std::string(name)];
 }
 
 std::map<std::string, uint64_t, std::less<>> GetProbeCounts() {
-  const std::lock_guard lock(probe_mutex);
+  const MutexLock lock(probe_mutex);
   return probe_counts;
 }
 

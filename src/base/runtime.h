@@ -15,13 +15,20 @@ using namespace std::chrono_literals;
 using Duration = std::chrono::nanoseconds;
 
 enum class Pool : uint8_t {
-  kCompute,  // The steps of a round. Low priority; a job may run for minutes.
-  kStorage,  // File access, checksums and request validation.
+  kCompute,    // The steps of a round. Low priority; a job may run for minutes.
+  kStorage,    // File access, checksums and request validation.
+  kSpeedTest,  // One thread with the compute pool's priority, on which a node shows how much CPU time it
+               // gets.
 };
+
+// ResourceUsage::required_memory_bytes is a minimum over this time, so it shows growth that much later.
+constexpr Duration kRequiredMemoryWindow = 4s;
 
 struct ResourceUsage {
   double cpu_seconds = 0;
   uint64_t resident_bytes = 0;
+  uint64_t memory_limit_bytes = 0;     // 0: none.
+  uint64_t required_memory_bytes = 0;  // The part of resident_bytes that cannot be spilled to the disk.
 };
 
 // Methods are called on the event loop, and callbacks run on it, never inside the call that took them.

@@ -1,11 +1,10 @@
 #include "base/system_runtime.h"
 
-#include <unistd.h>
-
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/post.hpp>
 #include <ctime>
-#include <fstream>
+
+#include "base/allocator.h"
 
 namespace snapknn {
 namespace {
@@ -32,7 +31,18 @@ SystemRuntime::SystemRuntime(boost::asio::io_context& context, size_t compute_th
     : context_(context),
       generator_(CreateGenerator()),
       compute_pool_(compute_thread_count, kComputeNiceness),
-      storage_pool_(kStorageThreadCount, kStorageNiceness) {}
+      storage_pool_(kStorageThreadCount, kStorageNiceness),
+      speed_test_pool_(1, kComputeNiceness) {}
+
+void SystemRuntime::SetMemoryLimit(uint64_t limit_bytes, std::function<uint64_t()> get_required_bytes) {
+  memory_limit_bytes_ = limit_bytes;
+  get_required_bytes_ = std::move(get_required_bytes);
+}
+
+ThreadPool& SystemRuntime::GetPool(Pool pool) {
+  if (pool == Pool::kSpeedTest) return speed_test_pool_;
+  return pool == Pool::kCompute ? compute_pool_ : storage_pool_;
+}
 
 // Unlike CLOCK_MONOTONIC, CLOCK_BOOTTIME includes system suspension, which must consume a lease.
 Duration SystemRuntime::GetMonotonicTime() { return ReadClock(CLOCK_BOOTTIME); }
@@ -40,11 +50,10 @@ Duration SystemRuntime::GetMonotonicTime() { return ReadClock(CLOCK_BOOTTIME); }
 int64_t SystemRuntime::GetUnixTimeMs() { return ReadClock(CLOCK_REALTIME) / 1ms; }
 
 ResourceUsage SystemRuntime::GetResourceUsage() {
-  uint64_t mapped_pages = 0;
-  uint64_t resident_pages = 0;
-  std::ifstream("/proc/self/statm") >> mapped_pages >> resident_pages;
   return {.cpu_seconds = std::chrono::duration<double>(ReadClock(CLOCK_PROCESS_CPUTIME_ID)).count(),
-          .resident_bytes = resident_pages * getpagesize()};
+          .resident_bytes = ReadResidentBytes(),
+          .memory_limit_bytes = memory_limit_bytes_,
+          .required_memory_bytes = get_required_bytes_()};
 }
 
 Runtime::TimerId SystemRuntime::StartTimer(Duration delay, std::function<void()> callback) {
@@ -58,12 +67,11 @@ Runtime::TimerId SystemRuntime::StartTimer(Duration delay, std::function<void()>
 }
 
 void SystemRuntime::StartJob(Pool pool, std::function<void()> job, std::function<void()> callback) {
-  (pool == Pool::kCompute ? compute_pool_ : storage_pool_)
-      .PostJob([work = boost::asio::make_work_guard(context_), job = std::move(job),
-                callback = std::move(callback)]() mutable {
-        job();
-        boost::asio::post(work.get_executor(), std::move(callback));
-      });
+  GetPool(pool).PostJob([work = boost::asio::make_work_guard(context_), job = std::move(job),
+                         callback = std::move(callback)]() mutable {
+    job();
+    boost::asio::post(work.get_executor(), std::move(callback));
+  });
 }
 
 }  // namespace snapknn

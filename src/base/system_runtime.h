@@ -16,6 +16,9 @@ class SystemRuntime : public Runtime {
   // One thread runs `context`, which must outlive this object.
   SystemRuntime(boost::asio::io_context& context, size_t compute_thread_count);
 
+  // Makes GetResourceUsage report the limit, and the result of `get_required_bytes`.
+  void SetMemoryLimit(uint64_t limit_bytes, std::function<uint64_t()> get_required_bytes);
+
   boost::asio::any_io_executor GetExecutor() override { return context_.get_executor(); }
   Duration GetMonotonicTime() override;
   int64_t GetUnixTimeMs() override;
@@ -27,12 +30,17 @@ class SystemRuntime : public Runtime {
   ParallelRunner& GetParallelRunner() override { return compute_pool_; }
 
  private:
+  ThreadPool& GetPool(Pool pool);
+
   boost::asio::io_context& context_;
   std::mt19937_64 generator_;
   TimerId last_timer_ = 0;
   std::unordered_map<TimerId, boost::asio::steady_timer> timers_;
+  uint64_t memory_limit_bytes_ = 0;
+  std::function<uint64_t()> get_required_bytes_ = [] { return 0; };
   ThreadPool compute_pool_;
   ThreadPool storage_pool_;
+  ThreadPool speed_test_pool_;
 };
 
 }  // namespace snapknn

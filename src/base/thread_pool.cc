@@ -1,7 +1,5 @@
 #include "base/thread_pool.h"
 
-#include <sched.h>
-
 #include <algorithm>
 #include <atomic>
 #include <exception>
@@ -13,37 +11,27 @@
 
 namespace snapknn {
 
-uint32_t CountUsableCores() {
-  cpu_set_t cores;
-  if (sched_getaffinity(0, sizeof(cores), &cores) != 0)
-    return std::max(std::thread::hardware_concurrency(), 1U);
-  return CPU_COUNT(&cores);
-}
-
 ThreadPool::ThreadPool(size_t thread_count, int niceness) {
   for (size_t index = 0; index < thread_count; ++index) {
     threads_.emplace_back([this, niceness](const std::stop_token& stop) {
       if (niceness > 0) MarkBackgroundThread(niceness);
-      RunJobs(stop);
+      while (const std::function<void()> job = TakeJob(stop)) job();
     });
   }
 }
 
-void ThreadPool::RunJobs(const std::stop_token& stop) {
-  while (true) {
-    std::unique_lock lock(mutex_);
-    job_posted_.wait(lock, stop, [this] { return !jobs_.empty(); });
-    if (stop.stop_requested()) return;
-    const std::function<void()> job = std::move(jobs_.front());
-    jobs_.pop_front();
-    lock.unlock();
-    job();
-  }
+std::function<void()> ThreadPool::TakeJob(const std::stop_token& stop) {
+  const MutexLock lock(mutex_);
+  job_posted_.wait(mutex_, stop, [this]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) { return !jobs_.empty(); });
+  if (stop.stop_requested()) return {};
+  std::function<void()> job = std::move(jobs_.front());
+  jobs_.pop_front();
+  return job;
 }
 
 void ThreadPool::PostJob(std::function<void()> job) {
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     jobs_.push_back(std::move(job));
   }
   job_posted_.notify_one();

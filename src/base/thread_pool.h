@@ -5,16 +5,14 @@
 #include <cstdint>
 #include <deque>
 #include <functional>
-#include <mutex>
 #include <thread>
 #include <vector>
 
+#include "base/mutex.h"
 #include "base/parallel.h"
+#include "base/system_limits.h"
 
 namespace snapknn {
-
-// Returns the number of cores that this process may run on.
-uint32_t CountUsableCores();
 
 class ThreadPool : public ParallelRunner {
  public:
@@ -28,11 +26,12 @@ class ThreadPool : public ParallelRunner {
   void PostJob(std::function<void()> job);
 
  private:
-  void RunJobs(const std::stop_token& stop);
+  // Waits for a job. Returns an empty function once `stop` is requested.
+  std::function<void()> TakeJob(const std::stop_token& stop);
 
-  std::mutex mutex_;
+  Mutex mutex_;
   std::condition_variable_any job_posted_;
-  std::deque<std::function<void()>> jobs_;
+  std::deque<std::function<void()>> jobs_ ABSL_GUARDED_BY(mutex_);
   std::vector<std::jthread> threads_;
 };
 

@@ -52,6 +52,7 @@ void AddUpCommand(CLI::App& parent) {
       ->check(CLI::Range(1U, kMaxLocalNodeCount));
   command->add_option("--threads-per-node", options->threads_per_node, "Default: cores / nodes, at least 1")
       ->check(CLI::Range(1U, kMaxThreadsPerNode));
+  AddLimitFlags(*command, options->memory_limit_bytes, options->disk_limit_bytes);
   command->add_flag("--secure", options->is_secure, "Generate certificates and passwords, and require them");
   command->add_flag("!--no-wait", options->waits_for_answers, "Return before the cluster answers");
   AddDurationFlag(*command, "--timeout", options->timeout, "How long to wait for the cluster to answer");

@@ -2,6 +2,7 @@
 
 #include "cli/bench_command.h"
 #include "cli/cluster_commands.h"
+#include "cli/decimal_flags.h"
 #include "cli/metadata_command.h"
 #include "cli/node_command.h"
 #include "cli/operator_commands.h"
@@ -21,6 +22,7 @@ void AddCommands(CLI::App& app) {
   AddTransferCommands(app);
   AddOperatorCommands(app);
   AddBenchCommand(app);
+  RequireDecimalNumbers(app);
 }
 
 }  // namespace snapknn::cli

@@ -5,7 +5,9 @@
 #include <charconv>
 #include <limits>
 
+#include "base/byte_size.h"
 #include "base/error.h"
+#include "protocol/tuning.h"
 
 namespace snapknn::cli {
 namespace {
@@ -19,6 +21,13 @@ struct DurationUnit {
 
 constexpr std::array<DurationUnit, 5> kDurationUnits{
     {{"d", 86'400'000}, {"h", 3'600'000}, {"m", 60'000}, {"s", 1'000}, {"ms", 1}}};
+
+template <uint64_t kMinBytes>
+uint64_t ParseLimit(std::string_view text) {
+  const uint64_t byte_count = ParseByteSize(text);
+  if (byte_count >= kMinBytes) return byte_count;
+  throw Error(ErrorCode::kInvalid, "size is '{}', but must be at least {}", text, FormatByteSize(kMinBytes));
+}
 
 }  // namespace
 
@@ -52,6 +61,15 @@ CLI::Option* AddDurationFlag(CLI::App& app, const std::string& name, std::chrono
       ->default_str(FormatDuration(duration));
 }
 
+void AddLimitFlags(CLI::App& app, uint64_t& memory_limit_bytes, uint64_t& disk_limit_bytes) {
+  AddParsedFlag(app, "--memory-limit", memory_limit_bytes, ParseLimit<kMinMemoryLimitBytes>,
+                "Memory per node, such as 850MB or 100GiB (default: from the cgroup or the machine)")
+      ->type_name("SIZE");
+  AddParsedFlag(app, "--disk-limit", disk_limit_bytes, ParseLimit<kMinDiskLimitBytes>,
+                "Disk space per node (default: from the file system)")
+      ->type_name("SIZE");
+}
+
 void AddConfigFlags(CLI::App& app, ClusterConfig& config) {
   const auto add_integer = [&](const std::string& name, auto& value, const std::string& description) {
     return app.add_option(name, value, description)->capture_default_str();
@@ -63,10 +81,14 @@ void AddConfigFlags(CLI::App& app, ClusterConfig& config) {
                ->default_str(std::string(GetMetricName(config.space.metric))),
            AddDurationFlag(app, "--window", config.window,
                            "Lifetime of an item without an expire time, such as 7d; 0: unlimited"),
+           add_integer("--exclusion-limit", config.exclusion_limit,
+                       "Newest excluded items that a user keeps"),
            AddDurationFlag(app, "--snapshot-interval", config.snapshot_interval,
                            "Time between snapshots; 0: only on KNN.SNAPSHOT"),
            AddDurationFlag(app, "--failure-timeout", config.failure_timeout,
                            "Silence after which a node is replaced"),
+           AddDurationFlag(app, "--erase-timeout", config.erase_timeout,
+                           "Time within which a deleted user's vector leaves every file"),
            add_integer("--shard-count", config.shard_count, "Hash shards; 0: derived from the node count"),
            add_integer("--region-count", config.region_count, "Spatial regions; 0: chosen by the planner"),
            add_integer("--hot-item-limit", config.hot_item_limit,

@@ -36,6 +36,9 @@ CLI::Option* AddParsedFlag(CLI::App& app, const std::string& name, T& value, T (
 CLI::Option* AddDurationFlag(CLI::App& app, const std::string& name, std::chrono::milliseconds& duration,
                              const std::string& description);
 
+// Adds --memory-limit and --disk-limit. A variable keeps its value if its flag is not given.
+void AddLimitFlags(CLI::App& app, uint64_t& memory_limit_bytes, uint64_t& disk_limit_bytes);
+
 // Adds a flag for every field of `config` except node_count. Call ValidateConfig after parsing.
 void AddConfigFlags(CLI::App& app, ClusterConfig& config);
 

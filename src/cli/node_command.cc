@@ -6,10 +6,11 @@
 #include <boost/asio/ip/host_name.hpp>
 #include <boost/asio/signal_set.hpp>
 
+#include "base/byte_size.h"
 #include "base/posix_file_system.h"
 #include "base/scheduling.h"
+#include "base/system_limits.h"
 #include "base/system_runtime.h"
-#include "base/thread_pool.h"
 #include "cli/config_flags.h"
 #include "cli/server_flags.h"
 #include "kernel/filter.h"
@@ -19,6 +20,7 @@
 #include "node/node.h"
 #include "server/http_server.h"
 #include "server/resp_connection.h"
+#include "store/resource_monitor.h"
 #include "tools/launcher/process.h"
 
 namespace snapknn::cli {
@@ -33,6 +35,8 @@ struct NodeFlags {
   std::string advertise_host;
   std::vector<std::string> metadata_endpoints;
   uint32_t thread_count = CountUsableCores();
+  uint64_t memory_limit_bytes = GetUsableMemoryBytes();
+  uint64_t disk_limit_bytes = UINT64_MAX;
   std::string failure_domain = boost::asio::ip::host_name();
   std::string tls_directory;
   std::string credentials_file;
@@ -65,7 +69,8 @@ node::NodeOptions CreateNodeOptions(const NodeFlags& flags) {
           .endpoint = advertise(flags.client_address),
           .http_endpoint = advertise(flags.http_address),
           .failure_domain = flags.failure_domain,
-          .config = flags.config};
+          .config = flags.config,
+          .tuning = CreateTuning(flags.memory_limit_bytes)};
 }
 
 // Compute jobs may run for minutes, and everything that must survive is durable, so the process does not
@@ -78,7 +83,9 @@ node::NodeOptions CreateNodeOptions(const NodeFlags& flags) {
 void RunNode(const NodeFlags& flags) {
   ValidateConfig(flags.config);
   CheckListeners(flags);
-  spdlog::info("using the {} kernel", kernel::GetDefaultFilterKernel().name);
+  spdlog::info("using the {} kernel, {} compute threads and at most {} of memory",
+               kernel::GetDefaultFilterKernel().name, flags.thread_count,
+               FormatByteSize(flags.memory_limit_bytes));
   std::signal(SIGPIPE, SIG_IGN);
   launcher::RaiseOpenFileLimit();
 
@@ -93,18 +100,23 @@ void RunNode(const NodeFlags& flags) {
     credentials = server::Credentials(net::ReadSecretFile(flags.credentials_file));
 
   boost::asio::io_context context(1);
-  PosixFileSystem file_system(flags.data_directory);
+  PosixFileSystem file_system(flags.data_directory, flags.disk_limit_bytes);
+  store::RowCache row_cache(store::CreateScratchFile(flags.data_directory));
+  store::ResourceMonitor monitor(flags.memory_limit_bytes, row_cache, file_system.GetQuota());
   SystemRuntime runtime(context, flags.thread_count);
+  runtime.SetMemoryLimit(flags.memory_limit_bytes, [&] { return monitor.GetRequiredBytes(); });
   net::TcpTransport transport(
       runtime, {.listen_address = flags.peer_address,
                 .tls = peer_tls ? &*peer_tls : nullptr,
                 .silence_timeout = std::max<std::chrono::milliseconds>(flags.config.failure_timeout, 3s)});
   metadata::EtcdStore metadata(context.get_executor(), flags.metadata_endpoints,
                                peer_tls ? &*peer_tls : nullptr);
+  const node::NodeOptions options = CreateNodeOptions(flags);
   const std::unique_ptr<node::Node> node =
-      node::StartNode(CreateNodeOptions(flags), {runtime, transport, file_system, metadata});
+      node::StartNode(options, {runtime, transport, file_system, metadata});
 
-  server::FrontEnd front_end{runtime, *node, std::move(credentials), client_tls ? &*client_tls : nullptr};
+  server::FrontEnd front_end{runtime, *node, std::move(credentials), client_tls ? &*client_tls : nullptr,
+                             options.tuning.client_buffer_bytes};
   const net::Listener resp_listener(context.get_executor(), flags.client_address, [&](net::TcpSocket socket) {
     server::RespConnection::AcceptClient(front_end, std::move(socket));
   });
@@ -154,8 +166,11 @@ void AddNodeCommand(CLI::App& app) {
   AddAddressFlag(*command, "--peer-listen", flags->peer_address, "The listener for the other nodes");
   command->add_option("--advertise-host", flags->advertise_host, "How others reach this machine")
       ->type_name("HOST");
-  command->add_option("--threads", flags->thread_count, "Compute threads (default: one per core)")
+  command
+      ->add_option("--threads", flags->thread_count,
+                   "Compute threads (default: one per core of the CPU quota)")
       ->check(CLI::Range(1, 4096));
+  AddLimitFlags(*command, flags->memory_limit_bytes, flags->disk_limit_bytes);
   command->add_option("--failure-domain", flags->failure_domain,
                       "Copies go to distinct domains (default: the host name)");
   command->add_option("--tls-directory", flags->tls_directory, "Use TLS on every connection")

@@ -21,6 +21,8 @@ void ValidateConfig(const ClusterConfig& config) {
   RequireRange("dimension", config.space.dimension, 1, kMaxDimension);
   RequireRange("k", config.k, 1, kMaxK);
   RequireRange("window in ms", config.window.count(), 0, kMaxDurationMs);
+  RequireRange("exclusion limit", config.exclusion_limit, 1, 1 << 20);
+  RequireRange("erase timeout in ms", config.erase_timeout.count(), 1000, kMaxDurationMs);
   RequireRange("node count", config.node_count, 1, 4096);
   RequireRange("shard count", config.shard_count, 0, 32'768);
   RequireRange("snapshot interval in ms", config.snapshot_interval.count(), 0, kMaxDurationMs);

@@ -6,6 +6,10 @@
 
 namespace snapknn {
 
+// The smallest values of --memory-limit and --disk-limit.
+constexpr uint64_t kMinMemoryLimitBytes = 100'000'000;
+constexpr uint64_t kMinDiskLimitBytes = 10'000'000;
+
 struct Tuning {
   // Above this many live nodes, the steps of a round exchange data through relays.
   uint32_t max_direct_node_count = 64;
@@ -35,6 +39,15 @@ struct Tuning {
   // How long a node may be down before its segments are copied and the groups are resized without it.
   std::chrono::milliseconds repair_delay{30'000};
   uint64_t scrub_bytes_per_second = 8 << 20;
+  // The number of request tokens that move from the metadata into one segment.
+  uint64_t token_run_size = 1 << 18;
+  // The dependent hash operations of a node's speed test, which take about 20 ms.
+  uint32_t speed_test_hash_count = 6'000'000;
+  // The bytes of requests and replies that a node buffers for all of its clients.
+  uint64_t client_buffer_bytes = 1 << 30;
 };
+
+// Returns the thresholds of a node whose buffers must fit into `memory_limit_bytes`.
+Tuning CreateTuning(uint64_t memory_limit_bytes);
 
 }  // namespace snapknn

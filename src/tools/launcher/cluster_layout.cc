@@ -7,12 +7,13 @@
 #include <array>
 
 #include "base/error.h"
-#include "base/thread_pool.h"
+#include "base/system_limits.h"
 #include "metadata/supervisor_config.h"
 #include "net/tls.h"
 #include "protocol/cluster_config.h"
 #include "tools/launcher/certificates.h"
 #include "tools/launcher/port_allocator.h"
+#include "tools/launcher/resource_shares.h"
 
 namespace snapknn::launcher {
 namespace {
@@ -22,9 +23,11 @@ namespace fs = std::filesystem;
 constexpr uint32_t kDefaultNodeCount = 3;
 constexpr uint32_t kMetadataMemberCount = 3;
 constexpr size_t kEndpointsPerProcess = 3;
-constexpr std::array<std::string_view, 5> kFixedSettings{"--dimension", "--k", "--metric", "--window",
-                                                         "--shard-count"};
+constexpr std::array<std::string_view, 6> kFixedSettings{"--dimension", "--k",           "--metric",
+                                                         "--window",    "--shard-count", "--exclusion-limit"};
 constexpr const char* kFailureTimeoutFlag = "--failure-timeout";
+constexpr const char* kMemoryLimitFlag = "--memory-limit";
+constexpr const char* kDiskLimitFlag = "--disk-limit";
 
 // A process that shares a core with many others may not be scheduled for seconds, so default timeouts grow.
 uint32_t GetTimeoutFactor(uint32_t node_count) {
@@ -40,6 +43,15 @@ std::map<std::string, std::string> ParseSettings(const std::vector<std::string>&
   return settings;
 }
 
+std::string FormatLimit(uint64_t byte_count) { return fmt::format("{}B", byte_count); }
+
+std::map<std::string, std::string> GetGivenSettings(const LaunchOptions& options) {
+  std::map<std::string, std::string> settings = ParseSettings(options.config_arguments);
+  if (options.memory_limit_bytes != 0) settings[kMemoryLimitFlag] = FormatLimit(options.memory_limit_bytes);
+  if (options.disk_limit_bytes != 0) settings[kDiskLimitFlag] = FormatLimit(options.disk_limit_bytes);
+  return settings;
+}
+
 uint32_t GetThreadsPerNode(const ClusterFile& cluster) {
   if (cluster.threads_per_node != 0) return cluster.threads_per_node;
   return std::max(CountUsableCores() / cluster.node_count, 1U);
@@ -48,7 +60,7 @@ uint32_t GetThreadsPerNode(const ClusterFile& cluster) {
 ClusterFile CreateSettings(const LaunchOptions& options) {
   ClusterFile cluster{.node_count = options.node_count != 0 ? options.node_count : kDefaultNodeCount,
                       .threads_per_node = options.threads_per_node,
-                      .settings = ParseSettings(options.config_arguments)};
+                      .settings = GetGivenSettings(options)};
   const auto failure_timeout = ClusterConfig().failure_timeout * GetTimeoutFactor(cluster.node_count);
   cluster.settings.emplace(kFailureTimeoutFlag, fmt::format("{}s", failure_timeout / 1s));
   cluster.settings.merge(ParseSettings(options.default_config_arguments));
@@ -67,7 +79,9 @@ ClusterFile UpdateSettings(const fs::path& directory, const LaunchOptions& optio
         old_value,
         is_fixed ? "it is fixed when a cluster is created" : "run `snapknn cluster down` to change it");
   };
-  for (const auto& [flag, value] : ParseSettings(options.config_arguments)) {
+  // A cluster of an earlier version lacks the newer settings.
+  cluster.settings.merge(ParseSettings(options.default_config_arguments));
+  for (const auto& [flag, value] : GetGivenSettings(options)) {
     require_change(flag, value, cluster.settings[flag]);
     cluster.settings[flag] = value;
   }
@@ -163,6 +177,10 @@ std::vector<std::string> CreateProcessArguments(const ClusterFile& cluster, cons
   add_flag("--threads", GetThreadsPerNode(cluster));
   if (is_secure) add_flag("--credentials-file", (tls_directory / kCredentialsFileName).string());
   for (const auto& [flag, value] : cluster.settings) add_flag(flag, value);
+  if (!cluster.settings.contains(kMemoryLimitFlag))
+    add_flag(kMemoryLimitFlag, FormatLimit(GetMemoryShare(cluster)));
+  if (!cluster.settings.contains(kDiskLimitFlag))
+    add_flag(kDiskLimitFlag, FormatLimit(GetDiskShare(cluster, entry)));
   return arguments;
 }
 

@@ -140,14 +140,7 @@ class Launch {
     log_offsets_[entry.name] = fs::exists(entry.log_file) ? fs::file_size(entry.log_file) : 0;
     std::vector<std::string> arguments = CreateProcessArguments(cluster_, entry);
     arguments.insert(arguments.begin(), executable_);
-    // The allocator's defaults in cli/main.cc spend memory as if a node had the machine to itself. A node
-    // cannot choose these itself: jemalloc fixes `thp` before the flags are parsed.
-    constexpr size_t kMaxDefaultProcessCount = 40;
-    std::vector<std::string> variables;
-    if (cluster_.processes.size() > kMaxDefaultProcessCount) {
-      variables.emplace_back("MALLOC_CONF=thp:default,dirty_decay_ms:2000");
-    }
-    entry.id = SpawnProcess(std::move(arguments), std::move(variables), entry.log_file);
+    entry.id = SpawnProcess(std::move(arguments), entry.log_file);
   }
 
   const fs::path executable_ = fs::read_symlink("/proc/self/exe");

@@ -15,14 +15,16 @@ namespace snapknn::launcher {
 // A field that is 0, false or empty takes its value from an existing cluster, or else its default.
 struct LaunchOptions {
   std::filesystem::path directory;
-  uint32_t node_count = 0;        // Default: 3. A larger count than an existing cluster's adds nodes.
-  uint32_t threads_per_node = 0;  // Default: the cores divided by the nodes, at least 1.
+  uint32_t node_count = 0;          // Default: 3. A larger count than an existing cluster's adds nodes.
+  uint32_t threads_per_node = 0;    // Default: the cores divided by the nodes, at least 1.
+  uint64_t memory_limit_bytes = 0;  // Per node. Default: an equal share of the machine's memory.
+  uint64_t disk_limit_bytes = 0;    // Per node. Default: an equal share of the free space.
   // Generates certificates and passwords, and uses TLS on every port. Off because every client would
   // then need both, and the ports are on loopback. Turn it on if other users share the machine.
   bool is_secure = false;
   // Settings of the nodes, each "--name=value" as FormatConfigArguments writes it.
   std::vector<std::string> config_arguments;
-  // In the same form: the settings that a new cluster gets where config_arguments has none.
+  // In the same form: the settings that apply where neither config_arguments nor the cluster has one.
   std::vector<std::string> default_config_arguments;
 
   bool waits_for_answers = true;

@@ -84,8 +84,7 @@ void WaitForGroups(std::set<pid_t>& group_ids, Duration timeout) {
 
 }  // namespace
 
-ProcessId SpawnProcess(std::vector<std::string> arguments, std::vector<std::string> default_variables,
-                       const std::filesystem::path& log_file) {
+ProcessId SpawnProcess(std::vector<std::string> arguments, const std::filesystem::path& log_file) {
   posix_spawn_file_actions_t actions;
   posix_spawnattr_t attributes;
   posix_spawn_file_actions_init(&actions);
@@ -108,13 +107,8 @@ ProcessId SpawnProcess(std::vector<std::string> arguments, std::vector<std::stri
 
   std::vector<char*> pointers(arguments.size() + 1);
   std::ranges::transform(arguments, pointers.begin(), [](std::string& text) { return text.data(); });
-  std::vector<char*> variables;
-  for (char* const* variable = environ; *variable != nullptr; ++variable) variables.push_back(*variable);
-  for (std::string& variable : default_variables) variables.push_back(variable.data());
-  variables.push_back(nullptr);
   pid_t pid = 0;
-  if (const int error =
-          posix_spawn(&pid, pointers[0], &actions, &attributes, pointers.data(), variables.data())) {
+  if (const int error = posix_spawn(&pid, pointers[0], &actions, &attributes, pointers.data(), environ)) {
     throw Error(ErrorCode::kBusy, "cannot start {} with log file {}: {}", arguments[0], log_file.string(),
                 std::system_category().message(error));
   }

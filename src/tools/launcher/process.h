@@ -20,9 +20,8 @@ struct ProcessId {
 enum class ProcessState : uint8_t { kRunning, kPaused, kExited };
 
 // Starts arguments[0] as the leader of a new session and process group, with its output appended to
-// `log_file`. `default_variables` ("NAME=VALUE") follow this process's environment. Throws Error.
-ProcessId SpawnProcess(std::vector<std::string> arguments, std::vector<std::string> default_variables,
-                       const std::filesystem::path& log_file);
+// `log_file`. Throws Error.
+ProcessId SpawnProcess(std::vector<std::string> arguments, const std::filesystem::path& log_file);
 
 // A zombie, and a process that has been sent SIGKILL, count as exited.
 ProcessState GetProcessState(const ProcessId& id);

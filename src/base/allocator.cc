@@ -1,0 +1,61 @@
+#include "base/allocator.h"
+
+#include <fmt/core.h>
+#include <jemalloc/jemalloc.h>
+#include <sys/prctl.h>
+#include <unistd.h>
+
+#include <fstream>
+
+// The function is null in a program that does not link jemalloc.
+#pragma weak mallctl
+
+// These settings are fixed before main runs (journal/performance.md and journal/limits.md). Every mapping is
+// eligible for huge pages, and few arenas bound the memory that those add. A thread releases freed memory, so
+// that the event loop does not. Without cache_oblivious, a large block needs no additional page.
+const char* malloc_conf =
+    "thp:always,narenas:2,oversize_threshold:0,dirty_decay_ms:60000,background_thread:true,"
+    "max_background_threads:1,cache_oblivious:false";
+
+namespace snapknn {
+namespace {
+
+template <typename T>
+T ReadSetting(const std::string& name) {
+  T value{};
+  size_t size = sizeof(value);
+  if (mallctl != nullptr) mallctl(name.c_str(), &value, &size, nullptr, 0);
+  return value;
+}
+
+void WriteSetting(const std::string& name, void* value, size_t size) {
+  if (mallctl != nullptr) mallctl(name.c_str(), nullptr, nullptr, value, size);
+}
+
+}  // namespace
+
+void SetAllocatorMode(AllocatorMode mode) {
+  prctl(PR_SET_THP_DISABLE, mode == AllocatorMode::kCompact ? 1L : 0L, 0L, 0L, 0L);
+  ssize_t decay_ms = mode == AllocatorMode::kCompact ? 2'000 : 60'000;
+  WriteSetting("arenas.dirty_decay_ms", &decay_ms, sizeof(decay_ms));  // It applies to arenas created later.
+  for (unsigned arena = 0; arena < ReadSetting<unsigned>("arenas.narenas"); ++arena)
+    WriteSetting(fmt::format("arena.{}.dirty_decay_ms", arena), &decay_ms, sizeof(decay_ms));
+}
+
+uint64_t ReadResidentBytes() {
+  uint64_t mapped_page_count = 0;
+  uint64_t resident_page_count = 0;
+  std::ifstream("/proc/self/statm") >> mapped_page_count >> resident_page_count;
+  return resident_page_count * getpagesize();
+}
+
+uint64_t ReadFreedBytes() {
+  uint64_t epoch = 0;
+  WriteSetting("epoch", &epoch, sizeof(epoch));  // Any write refreshes the statistics.
+  return ReadSetting<size_t>(fmt::format("stats.arenas.{}.pdirty", MALLCTL_ARENAS_ALL)) *
+         ReadSetting<size_t>("arenas.page");
+}
+
+void PurgeFreedMemory() { WriteSetting(fmt::format("arena.{}.purge", MALLCTL_ARENAS_ALL), nullptr, 0); }
+
+}  // namespace snapknn

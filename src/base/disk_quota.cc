@@ -1,0 +1,75 @@
+#include "base/disk_quota.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "base/byte_size.h"
+#include "base/directories.h"
+#include "base/error.h"
+
+namespace snapknn {
+namespace {
+
+constexpr uint64_t kFileBytesPerReserveByte = 16;
+constexpr uint64_t kReserveStepBytes = 1 << 20;
+
+}  // namespace
+
+DiskQuota::DiskQuota(std::filesystem::path directory, uint64_t limit_bytes)
+    : directory_(std::move(directory)),
+      limit_bytes_(limit_bytes),
+      reserve_descriptor_(open(directory_.c_str(), O_TMPFILE | O_EXCL | O_WRONLY | O_CLOEXEC, S_IWUSR)) {
+  if (reserve_descriptor_ < 0) ThrowSystemError("create an unlinked file in", directory_);
+}
+
+DiskQuota::~DiskQuota() { close(reserve_descriptor_); }
+
+DiskUsage DiskQuota::GetUsage() const {
+  return {.used_bytes = GetUsedBytes(), .limit_bytes = capacity_bytes_};
+}
+
+void DiskQuota::ChargeFile(uint64_t byte_count) {
+  const MutexLock lock(mutex_);
+  const uint64_t used_bytes = GetUsedBytes();
+  if (used_bytes + byte_count > limit_bytes_) {
+    throw Error(ErrorCode::kStorage, "cannot write {} to {}: it holds {}, and its --disk-limit is {}",
+                FormatByteSize(byte_count), directory_.string(), FormatByteSize(used_bytes),
+                FormatByteSize(limit_bytes_));
+  }
+  if (used_bytes + byte_count + reserve_bytes_ > limit_bytes_) ResizeReserve(0);
+  file_bytes_ += byte_count;
+}
+
+void DiskQuota::RefreshCapacity() {
+  const MutexLock lock(mutex_);
+  std::error_code error;
+  const uint64_t free_bytes = std::filesystem::space(directory_, error).available + reserve_bytes_;
+  if (error) return;
+  const uint64_t used_bytes = std::min(GetUsedBytes(), limit_bytes_);
+  const uint64_t unused_bytes = std::min(free_bytes, limit_bytes_ - used_bytes);
+  capacity_bytes_ = std::max<uint64_t>(used_bytes + unused_bytes, 1);
+
+  // The reserve stays released while the disk is nearly full, which is when its space is needed.
+  const uint64_t target_bytes =
+      (file_bytes_ / kFileBytesPerReserveByte / kReserveStepBytes + 1) * kReserveStepBytes;
+  if (target_bytes < reserve_bytes_ || (target_bytes > reserve_bytes_ && unused_bytes >= 4 * target_bytes))
+    ResizeReserve(target_bytes);
+}
+
+bool DiskQuota::ReleaseReserve() {
+  const MutexLock lock(mutex_);
+  if (reserve_bytes_ == 0) return false;
+  ResizeReserve(0);
+  return true;
+}
+
+void DiskQuota::ResizeReserve(uint64_t byte_count) {
+  const int result = byte_count > reserve_bytes_
+                         ? fallocate(reserve_descriptor_, 0, reserve_bytes_, byte_count - reserve_bytes_)
+                         : ftruncate(reserve_descriptor_, byte_count);
+  if (result == 0) reserve_bytes_ = byte_count;
+}
+
+}  // namespace snapknn

@@ -1,0 +1,52 @@
+// Accounts for the disk space of a data directory, and enforces --disk-limit.
+#pragma once
+
+#include <atomic>
+#include <filesystem>
+
+#include "base/file_system.h"
+#include "base/mutex.h"
+
+namespace snapknn {
+
+// The quota also holds a reserve: an unlinked file of a sixteenth of the data's size. If another program
+// fills the file system, the reserve's space lets the cluster store removals, and the checkpoints that free
+// more. All methods are thread-safe.
+class DiskQuota {
+ public:
+  // `directory` must exist. Throws Error(kStorage).
+  DiskQuota(std::filesystem::path directory, uint64_t limit_bytes);
+  DiskQuota(const DiskQuota&) = delete;
+  DiskQuota& operator=(const DiskQuota&) = delete;
+  ~DiskQuota();
+
+  // Never blocks. The returned limit is lower than the configured one if the file system has less space.
+  DiskUsage GetUsage() const;
+
+  // Counts a file that is about to be written. Throws Error(kStorage) if it would exceed the limit.
+  void ChargeFile(uint64_t byte_count);
+  void AddExistingFile(uint64_t byte_count) { file_bytes_ += byte_count; }
+  void ReleaseFile(uint64_t byte_count) { file_bytes_ -= byte_count; }
+  void SetScratchBytes(uint64_t byte_count) { scratch_bytes_ = byte_count; }
+
+  // Measures the file system's free space, and resizes the reserve. Call it about once per second.
+  void RefreshCapacity();
+  // Frees the reserve's space. Returns false if it had none.
+  bool ReleaseReserve();
+
+ private:
+  uint64_t GetUsedBytes() const { return file_bytes_ + scratch_bytes_; }
+  void ResizeReserve(uint64_t byte_count) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+
+  const std::filesystem::path directory_;
+  const uint64_t limit_bytes_;
+  const int reserve_descriptor_;
+  std::atomic<uint64_t> file_bytes_ = 0;
+  std::atomic<uint64_t> scratch_bytes_ = 0;
+  std::atomic<uint64_t> capacity_bytes_ = limit_bytes_;
+
+  Mutex mutex_;
+  uint64_t reserve_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+};
+
+}  // namespace snapknn

@@ -1,0 +1,21 @@
+#include "protocol/tuning.h"
+
+#include <algorithm>
+
+namespace snapknn {
+
+Tuning CreateTuning(uint64_t memory_limit_bytes) {
+  // The default values suit a node with at least this much memory.
+  constexpr double kFullScaleBytes = 4e9;
+  const double scale = std::min(1.0, memory_limit_bytes / kFullScaleBytes);
+  Tuning tuning;
+  tuning.round_bytes_per_node *= scale;
+  tuning.backlog_bytes_per_node *= scale;
+  tuning.searches_per_round *= scale;
+  tuning.rebuild_bytes_per_node *= scale;
+  tuning.delta_bytes *= scale;
+  tuning.client_buffer_bytes = std::min(tuning.client_buffer_bytes, memory_limit_bytes / 16);
+  return tuning;
+}
+
+}  // namespace snapknn

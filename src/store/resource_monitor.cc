@@ -1,0 +1,97 @@
+#include "store/resource_monitor.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "base/runtime.h"
+
+namespace snapknn::store {
+namespace {
+
+// These are shares of the memory limit. Between bursts, the cache fills the memory up to kSteadyShare. Above
+// kBurstShare, freed memory is purged and rows are spilled. The rest absorbs what is allocated meanwhile.
+constexpr double kSteadyShare = 0.8;
+constexpr double kBurstShare = 0.85;
+// A partly used huge page counts in full, so the fast allocator mode needs ample memory.
+constexpr double kFastModeStartShare = 0.45;
+constexpr double kFastModeEndShare = 0.6;
+// A smaller process gains nothing from the fast mode, which would multiply its size.
+constexpr double kMinFastModeBytes = 64 << 20;
+
+// The memory of spilled rows is purged after each step of this size.
+constexpr double kSpillStepBytes = 8 << 20;
+// The next check is due when growth at this rate would reach kBurstShare.
+constexpr double kMaxGrowthBytesPerSecond = 4e9;
+constexpr std::chrono::duration<double> kMinCheckInterval = 4ms;
+constexpr std::chrono::duration<double> kMaxCheckInterval = 100ms;
+// An update costs 20 times as much as a check, so it waits for this change of the resident set, or this time.
+constexpr double kMinChangeShare = 0.004;
+constexpr Duration kMaxUpdateInterval = 500ms;
+
+}  // namespace
+
+ResourceMonitor::ResourceMonitor(uint64_t memory_limit_bytes, RowCache& cache, DiskQuota& disk_quota)
+    : limit_bytes_(memory_limit_bytes), cache_(cache), disk_quota_(disk_quota) {
+  SetAllocatorMode(allocator_mode_);
+  memory_thread_ = std::jthread([this](const std::stop_token& stop) { RunMemoryChecks(stop); });
+  disk_thread_ = std::jthread([this](const std::stop_token& stop) { RunDiskMaintenance(stop); });
+}
+
+void ResourceMonitor::RunMemoryChecks(const std::stop_token& stop) {
+  double updated_resident_bytes = 0;
+  Clock::time_point update_due_time;
+  while (!stop.stop_requested()) {
+    const double resident_bytes = ReadResidentBytes();
+    if (std::abs(resident_bytes - updated_resident_bytes) > kMinChangeShare * limit_bytes_ ||
+        Clock::now() >= update_due_time) {
+      UpdateAllocatorMode(resident_bytes);
+      while (UpdateBudget(ReadResidentBytes())) continue;
+      updated_resident_bytes = resident_bytes;
+      update_due_time = Clock::now() + kMaxUpdateInterval;
+    }
+    const auto growth_time = 1s * (kBurstShare * limit_bytes_ - resident_bytes) / kMaxGrowthBytesPerSecond;
+    std::this_thread::sleep_for(std::clamp(growth_time, kMinCheckInterval, kMaxCheckInterval));
+  }
+}
+
+void ResourceMonitor::RunDiskMaintenance(const std::stop_token& stop) {
+  for (; !stop.stop_requested(); std::this_thread::sleep_for(1s)) {
+    cache_.RebalanceChunks();
+    disk_quota_.RefreshCapacity();
+  }
+}
+
+bool ResourceMonitor::UpdateBudget(double resident_bytes) {
+  const double cached_bytes = cache_.GetResidentBytes();
+  const double uncached_bytes = std::max(0.0, resident_bytes - ReadFreedBytes() - cached_bytes);
+  RecordUncachedBytes(uncached_bytes);
+
+  const double budget_bytes = std::max(0.0, std::min(kSteadyShare * limit_bytes_ - required_bytes_,
+                                                     kBurstShare * limit_bytes_ - uncached_bytes));
+  const double step_budget_bytes = std::max(budget_bytes, cached_bytes - kSpillStepBytes);
+  cache_.SetBudget(static_cast<uint64_t>(step_budget_bytes));
+  disk_quota_.SetScratchBytes(cache_.GetSpilledBytes());
+  if (resident_bytes > kBurstShare * limit_bytes_) PurgeFreedMemory();
+  return step_budget_bytes > budget_bytes && cache_.GetResidentBytes() < cached_bytes;
+}
+
+void ResourceMonitor::RecordUncachedBytes(double byte_count) {
+  if (Clock::now() >= half_window_end_) {
+    half_window_end_ = Clock::now() + kRequiredMemoryWindow / 2;
+    previous_minimum_bytes_ = std::exchange(current_minimum_bytes_, byte_count);
+  }
+  current_minimum_bytes_ = std::min(current_minimum_bytes_, byte_count);
+  required_bytes_ = static_cast<uint64_t>(std::min(previous_minimum_bytes_, current_minimum_bytes_));
+}
+
+void ResourceMonitor::UpdateAllocatorMode(double resident_bytes) {
+  const bool is_fast =
+      allocator_mode_ == AllocatorMode::kFast
+          ? resident_bytes < kFastModeEndShare * limit_bytes_
+          : resident_bytes > kMinFastModeBytes && resident_bytes < kFastModeStartShare * limit_bytes_;
+  const AllocatorMode mode = is_fast ? AllocatorMode::kFast : AllocatorMode::kCompact;
+  if (std::exchange(allocator_mode_, mode) != mode) SetAllocatorMode(mode);
+}
+
+}  // namespace snapknn::store
