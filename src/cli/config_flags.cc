@@ -1,5 +1,7 @@
 #include "cli/config_flags.h"
 
+#include <absl/strings/numbers.h>
+
 #include <CLI/CLI.hpp>
 #include <array>
 #include <charconv>
@@ -21,6 +23,13 @@ struct DurationUnit {
 
 constexpr std::array<DurationUnit, 5> kDurationUnits{
     {{"d", 86'400'000}, {"h", 3'600'000}, {"m", 60'000}, {"s", 1'000}, {"ms", 1}}};
+
+uint32_t ParseHotItemLimit(std::string_view text) {
+  uint32_t limit = kAutomaticHotItemLimit;
+  if (text == "auto" || absl::SimpleAtoi(std::string(text), &limit)) return limit;
+  throw Error(ErrorCode::kInvalid, "limit is '{}', but must be auto or a decimal integer from 0 to {}", text,
+              kAutomaticHotItemLimit - 1);
+}
 
 template <uint64_t kMinBytes>
 uint64_t ParseLimit(std::string_view text) {
@@ -91,8 +100,13 @@ void AddConfigFlags(CLI::App& app, ClusterConfig& config) {
                            "Time within which a deleted user's vector leaves every file"),
            add_integer("--shard-count", config.shard_count, "Hash shards; 0: derived from the node count"),
            add_integer("--region-count", config.region_count, "Spatial regions; 0: chosen by the planner"),
-           add_integer("--hot-item-limit", config.hot_item_limit,
-                       "Most items that every node may hold to absorb viral topics; 0: none"),
+           AddParsedFlag(app, "--hot-item-limit", config.hot_item_limit, ParseHotItemLimit,
+                         "Most items that every node may hold to absorb viral topics; 0: none; auto: from "
+                         "the item count")
+               ->type_name("COUNT")
+               ->default_str(config.hot_item_limit == kAutomaticHotItemLimit
+                                 ? "auto"
+                                 : std::to_string(config.hot_item_limit)),
            add_integer("--reserve", config.reserve, "List entries kept beyond k; -1: max(16, 4.5 sqrt(k))"),
        }) {
     flag->group(std::string(kGroup));

@@ -31,6 +31,13 @@ void ValidateConfig(const ClusterConfig& config) {
   RequireRange("reserve", config.reserve, -1, 1024);
 }
 
+uint64_t GetHotItemLimit(const ClusterConfig& config, uint64_t item_count, size_t live_node_count) {
+  constexpr uint64_t kMinLimit = 250'000;
+  constexpr size_t kMinItemsPerHotItem = 200;
+  if (config.hot_item_limit != kAutomaticHotItemLimit) return config.hot_item_limit;
+  return std::max(kMinLimit, item_count / std::max(kMinItemsPerHotItem, live_node_count));
+}
+
 // A list's length is about Poisson distributed. The default reserve is 3.5 standard deviations or more, which
 // makes refills about 1% of the searches (journal/performance.md).
 uint32_t GetListLength(const ClusterConfig& config) {

@@ -14,6 +14,7 @@ constexpr size_t kMaxRequestBytes = 64 << 20;
 constexpr size_t kMaxTokenBytes = 128;
 constexpr size_t kMaxLookupUsers = 10'000;
 constexpr size_t kMaxLookupReplyBytes = 16 << 20;
+constexpr uint32_t kAutomaticHotItemLimit = UINT32_MAX;
 
 struct ClusterConfig {
   // Fixed when the cluster is created. A node that is started with other values exits with an error.
@@ -35,13 +36,17 @@ struct ClusterConfig {
   // fan-out of other plans, or to test them (journal/partitioning.md).
   uint32_t region_count = 0;
   // The most items that every node may hold to absorb viral topics. 0 disables the mechanism.
-  uint32_t hot_item_limit = 250'000;
+  uint32_t hot_item_limit = kAutomaticHotItemLimit;
   // Entries that a search fetches beyond k. Negative: GetListLength chooses.
   int32_t reserve = -1;
 };
 
 // Throws Error(kInvalid) for a value outside its limits.
 void ValidateConfig(const ClusterConfig& config);
+
+// Returns config.hot_item_limit, or if that is automatic, a limit that grows with a node's share of the
+// items.
+uint64_t GetHotItemLimit(const ClusterConfig& config, uint64_t item_count, size_t live_node_count);
 
 // Returns k plus the reserve.
 uint32_t GetListLength(const ClusterConfig& config);

@@ -1,0 +1,79 @@
+// Decides whether the cluster can take more data, and still have the memory and the disk space to lose a
+// node. docs/limits.md describes the rules.
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "base/runtime.h"
+#include "coordinator/cluster_state.h"
+#include "protocol/cluster_config.h"
+
+namespace snapknn::coordinator {
+
+// The writes that no round has processed yet.
+struct DataGrowth {
+  uint64_t byte_count = 0;
+  uint64_t item_count = 0;
+  uint64_t user_count = 0;
+};
+
+class Capacity {
+ public:
+  // Both arguments must outlive this object.
+  Capacity(const ClusterConfig& config, const ClusterState& state) : config_(config), state_(state) {}
+
+  // Takes the name and the latest reported usage of each live node. Call it several times per second.
+  void RecordUsage(Duration now, std::vector<pb::NodeStatus> live_nodes);
+
+  // Throws Error(kBusy), naming the resource, if the cluster has no room for `growth`. Takes constant time.
+  void RequireHeadroom(const DataGrowth& growth) const;
+  void DescribeHeadroom(const DataGrowth& growth, pb::ClusterStatus& status) const;
+
+  // Returns whether obsolete rows take up the disk space that a new checkpoint of every shard needs. Only
+  // such a series of checkpoints frees their space.
+  bool IsCompactionDue() const;
+
+ private:
+  // Both values are for the whole cluster, after it has lost a node.
+  struct Demand {
+    double needed_bytes;
+    double available_bytes;
+  };
+
+  // Estimated sizes of all rows.
+  struct RowBytes {
+    double required_memory = 0;
+    double spillable_memory = 0;
+    double checkpoints = 0;  // One copy.
+  };
+
+  double GetCopyCount() const;
+  double CountSurvivors(size_t live_node_count) const;
+  void RecordMemoryUsage(const std::vector<pb::NodeStatus>& nodes);
+  void RecordDiskUsage(std::vector<pb::NodeStatus> nodes);
+
+  RowBytes EstimateRowBytes(double item_count, double user_count, double entry_count,
+                            double ball_count) const;
+  RowBytes EstimateCurrentBytes() const;
+  // Assumes that `growth` has only new IDs, and that every user has been searched and has a full list.
+  RowBytes EstimateFutureBytes(const DataGrowth& growth) const;
+
+  // These return nothing if no node has reported a limit.
+  std::optional<Demand> GetMemoryDemand(const DataGrowth& growth) const;
+  std::optional<Demand> GetDiskDemand(const DataGrowth& growth) const;
+
+  const ClusterConfig& config_;
+  const ClusterState& state_;
+
+  std::optional<Demand> measured_memory_;
+  std::string fullest_node_name_;
+  // RowBytes::required_memory at each recent RecordUsage. The nodes' reports include only the oldest for
+  // certain.
+  std::deque<std::pair<Duration, double>> required_memory_history_;
+  double usable_disk_bytes_ = 0;
+  double used_disk_bytes_ = 0;
+};
+
+}  // namespace snapknn::coordinator

@@ -1,0 +1,108 @@
+#include "coordinator/capacity.h"
+
+#include <gmock/gmock.h>
+
+#include "coordinator/placement.h"
+
+namespace snapknn::coordinator {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+constexpr uint64_t kMegabyte = 1'000'000;
+
+// The cluster has four empty nodes, each with 1,000 MB of memory and 100 GB of disk space.
+class CapacityTest : public testing::Test {
+ protected:
+  CapacityTest() {
+    pb::Placement placement = CreatePlacement(config_);
+    pb::Plan::Group* group = placement.mutable_plan()->add_groups();
+    for (size_t index = 0; index < nodes_.size(); ++index) {
+      nodes_[index].set_name(fmt::format("node-{}", index));
+      nodes_[index].set_memory_limit_bytes(1000 * kMegabyte);
+      nodes_[index].set_disk_limit_bytes(100'000 * kMegabyte);
+      pb::Member* member = placement.add_members();
+      member->set_name(nodes_[index].name());
+      member->set_incarnation(1);
+      group->add_nodes(index);
+    }
+    placement.mutable_schema()->set_copy_count(3);
+    AssignShards(placement);
+    state_.topology = std::make_shared<rpc::Topology>(placement);
+  }
+
+  pb::ClusterStatus RecordAndDescribe(Duration time = 0s) {
+    capacity_.RecordUsage(time, nodes_);
+    pb::ClusterStatus status;
+    capacity_.DescribeHeadroom({}, status);
+    return status;
+  }
+
+  void SetDiskLimits(const std::vector<uint64_t>& megabytes) {
+    for (size_t index = 0; index < nodes_.size(); ++index)
+      nodes_[index].set_disk_limit_bytes(megabytes[index] * kMegabyte);
+  }
+
+  ClusterConfig config_{.node_count = 4};
+  ClusterState state_;
+  std::vector<pb::NodeStatus> nodes_{4};
+  Capacity capacity_{config_, state_};
+};
+
+TEST_F(CapacityTest, NodesWithoutLimitsRefuseNothing) {
+  nodes_.assign(4, {});
+  EXPECT_FALSE(RecordAndDescribe().has_memory_headroom_bytes());
+  EXPECT_NO_THROW(capacity_.RequireHeadroom({.item_count = 1'000'000'000'000}));
+}
+
+TEST_F(CapacityTest, MemoryKeepsRoomForOneLostNode) {
+  nodes_[2].set_required_memory_bytes(500 * kMegabyte);
+  EXPECT_NEAR(RecordAndDescribe().memory_capacity_used(), 4 * 500.0 / (3 * 650), 1e-9);
+  EXPECT_THAT([&] { capacity_.RequireHeadroom({}); }, ThrowsMessage<Error>(HasSubstr("memory on node-2")));
+}
+
+TEST_F(CapacityTest, LossOfANodeStopsNoWrites) {
+  nodes_.pop_back();
+  nodes_[2].set_required_memory_bytes(640 * kMegabyte);
+  EXPECT_GT(RecordAndDescribe().memory_headroom_bytes(), 0);
+}
+
+TEST_F(CapacityTest, RowsCountBeforeTheNodesReportThem) {
+  RecordAndDescribe(0s);
+  EXPECT_THROW(capacity_.RequireHeadroom({.item_count = 20'000'000}), Error);
+  state_.head.mutable_totals()->set_item_count(20'000'000);
+  EXPECT_LT(RecordAndDescribe(kRequiredMemoryWindow).memory_headroom_bytes(), 0);
+  EXPECT_GT(RecordAndDescribe(1min).memory_headroom_bytes(), 0);
+}
+
+TEST_F(CapacityTest, CopiesNeedDistinctDisks) {
+  SetDiskLimits({100, 100, 100, 100});
+  EXPECT_NEAR(RecordAndDescribe().disk_headroom_bytes(), 270 * kMegabyte, 1);
+  SetDiskLimits({5000, 100, 5000, 100});
+  EXPECT_NEAR(RecordAndDescribe().disk_headroom_bytes(), 270 * kMegabyte, 1);
+}
+
+TEST_F(CapacityTest, UsersNeedDiskSpaceForTheirFutureLists) {
+  SetDiskLimits({100, 100, 100, 100});
+  RecordAndDescribe();
+  EXPECT_NO_THROW(capacity_.RequireHeadroom({.item_count = 50'000}));
+  EXPECT_THAT([&] { capacity_.RequireHeadroom({.user_count = 50'000}); },
+              ThrowsMessage<Error>(HasSubstr("disk space")));
+}
+
+TEST_F(CapacityTest, CompactionNeedsBothGarbageAndShortSpace) {
+  state_.head.mutable_totals()->set_item_count(1000);
+  pb::Segment* segment = state_.rounds.rows[1].add_deltas()->mutable_segment();
+  segment->set_size(10 * kMegabyte);
+  RecordAndDescribe();
+  EXPECT_FALSE(capacity_.IsCompactionDue());
+  for (pb::NodeStatus& node : nodes_) node.set_disk_bytes(node.disk_limit_bytes());
+  RecordAndDescribe();
+  EXPECT_TRUE(capacity_.IsCompactionDue());
+  segment->set_size(300'000);
+  EXPECT_FALSE(capacity_.IsCompactionDue());
+}
+
+}  // namespace
+}  // namespace snapknn::coordinator
