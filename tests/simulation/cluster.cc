@@ -43,6 +43,7 @@ void Cluster::StartProcess(size_t machine) {
   if (IsRunning(machine) || !active_machines_.contains(machine)) return;
   spdlog::info("starting {}", GetNodeName(machine));
   Incarnation& incarnation = *(machines_[machine].incarnation = std::make_unique<Incarnation>());
+  ++machines_[machine].start_count;
   incarnation.id = ++last_incarnation_;
   incarnation.process =
       std::make_shared<Process>(scheduler_, GetNodeName(machine), GetConditions(machine),

@@ -48,6 +48,7 @@ class Cluster {
   MachineConditions& GetConditions(size_t machine) { return machines_[machine].conditions; }
   Disk& GetDisk(size_t machine) { return machines_[machine].disk; }
   bool IsRunning(size_t machine) const { return machines_[machine].incarnation != nullptr; }
+  bool HasRestarted(size_t machine) const { return machines_[machine].start_count > 1; }
 
   void AddMachine();
   void RetireMachine(size_t machine);
@@ -89,6 +90,7 @@ class Cluster {
     MachineConditions conditions;
     Disk disk;
     std::unique_ptr<Incarnation> incarnation;
+    size_t start_count = 0;
   };
 
   void HandleFatalError(size_t machine, const Error& error);

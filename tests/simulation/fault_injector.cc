@@ -164,7 +164,7 @@ Task<> FaultInjector::InjectFault(Fault fault) {
   }
 }
 
-Task<> FaultInjector::StopProcess(size_t machine, Fault fault) {
+Task<> FaultInjector::StopProcess(size_t machine, Fault fault, std::optional<Duration> duration) {
   if (!cluster_.IsRunning(machine) || !stopped_machines_.insert(machine).second) co_return;
   CountProbe(fmt::format("fault.{}", GetFaultName(fault)));
   Disk& disk = cluster_.GetDisk(machine);
@@ -186,7 +186,7 @@ Task<> FaultInjector::StopProcess(size_t machine, Fault fault) {
     CountProbe("fault.disk_replaced");
     disk.RestoreImage(fault == Fault::kOldDisk ? old_images_[machine] : Disk::Image());
   }
-  co_await WaitFaultDuration();
+  co_await (duration ? tasks_.SleepUnlessStopping(*duration) : WaitFaultDuration());
   if (fault == Fault::kPause) spdlog::info("resuming {}", GetNodeName(machine));
   cluster_.SetPaused(machine, false);
   cluster_.StartProcess(machine);
@@ -249,7 +249,7 @@ Task<> FaultInjector::StartOnEmptyDirectories() {
   }
 }
 
-// After the power loss the nodes start at different times, so the wrong clocks may be the first to be heard.
+// A power loss may follow, after which the machines with wrong clocks are among the few that start early.
 Task<> FaultInjector::SetWrongClocks(size_t target) {
   const int64_t error_ms = random_.DrawOneOf({-1, 1, 1}) * (random_.DrawDuration(1s, 24h * 365) / 1ms);
   for (size_t machine = target; HasClockMajority(wrong_clock_machines_.size() + 1, is_draining_);
@@ -261,7 +261,15 @@ Task<> FaultInjector::SetWrongClocks(size_t target) {
   if (wrong_clock_machines_.size() > 1) CountProbe("fault.several_wrong_clocks");
   for (const size_t machine : wrong_clock_machines_)
     cluster_.GetConditions(machine).wall_clock_error_ms = error_ms;
-  if (random_.DrawBool()) co_await CutPowerEverywhere();
+  if (random_.DrawBool(0.3)) co_return;
+
+  std::vector<size_t> machines(cluster_.GetMachines().begin(), cluster_.GetMachines().end());
+  std::ranges::stable_partition(machines,
+                                [this](size_t machine) { return wrong_clock_machines_.contains(machine); });
+  co_await RunConcurrently(cluster_.GetClient(), machines.size(), [&](size_t index) {
+    const Duration delay = index < GetCopyCount(scenario_) ? 1ms : 5 * scenario_.config.failure_timeout;
+    return StopProcess(machines[index], Fault::kPowerLoss, delay);
+  });
 }
 
 // An added machine counts only once a status has shown that it is a member.
@@ -337,7 +345,18 @@ Task<> FaultInjector::DrainNode(size_t machine) {
   spdlog::info("retiring {}", GetNodeName(machine));
   CountProbe("fault.node_retired");
   cluster_.RetireMachine(machine);
+  if (cluster_.HasRestarted(machine)) restarted_retired_names_.insert(GetNodeName(machine));
   is_draining_ = false;
+}
+
+Task<> FaultInjector::DrainRejoinedNodes() {
+  const pb::ClusterStatus status = client_.GetLastStatus();
+  for (const pb::NodeStatus& node : status.nodes()) {
+    if (node.state() != "down" || !restarted_retired_names_.contains(node.name())) continue;
+    pb::AdminRequest request;
+    request.set_drain_node(node.name());
+    co_await client_.RunAdminAction(cluster_.DrawMachine(), request);
+  }
 }
 
 bool FaultInjector::ReserveDiskLoss(size_t machine) {

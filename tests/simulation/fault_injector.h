@@ -18,6 +18,10 @@ class FaultInjector {
   // Undoes every fault. Returns once all machines run and the drained ones are retired.
   Task<> HealFaults() { return tasks_.StopTasks(); }
 
+  // A drained node joins again if it restarts, which may show only after its machine was discarded. This
+  // drains such a node again if the last status lists it.
+  Task<> DrainRejoinedNodes();
+
   // Returns whether `status` shows every machine live, no other node and no under-replicated segment.
   bool IsHealthy(const pb::ClusterStatus& status) const;
 
@@ -27,7 +31,8 @@ class FaultInjector {
   // Returns the coordinator in a third of the calls.
   size_t DrawTarget();
 
-  Task<> StopProcess(size_t machine, Fault fault);
+  // Without a `duration`, the process stays down for a random one.
+  Task<> StopProcess(size_t machine, Fault fault, std::optional<Duration> duration = std::nullopt);
   Task<> CutPowerEverywhere();
   Task<> StartOnForeignDirectory(size_t machine);
   Task<> StartOnEmptyDirectories();
@@ -56,6 +61,7 @@ class FaultInjector {
   Duration last_damage_time_{};
   std::map<size_t, Disk::Image> old_images_;
   std::set<size_t> wrong_clock_machines_;
+  std::set<std::string> restarted_retired_names_;
   bool is_draining_ = false;
   bool is_fault_lasting_ = false;
 };

@@ -117,9 +117,6 @@ Scenario DrawScenario(Random& random) {
   scenario.has_exclusions = scenario.has_item_updates = scenario.has_erasure_phase = false;
   scenario.has_sources = scenario.has_searches = scenario.has_change_readers = scenario.has_interval_changes =
       false;
-  for (const Fault fault :
-       {Fault::kForeignDirectory, Fault::kEmptyDirectoriesEverywhere, Fault::kWrongWallClock})
-    scenario.faults.erase(fault);
   return scenario;
 }
 

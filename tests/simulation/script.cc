@@ -93,8 +93,11 @@ Task<uint64_t> Script::PublishSnapshot() {
 
 Task<> Script::WaitUntilRepaired() {
   BeginPhase("repairing and draining the backlog");
-  co_await WaitForStatus([&](const pb::ClusterStatus& status) {
-    return faults_.IsHealthy(status) && status.backlog_bytes() == 0;
+  co_await RetryUntil([&](size_t machine) -> Task<bool> {
+    const std::optional<pb::ClusterStatus> status = co_await client_.GetStatus(machine);
+    if (!status) co_return false;
+    co_await faults_.DrainRejoinedNodes();
+    co_return faults_.IsHealthy(*status) && status->backlog_bytes() == 0;
   });
 }
 
