@@ -18,6 +18,7 @@ struct MachineConditions {
   double clock_rate = 1;  // Of the monotonic clock.
   int64_t wall_clock_error_ms = 0;
   Duration max_loop_delay = 50us;  // From an event until the event loop handles it.
+  Duration min_job_duration = 1us;
   Duration max_job_duration = 1ms;
   bool is_paused = false;
 };
