@@ -92,3 +92,18 @@ def test_adding_and_draining_a_node(start_cluster):
         stop_process(first_node)
         wait_until_healthy(client, 3)
         assert first_node.name not in count_shards()
+
+
+def test_drained_node_rejoins_when_it_starts_again(start_cluster):
+    cluster = start_cluster(node_count=4)
+    with snapknn.Client(cluster.endpoints) as client:
+        client.upsert_items(range(100), ITEMS[:100])
+        client.wait_until_visible(client.upsert_users(range(len(USERS)), USERS))
+        run_command(cluster, "drain", "node-3")
+        run_snapknn("cluster", "up", "--directory", cluster.directory, "--timeout", "60s")
+        assert client.get_status()["drained_nodes"] == ["node-3"]
+        client.wait_until_visible(client.expire_items(range(50, 100)))
+        cluster.stop()
+        cluster.start()
+        wait_until_healthy(client, 4)
+    assert_contents(cluster, range(len(USERS)), USERS, range(50), ITEMS[:50])

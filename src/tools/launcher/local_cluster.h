@@ -34,8 +34,8 @@ struct LaunchOptions {
 };
 
 // Creates the cluster, or starts whichever of its processes are not running, with the calling executable.
-// Returns once every process that is not paused answers. Throws Error if `options` contradict the existing
-// cluster, a process exits, or the timeout passes.
+// Returns once every process that is neither paused nor drained answers. Throws Error if `options` contradict
+// the existing cluster, a process exits, or the timeout passes.
 ClusterFile StartLocalCluster(const LaunchOptions& options);
 
 // Ends every process, paused or not, and keeps the data. Throws Error if `directory` holds no cluster.

@@ -23,12 +23,16 @@ namespace asio = boost::asio;
 constexpr std::chrono::milliseconds kProbeTimeout = 2s;
 constexpr size_t kLogTailLineCount = 8;
 
-void ProbeNode(const ClusterFile& cluster, const ProcessEntry& entry) {
+client::ClientOptions GetNodeClientOptions(const ClusterFile& cluster, const ProcessEntry& entry) {
   client::ClientOptions options = GetClientOptions(cluster);
   options.endpoints = {entry.endpoint};
   options.request_timeout = kProbeTimeout;
   options.retry_timeout = {};
-  client::Client client(std::move(options));
+  return options;
+}
+
+void ProbeNode(const ClusterFile& cluster, const ProcessEntry& entry) {
+  client::Client client(GetNodeClientOptions(cluster, entry));
   client.GetRecord();
   client.GetLists(std::array<uint64_t, 1>{0});
 }
@@ -57,6 +61,16 @@ std::optional<std::string> ProbeProcess(const ClusterFile& cluster, const Proces
     return std::nullopt;
   } catch (const Error& error) {
     return error.what();
+  }
+}
+
+bool IsNodeDrained(const ClusterFile& cluster, const ProcessEntry& entry) {
+  if (entry.role != kNodeRole) return false;
+  try {
+    const pb::ClusterStatus status = client::Client(GetNodeClientOptions(cluster, entry)).GetStatus();
+    return std::ranges::count(status.drained_nodes(), entry.name) > 0;
+  } catch (const Error&) {
+    return false;
   }
 }
 
