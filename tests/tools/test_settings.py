@@ -69,7 +69,7 @@ def test_leading_zeros_are_decimal(start_cluster):
     assert (settings["--shard-count"], settings["--reserve"]) == ("20", "9")
 
 
-@pytest.mark.parametrize("arguments", ["node --k=0x10", "verify --seed=-1", "bench --scaled=0x1p-30"])
+@pytest.mark.parametrize("arguments", ["node --k=0x10", "node --nodes=-1", "bench --scaled=0x1p-30"])
 def test_other_number_formats_are_refused(arguments):
     result = run_snapknn(*arguments.split(), check=False)
     assert result.returncode != 0 and "decimal number" in result.stderr

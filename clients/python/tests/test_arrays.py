@@ -1,18 +1,22 @@
 """Conversion and validation of the caller's arrays."""
 
 import re
+from datetime import datetime, timedelta, timezone
 
 import numpy as np
 import pytest
 
-from snapknn import NEVER, InvalidError, arrays, writes
+from snapknn import NEVER, InvalidError
+from snapknn.ids import IdFormat
+from snapknn.times import convert_expire_times
+from snapknn.writes import SectionFactory
 
-SPACE = writes.Space(dimension=2, metric="cosine")
+SECTIONS = SectionFactory(dimension=2, metric="cosine", id_format=IdFormat())
 CLEAN = np.array([[1, 2], [3, 4], [5, 6]], np.float32)
 
 
 def build_blobs(ids, vectors, expire_times=None):
-    section = writes.create_upsert("item", ids, vectors, SPACE, expire_times)
+    section = SECTIONS.create_upsert("ITEMS", ids, vectors, expire_times)
     return [bytes(blob) for blob in section.build_arguments() if isinstance(blob, memoryview)]
 
 
@@ -24,6 +28,7 @@ def build_blobs(ids, vectors, expire_times=None):
         CLEAN[::-1].copy()[::-1],
         *(CLEAN.astype(dtype) for dtype in (">f4", "f2", ">f8", "i1")),
         CLEAN.tolist(),
+        dict(enumerate(CLEAN)).values(),
         np.array([*CLEAN, None], object)[:3],
     ],
 )
@@ -40,36 +45,46 @@ def test_any_layout_gives_the_clean_blob(vectors):
         (np.array([[5], [6]], ">i4"), [5, 6]),
         (np.arange(6, dtype=np.uint8)[::3], [0, 3]),
         (range(2), [0, 1]),
+        ({0, 1}, [0, 1]),
+        ({5: 0, 2**63: 0}.keys(), [5, 2**63]),
         (9, [9]),
         ([], []),
     ],
 )
 def test_ids_are_unchanged(ids, expected):
-    assert arrays.convert_ids(ids, "ids").tolist() == expected
+    assert IdFormat().convert_ids(ids, "ids").tolist() == expected
 
 
 @pytest.mark.parametrize(
     ("times", "expected"),
     [
         (5, [5, 5]),
+        (np.array(5), [5, 5]),
+        ([None, datetime(1970, 1, 1, 1, 0, 2, tzinfo=timezone(timedelta(hours=1)))], [NEVER, 2000]),
+        ([np.datetime64("NaT", "s"), np.datetime64(2, "s")], [NEVER, 2000]),
         ([NEVER, 2**62], [NEVER, 2**62]),
         (np.array(["NaT", "1970-01-01T00:00:02"], "M8[ns]"), [NEVER, 2000]),
     ],
 )
 def test_times_become_milliseconds(times, expected):
-    assert arrays.convert_times(times, "times", 2).tolist() == expected
+    assert convert_expire_times(times, "times", 2).tolist() == expected
 
 
-@pytest.mark.parametrize(("unit", "factor"), [("seconds", 1), ("nanoseconds", 10**9)])
-def test_time_in_another_unit_gives_a_warning(unit, factor):
-    time = 1_900_000_000 * factor
-    with pytest.warns(UserWarning, match=rf"times\[1\] is {time}, probably {unit}; .* milliseconds"):
-        arrays.convert_times([NEVER, time], "times", 2)
+def test_signed_ids_have_the_same_bits():
+    signed_format = IdFormat(is_signed=True)
+    assert signed_format.convert_ids([-1, "-2", 3], "ids").view("u8").tolist() == [2**64 - 1, 2**64 - 2, 3]
+    assert signed_format.convert_to_unsigned(-(2**63), "id") == 2**63
+    with pytest.raises(InvalidError, match="with signed_ids=True"):
+        signed_format.convert_ids(np.array([2**63], "u8"), "ids")
+
+
+def test_removal_accepts_repeated_ids():
+    assert SECTIONS.create_removal("EXPIRE", [7, 3, 7], "ids").ids.tolist() == [3, 7]
 
 
 def test_array_is_refused_as_one_id():
     with pytest.raises(InvalidError, match=re.escape("user_id is array([7, 8]); expected an integer")):
-        arrays.convert_id(np.array([7, 8]), "user_id")
+        IdFormat().convert_to_unsigned(np.array([7, 8]), "user_id")
 
 
 @pytest.mark.parametrize(
@@ -90,8 +105,19 @@ def test_array_is_refused_as_one_id():
         ([8, 9], [[1, 1], [1e39, 1]], None, "row 1 (ID 9), column 0: 1e+39 overflows float32"),
         ([8, 9], [[1, 1], [1e-60, 0]], None, "row 1 (ID 9) is a zero vector"),
         ([1, 2, 3], CLEAN, [1, 2], "expire_times has 2 rows, but there are 3 IDs"),
-        ([1, 2, 3], CLEAN, 1.7e9, "expire_times has dtype float64; expected integer Unix milliseconds"),
+        (
+            [1, 2, 3],
+            CLEAN,
+            np.full(3, 1.7e9),
+            "expire_times has dtype float64; expected integer Unix milliseconds",
+        ),
         ([1, 2, 3], CLEAN, [1, -2, 3], "expire_times[1] is -2"),
+        ([1, 2, 3], CLEAN, 1.7e9, "expire_times[0] is 1700000000.0; expected integer Unix milliseconds"),
+        ([1, 2, 3], CLEAN, np.full(3, -1, "M8[ms]"), "expire_times[0] is -1"),
+        ([1, 2, 3], CLEAN, datetime(2030, 1, 1), "has no time zone"),
+        ([1, 2, 3], CLEAN, timedelta(days=7), "expected integer Unix milliseconds"),
+        ([1, 2, 3], CLEAN, np.timedelta64(7, "D"), "expected integer Unix milliseconds"),
+        ({1, 2, 3}, CLEAN, None, "item_ids is a set"),
     ],
 )
 def test_unsafe_input_is_refused_by_name(ids, vectors, expire_times, message):

@@ -1,6 +1,7 @@
 """Retries, routing and snapshot tracking, against scripted nodes on loopback."""
 
 import json
+import pickle
 import socketserver
 import threading
 
@@ -27,6 +28,8 @@ class ScriptedNodes:
 
     def __init__(self):
         self.replies = []
+        self.cluster_ids = ["aaaa", "aaaa"]
+        self.passwords = set()
         self.requests = []  # Pairs of a node index and a command.
         self.servers = [self._start_server(index) for index in range(2)]
         self.endpoints = [f"127.0.0.1:{server.server_address[1]}" for server in self.servers]
@@ -53,7 +56,13 @@ class ScriptedNodes:
         if command[0] == b"KNN.NODES":
             return [1, self.endpoints, [[0], [1]]]
         if command[0] == b"KNN.STATUS":
-            return json.dumps({"dimension": 1, "metric": "l2"})
+            return json.dumps(
+                {"dimension": 1, "metric": "l2", "paced_item_count": 0, "paced_user_count": 200}
+            )
+        if command[0] == b"INFO":
+            return f"server_name:snapknn\r\ncluster_id:{self.cluster_ids[node_index]}\r\n"
+        if command[0] == b"AUTH":
+            self.passwords.add(command[-1])
         if command[0] in (b"KNN.WRITE", b"KNN.GET"):
             self.requests.append((node_index, command))
             return self.replies.pop(0) if len(self.replies) > 1 else self.replies[0]
@@ -104,6 +113,72 @@ def test_error_type_tells_whether_the_write_may_be_applied(nodes, replies, error
     nodes.replies = list(replies)
     with pytest.raises(error_type):
         snapknn.Client(nodes.endpoints, retry_timeout=0.05).expire_items([1])
+
+
+def test_endpoints_of_two_clusters_are_refused(nodes):
+    nodes.cluster_ids[1] = "bbbb"
+    with pytest.raises(snapknn.WrongClusterError) as error:
+        snapknn.Client(nodes.endpoints)
+    assert all(text in str(error.value) for text in [*nodes.endpoints, "aaaa", "bbbb"])
+
+
+def test_reconnection_to_another_cluster_sends_no_request(nodes):
+    client = snapknn.Client(nodes.endpoints)
+    pickled_client = pickle.dumps(client)
+    client.close()
+    nodes.cluster_ids = ["bbbb", "bbbb"]
+    with pytest.raises(snapknn.WrongClusterError):
+        client.get_neighbors(1)
+    with pytest.raises(snapknn.WrongClusterError):
+        pickle.loads(pickled_client)
+    assert not nodes.requests
+
+
+def test_discovered_endpoint_of_another_cluster_is_avoided(nodes):
+    nodes.cluster_ids[1] = "bbbb"
+    nodes.replies = [[1, ["\1", ""], 0]]
+    client = snapknn.Client(nodes.endpoints[0])
+    for user_id in range(10):
+        client.get_neighbors(user_id)
+    assert {index for index, _ in nodes.requests} == {0}
+
+
+def test_id_of_ascii_digits_is_sent_as_a_blob(nodes):
+    nodes.replies = [1]
+    snapknn.Client(nodes.endpoints).expire_items([int.from_bytes(b"12345678", "little")])
+    assert nodes.requests[0][1][3:] == [b"FORMAT", b"BLOB", b"EXPIRE", b"12345678"]
+
+
+def test_requests_fit_the_paced_row_count(nodes):
+    nodes.replies, row_counts = [3, 9, 4], []
+    assert (
+        snapknn.Client(nodes.endpoints).upsert_users(range(500), [[1]] * 500, on_progress=row_counts.append)
+        == 9
+    )
+    assert row_counts == [200, 200, 100]
+    assert sorted(len(command[-2]) // 8 for _, command in nodes.requests) == [100, 200, 200]
+
+
+def test_password_is_read_as_an_editor_saves_it(nodes, monkeypatch):
+    snapknn.Client(nodes.endpoints, password="\ufeffsecret\r\n")
+    monkeypatch.setenv("SNAPKNN_PASSWORD", "\ufeffsecret\n")
+    assert b"secret" not in pickle.dumps(snapknn.Client(nodes.endpoints))
+    assert nodes.passwords == {b"secret"}
+
+
+def test_pickled_client_keeps_its_options_and_snapshot(nodes):
+    nodes.replies = [[5, ["\1", ""], 0]]
+    client = snapknn.Client(nodes.endpoints, signed_ids=True)
+    client.get_neighbors(1)
+    pickle.loads(pickle.dumps(client)).get_neighbors(-1)
+    command = nodes.requests[1][1]
+    assert (command[1:3], int(command[-1])) == ([b"MINSNAPSHOT", b"5"], 2**64 - 1)
+
+
+def test_replies_of_one_lookup_may_differ_in_list_length(nodes):
+    nodes.replies = [[5, ["\1" * 4000, "12345678" * 4000], 0], [5, ["\1", ""], 0]]
+    batch = snapknn.Client(nodes.endpoints).get_neighbor_batch(range(4001))
+    assert batch.lengths.tolist() == batch.item_ids.count(axis=1).tolist() == [1] * 4000 + [0]
 
 
 def test_lookups_go_to_the_owner_and_carry_the_newest_snapshot(nodes):

@@ -2,40 +2,54 @@
 
 import concurrent.futures
 import functools
+import itertools
 import json
 import os
 import secrets
 import threading
-from collections.abc import Callable, Sequence
+import time
+from collections.abc import Iterator, Sequence
+from datetime import datetime
 from pathlib import Path
-from typing import Any, Self, SupportsIndex
+from typing import Any, Self
 
 import numpy as np
-from numpy.typing import ArrayLike
 
-from snapknn import arrays, results, writes
+from snapknn import arrays, results, times, vectors
+from snapknn.arrays import Values
+from snapknn.batches import ProgressCallback, send_batches
 from snapknn.connections import Argument, ConnectionPool
 from snapknn.dispatcher import Dispatcher
-from snapknn.errors import InvalidError, SnapknnError
-from snapknn.results import NeighborBatch, Neighbors, SnapshotRecord, StoredItem
+from snapknn.errors import InvalidError
+from snapknn.ids import Id, IdFormat
+from snapknn.results import Changes, NeighborBatch, Neighbors, SnapshotRecord, StoredItem
 from snapknn.routing import split_endpoint
+from snapknn.writes import Section, SectionFactory, Source
 
-Id = SupportsIndex | str
-ProgressCallback = Callable[[int], object]
-
-_BATCH_BYTES = 4 << 20
-_CONCURRENT_BATCH_COUNT = 4
 _MAX_REQUEST_BYTES = 64 << 20
 # With k = 256 and scores, the reply for this many users is still below the limit of 16 MiB.
 _LOOKUP_USER_COUNT = 4000
+_CONCURRENT_SHARD_COUNT = 8
+_SNAPSHOT_POLL_INTERVAL = 0.1
+# The fields of the status that limit the rows of a request, and the seconds for which a status is reused.
+_PACED_ROW_COUNT_FIELDS = {
+    "ITEMS": "paced_item_count",
+    "UPDATEITEMS": "paced_item_count",
+    "USERS": "paced_user_count",
+}
+_STATUS_LIFETIME = 0.5
+# A call with at most this many rows is one request, and needs no status.
+_MAX_UNSPLIT_ROW_COUNT = 256
 
 
 class Client:
     """Thread-safe. Every method retries and fails over, and no retry applies a write twice.
 
+    A pickled client holds its arguments, `min_snapshot` and `cluster_id`, and reconnects when it is loaded.
+
     Args:
         endpoints: HOST:PORT of one or more nodes, as a sequence or separated by commas.
-        password: By default $SNAPKNN_PASSWORD.
+        password: By default $SNAPKNN_PASSWORD. A byte order mark and surrounding whitespace are ignored.
         use_tls: Verifies the nodes against the system's certificate authorities.
         tls_ca_file: Verifies the nodes against this certificate authority. Implies `use_tls`.
         use_routing: Discovers all nodes, and sends each lookup to a node that holds the user. Pass False
@@ -44,9 +58,12 @@ class Client:
         request_timeout: The same for any other request.
         retry_timeout: Seconds after which a failed request is no longer retried.
         min_snapshot: The oldest snapshot that lookups may return, such as another client's `min_snapshot`.
+        cluster_id: The only cluster that the client may use. By default, that of the first node that answers.
+        signed_ids: Takes and returns IDs as int64, each of which stands for the uint64 with the same bits.
 
     Raises:
         UnavailableError: None of `endpoints` answers.
+        WrongClusterError: `endpoints` belong to more than one cluster.
     """
 
     def __init__(
@@ -61,6 +78,8 @@ class Client:
         request_timeout: float = 30.0,
         retry_timeout: float = 120.0,
         min_snapshot: int | None = None,
+        cluster_id: str | None = None,
+        signed_ids: bool = False,
     ) -> None:
         if isinstance(endpoints, str):
             endpoints = endpoints.split(",")
@@ -69,17 +88,36 @@ class Client:
             split_endpoint(endpoint)
         if tls_ca_file is not None and not Path(tls_ca_file).is_file():
             raise InvalidError(f"tls_ca_file is {os.fspath(tls_ca_file)!r}, which is not a file")
+        self._pickled_options = {
+            "password": password,
+            "use_tls": use_tls,
+            "tls_ca_file": tls_ca_file,
+            "use_routing": use_routing,
+            "lookup_timeout": lookup_timeout,
+            "request_timeout": request_timeout,
+            "retry_timeout": retry_timeout,
+            "signed_ids": signed_ids,
+        }
         self._lookup_timeout = lookup_timeout
         self._request_timeout = request_timeout
         self._retry_timeout = retry_timeout
         self._min_snapshot = min_snapshot
         self._min_snapshot_lock = threading.Lock()
+        self._id_format = IdFormat(signed_ids)
+        self._recent_status: dict[str, Any] = {}
+        self._status_expire_time = 0.0
+        password = password or os.environ.get("SNAPKNN_PASSWORD")
         self._pool = ConnectionPool(
-            password or os.environ.get("SNAPKNN_PASSWORD"),
+            os.fsdecode(password or "").removeprefix("\ufeff").strip(" \t\r\n") or None,
             use_tls or tls_ca_file is not None,
             None if tls_ca_file is None else os.fspath(tls_ca_file),
+            cluster_id,
         )
         self._dispatcher = Dispatcher(self._pool, self.endpoints, use_routing, lookup_timeout)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        state = {"min_snapshot": self.min_snapshot, "cluster_id": self.cluster_id}
+        return functools.partial(type(self), **self._pickled_options, **state), (self.endpoints,)
 
     def __enter__(self) -> Self:
         return self
@@ -95,99 +133,136 @@ class Client:
         """The newest snapshot that this client has seen. Its lookups never return an older one."""
         return self._min_snapshot
 
+    @property
+    def cluster_id(self) -> str | None:
+        """The ID that every connection is checked against. None until a node has joined a cluster."""
+        return self._pool.cluster_id
+
     # Writes. Each returns a position once all of its rows are durable.
 
     def upsert_items(
         self,
-        item_ids: ArrayLike,
-        item_vectors: ArrayLike,
-        expire_times: ArrayLike | None = None,
+        item_ids: Values,
+        item_vectors: Values,
+        expire_times: times.TimeValues | None = None,
         *,
         on_progress: ProgressCallback | None = None,
     ) -> int:
         """Inserts or replaces any number of items.
 
-        All rows are validated before the first is sent. They are sent in batches of 4 MiB, and a snapshot may
-        contain only some of the batches. `on_progress` receives the row count of each durable batch.
-        `expire_times` are Unix milliseconds, NEVER or datetime64: one for each item, or one for all.
+        All rows are validated before the first is sent. They are sent in batches of up to 4 MiB, and a
+        snapshot may contain only some of the batches. `on_progress` receives the row count of each durable
+        batch. `expire_times` are Unix milliseconds, NEVER, aware datetimes or datetime64: one for each item,
+        or one for all.
         """
-        section = writes.create_upsert("item", item_ids, item_vectors, self._space, expire_times)
+        section = self._sections.create_upsert("ITEMS", item_ids, item_vectors, expire_times)
         return self._send_batches(section, on_progress)
 
     def upsert_users(
-        self, user_ids: ArrayLike, user_vectors: ArrayLike, *, on_progress: ProgressCallback | None = None
+        self, user_ids: Values, user_vectors: Values, *, on_progress: ProgressCallback | None = None
     ) -> int:
         """Inserts or replaces any number of users, in batches like upsert_items."""
-        return self._send_batches(
-            writes.create_upsert("user", user_ids, user_vectors, self._space), on_progress
-        )
+        return self._send_batches(self._sections.create_upsert("USERS", user_ids, user_vectors), on_progress)
 
-    def expire_items(self, item_ids: ArrayLike) -> int:
-        """Removes any number of items. Ignores unknown IDs."""
-        return self._send_batches(writes.create_removal("EXPIRE", item_ids, "item_ids"))
+    def update_items(
+        self, item_ids: Values, item_vectors: Values, *, on_progress: ProgressCallback | None = None
+    ) -> int:
+        """Gives live items new vectors and keeps their expire times. Ignores other IDs."""
+        section = self._sections.create_upsert("UPDATEITEMS", item_ids, item_vectors)
+        return self._send_batches(section, on_progress)
 
-    def delete_users(self, user_ids: ArrayLike) -> int:
-        """Removes any number of users. Ignores unknown IDs."""
-        return self._send_batches(writes.create_removal("DELUSERS", user_ids, "user_ids"))
+    def exclude_items(self, user_ids: Values, item_ids: Values) -> int:
+        """Keeps item_ids[i] out of the list of user_ids[i]. A single user ID is paired with every item."""
+        return self._send_batches(self._sections.create_exclusion(user_ids, item_ids))
+
+    def expire_items(self, item_ids: Values) -> int:
+        """Removes any number of items. Ignores unknown and repeated IDs."""
+        return self._send_batches(self._sections.create_removal("EXPIRE", item_ids, "item_ids"))
+
+    def delete_users(self, user_ids: Values) -> int:
+        """Removes any number of users. Ignores unknown and repeated IDs."""
+        return self._send_batches(self._sections.create_removal("DELUSERS", user_ids, "user_ids"))
 
     def write_atomically(
         self,
         *,
-        item_ids: ArrayLike = (),
-        item_vectors: ArrayLike = (),
-        expire_times: ArrayLike | None = None,
-        expired_item_ids: ArrayLike = (),
-        user_ids: ArrayLike = (),
-        user_vectors: ArrayLike = (),
-        deleted_user_ids: ArrayLike = (),
+        item_ids: Values = (),
+        item_vectors: Values = (),
+        expire_times: times.TimeValues | None = None,
+        expired_item_ids: Values = (),
+        user_ids: Values = (),
+        user_vectors: Values = (),
+        deleted_user_ids: Values = (),
+        updated_item_ids: Values = (),
+        updated_item_vectors: Values = (),
+        excluded_user_ids: Values = (),
+        excluded_item_ids: Values = (),
+        source: tuple[str, int, int] | None = None,
         token: str | None = None,
     ) -> int:
         """Sends up to 64 MiB as one request, which a snapshot contains entirely or not at all.
 
         Calls with the same `token` within 10 minutes are applied once, even from different processes.
+        `source` is a Source. If its expected offset is not the stored one, the call raises ConflictError.
         """
         sections = [
-            writes.create_upsert("item", item_ids, item_vectors, self._space, expire_times),
-            writes.create_removal("EXPIRE", expired_item_ids, "expired_item_ids"),
-            writes.create_upsert("user", user_ids, user_vectors, self._space),
-            writes.create_removal("DELUSERS", deleted_user_ids, "deleted_user_ids"),
+            self._sections.create_upsert("ITEMS", item_ids, item_vectors, expire_times),
+            self._sections.create_removal("EXPIRE", expired_item_ids, "expired_item_ids"),
+            self._sections.create_upsert("USERS", user_ids, user_vectors),
+            self._sections.create_removal("DELUSERS", deleted_user_ids, "deleted_user_ids"),
+            self._sections.create_upsert("UPDATEITEMS", updated_item_ids, updated_item_vectors),
+            self._sections.create_exclusion(excluded_user_ids, excluded_item_ids),
         ]
         arguments = [argument for section in sections for argument in section.build_arguments()]
         byte_count = sum(len(argument) for argument in arguments if isinstance(argument, memoryview))
         if byte_count > _MAX_REQUEST_BYTES:
             raise InvalidError(f"the request has {byte_count} bytes; the limit is {_MAX_REQUEST_BYTES}")
+        if source is not None:
+            arguments += Source(*source).build_arguments()
         return self._send_write(arguments, token)
+
+    def get_offset(self, source_name: str) -> int:
+        """Returns the `next_offset` of the source's latest write, or 0 if it has none."""
+        return int(self._run_command("KNN.OFFSET", source_name))
 
     # Snapshots.
 
     def wait_until_visible(self, position: int, timeout: float = 3600.0) -> SnapshotRecord:
         """Returns a snapshot that contains `position`, after which this client's lookups reflect that write.
 
-        Takes the snapshot if the cluster's snapshot interval is 0.
+        Takes the snapshot if the cluster's snapshot interval is 0, without advancing the time of a replay.
         """
         record = self.get_snapshot_record()
         if record.cutoff_position >= position:
             return record
         if self.get_status()["snapshot_interval_ms"] == 0:
-            self.take_snapshot(timeout=timeout)
+            self._request_snapshot(["KEEPTIME"], timeout)
         # Each attempt ends with TRYAGAIN before its connection times out.
         wait_ms = max(int(min(timeout, self._request_timeout / 2) * 1000), 1)
         command: list[Argument] = ["KNN.INFO", "POSITION", int(position), "TIMEOUT", wait_ms]
         return self._parse_record(self._dispatcher.run_command(command, self._request_timeout, timeout))
 
-    def take_snapshot(self, cutoff_time_ms: int | None = None, timeout: float = 3600.0) -> SnapshotRecord:
+    def take_snapshot(
+        self, cutoff_time_ms: int | datetime | None = None, timeout: float = 3600.0
+    ) -> SnapshotRecord:
         """Takes a cutoff now and waits for its publication. A retry may publish more than one snapshot."""
-        command: list[Argument] = ["KNN.SNAPSHOT", "TIMEOUT", max(int(timeout * 1000), 1)]
-        if cutoff_time_ms is not None:
-            command += ["TIME", int(cutoff_time_ms)]
-        return self._parse_record(
-            self._dispatcher.run_command(command, timeout + self._request_timeout, timeout)
-        )
+        if cutoff_time_ms is None:
+            return self._request_snapshot([], timeout)
+        return self._request_snapshot(["TIME", times.convert_time(cutoff_time_ms, "cutoff_time_ms")], timeout)
 
     def get_snapshot_record(self, snapshot: int | None = None) -> SnapshotRecord:
         """Returns the record of `snapshot`, or by default of the newest one."""
         selector: list[Argument] = [] if snapshot is None else ["SNAPSHOT", int(snapshot)]
         return self._parse_record(self._run_command("KNN.INFO", *selector))
+
+    def set_snapshot_interval(self, interval_ms: int) -> None:
+        """Changes the cluster's snapshot interval durably. 0: only on request. Needs the admin role."""
+        self._run_command(
+            "KNN.ADMIN",
+            "SET",
+            "SNAPSHOT-INTERVAL",
+            arrays.convert_integer(interval_ms, "interval_ms", 0, 2**63 - 1),
+        )
 
     # Lookups.
 
@@ -205,13 +280,13 @@ class Client:
         By default the snapshot is at least `min_snapshot`, which needs no coordinator. `require_newest` makes
         it at least as new as any that any client has seen. `snapshot` reads exactly that one.
         """
-        user_ids = [arrays.convert_id(user_id, "user_id")]
+        user_ids = [self._id_format.convert_to_unsigned(user_id, "user_id")]
         reply = self._send_lookup(user_ids, count, with_scores, snapshot, require_newest)
-        return results.parse_neighbors(reply)
+        return results.parse_neighbors(reply, self._id_format)
 
     def get_neighbor_batch(
         self,
-        user_ids: ArrayLike,
+        user_ids: Values,
         *,
         count: int | None = None,
         with_scores: bool = False,
@@ -222,30 +297,98 @@ class Client:
 
         Raises GoneError if that snapshot is no longer retained before the last user is read.
         """
-        ids = arrays.convert_ids(user_ids, "user_ids")
+        ids = self._id_format.convert_ids(user_ids, "user_ids")
         if len(ids) == 0:
             record = self.get_snapshot_record(snapshot)
             blobs = [b""] * (3 if with_scores else 2)
-            return results.parse_neighbor_batch([[record.snapshot, blobs, record.cutoff_time_ms]], ids)
+            return results.parse_neighbor_batch(
+                [[record.snapshot, blobs, record.cutoff_time_ms]], ids, with_scores
+            )
         replies = []
         for start in range(0, len(ids), _LOOKUP_USER_COUNT):
-            chunk = ids[start : start + _LOOKUP_USER_COUNT].tolist()
+            chunk = ids[start : start + _LOOKUP_USER_COUNT].view("<u8").tolist()
             replies.append(self._send_lookup(chunk, count, with_scores, snapshot, require_newest))
             snapshot = replies[0][0]
-        return results.parse_neighbor_batch(replies, ids)
+        return results.parse_neighbor_batch(replies, ids, with_scores)
+
+    def search_items(
+        self,
+        *,
+        vector: Values | None = None,
+        user_id: Id | None = None,
+        item_id: Id | None = None,
+        count: int | None = None,
+        after: tuple[float, Id] | None = None,
+        excluded_item_ids: Values = (),
+    ) -> Neighbors:
+        """Returns the best `count` items (default k, at most 1,000) of the newest snapshot, with scores.
+
+        The query is `vector`, or a user with its exclusions, or an item, which is left out of the result.
+        For the next page, pass the last score and item ID of this one as `after`.
+        """
+        if sum(query is not None for query in (vector, user_id, item_id)) != 1:
+            raise InvalidError("expected exactly one of vector, user_id and item_id")
+        command: list[Argument] = ["KNN.SEARCH", "FORMAT", "BLOB", "WITHSCORES", "WITHCUTOFF"]
+        if self._min_snapshot is not None:
+            command += ["MINSNAPSHOT", self._min_snapshot]
+        if count is not None:
+            command += ["COUNT", int(count)]
+        if after is not None:
+            command += [
+                "AFTER",
+                repr(float(after[0])),
+                self._id_format.convert_to_unsigned(after[1], "after[1]"),
+            ]
+        if len(excluded_ids := self._id_format.convert_ids(excluded_item_ids, "excluded_item_ids")) > 0:
+            command += ["EXCLUDE", arrays.view_bytes(excluded_ids)]
+        if vector is not None:
+            matrix = vectors.convert_matrix(vector, "vector", 1, self._sections.dimension)
+            command += ["VECTOR", arrays.view_bytes(vectors.round_vectors(matrix))]
+        elif user_id is not None:
+            command += ["USER", self._id_format.convert_to_unsigned(user_id, "user_id")]
+        else:
+            command += ["ITEM", self._id_format.convert_to_unsigned(item_id, "item_id")]
+        neighbors = results.parse_search_result(self._run_command(*command), self._id_format)
+        self._observe_snapshot(neighbors.snapshot)
+        return neighbors
+
+    # The change feed.
+
+    def get_changes(self, snapshot: int, shards: Sequence[int] | None = None) -> Changes:
+        """Returns the users of `shards` (default: all) whose entries differ from the previous snapshot.
+
+        Raises GoneError if the changes of `snapshot` are no longer retained.
+        """
+
+        def fetch_user_ids(shard: int) -> Any:
+            return self._run_command("KNN.CHANGES", "SNAPSHOT", int(snapshot), "SHARD", int(shard))[1]
+
+        if shards is None:
+            shards = range(self._get_recent_status()["shard_count"])
+        with concurrent.futures.ThreadPoolExecutor(_CONCURRENT_SHARD_COUNT) as executor:
+            blob = b"".join(executor.map(fetch_user_ids, shards))
+        self._observe_snapshot(int(snapshot))
+        return Changes(int(snapshot), self._id_format.parse_blob(blob))
+
+    def follow_changes(self, after_snapshot: int, shards: Sequence[int] | None = None) -> Iterator[Changes]:
+        """Yields get_changes for each snapshot after `after_snapshot`, once it is published. Never ends."""
+        for snapshot in itertools.count(after_snapshot + 1):
+            while self.get_snapshot_record().snapshot < snapshot:
+                time.sleep(_SNAPSHOT_POLL_INTERVAL)
+            yield self.get_changes(snapshot, shards)
 
     # Inspection. It may be ahead of the newest snapshot, and behind the newest write.
 
     def get_item(self, item_id: Id) -> StoredItem | None:
-        reply = self._run_command("KNN.ITEM", arrays.convert_id(item_id, "item_id"))
+        reply = self._run_command("KNN.ITEM", self._id_format.convert_to_unsigned(item_id, "item_id"))
         if reply is None:
             return None
         record = results.parse_record(reply)
         time_ms = record["expire_time_ms"]
         return StoredItem(np.frombuffer(record["vector"], "<f4"), None if time_ms is None else int(time_ms))
 
-    def get_user_vector(self, user_id: Id) -> arrays.Vectors | None:
-        reply = self._run_command("KNN.USER", arrays.convert_id(user_id, "user_id"))
+    def get_user_vector(self, user_id: Id) -> vectors.Vectors | None:
+        reply = self._run_command("KNN.USER", self._id_format.convert_to_unsigned(user_id, "user_id"))
         return None if reply is None else np.frombuffer(results.parse_record(reply)["vector"], "<f4")
 
     def get_status(self) -> dict[str, Any]:
@@ -254,37 +397,37 @@ class Client:
         return status
 
     @functools.cached_property
-    def _space(self) -> writes.Space:
-        status = self.get_status()
-        return writes.Space(status["dimension"], status["metric"])
+    def _sections(self) -> SectionFactory:
+        status = self._get_recent_status()
+        return SectionFactory(status["dimension"], status["metric"], self._id_format)
+
+    def _get_recent_status(self) -> dict[str, Any]:
+        if time.monotonic() >= self._status_expire_time:
+            self._recent_status = self.get_status()
+            self._status_expire_time = time.monotonic() + _STATUS_LIFETIME
+        return self._recent_status
 
     def _run_command(self, *command: Argument) -> Any:
         return self._dispatcher.run_command(command, self._request_timeout, self._retry_timeout)
 
     def _send_write(self, arguments: list[Argument], token: str | None = None) -> int:
         token = secrets.token_hex(16) if token is None else token
-        return int(self._run_command("KNN.WRITE", "REQUEST", token, *arguments))
+        return int(self._run_command("KNN.WRITE", "REQUEST", token, "FORMAT", "BLOB", *arguments))
 
-    def _send_batches(self, section: writes.Section, on_progress: ProgressCallback | None = None) -> int:
-        def send_batch(rows: slice) -> int:
-            return self._send_write(section.build_arguments(rows))
+    def _send_batches(self, section: Section, on_progress: ProgressCallback | None = None) -> int:
+        def get_paced_row_count() -> int:
+            field = _PACED_ROW_COUNT_FIELDS.get(section.keyword)
+            if field is None or len(section.ids) <= _MAX_UNSPLIT_ROW_COUNT:
+                return 0
+            return int(self._get_recent_status()[field])
 
-        batches = section.split_rows(_BATCH_BYTES)
-        position = 0
-        executor = concurrent.futures.ThreadPoolExecutor(_CONCURRENT_BATCH_COUNT)
-        try:
-            positions = executor.map(send_batch, batches) if len(batches) > 1 else map(send_batch, batches)
-            for rows, batch_position in zip(batches, positions, strict=True):
-                position = max(position, batch_position)
-                if on_progress is not None:
-                    on_progress(len(section.ids[rows]))
-        except SnapknnError as error:
-            if len(batches) > 1:
-                error.add_note("Other batches of this call may be applied. Repeating the call is safe.")
-            raise
-        finally:
-            executor.shutdown(cancel_futures=True)
-        return position
+        return send_batches(section, self._send_write, get_paced_row_count, on_progress)
+
+    def _request_snapshot(self, time_arguments: list[Argument], timeout: float) -> SnapshotRecord:
+        command: list[Argument] = ["KNN.SNAPSHOT", "TIMEOUT", max(int(timeout * 1000), 1), *time_arguments]
+        return self._parse_record(
+            self._dispatcher.run_command(command, timeout + self._request_timeout, timeout)
+        )
 
     def _send_lookup(
         self,

@@ -2,12 +2,21 @@
 
 import collections
 import os
+import re
+import threading
 from collections.abc import Sequence
 from typing import Any
 
 import redis
 
-from snapknn.errors import AccessDeniedError, GoneError, InvalidError, SnapknnError
+from snapknn.errors import (
+    AccessDeniedError,
+    ConflictError,
+    GoneError,
+    InvalidError,
+    SnapknnError,
+    WrongClusterError,
+)
 from snapknn.routing import split_endpoint
 
 Argument = bytes | memoryview | str | int | list[int]
@@ -24,9 +33,17 @@ class TransientError(Exception):
 
 
 class ConnectionPool:
-    """Thread-safe, and usable after a fork. Holds as many connections as there were concurrent commands."""
+    """Thread-safe, and usable after a fork. Holds as many connections as there were concurrent commands.
 
-    def __init__(self, password: str | None, use_tls: bool, tls_ca_file: str | None) -> None:
+    All connections lead to one cluster: that of `cluster_id`, or else that of the first connection.
+    """
+
+    def __init__(
+        self, password: str | None, use_tls: bool, tls_ca_file: str | None, cluster_id: str | None
+    ) -> None:
+        self.cluster_id = cluster_id
+        self._cluster_id_origin = "cluster_id is"
+        self._cluster_id_lock = threading.Lock()
         self._password = password
         self._use_tls = use_tls
         self._tls_ca_file = tls_ca_file
@@ -46,8 +63,7 @@ class ConnectionPool:
                 connection = idle.pop()
             except IndexError:
                 connection = self._open_connection(endpoint, timeout)
-            connection.send_packed_command(_pack_command(connection, command))
-            reply = connection.read_response()
+            reply = _exchange_command(connection, command)
         except (redis.ResponseError, redis.AuthenticationError) as error:
             if connection is not None:
                 idle.append(connection)
@@ -84,7 +100,30 @@ class ConnectionPool:
             options.update(ssl_ca_certs=self._tls_ca_file, ssl_cert_reqs="required", ssl_check_hostname=True)
         connection = (redis.SSLConnection if self._use_tls else redis.Connection)(**options)
         connection.connect()
+        try:
+            self._check_cluster_id(endpoint, _exchange_command(connection, ["INFO"]).decode())
+        except BaseException:
+            connection.disconnect()
+            raise
         return connection
+
+    def _check_cluster_id(self, endpoint: str, info: str) -> None:
+        if "server_name:snapknn" not in info:
+            raise WrongClusterError(f"{endpoint} is not a snapknn node")
+        if (match := re.search(r"^cluster_id:(\w+)", info, re.MULTILINE)) is None:
+            raise TransientError(f"{endpoint}: the node has not joined a cluster yet")
+        with self._cluster_id_lock:
+            if self.cluster_id is None:
+                self.cluster_id, self._cluster_id_origin = match[1], f"{endpoint} belongs to cluster"
+        if match[1] != self.cluster_id:
+            raise WrongClusterError(
+                f"{endpoint} belongs to cluster {match[1]}, but {self._cluster_id_origin} {self.cluster_id}"
+            )
+
+
+def _exchange_command(connection: Any, command: Sequence[Argument]) -> Any:
+    connection.send_packed_command(_pack_command(connection, command))
+    return connection.read_response()
 
 
 def _pack_command(connection: Any, command: Sequence[Argument]) -> Any:
@@ -108,6 +147,9 @@ def _translate_error_reply(error: Exception, endpoint: str) -> Exception:
         return TransientError(f"{endpoint}: {error}", is_outcome_unknown=code == "UNKNOWN")
     if code == "INVALID":
         return InvalidError(text)
+    if code == "CONFLICT":
+        stored_offset, _, message = text.partition(" ")
+        return ConflictError(message, int(stored_offset))
     if code == "GONE":
         return GoneError(text)
     return SnapknnError(f"{endpoint}: {error}")

@@ -1,6 +1,7 @@
 """Chooses the node for each command, and retries on other nodes."""
 
 import collections
+import concurrent.futures
 import contextlib
 import itertools
 import random
@@ -9,18 +10,22 @@ from collections.abc import Collection, Sequence
 from typing import Any
 
 from snapknn.connections import Argument, ConnectionPool, TransientError
-from snapknn.errors import SnapknnError, UnavailableError, UnknownOutcomeError
+from snapknn.errors import SnapknnError, UnavailableError, UnknownOutcomeError, WrongClusterError
 from snapknn.routing import RoutingTable, parse_routing_table
 
 _ROUTING_TABLE_LIFETIME = 10.0
 _DOWN_NODE_EXCLUSION_TIME = 10.0
 _MAX_BACKOFF = 1.0
+_CONCURRENT_PING_COUNT = 32
 # The cluster remembers a request token for 600 s. A later retry could be applied a second time.
 _MAX_WRITE_RETRY_TIME = 500.0
 
 
 class Dispatcher:
-    """Thread-safe. Times are in seconds. Raises UnavailableError if no seed endpoint answers."""
+    """Thread-safe. Times are in seconds.
+
+    Raises UnavailableError if no seed endpoint answers, and WrongClusterError if they span two clusters.
+    """
 
     def __init__(
         self, pool: ConnectionPool, seed_endpoints: Sequence[str], use_routing: bool, routing_timeout: float
@@ -33,17 +38,11 @@ class Dispatcher:
         self._table_expire_time = 0.0
         self._exclusion_end_times: dict[str, float] = {}
 
-        failures = []
-        for endpoint in seed_endpoints:
-            try:
-                pool.send_command(endpoint, ["PING"], routing_timeout)
-            except TransientError as error:
-                self._exclude_node(endpoint)
-                failures.append(str(error))
-            else:
-                self._refresh_table(endpoint)
-                return
-        raise UnavailableError("no node answers: " + "; ".join(failures))
+        with concurrent.futures.ThreadPoolExecutor(_CONCURRENT_PING_COUNT) as executor:
+            failures = list(executor.map(self._ping_node, seed_endpoints))
+        if all(failures):
+            raise UnavailableError("no node answers: " + "; ".join(failures))
+        self._refresh_table(seed_endpoints[failures.index("")])
 
     def run_command(
         self,
@@ -60,7 +59,11 @@ class Dispatcher:
             endpoint = self._select_endpoint(user_id, failed_endpoints)
             start_time = time.monotonic()
             try:
-                reply = self._pool.send_command(endpoint, command, attempt_timeout)
+                reply = self._send_command(endpoint, command, attempt_timeout)
+            except WrongClusterError as error:
+                if is_write_in_doubt:
+                    raise UnknownOutcomeError(f"KNN.WRITE cannot be retried: {error}") from None
+                raise
             except TransientError as error:
                 failed_endpoints.append(endpoint)
                 if error.is_node_down:
@@ -81,6 +84,25 @@ class Dispatcher:
                 if start_time >= self._table_expire_time:
                     self._refresh_table(endpoint)
                 return reply
+
+    def _ping_node(self, endpoint: str) -> str:
+        """Returns why the node does not answer, or an empty string if it does."""
+        try:
+            self._pool.send_command(endpoint, ["PING"], self._routing_timeout)
+        except TransientError as error:
+            if error.is_node_down:
+                self._exclude_node(endpoint)
+                return str(error)
+        return ""
+
+    def _send_command(self, endpoint: str, command: Sequence[Argument], timeout: float) -> Any:
+        try:
+            return self._pool.send_command(endpoint, command, timeout)
+        except WrongClusterError as error:
+            if endpoint in self._seed_endpoints:
+                raise
+            # The routing table is stale: another cluster has taken the address of a node that has left.
+            raise TransientError(str(error), is_node_down=True) from None
 
     def _select_endpoint(self, user_id: int | None, failed_endpoints: Collection[str]) -> str:
         now = time.monotonic()

@@ -9,6 +9,21 @@ class InvalidError(SnapknnError, ValueError):
     """The request is invalid, and was not applied."""
 
 
+class WrongClusterError(InvalidError):
+    """An endpoint belongs to another cluster than the client's other connections. It received no request."""
+
+
+class ConflictError(SnapknnError):
+    """The stored offset of the write's source is not its `expected_offset`. The write was not applied."""
+
+    def __init__(self, message: str, stored_offset: int) -> None:
+        super().__init__(message, stored_offset)
+        self.stored_offset = stored_offset
+
+    def __str__(self) -> str:
+        return str(self.args[0])
+
+
 class AccessDeniedError(SnapknnError):
     """The password is missing or wrong, or its role does not allow the command."""
 

@@ -1,57 +1,101 @@
 """The validated sections of a KNN.WRITE request."""
 
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, NamedTuple
 
-from numpy.typing import ArrayLike, NDArray
+import numpy as np
+from numpy.typing import NDArray
 
-from snapknn import arrays
+from snapknn import arrays, times, vectors
 from snapknn.connections import Argument
+from snapknn.errors import InvalidError
+from snapknn.ids import IdFormat, Ids, check_unique, remove_duplicates
+
+_PARAMETER_PREFIXES = {"ITEMS": "item", "USERS": "user", "UPDATEITEMS": "updated_item"}
 
 
-@dataclass(frozen=True)
-class Space:
-    dimension: int
-    metric: str
+class Source(NamedTuple):
+    """Makes a write apply only if the offset of `name` is `expected_offset`, and then store `next_offset`."""
+
+    name: str
+    expected_offset: int
+    next_offset: int
+
+    def build_arguments(self) -> list[Argument]:
+        return [
+            "SOURCE",
+            self.name,
+            arrays.convert_integer(self.expected_offset, "expected_offset", 0, 2**53 - 1),
+            arrays.convert_integer(self.next_offset, "next_offset", 0, 2**53 - 1),
+        ]
 
 
 @dataclass(frozen=True, eq=False)
 class Section:
     keyword: str
-    ids: arrays.Ids
+    ids: Ids
     matrix: NDArray[Any] | None = None
     """In the caller's dtype and layout. It is converted one batch at a time."""
-    expire_times: arrays.Times | None = None
+    expire_times: times.Times | None = None
+    excluded_item_ids: Ids | None = None
 
-    def split_rows(self, batch_bytes: int) -> list[slice]:
-        """Returns at least one range, so that an empty section is also a request with a position."""
-        row_bytes = 8 if self.matrix is None else 16 + 4 * self.matrix.shape[1]
-        row_count = max(batch_bytes // row_bytes, 1)
-        return [slice(start, start + row_count) for start in range(0, max(len(self.ids), 1), row_count)]
+    def get_row_bytes(self) -> int:
+        """Returns an upper bound of the bytes that one row adds to a request."""
+        return 16 + (0 if self.matrix is None else 4 * self.matrix.shape[1])
 
     def build_arguments(self, rows: slice = slice(None)) -> list[Argument]:
         arguments: list[Argument] = [self.keyword, arrays.view_bytes(self.ids[rows])]
         if self.matrix is not None:
-            arguments.append(arrays.view_bytes(arrays.round_vectors(self.matrix[rows])))
+            arguments.append(arrays.view_bytes(vectors.round_vectors(self.matrix[rows])))
         if self.expire_times is not None:
             arguments += ["EXPIREAT", arrays.view_bytes(self.expire_times[rows])]
+        if self.excluded_item_ids is not None:
+            arguments.append(arrays.view_bytes(self.excluded_item_ids[rows]))
         return arguments
 
 
-def create_removal(keyword: str, ids: ArrayLike, name: str) -> Section:
-    converted_ids = arrays.convert_ids(ids, name)
-    arrays.check_unique(converted_ids, name)
-    return Section(keyword, converted_ids)
+@dataclass(frozen=True)
+class SectionFactory:
+    """Validates the caller's values against the cluster's settings."""
 
+    dimension: int
+    metric: str
+    id_format: IdFormat
 
-def create_upsert(
-    kind: str, ids: ArrayLike, vectors: ArrayLike, space: Space, expire_times: ArrayLike | None = None
-) -> Section:
-    """`kind` is "item" or "user"."""
-    converted_ids = arrays.convert_ids(ids, f"{kind}_ids")
-    arrays.check_unique(converted_ids, f"{kind}_ids")
-    row_count = len(converted_ids)
-    matrix = arrays.convert_matrix(vectors, f"{kind}_vectors", row_count, space.dimension)
-    arrays.check_vectors(matrix, converted_ids, f"{kind}_vectors", space.metric)
-    times = None if expire_times is None else arrays.convert_times(expire_times, "expire_times", row_count)
-    return Section(f"{kind.upper()}S", converted_ids, matrix, times)
+    def create_removal(self, keyword: str, ids: arrays.Values, name: str) -> Section:
+        return Section(keyword, remove_duplicates(self.id_format.convert_ids(ids, name)))
+
+    def create_upsert(
+        self,
+        keyword: str,
+        id_values: arrays.Values,
+        vector_values: arrays.Values,
+        expire_times: times.TimeValues | None = None,
+    ) -> Section:
+        """`keyword` is ITEMS, USERS or UPDATEITEMS."""
+        prefix = _PARAMETER_PREFIXES[keyword]
+        arrays.check_ordered(id_values, f"{prefix}_ids")
+        ids = self.id_format.convert_ids(id_values, f"{prefix}_ids")
+        check_unique(ids, f"{prefix}_ids")
+        matrix = vectors.convert_matrix(vector_values, f"{prefix}_vectors", len(ids), self.dimension)
+        vectors.check_vectors(matrix, ids, f"{prefix}_vectors", self.metric)
+        if expire_times is None:
+            return Section(keyword, ids, matrix)
+        return Section(
+            keyword, ids, matrix, times.convert_expire_times(expire_times, "expire_times", len(ids))
+        )
+
+    def create_exclusion(self, user_values: arrays.Values, item_values: arrays.Values) -> Section:
+        """A scalar `user_values` is paired with every item."""
+        user_ids = self.id_format.convert_ids(user_values, "excluded_user_ids")
+        item_ids = self.id_format.convert_ids(item_values, "excluded_item_ids")
+        if np.iterable(user_values) and not isinstance(user_values, str):
+            arrays.check_ordered(user_values, "excluded_user_ids")
+            arrays.check_ordered(item_values, "excluded_item_ids")
+        else:
+            user_ids = np.repeat(user_ids, len(item_ids))
+        if len(user_ids) != len(item_ids):
+            raise InvalidError(
+                f"excluded_user_ids has {len(user_ids)} rows, but excluded_item_ids has {len(item_ids)}"
+            )
+        return Section("EXCLUDE", user_ids, excluded_item_ids=item_ids)

@@ -1,0 +1,73 @@
+"""Converts times to Unix milliseconds. The server refuses integers that are in another unit."""
+
+from datetime import UTC, datetime, timedelta
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from snapknn import arrays
+from snapknn.errors import InvalidError
+
+NEVER = -1
+"""The expire time of an item that never expires, even in a cluster with a window."""
+
+Times = NDArray[np.int64]
+TimeValues = arrays.Values | datetime
+
+_EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
+_MAX_TIME_MS = 2**63 - 1
+
+
+def convert_time(value: object, name: str) -> int:
+    """Accepts non-negative Unix milliseconds, an aware datetime, or a datetime64, which is in UTC."""
+    if isinstance(value, datetime):
+        if value.utcoffset() is None:
+            raise InvalidError(f"{name} is {value}, which has no time zone; pass an aware datetime")
+        value = (value - _EPOCH) // timedelta(milliseconds=1)
+    elif isinstance(value, np.datetime64):
+        value = value.astype("M8[ms]").astype(np.int64)
+    elif not hasattr(value, "__index__"):
+        raise InvalidError(f"{name} is {value!r}; expected integer Unix milliseconds or a datetime")
+    return arrays.convert_integer(value, name, 0, _MAX_TIME_MS)
+
+
+def convert_expire_times(values: TimeValues, name: str, row_count: int) -> Times:
+    """Accepts what convert_time does, and NEVER or a missing value. A scalar applies to every row."""
+    arrays.check_ordered(values, name)
+    array = arrays.convert_column(values, name)
+    if array.dtype.kind == "M":
+        is_never = np.isnat(array)
+        array = array.astype("M8[ms]").astype(np.int64)
+    else:
+        if array.dtype == object:
+            array = _convert_objects(array, name, accepts_floats=arrays.is_frame_column(values))
+        if array.dtype.kind not in "iu" and array.size > 0:
+            raise InvalidError(
+                f"{name} has dtype {array.dtype}; expected integer Unix milliseconds or datetime64"
+            )
+        is_never = array == NEVER
+    if len(rows := np.flatnonzero(~is_never)) > 0:
+        for row in rows[[array[rows].argmin(), array[rows].argmax()]]:
+            convert_time(array[row], f"{name}[{row}]")
+
+    times: Times = np.where(is_never, NEVER, array.astype("<i8"))
+    if not np.iterable(values):
+        return np.repeat(times, row_count)
+    if len(times) != row_count:
+        raise InvalidError(f"{name} has {len(times)} rows, but there are {row_count} IDs")
+    return times
+
+
+def _convert_objects(array: NDArray[Any], name: str, *, accepts_floats: bool) -> Times:
+    def convert_object(row: int, value: Any) -> int:
+        # pandas stores a column of integers as float64 if a value is missing.
+        if accepts_floats and isinstance(value, float) and value.is_integer() and abs(value) < 2**53:
+            value = int(value)
+        if isinstance(value, np.datetime64):
+            is_never = bool(np.isnat(value))
+        else:
+            is_never = arrays.is_missing(value) or (isinstance(value, int | np.integer) and value == NEVER)
+        return NEVER if is_never else convert_time(value, f"{name}[{row}]")
+
+    return np.array([convert_object(row, value) for row, value in enumerate(array)], np.int64)
