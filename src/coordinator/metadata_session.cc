@@ -52,6 +52,8 @@ Task<> MetadataSession::RenewLease(bool resigns) {
 }
 
 Task<> MetadataSession::SendTransaction(Transaction& transaction) {
+  if (last_commit_time_ != Duration{})
+    transaction.AdvanceUptime(runtime_.GetMonotonicTime() - last_commit_time_);
   transaction.changes_.expected_head = head_bytes_;
   transaction.changes_.new_head = transaction.head.SerializeAsString();
   const Duration timeout = std::chrono::milliseconds(state_.head.failure_timeout_ms());

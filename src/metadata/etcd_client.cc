@@ -17,6 +17,7 @@
 #include <random>
 #include <set>
 
+#include "metadata/commit_witness.h"
 #include "metadata/http_connection.h"
 
 namespace snapknn::metadata {
@@ -42,7 +43,7 @@ Result<json::object> ParseResponse(const net::Address& address, const HttpRespon
   const json::value* field = message != nullptr ? message->if_contains("code") : nullptr;
   const int64_t code = field != nullptr && field->is_int64() ? field->get_int64() : 0;
   Error error(code == kInvalidArgument ? ErrorCode::kInvalid : ErrorCode::kUnreachable,
-              "{}: status {}: {:.200}", net::FormatAddress(address), response.result_int(),
+              "{}: status {}: {:.300}", net::FormatAddress(address), response.result_int(),
               code != 0 ? json::serialize((*message)["message"]) : response.body());
   if (code == kInvalidArgument || code == kNotFound || code == kFailedPrecondition || code == kOutOfRange) {
     return error;
@@ -50,9 +51,17 @@ Result<json::object> ParseResponse(const net::Address& address, const HttpRespon
   throw Error(error);
 }
 
-std::string_view GetStringField(const json::object& message, std::string_view name) {
-  const json::value* field = message.if_contains(name);
-  return field != nullptr && field->is_string() ? std::string_view(field->get_string()) : "";
+Task<> AnswerWitnessQuery(const HttpResponse& response, CommitWitness& witness, HttpConnection& connection,
+                          Duration timeout) {
+  std::string bytes;
+  WitnessQuery query;
+  if (!absl::Base64Unescape(std::string(response[kWitnessQueryHeader]), &bytes) || bytes.empty() ||
+      !query.ParseFromString(bytes)) {
+    co_return;
+  }
+  HttpRequest request(http::verb::post, kWitnessReportPath, 11,
+                      witness.AnswerQuery(query).SerializeAsString());
+  co_await connection.SendRequest(std::move(request), timeout);
 }
 
 }  // namespace
@@ -73,6 +82,7 @@ struct EtcdClient::Members {
 
   asio::any_io_executor executor;
   asio::ssl::context* tls;
+  CommitWitness* witness;
   std::vector<Member> list;
   size_t preferred_index = 0;
 };
@@ -86,6 +96,10 @@ struct EtcdClient::Call {
     try {
       const HttpResponse response = co_await connection->SendRequest(call->request, call->options.timeout);
       if (call->is_finished) co_return;
+      if (CommitWitness* witness = call->members->witness;
+          witness != nullptr && response.result() == http::status::service_unavailable) {
+        co_await AnswerWitnessQuery(response, *witness, *connection, call->options.timeout);
+      }
       Result<json::object> outcome = ParseResponse(member.address, response);
       if (outcome.IsOk() && call->options.validate_response != nullptr) {
         try {
@@ -134,8 +148,8 @@ struct EtcdClient::Call {
 };
 
 EtcdClient::EtcdClient(asio::any_io_executor executor, const std::vector<std::string>& endpoints,
-                       asio::ssl::context* tls)
-    : members_(new Members{std::move(executor), tls}) {
+                       asio::ssl::context* tls, CommitWitness* witness)
+    : members_(new Members{std::move(executor), tls, witness}) {
   if (endpoints.empty()) throw Error(ErrorCode::kInvalid, "the list of metadata endpoints is empty");
   for (const std::string& endpoint : endpoints) members_->list.push_back({net::ParseAddress(endpoint)});
   members_->preferred_index = std::random_device()() % endpoints.size();
@@ -159,7 +173,7 @@ Task<json::object> EtcdClient::CallMethod(std::string path, json::object request
   const auto can_wait_until = [&](Clock::time_point time) {
     return !call->is_finished && Clock::now() < std::min(time, deadline);
   };
-  for (size_t attempt = 0; can_wait_until(deadline); ++attempt) {
+  for (size_t attempt = 0; attempt < options.max_attempt_count && can_wait_until(deadline); ++attempt) {
     const size_t index = (first_index + attempt) % member_count;
     call->errors[index].clear();
     asio::co_spawn(call->members->executor, Call::RunAttempt(call, index), asio::detached);
@@ -182,6 +196,11 @@ Task<json::object> EtcdClient::CallMethod(std::string path, json::object request
                                    : error);
   }
   throw Error(ErrorCode::kUnreachable, "etcd did not answer {} ({})", path, absl::StrJoin(causes, "; "));
+}
+
+std::string_view GetStringField(const json::object& message, std::string_view name) {
+  const json::value* field = message.if_contains(name);
+  return field != nullptr && field->is_string() ? std::string_view(field->get_string()) : "";
 }
 
 uint64_t GetIntegerField(const json::object& message, std::string_view name) {

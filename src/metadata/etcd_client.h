@@ -12,6 +12,13 @@
 
 namespace snapknn::metadata {
 
+class CommitWitness;
+
+// While etcd is stopped, its supervisor answers on the client port. A response that has this header, with a
+// WitnessQuery in Base64, asks the node to post its WitnessReport to that path.
+constexpr std::string_view kWitnessQueryHeader = "Snapknn-Witness-Query";
+constexpr std::string_view kWitnessReportPath = "/witness-report";
+
 struct EtcdCallOptions {
   Duration timeout = 4s;
   // A request that is unanswered for this long is also sent to the next member. The first answer wins, so a
@@ -19,6 +26,7 @@ struct EtcdCallOptions {
   Duration hedge_delay = 400ms;
   // The pause after each pass over the members, if the last one refused the request.
   Duration retry_delay = 100ms;
+  size_t max_attempt_count = SIZE_MAX;
   // If this throws Error for a response, the next member is asked.
   void (*validate_response)(const boost::json::object&) = nullptr;
 };
@@ -27,8 +35,9 @@ struct EtcdCallOptions {
 class EtcdClient {
  public:
   // `endpoints` are HOST:PORT. `tls` is null for plain connections, and otherwise must outlive the executor.
+  // `witness` may be null, and otherwise must outlive every call.
   EtcdClient(boost::asio::any_io_executor executor, const std::vector<std::string>& endpoints,
-             boost::asio::ssl::context* tls);
+             boost::asio::ssl::context* tls, CommitWitness* witness = nullptr);
 
   // Posts `request` to `path`, such as "/v3/kv/txn", starting with the member that answered last. The request
   // may be executed several times. Throws Error(kInvalid) if etcd finds it malformed, else
@@ -49,6 +58,7 @@ class EtcdClient {
 // The gateway writes 64-bit integers as strings and bytes as Base64, and omits fields with default values.
 uint64_t GetIntegerField(const boost::json::object& message, std::string_view name);
 bool GetBooleanField(const boost::json::object& message, std::string_view name);
+std::string_view GetStringField(const boost::json::object& message, std::string_view name);
 std::string GetBytesField(const boost::json::object& message, std::string_view name);
 const boost::json::object& GetMessageField(const boost::json::object& message, std::string_view name);
 const boost::json::array& GetRepeatedField(const boost::json::object& message, std::string_view name);

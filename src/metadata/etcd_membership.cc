@@ -19,50 +19,63 @@ Task<json::object> CallWithMemberId(EtcdClient& cluster, std::string path, uint6
   return cluster.CallMethod(std::move(path), {{"ID", std::to_string(id)}}, options);
 }
 
-bool HasPeerUrl(const json::object& member, const MemberState& state) {
-  return std::ranges::count(GetRepeatedField(member, "peerURLs"), json::value(state.peer_url())) > 0;
-}
+struct EtcdMember {
+  uint64_t id;
+  std::string name;
+  std::string peer_url;
+  bool is_learner;
 
-// A member has no name until it has started, and its URL changes with --peer-listen.
-bool BelongsTo(const json::object& member, const MemberState& state) {
-  return HasPeerUrl(member, state) ||
-         (member.contains("name") && member.at("name") == state.address().c_str());
-}
-
-uint64_t FindMemberId(const json::object& response,
-                      const std::function<bool(const json::object&)>& predicate) {
-  for (const json::value& member : GetRepeatedField(response, "members")) {
-    if (predicate(member.as_object())) return GetIntegerField(member.as_object(), "ID");
+  // A member has no name until it has started, and its URL changes with --peer-listen.
+  bool BelongsTo(const MemberState& state) const {
+    return name == state.address() || peer_url == state.peer_url();
   }
-  return 0;
+  bool IsRetiredVoterOf(const MemberState& state) const {
+    return peer_url == FormatRetiredUrl(state.address(), id);
+  }
+};
+
+Task<std::vector<EtcdMember>> ListMembers(EtcdClient& cluster, EtcdCallOptions options) {
+  const json::object response = co_await cluster.CallMethod("/v3/cluster/member/list", {}, options);
+  std::vector<EtcdMember> members;
+  for (const json::value& value : GetRepeatedField(response, "members")) {
+    const json::object& member = value.as_object();
+    members.push_back({.id = GetIntegerField(member, "ID"),
+                       .name = std::string(GetStringField(member, "name")),
+                       .peer_url = std::string(GetRepeatedField(member, "peerURLs").at(0).as_string()),
+                       .is_learner = GetBooleanField(member, "isLearner")});
+  }
+  co_return members;
+}
+
+Task<json::object> ReadLinearizably(EtcdClient& cluster, EtcdCallOptions options) {
+  return cluster.CallMethod("/v3/kv/range", {{"key", "AA=="}}, options);  // Any key will do.
 }
 
 }  // namespace
 
-// The list may be stale. That costs a retry at most, since etcd refuses to reuse an ID and the old one is
-// dead.
-Task<Learner> ReplaceWithLearner(EtcdClient& cluster, const MemberState& self, const ClusterView& view,
-                                 EtcdCallOptions options) {
-  const auto is_own = [&](const json::object& member) { return BelongsTo(member, self); };
-  // etcd allows one learner at a time, so one whose supervisor is gone must not keep the slot.
-  const auto is_abandoned_learner = [&](const json::object& member) {
-    return GetBooleanField(member, "isLearner") &&
-           std::ranges::none_of(view.states,
-                                [&](const MemberState& state) { return BelongsTo(member, state); });
-  };
-
-  json::object response = co_await cluster.CallMethod("/v3/cluster/member/list", {}, options);
-  if (const uint64_t id = FindMemberId(response, is_own); id != 0) {
-    response = co_await CallWithMemberId(cluster, "/v3/cluster/member/remove", id, options);
-  }
-  if (const uint64_t id = FindMemberId(response, is_abandoned_learner); id != 0) {
-    co_await CallWithMemberId(cluster, "/v3/cluster/member/remove", id, options);
+Task<Learner> AddLearner(EtcdClient& cluster, const MemberState& self, const ClusterView& view,
+                         EtcdCallOptions options) {
+  // etcd lists the members from its local state, which this read brings up to date.
+  co_await ReadLinearizably(cluster, options);
+  for (const EtcdMember& member : co_await ListMembers(cluster, options)) {
+    // etcd allows one learner at a time, so one whose supervisor is gone must not keep the slot.
+    const bool is_abandoned =
+        std::ranges::none_of(view.states, [&](const MemberState& state) { return member.BelongsTo(state); });
+    if (member.is_learner && (is_abandoned || member.BelongsTo(self))) {
+      co_await CallWithMemberId(cluster, "/v3/cluster/member/remove", member.id, options);
+    } else if (member.BelongsTo(self) && !member.IsRetiredVoterOf(self)) {
+      // etcd refuses two members with one URL.
+      json::object request{{"ID", std::to_string(member.id)},
+                           {"peerURLs", json::array{FormatRetiredUrl(self.address(), member.id)}}};
+      co_await cluster.CallMethod("/v3/cluster/member/update", std::move(request), options);
+    }
   }
   json::object request{{"peerURLs", json::array{self.peer_url()}}, {"isLearner", true}};
-  response = co_await cluster.CallMethod("/v3/cluster/member/add", std::move(request), options);
+  const json::object response =
+      co_await cluster.CallMethod("/v3/cluster/member/add", std::move(request), options);
   const json::object status = co_await cluster.CallMethod("/v3/maintenance/status", {}, options);
   co_return Learner{.member_id = GetIntegerField(GetMessageField(response, "member"), "ID"),
-                    .cluster_id = GetIntegerField(GetMessageField(response, "header"), "cluster_id"),
+                    .generation_id = GetIntegerField(GetMessageField(response, "header"), "cluster_id"),
                     .catch_up_index = GetIntegerField(status, "raftIndex")};
 }
 
@@ -76,9 +89,20 @@ Task<bool> PromoteLearner(EtcdClient& cluster, EtcdClient& own_etcd, Learner lea
   co_return true;
 }
 
+Task<> RemoveRetiredVoters(EtcdClient& cluster, const MemberState& self, EtcdCallOptions options) {
+  for (const EtcdMember& member : co_await ListMembers(cluster, options)) {
+    if (!member.IsRetiredVoterOf(self)) continue;
+    co_await CallWithMemberId(cluster, "/v3/cluster/member/remove", member.id, options);
+  }
+}
+
+Task<size_t> CountVoters(EtcdClient& member, EtcdCallOptions options) {
+  co_return std::ranges::count(co_await ListMembers(member, options), false, &EtcdMember::is_learner);
+}
+
 Task<bool> HasQuorum(EtcdClient& member, EtcdCallOptions options) {
-  json::object request{{"key", "AA=="}};  // Any key will do.
-  co_return (co_await CatchError(member.CallMethod("/v3/kv/range", std::move(request), options))).IsOk();
+  options.max_attempt_count = 2;  // The first may find its idle connection closed.
+  co_return (co_await CatchError(ReadLinearizably(member, options))).IsOk();
 }
 
 Task<> ReclaimSpace(EtcdClient& member, EtcdCallOptions options) {

@@ -1,8 +1,8 @@
 // The etcd calls with which a member rejoins a live cluster and keeps it writable. They throw Error.
+//
+// A member's previous voter is removed only after its new one is promoted. So the voters never get fewer than
+// the configured members, and every commit is on the disks of a majority of those.
 #pragma once
-
-#include <functional>
-#include <optional>
 
 #include "metadata/etcd_client.h"
 #include "metadata/recovery_rules.h"
@@ -11,18 +11,24 @@ namespace snapknn::metadata {
 
 struct Learner {
   uint64_t member_id = 0;
-  uint64_t cluster_id = 0;
+  uint64_t generation_id = 0;
   uint64_t catch_up_index = 0;  // The cluster's commit index after the learner was added.
 };
 
-// Removes the previous etcd member of `self`, whose process has ended, and adds a learner in its place.
-Task<Learner> ReplaceWithLearner(EtcdClient& cluster, const MemberState& self, const ClusterView& view,
-                                 EtcdCallOptions options);
+// Adds a learner for `self`, whose previous etcd process has ended.
+Task<Learner> AddLearner(EtcdClient& cluster, const MemberState& self, const ClusterView& view,
+                         EtcdCallOptions options);
 
 // Returns whether the learner is a voter now. Promotes it once its own etcd has applied catch_up_index; etcd
 // itself would settle for 90% of that index.
 Task<bool> PromoteLearner(EtcdClient& cluster, EtcdClient& own_etcd, Learner learner,
                           EtcdCallOptions options);
+
+// Removes the voters that AddLearner or a recovery has retired for `self`, which must be a voter again.
+Task<> RemoveRetiredVoters(EtcdClient& cluster, const MemberState& self, EtcdCallOptions options);
+
+// Returns the number of voters that `member` knows of. It needs no quorum.
+Task<size_t> CountVoters(EtcdClient& member, EtcdCallOptions options);
 
 // Returns whether `member` answers a linearizable read, which needs a quorum.
 Task<bool> HasQuorum(EtcdClient& member, EtcdCallOptions options);

@@ -1,5 +1,6 @@
 #include "metadata/etcd_process.h"
 
+#include <absl/strings/numbers.h>
 #include <fcntl.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
@@ -9,11 +10,13 @@
 #include <array>
 #include <csignal>
 #include <cstdio>
+#include <cstring>
 #include <thread>
 #include <vector>
 
 #include "base/error.h"
 #include "base/runtime.h"
+#include "metadata/http_connection.h"
 #include "net/tls.h"
 
 namespace snapknn::metadata {
@@ -28,20 +31,15 @@ constexpr Duration kExitPollInterval = 5ms;
 
 std::vector<std::string> CreateArguments(const SupervisorConfig& config,
                                          const std::filesystem::path& replica_path) {
-  const auto format_listen_url = [&](const net::Address& address) {
-    return FormatEtcdUrl(config, net::FormatAddress(address));
-  };
-  const auto format_advertised_url = [&](const net::Address& address) {
-    return FormatEtcdUrl(config, GetAdvertisedAddress(config, address));
-  };
+  const std::string client_scheme = config.tls_directory.empty() ? "http://" : "https://";
   std::vector<std::string> arguments{
       "etcd",
       "--name=" + GetAdvertisedAddress(config, config.supervisor_address),
       "--data-dir=" + replica_path.string(),
-      "--listen-client-urls=" + format_listen_url(config.client_address),
-      "--advertise-client-urls=" + format_advertised_url(config.client_address),
-      "--listen-peer-urls=" + format_listen_url(config.peer_address),
-      "--initial-advertise-peer-urls=" + format_advertised_url(config.peer_address),
+      "--listen-client-urls=" + client_scheme + net::FormatAddress(config.client_address),
+      "--advertise-client-urls=" + client_scheme + GetAdvertisedAddress(config, config.client_address),
+      "--listen-peer-urls=https://" + net::FormatAddress(config.peer_address),
+      "--initial-advertise-peer-urls=" + GetPeerUrl(config),
       // The WAL defines the cluster. Should it vanish, etcd fails instead of creating a cluster of its own.
       "--initial-cluster-state=existing",
       fmt::format("--election-timeout={}", config.election_timeout.count()),
@@ -59,7 +57,13 @@ std::vector<std::string> CreateArguments(const SupervisorConfig& config,
       "--logger=zap",
       "--log-level=warn",
   };
-  if (config.tls_directory.empty()) return arguments;
+  if (config.tls_directory.empty()) {
+    // These keep web pages out. The peer port has no whitelist, but browsers refuse its self-signed
+    // certificate.
+    arguments.push_back(fmt::format("--host-whitelist={}", kInternalHost));
+    arguments.emplace_back("--peer-auto-tls");
+    return arguments;
+  }
   for (const std::string prefix : {"--", "--peer-"}) {
     arguments.push_back(prefix + "client-cert-auth");
     arguments.push_back(prefix +
@@ -78,6 +82,17 @@ std::vector<char*> ListPointers(std::vector<std::string>& strings) {
   return pointers;
 }
 
+// Earlier patch releases can lose acknowledged writes.
+bool IsSupportedVersion(const std::string& version_line) {
+  const auto is_at_least = [&](const std::string& series, int min_patch) {
+    const std::string prefix = "etcd Version: " + series + ".";
+    int patch = 0;
+    return version_line.starts_with(prefix) && absl::SimpleAtoi(version_line.substr(prefix.size()), &patch) &&
+           patch >= min_patch;
+  };
+  return is_at_least("3.4", 21) || is_at_least("3.5", 6);
+}
+
 }  // namespace
 
 void RequireSupportedEtcd() {
@@ -88,9 +103,10 @@ void RequireSupportedEtcd() {
   if (!has_output) {
     throw Error(ErrorCode::kInvalid, "cannot run etcd from the PATH: install Debian's etcd-server package");
   }
-  const std::string_view version(line.data(), std::string_view(line.data()).find('\n'));
-  if (!version.starts_with("etcd Version: 3.4.")) {
-    throw Error(ErrorCode::kInvalid, "etcd on the PATH reports '{}', but version 3.4 is required", version);
+  const std::string version_line(line.data(), std::strcspn(line.data(), "\n"));
+  if (!IsSupportedVersion(version_line)) {
+    throw Error(ErrorCode::kInvalid,
+                "etcd on the PATH reports '{}', but must be 3.4 from 3.4.21 or 3.5 from 3.5.6", version_line);
   }
 }
 

@@ -12,7 +12,7 @@ namespace snapknn::metadata {
 
 constexpr uint64_t kEtcdQuotaBytes = uint64_t{8} << 30;
 
-// Throws Error(kInvalid) unless `etcd` on the PATH has version 3.4, whose files raft_log.h reads and writes.
+// Throws Error(kInvalid) unless `etcd` on the PATH is a safe release whose files raft_log.h reads and writes.
 void RequireSupportedEtcd();
 
 // The child stays in the parent's process group, writes to its standard error, and dies with it.

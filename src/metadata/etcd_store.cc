@@ -7,20 +7,40 @@
 
 #include "base/bytes.h"
 #include "metadata/page_cursor.h"
+#include "metadata/recovery_rules.h"
 
 namespace snapknn::metadata {
 namespace {
 
 namespace json = boost::json;
 
-// The 1 is the version of the key layout.
-constexpr std::string_view kHeadKey = "snapknn/1/head";
-constexpr std::string_view kDataPrefix = "snapknn/1/data/";
-constexpr std::string_view kDataEnd = "snapknn/1/data0";
+constexpr std::string_view kDefaultKeyPrefix = "snapknn";
+constexpr size_t kMaxKeyPrefixBytes = 128;
+// These follow the prefix. The 1 is the version of the key layout.
+constexpr char kHeadSuffix[] = "/1/head";
+constexpr char kDataSuffix[] = "/1/data/";
+
+std::string NormalizeKeyPrefix(std::string_view key_prefix) {
+  if (key_prefix.empty()) return std::string(kDefaultKeyPrefix);
+  std::string prefix(key_prefix.substr(0, key_prefix.find_last_not_of('/') + 1));
+  // A prefix that contains kDataSuffix would be within another cluster's keys.
+  if (prefix.empty() || prefix.size() > kMaxKeyPrefixBytes ||
+      (prefix + '/').find(kDataSuffix) != std::string::npos) {
+    throw Error(
+        ErrorCode::kInvalid,
+        "--metadata-prefix is '{}', but must have 1 to {} bytes before its final slashes, without '{}'",
+        key_prefix, kMaxKeyPrefixBytes, kDataSuffix);
+  }
+  return prefix;
+}
 
 std::string EncodeBytes(std::string_view bytes) { return absl::Base64Escape({bytes.data(), bytes.size()}); }
 
-std::string EncodeDataKey(const std::string& key) { return EncodeBytes(std::string(kDataPrefix) + key); }
+// Returns the first key after all keys that start with `prefix`, which ends in a slash.
+std::string GetPrefixEnd(std::string prefix) {
+  ++prefix.back();
+  return prefix;
+}
 
 // etcd does not detect corruption of its database, so each value ends in a checksum of itself and its key.
 std::string AppendChecksum(std::string_view key, std::string value) {
@@ -60,19 +80,25 @@ uint64_t GetRevision(const json::object& response) {
   return GetIntegerField(GetMessageField(response, "header"), "revision");
 }
 
+uint64_t GetTerm(const json::object& response) {
+  return GetIntegerField(GetMessageField(response, "header"), "raft_term");
+}
+
 std::string GetHead(const json::object& range_response) {
   const json::array& pairs = GetRepeatedField(range_response, "kvs");
   return pairs.empty() ? "" : RemoveChecksum(GetBytesField(pairs[0].as_object(), "value"));
 }
 
-json::object CreateTransactionRequest(const MetadataTransaction& transaction) {
-  const std::string head_key = EncodeBytes(kHeadKey);
+}  // namespace
+
+json::object EtcdStore::CreateTransactionRequest(const MetadataTransaction& transaction) const {
+  const std::string head_key = EncodeBytes(head_key_);
   json::object comparison{{"key", head_key}, {"result", "EQUAL"}};
   if (transaction.expected_head.empty()) {  // A comparison of values fails on an absent key.
     comparison.insert({{"target", "VERSION"}, {"version", "0"}});
   } else {
     comparison.insert(
-        {{"target", "VALUE"}, {"value", EncodeBytes(AppendChecksum(kHeadKey, transaction.expected_head))}});
+        {{"target", "VALUE"}, {"value", EncodeBytes(AppendChecksum(head_key_, transaction.expected_head))}});
   }
 
   json::array writes;
@@ -80,12 +106,13 @@ json::object CreateTransactionRequest(const MetadataTransaction& transaction) {
     writes.push_back(
         {{"request_put", {{"key", EncodeBytes(key)}, {"value", EncodeBytes(AppendChecksum(key, value))}}}});
   };
-  add_put(kHeadKey, transaction.new_head);
-  for (const KeyValue& put : transaction.puts) add_put(std::string(kDataPrefix) + put.key, put.value);
+  add_put(head_key_, transaction.new_head);
+  for (const KeyValue& put : transaction.puts) add_put(data_prefix_ + put.key, put.value);
   for (const auto& [first_key, end_key] : transaction.deleted_ranges) {
     if (first_key >= end_key) continue;
     writes.push_back({{"request_delete_range",
-                       {{"key", EncodeDataKey(first_key)}, {"range_end", EncodeDataKey(end_key)}}}});
+                       {{"key", EncodeBytes(data_prefix_ + first_key)},
+                        {"range_end", EncodeBytes(data_prefix_ + end_key)}}}});
   }
 
   json::object request;
@@ -95,44 +122,73 @@ json::object CreateTransactionRequest(const MetadataTransaction& transaction) {
   return request;
 }
 
-}  // namespace
-
 EtcdStore::EtcdStore(boost::asio::any_io_executor executor, std::vector<std::string> endpoints,
-                     boost::asio::ssl::context* tls)
-    : client_(std::move(executor), endpoints, tls) {}
+                     boost::asio::ssl::context* tls, std::string_view key_prefix)
+    : has_key_prefix_(!key_prefix.empty()),
+      head_key_(NormalizeKeyPrefix(key_prefix) + kHeadSuffix),
+      data_prefix_(NormalizeKeyPrefix(key_prefix) + kDataSuffix),
+      client_(std::move(executor), endpoints, tls, &GetWitness()) {}
+
+// Only a supervisor raises etcd's term to kTermsPerGeneration. A member that has just loaded a snapshot
+// reports term 0.
+void EtcdStore::CheckOwner(uint64_t term) const {
+  if (has_key_prefix_ && term >= kTermsPerGeneration) {
+    // The witnesses of one cluster know nothing of another cluster's commits.
+    throw Error(ErrorCode::kInvalid,
+                "--metadata-prefix is given, but --metadata names members of `snapknn metadata`, which serve "
+                "one cluster only: remove the prefix");
+  }
+  if (!has_key_prefix_ && term > 0 && term < kTermsPerGeneration) {
+    throw Error(
+        ErrorCode::kInvalid,
+        "--metadata names an etcd that this release of `snapknn metadata` does not supervise, so other "
+        "clusters may use it: give this cluster a --metadata-prefix of its own");
+  }
+}
 
 // The read is linearizable so that a member that is cut off, or still a learner, fails it.
 Task<std::string> EtcdStore::ReadHead() {
-  json::object request{{"key", EncodeBytes(kHeadKey)}};
-  co_return GetHead(co_await client_.CallMethod("/v3/kv/range", std::move(request), kReadHeadOptions));
+  json::object request{{"key", EncodeBytes(head_key_)}};
+  const json::object response =
+      co_await client_.CallMethod("/v3/kv/range", std::move(request), kReadHeadOptions);
+  CheckOwner(GetTerm(response));
+  co_return GetHead(response);
 }
 
 // A transaction with a write in either branch passes through the Raft log, so the head that the failure
 // branch reads is not exposed to etcd's stale linearizable reads. A duplicate of an applied request takes
 // that branch.
-Task<std::string> EtcdStore::CompareAndSwap(MetadataTransaction transaction) {
+Task<std::optional<CommitReceipt>> EtcdStore::TryCommit(MetadataTransaction transaction) {
   SNAPKNN_CHECK(!transaction.new_head.empty());
   if (!transaction.puts.empty()) is_last_read_unused_ = false;
   const json::object response =
       co_await client_.CallMethod("/v3/kv/txn", CreateTransactionRequest(transaction), kTransactionOptions);
-  last_swap_revision_ = GetRevision(response);
-  if (GetBooleanField(response, "succeeded")) co_return std::move(transaction.new_head);
-  co_return GetHead(
-      GetMessageField(GetRepeatedField(response, "responses").at(0).as_object(), "response_range"));
+  last_commit_revision_ = GetRevision(response);
+  if (!GetBooleanField(response, "succeeded")) {
+    const json::object& failure = GetRepeatedField(response, "responses").at(0).as_object();
+    if (GetHead(GetMessageField(failure, "response_range")) != transaction.new_head) co_return std::nullopt;
+  }
+  CommitReceipt receipt;
+  receipt.set_term(GetTerm(response));
+  receipt.set_revision(GetRevision(response));
+  // No head recurs, so the checksum that is stored with it identifies the transaction.
+  receipt.set_fingerprint(
+      AppendChecksum(head_key_, transaction.new_head).substr(transaction.new_head.size()));
+  co_return receipt;
 }
 
 Task<std::vector<KeyValue>> EtcdStore::ReadAll() {
   // The caller may have rejected the last result, as that of a corrupt member.
   if (std::exchange(is_last_read_unused_, true)) client_.SkipPreferredMember();
-  const uint64_t min_revision = last_swap_revision_;
+  const uint64_t min_revision = last_commit_revision_;
   std::vector<KeyValue> pairs;
   uint64_t revision = 0;  // The first page reads the newest revision, and the others the same one.
   for (PageCursor cursor;;) {
-    json::object request{
-        {"key", EncodeDataKey(cursor.first_key)},
-        {"range_end", cursor.end_key.empty() ? EncodeBytes(kDataEnd) : EncodeDataKey(cursor.end_key)},
-        {"limit", std::to_string(cursor.max_key_count)},
-        {"revision", std::to_string(revision)}};
+    json::object request{{"key", EncodeBytes(data_prefix_ + cursor.first_key)},
+                         {"range_end", cursor.end_key.empty() ? EncodeBytes(GetPrefixEnd(data_prefix_))
+                                                              : EncodeBytes(data_prefix_ + cursor.end_key)},
+                         {"limit", std::to_string(cursor.max_key_count)},
+                         {"revision", std::to_string(revision)}};
     const json::object page = co_await client_.CallMethod("/v3/kv/range", std::move(request), kPageOptions);
     if (revision == 0) revision = GetRevision(page);
     if (revision < min_revision) {
@@ -142,7 +198,7 @@ Task<std::vector<KeyValue>> EtcdStore::ReadAll() {
     }
     const size_t first_index = pairs.size();
     for (const json::value& pair : GetRepeatedField(page, "kvs")) {
-      pairs.push_back({GetBytesField(pair.as_object(), "key").substr(kDataPrefix.size()),
+      pairs.push_back({GetBytesField(pair.as_object(), "key").substr(data_prefix_.size()),
                        RemoveChecksum(GetBytesField(pair.as_object(), "value"))});
     }
     if (!cursor.SkipPage(std::span(pairs).subspan(first_index), GetBooleanField(page, "more")))

@@ -14,17 +14,25 @@ namespace snapknn::metadata {
 class EtcdStore : public MetadataStore {
  public:
   // `endpoints` are the HOST:PORT client addresses of the etcd members; connections open on first use. `tls`
-  // is null for plain connections, and otherwise must outlive the executor. Throws Error(kInvalid).
+  // is null for plain connections, and otherwise must outlive the executor. `key_prefix` is required for an
+  // etcd that the operator runs, and must be empty for the members of `snapknn metadata`; ReadHead throws
+  // Error(kInvalid) otherwise. The constructor throws it for a malformed argument.
   EtcdStore(boost::asio::any_io_executor executor, std::vector<std::string> endpoints,
-            boost::asio::ssl::context* tls);
+            boost::asio::ssl::context* tls, std::string_view key_prefix = "");
 
   Task<std::string> ReadHead() override;
-  Task<std::string> CompareAndSwap(MetadataTransaction transaction) override;
+  Task<std::optional<CommitReceipt>> TryCommit(MetadataTransaction transaction) override;
   Task<std::vector<KeyValue>> ReadAll() override;
 
  private:
+  boost::json::object CreateTransactionRequest(const MetadataTransaction& transaction) const;
+  void CheckOwner(uint64_t term) const;
+
+  const bool has_key_prefix_;
+  const std::string head_key_;
+  const std::string data_prefix_;
   EtcdClient client_;
-  uint64_t last_swap_revision_ = 0;
+  uint64_t last_commit_revision_ = 0;
   bool is_last_read_unused_ = false;  // No key has been put since the last ReadAll.
 };
 

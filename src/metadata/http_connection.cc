@@ -42,7 +42,7 @@ struct HttpConnection::Stream {
   // `timeout`.
   Task<> Exchange(HttpRequest request, http::basic_parser<false>& parser, Duration timeout,
                   bool renews_timeout) {
-    request.set(http::field::host, net::FormatAddress(address));
+    request.set(http::field::host, tls_stream ? net::FormatAddress(address) : std::string(kInternalHost));
     request.prepare_payload();
     parser.body_limit(UINT64_MAX);
     parser.eager(true);

@@ -13,6 +13,10 @@
 
 namespace snapknn::metadata {
 
+// The Host header of every request without TLS, which etcd and the supervisor require. A browser takes that
+// header from the URL, where '%' is not allowed in a host, so no web page can send it.
+constexpr std::string_view kInternalHost = "snapknn%.invalid";
+
 using HttpRequest = boost::beast::http::request<boost::beast::http::string_body>;
 using HttpResponse = boost::beast::http::response<boost::beast::http::string_body>;
 

@@ -1,8 +1,11 @@
 // The data directory of one metadata member.
 //
-//   member.json    the format version and the recovery term
-//   replica-<id>/  the data directory of the etcd member with that ID. etcd runs on it once, never again.
-//   scratch/       a replica that is being created or removed
+//   cluster-<id>       an empty file that names the cluster, once the member has joined one
+//   member.json        the format version and the recovery term
+//   replica-<id>/      the data directory of the etcd member with that ID. etcd runs on it once, never again.
+//   replica-<id>.tmp/  a replica that is being created or removed
+//
+// An ID has 16 hexadecimal digits. Entries with other names are left alone.
 #pragma once
 
 #include <filesystem>
@@ -14,7 +17,8 @@ namespace snapknn::metadata {
 // Methods block, and throw Error or std::filesystem::filesystem_error.
 class MemberDirectory {
  public:
-  // Creates the directory if it is missing, and locks it.
+  // Creates the directory if it is missing, and locks it. Throws Error(kInvalid) if another program's
+  // files have the names above.
   explicit MemberDirectory(std::filesystem::path path);
   MemberDirectory(const MemberDirectory&) = delete;
   MemberDirectory& operator=(const MemberDirectory&) = delete;
@@ -22,6 +26,11 @@ class MemberDirectory {
 
   // etcd inherits this descriptor, so that the lock outlasts both processes.
   int GetLockDescriptor() const { return lock_descriptor_; }
+
+  // Returns 0 if the directory belongs to no cluster yet.
+  uint64_t GetClusterId() const { return cluster_id_; }
+  // Returns once the directory durably belongs to the cluster. It must not belong to another one.
+  void JoinCluster(uint64_t cluster_id);
 
   uint64_t GetRecoveryTerm() const { return file_.recovery_term(); }
   // Returns once `term` is durable.
@@ -33,19 +42,23 @@ class MemberDirectory {
   DiskSummary InspectReplicas();
 
   // Begins a new replica. Returns the path at which the caller may put its database.
-  std::filesystem::path BeginReplica();
+  std::filesystem::path BeginReplica(uint64_t member_id);
   // Makes the new replica appear atomically and durably.
-  void CommitReplica(const RaftLog& log, uint64_t member_id, uint64_t cluster_id);
+  void CommitReplica(const RaftLog& log, uint64_t member_id, uint64_t generation_id);
 
   void RemoveReplicasExcept(uint64_t replica_id);
 
  private:
-  std::vector<uint64_t> ListReplicas() const;
+  void LoadFiles();
+  uint64_t DeriveClusterId() const;
+  DiskSummary SummarizeReplicas() const;
+  std::vector<uint64_t> ListIds(std::string_view prefix, std::string_view suffix = "") const;
+  std::filesystem::path GetTemporaryPath(uint64_t replica_id) const;
   void RemoveReplica(uint64_t replica_id);
 
   std::filesystem::path path_;
-  std::filesystem::path scratch_path_;
   int lock_descriptor_ = -1;
+  uint64_t cluster_id_ = 0;
   MemberFile file_;
 };
 

@@ -1,11 +1,13 @@
 // The cluster's consistent key-value store. Protocol code reaches etcd only through MetadataStore.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
 
 #include "base/async.h"
+#include "metadata/commit_witness.h"
 
 namespace snapknn::metadata {
 
@@ -34,13 +36,22 @@ class MetadataStore {
   // Returns a head that was current at some time, or an empty string. It may be stale.
   virtual Task<std::string> ReadHead() = 0;
 
-  // Applies `transaction` atomically if the head equals its expected_head. Returns the head afterwards, which
-  // is never stale.
-  virtual Task<std::string> CompareAndSwap(MetadataTransaction transaction) = 0;
+  // Applies `transaction` atomically if the head equals its expected_head. Returns a receipt if the head is
+  // new_head afterwards, also if an earlier attempt wrote it. The result is never stale.
+  virtual Task<std::optional<CommitReceipt>> TryCommit(MetadataTransaction transaction) = 0;
+  Task<std::string> CompareAndSwap(MetadataTransaction transaction) {
+    co_return co_await TryCommit(transaction) ? transaction.new_head : "";
+  }
 
   // Returns every key except the head, ascending, from one state that is at least as new as the result of
-  // this client's last CompareAndSwap.
+  // this client's last TryCommit.
   virtual Task<std::vector<KeyValue>> ReadAll() = 0;
+
+  // Returns this process's witness. A store that is recovering queries it during the calls above.
+  CommitWitness& GetWitness() { return witness_; }
+
+ private:
+  CommitWitness witness_;
 };
 
 }  // namespace snapknn::metadata

@@ -1,16 +1,15 @@
 #include "metadata/raft_log.h"
 
 #include <algorithm>
-#include <boost/crc.hpp>
 #include <boost/json/serialize.hpp>
 #include <boost/json/value.hpp>
 #include <deque>
 #include <fstream>
-#include <optional>
 #include <set>
 
-#include "base/bytes.h"
+#include "base/directories.h"
 #include "base/error.h"
+#include "metadata/wal_file.h"
 
 namespace snapknn::metadata {
 namespace {
@@ -19,18 +18,8 @@ using etcd::ConfigurationChange;
 using etcd::WalRecord;
 using std::filesystem::path;
 
-// A WAL frame is a little-endian uint64, the record, and padding to a multiple of 8 bytes. The low 56 bits
-// are the record's size. The high byte is 0, or 0x80 plus the size of the padding.
-constexpr uint64_t kFrameAlignment = 8;
-constexpr int kPaddingShift = 56;
-constexpr uint64_t kPaddingFlag = 0x80;
-
-uint32_t ExtendChecksum(uint32_t checksum, std::string_view bytes) {
-  boost::crc_optimal<32, 0x1EDC6F41, UINT32_MAX, UINT32_MAX, true, true> crc32c(
-      __builtin_bitreverse32(~checksum));
-  crc32c.process_bytes(bytes.data(), bytes.size());
-  return crc32c.checksum();
-}
+// Witnesses name one of the last few entries, and a snapshot may have covered it just then.
+constexpr size_t kMaxCoveredEntryCount = 16;
 
 path GetSnapshotPath(const path& etcd_directory, const LogPosition& position) {
   return etcd_directory / fmt::format("member/snap/{:016x}-{:016x}.snap", position.term(), position.index());
@@ -44,86 +33,66 @@ Message ParseMessage(const std::string& bytes) {
   return message;
 }
 
-// Distinguishes a failed read, which says nothing about the contents, from the end of the file.
-class InputFile {
- public:
-  explicit InputFile(const path& file)
-      : path_(file), stream_(file, std::ios::binary), remaining_bytes_(std::filesystem::file_size(file)) {}
-
-  uint64_t GetRemainingBytes() const { return remaining_bytes_; }
-
-  std::string ReadBytes(uint64_t size) {
-    std::string bytes(size, '\0');
-    if (!stream_.read(bytes.data(), size)) {
-      throw Error(ErrorCode::kStorage, "cannot read {}: {}", path_.string(),
-                  std::system_category().message(errno));
-    }
-    remaining_bytes_ -= size;
-    return bytes;
+// A failed read says nothing about the contents, so it is Error(kStorage) and not corruption.
+std::string ReadFile(const path& file) {
+  std::string contents(std::filesystem::file_size(file), '\0');
+  if (!std::ifstream(file, std::ios::binary).read(contents.data(), contents.size())) {
+    ThrowSystemError("read", file);
   }
-
- private:
-  path path_;
-  std::ifstream stream_;
-  uint64_t remaining_bytes_;
-};
+  return contents;
+}
 
 void WriteFile(const path& file, std::string_view contents) {
   std::filesystem::create_directories(file.parent_path());
   if (!std::ofstream(file, std::ios::binary).write(contents.data(), contents.size()).flush()) {
-    throw Error(ErrorCode::kStorage, "cannot write {}: {}", file.string(),
-                std::system_category().message(errno));
+    ThrowSystemError("write", file);
   }
 }
 
 // Replays WAL records in the order in which Raft wrote them.
-class WalReader {
+class RaftLogBuilder {
  public:
-  // Returns false if the file ends in an invalid record.
-  bool ReadFile(const path& wal_file) {
-    InputFile file(wal_file);
-    while (file.GetRemainingBytes() >= sizeof(uint64_t)) {
-      const auto header = LoadValue<uint64_t>(file.ReadBytes(sizeof(uint64_t)));
-      if (header == 0) return true;  // The preallocated rest of the file.
-      const uint64_t size = header & ((uint64_t{1} << kPaddingShift) - 1);
-      const uint64_t padding = (header >> kPaddingShift) % kFrameAlignment;
-      WalRecord record;
-      if (size + padding > file.GetRemainingBytes() ||
-          !record.ParseFromArray(file.ReadBytes(size + padding).data(), size)) {
-        return false;
-      }
-      // The first record of the oldest file continues the checksum of the files that etcd has purged.
-      checksum_ = ExtendChecksum(checksum_.value_or(record.checksum()), record.data());
-      if (checksum_ != record.checksum()) return false;
-      ApplyRecord(record);
+  // The checksum does not cover a record's type, so its data must also be plausible for that type.
+  void ApplyRecord(const WalRecord& record) {
+    const auto require_plausible = [&](bool condition) {
+      if (condition) return;
+      throw Error(ErrorCode::kInvalid, "the WAL has a record whose data contradicts its type {}",
+                  static_cast<int>(record.type()));
+    };
+    if (record.type() == WalRecord::ENTRY) {
+      auto entry = ParseMessage<etcd::Entry>(record.data());
+      require_plausible(etcd::Entry::Type_IsValid(entry.type()));
+      while (!entries_.empty() && entries_.back().index() >= entry.index()) entries_.pop_back();
+      if (entry.index() > log_.snapshot_position().index()) entries_.push_back(std::move(entry));
+    } else if (record.type() == WalRecord::HARD_STATE) {
+      const uint64_t term = ParseMessage<etcd::HardState>(record.data()).term();
+      require_plausible(term >= log_.current_term());
+      log_.set_current_term(term);
+    } else if (record.type() == WalRecord::SNAPSHOT) {
+      ApplySnapshot(ParseMessage<etcd::WalSnapshot>(record.data()));
+    } else if (record.type() == WalRecord::METADATA) {
+      const uint64_t id = ParseMessage<etcd::WalMetadata>(record.data()).cluster_id();
+      require_plausible(log_.generation_id() == 0 || log_.generation_id() == id);
+      log_.set_generation_id(id);
+    } else {
+      require_plausible(record.type() == WalRecord::CHECKSUM && record.data().empty());
     }
-    return file.GetRemainingBytes() == 0;
   }
 
   RaftLog TakeLog() {
+    if (log_.generation_id() == 0) throw Error(ErrorCode::kInvalid, "the WAL is missing or empty");
     for (etcd::Entry& entry : entries_) {
       if (const uint64_t index = GetLastPosition(log_).index() + 1; entry.index() != index) {
         throw Error(ErrorCode::kInvalid, "the WAL lacks entry {}", index);
       }
       *log_.add_entries() = std::move(entry);
     }
+    log_.mutable_covered_entries()->Assign(covered_entries_.begin(), covered_entries_.end());
     log_.set_current_term(std::max(log_.current_term(), GetLastPosition(log_).term()));
     return std::move(log_);
   }
 
  private:
-  void ApplyRecord(const WalRecord& record) {
-    if (record.type() == WalRecord::ENTRY) {
-      auto entry = ParseMessage<etcd::Entry>(record.data());
-      while (!entries_.empty() && entries_.back().index() >= entry.index()) entries_.pop_back();
-      if (entry.index() > log_.snapshot_position().index()) entries_.push_back(std::move(entry));
-    } else if (record.type() == WalRecord::HARD_STATE) {
-      log_.set_current_term(ParseMessage<etcd::HardState>(record.data()).term());
-    } else if (record.type() == WalRecord::SNAPSHOT) {
-      ApplySnapshot(ParseMessage<etcd::WalSnapshot>(record.data()));
-    }
-  }
-
   void ApplySnapshot(const etcd::WalSnapshot& snapshot) {
     if (snapshot.index() <= log_.snapshot_position().index()) return;
     log_.mutable_snapshot_position()->set_index(snapshot.index());
@@ -131,12 +100,15 @@ class WalReader {
     for (; !entries_.empty() && entries_.front().index() <= snapshot.index(); entries_.pop_front()) {
       // A leader's snapshot that contradicts the log replaces all of it.
       if (entries_.front().index() == snapshot.index() && entries_.front().term() != snapshot.term()) {
+        covered_entries_.clear();
         return entries_.clear();
       }
+      covered_entries_.push_back(std::move(entries_.front()));
+      if (covered_entries_.size() > kMaxCoveredEntryCount) covered_entries_.pop_front();
     }
   }
 
-  std::optional<uint32_t> checksum_;
+  std::deque<etcd::Entry> covered_entries_;
   std::deque<etcd::Entry> entries_;
   RaftLog log_;
 };
@@ -146,8 +118,7 @@ std::string ReadSnapshotFile(const path& etcd_directory, const RaftLog& log) {
   for (const path& file : {snapshot_path, GetDatabasePath(etcd_directory, log)}) {
     if (!std::filesystem::exists(file)) throw Error(ErrorCode::kInvalid, "{} is missing", file.string());
   }
-  InputFile file(snapshot_path);
-  std::string contents = file.ReadBytes(file.GetRemainingBytes());
+  std::string contents = ReadFile(snapshot_path);
   const auto snapshot = ParseMessage<etcd::SnapshotFile>(contents);
   if (snapshot.data().empty() || ExtendChecksum(0, snapshot.data()) != snapshot.checksum()) {
     throw Error(ErrorCode::kInvalid, "{} has a wrong checksum", snapshot_path.string());
@@ -185,34 +156,22 @@ RaftLog ReadRaftLog(const path& etcd_directory) {
   for (const path& file : std::filesystem::directory_iterator(wal_directory)) {
     if (file.extension() == ".wal") files.insert(file);
   }
-  WalReader reader;
+  WalDecoder decoder;
+  RaftLogBuilder builder;
   for (const path& file : files) {
-    if (!reader.ReadFile(file) && file != *files.rbegin()) {
-      throw Error(ErrorCode::kInvalid, "{} has an invalid record", file.string());
-    }
+    decoder.DecodeFile(ReadFile(file), file == *files.rbegin(),
+                       [&](const WalRecord& record) { builder.ApplyRecord(record); });
   }
-  RaftLog log = reader.TakeLog();
+  RaftLog log = builder.TakeLog();
   if (log.snapshot_position().index() > 0) log.set_snapshot_file(ReadSnapshotFile(etcd_directory, log));
   return log;
 }
 
-void WriteRaftLog(const path& etcd_directory, const RaftLog& log, uint64_t member_id, uint64_t cluster_id) {
-  std::string wal;
-  WalRecord record;
-  const auto append_record = [&](WalRecord::Type type, std::string data) {
-    record.set_type(type);
-    record.set_checksum(ExtendChecksum(record.checksum(), data));
-    record.set_data(std::move(data));
-    const uint64_t size = record.ByteSizeLong();
-    const uint64_t padding = -size % kFrameAlignment;
-    AppendValue(wal, size | (padding == 0 ? 0 : (kPaddingFlag | padding) << kPaddingShift));
-    record.AppendToString(&wal);
-    wal.append(padding, '\0');
-  };
-
+void WriteRaftLog(const path& etcd_directory, const RaftLog& log, uint64_t member_id,
+                  uint64_t generation_id) {
   etcd::WalMetadata metadata;
   metadata.set_member_id(member_id);
-  metadata.set_cluster_id(cluster_id);
+  metadata.set_cluster_id(generation_id);
   etcd::WalSnapshot snapshot;
   snapshot.set_index(log.snapshot_position().index());
   snapshot.set_term(log.snapshot_position().term());
@@ -220,12 +179,14 @@ void WriteRaftLog(const path& etcd_directory, const RaftLog& log, uint64_t membe
   state.set_term(log.current_term());
   state.set_commit_index(GetLastPosition(log).index());
 
-  append_record(WalRecord::CHECKSUM, "");
-  append_record(WalRecord::METADATA, metadata.SerializeAsString());
-  append_record(WalRecord::SNAPSHOT, snapshot.SerializeAsString());
-  for (const etcd::Entry& entry : log.entries()) append_record(WalRecord::ENTRY, entry.SerializeAsString());
-  append_record(WalRecord::HARD_STATE, state.SerializeAsString());
-  WriteFile(etcd_directory / fmt::format("member/wal/{0:016x}-{0:016x}.wal", 0), wal);
+  WalEncoder wal;
+  wal.AppendRecord(WalRecord::CHECKSUM, "");
+  wal.AppendRecord(WalRecord::METADATA, metadata.SerializeAsString());
+  wal.AppendRecord(WalRecord::SNAPSHOT, snapshot.SerializeAsString());
+  for (const etcd::Entry& entry : log.entries())
+    wal.AppendRecord(WalRecord::ENTRY, entry.SerializeAsString());
+  wal.AppendRecord(WalRecord::HARD_STATE, state.SerializeAsString());
+  WriteFile(etcd_directory / fmt::format("member/wal/{0:016x}-{0:016x}.wal", 0), wal.GetContents());
   if (snapshot.index() > 0) {
     WriteFile(GetSnapshotPath(etcd_directory, log.snapshot_position()), log.snapshot_file());
   }
@@ -250,6 +211,17 @@ bool IsBehind(const LogPosition& left, const LogPosition& right) {
   return std::pair(left.term(), left.index()) < std::pair(right.term(), right.index());
 }
 
+// A log that ends in the receipt's term is a prefix of the log of that term's leader. Every later leader has
+// all commits of the earlier terms.
+bool ContainsCommit(const RaftLog& log, const CommitReceipt& receipt) {
+  if (const uint64_t term = GetLastPosition(log).term(); term != receipt.term()) return term > receipt.term();
+  const auto has_fingerprint = [&](const etcd::Entry& entry) {
+    return entry.data().find(receipt.fingerprint()) != std::string::npos;
+  };
+  return std::ranges::any_of(log.entries(), has_fingerprint) ||
+         std::ranges::any_of(log.covered_entries(), has_fingerprint);
+}
+
 bool ExtendPrefix(RaftLog& prefix, const RaftLog& log) {
   const LogPosition end = GetLastPosition(prefix);
   const uint64_t snapshot_index = log.snapshot_position().index();
@@ -258,12 +230,6 @@ bool ExtendPrefix(RaftLog& prefix, const RaftLog& log) {
   const bool ends_at_snapshot = rest == log.entries().begin();
   if (end.term() != (ends_at_snapshot ? log.snapshot_position().term() : std::prev(rest)->term()))
     return false;
-  // Equal positions imply equal entries only within one cluster, and the disk may come from another.
-  const auto overlap_count = std::min<ptrdiff_t>(prefix.entries_size(), rest - log.entries().begin());
-  if (!std::ranges::equal(prefix.entries().end() - overlap_count, prefix.entries().end(),
-                          rest - overlap_count, rest, {}, &etcd::Entry::data, &etcd::Entry::data)) {
-    return false;
-  }
   prefix.mutable_entries()->Add(rest, log.entries().end());
   prefix.set_current_term(log.current_term());
   return true;
@@ -290,7 +256,7 @@ void AppendMembershipChange(RaftLog& log, const RecoveryPlan& plan) {
   // etcd refuses two members with one URL, and a cluster without voters. So a placeholder, at a socket that
   // does not exist, is the only voter between the old members and the new ones.
   const std::set<uint64_t> old_ids = ListMemberIds(log);
-  const uint64_t placeholder_id = plan.cluster_id();
+  const uint64_t placeholder_id = plan.generation_id();
   append_change(ConfigurationChange::ADD_VOTER, placeholder_id, fmt::format("unix://{:x}:0", placeholder_id));
   for (const uint64_t id : old_ids) append_change(ConfigurationChange::REMOVE_MEMBER, id, "");
   for (const RecoveryPlan::Member& member : plan.members()) {

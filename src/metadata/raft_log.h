@@ -1,21 +1,21 @@
-// Reads and writes the Raft state in the data directory of an etcd 3.4 that is not running.
+// Reads and writes the Raft state in the data directory of an etcd that is not running.
 #pragma once
 
 #include <filesystem>
 
 #include "metadata/supervisor.pb.h"
+#include "metadata/witness.pb.h"
 
 namespace snapknn::metadata {
 
-// Returns the newest snapshot and every later entry, including those beyond the commit index, up to the first
-// torn record of the last WAL file. Throws Error(kInvalid) if the files are corrupt, and Error(kStorage) if
-// they cannot be read.
+// Returns the newest snapshot and every later entry, including those beyond the commit index. Throws
+// Error(kInvalid) if the files are corrupt, and Error(kStorage) if they cannot be read.
 RaftLog ReadRaftLog(const std::filesystem::path& etcd_directory);
 
 // Creates the WAL and the snapshot file, with every entry committed, for a member with the given identity.
 // Does not sync them. Throws Error(kStorage).
 void WriteRaftLog(const std::filesystem::path& etcd_directory, const RaftLog& log, uint64_t member_id,
-                  uint64_t cluster_id);
+                  uint64_t generation_id);
 
 // Returns the key-value database that belongs to `log`. The file may be absent if there is no snapshot.
 std::filesystem::path GetDatabasePath(const std::filesystem::path& etcd_directory, const RaftLog& log);
@@ -24,6 +24,9 @@ LogPosition GetLastPosition(const RaftLog& log);
 
 // Returns whether a log that ends at `left` is less advanced than one that ends at `right`.
 bool IsBehind(const LogPosition& left, const LogPosition& right);
+
+// Returns whether `log` provably holds the transaction of `receipt`.
+bool ContainsCommit(const RaftLog& log, const CommitReceipt& receipt);
 
 // If `prefix` is a prefix of `log` and reaches its snapshot, appends the rest of `log` and returns true.
 bool ExtendPrefix(RaftLog& prefix, const RaftLog& log);

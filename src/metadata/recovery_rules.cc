@@ -1,91 +1,159 @@
 #include "metadata/recovery_rules.h"
 
 #include <fmt/core.h>
+#include <xxhash.h>
 
 #include <algorithm>
+#include <map>
 
 #include "metadata/raft_log.h"
+#include "metadata/supervisor_config.h"
 
 namespace snapknn::metadata {
 namespace {
 
-bool IsPlanned(const RecoveryPlan& plan, const MemberState& state) {
-  return std::ranges::count(plan.members(), state.session_id(), &RecoveryPlan::Member::id) > 0;
+void AddPlanMembers(RecoveryPlan& plan, const ClusterView& waiting) {
+  for (const std::string& address : waiting.states.front().members()) {
+    const auto state = std::ranges::find(waiting.states, address, &MemberState::address);
+    const bool is_absent = state == waiting.states.end();
+    RecoveryPlan::Member& member = *plan.add_members();
+    member.set_address(address);
+    member.set_id(is_absent ? XXH3_64bits_withSeed(address.data(), address.size(), plan.generation_id())
+                            : state->session_id());
+    member.set_peer_url(is_absent ? FormatRetiredUrl(address, member.id()) : state->peer_url());
+  }
+}
+
+// Returns the largest number of members that vote in one generation, or are about to.
+size_t CountRunningVoters(const ClusterView& view) {
+  std::map<uint64_t, size_t> counts;
+  size_t max_count = 0;
+  for (const MemberState& state : view.states) {
+    const RecoveryPlan* plan = state.phase() == MemberState::WAITING ? FindOwnPlan(view, state) : nullptr;
+    const uint64_t generation_id = plan != nullptr ? plan->generation_id() : state.generation_id();
+    if (generation_id != 0) max_count = std::max(max_count, ++counts[generation_id]);
+  }
+  return max_count;
 }
 
 }  // namespace
 
-std::vector<std::string> ListServingEndpoints(const ClusterView& view) {
-  std::vector<std::string> endpoints;
-  for (const MemberState& state : view.states) {
-    if (state.phase() == MemberState::SERVING) endpoints.push_back(state.client_endpoint());
-  }
-  return endpoints;
+std::string FormatRetiredUrl(const std::string& address, uint64_t member_id) {
+  return fmt::format("unix://retired-{:x}-{:x}:0", XXH3_64bits(address.data(), address.size()), member_id);
 }
 
-std::optional<std::string> FindRecoveryObstacle(const ClusterView& view) {
-  if (view.states.size() < view.member_count) {
-    return fmt::format("only {} of {} members are reachable", view.states.size(), view.member_count);
-  }
-  size_t corrupt_count = 0;
+uint64_t FindMajorityClusterId(const ClusterView& view) {
   for (const MemberState& state : view.states) {
-    if (state.phase() != MemberState::WAITING) return fmt::format("{} has not stopped etcd", state.address());
-    corrupt_count += state.disk().has_corrupt_replica();
+    const uint64_t id = state.cluster_id();
+    if (view.IsMajority(std::ranges::count(view.states, id, &MemberState::cluster_id))) return id;
   }
-  if (corrupt_count > view.member_count / 2) {
-    return fmt::format("{} of {} members have a corrupt replica", corrupt_count, view.member_count);
+  return 0;
+}
+
+std::optional<std::string> RemoveForeignMembers(ClusterView& view, const MemberState& self) {
+  const uint64_t own_id = self.cluster_id() != 0 ? self.cluster_id() : FindMajorityClusterId(view);
+  std::optional<std::string> description;
+  std::erase_if(view.states, [&](const MemberState& state) {
+    if (own_id == 0 || state.cluster_id() == 0 || state.cluster_id() == own_id) return false;
+    description = fmt::format("the data directory of {} belongs to cluster {:016x}, not to {:016x}",
+                              state.address(), state.cluster_id(), own_id);
+    return true;
+  });
+  return description;
+}
+
+ClusterView SelectMembers(ClusterView view, MemberState::Phase phase) {
+  std::erase_if(view.states, [&](const MemberState& state) { return state.phase() != phase; });
+  return view;
+}
+
+std::optional<std::string> FindRecoveryObstacle(const ClusterView& waiting) {
+  if (!waiting.IsMajority(waiting.states.size())) {
+    return fmt::format("only {} of {} members are reachable and have stopped etcd", waiting.states.size(),
+                       waiting.member_count);
+  }
+  const MemberState* named_state = nullptr;
+  size_t corrupt_count = 0;
+  size_t empty_count = 0;
+  for (const MemberState& state : waiting.states) {
+    if (state.cluster_id() != 0) {
+      if (named_state != nullptr && named_state->cluster_id() != state.cluster_id()) {
+        return fmt::format("the data directories of {} and {} belong to different clusters",
+                           named_state->address(), state.address());
+      }
+      named_state = &state;
+    }
+    const bool is_corrupt = !state.disk().corrupt_replica_ids().empty();
+    corrupt_count += is_corrupt;
+    empty_count += !is_corrupt && state.disk().replica_id() == 0;
+  }
+  if (corrupt_count > 0 && waiting.IsMajority(corrupt_count + empty_count)) {
+    return fmt::format("of {} members, {} have a corrupt replica and {} have none", waiting.member_count,
+                       corrupt_count, empty_count);
   }
   return std::nullopt;
 }
 
-uint64_t GetRecoveryTerm(const ClusterView& view) {
+uint64_t GetHighestTerm(const ClusterView& waiting) {
   uint64_t term = 0;
-  for (const MemberState& state : view.states) {
-    term = std::max({term, state.recovery_term(), state.disk().current_term() + 1});
+  for (const MemberState& state : waiting.states) {
+    term = std::max({term, state.recovery_term(), state.disk().current_term()});
   }
   return term;
 }
 
+uint64_t ChooseRecoveryTerm(uint64_t term, const MemberState& self) {
+  const uint64_t index = std::ranges::find(self.members(), self.address()) - self.members().begin();
+  const uint64_t cycle = term / kTermsPerGeneration / kMaxMemberCount + 1;
+  return (cycle * kMaxMemberCount + index) * kTermsPerGeneration;
+}
+
 std::optional<RecoveryPlan> CreateRecoveryPlan(const ClusterView& first, const ClusterView& second,
-                                               uint64_t cluster_id) {
-  if (FindRecoveryObstacle(first) || FindRecoveryObstacle(second) ||
+                                               uint64_t term, uint64_t generation_id) {
+  if (FindRecoveryObstacle(second) ||
       !std::ranges::equal(first.states, second.states, {}, &MemberState::session_id,
                           &MemberState::session_id)) {
     return std::nullopt;
   }
   RecoveryPlan plan;
-  plan.set_term(GetRecoveryTerm(second));
-  plan.set_cluster_id(cluster_id);
+  plan.set_term(term);
+  plan.set_generation_id(generation_id);
+  plan.set_cluster_id(generation_id);  // A new cluster takes the ID of its first generation.
   const MemberState* source = &second.states.front();
   for (const MemberState& state : second.states) {
-    if (state.recovery_term() != plan.term()) return std::nullopt;
+    if (state.recovery_term() != term) return std::nullopt;
+    if (state.cluster_id() != 0) plan.set_cluster_id(state.cluster_id());
     if (IsBehind(source->disk().position(), state.disk().position())) source = &state;
-    RecoveryPlan::Member& member = *plan.add_members();
-    member.set_id(state.session_id());
-    member.set_address(state.address());
-    member.set_peer_url(state.peer_url());
   }
   plan.set_source_address(source->address());
   plan.set_source_replica_id(source->disk().replica_id());
+  AddPlanMembers(plan, second);
   return plan;
 }
 
 const RecoveryPlan* FindOwnPlan(const ClusterView& view, const MemberState& self) {
   for (const MemberState& state : view.states) {
-    if (IsPlanned(state.plan(), self) && state.plan().term() == self.recovery_term()) return &state.plan();
+    const RecoveryPlan& plan = state.plan();
+    if (plan.term() == self.recovery_term() &&
+        std::ranges::count(plan.members(), self.session_id(), &RecoveryPlan::Member::id) > 0) {
+      return &plan;
+    }
   }
   return nullptr;
 }
 
-StallCause GetStallCause(const ClusterView& view, const MemberState& self) {
-  if (!ListServingEndpoints(view).empty()) return StallCause::kLeftBehind;
-  if (view.states.size() < view.member_count) return StallCause::kUnknown;
-  // A member of this member's own plan is about to start.
-  const size_t waiting_count = std::ranges::count_if(view.states, [&](const MemberState& state) {
-    return state.phase() == MemberState::WAITING && !IsPlanned(self.plan(), state);
-  });
-  if (waiting_count > view.member_count / 2) return StallCause::kMajorityWaiting;
-  return waiting_count > 0 ? StallCause::kMinorityWaiting : StallCause::kNoQuorum;
+StallCause GetStallCause(const ClusterView& view, const MemberState& self, size_t voter_count) {
+  if (const ClusterView serving = SelectMembers(view, MemberState::SERVING); !serving.states.empty()) {
+    const bool is_superseded =
+        self.generation_id() != 0 && serving.IsMajority(serving.states.size()) &&
+        std::ranges::count(serving.states, self.generation_id(), &MemberState::generation_id) == 0;
+    return is_superseded ? StallCause::kSuperseded : StallCause::kLeftBehind;
+  }
+  if (!view.IsMajority(view.states.size())) return StallCause::kUnknown;
+  if (2 * CountRunningVoters(view) <= voter_count) return StallCause::kTooFewVoters;
+  if (!view.IsComplete()) return StallCause::kUnknown;
+  return SelectMembers(view, MemberState::WAITING).states.empty() ? StallCause::kNoQuorum
+                                                                  : StallCause::kMinorityWaiting;
 }
 
 }  // namespace snapknn::metadata

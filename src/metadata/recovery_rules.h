@@ -10,39 +10,61 @@
 
 namespace snapknn::metadata {
 
+// Every generation starts at a multiple of this term. So its logs outrank those of all earlier generations,
+// however many elections an absent member has seen.
+constexpr uint64_t kTermsPerGeneration = uint64_t{1} << 32;
+
 // One poll of all supervisors, including the polling one.
 struct ClusterView {
+  bool IsMajority(size_t count) const { return 2 * count > member_count; }
+  bool IsComplete() const { return states.size() == member_count; }
+
   size_t member_count = 0;
   std::vector<MemberState> states;  // Of those that answered, in ascending order of address.
 };
 
-// Returns the client endpoints of the members that are serving.
-std::vector<std::string> ListServingEndpoints(const ClusterView& view);
+// Returns the peer URL for a voter of the member at `address` that will never run again. No process listens
+// there. The voter still counts toward the size of a quorum.
+std::string FormatRetiredUrl(const std::string& address, uint64_t member_id);
 
-// Returns what keeps the cluster from being recovered, or nothing if every member is waiting.
-std::optional<std::string> FindRecoveryObstacle(const ClusterView& view);
+// Returns the ID of the cluster to which a majority of the members belong, or 0.
+uint64_t FindMajorityClusterId(const ClusterView& view);
 
-// Returns the term that every member must store before a recovery. It exceeds the terms of all replicas, and
-// is at least the term of every earlier plan, whose replicas may return with an old disk.
-uint64_t GetRecoveryTerm(const ClusterView& view);
+// Removes the members that belong to another cluster than `self` or, if `self` belongs to none yet, than the
+// majority. Returns a description of one of them.
+std::optional<std::string> RemoveForeignMembers(ClusterView& view, const MemberState& self);
 
-// Returns a plan if both polls, the second begun after the first ended, show every member waiting in the same
-// session with the recovery term stored. Then no etcd was running between them, and since no replica runs
-// twice, the previous cluster has ended and the reported logs are final.
+ClusterView SelectMembers(ClusterView view, MemberState::Phase phase);
+
+// Returns what keeps the members of `waiting` from starting a generation, if anything.
+std::optional<std::string> FindRecoveryObstacle(const ClusterView& waiting);
+
+// Returns the highest term that any of the members has stored, in a replica or for a recovery.
+uint64_t GetHighestTerm(const ClusterView& waiting);
+
+// Returns the first term above `term` at which `self` may start a generation. No other member gets that term.
+uint64_t ChooseRecoveryTerm(uint64_t term, const MemberState& self);
+
+// Returns a plan if both polls, the second begun after the first ended, show the same majority waiting in the
+// same sessions with `term` stored. Then none of them ran etcd in between, and since no replica runs twice,
+// the previous generation has ended and the reported logs are final. If a member is absent, the plan is safe
+// only once witnesses have proved that its source lacks no acknowledged commit.
 std::optional<RecoveryPlan> CreateRecoveryPlan(const ClusterView& first, const ClusterView& second,
-                                               uint64_t cluster_id);
+                                               uint64_t term, uint64_t generation_id);
 
 // Returns a published plan that the waiting member `self` is part of, or null.
 const RecoveryPlan* FindOwnPlan(const ClusterView& view, const MemberState& self);
 
 // Why a member whose etcd runs but does not serve should stop it. Stopping is always safe.
 enum class StallCause : uint8_t {
-  kUnknown,          // Some members are unreachable, so stopping would not help.
+  kUnknown,          // Some members are unreachable, and stopping would not help.
   kLeftBehind,       // Others serve; this member can rejoin them.
+  kSuperseded,       // Others serve in another generation.
   kNoQuorum,         // No member serves.
   kMinorityWaiting,  // No member serves, and some are waiting for a recovery.
-  kMajorityWaiting,  // No member serves, and most are waiting for a recovery.
+  kTooFewVoters,     // A majority is reachable, but too few of its voters run to elect a leader.
 };
-StallCause GetStallCause(const ClusterView& view, const MemberState& self);
+// `voter_count` includes retired voters.
+StallCause GetStallCause(const ClusterView& view, const MemberState& self, size_t voter_count);
 
 }  // namespace snapknn::metadata

@@ -1,5 +1,6 @@
 #include "metadata/supervisor.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <boost/asio/signal_set.hpp>
@@ -8,6 +9,7 @@
 #include "metadata/etcd_membership.h"
 #include "metadata/etcd_process.h"
 #include "metadata/raft_log.h"
+#include "metadata/recovery_planner.h"
 #include "metadata/supervisor_client.h"
 #include "metadata/supervisor_server.h"
 #include "net/tls.h"
@@ -17,7 +19,7 @@ namespace {
 
 namespace asio = boost::asio;
 
-constexpr uint32_t kProtocolVersion = 1;
+constexpr uint32_t kProtocolVersion = 2;
 constexpr Duration kMinPollInterval = 10ms;
 constexpr Duration kMaxPollInterval = 250ms;
 constexpr Duration kSessionRetryDelay = 50ms;
@@ -36,7 +38,7 @@ MemberState CreateInitialState(const SupervisorConfig& config) {
   state.mutable_members()->Assign(config.members.begin(), config.members.end());
   std::ranges::sort(*state.mutable_members());
   state.set_client_endpoint(GetAdvertisedAddress(config, config.client_address));
-  state.set_peer_url(FormatEtcdUrl(config, GetAdvertisedAddress(config, config.peer_address)));
+  state.set_peer_url(GetPeerUrl(config));
   return state;
 }
 
@@ -44,6 +46,18 @@ std::string GetLocalEndpoint(net::Address address) {
   if (net::IsWildcardHost(address.host)) address.host = address.host == "0.0.0.0" ? "127.0.0.1" : "::1";
   return net::FormatAddress(address);
 }
+
+std::vector<std::string> ListClientEndpoints(const ClusterView& view) {
+  std::vector<std::string> endpoints;
+  std::ranges::transform(view.states, std::back_inserter(endpoints), &MemberState::client_endpoint);
+  return endpoints;
+}
+
+// Ends the process instead of the session.
+class UnusableDirectoryError : public Error {
+ public:
+  explicit UnusableDirectoryError(const std::string& message) : Error(ErrorCode::kInvalid, "{}", message) {}
+};
 
 // A session is one pass from WAITING to the end of one etcd process.
 class Supervisor {
@@ -65,12 +79,16 @@ class Supervisor {
       try {
         BeginSession();
         co_await WaitForCluster();
+        etcd_.emplace(config_, directory_.GetReplicaPath(member_id_), directory_.GetLockDescriptor());
         co_await MonitorEtcd();
+      } catch (const UnusableDirectoryError&) {
+        throw;
       } catch (const std::exception& error) {
         spdlog::error("{}", error.what());
       }
       etcd_.reset();
       state_.set_phase(MemberState::STOPPED);
+      state_.clear_generation_id();
       co_await SleepFor(runtime_, kSessionRetryDelay * GetBackoffFactor());
       ++failed_session_count_;
     }
@@ -86,6 +104,14 @@ class Supervisor {
     state_.clear_plan();
     state_.clear_disk();
     *state_.mutable_disk() = directory_.InspectReplicas();
+    if (config_.members.size() == 1 && !state_.disk().corrupt_replica_ids().empty()) {
+      throw UnusableDirectoryError(
+          fmt::format("{} is corrupt, and no other member has a copy. It is unchanged: repair it, or restore "
+                      "a backup into "
+                      "a new cluster",
+                      directory_.GetReplicaPath(state_.disk().corrupt_replica_ids(0)).string()));
+    }
+    state_.set_cluster_id(directory_.GetClusterId());
     state_.set_recovery_term(directory_.GetRecoveryTerm());
     state_.set_session_id(CreateId());
     state_.set_phase(MemberState::WAITING);
@@ -93,35 +119,78 @@ class Supervisor {
                  state_.disk().position().term(), state_.disk().position().index());
   }
 
-  // Returns once etcd has been started.
+  // Returns once the replica of member_id_ exists and the client port is free for etcd.
   Task<> WaitForCluster() {
-    const Duration start_time = runtime_.GetMonotonicTime();
-    std::string last_obstacle;
-    for (ClusterView previous_view{.member_count = config_.members.size()};;) {
-      ClusterView view = co_await peers_.PollMembers(GetCallTimeout());
-      if (const RecoveryPlan* plan = FindOwnPlan(view, state_)) co_return co_await StartFromPlan(*plan);
+    planner_ = std::make_unique<RecoveryPlanner>(state_, peers_);
+    const SharedListener listener = OpenListener(runtime_.GetExecutor(), "--listen", config_.client_address);
+    const absl::Cleanup stop_waiting = [&] {
+      listener->close();
+      planner_.reset();
+      state_.clear_obstacle();
+    };
+    ServeWaitingNodes(listener, tls_, state_, [this] { return planner_ ? planner_->FindTally() : nullptr; });
 
-      std::optional<std::string> obstacle = FindRecoveryObstacle(view);
-      if (const auto endpoints = ListServingEndpoints(view); !endpoints.empty()) {
-        EtcdClient cluster(runtime_.GetExecutor(), endpoints, tls_);
-        auto learner = co_await CatchError(ReplaceWithLearner(cluster, state_, view, GetCallOptions()));
-        if (learner.IsOk()) co_return StartAsLearner(learner.GetValue());
-        obstacle = learner.GetError().what();
-      } else if (!obstacle) {
-        RaiseRecoveryTerm(GetRecoveryTerm(view));
-        // A recovery needs every member anyway, so the first one always writes the plan.
-        if (state_.address() == state_.members(0)) {
-          if (auto plan = CreateRecoveryPlan(previous_view, view, CreateId())) {
-            co_return co_await StartFromPlan(*plan);
-          }
-        }
+    for (const Duration start_time = runtime_.GetMonotonicTime(); state_.phase() == MemberState::WAITING;) {
+      ClusterView view = co_await peers_.PollMembers(GetCallTimeout());
+      RequireOwnCluster(view);
+      const std::optional<std::string> foreign_member = RemoveForeignMembers(view, state_);
+      std::optional<std::string> obstacle;
+      if (const RecoveryPlan* plan = FindOwnPlan(view, state_)) {
+        co_await FollowPlan(*plan);
+      } else if (const ClusterView serving = SelectMembers(view, MemberState::SERVING);
+                 !serving.states.empty()) {
+        obstacle = co_await TryRejoin(serving, view);
+      } else {
+        obstacle = co_await TryRecovery(SelectMembers(view, MemberState::WAITING));
       }
-      if (obstacle && std::exchange(last_obstacle, *obstacle) != *obstacle) {
-        spdlog::info("cannot rejoin a quorum or recover yet: {}", *obstacle);
-      }
-      previous_view = std::move(view);
+      if (obstacle) ReportObstacle(foreign_member ? *obstacle + "; " + *foreign_member : *obstacle);
       co_await SleepFor(runtime_, obstacle ? GetPollInterval(start_time) : kMinPollInterval);
     }
+  }
+
+  void RequireOwnCluster(const ClusterView& view) const {
+    const uint64_t majority_id = FindMajorityClusterId(view);
+    if (majority_id == 0 || state_.cluster_id() == 0 || state_.cluster_id() == majority_id) return;
+    throw UnusableDirectoryError(
+        fmt::format("--data-directory {} belongs to cluster {:016x}, but most of --members belong to cluster "
+                    "{:016x}. It is "
+                    "unchanged: start this member with its own directory or an empty one",
+                    config_.data_directory.string(), state_.cluster_id(), majority_id));
+  }
+
+  void ReportObstacle(const std::string& obstacle) {
+    if (obstacle == state_.obstacle()) return;
+    state_.set_obstacle(obstacle);
+    spdlog::info("cannot rejoin a quorum or recover yet: {}", obstacle);
+  }
+
+  // Creates a learner's replica, or returns the obstacle.
+  Task<std::optional<std::string>> TryRejoin(const ClusterView& serving, const ClusterView& view) {
+    EtcdClient cluster(runtime_.GetExecutor(), ListClientEndpoints(serving), tls_);
+    Result<Learner> result = co_await CatchError(AddLearner(cluster, state_, view, GetCallOptions()));
+    if (!result.IsOk()) co_return result.GetError().what();
+    const Learner& learner = learner_.emplace(result.GetValue());
+    spdlog::info("rejoining as learner {:x}", learner.member_id);
+    // etcd's own way to join takes the ID from any member's list, and a stale list has the previous, voting
+    // ID. An empty WAL fixes the ID instead.
+    BeginReplica(serving.states.front().cluster_id(), learner.member_id);
+    directory_.CommitReplica(RaftLog(), learner.member_id, learner.generation_id);
+    co_return std::nullopt;
+  }
+
+  // Takes the next step of a recovery, or returns the obstacle.
+  Task<std::optional<std::string>> TryRecovery(ClusterView waiting) {
+    if (std::optional<std::string> obstacle = FindRecoveryObstacle(waiting)) co_return obstacle;
+    if (const MemberState& first = waiting.states.front(); first.address() != state_.address()) {
+      RaiseRecoveryTerm(first.recovery_term());
+      co_return first.obstacle().empty() ? std::nullopt : std::optional(first.obstacle());
+    }
+    RaiseRecoveryTerm(planner_->ProposeTerm(waiting));
+    auto result =
+        co_await CatchError(planner_->TryCreatePlan(std::move(waiting), CreateId(), GetStallTimeout()));
+    if (!result.IsOk()) co_return result.GetError().what();
+    if (const std::optional<RecoveryPlan>& plan = result.GetValue()) co_await FollowPlan(*plan);
+    co_return std::nullopt;
   }
 
   void RaiseRecoveryTerm(uint64_t term) {
@@ -130,10 +199,19 @@ class Supervisor {
     state_.set_recovery_term(term);
   }
 
-  Task<> StartFromPlan(RecoveryPlan plan) {
+  // Returns the path of the replica's database.
+  std::filesystem::path BeginReplica(uint64_t cluster_id, uint64_t member_id) {
     state_.set_phase(MemberState::STARTING);
+    directory_.JoinCluster(cluster_id);
+    state_.set_cluster_id(cluster_id);
+    member_id_ = member_id;
+    return directory_.BeginReplica(member_id);
+  }
+
+  Task<> FollowPlan(RecoveryPlan plan) {
+    const std::filesystem::path database_path = BeginReplica(plan.cluster_id(), state_.session_id());
     *state_.mutable_plan() = plan;
-    const std::filesystem::path database_path = directory_.BeginReplica();
+    state_.set_generation_id(plan.generation_id());
     RaftLog log;
     if (plan.source_replica_id() == 0) {
       spdlog::info("no member has data: creating an empty cluster");
@@ -145,7 +223,7 @@ class Supervisor {
     AppendMembershipChange(log, plan);
     if (plan.source_replica_id() != 0 && !ReuseOwnDatabase(log, database_path))
       co_await peers_.DownloadDatabase(plan, database_path, GetStallTimeout());
-    StartEtcd(log, state_.session_id(), plan.cluster_id());
+    directory_.CommitReplica(log, member_id_, plan.generation_id());
   }
 
   // etcd's database has no checksums, so copying the source's would spread its corruption to every member.
@@ -162,46 +240,35 @@ class Supervisor {
     return true;
   }
 
-  // etcd's own way to join takes the ID from any member's list, and a stale list has the previous, voting ID.
-  // An empty WAL fixes the ID instead.
-  void StartAsLearner(const Learner& learner) {
-    spdlog::info("rejoining as learner {:x}", learner.member_id);
-    state_.set_phase(MemberState::STARTING);
-    learner_ = learner;
-    directory_.BeginReplica();
-    StartEtcd(RaftLog(), learner.member_id, learner.cluster_id);
-  }
-
-  void StartEtcd(const RaftLog& log, uint64_t member_id, uint64_t cluster_id) {
-    directory_.CommitReplica(log, member_id, cluster_id);
-    member_id_ = member_id;
-    etcd_.emplace(config_, directory_.GetReplicaPath(member_id), directory_.GetLockDescriptor());
-  }
-
   // Returns when etcd has exited or must be stopped.
   Task<> MonitorEtcd() {
     const Duration start_time = runtime_.GetMonotonicTime();
     Duration stall_start_time = start_time;
+    StallCause previous_cause = StallCause::kUnknown;
     while (!etcd_->HasExited()) {
       if (!learner_ && co_await HasQuorum(own_etcd_, GetCallOptions())) {
         EnterServingPhase();
         co_await PollSpaceUsage();
         co_await SleepFor(runtime_, kMaxPollInterval);
         stall_start_time = runtime_.GetMonotonicTime();
+        previous_cause = StallCause::kUnknown;
         continue;
       }
       if (state_.phase() == MemberState::SERVING) {
         spdlog::warn("etcd does not answer linearizable reads");
         state_.set_phase(MemberState::STALLED);
       }
-      const ClusterView view = co_await peers_.PollMembers(GetCallTimeout());
-      if (learner_ && co_await TryPromotion(view)) continue;
-      const StallCause cause = GetStallCause(view, state_);
+      ClusterView view = co_await peers_.PollMembers(GetCallTimeout());
+      RemoveForeignMembers(view, state_);
+      if (learner_ && co_await TryPromotion(SelectMembers(view, MemberState::SERVING))) continue;
+      const StallCause cause = GetStallCause(view, state_, co_await GetVoterCount());
+      // A single poll may miss a healthy member, so two in a row must agree.
+      const bool is_confirmed = std::exchange(previous_cause, cause) == cause;
       if (cause == StallCause::kUnknown) {
         stall_start_time = runtime_.GetMonotonicTime();
-      } else if (runtime_.GetMonotonicTime() - stall_start_time >= GetStopDelay(cause)) {
-        spdlog::warn("stopping etcd to {}",
-                     cause == StallCause::kLeftBehind ? "rejoin the quorum" : "recover the cluster");
+      } else if (is_confirmed && runtime_.GetMonotonicTime() - stall_start_time >= GetStopDelay(cause)) {
+        const bool can_rejoin = cause == StallCause::kLeftBehind || cause == StallCause::kSuperseded;
+        spdlog::warn("stopping etcd to {}", can_rejoin ? "rejoin the quorum" : "recover the cluster");
         co_return;
       }
       co_await SleepFor(runtime_, GetPollInterval(start_time));
@@ -217,13 +284,23 @@ class Supervisor {
     next_space_poll_time_ = runtime_.GetMonotonicTime() + kSpacePollInterval;
   }
 
-  Task<bool> TryPromotion(const ClusterView& view) {
-    const std::vector<std::string> endpoints = ListServingEndpoints(view);
-    if (endpoints.empty()) co_return false;
-    EtcdClient cluster(runtime_.GetExecutor(), endpoints, tls_);
+  // A member that fails between its promotion and the removal of its retired voter leaves an extra voter. An
+  // etcd that is starting is not asked, since it passes through every membership of its log.
+  Task<size_t> GetVoterCount() {
+    if (state_.phase() != MemberState::STALLED) co_return config_.members.size();
+    Result<size_t> count = co_await CatchError(CountVoters(own_etcd_, GetCallOptions()));
+    co_return count.IsOk() ? count.GetValue() : config_.members.size();
+  }
+
+  Task<bool> TryPromotion(ClusterView serving) {
+    if (serving.states.empty()) co_return false;
+    EtcdClient cluster(runtime_.GetExecutor(), ListClientEndpoints(serving), tls_);
     auto is_voter = co_await CatchError(PromoteLearner(cluster, own_etcd_, *learner_, GetCallOptions()));
-    if (is_voter.IsOk() && is_voter.GetValue()) learner_.reset();
-    co_return !learner_;
+    if (!is_voter.IsOk() || !is_voter.GetValue()) co_return false;
+    state_.set_generation_id(learner_->generation_id);
+    if (co_await CatchError(RemoveRetiredVoters(cluster, state_, GetCallOptions()))) co_return false;
+    learner_.reset();
+    co_return true;
   }
 
   void EnterServingPhase() {
@@ -237,7 +314,7 @@ class Supervisor {
   }
 
   Duration GetStopDelay(StallCause cause) const {
-    if (cause == StallCause::kMajorityWaiting) return {};
+    if (cause == StallCause::kTooFewVoters || cause == StallCause::kSuperseded) return {};
     const bool awaits_election =
         cause == StallCause::kMinorityWaiting && state_.phase() == MemberState::STALLED;
     return awaits_election ? kElectionWaitFactor * config_.election_timeout : GetStallTimeout();
@@ -267,6 +344,7 @@ class Supervisor {
   MemberState state_;
   SupervisorClient peers_;
   EtcdClient own_etcd_;
+  std::unique_ptr<RecoveryPlanner> planner_;  // While waiting.
   std::optional<EtcdProcess> etcd_;
   uint64_t member_id_ = 0;          // Of etcd_.
   std::optional<Learner> learner_;  // Until the promotion.
@@ -291,9 +369,7 @@ void RunSupervisor(const SupervisorConfig& config) {
   auto listener = OpenListener(context.get_executor(), "--supervisor-listen", config.supervisor_address);
 
   Supervisor supervisor(config, runtime, directory, tls ? &*tls : nullptr);
-  SpawnTask(runtime, [&] {
-    return ServeSupervisor(std::move(listener), tls ? &*tls : nullptr, supervisor.GetState(), directory);
-  });
+  ServeSupervisors(std::move(listener), tls ? &*tls : nullptr, supervisor.GetState(), directory);
   SpawnTask(runtime, [&] { return supervisor.RunSessions(); });
   asio::signal_set signals(context, SIGTERM, SIGINT);
   signals.async_wait([&](const boost::system::error_code&, int) { context.stop(); });

@@ -8,6 +8,9 @@ namespace snapknn::metadata {
 
 namespace http = boost::beast::http;
 
+// A connection that was idle for longer may have been closed by the other side.
+constexpr Duration kMaxIdleTime = 5s;
+
 Task<MemberState> FetchMemberState(HttpConnection& connection, Duration timeout) {
   const HttpResponse response = co_await connection.SendRequest({http::verb::get, "/state", 11}, timeout);
   MemberState state;
@@ -17,26 +20,48 @@ Task<MemberState> FetchMemberState(HttpConnection& connection, Duration timeout)
   co_return state;
 }
 
+Task<> RequireServingMember(HttpConnection& connection, Duration timeout) {
+  const MemberState state = co_await FetchMemberState(connection, timeout);
+  if (state.phase() == MemberState::SERVING) co_return;
+  throw Error(ErrorCode::kTryAgain, "its phase is {}{}{}", MemberState::Phase_Name(state.phase()),
+              state.obstacle().empty() ? "" : ": ", state.obstacle());
+}
+
 SupervisorClient::SupervisorClient(Runtime& runtime, const MemberState& self, boost::asio::ssl::context* tls)
-    : runtime_(runtime), self_(self), tls_(tls), peers_(self.members_size()) {}
+    : runtime_(runtime), self_(self), tls_(tls), peers_(self.members_size()), poll_ended_(runtime) {}
 
 Task<ClusterView> SupervisorClient::PollMembers(Duration timeout) {
-  ClusterView view{.member_count = peers_.size()};
-  co_await RunConcurrently(runtime_, peers_.size(), [&](size_t index) -> Task<> {
-    Peer& peer = peers_[index];
-    try {
-      MemberState state = co_await FetchState(index, timeout);
-      view.states.push_back(std::move(state));
-      peer.last_error.clear();
-    } catch (const Error& error) {
-      peer.connection.reset();
-      if (std::exchange(peer.last_error, error.what()) != error.what()) {
-        spdlog::warn("cannot poll member {}", error.what());
-      }
-    }
+  const auto view = std::make_shared<ClusterView>(ClusterView{.member_count = peers_.size()});
+  for (size_t index = 0; index < peers_.size(); ++index) {
+    if (std::exchange(peers_[index].is_polling, true)) continue;
+    SpawnTask(runtime_, [this, index, timeout, view] { return PollPeer(index, timeout, view); });
+  }
+  co_await poll_ended_.WaitUntil([&] { return std::ranges::none_of(peers_, &Peer::is_polling); },
+                                 timeout / 20);
+  co_await poll_ended_.WaitUntil([&] {
+    return std::ranges::none_of(peers_,
+                                [](const Peer& peer) { return peer.is_polling && peer.last_error.empty(); });
   });
-  std::ranges::sort(view.states, {}, &MemberState::address);
-  co_return view;
+  std::ranges::sort(view->states, {}, &MemberState::address);
+  co_return *view;
+}
+
+Task<> SupervisorClient::PollPeer(size_t index, Duration timeout, std::shared_ptr<ClusterView> view) {
+  Peer& peer = peers_[index];
+  const Duration now = runtime_.GetMonotonicTime();
+  if (now - std::exchange(peer.last_poll_time, now) > kMaxIdleTime) peer.connection.reset();
+  try {
+    MemberState state = co_await FetchState(index, timeout);
+    view->states.push_back(std::move(state));
+    peer.last_error.clear();
+  } catch (const Error& error) {
+    peer.connection.reset();
+    if (std::exchange(peer.last_error, error.what()) != error.what()) {
+      spdlog::warn("cannot poll member {}", error.what());
+    }
+  }
+  peer.is_polling = false;
+  poll_ended_.NotifyAll();
 }
 
 Task<MemberState> SupervisorClient::FetchState(size_t index, Duration timeout) {

@@ -11,6 +11,9 @@ namespace snapknn::metadata {
 // Returns a state of version 0 if the reply is not a MemberState. Throws Error(kUnreachable).
 Task<MemberState> FetchMemberState(HttpConnection& connection, Duration timeout);
 
+// Throws an Error that gives the reason unless the member is serving.
+Task<> RequireServingMember(HttpConnection& connection, Duration timeout);
+
 // Calls must not overlap.
 class SupervisorClient {
  public:
@@ -18,6 +21,7 @@ class SupervisorClient {
   SupervisorClient(Runtime& runtime, const MemberState& self, boost::asio::ssl::context* tls);
 
   // Omits a member that does not answer within `timeout`, or whose version or member list differs from ours.
+  // A member whose last poll failed is awaited only briefly, so that a lost machine does not slow every poll.
   Task<ClusterView> PollMembers(Duration timeout);
 
   // Both read the plan's source replica, and throw Error.
@@ -27,15 +31,19 @@ class SupervisorClient {
  private:
   struct Peer {
     std::unique_ptr<HttpConnection> connection;
-    std::string last_error;  // Logged once.
+    Duration last_poll_time{};
+    bool is_polling = false;  // Possibly for an earlier PollMembers.
+    std::string last_error;   // Empty if the last poll succeeded.
   };
 
+  Task<> PollPeer(size_t index, Duration timeout, std::shared_ptr<ClusterView> view);
   Task<MemberState> FetchState(size_t index, Duration timeout);
 
   Runtime& runtime_;
   const MemberState& self_;
   boost::asio::ssl::context* tls_;
   std::vector<Peer> peers_;  // In the order of self_.members().
+  Signal poll_ended_;
 };
 
 }  // namespace snapknn::metadata

@@ -11,7 +11,6 @@
 namespace snapknn::metadata {
 namespace {
 
-constexpr size_t kMaxMemberCount = 7;
 constexpr std::chrono::milliseconds kMinElectionTimeout = 100ms;
 constexpr std::chrono::milliseconds kMaxElectionTimeout = 50s;  // etcd's limit.
 
@@ -56,8 +55,8 @@ std::string GetAdvertisedAddress(const SupervisorConfig& config, const net::Addr
       {config.advertise_host.empty() ? listen_address.host : config.advertise_host, listen_address.port});
 }
 
-std::string FormatEtcdUrl(const SupervisorConfig& config, const std::string& address) {
-  return (config.tls_directory.empty() ? "http://" : "https://") + address;
+std::string GetPeerUrl(const SupervisorConfig& config) {
+  return "https://" + GetAdvertisedAddress(config, config.peer_address);
 }
 
 void ValidateSupervisorConfig(const SupervisorConfig& config) {

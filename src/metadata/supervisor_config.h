@@ -10,6 +10,8 @@
 
 namespace snapknn::metadata {
 
+constexpr size_t kMaxMemberCount = 7;
+
 struct SupervisorConfig {
   std::filesystem::path data_directory;
   // The ports differ from those of the etcd.service that Debian's package starts.
@@ -32,8 +34,8 @@ struct SupervisorConfig {
 // Returns HOST:PORT at which others reach `listen_address`.
 std::string GetAdvertisedAddress(const SupervisorConfig& config, const net::Address& listen_address);
 
-// Returns etcd's URL for HOST:PORT.
-std::string FormatEtcdUrl(const SupervisorConfig& config, const std::string& address);
+// Returns the URL at which the other members reach this member's etcd.
+std::string GetPeerUrl(const SupervisorConfig& config);
 
 // Throws Error(kInvalid), naming the flag.
 void ValidateSupervisorConfig(const SupervisorConfig& config);

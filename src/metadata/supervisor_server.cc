@@ -1,5 +1,6 @@
 #include "metadata/supervisor_server.h"
 
+#include <absl/strings/escaping.h>
 #include <google/protobuf/util/json_util.h>
 
 #include <boost/asio/as_tuple.hpp>
@@ -11,12 +12,12 @@
 #include <boost/beast/core/buffers_generator.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/core/tcp_stream.hpp>
-#include <boost/beast/http/empty_body.hpp>
 #include <boost/beast/http/file_body.hpp>
 #include <boost/beast/http/message_generator.hpp>
 #include <boost/beast/http/read.hpp>
 #include <optional>
 
+#include "metadata/etcd_client.h"
 #include "metadata/http_connection.h"
 #include "metadata/raft_log.h"
 
@@ -29,6 +30,9 @@ namespace http = beast::http;
 using asio::use_awaitable;
 using asio::ip::tcp;
 
+using RequestHandler = std::function<http::message_generator(const HttpRequest&)>;
+
+constexpr std::string_view kStatePath = "/state";
 constexpr Duration kIdleTimeout = 30s;
 constexpr Duration kAcceptRetryDelay = 100ms;
 
@@ -48,10 +52,10 @@ http::message_generator CreateFileResponse(const std::filesystem::path& path) {
   return response;
 }
 
-http::message_generator HandleRequest(const http::request<http::empty_body>& request,
-                                      const MemberState& state, const MemberDirectory& directory) {
+http::message_generator HandleSupervisorRequest(const HttpRequest& request, const MemberState& state,
+                                                const MemberDirectory& directory) {
   if (request.method() != http::verb::get) return CreateResponse(http::status::method_not_allowed, "");
-  if (request.target() == "/state") {
+  if (request.target() == kStatePath) {
     std::string text;
     google::protobuf::util::JsonPrintOptions options;
     options.always_print_primitive_fields = true;
@@ -71,9 +75,23 @@ http::message_generator HandleRequest(const http::request<http::empty_body>& req
   return CreateFileResponse(GetDatabasePath(replica_path, log));
 }
 
+HttpResponse HandleNodeRequest(const HttpRequest& request, const MemberState& state, WitnessTally* tally) {
+  if (request.target() == kWitnessReportPath) {
+    WitnessReport report;
+    if (!report.ParseFromString(request.body())) return CreateResponse(http::status::bad_request, "");
+    if (tally != nullptr) tally->AddReport(report);
+    return CreateResponse(http::status::ok, "");
+  }
+  HttpResponse response =
+      CreateResponse(http::status::service_unavailable, "the member is waiting: " + state.obstacle());
+  if (tally != nullptr) {
+    response.set(kWitnessQueryHeader, absl::Base64Escape(tally->GetQuery().SerializeAsString()));
+  }
+  return response;
+}
+
 // Any exception closes the connection.
-Task<> ServeConnection(beast::tcp_stream socket, asio::ssl::context* tls, const MemberState& state,
-                       const MemberDirectory& directory) {
+Task<> ServeConnection(beast::tcp_stream socket, asio::ssl::context* tls, RequestHandler handler) {
   socket.socket().set_option(tcp::no_delay(true));
   socket.expires_after(kIdleTimeout);
   std::optional<asio::ssl::stream<beast::tcp_stream&>> tls_stream;
@@ -81,10 +99,14 @@ Task<> ServeConnection(beast::tcp_stream socket, asio::ssl::context* tls, const 
     co_await tls_stream.emplace(socket, *tls).async_handshake(asio::ssl::stream_base::server, use_awaitable);
   }
   for (beast::flat_buffer buffer;;) {
-    http::request<http::empty_body> request;
+    HttpRequest request;
     co_await (tls_stream ? http::async_read(*tls_stream, buffer, request, use_awaitable)
                          : http::async_read(socket, buffer, request, use_awaitable));
-    for (http::message_generator response = HandleRequest(request, state, directory); !response.is_done();) {
+    const bool is_allowed =
+        tls != nullptr || request[http::field::host] == kInternalHost || request.target() == kStatePath;
+    http::message_generator response =
+        is_allowed ? handler(request) : CreateResponse(http::status::misdirected_request, "");
+    while (!response.is_done()) {
       boost::system::error_code error;
       const auto buffers = response.prepare(error);
       if (error) co_return;
@@ -96,30 +118,48 @@ Task<> ServeConnection(beast::tcp_stream socket, asio::ssl::context* tls, const 
   }
 }
 
+Task<> AcceptConnections(SharedListener listener, asio::ssl::context* tls, RequestHandler handler) {
+  while (listener->is_open()) {
+    auto [error, socket] = co_await listener->async_accept(asio::as_tuple(use_awaitable));
+    if (error) {
+      co_await asio::steady_timer(listener->get_executor(), kAcceptRetryDelay).async_wait(use_awaitable);
+      continue;
+    }
+    asio::co_spawn(listener->get_executor(),
+                   ServeConnection(beast::tcp_stream(std::move(socket)), tls, handler), asio::detached);
+  }
+}
+
+void StartServer(SharedListener listener, asio::ssl::context* tls, RequestHandler handler) {
+  const asio::any_io_executor executor = listener->get_executor();
+  asio::co_spawn(executor, AcceptConnections(std::move(listener), tls, std::move(handler)), asio::detached);
+}
+
 }  // namespace
 
-tcp::acceptor OpenListener(const asio::any_io_executor& executor, std::string_view flag,
-                           const net::Address& address) {
+SharedListener OpenListener(const asio::any_io_executor& executor, std::string_view flag,
+                            const net::Address& address) {
   try {
-    return {executor, {asio::ip::make_address(address.host), address.port}};
+    return std::make_shared<tcp::acceptor>(executor,
+                                           tcp::endpoint(asio::ip::make_address(address.host), address.port));
   } catch (const boost::system::system_error& error) {
     throw Error(ErrorCode::kInvalid, "cannot listen on {} {}: {}", flag, net::FormatAddress(address),
                 error.code().message());
   }
 }
 
-Task<> ServeSupervisor(tcp::acceptor listener, asio::ssl::context* tls, const MemberState& state,
-                       const MemberDirectory& directory) {
-  while (true) {
-    auto [error, socket] = co_await listener.async_accept(asio::as_tuple(use_awaitable));
-    if (error) {
-      co_await asio::steady_timer(listener.get_executor(), kAcceptRetryDelay).async_wait(use_awaitable);
-      continue;
-    }
-    asio::co_spawn(listener.get_executor(),
-                   ServeConnection(beast::tcp_stream(std::move(socket)), tls, state, directory),
-                   asio::detached);
-  }
+void ServeSupervisors(SharedListener listener, asio::ssl::context* tls, const MemberState& state,
+                      const MemberDirectory& directory) {
+  StartServer(std::move(listener), tls,
+              [&](const HttpRequest& request) { return HandleSupervisorRequest(request, state, directory); });
+}
+
+void ServeWaitingNodes(SharedListener listener, asio::ssl::context* tls, const MemberState& state,
+                       std::function<WitnessTally*()> find_tally) {
+  StartServer(std::move(listener), tls,
+              [&state, find_tally = std::move(find_tally)](const HttpRequest& request) {
+                return HandleNodeRequest(request, state, find_tally());
+              });
 }
 
 }  // namespace snapknn::metadata

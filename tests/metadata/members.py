@@ -17,6 +17,8 @@ from tests.support.client import wait_until
 from tests.support.cluster import BINARY, list_group_members
 
 CLIENT_PORT, PEER_PORT, SUPERVISOR_PORT = 12379, 12380, 12381
+# Without TLS, a member answers only requests with this header, which no web page can send.
+INTERNAL_HEADERS = {"Host": "snapknn%.invalid"}
 REQUEST_ERRORS = (OSError, http.client.HTTPException)
 
 
@@ -36,7 +38,10 @@ def send_request(host: str, port: int, path: str, body: object = None, timeout_s
     with contextlib.closing(http.client.HTTPConnection(host, port, timeout=timeout_s)) as connection:
         payload = None if body is None else json.dumps(body)
         connection.request(
-            "GET" if body is None else "POST", path, payload, {"Grpc-Metadata-hasleader": "true"}
+            "GET" if body is None else "POST",
+            path,
+            payload,
+            INTERNAL_HEADERS | {"Grpc-Metadata-hasleader": "true"},
         )
         response = connection.getresponse()
         if response.status != 200:
@@ -55,11 +60,14 @@ class Member:
         self.process: subprocess.Popen[bytes] | None = None
         self.data_directory.parent.mkdir(exist_ok=True)
 
-    def start(self) -> None:
+    def start(self, etcd_directory: Path | None = None) -> None:
+        """Runs the etcd in `etcd_directory`, or else the one on the PATH."""
         assert self.process is None
+        path = f"{etcd_directory}:{os.environ['PATH']}" if etcd_directory else os.environ["PATH"]
         with self.log_file.open("ab") as log:
             self.process = subprocess.Popen(
                 [*self.command, str(self.data_directory)],
+                env=os.environ | {"PATH": path},
                 stdout=log,
                 stderr=log,
                 start_new_session=True,
@@ -89,11 +97,17 @@ class Member:
         if source is not None:
             _copy_directory(source, self.data_directory)
 
-    def get_phase(self) -> str:
+    def get_state(self) -> dict[str, Any]:
         try:
-            return send_request(self.host, SUPERVISOR_PORT, "/state")["phase"]
+            return send_request(self.host, SUPERVISOR_PORT, "/state")
         except REQUEST_ERRORS:
-            return "UNREACHABLE"
+            return {"phase": "UNREACHABLE", "obstacle": ""}
+
+    def wait_for_refusal(self) -> str:
+        """Waits until the process has exited with an error, and returns the last line of its log."""
+        assert self.process.wait(60) == 1
+        self.process = None
+        return self.log_file.read_text().splitlines()[-1]
 
     def call_etcd(self, path: str, request: object, timeout_s: float = 2) -> Any:
         return send_request(self.host, CLIENT_PORT, f"/v3/{path}", request, timeout_s)
@@ -135,11 +149,17 @@ def _copy_directory(source: Path, destination: Path) -> None:
     subprocess.run(["cp", "--archive", "--sparse=always", source, destination], check=True)
 
 
-def create_supervised_member(
-    directory: Path, host: str, hosts: list[str], flags: Iterable[str] = ()
-) -> Member:
+def create_etcd_script(directory: Path, script: str) -> Path:
+    """Writes a shell script named etcd, and returns its directory."""
+    (directory / "etcd").write_text(f"#!/bin/sh\n{script}\n")
+    (directory / "etcd").chmod(0o755)
+    return directory
+
+
+def create_supervised_member(directory: Path, host: str, hosts: list[str]) -> Member:
     command = [
-        *(str(BINARY), "metadata", *flags),
+        *(str(BINARY), "metadata"),
+        "--snapshot-entry-count=20",  # Short logs then have snapshots too.
         f"--listen={host}:{CLIENT_PORT}",
         f"--peer-listen={host}:{PEER_PORT}",
         f"--supervisor-listen={host}:{SUPERVISOR_PORT}",
@@ -176,4 +196,4 @@ def kill_members(members: Iterable[Member]) -> None:
 
 def wait_for_phase(members: Iterable[Member], phase: str = "SERVING") -> None:
     for member in members:
-        wait_until(lambda member=member: member.get_phase() == phase, f"{member.host} is {phase}")
+        wait_until(lambda member=member: member.get_state()["phase"] == phase, f"{member.host} is {phase}")

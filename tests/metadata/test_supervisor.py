@@ -6,35 +6,14 @@ import time
 import pytest
 
 from tests.metadata.members import (
+    create_etcd_script,
     create_hosts,
     create_supervised_member,
-    create_unsupervised_member,
     kill_members,
     start_members,
     wait_for_phase,
 )
 from tests.support.client import wait_until
-
-FLAGS = ["--snapshot-entry-count=20"]  # The logs then also have snapshots.
-
-
-@pytest.fixture
-def start_three_members(tmp_path):
-    members = []
-
-    def start_cluster(is_supervised=True):
-        hosts = create_hosts(3)
-        for host in hosts:
-            members.append(
-                create_supervised_member(tmp_path, host, hosts, FLAGS)
-                if is_supervised
-                else create_unsupervised_member(tmp_path, host, hosts)
-            )
-        start_members(members)
-        return members
-
-    yield start_cluster
-    kill_members(members)
 
 
 def write_behind_stale_majority(members, disk, tmp_path):
@@ -51,16 +30,16 @@ def write_behind_stale_majority(members, disk, tmp_path):
     return pairs
 
 
-def test_plain_etcd_loses_the_writes(start_three_members, tmp_path):
-    members = start_three_members(is_supervised=False)
+def test_plain_etcd_loses_the_writes(start_member_cluster, tmp_path):
+    members = start_member_cluster(is_supervised=False)
     pairs = write_behind_stale_majority(members, "old", tmp_path)
     start_members(members[1:])
     assert pairs.keys().isdisjoint(members[2].read_all())
 
 
 @pytest.mark.parametrize("disk", ["old", "empty"])
-def test_stale_majority_waits_and_loses_nothing(start_three_members, tmp_path, disk):
-    members = start_three_members()[::-1]  # The member that writes the recovery plan is a stale one.
+def test_stale_majority_waits_and_loses_nothing(start_member_cluster, tmp_path, disk):
+    members = start_member_cluster()[::-1]  # The member that writes the recovery plan is a stale one.
     pairs = write_behind_stale_majority(members, disk, tmp_path)
     start_members(members[1:])
     wait_for_phase(members[1:], "WAITING")
@@ -71,8 +50,8 @@ def test_stale_majority_waits_and_loses_nothing(start_three_members, tmp_path, d
         assert pairs.items() <= member.read_all().items()
 
 
-def test_each_member_rejoins_with_an_empty_disk(start_three_members):
-    members = start_three_members()
+def test_each_member_rejoins_with_an_empty_disk(start_member_cluster):
+    members = start_member_cluster()
     pairs = {}
     for index, member in enumerate(members):
         wait_for_phase(members)
@@ -81,10 +60,12 @@ def test_each_member_rejoins_with_an_empty_disk(start_three_members):
         pairs |= members[index - 1].write_keys(member.host, 30)
         member.start()
     assert members[-1].read_all() == pairs
+    wait_for_phase(members)
+    assert len(members[-1].call_etcd("cluster/member/list", {}, 30)["members"]) == 3
 
 
-def test_disk_from_before_a_recovery_does_not_outrank_later_writes(start_three_members, tmp_path):
-    members = start_three_members()
+def test_disk_from_before_a_recovery_does_not_outrank_later_writes(start_member_cluster, tmp_path):
+    members = start_member_cluster()
     pairs = members[0].write_keys("early", 30)
     kill_members(members)
     old_disk = members[0].copy_disk(tmp_path / "old")
@@ -96,19 +77,19 @@ def test_disk_from_before_a_recovery_does_not_outrank_later_writes(start_three_m
     assert members[0].read_all() == pairs
 
 
-def test_member_is_replaced_under_another_address(start_three_members, tmp_path):
-    members = start_three_members()
+def test_member_is_replaced_under_another_address(start_member_cluster, tmp_path):
+    members = start_member_cluster()
     pairs = members[0].write_keys("key", 30)
     kill_members(members)
     hosts = [*create_hosts(1), members[1].host, members[2].host]
-    members[:] = [create_supervised_member(tmp_path, host, hosts, FLAGS) for host in hosts]
+    members[:] = [create_supervised_member(tmp_path, host, hosts) for host in hosts]
     start_members(members)
     assert members[0].read_all() == pairs
 
 
 @pytest.mark.parametrize("kept_byte_count", [0, 8192])
-def test_recovery_does_not_spread_a_corrupt_database(start_three_members, kept_byte_count):
-    members = start_three_members()
+def test_recovery_does_not_spread_a_corrupt_database(start_member_cluster, kept_byte_count):
+    members = start_member_cluster()
     pairs = members[0].write_keys("key", 50)
     for member in members:
         member.read_all()
@@ -121,8 +102,8 @@ def test_recovery_does_not_spread_a_corrupt_database(start_three_members, kept_b
         assert member.read_all() == pairs
 
 
-def test_malformed_member_file_counts_as_an_old_disk(start_three_members):
-    members = start_three_members()
+def test_malformed_member_file_counts_as_an_old_disk(start_member_cluster):
+    members = start_member_cluster()
     pairs = members[0].write_keys("key", 30)
     kill_members(members)
     (members[0].data_directory / "member.json").write_text("{")
@@ -130,8 +111,8 @@ def test_malformed_member_file_counts_as_an_old_disk(start_three_members):
     assert members[0].read_all() == pairs
 
 
-def test_value_above_the_default_request_limit_survives_a_recovery(start_three_members):
-    members = start_three_members()
+def test_value_above_the_default_request_limit_survives_a_recovery(start_member_cluster):
+    members = start_member_cluster()
     wait_for_phase(members)
     pairs = {"placement": "x" * (2 << 20)}
     wait_until(lambda: members[0].try_write("placement", pairs["placement"]), "the value is accepted")
@@ -140,8 +121,8 @@ def test_value_above_the_default_request_limit_survives_a_recovery(start_three_m
     assert members[1].read_all() == pairs
 
 
-def test_space_alarm_is_cleared_and_the_history_is_discarded(start_three_members):
-    members = start_three_members()
+def test_space_alarm_is_cleared_and_the_history_is_discarded(start_member_cluster):
+    members = start_member_cluster()
     wait_for_phase(members)
     for _ in range(16):
         wait_until(lambda: members[0].try_write("key", "x" * (1 << 20)), "the value is accepted")
@@ -150,3 +131,23 @@ def test_space_alarm_is_cleared_and_the_history_is_discarded(start_three_members
     pairs = members[0].write_keys("late", 1)
     assert members[1].read_all() == pairs | {"key": "x" * (1 << 20)}
     assert min(int(member.call_etcd("maintenance/status", {}, 30)["dbSize"]) for member in members) < 8 << 20
+
+
+def test_members_that_fail_while_rejoining_do_not_shrink_the_quorum(start_member_cluster, tmp_path):
+    members = start_member_cluster(5)
+    wait_for_phase(members)
+    pairs = members[0].write_keys("key", 3)
+    # With this etcd, a member stays a learner until it is killed.
+    script = '[ "$1" = --version ] && echo "etcd Version: 3.5.6" || exec sleep 600'
+    for member in members[3:]:
+        member.kill()
+        member.start(etcd_directory=create_etcd_script(tmp_path, script))
+        wait_for_phase([member], "STARTING")
+        member.kill()
+    members[2].kill()
+    time.sleep(2)  # Longer than an election.
+    assert not any(member.try_write("forbidden", "value") for member in members[:2])
+
+    start_members(members[2:])
+    wait_for_phase(members)
+    assert pairs.items() <= members[4].read_all().items()

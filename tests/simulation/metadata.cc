@@ -71,11 +71,12 @@ Task<std::string> SimulatedMetadataStore::ReadHead() {
   return SendRequest<std::string>([&server = server_] { return server.GetHead(server.DrawReadVersion(0)); });
 }
 
-Task<std::string> SimulatedMetadataStore::CompareAndSwap(metadata::MetadataTransaction transaction) {
+Task<std::optional<metadata::CommitReceipt>> SimulatedMetadataStore::TryCommit(
+    metadata::MetadataTransaction transaction) {
   CheckTransactionLimits(transaction);
   server_.scheduler_.TraceBytes(transaction.new_head);
   auto [version, head] = co_await SendRequest<std::pair<size_t, std::string>>(
-      [&server = server_, machine = machine_, transaction = std::move(transaction)] {
+      [&server = server_, machine = machine_, transaction] {
         if (server.GetHead(server.GetVersion()) == transaction.expected_head) {
           server.transactions_.push_back(transaction);
           if (!transaction.puts.empty()) server.scheduler_.PassFaultPoint(machine);
@@ -83,7 +84,8 @@ Task<std::string> SimulatedMetadataStore::CompareAndSwap(metadata::MetadataTrans
         return std::pair(server.GetVersion(), server.GetHead(server.GetVersion()));
       });
   seen_version_ = std::max(seen_version_, version);
-  co_return std::move(head);
+  if (head != transaction.new_head) co_return std::nullopt;
+  co_return metadata::CommitReceipt();
 }
 
 Task<std::vector<metadata::KeyValue>> SimulatedMetadataStore::ReadAll() {

@@ -48,7 +48,7 @@ class SimulatedMetadataStore : public metadata::MetadataStore {
       : server_(server), machine_(machine), runtime_(runtime) {}
 
   Task<std::string> ReadHead() override;
-  Task<std::string> CompareAndSwap(metadata::MetadataTransaction transaction) override;
+  Task<std::optional<metadata::CommitReceipt>> TryCommit(metadata::MetadataTransaction transaction) override;
   Task<std::vector<metadata::KeyValue>> ReadAll() override;
 
  private:

@@ -1,0 +1,56 @@
+#include "metadata/commit_witness.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "base/error.h"
+
+namespace snapknn::metadata {
+namespace {
+
+void KeepNewerRecord(CommitRecord& kept, const CommitRecord& candidate) {
+  const auto get_order = [](const CommitRecord& record) {
+    return std::tuple(record.receipt().term(), record.receipt().revision(), record.index());
+  };
+  if (get_order(kept) < get_order(candidate)) kept = candidate;
+}
+
+}  // namespace
+
+void CommitWitness::RecordCommit(const RecordCommitRequest& request) {
+  if (request.witness_id() != report_.witness_id()) {
+    throw Error(ErrorCode::kTryAgain, "the process of witness {:x} has ended", request.witness_id());
+  }
+  if (const uint64_t term = request.record().receipt().term(); term < report_.promise().term()) {
+    throw Error(ErrorCode::kTryAgain, "the commit has term {}, but the metadata members recover at term {}",
+                term, report_.promise().term());
+  }
+  KeepNewerRecord(*report_.mutable_newest_record(), request.record());
+}
+
+const WitnessReport& CommitWitness::AnswerQuery(const WitnessQuery& query) {
+  if (query.term() > report_.promise().term()) *report_.mutable_promise() = query;
+  return report_;
+}
+
+void WitnessTally::AddReport(const WitnessReport& report) {
+  const WitnessQuery& promise = report.promise();
+  if (promise.term() == query_.term() && promise.session_id() == query_.session_id()) {
+    witness_ids_.insert(report.witness_id());
+    KeepNewerRecord(newest_record_, report.newest_record());
+  } else if (promise.term() >= query_.term()) {
+    rival_term_ = std::max(rival_term_, promise.term());
+  }
+}
+
+std::optional<CommitReceipt> WitnessTally::FindLastCommit() const {
+  const auto has_quorum = [&](const WitnessSet& set) {
+    return std::ranges::count_if(set.ids(), [&](uint64_t id) { return witness_ids_.contains(id); }) >=
+           set.quorum_size();
+  };
+  const auto& sets = newest_record_.witness_sets();
+  if (sets.empty() || !std::ranges::all_of(sets, has_quorum)) return std::nullopt;
+  return newest_record_.receipt();
+}
+
+}  // namespace snapknn::metadata

@@ -1,0 +1,49 @@
+// A node's memory of the newest metadata commit, and the proof that the members build from such memories.
+//
+// Nothing here is stored on disk, because a disk may be old. A restarted node is a new witness.
+#pragma once
+
+#include <optional>
+#include <set>
+
+#include "metadata/witness.pb.h"
+
+namespace snapknn::metadata {
+
+class CommitWitness {
+ public:
+  // `id` is the incarnation of this process, as the placement lists it.
+  void SetId(uint64_t id) { report_.set_witness_id(id); }
+
+  // Throws Error(kTryAgain) if the request is for another process, or its term is below the promised one.
+  void RecordCommit(const RecordCommitRequest& request);
+
+  const WitnessReport& AnswerQuery(const WitnessQuery& query);
+
+ private:
+  WitnessReport report_;
+};
+
+// Collects the answers to one query.
+class WitnessTally {
+ public:
+  explicit WitnessTally(WitnessQuery query) : query_(std::move(query)) {}
+
+  const WitnessQuery& GetQuery() const { return query_; }
+  void AddReport(const WitnessReport& report);
+
+  // Returns the highest term that a witness has promised to another query, or 0. The query must exceed it.
+  uint64_t GetRivalTerm() const { return rival_term_; }
+
+  // Once enough witnesses have answered, returns a commit after which none was or will be acknowledged in a
+  // term below the query's.
+  std::optional<CommitReceipt> FindLastCommit() const;
+
+ private:
+  WitnessQuery query_;
+  std::set<uint64_t> witness_ids_;
+  CommitRecord newest_record_;
+  uint64_t rival_term_ = 0;
+};
+
+}  // namespace snapknn::metadata

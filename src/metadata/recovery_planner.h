@@ -1,0 +1,39 @@
+// The part of a recovery that only the first of the waiting members performs: it chooses the term, and
+// releases a plan once that is proved safe.
+#pragma once
+
+#include "metadata/commit_witness.h"
+#include "metadata/supervisor_client.h"
+
+namespace snapknn::metadata {
+
+// Lives for one WAITING phase. Both methods take the waiting members of the latest poll.
+class RecoveryPlanner {
+ public:
+  RecoveryPlanner(const MemberState& self, SupervisorClient& peers) : self_(self), peers_(peers) {}
+
+  // Returns the term that all waiting members must store. It changes only to exceed a rival's term.
+  uint64_t ProposeTerm(const ClusterView& waiting);
+
+  // Returns nothing until the members have stored the proposed term. Throws an Error that gives the reason if
+  // a member is absent and the witnesses have not proved that the others hold every acknowledged commit.
+  Task<std::optional<RecoveryPlan>> TryCreatePlan(ClusterView waiting, uint64_t generation_id,
+                                                  Duration download_timeout);
+
+  // Returns the tally that awaits the nodes' reports, or null.
+  WitnessTally* FindTally() { return tally_ ? &*tally_ : nullptr; }
+
+ private:
+  // Returns why the source of `plan` may lack an acknowledged commit, or nothing if it has them all.
+  Task<std::optional<std::string>> FindProofObstacle(const RecoveryPlan& plan, Duration download_timeout);
+
+  const MemberState& self_;
+  SupervisorClient& peers_;
+  uint64_t term_ = 0;
+  ClusterView previous_view_;
+  std::optional<WitnessTally> tally_;
+  uint64_t source_replica_id_ = 0;
+  RaftLog source_log_;  // Of source_replica_id_.
+};
+
+}  // namespace snapknn::metadata

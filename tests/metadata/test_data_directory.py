@@ -1,0 +1,101 @@
+"""A member changes only its own cluster's files, and keeps the ones that it cannot use."""
+
+import shutil
+
+import pytest
+
+from tests.metadata.members import (
+    create_hosts,
+    create_supervised_member,
+    kill_members,
+    start_members,
+    wait_for_phase,
+)
+
+
+def read_files(directory):
+    return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
+
+
+def create_foreign_directory(start_member_cluster):
+    """Returns the directory of another cluster's member, whose log outranks that of a new cluster."""
+    (member,) = start_member_cluster(1)
+    for _ in range(3):
+        member.write_keys("foreign", 1)
+        member.kill()
+        member.start()
+    wait_for_phase([member])
+    member.kill()
+    return member.data_directory
+
+
+@pytest.mark.parametrize(("foreign_index", "is_full_restart"), [(0, True), (2, True), (1, False)])
+def test_directory_of_another_cluster_is_refused(start_member_cluster, foreign_index, is_full_restart):
+    foreign_directory = create_foreign_directory(start_member_cluster)
+    members = start_member_cluster()
+    wait_for_phase(members)
+    pairs = members[0].write_keys("key", 3)
+    foreign = members[foreign_index]
+    restarted = members if is_full_restart else [foreign]
+    kill_members(restarted)
+    foreign.replace_disk(foreign_directory)
+    files = read_files(foreign.data_directory)
+    start_members(restarted)
+    assert "belongs to cluster" in foreign.wait_for_refusal()
+    assert read_files(foreign.data_directory) == files
+
+    foreign.replace_disk(None)
+    foreign.start()
+    assert foreign.read_all() == pairs
+
+
+def test_other_files_in_the_directory_are_kept(start_member_cluster):
+    (member,) = start_member_cluster(1)
+    member.kill()
+    member.replace_disk(None)
+    names = ["scratch/vectors.npy", "member.json.tmp", "replica-1/notes.txt", "lost+found/file"]
+    files = {member.data_directory / name: name.encode() for name in names}
+    for path, contents in files.items():
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_bytes(contents)
+    for _ in range(2):
+        member.start()
+        member.write_keys("key", 1)
+        member.kill()
+    assert files.items() <= read_files(member.data_directory).items()
+
+
+@pytest.mark.parametrize("name", ["member.json", "replica-0000000000000001/notes.txt"])
+def test_other_files_with_the_names_of_a_member_are_refused(tmp_path, name):
+    hosts = create_hosts(1)
+    member = create_supervised_member(tmp_path, hosts[0], hosts)
+    path = member.data_directory / name
+    path.parent.mkdir(parents=True)
+    path.write_text('{"version": 1, "name": "Ada"}')
+    files = read_files(member.data_directory)
+    member.start()
+    try:
+        assert "did not create" in member.wait_for_refusal()
+    finally:
+        member.kill()
+    assert read_files(member.data_directory) == files
+
+
+@pytest.mark.parametrize("damage", ["flipped_bit", "missing_file"])
+def test_single_member_refuses_a_damaged_log_and_keeps_it(start_member_cluster, tmp_path, damage):
+    (member,) = start_member_cluster(1)
+    wait_for_phase([member])
+    pairs = member.write_keys("key", 5)
+    member.kill()
+    (wal,) = member.data_directory.glob("replica-*/member/wal/*.wal")
+    original = shutil.move(wal, tmp_path / wal.name)
+    if damage == "flipped_bit":
+        wal.write_bytes(original.read_bytes().replace(b"value 4", b"value 5"))
+    files = read_files(member.data_directory)
+    member.start()
+    assert "is corrupt" in member.wait_for_refusal()
+    assert read_files(member.data_directory) == files
+
+    shutil.move(original, wal)
+    member.start()
+    assert member.read_all() == pairs
