@@ -1,1 +1,1 @@
-add_module(client snapknn_net snapknn_protocol)
+add_module(client snapknn_net snapknn_protocol Boost::json)

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/asio/co_spawn.hpp>
+#include <deque>
 #include <random>
 #include <thread>
 
@@ -12,21 +13,11 @@ using Clock = std::chrono::steady_clock;
 using std::chrono::milliseconds;
 
 constexpr milliseconds kConnectTimeout = 5s;
+constexpr milliseconds kEndpointCheckTimeout = 1s;
 constexpr milliseconds kFirstBackoff = 5ms;
 constexpr milliseconds kMaxBackoff = 500ms;
 constexpr milliseconds kRetryReportDelay = 3s;
 constexpr milliseconds kUnlimited = std::chrono::years(100);
-
-// NOAUTH, NOPERM, ERR and the like become kInvalid and keep their first word.
-Error ConvertErrorReply(std::string_view text) {
-  using enum ErrorCode;
-  for (const ErrorCode code : {kInvalid, kBusy, kUnknown, kTryAgain, kGone}) {
-    const std::string prefix = fmt::format("{} ", GetErrorCodeName(code));
-    if (text.starts_with(prefix)) return Error(code, "{}", text.substr(prefix.size()));
-  }
-  if (text.starts_with("NOAUTH")) return Error(kInvalid, "{} Pass --password-file.", text);
-  return Error(kInvalid, "{}", text);
-}
 
 void SleepWithJitter(milliseconds backoff) {
   thread_local std::minstd_rand random(std::random_device{}());
@@ -59,11 +50,11 @@ RespReply ClientChannel::RunCommand(const std::vector<std::string_view>& argumen
       is_sent = true;
       RespReply reply;
       RunOperation(ExchangeCommand(command, reply), attempt_timeout);
-      if (reply.type == RespReply::Type::kError) throw ConvertErrorReply(reply.text);
+      reply.ThrowIfError();
       return reply;
     } catch (const Error& error) {
       const ErrorCode code = error.GetCode();
-      if (code == ErrorCode::kInvalid || code == ErrorCode::kGone) throw;
+      if (code == ErrorCode::kInvalid || code == ErrorCode::kGone || code == ErrorCode::kConflict) throw;
       if (!has_connected_ && attempt_count >= options_.endpoints.size()) throw;
       may_be_applied |= is_sent && code != ErrorCode::kBusy && arguments.front() == "KNN.WRITE";
       if (!deadline) deadline = Clock::now() + options_.retry_timeout;
@@ -86,11 +77,35 @@ RespReply ClientChannel::RunCommand(const std::vector<std::string_view>& argumen
   }
 }
 
+void ClientChannel::CheckEndpoints() {
+  if (options_.endpoints.size() == 1) return;
+  std::optional<Error> refusal;
+  const auto record_refusal = [&refusal](std::exception_ptr failure) {
+    try {
+      if (failure) std::rethrow_exception(failure);
+    } catch (const Error& error) {
+      if (error.GetCode() == ErrorCode::kInvalid) refusal = error;
+    }
+  };
+  std::deque<ClientConnection> connections;
+  for (const std::string& endpoint : options_.endpoints) {
+    connections.emplace_back(event_loop_.get_executor(), endpoint, options_);
+    boost::asio::co_spawn(event_loop_, connections.back().Connect(), record_refusal);
+  }
+  event_loop_.restart();
+  event_loop_.run_for(kEndpointCheckTimeout);
+  for (ClientConnection& connection : connections) connection.Close();
+  event_loop_.restart();
+  event_loop_.run();
+  if (refusal) throw Error(*refusal);
+}
+
 void ClientChannel::Connect() {
   connection_ = std::make_unique<ClientConnection>(event_loop_.get_executor(),
                                                    options_.endpoints[endpoint_index_], options_);
-  RunOperation(connection_->Connect(), std::min(kConnectTimeout, options_.request_timeout));
+  RunOperation(connection_->OpenSession(), std::min(kConnectTimeout, options_.request_timeout));
   has_connected_ = true;
+  RunOperation(connection_->CheckClusterId(), options_.request_timeout);
 }
 
 Task<> ClientChannel::ExchangeCommand(std::string_view command, RespReply& reply) {

@@ -28,6 +28,10 @@ class ClientChannel {
   RespReply RunCommand(const std::vector<std::string_view>& arguments,
                        std::optional<std::chrono::milliseconds> wait_timeout = std::nullopt);
 
+  // Connects to all endpoints at once, and throws Error(kInvalid) if they belong to several clusters or one
+  // refuses the credentials. An endpoint that does not answer within a second is checked when it is used.
+  void CheckEndpoints();
+
  private:
   // Runs one operation of the connection. Throws Error(kUnreachable) after `timeout`.
   void RunOperation(Task<> operation, std::chrono::milliseconds timeout);

@@ -30,8 +30,10 @@ class Command {
 
  private:
   std::string_view ConvertArgument(std::string_view text) { return text; }
-  std::string_view ConvertArgument(std::integral auto number) {
-    return numbers_.emplace_back(std::to_string(number));
+  template <typename Number>
+    requires std::is_arithmetic_v<Number>
+  std::string_view ConvertArgument(Number number) {
+    return numbers_.emplace_back(fmt::format("{}", number));
   }
 
   std::vector<std::string_view> arguments_;
@@ -73,16 +75,24 @@ Message ConvertRecord(RespReply reply) {
   return message;
 }
 
+std::optional<UserList> ConvertEntry(RespReply& entry) {
+  if (entry.type == RespReply::Type::kNil) return std::nullopt;
+  std::vector<RespReply>& blobs = entry.GetElements(2);
+  return UserList{CopyArray<uint64_t>(blobs[0].GetString()), CopyArray<double>(blobs[1].GetString())};
+}
+
 }  // namespace
 
 Client::Client(ClientOptions options) : channel_(std::make_unique<ClientChannel>(std::move(options))) {}
 Client::Client(Client&&) noexcept = default;
 Client::~Client() = default;
 
+void Client::CheckEndpoints() { channel_->CheckEndpoints(); }
+
 uint64_t Client::SendWrite(const pb::WriteRequest& request) {
   const std::string token = request.has_token() ? request.token() : CreateToken();
   Command command("KNN.WRITE");
-  command.AddArguments("REQUEST", token);
+  command.AddArguments("FORMAT", "BLOB", "REQUEST", token);
   if (!request.item_ids().empty()) {
     command.AddArguments("ITEMS", request.item_ids(), request.item_vectors());
     if (request.has_expire_times()) command.AddArguments("EXPIREAT", request.expire_times());
@@ -90,6 +100,16 @@ uint64_t Client::SendWrite(const pb::WriteRequest& request) {
   if (!request.expired_item_ids().empty()) command.AddArguments("EXPIRE", request.expired_item_ids());
   if (!request.user_ids().empty()) command.AddArguments("USERS", request.user_ids(), request.user_vectors());
   if (!request.deleted_user_ids().empty()) command.AddArguments("DELUSERS", request.deleted_user_ids());
+  if (!request.excluded_user_ids().empty()) {
+    command.AddArguments("EXCLUDE", request.excluded_user_ids(), request.excluded_item_ids());
+  }
+  if (!request.updated_item_ids().empty()) {
+    command.AddArguments("UPDATEITEMS", request.updated_item_ids(), request.updated_item_vectors());
+  }
+  if (request.has_source()) {
+    const pb::WriteRequest::Source& source = request.source();
+    command.AddArguments("SOURCE", source.name(), source.expected_offset(), source.next_offset());
+  }
   return channel_->RunCommand(command.GetArguments()).GetInteger();
 }
 
@@ -104,17 +124,39 @@ NeighborLists Client::GetLists(std::span<const uint64_t> user_ids, std::optional
   RespReply reply = channel_->RunCommand(command.GetArguments());
   NeighborLists result{.snapshot = ConvertInteger<uint64_t>(reply.GetElements(2)[0])};
   for (RespReply& entry : reply.elements[1].GetElements(user_ids.size())) {
-    std::optional<UserList>& list = result.lists.emplace_back();
-    if (entry.type == RespReply::Type::kNil) continue;
-    std::vector<RespReply>& blobs = entry.GetElements(2);
-    list = {CopyArray<uint64_t>(blobs[0].GetString()), CopyArray<double>(blobs[1].GetString())};
+    result.lists.push_back(ConvertEntry(entry));
   }
   return result;
+}
+
+SearchResult Client::SearchItems(const SearchQuery& query) {
+  Command command("KNN.SEARCH");
+  if (query.min_snapshot) command.AddArguments("MINSNAPSHOT", *query.min_snapshot);
+  if (query.count > 0) command.AddArguments("COUNT", query.count);
+  command.AddArguments("WITHSCORES", "FORMAT", "BLOB");
+  if (query.after) command.AddArguments("AFTER", query.after->score, query.after->item_id);
+  if (!query.excluded_item_ids.empty()) command.AddArguments("EXCLUDE", ViewBytes(query.excluded_item_ids));
+  if (!query.vector.empty()) command.AddArguments("VECTOR", ViewBytes(query.vector));
+  if (query.user_id) command.AddArguments("USER", *query.user_id);
+  if (query.item_id) command.AddArguments("ITEM", *query.item_id);
+  RespReply reply = channel_->RunCommand(command.GetArguments());
+  return {ConvertInteger<uint64_t>(reply.GetElements(2)[0]), ConvertEntry(reply.elements[1])};
+}
+
+std::vector<uint64_t> Client::GetChangedUsers(uint64_t snapshot, uint32_t shard) {
+  Command command("KNN.CHANGES");
+  command.AddArguments("SNAPSHOT", snapshot, "SHARD", shard);
+  return CopyArray<uint64_t>(channel_->RunCommand(command.GetArguments()).GetElements(2)[1].GetString());
+}
+
+uint64_t Client::GetOffset(std::string_view source_name) {
+  return channel_->RunCommand({"KNN.OFFSET", source_name}).GetInteger();
 }
 
 pb::SnapshotRecord Client::TakeSnapshot(const pb::SnapshotRequest& request) {
   Command command("KNN.SNAPSHOT");
   if (request.has_cutoff_time_ms()) command.AddArguments("TIME", request.cutoff_time_ms());
+  if (request.keeps_replay_time()) command.AddArguments("KEEPTIME");
   command.AddArguments("TIMEOUT", request.timeout_ms());
   return ConvertRecord<pb::SnapshotRecord>(
       channel_->RunCommand(command.GetArguments(), milliseconds(request.timeout_ms())));
@@ -155,6 +197,24 @@ pb::RoutingTable Client::GetRoutingTable() {
   return table;
 }
 
+pb::SnapshotRecord Client::PinSnapshot(std::optional<uint64_t> snapshot) {
+  // Two newer snapshots may be published between reading the newest record and the first export.
+  constexpr int kMaxAttemptCount = 10;
+  for (int attempt = 1;; ++attempt) {
+    pb::RecordRequest record_request;
+    if (snapshot) record_request.set_snapshot(*snapshot);
+    pb::SnapshotRecord record = GetRecord(record_request);
+    pb::ExportRequest request;
+    request.set_snapshot(record.snapshot());
+    try {
+      ExportShard(request);
+      return record;
+    } catch (const Error& error) {
+      if (error.GetCode() != ErrorCode::kGone || snapshot || attempt == kMaxAttemptCount) throw;
+    }
+  }
+}
+
 pb::ExportReply Client::ExportShard(const pb::ExportRequest& request) {
   Command command("KNN.EXPORT");
   command.AddArguments("SNAPSHOT", request.snapshot(), "SHARD", request.shard());
@@ -162,6 +222,18 @@ pb::ExportReply Client::ExportShard(const pb::ExportRequest& request) {
   if (request.with_lists()) command.AddArguments("LISTS");
   if (request.with_items()) command.AddArguments("ITEMS");
   return ConvertRecord<pb::ExportReply>(channel_->RunCommand(command.GetArguments()));
+}
+
+SourceOffsets Client::ExportOffsets(uint64_t snapshot) {
+  Command command("KNN.EXPORT");
+  command.AddArguments("SNAPSHOT", snapshot, "OFFSETS");
+  RespReply reply = channel_->RunCommand(command.GetArguments());
+  std::vector<RespReply>& elements = reply.GetElements();
+  SourceOffsets offsets;
+  for (size_t index = 0; index + 1 < elements.size(); index += 2) {
+    offsets[elements[index].GetString()] = elements[index + 1].GetInteger();
+  }
+  return offsets;
 }
 
 void Client::RunAdminAction(const pb::AdminRequest& request) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -27,6 +28,30 @@ struct NeighborLists {
   std::vector<std::optional<UserList>> lists;  // One per user; nullopt if the user is absent.
 };
 
+// The arguments of KNN.SEARCH. Exactly one of `vector`, `user_id` and `item_id` must be set.
+struct SearchQuery {
+  struct Cursor {
+    double score = 0;
+    uint64_t item_id = 0;
+  };
+
+  std::vector<float> vector;
+  std::optional<uint64_t> user_id;
+  std::optional<uint64_t> item_id;
+  uint32_t count = 0;  // 0 means k.
+  std::optional<uint64_t> min_snapshot;
+  std::optional<Cursor> after;
+  std::vector<uint64_t> excluded_item_ids;
+};
+
+struct SearchResult {
+  uint64_t snapshot = 0;
+  std::optional<UserList> list;  // It is nullopt if the query's user or item is absent.
+};
+
+// Maps the name of each SOURCE to its stored offset.
+using SourceOffsets = std::map<std::string, uint64_t>;
+
 // Holds one connection, opened on first use. Not thread-safe: use one client per thread. Every method retries
 // and fails over as ClientChannel::RunCommand describes, and throws Error.
 class Client {
@@ -35,12 +60,21 @@ class Client {
   Client(Client&&) noexcept;
   ~Client();
 
+  // Finds an endpoint of another cluster before any command is sent. See ClientChannel::CheckEndpoints.
+  void CheckEndpoints();
+
   // Returns the write's position. A request without a token gets a random one, so it is applied once.
   uint64_t SendWrite(const pb::WriteRequest& request);
 
   // Reads `snapshot`, or by default the newest one. A `count` of 0 means k.
   NeighborLists GetLists(std::span<const uint64_t> user_ids, std::optional<uint64_t> snapshot = std::nullopt,
                          uint32_t count = 0);
+
+  SearchResult SearchItems(const SearchQuery& query);
+
+  // Returns the users of `shard` whose lists differ between `snapshot` and the snapshot before it.
+  std::vector<uint64_t> GetChangedUsers(uint64_t snapshot, uint32_t shard);
+  uint64_t GetOffset(std::string_view source_name);
 
   // A retry takes another cutoff, so one call may publish several snapshots.
   pb::SnapshotRecord TakeSnapshot(const pb::SnapshotRequest& request = {});
@@ -49,7 +83,12 @@ class Client {
   pb::ClusterStatus GetStatus();
   std::string GetStatusJson();
   pb::RoutingTable GetRoutingTable();
+
+  // Returns the record of `snapshot`, or by default of the newest one, which then stays exportable for 10
+  // minutes.
+  pb::SnapshotRecord PinSnapshot(std::optional<uint64_t> snapshot = std::nullopt);
   pb::ExportReply ExportShard(const pb::ExportRequest& request);
+  SourceOffsets ExportOffsets(uint64_t snapshot);
   void RunAdminAction(const pb::AdminRequest& request);
 
  private:

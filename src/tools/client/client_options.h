@@ -3,8 +3,11 @@
 
 #include <chrono>
 #include <functional>
+#include <memory>
 #include <string>
 #include <vector>
+
+#include "tools/client/cluster_identity.h"
 
 namespace snapknn::client {
 
@@ -19,6 +22,9 @@ struct ClientOptions {
   std::chrono::milliseconds retry_timeout{120'000};
   // If set, it receives a message, at most once per call, when a call has been failing for several seconds.
   std::function<void(const std::string&)> report_retries;
+
+  // Copies of the options share this object, so all of their connections must reach the same cluster.
+  std::shared_ptr<ClusterIdentity> identity = std::make_shared<ClusterIdentity>();
 };
 
 }  // namespace snapknn::client

@@ -27,7 +27,7 @@ using Arguments = std::vector<std::string>;
 constexpr const char* kDisconnect = "disconnect";
 constexpr const char* kNoReply = "";
 
-// Records commands and answers them from a script, whose last reply repeats.
+// Records commands and answers them from a script, whose last reply repeats. INFO gets the cluster ID.
 class ScriptedServer {
  public:
   explicit ScriptedServer(std::deque<std::string> replies) : replies_(std::move(replies)) {
@@ -37,6 +37,10 @@ class ScriptedServer {
   ~ScriptedServer() { event_loop_.stop(); }
 
   const std::string& GetEndpoint() const { return endpoint_; }
+  void SetClusterId(std::string cluster_id) {
+    const std::lock_guard lock(mutex_);
+    cluster_id_ = std::move(cluster_id);
+  }
   std::vector<Arguments> GetCommands() {
     const std::lock_guard lock(mutex_);
     return commands_;
@@ -66,6 +70,10 @@ class ScriptedServer {
 
   std::string RecordCommand(const RespReply& command) {
     const std::lock_guard lock(mutex_);
+    if (command.elements[0].text == "INFO") {
+      const std::string text = fmt::format("# Server\r\ncluster_id:{}\r\n", cluster_id_);
+      return fmt::format("${}\r\n{}\r\n", text.size(), text);
+    }
     commands_.emplace_back();
     for (const RespReply& argument : command.elements) commands_.back().push_back(argument.text);
     std::string reply = replies_.front();
@@ -78,6 +86,7 @@ class ScriptedServer {
   std::string endpoint_ = fmt::format("127.0.0.1:{}", acceptor_.local_endpoint().port());
   std::deque<std::string> replies_;
   std::mutex mutex_;
+  std::string cluster_id_ = "a";
   std::vector<Arguments> commands_;
   std::jthread thread_;
 };
@@ -104,7 +113,8 @@ TEST(ClientTest, RetriesAWriteWithTheSameToken) {
   client.SendWrite(CreateWrite());
   const std::vector<Arguments> commands = server.GetCommands();
   ASSERT_EQ(commands.size(), 6);
-  EXPECT_THAT(commands[0], ElementsAre("KNN.WRITE", "REQUEST", testing::SizeIs(32), "EXPIRE", "12345678"));
+  EXPECT_THAT(commands[0], ElementsAre("KNN.WRITE", "FORMAT", "BLOB", "REQUEST", testing::SizeIs(32),
+                                       "EXPIRE", "12345678"));
   EXPECT_THAT(std::span(commands).first(5), testing::Each(commands[0]));
   EXPECT_NE(commands[5], commands[0]);
 }
@@ -131,6 +141,30 @@ TEST(ClientTest, DoesNotRetryAnInvalidRequestOrAWrongPassword) {
   EXPECT_EQ(GetWriteError(options), ErrorCode::kInvalid);
   EXPECT_THAT(server.GetCommands(),
               ElementsAre(ElementsAre("AUTH", "secret"), testing::_, ElementsAre("AUTH", "secret")));
+}
+
+TEST(ClientTest, DoesNotRetryAConflict) {
+  ScriptedServer server({"-CONFLICT 5 x\r\n", ":7\r\n"});
+  EXPECT_EQ(GetWriteError({.endpoints = {server.GetEndpoint()}}), ErrorCode::kConflict);
+}
+
+TEST(ClientTest, SendsNothingToAnotherCluster) {
+  ScriptedServer server({"-BUSY x\r\n"});
+  ScriptedServer other_server({":7\r\n"});
+  other_server.SetClusterId("b");
+  const ClientOptions options{.endpoints = {server.GetEndpoint(), other_server.GetEndpoint()}};
+  EXPECT_EQ(GetWriteError(options), ErrorCode::kInvalid);
+  EXPECT_EQ(GetWriteError(RotateEndpoints(options, 1)), ErrorCode::kInvalid);
+  EXPECT_THAT(other_server.GetCommands(), testing::IsEmpty());
+}
+
+TEST(ClientTest, ComparesTheClusterIdOnAReconnection) {
+  ScriptedServer server({":7\r\n", kDisconnect, ":8\r\n"});
+  Client client({.endpoints = {server.GetEndpoint()}});
+  client.SendWrite(CreateWrite());
+  server.SetClusterId("b");
+  EXPECT_THAT([&] { client.SendWrite(CreateWrite()); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("belongs to cluster b")));
 }
 
 TEST(ClientTest, ConvertsListsAndRecords) {

@@ -1,12 +1,14 @@
 #include "tools/client/connection.h"
 
-#include <array>
+#include <absl/strings/str_split.h>
+
 #include <boost/asio/as_tuple.hpp>
 #include <boost/asio/connect.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ssl.hpp>
 #include <boost/asio/use_awaitable.hpp>
 #include <boost/asio/write.hpp>
+#include <boost/json/parse.hpp>
 
 #include "net/address.h"
 #include "net/tls.h"
@@ -37,6 +39,11 @@ ClientConnection::ClientConnection(const asio::any_io_executor& executor, std::s
 ClientConnection::~ClientConnection() = default;
 
 Task<> ClientConnection::Connect() {
+  co_await OpenSession();
+  co_await CheckClusterId();
+}
+
+Task<> ClientConnection::OpenSession() {
   const auto [host, port] = net::ParseAddress(endpoint_);
   tcp::resolver resolver(streams_->socket.get_executor());
   boost::system::error_code error;
@@ -47,13 +54,33 @@ Task<> ClientConnection::Connect() {
   if (!options_.tls_ca_file.empty()) co_await StartTls(host);
   if (options_.password.empty()) co_return;
 
-  std::string command;
-  AppendCommand(command, std::array<std::string_view, 2>{"AUTH", options_.password});
-  co_await Send(command);
-  const RespReply reply = co_await Receive();
-  if (reply.type == RespReply::Type::kError) {
+  const RespReply reply = co_await ExchangeCommand({"AUTH", options_.password});
+  if (reply.text.starts_with("WRONGPASS")) {
     throw Error(ErrorCode::kInvalid, "endpoint {} refused the password: {}", endpoint_, reply.text);
   }
+  reply.ThrowIfError();
+}
+
+Task<> ClientConnection::CheckClusterId() {
+  RespReply reply = co_await ExchangeCommand({"INFO"});
+  reply.ThrowIfError();
+  for (absl::string_view line : absl::StrSplit(reply.GetString(), "\r\n")) {
+    if (absl::ConsumePrefix(&line, "cluster_id:")) {
+      co_return options_.identity->CheckClusterId(endpoint_, std::string(line));
+    }
+  }
+  // The node has never joined. Its status comes from the coordinator, or is an error that names the cause.
+  reply = co_await ExchangeCommand({"KNN.STATUS"});
+  reply.ThrowIfError();
+  const boost::json::value status = boost::json::parse(reply.GetString());
+  options_.identity->CheckClusterId(endpoint_, std::string(status.at("cluster_id").as_string()));
+}
+
+Task<RespReply> ClientConnection::ExchangeCommand(std::vector<std::string_view> arguments) {
+  std::string command;
+  AppendCommand(command, arguments);
+  co_await Send(command);
+  co_return co_await Receive();
 }
 
 Task<> ClientConnection::StartTls(const std::string& host) {

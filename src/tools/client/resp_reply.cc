@@ -110,6 +110,16 @@ std::vector<RespReply>& RespReply::GetElements(size_t minimum_count) {
   return elements;
 }
 
+void RespReply::ThrowIfError() const {
+  if (type != Type::kError) return;
+  using enum ErrorCode;
+  for (const ErrorCode code : {kInvalid, kBusy, kUnknown, kTryAgain, kGone, kConflict}) {
+    const std::string prefix = fmt::format("{} ", GetErrorCodeName(code));
+    if (text.starts_with(prefix)) throw Error(code, "{}", text.substr(prefix.size()));
+  }
+  throw Error(kInvalid, "{}{}", text, text.starts_with("NOAUTH") ? " Pass --password-file." : "");
+}
+
 std::span<char> RespReplyParser::GetFreeSpace() {
   if (begin_ > 0) {
     std::memmove(buffer_.data(), buffer_.data() + begin_, end_ - begin_);

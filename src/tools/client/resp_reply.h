@@ -20,9 +20,13 @@ struct RespReply {
   std::string& GetString();
   std::vector<RespReply>& GetElements(size_t minimum_count = 0);
 
+  // Throws the Error that an error reply stands for. NOAUTH, NOPERM, ERR and other codes that ErrorCode lacks
+  // become kInvalid, and stay in the message.
+  void ThrowIfError() const;
+
   Type type = Type::kNil;
   int64_t integer = 0;
-  std::string text;  // Of a string or an error.
+  std::string text;  // The contents of a string or an error.
   std::vector<RespReply> elements;
 };
 
@@ -38,10 +42,10 @@ class RespReplyParser {
 
  private:
   std::string buffer_;
-  size_t begin_ = 0;                 // Of the next reply.
-  size_t scanned_end_ = 0;           // Of its complete values.
-  size_t end_ = 0;                   // Of the received bytes.
-  int64_t missing_value_count_ = 1;  // After scanned_end_.
+  size_t begin_ = 0;                 // The next reply starts at this offset.
+  size_t scanned_end_ = 0;           // Its complete values end here.
+  size_t end_ = 0;                   // The received bytes end here.
+  int64_t missing_value_count_ = 1;  // The reply has this many more values after scanned_end_.
 };
 
 }  // namespace snapknn::client

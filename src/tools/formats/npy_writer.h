@@ -15,14 +15,14 @@
 
 namespace snapknn::formats {
 
-// The file appears only on Commit. Methods throw Error(kStorage).
+// The file must not exist, and appears only on Commit, with mode 0600. Methods throw Error(kStorage).
 template <typename T>
   requires std::is_arithmetic_v<T>
 class NpyWriter {
  public:
   // Without `column_count` the array has one dimension.
   explicit NpyWriter(std::filesystem::path path, std::optional<uint64_t> column_count = std::nullopt)
-      : file_(std::move(path)), shape_{0} {
+      : file_(std::move(path), OutputFile::Mode::kCreatePrivate), shape_{0} {
     if (column_count) shape_.push_back(*column_count);
     file_.AppendBytes(FormatNpyHeader(kType, shape_));
   }

@@ -4,17 +4,25 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cstdio>
+#include <random>
 
 #include "base/directories.h"
 #include "base/error.h"
 
 namespace snapknn::formats {
-OutputFile::OutputFile(std::filesystem::path path)
-    : path_(std::move(path)), temporary_path_(fmt::format("{}.{}.partial", path_.string(), getpid())) {
+
+OutputFile::OutputFile(std::filesystem::path path, Mode mode)
+    : mode_(mode),
+      path_(std::move(path)),
+      temporary_path_(fmt::format("{}.{:08x}.partial", path_.string(), std::random_device()())) {
+  if (std::error_code error; mode_ == Mode::kCreatePrivate && exists(symlink_status(path_, error)))
+    ThrowSystemError("create", path_, EEXIST);
   // rename would replace a device or a pipe instead of writing to it.
   if (std::error_code error; exists(path_, error) && !is_regular_file(path_))
     throw Error(ErrorCode::kStorage, "cannot replace {}: not a regular file", path_.string());
-  descriptor_ = open(temporary_path_.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0666);
+  descriptor_ = open(temporary_path_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC,
+                     mode_ == Mode::kReplace ? 0666 : 0600);
   if (descriptor_ < 0) ThrowSystemError("create", path_);
 }
 
@@ -39,6 +47,12 @@ void OutputFile::SyncContents() {
 
 void OutputFile::Commit() {
   SyncContents();
+  // The name is reserved first, because NFS and FUSE file systems lack RENAME_NOREPLACE.
+  if (mode_ == Mode::kCreatePrivate) {
+    const int descriptor = open(path_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600);
+    if (descriptor < 0) ThrowSystemError("create", path_);
+    close(descriptor);
+  }
   if (rename(temporary_path_.c_str(), path_.c_str()) != 0) ThrowSystemError("replace", path_);
   SyncPath(absolute(path_).parent_path());
 }

@@ -11,11 +11,17 @@ namespace snapknn::formats {
 // throw Error(kStorage).
 class OutputFile {
  public:
-  explicit OutputFile(std::filesystem::path path);
+  enum class Mode : uint8_t {
+    kReplace,        // An existing regular file is replaced. The permissions are 0666, less the umask.
+    kCreatePrivate,  // An existing path is refused. The permissions are 0600, as for a node's data files.
+  };
+
+  explicit OutputFile(std::filesystem::path path, Mode mode = Mode::kReplace);
   OutputFile(const OutputFile&) = delete;
   OutputFile& operator=(const OutputFile&) = delete;
   ~OutputFile();
 
+  int GetDescriptor() const { return descriptor_; }
   uint64_t GetSize() const { return size_; }
   void AppendBytes(std::string_view bytes) { WriteBytes(size_, bytes); }
   void WriteBytes(uint64_t offset, std::string_view bytes);
@@ -26,6 +32,7 @@ class OutputFile {
   void SyncContents();
 
  private:
+  Mode mode_;
   std::filesystem::path path_;
   std::filesystem::path temporary_path_;
   int descriptor_ = -1;

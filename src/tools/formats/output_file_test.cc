@@ -21,6 +21,15 @@ TEST(OutputFileTest, ReplacesOnCommitAndAppendsAfterIt) {
   EXPECT_EQ(MappedFile(path).GetBytes(), "new line");
 }
 
+TEST(OutputFileTest, CreatePrivateKeepsAFileThatAppearsBeforeTheCommit) {
+  const TemporaryDirectory directory;
+  OutputFile file(directory.GetPath() / "a", OutputFile::Mode::kCreatePrivate);
+  const std::filesystem::path path = directory.WriteFile("a", "old");
+  EXPECT_THROW(file.Commit(), Error);
+  EXPECT_THROW(OutputFile(path, OutputFile::Mode::kCreatePrivate), Error);
+  EXPECT_EQ(MappedFile(path).GetBytes(), "old");
+}
+
 TEST(OutputFileTest, DoesNotReplaceAPipe) {
   const TemporaryDirectory directory;
   const std::filesystem::path path = directory.WriteFile("a", "").replace_filename("pipe");

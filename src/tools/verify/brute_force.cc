@@ -94,11 +94,15 @@ struct BruteForce::ItemBlock {
   std::vector<float> offsets;
 };
 
-BruteForce::BruteForce(Space space, uint32_t k, std::vector<float> user_vectors)
+BruteForce::BruteForce(Space space, uint32_t k, std::vector<float> user_vectors,
+                       std::vector<std::vector<uint64_t>> excluded_item_ids)
     : space_(space),
       k_(k),
       user_vectors_(std::move(user_vectors)),
+      excluded_item_ids_(std::move(excluded_item_ids)),
       panels_((user_vectors_.size() / space.dimension + kPanelUsers - 1) / kPanelUsers) {
+  excluded_item_ids_.resize(user_vectors_.size() / space_.dimension);
+  for (std::vector<uint64_t>& item_ids : excluded_item_ids_) std::ranges::sort(item_ids);
   for (Panel& panel : panels_) {
     panel.factors.resize(space_.dimension);
     panel.limits.fill(-kInfinity);
@@ -153,6 +157,7 @@ void BruteForce::ScanBlock(size_t panel_index, const ItemBlock& block) {
       for (size_t lane = 0; lane < panel.user_count; ++lane) {
         if (bounds[item - first][lane] > limits[lane]) continue;
         const size_t user = panel_index * kPanelUsers + lane;
+        if (std::ranges::binary_search(excluded_item_ids_[user], block.ids[item])) continue;
         const double score = ComputeReferenceScore(
             space_.metric, std::span(user_vectors_).subspan(user * dimension, dimension),
             block.vectors.subspan(item * dimension, dimension));

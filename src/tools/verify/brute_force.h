@@ -15,8 +15,9 @@ namespace snapknn::verify {
 // unless that bound is beyond the user's current k-th key.
 class BruteForce {
  public:
-  // `user_vectors` is row-major.
-  BruteForce(Space space, uint32_t k, std::vector<float> user_vectors);
+  // `user_vectors` is row-major. `excluded_item_ids` is empty, or has one list per user, in any order.
+  BruteForce(Space space, uint32_t k, std::vector<float> user_vectors,
+             std::vector<std::vector<uint64_t>> excluded_item_ids = {});
   ~BruteForce();
 
   // Thread-safe. Each item must be added once.
@@ -34,6 +35,7 @@ class BruteForce {
   Space space_;
   uint32_t k_;
   std::vector<float> user_vectors_;
+  std::vector<std::vector<uint64_t>> excluded_item_ids_;  // Each list is sorted.
   std::vector<Panel> panels_;
 };
 

@@ -14,6 +14,7 @@ struct ListSample {
   std::vector<uint64_t> user_ids;
   std::vector<float> user_vectors;
   std::vector<client::UserList> lists;
+  std::vector<std::vector<uint64_t>> excluded_item_ids;
 };
 
 // `expected` has the sample's users and the snapshot's items. Throws Error(kInvalid), describing the first

@@ -1,0 +1,21 @@
+// Keeps the connections of one job on one cluster.
+#pragma once
+
+#include <mutex>
+#include <string>
+
+namespace snapknn::client {
+
+// Remembers the cluster ID that the first endpoint reported. The class is thread-safe.
+class ClusterIdentity {
+ public:
+  // Throws Error(kInvalid), naming both endpoints, if an earlier call had another `cluster_id`.
+  void CheckClusterId(const std::string& endpoint, const std::string& cluster_id);
+
+ private:
+  std::mutex mutex_;
+  std::string first_endpoint_;
+  std::string cluster_id_;
+};
+
+}  // namespace snapknn::client
