@@ -7,6 +7,7 @@
 
 #include "base/probe.h"
 #include "protocol/records.h"
+#include "protocol/time_limits.h"
 
 namespace snapknn::coordinator {
 namespace {
@@ -116,6 +117,23 @@ const pb::StoredSnapshot& ClusterState::GetOldestReadableSnapshot() const {
 bool ClusterState::ServesLists() const {
   const pb::SnapshotRecord& record = GetPublishedSnapshot().record();
   return record.user_count() > 0 && record.item_count() > 0;
+}
+
+std::chrono::milliseconds ClusterState::GetSnapshotInterval(const ClusterConfig& config) const {
+  return head.has_snapshot_interval_ms() ? std::chrono::milliseconds(head.snapshot_interval_ms())
+                                         : config.snapshot_interval;
+}
+
+int64_t ClusterState::GetMinCutoffTimeMs() const {
+  return std::max(snapshots.rows.rbegin()->second.record().cutoff_time_ms(), head.min_cutoff_time_ms());
+}
+
+bool ClusterState::IsOnUnixTime(const ClusterConfig& config) const {
+  return snapknn::IsOnUnixTime(GetSnapshotInterval(config).count(), GetMinCutoffTimeMs());
+}
+
+uint64_t ClusterState::GetLastDeletionPosition() const {
+  return head.has_last_deletion_position() ? head.last_deletion_position() : head.last_position();
 }
 
 void ClusterState::RequireShard(uint32_t shard) const {

@@ -6,10 +6,11 @@
 
 #include "coordinator/segment_directory.h"
 #include "metadata/metadata_store.h"
+#include "protocol/cluster_config.h"
 
 namespace snapknn::coordinator {
 
-constexpr uint32_t kMetadataFormatVersion = 1;
+constexpr uint32_t kMetadataFormatVersion = 2;
 // Tokens and changes are kept for the promised 10 minutes, plus a margin for clock rates.
 constexpr Duration kRetentionPeriod = 11min;
 
@@ -37,6 +38,13 @@ class ClusterState {
   pb::Publication GetPublication() const;
   // Returns whether the published snapshot has both users and items.
   bool ServesLists() const;
+  // Returns the stored interval if KNN.ADMIN SET has stored one, and otherwise that of `config`.
+  std::chrono::milliseconds GetSnapshotInterval(const ClusterConfig& config) const;
+  // Returns the time below which no further cutoff may lie.
+  int64_t GetMinCutoffTimeMs() const;
+  bool IsOnUnixTime(const ClusterConfig& config) const;
+  // Returns a position at or after that of the newest DELUSERS.
+  uint64_t GetLastDeletionPosition() const;
 
   // Throws Error(kInvalid) if the cluster has no such shard.
   void RequireShard(uint32_t shard) const;

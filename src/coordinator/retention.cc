@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "engine/size_estimates.h"
 
 namespace snapknn::coordinator {
 namespace {
@@ -21,7 +22,7 @@ constexpr double kMaxDeltaCount = 1 << 20;
 }  // namespace
 
 const pb::Checkpoint* Retention::FindCheckpoint(uint32_t shard, uint64_t round) const {
-  const auto& rows = context_.state.checkpoints.rows;
+  const auto& rows = state_.checkpoints.rows;
   const auto next = rows.upper_bound(GetCheckpointKey(shard, round));
   return next != rows.begin() && std::prev(next)->second.shard() == shard ? &std::prev(next)->second
                                                                           : nullptr;
@@ -33,82 +34,96 @@ uint64_t Retention::GetCheckpointRound(uint32_t shard, uint64_t round) const {
 }
 
 void Retention::InheritExports() {
-  const pb::Head& head = context_.state.head;
-  if (head.has_export_round()) export_deadlines_[head.export_round()] = context_.GetTime() + kExportLifetime;
+  const pb::Head& head = state_.head;
+  if (head.has_export_round()) export_deadlines_[head.export_round()] = term_.GetTime() + kExportLifetime;
+}
+
+uint64_t Retention::GetSnapshotRound(uint64_t snapshot) const {
+  state_.RequirePublished(snapshot);
+  const auto row = state_.snapshots.rows.find(snapshot);
+  if (row == state_.snapshots.rows.end() || row->second.round().number() < state_.head.retained_round())
+    throw Error(ErrorCode::kGone, "snapshot {} is no longer retained", snapshot);
+  return row->second.round().number();
+}
+
+// The transaction ensures that no trim is in flight, and that the next coordinator knows of the export.
+Task<> Retention::PinSnapshot(uint64_t snapshot) {
+  co_await term_.CommitTransaction([&](Transaction& transaction) {
+    export_deadlines_[GetSnapshotRound(snapshot)] = term_.GetTime() + kExportLifetime;
+    transaction.head.set_export_round(export_deadlines_.begin()->first);
+  });
+}
+
+void Retention::AddLink(pb::Chain& chain, uint64_t round, const pb::Segment& segment) const {
+  pb::Chain::Link* link = chain.add_links();
+  link->set_round(round);
+  *link->mutable_location() = state_.segments.LocateSegment(segment);
+}
+
+void Retention::AddDeltas(pb::Chain& chain, uint32_t shard, uint64_t previous_round) const {
+  const auto end = state_.rounds.rows.upper_bound(chain.last_round());
+  for (auto row = state_.rounds.rows.upper_bound(previous_round); row != end; ++row) {
+    for (const pb::RoundRecord::Deltas& deltas : row->second.deltas()) {
+      if (std::ranges::binary_search(deltas.shards(), shard)) AddLink(chain, row->first, deltas.segment());
+    }
+  }
 }
 
 Task<pb::Chain> Retention::GetChain(pb::ChainRequest request) {
-  if (!request.has_snapshot()) co_return BuildChain(request);
+  state_.RequireShard(request.shard());
+  if (request.has_snapshot()) co_await PinSnapshot(request.snapshot());
+  const uint64_t oldest_round = request.has_snapshot() ? GetSnapshotRound(request.snapshot())
+                                                       : state_.GetOldestReadableSnapshot().round().number();
   pb::Chain chain;
-  // In a transaction, so that no trim is in flight and the next coordinator knows of the export.
-  co_await context_.CommitTransaction([&](Transaction& transaction) {
-    chain = BuildChain(request);
-    export_deadlines_[chain.last_round()] = context_.GetTime() + kExportLifetime;
-    transaction.head.set_export_round(export_deadlines_.begin()->first);
-  });
+  chain.set_last_round(request.has_snapshot() ? oldest_round : state_.head.round().number());
+  if (const pb::Checkpoint* checkpoint = FindCheckpoint(request.shard(), oldest_round)) {
+    for (const pb::Segment& segment : checkpoint->segments()) AddLink(chain, checkpoint->round(), segment);
+  }
+  AddDeltas(chain, request.shard(), GetCheckpointRound(request.shard(), oldest_round));
   co_return chain;
 }
 
-pb::Chain Retention::BuildChain(const pb::ChainRequest& request) const {
-  const ClusterState& state = context_.state;
-  if (request.shard() >= context_.GetTopology().GetShardCount()) {
-    throw Error(ErrorCode::kInvalid, "SHARD is {}, but there are {} shards", request.shard(),
-                context_.GetTopology().GetShardCount());
-  }
+pb::Chain Retention::ListAllSegments(uint32_t shard) const {
   pb::Chain chain;
-  chain.set_last_round(state.head.round().number());
-  uint64_t oldest_round = state.GetPublication().snapshots(0).round().number();
-  if (request.has_snapshot()) {
-    if (request.snapshot() > state.head.published_snapshot()) {
-      throw Error(ErrorCode::kTryAgain, "snapshot {} is not published", request.snapshot());
-    }
-    const auto row = state.snapshots.rows.find(request.snapshot());
-    if (row == state.snapshots.rows.end() || row->second.round().number() < state.head.retained_round()) {
-      throw Error(ErrorCode::kGone, "snapshot {} is no longer retained", request.snapshot());
-    }
-    oldest_round = row->second.round().number();
-    chain.set_last_round(oldest_round);
+  chain.set_last_round(state_.head.round().number());
+  AddDeltas(chain, shard, 0);
+  const auto& rows = state_.checkpoints.rows;
+  const auto end = rows.lower_bound(GetCheckpointKey(shard + 1, 0));
+  for (auto row = rows.lower_bound(GetCheckpointKey(shard, 0)); row != end; ++row) {
+    for (const pb::Segment& segment : row->second.segments()) AddLink(chain, row->second.round(), segment);
   }
-
-  const auto add_link = [&](uint64_t round, const pb::Segment& segment) {
-    pb::Chain::Link* link = chain.add_links();
-    link->set_round(round);
-    *link->mutable_location() = state.segments.LocateSegment(segment);
-  };
-  if (const pb::Checkpoint* checkpoint = FindCheckpoint(request.shard(), oldest_round)) {
-    for (const pb::Segment& segment : checkpoint->segments()) add_link(checkpoint->round(), segment);
-  }
-  const auto end = state.rounds.rows.upper_bound(chain.last_round());
-  for (auto row = state.rounds.rows.upper_bound(GetCheckpointRound(request.shard(), oldest_round));
-       row != end; ++row) {
-    for (const pb::RoundRecord::Deltas& deltas : row->second.deltas()) {
-      if (std::ranges::binary_search(deltas.shards(), request.shard()))
-        add_link(row->first, deltas.segment());
-    }
-  }
+  std::stable_sort(chain.mutable_links()->pointer_begin(), chain.mutable_links()->pointer_end(),
+                   [](const auto* left, const auto* right) { return left->round() < right->round(); });
   return chain;
 }
 
-std::vector<uint32_t> Retention::ChooseCheckpoints(double garbage_bytes) {
-  const ClusterState& state = context_.state;
-  const double shard_count = context_.GetTopology().GetShardCount();
-  const double shard_bytes = context_.EstimateLiveBytes() / shard_count + kCheckpointOverheadBytes;
-  const double max_age =
-      std::max<double>(context_.tuning.max_checkpoint_age,
-                       std::min(context_.EstimateLiveBytes() / shard_count / kDeltaOverheadBytes,
-                                kMaxDeltaCount / context_.GetTopology().GetLiveNodes().size()));
-  checkpoint_credit_ += std::max(garbage_bytes / shard_bytes, shard_count / max_age);
+void Retention::RecordRound(double garbage_bytes) {
+  const double shard_count = state_.topology->GetShardCount();
+  const double shard_bytes = engine::EstimateCheckpointBytes(term_.GetConfig(), state_.head) / shard_count;
+  const double max_age = std::max<double>(
+      term_.GetTuning().max_checkpoint_age,
+      std::min(shard_bytes / kDeltaOverheadBytes, kMaxDeltaCount / state_.topology->GetLiveNodes().size()));
+  checkpoint_credit_ +=
+      std::max(garbage_bytes / (shard_bytes + kCheckpointOverheadBytes), shard_count / max_age);
   checkpoint_credit_ = std::min(checkpoint_credit_, shard_count);
-  if (is_storing_) return {};
+}
 
+bool Retention::AreCheckpointsOverdue() const {
+  return checkpoint_credit_ >=
+         std::min<double>(kMaxRowsPerTransaction, state_.topology->GetShardCount() / 2.0);
+}
+
+std::vector<uint32_t> Retention::ChooseCheckpoints() {
+  if (is_storing_) return {};
   // The shards that keep the oldest deltas alive go first.
   const size_t limit = std::min<size_t>(kMaxRowsPerTransaction, checkpoint_credit_);
   std::vector<uint32_t> shards;
-  for (auto row = state.rounds.rows.begin(); row != state.rounds.rows.end() && shards.size() < limit; ++row) {
+  for (auto row = state_.rounds.rows.begin(); row != state_.rounds.rows.end() && shards.size() < limit;
+       ++row) {
     for (const pb::RoundRecord::Deltas& deltas : row->second.deltas()) {
       for (const uint32_t shard : deltas.shards()) {
-        const uint64_t last_round = GetCheckpointRound(shard, state.head.round().number());
-        const bool is_useful = last_round < row->first && last_round <= state.head.retained_round();
+        const uint64_t last_round = GetCheckpointRound(shard, state_.head.round().number());
+        const bool is_useful = last_round < row->first && last_round <= state_.head.retained_round();
         if (is_useful && shards.size() < limit && std::ranges::count(shards, shard) == 0)
           shards.push_back(shard);
       }
@@ -124,8 +139,8 @@ Task<> Retention::StoreCheckpoints(std::vector<uint32_t> shards) {
   std::vector<std::string> addresses;
   for (const uint32_t shard : shards) {
     checkpoints[shard].set_shard(shard);
-    checkpoints[shard].set_round(context_.state.head.round().number());
-    const std::string& address = context_.GetTopology().GetAddress(context_.GetTopology().GetPrimary(shard));
+    checkpoints[shard].set_round(state_.head.round().number());
+    const std::string& address = state_.topology->GetAddress(state_.topology->GetPrimary(shard));
     if (std::ranges::count(addresses, address) == 0) addresses.push_back(address);
   }
   pb::StepRequest request;
@@ -135,42 +150,41 @@ Task<> Retention::StoreCheckpoints(std::vector<uint32_t> shards) {
 
   std::vector<pb::StepReply> replies(addresses.size());
   std::optional<Error> error =
-      co_await CatchError(RunConcurrently(context_.runtime, addresses.size(), [&](size_t index) -> Task<> {
-        replies[index] = co_await context_.rpc.Call<pb::StepReply>(addresses[index], rpc::Method::kRunStep,
-                                                                   request, options);
+      co_await CatchError(RunConcurrently(term_.GetRuntime(), addresses.size(), [&](size_t index) -> Task<> {
+        replies[index] =
+            co_await rpc_.Call<pb::StepReply>(addresses[index], rpc::Method::kRunStep, request, options);
       }));
   if (!error) {
-    error = co_await CatchError(context_.CommitTransaction([&](Transaction& transaction) {
+    error = co_await CatchError(term_.CommitTransaction([&](Transaction& transaction) {
       for (const pb::StepReply& reply : replies) {
         for (const pb::StepReply::Deltas& deltas : reply.deltas()) {
           *checkpoints.at(deltas.shards(0)).add_segments() = transaction.AdoptSegment(deltas.stored());
         }
       }
       for (const auto& [shard, checkpoint] : checkpoints) {
-        transaction.PutRow(context_.state.checkpoints, GetCheckpointKey(shard, checkpoint.round()),
-                           checkpoint);
+        transaction.PutRow(state_.checkpoints, GetCheckpointKey(shard, checkpoint.round()), checkpoint);
       }
     }));
   }
   if (error) spdlog::warn("abandoned {} checkpoints: {}", shards.size(), error->what());
   CountProbe(error ? "checkpoint_abandoned" : "checkpoint");
   is_storing_ = false;
+  term_.GetChangeSignal().NotifyAll();
 }
 
 void Retention::TrimChains(Transaction& transaction) {
-  ClusterState& state = context_.state;
-  std::erase_if(export_deadlines_, [&](const auto& entry) { return entry.second < context_.GetTime(); });
-  uint64_t retained_round = state.GetPublication().snapshots(0).round().number();
+  std::erase_if(export_deadlines_, [&](const auto& entry) { return entry.second < term_.GetTime(); });
+  uint64_t retained_round = state_.GetOldestReadableSnapshot().round().number();
   transaction.head.clear_export_round();
   if (!export_deadlines_.empty()) {
     transaction.head.set_export_round(export_deadlines_.begin()->first);
     retained_round = std::min(retained_round, export_deadlines_.begin()->first);
   }
-  retained_round = std::max(retained_round, state.head.retained_round());
+  retained_round = std::max(retained_round, state_.head.retained_round());
   transaction.head.set_retained_round(retained_round);
 
   uint64_t obsolete_end = 0;
-  for (const auto& [round, record] : state.rounds.rows) {
+  for (const auto& [round, record] : state_.rounds.rows) {
     const auto is_obsolete = [&](const pb::RoundRecord::Deltas& deltas) {
       return std::ranges::all_of(deltas.shards(), [&](uint32_t shard) {
         return GetCheckpointRound(shard, retained_round) >= round;
@@ -179,14 +193,14 @@ void Retention::TrimChains(Transaction& transaction) {
     if (!std::ranges::all_of(record.deltas(), is_obsolete)) break;
     obsolete_end = round + 1;
   }
-  transaction.DeleteRows(state.rounds, 0, obsolete_end);
+  transaction.DeleteRows(state_.rounds, 0, obsolete_end);
 
   const pb::Checkpoint* previous = nullptr;
-  for (const auto& [key, checkpoint] : state.checkpoints.rows) {
+  for (const auto& [key, checkpoint] : state_.checkpoints.rows) {
     if (transaction.GetOperationCount() >= kMaxRowsPerTransaction) break;
     if (previous != nullptr && previous->shard() == checkpoint.shard() &&
         checkpoint.round() <= retained_round) {
-      transaction.DeleteRows(state.checkpoints, GetCheckpointKey(previous->shard(), previous->round()), key);
+      transaction.DeleteRows(state_.checkpoints, GetCheckpointKey(previous->shard(), previous->round()), key);
     }
     previous = &checkpoint;
   }

@@ -8,15 +8,26 @@ namespace snapknn::coordinator {
 
 class Retention {
  public:
-  Retention(CoordinatorContext& context, StepCaller& steps) : context_(context), steps_(steps) {}
+  Retention(Term& term, ClusterState& state, rpc::Rpc& rpc, StepCaller& steps)
+      : term_(term), state_(state), rpc_(rpc), steps_(steps) {}
 
-  // For an export, also keeps the snapshot loadable for a while. Throws Error(kGone) if it no longer is.
+  // Returns the segments that rebuild a shard. For an export, it also pins the snapshot.
   Task<pb::Chain> GetChain(pb::ChainRequest request);
+  // Returns every referenced segment that holds data of `shard`, obsolete ones included, by ascending round.
+  pb::Chain ListAllSegments(uint32_t shard) const;
+
+  // Keeps `snapshot` loadable for another 10 minutes. Throws Error(kGone) if it no longer is.
+  Task<> PinSnapshot(uint64_t snapshot);
+  // Takes over the oldest pin of the previous coordinator.
   void InheritExports();
 
-  // Returns the shards to checkpoint after a round whose deltas made `garbage_bytes` of older data obsolete.
-  // Checkpoints cost about as many bytes as the garbage, spread evenly over the rounds.
-  std::vector<uint32_t> ChooseCheckpoints(double garbage_bytes);
+  // Records a round whose deltas made `garbage_bytes` of older data obsolete. Checkpoints then become due
+  // that cost about as many bytes.
+  void RecordRound(double garbage_bytes);
+  // Returns whether so many checkpoints are due that they should not wait for a better moment.
+  bool AreCheckpointsOverdue() const;
+  // Returns the shards whose checkpoints are due, which the caller must now take.
+  std::vector<uint32_t> ChooseCheckpoints();
 
   // Makes durable and commits the checkpoints that the primaries took of `shards` after the current round.
   Task<> StoreCheckpoints(std::vector<uint32_t> shards);
@@ -25,12 +36,18 @@ class Retention {
   void TrimChains(Transaction& transaction);
 
  private:
-  pb::Chain BuildChain(const pb::ChainRequest& request) const;
+  // Throws Error(kTryAgain) for an unpublished snapshot, and Error(kGone) for one that is not loadable.
+  uint64_t GetSnapshotRound(uint64_t snapshot) const;
+  void AddLink(pb::Chain& chain, uint64_t round, const pb::Segment& segment) const;
+  // Adds the deltas of `shard` in the rounds after `previous_round`, up to chain.last_round().
+  void AddDeltas(pb::Chain& chain, uint32_t shard, uint64_t previous_round) const;
   // Returns the newest checkpoint of `shard` at or before `round`, or null.
   const pb::Checkpoint* FindCheckpoint(uint32_t shard, uint64_t round) const;
   uint64_t GetCheckpointRound(uint32_t shard, uint64_t round) const;
 
-  CoordinatorContext& context_;
+  Term& term_;
+  ClusterState& state_;
+  rpc::Rpc& rpc_;
   StepCaller& steps_;
   std::map<uint64_t, Duration> export_deadlines_;  // By round.
   double checkpoint_credit_ = 0;                   // In shards.

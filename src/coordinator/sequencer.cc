@@ -1,71 +1,109 @@
 #include "coordinator/sequencer.h"
 
 #include "base/probe.h"
+#include "protocol/row_counts.h"
 
 namespace snapknn::coordinator {
 namespace {
 
-constexpr Duration kTokenLifetime = 11min;  // The promised 10 minutes, and a margin for clock rates.
-constexpr size_t kMaxTokenCount = 4'000'000;
 constexpr uint64_t kMaxBacklogEntryCount = 16'384;
-constexpr size_t kRowBytes = 256 << 10;  // A row is closed once it has this size.
+// A transaction takes no further batch once the batches' summaries have this size.
+constexpr size_t kSummaryBytesPerTransaction = 256 << 10;
+
+void CountRows(pb::LogEntry& entry, const pb::WriteSummary& write) {
+  entry.set_item_count(entry.item_count() + write.item_count());
+  entry.set_user_count(entry.user_count() + write.user_count());
+  entry.set_exclusion_count(entry.exclusion_count() + write.exclusion_count());
+}
+
+// Returns the entry that the batch adds to the backlog if all of its writes are accepted.
+pb::LogEntry SummarizeBatch(const pb::CommitBatchRequest& request) {
+  pb::LogEntry entry;
+  *entry.mutable_segment() = request.stored().segment();
+  for (const pb::WriteSummary& write : request.writes()) CountRows(entry, write);
+  return entry;
+}
 
 }  // namespace
 
 Task<> Sequencer::LoadLog() {
-  for (const auto& [position, record] : context_.state.log.rows) IndexRecord(record);
-  for (const auto& [position, record] : context_.state.tokens.rows) {
-    IndexRecord(record);
-    token_row_times_[position] = context_.GetTime();
-    // Millions of tokens take seconds, during which the lease must be renewed.
-    if (tokens_.size() > kMaxTokenCount / 64) co_await SleepFor(context_.runtime, 1us);
+  constexpr size_t kTokenBytesBetweenYields = 1 << 20;
+  offsets_.LoadPages();
+  size_t token_bytes = 0;
+  for (const Table<pb::LogRecord>* table : {&state_.tokens, &state_.log}) {
+    for (const auto& [position, record] : table->rows) {
+      IndexRecord(record);
+      // Metadata of version 1 can hold millions of tokens, and the lease must be renewed while they load.
+      if ((token_bytes += record.tokens().size()) < kTokenBytesBetweenYields) continue;
+      token_bytes = 0;
+      co_await SleepFor(term_.GetRuntime(), 1us);
+    }
   }
 }
 
 void Sequencer::IndexRecord(const pb::LogRecord& record) {
-  for (const TokenRecord& token : CopyArray<TokenRecord>(record.tokens())) {
-    tokens_[{token.token_hash_low, token.token_hash_high}] = token;
-  }
+  tokens_.AddRecord(record);
+  offsets_.AddRecord(record);
   for (const pb::LogEntry& entry : record.entries()) {
-    if (entry.first_position() > context_.state.head.processed_position()) AddToBacklog(entry, 1);
+    if (entry.first_position() > state_.head.processed_position()) backlog_.CountEntry(entry, 1);
   }
-  last_write_time_ = context_.GetTime();
+  last_write_time_ = term_.GetTime();
 }
 
-void Sequencer::AddToBacklog(const pb::LogEntry& entry, int64_t sign) {
-  backlog_.entry_count += sign;
-  backlog_.byte_count += sign * entry.segment().size();
-  backlog_.item_count += sign * entry.item_count();
-  backlog_.user_count += sign * entry.user_count();
+void Sequencer::PutRecord(Transaction& transaction, pb::LogRecord record) {
+  const uint64_t first_position = record.entries(0).first_position();
+  transaction.PutRow(state_.log, first_position, std::move(record));
+  transaction.RunAfterCommit([this, first_position] { IndexRecord(state_.log.rows.at(first_position)); });
+}
+
+void Sequencer::RemoveFromBacklog(const pb::LogEntry& entry) {
+  backlog_.CountEntry(entry, -1);
+  processed_item_count_ += entry.item_count();
 }
 
 double Sequencer::GetBacklogShare() const {
-  const pb::SnapshotRecord& totals = context_.state.head.totals();
-  const double pair_count = static_cast<double>(backlog_.item_count) * totals.user_count() +
-                            static_cast<double>(backlog_.user_count) * totals.item_count();
-  const auto node_count = static_cast<double>(context_.GetTopology().GetLiveNodes().size());
-  return std::max({backlog_.byte_count / (node_count * context_.tuning.backlog_bytes_per_node),
-                   pair_count / (node_count * context_.tuning.backlog_pairs_per_node),
-                   static_cast<double>(backlog_.entry_count) / kMaxBacklogEntryCount});
+  const auto node_count = static_cast<double>(state_.topology->GetLiveNodes().size());
+  return std::max(backlog_.byte_count / (node_count * term_.GetTuning().backlog_bytes_per_node),
+                  static_cast<double>(backlog_.entry_count) / kMaxBacklogEntryCount);
 }
 
-Task<pb::CommitWritesReply> Sequencer::CommitWrites(pb::CommitWritesRequest request) {
+void Sequencer::DescribeWrites(pb::ClusterStatus& status) const {
+  const pb::SnapshotRecord& published = state_.GetPublishedSnapshot().record();
+  const pb::SnapshotRecord& processed = state_.head.totals();
+  status.set_has_items(published.item_count() + processed.item_count() + backlog_.item_count > 0);
+  status.set_has_users(published.user_count() + processed.user_count() + backlog_.user_count > 0);
+  status.set_backlog_bytes(backlog_.byte_count);
+  const pb::RowCounts request_limit = pacer_.GetRequestLimit();
+  status.set_paced_item_count(request_limit.item_count());
+  status.set_paced_user_count(request_limit.user_count());
+}
+
+Task<pb::CommitBatchReply> Sequencer::CommitBatch(pb::CommitBatchRequest request) {
+  const pb::LogEntry totals = SummarizeBatch(request);
+  Result<pb::CommitBatchReply> reply = co_await CatchError(SequenceBatch(std::move(request)));
+  pacer_.ReleaseRows(CreateRowCounts(totals.item_count(), totals.user_count(), totals.exclusion_count()));
+  *reply.GetValue().mutable_allowance() = pacer_.GetAllowance();
+  co_return std::move(reply.GetValue());
+}
+
+Task<pb::CommitBatchReply> Sequencer::SequenceBatch(pb::CommitBatchRequest request) {
   // A short wait slows a fast writer down without making it send its data again.
-  if (!co_await context_.changed.WaitUntil([&] { return GetBacklogShare() < 1 || context_.IsStopped(); },
-                                           context_.config.failure_timeout / 2)) {
+  if (!co_await term_.GetChangeSignal().WaitUntil([&] { return GetBacklogShare() < 1 || term_.IsStopped(); },
+                                                  term_.GetConfig().failure_timeout / 2)) {
     CountProbe("backpressure");
-    throw Error(ErrorCode::kBusy, "the backlog of {} bytes, {} items and {} users is at its limit",
-                backlog_.byte_count, backlog_.item_count, backlog_.user_count);
+    throw Error(ErrorCode::kBusy, "the backlog of {} bytes in {} batches is at its limit",
+                backlog_.byte_count, backlog_.entry_count);
   }
-  if (!request.tokens().empty() && tokens_.size() >= kMaxTokenCount) {
-    throw Error(ErrorCode::kBusy, "the cluster holds {} request tokens, which is its limit", tokens_.size());
-  }
-  const auto batch = std::make_shared<PendingBatch>(std::move(request));
+  std::vector<TokenRecord> tokens;
+  for (const pb::WriteSummary& write : request.writes()) AppendArray(tokens, write.token());
+  TokenStore::RunMatches run_matches = co_await tokens_.SearchRuns(std::move(tokens));
+
+  const auto batch = std::make_shared<PendingBatch>(std::move(request), std::move(run_matches));
   queue_.push_back(batch);
   // The first caller to get its turn commits every waiting batch.
   while (!batch->result) {
     const std::optional<Error> error =
-        co_await CatchError(context_.CommitTransaction([&](Transaction& transaction) {
+        co_await CatchError(term_.CommitTransaction([&](Transaction& transaction) {
           if (!batch->result) AppendBatches(transaction);
         }));
     if (!error || batch->result) continue;
@@ -76,58 +114,99 @@ Task<pb::CommitWritesReply> Sequencer::CommitWrites(pb::CommitWritesRequest requ
 }
 
 void Sequencer::AppendBatches(Transaction& transaction) {
-  const uint64_t first_position = transaction.head.last_position() + 1;
-  pb::LogRecord record;
-  Tokens new_tokens;
-  constexpr size_t kEntryBytes = 64;
-  while (!queue_.empty() && record.tokens().size() + kEntryBytes * record.entries_size() < kRowBytes) {
+  OpenRecord open{transaction, backlog_};
+  for (size_t byte_count = 0; !queue_.empty() && byte_count < kSummaryBytesPerTransaction;) {
     const std::shared_ptr<PendingBatch> batch = std::move(queue_.front());
     queue_.pop_front();
+    byte_count += batch->request.ByteSizeLong();
     try {
-      transaction.RunAfterCommit([batch, reply = AppendBatch(transaction, batch->request, record,
-                                                             new_tokens)] { batch->result.emplace(reply); });
-      batch->is_sent = true;
+      pb::CommitBatchReply reply = AppendBatch(open, *batch);
+      batch->is_sent = reply.is_segment_used();
+      if (open.record.entries().empty()) {
+        // The reply depends only on committed state, and the transaction may have nothing to commit.
+        batch->result.emplace(std::move(reply));
+      } else {
+        transaction.RunAfterCommit([batch, reply = std::move(reply)] { batch->result.emplace(reply); });
+      }
     } catch (const Error& error) {
       batch->result.emplace(error);
     }
   }
-  if (record.entries().empty()) return;
-  transaction.PutRow(context_.state.log, first_position, std::move(record));
-  transaction.RunAfterCommit(
-      [this, first_position] { IndexRecord(context_.state.log.rows.at(first_position)); });
+  if (open.record.entries().empty()) return;
+  offsets_.AppendUpdates(open.offsets, open.record);
+  PutRecord(transaction, std::move(open.record));
 }
 
-pb::CommitWritesReply Sequencer::AppendBatch(Transaction& transaction, const pb::CommitWritesRequest& request,
-                                             pb::LogRecord& record, Tokens& new_tokens) {
+pb::CommitBatchReply Sequencer::AppendBatch(OpenRecord& open, const PendingBatch& batch) {
+  const pb::CommitBatchRequest& request = batch.request;
   // A batch whose call timed out must not take effect after the writer's next one.
   uint64_t& last_batch_number = last_batch_numbers_[request.writer()];
   if (request.batch_number() <= last_batch_number) throw Error(ErrorCode::kBusy, "a later batch came first");
   last_batch_number = request.batch_number();
 
-  pb::LogEntry entry = request.entry();
-  *entry.mutable_segment() = transaction.AdoptSegment(request.stored());
-  entry.set_first_position(transaction.head.last_position() + 1);
-  transaction.head.set_last_position(transaction.head.last_position() + entry.request_count());
-  pb::CommitWritesReply reply;
-  for (uint64_t index = 0; index < entry.request_count(); ++index)
-    reply.add_positions(entry.first_position() + index);
-
-  for (TokenRecord token : CopyArray<TokenRecord>(request.tokens())) {
-    const auto index = static_cast<int>(token.position);
-    const TokenHash hash{token.token_hash_low, token.token_hash_high};
-    token.position = reply.positions(index);
-    const TokenRecord original =
-        tokens_.contains(hash) ? tokens_.at(hash) : new_tokens.try_emplace(hash, token).first->second;
-    if (original.position == token.position) {
-      AppendValue(*record.mutable_tokens(), token);
-      continue;
+  pb::Head& head = open.transaction.head;
+  pb::LogEntry entry;
+  *entry.mutable_segment() = open.transaction.AdoptSegment(request.stored());
+  entry.set_first_position(head.last_position() + 1);
+  entry.set_request_count(request.writes_size());
+  open.backlog.CountEntry(SummarizeBatch(request), 1);
+  pb::CommitBatchReply reply;
+  for (int index = 0; index < request.writes_size(); ++index) {
+    const uint64_t position = entry.first_position() + index;
+    try {
+      reply.add_positions(AcceptWrite(open, batch, request.writes(index), position));
+    } catch (const Error& error) {
+      reply.add_positions(0);
+      pb::CommitBatchReply::Refusal& refusal = *reply.add_refusals();
+      refusal.set_error_code(static_cast<uint32_t>(error.GetCode()));
+      refusal.set_message(error.what());
     }
-    CountProbe("duplicate_token");
-    entry.add_duplicate_indices(index);
-    reply.set_positions(index, original.content_hash == token.content_hash ? original.position : 0);
+    if (reply.positions(index) == position) {
+      CountRows(entry, request.writes(index));
+      reply.set_is_segment_used(true);
+    } else {
+      entry.add_duplicate_indices(index);
+    }
   }
-  *record.add_entries() = std::move(entry);
+  if (!reply.is_segment_used()) return reply;
+  entry.set_item_delivery_count(entry.item_count() * request.remote_copy_count());
+  head.set_last_position(head.last_position() + entry.request_count());
+  *open.record.add_entries() = std::move(entry);
   return reply;
+}
+
+uint64_t Sequencer::AcceptWrite(OpenRecord& open, const PendingBatch& batch, const pb::WriteSummary& write,
+                                uint64_t position) {
+  std::optional<TokenRecord> token;
+  if (!write.token().empty()) {
+    token = LoadValue<TokenRecord>(write.token());
+    const auto uncommitted = open.tokens.find(*token);
+    const TokenRecord* original =
+        uncommitted != open.tokens.end() ? &*uncommitted : tokens_.FindToken(*token, batch.run_matches);
+    if (original != nullptr) {
+      CountProbe("duplicate_token");
+      if (original->content_hash == token->content_hash) return original->position;
+      throw Error(ErrorCode::kInvalid, "the REQUEST token was already used with other contents");
+    }
+  }
+  CheckWrite(open, write);
+
+  if (token) {
+    token->position = position;
+    open.tokens.insert(*token);
+    AppendValue(*open.record.mutable_tokens(), *token);
+  }
+  if (write.has_source()) SourceOffsets::AdvanceOffset(write.source(), open.offsets);
+  if (!write.unix_time_error().empty()) open.transaction.head.set_has_replay_expire_times(true);
+  if (write.deletes_users()) open.transaction.head.set_last_deletion_position(position);
+  return position;
+}
+
+void Sequencer::CheckWrite(const OpenRecord& open, const pb::WriteSummary& write) const {
+  if (!write.unix_time_error().empty() && state_.IsOnUnixTime(term_.GetConfig()))
+    throw Error(ErrorCode::kInvalid, "{}", write.unix_time_error());
+  if (write.has_source()) offsets_.CheckOffset(write.source(), open.offsets);
+  if (!write.token().empty()) tokens_.RequireRoom();
 }
 
 void Sequencer::SkipPositions(Transaction& transaction, uint64_t position) {
@@ -138,40 +217,7 @@ void Sequencer::SkipPositions(Transaction& transaction, uint64_t position) {
   entry->set_first_position(first_position);
   entry->set_request_count(position - first_position + 1);
   transaction.head.set_last_position(position);
-  transaction.RunAfterCommit([this, record] { IndexRecord(record); });
-  transaction.PutRow(context_.state.log, first_position, std::move(record));
-}
-
-void Sequencer::TrimLog(Transaction& transaction) {
-  ClusterState& state = context_.state;
-  uint64_t expired_end = 0;
-  for (const auto& [position, time] : token_row_times_) {
-    if (context_.GetTime() - time < kTokenLifetime) break;
-    expired_end = position + 1;
-  }
-  transaction.RunAfterCommit([this, &state, expired_end] {
-    for (auto row = state.tokens.rows.begin(); row != state.tokens.rows.lower_bound(expired_end); ++row) {
-      for (const TokenRecord& token : CopyArray<TokenRecord>(row->second.tokens())) {
-        tokens_.erase({token.token_hash_low, token.token_hash_high});
-      }
-      token_row_times_.erase(row->first);
-    }
-  });
-  transaction.DeleteRows(state.tokens, 0, expired_end);
-
-  pb::LogRecord kept;
-  uint64_t trimmed_end = 0;
-  for (const auto& [position, record] : state.log.rows) {
-    if (position > state.head.processed_position() || kept.tokens().size() >= kRowBytes) break;
-    kept.mutable_tokens()->append(record.tokens());
-    trimmed_end = position + 1;
-  }
-  if (!kept.tokens().empty()) {
-    const uint64_t key = state.log.rows.begin()->first;
-    transaction.PutRow(state.tokens, key, std::move(kept));
-    transaction.RunAfterCommit([this, key] { token_row_times_[key] = context_.GetTime(); });
-  }
-  transaction.DeleteRows(state.log, 0, trimmed_end);
+  PutRecord(transaction, std::move(record));
 }
 
 }  // namespace snapknn::coordinator

@@ -1,66 +1,86 @@
-// Gives durable write batches their positions in the log, applies each token once, and bounds the backlog.
+// Accepts or refuses each request of a durable write batch, and gives the accepted ones their positions in
+// the log.
 #pragma once
-
-#include <absl/container/flat_hash_map.h>
 
 #include <deque>
 
-#include "coordinator/context.h"
-#include "protocol/write_request.h"
+#include "coordinator/log_trimmer.h"
+#include "coordinator/write_pacer.h"
 
 namespace snapknn::coordinator {
 
 class Sequencer {
  public:
-  // Log entries that are committed and that no round has processed.
-  struct Backlog {
-    uint64_t entry_count = 0;
-    uint64_t byte_count = 0;
-    uint64_t item_count = 0;
-    uint64_t user_count = 0;
-  };
+  Sequencer(Term& term, ClusterState& state, storage::SegmentClient& segments)
+      : term_(term), state_(state), tokens_(term, state, segments) {}
 
-  explicit Sequencer(CoordinatorContext& context) : context_(context) {}
-
+  // Derives the tokens, the offsets and the backlog from the loaded metadata.
   Task<> LoadLog();
+  // Deletes processed log records until the term ends.
+  Task<> RunTrimming() { return trimmer_.RunTrimming(); }
 
   // Throws Error(kBusy) or Error(kTryAgain) if the batch is certain not to be committed.
-  Task<pb::CommitWritesReply> CommitWrites(pb::CommitWritesRequest request);
+  Task<pb::CommitBatchReply> CommitBatch(pb::CommitBatchRequest request);
+  Task<pb::CommitWritesReply> CommitWrites(pb::CommitWritesRequest request) {        // SHIM
+    auto batch = ParseMessage<pb::CommitBatchRequest>(request.SerializeAsString());  // SHIM
+    const auto reply = co_await CommitBatch(std::move(batch));                       // SHIM
+    co_return ParseMessage<pb::CommitWritesReply>(reply.SerializeAsString());        // SHIM
+  }  // SHIM
   // Makes later positions at least `position`.
   void SkipPositions(Transaction& transaction, uint64_t position);
+
+  WritePacer& GetPacer() { return pacer_; }
+  pb::Offsets GetOffsets(const pb::OffsetsRequest& request) const { return offsets_.GetOffsets(request); }
+  // Sets the fields of `status` that describe the backlog and the pacing.
+  void DescribeWrites(pb::ClusterStatus& status) const;
 
   const Backlog& GetBacklog() const { return backlog_; }
   // Returns the backlog as a share of the limit at which writes are refused.
   double GetBacklogShare() const;
   Duration GetLastWriteTime() const { return last_write_time_; }
-  void RemoveFromBacklog(const pb::LogEntry& entry) { AddToBacklog(entry, -1); }
-
-  // Deletes processed log records, keeping their tokens for the retry period.
-  void TrimLog(Transaction& transaction);
+  void RemoveFromBacklog(const pb::LogEntry& entry);
+  // Returns the number of written items that rounds have processed in this term.
+  uint64_t GetProcessedItemCount() const { return processed_item_count_; }
 
  private:
-  using TokenHash = std::pair<uint64_t, uint64_t>;
-  using Tokens = absl::flat_hash_map<TokenHash, TokenRecord>;
-
   struct PendingBatch {
-    pb::CommitWritesRequest request;
+    pb::CommitBatchRequest request;
+    TokenStore::RunMatches run_matches;
     bool is_sent = false;
-    std::optional<Result<pb::CommitWritesReply>> result;
+    std::optional<Result<pb::CommitBatchReply>> result;
   };
 
-  void AppendBatches(Transaction& transaction);
-  pb::CommitWritesReply AppendBatch(Transaction& transaction, const pb::CommitWritesRequest& request,
-                                    pb::LogRecord& record, Tokens& new_tokens);
-  void IndexRecord(const pb::LogRecord& record);
-  void AddToBacklog(const pb::LogEntry& entry, int64_t sign);
+  // The log record that one transaction adds, and its effects on the checks of further requests.
+  struct OpenRecord {
+    Transaction& transaction;
+    Backlog backlog;
+    pb::LogRecord record = {};
+    TokenSet tokens = {};
+    SourceOffsets::Updates offsets = {};
+  };
 
-  CoordinatorContext& context_;
+  Task<pb::CommitBatchReply> SequenceBatch(pb::CommitBatchRequest request);
+  void AppendBatches(Transaction& transaction);
+  pb::CommitBatchReply AppendBatch(OpenRecord& open, const PendingBatch& batch);
+  // Returns `position` if the write is accepted now, or else the position of its earlier attempt. Throws the
+  // Error that refuses it.
+  uint64_t AcceptWrite(OpenRecord& open, const PendingBatch& batch, const pb::WriteSummary& write,
+                       uint64_t position);
+  void CheckWrite(const OpenRecord& open, const pb::WriteSummary& write) const;
+  void PutRecord(Transaction& transaction, pb::LogRecord record);
+  void IndexRecord(const pb::LogRecord& record);
+
+  Term& term_;
+  ClusterState& state_;
+  Backlog backlog_;
+  TokenStore tokens_;
+  SourceOffsets offsets_{state_};
+  LogTrimmer trimmer_{term_, state_, tokens_, offsets_};
+  WritePacer pacer_{term_, state_, backlog_};
   std::deque<std::shared_ptr<PendingBatch>> queue_;
   std::map<uint64_t, uint64_t> last_batch_numbers_;  // By writer.
-  Tokens tokens_;
-  std::map<uint64_t, Duration> token_row_times_;  // When each row of state.tokens was written or loaded.
-  Backlog backlog_;
   Duration last_write_time_{};
+  uint64_t processed_item_count_ = 0;
 };
 
 }  // namespace snapknn::coordinator

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/time_limits.h"
+
 namespace snapknn::coordinator {
 namespace {
 
@@ -11,59 +13,125 @@ constexpr uint64_t kMaxPendingCount = 1'000;
 }  // namespace
 
 Task<> SnapshotSchedule::RunSchedule() {
-  const Duration interval = context_.config.snapshot_interval;
-  if (interval == 0s) co_return;
-  const pb::StoredSnapshot& last = context_.state.snapshots.rows.rbegin()->second;
-  const Duration elapsed =
-      last.due_time_ms() == 0
-          ? 0ms
-          : std::chrono::milliseconds(membership_.GetClusterTimeMs() - last.due_time_ms());
-  next_due_time_ = context_.GetTime() + interval - std::max<Duration>(elapsed, 0s);
-  while (!context_.IsStopped()) {
-    co_await SleepFor(context_.runtime, next_due_time_ - context_.GetTime(), context_.stop.get_token());
+  if (GetInterval() > 0s) {
+    const int64_t last_due_time_ms = state_.snapshots.rows.rbegin()->second.due_time_ms();
+    const Duration elapsed =
+        last_due_time_ms == 0 ? 0ms : (membership_.GetClusterTimeMs() - last_due_time_ms) * 1ms;
+    next_due_time_ = term_.GetTime() + GetInterval() - std::max<Duration>(elapsed, 0s);
+  }
+  while (!term_.IsStopped()) {
     // Cutoffs do not pile up behind a late snapshot. The delay counts toward the next snapshot's lag.
-    co_await context_.changed.WaitUntil(
-        [&] { return context_.state.FindPendingSnapshot() == nullptr || context_.IsStopped(); });
-    co_await CatchError(TakeCutoff(std::nullopt, next_due_time_));
-    next_due_time_ += ((context_.GetTime() - next_due_time_) / interval + 1) * interval;
-    context_.changed.NotifyAll();
+    if (next_due_time_ == Duration::max() || state_.FindPendingSnapshot() != nullptr) {
+      co_await schedule_changed_.Wait();
+    } else if (term_.GetTime() < next_due_time_) {
+      co_await schedule_changed_.Wait(next_due_time_ - term_.GetTime());
+    } else {
+      const auto add_due_cutoff = [&](Transaction& transaction) {
+        // SetInterval may have committed while this transaction waited for its turn.
+        if (term_.GetTime() < next_due_time_) return;
+        AddCutoff(transaction, std::nullopt, next_due_time_);
+        transaction.RunAfterCommit([this] {
+          next_due_time_ += ((term_.GetTime() - next_due_time_) / GetInterval() + 1) * GetInterval();
+        });
+      };
+      if (co_await CatchError(term_.CommitTransaction(add_due_cutoff)))
+        co_await SleepFor(term_.GetRuntime(), 100ms, term_.GetStopToken());
+    }
   }
 }
 
-Task<pb::SnapshotRecord> SnapshotSchedule::TakeCutoff(std::optional<int64_t> cutoff_time_ms,
-                                                      Duration due_time) {
-  ClusterState& state = context_.state;
-  if (cutoff_time_ms && context_.config.snapshot_interval != 0s) {
-    throw Error(ErrorCode::kInvalid, "TIME needs --snapshot-interval 0, but the interval is {} ms",
-                context_.config.snapshot_interval.count());
+Task<> SnapshotSchedule::SetInterval(uint64_t interval_ms) {
+  ClusterConfig config = term_.GetConfig();
+  config.snapshot_interval = std::chrono::milliseconds(std::min<uint64_t>(interval_ms, INT64_MAX));
+  ValidateConfig(config);
+  co_await term_.CommitTransaction([&](Transaction& transaction) {
+    if (interval_ms > 0 && IsUnixTimeRefused()) {
+      throw Error(ErrorCode::kInvalid,
+                  "a schedule would remove the items whose expire times are below {}; to accept that, first "
+                  "take a snapshot with the current Unix time as TIME",
+                  kMinUnixTimeMs);
+    }
+    transaction.head.set_snapshot_interval_ms(interval_ms);
+    if (config.snapshot_interval == GetInterval()) return;
+    transaction.RunAfterCommit([this] {
+      next_due_time_ = GetInterval() > 0s ? term_.GetTime() + GetInterval() : Duration::max();
+      NotifyWaiters();
+    });
+  });
+}
+
+void SnapshotSchedule::ValidateCutoffTime(int64_t cutoff_time_ms) const {
+  if (const auto problem = DescribeInvalidCutoffTime(cutoff_time_ms, membership_.GetClusterTimeMs()))
+    throw Error(ErrorCode::kInvalid, "{}", *problem);
+}
+
+bool SnapshotSchedule::IsUnixTimeRefused() const {
+  return state_.head.has_replay_expire_times() && !state_.IsOnUnixTime(term_.GetConfig());
+}
+
+std::optional<int64_t> SnapshotSchedule::ChooseExplicitTime(const pb::SnapshotRequest& request) const {
+  const int64_t min_time_ms = state_.GetMinCutoffTimeMs();
+  if (request.has_cutoff_time_ms()) {
+    if (GetInterval() > 0s) {
+      throw Error(ErrorCode::kInvalid, "TIME needs --snapshot-interval 0, but the interval is {} ms",
+                  GetInterval() / 1ms);
+    }
+    if (request.cutoff_time_ms() < min_time_ms) {
+      throw Error(ErrorCode::kInvalid, "TIME is {}, but the previous cutoff time is {}",
+                  request.cutoff_time_ms(), min_time_ms);
+    }
+    ValidateCutoffTime(request.cutoff_time_ms());
+    return request.cutoff_time_ms();
   }
+  if (GetInterval() > 0s) return std::nullopt;
+
+  const pb::StoredSnapshot& previous = state_.snapshots.rows.rbegin()->second;
+  const bool is_advanced = min_time_ms > previous.record().cutoff_time_ms();
+  // Metadata of version 1 lacks is_time_explicit, but only TIME can have set so early a time.
+  const bool is_early = previous.record().snapshot() > 0 && min_time_ms < kMinUnixTimeMs;
+  if (request.keeps_replay_time() &&
+      (previous.is_time_explicit() || is_advanced || is_early || IsUnixTimeRefused()))
+    return min_time_ms;
+  if (IsUnixTimeRefused()) {
+    throw Error(
+        ErrorCode::kInvalid,
+        "the snapshot needs TIME, because Unix time would remove the items whose expire times are below "
+        "{}; if those are in seconds or durations, first write them again in Unix milliseconds",
+        kMinUnixTimeMs);
+  }
+  return std::nullopt;
+}
+
+Task<pb::SnapshotRecord> SnapshotSchedule::TakeCutoff(pb::SnapshotRequest request) {
+  const Duration due_time = term_.GetTime();
   pb::SnapshotRecord record;
-  co_await context_.CommitTransaction([&](Transaction& transaction) {
-    const pb::SnapshotRecord& previous = state.snapshots.rows.rbegin()->second.record();
-    const int64_t min_time_ms = std::max(previous.cutoff_time_ms(), state.head.min_cutoff_time_ms());
-    if (cutoff_time_ms && *cutoff_time_ms < min_time_ms) {
-      throw Error(ErrorCode::kInvalid, "TIME is {}, but the previous cutoff time is {}", *cutoff_time_ms,
-                  min_time_ms);
-    }
-    if (std::distance(state.snapshots.rows.find(state.head.published_snapshot()),
-                      state.snapshots.rows.end()) > static_cast<ptrdiff_t>(kMaxPendingCount)) {
-      throw Error(ErrorCode::kBusy, "{} snapshots are pending, which is the limit", kMaxPendingCount);
-    }
-    const int64_t now_ms = membership_.GetClusterTimeMs();
-    record.set_snapshot(std::max(previous.snapshot() + 1, state.head.min_snapshot()));
-    record.set_cutoff_position(state.head.last_position());
-    record.set_cutoff_time_ms(cutoff_time_ms.value_or(std::max(min_time_ms, now_ms)));
-    pb::StoredSnapshot stored;
-    *stored.mutable_record() = record;
-    stored.set_due_time_ms(now_ms - (context_.GetTime() - due_time) / 1ms);
-    transaction.PutRow(state.snapshots, record.snapshot(), std::move(stored));
+  co_await term_.CommitTransaction([&](Transaction& transaction) {
+    record = AddCutoff(transaction, ChooseExplicitTime(request), due_time);
   });
   co_return record;
 }
 
+pb::SnapshotRecord SnapshotSchedule::AddCutoff(Transaction& transaction,
+                                               std::optional<int64_t> explicit_time_ms, Duration due_time) {
+  const auto& rows = state_.snapshots.rows;
+  if (std::distance(rows.find(state_.head.published_snapshot()), rows.end()) >
+      static_cast<ptrdiff_t>(kMaxPendingCount)) {
+    throw Error(ErrorCode::kBusy, "{} snapshots are pending, which is the limit", kMaxPendingCount);
+  }
+  const int64_t now_ms = membership_.GetClusterTimeMs();
+  pb::StoredSnapshot stored;
+  stored.set_due_time_ms(now_ms - (term_.GetTime() - due_time) / 1ms);
+  stored.set_is_time_explicit(explicit_time_ms.has_value());
+  pb::SnapshotRecord& record = *stored.mutable_record();
+  record.set_snapshot(std::max(rows.rbegin()->first + 1, state_.head.min_snapshot()));
+  record.set_cutoff_position(state_.head.last_position());
+  record.set_cutoff_time_ms(explicit_time_ms.value_or(std::max(state_.GetMinCutoffTimeMs(), now_ms)));
+  transaction.PutRow(state_.snapshots, record.snapshot(), stored);
+  return record;
+}
+
 void SnapshotSchedule::PublishSnapshot(Transaction& transaction) {
-  ClusterState& state = context_.state;
-  pb::StoredSnapshot stored = *state.FindPendingSnapshot();
+  pb::StoredSnapshot stored = *state_.FindPendingSnapshot();
   pb::SnapshotRecord& record = *stored.mutable_record();
   const pb::SnapshotRecord totals = std::exchange(*transaction.head.mutable_totals(), {});
   AddRecord(record, totals);
@@ -71,28 +139,27 @@ void SnapshotSchedule::PublishSnapshot(Transaction& transaction) {
   record.set_lag_ms(std::max<int64_t>(0, membership_.GetClusterTimeMs() - stored.due_time_ms()));
   *stored.mutable_round() = transaction.head.round();
   transaction.head.set_published_snapshot(record.snapshot());
-  transaction.PutRow(state.snapshots, transaction.head.published_snapshot(), std::move(stored));
-  if (state.snapshots.rows.size() > kRetainedRecordCount + kMaxPendingCount + 1) {
-    transaction.DeleteRows(state.snapshots, 0, state.snapshots.rows.begin()->first + 1);
+  transaction.PutRow(state_.snapshots, transaction.head.published_snapshot(), std::move(stored));
+  if (state_.snapshots.rows.size() > kRetainedRecordCount + kMaxPendingCount + 1) {
+    transaction.DeleteRows(state_.snapshots, 0, state_.snapshots.rows.begin()->first + 1);
   }
   transaction.RunAfterCommit([this] { NotifyWaiters(); });
 }
 
 Task<pb::SnapshotRecord> SnapshotSchedule::GetRecord(pb::RecordRequest request) {
-  const ClusterState& state = context_.state;
   const auto is_published = [&] {
-    return request.snapshot() <= state.head.published_snapshot() &&
-           request.position() <= state.GetPublishedSnapshot().record().cutoff_position();
+    return request.snapshot() <= state_.head.published_snapshot() &&
+           request.position() <= state_.GetPublishedSnapshot().record().cutoff_position();
   };
-  co_await published_.WaitUntil([&] { return is_published() || context_.IsStopped(); },
-                                std::chrono::milliseconds(request.timeout_ms()));
+  co_await schedule_changed_.WaitUntil([&] { return is_published() || term_.IsStopped(); },
+                                       std::chrono::milliseconds(request.timeout_ms()));
   if (!is_published()) {
     throw Error(ErrorCode::kTryAgain, "{} {} is not published; the newest snapshot is {}",
                 request.has_position() ? "position" : "snapshot", request.position() + request.snapshot(),
-                state.head.published_snapshot());
+                state_.head.published_snapshot());
   }
-  const auto& rows = state.snapshots.rows;
-  auto row = rows.find(request.has_snapshot() ? request.snapshot() : state.head.published_snapshot());
+  const auto& rows = state_.snapshots.rows;
+  auto row = rows.find(request.has_snapshot() ? request.snapshot() : state_.head.published_snapshot());
   if (request.has_position()) {
     while (row != rows.begin() && std::prev(row)->second.record().cutoff_position() >= request.position())
       --row;

@@ -7,28 +7,47 @@ namespace snapknn::coordinator {
 
 class SnapshotSchedule {
  public:
-  SnapshotSchedule(CoordinatorContext& context, const Membership& membership)
-      : context_(context), membership_(membership), published_(context.runtime) {}
+  SnapshotSchedule(Term& term, ClusterState& state, const Membership& membership)
+      : term_(term), state_(state), membership_(membership), schedule_changed_(term.GetRuntime()) {}
 
   // Takes a cutoff every snapshot interval until the term ends.
   Task<> RunSchedule();
   // Returns the time at which the next scheduled cutoff is due.
   Duration GetNextDueTime() const { return next_due_time_; }
 
+  // Stores a new interval, which then overrides config.snapshot_interval.
+  Task<> SetInterval(uint64_t interval_ms);
+
   // Commits a cutoff and returns its record, without the counts.
-  Task<pb::SnapshotRecord> TakeCutoff(std::optional<int64_t> cutoff_time_ms, Duration due_time);
+  Task<pb::SnapshotRecord> TakeCutoff(pb::SnapshotRequest request);
+  Task<pb::SnapshotRecord> TakeCutoff(std::optional<int64_t> cutoff_time_ms, Duration) {  // SHIM
+    pb::SnapshotRequest request;                                                          // SHIM
+    if (cutoff_time_ms) request.set_cutoff_time_ms(*cutoff_time_ms);                      // SHIM
+    return TakeCutoff(request);                                                           // SHIM
+  }  // SHIM
+  // Throws Error(kInvalid) if `cutoff_time_ms` is too far ahead of the nodes' clocks.
+  void ValidateCutoffTime(int64_t cutoff_time_ms) const;
 
   // Waits up to request.timeout_ms() for the snapshot, then throws Error(kTryAgain).
   Task<pb::SnapshotRecord> GetRecord(pb::RecordRequest request);
 
   // Adds the publication of the pending snapshot, whose counts are transaction.head.totals().
   void PublishSnapshot(Transaction& transaction);
-  void NotifyWaiters() { published_.NotifyAll(); }
+  void NotifyWaiters() { schedule_changed_.NotifyAll(); }
 
  private:
-  CoordinatorContext& context_;
+  Duration GetInterval() const { return state_.GetSnapshotInterval(term_.GetConfig()); }
+  // Returns whether a cutoff at Unix time would remove items that have the expire times of a replay.
+  bool IsUnixTimeRefused() const;
+  // Returns the cutoff time that `request` sets or repeats, or nothing if it takes Unix time.
+  std::optional<int64_t> ChooseExplicitTime(const pb::SnapshotRequest& request) const;
+  pb::SnapshotRecord AddCutoff(Transaction& transaction, std::optional<int64_t> explicit_time_ms,
+                               Duration due_time);
+
+  Term& term_;
+  ClusterState& state_;
   const Membership& membership_;
-  Signal published_;
+  Signal schedule_changed_;  // Notified after a publication, a change of the interval, or a stop.
   Duration next_due_time_ = Duration::max();
 };
 

@@ -2,17 +2,38 @@
 
 #include <boost/asio/post.hpp>
 
+#include "protocol/row_counts.h"
 #include "protocol/write_request.h"
 
 namespace snapknn::node {
 namespace {
 
 constexpr size_t kMaxAcceptedBytes = 4 * kMaxRequestBytes;
+constexpr size_t kSmallWriteBytes = 64 << 10;
 constexpr size_t kRequestOverheadBytes = 1024;
 constexpr size_t kBatchBytes = 16 << 20;  // A batch is closed once it has this size.
 constexpr size_t kMaxBatchRequestCount = 4096;
 // One batch is replicated while the one before it commits.
 constexpr uint64_t kMaxRunningBatchCount = 2;
+
+pb::WriteSummary CountRows(const pb::WriteRequest& request) {
+  pb::WriteSummary summary;
+  summary.set_item_count((request.item_ids().size() + request.updated_item_ids().size()) / sizeof(uint64_t));
+  summary.set_user_count(request.user_ids().size() / sizeof(uint64_t));
+  summary.set_exclusion_count(request.excluded_user_ids().size() / sizeof(uint64_t));
+  return summary;
+}
+
+// `request` must be valid.
+pb::WriteSummary SummarizeWrite(const pb::WriteRequest& request) {
+  pb::WriteSummary summary = CountRows(request);
+  if (request.has_token()) AppendValue(*summary.mutable_token(), CreateTokenRecord(request, 0));
+  if (request.has_source()) *summary.mutable_source() = request.source();
+  summary.set_deletes_users(!request.deleted_user_ids().empty());
+  if (auto error = FindInvalidExpireTime(request, /*is_on_unix_time=*/true))
+    summary.set_unix_time_error(*std::move(error));
+  return summary;
+}
 
 }  // namespace
 
@@ -27,16 +48,31 @@ WriteBatcher::WriteBatcher(Runtime& runtime, const ClusterConfig& config, storag
       writer_id_(runtime.GetRandom()),
       batch_finished_(runtime) {}
 
-void WriteBatcher::StartWrite(pb::WriteRequest request, Callback<uint64_t> callback) {
+void WriteBatcher::StartWrite(pb::WriteRequest request, Callback<uint64_t> callback, uint64_t connection_id) {
   if (is_closed_) return callback(Error(ErrorCode::kBusy, "the node is shutting down"));
-  if (accepted_bytes_ >= kMaxAcceptedBytes) {
+  const size_t byte_count = GetPayloadBytes(request) + kRequestOverheadBytes;
+  // Bulk writes that wait for their admission leave room for small writes.
+  const size_t max_bytes = byte_count > kSmallWriteBytes ? kMaxAcceptedBytes / 2 : kMaxAcceptedBytes;
+  if (accepted_bytes_ >= max_bytes) {
     return callback(Error(ErrorCode::kBusy,
                           "the node has {} bytes of writes in progress, and the limit is {}", accepted_bytes_,
-                          kMaxAcceptedBytes));
+                          max_bytes));
   }
-  const size_t byte_count = GetPayloadBytes(request) + kRequestOverheadBytes;
   accepted_bytes_ += byte_count;
-  queue_.push_back({std::move(request), byte_count, std::move(callback)});
+  const pb::WriteSummary counts = CountRows(request);
+  admission_.AdmitWrite(CreateRowCounts(counts.item_count(), counts.user_count(), counts.exclusion_count()),
+                        connection_id,
+                        [this, write = PendingWrite{std::move(request), byte_count, std::move(callback)}](
+                            const std::optional<Error>& refusal) mutable {
+                          if (!refusal) return EnqueueWrite(std::move(write));
+                          accepted_bytes_ -= write.byte_count;
+                          write.callback(*refusal);
+                          batch_finished_.NotifyAll();
+                        });
+}
+
+void WriteBatcher::EnqueueWrite(PendingWrite write) {
+  queue_.push_back(std::move(write));
   // Writes that are already buffered get to join the batch.
   if (!std::exchange(is_start_scheduled_, true))
     boost::asio::post(runtime_.GetExecutor(), [this] { StartBatches(); });
@@ -57,9 +93,8 @@ void WriteBatcher::StartBatches() {
 }
 
 std::string WriteBatcher::EncodeBatch(std::vector<PendingWrite>& writes,
-                                      pb::CommitWritesRequest& commit) const {
+                                      pb::CommitBatchRequest& commit) const {
   pb::WriteBatch batch;
-  pb::LogEntry& entry = *commit.mutable_entry();
   for (PendingWrite& write : writes) {
     try {
       ValidateWrite(space_, write.request);
@@ -67,14 +102,10 @@ std::string WriteBatcher::EncodeBatch(std::vector<PendingWrite>& writes,
       write.validation_error = error;
       continue;
     }
-    if (write.request.has_token()) {
-      AppendValue(*commit.mutable_tokens(), CreateTokenRecord(write.request, batch.requests_size()));
-    }
-    entry.set_item_count(entry.item_count() + write.request.item_ids().size() / sizeof(uint64_t));
-    entry.set_user_count(entry.user_count() + write.request.user_ids().size() / sizeof(uint64_t));
+    *commit.add_writes() = SummarizeWrite(write.request);
+    NormalizeExpireTimes(write.request);
     *batch.add_requests() = std::move(write.request);
   }
-  entry.set_request_count(batch.requests_size());
   return batch.SerializeAsString();
 }
 
@@ -89,12 +120,15 @@ Task<pb::StoredSegment> WriteBatcher::StoreBatch(std::string batch) {
   co_return co_await segments_.WriteSegment(engine_.GetPublication().segment_epoch(), std::move(sections));
 }
 
-Task<pb::CommitWritesReply> WriteBatcher::CommitBatch(pb::CommitWritesRequest commit) {
-  commit.mutable_entry()->set_item_delivery_count(commit.entry().item_count() *
-                                                  segments_.CountRemoteCopies(commit.stored()));
-  Result<pb::CommitWritesReply> reply = co_await CatchError(
-      link_.Call<pb::CommitWritesReply>(rpc::Method::kCommitWrites, commit, {3 * failure_timeout_}));
-  if (reply.IsOk()) co_return std::move(reply.GetValue());
+Task<pb::CommitBatchReply> WriteBatcher::CommitBatch(pb::CommitBatchRequest commit) {
+  commit.set_remote_copy_count(segments_.CountRemoteCopies(commit.stored()));
+  Result<pb::CommitBatchReply> reply = co_await CatchError(
+      link_.Call<pb::CommitBatchReply>(rpc::Method::kCommitWrites, commit, {3 * failure_timeout_}));
+  if (reply.IsOk()) {
+    if (!reply.GetValue().is_segment_used()) segments_.DiscardSegment(commit.stored());
+    admission_.SetAllowance(reply.GetValue().allowance());
+    co_return std::move(reply.GetValue());
+  }
   const ErrorCode code = reply.GetError().GetCode();
   const bool is_refused = code == ErrorCode::kBusy || code == ErrorCode::kTryAgain;
   if (is_refused) segments_.DiscardSegment(commit.stored());
@@ -102,37 +136,42 @@ Task<pb::CommitWritesReply> WriteBatcher::CommitBatch(pb::CommitWritesRequest co
 }
 
 Task<> WriteBatcher::RunBatch(std::vector<PendingWrite> writes, uint64_t batch_number) {
-  pb::CommitWritesRequest commit;
+  pb::CommitBatchRequest commit;
   commit.set_writer(writer_id_);
   commit.set_batch_number(batch_number);
   std::string batch;
   co_await RunJob(runtime_, Pool::kStorage, [&] { batch = EncodeBatch(writes, commit); });
   Result<pb::StoredSegment> stored = Error(ErrorCode::kInvalid, "the batch has no valid request");
-  if (commit.entry().request_count() > 0) stored = co_await CatchError(StoreBatch(std::move(batch)));
+  if (!commit.writes().empty()) stored = co_await CatchError(StoreBatch(std::move(batch)));
 
   co_await batch_finished_.WaitUntil([&] { return finished_batch_count_ + 1 == batch_number; });
   if (stored.IsOk()) *commit.mutable_stored() = stored.GetValue();
-  Result<pb::CommitWritesReply> reply = stored.IsOk() ? co_await CatchError(CommitBatch(std::move(commit)))
-                                                      : Result<pb::CommitWritesReply>(stored.GetError());
-
-  int index = 0;
-  for (const PendingWrite& write : writes) {
-    accepted_bytes_ -= write.byte_count;
-    if (write.validation_error || !reply.IsOk()) {
-      write.callback(write.validation_error ? *write.validation_error : reply.GetError());
-    } else if (const uint64_t position = reply.GetValue().positions(index++); position > 0) {
-      write.callback(position);
-    } else {
-      write.callback(Error(ErrorCode::kInvalid, "the REQUEST token was already used with other contents"));
-    }
-  }
+  SendReplies(writes, stored.IsOk() ? co_await CatchError(CommitBatch(std::move(commit)))
+                                    : Result<pb::CommitBatchReply>(stored.GetError()));
   ++finished_batch_count_;
   batch_finished_.NotifyAll();
   StartBatches();
 }
 
+void WriteBatcher::SendReplies(const std::vector<PendingWrite>& writes, Result<pb::CommitBatchReply> reply) {
+  int position_index = 0;
+  int refusal_index = 0;
+  for (const PendingWrite& write : writes) {
+    accepted_bytes_ -= write.byte_count;
+    if (write.validation_error || !reply.IsOk()) {
+      write.callback(write.validation_error ? *write.validation_error : reply.GetError());
+    } else if (const uint64_t position = reply.GetValue().positions(position_index++); position > 0) {
+      write.callback(position);
+    } else {
+      const pb::CommitBatchReply::Refusal& refusal = reply.GetValue().refusals(refusal_index++);
+      write.callback(Error(static_cast<ErrorCode>(refusal.error_code()), "{}", refusal.message()));
+    }
+  }
+}
+
 Task<> WriteBatcher::DrainWrites(Duration timeout) {
   is_closed_ = true;
+  admission_.StopPacing();
   co_await batch_finished_.WaitUntil([&] { return accepted_bytes_ == 0; }, timeout);
 }
 

@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "node/coordinator_link.h"
+#include "node/write_admission.h"
 
 namespace snapknn::node {
 
@@ -12,7 +12,8 @@ class WriteBatcher {
   WriteBatcher(Runtime& runtime, const ClusterConfig& config, storage::SegmentClient& segments,
                engine::Engine& engine, CoordinatorLink& link);
 
-  void StartWrite(pb::WriteRequest request, Callback<uint64_t> callback);
+  // Writes with the same nonzero `connection_id` get their positions in the order of these calls.
+  void StartWrite(pb::WriteRequest request, Callback<uint64_t> callback, uint64_t connection_id = 1);
   // Refuses new writes and waits for the accepted ones.
   Task<> DrainWrites(Duration timeout);
 
@@ -24,11 +25,13 @@ class WriteBatcher {
     std::optional<Error> validation_error;
   };
 
+  void EnqueueWrite(PendingWrite write);
   void StartBatches();
   Task<> RunBatch(std::vector<PendingWrite> writes, uint64_t batch_number);
-  std::string EncodeBatch(std::vector<PendingWrite>& writes, pb::CommitWritesRequest& commit) const;
+  std::string EncodeBatch(std::vector<PendingWrite>& writes, pb::CommitBatchRequest& commit) const;
   Task<pb::StoredSegment> StoreBatch(std::string batch);
-  Task<pb::CommitWritesReply> CommitBatch(pb::CommitWritesRequest commit);
+  Task<pb::CommitBatchReply> CommitBatch(pb::CommitBatchRequest commit);
+  void SendReplies(const std::vector<PendingWrite>& writes, Result<pb::CommitBatchReply> reply);
 
   Runtime& runtime_;
   const Space space_;
@@ -37,9 +40,10 @@ class WriteBatcher {
   engine::Engine& engine_;
   CoordinatorLink& link_;
   const uint64_t writer_id_;
+  WriteAdmission admission_{runtime_, link_, failure_timeout_};
 
   std::deque<PendingWrite> queue_;
-  size_t accepted_bytes_ = 0;  // Queued or in a batch.
+  size_t accepted_bytes_ = 0;  // The size of all writes that have no reply yet.
   uint64_t started_batch_count_ = 0;
   uint64_t finished_batch_count_ = 0;
   bool is_start_scheduled_ = false;

@@ -58,19 +58,8 @@ void ValidateVectors(Space space, std::string_view keyword, std::string_view ids
     throw Error(ErrorCode::kInvalid, "{} vectors has {} bytes, but {} IDs with dimension {} need {}", keyword,
                 vectors.size(), row_count, space.dimension, row_count * row_bytes);
   }
-  constexpr uint32_t kMagnitudeMask = 0x7fffffff;
-  constexpr uint32_t kInfinityBits = 0x7f800000;
   for (size_t row = 0; row < row_count; ++row) {
-    uint32_t max_magnitude = 0;
-    for (size_t column = 0; column < space.dimension; ++column) {
-      max_magnitude = std::max(max_magnitude,
-                               LoadValue<uint32_t>(vectors, row * space.dimension + column) & kMagnitudeMask);
-    }
-    const char* problem = nullptr;
-    if (max_magnitude == kInfinityBits) problem = "the vector holds infinity; values must be finite";
-    if (max_magnitude > kInfinityBits) problem = "the vector holds NaN; values must be finite";
-    if (max_magnitude == 0 && space.metric == Metric::kCosine) problem = "a zero vector has no cosine score";
-    if (problem != nullptr) {
+    if (const char* problem = FindVectorProblem(space, vectors.substr(row * row_bytes, row_bytes))) {
       throw Error(ErrorCode::kInvalid, "{} row {} (ID {}): {}", keyword, row, LoadValue<uint64_t>(ids, row),
                   problem);
     }
@@ -108,6 +97,18 @@ void ValidateSource(const pb::WriteRequest::Source& source) {
 }
 
 }  // namespace
+
+const char* FindVectorProblem(Space space, std::string_view vector) {
+  constexpr uint32_t kMagnitudeMask = 0x7fffffff;
+  constexpr uint32_t kInfinityBits = 0x7f800000;
+  uint32_t max_magnitude = 0;
+  for (size_t column = 0; column < space.dimension; ++column)
+    max_magnitude = std::max(max_magnitude, LoadValue<uint32_t>(vector, column) & kMagnitudeMask);
+  if (max_magnitude == kInfinityBits) return "the vector holds infinity; values must be finite";
+  if (max_magnitude > kInfinityBits) return "the vector holds NaN; values must be finite";
+  if (max_magnitude == 0 && space.metric == Metric::kCosine) return "a zero vector has no cosine score";
+  return nullptr;
+}
 
 std::optional<std::string> FindInvalidExpireTime(const pb::WriteRequest& request, bool is_on_unix_time) {
   const std::string_view times = request.expire_times();

@@ -15,6 +15,9 @@ constexpr uint64_t kMaxSourceOffset = (uint64_t{1} << 53) - 1;
 // Throws Error(kInvalid) naming the parameter, and the row and ID where there is one.
 void ValidateWrite(Space space, const pb::WriteRequest& request);
 
+// Returns why the packed vector, which has the space's dimension, is invalid, or null.
+const char* FindVectorProblem(Space space, std::string_view vector);
+
 // Returns the error text for the first invalid expire time of a request whose blobs have valid sizes.
 std::optional<std::string> FindInvalidExpireTime(const pb::WriteRequest& request, bool is_on_unix_time);
 

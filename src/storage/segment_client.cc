@@ -43,7 +43,9 @@ SegmentClient::SegmentClient(Runtime& runtime, rpc::Rpc& rpc, SegmentStore& stor
     : runtime_(runtime), rpc_(rpc), store_(store), failure_timeout_(failure_timeout) {
   rpc.Serve<pb::SegmentLocation>(
       rpc::Method::kCopySegment, [this](pb::SegmentLocation location) -> Task<pb::Empty> {
-        co_await store_.WriteSegment(ShareBytes(co_await ReadSegment(std::move(location), std::nullopt)));
+        std::string bytes =
+            co_await ReadSegment(std::move(location), std::nullopt, {}, Priority::kBackground);
+        co_await store_.WriteSegment(ShareBytes(std::move(bytes)), Priority::kBackground);
         co_return pb::Empty();
       });
 }
@@ -71,15 +73,16 @@ std::vector<rpc::NodeId> SegmentClient::ListCandidates() {
   return nodes;
 }
 
-Task<> SegmentClient::WriteCopy(std::string address, SharedBytes bytes, std::stop_token stop) {
-  if (address == rpc_.GetOwnAddress()) co_return co_await store_.WriteSegment(std::move(bytes));
+Task<> SegmentClient::WriteCopy(std::string address, SharedBytes bytes, std::stop_token stop,
+                                Priority priority) {
+  if (address == rpc_.GetOwnAddress()) co_return co_await store_.WriteSegment(std::move(bytes), priority);
   const Duration timeout = rpc_.GetTransferTimeout(bytes->size());
-  co_await rpc_.CallBytes(std::move(address), rpc::Method::kWriteSegment, std::move(bytes),
+  co_await rpc_.CallBytes(std::move(address), GetWriteMethod(priority), std::move(bytes),
                           {timeout, std::move(stop)});
 }
 
 Task<pb::StoredSegment> SegmentClient::WriteSegment(uint64_t segment_epoch, std::vector<Section> sections,
-                                                    std::stop_token stop) {
+                                                    std::stop_token stop, Priority priority) {
   if (!topology_) throw Error(ErrorCode::kBusy, "this node has not joined the cluster yet");
   const SegmentId id{segment_epoch, runtime_.GetRandom()};
   SharedBytes bytes;
@@ -93,18 +96,19 @@ Task<pb::StoredSegment> SegmentClient::WriteSegment(uint64_t segment_epoch, std:
   const auto start_copy = [&] {
     const rpc::NodeId node = TakeCandidate(*topology, *progress, candidates);
     progress->running.push_back(node);
-    SpawnTask(runtime_,
-              [this, progress, node, address = topology->GetAddress(node), bytes, stop]() -> Task<> {
-                const std::optional<Error> error = co_await CatchError(WriteCopy(address, bytes, stop));
-                std::erase(progress->running, node);
-                if (!error) {
-                  progress->synced.push_back(node);
-                } else if (!stop.stop_requested()) {
-                  progress->last_failure = error->what();
-                  avoid_until_[node] = runtime_.GetMonotonicTime() + failure_timeout_;
-                }
-                progress->changed.NotifyAll();
-              });
+    SpawnTask(
+        runtime_,
+        [this, progress, node, address = topology->GetAddress(node), bytes, stop, priority]() -> Task<> {
+          const std::optional<Error> error = co_await CatchError(WriteCopy(address, bytes, stop, priority));
+          std::erase(progress->running, node);
+          if (!error) {
+            progress->synced.push_back(node);
+          } else if (!stop.stop_requested()) {
+            progress->last_failure = error->what();
+            avoid_until_[node] = runtime_.GetMonotonicTime() + failure_timeout_;
+          }
+          progress->changed.NotifyAll();
+        });
   };
 
   const Duration hedge_delay = failure_timeout_ / 4 + 100ns * bytes->size();
@@ -151,7 +155,7 @@ void SegmentClient::DiscardSegment(const pb::StoredSegment& stored) {
 }
 
 Task<std::string> SegmentClient::ReadSegment(pb::SegmentLocation location, std::optional<uint64_t> section,
-                                             std::stop_token stop) {
+                                             std::stop_token stop, Priority priority) {
   const SegmentId id = SegmentId::FromMessage(location.segment().id());
   const std::shared_ptr<const rpc::Topology> topology = topology_;
   std::vector<rpc::NodeId> nodes;
@@ -170,8 +174,8 @@ Task<std::string> SegmentClient::ReadSegment(pb::SegmentLocation location, std::
   Result<std::string> result = Error(ErrorCode::kStorage, "no live node holds {}", id.GetFileName());
   for (const rpc::NodeId node : nodes) {
     result = co_await CatchError(node == self_
-                                     ? store_.ReadSegment(id, section)
-                                     : rpc_.CallBytes(topology->GetAddress(node), rpc::Method::kReadSegment,
+                                     ? store_.ReadSegment(id, section, priority)
+                                     : rpc_.CallBytes(topology->GetAddress(node), GetReadMethod(priority),
                                                       ShareBytes(request.SerializeAsString()), options));
     if (result.IsOk() || stop.stop_requested()) break;
     avoid_until_[node] = runtime_.GetMonotonicTime() + failure_timeout_;

@@ -16,7 +16,7 @@ class SegmentClient {
   // Returns once enough nodes, in distinct failure domains where possible, have synced the segment.
   // Throws Error(kBusy) if too few do.
   Task<pb::StoredSegment> WriteSegment(uint64_t segment_epoch, std::vector<Section> sections,
-                                       std::stop_token stop = {});
+                                       std::stop_token stop = {}, Priority priority = Priority::kForeground);
 
   uint32_t CountRemoteCopies(const pb::StoredSegment& stored) const;
 
@@ -25,11 +25,11 @@ class SegmentClient {
 
   // Tries each copy. Throws the last Error if none is readable.
   Task<std::string> ReadSegment(pb::SegmentLocation location, std::optional<uint64_t> section,
-                                std::stop_token stop = {});
+                                std::stop_token stop = {}, Priority priority = Priority::kForeground);
 
  private:
   std::vector<rpc::NodeId> ListCandidates();
-  Task<> WriteCopy(std::string address, SharedBytes bytes, std::stop_token stop);
+  Task<> WriteCopy(std::string address, SharedBytes bytes, std::stop_token stop, Priority priority);
 
   Runtime& runtime_;
   rpc::Rpc& rpc_;

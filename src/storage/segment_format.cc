@@ -5,12 +5,13 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "base/scheduling.h"
 
 namespace snapknn::storage {
 namespace {
 
 constexpr uint64_t kMagic = 0x67736e6e6b706e73;  // "snpknnsg"
-constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kFormatVersion = 2;
 
 struct Prefix {
   uint64_t magic;
@@ -20,7 +21,25 @@ struct Prefix {
 };
 static_assert(sizeof(Prefix) == kSegmentPrefixBytes);
 
-uint64_t ComputeChecksum(std::string_view bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
+constexpr size_t kBytesBetweenYields = 256 << 10;
+
+// A large segment takes milliseconds to hash or copy, for which the thread must not keep an event loop
+// waiting.
+template <typename Visitor>
+void VisitChunks(std::string_view bytes, Visitor visit) {
+  for (size_t offset = 0; offset < bytes.size(); offset += kBytesBetweenYields) {
+    YieldIfDue();
+    visit(bytes.substr(offset, kBytesBetweenYields));
+  }
+}
+
+uint64_t ComputeChecksum(std::string_view bytes) {
+  const std::unique_ptr<XXH3_state_t, decltype(&XXH3_freeState)> state(XXH3_createState(), XXH3_freeState);
+  SNAPKNN_CHECK(XXH3_64bits_reset(state.get()) == XXH_OK);
+  VisitChunks(bytes,
+              [&](std::string_view chunk) { XXH3_64bits_update(state.get(), chunk.data(), chunk.size()); });
+  return XXH3_64bits_digest(state.get());
+}
 
 size_t ComputeHeaderBytes(size_t section_count) {
   return sizeof(Prefix) + section_count * sizeof(SectionExtent) + sizeof(uint64_t);
@@ -56,7 +75,8 @@ std::string EncodeSegment(SegmentId id, std::span<const Section> sections) {
   }
   AppendValue(bytes, ComputeChecksum(bytes));
   bytes.reserve(offset);
-  for (const Section& section : sections) bytes += section.contents;
+  for (const Section& section : sections)
+    VisitChunks(section.contents, [&](std::string_view chunk) { bytes += chunk; });
   return bytes;
 }
 
@@ -67,8 +87,9 @@ size_t GetSegmentHeaderBytes(std::string_view prefix_bytes) {
   if (prefix.magic != kMagic || prefix.section_count > kMaxSectionCount) {
     throw Error(ErrorCode::kStorage, "the segment header is corrupt");
   }
-  if (prefix.format_version != kFormatVersion) {
-    throw Error(ErrorCode::kStorage, "the segment has format version {}, but this release reads version {}",
+  if (prefix.format_version == 0 || prefix.format_version > kFormatVersion) {
+    throw Error(ErrorCode::kStorage,
+                "the segment has format version {}, but this release reads versions 1 to {}",
                 prefix.format_version, kFormatVersion);
   }
   return ComputeHeaderBytes(prefix.section_count);
@@ -97,6 +118,13 @@ SegmentHeader VerifySegment(std::string_view bytes) {
     VerifySection(extent, bytes.substr(std::min<uint64_t>(extent.offset, bytes.size()), extent.size));
   }
   return header;
+}
+
+std::vector<Section> DecodeSegment(std::string_view bytes) {
+  std::vector<Section> sections;
+  for (const SectionExtent& extent : VerifySegment(bytes).extents)
+    sections.push_back({extent.key, std::string(bytes.substr(extent.offset, extent.size))});
+  return sections;
 }
 
 }  // namespace snapknn::storage

@@ -55,5 +55,7 @@ SegmentHeader ParseSegmentHeader(std::string_view bytes);
 void VerifySection(const SectionExtent& extent, std::string_view contents);
 // Checks a whole file.
 SegmentHeader VerifySegment(std::string_view bytes);
+// Checks a whole file and returns its sections.
+std::vector<Section> DecodeSegment(std::string_view bytes);
 
 }  // namespace snapknn::storage

@@ -17,15 +17,18 @@ uint64_t GetFileBytes(const SegmentHeader& header) {
 
 SegmentStore::SegmentStore(Runtime& runtime, FileSystem& file_system, rpc::Rpc& rpc)
     : runtime_(runtime), file_system_(file_system), scrub_requested_(runtime), directory_released_(runtime) {
-  rpc.ServeBytes(rpc::Method::kWriteSegment, [this](std::string bytes) -> Task<std::string> {
-    co_await WriteSegment(ShareBytes(std::move(bytes)));
-    co_return std::string();
-  });
-  rpc.ServeBytes(rpc::Method::kReadSegment, [this](std::string bytes) -> Task<std::string> {
-    const auto request = ParseMessage<pb::ReadSegmentRequest>(bytes);
-    co_return co_await ReadSegment(SegmentId::FromMessage(request.id()),
-                                   request.has_section() ? std::optional(request.section()) : std::nullopt);
-  });
+  for (const Priority priority : {Priority::kForeground, Priority::kBackground}) {
+    rpc.ServeBytes(GetWriteMethod(priority), [this, priority](std::string bytes) -> Task<std::string> {
+      co_await WriteSegment(ShareBytes(std::move(bytes)), priority);
+      co_return std::string();
+    });
+    rpc.ServeBytes(GetReadMethod(priority), [this, priority](std::string bytes) -> Task<std::string> {
+      const auto request = ParseMessage<pb::ReadSegmentRequest>(bytes);
+      co_return co_await ReadSegment(SegmentId::FromMessage(request.id()),
+                                     request.has_section() ? std::optional(request.section()) : std::nullopt,
+                                     priority);
+    });
+  }
   rpc.Serve<pb::SegmentIds>(rpc::Method::kRemoveSegments, [this](pb::SegmentIds request) -> Task<pb::Empty> {
     std::vector<SegmentId> ids;
     std::ranges::transform(request.ids(), std::back_inserter(ids), SegmentId::FromMessage);
@@ -51,9 +54,9 @@ void SegmentStore::SetSize(SegmentId id, uint64_t size) {
   if (size == 0) sizes_.erase(id);
 }
 
-Task<> SegmentStore::WriteSegment(SharedBytes bytes) {
+Task<> SegmentStore::WriteSegment(SharedBytes bytes, Priority priority) {
   SegmentId id;
-  co_await RunJob(runtime_, Pool::kStorage, [&] {
+  co_await scheduler_.RunDiskJob(priority, bytes->size(), [&] {
     id = VerifySegment(*bytes).id;
     file_system_.WriteFile(id.GetFileName(), *bytes);
   });
@@ -86,10 +89,12 @@ std::string SegmentStore::ReadVerifiedBytes(SegmentId id, std::optional<uint64_t
   return contents;
 }
 
-Task<std::string> SegmentStore::ReadSegment(SegmentId id, std::optional<uint64_t> section) {
+Task<std::string> SegmentStore::ReadSegment(SegmentId id, std::optional<uint64_t> section,
+                                            Priority priority) {
+  const uint64_t file_bytes = sizes_.contains(id) ? sizes_.at(id) : 0;
   std::string bytes;
-  const std::optional<Error> error =
-      co_await CatchError(RunJob(runtime_, Pool::kStorage, [&] { bytes = ReadVerifiedBytes(id, section); }));
+  const std::optional<Error> error = co_await CatchError(
+      scheduler_.RunDiskJob(priority, file_bytes, [&] { bytes = ReadVerifiedBytes(id, section); }));
   if (!error) {
     if (!section && corrupt_ids_.erase(id) > 0) ++corrupt_segment_count_;
     co_return bytes;
@@ -124,7 +129,7 @@ Task<> SegmentStore::RecheckSegment(SegmentId id) {
       corrupt_ids_.erase(id);
       SetSize(id, 0);
     }
-    if (corrupt_ids_.contains(id)) co_await CatchError(ReadSegment(id, std::nullopt));
+    if (corrupt_ids_.contains(id)) co_await CatchError(ReadSegment(id, std::nullopt, Priority::kBackground));
   }
 }
 
@@ -176,7 +181,7 @@ Task<> SegmentStore::RunScrubber(Tuning tuning) {
     const std::map<SegmentId, uint64_t> sizes = sizes_;
     for (const auto& [id, size] : sizes) {
       if (!sizes_.contains(id)) continue;
-      co_await CatchError(ReadSegment(id, std::nullopt));
+      co_await CatchError(ReadSegment(id, std::nullopt, Priority::kBackground));
       co_await SleepFor(runtime_, Duration(1s) * size / bytes_per_second);
     }
   }

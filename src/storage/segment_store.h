@@ -7,9 +7,19 @@
 #include "base/file_system.h"
 #include "protocol/tuning.h"
 #include "rpc/rpc.h"
+#include "storage/disk_scheduler.h"
 #include "storage/segment_format.h"
 
 namespace snapknn::storage {
+
+constexpr rpc::Method GetWriteMethod(Priority priority) {
+  return priority == Priority::kForeground ? rpc::Method::kWriteSegment
+                                           : rpc::Method::kWriteBackgroundSegment;
+}
+
+constexpr rpc::Method GetReadMethod(Priority priority) {
+  return priority == Priority::kForeground ? rpc::Method::kReadSegment : rpc::Method::kReadBackgroundSegment;
+}
 
 // Methods run on the event loop and throw Error(kStorage). Serves the segment methods other than
 // kCopySegment.
@@ -18,9 +28,9 @@ class SegmentStore {
   SegmentStore(Runtime& runtime, FileSystem& file_system, rpc::Rpc& rpc);
 
   // Verifies `bytes` and returns once the file is durable.
-  Task<> WriteSegment(SharedBytes bytes);
+  Task<> WriteSegment(SharedBytes bytes, Priority priority);
   // Returns the verified file, or one section of it. An absent section is empty.
-  Task<std::string> ReadSegment(SegmentId id, std::optional<uint64_t> section);
+  Task<std::string> ReadSegment(SegmentId id, std::optional<uint64_t> section, Priority priority);
   Task<> RemoveSegments(std::vector<SegmentId> ids);
 
   // Verifies every segment periodically, and faster after a start or a failed read. Never returns.
@@ -46,6 +56,7 @@ class SegmentStore {
 
   Runtime& runtime_;
   FileSystem& file_system_;
+  DiskScheduler scheduler_{runtime_};
   // A corrupt file stays on disk until it is replaced or unreferenced, because its other sections may be
   // good.
   std::set<SegmentId> corrupt_ids_;

@@ -1,0 +1,146 @@
+#include "coordinator/round_driver.h"
+
+#include "coordinator/change_log.h"
+#include "engine/size_estimates.h"
+
+namespace snapknn::coordinator {
+
+Task<> RoundDriver::DriveRounds() {
+  while (true) {
+    if (steps_.HasEpochEnded()) throw Error(ErrorCode::kTryAgain, "a node has failed");
+    // A round replaces log segments by deltas, which must be as durable.
+    const uint32_t copy_count = state_.topology->GetPlacement().schema().copy_count();
+    const bool can_store = state_.topology->GetLiveNodes().size() >= copy_count;
+    if (can_store && replanner_.IsPlanDue()) {
+      phases_.SetPhase(Phase::kReplan, "a sample of the data");
+      spawn_work_([this, sample = co_await replanner_.TakeSample()]() mutable {
+        return replanner_.ComputePlan(std::move(sample));
+      });
+    }
+    // At most one round runs between two placements, so that neither starves the other.
+    const bool awaits_plan = replanner_.IsBusy() && IsBulkLoad(state_, state_.head.totals());
+    const bool awaits_nodes =
+        !can_store && (sequencer_.GetBacklog().entry_count > 0 || sequencer_.GetPacer().IsRoundDue());
+    const Duration round_time = awaits_plan || awaits_nodes ? Duration::max() : GetNextRoundTime();
+    const bool runs_round = round_time <= term_.GetTime();
+    if (runs_round) co_await RunRound();
+    const bool trims = runs_round || IsCollectionDue();
+    if (trims) co_await TrimMetadata();
+    if (recovery_.IsPlacementOutdated() && !steps_.HasEpochEnded()) co_return;
+    if (trims) continue;
+    if (awaits_nodes) {
+      phases_.SetPhase(Phase::kRecover, fmt::format("{} live nodes, to store the next round", copy_count));
+    } else if (replanner_.IsBusy()) {
+      phases_.SetPhase(Phase::kReplan, "the planner");
+    } else {
+      phases_.SetPhase(Phase::kIdle);
+    }
+    co_await term_.GetChangeSignal().Wait(std::min<Duration>(round_time - term_.GetTime(), 1s));
+  }
+}
+
+// A bulk load waits for the whole move anyway. Otherwise a move may take half of the time until the next
+// scheduled cutoff.
+Duration RoundDriver::GetMoveTimeLimit() const {
+  if (!state_.topology) return 0s;
+  if (IsBulkLoad(state_, state_.head.totals())) return Duration::max();
+  if (schedule_.GetNextDueTime() == Duration::max() || state_.FindPendingSnapshot() != nullptr) return 0s;
+  return std::max<Duration>(0s, schedule_.GetNextDueTime() - term_.GetTime()) / 2;
+}
+
+Duration RoundDriver::GetNextRoundTime() const {
+  constexpr Duration kDrainDelay = 1s;
+  constexpr Duration kMaxRoundGap = 30s;
+  if (state_.FindPendingSnapshot() != nullptr || sequencer_.GetBacklogShare() >= 0.25) return term_.GetTime();
+  const bool has_writes = sequencer_.GetBacklog().entry_count > 0;
+  // If the last round deferred the pending searches, another one would do nothing.
+  if (sequencer_.GetPacer().IsRoundDue() && (has_writes || did_last_round_search_)) return term_.GetTime();
+  if (!has_writes) return Duration::max();
+  // A vector can be erased only after a round has processed its user's deletion.
+  const Duration erasure_time = state_.GetLastDeletionPosition() > state_.head.processed_position()
+                                    ? last_round_time_ + term_.GetConfig().erase_timeout / 8
+                                    : Duration::max();
+  const Duration interval = state_.GetSnapshotInterval(term_.GetConfig());
+  if (interval == 0s) return std::min(sequencer_.GetLastWriteTime() + kDrainDelay, erasure_time);
+  // Each round costs a pass over the lists, so a few rounds that close in on the cutoff leave it the least
+  // work.
+  for (const double remaining_share : {0.5, 0.15, 0.04}) {
+    const auto lead_time = std::chrono::duration_cast<Duration>(interval * remaining_share);
+    const Duration time = schedule_.GetNextDueTime() - lead_time;
+    if (time > last_round_time_ && lead_time >= 1s)
+      return std::min({time, last_round_time_ + kMaxRoundGap, erasure_time});
+  }
+  return erasure_time;
+}
+
+WritePacer::RoundSample RoundDriver::GetWorkTotals(uint64_t published_snapshot) const {
+  WritePacer::RoundSample totals{.item_count = sequencer_.GetProcessedItemCount(),
+                                 .search_count = state_.head.totals().search_count(),
+                                 .total_time = term_.GetTime()};
+  // A publication moves the counts from the head into the snapshot's record.
+  if (state_.head.published_snapshot() > published_snapshot)
+    totals.search_count += state_.GetPublishedSnapshot().record().search_count();
+  for (const auto& [phase, duration] : phases_.GetPhaseDurations()) {
+    if (phase == Phase::kRoute || phase == Phase::kMatch || phase == Phase::kMerge)
+      totals.match_time += duration;
+    if (phase == Phase::kSearch || phase == Phase::kSearchRemoteRegions) totals.search_time += duration;
+  }
+  return totals;
+}
+
+Task<> RoundDriver::RunRound() {
+  last_round_time_ = term_.GetTime();
+  const uint64_t previous_snapshot = state_.head.published_snapshot();
+  const double previous_bytes = engine::EstimateCheckpointBytes(term_.GetConfig(), state_.head);
+  const WritePacer::RoundSample before = GetWorkTotals(previous_snapshot);
+  const uint64_t delta_bytes = co_await rounds_.RunRound();
+  recovery_.RecordSuccessfulRound();
+  const double added_bytes = engine::EstimateCheckpointBytes(term_.GetConfig(), state_.head) - previous_bytes;
+  retention_.RecordRound(static_cast<double>(delta_bytes) - added_bytes);
+  // A running checkpoint holds back the segment epoch, so the epoch gets its turn first.
+  if (IsCollectionDue()) co_await TrimMetadata();
+
+  // The longest gap between rounds follows a publication, so a checkpoint that starts there delays no cutoff.
+  const bool is_gap_ahead =
+      state_.FindPendingSnapshot() == nullptr &&
+      (state_.head.published_snapshot() > previous_snapshot || schedule_.GetNextDueTime() == Duration::max());
+  co_await ApplyCommit(is_gap_ahead || retention_.AreCheckpointsOverdue() ? retention_.ChooseCheckpoints()
+                                                                          : std::vector<uint32_t>());
+  const WritePacer::RoundSample after = GetWorkTotals(previous_snapshot);
+  round_sample_ = {after.item_count - before.item_count, after.search_count - before.search_count,
+                   after.match_time - before.match_time, after.search_time - before.search_time,
+                   after.total_time - before.total_time};
+  did_last_round_search_ = round_sample_->search_count > 0;
+}
+
+Task<> RoundDriver::ApplyCommit(std::vector<uint32_t> checkpoint_shards) {
+  std::map<rpc::NodeId, pb::StepRequest> requests;
+  for (const rpc::NodeId node : state_.topology->GetLiveNodes()) requests[node].mutable_commit();
+  for (const uint32_t shard : checkpoint_shards)
+    requests[state_.topology->GetPrimary(shard)].mutable_commit()->add_checkpoint_shards(shard);
+  phases_.SetWaitingFor("the nodes to apply the commit");
+  co_await steps_.RunStep(std::move(requests));
+  if (!checkpoint_shards.empty())
+    spawn_work_([this, checkpoint_shards] { return retention_.StoreCheckpoints(checkpoint_shards); });
+}
+
+// The segment epoch advances only between rounds and checkpoints, so that no slow one loses its segments. An
+// orphan is deleted after two epochs, and it may hold the vector of a deleted user.
+bool RoundDriver::IsCollectionDue() const {
+  const Duration interval = std::min<Duration>(term_.GetTuning().collection_interval,
+                                               std::max<Duration>(term_.GetConfig().erase_timeout / 8, 1s));
+  return term_.GetTime() - last_collection_time_ >= interval && !retention_.IsStoringCheckpoints();
+}
+
+Task<> RoundDriver::TrimMetadata() {
+  co_await term_.CommitTransaction([&](Transaction& transaction) {
+    if (round_sample_) WritePacer::RecordRound(*std::exchange(round_sample_, std::nullopt), transaction.head);
+    retention_.TrimChains(transaction);
+    ChangeLog(state_).TrimChanges(transaction);
+    if (!IsCollectionDue()) return;
+    transaction.head.set_segment_epoch(transaction.head.segment_epoch() + 1);
+    last_collection_time_ = term_.GetTime();
+  });
+}
+
+}  // namespace snapknn::coordinator

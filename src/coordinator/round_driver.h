@@ -1,0 +1,64 @@
+// Decides when rounds, replans, checkpoints and trims run within an epoch.
+#pragma once
+
+#include "coordinator/recovery.h"
+#include "coordinator/retention.h"
+#include "coordinator/round.h"
+
+namespace snapknn::coordinator {
+
+class RoundDriver {
+ public:
+  // Runs `work` in the background, and keeps the coordinator alive until it returns.
+  using WorkSpawner = std::function<void(std::function<Task<>()> work)>;
+
+  RoundDriver(Term& term, ClusterState& state, PhaseTracker& phases, StepCaller& steps, Sequencer& sequencer,
+              const SnapshotSchedule& schedule, Retention& retention, Replanner& replanner,
+              Recovery& recovery, RoundRunner& rounds, WorkSpawner spawn_work)
+      : term_(term),
+        state_(state),
+        phases_(phases),
+        steps_(steps),
+        sequencer_(sequencer),
+        schedule_(schedule),
+        retention_(retention),
+        replanner_(replanner),
+        recovery_(recovery),
+        rounds_(rounds),
+        spawn_work_(std::move(spawn_work)) {}
+
+  // Returns when a new placement is due, and throws when the epoch has failed.
+  Task<> DriveRounds();
+
+  // Returns for how long the next epoch may move shards to a new plan, during which no round runs.
+  Duration GetMoveTimeLimit() const;
+
+ private:
+  // Returns when the next round should start, or Duration::max() if there is nothing to do.
+  Duration GetNextRoundTime() const;
+  Task<> RunRound();
+  // Returns running totals, whose difference over one round describes that round.
+  WritePacer::RoundSample GetWorkTotals(uint64_t published_snapshot) const;
+  // Tells the nodes of the commit, and has the primaries of `checkpoint_shards` take checkpoints.
+  Task<> ApplyCommit(std::vector<uint32_t> checkpoint_shards);
+  bool IsCollectionDue() const;
+  Task<> TrimMetadata();
+
+  Term& term_;
+  ClusterState& state_;
+  PhaseTracker& phases_;
+  StepCaller& steps_;
+  Sequencer& sequencer_;
+  const SnapshotSchedule& schedule_;
+  Retention& retention_;
+  Replanner& replanner_;
+  Recovery& recovery_;
+  RoundRunner& rounds_;
+  const WorkSpawner spawn_work_;
+  Duration last_round_time_{};
+  bool did_last_round_search_ = true;
+  Duration last_collection_time_ = term_.GetTime();
+  std::optional<WritePacer::RoundSample> round_sample_;  // Of the last round, until TrimMetadata stores it.
+};
+
+}  // namespace snapknn::coordinator

@@ -1,0 +1,69 @@
+// Admits writes no faster than rounds finish them, so that a bulk write cannot delay the snapshots.
+//
+// The pacer converts rows to seconds of round time at measured rates, and keeps the unfinished work to a few
+// seconds. Item writes and user writes wait in separate queues, and each kind has a reserved share. Removals
+// never wait (journal/pacing.md).
+#pragma once
+
+#include <array>
+#include <list>
+
+#include "coordinator/backlog.h"
+#include "coordinator/term.h"
+#include "protocol/write.pb.h"
+
+namespace snapknn::coordinator {
+
+class WritePacer {
+ public:
+  // The rows that one round processed, and the time that each kind took.
+  struct RoundSample {
+    uint64_t item_count = 0;
+    uint64_t search_count = 0;
+    Duration match_time{};
+    Duration search_time{};
+    Duration total_time{};
+  };
+
+  WritePacer(Term& term, const ClusterState& state, const Backlog& backlog)
+      : term_(term), state_(state), backlog_(backlog) {}
+
+  // Waits until `rows` fit into the budget, and reserves their share. Throws Error(kBusy) after
+  // kMaxAdmissionWait.
+  Task<> AdmitWrites(pb::RowCounts rows);
+  // Ends the reservation of rows that the sequencer has committed or refused.
+  void ReleaseRows(const pb::RowCounts& rows);
+
+  // Returns the rows that one node may write without calling AdmitWrites.
+  pb::RowCounts GetAllowance() const;
+  // Returns the rows that one request should hold at most, or zeros if writes are not paced.
+  pb::RowCounts GetRequestLimit() const;
+
+  // Returns whether a round should start now, to make room for further writes.
+  bool IsRoundDue() const;
+  // Updates the costs in `head`, where the next coordinator finds them too.
+  static void RecordRound(const RoundSample& sample, pb::Head& head);
+
+ private:
+  enum Kind : uint8_t { kItems, kUsers };
+  using Work = std::array<double, 2>;  // Seconds, by Kind.
+
+  bool IsActive() const;
+  bool HasWaiters() const { return !queues_[kItems].empty() || !queues_[kUsers].empty(); }
+  Work GetSecondsPerRow() const;
+  Work EstimateWork(const pb::RowCounts& rows) const;
+  pb::RowCounts CountRows(double seconds) const;
+  pb::RowCounts GetCommittedRows() const;
+  Work GetAdmittedWork() const;
+  bool CanAdmit(Kind kind, const pb::RowCounts& rows) const;
+
+  Term& term_;
+  const ClusterState& state_;
+  const Backlog& backlog_;
+  std::array<std::list<Signal>, 2> queues_;  // By Kind. A signal is notified when it becomes the first.
+  // Admitted rows that have not reached the sequencer. They expire, because their node may have failed.
+  pb::RowCounts reserved_rows_;
+  Duration reservation_end_{};
+};
+
+}  // namespace snapknn::coordinator
