@@ -12,10 +12,10 @@
 
 // These settings are fixed before main runs (journal/performance.md and journal/limits.md). Every mapping is
 // eligible for huge pages, and few arenas bound the memory that those add. A thread releases freed memory, so
-// that the event loop does not. Without cache_oblivious, a large block needs no additional page.
+// that the event loop does not.
 const char* malloc_conf =
     "thp:always,narenas:2,oversize_threshold:0,dirty_decay_ms:60000,background_thread:true,"
-    "max_background_threads:1,cache_oblivious:false";
+    "max_background_threads:1";
 
 namespace snapknn {
 namespace {

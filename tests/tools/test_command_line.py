@@ -13,6 +13,10 @@ def test_missing_or_misspelled_command():
     assert result.returncode != 0 and "stats" in result.stderr
 
 
+def test_allocator_accepts_its_settings():
+    assert run_snapknn("--version").stderr == ""
+
+
 def test_endpoint_from_the_environment(module_cluster, monkeypatch):
     monkeypatch.setenv("SNAPKNN_ENDPOINT", ",".join(module_cluster.endpoints))
     assert "3 of 3 live" in run_snapknn("status").stdout
