@@ -13,6 +13,10 @@ CTEST = ctest --parallel $(JOBS) --output-on-failure --no-tests=error
 REPORT_PREFIX := $(CURDIR)/build/sanitizer-report
 FIRST_SEED ?= 0
 SEED_COUNT ?= 10000
+SANITIZERS ?= asan tsan
+# Each commit selects one share of the fault matrix, so successive commits cover all of it.
+FAULT_SHARE_COUNT ?= 24
+FAULT_SHARE_INDEX ?= $(shell echo $$(( 0x$$(git rev-parse --short=8 HEAD) % $(FAULT_SHARE_COUNT) )))
 RUFF ?= build/conda/bin/ruff
 WITH_CONDA := PATH="$(CURDIR)/build/conda/bin:$$PATH"
 
@@ -26,7 +30,7 @@ TYPED_PYTHON_FILES = $(call list_files,'*.py' ':!:tests/*' ':!:*/tests/*')
 SHELL_FILES = $(shell git grep --untracked -lE '^.!/bin/(ba)?sh')
 
 .PHONY: help dependencies build demo package test test-clients simulate sanitize sanitize-cluster fuzz
-.PHONY: lint format clean build-tools sanitizer-tools lint-tools
+.PHONY: test-debug test-planted-bugs test-fault-share lint format clean build-tools sanitizer-tools lint-tools
 
 help: ## List the targets
 	@sed -nE 's/^([a-z-]+):.*## (.*)/\1\t\2/p' Makefile | expand -t 18
@@ -40,8 +44,8 @@ build-tools:
 sanitizer-tools: build-tools
 	@tools/install-packages sanitizer
 
-build/release/build.ninja: CMakePresets.json | build-tools
-	cmake --preset release
+build/release/build.ninja build/debug/build.ninja: build/%/build.ninja: CMakePresets.json | build-tools
+	cmake --preset $*
 
 build/%/build.ninja: CMakePresets.json | sanitizer-tools
 	cmake --preset $*
@@ -69,6 +73,22 @@ test-clients: dependencies build ## Test with current redis-py, pyarrow, Node.js
 	$(WITH_CONDA) python -m pytest clients/python tests/server/test_monitoring.py \
 	  tests/tools/test_{deployment,examples,python_client}.py
 
+test-debug: dependencies build/debug/build.ninja ## Run the simulation and a cluster in an unoptimized build
+	cmake --build build/debug --parallel $(JOBS) --target simulate snapknn
+	build/debug/simulate --seed $(FIRST_SEED) --count 4 --jobs $(JOBS)
+	SNAPKNN_BINARY=build/debug/snapknn $(PYTHON) -m pytest tests/tools/test_operations.py
+
+test-planted-bugs: dependencies ## Check that the fault scenarios detect deliberately broken builds
+	rm -rf build/planted-bugs
+	$(PYTHON) -m tests.fault.check_planted_bugs --output-directory build/planted-bugs --jobs $(JOBS)
+
+test-fault-share: export SNAPKNN_FAULT_MATRIX := full
+test-fault-share: dependencies build ## Run share FAULT_SHARE_INDEX of FAULT_SHARE_COUNT of the fault scenarios
+	cmake --build build/release --parallel $(JOBS) --target fault_shim
+	$(PYTHON) -m pytest --collect-only --quiet tests/fault/test_faults.py | grep :: | \
+	  awk 'NR % $(FAULT_SHARE_COUNT) == $(FAULT_SHARE_INDEX)' | \
+	  xargs --no-run-if-empty $(PYTHON) -m pytest --numprocesses $(TEST_JOBS)
+
 simulate: build ## Run the simulation for SEED_COUNT seeds from FIRST_SEED
 	cmake --build build/release --parallel $(JOBS) --target simulate
 	build/release/simulate --seed $(FIRST_SEED) --count $(SEED_COUNT) --jobs $(JOBS)
@@ -80,9 +100,9 @@ sanitize: build/asan/build.ninja build/tsan/build.ninja ## Run the C++ tests und
 	$(CTEST) --test-dir build/tsan --exclude-regex ^simulation  # The simulation has one thread.
 
 # A test may pass although a node has crashed, so the reports go to files.
-sanitize-cluster: dependencies build/asan/build.ninja build/tsan/build.ninja ## Run cluster tests on sanitized nodes
+sanitize-cluster: dependencies $(SANITIZERS:%=build/%/build.ninja) ## Run cluster tests on nodes built with SANITIZERS
 	rm -f $(REPORT_PREFIX).*
-	for preset in asan tsan; do \
+	for preset in $(SANITIZERS); do \
 	  cmake --build build/$$preset --parallel $(JOBS) --target snapknn; \
 	  env {ASAN,UBSAN,TSAN}_OPTIONS=log_path=$(REPORT_PREFIX) SNAPKNN_BINARY=build/$$preset/snapknn \
 	    $(PYTHON) -m pytest --numprocesses $(TEST_JOBS) tests/integration/test_{exactness,lookups,restarts,storms}.py \
