@@ -9,12 +9,14 @@
 #include <memory>
 #include <thread>
 
+#include "base/thread_pool.h"
 #include "cli/bench_cluster.h"
 #include "cli/bench_text.h"
 #include "cli/config_flags.h"
 #include "cli/connection_flags.h"
 #include "cli/text_table.h"
 #include "tools/benchmarking/benchmark.h"
+#include "tools/benchmarking/sample.h"
 #include "tools/benchmarking/scenarios.h"
 #include "tools/benchmarking/vector_export.h"
 #include "tools/formats/array_file.h"
@@ -32,6 +34,9 @@ struct BenchFlags {
   bool prints_json = false;
   std::filesystem::path output_file;
   std::filesystem::path vector_directory;
+  std::vector<std::filesystem::path> sample_files;
+  std::string loaded_rows;
+  benchmarking::LoadPart load_part;
 };
 
 template <typename T>
@@ -69,6 +74,8 @@ void AddWorkloadFlags(CLI::App& group, benchmarking::BenchOptions& options) {
   group.add_option("--expiries", options.expiry_count, "Expiries per snapshot (default: as many as inserts)");
   group.add_option("--user-updates", options.user_update_count,
                    "Updates per snapshot (full size: 15,000 per 30 s)");
+  group.add_option("--exclusions", options.exclusion_count,
+                   "Exclusions per snapshot of the scenario consume (full size: 12,000,000 per 30 s)");
   group.add_option("--lookup-rate", options.lookup_rate, "Lookups per second (full size: 400,000)");
   AddRangeFlag(group, "--zipf-exponent", options.zipf_exponent, 0.0, 4.0, "Skew of the lookups; 0: uniform");
   group
@@ -88,6 +95,12 @@ void AddScenarioFlags(CLI::App& group, benchmarking::BenchOptions& options) {
                "Unmeasured, after the load");
   AddRangeFlag<uint64_t>(group, "--viral-items", options.viral_item_count, 1, 10'000'000,
                          "Items of a viral topic");
+  AddRangeFlag(group, "--viral-topics", options.viral_topic_count, 1U, 60'000U,
+               "Live topics of the scenario viral-hourly");
+  AddRangeFlag<uint64_t>(group, "--identical-users", options.identical_user_count, 1, 100'000'000,
+                         "New users of the scenario identical-users");
+  group.add_flag("--keep-roles", options.keeps_roles,
+                 "Load the fans and the sparse users, and keep them in every scenario");
   AddRangeFlag(group, "--fan-share", options.fan_share, 0.0, 0.5,
                "Share of the users around the viral topic");
   AddRangeFlag(group, "--sparse-share", options.sparse_share, 0.0, 0.5, "Share of the users that are sparse");
@@ -99,12 +112,18 @@ void AddReportFlags(CLI::App& group, BenchFlags& flags) {
   AddRangeFlag(group, "--sample-size", options.sample_size, 0U, 1'000'000U,
                "Users verified per snapshot; 0: none");
   AddRangeFlag(group, "--verify-every", options.verify_period, 1U, 1'000'000U,
-               "Verify every n-th steady snapshot, and all others");
+               "Verify every n-th snapshot, and the first of each stage");
+  CLI::Option* const record_samples =
+      group.add_option("--record-samples", options.sample_directory,
+                       "Write the samples to this new directory instead of verifying them");
+  record_samples->check(CLI::NonexistentPath);
+  group.add_option("--verify-samples", flags.sample_files, "Only verify these files of --record-samples")
+      ->excludes(record_samples);
   AddRangeFlag(group, "--threads", options.thread_count, 1U, 256U, "Threads that write and verify");
   group.add_flag("--count-loopback", options.counts_loopback,
                  "Report the kernel's loopback bytes; use it in a network namespace");
   group.add_flag("--json", flags.prints_json, "Print the report as JSON");
-  group.add_option("--output", flags.output_file, "Also write the JSON report to this file");
+  group.add_option("--output", flags.output_file, "Also write the JSON report to this new file");
   group.add_option("--write-vectors", flags.vector_directory,
                    "Only write the vectors to this directory, as .npy");
 }
@@ -116,7 +135,36 @@ void AddLocalClusterFlags(CLI::App& group, BenchFlags& flags) {
   group.add_option("--directory", flags.launch.directory,
                    "Keep the cluster's files here (default: a temporary one)");
   group.add_flag("--secure", flags.launch.is_secure, "Use TLS and passwords on every port");
+  AddLimitFlags(group, flags.launch.memory_limit_bytes, flags.launch.disk_limit_bytes);
   AddConfigFlags(group, flags.config);
+}
+
+void AddLargeRunFlags(CLI::App& group, BenchFlags& flags) {
+  CLI::Option* const load_only =
+      group.add_option("--load-only", flags.loaded_rows, "Only write one part of the items or of the users")
+          ->check(CLI::IsMember({"items", "users"}));
+  AddRangeFlag(group, "--parts", flags.load_part.count, 1U, 100'000U, "The number of parts")
+      ->needs(load_only);
+  group.add_option("--part", flags.load_part.index, "The index of the part, from 0")->needs(load_only);
+  CLI::Option* const resume = group
+                                  .add_flag("--resume", flags.options.resumes,
+                                            "Run on a cluster that bench has loaded with the same flags")
+                                  ->excludes(load_only);
+  group
+      .add_option("--resume-after", flags.options.earlier_scenarios,
+                  "The scenarios that have run there, in whole or in part")
+      ->delimiter(',')
+      ->needs(resume);
+}
+
+void VerifySampleFiles(const BenchFlags& flags) {
+  ThreadPool pool(flags.options.thread_count);
+  for (const std::filesystem::path& path : flags.sample_files) {
+    const benchmarking::Sample sample = benchmarking::ReadSampleFile(path);
+    benchmarking::VerifySample(sample, pool);
+    fmt::print("snapshot {}: the lists of {} users equal brute force\n", sample.snapshot,
+               sample.users.size());
+  }
 }
 
 std::string DescribeScenarios() {
@@ -128,6 +176,8 @@ std::string DescribeScenarios() {
 }
 
 boost::json::object RunOnLocalCluster(BenchFlags& flags) {
+  if (flags.config.hot_item_limit != kAutomaticHotItemLimit)
+    flags.options.hot_item_limit = flags.config.hot_item_limit;
   benchmarking::ValidateBenchOptions(flags.options, flags.config, true);
   flags.launch.node_count = flags.config.node_count;
   flags.launch.config_arguments = FormatConfigArguments(flags.config);
@@ -145,6 +195,12 @@ boost::json::object RunOnLocalCluster(BenchFlags& flags) {
 void RunBench(BenchFlags& flags) {
   spdlog::set_default_logger(spdlog::stderr_logger_mt("bench"));
   spdlog::set_pattern("%T %v");
+  if (!flags.sample_files.empty()) return VerifySampleFiles(flags);
+  if (!flags.loaded_rows.empty()) {
+    workload::CheckOptionRange("--part", flags.load_part.index, 0, flags.load_part.count - 1);
+    flags.load_part.has_users = flags.loaded_rows == "users";
+    flags.options.load_part = flags.load_part;
+  }
   if (!flags.options.items_file.empty()) {
     flags.config.space.dimension = formats::ArrayFile(flags.options.items_file).GetColumnCount();
   }
@@ -153,7 +209,10 @@ void RunBench(BenchFlags& flags) {
     return benchmarking::ExportVectors(flags.options, flags.config, flags.vector_directory);
 
   std::optional<formats::OutputFile> output;  // Opened first, so that a bad path does not waste a run.
-  if (!flags.output_file.empty()) output.emplace(flags.output_file);
+  if (!flags.output_file.empty())
+    output.emplace(flags.output_file, formats::OutputFile::Mode::kCreatePrivate);
+  if (!flags.options.sample_directory.empty())
+    std::filesystem::create_directories(flags.options.sample_directory);
   launcher::RaiseOpenFileLimit();  // The lookup threads each hold a connection to every node.
   const boost::json::object report =
       flags.connection.endpoints.empty()
@@ -191,6 +250,9 @@ void AddBenchCommand(CLI::App& app) {
           ->description("Use this empty cluster instead of starting a local one");
   for (CLI::Option* flag : add_group("Local cluster", [&] { AddLocalClusterFlags(command, *flags); })) {
     flag->excludes(endpoint);
+  }
+  for (CLI::Option* flag : add_group("Loading and resuming", [&] { AddLargeRunFlags(command, *flags); })) {
+    flag->needs(endpoint);
   }
   command.footer(DescribeScenarios());
   command.callback([flags] { RunBench(*flags); });

@@ -2,18 +2,23 @@
 
 import json
 
+import pytest
+
 from tests.support.cluster import run_snapknn
 
 USER_COUNT = 3000
 VIRAL_ITEM_COUNT = 1000
+SIZE_FLAGS = (
+    *("--users", USER_COUNT, "--items", 20_000, "--viral-items", VIRAL_ITEM_COUNT),
+    *("--snapshots", 2, "--sample-size", 200, "--threads", 2),
+)
 
 
 def run_bench(node_count, scenarios, *flags):
     """Returns the figures of each (scenario, stage)."""
     result = run_snapknn(
-        *("bench", "--json", "--nodes", node_count, "--scenario", ",".join(scenarios), "--snapshots", 2),
-        *("--users", USER_COUNT, "--items", 20_000, "--viral-items", VIRAL_ITEM_COUNT),
-        *("--dimension", 16, "--k", 10, "--sample-size", 200, "--threads", 2, *flags),
+        *("bench", "--json", "--nodes", node_count, "--scenario", ",".join(scenarios)),
+        *(*SIZE_FLAGS, "--dimension", 16, "--k", 10, *flags),
     )
     return {
         (scenario["name"], stage): figures
@@ -40,6 +45,40 @@ def test_remaining_scenarios_are_verified():
     stages = run_bench(4, scenarios)
     assert {scenario for scenario, _ in stages} == set(scenarios)
     assert all(figures["verified_user_count"] == 200 for figures in stages.values())
+
+
+def test_skewed_and_bulk_scenarios_are_verified():
+    scenarios = [
+        *("viral-slow-burst", "viral-copies", "viral-over-limit", "viral-hourly", "zero-users"),
+        *("rewrite-users", "identical-users", "refresh-takedown", "one-hot"),
+    ]
+    flags = ("--hot-item-limit", 2000, "--viral-topics", 3, "--identical-users", 500, "--verify-every", 10)
+    stages = run_bench(3, scenarios, "--metric", "inner_product", *flags)
+    assert {scenario for scenario, _ in stages} == set(scenarios)
+    for (_, stage), figures in stages.items():
+        assert stage == "steady" or figures["verified_user_count"] == 200
+        assert figures["core_seconds_over_steady"] > 0
+        assert figures["end_to_end_max_ms"] > figures["write_p50_ms"]
+        assert figures["peak_resident_bytes"] > figures["peak_node_resident_bytes"] > 0
+    assert stages["viral-hourly", "full-window"]["viral_user_share"] > 0.1
+
+
+def test_refresh_runs_beside_scheduled_steps():
+    stages = run_bench(3, ["refresh-takedown"], "--snapshot-interval", "1s", "--user-updates", 0)
+    assert stages["refresh-takedown", "refresh"]["user_writes_per_second"] > 0
+    assert stages["refresh-takedown", "steady"]["user_writes_per_second"] == 0
+
+
+@pytest.mark.parametrize(
+    ("flag", "argument"), [("--write-vectors", "."), ("--output", "items.npy"), ("--record-samples", ".")]
+)
+def test_outputs_never_overwrite_a_file(tmp_path, flag, argument):
+    (path := tmp_path / "items.npy").write_text("the user's data")
+    result = run_snapknn("bench", *SIZE_FLAGS, "--nodes", 1, flag, tmp_path / argument, check=False)
+    assert result.returncode != 0
+    assert str(tmp_path) in result.stderr
+    assert "exists" in result.stderr
+    assert (list(tmp_path.iterdir()), path.read_text()) == ([path], "the user's data")
 
 
 def test_relays_bound_the_fan_out_and_survive_a_kill_during_all_storms():

@@ -12,6 +12,7 @@ constexpr WorkloadSize kFullSize{.user_count = 300'000'000,
                                  .item_count = 2'000'000'000,
                                  .insert_count = 100'000,
                                  .user_update_count = 15'000,
+                                 .exclusion_count = 12'000'000,  // This is one per lookup.
                                  .lookup_rate = 400'000};
 constexpr std::chrono::duration<double> kFullSizeInterval{30};
 
@@ -38,16 +39,19 @@ WorkloadSize ComputeWorkloadSize(const BenchOptions& options, std::chrono::milli
   workload::CheckOptionRange("--users", size.user_count, 1, max_user_count);
   workload::CheckOptionRange("--items", size.item_count, 1, max_item_count);
 
-  double rate_scale = options.is_slice ? 1 : options.scale;
-  if (snapshot_interval.count() > 0) rate_scale *= snapshot_interval / kFullSizeInterval;
+  const double interval_scale = snapshot_interval.count() > 0 ? snapshot_interval / kFullSizeInterval : 1;
+  const double rate_scale = interval_scale * (options.is_slice ? 1 : options.scale);
   size.insert_count = options.insert_count.value_or(ScaleCount(kFullSize.insert_count, rate_scale));
   size.expiry_count = options.expiry_count.value_or(size.insert_count);
   size.user_update_count = options.user_update_count.value_or(
       std::min(ScaleCount(kFullSize.user_update_count, rate_scale), size.user_count));
+  size.exclusion_count =
+      options.exclusion_count.value_or(ScaleCount(kFullSize.exclusion_count, interval_scale * options.scale));
   size.lookup_rate = options.lookup_rate.value_or(kFullSize.lookup_rate * options.scale);
   workload::CheckOptionRange("--inserts", size.insert_count, 0, 1e8);
   workload::CheckOptionRange("--expiries", size.expiry_count, 0, size.item_count);
   workload::CheckOptionRange("--user-updates", size.user_update_count, 0, size.user_count);
+  workload::CheckOptionRange("--exclusions", size.exclusion_count, 1, 1e8);
   workload::CheckOptionRange("--lookup-rate", size.lookup_rate, 0, 1e7);
   return size;
 }

@@ -12,6 +12,13 @@
 
 namespace snapknn::benchmarking {
 
+// One of `count` equal parts of the items or of the users. Several machines can load one part each.
+struct LoadPart {
+  bool has_users = false;
+  uint32_t index = 0;
+  uint32_t count = 1;
+};
+
 struct BenchOptions {
   uint64_t seed = 1;
   workload::Distribution distribution = workload::Distribution::kOverlapping;
@@ -22,7 +29,8 @@ struct BenchOptions {
   double scale = 0.001;
   bool is_slice = false;
   // Each of these overrides one field of WorkloadSize.
-  std::optional<uint64_t> user_count, item_count, insert_count, expiry_count, user_update_count;
+  std::optional<uint64_t> user_count, item_count, insert_count, expiry_count, user_update_count,
+      exclusion_count;
   std::optional<double> lookup_rate;
 
   std::vector<std::string> scenarios{"steady"};
@@ -30,14 +38,25 @@ struct BenchOptions {
   uint32_t warmup_snapshot_count = 2;
   bool uses_expire_times = false;
   uint64_t viral_item_count = 50'000;
+  uint32_t viral_topic_count = 168;  // A window of 7 days holds this many hourly topics.
+  uint64_t hot_item_limit = 0;       // This is the local cluster's limit, if a flag sets one.
+  uint64_t identical_user_count = 100'000;
+  // The load already has the fans and the sparse users, and they stay. This is off so that a steady scenario
+  // has neither. Turn it on where searching the fans again for each scenario takes too long.
+  bool keeps_roles = false;
   double fan_share = 1.0 / 15;
   double sparse_share = 0.075;
   double edge_share = 0.001;
   double zipf_exponent = 1;
 
+  std::optional<LoadPart> load_part;           // If set, the run only writes this part.
+  bool resumes = false;                        // The cluster already holds the load.
+  std::vector<std::string> earlier_scenarios;  // These have run on that cluster, in whole or in part.
+
   uint32_t sample_size = 1000;  // 0 disables verification.
-  uint32_t verify_period = 1;   // Of the steady snapshots, every verify_period-th and the last are verified.
-  uint32_t thread_count = 8;    // For writing and for brute force.
+  uint32_t verify_period = 1;   // The first snapshot of a stage and the last of a scenario are verified too.
+  std::filesystem::path sample_directory;  // If set, the samples are stored there and not verified.
+  uint32_t thread_count = 8;               // For writing and for brute force.
   // Cross-checks network_bytes. Off, because the kernel also counts all other programs; turn it on in a
   // network namespace of its own (journal/measurements.md).
   bool counts_loopback = false;
@@ -50,7 +69,8 @@ struct WorkloadSize {
   uint64_t insert_count = 0;
   uint64_t expiry_count = 0;
   uint64_t user_update_count = 0;
-  double lookup_rate = 0;  // Per second.
+  uint64_t exclusion_count = 0;  // Only the scenario in which users consume items has exclusions.
+  double lookup_rate = 0;        // Per second.
 };
 
 // Applies the scale and the overrides. The change rates are per `snapshot_interval`, or per 30 s if it is 0.

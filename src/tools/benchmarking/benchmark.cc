@@ -20,6 +20,7 @@ ClusterConfig ConvertStatusToConfig(const pb::ClusterStatus& status) {
   return {.space = {status.dimension(), ParseMetric(status.metric())},
           .k = status.k(),
           .window = milliseconds(status.window_ms()),
+          .exclusion_limit = status.exclusion_limit(),
           .node_count = static_cast<uint32_t>(status.nodes_size()),
           .shard_count = status.shard_count(),
           .snapshot_interval = milliseconds(status.snapshot_interval_ms())};
@@ -35,6 +36,13 @@ client::ClientOptions AddNodeEndpoints(client::ClientOptions connection, const p
   return connection;
 }
 
+std::vector<Measurement> SelectStage(const std::vector<Measurement>& measurements, std::string_view stage) {
+  std::vector<Measurement> selected;
+  std::ranges::copy_if(measurements, std::back_inserter(selected),
+                       [stage](const Measurement& entry) { return entry.stage == stage; });
+  return selected;
+}
+
 class Benchmark {
  public:
   Benchmark(const BenchOptions& options, const client::ClientOptions& connection,
@@ -47,11 +55,15 @@ class Benchmark {
         pool_(options.thread_count),
         dataset_(options, size_, config_.space.dimension),
         generator_(dataset_, options, size_, status.snapshot().cutoff_time_ms()),
-        writer_(dataset_, connection_, options.thread_count, config_.window > 0ms),
-        checker_(dataset_, options, size_, status, pool_),
+        writer_(dataset_, ledger_, connection_, options.thread_count, config_.window > 0ms),
+        checker_(dataset_, options, size_, config_, pool_),
         meter_(local_cluster),
-        context_{options, size_,   connection_, local_cluster, config_.snapshot_interval,
-                 client_, writer_, checker_,    meter_} {}
+        context_{options,  size_,   config_, connection_, local_cluster,
+                 dataset_, client_, ledger_, writer_,     meter_} {
+    if (!options.keeps_roles) return;
+    checker_.ApplyChange(SetFans(true));
+    checker_.ApplyChange(SetSparseUsers(true));
+  }
 
   json::object DescribeSettings() const {
     return {{"workload", options_.items_file.empty()
@@ -74,37 +86,62 @@ class Benchmark {
             {"cpu_source", context_.local_cluster ? "kernel, all processes" : "status, engine nodes only"}};
   }
 
+  // A benchmark replaces and removes rows, so it must never run on other data. Before its first write, it
+  // marks an empty cluster with the offset of a source whose name describes the load.
+  void ClaimCluster() {
+    const std::string name = fmt::format(
+        "snapknn-bench/{}/{}/{}/{}/{}",
+        options_.items_file.empty() ? workload::GetDistributionName(options_.distribution) : "files",
+        options_.seed, size_.user_count, size_.item_count, options_.keeps_roles);
+    const pb::ClusterStatus status = client_.GetStatus();
+    const bool accepts_own_rows = options_.resumes || options_.load_part;
+    const bool is_marked = accepts_own_rows && client_.GetOffset(name) > 0;
+    if (accepts_own_rows && is_marked) return;
+    const pb::SnapshotRecord& record = status.snapshot();
+    if (options_.resumes || record.user_count() + record.item_count() + status.backlog_bytes() > 0 ||
+        status.has_users() || status.has_items()) {
+      throw Error(
+          ErrorCode::kInvalid,
+          "bench needs {}, but this one has {} published users, {} published items and {} unprocessed bytes",
+          accepts_own_rows ? "a cluster that it has loaded with the same workload, seed, size and roles"
+                           : "an empty cluster",
+          record.user_count(), record.item_count(), status.backlog_bytes());
+    }
+    pb::WriteRequest request;
+    request.mutable_source()->set_name(name);
+    request.mutable_source()->set_next_offset(1);
+    request.set_token(name);  // Several machines may start their parts at once.
+    if (accepts_own_rows) client_.SendWrite(request);
+  }
+
   json::object LoadCluster() {
     json::object report;
     meter_.TakeUsage(client_.GetStatus());
-    spdlog::info("loading {} items", size_.item_count);
     Clock::time_point start_time = Clock::now();
-    writer_.LoadRows(size_.item_count, [this](uint64_t row, Change& change) {
-      change.inserts.push_back(generator_.CreateInsert(row));
-    });
+    WritePart({.has_users = false});
     report["item_write_seconds"] = GetSecondsSince(start_time);
     PublishWrites(context_, generator_.GetTime());
     report["item_load_seconds"] = GetSecondsSince(start_time);
     report["item_load_core_seconds"] = meter_.TakeUsage(WaitUntilIdle(client_, kSettleTimeout)).core_seconds;
 
-    spdlog::info("loading {} users", size_.user_count);
     start_time = Clock::now();
-    writer_.LoadRows(size_.user_count,
-                     [](uint64_t row, Change& change) { change.user_updates.push_back({row}); });
+    WritePart({.has_users = true});
     report["user_write_seconds"] = GetSecondsSince(start_time);
-    checker_.AdvanceSnapshot(PublishWrites(context_, generator_.GetTime()), {});
+    checker_.AdvanceSnapshot(PublishWrites(context_, generator_.GetTime()));
     report["initial_join_seconds"] = GetSecondsSince(start_time);
     const pb::ClusterStatus status = WaitUntilIdle(client_, kSettleTimeout);
     report["settled_seconds"] = GetSecondsSince(start_time);
     const Usage usage = meter_.TakeUsage(status);
     report["initial_join_core_seconds"] = usage.core_seconds;
     report["resident_bytes"] = usage.resident_bytes;
+    if (context_.local_cluster) {
+      report["peak_resident_bytes"] = usage.peak_resident_bytes;
+      report["peak_node_resident_bytes"] = usage.peak_node_resident_bytes;
+    }
     report["disk_bytes"] = meter_.MeasureDiskBytes(status);
 
-    for (uint32_t index = 0; index < options_.warmup_snapshot_count; ++index) {
-      WriteUnmeasured(
-          generator_.SlideWindow(size_.insert_count, size_.expiry_count, size_.user_update_count));
-    }
+    for (uint32_t index = 0; index < options_.warmup_snapshot_count; ++index)
+      WriteUnmeasured(CreateSteadyChange());
     meter_.TakeUsage(client_.GetStatus());
     start_time = Clock::now();
     std::this_thread::sleep_for(kIdleMeasurementTime);
@@ -112,28 +149,97 @@ class Benchmark {
     return report;
   }
 
+  json::object LoadOnlyPart(const LoadPart& part) {
+    const Clock::time_point start_time = Clock::now();
+    WritePart(part);
+    return {{"write_seconds", GetSecondsSince(start_time)}, {"last_position", ledger_.GetLastPosition()}};
+  }
+
+  // Writing a sequence of changes again gives the same state, however much of it an earlier run had written.
+  json::object ResumeCluster() {
+    const Clock::time_point start_time = Clock::now();
+    spdlog::info("waiting until the load is published");
+    pb::SnapshotRequest request;
+    if (config_.snapshot_interval == 0ms) request.set_cutoff_time_ms(generator_.GetTime());
+    const pb::SnapshotRecord record = client_.TakeSnapshot(request);
+    if (record.user_count() < size_.user_count) {
+      throw Error(ErrorCode::kInvalid,
+                  "--resume needs a cluster with the {} loaded users, but this one has {}", size_.user_count,
+                  record.user_count());
+    }
+    ledger_.RecordPosition(record.cutoff_position());
+
+    const auto write_change = [this](const Change& change) {
+      writer_.WriteChange(change);
+      ledger_.TakeWrites(UINT64_MAX);
+      checker_.ApplyChange(change);
+    };
+    for (uint32_t index = 0; index < options_.warmup_snapshot_count; ++index)
+      write_change(CreateSteadyChange());
+    for (const std::string& name : options_.earlier_scenarios) {
+      const Scenario& scenario = FindScenario(name);
+      write_change(SetFans(scenario.HasRequirement(Scenario::kFans)));
+      write_change(SetSparseUsers(scenario.HasRequirement(Scenario::kSparseUsers)));
+      for (const Step& step : CreateSteps(scenario, generator_, options_, size_)) {
+        write_change(step.burst);
+        write_change(step.spread);
+      }
+    }
+    WriteUnmeasured({});
+    return {{"resume_seconds", GetSecondsSince(start_time)},
+            {"resident_bytes", meter_.TakeUsage(client_.GetStatus()).resident_bytes}};
+  }
+
   json::object RunScenario(const Scenario& scenario) {
     spdlog::info("scenario {}", scenario.name);
     json::object report{{"name", scenario.name}, {"setup", AssignStormRoles(scenario)}};
     const std::vector<Measurement> measurements =
-        RunSteps(context_, CreateSteps(scenario, generator_, options_, size_));
+        RunSteps(context_, checker_, CreateSteps(scenario, generator_, options_, size_));
     AddMeasurements(measurements, report);
     report["stages"].at(measurements.back().stage).as_object()["disk_bytes"] =
         meter_.MeasureDiskBytes(client_.GetStatus());
 
     if (scenario.HasRequirement(Scenario::kLocalCluster)) RestoreCluster();
     const Clock::time_point start_time = Clock::now();
-    checker_.VerifySamples();
-    spdlog::info("verified the samples in {:.1f} s", GetSecondsSince(start_time));
+    checker_.FinishSamples();
+    spdlog::info("{} the samples in {:.1f} s", options_.sample_directory.empty() ? "verified" : "recorded",
+                 GetSecondsSince(start_time));
     return report;
   }
 
  private:
+  void WritePart(const LoadPart& part) {
+    const uint64_t row_count = part.has_users ? size_.user_count : size_.item_count;
+    const IdRange rows(row_count * part.index / part.count, row_count * (part.index + 1) / part.count);
+    spdlog::info("loading {} {}", rows.second - rows.first, part.has_users ? "users" : "items");
+    writer_.LoadRows(rows, [&](uint64_t row, Change& change) {
+      part.has_users ? change.user_updates.push_back(generator_.GetUser(row))
+                     : change.inserts.push_back(generator_.CreateInsert(row));
+    });
+  }
+
+  Change CreateSteadyChange() {
+    return generator_.SlideWindow(size_.insert_count, size_.expiry_count, size_.user_update_count);
+  }
+
+  Change SetFans(bool is_enabled) {
+    return generator_.SetUserKind(UserKind::kFan, [&](uint64_t user_id) {
+      return (is_enabled || options_.keeps_roles) && dataset_.GetStormSource().IsFan(user_id);
+    });
+  }
+
+  Change SetSparseUsers(bool is_enabled) {
+    return generator_.SetUserKind(UserKind::kSparse, [&](uint64_t user_id) {
+      return (is_enabled || options_.keeps_roles) && dataset_.GetStormSource().IsSparseUser(user_id);
+    });
+  }
+
   pb::SnapshotRecord WriteUnmeasured(const Change& change) {
     writer_.WriteChange(change);
     pb::SnapshotRecord record = PublishWrites(context_, generator_.GetTime());
-    writer_.TakeWrites(record.cutoff_position());
-    checker_.AdvanceSnapshot(record, change);
+    ledger_.TakeWrites(record.cutoff_position());
+    checker_.ApplyChange(change);
+    checker_.AdvanceSnapshot(record);
     WaitUntilIdle(client_, kSettleTimeout);
     return record;
   }
@@ -141,12 +247,11 @@ class Benchmark {
   // Turns users into fans and sparse users, or back, so that each scenario has only its own.
   json::object AssignStormRoles(const Scenario& scenario) {
     json::object report;
-    const Change fans =
-        generator_.SetStormRole(&workload::StormSource::IsFan, scenario.HasRequirement(Scenario::kFans));
+    const Change fans = SetFans(scenario.HasRequirement(Scenario::kFans));
     if (!fans.user_updates.empty()) WriteUnmeasured(fans);
 
     const bool has_sparse_users = scenario.HasRequirement(Scenario::kSparseUsers);
-    const Change sparse = generator_.SetStormRole(&workload::StormSource::IsSparseUser, has_sparse_users);
+    const Change sparse = SetSparseUsers(has_sparse_users);
     if (sparse.user_updates.empty()) return report;
     const auto old_copy_count = static_cast<double>(client_.GetRecord().ball_copy_count());
     const pb::SnapshotRecord record = WriteUnmeasured(sparse);
@@ -161,10 +266,14 @@ class Benchmark {
     return report;
   }
 
-  void AddMeasurements(const std::vector<Measurement>& measurements, json::object& report) const {
+  void AddMeasurements(const std::vector<Measurement>& measurements, json::object& report) {
+    if (std::vector<Measurement> steady = SelectStage(measurements, kSteadyStage); !steady.empty())
+      steady_measurements_ = std::move(steady);
     const ReportOptions report_options{
         .broadcast_bytes_per_item = sizeof(float) * config_.space.dimension * config_.node_count,
-        .has_loopback_bytes = options_.counts_loopback};
+        .has_loopback_bytes = options_.counts_loopback,
+        .are_samples_verified = options_.sample_directory.empty(),
+        .steady_measurements = steady_measurements_};
     json::object stages;
     json::array snapshots;
     for (const Measurement& measurement : measurements) {
@@ -172,10 +281,8 @@ class Benchmark {
                            {"stage", measurement.stage},
                            {"figures", SummarizeMeasurements({&measurement, 1}, report_options)}});
       if (stages.contains(measurement.stage)) continue;
-      std::vector<Measurement> group;
-      std::ranges::copy_if(measurements, std::back_inserter(group),
-                           [&](const Measurement& other) { return other.stage == measurement.stage; });
-      stages[measurement.stage] = SummarizeMeasurements(group, report_options);
+      stages[measurement.stage] =
+          SummarizeMeasurements(SelectStage(measurements, measurement.stage), report_options);
     }
     report["stages"] = std::move(stages);
     report["snapshots"] = std::move(snapshots);
@@ -183,7 +290,7 @@ class Benchmark {
 
   void RestoreCluster() {
     context_.local_cluster->restart_dead_processes();
-    WriteUnmeasured(generator_.SlideWindow(size_.insert_count, size_.expiry_count, size_.user_update_count));
+    WriteUnmeasured(CreateSteadyChange());
   }
 
   const BenchOptions& options_;
@@ -194,10 +301,12 @@ class Benchmark {
   ThreadPool pool_;
   Dataset dataset_;
   ChangeGenerator generator_;
+  WriteLedger ledger_;
   ChangeWriter writer_;
   SnapshotChecker checker_;
   UsageMeter meter_;
   BenchContext context_;
+  std::vector<Measurement> steady_measurements_;  // These are of the newest scenario with a steady stage.
 };
 
 void RequireSetting(bool is_met, std::string_view subject, std::string_view requirement) {
@@ -213,7 +322,15 @@ void ValidateBenchOptions(const BenchOptions& options, const ClusterConfig& conf
                  fmt::format("that --dimension, not {}", config.space.dimension));
   const bool is_manual = config.snapshot_interval == 0ms;
   RequireSetting(is_manual || !options.uses_expire_times, "--expiry time", "--snapshot-interval 0");
-  for (const std::string& name : options.scenarios) {
+  RequireSetting(!options.uses_expire_times || !(options.resumes || options.load_part),
+                 "--resume or --load-only", "--expiry id");
+  for (const std::string& name : options.earlier_scenarios) {
+    RequireSetting(!FindScenario(name).HasRequirement(Scenario::kCurrentLists), "--resume-after",
+                   "scenarios whose writes can be repeated, not " + name);
+  }
+  std::vector<std::string> names = options.earlier_scenarios;
+  names.insert(names.end(), options.scenarios.begin(), options.scenarios.end());
+  for (const std::string& name : names) {
     const Scenario& scenario = FindScenario(name);
     const auto require = [&](Scenario::Requirement requirement, bool is_met, std::string_view description) {
       RequireSetting(is_met || !scenario.HasRequirement(requirement), "--scenario " + name, description);
@@ -222,6 +339,9 @@ void ValidateBenchOptions(const BenchOptions& options, const ClusterConfig& conf
             "a local cluster of at least 4 nodes");
     require(Scenario::kCutoffTimes, is_manual && size.expiry_count > 0,
             "--snapshot-interval 0 and --expiries above 0");
+    require(Scenario::kZeroVectors, config.space.metric != Metric::kCosine, "--metric l2 or inner_product");
+    require(Scenario::kHotItemLimit, options.hot_item_limit > 0,
+            "a local cluster with --hot-item-limit above 0");
     require(Scenario::kTopics,
             options.items_file.empty() && options.distribution != workload::Distribution::kIsotropic,
             "--workload separated or overlapping");
@@ -232,17 +352,19 @@ json::object RunBenchmark(const BenchOptions& options, const client::ClientOptio
                           const std::optional<LocalClusterControl>& local_cluster) {
   const pb::ClusterStatus status = client::Client(connection).GetStatus();
   ValidateBenchOptions(options, ConvertStatusToConfig(status), local_cluster.has_value());
-  if (status.snapshot().user_count() + status.snapshot().item_count() + status.backlog_bytes() > 0) {
-    throw Error(ErrorCode::kInvalid,
-                "bench needs an empty cluster, but this one has {} users, {} items and {} unprocessed bytes",
-                status.snapshot().user_count(), status.snapshot().item_count(), status.backlog_bytes());
-  }
 
   Benchmark benchmark(options, connection, status, local_cluster);
-  json::object report{{"settings", benchmark.DescribeSettings()}, {"load", benchmark.LoadCluster()}};
+  if (!local_cluster) benchmark.ClaimCluster();
+  json::object report;
+  report["settings"] = benchmark.DescribeSettings();
   json::array scenarios;
-  for (const std::string& name : options.scenarios)
-    scenarios.push_back(benchmark.RunScenario(FindScenario(name)));
+  if (options.load_part) {
+    report["load"] = benchmark.LoadOnlyPart(*options.load_part);
+  } else {
+    report["load"] = options.resumes ? benchmark.ResumeCluster() : benchmark.LoadCluster();
+    for (const std::string& name : options.scenarios)
+      scenarios.push_back(benchmark.RunScenario(FindScenario(name)));
+  }
   report["scenarios"] = std::move(scenarios);
   return report;
 }

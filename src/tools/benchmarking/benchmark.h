@@ -14,8 +14,8 @@ namespace snapknn::benchmarking {
 // Throws Error(kInvalid) if the options contradict each other or the cluster's settings.
 void ValidateBenchOptions(const BenchOptions& options, const ClusterConfig& config, bool is_local);
 
-// Returns the report that docs/benchmarks.md describes. Refuses a cluster that holds users or items. Throws
-// Error(kInvalid) for a wrong answer.
+// Returns the report that docs/benchmarks.md describes. Refuses a cluster that holds users or items, unless
+// it resumes or loads a part. Throws Error(kInvalid) for a wrong answer.
 boost::json::object RunBenchmark(const BenchOptions& options, const client::ClientOptions& connection,
                                  const std::optional<LocalClusterControl>& local_cluster);
 

@@ -3,29 +3,40 @@
 namespace snapknn::benchmarking {
 namespace {
 
-template <typename Function>
-void VisitFields(Change& target, const Change& source, Function visit) {
-  visit(target.inserts, source.inserts);
-  visit(target.expired_item_ids, source.expired_item_ids);
-  visit(target.user_updates, source.user_updates);
-  visit(target.timed_out_item_ids, source.timed_out_item_ids);
+// Calls `visit` once per field, with that field of each of the `changes`.
+template <typename Function, typename... Changes>
+void VisitFields(Function visit, Changes&... changes) {
+  visit(changes.inserts...);
+  visit(changes.expired_item_ids...);
+  visit(changes.user_updates...);
+  visit(changes.deleted_user_ids...);
+  visit(changes.exclusions...);
+  visit(changes.timed_out_item_ids...);
 }
 
 }  // namespace
 
 Change SliceChange(const Change& change, size_t part_index, size_t part_count) {
   Change part;
-  VisitFields(part, change, [&](auto& target, const auto& source) {
+  const auto copy_part = [&](auto& target, const auto& source) {
     target.assign(source.begin() + source.size() * part_index / part_count,
                   source.begin() + source.size() * (part_index + 1) / part_count);
-  });
+  };
+  VisitFields(copy_part, part, change);
   return part;
 }
 
 void AppendChange(Change& change, const Change& addition) {
-  VisitFields(change, addition, [](auto& target, const auto& source) {
+  const auto append_rows = [](auto& target, const auto& source) {
     target.insert(target.end(), source.begin(), source.end());
-  });
+  };
+  VisitFields(append_rows, change, addition);
+}
+
+size_t CountRows(const Change& change) {
+  size_t row_count = 0;
+  VisitFields([&row_count](const auto& rows) { row_count += rows.size(); }, change);
+  return row_count;
 }
 
 }  // namespace snapknn::benchmarking

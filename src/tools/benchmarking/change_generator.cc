@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <utility>
 
 namespace snapknn::benchmarking {
 namespace {
@@ -17,7 +18,8 @@ ChangeGenerator::ChangeGenerator(Dataset& dataset, const BenchOptions& options, 
       uses_expire_times_(options.uses_expire_times),
       start_time_ms_(start_time_ms),
       next_row_(size.item_count),
-      user_versions_(size.user_count) {}
+      user_versions_(size.user_count),
+      next_user_id_(size.user_count) {}
 
 ItemInsert ChangeGenerator::CreateInsert(uint64_t row) const {
   return {row, uses_expire_times_ ? start_time_ms_ + static_cast<int64_t>(row) + 1 : -1};
@@ -69,18 +71,18 @@ Change ChangeGenerator::ExpireTopics(uint64_t expiry_count) {
   return change;
 }
 
-Change ChangeGenerator::InsertViralItems(uint64_t count, uint64_t id_bit,
+Change ChangeGenerator::InsertViralItems(uint64_t count, uint64_t id_prefix,
                                          std::optional<int64_t> lifetime_ms) {
   const int64_t expire_time_ms =
       lifetime_ms ? GetTime() + *lifetime_ms : CreateInsert(next_row_).expire_time_ms;
   Change change;
   while (change.inserts.size() < count)
-    change.inserts.push_back({id_bit | next_viral_row_++, expire_time_ms});
+    change.inserts.push_back({id_prefix | next_viral_row_++, expire_time_ms});
   viral_items_.insert(viral_items_.end(), change.inserts.begin(), change.inserts.end());
   return change;
 }
 
-Change ChangeGenerator::ExpireViralItems(uint64_t remaining_count) {
+Change ChangeGenerator::ExpireNewestViralItems(uint64_t remaining_count) {
   Change change;
   for (; viral_items_.size() > remaining_count; viral_items_.pop_back()) {
     change.expired_item_ids.push_back(viral_items_.back().item_id);
@@ -88,16 +90,53 @@ Change ChangeGenerator::ExpireViralItems(uint64_t remaining_count) {
   return change;
 }
 
-Change ChangeGenerator::SetStormRole(bool (workload::StormSource::*has_role)(uint64_t) const,
-                                     bool is_enabled) {
+Change ChangeGenerator::ExpireOldestViralItems(uint64_t remaining_count) {
+  Change change;
+  for (; viral_items_.size() > remaining_count; viral_items_.pop_front()) {
+    change.expired_item_ids.push_back(viral_items_.front().item_id);
+  }
+  return change;
+}
+
+Change ChangeGenerator::SetUserKind(UserKind kind, absl::FunctionRef<bool(uint64_t)> is_selected) {
   Change change;
   for (uint64_t user_id = 0; user_id < user_versions_.size(); ++user_id) {
     UserVersion& version = user_versions_[user_id];
-    if (version.has_storm_role == is_enabled || !(dataset_.GetStormSource().*has_role)(user_id)) continue;
-    version.has_storm_role = is_enabled;
+    if (is_selected(user_id) == (version.kind == kind)) continue;
+    version.kind = version.kind == kind ? UserKind::kOrdinary : kind;
     change.user_updates.push_back({user_id, version});
   }
   return change;
+}
+
+Change ChangeGenerator::UpdateUsers(absl::FunctionRef<bool(uint64_t)> is_selected) {
+  Change change;
+  for (uint64_t user_id = 0; user_id < user_versions_.size(); ++user_id) {
+    if (!is_selected(user_id)) continue;
+    ++user_versions_[user_id].number;
+    change.user_updates.push_back(GetUser(user_id));
+  }
+  return change;
+}
+
+Change ChangeGenerator::RewriteUsers() const {
+  Change change;
+  for (uint64_t user_id = 0; user_id < user_versions_.size(); ++user_id)
+    change.user_updates.push_back(GetUser(user_id));
+  return change;
+}
+
+Change ChangeGenerator::AddUsers(uint64_t count, UserKind kind) {
+  Change change;
+  for (; change.user_updates.size() < count; ++next_user_id_) {
+    change.user_updates.push_back({next_user_id_, {.kind = kind}});
+    added_user_ids_.push_back(next_user_id_);
+  }
+  return change;
+}
+
+Change ChangeGenerator::DeleteAddedUsers() {
+  return {.deleted_user_ids = std::exchange(added_user_ids_, {})};
 }
 
 }  // namespace snapknn::benchmarking

@@ -2,7 +2,9 @@
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/functional/function_ref.h>
 
+#include <deque>
 #include <optional>
 #include <vector>
 
@@ -28,6 +30,7 @@ class ChangeGenerator {
 
   int64_t GetTime() const { return start_time_ms_ + static_cast<int64_t>(oldest_row_); }
   ItemInsert CreateInsert(uint64_t row) const;
+  UserUpdate GetUser(uint64_t user_id) const { return {user_id, user_versions_[user_id]}; }
 
   // Expires the oldest items, inserts the next ones, and updates the users that have waited longest.
   Change SlideWindow(uint64_t insert_count, uint64_t expiry_count, uint64_t user_update_count);
@@ -35,14 +38,25 @@ class ChangeGenerator {
   // Expires the older half of each of a few topics.
   Change ExpireTopics(uint64_t expiry_count);
 
-  // `id_bit` is kViralIdBit or kDuplicateIdBit. Without `lifetime_ms`, the items expire like ordinary ones.
-  Change InsertViralItems(uint64_t count, uint64_t id_bit, std::optional<int64_t> lifetime_ms = std::nullopt);
-  Change ExpireViralItems(uint64_t remaining_count);
+  // `id_prefix` holds the items' prefix and topic. Without `lifetime_ms`, they expire like ordinary items.
+  Change InsertViralItems(uint64_t count, uint64_t id_prefix,
+                          std::optional<int64_t> lifetime_ms = std::nullopt);
+  Change ExpireNewestViralItems(uint64_t remaining_count);
+  Change ExpireOldestViralItems(uint64_t remaining_count);
 
-  // Gives the users that `has_role` selects their storm vectors, or restores their ordinary ones.
-  Change SetStormRole(bool (workload::StormSource::*has_role)(uint64_t) const, bool is_enabled);
+  // Gives `kind` to the loaded users that `is_selected` accepts. The other users of that kind become
+  // ordinary.
+  Change SetUserKind(UserKind kind, absl::FunctionRef<bool(uint64_t)> is_selected);
+  // Gives a new vector to the loaded users that `is_selected` accepts.
+  Change UpdateUsers(absl::FunctionRef<bool(uint64_t)> is_selected);
+  // Writes every loaded user with the vector that it already has.
+  Change RewriteUsers() const;
+  // Added users get no updates, and their IDs are not used again.
+  Change AddUsers(uint64_t count, UserKind kind);
+  Change DeleteAddedUsers();
 
   void StartDrift() { dataset_.StartDrift(next_row_); }
+  void StartOneHotItems() { dataset_.StartOneHotItems(next_row_); }
 
  private:
   Dataset& dataset_;
@@ -50,11 +64,13 @@ class ChangeGenerator {
   int64_t start_time_ms_;
   uint64_t oldest_row_ = 0;
   uint64_t next_row_;
-  absl::flat_hash_set<uint64_t> expired_rows_;  // Those at or after oldest_row_.
-  std::vector<ItemInsert> viral_items_;         // The live ones.
+  absl::flat_hash_set<uint64_t> expired_rows_;  // These rows are at or after oldest_row_.
+  std::deque<ItemInsert> viral_items_;          // These items are live, and the oldest is first.
   uint64_t next_viral_row_ = 0;
   std::vector<UserVersion> user_versions_;
   uint64_t user_update_count_ = 0;
+  uint64_t next_user_id_;
+  std::vector<uint64_t> added_user_ids_;
 };
 
 }  // namespace snapknn::benchmarking

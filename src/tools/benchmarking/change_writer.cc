@@ -11,6 +11,8 @@ namespace snapknn::benchmarking {
 namespace {
 
 constexpr uint64_t kRequestBytes = 4 << 20;
+// Each user costs a search, and a request with more than a few seconds of work may delay its snapshot.
+constexpr uint64_t kUsersPerRequest = 2048;
 
 pb::WriteRequest EncodeChange(const Dataset& dataset, const Change& change, bool has_window) {
   pb::WriteRequest request;
@@ -29,14 +31,20 @@ pb::WriteRequest EncodeChange(const Dataset& dataset, const Change& change, bool
   for (const UserUpdate& update : change.user_updates)
     AppendValue(*request.mutable_user_ids(), update.user_id);
   request.mutable_user_vectors()->assign(ViewBytes(dataset.ReadUsers(change.user_updates)));
+  request.mutable_deleted_user_ids()->assign(ViewBytes(change.deleted_user_ids));
+  for (const auto [user_id, item_id] : change.exclusions) {
+    AppendValue(*request.mutable_excluded_user_ids(), user_id);
+    AppendValue(*request.mutable_excluded_item_ids(), item_id);
+  }
   return request;
 }
 
 }  // namespace
 
-ChangeWriter::ChangeWriter(const Dataset& dataset, const client::ClientOptions& connection,
-                           size_t thread_count, bool has_window)
+ChangeWriter::ChangeWriter(const Dataset& dataset, WriteLedger& ledger,
+                           const client::ClientOptions& connection, size_t thread_count, bool has_window)
     : dataset_(dataset),
+      ledger_(ledger),
       has_window_(has_window),
       rows_per_request_(kRequestBytes / (dataset.GetDimension() * sizeof(float) + 2 * sizeof(uint64_t))),
       pool_(thread_count) {
@@ -46,35 +54,26 @@ ChangeWriter::ChangeWriter(const Dataset& dataset, const client::ClientOptions& 
   }
 }
 
-void ChangeWriter::LoadRows(uint64_t row_count, const std::function<void(uint64_t, Change&)>& add_row) {
-  SendRequests((row_count + rows_per_request_ - 1) / rows_per_request_,
-               [&](client::Client& client, size_t index) {
-                 Change change;
-                 const uint64_t end_row = std::min(row_count, (index + 1) * rows_per_request_);
-                 for (uint64_t row = index * rows_per_request_; row < end_row; ++row) add_row(row, change);
-                 SendChange(client, change);
-               });
+void ChangeWriter::LoadRows(IdRange rows, const std::function<void(uint64_t, Change&)>& add_row) {
+  const size_t request_count = (rows.second - rows.first + rows_per_request_ - 1) / rows_per_request_;
+  SendRequests(request_count, [&](client::Client& client, size_t index) {
+    Change change;
+    const uint64_t first_row = rows.first + index * rows_per_request_;
+    const uint64_t end_row = std::min(rows.second, first_row + rows_per_request_);
+    for (uint64_t row = first_row; row < end_row; ++row) add_row(row, change);
+    ledger_.RecordPosition(SendChange(client, change).value());
+  });
 }
 
-void ChangeWriter::WriteChange(const Change& change, std::string_view stage) {
-  std::unique_lock lock(mutex_);
-  ++started_change_count_;
-  lock.unlock();
-  const absl::Cleanup finish = [this] {
-    const std::lock_guard guard(mutex_);
-    ++finished_change_count_;
-    change_finished_.notify_all();
-  };
-
+void ChangeWriter::WriteChange(const Change& change, const WriteLabel& label) {
   const uint64_t row_count =
-      std::max(change.inserts.size() + change.user_updates.size(), change.expired_item_ids.size());
-  const size_t request_count = row_count / rows_per_request_ + 1;
+      std::max({change.inserts.size() + change.user_updates.size(), change.expired_item_ids.size(),
+                change.deleted_user_ids.size(), change.exclusions.size()});
+  const size_t request_count =
+      1 + std::max(row_count / rows_per_request_, change.user_updates.size() / kUsersPerRequest);
   SendRequests(request_count, [&](client::Client& client, size_t index) {
-    AcknowledgedWrite write{SliceChange(change, index, request_count), stage, Clock::now()};
-    const uint64_t position = SendChange(client, write.change);
-    write.acknowledgment_time = Clock::now();
-    const std::lock_guard guard(mutex_);
-    writes_.emplace(position, std::move(write));
+    ledger_.RecordWrite(SliceChange(change, index, request_count), label,
+                        [&](const Change& part) { return SendChange(client, part); });
   });
 }
 
@@ -90,35 +89,9 @@ void ChangeWriter::SendRequests(size_t request_count,
   first_client_index_ += request_count;
 }
 
-uint64_t ChangeWriter::SendChange(client::Client& client, const Change& change) {
-  if (change.inserts.empty() && change.expired_item_ids.empty() && change.user_updates.empty()) {
-    return GetLastPosition();
-  }
-  const uint64_t position = client.SendWrite(EncodeChange(dataset_, change, has_window_));
-  const std::lock_guard lock(mutex_);
-  last_position_ = std::max(last_position_, position);
-  return position;
-}
-
-std::vector<AcknowledgedWrite> ChangeWriter::TakeWrites(uint64_t cutoff_position) {
-  std::unique_lock lock(mutex_);
-  change_finished_.wait(lock,
-                        [this, count = started_change_count_] { return finished_change_count_ >= count; });
-  std::vector<AcknowledgedWrite> writes;
-  while (!writes_.empty() && writes_.begin()->first <= cutoff_position) {
-    writes.push_back(std::move(writes_.extract(writes_.begin()).mapped()));
-  }
-  return writes;
-}
-
-bool ChangeWriter::HasWrites() {
-  const std::lock_guard lock(mutex_);
-  return !writes_.empty();
-}
-
-uint64_t ChangeWriter::GetLastPosition() {
-  const std::lock_guard lock(mutex_);
-  return last_position_;
+std::optional<uint64_t> ChangeWriter::SendChange(client::Client& client, const Change& change) const {
+  if (CountRows(change) == change.timed_out_item_ids.size()) return std::nullopt;
+  return client.SendWrite(EncodeChange(dataset_, change, has_window_));
 }
 
 }  // namespace snapknn::benchmarking

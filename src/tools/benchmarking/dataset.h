@@ -11,26 +11,45 @@
 
 namespace snapknn::benchmarking {
 
+// These settings determine the vector of every item ID and of every user version.
+struct DatasetSettings {
+  uint64_t seed = 0;
+  workload::Distribution distribution = workload::Distribution::kOverlapping;
+  // Files replace the distribution and determine the dimension. Their item rows repeat after the last one.
+  std::filesystem::path users_file;
+  std::filesystem::path items_file;
+  uint32_t dimension = 0;
+  uint64_t window_item_count = 0;
+  uint64_t first_drifting_row = UINT64_MAX;
+  uint64_t first_one_hot_row = UINT64_MAX;
+};
+
 // The const methods are thread-safe. Vectors are row-major.
 class Dataset {
  public:
-  // Files determine their own dimension. Their item rows repeat after the last one.
+  // The two shares select the users that the storm source names as fans and as sparse users.
+  explicit Dataset(DatasetSettings settings, double fan_share = 0, double sparse_share = 0);
   Dataset(const BenchOptions& options, const WorkloadSize& size, uint32_t dimension);
 
+  const DatasetSettings& GetSettings() const { return settings_; }
   uint32_t GetDimension() const { return base_->GetDimension(); }
-  const workload::StormSource& GetStormSource() const { return *storm_; }
+  const workload::StormSource& GetStormSource() const { return communities_.front(); }
 
   std::vector<float> ReadItems(std::span<const uint64_t> item_ids) const;
   std::vector<float> ReadUsers(std::span<const UserUpdate> users) const;
 
-  // Makes the topics drift strongly from item `first_row` on. No such row may have been read.
+  // These two change the items from `first_row` on, none of which may have been read.
   void StartDrift(uint64_t first_row);
+  void StartOneHotItems(uint64_t first_row);
 
  private:
-  const workload::VectorSource* base_;  // Owned by storm_.
-  std::unique_ptr<const workload::StormSource> storm_;
+  void ReadItem(uint64_t item_id, std::span<float> vector) const;
+  void ReadUser(UserUpdate user, std::span<float> vector) const;
+
+  DatasetSettings settings_;
+  std::shared_ptr<const workload::VectorSource> base_;
   std::unique_ptr<const workload::VectorSource> drifting_;
-  uint64_t first_drifting_row_ = UINT64_MAX;
+  std::vector<workload::StormSource> communities_;
 };
 
 }  // namespace snapknn::benchmarking

@@ -1,8 +1,7 @@
 // The set of items that a snapshot must contain.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
+#include <boost/icl/interval_set.hpp>
 #include <cstdint>
 #include <vector>
 
@@ -10,26 +9,26 @@
 
 namespace snapknn::benchmarking {
 
-// Takes one bit per ordinary item, so a copy per snapshot is cheap.
+// The first ID of a range, and the ID after its last one.
+using IdRange = std::pair<uint64_t, uint64_t>;
+
+// The IDs of a sliding window form few ranges, so the set is small at any item count.
 class LiveItems {
  public:
-  explicit LiveItems(uint64_t item_count) : is_row_live_(item_count, true), item_count_(item_count) {}
+  explicit LiveItems(uint64_t item_count) : ids_(Interval(0, item_count)) {}
 
   void ApplyChange(const Change& change);
 
-  bool ContainsItem(uint64_t item_id) const;
-  uint64_t GetItemCount() const { return item_count_; }
-
-  // The blocks partition the items.
-  size_t GetBlockCount() const;
-  std::vector<uint64_t> GetBlock(size_t block_index) const;
+  bool ContainsItem(uint64_t item_id) const { return boost::icl::contains(ids_, item_id); }
+  uint64_t GetItemCount() const { return boost::icl::length(ids_); }
+  std::vector<IdRange> ListRanges() const;
 
  private:
+  using Interval = boost::icl::right_open_interval<uint64_t>;
+
   void SetItem(uint64_t item_id, bool is_live);
 
-  std::vector<bool> is_row_live_;
-  absl::flat_hash_set<uint64_t> viral_ids_;
-  uint64_t item_count_;
+  boost::icl::interval_set<uint64_t, std::less, Interval> ids_;
 };
 
 }  // namespace snapknn::benchmarking

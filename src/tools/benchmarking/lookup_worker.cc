@@ -13,6 +13,7 @@
 
 #include "base/hash.h"
 #include "base/scheduling.h"
+#include "tools/benchmarking/zipf.h"
 #include "tools/client/connection.h"
 
 namespace snapknn::benchmarking {
@@ -87,7 +88,8 @@ Task<> LookupWorker::GenerateLookups() {
     const Clock::time_point now = Clock::now();
     for (; !is_finishing_ && due_time <= now;
          due_time += Duration(std::llround(1e9 * gap_seconds(random_)))) {
-      const Lookup lookup{DrawUser(), due_time, random_() >> 1};
+      const Lookup lookup{DrawZipfUser(random_, options_.user_count, options_.zipf_exponent), due_time,
+                          random_() >> 1};
       if (!IsOwnLookup(lookup)) continue;
       ++outstanding_count_;
       QueueLookup(lookup, now);
@@ -100,17 +102,6 @@ Task<> LookupWorker::GenerateLookups() {
     co_await timer.async_wait(boost::asio::use_awaitable);
   }
   event_loop_.stop();
-}
-
-// Inverts the distribution function of the continuous power law on [1, user_count + 1).
-uint64_t LookupWorker::DrawUser() {
-  const double uniform = std::uniform_real_distribution()(random_);
-  const double limit = static_cast<double>(options_.user_count) + 1;
-  const double power = 1 - options_.zipf_exponent;
-  const double rank = std::abs(power) < 1e-6
-                          ? std::pow(limit, uniform)
-                          : std::pow(1 + uniform * (std::pow(limit, power) - 1), 1 / power);
-  return std::clamp<uint64_t>(static_cast<uint64_t>(rank), 1, options_.user_count) - 1;
 }
 
 bool LookupWorker::IsOwnLookup(const Lookup& lookup) const {

@@ -63,7 +63,6 @@ class LookupWorker {
   struct Link;
 
   Task<> GenerateLookups();
-  uint64_t DrawUser();
   bool IsOwnLookup(const Lookup& lookup) const;
   void QueueLookup(Lookup lookup, Clock::time_point now);
   void RetryLookup(Lookup lookup, Clock::time_point now);

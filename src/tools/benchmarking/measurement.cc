@@ -11,22 +11,40 @@ namespace {
 using Record = pb::SnapshotRecord;
 using Quantiles = std::initializer_list<std::pair<std::string_view, double>>;
 
+double GetCoreSeconds(const Measurement& entry) { return entry.usage.core_seconds; }
+
 class Summary {
  public:
   explicit Summary(std::span<const Measurement> measurements) : measurements_(measurements) {}
 
   void AddCpuFigures() {
-    const auto get_core_seconds = [](const Measurement& entry) { return entry.usage.core_seconds; };
     const auto get_busiest = [](const Measurement& entry) { return entry.usage.busiest_node_core_seconds; };
     figures["snapshot_count"] = measurements_.size();
-    figures["core_seconds"] = ComputeMean(get_core_seconds);
-    figures["core_seconds_max"] = ComputeMax(get_core_seconds);
+    figures["core_seconds"] = ComputeMean(GetCoreSeconds);
+    figures["core_seconds_max"] = ComputeMax(GetCoreSeconds);
     figures["sampling_core_seconds"] = ComputeMean(&Measurement::sampling_core_seconds);
     figures["busiest_node_core_seconds"] = ComputeMean(get_busiest);
     AddRatio("cpu_skew", ComputeMean(get_busiest),
              ComputeMean([](const Measurement& entry) { return entry.usage.mean_node_core_seconds; }));
     figures["resident_bytes"] =
         ComputeMax([](const Measurement& entry) { return entry.usage.resident_bytes; });
+    if (const Usage& usage = measurements_.back().usage; usage.peak_resident_bytes > 0) {
+      figures["peak_resident_bytes"] = usage.peak_resident_bytes;
+      figures["peak_node_resident_bytes"] = usage.peak_node_resident_bytes;
+    }
+  }
+
+  void AddComparison(const Summary& steady) {
+    const double core_seconds = ComputeMean(GetCoreSeconds);
+    const double steady_core_seconds = steady.ComputeMean(GetCoreSeconds);
+    AddRatio("core_seconds_over_steady", core_seconds, steady_core_seconds);
+    const double exclusion_count = ComputeMean(&Measurement::exclusion_count);
+    const double added_bytes = static_cast<double>(measurements_.back().usage.resident_bytes) -
+                               static_cast<double>(steady.measurements_.back().usage.resident_bytes);
+    AddRatio("core_microseconds_per_exclusion", 1e6 * (core_seconds - steady_core_seconds), exclusion_count);
+    AddRatio("memory_per_exclusion", added_bytes,
+             exclusion_count * static_cast<double>(measurements_.size()));
+    AddRatio("refills_per_exclusion", ComputeRecordMean(&Record::refill_count), exclusion_count);
   }
 
   void AddNetworkFigures(const ReportOptions& options) {
@@ -53,6 +71,11 @@ class Summary {
         return Record::GetReflection()->GetUInt64(entry.record, field);
       });
     }
+    AddRatio("searched_user_share", ComputeRecordMean(&Record::search_count),
+             ComputeRecordMean(&Record::user_count));
+    figures["exclusion_count"] = ComputeMean(&Measurement::exclusion_count);
+    AddRatio("user_writes_per_second", ComputeMean(&Measurement::user_write_count),
+             ComputeMean([](const Measurement& entry) { return entry.usage.seconds; }));
   }
 
   void AddLatencyFigures() {
@@ -67,6 +90,7 @@ class Summary {
     AddQuantiles(&Measurement::write_latencies, {{"write_p50_ms", 0.5}, {"write_p99_ms", 0.99}});
     AddQuantiles(&Measurement::visibility_latencies,
                  {{"visibility_p50_ms", 0.5}, {"visibility_p99_ms", 0.99}});
+    AddQuantiles(&Measurement::end_to_end_latencies, {{"end_to_end_p50_ms", 0.5}, {"end_to_end_max_ms", 1}});
     AddQuantiles(
         &Measurement::lookup_latencies,
         {{"lookup_p50_ms", 0.5}, {"lookup_p99_ms", 0.99}, {"lookup_p999_ms", 0.999}, {"lookup_max_ms", 1}});
@@ -74,19 +98,19 @@ class Summary {
         ComputeMean([](const Measurement& entry) { return entry.lookup_latencies.GetCount(); });
   }
 
-  void AddSampleFigures() {
+  void AddSampleFigures(const std::string& prefix) {
     std::vector<SampleStatistics> samples;
     for (const Measurement& entry : measurements_) {
       if (entry.sample) samples.push_back(*entry.sample);
     }
-    figures["verified_snapshot_count"] = samples.size();
+    figures[prefix + "_snapshot_count"] = samples.size();
     const auto add_mean = [&](std::string_view name, auto field) {
       double sum = 0;
       for (const SampleStatistics& sample : samples) sum += static_cast<double>(sample.*field);
       AddRatio(name, sum, static_cast<double>(samples.size()));
     };
-    add_mean("verified_user_count", &SampleStatistics::user_count);
-    add_mean("verified_changed_user_count", &SampleStatistics::changed_user_count);
+    add_mean(prefix + "_user_count", &SampleStatistics::user_count);
+    add_mean(prefix + "_changed_user_count", &SampleStatistics::changed_user_count);
     add_mean("changed_user_share", &SampleStatistics::changed_user_share);
     add_mean("lost_neighbor_user_share", &SampleStatistics::lost_neighbor_user_share);
     add_mean("viral_user_share", &SampleStatistics::viral_user_share);
@@ -143,10 +167,11 @@ boost::json::object SummarizeMeasurements(std::span<const Measurement> measureme
                                           const ReportOptions& options) {
   Summary summary(measurements);
   summary.AddCpuFigures();
+  if (!options.steady_measurements.empty()) summary.AddComparison(Summary(options.steady_measurements));
   summary.AddNetworkFigures(options);
   summary.AddLatencyFigures();
   summary.AddWorkFigures();
-  summary.AddSampleFigures();
+  summary.AddSampleFigures(options.are_samples_verified ? "verified" : "recorded");
   summary.AddPhaseFigures();
   return std::move(summary.figures);
 }

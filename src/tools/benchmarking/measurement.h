@@ -21,8 +21,14 @@ struct Measurement {
   double sampling_core_seconds = 0;
   // From the request, or from the scheduled cutoff, until the client saw the snapshot.
   double delay_seconds = 0;
+  Clock::time_point publication_time;  // The client saw the snapshot at this time.
+  uint64_t user_write_count = 0;
+  uint64_t exclusion_count = 0;
+  // The next three leave out a bulk write. They last from the sending of a write to its acknowledgment, from
+  // the acknowledgment to the publication, and from the first attempt to the publication.
   LatencyHistogram write_latencies;
   LatencyHistogram visibility_latencies;
+  LatencyHistogram end_to_end_latencies;
   LatencyHistogram lookup_latencies;
   std::optional<SampleStatistics> sample;
 };
@@ -30,6 +36,9 @@ struct Measurement {
 struct ReportOptions {
   uint64_t broadcast_bytes_per_item = 0;
   bool has_loopback_bytes = false;
+  bool are_samples_verified = true;
+  std::span<const Measurement>
+      steady_measurements;  // If there are any, the CPU time is compared with theirs.
 };
 
 // Returns the figures of one or more snapshots by name. docs/benchmarks.md defines each.

@@ -16,10 +16,15 @@ enum class Fault : uint8_t { kNone, kKillNode, kKillCoordinator };
 
 struct Step {
   std::string_view stage;  // The report groups snapshots by it.
-  Change spread;           // With scheduled snapshots, written over the whole interval.
-  Change burst;            // Written at once.
+  Change spread;           // With scheduled snapshots, this change is written over the whole interval.
+  Change burst;            // This change is written at once.
   int64_t cutoff_time_ms = 0;
-  Fault fault = Fault::kNone;  // Injected between the writes and the cutoff.
+  Fault fault = Fault::kNone;  // It is injected between the writes and the cutoff.
+  // Zipf-distributed users exclude this many of the best items that the cluster lists for them.
+  uint64_t exclusion_count = 0;
+  // With scheduled snapshots, other clients write the burst as fast as the cluster accepts it, while the
+  // later steps go on. The next burst waits for it.
+  bool is_bulk = false;
 };
 
 class ScriptBuilder;
@@ -31,6 +36,9 @@ struct Scenario {
     kLocalCluster = 4,
     kCutoffTimes = 8,  // Manual snapshots and a window that slides.
     kTopics = 16,      // A generator that has topics.
+    kZeroVectors = 32,
+    kHotItemLimit = 64,
+    kCurrentLists = 128,  // The writes depend on the cluster's answers.
   };
 
   bool HasRequirement(Requirement requirement) const { return (requirements & requirement) != 0; }

@@ -50,8 +50,8 @@ class ItemModel {
 
 std::set<uint64_t> ListItems(const LiveItems& items) {
   std::set<uint64_t> item_ids;
-  for (size_t index = 0; index < items.GetBlockCount(); ++index) {
-    for (const uint64_t item_id : items.GetBlock(index)) item_ids.insert(item_id);
+  for (const auto& [first_id, end_id] : items.ListRanges()) {
+    for (uint64_t item_id = first_id; item_id < end_id; ++item_id) item_ids.insert(item_id);
   }
   return item_ids;
 }
@@ -65,6 +65,8 @@ TEST_P(ScenarioTest, TheExpectedItemsFollowFromTheRequests) {
                              .snapshot_count = 3,
                              .uses_expire_times = GetParam(),
                              .viral_item_count = 200,
+                             .viral_topic_count = 4,
+                             .hot_item_limit = 50,
                              .edge_share = 0.01};
   const WorkloadSize size = ComputeWorkloadSize(options, 0s);
   Dataset dataset(options, size, 4);
@@ -91,6 +93,10 @@ TEST_P(ScenarioTest, TheExpectedItemsFollowFromTheRequests) {
                                                                            {"viral-sustained sustained", 200},
                                                                            {"viral-partial down-to-1%", -98},
                                                                            {"viral-expiry expiry", -200},
+                                                                           {"viral-slow takedown", -200},
+                                                                           {"viral-copies oldest-1%", -2},
+                                                                           {"viral-over-limit one-over", 51},
+                                                                           {"viral-hourly takedown", -800},
                                                                            {"edge edge", -90},
                                                                            {"edge-concentrated edge", -90},
                                                                            {"all-storms storms", 110}}));

@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "tools/benchmarking/change_generator.h"
+#include "tools/verify/brute_force.h"
 #include "tools/verify/reference_score.h"
 
 namespace snapknn::benchmarking {
@@ -17,16 +18,19 @@ constexpr size_t kMaxCandidatesPerSampledUser = 300;
 constexpr size_t kMaxTestedInserts = 100'000;
 constexpr size_t kInsertsPerTask = 4096;
 
+}  // namespace
+
 std::vector<client::UserList> ReadLists(client::Client& client, std::span<const uint64_t> user_ids,
-                                        uint64_t snapshot) {
+                                        std::optional<uint64_t> snapshot) {
   std::vector<client::UserList> lists;
   while (lists.size() < user_ids.size()) {
     const auto batch =
         user_ids.subspan(lists.size(), std::min(kUsersPerLookup, user_ids.size() - lists.size()));
-    for (std::optional<client::UserList>& list : client.GetLists(batch, snapshot).lists) {
+    client::NeighborLists reply = client.GetLists(batch, snapshot);
+    for (std::optional<client::UserList>& list : reply.lists) {
       if (!list) {
         throw Error(ErrorCode::kInvalid, "user {} is absent from snapshot {}", user_ids[lists.size()],
-                    snapshot);
+                    reply.snapshot);
       }
       lists.push_back(std::move(*list));
     }
@@ -34,28 +38,37 @@ std::vector<client::UserList> ReadLists(client::Client& client, std::span<const 
   return lists;
 }
 
-}  // namespace
-
 SnapshotChecker::SnapshotChecker(const Dataset& dataset, const BenchOptions& options,
-                                 const WorkloadSize& size, const pb::ClusterStatus& status,
+                                 const WorkloadSize& size, const ClusterConfig& config,
                                  ParallelRunner& runner)
     : dataset_(dataset),
-      space_{status.dimension(), ParseMetric(status.metric())},
-      k_(status.k()),
+      config_(config),
+      sample_directory_(options.sample_directory),
       sample_size_(std::min<uint64_t>(options.sample_size, size.user_count)),
       runner_(runner),
       random_(options.seed),
       items_(size.item_count),
       user_versions_(size.user_count) {}
 
-void SnapshotChecker::AdvanceSnapshot(const pb::SnapshotRecord& record, const Change& change) {
-  snapshot_ = record.snapshot();
+void SnapshotChecker::ApplyChange(const Change& change) {
   items_.ApplyChange(change);
-  for (const auto [user_id, version] : change.user_updates) user_versions_[user_id] = version;
-  if (record.item_count() != items_.GetItemCount() || record.user_count() != user_versions_.size()) {
+  for (const auto [user_id, version] : change.user_updates)
+    (user_id < user_versions_.size() ? user_versions_[user_id] : added_users_[user_id]) = version;
+  for (const uint64_t user_id : change.deleted_user_ids) added_users_.erase(user_id);
+  for (const auto [user_id, item_id] : change.exclusions) {
+    std::vector<uint64_t>& item_ids = excluded_item_ids_[user_id];
+    std::erase(item_ids, item_id);
+    item_ids.push_back(item_id);
+    if (item_ids.size() > config_.exclusion_limit) item_ids.erase(item_ids.begin());
+  }
+}
+
+void SnapshotChecker::AdvanceSnapshot(const pb::SnapshotRecord& record) {
+  snapshot_ = record.snapshot();
+  const uint64_t user_count = user_versions_.size() + added_users_.size();
+  if (record.item_count() != items_.GetItemCount() || record.user_count() != user_count) {
     throw Error(ErrorCode::kInvalid, "snapshot {} has {} items and {} users, but must have {} and {}",
-                snapshot_, record.item_count(), record.user_count(), items_.GetItemCount(),
-                user_versions_.size());
+                snapshot_, record.item_count(), record.user_count(), items_.GetItemCount(), user_count);
   }
 }
 
@@ -68,10 +81,15 @@ std::optional<SampleStatistics> SnapshotChecker::TakeSample(client::Client& clie
     SampleStatistics statistics = EstimateShares(client, ListUsers(first_index, kCandidateBatchSize));
 
     absl::btree_set<uint64_t> sampled_ids;
-    const size_t update_count = std::min(change.user_updates.size(), changed_count / 4);
-    for (size_t index = 0; index < update_count; ++index) {
-      sampled_ids.insert(change.user_updates[change.user_updates.size() * index / update_count].user_id);
-    }
+    const auto add_written_users = [&](const auto& rows) {
+      const size_t count = std::min(rows.size(), changed_count / 4);
+      for (size_t index = 0; index < count; ++index) {
+        const uint64_t user_id = rows[rows.size() * index / count].user_id;
+        if (user_id < user_versions_.size() || added_users_.contains(user_id)) sampled_ids.insert(user_id);
+      }
+    };
+    add_written_users(change.user_updates);
+    add_written_users(change.exclusions);
     try {
       for (uint64_t offset = 0; offset < candidate_count && sampled_ids.size() < changed_count;
            offset += kCandidateBatchSize) {
@@ -88,10 +106,13 @@ std::optional<SampleStatistics> SnapshotChecker::TakeSample(client::Client& clie
     while (sampled_ids.size() < sample_size_) sampled_ids.insert(random_() % user_versions_.size());
     statistics.user_count = sampled_ids.size();
 
-    verify::ListSample sample{.snapshot = snapshot_, .user_ids = {sampled_ids.begin(), sampled_ids.end()}};
-    sample.lists = ReadLists(client, sample.user_ids, snapshot_);
-    sample.user_vectors = ReadUsers(sample.user_ids);
-    pending_samples_.push_back({std::move(sample), items_});
+    const std::vector<uint64_t> user_ids(sampled_ids.begin(), sampled_ids.end());
+    Sample sample{snapshot_, config_.space.metric, config_.k, dataset_.GetSettings(), items_.ListRanges()};
+    for (client::UserList& list : ReadLists(client, user_ids, snapshot_)) {
+      const uint64_t user_id = user_ids[sample.users.size()];
+      sample.users.push_back({GetUser(user_id), excluded_item_ids_[user_id], std::move(list)});
+    }
+    pending_samples_.push_back(std::move(sample));
     return statistics;
   } catch (const Error& error) {
     if (error.GetCode() != ErrorCode::kGone) throw;
@@ -119,7 +140,7 @@ std::vector<uint64_t> SnapshotChecker::SelectChangedUsers(client::Client& client
                                                           std::span<const uint64_t> user_ids,
                                                           std::span<const ItemInsert> inserts) const {
   const std::vector<client::UserList> old_lists = ReadLists(client, user_ids, snapshot_ - 1);
-  verify::BruteForce best_inserts(space_, 1, ReadUsers(user_ids));
+  verify::BruteForce best_inserts(config_.space, 1, ReadUsers(user_ids));
   inserts = inserts.last(std::min(inserts.size(), kMaxTestedInserts));
   runner_.RunTasks((inserts.size() + kInsertsPerTask - 1) / kInsertsPerTask, [&](size_t task) {
     std::vector<uint64_t> item_ids;
@@ -135,26 +156,25 @@ std::vector<uint64_t> SnapshotChecker::SelectChangedUsers(client::Client& client
     const std::vector<double> new_scores = best_inserts.GetList(index).scores;
     const bool has_gained_neighbor =
         !new_scores.empty() &&
-        (old_scores.size() < k_ || verify::GetRankKey(space_.metric, new_scores.front()) <=
-                                       verify::GetRankKey(space_.metric, old_scores.back()));
+        (old_scores.size() < config_.k || verify::GetRankKey(config_.space.metric, new_scores.front()) <=
+                                              verify::GetRankKey(config_.space.metric, old_scores.back()));
     if (has_gained_neighbor || HasLostNeighbor(old_lists[index])) changed_ids.push_back(user_ids[index]);
   }
   return changed_ids;
 }
 
-void SnapshotChecker::VerifySamples() {
+void SnapshotChecker::FinishSamples() {
   if (sample_size_ > 0 && pending_samples_.empty()) {
     throw Error(ErrorCode::kInvalid,
                 "no list was verified, because every sampled snapshot was displaced before it was read; "
                 "raise --snapshot-interval, lower --verify-every, or pass --sample-size 0");
   }
-  for (const PendingSample& sample : std::exchange(pending_samples_, {})) {
-    verify::BruteForce expected(space_, k_, sample.lists.user_vectors);
-    runner_.RunTasks(sample.items.GetBlockCount(), [&](size_t block_index) {
-      const std::vector<uint64_t> item_ids = sample.items.GetBlock(block_index);
-      expected.AddItems(item_ids, dataset_.ReadItems(item_ids));
-    });
-    verify::CompareLists(sample.lists, expected);
+  for (const Sample& sample : std::exchange(pending_samples_, {})) {
+    if (sample_directory_.empty()) {
+      VerifySample(sample, runner_);
+    } else {
+      WriteSampleFile(sample, sample_directory_ / fmt::format("snapshot-{}.json", sample.snapshot));
+    }
   }
 }
 
@@ -169,9 +189,13 @@ std::vector<uint64_t> SnapshotChecker::ListUsers(uint64_t first_index, uint64_t 
   return user_ids;
 }
 
+UserUpdate SnapshotChecker::GetUser(uint64_t user_id) const {
+  return {user_id, user_id < user_versions_.size() ? user_versions_[user_id] : added_users_.at(user_id)};
+}
+
 std::vector<float> SnapshotChecker::ReadUsers(std::span<const uint64_t> user_ids) const {
   std::vector<UserUpdate> users;
-  for (const uint64_t user_id : user_ids) users.push_back({user_id, user_versions_[user_id]});
+  for (const uint64_t user_id : user_ids) users.push_back(GetUser(user_id));
   return dataset_.ReadUsers(users);
 }
 

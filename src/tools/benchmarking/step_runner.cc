@@ -4,8 +4,9 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <csignal>
 #include <future>
+
+#include "tools/benchmarking/step_writer.h"
 
 namespace snapknn::benchmarking {
 namespace {
@@ -15,8 +16,6 @@ using std::chrono::milliseconds;
 constexpr Duration kPollPeriod = 20ms;
 constexpr Duration kMaxPollPeriod = 200ms;
 constexpr Duration kMaxBackgroundWait = 10s;
-constexpr milliseconds kWritePeriod = 100ms;
-constexpr int64_t kMinWritesPerInterval = 20;
 // Labels a scheduled snapshot that contains the middle of no step.
 constexpr std::string_view kPartialStage = "partial";
 
@@ -47,24 +46,47 @@ Clock::time_point ConvertUnixTime(int64_t time_ms) {
   return Clock::now() + (milliseconds(time_ms) - std::chrono::system_clock::now().time_since_epoch());
 }
 
+// Returns whether `task` is still running. Rethrows its exception otherwise.
+bool PollTask(std::future<void>& task) {
+  if (task.valid() && task.wait_for(0s) == std::future_status::ready) task.get();
+  return task.valid();
+}
+
+// A late snapshot may contain several steps. It gets the first stage that is new and not the steady one.
+std::string_view ChooseStage(std::span<const AcknowledgedWrite> writes, std::string_view previous_stage) {
+  std::string_view chosen_stage = kPartialStage;
+  for (const AcknowledgedWrite& write : writes) {
+    const std::string_view stage = write.label.stage;
+    if (stage.empty() || (stage == kSteadyStage && chosen_stage != kPartialStage)) continue;
+    if (stage != kSteadyStage && stage != previous_stage) return stage;
+    chosen_stage = stage;
+  }
+  return chosen_stage;
+}
+
 class StepRunner {
  public:
-  explicit StepRunner(const BenchContext& context)
+  StepRunner(const BenchContext& context, SnapshotChecker& checker)
       : context_(context),
         client_(context.client),
+        writer_(context),
         lookups_(context.connection, {.rate = context.size.lookup_rate,
                                       .user_count = context.size.user_count,
                                       .zipf_exponent = context.options.zipf_exponent,
-                                      .seed = context.options.seed}) {}
+                                      .seed = context.options.seed}),
+        checker_(checker),
+        sampling_client_(context.connection) {}
 
   std::vector<Measurement> RunSteps(std::span<const Step> steps) {
-    context_.snapshot_interval == 0ms ? RunManualSteps(steps) : RunScheduledSteps(steps);
+    IsManual() ? RunManualSteps(steps) : RunScheduledSteps(steps);
     lookups_.FinishLookups();
     measurements_.back().lookup_latencies.AddHistogram(lookups_.TakeLatencies());
     return std::move(measurements_);
   }
 
  private:
+  bool IsManual() const { return context_.config.snapshot_interval == 0ms; }
+
   void StartMeasuring(pb::SnapshotRecord record) {
     record_ = std::move(record);
     context_.meter.TakeUsage(client_.GetStatus());
@@ -74,17 +96,15 @@ class StepRunner {
   void RunManualSteps(std::span<const Step> steps) {
     StartMeasuring(client_.GetRecord());
     for (const Step& step : steps) {
-      Change change = step.burst;
-      AppendChange(change, step.spread);
-      context_.writer.WriteChange(change, step.stage);
-      InjectFault(step.fault);
+      writer_.WriteAtOnce(step);
       const Clock::time_point request_time = Clock::now();
       pb::SnapshotRecord record = PublishWrites(context_, step.cutoff_time_ms);
-      MeasureSnapshot(std::move(record), request_time, &step == &steps.back());
+      CheckSnapshot(MeasureSnapshot(std::move(record), request_time), &step == &steps.back());
       measurements_.back().sampling_core_seconds = context_.meter.TakeUsage(client_.GetStatus()).core_seconds;
     }
   }
 
+  // The writes and the checks run on other threads, so that this one sees each publication at once.
   void RunScheduledSteps(std::span<const Step> steps) {
     const uint64_t old_snapshot = client_.GetRecord().snapshot();
     pb::SnapshotRecord record;
@@ -93,99 +113,98 @@ class StepRunner {
     StartMeasuring(record);
 
     const std::stop_source stop;
+    std::future<void> checking;
     std::future<void> writing = std::async(std::launch::async, [&] {
-      WriteOnSchedule(steps, ConvertUnixTime(record.cutoff_time_ms()), stop.get_token());
+      writer_.WriteOnSchedule(steps, ConvertUnixTime(record.cutoff_time_ms()), stop.get_token());
     });
     const absl::Cleanup stop_writing = [stop = stop]() mutable { stop.request_stop(); };
-    while (writing.valid() || context_.writer.HasWrites()) {
+    while (WaitForUnpublishedWrite(writing)) {
       const Clock::time_point due_time =
-          ConvertUnixTime(record_.cutoff_time_ms()) + context_.snapshot_interval;
-      pb::SnapshotRecord next_record = WaitForPosition(client_, record_.cutoff_position() + 1);
-      if (writing.valid() && writing.wait_for(0s) == std::future_status::ready) writing.get();
-      MeasureSnapshot(std::move(next_record), due_time, !writing.valid());
+          ConvertUnixTime(record_.cutoff_time_ms()) + context_.config.snapshot_interval;
+      Measurement measurement =
+          MeasureSnapshot(WaitForPosition(client_, record_.cutoff_position() + 1), due_time);
+      PollTask(checking);
+      auto check_snapshot = [this, previous_check = std::exchange(checking, {}),
+                             measurement = std::move(measurement), is_last = !PollTask(writing)]() mutable {
+        if (previous_check.valid()) previous_check.get();
+        CheckSnapshot(std::move(measurement), is_last);
+      };
+      checking = std::async(std::launch::async, std::move(check_snapshot));
+    }
+    if (!checking.valid())
+      throw Error(ErrorCode::kInvalid, "with --snapshot-interval, a scenario needs at least one write");
+    checking.get();
+  }
+
+  // Returns false if `writing` has ended, and the last measured snapshot contains all of its writes.
+  bool WaitForUnpublishedWrite(std::future<void>& writing) const {
+    while (true) {
+      const bool is_writing = PollTask(writing);
+      if (context_.ledger.GetLastPosition() > record_.cutoff_position()) return true;
+      if (!is_writing) return false;
+      writing.wait_for(kPollPeriod);
     }
   }
 
-  void WriteOnSchedule(std::span<const Step> steps, Clock::time_point step_time,
-                       const std::stop_token& stop) {
-    const Duration interval = context_.snapshot_interval;
-    const int64_t write_count = std::max<int64_t>(interval / kWritePeriod, kMinWritesPerInterval);
-    for (const Step& step : steps) {
-      for (int64_t index = 0; index < write_count;) {
-        if (!SleepUntil(step_time + interval * index / write_count, stop)) return;
-        // After a slow write, the next one carries every part that is due.
-        Change change;
-        std::string_view stage;
-        do {
-          AppendChange(change, SliceChange(step.spread, index, write_count));
-          if (index != write_count / 2) continue;
-          AppendChange(change, step.burst);
-          stage = step.stage;
-        } while (++index < write_count && step_time + interval * index / write_count <= Clock::now());
-        context_.writer.WriteChange(change, stage);
-      }
-      InjectFault(step.fault);
-      step_time += interval;
-    }
-  }
-
-  void InjectFault(Fault fault) {
-    if (fault == Fault::kNone) return;
-    const std::string coordinator = client::Client(context_.connection).GetStatus().coordinator();
-    const std::vector<ProcessGroup> groups = context_.local_cluster->list_process_groups();
-    const auto target = std::ranges::find_if(groups, [&](const ProcessGroup& group) {
-      return group.is_node && (group.name == coordinator) == (fault == Fault::kKillCoordinator);
-    });
-    if (target == groups.end()) {
-      throw Error(ErrorCode::kInvalid, "no node to kill: the coordinator is \"{}\"", coordinator);
-    }
-    spdlog::info("killing {}", target->name);
-    context_.meter.ReadProcessCounters();
-    killpg(target->id, SIGKILL);
-  }
-
-  void MeasureSnapshot(pb::SnapshotRecord record, Clock::time_point due_time, bool is_last) {
-    const Clock::time_point publication_time = Clock::now();
-    const bool is_manual = context_.snapshot_interval == 0ms;
-    Measurement measurement{.stage = kPartialStage, .delay_seconds = GetSecondsSince(due_time)};
-    measurement.usage = context_.meter.TakeUsage(WaitUntilIdle(client_, is_manual ? kMaxBackgroundWait : 0s));
+  Measurement MeasureSnapshot(pb::SnapshotRecord record, Clock::time_point due_time) {
+    Measurement measurement{.delay_seconds = GetSecondsSince(due_time), .publication_time = Clock::now()};
+    measurement.usage =
+        context_.meter.TakeUsage(WaitUntilIdle(client_, IsManual() ? kMaxBackgroundWait : 0s));
     measurement.lookup_latencies = lookups_.TakeLatencies();
     AddSkippedRecords(client_, record_.snapshot(), record);
     measurement.record = record_ = std::move(record);
+    return measurement;
+  }
 
+  // Completes `measurement` with the writes that its snapshot contains and with a sample of its lists.
+  void CheckSnapshot(Measurement measurement, bool is_last) {
+    const pb::SnapshotRecord& record = measurement.record;
+    const std::vector<AcknowledgedWrite> writes = context_.ledger.TakeWrites(record.cutoff_position());
     Change change;
-    for (const AcknowledgedWrite& write : context_.writer.TakeWrites(record_.cutoff_position())) {
+    for (const AcknowledgedWrite& write : writes) {
+      checker_.ApplyChange(write.change);
       AppendChange(change, write.change);
-      const bool has_storm_stage = measurement.stage != kPartialStage && measurement.stage != kSteadyStage;
-      if (!write.stage.empty() && !has_storm_stage) measurement.stage = write.stage;
+      if (write.label.is_bulk) continue;
+      // The acknowledgment may reach the client after the publication.
+      const Clock::time_point visible_time =
+          std::max(measurement.publication_time, write.acknowledgment_time);
       measurement.write_latencies.AddLatency(write.acknowledgment_time - write.send_time);
-      if (!is_manual)
-        measurement.visibility_latencies.AddLatency(publication_time - write.acknowledgment_time);
+      measurement.end_to_end_latencies.AddLatency(visible_time - write.label.due_time);
+      if (!IsManual()) measurement.visibility_latencies.AddLatency(visible_time - write.acknowledgment_time);
     }
-    context_.checker.AdvanceSnapshot(record_, change);
+    checker_.AdvanceSnapshot(record);
+    const std::string_view previous_stage = measurements_.empty() ? kSteadyStage : measurements_.back().stage;
+    measurement.stage = ChooseStage(writes, previous_stage);
+    measurement.user_write_count = change.user_updates.size();
+    measurement.exclusion_count = change.exclusions.size();
 
     const BenchOptions& options = context_.options;
-    const bool is_checked = is_last || measurement.stage != kSteadyStage ||
+    const bool is_checked = is_last || measurement.stage != previous_stage ||
                             (measurements_.size() + 1) % options.verify_period == 0;
     if (is_checked && options.sample_size > 0)
-      measurement.sample = context_.checker.TakeSample(client_, change);
-    spdlog::info("snapshot {} ({}): lag {} ms, {:.3f} core-seconds", record_.snapshot(), measurement.stage,
-                 record_.lag_ms(), measurement.usage.core_seconds);
+      measurement.sample = checker_.TakeSample(sampling_client_, change);
+    spdlog::info("snapshot {} ({}): lag {} ms, {:.3f} core-seconds", record.snapshot(), measurement.stage,
+                 record.lag_ms(), measurement.usage.core_seconds);
     measurements_.push_back(std::move(measurement));
   }
 
   const BenchContext& context_;
   client::Client& client_;
+  StepWriter writer_;
   LookupLoad lookups_;
-  pb::SnapshotRecord record_;  // Of the last measured snapshot.
+  pb::SnapshotRecord record_;  // This is the last measured snapshot.
+
+  // Only CheckSnapshot uses these while the steps run.
+  SnapshotChecker& checker_;
+  client::Client sampling_client_;
   std::vector<Measurement> measurements_;
 };
 
 }  // namespace
 
 pb::SnapshotRecord PublishWrites(const BenchContext& context, int64_t cutoff_time_ms) {
-  if (context.snapshot_interval > 0ms)
-    return WaitForPosition(context.client, context.writer.GetLastPosition());
+  if (context.config.snapshot_interval > 0ms)
+    return WaitForPosition(context.client, context.ledger.GetLastPosition());
   pb::SnapshotRequest request;
   request.set_cutoff_time_ms(cutoff_time_ms);
   return context.client.TakeSnapshot(request);
@@ -200,8 +219,9 @@ pb::ClusterStatus WaitUntilIdle(client::Client& client, Duration timeout) {
   }
 }
 
-std::vector<Measurement> RunSteps(const BenchContext& context, std::span<const Step> steps) {
-  return StepRunner(context).RunSteps(steps);
+std::vector<Measurement> RunSteps(const BenchContext& context, SnapshotChecker& checker,
+                                  std::span<const Step> steps) {
+  return StepRunner(context, checker).RunSteps(steps);
 }
 
 }  // namespace snapknn::benchmarking

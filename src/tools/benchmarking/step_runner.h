@@ -1,30 +1,15 @@
 // Drives a loaded cluster through steps, and measures each snapshot.
 #pragma once
 
-#include <optional>
 #include <span>
 #include <vector>
 
-#include "tools/benchmarking/change_writer.h"
-#include "tools/benchmarking/local_cluster_control.h"
+#include "tools/benchmarking/bench_context.h"
 #include "tools/benchmarking/lookup_load.h"
 #include "tools/benchmarking/measurement.h"
 #include "tools/benchmarking/scenarios.h"
 
 namespace snapknn::benchmarking {
-
-// The parts that one benchmark run shares.
-struct BenchContext {
-  const BenchOptions& options;
-  const WorkloadSize& size;
-  const client::ClientOptions& connection;
-  const std::optional<LocalClusterControl>& local_cluster;
-  std::chrono::milliseconds snapshot_interval;
-  client::Client& client;
-  ChangeWriter& writer;
-  SnapshotChecker& checker;
-  UsageMeter& meter;
-};
 
 // Returns the record of a snapshot that contains every acknowledged write. `cutoff_time_ms` applies to manual
 // snapshots.
@@ -37,6 +22,7 @@ pb::ClusterStatus WaitUntilIdle(client::Client& client, Duration timeout);
 //
 // With manual snapshots, a measurement lasts from a step's first write until the coordinator is idle after
 // its snapshot. With scheduled ones, measurements last from one publication to the next, without gaps.
-std::vector<Measurement> RunSteps(const BenchContext& context, std::span<const Step> steps);
+std::vector<Measurement> RunSteps(const BenchContext& context, SnapshotChecker& checker,
+                                  std::span<const Step> steps);
 
 }  // namespace snapknn::benchmarking

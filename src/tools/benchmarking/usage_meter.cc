@@ -21,23 +21,22 @@ std::optional<double> ReadCpuSeconds(pid_t pid) {
   return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) * 1e-9;
 }
 
-uint64_t ReadResidentBytes(pid_t pid) {
-  uint64_t virtual_pages = 0;
-  uint64_t resident_pages = 0;
-  std::ifstream(fmt::format("/proc/{}/statm", pid)) >> virtual_pages >> resident_pages;
-  return resident_pages * getpagesize();
+// Returns the number that follows `label` in a file of /proc, or 0 if the process has exited.
+uint64_t ReadLabeledNumber(const std::string& path, std::string_view label) {
+  std::ifstream file(path);
+  uint64_t number = 0;
+  for (std::string word; file >> word;) {
+    if (word == label) file >> number;
+  }
+  return number;
+}
+
+uint64_t ReadMemoryBytes(pid_t pid, std::string_view label) {
+  return 1024 * ReadLabeledNumber(fmt::format("/proc/{}/status", pid), label);
 }
 
 // Unlike /sys/class/net, this file always describes the reader's network namespace.
-uint64_t ReadLoopbackBytes() {
-  std::ifstream file("/proc/net/dev");
-  std::string word;
-  uint64_t byte_count = 0;
-  while (file >> word) {
-    if (word == "lo:") file >> byte_count;
-  }
-  return byte_count;
-}
+uint64_t ReadLoopbackBytes() { return ReadLabeledNumber("/proc/net/dev", "lo:"); }
 
 // A counter that has decreased was restarted from 0.
 double GetIncrease(double old_value, double value) { return value >= old_value ? value - old_value : value; }
@@ -71,6 +70,7 @@ Usage UsageMeter::TakeUsage(const pb::ClusterStatus& status) {
     usage_.phase_seconds[phase] = GetIncrease((*status_.mutable_phase_seconds())[phase], seconds);
   }
   status_ = status;
+  usage_.seconds = GetSecondsSince(std::exchange(time_, Clock::now()));
   return std::exchange(usage_, {});
 }
 
@@ -78,7 +78,7 @@ void UsageMeter::ReadProcessCounters() {
   const std::lock_guard lock(mutex_);
   std::map<pid_t, ProcessGroup> groups;
   for (const ProcessGroup& group : local_cluster_->list_process_groups()) groups[group.id] = group;
-  usage_.resident_bytes = 0;
+  usage_.resident_bytes = usage_.peak_resident_bytes = 0;
   for (const fs::directory_entry& entry : fs::directory_iterator("/proc")) {
     const std::string name = entry.path().filename();
     pid_t pid = 0;
@@ -87,7 +87,11 @@ void UsageMeter::ReadProcessCounters() {
     if (group == groups.end()) continue;
     if (const std::optional<double> seconds = ReadCpuSeconds(pid)) {
       UpdateCpuCounter(name, *seconds, group->second.name, group->second.is_node);
-      usage_.resident_bytes += ReadResidentBytes(pid);
+      usage_.resident_bytes += ReadMemoryBytes(pid, "VmRSS:");
+      const uint64_t peak_bytes = ReadMemoryBytes(pid, "VmHWM:");
+      usage_.peak_resident_bytes += peak_bytes;
+      if (group->second.is_node)
+        usage_.peak_node_resident_bytes = std::max(usage_.peak_node_resident_bytes, peak_bytes);
     }
   }
 }

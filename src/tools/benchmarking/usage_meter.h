@@ -9,18 +9,23 @@
 
 #include "protocol/api.pb.h"
 #include "tools/benchmarking/local_cluster_control.h"
+#include "tools/benchmarking/timing.h"
 
 namespace snapknn::benchmarking {
 
 struct Usage {
-  // Consumed during a period.
+  // These amounts were consumed during a period of `seconds`.
+  double seconds = 0;
   double core_seconds = 0;
   double mean_node_core_seconds = 0;
   double busiest_node_core_seconds = 0;
   uint64_t loopback_bytes = 0;
   std::map<std::string, double> phase_seconds;
-  // At its end.
-  uint64_t resident_bytes = 0;
+  uint64_t resident_bytes = 0;  // This is the level at the end of the period.
+  // These two are the sum and the largest of the processes' peaks since they started. Only a local cluster
+  // has them.
+  uint64_t peak_resident_bytes = 0;
+  uint64_t peak_node_resident_bytes = 0;
 };
 
 // For a local cluster, CPU time and memory are the kernel's counts for every process in the cluster's process
@@ -47,7 +52,8 @@ class UsageMeter {
   Usage usage_;  // Of the current period.
   std::map<std::string, double> node_core_seconds_;
 
-  // The last readings.
+  // These are the last readings.
+  Clock::time_point time_ = Clock::now();
   std::map<std::string, double> cpu_counters_;
   uint64_t loopback_counter_ = 0;
   pb::ClusterStatus status_;

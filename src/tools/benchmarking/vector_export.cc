@@ -14,8 +14,12 @@ void ExportVectors(const BenchOptions& options, const ClusterConfig& config,
   const Change change = ChangeGenerator(dataset, options, size, 0)
                             .SlideWindow(size.insert_count, size.expiry_count, size.user_update_count);
   std::filesystem::create_directories(directory);
-  const auto write_file = [&](const char* name, uint64_t row_count, auto read_row) {
-    formats::NpyWriter<float> writer(directory / name, dataset.GetDimension());
+  // All four are opened first, so that an existing file is refused before any other is written.
+  formats::NpyWriter<float> users(directory / "users.npy", dataset.GetDimension());
+  formats::NpyWriter<float> items(directory / "items.npy", dataset.GetDimension());
+  formats::NpyWriter<float> new_items(directory / "new_items.npy", dataset.GetDimension());
+  formats::NpyWriter<float> changed_users(directory / "changed_users.npy", dataset.GetDimension());
+  const auto write_file = [&](formats::NpyWriter<float>& writer, uint64_t row_count, auto read_row) {
     constexpr uint64_t kBlockRows = 4096;
     std::vector<float> block;
     for (uint64_t row = 0; row < row_count; ++row) {
@@ -28,11 +32,11 @@ void ExportVectors(const BenchOptions& options, const ClusterConfig& config,
   };
   const auto read_item = [&](uint64_t item_id) { return dataset.ReadItems({&item_id, 1}); };
   const auto read_user = [&](UserUpdate user) { return dataset.ReadUsers({&user, 1}); };
-  write_file("users.npy", size.user_count, [&](uint64_t row) { return read_user({row}); });
-  write_file("items.npy", size.item_count, read_item);
-  write_file("new_items.npy", size.insert_count,
+  write_file(users, size.user_count, [&](uint64_t row) { return read_user({row}); });
+  write_file(items, size.item_count, read_item);
+  write_file(new_items, size.insert_count,
              [&](uint64_t row) { return read_item(change.inserts[row].item_id); });
-  write_file("changed_users.npy", size.user_update_count,
+  write_file(changed_users, size.user_update_count,
              [&](uint64_t row) { return read_user(change.user_updates[row]); });
 }
 

@@ -9,6 +9,7 @@
 namespace snapknn::benchmarking {
 
 // Writes the loaded users.npy and items.npy, and one steady snapshot's new_items.npy and changed_users.npy.
+// Throws Error, and writes nothing, if any of these files exists.
 void ExportVectors(const BenchOptions& options, const ClusterConfig& config,
                    const std::filesystem::path& directory);
 

@@ -6,7 +6,7 @@
 
 namespace snapknn::workload {
 
-StormSource::StormSource(std::unique_ptr<const VectorSource> base, const StormOptions& options)
+StormSource::StormSource(std::shared_ptr<const VectorSource> base, const StormOptions& options)
     : base_(std::move(base)), options_(options), viral_point_(base_->GetDimension()) {
   CheckOptionRange("dimension", GetDimension(), 1, kMaxWorkloadDimension);
   CheckOptionRange("fan_share", options.fan_share, 0, 1);
@@ -14,27 +14,39 @@ StormSource::StormSource(std::unique_ptr<const VectorSource> base, const StormOp
   CheckOptionRange("fan_distance", options.fan_distance, 0, 1);
   CheckOptionRange("viral_distance", options.viral_distance, 0, 1);
   CheckOptionRange("viral_duplicate_share", options.viral_duplicate_share, 0, 1);
-  base_->ReadItem(0, viral_point_);
+  base_->ReadItem(options.viral_point_row, viral_point_);
   length_ = MapVector(viral_point_).norm();
 }
 
 void StormSource::ReadUser(uint64_t row, uint64_t version, std::span<float> vector) const {
-  RandomStream random(options_.seed, StreamKind::kStormUser, row, version);
   if (IsFan(row)) {
-    std::ranges::copy(viral_point_, vector.begin());
-    random.AddNoise(options_.fan_distance * length_, vector);
-    ScaleToLength(length_, vector);
+    ReadFan(row, version, vector);
   } else if (IsSparseUser(row)) {
-    random.DrawNormals(vector);
-    ScaleToLength(length_, vector);
+    ReadSparseUser(row, version, vector);
   } else {
     base_->ReadUser(row, version, vector);
   }
 }
 
-void StormSource::ReadViralItem(uint64_t row, std::span<float> vector) const {
-  RandomStream random(options_.seed, StreamKind::kViralItem, row);
+void StormSource::ReadFan(uint64_t row, uint64_t version, std::span<float> vector) const {
   std::ranges::copy(viral_point_, vector.begin());
+  RandomStream(options_.seed, StreamKind::kStormUser, row, version)
+      .AddNoise(options_.fan_distance * length_, vector);
+  ScaleToLength(length_, vector);
+}
+
+void StormSource::ReadSparseUser(uint64_t row, uint64_t version, std::span<float> vector) const {
+  RandomStream(options_.seed, StreamKind::kStormUser, row, version).DrawNormals(vector);
+  ScaleToLength(length_, vector);
+}
+
+void StormSource::ReadViralItem(uint64_t row, std::span<float> vector, uint32_t topic) const {
+  std::ranges::copy(viral_point_, vector.begin());
+  if (topic != 0) {
+    RandomStream(options_.seed, StreamKind::kViralItem, 0, topic)
+        .AddNoise(options_.fan_distance / 2 * length_, vector);
+  }
+  RandomStream random(options_.seed, StreamKind::kViralItem, row);
   if (random.DrawUniform() >= options_.viral_duplicate_share) {
     random.AddNoise(options_.viral_distance * length_, vector);
   }

@@ -11,6 +11,7 @@ namespace snapknn::workload {
 // Distances are multiples of the length of the viral point.
 struct StormOptions {
   uint64_t seed = 1;
+  uint64_t viral_point_row = 0;  // The item with this row is the viral point.
   // The share of the users that are fans; a viral storm has 1/15. A fan is closer to the viral point than
   // to almost every ordinary item, so the viral items are inside its ball at any scale.
   double fan_share = 0;
@@ -24,19 +25,24 @@ struct StormOptions {
   double sparse_share = 0;
 };
 
-// With the default options, users and items equal those of `base`. The viral point is its item 0.
+// With the default options, users and items equal those of `base`. The viral point is one of its items.
 class StormSource : public VectorSource {
  public:
   // Throws Error(kInvalid) for an option out of range.
-  StormSource(std::unique_ptr<const VectorSource> base, const StormOptions& options);
+  StormSource(std::shared_ptr<const VectorSource> base, const StormOptions& options);
 
   uint32_t GetDimension() const override { return base_->GetDimension(); }
   void ReadItem(uint64_t row, std::span<float> vector) const override { base_->ReadItem(row, vector); }
   void ReadUser(uint64_t row, uint64_t version, std::span<float> vector) const override;
   uint32_t GetItemTopic(uint64_t row) const override { return base_->GetItemTopic(row); }
 
-  // Viral items have row indices of their own.
-  void ReadViralItem(uint64_t row, std::span<float> vector) const;
+  // These two read the vector that a user has in that role, whether or not the user has the role.
+  void ReadFan(uint64_t row, uint64_t version, std::span<float> vector) const;
+  void ReadSparseUser(uint64_t row, uint64_t version, std::span<float> vector) const;
+
+  // Viral items have row indices of their own. Topic 0 is at the viral point. Any other topic is half as far
+  // from it as a fan, so it is inside the fans' balls too.
+  void ReadViralItem(uint64_t row, std::span<float> vector, uint32_t topic = 0) const;
 
   bool IsFan(uint64_t user_row) const { return DrawRole(user_row) < options_.fan_share; }
   bool IsSparseUser(uint64_t user_row) const { return DrawRole(user_row) >= 1 - options_.sparse_share; }
@@ -44,7 +50,7 @@ class StormSource : public VectorSource {
  private:
   double DrawRole(uint64_t user_row) const;
 
-  std::unique_ptr<const VectorSource> base_;
+  std::shared_ptr<const VectorSource> base_;
   StormOptions options_;
   std::vector<float> viral_point_;
   float length_;  // Of the viral point.
