@@ -17,6 +17,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: No node reaches a coordinator. Check the metadata members and the network.
+      - alert: SnapknnDataUnavailable
+        expr: max by (job) (snapknn_unavailable_segments) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: No live node holds {{ $value }} segments, so writes are refused. Restart the nodes that are down.
       - alert: SnapknnUnderReplicated
         expr: max by (job) (snapknn_under_replicated_segments) > 0
         for: 10m
@@ -29,6 +35,29 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} does not answer lookups."
+      - alert: SnapknnErrorsHigh
+        expr: sum by (job, code) (rate(snapknn_errors_total{code=~"TRYAGAIN|UNKNOWN"}[5m])) > 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: Clients get {{ $value | humanize }} {{ $labels.code }} errors per second.
+      - alert: SnapknnCapacityLow
+        expr: max by (job, resource) (snapknn_capacity_used_ratio) > 0.85
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: The cluster uses {{ $value | humanizePercentage }} of its {{ $labels.resource }} capacity. Add nodes.
+      - alert: SnapknnClockSkewed
+        expr: abs(snapknn_clock_offset_seconds) > 5
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: The clock of {{ $labels.instance }} is off by {{ $value | humanizeDuration }}.
+      - alert: SnapknnCertificateExpires
+        expr: snapknn_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: On {{ $labels.instance }}, {{ $labels.file }} expires in {{ $value | humanizeDuration }}.
       - alert: SnapknnLagHigh
         expr: max by (job) (snapknn_snapshot_lag_seconds) > 5
         for: 10m

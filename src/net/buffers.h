@@ -26,6 +26,8 @@ class OutputQueue {
   void Append(std::string bytes);
 
   size_t GetByteCount() const { return sealed_byte_count_ + tail_.size(); }
+  // Also counts the removed part of the first buffer, which is freed only as a whole.
+  size_t GetRetainedByteCount() const { return front_offset_ + GetByteCount(); }
 
   // Fills `buffers` with the first bytes, at most `max_byte_count`, and returns the part that it filled.
   std::span<iovec> PeekBuffers(std::span<iovec> buffers, size_t max_byte_count) const;

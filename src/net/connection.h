@@ -55,7 +55,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   // Valid while IsEstablished.
   TcpSocket& GetTcpSocket() { return socket_->GetTcpSocket(); }
-  size_t GetBufferedByteCount() const { return backlog_byte_count_ + output_.GetByteCount(); }
+  size_t GetBufferedByteCount() const { return backlog_byte_count_ + output_.GetRetainedByteCount(); }
 
   // A client that sends a whole pipeline before it reads would deadlock with a server that stops reading
   // while its output is blocked. So in that state, up to `byte_count` bytes of input are still buffered.

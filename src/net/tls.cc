@@ -1,5 +1,9 @@
 #include "net/tls.h"
 
+#include <linux/magic.h>
+#include <sys/statfs.h>
+#include <sys/statvfs.h>
+
 #include <fstream>
 #include <iterator>
 
@@ -41,6 +45,25 @@ void LoadAuthority(ssl::context& context, const path& file) {
   context.set_verify_mode(ssl::verify_peer | ssl::verify_fail_if_no_peer_cert);
 }
 
+int64_t ReadExpiryTime(const path& file) {
+  const std::string text = ReadWholeFile(file);
+  const std::unique_ptr<BIO, decltype(&BIO_free)> input(BIO_new_mem_buf(text.data(), text.size()), BIO_free);
+  int64_t earliest_time = INT64_MAX;
+  while (X509* certificate = PEM_read_bio_X509(input.get(), nullptr, nullptr, nullptr)) {
+    std::tm time{};
+    ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &time);
+    X509_free(certificate);
+    earliest_time = std::min<int64_t>(earliest_time, timegm(&time));
+  }
+  ERR_clear_error();  // OpenSSL records the end of the file as an error.
+  return earliest_time;
+}
+
+bool IsOnReadOnlyTmpfs(const path& file) {
+  struct statfs mount{};
+  return statfs(file.c_str(), &mount) == 0 && mount.f_type == TMPFS_MAGIC && (mount.f_flags & ST_RDONLY) != 0;
+}
+
 }  // namespace
 
 ssl::context CreateMutualTlsContext(const path& tls_directory) {
@@ -67,11 +90,16 @@ ssl::context CreateClientTlsContext(const path& authority_file) {
   return context;
 }
 
+std::map<std::string, int64_t> ReadCertificateExpiryTimes(const path& tls_directory) {
+  return {{kAuthorityFileName, ReadExpiryTime(tls_directory / kAuthorityFileName)},
+          {kCertificateFileName, ReadExpiryTime(tls_directory / kCertificateFileName)}};
+}
+
 std::string ReadSecretFile(const path& path) {
   using std::filesystem::perms;
   std::string contents = ReadWholeFile(path);
   const perms mode = std::filesystem::status(path).permissions();
-  if ((mode & (perms::others_read | perms::others_write)) != perms::none) {
+  if ((mode & (perms::others_read | perms::others_write)) != perms::none && !IsOnReadOnlyTmpfs(path)) {
     throw Error(ErrorCode::kInvalid,
                 "{0} has mode {1:o}, which gives every user access to a secret: run chmod o= {0}",
                 path.string(), static_cast<unsigned>(mode));

@@ -5,6 +5,7 @@
 
 #include <boost/asio/ssl/context.hpp>
 #include <filesystem>
+#include <map>
 #include <string>
 
 #include "net/address.h"
@@ -25,7 +26,12 @@ boost::asio::ssl::context CreateServerTlsContext(const std::filesystem::path& tl
 // For clients of those listeners. Set boost::asio::ssl::host_name_verification on each stream.
 boost::asio::ssl::context CreateClientTlsContext(const std::filesystem::path& authority_file);
 
-// Returns the contents of a key or password file. Refuses a file that every user may read or write.
+// Returns for ca.pem and node.pem the Unix time in seconds at which the first of the file's certificates
+// expires.
+std::map<std::string, int64_t> ReadCertificateExpiryTimes(const std::filesystem::path& tls_directory);
+
+// Returns the contents of a key or password file. Refuses a file that every user may read or write, unless it
+// is on a read-only tmpfs: Kubernetes mounts a secret that way, with mode 644, for one pod alone.
 std::string ReadSecretFile(const std::filesystem::path& path);
 
 }  // namespace snapknn::net

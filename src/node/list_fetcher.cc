@@ -10,6 +10,8 @@ namespace {
 // If a copy has not answered after this delay, the other copy is asked too, and is preferred for a while.
 constexpr Duration kHedgeDelay = 5ms;
 constexpr Duration kAvoidanceTime = 100ms;
+// A peer answers a batch of this size in about a millisecond, so its replies show that it makes progress.
+constexpr size_t kMaxBatchSize = 1024;
 
 void FillEntry(LookupEntry& entry, ListOutcome outcome, std::string_view ids, std::string_view scores) {
   entry.is_present = outcome == ListOutcome::kPresent;
@@ -17,29 +19,66 @@ void FillEntry(LookupEntry& entry, ListOutcome outcome, std::string_view ids, st
   if (!scores.empty()) entry.scores = scores;
 }
 
+struct ListReply {
+  ListOutcome outcome = ListOutcome::kUnavailable;
+  std::string_view ids;
+  std::string_view scores;
+};
+
+// Removes the first list from `reply`, which has the wire format. A missing list is unavailable.
+ListReply TakeListReply(std::string_view& reply, bool with_scores) {
+  if (reply.size() < sizeof(ListOutcome) + sizeof(uint16_t)) return {};
+  const auto take_bytes = [&](size_t size) {
+    const std::string_view bytes = reply.substr(0, size);
+    reply.remove_prefix(bytes.size());
+    return bytes;
+  };
+  const auto outcome = LoadValue<ListOutcome>(take_bytes(sizeof(ListOutcome)));
+  const size_t count = LoadValue<uint16_t>(take_bytes(sizeof(uint16_t)));
+  return {outcome, take_bytes(count * sizeof(uint64_t)),
+          take_bytes(with_scores ? count * sizeof(double) : 0)};
+}
+
 }  // namespace
 
 ListFetcher::ListFetcher(Runtime& runtime, net::Transport& transport, rpc::Rpc& rpc, engine::Engine& engine,
+                         const CoordinatorLink& link, const store::RowCache& row_cache,
                          const ClusterConfig& config)
     : runtime_(runtime),
       transport_(transport),
       engine_(engine),
+      link_(link),
+      row_cache_(row_cache),
       metric_(config.space.metric),
       k_(config.k),
       failure_timeout_(config.failure_timeout) {
-  rpc.ServeInline(rpc::Method::kLookup,
-                  [this](const std::string& queries) { return AnswerQueries(queries); });
+  rpc.ServeBytes(rpc::Method::kLookup, std::bind_front(&ListFetcher::AnswerQueries, this));
 }
 
-std::string ListFetcher::AnswerQueries(std::string_view bytes) {
+Task<std::string> ListFetcher::AnswerQueries(std::string bytes) {
+  const std::vector<ListQuery> queries = CopyArray<ListQuery>(bytes);
   std::string reply;
-  ReadLists(engine_, metric_, CopyArray<ListQuery>(bytes),
+  std::vector<ListQuery> blocked_queries;
+  auto next_query = queries.begin();
+  ReadLists(engine_, metric_, queries,
             [&](ListOutcome outcome, std::string_view ids, std::string_view scores) {
-              AppendValue(reply, outcome);
-              AppendValue(reply, static_cast<uint16_t>(ids.size() / sizeof(uint64_t)));
-              reply.append(ids).append(scores);
+              if (outcome == ListOutcome::kWouldBlock) blocked_queries.push_back(*next_query);
+              ++next_query;
+              AppendListReply(reply, outcome, ids, scores);
             });
-  return reply;
+  if (blocked_queries.empty()) co_return reply;
+
+  const std::string blocked_reply =
+      co_await ReadBlockedLists(runtime_, engine_, metric_, std::move(blocked_queries));
+  std::string merged_reply;
+  std::string_view rest = reply;
+  std::string_view blocked_rest = blocked_reply;
+  for (const ListQuery& query : queries) {
+    ListReply list = TakeListReply(rest, query.with_scores);
+    if (list.outcome == ListOutcome::kWouldBlock) list = TakeListReply(blocked_rest, query.with_scores);
+    AppendListReply(merged_reply, list.outcome, list.ids, list.scores);
+  }
+  co_return merged_reply;
 }
 
 void ListFetcher::FetchLists(const LookupRequest& request, const pb::ReadableSnapshot& snapshot,
@@ -80,14 +119,15 @@ void ListFetcher::ReadQueuedLookups() {
   ReadLists(engine_, metric_, queries,
             [&](ListOutcome outcome, std::string_view ids, std::string_view scores) {
               for (; next_index == next_lookup->reply.entries.size(); next_index = 0) ++next_lookup;
-              if (outcome > ListOutcome::kPresent) next_lookup->missing_indices.push_back(next_index);
+              if (outcome > ListOutcome::kPresent)
+                next_lookup->missing_entries.push_back({next_index, outcome == ListOutcome::kWouldBlock});
               FillEntry(next_lookup->reply.entries[next_index++], outcome, ids, scores);
             });
   size_t first_index = 0;
   for (QueuedLookup& lookup : lookups) {
     const auto own_queries = std::span(queries).subspan(first_index, lookup.reply.entries.size());
     first_index += own_queries.size();
-    lookup.missing_indices.empty() ? lookup.callback(std::move(lookup.reply))
+    lookup.missing_entries.empty() ? lookup.callback(std::move(lookup.reply))
                                    : ForwardLookup(std::move(lookup), own_queries);
   }
 }
@@ -95,58 +135,78 @@ void ListFetcher::ReadQueuedLookups() {
 void ListFetcher::ForwardLookup(QueuedLookup lookup, std::span<const ListQuery> queries) {
   const auto pending =
       std::make_shared<PendingLookup>(PendingLookup{std::move(lookup), std::vector<bool>(queries.size())});
-  pending->unanswered_count = pending->missing_indices.size();
-  for (const uint32_t index : pending->missing_indices) {
-    const auto [first, second] = ChooseCopies(queries[index].user_id);
+  pending->unanswered_count = pending->missing_entries.size();
+  for (const auto [index, is_blocked] : pending->missing_entries) {
+    const auto [first, second] = ChooseCopies(queries[index].user_id, is_blocked);
     QueueAttempt(first, {pending, index, queries[index], second});
   }
 }
 
-std::pair<rpc::NodeId, rpc::NodeId> ListFetcher::ChooseCopies(uint64_t user_id) const {
+std::pair<rpc::NodeId, rpc::NodeId> ListFetcher::ChooseCopies(uint64_t user_id, bool is_blocked) const {
   const rpc::Topology& topology = *engine_.GetTopology();
   const uint32_t shard = topology.GetShard(user_id);
   rpc::NodeId first = topology.GetPrimary(shard);
   rpc::NodeId second = topology.GetBackup(shard);
-  // Half of the nodes prefer each copy, so that both share a hot user.
-  if (engine_.GetSelf() % 2 == 1) std::swap(first, second);
-  const auto slow = slow_until_.find(first);
-  if (first == engine_.GetSelf() || (slow != slow_until_.end() && slow->second > runtime_.GetMonotonicTime()))
-    std::swap(first, second);
+  // Half of the nodes prefer each copy, so that both share a hot user. When memory is short, all prefer the
+  // primary, so that only one copy of each list has to stay in memory.
+  if (engine_.GetSelf() % 2 == 1 && row_cache_.GetSpilledBytes() == 0) std::swap(first, second);
+  const auto peer = peers_.find(first);
+  const bool is_slow = peer != peers_.end() && peer->second.slow_until > runtime_.GetMonotonicTime();
+  if (is_slow || (first == engine_.GetSelf() && !is_blocked)) std::swap(first, second);
   return {first, second == first ? rpc::kNoNode : second};
 }
 
 void ListFetcher::QueueAttempt(rpc::NodeId node, Attempt attempt) {
-  queued_attempts_[node].push_back(std::move(attempt));
+  std::vector<std::shared_ptr<Batch>>& batches = queued_batches_[node];
+  if (batches.empty() || batches.back()->attempts.size() == kMaxBatchSize)
+    batches.push_back(std::make_shared<Batch>(node));
+  batches.back()->attempts.push_back(std::move(attempt));
   ScheduleFlush();
 }
 
 void ListFetcher::SendBatches() {
-  for (auto& [node, attempts] : std::exchange(queued_attempts_, {})) {
-    const auto batch = std::make_shared<Batch>(node, std::move(attempts));
-    std::string queries;
-    for (const Attempt& attempt : batch->attempts) AppendValue(queries, attempt.query);
-    if (node == engine_.GetSelf()) {
-      CompleteBatch(*batch, AnswerQueries(queries));
-      continue;
-    }
-    const auto on_reply = [this, batch](Result<std::string> reply) {
-      runtime_.CancelTimer(batch->timer);
-      if (!reply.IsOk()) slow_until_[batch->node] = runtime_.GetMonotonicTime() + kAvoidanceTime;
-      CompleteBatch(*batch, reply.IsOk() ? std::string_view(reply.GetValue()) : "");
-    };
-    batch->call = transport_.StartCall(engine_.GetTopology()->GetAddress(node), net::Channel::kLookup,
-                                       static_cast<uint8_t>(rpc::Method::kLookup),
-                                       ShareBytes(std::move(queries)), on_reply);
-    batch->timer =
-        runtime_.StartTimer(kHedgeDelay + 2us * batch->attempts.size(), [this, batch] { HedgeBatch(batch); });
+  for (const auto& [node, batches] : std::exchange(queued_batches_, {})) {
+    for (const std::shared_ptr<Batch>& batch : batches) SendBatch(batch);
   }
+}
+
+void ListFetcher::SendBatch(const std::shared_ptr<Batch>& batch) {
+  std::string queries;
+  for (const Attempt& attempt : batch->attempts) AppendValue(queries, attempt.query);
+  const auto on_reply = [this, batch](Result<std::string> reply) {
+    runtime_.CancelTimer(batch->timer);
+    Peer& peer = peers_[batch->node];
+    peer.reply_time = runtime_.GetMonotonicTime();
+    peer.replied_batch_number = batch->number;
+    if (!reply.IsOk()) peer.slow_until = peer.reply_time + kAvoidanceTime;
+    CompleteBatch(*batch, reply.IsOk() ? std::string_view(reply.GetValue()) : "");
+  };
+  batch->number = ++sent_batch_count_;
+  batch->timer =
+      runtime_.StartTimer(kHedgeDelay + 2us * batch->attempts.size(), [this, batch] { HedgeBatch(batch); });
+  if (batch->node == engine_.GetSelf()) {
+    return SpawnTask(runtime_,
+                     [this, on_reply, queries]() -> Task<> { on_reply(co_await AnswerQueries(queries)); });
+  }
+  batch->call = transport_.StartCall(engine_.GetTopology()->GetAddress(batch->node), net::Channel::kLookup,
+                                     static_cast<uint8_t>(rpc::Method::kLookup),
+                                     ShareBytes(std::move(queries)), on_reply);
 }
 
 void ListFetcher::HedgeBatch(const std::shared_ptr<Batch>& batch) {
   CountProbe("hedged_lookup");
-  slow_until_[batch->node] = runtime_.GetMonotonicTime() + kAvoidanceTime;
+  peers_[batch->node].slow_until = runtime_.GetMonotonicTime() + kAvoidanceTime;
   for (Attempt& attempt : batch->attempts) AskOtherCopy(attempt);
-  batch->timer = runtime_.StartTimer(failure_timeout_ / 2, [this, batch] {
+  StartBatchTimeout(batch);
+}
+
+// A peer that still replies to earlier batches is busy, not unreachable, so the timeout then restarts.
+void ListFetcher::StartBatchTimeout(const std::shared_ptr<Batch>& batch) {
+  const Duration start_time = runtime_.GetMonotonicTime();
+  batch->timer = runtime_.StartTimer(failure_timeout_ / 2, [this, batch, start_time] {
+    const Peer& peer = peers_[batch->node];
+    if (peer.reply_time > start_time && peer.replied_batch_number < batch->number)
+      return StartBatchTimeout(batch);
     transport_.CancelCall(batch->call);
     CompleteBatch(*batch, "");
   });
@@ -160,21 +220,10 @@ void ListFetcher::AskOtherCopy(Attempt& attempt) {
 }
 
 void ListFetcher::CompleteBatch(Batch& batch, std::string_view reply) {
-  const auto take_bytes = [&](size_t size) {
-    const std::string_view bytes = reply.substr(0, size);
-    reply.remove_prefix(bytes.size());
-    return bytes;
-  };
-  for (Attempt& attempt : batch.attempts) {
-    if (reply.size() < sizeof(ListOutcome) + sizeof(uint16_t)) {
-      CompleteAttempt(attempt, ListOutcome::kUnavailable, {}, {});
-      continue;
-    }
-    const auto outcome = LoadValue<ListOutcome>(take_bytes(sizeof(ListOutcome)));
-    const size_t count = LoadValue<uint16_t>(take_bytes(sizeof(uint16_t)));
-    const std::string_view ids = take_bytes(count * sizeof(uint64_t));
-    CompleteAttempt(attempt, outcome, ids,
-                    take_bytes(attempt.query.with_scores ? count * sizeof(double) : 0));
+  // A read from this node's own disk cannot be cancelled, so it may complete a batch that has timed out.
+  for (Attempt& attempt : std::exchange(batch.attempts, {})) {
+    const ListReply list = TakeListReply(reply, attempt.query.with_scores);
+    CompleteAttempt(attempt, list.outcome, list.ids, list.scores);
   }
 }
 
@@ -193,8 +242,10 @@ void ListFetcher::CompleteAttempt(Attempt& attempt, ListOutcome outcome, std::st
   } else {
     AskOtherCopy(attempt);
     if (attempt.running_count && --*attempt.running_count > 0) return;
+    const std::string& missing_data = link_.GetMissingData();
     std::exchange(lookup.callback, nullptr)(
-        Error(ErrorCode::kTryAgain, "no reachable node holds user {}", uint64_t{attempt.query.user_id}));
+        Error(ErrorCode::kTryAgain, "no reachable node holds user {}{}{}", uint64_t{attempt.query.user_id},
+              missing_data.empty() ? "" : "; the cluster is waiting for ", missing_data));
   }
 }
 

@@ -1,6 +1,7 @@
 // Reads users' lists as of a committed round, from this node's shards or from the nodes that hold them.
 #pragma once
 
+#include "node/coordinator_link.h"
 #include "node/list_reader.h"
 
 namespace snapknn::node {
@@ -9,22 +10,27 @@ namespace snapknn::node {
 class ListFetcher {
  public:
   ListFetcher(Runtime& runtime, net::Transport& transport, rpc::Rpc& rpc, engine::Engine& engine,
-              const ClusterConfig& config);
+              const CoordinatorLink& link, const store::RowCache& row_cache, const ClusterConfig& config);
 
   // request.count is at most k. Only a request for an exact snapshot can fail with kGone.
   void FetchLists(const LookupRequest& request, const pb::ReadableSnapshot& snapshot,
                   Callback<LookupReply>&& callback);
 
  private:
+  struct MissingEntry {
+    uint32_t index;
+    bool is_blocked;  // This node has the list, but cannot read it on the event loop.
+  };
+
   // A request that waits for the other requests of this iteration of the event loop.
   struct QueuedLookup {
     LookupReply reply;
     Callback<LookupReply> callback;
     bool is_exact;
-    std::vector<uint32_t> missing_indices;  // Of the entries that this node lacks.
+    std::vector<MissingEntry> missing_entries;
   };
 
-  // A request that waits for other nodes.
+  // A request that waits for other nodes or for the disk.
   struct PendingLookup : QueuedLookup {
     std::vector<bool> is_answered;
     size_t unanswered_count = 0;
@@ -43,20 +49,30 @@ class ListFetcher {
   struct Batch {
     rpc::NodeId node;
     std::vector<Attempt> attempts;
+    uint64_t number = 0;  // Batches are numbered in the order in which they are sent.
     net::Transport::CallId call = 0;
     Runtime::TimerId timer = 0;
+  };
+
+  struct Peer {
+    Duration slow_until{};  // The other copy is preferred until this time.
+    Duration reply_time{};  // The peer last replied at this time, to this batch.
+    uint64_t replied_batch_number = 0;
   };
 
   void ScheduleFlush();
   void ReadQueuedLookups();
   void ForwardLookup(QueuedLookup lookup, std::span<const ListQuery> queries);
-  std::string AnswerQueries(std::string_view bytes);
+  // Takes packed ListQuery values, and returns their lists in the wire format.
+  Task<std::string> AnswerQueries(std::string bytes);
 
   // Returns the two nodes that hold the user, the preferred one first. The second may be kNoNode.
-  std::pair<rpc::NodeId, rpc::NodeId> ChooseCopies(uint64_t user_id) const;
+  std::pair<rpc::NodeId, rpc::NodeId> ChooseCopies(uint64_t user_id, bool is_blocked) const;
   void QueueAttempt(rpc::NodeId node, Attempt attempt);
   void SendBatches();
+  void SendBatch(const std::shared_ptr<Batch>& batch);
   void HedgeBatch(const std::shared_ptr<Batch>& batch);
+  void StartBatchTimeout(const std::shared_ptr<Batch>& batch);
   void AskOtherCopy(Attempt& attempt);
   void CompleteBatch(Batch& batch, std::string_view reply);
   void CompleteAttempt(Attempt& attempt, ListOutcome outcome, std::string_view ids, std::string_view scores);
@@ -64,14 +80,17 @@ class ListFetcher {
   Runtime& runtime_;
   net::Transport& transport_;
   engine::Engine& engine_;
+  const CoordinatorLink& link_;
+  const store::RowCache& row_cache_;
   const Metric metric_;
   const uint32_t k_;
   const Duration failure_timeout_;
   bool is_flush_scheduled_ = false;
   std::vector<QueuedLookup> queued_lookups_;
   std::vector<ListQuery> queued_queries_;  // Of queued_lookups_, in order.
-  std::map<rpc::NodeId, std::vector<Attempt>> queued_attempts_;
-  std::map<rpc::NodeId, Duration> slow_until_;
+  std::map<rpc::NodeId, std::vector<std::shared_ptr<Batch>>> queued_batches_;
+  uint64_t sent_batch_count_ = 0;
+  std::map<rpc::NodeId, Peer> peers_;
 };
 
 }  // namespace snapknn::node

@@ -1,22 +1,14 @@
 #include "node/lookup_service.h"
 
 namespace snapknn::node {
-namespace {
 
-// Absent users and short lists are smaller, so only the assembled reply's size is known.
-Callback<LookupReply> LimitReplySize(Callback<LookupReply> callback) {
-  return [callback = std::move(callback)](Result<LookupReply> result) {
-    if (!result.IsOk()) return callback(std::move(result));
-    size_t byte_count = 0;
-    for (const LookupEntry& entry : result.GetValue().entries)
-      byte_count += entry.ids.size() + entry.scores.size();
-    if (byte_count <= kMaxLookupReplyBytes) return callback(std::move(result));
-    callback(Error(ErrorCode::kInvalid, "the reply for {} USERS has {} bytes, but the limit is {}",
-                   result.GetValue().entries.size(), byte_count, kMaxLookupReplyBytes));
-  };
-}
-
-}  // namespace
+LookupService::LookupService(Runtime& runtime, uint32_t k, engine::Engine& engine, CoordinatorLink& link,
+                             ListFetcher& fetcher)
+    : k_(k),
+      engine_(engine),
+      link_(link),
+      fetcher_(fetcher),
+      slicer_(runtime, std::bind_front(&LookupService::StartSmallLookup, this)) {}
 
 std::optional<Error> LookupService::ValidateRequest(const LookupRequest& request) const {
   if (request.count > k_)
@@ -35,8 +27,11 @@ bool LookupService::IsSnapshotKnown(const LookupRequest& request) const {
 
 void LookupService::StartLookup(const LookupRequest& request, Callback<LookupReply>&& callback) {
   if (std::optional<Error> error = ValidateRequest(request)) return callback(*std::move(error));
-  if (request.user_ids.size() * request.GetCount(k_) * 2 * sizeof(uint64_t) > kMaxLookupReplyBytes)
-    callback = LimitReplySize(std::move(callback));
+  request.IsLarge() ? slicer_.StartLookup(request, std::move(callback))
+                    : StartSmallLookup(request, std::move(callback));
+}
+
+void LookupService::StartSmallLookup(const LookupRequest& request, Callback<LookupReply>&& callback) {
   const bool is_latest = request.mode == LookupRequest::Mode::kLatest;
   size_t& waiting_count = waiting_counts_[static_cast<size_t>(request.mode)];
   if (waiting_count == 0 &&

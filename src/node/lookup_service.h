@@ -3,13 +3,14 @@
 
 #include "node/coordinator_link.h"
 #include "node/list_fetcher.h"
+#include "node/lookup_slicer.h"
 
 namespace snapknn::node {
 
 class LookupService {
  public:
-  LookupService(uint32_t k, engine::Engine& engine, CoordinatorLink& link, ListFetcher& fetcher)
-      : k_(k), engine_(engine), link_(link), fetcher_(fetcher) {}
+  LookupService(Runtime& runtime, uint32_t k, engine::Engine& engine, CoordinatorLink& link,
+                ListFetcher& fetcher);
 
   void StartLookup(const LookupRequest& request, Callback<LookupReply>&& callback);
 
@@ -17,12 +18,14 @@ class LookupService {
   std::optional<Error> ValidateRequest(const LookupRequest& request) const;
   // Returns whether the node knows of a snapshot at least as new as request.snapshot.
   bool IsSnapshotKnown(const LookupRequest& request) const;
+  void StartSmallLookup(const LookupRequest& request, Callback<LookupReply>&& callback);
   void AnswerRequest(const LookupRequest& request, Callback<LookupReply>&& callback);
 
   const uint32_t k_;
   engine::Engine& engine_;
   CoordinatorLink& link_;
   ListFetcher& fetcher_;
+  LookupSlicer slicer_;
   // The lookups of each mode that wait for the coordinator. Later ones must not overtake them.
   std::array<size_t, 3> waiting_counts_{};
 };

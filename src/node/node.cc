@@ -1,8 +1,12 @@
 #include "node/node.h"
 
+#include "engine/vector_eraser.h"
 #include "node/election.h"
 #include "node/lookup_service.h"
+#include "node/searchable_cluster.h"
 #include "node/write_batcher.h"
+#include "protocol/write.pb.h"
+#include "protocol/write_request.h"
 #include "rpc/step_forwarder.h"
 
 namespace snapknn::node {
@@ -20,8 +24,10 @@ class ClusterNode : public Node {
     rpc_.Serve<pb::StepRequest>(rpc::Method::kRunStep, [this](pb::StepRequest request) {
       return engine_.RunStep(std::move(request));
     });
-    rpc_.ServeInline(rpc::Method::kInspect, [this](const std::string& request) {
-      return engine_.InspectId(ParseMessage<pb::InspectRequest>(request)).SerializeAsString();
+    rpc_.Serve<pb::InspectRequest>(rpc::Method::kInspect,
+                                   std::bind_front(&engine::Engine::InspectStoredId, &engine_));
+    link_.SetUsageReporter([this](pb::NodeStatus& usage) {
+      usage.mutable_lookup_counts()->Assign(lookup_histogram_.counts.begin(), lookup_histogram_.counts.end());
     });
     SpawnTask(runtime_, [this]() -> Task<> {
       co_await revision_file_.LoadRevision();
@@ -31,6 +37,7 @@ class ClusterNode : public Node {
     });
   }
 
+  const std::string& GetName() const override { return options_.name; }
   const ClusterConfig& GetConfig() const override { return options_.config; }
   uint64_t GetClusterId() const override {
     const uint64_t stored_id = revision_file_.GetRevision().cluster_id();
@@ -38,12 +45,46 @@ class ClusterNode : public Node {
   }
   bool IsReady() const override { return link_.HasLease() && engine_.IsConfigured(); }
 
-  void StartWrite(pb::WriteRequest request, Callback<uint64_t> callback) override {
-    writes_.StartWrite(std::move(request), std::move(callback));
+  void StartWrite(pb::WriteRequest request, Callback<uint64_t> callback, uint64_t connection_id) override {
+    writes_.StartWrite(std::move(request), std::move(callback), connection_id);
   }
 
   void StartLookup(const LookupRequest& request, Callback<LookupReply> callback) override {
     lookups_.StartLookup(request, std::move(callback));
+  }
+
+  LookupHistogram& GetLookupHistogram() override { return lookup_histogram_; }
+
+  void StartSearch(SearchRequest request, Callback<LookupReply> callback) override {
+    searches_.StartSearch(std::move(request), std::move(callback));
+  }
+
+  Task<std::string> GetChanges(uint64_t snapshot, uint32_t shard) override {
+    pb::ChangesRequest request;
+    request.set_snapshot(snapshot);
+    request.set_shard(shard);
+    const auto location = co_await CallCoordinator<pb::SegmentLocation>(rpc::Method::kLocateChanges, request);
+    if (!location.has_segment()) co_return "";
+    co_return co_await TranslateErrors(segments_.ReadSegment(location, shard));
+  }
+
+  Task<uint64_t> GetOffset(std::string source_name) override {
+    if (source_name.empty() || source_name.size() > kMaxSourceNameBytes) {
+      throw Error(ErrorCode::kInvalid, "the source name has {} bytes, but must have 1 to {}",
+                  source_name.size(), kMaxSourceNameBytes);
+    }
+    pb::OffsetsRequest request;
+    request.set_name(source_name);
+    co_return (co_await CallCoordinator<pb::Offsets>(rpc::Method::kGetOffsets, request)).entries(0).offset();
+  }
+
+  Task<std::vector<SourceOffset>> ExportOffsets(uint64_t snapshot) override {
+    pb::OffsetsRequest request;
+    request.set_snapshot(snapshot);
+    const auto reply = co_await CallCoordinator<pb::Offsets>(rpc::Method::kGetOffsets, request);
+    std::vector<SourceOffset> offsets;
+    for (const pb::Offsets::Entry& entry : reply.entries()) offsets.push_back({entry.name(), entry.offset()});
+    co_return offsets;
   }
 
   Task<pb::SnapshotRecord> TakeSnapshot(pb::SnapshotRequest request, std::stop_token stop) override {
@@ -66,12 +107,7 @@ class ClusterNode : public Node {
   }
 
   Task<pb::ClusterStatus> GetStatus() override {
-    Result<pb::ClusterStatus> status = co_await CatchError(TranslateErrors(
-        link_.Call<pb::ClusterStatus>(rpc::Method::kGetStatus, pb::Empty(), {failure_timeout_})));
-    if (status.IsOk()) co_return std::move(status.GetValue());
-    const std::optional<Error>& cause = election_.GetLastError();
-    if (!cause || link_.IsConnected()) throw Error(status.GetError());
-    throw Error(status.GetError().GetCode(), "{}; {}", status.GetError().what(), cause->what());
+    co_return co_await CallCoordinator<pb::ClusterStatus>(rpc::Method::kGetStatus, pb::Empty());
   }
 
   pb::RoutingTable GetRoutingTable() const override {
@@ -113,19 +149,12 @@ class ClusterNode : public Node {
   }
 
   Task<> RunAdminAction(pb::AdminRequest request) override {
-    co_await TranslateErrors(link_.Call<pb::Empty>(rpc::Method::kAdminister, request, {failure_timeout_}));
+    co_await CallCoordinator<pb::Empty>(rpc::Method::kAdminister, request);
   }
 
   Task<> StopGracefully() override {
     co_await writes_.DrainWrites(failure_timeout_);
-    co_await link_.LeaveCluster();
-    // The resignation waits for the metadata store, which may be stopping too.
-    const auto resigned = std::make_shared<std::stop_source>();
-    SpawnTask(runtime_, [this, resigned]() -> Task<> {
-      co_await election_.StopElections();
-      resigned->request_stop();
-    });
-    co_await SleepFor(runtime_, 1s, resigned->get_token());
+    co_await election_.LeaveCluster();
   }
 
  private:
@@ -137,6 +166,11 @@ class ClusterNode : public Node {
       throw Error(ErrorCode::kTryAgain, "{}", result.GetError().what());
     }
     co_return std::move(result.GetValue());
+  }
+
+  template <typename Reply>
+  Task<Reply> CallCoordinator(rpc::Method method, const google::protobuf::MessageLite& request) {
+    return TranslateErrors(link_.Call<Reply>(method, request, {failure_timeout_}));
   }
 
   template <typename Reply>
@@ -186,26 +220,36 @@ class ClusterNode : public Node {
   Runtime& runtime_ = environment_.runtime;
   const Duration failure_timeout_ = options_.config.failure_timeout;
 
+  store::RowCache unlimited_row_cache_;
+  store::RowCache& row_cache_ = environment_.row_cache ? *environment_.row_cache : unlimited_row_cache_;
   rpc::Rpc rpc_{runtime_, environment_.transport, options_.peer_address, failure_timeout_};
   rpc::StepForwarder step_forwarder_{runtime_, rpc_};
-  storage::SegmentStore store_{runtime_, environment_.file_system, rpc_};
+  DataDirectory directory_{environment_.file_system};
+  storage::SegmentStore store_{runtime_, directory_, rpc_};
   storage::SegmentClient segments_{runtime_, rpc_, store_, failure_timeout_};
-  storage::RevisionFile revision_file_{runtime_, environment_.file_system};
+  engine::VectorEraser eraser_{runtime_, rpc_, segments_, options_.config.space.dimension};
+  storage::RevisionFile revision_file_{runtime_, directory_};
   engine::Engine engine_{{runtime_, environment_.transport, rpc_, segments_,
                           [this](pb::ChainRequest request, std::stop_token stop) -> Task<pb::Chain> {
                             co_return co_await link_.Call<pb::Chain>(rpc::Method::kGetChain, request,
                                                                      {3 * failure_timeout_, stop});
-                          }},
+                          },
+                          row_cache_},
                          options_.name,
                          options_.config,
                          options_.tuning};
   CoordinatorLink link_{options_, environment_, rpc_, engine_, store_, revision_file_};
   Election election_{
       {runtime_, rpc_, segments_, environment_.metadata, options_.config, options_.tuning, revision_file_},
-      link_};
+      link_,
+      directory_};
   WriteBatcher writes_{runtime_, options_.config, segments_, engine_, link_};
-  ListFetcher fetcher_{runtime_, environment_.transport, rpc_, engine_, options_.config};
-  LookupService lookups_{options_.config.k, engine_, link_, fetcher_};
+  ListFetcher fetcher_{runtime_, environment_.transport, rpc_, engine_, link_, row_cache_, options_.config};
+  LookupService lookups_{runtime_, options_.config.k, engine_, link_, fetcher_};
+  LookupHistogram lookup_histogram_;
+  SearchableCluster searchable_cluster_{runtime_, options_.config, rpc_, engine_, link_};
+  SearchService searches_{runtime_, options_.config, options_.tuning.client_buffer_bytes / 16,
+                          searchable_cluster_};
 };
 
 }  // namespace

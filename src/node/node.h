@@ -10,6 +10,7 @@
 #include "net/transport.h"
 #include "node/service.h"
 #include "protocol/tuning.h"
+#include "store/row_cache.h"
 
 namespace snapknn::node {
 
@@ -28,6 +29,7 @@ struct NodeEnvironment {
   net::Transport& transport;
   FileSystem& file_system;
   metadata::MetadataStore& metadata;
+  store::RowCache* row_cache = nullptr;  // Null keeps every row in memory.
 };
 
 class Node : public Service {

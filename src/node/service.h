@@ -7,15 +7,29 @@
 #include <vector>
 
 #include "base/async.h"
+#include "node/lookup_histogram.h"
 #include "protocol/api.pb.h"
 #include "protocol/cluster_config.h"
 
 namespace snapknn::node {
 
+// A lookup of more users than this is large: it waits for its turn, and runs in slices of this size.
+constexpr size_t kMaxSmallLookupUsers = 256;
+constexpr uint32_t kMaxSearchCount = 1'000;
+constexpr size_t kMaxSearchExclusions = 100'000;
+
 struct LookupRequest {
   enum class Mode : uint8_t { kLatest, kMinSnapshot, kExactSnapshot };
 
   uint32_t GetCount(uint32_t k) const { return count == 0 ? k : count; }
+  bool IsLarge() const { return user_ids.size() > kMaxSmallLookupUsers; }
+  // Returns an upper bound on the packed IDs and scores of a successful reply, with each entry's framing.
+  size_t EstimateReplyBytes(uint32_t k) const {
+    constexpr size_t kFramingBytes = 24;
+    const size_t user_count = std::min(user_ids.size(), kMaxLookupUsers);
+    const size_t list_bytes = GetCount(k) * (sizeof(uint64_t) + (with_scores ? sizeof(double) : 0));
+    return user_count * kFramingBytes + std::min(user_count * list_bytes, kMaxLookupReplyBytes);
+  }
 
   Mode mode = Mode::kLatest;
   uint64_t snapshot = 0;  // With kMinSnapshot and kExactSnapshot.
@@ -38,12 +52,39 @@ struct LookupReply {
   std::vector<LookupEntry> entries;
 };
 
+// A position in the order of search results.
+struct SearchCursor {
+  double score = 0;
+  uint64_t item_id = 0;
+};
+
+struct SearchRequest {
+  enum class Subject : uint8_t { kVector, kUser, kItem };
+
+  uint32_t GetCount(uint32_t k) const { return count == 0 ? k : count; }
+
+  std::optional<uint64_t> min_snapshot;
+  uint32_t count = 0;  // 0: k.
+  bool with_scores = false;
+  std::optional<SearchCursor> after;
+  std::string excluded_ids;  // Packed uint64.
+  Subject subject = Subject::kVector;
+  std::string vector;       // Packed float32, with kVector.
+  uint64_t subject_id = 0;  // With kUser and kItem.
+};
+
+struct SourceOffset {
+  std::string name;
+  uint64_t offset = 0;
+};
+
 // Methods are called on the event loop and validate their requests. A callback runs exactly once, inside the
-// call or later. Errors have one of the five public codes.
+// call or later. Errors have one of the public codes.
 class Service {
  public:
   virtual ~Service() = default;
 
+  virtual const std::string& GetName() const = 0;
   virtual const ClusterConfig& GetConfig() const = 0;
 
   // Returns the ID of the cluster that the node's data belongs to, or 0 before it has joined one.
@@ -52,13 +93,25 @@ class Service {
   // Returns whether the node is a member of the cluster and can answer default lookups.
   virtual bool IsReady() const = 0;
 
-  // Returns the write's position once it is durable. Writes take effect in the order of these calls.
-  virtual void StartWrite(pb::WriteRequest request, Callback<uint64_t> callback) = 0;
+  // Returns the write's position once it is durable. Writes with the same nonzero `connection_id` take effect
+  // in the order of these calls.
+  virtual void StartWrite(pb::WriteRequest request, Callback<uint64_t> callback,
+                          uint64_t connection_id = 1) = 0;
 
-  // Lookups of one mode other than kExactSnapshot get non-decreasing snapshots in the order of these calls.
-  // So does any such lookup that starts after another has completed. They also get at least the snapshot of
-  // any record that this node has returned.
+  // Small lookups of one mode other than kExactSnapshot get non-decreasing snapshots in the order of these
+  // calls. So does a lookup of any size that starts after another has completed. They also get at least the
+  // snapshot of any record that this node has returned.
   virtual void StartLookup(const LookupRequest& request, Callback<LookupReply> callback) = 0;
+  // The front ends record their lookups here, and the node reports the counts in the cluster's status.
+  virtual LookupHistogram& GetLookupHistogram() = 0;
+
+  // The reply has one entry. Searches get non-decreasing snapshots in the order of these calls.
+  virtual void StartSearch(SearchRequest request, Callback<LookupReply> callback) = 0;
+  // Returns the packed, ascending IDs of the shard's users whose lists differ from the previous snapshot's.
+  virtual Task<std::string> GetChanges(uint64_t snapshot, uint32_t shard) = 0;
+  virtual Task<uint64_t> GetOffset(std::string source_name) = 0;
+  // Returns the offsets of all sources as of the snapshot's cutoff.
+  virtual Task<std::vector<SourceOffset>> ExportOffsets(uint64_t snapshot) = 0;
 
   // After `stop`, these two end their wait within a few failure timeouts, whatever request.timeout_ms() is.
   virtual Task<pb::SnapshotRecord> TakeSnapshot(pb::SnapshotRequest request, std::stop_token stop) = 0;

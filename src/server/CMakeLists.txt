@@ -1,5 +1,7 @@
 find_package(prometheus-cpp REQUIRED)
-add_module(server snapknn_net snapknn_protocol Boost::json OpenSSL::Crypto prometheus-cpp::core)
+find_package(simdjson REQUIRED)
+add_module(server snapknn_net snapknn_protocol Boost::json OpenSSL::Crypto prometheus-cpp::core
+           simdjson::simdjson)
 
 # Each asset becomes a string literal that http_routes.cc includes.
 foreach(asset IN ITEMS dashboard.html openapi.json)

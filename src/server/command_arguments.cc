@@ -26,6 +26,10 @@ class OptionReader {
     return true;
   }
 
+  void Require(std::string_view keyword) {
+    if (!Accept(keyword)) RejectNext(keyword);
+  }
+
   std::string TakeValue() {
     if (!HasMore()) throw Error(ErrorCode::kInvalid, "{} lacks a value", keyword_);
     return std::move(std::exchange(arguments_, arguments_.subspan(1))[0]);
@@ -177,6 +181,59 @@ node::LookupRequest ParseLookup(Arguments arguments, uint32_t k, LookupFormat& f
   return request;
 }
 
+node::SearchRequest ParseSearch(Arguments arguments, LookupFormat& format) {
+  using enum node::SearchRequest::Subject;
+  node::SearchRequest request;
+  size_t subject_count = 0;
+  OptionReader reader(arguments);
+  BlobReader blobs(reader);
+  while (reader.HasMore()) {
+    if (reader.Accept("VECTOR")) {
+      ++subject_count;
+      blobs.TakeBlob("VECTOR", BlobType::kVectors, &request.vector);
+    } else if (const bool is_user = reader.Accept("USER"); is_user || reader.Accept("ITEM")) {
+      ++subject_count;
+      request.subject = is_user ? kUser : kItem;
+      request.subject_id = reader.TakeNumber();
+    } else if (reader.Accept("MINSNAPSHOT")) {
+      request.min_snapshot = reader.TakeNumber();
+    } else if (reader.Accept("COUNT")) {
+      request.count = reader.TakeNumber(1, node::kMaxSearchCount);
+    } else if (reader.Accept("WITHSCORES")) {
+      request.with_scores = format.with_scores = true;
+    } else if (reader.Accept("WITHCUTOFF")) {
+      format.with_cutoff = true;
+    } else if (reader.Accept("AFTER")) {
+      request.after = {.score = ParseScore("the AFTER score", reader.TakeValue()),
+                       .item_id = reader.TakeNumber()};
+    } else if (reader.Accept("EXCLUDE")) {
+      blobs.TakeBlob("EXCLUDE ids", BlobType::kIds, &request.excluded_ids);
+    } else if (!blobs.AcceptFormat()) {
+      reader.RejectNext(
+          "MINSNAPSHOT, COUNT, WITHSCORES, WITHCUTOFF, FORMAT, AFTER, EXCLUDE, VECTOR, USER or ITEM");
+    }
+  }
+  if (subject_count != 1)
+    throw Error(ErrorCode::kInvalid, "the command has {} of VECTOR, USER and ITEM, but needs one",
+                subject_count);
+  blobs.DecodeBlobs();
+  format.is_text = blobs.IsText();
+  return request;
+}
+
+ChangesArguments ParseChanges(Arguments arguments) {
+  ChangesArguments result;
+  OptionReader reader(arguments);
+  BlobReader blobs(reader);
+  reader.Require("SNAPSHOT");
+  result.snapshot = reader.TakeNumber();
+  reader.Require("SHARD");
+  result.shard = reader.TakeNumber(0, UINT32_MAX);
+  result.is_text = blobs.AcceptFormat() && blobs.IsText();
+  if (reader.HasMore()) reader.RejectNext("FORMAT or the end of the command");
+  return result;
+}
+
 pb::SnapshotRequest ParseSnapshot(Arguments arguments) {
   pb::SnapshotRequest request;
   request.set_timeout_ms(kDefaultTimeoutMs);
@@ -209,12 +266,16 @@ pb::RecordRequest ParseInfo(Arguments arguments) {
   return request;
 }
 
-pb::ExportRequest ParseExport(Arguments arguments) {
+ExportArguments ParseExport(Arguments arguments) {
   pb::ExportRequest request;
   OptionReader reader(arguments);
-  if (!reader.Accept("SNAPSHOT")) reader.RejectNext("SNAPSHOT");
+  reader.Require("SNAPSHOT");
   request.set_snapshot(reader.TakeNumber());
-  if (!reader.Accept("SHARD")) reader.RejectNext("SHARD");
+  if (reader.Accept("OFFSETS")) {
+    if (reader.HasMore()) reader.RejectNext("the end of the command after OFFSETS");
+    return {.request = request, .is_for_offsets = true};
+  }
+  if (!reader.Accept("SHARD")) reader.RejectNext("SHARD or OFFSETS");
   request.set_shard(reader.TakeNumber(0, UINT32_MAX));
   while (reader.HasMore()) {
     if (reader.Accept("USERS")) {
@@ -227,7 +288,7 @@ pb::ExportRequest ParseExport(Arguments arguments) {
       reader.RejectNext("USERS, LISTS or ITEMS");
     }
   }
-  return request;
+  return {.request = request};
 }
 
 pb::AdminRequest ParseAdmin(Arguments arguments) {
@@ -242,7 +303,7 @@ pb::AdminRequest ParseAdmin(Arguments arguments) {
   } else if (reader.Accept("REPLAN")) {
     request.set_replan(true);
   } else if (reader.Accept("SET")) {
-    if (!reader.Accept("SNAPSHOT-INTERVAL")) reader.RejectNext("SNAPSHOT-INTERVAL after SET");
+    reader.Require("SNAPSHOT-INTERVAL");
     request.set_snapshot_interval_ms(reader.TakeNumber(0, kMaxReplyInteger));
   } else if (reader.Accept("ADVANCE")) {
     pb::AdminRequest::Advance& advance = *request.mutable_advance();

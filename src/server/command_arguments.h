@@ -14,11 +14,24 @@ using Arguments = std::span<std::string>;
 // Compares ignoring case. `keyword` is in upper case.
 bool IsKeyword(std::string_view argument, std::string_view keyword);
 
+struct ChangesArguments {
+  uint64_t snapshot = 0;
+  uint32_t shard = 0;
+  bool is_text = false;
+};
+
+struct ExportArguments {
+  pb::ExportRequest request;
+  bool is_for_offsets = false;  // The request then has only its snapshot.
+};
+
 pb::WriteRequest ParseWrite(Arguments arguments);
 node::LookupRequest ParseLookup(Arguments arguments, uint32_t k, LookupFormat& format);
+node::SearchRequest ParseSearch(Arguments arguments, LookupFormat& format);
+ChangesArguments ParseChanges(Arguments arguments);
 pb::SnapshotRequest ParseSnapshot(Arguments arguments);
 pb::RecordRequest ParseInfo(Arguments arguments);
-pb::ExportRequest ParseExport(Arguments arguments);
+ExportArguments ParseExport(Arguments arguments);
 pb::AdminRequest ParseAdmin(Arguments arguments);
 
 constexpr uint64_t kDefaultTimeoutMs = 60'000;

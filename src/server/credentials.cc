@@ -1,6 +1,8 @@
 #include "server/credentials.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 #include <openssl/crypto.h>
 #include <openssl/sha.h>
 
@@ -14,25 +16,31 @@ namespace {
 constexpr std::array<std::string_view, 4> kRoleNames = {"none", "read", "write", "admin"};
 constexpr size_t kMinPasswordBytes = 16;
 
+// Removes what editors and shells add to a file's text: a byte order mark, and white space at either end.
+absl::string_view StripText(absl::string_view text) {
+  return absl::StripAsciiWhitespace(absl::StripPrefix(text, "\xEF\xBB\xBF"));
+}
+
 }  // namespace
 
 std::string_view GetRoleName(Role role) { return kRoleNames[static_cast<size_t>(role)]; }
 
 Credentials::Digest Credentials::ComputeDigest(std::string_view password) {
+  const absl::string_view text = StripText({password.data(), password.size()});
   Digest digest;
-  SHA256(reinterpret_cast<const unsigned char*>(password.data()), password.size(), digest.data());
+  SHA256(reinterpret_cast<const unsigned char*>(text.data()), text.size(), digest.data());
   return digest;
 }
 
 Credentials::Credentials(std::string_view text) {
-  if (text.starts_with("\xEF\xBB\xBF")) text.remove_prefix(3);
   size_t line_number = 0;
   for (const absl::string_view line : absl::StrSplit(absl::string_view(text.data(), text.size()), '\n')) {
     ++line_number;
-    const std::vector<std::string> words = absl::StrSplit(line, absl::ByAnyChar(" \t\r"), absl::SkipEmpty());
+    const std::vector<std::string> words =
+        absl::StrSplit(StripText(line), absl::ByAnyChar(" \t\r"), absl::SkipEmpty());
     if (words.empty() || words[0].starts_with('#')) continue;
     const auto name = std::find(kRoleNames.begin() + 1, kRoleNames.end(), words[0]);
-    if (words.size() != 2 || name == kRoleNames.end() || words[1].size() < kMinPasswordBytes) {
+    if (words.size() != 2 || name == kRoleNames.end() || StripText(words[1]).size() < kMinPasswordBytes) {
       throw Error(ErrorCode::kInvalid,
                   "line {} of the credentials file must be read, write or admin, then a password of at least "
                   "{} bytes",

@@ -1,7 +1,6 @@
 #include "server/decimal_text.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/charconv.h>
 #include <absl/strings/str_split.h>
 
 #include <charconv>
@@ -13,14 +12,6 @@
 
 namespace snapknn::server {
 namespace {
-
-// Returns NaN unless `text` is a decimal number. A magnitude below the range of float64 gives zero.
-double ConvertToDouble(std::string_view text) {
-  double value = NAN;
-  const auto [end, error] = absl::from_chars(text.data(), text.data() + text.size(), value);
-  const bool is_decimal = end == text.data() + text.size() && text.find_first_of("xX") == text.npos;
-  return is_decimal && (error == std::errc() || value == 0) ? value : NAN;
-}
 
 float ParseComponent(std::string_view name, std::string_view text) {
   const auto value = static_cast<float>(ConvertToDouble(text));
@@ -55,6 +46,14 @@ uint64_t ParseNumber(std::string_view name, std::string_view text, uint64_t mini
                 TruncateText(text), minimum, maximum);
   }
   return value;
+}
+
+double ConvertToDouble(std::string_view text) {
+  double value = NAN;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
+  if (end != text.data() + text.size()) return NAN;
+  // Unlike from_chars, strtod gives zero or infinity outside the range of float64.
+  return error == std::errc::result_out_of_range ? std::strtod(std::string(text).c_str(), nullptr) : value;
 }
 
 double ParseScore(std::string_view name, std::string_view text) {

@@ -13,6 +13,8 @@ std::string_view TruncateText(std::string_view text);
 
 uint64_t ParseNumber(std::string_view name, std::string_view text, uint64_t minimum = 0,
                      uint64_t maximum = UINT64_MAX);
+// Returns the nearest float64 value, or NaN if `text` is not a decimal number.
+double ConvertToDouble(std::string_view text);
 // Returns the nearest float64 value, which must be finite.
 double ParseScore(std::string_view name, std::string_view text);
 

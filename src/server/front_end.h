@@ -1,7 +1,7 @@
 // What the RESP and HTTP servers of one node share.
 #pragma once
 
-#include <array>
+#include <map>
 
 #include "net/socket.h"
 #include "node/service.h"
@@ -10,59 +10,48 @@
 namespace snapknn::server {
 
 constexpr size_t kMaxClientConnections = 10'000;
-constexpr size_t kSmallRequestBytes = 64 << 10;
+// Past that limit, each listener still accepts this many connections, and gives each this long to receive
+// BUSY or the answer to a health check.
+constexpr size_t kMaxExcessConnections = 1'000;
+constexpr std::chrono::seconds kExcessConnectionTimeout = 2s;
 
-// Counts lookups by the time from their parsing to their reply.
-struct LookupHistogram {
-  static constexpr std::array<Duration, 10> kBounds = {100us, 250us, 500us, 1ms,   2ms,
-                                                       5ms,   10ms,  50ms,  250ms, 1s};
-
-  void AddLatency(Duration latency, uint64_t count = 1) {
-    counts[std::ranges::lower_bound(kBounds, latency) - kBounds.begin()] += count;
-    sum += latency * count;
+// What the node has answered since it started.
+struct TrafficCounters {
+  void CountUsers(const node::LookupReply& reply) {
+    looked_up_user_count += reply.entries.size();
+    absent_user_count += std::ranges::count(reply.entries, false, &node::LookupEntry::is_present);
   }
+  void CountError(std::string_view code) { ++error_counts[std::string(code)]; }
 
-  std::array<uint64_t, kBounds.size() + 1> counts{};
-  Duration sum{};
+  uint64_t write_count = 0;
+  uint64_t search_count = 0;
+  uint64_t looked_up_user_count = 0;
+  uint64_t absent_user_count = 0;
+  // The common codes start at zero, since Prometheus sees no increase in a series that first appears as 1.
+  std::map<std::string, uint64_t> error_counts = {
+      {"INVALID", 0},  {"BUSY", 0},   {"UNKNOWN", 0},   {"TRYAGAIN", 0}, {"GONE", 0},
+      {"CONFLICT", 0}, {"NOAUTH", 0}, {"WRONGPASS", 0}, {"NOPERM", 0},   {"ERR", 0}};
 };
 
 struct FrontEnd {
-  // While this holds, requests above kSmallRequestBytes get BUSY and connections buffer little output.
-  bool IsMemoryShort() const { return buffered_byte_count > max_buffered_bytes; }
-
   Runtime& runtime;
   node::Service& service;
   Credentials credentials;
   net::TlsContext* tls = nullptr;  // Null for plaintext.
   size_t max_buffered_bytes = 1 << 30;
-  // Closes a RESP connection that has not authenticated, or whose request or reply has stopped moving.
+  // A RESP connection closes after this time if it has not authenticated, or its request or reply has
+  // stalled.
   Duration stall_timeout = 60s;
+  // The Unix times in seconds at which the node's certificates expire, by file name.
+  std::map<std::string, int64_t> certificate_expiry_times;
 
-  size_t connection_count = 0;
-  size_t buffered_byte_count = 0;  // Requests and replies of all connections.
-  LookupHistogram lookup_latencies = {};
-};
-
-// One connection's share of FrontEnd::buffered_byte_count.
-class BufferCharge {
- public:
-  explicit BufferCharge(FrontEnd& front_end) : front_end_(front_end) {}
-  BufferCharge(const BufferCharge&) = delete;
-  BufferCharge& operator=(const BufferCharge&) = delete;
-  ~BufferCharge() { SetByteCount(0); }
-
-  void SetByteCount(size_t byte_count) {
-    front_end_.buffered_byte_count += byte_count - std::exchange(byte_count_, byte_count);
-  }
-
-  std::string DescribeShortage() const {
-    return fmt::format("the node buffers {} bytes of requests and replies, but the limit is {}",
-                       front_end_.buffered_byte_count, front_end_.max_buffered_bytes);
-  }
-
- private:
-  FrontEnd& front_end_;
-  size_t byte_count_ = 0;
+  size_t connection_count = 0;  // Excess connections are counted apart.
+  size_t excess_resp_connection_count = 0;
+  size_t excess_http_connection_count = 0;
+  uint64_t last_connection_id = 0;
+  size_t buffered_byte_count = 0;  // The sum of every BufferCharge.
+  TrafficCounters counters;
+  node::LookupHistogram& lookup_latencies = service.GetLookupHistogram();
 };
 
 }  // namespace snapknn::server

@@ -1,12 +1,13 @@
 #include "server/http_routes.h"
 
-#include <fmt/compile.h>
-
 #include <boost/json/serialize.hpp>
+#include <charconv>
 
 #include "base/bytes.h"
+#include "protocol/write_request.h"
 #include "server/command_arguments.h"
 #include "server/json.h"
+#include "server/json_replies.h"
 #include "server/json_requests.h"
 #include "server/metrics.h"
 
@@ -14,7 +15,6 @@ namespace snapknn::server {
 namespace {
 
 namespace json = boost::json;
-using namespace std::string_view_literals;
 
 constexpr std::string_view kDashboard =
 #include "dashboard.html.inc"
@@ -23,93 +23,160 @@ constexpr std::string_view kOpenApi =
 #include "openapi.json.inc"
     ;
 
-HttpReply CreateJsonReply(const json::object& body, unsigned status = 200) {
-  return {.status = status, .body = json::serialize(body)};
+HttpReply CreateJsonReply(const json::object& body) { return {.body = json::serialize(body)}; }
+
+json::object DescribeError(std::string_view code, std::string_view message) {
+  // The message may quote a client's bytes, which need not be UTF-8.
+  std::string text(message);
+  std::ranges::replace_if(text, [](char byte) { return byte < ' ' || byte > '~'; }, '?');
+  return {{"error", json::object{{"code", code}, {"message", text}}}};
 }
 
-// A large body would stall the event loop, and with it every lookup.
-Task<> RunBySize(FrontEnd& front_end, size_t byte_count, std::function<void()> job) {
-  if (byte_count < (16 << 10)) co_return job();
-  co_await RunJob(front_end.runtime, Pool::kStorage, std::move(job));
-}
-
-// Writes the text directly, since a JSON tree of the IDs would cost more than the rest of the request.
-void AppendEntry(fmt::memory_buffer& text, uint64_t user_id, const node::LookupEntry& entry,
-                 bool with_scores) {
-  if (!entry.is_present) return text.append("null"sv);
-  fmt::format_to(fmt::appender(text), FMT_COMPILE(R"({{"user":"{}","items":[)"), user_id);
-  for (size_t rank = 0; rank < entry.ids.size() / sizeof(uint64_t); ++rank) {
-    if (rank > 0) text.push_back(',');
-    fmt::format_to(fmt::appender(text), FMT_COMPILE(R"("{}")"), LoadValue<uint64_t>(entry.ids, rank));
+unsigned GetHttpStatus(ErrorCode code) {
+  switch (code) {
+    case ErrorCode::kInvalid:
+      return 400;
+    case ErrorCode::kConflict:
+      return 409;
+    case ErrorCode::kGone:
+      return 410;
+    case ErrorCode::kBusy:
+      return 429;
+    default:
+      return 503;
   }
-  text.push_back(']');
-  if (with_scores) {
-    const std::vector<double> scores = CopyArray<double>(entry.scores);
-    text.append(R"(,"scores":)" + json::serialize(json::array(scores.begin(), scores.end())));
-  }
-  text.push_back('}');
 }
 
-Task<HttpReply> LookUpUsers(FrontEnd& front_end, std::string body) {
-  const uint32_t k = front_end.service.GetConfig().k;
-  node::LookupRequest request;
-  co_await RunBySize(front_end, body.size(), [&] { request = ParseJsonLookup(body, k); });
-  const Duration start_time = front_end.runtime.GetMonotonicTime();
-  const auto reply =
-      co_await AwaitCallback<node::LookupReply>(front_end.runtime, [&](Callback<node::LookupReply> callback) {
-        front_end.service.StartLookup(request, std::move(callback));
-      });
-  front_end.lookup_latencies.AddLatency(front_end.runtime.GetMonotonicTime() - start_time);
-  HttpReply result;
-  co_await RunBySize(front_end, reply.entries.size() * k * 20, [&] {
-    fmt::memory_buffer text;
-    fmt::format_to(fmt::appender(text), FMT_COMPILE(R"({{"snapshot":{},"cutoff_time_ms":{},"lists":[)"),
-                   reply.snapshot, reply.cutoff_time_ms);
-    for (size_t index = 0; index < reply.entries.size(); ++index) {
-      if (index > 0) text.push_back(',');
-      AppendEntry(text, request.user_ids[index], reply.entries[index], request.with_scores);
+std::string DecodePercentEscapes(std::string_view text) {
+  std::string bytes;
+  for (size_t index = 0; index < text.size(); ++index) {
+    auto byte = static_cast<unsigned char>(text[index]);
+    if (byte == '%') {
+      const std::string_view digits = text.substr(index + 1, 2);
+      if (std::from_chars(digits.begin(), digits.end(), byte, 16).ptr - digits.begin() != 2)
+        throw Error(ErrorCode::kInvalid, "the path has '%{}', but % needs two hexadecimal digits", digits);
+      index += digits.size();
     }
-    text.append("]}"sv);
-    result.body = fmt::to_string(text);
-  });
+    bytes += static_cast<char>(byte);
+  }
+  return bytes;
+}
+
+// Runs a large job on another thread, since it would stall the event loop, and with it every lookup.
+Task<> RunBySize(HttpCall& call, size_t byte_count, std::function<void()> job) {
+  if (byte_count < (16 << 10)) co_return job();
+  co_await RunJob(call.front_end.runtime, Pool::kStorage, std::move(job));
+}
+
+// Charges the call for a reply with up to `value_count` IDs and scores, both packed and as text.
+void ReserveReply(HttpCall& call, size_t value_count) {
+  const size_t byte_count = value_count * sizeof(uint64_t) + EstimateJsonBytes(value_count);
+  if (!call.charge.HasRoom(byte_count, byte_count)) throw call.charge.CreateShortageError();
+  call.charge.AddByteCount(byte_count);
+}
+
+Task<HttpReply> LookUpUsers(HttpCall call) {
+  FrontEnd& front_end = call.front_end;
+  const ClusterConfig& config = front_end.service.GetConfig();
+  node::LookupRequest request;
+  co_await RunBySize(call, call.argument.size(),
+                     [&] { request = ParseJsonLookup(std::move(call.argument), config); });
+  const size_t value_count = request.EstimateReplyBytes(config.k) / sizeof(uint64_t);
+  ReserveReply(call, value_count);
+  const Duration start_time = front_end.runtime.GetMonotonicTime();
+  const auto reply = co_await AwaitCallback<node::LookupReply>(
+      front_end.runtime, [&](auto callback) { front_end.service.StartLookup(request, std::move(callback)); });
+  front_end.lookup_latencies.AddLatency(front_end.runtime.GetMonotonicTime() - start_time);
+  front_end.counters.CountUsers(reply);
+  HttpReply result;
+  co_await RunBySize(call, EstimateJsonBytes(value_count),
+                     [&] { result.body = FormatJsonLookup(request, reply); });
   co_return result;
 }
 
-Task<HttpReply> WriteChanges(FrontEnd& front_end, std::string body) {
-  pb::WriteRequest request;
-  co_await RunBySize(front_end, body.size(),
-                     [&] { request = ParseJsonWrite(body, front_end.service.GetConfig()); });
-  const auto position = co_await AwaitCallback<uint64_t>(front_end.runtime, [&](Callback<uint64_t> callback) {
-    front_end.service.StartWrite(std::move(request), std::move(callback));
+Task<HttpReply> SearchItems(HttpCall call) {
+  FrontEnd& front_end = call.front_end;
+  const ClusterConfig& config = front_end.service.GetConfig();
+  node::SearchRequest request;
+  co_await RunBySize(call, call.argument.size(),
+                     [&] { request = ParseJsonSearch(std::move(call.argument), config); });
+  ReserveReply(call, 2 * request.GetCount(config.k));
+  const bool with_scores = request.with_scores;
+  const auto reply = co_await AwaitCallback<node::LookupReply>(front_end.runtime, [&](auto callback) {
+    front_end.service.StartSearch(std::move(request), std::move(callback));
   });
+  ++front_end.counters.search_count;
+  co_return HttpReply{.body = FormatJsonSearch(reply, with_scores)};
+}
+
+Task<HttpReply> WriteChanges(HttpCall call) {
+  FrontEnd& front_end = call.front_end;
+  pb::WriteRequest request;
+  co_await RunBySize(call, call.argument.size(), [&] {
+    request = ParseJsonWrite(std::move(call.argument), front_end.service.GetConfig());
+  });
+  call.charge.SetByteCount(GetPayloadBytes(request));
+  const auto position = co_await AwaitCallback<uint64_t>(front_end.runtime, [&](auto callback) {
+    front_end.service.StartWrite(std::move(request), std::move(callback), /*connection_id=*/0);
+  });
+  ++front_end.counters.write_count;
   co_return CreateJsonReply({{"position", position}});
 }
 
-Task<HttpReply> TakeSnapshot(FrontEnd& front_end, std::string body) {
+Task<HttpReply> GetOffset(HttpCall call) {
+  const uint64_t offset = co_await call.front_end.service.GetOffset(DecodePercentEscapes(call.argument));
+  co_return CreateJsonReply({{"offset", offset}});
+}
+
+Task<HttpReply> GetChanges(HttpCall call) {
+  const size_t slash = call.argument.find('/');
+  if (slash == std::string::npos)
+    throw Error(ErrorCode::kInvalid, "the path must be /v1/changes/SNAPSHOT/SHARD");
+  const uint64_t snapshot = ParseNumber("the snapshot", call.argument.substr(0, slash));
+  const uint32_t shard = ParseNumber("the shard", call.argument.substr(slash + 1), 0, UINT32_MAX);
+  const std::string user_ids = co_await call.front_end.service.GetChanges(snapshot, shard);
+  const size_t user_count = user_ids.size() / sizeof(uint64_t);
+  ReserveReply(call, user_count);
+  HttpReply result;
+  co_await RunBySize(call, EstimateJsonBytes(user_count),
+                     [&] { result.body = FormatJsonChanges(snapshot, user_ids); });
+  co_return result;
+}
+
+Task<HttpReply> TakeSnapshot(HttpCall call) {
   pb::SnapshotRequest request;
-  co_await RunBySize(front_end, body.size(), [&] { request = ParseJsonSnapshot(body); });
-  co_return CreateJsonReply(ConvertToJson(co_await front_end.service.TakeSnapshot(request, {})));
+  co_await RunBySize(call, call.argument.size(),
+                     [&] { request = ParseJsonSnapshot(std::move(call.argument)); });
+  co_return CreateJsonReply(ConvertToJson(co_await call.front_end.service.TakeSnapshot(request, {})));
 }
 
-Task<HttpReply> GetSnapshot(FrontEnd& front_end, std::string number) {
-  pb::RecordRequest request;
-  if (number != "latest") request.set_snapshot(ParseNumber("the snapshot", number));
-  co_return CreateJsonReply(ConvertToJson(co_await front_end.service.GetRecord(request, {})));
+Task<HttpReply> ChangeSettings(HttpCall call) {
+  pb::AdminRequest request;
+  co_await RunBySize(call, call.argument.size(),
+                     [&] { request = ParseJsonSettings(std::move(call.argument)); });
+  co_await call.front_end.service.RunAdminAction(request);
+  co_return CreateJsonReply({{"snapshot_interval_ms", request.snapshot_interval_ms()}});
 }
 
-Task<HttpReply> WaitForPosition(FrontEnd& front_end, std::string position) {
+Task<HttpReply> GetSnapshot(HttpCall call) {
   pb::RecordRequest request;
-  request.set_position(ParseNumber("the position", position));
+  if (call.argument != "latest") request.set_snapshot(ParseNumber("the snapshot", call.argument));
+  co_return CreateJsonReply(ConvertToJson(co_await call.front_end.service.GetRecord(request, {})));
+}
+
+Task<HttpReply> WaitForPosition(HttpCall call) {
+  pb::RecordRequest request;
+  request.set_position(ParseNumber("the position", call.argument));
   request.set_timeout_ms(kDefaultTimeoutMs);
-  co_return CreateJsonReply(ConvertToJson(co_await front_end.service.GetRecord(request, {})));
+  co_return CreateJsonReply(ConvertToJson(co_await call.front_end.service.GetRecord(request, {})));
 }
 
 template <bool kIsItem>
-Task<HttpReply> InspectId(FrontEnd& front_end, std::string text) {
-  const uint64_t id = ParseNumber("the ID", text);
+Task<HttpReply> InspectId(HttpCall call) {
+  const uint64_t id = ParseNumber("the ID", call.argument);
   pb::InspectRequest request;
   kIsItem ? request.set_item_id(id) : request.set_user_id(id);
-  const pb::InspectReply reply = co_await front_end.service.InspectId(request);
+  const pb::InspectReply reply = co_await call.front_end.service.InspectId(request);
   if (!reply.is_present()) co_return CreateErrorReply(404, "ABSENT", fmt::format("ID {} is not stored", id));
   const std::vector<float> vector = CopyArray<float>(reply.vector());
   json::object body{{"id", std::to_string(id)},
@@ -125,74 +192,69 @@ Task<HttpReply> InspectId(FrontEnd& front_end, std::string text) {
   co_return CreateJsonReply(body);
 }
 
-Task<HttpReply> GetStatus(FrontEnd& front_end, std::string) {
-  co_return CreateJsonReply(ConvertToJson(co_await front_end.service.GetStatus()));
+Task<HttpReply> GetStatus(HttpCall call) {
+  co_return CreateJsonReply(ConvertToJson(co_await call.front_end.service.GetStatus()));
 }
 
-Task<HttpReply> GetMetrics(FrontEnd& front_end, std::string) {
-  Result<pb::ClusterStatus> status = co_await CatchError(front_end.service.GetStatus());
+Task<HttpReply> GetMetrics(HttpCall call) {
+  Result<pb::ClusterStatus> status = co_await CatchError(call.front_end.service.GetStatus());
   co_return HttpReply{200, "text/plain; version=0.0.4",
-                      FormatMetrics(front_end, status.IsOk() ? &status.GetValue() : nullptr)};
+                      FormatMetrics(call.front_end, status.IsOk() ? &status.GetValue() : nullptr)};
 }
 
-Task<HttpReply> GetLiveness(FrontEnd&, std::string) { co_return HttpReply{200, "text/plain", "ok\n"}; }
+Task<HttpReply> GetLiveness(HttpCall) { co_return HttpReply{200, "text/plain", "ok\n"}; }
 
-Task<HttpReply> GetReadiness(FrontEnd& front_end, std::string) {
-  co_return front_end.service.IsReady() ? HttpReply{200, "text/plain", "ok\n"}
-                                        : HttpReply{503, "text/plain", "not ready\n"};
+Task<HttpReply> GetReadiness(HttpCall call) {
+  co_return call.front_end.service.IsReady() ? HttpReply{200, "text/plain", "ok\n"}
+                                             : HttpReply{503, "text/plain", "not ready\n"};
 }
 
-Task<HttpReply> GetDashboard(FrontEnd&, std::string) {
+Task<HttpReply> GetDashboard(HttpCall) {
   co_return HttpReply{200, "text/html; charset=utf-8", std::string(kDashboard)};
 }
 
-Task<HttpReply> GetOpenApi(FrontEnd&, std::string) { co_return HttpReply{.body = std::string(kOpenApi)}; }
+Task<HttpReply> GetOpenApi(HttpCall) { co_return HttpReply{.body = std::string(kOpenApi)}; }
 
 constexpr auto kRoutes = std::to_array<HttpRoute>({
     {"POST", "/v1/lookup", Role::kRead, LookUpUsers},
+    {"POST", "/v1/search", Role::kRead, SearchItems},
     {"POST", "/v1/write", Role::kWrite, WriteChanges},
     {"POST", "/v1/snapshots", Role::kWrite, TakeSnapshot},
+    {"POST", "/v1/settings", Role::kAdmin, ChangeSettings},
     {"GET", "/v1/snapshots/", Role::kRead, GetSnapshot},
     {"GET", "/v1/positions/", Role::kRead, WaitForPosition},
+    {"GET", "/v1/changes/", Role::kRead, GetChanges},
+    {"GET", "/v1/offsets/", Role::kRead, GetOffset},
     {"GET", "/v1/items/", Role::kRead, InspectId<true>},
     {"GET", "/v1/users/", Role::kRead, InspectId<false>},
     {"GET", "/v1/status", Role::kRead, GetStatus},
-    {"GET", "/metrics", Role::kRead, GetMetrics},
     {"GET", "/dashboard", Role::kRead, GetDashboard},
     {"GET", "/openapi.json", Role::kRead, GetOpenApi},
-    {"GET", "/healthz", Role::kNone, GetLiveness},
-    {"GET", "/livez", Role::kNone, GetLiveness},
-    {"GET", "/readyz", Role::kNone, GetReadiness},
+    {"GET", "/metrics", Role::kRead, GetMetrics, HttpRoute::kMonitoring},
+    {"GET", "/healthz", Role::kNone, GetLiveness, HttpRoute::kMonitoring},
+    {"GET", "/livez", Role::kNone, GetLiveness, HttpRoute::kMonitoring},
+    {"GET", "/readyz", Role::kNone, GetReadiness, HttpRoute::kMonitoring},
 });
 
 }  // namespace
 
 HttpReply CreateErrorReply(unsigned status, std::string_view code, std::string_view message) {
-  // The message may quote a client's bytes, which need not be UTF-8.
-  std::string text(message);
-  std::ranges::replace_if(text, [](char byte) { return byte < ' ' || byte > '~'; }, '?');
-  return CreateJsonReply({{"error", json::object{{"code", code}, {"message", text}}}}, status);
+  return {.status = status, .body = json::serialize(DescribeError(code, message)), .error_code = code};
 }
 
-const HttpRoute* FindHttpRoute(std::string_view method, std::string_view path) {
+HttpReply CreateErrorReply(const Error& error) {
+  const std::string_view code = GetErrorCodeName(error.GetCode());
+  json::object body = DescribeError(code, error.what());
+  if (error.GetCode() == ErrorCode::kConflict)
+    body["error"].as_object()["stored_offset"] = std::strtoull(error.what(), nullptr, 10);
+  return {.status = GetHttpStatus(error.GetCode()), .body = json::serialize(body), .error_code = code};
+}
+
+const HttpRoute* FindHttpRoute(std::string_view path) {
   const auto route = std::ranges::find_if(kRoutes, [&](const HttpRoute& entry) {
-    return entry.method == method &&
-           (entry.path.ends_with('/') ? path.starts_with(entry.path) : path == entry.path);
+    return entry.path.ends_with('/') ? path.starts_with(entry.path) : path == entry.path;
   });
   return route == kRoutes.end() ? nullptr : &*route;
-}
-
-Task<HttpReply> RunHttpRoute(FrontEnd& front_end, const HttpRoute& route, std::string path,
-                             std::string body) {
-  Result<HttpReply> reply = co_await CatchError(
-      route.run(front_end, route.path.ends_with('/') ? path.substr(route.path.size()) : std::move(body)));
-  if (reply.IsOk()) co_return std::move(reply.GetValue());
-  const ErrorCode code = reply.GetError().GetCode();
-  const unsigned status = code == ErrorCode::kInvalid ? 400
-                          : code == ErrorCode::kGone  ? 410
-                          : code == ErrorCode::kBusy  ? 429
-                                                      : 503;
-  co_return CreateErrorReply(status, GetErrorCodeName(code), reply.GetError().what());
 }
 
 }  // namespace snapknn::server

@@ -1,7 +1,7 @@
 // The HTTP paths and their handlers. openapi.json describes them.
 #pragma once
 
-#include "server/front_end.h"
+#include "server/buffer_charge.h"
 
 namespace snapknn::server {
 
@@ -9,18 +9,32 @@ struct HttpReply {
   unsigned status = 200;
   std::string_view content_type = "application/json";
   std::string body;
+  std::string_view error_code;  // Empty unless the request failed.
+};
+
+struct HttpCall {
+  FrontEnd& front_end;
+  BufferCharge& charge;
+  // The rest of the path if the route's path ends with '/', and otherwise the body.
+  std::string argument;
 };
 
 struct HttpRoute {
+  // A node at its connection limit still answers the requests that monitor it.
+  enum Purpose : uint8_t { kService, kMonitoring };
+
   std::string_view method;
-  // If it ends with '/', the handler's `argument` is the rest of the path; else the body.
   std::string_view path;
   Role role;
-  Task<HttpReply> (*run)(FrontEnd& front_end, std::string argument);
+  Task<HttpReply> (*run)(HttpCall call);
+  Purpose purpose = kService;
 };
 
+// `code` must be a string literal.
 HttpReply CreateErrorReply(unsigned status, std::string_view code, std::string_view message);
-const HttpRoute* FindHttpRoute(std::string_view method, std::string_view path);
-Task<HttpReply> RunHttpRoute(FrontEnd& front_end, const HttpRoute& route, std::string path, std::string body);
+HttpReply CreateErrorReply(const Error& error);
+
+// Returns null for an unknown path. Each path has one method.
+const HttpRoute* FindHttpRoute(std::string_view path);
 
 }  // namespace snapknn::server

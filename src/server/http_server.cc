@@ -1,16 +1,14 @@
 #include "server/http_server.h"
 
-#include <absl/strings/escaping.h>
-
+#include <boost/asio/ssl/stream.hpp>
 #include <boost/asio/use_awaitable.hpp>
 #include <boost/asio/write.hpp>
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
-#include <boost/beast/ssl.hpp>
 
-#include "net/address.h"
 #include "server/command_arguments.h"
-#include "server/http_routes.h"
+#include "server/http_admission.h"
+#include "server/json_reader.h"
 
 namespace snapknn::server {
 namespace {
@@ -19,54 +17,12 @@ namespace beast = boost::beast;
 namespace http = beast::http;
 using boost::asio::use_awaitable;
 
+using RequestParser = http::request_parser<http::string_body>;
+
+constexpr std::chrono::seconds kHandshakeTimeout = 10s;
 constexpr std::chrono::seconds kTransferTimeout = 120s;
-
-Role FindRole(const Credentials& credentials, std::string_view authorization) {
-  const std::string_view scheme = authorization.substr(0, authorization.find(' '));
-  const std::string value(authorization.substr(std::min(scheme.size() + 1, authorization.size())));
-  if (IsKeyword(scheme, "BEARER")) return credentials.FindRole(value);
-  std::string pair;
-  if (!IsKeyword(scheme, "BASIC") || !absl::Base64Unescape(value, &pair))
-    return credentials.GetAnonymousRole();
-  return credentials.FindRole(pair.substr(pair.find(':') + 1));
-}
-
-bool NamesLoopbackHost(std::string_view host) {
-  return host.starts_with('[') ? net::IsLoopbackHost(host.substr(1, host.find(']') - 1))
-                               : net::IsLoopbackHost(host.substr(0, host.find(':')));
-}
-
-// Returns the reply for a request that must not run, judging by its header alone.
-std::optional<HttpReply> CheckHeader(const FrontEnd& front_end, const http::request_header<>& header,
-                                     const HttpRoute* route, bool is_loopback) {
-  if (front_end.connection_count > kMaxClientConnections) {
-    return CreateErrorReply(
-        429, "BUSY", fmt::format("the node has {} connections, which is the limit", kMaxClientConnections));
-  }
-  // A web page can point its own host name at this machine, and would then count as the same origin.
-  if (is_loopback && !front_end.credentials.IsRequired() && !NamesLoopbackHost(header[http::field::host])) {
-    return CreateErrorReply(403, "NOPERM",
-                            "without credentials, the Host header must name a loopback address");
-  }
-  if (route == nullptr) return CreateErrorReply(404, "INVALID", "no such method and path; see /openapi.json");
-  if (header.target().starts_with("/v1/") && header.target().find('?') != std::string_view::npos) {
-    return CreateErrorReply(400, "INVALID", "this path takes no query parameters");
-  }
-  const Role role = FindRole(front_end.credentials, header[http::field::authorization]);
-  if (role == Role::kNone && route->role != Role::kNone)
-    return CreateErrorReply(401, "NOAUTH", "a valid password is required");
-  if (role < route->role) {
-    return CreateErrorReply(403, "NOPERM",
-                            fmt::format("this needs the role {}, but the password has {}",
-                                        GetRoleName(route->role), GetRoleName(role)));
-  }
-  // Browsers send this type to another origin only with the server's consent.
-  if (header.method() == http::verb::post &&
-      !IsKeyword(header[http::field::content_type].substr(0, 16), "APPLICATION/JSON")) {
-    return CreateErrorReply(415, "INVALID", "Content-Type must be application/json");
-  }
-  return std::nullopt;
-}
+// A body is charged this many times its size, which covers the parser's index and the parsed request.
+constexpr size_t kBodyChargeFactor = 2;
 
 // Beast's serializer would take a tenth of a lookup's CPU time.
 std::string FormatHeader(const HttpReply& reply, bool keeps_alive) {
@@ -82,39 +38,50 @@ std::string FormatHeader(const HttpReply& reply, bool keeps_alive) {
   return header;
 }
 
-// Reads one request and runs it. After a refusal, `parser` may be incomplete.
+// Returns a refusal if the body is too large, for any node or for this node's free memory.
 template <typename Stream>
-Task<HttpReply> AnswerRequest(FrontEnd& front_end, Stream& stream, beast::flat_buffer& buffer,
-                              http::request_parser<http::string_body>& parser, BufferCharge& charge) {
-  parser.body_limit(UINT64_MAX);
-  co_await http::async_read_header(stream, buffer, parser, use_awaitable);
+Task<std::optional<HttpReply>> ReadBody(Stream& stream, beast::flat_buffer& buffer, RequestParser& parser,
+                                        BufferCharge& charge) {
   auto& request = parser.get();
-  const std::string path(request.target().substr(0, request.target().find('?')));
-  const HttpRoute* route = FindHttpRoute(request.method_string(), path);
-  const bool is_loopback = beast::get_lowest_layer(stream).socket().local_endpoint().address().is_loopback();
-  if (std::optional<HttpReply> refusal = CheckHeader(front_end, request, route, is_loopback))
-    co_return *refusal;
+  const uint64_t declared_bytes = parser.content_length().value_or(0);
   const uint64_t max_bytes = request.method() == http::verb::post ? kMaxRequestBytes : 0;
-  if (parser.content_length().value_or(0) > max_bytes) {
+  if (declared_bytes > max_bytes) {
     co_return CreateErrorReply(
-        413, "INVALID",
-        fmt::format("the body has {} bytes, but the limit is {}", *parser.content_length(), max_bytes));
+        413, "INVALID", fmt::format("the body has {} bytes, but the limit is {}", declared_bytes, max_bytes));
   }
   if (IsKeyword(request[http::field::expect], "100-CONTINUE")) {
     co_await http::async_write(stream, http::response<http::empty_body>(http::status::continue_, 11),
                                use_awaitable);
   }
   parser.body_limit(max_bytes);
+  request.body().reserve(declared_bytes + kJsonPaddingBytes);
   // Beast sizes each read by the buffer's capacity, which is 512 bytes at first.
-  if (parser.content_length().value_or(0) > kSmallRequestBytes) buffer.reserve(kSmallRequestBytes);
+  if (declared_bytes > kSmallRequestBytes || parser.chunked()) buffer.reserve(kSmallRequestBytes);
   while (!parser.is_done()) {
     co_await http::async_read_some(stream, buffer, parser, use_awaitable);
-    charge.SetByteCount(request.body().size());
-    if (front_end.IsMemoryShort() && request.body().size() > kSmallRequestBytes) {
-      co_return CreateErrorReply(429, "BUSY", charge.DescribeShortage());
-    }
+    charge.SetByteCount(kBodyChargeFactor * request.body().size());
+    if (!charge.HasRoom(request.body().size())) co_return CreateErrorReply(charge.CreateShortageError());
   }
-  co_return co_await RunHttpRoute(front_end, *route, path, std::move(request.body()));
+  if (buffer.capacity() >= kSmallRequestBytes) buffer.shrink_to_fit();
+  co_return std::nullopt;
+}
+
+// Reads one request and runs it. After a refusal, `parser` may be incomplete.
+template <typename Stream>
+Task<HttpReply> AnswerRequest(FrontEnd& front_end, HttpClientInfo client, Stream& stream,
+                              beast::flat_buffer& buffer, RequestParser& parser, BufferCharge& charge) {
+  parser.body_limit(UINT64_MAX);
+  co_await http::async_read_header(stream, buffer, parser, use_awaitable);
+  auto& request = parser.get();
+  const std::string path(request.target().substr(0, request.target().find('?')));
+  const HttpRoute* route = FindHttpRoute(path);
+  std::optional<HttpReply> refusal = CheckHttpHeader(front_end.credentials, client, request, route);
+  if (!refusal) refusal = co_await ReadBody(stream, buffer, parser, charge);
+  if (refusal) co_return *std::move(refusal);
+  std::string argument =
+      route->path.ends_with('/') ? path.substr(route->path.size()) : std::move(request.body());
+  Result<HttpReply> reply = co_await CatchError(route->run({front_end, charge, std::move(argument)}));
+  co_return reply.IsOk() ? std::move(reply.GetValue()) : CreateErrorReply(reply.GetError());
 }
 
 // Returns the reply to a request that cannot be parsed. Rethrows `failure` if the connection is lost.
@@ -132,24 +99,25 @@ HttpReply DescribeParseFailure(const boost::system::system_error& failure) {
 }
 
 template <typename Stream>
-Task<> ServeRequests(FrontEnd& front_end, Stream& stream) {
+Task<> ServeRequests(FrontEnd& front_end, HttpClientInfo client, Stream& stream) {
   beast::tcp_stream& tcp = beast::get_lowest_layer(stream);
   beast::flat_buffer buffer(2 * kSmallRequestBytes);
   for (bool keeps_alive = true; keeps_alive;) {
-    http::request_parser<http::string_body> parser;
+    RequestParser parser;
     BufferCharge charge(front_end);
     HttpReply reply;
-    tcp.expires_after(kTransferTimeout);
+    tcp.expires_after(client.is_excess ? kExcessConnectionTimeout : kTransferTimeout);
     try {
-      reply = co_await AnswerRequest(front_end, stream, buffer, parser, charge);
+      reply = co_await AnswerRequest(front_end, client, stream, buffer, parser, charge);
     } catch (const boost::system::system_error& failure) {
       reply = DescribeParseFailure(failure);
     }
     charge.SetByteCount(reply.body.size());
-    keeps_alive =
-        parser.is_done() && parser.get().keep_alive() && front_end.connection_count <= kMaxClientConnections;
+    if (!reply.error_code.empty()) front_end.counters.CountError(reply.error_code);
+    keeps_alive = parser.is_done() && parser.get().keep_alive() && !client.is_excess;
     tcp.expires_after(kTransferTimeout);
     const std::string header = FormatHeader(reply, keeps_alive);
+    if (parser.get().method() == http::verb::head) reply.body.clear();
     const std::array<boost::asio::const_buffer, 2> response{boost::asio::buffer(header),
                                                             boost::asio::buffer(reply.body)};
     co_await boost::asio::async_write(stream, response, use_awaitable);
@@ -161,29 +129,33 @@ Task<> ServeRequests(FrontEnd& front_end, Stream& stream) {
   while (true) co_await tcp.async_read_some(buffer.prepare(kSmallRequestBytes), use_awaitable);
 }
 
-Task<> ServeClient(FrontEnd& front_end, beast::tcp_stream& tcp) {
+Task<> ServeClient(FrontEnd& front_end, bool is_excess, beast::tcp_stream& tcp) {
   tcp.socket().set_option(boost::asio::ip::tcp::no_delay(true));
-  if (front_end.tls == nullptr) co_return co_await ServeRequests(front_end, tcp);
-  beast::ssl_stream<beast::tcp_stream&> stream(tcp, *front_end.tls);
-  tcp.expires_after(10s);
+  const HttpClientInfo client{tcp.socket().local_endpoint().address().is_loopback(), is_excess};
+  if (front_end.tls == nullptr) co_return co_await ServeRequests(front_end, client, tcp);
+  // Beast's ssl_stream writes nothing of a body above 16 KiB that follows a header in one buffer sequence.
+  boost::asio::ssl::stream<beast::tcp_stream&> stream(tcp, *front_end.tls);
+  tcp.expires_after(is_excess ? kExcessConnectionTimeout : kHandshakeTimeout);
   co_await stream.async_handshake(boost::asio::ssl::stream_base::server, use_awaitable);
-  co_await ServeRequests(front_end, stream);
+  co_await ServeRequests(front_end, client, stream);
 }
 
 }  // namespace
 
 void AcceptHttpClient(FrontEnd& front_end, net::TcpSocket socket) {
-  if (front_end.connection_count >= 2 * kMaxClientConnections) return;
-  SpawnTask(front_end.runtime,
-            [&front_end, tcp = std::make_shared<beast::tcp_stream>(std::move(socket))]() -> Task<> {
-              ++front_end.connection_count;
-              try {
-                co_await ServeClient(front_end, *tcp);
-              } catch (const boost::system::system_error&) {
-                tcp->close();  // The client has left or timed out.
-              }
-              --front_end.connection_count;
-            });
+  const bool is_excess = front_end.connection_count >= kMaxClientConnections;
+  size_t& count = is_excess ? front_end.excess_http_connection_count : front_end.connection_count;
+  if (is_excess && count >= kMaxExcessConnections) return;
+  ++count;
+  const auto tcp = std::make_shared<beast::tcp_stream>(std::move(socket));
+  SpawnTask(front_end.runtime, [&front_end, &count, is_excess, tcp]() -> Task<> {
+    try {
+      co_await ServeClient(front_end, is_excess, *tcp);
+    } catch (const boost::system::system_error&) {
+      tcp->close();  // The client has left or timed out.
+    }
+    --count;
+  });
 }
 
 }  // namespace snapknn::server

@@ -1,4 +1,4 @@
-// HTTP/1.1 connections: limits, authentication and protection against requests from web pages.
+// HTTP/1.1 connections: reading requests and writing replies, within the limits on time and memory.
 #pragma once
 
 #include "server/front_end.h"

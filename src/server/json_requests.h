@@ -1,14 +1,16 @@
 // Turns the bodies of HTTP requests into requests. Every function throws Error(kInvalid).
 #pragma once
 
-#include <string_view>
+#include <string>
 
 #include "node/service.h"
 
 namespace snapknn::server {
 
-pb::WriteRequest ParseJsonWrite(std::string_view body, const ClusterConfig& config);
-node::LookupRequest ParseJsonLookup(std::string_view body, uint32_t k);
-pb::SnapshotRequest ParseJsonSnapshot(std::string_view body);
+pb::WriteRequest ParseJsonWrite(std::string body, const ClusterConfig& config);
+node::LookupRequest ParseJsonLookup(std::string body, const ClusterConfig& config);
+node::SearchRequest ParseJsonSearch(std::string body, const ClusterConfig& config);
+pb::SnapshotRequest ParseJsonSnapshot(std::string body);
+pb::AdminRequest ParseJsonSettings(std::string body);
 
 }  // namespace snapknn::server

@@ -10,6 +10,8 @@ using prometheus::MetricType;
 
 double ConvertToSeconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
+double DivideOrZero(double total, double count) { return count > 0 ? total / count : 0; }
+
 class MetricList {
  public:
   prometheus::MetricFamily& AddFamily(const std::string& name, std::string help, MetricType type) {
@@ -20,6 +22,14 @@ class MetricList {
                 MetricType type = MetricType::Gauge) {
     prometheus::ClientMetric& metric = AddFamily(name, std::move(help), type).metric.emplace_back();
     metric.gauge.value = metric.counter.value = value;
+  }
+
+  // Adds one series for each entry of `values`, whose key is the value of `label`.
+  void AddValues(const std::string& name, std::string help, const std::string& label, const auto& values,
+                 MetricType type = MetricType::Gauge) {
+    prometheus::MetricFamily& family = AddFamily(name, std::move(help), type);
+    for (const auto& [key, value] : std::map<std::string, double>(values.begin(), values.end()))
+      family.metric.push_back({.label = {{label, key}}, .counter = {value}, .gauge = {value}});
   }
 
   std::string Serialize() const { return prometheus::TextSerializer().Serialize(families_); }
@@ -36,24 +46,37 @@ void AddNodeMetrics(MetricList& list, const FrontEnd& front_end) {
   list.AddValue("connections", "Client connections of this node", front_end.connection_count);
   list.AddValue("buffered_bytes", "Requests and replies that this node buffers",
                 front_end.buffered_byte_count);
+  list.AddValues("certificate_expiry_timestamp_seconds",
+                 "Unix time at which a certificate of this node expires", "file",
+                 front_end.certificate_expiry_times);
+}
+
+void AddTrafficMetrics(MetricList& list, const FrontEnd& front_end) {
+  using enum MetricType;
+  const TrafficCounters& counters = front_end.counters;
+  list.AddValue("writes_total", "Acknowledged write requests", counters.write_count, Counter);
+  list.AddValue("searches_total", "Answered search requests", counters.search_count, Counter);
+  list.AddValue("lookup_users_total", "Users in answered lookups", counters.looked_up_user_count, Counter);
+  list.AddValue("absent_users_total", "Users that a lookup's snapshot lacked", counters.absent_user_count,
+                Counter);
+  list.AddValues("errors_total", "Error replies", "code", counters.error_counts, Counter);
   auto& histogram =
       list.AddFamily("lookup_seconds", "Time from a lookup's parsing to its reply", MetricType::Histogram)
           .metric.emplace_back()
           .histogram;
-  const LookupHistogram& latencies = front_end.lookup_latencies;
+  const node::LookupHistogram& latencies = front_end.lookup_latencies;
   histogram.sample_sum = ConvertToSeconds(latencies.sum);
   for (size_t index = 0; index < latencies.counts.size(); ++index) {
     histogram.sample_count += latencies.counts[index];
     histogram.bucket.push_back(
-        {histogram.sample_count, index < LookupHistogram::kBounds.size()
-                                     ? ConvertToSeconds(LookupHistogram::kBounds[index])
+        {histogram.sample_count, index < node::LookupHistogram::kBounds.size()
+                                     ? ConvertToSeconds(node::LookupHistogram::kBounds[index])
                                      : INFINITY});
   }
 }
 
 void AddClusterMetrics(MetricList& list, const pb::ClusterStatus& status) {
   const pb::SnapshotRecord& record = status.snapshot();
-  const auto divide = [](double total, double count) { return count > 0 ? total / count : 0; };
   list.AddValue("snapshot", "The newest published snapshot", record.snapshot());
   list.AddValue("snapshot_age_seconds", "Time since it was published", status.snapshot_age_ms() / 1e3);
   list.AddValue("snapshot_interval_seconds", "The configured interval", status.snapshot_interval_ms() / 1e3);
@@ -64,13 +87,17 @@ void AddClusterMetrics(MetricList& list, const pb::ClusterStatus& status) {
   list.AddValue("items", "Live items", record.item_count());
   list.AddValue("hot_items", "Items that every node holds", record.hot_item_count());
   list.AddValue("item_fan_out", "Copies sent per new item",
-                divide(record.item_delivery_count(), record.inserted_item_count()));
+                DivideOrZero(record.item_delivery_count(), record.inserted_item_count()));
   list.AddValue("ball_copies_per_user", "Resident ball copies per user",
-                divide(record.ball_copy_count(), record.user_count()));
+                DivideOrZero(record.ball_copy_count(), record.user_count()));
   list.AddValue("backlog_bytes", "Acknowledged writes that no round has processed", status.backlog_bytes());
   list.AddValue("pending_searches", "Users that await a search", status.pending_search_count());
   list.AddValue("under_replicated_segments", "Segments with too few live copies",
                 status.under_replicated_segment_count());
+  list.AddValue("unavailable_segments", "Segments that no live node holds",
+                status.unavailable_segment_count());
+  list.AddValue("quarantined_nodes", "Members that respond, but are too slow to take part",
+                std::ranges::count(status.nodes(), "quarantined", &pb::NodeStatus::state));
   list.AddValue("down_nodes", "Members that do not respond",
                 std::ranges::count(status.nodes(), "down", &pb::NodeStatus::state));
   double max_ball_count = 0;
@@ -80,13 +107,41 @@ void AddClusterMetrics(MetricList& list, const pb::ClusterStatus& status) {
     total_ball_count += node.ball_copy_count();
   }
   list.AddValue("ball_skew", "Ball copies of the fullest node, divided by the mean",
-                divide(max_ball_count * status.nodes_size(), total_ball_count));
-  auto& phases =
-      list.AddFamily("phase_seconds_total", "The coordinator's wall time by phase", MetricType::Counter);
-  for (const auto& [phase, seconds] :
-       std::map<std::string, double>(status.phase_seconds().begin(), status.phase_seconds().end())) {
-    phases.metric.push_back({.label = {{"phase", phase}}, .counter = {seconds}});
+                DivideOrZero(max_ball_count * status.nodes_size(), total_ball_count));
+  list.AddValues("phase_seconds_total", "The coordinator's wall time by phase", "phase",
+                 status.phase_seconds(), MetricType::Counter);
+}
+
+void AddCapacityMetrics(MetricList& list, const pb::ClusterStatus& status) {
+  using Values = std::map<std::string, double>;
+  list.AddValues("capacity_used_ratio", "Share of the capacity at which writes that add data get BUSY",
+                 "resource",
+                 Values{{"memory", status.memory_capacity_used()}, {"disk", status.disk_capacity_used()}});
+  Values headroom;
+  if (status.has_memory_headroom_bytes()) headroom["memory"] = status.memory_headroom_bytes();
+  if (status.has_disk_headroom_bytes()) headroom["disk"] = status.disk_headroom_bytes();
+  list.AddValues("headroom_bytes", "Bytes that remain of that capacity", "resource", headroom);
+}
+
+void AddProgressMetrics(MetricList& list, const pb::ClusterStatus& status) {
+  std::map<std::string, double> ratios;
+  std::map<std::string, double> remaining_seconds;
+  for (const pb::ClusterStatus::Progress& progress : status.progress()) {
+    ratios[progress.task()] = DivideOrZero(progress.completed_count(), progress.total_count());
+    if (progress.has_remaining_ms()) remaining_seconds[progress.task()] = progress.remaining_ms() / 1e3;
   }
+  list.AddValues("progress_ratio", "Completed share of a running load, join or replan", "task", ratios);
+  list.AddValues("progress_remaining_seconds", "Its estimated remaining time", "task", remaining_seconds);
+}
+
+// Each node exports only its own entry of the status, so the series grow with the node count, not its square.
+void AddMemberMetrics(MetricList& list, const pb::NodeStatus& node) {
+  list.AddValue("clock_offset_seconds", "This node's clock minus the cluster's time",
+                node.clock_offset_ms() / 1e3);
+  list.AddValue("memory_limit_bytes", "This node's memory limit", node.memory_limit_bytes());
+  list.AddValue("required_memory_bytes", "Its memory that cannot be spilled", node.required_memory_bytes());
+  list.AddValue("disk_bytes", "The size of this node's files", node.disk_bytes());
+  list.AddValue("disk_limit_bytes", "This node's disk limit", node.disk_limit_bytes());
 }
 
 }  // namespace
@@ -94,7 +149,13 @@ void AddClusterMetrics(MetricList& list, const pb::ClusterStatus& status) {
 std::string FormatMetrics(const FrontEnd& front_end, const pb::ClusterStatus* status) {
   MetricList list;
   AddNodeMetrics(list, front_end);
-  if (status != nullptr) AddClusterMetrics(list, *status);
+  AddTrafficMetrics(list, front_end);
+  if (status == nullptr) return list.Serialize();
+  AddClusterMetrics(list, *status);
+  AddCapacityMetrics(list, *status);
+  AddProgressMetrics(list, *status);
+  const auto member = std::ranges::find(status->nodes(), front_end.service.GetName(), &pb::NodeStatus::name);
+  if (member != status->nodes().end()) AddMemberMetrics(list, *member);
   return list.Serialize();
 }
 

@@ -8,6 +8,10 @@
 namespace snapknn::server {
 namespace {
 
+// The sizes of these replies are unknown until they have been computed.
+constexpr size_t kExpectedChangesBytes = kSmallRequestBytes;
+constexpr size_t kExpectedExportBytes = 1 << 20;
+
 uint64_t ParseOnlyId(std::string_view command, Arguments arguments) {
   if (arguments.size() != 1)
     throw Error(ErrorCode::kInvalid, "{} takes one ID, not {}", command, arguments.size());
@@ -16,12 +20,22 @@ uint64_t ParseOnlyId(std::string_view command, Arguments arguments) {
 
 void WriteRecord(RespWriter& writer, const google::protobuf::Message& record) { writer.WriteRecord(record); }
 
+void WriteOffsets(RespWriter& writer, const std::vector<node::SourceOffset>& offsets) {
+  writer.BeginArray(2 * offsets.size());
+  for (const auto& [name, offset] : offsets) {
+    writer.WriteBulk(name);
+    writer.WriteInteger(static_cast<int64_t>(offset));
+  }
+}
+
 }  // namespace
 
 template <typename Call, typename Write>
-void RespConnection::RunExclusively(Call call, Write write) {
-  StartInOrder(Kind::kExclusive, [this, call, write] {
-    SpawnTask(front_end_.runtime, [self = GetSelf(), number = AddReply(), call, write]() -> Task<> {
+void RespConnection::RunCall(Kind kind, size_t byte_count, Call call, Write write) {
+  StartInOrder(kind, [this, byte_count, call, write] {
+    const std::optional<uint64_t> number = ReserveReply(byte_count);
+    if (!number) return;
+    SpawnTask(front_end_.runtime, [self = GetSelf(), number = *number, call, write]() -> Task<> {
       auto result = co_await CatchError(call(self->front_end_.service));
       self->CompleteReply(number, [&](RespWriter& writer) {
         result.IsOk() ? write(writer, result.GetValue()) : writer.WriteError(result.GetError());
@@ -35,14 +49,19 @@ void RespConnection::RunGet(Arguments arguments) {
   const uint32_t k = front_end_.service.GetConfig().k;
   node::LookupRequest request = ParseLookup(arguments, k, format);
   request.receive_time = input_time_;
-  const auto kind = static_cast<Kind>(request.mode);
+  // A large lookup chooses its snapshot late, so a later lookup beside it could read an older one.
+  const bool runs_alone = request.IsLarge() && request.mode != node::LookupRequest::Mode::kExactSnapshot;
+  const Kind kind = runs_alone ? Kind::kExclusive : static_cast<Kind>(request.mode);
   StartInOrder(kind, [this, k, format, request = std::move(request)] {
-    const uint64_t number = AddReply(request.user_ids.size() * k * 16);
+    const std::optional<uint64_t> number =
+        ReserveReply(format.EstimateEncodedBytes(request.EstimateReplyBytes(k)));
+    if (!number) return;
     replies_.back().format = format;
     replies_.back().receive_time = *request.receive_time;
     ++running_lookup_count_;
-    front_end_.service.StartLookup(
-        request, [this, number](Result<node::LookupReply> result) { CompleteLookup(number, result); });
+    front_end_.service.StartLookup(request, [this, number = *number](Result<node::LookupReply> result) {
+      CompleteLookup(number, result);
+    });
   });
 }
 
@@ -57,20 +76,63 @@ void RespConnection::CompleteLookup(uint64_t number, Result<node::LookupReply>& 
     answered_lookups_.emplace_back(reply.receive_time, 0);
   ++answered_lookups_.back().second;
   CompleteReply(number, [&](RespWriter& writer) {
-    result.IsOk() ? writer.WriteLookup(result.GetValue(), reply.format)
-                  : writer.WriteError(result.GetError());
+    if (!result.IsOk()) return writer.WriteError(result.GetError());
+    front_end_.counters.CountUsers(result.GetValue());
+    if (reply.byte_count > kSmallRequestBytes) writer.ReserveBytes(reply.byte_count);
+    writer.WriteLookup(result.GetValue(), reply.format);
   });
+}
+
+void RespConnection::RunSearch(Arguments arguments) {
+  LookupFormat format;
+  node::SearchRequest request = ParseSearch(arguments, format);
+  StartInOrder(Kind::kSearch, [this, format, request = std::move(request)]() mutable {
+    const size_t result_bytes = request.GetCount(front_end_.service.GetConfig().k) * sizeof(Neighbor);
+    const std::optional<uint64_t> number = ReserveReply(request.vector.size() + request.excluded_ids.size() +
+                                                        format.EstimateEncodedBytes(result_bytes));
+    if (!number) return;
+    const auto complete = [self = GetSelf(), number = *number, format](Result<node::LookupReply> result) {
+      self->front_end_.counters.search_count += result.IsOk();
+      self->CompleteReply(number, [&](RespWriter& writer) {
+        result.IsOk() ? writer.WriteSearch(result.GetValue(), format) : writer.WriteError(result.GetError());
+      });
+    };
+    front_end_.service.StartSearch(std::move(request), complete);
+  });
+}
+
+void RespConnection::RunChanges(Arguments arguments) {
+  const ChangesArguments changes = ParseChanges(arguments);
+  RunCall(
+      Kind::kChanges, kExpectedChangesBytes,
+      [changes](node::Service& service) { return service.GetChanges(changes.snapshot, changes.shard); },
+      [changes](RespWriter& writer, const std::string& user_ids) {
+        writer.BeginArray(2);
+        writer.WriteInteger(static_cast<int64_t>(changes.snapshot));
+        writer.WriteIds(user_ids, changes.is_text);
+      });
+}
+
+void RespConnection::RunOffset(Arguments arguments) {
+  if (arguments.size() != 1)
+    throw Error(ErrorCode::kInvalid, "KNN.OFFSET takes one source name, not {}", arguments.size());
+  RunExclusively(
+      [name = std::move(arguments[0])](node::Service& service) { return service.GetOffset(name); },
+      [](RespWriter& writer, uint64_t offset) { writer.WriteInteger(static_cast<int64_t>(offset)); });
 }
 
 void RespConnection::RunWrite(Arguments arguments) {
   StartInOrder(Kind::kWrite, [this, request = ParseWrite(arguments)]() mutable {
-    const uint64_t number = AddReply(GetPayloadBytes(request));
-    front_end_.service.StartWrite(std::move(request), [self = GetSelf(), number](Result<uint64_t> position) {
+    const std::optional<uint64_t> number = ReserveReply(GetPayloadBytes(request));
+    if (!number) return;
+    const auto complete = [self = GetSelf(), number = *number](Result<uint64_t> position) {
+      self->front_end_.counters.write_count += position.IsOk();
       self->CompleteReply(number, [&](RespWriter& writer) {
         position.IsOk() ? writer.WriteInteger(static_cast<int64_t>(position.GetValue()))
                         : writer.WriteError(position.GetError());
       });
-    });
+    };
+    front_end_.service.StartWrite(std::move(request), complete, id_);
   });
 }
 
@@ -87,9 +149,13 @@ void RespConnection::RunRecord(Arguments arguments) {
 }
 
 void RespConnection::RunExport(Arguments arguments) {
-  RunExclusively(
-      [request = ParseExport(arguments)](node::Service& service) { return service.ExportShard(request); },
-      WriteRecord);
+  const auto [request, is_for_offsets] = ParseExport(arguments);
+  const auto export_offsets = [request](node::Service& service) {
+    return service.ExportOffsets(request.snapshot());
+  };
+  const auto export_shard = [request](node::Service& service) { return service.ExportShard(request); };
+  is_for_offsets ? RunCall(Kind::kExclusive, kExpectedExportBytes, export_offsets, WriteOffsets)
+                 : RunCall(Kind::kExclusive, kExpectedExportBytes, export_shard, WriteRecord);
 }
 
 void RespConnection::RunStatus(Arguments) {

@@ -4,6 +4,7 @@ namespace snapknn::server {
 namespace {
 
 constexpr size_t kMaxPendingReplies = 8192;
+constexpr size_t kReplyOverheadBytes = 256;  // Covers a PendingReply and the text of an error.
 constexpr size_t kMaxPendingBytes = 64 << 20;
 constexpr size_t kMaxOutputBytes = 4 << 20;
 constexpr size_t kReadAheadBytes = 64 << 20;
@@ -23,9 +24,10 @@ void RequireArgumentCount(std::string_view command, Arguments arguments, size_t 
 void RespConnection::AcceptClient(FrontEnd& front_end, net::TcpSocket socket) {
   net::SetKeepAlive(socket, 60s);
   const auto connection = std::make_shared<RespConnection>(front_end);
-  if (++front_end.connection_count > 2 * kMaxClientConnections)
-    return connection->Close("too many connections");
-  if (front_end.connection_count > kMaxClientConnections) {
+  ++connection->GetConnectionCounter();
+  if (connection->is_excess_) {
+    if (front_end.excess_resp_connection_count > kMaxExcessConnections)
+      return connection->Close("too many connections");
     connection->ReplyError(
         fmt::format("BUSY the node has {} connections, which is the limit", kMaxClientConnections));
     connection->CloseAfterReplies();
@@ -35,7 +37,7 @@ void RespConnection::AcceptClient(FrontEnd& front_end, net::TcpSocket socket) {
 }
 
 void RespConnection::HandleClose(std::string_view) {
-  --front_end_.connection_count;
+  --GetConnectionCounter();
   front_end_.runtime.CancelTimer(stall_timer_);
   if (running_lookup_count_ > 0) closed_self_ = GetSelf();
   closed_.request_stop();
@@ -48,12 +50,21 @@ void RespConnection::HandleEndOfTurn() {
       front_end_.lookup_latencies.AddLatency(now - receive_time, count);
     answered_lookups_.clear();
   }
-  charge_.SetByteCount(GetBufferedByteCount() + parser_.GetPartialByteCount() + pending_byte_count_);
-  if (front_end_.IsMemoryShort() && parser_.GetPartialByteCount() > kSmallRequestBytes) {
+  UpdateCharge();
+  if (!charge_.HasRoom(parser_.GetPartialByteCount())) {
     parser_.DiscardCommand();
-    ReplyError("BUSY " + charge_.DescribeShortage());
+    ReplyError(charge_.CreateShortageError());
+    UpdateCharge();
   }
-  SetReadAheadLimit(role_ == Role::kNone || front_end_.IsMemoryShort() ? 0 : kReadAheadBytes);
+  // Refusals cannot free what waits for the client, such as unread replies.
+  if (charge_.IsLimitExceeded() &&
+      GetBufferedByteCount() + parser_.GetBufferedByteCount() > kGuaranteedBufferBytes)
+    return Close("the node's buffers are full");
+  SetReadAheadLimit(role_ == Role::kNone || charge_.IsMemoryShort() ? 0 : kReadAheadBytes);
+}
+
+void RespConnection::UpdateCharge() {
+  charge_.SetByteCount(GetBufferedByteCount() + parser_.GetBufferedByteCount() + pending_byte_count_);
 }
 
 void RespConnection::StartStallTimer() {
@@ -62,13 +73,14 @@ void RespConnection::StartStallTimer() {
         GetOutput().GetByteCount() > 0 ||
         (!HasPendingReplies() && (!IsEstablished() || IsClosing() || parser_.GetPartialByteCount() > 0));
     const bool is_stalled = awaits_client && GetTransferredByteCount() == earlier_count;
-    is_stalled || role_ == Role::kNone ? Close("stalled") : StartStallTimer();
+    is_stalled || is_excess_ || role_ == Role::kNone ? Close("stalled") : StartStallTimer();
   };
-  stall_timer_ = front_end_.runtime.StartTimer(front_end_.stall_timeout, check_progress);
+  stall_timer_ = front_end_.runtime.StartTimer(
+      is_excess_ ? kExcessConnectionTimeout : front_end_.stall_timeout, check_progress);
 }
 
 bool RespConnection::IsBufferFull() {
-  const bool is_restricted = front_end_.IsMemoryShort() || role_ == Role::kNone;
+  const bool is_restricted = charge_.IsMemoryShort() || role_ == Role::kNone;
   return replies_.size() >= kMaxPendingReplies ||
          pending_byte_count_ >= (is_restricted ? kSmallRequestBytes : kMaxPendingBytes) ||
          GetOutput().GetByteCount() >= (is_restricted ? kSmallRequestBytes : kMaxOutputBytes);
@@ -109,16 +121,30 @@ bool RespConnection::ConsumeInput(std::string_view& input) {
 }
 
 uint64_t RespConnection::AddReply(size_t byte_count) {
+  byte_count += kReplyOverheadBytes;
   pending_byte_count_ += byte_count;
+  charge_.AddByteCount(byte_count);
   replies_.emplace_back().byte_count = byte_count;
   return first_reply_number_ + replies_.size() - 1;
+}
+
+std::optional<uint64_t> RespConnection::ReserveReply(size_t byte_count) {
+  if (byte_count <= kGuaranteedBufferBytes) return AddReply(byte_count);
+  UpdateCharge();
+  if (charge_.HasRoom(byte_count, byte_count)) return AddReply(byte_count);
+  ReplyError(charge_.CreateShortageError());
+  return std::nullopt;
 }
 
 void RespConnection::CompleteReply(uint64_t number, absl::FunctionRef<void(RespWriter&)> write) {
   if (IsClosed()) return;
   const size_t index = number - first_reply_number_;
-  RespWriter writer(index == 0 ? GetOutput().GetTail() : replies_[index].bytes.emplace(), is_resp3_);
+  std::string& output = index == 0 ? GetOutput().GetTail() : replies_[index].bytes.emplace();
+  const size_t offset = output.size();
+  RespWriter writer(output, is_resp3_);
   write(writer);
+  if (const std::string_view reply = std::string_view(output).substr(offset); reply.starts_with('-'))
+    front_end_.counters.CountError(reply.substr(1, reply.find(' ') - 1));
   if (index > 0) return;
   do {
     if (replies_.front().bytes) GetOutput().Append(*std::move(replies_.front().bytes));
@@ -132,27 +158,17 @@ void RespConnection::CompleteReply(uint64_t number, absl::FunctionRef<void(RespW
 void RespConnection::RunCommand(std::vector<std::string>& arguments) {
   using Self = RespConnection;
   static constexpr auto kCommands = std::to_array<Command>({
-      {"KNN.GET", Role::kRead, &Self::RunGet},
-      {"KNN.WRITE", Role::kWrite, &Self::RunWrite},
-      {"KNN.SNAPSHOT", Role::kWrite, &Self::RunSnapshot},
-      {"KNN.INFO", Role::kRead, &Self::RunRecord},
-      {"KNN.STATUS", Role::kRead, &Self::RunStatus},
-      {"KNN.NODES", Role::kRead, &Self::RunNodes},
-      {"KNN.ITEM", Role::kRead, &Self::RunItem},
-      {"KNN.USER", Role::kRead, &Self::RunUser},
-      {"KNN.EXPORT", Role::kAdmin, &Self::RunExport},
-      {"KNN.ADMIN", Role::kAdmin, &Self::RunAdmin},
-      {"PING", Role::kRead, &Self::RunPing},
-      {"ECHO", Role::kRead, &Self::RunEcho},
-      {"SELECT", Role::kRead, &Self::RunSelect},
-      {"INFO", Role::kRead, &Self::RunInfo},
-      {"CLIENT", Role::kRead, &Self::RunClient},
-      {"MULTI", Role::kNone, &Self::RunMulti},
-      {"QUIT", Role::kNone, &Self::RunQuit},
-      {"AUTH", Role::kNone, &Self::RunAuth},
-      {"HELLO", Role::kNone, &Self::RunHello},
-      {"POST", Role::kNone, &Self::RefuseHttp},
-      {"HOST:", Role::kNone, &Self::RefuseHttp},
+      {"KNN.GET", Role::kRead, &Self::RunGet},       {"KNN.WRITE", Role::kWrite, &Self::RunWrite},
+      {"KNN.SEARCH", Role::kRead, &Self::RunSearch}, {"KNN.CHANGES", Role::kRead, &Self::RunChanges},
+      {"KNN.OFFSET", Role::kRead, &Self::RunOffset}, {"KNN.SNAPSHOT", Role::kWrite, &Self::RunSnapshot},
+      {"KNN.INFO", Role::kRead, &Self::RunRecord},   {"KNN.STATUS", Role::kRead, &Self::RunStatus},
+      {"KNN.NODES", Role::kRead, &Self::RunNodes},   {"KNN.ITEM", Role::kRead, &Self::RunItem},
+      {"KNN.USER", Role::kRead, &Self::RunUser},     {"KNN.EXPORT", Role::kAdmin, &Self::RunExport},
+      {"KNN.ADMIN", Role::kAdmin, &Self::RunAdmin},  {"PING", Role::kRead, &Self::RunPing},
+      {"ECHO", Role::kRead, &Self::RunEcho},         {"SELECT", Role::kRead, &Self::RunSelect},
+      {"INFO", Role::kRead, &Self::RunInfo},         {"CLIENT", Role::kRead, &Self::RunClient},
+      {"MULTI", Role::kNone, &Self::RunMulti},       {"QUIT", Role::kNone, &Self::RunQuit},
+      {"AUTH", Role::kNone, &Self::RunAuth},         {"HELLO", Role::kNone, &Self::RunHello},
   });
   const std::string& name = arguments[0];
   if (is_in_transaction_ && !IsKeyword(name, "QUIT")) {
@@ -174,7 +190,7 @@ void RespConnection::RunCommand(std::vector<std::string>& arguments) {
   try {
     (this->*command->run)(Arguments(arguments).subspan(1));
   } catch (const Error& error) {
-    Reply([&](RespWriter& writer) { writer.WriteError(error); });
+    ReplyError(error);
   }
 }
 
@@ -262,12 +278,6 @@ void RespConnection::RunMulti(Arguments) {
   is_in_transaction_ = true;
   ReplyError(
       "ERR MULTI is not supported; one KNN.WRITE is atomic. In redis-py, use pipeline(transaction=False)");
-}
-
-// A web page can make a browser post to this port, and the body would parse as commands.
-void RespConnection::RefuseHttp(Arguments) {
-  ReplyError("ERR this port speaks the Redis protocol, not HTTP");
-  CloseAfterReplies();
 }
 
 }  // namespace snapknn::server

@@ -6,8 +6,8 @@
 #include <deque>
 
 #include "net/connection.h"
+#include "server/buffer_charge.h"
 #include "server/command_arguments.h"
-#include "server/front_end.h"
 #include "server/resp_parser.h"
 
 namespace snapknn::server {
@@ -17,8 +17,7 @@ class RespConnection : public net::Connection {
   // The connection keeps itself alive until it closes.
   static void AcceptClient(FrontEnd& front_end, net::TcpSocket socket);
 
-  explicit RespConnection(FrontEnd& front_end)
-      : front_end_(front_end), charge_(front_end), role_(front_end.credentials.GetAnonymousRole()) {}
+  explicit RespConnection(FrontEnd& front_end) : front_end_(front_end) {}
 
  private:
   struct Command {
@@ -28,12 +27,20 @@ class RespConnection : public net::Connection {
   };
 
   // Commands of one kind other than kExclusive may run together, since Service keeps them in order.
-  enum class Kind : uint8_t { kLatestLookup, kMinLookup, kExactLookup, kWrite, kExclusive };
+  enum class Kind : uint8_t {
+    kLatestLookup,
+    kMinLookup,
+    kExactLookup,
+    kSearch,
+    kChanges,
+    kWrite,
+    kExclusive
+  };
 
   struct PendingReply {
-    size_t byte_count;  // Of the request or the expected reply.
+    size_t byte_count;  // What the request or its expected reply is charged.
     std::optional<std::string> bytes;
-    // Of a lookup.
+    // Only lookups use these two.
     LookupFormat format;
     Duration receive_time;
   };
@@ -43,24 +50,39 @@ class RespConnection : public net::Connection {
   void HandleEndOfTurn() override;
   bool HasPendingReplies() const override { return !replies_.empty() || deferred_; }
 
+  size_t& GetConnectionCounter() {
+    return is_excess_ ? front_end_.excess_resp_connection_count : front_end_.connection_count;
+  }
   void StartStallTimer();
+  void UpdateCharge();
   bool IsBufferFull();
   bool CanStart(Kind kind) const;
   // Calls `start` now, or once the earlier commands allow it. No further input is read until then.
   template <typename Function>
   void StartInOrder(Kind kind, Function&& start);
+  // Appends a pending reply that is charged `byte_count`, and returns its number.
   uint64_t AddReply(size_t byte_count = 0);
+  // Like AddReply, but replies BUSY and returns nothing if the node lacks the memory.
+  std::optional<uint64_t> ReserveReply(size_t byte_count);
   void CompleteReply(uint64_t number, absl::FunctionRef<void(RespWriter&)> write);
   void Reply(absl::FunctionRef<void(RespWriter&)> write) { CompleteReply(AddReply(), write); }
   void ReplyError(const std::string& text) {
     Reply([&](RespWriter& writer) { writer.WriteError(text); });
   }
+  void ReplyError(const Error& error) {
+    Reply([&](RespWriter& writer) { writer.WriteError(error); });
+  }
   void ReplyOk() {
     Reply([](RespWriter& writer) { writer.WriteStatus("OK"); });
   }
-  // Runs `call` alone and passes its result to `write`.
+  // Awaits `call` as a command of `kind` with a reply of about `byte_count`, and passes its result to
+  // `write`.
   template <typename Call, typename Write>
-  void RunExclusively(Call call, Write write);
+  void RunCall(Kind kind, size_t byte_count, Call call, Write write);
+  template <typename Call, typename Write>
+  void RunExclusively(Call call, Write write) {
+    RunCall(Kind::kExclusive, 0, call, write);
+  }
   std::shared_ptr<RespConnection> GetSelf() {
     return std::static_pointer_cast<RespConnection>(shared_from_this());
   }
@@ -71,6 +93,9 @@ class RespConnection : public net::Connection {
   // In resp_commands.cc.
   void RunGet(Arguments arguments);
   void CompleteLookup(uint64_t number, Result<node::LookupReply>& result);
+  void RunSearch(Arguments arguments);
+  void RunChanges(Arguments arguments);
+  void RunOffset(Arguments arguments);
   void RunWrite(Arguments arguments);
   void RunSnapshot(Arguments arguments);
   void RunRecord(Arguments arguments);
@@ -91,14 +116,15 @@ class RespConnection : public net::Connection {
   void RunHello(Arguments arguments);
   void RunClient(Arguments arguments);
   void RunMulti(Arguments arguments);
-  void RefuseHttp(Arguments arguments);
 
   FrontEnd& front_end_;
-  BufferCharge charge_;
+  const uint64_t id_ = ++front_end_.last_connection_id;
+  const bool is_excess_ = front_end_.connection_count >= kMaxClientConnections;
+  BufferCharge charge_{front_end_};
   Runtime::TimerId stall_timer_ = 0;
   std::stop_source closed_;
   RespParser parser_;
-  Role role_;
+  Role role_ = front_end_.credentials.GetAnonymousRole();
   bool is_resp3_ = false;
   bool is_in_transaction_ = false;
   Duration input_time_{};  // After the input that is being parsed was read.

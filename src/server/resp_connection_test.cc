@@ -1,5 +1,6 @@
 #include "server/resp_connection.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include <boost/asio/read.hpp>
@@ -18,14 +19,24 @@ using testing::StartsWith;
 // Keeps the callbacks of writes and lookups, so that a test decides when they complete.
 class FakeService : public node::Service {
  public:
+  const std::string& GetName() const override { return name; }
   const ClusterConfig& GetConfig() const override { return config; }
   uint64_t GetClusterId() const override { return 1; }
   bool IsReady() const override { return true; }
-  void StartWrite(pb::WriteRequest, Callback<uint64_t> callback) override {
+  void StartWrite(pb::WriteRequest, Callback<uint64_t> callback, uint64_t) override {
     writes.push_back(std::move(callback));
   }
   void StartLookup(const node::LookupRequest&, Callback<node::LookupReply> callback) override {
     lookups.push_back(std::move(callback));
+  }
+  node::LookupHistogram& GetLookupHistogram() override { return histogram; }
+  void StartSearch(node::SearchRequest, Callback<node::LookupReply> callback) override {
+    lookups.push_back(std::move(callback));
+  }
+  Task<std::string> GetChanges(uint64_t, uint32_t) override { co_return ""; }
+  Task<uint64_t> GetOffset(std::string) override { co_return 0; }
+  Task<std::vector<node::SourceOffset>> ExportOffsets(uint64_t) override {
+    co_return std::vector<node::SourceOffset>();
   }
   Task<pb::SnapshotRecord> TakeSnapshot(pb::SnapshotRequest, std::stop_token) override {
     co_return pb::SnapshotRecord();
@@ -39,7 +50,9 @@ class FakeService : public node::Service {
   Task<pb::ExportReply> ExportShard(pb::ExportRequest) override { co_return pb::ExportReply(); }
   Task<> RunAdminAction(pb::AdminRequest) override { co_return; }
 
+  std::string name;
   ClusterConfig config;
+  node::LookupHistogram histogram;
   std::vector<Callback<uint64_t>> writes;
   std::vector<Callback<node::LookupReply>> lookups;
 };
@@ -48,13 +61,19 @@ std::string FormatEcho(size_t size) {
   return fmt::format("*2\r\n$4\r\nECHO\r\n${}\r\n{}\r\n", size, std::string(size, 'x'));
 }
 
+std::string FormatLookup(size_t user_count) {
+  return fmt::format("KNN.GET WITHSCORES USERS {}\r\n", fmt::join(std::vector<int>(user_count, 1), " "));
+}
+
 class RespConnectionTest : public testing::Test {
  protected:
   void SetUp() override { client.connect({asio::ip::address_v4::loopback(), listener.GetPort()}); }
 
   void TearDown() override {
     client.close();
-    RunUntil([&] { return accepted_count == 1 && front_end.connection_count == 0; });
+    RunUntil([&] {
+      return accepted_count == 1 && front_end.connection_count + front_end.excess_resp_connection_count == 0;
+    });
     service.writes.clear();
     service.lookups.clear();
     context.poll();
@@ -148,10 +167,50 @@ TEST_F(RespConnectionTest, SkipsAnOversizedCommand) {
   EXPECT_THAT(ReceiveAll(), testing::AllOf(StartsWith("-INVALID"), testing::EndsWith("bytes\r\n+PONG\r\n")));
 }
 
-TEST_F(RespConnectionTest, RefusesLargeRequestsWhileMemoryIsShort) {
+TEST_F(RespConnectionTest, RefusesLargeRequestsAndRepliesWhileMemoryIsShort) {
   front_end.max_buffered_bytes = 1 << 20;
-  Send(FormatEcho(4 << 20) + "PING\r\n");
-  EXPECT_THAT(ReceiveAll(), testing::AllOf(StartsWith("-BUSY"), testing::EndsWith("1048576\r\n+PONG\r\n")));
+  BufferCharge other_connection(front_end);
+  other_connection.SetByteCount(512 << 10);
+  Send(FormatEcho(4 << 20) + FormatLookup(500) + "PING\r\n");
+  EXPECT_THAT(ReceiveAll(), testing::MatchesRegex("(-BUSY [^\r]*1048576\r\n){2}\\+PONG\r\n"));
+  EXPECT_EQ(front_end.counters.error_counts["BUSY"], 2);
+}
+
+TEST_F(RespConnectionTest, AdmitsARequestAboveTheLimitAlone) {
+  front_end.max_buffered_bytes = 1 << 20;
+  Send(FormatEcho(4 << 20));
+  EXPECT_THAT(ReceiveAll(), testing::AllOf(StartsWith("$4194304"), testing::SizeIs(10 + (4 << 20) + 2)));
+}
+
+TEST_F(RespConnectionTest, ChargesAReplyBeforeItIsComputed) {
+  Send(FormatLookup(1000) + FormatLookup(1));
+  RunUntil([&] { return !service.lookups.empty(); });
+  EXPECT_GE(front_end.buffered_byte_count, 1000 * 50 * 16);
+  context.poll();
+  ASSERT_EQ(service.lookups.size(), 1);  // The small lookup must not choose its snapshot first.
+  service.lookups[0](node::LookupReply());
+  RunUntil([&] { return service.lookups.size() == 2; });
+  service.lookups[1](node::LookupReply());
+}
+
+TEST_F(RespConnectionTest, ClosesAConnectionThatBuffersPastTheLimit) {
+  front_end.max_buffered_bytes = 1 << 20;
+  front_end.stall_timeout = 24h;
+  front_end.buffered_byte_count += front_end.max_buffered_bytes;
+  Send("PING\r\n" + std::string(2 * kGuaranteedBufferBytes, 'x'));
+  EXPECT_EQ(ReceiveUntilClosed(), "+PONG\r\n");
+  front_end.buffered_byte_count -= front_end.max_buffered_bytes;
+}
+
+TEST_F(RespConnectionTest, PackedReplyHasLengthsOnlyIfTheyDiffer) {
+  using namespace std::string_literals;
+  Send("KNN.GET FORMAT PACKED USERS 1 2 3\r\nKNN.GET FORMAT PACKED USERS 1 2 3\r\n");
+  RunUntil([&] { return service.lookups.size() == 2; });
+  service.lookups[0](node::LookupReply{.entries = {{true, "aaaaaaaa"}, {}, {true, "bbbbbbbb"}}});
+  service.lookups[1](node::LookupReply{.entries = {{true, ""}, {}, {true, "bbbbbbbb"}}});
+  EXPECT_EQ(ReceiveAll(),
+            "*2\r\n:0\r\n*2\r\n$3\r\n\1\0\1\r\n$16\r\naaaaaaaabbbbbbbb\r\n"
+            "*2\r\n:0\r\n*3\r\n$3\r\n\1\0\1\r\n$8\r\nbbbbbbbb\r\n$8\r\n\0\0\0\0\1\0\0\0\r\n"s);
 }
 
 TEST_F(RespConnectionTest, RefusesAConnectionPastTheLimit) {
@@ -180,6 +239,7 @@ TEST(CredentialsTest, ParsesRolesAndNeverQuotesTheFile) {
   const Credentials credentials("# comment\r\n\nread 0123456789abcdef\r\nadmin\tfedcba9876543210\n");
   EXPECT_EQ(credentials.FindRole("0123456789abcdef"), Role::kRead);
   EXPECT_EQ(credentials.FindRole("fedcba9876543210"), Role::kAdmin);
+  EXPECT_EQ(credentials.FindRole("\uFEFF0123456789abcdef\r\n"), Role::kRead);
   EXPECT_EQ(credentials.FindRole(""), Role::kNone);
   for (const char* text : {"read secret", "secret-0123456789abcdef", "root secret-0123456789abcdef", ""}) {
     EXPECT_THAT([&] { Credentials{text}; }, testing::ThrowsMessage<Error>(testing::Not(HasSubstr("secret"))));

@@ -4,6 +4,7 @@
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <charconv>
 #include <optional>
 
@@ -100,6 +101,19 @@ RespParser::Status RespParser::ParseCommand(std::string_view& input, Limits limi
   return Status::kIncomplete;
 }
 
+// A web page can make a browser speak HTTP, TLS or STUN to this port, and chooses later bytes of the stream,
+// which would parse as commands. The first line of each of these protocols therefore ends the connection.
+RespParser::Status RespParser::HandleInlineCommand(std::string_view line) {
+  if (std::ranges::any_of(line, [](char byte) { return absl::ascii_iscntrl(byte) && byte != '\t'; }))
+    return ReportProblem(Status::kMalformed, "an inline command has a control character");
+  arguments_ =
+      absl::StrSplit(absl::string_view(line.data(), line.size()), absl::ByAnyChar(" \t"), absl::SkipEmpty());
+  if (arguments_.empty()) return Status::kIncomplete;
+  if (arguments_.size() == 3 && arguments_[2].starts_with("HTTP/"))
+    return ReportProblem(Status::kMalformed, "this port speaks the Redis protocol, not HTTP");
+  return Status::kCommand;
+}
+
 RespParser::Status RespParser::HandleLine(std::string_view line, Limits limits) {
   if (state_ == State::kPayloadEnd) {
     if (!line.empty())
@@ -128,11 +142,7 @@ RespParser::Status RespParser::HandleLine(std::string_view line, Limits limits) 
   arguments_.clear();
   byte_count_ = 0;
   is_skipping_ = false;
-  if (!line.starts_with('*')) {
-    arguments_ = absl::StrSplit(absl::string_view(line.data(), line.size()), absl::ByAnyChar(" \t"),
-                                absl::SkipEmpty());
-    return arguments_.empty() ? Status::kIncomplete : Status::kCommand;
-  }
+  if (!line.starts_with('*')) return HandleInlineCommand(line);
   const std::optional<size_t> count = ParseLength(line, '*');
   if (!count) return ReportProblem(Status::kMalformed, "expected a number of arguments after '*'");
   remaining_argument_count_ = *count;

@@ -27,6 +27,10 @@ class RespParser {
 
   // Returns the bytes received of an incomplete command that is not being skipped.
   size_t GetPartialByteCount() const;
+  // Returns the memory that an incomplete command or line occupies.
+  size_t GetBufferedByteCount() const {
+    return GetPartialByteCount() + partial_line_.size() + arguments_.size() * sizeof(std::string);
+  }
   // Frees the arguments, and skips the rest of an incomplete command.
   void DiscardCommand();
 
@@ -42,6 +46,7 @@ class RespParser {
   // nothing.
   bool ParseSmallCommand(std::string_view& input, Limits limits);
   Status HandleLine(std::string_view line, Limits limits);
+  Status HandleInlineCommand(std::string_view line);
   Status ReportProblem(Status status, std::string problem);
 
   State state_ = State::kCommandLine;

@@ -87,17 +87,25 @@ void RespWriter::WriteLookup(const node::LookupReply& reply, LookupFormat format
   if (format.with_cutoff) WriteInteger(reply.cutoff_time_ms);
 }
 
+void RespWriter::WriteSearch(const node::LookupReply& reply, LookupFormat format) {
+  BeginArray(format.with_cutoff ? 3 : 2);
+  WriteInteger(static_cast<int64_t>(reply.snapshot));
+  WriteEntry(reply.entries[0], format);
+  if (format.with_cutoff) WriteInteger(reply.cutoff_time_ms);
+}
+
+void RespWriter::WriteIds(std::string_view ids, bool is_text) { WriteArray<uint64_t>(ids, is_text); }
+
 void RespWriter::WriteEntries(const node::LookupReply& reply, LookupFormat format) {
   BeginArray(reply.entries.size());
-  for (const node::LookupEntry& entry : reply.entries) {
-    if (!entry.is_present) {
-      WriteNil();
-      continue;
-    }
-    if (format.with_scores) BeginArray(2);
-    WriteArray<uint64_t>(entry.ids, format.is_text);
-    if (format.with_scores) WriteArray<double>(entry.scores, format.is_text);
-  }
+  for (const node::LookupEntry& entry : reply.entries) WriteEntry(entry, format);
+}
+
+void RespWriter::WriteEntry(const node::LookupEntry& entry, LookupFormat format) {
+  if (!entry.is_present) return WriteNil();
+  if (format.with_scores) BeginArray(2);
+  WriteIds(entry.ids, format.is_text);
+  if (format.with_scores) WriteArray<double>(entry.scores, format.is_text);
 }
 
 void RespWriter::WritePackedEntries(const node::LookupReply& reply, bool with_scores) {
@@ -109,11 +117,24 @@ void RespWriter::WritePackedEntries(const node::LookupReply& reply, bool with_sc
     output_ += "\r\n";
   };
   std::string presence;
-  for (const node::LookupEntry& entry : reply.entries) presence += static_cast<char>(entry.is_present);
-  BeginArray(with_scores ? 3 : 2);
+  std::optional<size_t> previous_size;
+  bool has_lengths = false;
+  for (const node::LookupEntry& entry : reply.entries) {
+    presence += static_cast<char>(entry.is_present);
+    if (!entry.is_present) continue;
+    has_lengths |= previous_size && *previous_size != entry.ids.size();
+    previous_size = entry.ids.size();
+  }
+  BeginArray(2 + with_scores + has_lengths);
   WriteBulk(presence);
   write_concatenation(&node::LookupEntry::ids);
   if (with_scores) write_concatenation(&node::LookupEntry::scores);
+  if (!has_lengths) return;
+  std::string lengths;
+  for (const node::LookupEntry& entry : reply.entries) {
+    if (entry.is_present) AppendValue<uint32_t>(lengths, entry.ids.size() / sizeof(uint64_t));
+  }
+  WriteBulk(lengths);
 }
 
 }  // namespace snapknn::server

@@ -11,16 +11,23 @@
 namespace snapknn::server {
 
 struct LookupFormat {
+  // Returns an upper bound on the encoding of `packed_bytes` of IDs and scores.
+  size_t EstimateEncodedBytes(size_t packed_bytes) const { return is_text ? 4 * packed_bytes : packed_bytes; }
+
   bool with_scores = false;
   bool with_cutoff = false;
   bool is_text = false;
   // In place of the entries: one presence byte per user, then all IDs and all scores, each as one blob.
+  // The lengths of the present users' lists follow, unless they are all equal.
   bool is_packed = false;
 };
 
 class RespWriter {
  public:
   RespWriter(std::string& output, bool is_resp3) : output_(output), is_resp3_(is_resp3) {}
+
+  // Saves the copies that a large reply would cause by growing the output.
+  void ReserveBytes(size_t byte_count) { output_.reserve(output_.size() + byte_count); }
 
   void WriteStatus(std::string_view text) { WriteLine('+', text); }
   // `text` starts with the error code.
@@ -39,6 +46,8 @@ class RespWriter {
   void WriteRecord(const google::protobuf::Message& message,
                    std::initializer_list<std::string_view> names = {});
   void WriteLookup(const node::LookupReply& reply, LookupFormat format);
+  void WriteSearch(const node::LookupReply& reply, LookupFormat format);
+  void WriteIds(std::string_view ids, bool is_text);
 
  private:
   void WriteHeader(char marker, int64_t value);
@@ -46,6 +55,7 @@ class RespWriter {
   void WriteField(const google::protobuf::Message& message, const google::protobuf::FieldDescriptor* field);
   void WritePackedEntries(const node::LookupReply& reply, bool with_scores);
   void WriteEntries(const node::LookupReply& reply, LookupFormat format);
+  void WriteEntry(const node::LookupEntry& entry, LookupFormat format);
   template <typename T>
   void WriteArray(std::string_view blob, bool is_text);
 

@@ -17,5 +17,6 @@ endfunction()
 
 add_fuzzer(file snapknn_formats)
 add_fuzzer(frame snapknn_net)
+add_fuzzer(json snapknn_server)
 add_fuzzer(resp snapknn_server)
 add_fuzzer(segment snapknn_storage)

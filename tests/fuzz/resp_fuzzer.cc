@@ -43,6 +43,8 @@ extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size) {
     ValidateWrite({2, Metric::kCosine}, server::ParseWrite(arguments));
   });
   ParseArguments(command, [&](server::Arguments arguments) { server::ParseLookup(arguments, 10, format); });
+  ParseArguments(command, [&](server::Arguments arguments) { server::ParseSearch(arguments, format); });
+  ParseArguments(command, server::ParseChanges);
   ParseArguments(command, server::ParseSnapshot);
   ParseArguments(command, server::ParseInfo);
   ParseArguments(command, server::ParseExport);

@@ -47,6 +47,11 @@ class HttpClient:
         assert response.status == 200, response.body
         return response.parse_json()
 
+    def get_metrics(self):
+        """Returns the value of each series by its name and labels."""
+        lines = self.send_request("GET", "/metrics").body.decode().splitlines()
+        return {line.split()[0]: float(line.split()[1]) for line in lines if not line.startswith("#")}
+
     def post_json(self, path, **body):
         response = self.send_request("POST", path, body)
         assert response.status == 200, response.body

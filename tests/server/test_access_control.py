@@ -64,7 +64,7 @@ def test_resp_roles(secure_cluster, role, expected):
 
 def test_http_roles(secure_cluster):
     read, write, _ = (read_password(secure_cluster, role) for role in ROLES)
-    basic = base64.b64encode(f"anyone:{write}".encode()).decode()
+    basic = base64.b64encode(f"anyone:\ufeff{write}\r\n".encode()).decode()
     expected_statuses = {
         "": [401, 401],
         "Bearer wrong": [401, 401],
@@ -161,16 +161,41 @@ def test_world_readable_credentials_are_refused(tmp_path):
     assert "chmod o=" in run_refused_node(tmp_path, "--credentials-file", path)
 
 
-def test_web_page_cannot_write_to_an_open_loopback_node(start_cluster):
-    cluster = start_cluster(node_count=1)
-    with connect_http(cluster) as client:
+@pytest.fixture(scope="module")
+def open_cluster(start_module_cluster):
+    return start_module_cluster(node_count=1)
+
+
+def test_web_page_cannot_write_to_an_open_node(open_cluster):
+    with connect_http(open_cluster) as client:
         # A form or a no-cors fetch; a preflight; a page whose own name resolves to loopback.
         assert (
             client.send_request("POST", "/v1/snapshots", b"{}", {"Content-Type": "text/plain"}).status == 415
         )
         assert "Access-Control-Allow-Origin" not in client.send_request("OPTIONS", "/v1/snapshots").headers
         assert client.send_request("POST", "/v1/snapshots", {}, {"Host": "example.test:8001"}).status == 403
-        with socket.create_connection(cluster.endpoints[0].split(":")) as connection:
-            connection.sendall(b"POST / HTTP/1.1\r\nHost: localhost\r\n\r\nKNN.SNAPSHOT\r\n")
-            assert connection.makefile("rb").read().count(b"\r\n") == 1
+        # Beyond loopback, the Host header of a page's request is indistinguishable from a service's name.
+        for path in ("/v1/write", "/v1/snapshots", "/v1/settings"):
+            assert client.send_request("POST", path, {}, {"Origin": "http://example.test"}).status == 403
         assert client.get_json("/v1/snapshots/latest")["snapshot"] == 0
+
+
+@pytest.mark.parametrize(
+    "prefix",
+    [
+        pytest.param(b"POST / HTTP/1.1\r\nHost: localhost\r\n", id="post"),
+        pytest.param(b"MULTI / HTTP/1.1\r\nHost: example.test\r\n\r\nDISCARD", id="custom_method"),
+        pytest.param(b"\x16\x03\x01\x02\x00\x01", id="tls"),
+        pytest.param(b"\x00\x03\x00\x20\x21\x12\xa4\x42", id="stun"),
+    ],
+)
+def test_no_port_runs_a_command_inside_a_browser_protocol(open_cluster, prefix):
+    node = psutil.Process(open_cluster.list_processes("node")[0].pid)
+    addresses = [entry.laddr for entry in node.connections() if entry.status == psutil.CONN_LISTEN]
+    assert len(addresses) == 3
+    for address in addresses:
+        with socket.create_connection(address, timeout=60) as connection:
+            connection.sendall(prefix + b"\r\nKNN.SNAPSHOT\r\n\r\n")
+            connection.shutdown(socket.SHUT_WR)
+            connection.makefile("rb").read()
+    assert open_cluster.connect().get_record()["snapshot"] == 0

@@ -1,5 +1,6 @@
 """The JSON API on a real cluster. Lists are compared with brute force, scores bit for bit."""
 
+import gzip
 import re
 import socket
 
@@ -137,6 +138,8 @@ def test_tokens_positions_and_snapshot_errors(client):
         ({"id": 2**64, "vector": ONES}, ["row 1", str(MAX_ID)]),
         ({"id": 1e17, "vector": ONES}, ["row 1", "integer"]),
         ({"id": 41, "vector": ONES}, ["41"]),
+        ({"id": 42, "vector": {"0": 1}}, ["row 1", "42", "is an object"]),
+        ({"id": 42, "vector": ONES, "expire_time_ms": 1.9e12 + 0.5}, ["row 1", "42", "whole number"]),
         ({"id": 42, "vector": ONES, "x" + "é" * 64: 1}, ["row 1", "field"]),
     ],
 )
@@ -152,14 +155,40 @@ def test_invalid_row_is_named_and_nothing_is_applied(empty_client, row, expected
     ("path", "body", "expected"),
     [
         ("/v1/lookup", b"{", "400 INVALID the body is not JSON"),
-        ("/v1/lookup", b"[" * 100_000, "400 INVALID the body is not JSON"),
+        ("/v1/lookup", b"[" * 100_000, "400 INVALID the body must be an object"),
         ("/v1/lookup", [], "400 INVALID the body must be an object"),
         ("/v1/lookup", {"users": []}, "400 INVALID users"),
         ("/v1/lookup", {"users": [1], "count": 6}, "400 INVALID count is '6'"),
         ("/v1/lookup", {"users": [1] * 10_001}, "400 INVALID USERS has 10001"),
         ("/v1/lookup", {"users": [1], "snapshot": 0, "min_snapshot": 0}, "400 INVALID min_snapshot"),
         ("/v1/lookup?count=1", {"users": [1]}, "400 INVALID this path takes no query"),
-        ("/v1/missing", {}, "404 INVALID"),
+        ("/v1/missing", {}, "404 INVALID the path '/v1/missing'"),
+        ("/v1/status", {}, "404 INVALID the method is POST"),
+        (
+            "/v1/write",
+            b'{"expire": [1], "e\\u0078pire": []}',
+            "400 INVALID the body has the field 'expire' twice",
+        ),
+        (
+            "/v1/write",
+            b'{"users": [{"id": 1, "id": 2}]}',
+            "400 INVALID users row 0: the value has the field 'id' twice",
+        ),
+        ("/v1/write", b'{"expire": [1]}\n{"expire": [2]}', "400 INVALID the body is not JSON: more text"),
+        (
+            "/v1/write",
+            b'{"expire": [1,]}',
+            "400 INVALID the body is not JSON: there is a syntax error near byte 14",
+        ),
+        ("/v1/write", b'{"expire": [1 2]}', "400 INVALID the body is not JSON: there is a syntax error"),
+        (
+            "/v1/write",
+            gzip.compress(b"{}", mtime=0),
+            "400 INVALID the body is not JSON: it is compressed with gzip",
+        ),
+        ("/v1/write", {"exclude": [{"user": 1}]}, "400 INVALID exclude row 0: the value has no field 'item'"),
+        ("/v1/search", {"user": 1, "item": 1}, "400 INVALID the body has 2 of vector, user and item"),
+        ("/v1/search", {"vector": [0] * 8}, "400 INVALID VECTOR: a zero vector"),
     ],
     ids=lambda value: value if isinstance(value, str) else "",
 )

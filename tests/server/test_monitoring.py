@@ -25,32 +25,48 @@ def loaded_cluster(start_module_cluster):
     return cluster
 
 
-def get_metrics(client):
-    lines = client.send_request("GET", "/metrics").body.decode().splitlines()
-    return {line.split()[0]: float(line.split()[1]) for line in lines if not line.startswith("#")}
-
-
 def test_metrics_describe_the_node_and_the_cluster(loaded_cluster):
     with connect_http(loaded_cluster, 1) as client:
-        earlier_count = get_metrics(client)["snapknn_lookup_seconds_count"]
-        client.post_json("/v1/lookup", users=[1])
-        loaded_cluster.connect(1).get_lists([1])
-        metrics = get_metrics(client)
+        metrics = client.get_metrics()
     expected = {"snapshot": 12, "users": 1200, "items": 1200, "ready": 1}
     assert {name: metrics[f"snapknn_{name}"] for name in expected} == expected
-    assert metrics["snapknn_lookup_seconds_count"] == earlier_count + 2
     assert metrics["snapknn_ball_skew"] >= 1
+
+
+def test_counters_cover_both_protocols(loaded_cluster):
+    commands = ["KNN.GET USERS 1 5000", "KNN.WRITE FORMAT TEXT EXPIRE 5000", "KNN.GET USERS x"]
+    with connect_http(loaded_cluster, 1) as client:
+        earlier = client.get_metrics()
+        loaded_cluster.connect(1).execute_pipeline([command.split() for command in commands])
+        client.post_json("/v1/lookup", users=[1, 5000])
+        client.post_json("/v1/write", expire=[5000])
+        client.send_request("POST", "/v1/lookup", {"users": ["x"]})
+        later = client.get_metrics()
+    expected = {
+        "snapknn_lookup_seconds_count": 2,
+        "snapknn_lookup_users_total": 4,
+        "snapknn_absent_users_total": 2,
+        "snapknn_writes_total": 2,
+        'snapknn_errors_total{code="INVALID"}': 2,
+    }
+    assert {name: later[name] - earlier[name] for name in expected} == expected
+
+
+def test_head_has_the_header_of_get_and_no_body(loaded_cluster):
+    with connect_http(loaded_cluster) as client:
+        for path in ("/healthz", "/livez", "/readyz", "/openapi.json", "/missing"):
+            head, get = client.send_request("HEAD", path), client.send_request("GET", path)
+            assert (head.status, int(head.headers["Content-Length"])) == (get.status, len(get.body))
 
 
 def test_alerts_and_documentation_name_real_metrics(loaded_cluster):
     with connect_http(loaded_cluster) as client:
-        names = {name.split("{")[0] for name in get_metrics(client)}
+        families = set(re.findall(r"# TYPE (\w+)", client.send_request("GET", "/metrics").body.decode()))
 
     def find_names(path):
         return set(re.findall(r"snapknn_\w+", (REPOSITORY_DIRECTORY / path).read_text()))
 
-    assert find_names("deploy/alerts.yml") <= names
-    families = {re.sub("_(bucket|sum|count)$", "", name) for name in names}
+    assert {name.removesuffix("_bucket") for name in find_names("deploy/alerts.yml")} <= families
     assert find_names("docs/monitoring.md") == families
 
 
@@ -60,7 +76,7 @@ def test_node_without_a_quorum_is_live_but_not_ready(cluster):
         cluster.kill(cluster.list_processes("node")[1:] + cluster.list_processes("metadata"))
         wait_until(lambda: client.send_request("GET", "/readyz").status == 503, "/readyz fails")
         assert [client.send_request("GET", path).status for path in ("/healthz", "/livez")] == [200, 200]
-        assert get_metrics(client)["snapknn_ready"] == 0
+        assert client.get_metrics()["snapknn_ready"] == 0
 
 
 @pytest.mark.skipif(shutil.which("chromium") is None, reason="needs chromium on PATH")

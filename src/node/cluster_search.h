@@ -1,0 +1,25 @@
+// Answers one batch of searches from the partitions of all live nodes.
+#pragma once
+
+#include <span>
+
+#include "node/service.h"
+#include "rpc/rpc.h"
+#include "rpc/topology.h"
+
+namespace snapknn::node {
+
+struct ClusterSearchContext {
+  Runtime& runtime;
+  rpc::Rpc& rpc;
+  const ClusterConfig& config;
+  std::shared_ptr<const rpc::Topology> topology;
+  pb::ReadableSnapshot snapshot;
+};
+
+// Returns one reply per request, each of which must be valid. Throws Error(kTryAgain) if a node has another
+// epoch or another newest snapshot, Error(kBusy) if it has no time, and Error(kUnreachable) if it is silent.
+Task<std::vector<LookupReply>> SearchCluster(ClusterSearchContext context,
+                                             std::span<const SearchRequest> requests);
+
+}  // namespace snapknn::node

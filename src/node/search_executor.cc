@@ -1,0 +1,103 @@
+#include "node/search_executor.h"
+
+#include "protocol/records.h"
+
+namespace snapknn::node {
+namespace {
+
+// Returns the query's time, relative to that of a query with few results and exclusions.
+double EstimateQueryCost(const pb::SearchItemsRequest::Query& query) {
+  return 1 + (query.limit() + static_cast<double>(query.excluded_ids().size()) / sizeof(uint64_t)) / 128;
+}
+
+bool IsSameView(const pb::SearchView& left, const pb::SearchView& right) {
+  return left.epoch() == right.epoch() && left.round() == right.round();
+}
+
+}  // namespace
+
+Task<pb::SearchItemsReply> SearchExecutor::SearchItems(pb::SearchItemsRequest request) {
+  if (request.queries().empty()) co_return pb::SearchItemsReply();
+  Runtime& runtime = dependencies_.runtime;
+  co_return co_await AwaitCallback<pb::SearchItemsReply>(
+      runtime, [&](Callback<pb::SearchItemsReply> callback) {
+        jobs_.push_back(
+            {std::move(request), runtime.GetMonotonicTime() + kMaxQueueTime, std::move(callback)});
+        if (!std::exchange(is_running_, true)) SpawnTask(runtime, [this] { return RunJobs(); });
+      });
+}
+
+Task<> SearchExecutor::RunJobs() {
+  for (; !jobs_.empty(); RefuseOverdueJobs()) {
+    pb::SearchItemsRequest request = TakeQueries();
+    if (request.queries().empty()) {
+      co_await step_finished_.Wait(kMaxQueueTime / 10);
+    } else {
+      co_await RunCall(std::move(request));
+    }
+  }
+  is_running_ = false;
+}
+
+void SearchExecutor::RefuseOverdueJobs() {
+  const Duration now = dependencies_.runtime.GetMonotonicTime();
+  for (Job& job : std::exchange(jobs_, {})) {
+    if (now <= job.deadline) {
+      jobs_.push_back(std::move(job));
+    } else {
+      job.callback(Error(ErrorCode::kBusy, "a snapshot or other searches have kept a node busy for {} ms",
+                         kMaxQueueTime / 1ms));
+    }
+  }
+}
+
+pb::SearchItemsRequest SearchExecutor::TakeQueries() {
+  pb::SearchItemsRequest request;
+  if (running_step_count_ > 0) return request;
+  const bool is_in_round = dependencies_.has_open_round();
+  double remaining_cost = (is_in_round ? kCallTimeInRound : kCallTimeBetweenRounds) / time_per_cost_;
+  *request.mutable_view() = jobs_.front().request.view();
+  for (Job& job : jobs_) {
+    if (!IsSameView(job.request.view(), request.view())) break;
+    for (int index = job.reply.neighbors_size(); index < job.request.queries_size(); ++index) {
+      remaining_cost -= EstimateQueryCost(job.request.queries(index));
+      // A query that is too slow by itself runs only between rounds.
+      if (remaining_cost < 0 && (is_in_round || !request.queries().empty())) return request;
+      *request.add_queries() = std::move(*job.request.mutable_queries(index));
+    }
+  }
+  return request;
+}
+
+Task<> SearchExecutor::RunCall(pb::SearchItemsRequest request) {
+  const int query_count = request.queries_size();
+  double cost = 0;
+  for (const pb::SearchItemsRequest::Query& query : request.queries()) cost += EstimateQueryCost(query);
+  const Duration start_time = dependencies_.runtime.GetMonotonicTime();
+  Result<pb::SearchItemsReply> result = co_await CatchError(dependencies_.search_items(std::move(request)));
+  const Duration end_time = dependencies_.runtime.GetMonotonicTime();
+  // The estimate falls gradually, since the next queries may prune less than these.
+  if (result.IsOk())
+    time_per_cost_ =
+        std::max<decltype(time_per_cost_)>({(end_time - start_time) / cost, time_per_cost_ / 2, 1us});
+
+  for (int index = 0; index < query_count;) {
+    Job& job = jobs_.front();
+    if (!result.IsOk()) {
+      index += job.request.queries_size() - job.reply.neighbors_size();
+      CompleteFirstJob(result.GetError());
+      continue;
+    }
+    job.reply.add_neighbors(std::move(*result.GetValue().mutable_neighbors(index++)));
+    job.deadline = end_time + kMaxQueueTime;
+    if (job.reply.neighbors_size() == job.request.queries_size()) CompleteFirstJob(std::move(job.reply));
+  }
+}
+
+void SearchExecutor::CompleteFirstJob(Result<pb::SearchItemsReply> result) {
+  const Callback<pb::SearchItemsReply> callback = std::move(jobs_.front().callback);
+  jobs_.pop_front();
+  callback(std::move(result));
+}
+
+}  // namespace snapknn::node

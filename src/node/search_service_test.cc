@@ -1,0 +1,92 @@
+#include "node/search_service.h"
+
+#include <gmock/gmock.h>
+
+#include "node/manual_runtime.h"
+
+namespace snapknn::node {
+namespace {
+
+using testing::ElementsAre;
+
+class SearchServiceTest : public testing::Test, public SearchService::Cluster {
+ protected:
+  size_t CountLiveNodes() const override { return 10; }
+  std::optional<uint64_t> GetKnownSnapshot() const override { return known_snapshot; }
+
+  Task<> ObserveNewestSnapshot() override {
+    if (!has_coordinator) throw Error(ErrorCode::kTryAgain, "no coordinator");
+    known_snapshot = 6;
+    co_return;
+  }
+
+  Task<std::vector<LookupReply>> SearchKnownSnapshot(std::span<const SearchRequest> requests) override {
+    batch_sizes.push_back(requests.size());
+    co_await SleepFor(runtime, time_per_search * requests.size());
+    if (failure_count-- > 0) throw Error(ErrorCode::kUnreachable, "a node is silent");
+    co_return std::vector<LookupReply>(requests.size(), {.snapshot = known_snapshot});
+  }
+
+  // The search's outcome is its snapshot or its error code.
+  void StartSearch(std::optional<uint64_t> min_snapshot = std::nullopt, uint32_t count = 1) {
+    const size_t index = outcomes.size();
+    outcomes.emplace_back();
+    service.StartSearch(
+        {.min_snapshot = min_snapshot, .count = count, .subject = SearchRequest::Subject::kUser},
+        [this, index](Result<LookupReply> result) {
+          outcomes[index] = result.IsOk() ? std::to_string(result.GetValue().snapshot)
+                                          : std::string(GetErrorCodeName(result.GetError().GetCode()));
+        });
+  }
+
+  ManualRuntime runtime;
+  SearchService service{runtime, {}, /*max_batch_bytes=*/400'000, *this};
+  uint64_t known_snapshot = 5;
+  bool has_coordinator = true;
+  int failure_count = 0;
+  Duration time_per_search = 1ms;
+  std::vector<size_t> batch_sizes;
+  std::vector<std::string> outcomes;
+};
+
+TEST_F(SearchServiceTest, BatchesConcurrentSearchesWithinTheByteLimit) {
+  for (int index = 0; index < 5; ++index) StartSearch(std::nullopt, kMaxSearchCount);
+  StartSearch(std::nullopt, kMaxSearchCount + 1);
+  runtime.RunUntilIdle();
+  EXPECT_THAT(outcomes, ElementsAre("6", "6", "6", "6", "6", "INVALID"));
+  EXPECT_THAT(batch_sizes, ElementsAre(3, 2));
+}
+
+TEST_F(SearchServiceTest, WithoutACoordinatorAnswersOnlyAKnownMinimumSnapshot) {
+  has_coordinator = false;
+  StartSearch();
+  StartSearch(5);
+  StartSearch(6);
+  runtime.RunUntilIdle();
+  has_coordinator = true;
+  StartSearch(6);
+  StartSearch(7);
+  runtime.RunUntilIdle();
+  EXPECT_THAT(outcomes, ElementsAre("TRYAGAIN", "5", "TRYAGAIN", "6", "TRYAGAIN"));
+}
+
+TEST_F(SearchServiceTest, RetriesForALimitedTime) {
+  for (const int count : {3, 1000}) {
+    failure_count = count;
+    StartSearch();
+    runtime.RunUntilIdle();
+  }
+  EXPECT_THAT(outcomes, ElementsAre("6", "TRYAGAIN"));
+}
+
+TEST_F(SearchServiceTest, ShrinksItsBatchesAndRefusesTheExcessUnderOverload) {
+  time_per_search = 20ms;
+  for (int index = 0; index < 1000; ++index) StartSearch();
+  runtime.RunUntilIdle();
+  EXPECT_EQ(outcomes.front(), "6");
+  EXPECT_EQ(outcomes.back(), "BUSY");
+  EXPECT_LE(time_per_search * batch_sizes.back(), SearchService::kBatchTime);
+}
+
+}  // namespace
+}  // namespace snapknn::node

@@ -1,0 +1,57 @@
+// Reads the JSON body of a request in one pass, without building a tree. Every function throws
+// Error(kInvalid), whose message names the field and the row, or the byte offset of a syntax error.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+#include <simdjson.h>
+
+#include <string>
+#include <string_view>
+
+namespace snapknn::server {
+
+struct JsonField;
+
+// A value can be read once, and only inside the callback that received it.
+class JsonValue {
+ public:
+  JsonValue(std::string_view name, simdjson::ondemand::value value) : name_(name), value_(value) {}
+
+  // An unknown or repeated field is an error, since ignoring it would lose the caller's data.
+  void ReadObject(std::initializer_list<JsonField> fields);
+  void ReadRows(absl::FunctionRef<void(JsonValue)> read_row);
+  // Accepts a decimal string too, but no fraction or exponent: such a number may have lost digits.
+  uint64_t ReadInteger(uint64_t minimum = 0, uint64_t maximum = UINT64_MAX);
+  // Also accepts -1 if `minimum` does, and a whole number below 2^53 in any notation, such as 1.9e12.
+  int64_t ReadTime(int64_t minimum, int64_t maximum);
+  double ReadScore();
+  bool ReadBoolean();
+  std::string ReadString();
+  // Appends the array's numbers to `vectors`. Each is rounded to float64 and then to float32, as in NumPy.
+  void ReadVector(uint32_t dimension, std::string& vectors);
+
+ private:
+  // Returns the text of a scalar, or the opening bracket of an array or object.
+  std::string_view GetToken();
+  [[noreturn]] void RejectValue(std::string_view expected);
+
+  std::string_view name_;
+  simdjson::ondemand::value value_;
+};
+
+// `read` is called if the object has the field and its value is not null.
+struct JsonField {
+  enum Presence : uint8_t { kOptional, kRequired };
+
+  std::string_view name;
+  absl::FunctionRef<void(JsonValue)> read;
+  Presence presence = kOptional;
+};
+
+// The parser reads this far past the end of a body. A body with this much spare capacity is not copied.
+constexpr size_t kJsonPaddingBytes = simdjson::SIMDJSON_PADDING;
+
+// Reads `body` as one object. An empty body stands for an empty object.
+void ReadJsonBody(std::string body, std::initializer_list<JsonField> fields);
+
+}  // namespace snapknn::server
