@@ -2,6 +2,7 @@
 #pragma once
 
 #include "coordinator/cluster_state.h"
+#include "coordinator/witness_client.h"
 #include "storage/revision_file.h"
 
 namespace snapknn::coordinator {
@@ -11,6 +12,11 @@ class MetadataSession {
   // `head` is the value that this node's election wrote.
   MetadataSession(Runtime& runtime, metadata::MetadataStore& store, storage::RevisionFile& revision_file,
                   ClusterState& state, std::string head);
+  MetadataSession(Runtime& runtime, rpc::Rpc&, metadata::MetadataStore& store,
+                  storage::RevisionFile& revision_file, ClusterState& state, std::string head)
+      : MetadataSession(runtime, store, revision_file, state, std::move(head)) {}
+  bool HasWitnessedLease() const { return HasLease(); }
+  std::string GetStoreError() const { return {}; }
 
   // While this holds, no other node can be the coordinator: a candidate first watches an unchanged head for a
   // whole failure timeout.

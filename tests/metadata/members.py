@@ -49,6 +49,13 @@ def send_request(host: str, port: int, path: str, body: object = None, timeout_s
         return json.load(response)
 
 
+def get_state(host: str, port: int = SUPERVISOR_PORT) -> dict[str, Any]:
+    try:
+        return send_request(host, port, "/state")
+    except REQUEST_ERRORS:
+        return {"phase": "UNREACHABLE", "obstacle": ""}
+
+
 class Member:
     """One member's process group and data directory. `command` lacks only the data directory."""
 
@@ -88,20 +95,14 @@ class Member:
 
     def copy_disk(self, destination: Path) -> Path:
         self.data_directory.mkdir(exist_ok=True)
-        _copy_directory(self.data_directory, destination)
+        copy_directory(self.data_directory, destination)
         return destination
 
     def replace_disk(self, source: Path | None) -> None:
         """Replaces the data directory with a copy of `source`, or with nothing."""
         shutil.rmtree(self.data_directory, ignore_errors=True)
         if source is not None:
-            _copy_directory(source, self.data_directory)
-
-    def get_state(self) -> dict[str, Any]:
-        try:
-            return send_request(self.host, SUPERVISOR_PORT, "/state")
-        except REQUEST_ERRORS:
-            return {"phase": "UNREACHABLE", "obstacle": ""}
+            copy_directory(source, self.data_directory)
 
     def wait_for_refusal(self) -> str:
         """Waits until the process has exited with an error, and returns the last line of its log."""
@@ -144,7 +145,7 @@ class Member:
         }
 
 
-def _copy_directory(source: Path, destination: Path) -> None:
+def copy_directory(source: Path, destination: Path) -> None:
     # etcd preallocates its WAL files.
     subprocess.run(["cp", "--archive", "--sparse=always", source, destination], check=True)
 
@@ -196,4 +197,6 @@ def kill_members(members: Iterable[Member]) -> None:
 
 def wait_for_phase(members: Iterable[Member], phase: str = "SERVING") -> None:
     for member in members:
-        wait_until(lambda member=member: member.get_state()["phase"] == phase, f"{member.host} is {phase}")
+        wait_until(
+            lambda member=member: get_state(member.host)["phase"] == phase, f"{member.host} is {phase}"
+        )

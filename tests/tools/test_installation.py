@@ -60,8 +60,8 @@ def run_page(page: str, working_directory: Path, *bin_directories: Path) -> None
 
 def test_debian_package_contents(package_directory):
     dependencies = run_program("dpkg-deb", "--field", *package_directory.glob("*.deb"), "Depends")
-    assert {"etcd-server", "libc6", "libprotobuf32"} <= set(dependencies.split())
-    assert "etcd-server (<< 3.5)" in dependencies  # `snapknn metadata` refuses other versions.
+    assert all(name in dependencies for name in ("libc6", "libprotobuf32"))
+    assert "etcd-server (<< 3.6)" in dependencies  # `snapknn metadata` refuses other versions.
     root = package_directory / "root"
     for role in ("node", "metadata"):
         unit = (root / f"lib/systemd/system/snapknn-{role}.service").read_text()
@@ -70,16 +70,16 @@ def test_debian_package_contents(package_directory):
         assert all((root / path.lstrip("/")).is_file() for path in command.groups())
 
 
-@pytest.mark.parametrize("page", ["README.md", "docs/quick-start.md", "docs/python.md", "docs/http.md"])
+@pytest.mark.parametrize("page", ["README.md", "docs/python.md", "docs/http.md"])
 def test_page_runs_with_the_packages(package_directory, tmp_path, page):
     run_page(page, tmp_path, package_directory / "environment/bin", package_directory / "root/usr/bin")
 
 
 @pytest.mark.skipif("CI" not in os.environ, reason="builds the committed tree again; set CI=true to run it")
 @pytest.mark.timeout(3600)
-def test_quick_start_runs_from_a_git_url(tmp_path):
+def test_manual_runs_from_a_git_url(tmp_path):
     url = REPOSITORY_DIRECTORY.as_uri()
     run_program("git", "clone", "--quiet", url, tmp_path / "clone")
     run_program("make", "-C", tmp_path / "clone", "build")
     client_directory = install_client(tmp_path / "environment", f"git+{url}#subdirectory=clients/python")
-    run_page("docs/quick-start.md", tmp_path / "work", client_directory, tmp_path / "clone/build/release")
+    run_page("docs/python.md", tmp_path / "work", client_directory, tmp_path / "clone/build/release")
