@@ -8,7 +8,7 @@
 #include "base/hash.h"
 #include "base/thread_pool.h"
 #include "index/ball_index.h"
-#include "index/item_index.h"
+#include "index/versioned_item_index.h"
 #include "node_workload.h"
 
 namespace snapknn {
@@ -45,6 +45,7 @@ class NodeBenchmark {
       if (HasPhase("match")) balls_.InsertBalls({balls.ids, balls.vectors, balls.bounds}, runner_);
       if (HasPhase("search") || HasPhase("initial"))
         items_.InsertItems({workload_.items.ids, workload_.items.vectors}, runner_);
+      PublishItems();
     });
     fmt::print("build    {:7.3f} s\n", build_seconds);
     for (size_t snapshot = 0; snapshot < options_.snapshot_count; ++snapshot) MeasurePhases();
@@ -74,6 +75,11 @@ class NodeBenchmark {
     if (HasPhase("update")) fmt::print("update   {:7.3f} s\n", MeasureSeconds([&] { ReplaceRows(); }));
   }
 
+  void PublishItems() {
+    items_.CommitRound();
+    items_.PublishItems();
+  }
+
   bool HasPhase(std::string_view phase) const { return std::ranges::count(options_.phases, phase) > 0; }
 
   // Removes one snapshot's share of the rows, and inserts those that the previous call removed.
@@ -92,6 +98,7 @@ class NodeBenchmark {
       items_.RemoveItems(get_share(workload_.items, snapshot_).ids);
       const index::BallSpan items = get_share(workload_.items, snapshot_ - 1);
       items_.InsertItems({items.ids, items.vectors}, runner_);
+      PublishItems();
     }
   }
 
@@ -113,17 +120,19 @@ class NodeBenchmark {
   void MeasureJoin(std::string_view name, double pair_count, absl::FunctionRef<void()> run) {
     const double seconds = MeasureSeconds(run);
     uint64_t scanned_pair_count = 0;
+    uint64_t read_vector_count = 0;
     uint64_t hit_count = 0;
     uint64_t checksum = 0;
     for (const index::JoinResult& result : std::exchange(results_, {})) {
       scanned_pair_count += result.scanned_pair_count;
+      read_vector_count += result.read_vector_count;
       hit_count += result.hits.size();
       for (const index::Hit& hit : result.hits)
         checksum += MixBits(MixBits(hit.user_id) + hit.neighbor.item_id);
     }
-    fmt::print("{:8} {:7.3f} s, {:7.2f} G pairs/s, {:6.2f}% scanned, {} hits, checksum {:08x}\n", name,
-               seconds, pair_count / seconds / 1e9, 100 * scanned_pair_count / pair_count, hit_count,
-               checksum >> 32);
+    fmt::print("{:8} {:7.3f} s, {:7.2f} G pairs/s, {:6.2f}% scanned, {} reads, {} hits, checksum {:08x}\n",
+               name, seconds, pair_count / seconds / 1e9, 100 * scanned_pair_count / pair_count,
+               read_vector_count, hit_count, checksum >> 32);
   }
 
   const NodeWorkload& workload_;
@@ -131,7 +140,7 @@ class NodeBenchmark {
   const RunOptions& options_;
   ParallelRunner runner_;
   index::BallIndex balls_;
-  index::ItemIndex items_;
+  index::VersionedItemIndex items_;
   size_t snapshot_ = 0;
   std::vector<index::JoinResult> results_;
 };

@@ -4,7 +4,7 @@
 #include <fstream>
 #include <numeric>
 
-#include "index/item_index.h"
+#include "index/versioned_item_index.h"
 #include "partition/planner.h"
 #include "tools/formats/array_file.h"
 #include "tools/workload/random_stream.h"
@@ -107,13 +107,13 @@ void CopyLabeledRows(Space space, const RowSet& input, std::span<const uint32_t>
   }
 }
 
-index::ItemIndex IndexItems(Space space, const RowSet& items, ParallelRunner& runner) {
-  index::ItemIndex index(space);
+index::VersionedItemIndex IndexItems(Space space, const RowSet& items, ParallelRunner& runner) {
+  index::VersionedItemIndex index(space);
   index.InsertItems({items.ids, items.vectors}, runner);
   return index;
 }
 
-void SetBounds(const index::ItemIndex& index, uint32_t rank, RowSet& users, ParallelRunner& runner) {
+void SetBounds(const index::VersionedItemIndex& index, uint32_t rank, RowSet& users, ParallelRunner& runner) {
   for (const index::Hit& hit :
        index.SearchBalls({users.ids, users.vectors, users.bounds}, {rank, runner}).hits)
     users.bounds[hit.user_id] = hit.neighbor;
@@ -148,7 +148,7 @@ class RadiusEstimator {
  private:
   double origin_;
   size_t stride_;
-  index::ItemIndex index_;
+  index::VersionedItemIndex index_;
   double factor_ = 1;
 };
 

@@ -2,12 +2,14 @@
 #pragma once
 
 #include <boost/align/aligned_allocator.hpp>
+#include <boost/core/noinit_adaptor.hpp>
 #include <vector>
 
 namespace snapknn::index {
 
+// New elements are uninitialized, unless a value is given.
 template <typename T>
-using AlignedVector = std::vector<T, boost::alignment::aligned_allocator<T, 64>>;
+using AlignedVector = std::vector<T, boost::noinit_adaptor<boost::alignment::aligned_allocator<T, 64>>>;
 
 inline size_t RoundUp(size_t value, size_t multiple) { return (value + multiple - 1) / multiple * multiple; }
 

@@ -1,92 +1,103 @@
 #include "index/ball_index.h"
 
-#include <atomic>
-
-#include "index/cell_scanner.h"
-#include "index/hit_collector.h"
+#include "index/ball_matcher.h"
 
 namespace snapknn::index {
 namespace {
 
-AlignedVector<float> ComputeTolerances(const Frame& frame, const Cell& cell, double item_length) {
-  AlignedVector<float> tolerances(cell.GetSlots().size(), -std::numeric_limits<float>::infinity());
-  for (size_t row = 0; row < tolerances.size(); ++row) {
-    if (cell.GetSlots()[row] == Cell::kHole) continue;
-    const Cell::Ball& ball = cell.GetBalls()[row];
-    tolerances[row] = frame.ComputeTolerance(ball.terms, ball.bound.distance, item_length);
+// Balls have no versions, so they are in all views or in none.
+constexpr ViewSet kAllViews =
+    GetViewBit(kCurrentView) | GetViewBit(kCommittedView) | GetViewBit(kPublishedView);
+
+// Subtrees of one cluster for which one thread encodes the items.
+struct MatchTask {
+  size_t cluster;
+  std::vector<std::pair<const CodeTree*, const TreeNode*>> subtrees;
+  size_t row_count = 0;
+};
+
+void AddSubtree(size_t cluster, const CodeTree& tree, const TreeNode& node, size_t max_row_count,
+                std::vector<MatchTask>& tasks) {
+  if (node.row_count > max_row_count && !node.IsLeaf()) {
+    for (const auto& child : node.children) AddSubtree(cluster, tree, *child, max_row_count, tasks);
+    return;
   }
-  return tolerances;
+  if (tasks.empty() || tasks.back().cluster != cluster ||
+      tasks.back().row_count + node.row_count > max_row_count)
+    tasks.push_back({cluster});
+  tasks.back().subtrees.emplace_back(&tree, &node);
+  tasks.back().row_count += node.row_count;
+}
+
+std::vector<MatchTask> CreateTasks(std::span<const Cluster> clusters, size_t row_count, size_t thread_count) {
+  constexpr size_t kTasksPerThread = 4;
+  // Each task encodes the items again, and holds the hits of its balls until it ends.
+  const size_t max_row_count =
+      std::clamp<size_t>(row_count / (kTasksPerThread * thread_count), 1 << 14, 1 << 18);
+  std::vector<MatchTask> tasks;
+  for (size_t cluster = 0; cluster < clusters.size(); ++cluster) {
+    for (const auto& [key, tree] : clusters[cluster].trees)
+      AddSubtree(cluster, tree, tree.GetRoot(), max_row_count, tasks);
+  }
+  return tasks;
 }
 
 }  // namespace
 
+void BallIndex::AppendBalls(BallSpan balls) {
+  constexpr size_t kBatchSize = 256;
+  const size_t dimension = codes_.GetSpace().dimension;
+  table_.ReserveEntries(balls.ids.size());
+  std::vector<std::byte> rows;
+  for (size_t first = 0; first < balls.ids.size(); first += kBatchSize) {
+    const size_t count = std::min(kBatchSize, balls.ids.size() - first);
+    rows.clear();
+    for (size_t index = first; index < first + count; ++index) {
+      for (const auto bytes : {std::as_bytes(balls.vectors.subspan(index * dimension, dimension)),
+                               std::as_bytes(balls.bounds.subspan(index, 1))})
+        rows.insert(rows.end(), bytes.begin(), bytes.end());
+    }
+    table_.AddEntries(balls.ids.subspan(first, count), rows, kAllViews);
+  }
+  codes_.ApplyChanges(table_);
+}
+
+void BallIndex::RemoveBalls(std::span<const uint64_t> ids) {
+  table_.RemoveIds(ids, kAllViews);
+  codes_.ApplyChanges(table_);
+}
+
+void BallIndex::RemoveBallsIf(absl::FunctionRef<bool(uint64_t)> predicate) {
+  table_.EraseIdsIf(predicate);
+  codes_.ApplyChanges(table_);
+}
+
 JoinResult BallIndex::MatchItems(ItemSpan items, const JoinOptions& options) const {
-  constexpr size_t kTaskItemCount = 1024;
-  const size_t item_count = items.ids.size();
-  if (item_count == 0 || GetSize() == 0) return {};
-  const Space space = store_.GetSpace();
-  const Frame& frame = store_.GetFrame();
-  const std::vector<Cell>& cells = store_.GetCells();
-  const size_t width = frame.GetPointWidth();
-  const double item_length =
-      space.metric == Metric::kInnerProduct ? EstimateLength(space.dimension, items.vectors) : 1;
+  if (items.ids.empty() || codes_.IsEmpty()) return {};
+  const DistinctItems distinct_items(items);
+  const QueryPoints queries =
+      codes_.GetTransform().MapItemQueries(distinct_items.GetVectors(), options.runner);
+  const ClusterSelection selection = codes_.GetClusterSet().SelectQueries(queries, options.runner);
+  const std::span<const Cluster> clusters = codes_.GetClusterSet().GetClusters();
+  const size_t thread_count = options.runner.GetThreadCount();
+  const std::vector<MatchTask> tasks = CreateTasks(clusters, table_.GetStore().GetRowCount(), thread_count);
 
-  Probes probes{items.vectors, AlignedVector<float>(item_count * width), std::vector<float>(item_count)};
-  options.runner.RunTasks((item_count + kTaskItemCount - 1) / kTaskItemCount, [&](size_t task) {
-    const size_t first = task * kTaskItemCount;
-    std::vector<ToleranceTerms> terms(std::min(kTaskItemCount, item_count - first));
-    const auto get_vector = [&](size_t row) { return &items.vectors[(first + row) * space.dimension]; };
-    frame.MapRows(RowKind::kItem, terms.size(), get_vector, item_length, &probes.points[first * width],
-                  terms.data());
-    for (size_t row = 0; row < terms.size(); ++row)
-      probes.tolerances[first + row] = frame.ComputeTolerance(terms[row]);
-  });
-
-  // Only the balls of inner products depend on the items' length.
-  std::vector<AlignedVector<float>> scaled_tolerances(item_length == 1 ? 0 : cells.size());
-  std::vector<float> max_tolerances;
-  for (const Cell& cell : cells) max_tolerances.push_back(cell.GetMaxTolerance());
-  options.runner.RunTasks(scaled_tolerances.size(), [&](size_t index) {
-    scaled_tolerances[index] = ComputeTolerances(frame, cells[index], item_length);
-    if (cells[index].GetSize() > 0) max_tolerances[index] = std::ranges::max(scaled_tolerances[index]);
-  });
-
-  const CellSelection selection(store_, probes, max_tolerances, options.runner);
-  std::vector<JoinResult> parts(cells.size());
-  std::atomic<size_t> next_cell = 0;
-  options.runner.RunTasks(std::min(cells.size(), options.runner.GetThreadCount()), [&](size_t) {
-    CellScanner scanner(store_, probes, options.stop);
-    std::vector<uint32_t> cell_probes;
-    AlignedVector<float> tolerances;
-    std::vector<std::pair<uint32_t, HitCollector>> collectors;  // Of the rows with hits.
-    std::vector<uint32_t> collector_numbers;                    // For each row, 0 or its index + 1.
-    for (size_t index = 0; (index = next_cell++) < cells.size();) {
-      const Cell& cell = cells[index];
-      selection.ListProbes(index, cell_probes);
-      if (cell_probes.empty()) continue;
-      const auto initial_tolerances = item_length == 1 ? cell.GetTolerances() : scaled_tolerances[index];
-      tolerances.assign(initial_tolerances.begin(), initial_tolerances.end());
-      collector_numbers.resize(std::max(collector_numbers.size(), tolerances.size()));
-      const auto add_hit = [&](uint32_t probe, uint32_t row, double distance) {
-        const Cell::Ball& ball = cell.GetBalls()[row];
-        if (Neighbor{distance, items.ids[probe]} > ball.bound) return;
-        if (collector_numbers[row] == 0) {
-          collectors.emplace_back(row, HitCollector(ball.bound, options.limit));
-          collector_numbers[row] = collectors.size();
-        }
-        HitCollector& collector = collectors[collector_numbers[row] - 1].second;
-        if (collector.AddHit({distance, items.ids[probe]}))
-          tolerances[row] = frame.ComputeTolerance(ball.terms, collector.GetBound().distance, item_length);
-      };
-      parts[index].scanned_pair_count = scanner.ScanCell(cell, tolerances, cell_probes, add_hit);
-      for (auto& [row, collector] : collectors) {
-        collector.MoveHits(store_.GetArena().GetRecord(cell.GetSlots()[row]).id, parts[index].hits);
-        collector_numbers[row] = 0;
-      }
-      collectors.clear();
+  std::vector<JoinResult> results(tasks.size());
+  std::atomic<size_t> next_task = 0;
+  options.runner.RunTasks(std::min(tasks.size(), thread_count), [&](size_t) {
+    BallMatcher matcher(table_, codes_, distinct_items, options.limit);
+    ClusterScanner scanner(codes_, queries, kCurrentView, matcher, options.stop);
+    for (size_t index = 0; (index = next_task++) < tasks.size();) {
+      const MatchTask& task = tasks[index];
+      scanner.VisitChunks(clusters[task.cluster], selection.ListQueries(task.cluster),
+                          [&](std::span<const uint32_t>) {
+                            for (const auto [tree, node] : task.subtrees) scanner.ScanSubtree(*tree, *node);
+                          });
+      results[index] = matcher.TakeResult();
+      results[index].scanned_pair_count = scanner.TakeScannedPairCount();
     }
   });
-  return CombineResults(std::move(parts));
+  return CombineResults(std::move(results));
 }
 
 }  // namespace snapknn::index

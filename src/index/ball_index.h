@@ -1,35 +1,41 @@
-// A resident set of users' balls that finds the users whom a batch of new items affects.
+// A set of users' balls that finds the users whom a batch of new items affects.
 #pragma once
 
-#include "index/cell_store.h"
+#include "index/code_index.h"
+#include "index/join.h"
 
 namespace snapknn::index {
 
-// Const methods may run concurrently.
+// The codes are resident, and the vectors and bounds are rows of the cache. Insertions and matches throw
+// Error(kStorage) if the cache's file fails; the index must then be destroyed. Const methods may run
+// concurrently.
 class BallIndex {
  public:
-  explicit BallIndex(Space space, const kernel::FilterKernel& kernel = kernel::GetDefaultFilterKernel())
-      : store_(space, RowKind::kUser, kernel) {}
+  explicit BallIndex(Space space, store::RowCache& cache = store::GetUnlimitedRowCache(),
+                     const kernel::FilterKernel& kernel = kernel::GetDefaultFilterKernel())
+      : table_(cache, GetStoredRowBytes(space, RowKind::kUser)), codes_(space, RowKind::kUser, kernel) {}
 
-  size_t GetSize() const { return store_.GetSize(); }
-  bool ContainsBall(uint64_t id) const { return store_.FindVector(id) != nullptr; }
+  size_t GetSize() const { return table_.GetIdCount(); }
+  bool ContainsBall(uint64_t id) const { return table_.FindRow(id).has_value(); }
 
   // No ID may be present already.
   void InsertBalls(BallSpan balls, ParallelRunner& runner) {
     AppendBalls(balls);
     IndexBalls(runner);
   }
-  // The two halves of InsertBalls, as in ItemIndex.
-  void AppendBalls(BallSpan balls) { store_.AppendRows(balls); }
-  void IndexBalls(ParallelRunner& runner) { store_.IndexRows(runner); }
+  // These are the two halves of InsertBalls. Indexing several batches at once is faster, but no match may
+  // come in between.
+  void AppendBalls(BallSpan balls);
+  void IndexBalls(ParallelRunner& runner) { codes_.IndexNewRows(table_, runner); }
   // Ignores absent IDs.
-  void RemoveBalls(std::span<const uint64_t> ids) { store_.RemoveRows(ids); }
-  void RemoveBallsIf(absl::FunctionRef<bool(uint64_t id)> predicate) { store_.RemoveRowsIf(predicate); }
+  void RemoveBalls(std::span<const uint64_t> ids);
+  void RemoveBallsIf(absl::FunctionRef<bool(uint64_t id)> predicate);
 
   JoinResult MatchItems(ItemSpan items, const JoinOptions& options) const;
 
  private:
-  CellStore store_;
+  RowTable table_;
+  CodeIndex codes_;
 };
 
 }  // namespace snapknn::index

@@ -1,59 +1,67 @@
 #include "index/cascade_planner.h"
 
 #include <algorithm>
+#include <limits>
 
 namespace snapknn::index {
 namespace {
 
-// Costs are per probe and block, in units of one group of codes.
-constexpr float kBoxCost = 0.25F;
-constexpr float kCompareCost = 1.0F;
-constexpr float kFindRowsCostFactor = 1.5F;
-// Starting a filter costs as much as testing this share of a block's probes.
-constexpr float kStartShare = 0.004F;
+// A cost in CPU cycles, as a linear function of the number of words that a filter reads.
+struct LinearCost {
+  float constant;
+  float per_word;
+};
+constexpr LinearCost kBlockQueryCost{3, 2};
+constexpr LinearCost kBlockCallCost{30, 12};
+constexpr LinearCost kStripQueryCost{2, 0.6F};
+constexpr LinearCost kEstimateQueryCost{10, 2};
+constexpr LinearCost kStripCallCost{60, 5};
 
 constexpr size_t kAveragedSampleCount = 32;
-constexpr size_t kSampleIntervalStep = 512;
-constexpr size_t kMaxSampleInterval = 32768;
+constexpr size_t kSampleIntervalStep = 1024;
+constexpr size_t kMaxSampleInterval = 131072;
 
 }  // namespace
 
-void CascadePlanner::AddSample(const Sample& sample) {
+void CascadePlanner::AddSample(const kernel::LevelValues& pass_rates) {
+  const size_t level_count = shape_.level_count;
   const float weight = 1.0F / static_cast<float>(std::min(++sample_count_, kAveragedSampleCount));
-  mean_.box_share += weight * (sample.box_share - mean_.box_share);
-  for (size_t level = 0; level < shape_.level_count; ++level)
-    mean_.level_shares[level] += weight * (sample.level_shares[level] - mean_.level_shares[level]);
-  unsampled_probe_count_ = 0;
-  sample_interval_ = std::min(sample_interval_ + kSampleIntervalStep, kMaxSampleInterval);
+  for (size_t level = 0; level < level_count; ++level)
+    mean_pass_rates_[level] += weight * (pass_rates[level] - mean_pass_rates_[level]);
+  const float queries_per_block =
+      static_cast<float>(unsampled_query_count_) / static_cast<float>(unsampled_block_count_);
+  unsampled_block_count_ = unsampled_query_count_ = 0;
+  sample_interval_ =
+      std::min(sample_interval_ + std::min(sample_interval_ + 16, kSampleIntervalStep), kMaxSampleInterval);
 
-  // The cheapest way to finish with `share` of the probes, using the levels from `first_level` on.
+  const auto get_cost = [&](LinearCost cost, size_t level) {
+    return cost.constant + cost.per_word * static_cast<float>(shape_.GetWordCount(level));
+  };
+  // The cheapest way to finish a block after each level. A next level of level_count estimates the pairs.
   struct Route {
     float cost;
-    size_t next_level;  // level_count: find the rows.
+    size_t next_level;
   };
-  const size_t level_count = shape_.level_count;
-  std::array<Route, kernel::kMaxLevelCount> routes;  // After each level.
-  const auto find_route = [&](float share, size_t first_level) {
-    const auto get_cost = [&](size_t level) {
-      return (share + kStartShare) * (static_cast<float>(shape_.GetGroupCount(level)) + kCompareCost);
+  std::array<Route, kernel::kMaxLevelCount> routes;
+  Route first_route{std::numeric_limits<float>::infinity(), 0};
+  for (size_t level = level_count; level-- > 0;) {
+    const float queries_per_strip = queries_per_block * mean_pass_rates_[level];
+    const auto get_strip_cost = [&](LinearCost query_cost, size_t next_level) {
+      return kernel::kStripCount * (queries_per_strip * get_cost(query_cost, next_level) +
+                                    std::min(queries_per_strip, 1.0F) * get_cost(kStripCallCost, next_level));
     };
-    Route best{kFindRowsCostFactor * get_cost(level_count - 1), level_count};
-    for (size_t level = first_level; level < level_count; ++level) {
-      const float cost = get_cost(level) + routes[level].cost;
-      if (cost < best.cost) best = {cost, level};
+    routes[level] = {get_strip_cost(kEstimateQueryCost, level_count - 1), level_count};
+    for (size_t next_level = level + 1; next_level < level_count; ++next_level) {
+      const float cost = get_strip_cost(kStripQueryCost, next_level) + routes[next_level].cost;
+      if (cost < routes[level].cost) routes[level] = {cost, next_level};
     }
-    return best;
-  };
-  for (size_t level = level_count; level-- > 0;)
-    routes[level] = find_route(mean_.level_shares[level], level + 1);
-  const Route with_box = find_route(mean_.box_share, 0);
-  const Route without_box = find_route(1, 0);
-  cascade_.tests_box = with_box.cost + kBoxCost < without_box.cost;
-  cascade_.levels.clear();
-  for (size_t level = (cascade_.tests_box ? with_box : without_box).next_level; level < level_count;
-       level = routes[level].next_level) {
-    cascade_.levels.push_back(level);
+    const float cost = queries_per_block * get_cost(kBlockQueryCost, level) +
+                       get_cost(kBlockCallCost, level) + routes[level].cost;
+    if (cost < first_route.cost) first_route = {cost, level};
   }
+  cascade_.clear();
+  for (size_t level = first_route.next_level; level < level_count; level = routes[level].next_level)
+    cascade_.push_back(level);
 }
 
 }  // namespace snapknn::index

@@ -1,4 +1,4 @@
-// Chooses the filters that a block's probes pass through, from a sample of how many each filter keeps.
+// Chooses the prefixes on which a block's queries are filtered, from a sample of how many each prefix keeps.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -7,33 +7,32 @@
 
 namespace snapknn::index {
 
-struct Cascade {
-  bool tests_box = true;
-  absl::InlinedVector<uint8_t, kernel::kMaxLevelCount> levels;  // Ascending.
-};
+// The levels of successive filters, in ascending order. The first tests whole blocks, and the others test
+// strips.
+using Cascade = absl::InlinedVector<uint8_t, kernel::kMaxLevelCount>;
 
 class CascadePlanner {
  public:
-  // The shares of a block's probes that pass the box, and then each level.
-  struct Sample {
-    float box_share;
-    std::array<float, kernel::kMaxLevelCount> level_shares;
-  };
-
   explicit CascadePlanner(kernel::PointShape shape) : shape_(shape) {}
 
+  // The cascade is empty until the first sample.
   const Cascade& GetCascade() const { return cascade_; }
 
-  // Counts a block's probes, and returns whether to sample this block.
-  bool CountProbes(size_t probe_count) { return (unsampled_probe_count_ += probe_count) >= sample_interval_; }
-  void AddSample(const Sample& sample);
+  // Counts the queries that reach a block, and returns whether to sample this block.
+  bool CountQueries(size_t query_count) {
+    ++unsampled_block_count_;
+    return (unsampled_query_count_ += query_count) >= sample_interval_;
+  }
+  // `pass_rates` has, for each level, the fraction of the sampled pairs of a query and a strip that pass.
+  void AddSample(const kernel::LevelValues& pass_rates);
 
  private:
   kernel::PointShape shape_;
   Cascade cascade_;
-  Sample mean_{};
+  kernel::LevelValues mean_pass_rates_ = {};
   size_t sample_count_ = 0;
-  size_t unsampled_probe_count_ = 0;
+  size_t unsampled_block_count_ = 0;
+  size_t unsampled_query_count_ = 0;
   size_t sample_interval_ = 0;
 };
 

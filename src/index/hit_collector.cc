@@ -23,11 +23,11 @@ void HitCollector::DropWorstHits() {
   bound_ = std::ranges::max(hits_, kIsNearer);
 }
 
-void HitCollector::MoveHits(uint64_t user_id, std::vector<Hit>& output) {
+std::span<const Neighbor> HitCollector::SortHits() {
   CountIterationAndYield();
   if (hits_.size() > limit_) DropWorstHits();
   std::ranges::sort(hits_, kIsNearer);
-  for (const Neighbor& hit : std::exchange(hits_, {})) output.push_back({user_id, hit});
+  return hits_;
 }
 
 JoinResult CombineResults(std::vector<JoinResult> parts) {
@@ -38,6 +38,7 @@ JoinResult CombineResults(std::vector<JoinResult> parts) {
   result.hits.reserve(hit_count);
   for (JoinResult& part : parts) {
     result.hits.insert(result.hits.end(), part.hits.begin(), part.hits.end());
+    result.read_vector_count += part.read_vector_count;
     result.scanned_pair_count += std::exchange(part, {}).scanned_pair_count;
   }
   return result;

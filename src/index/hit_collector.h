@@ -15,9 +15,8 @@ class HitCollector {
   Neighbor GetBound() const { return bound_; }
   bool IsFull() const { return hits_.size() >= limit_; }
 
-  // Ignores a hit beyond the bound. Returns whether the bound has moved.
+  // `hit` must not be beyond the bound. Returns whether the bound has moved.
   bool AddHit(Neighbor hit) {
-    if (hit > bound_) return false;
     hits_.push_back(hit);
     if (hits_.size() <= limit_ + limit_ / 2) return false;
     DropWorstHits();
@@ -27,8 +26,8 @@ class HitCollector {
   // Lowers the bound to the worst of the best `limit` hits. The collector must be full.
   void DropWorstHits();
 
-  // Appends the hits in ascending order.
-  void MoveHits(uint64_t user_id, std::vector<Hit>& output);
+  // Returns the best hits in ascending order.
+  std::span<const Neighbor> SortHits();
 
  private:
   Neighbor bound_;

@@ -1,7 +1,9 @@
 // The inputs and the output of an exact join between users and items.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <stop_token>
 #include <vector>
@@ -24,13 +26,25 @@ struct BallSpan {
   std::span<const Neighbor> bounds;
 };
 
+// Requests the best `limit` items whose keys are above `after` and at most `bound`.
+struct ItemQuery {
+  bool ExcludesItem(uint64_t id) const { return std::ranges::binary_search(excluded_ids, id); }
+
+  const float* vector;
+  uint32_t limit;  // It must be positive.
+  Neighbor bound = kUnbounded;
+  std::optional<Neighbor> after;
+  std::span<const uint64_t> excluded_ids;  // These are in ascending order.
+};
+
 struct Hit {
   uint64_t user_id;
   Neighbor neighbor;
 };
 
 struct JoinOptions {
-  // Each user gets the best `limit` items inside its ball, or all of them if there are fewer. Positive.
+  // Each user gets the best `limit` items inside its ball, or all of them if there are fewer. It must be
+  // positive.
   uint32_t limit;
   ParallelRunner& runner;
   // When a stop is requested, the join returns early with an incomplete result.
@@ -40,7 +54,8 @@ struct JoinOptions {
 struct JoinResult {
   // A user's hits are adjacent and ascending. The order of the users depends only on the inputs.
   std::vector<Hit> hits;
-  uint64_t scanned_pair_count = 0;  // Pairs that reached a filter kernel.
+  uint64_t scanned_pair_count = 0;  // The codes of this many pairs were compared.
+  uint64_t read_vector_count = 0;   // This many vectors were read from the row store.
 };
 
 }  // namespace snapknn::index

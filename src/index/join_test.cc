@@ -6,78 +6,11 @@
 
 #include "base/thread_pool.h"
 #include "index/ball_index.h"
-#include "index/item_index.h"
+#include "index/test_vectors.h"
+#include "index/versioned_item_index.h"
 
 namespace snapknn::index {
 namespace {
-
-enum Shape {
-  kClusters,
-  kUlpNeighbors,
-  kSubnormal,
-  kNearLimit,
-  kLargeOffset,
-  kUnevenNorms,
-  kOutliers,
-  kGrid,
-  kBurst,
-  kShapeCount
-};
-
-class VectorGenerator {
- public:
-  VectorGenerator(Shape shape, uint32_t dimension, uint64_t seed)
-      : shape_(shape), dimension_(dimension), generator_(seed), centers_(16 * dimension) {
-    for (float& value : centers_) value = normal_(generator_);
-  }
-
-  std::vector<float> DrawVectors(size_t count) {
-    std::vector<float> vectors;
-    for (size_t row = 0; row < count; ++row) {
-      const float* center = &centers_[generator_() % 16 * dimension_];
-      const float norm = std::pow(10.0F, 3 * normal_(generator_));
-      const bool is_rare = generator_() % 200 == 0;
-      for (uint32_t index = 0; index < dimension_; ++index) {
-        const float value =
-            DrawValue(center[index], normal_(generator_) / static_cast<float>(1 + index), norm, is_rare);
-        vectors.push_back(index == 0 && value == 0 ? std::numeric_limits<float>::denorm_min() : value);
-      }
-    }
-    return vectors;
-  }
-
- private:
-  float DrawValue(float center, float noise, float norm, bool is_rare) {
-    const float value = center + 0.3F * noise;
-    switch (shape_) {
-      case kUlpNeighbors:
-        return std::bit_cast<float>(std::bit_cast<uint32_t>(center) +
-                                    static_cast<uint32_t>(generator_() % 2));
-      case kSubnormal:
-        return value * 1e-43F;
-      case kNearLimit:
-        return std::clamp(value / 2, -1.0F, 1.0F) * std::numeric_limits<float>::max();
-      case kLargeOffset:
-        return value + 1e6F;
-      case kUnevenNorms:
-        return value * norm;
-      case kOutliers:
-        return is_rare ? value * 1e35F : value * 1e-3F;
-      case kGrid:
-        return std::round(value);
-      case kBurst:
-        return center + 1e-5F * noise;
-      default:
-        return value;
-    }
-  }
-
-  Shape shape_;
-  uint32_t dimension_;
-  std::mt19937_64 generator_;
-  std::normal_distribution<float> normal_;
-  std::vector<float> centers_;
-};
 
 using Lists = std::map<uint64_t, std::vector<Neighbor>>;
 
@@ -95,10 +28,10 @@ void KeepBestHits(Lists& lists, size_t limit) {
   }
 }
 
-std::vector<uint64_t> CreateIds(size_t count) {
-  std::vector<uint64_t> ids(count);
-  std::iota(ids.begin(), ids.end(), UINT64_MAX - 4);
-  return ids;
+void EraseItems(VersionedItemIndex& index, std::span<const uint64_t> ids) {
+  index.RemoveItems(ids);
+  index.CommitRound();
+  index.PublishItems();
 }
 
 // Inserts rows in uneven batches, and a third of them twice with a removal in between.
@@ -138,7 +71,7 @@ void CheckJoin(Space space, Shape shape, size_t user_count, size_t item_count, u
   static ThreadPool pool(2);
   for (const kernel::FilterKernel& kernel : kernel::ListFilterKernels()) {
     SCOPED_TRACE(kernel.name);
-    ItemIndex item_index(space, kernel);
+    VersionedItemIndex item_index(space, store::GetUnlimitedRowCache(), kernel);
     FillIndex(
         item_count,
         [&](size_t first, size_t count) {
@@ -146,10 +79,10 @@ void CheckJoin(Space space, Shape shape, size_t user_count, size_t item_count, u
                                   std::span(items).subspan(first * dimension, count * dimension)},
                                  pool);
         },
-        [&](size_t count) { item_index.RemoveItems(std::span(item_ids).first(count)); });
+        [&](size_t count) { EraseItems(item_index, std::span(item_ids).first(count)); });
     ASSERT_TRUE(GroupHits(item_index.SearchBalls({user_ids, users, bounds}, {kLimit, pool})) == expected);
 
-    BallIndex ball_index(space, kernel);
+    BallIndex ball_index(space, store::GetUnlimitedRowCache(), kernel);
     FillIndex(
         user_count,
         [&](size_t first, size_t count) {
@@ -222,8 +155,8 @@ TEST_P(JoinTest, EqualsBruteForceWhileRowsChange) {
   const kernel::FilterKernel& kernel =
       kernel::ListFilterKernels()[shape % kernel::ListFilterKernels().size()];
   ParallelRunner runner;
-  ItemIndex items(space, kernel);
-  BallIndex balls(space, kernel);
+  VersionedItemIndex items(space, store::GetUnlimitedRowCache(), kernel);
+  BallIndex balls(space, store::GetUnlimitedRowCache(), kernel);
   ChangingRows rows(space, generator);
   const std::vector<uint64_t> probe_ids = CreateIds(kProbeCount);
   const std::vector<float> probes = generator.DrawVectors(kProbeCount);
@@ -243,13 +176,13 @@ TEST_P(JoinTest, EqualsBruteForceWhileRowsChange) {
     items.InsertItems({ids, vectors}, runner);
     balls.InsertBalls({ids, vectors, bounds}, runner);
     const std::vector<uint64_t> removed_ids = rows.RemoveRows(20, step == 7);
-    items.RemoveItems(removed_ids);
+    EraseItems(items, removed_ids);
     balls.RemoveBalls(removed_ids);
 
     Lists searched;
     Lists matched;
     for (const auto& [id, vector] : rows.GetVectors()) {
-      ASSERT_TRUE(std::ranges::equal(vector, std::span(items.FindVector(id), space.dimension)));
+      ASSERT_TRUE(std::ranges::equal(vector, items.ReadVectors({&id, 1})));
       const Neighbor bound = get_bound(id);
       for (size_t probe = 0; probe < kProbeCount; ++probe) {
         const Neighbor key = get_key(vector.data(), probe, probe_ids[probe]);
@@ -291,19 +224,19 @@ TEST(JoinGuessTest, FindsAllHitsOfUnboundedAndLargeBalls) {
     expected.merge(list);
   }
   ParallelRunner runner;
-  ItemIndex index(space);
+  VersionedItemIndex index(space);
   index.InsertItems({ids, items}, runner);
   for (const Neighbor bound : {kUnbounded, Neighbor{1000, 0}})
     EXPECT_TRUE(GroupHits(index.SearchBalls({ids, users, std::vector(kCount, bound)}, {kLimit, runner})) ==
                 expected);
 }
 
-TEST(JoinRemovalTest, FindsItemsAfterTheirCellHasMovedItsCenter) {
+TEST(JoinRemovalTest, FindsItemsAfterTheirLeafHasBeenCompacted) {
   const std::vector<uint64_t> ids = CreateIds(500);
   std::vector<float> items(ids.size());
   std::iota(items.begin(), items.end(), 0);
   ParallelRunner runner;
-  ItemIndex index({1, Metric::kL2});
+  VersionedItemIndex index({1, Metric::kL2});
   index.InsertItems({ids, items}, runner);
   index.RemoveItems(std::span(ids).first(490));
   const Neighbor bound{0, ids.back()};
@@ -311,14 +244,14 @@ TEST(JoinRemovalTest, FindsItemsAfterTheirCellHasMovedItsCenter) {
   EXPECT_EQ(GroupHits(result), (Lists{{ids[0], {bound}}}));
 }
 
-TEST(JoinPruningTest, SkipsMostCellsDespiteAnOffsetAndOutliers) {
+TEST(JoinPruningTest, SkipsMostClustersDespiteAnOffsetAndOutliers) {
   for (const Shape shape : {kClusters, kLargeOffset}) {
     VectorGenerator generator(shape, 32, 1);
     std::vector<float> items = generator.DrawVectors(40'000);
     items[0] = 1e30F;
     const std::vector<float> users = generator.DrawVectors(100);
     ParallelRunner runner;
-    ItemIndex index({32, Metric::kL2});
+    VersionedItemIndex index({32, Metric::kL2});
     index.InsertItems({CreateIds(40'000), items}, runner);
     const JoinResult result =
         index.SearchBalls({CreateIds(100), users, std::vector(100, kUnbounded)}, {10, runner});

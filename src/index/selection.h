@@ -1,12 +1,23 @@
-// Quickselect without the unpredictable branches of std::nth_element.
+// Order statistics.
 #pragma once
 
 #include <algorithm>
 #include <span>
+#include <vector>
 
 namespace snapknn::index {
 
-// Moves the `count` smallest values to the front, in any order.
+// Returns the value that the fraction `quantile` of `values` precedes. Reorders `values`, which must not be
+// empty.
+template <typename T>
+T FindQuantile(std::vector<T>& values, double quantile) {
+  const auto position = values.begin() + std::min<size_t>(quantile * values.size(), values.size() - 1);
+  std::ranges::nth_element(values, position);
+  return *position;
+}
+
+// Moves the `count` smallest values to the front, in any order. This quickselect avoids the unpredictable
+// branches of std::nth_element.
 template <typename T, typename Less>
 void SelectSmallest(std::span<T> values, size_t count, Less is_less) {
   constexpr size_t kMaxPassCount = 48;  // Bounds the time for bad pivots and equal values.

@@ -16,8 +16,9 @@ namespace {
 struct Portable : WideSums {
   using Ints [[gnu::vector_size(16)]] = int32_t;
   using Floats [[gnu::vector_size(16)]] = float;
-  static constexpr size_t kProbeCount = 2;
-  static constexpr size_t kColumnCount = 4;
+  static constexpr size_t kBlockTileSize = 2;
+  static constexpr size_t kBlockTileStripCount = 1;
+  static constexpr size_t kStripTileSize = 2;
 
   // Multiplies the even and the odd bytes as 16-bit values.
   static Ints AddProducts(Ints sums, Ints probes, Ints rows) {
@@ -26,7 +27,11 @@ struct Portable : WideSums {
     return sums + Ints(_mm_madd_epi16(even_probes, even_rows)) +
            Ints(_mm_madd_epi16(_mm_srli_epi16(probes, 8), _mm_srai_epi16(rows, 8)));
   }
-  static Floats MultiplyAdd(Floats left, Floats right, Floats addend) { return left * right + addend; }
+  static Ints CompressLanes(Ints values, uint32_t mask) {
+    for (size_t lane = 0; mask != 0; mask &= mask - 1) values[lane++] = values[__builtin_ctz(mask)];
+    return values;
+  }
+  static uint32_t CompareGreater(Ints left, Ints right) { return _mm_movemask_ps(Floats(left > right)); }
   static uint32_t CompareAtLeast(Floats left, Floats right) {
     return _mm_movemask_ps(_mm_cmpge_ps(left, right));
   }

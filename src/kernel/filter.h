@@ -1,4 +1,4 @@
-// The filters that test a list of probes against one block of rows. docs/kernel.md shows why no hit fails.
+// The filters that test a list of queries against one block of rows. docs/kernel.md shows why no hit fails.
 #pragma once
 
 #include <cstddef>
@@ -8,62 +8,98 @@
 namespace snapknn::kernel {
 
 constexpr size_t kBlockRowCount = 64;
-constexpr size_t kGroupWidth = 4;  // The consecutive codes of one point that share a word.
-constexpr size_t kBoxWidth = 8;    // The leading coordinates that a block's bounding box covers.
-constexpr uint8_t kProbeCodeOffset = 128;
-constexpr size_t kMaxListSize = 2048;
-// A kernel may read and write this many entries after the end of a list, or of an array of probes.
+// A strip is a quarter of a block. A query continues only with the strips in which a row has passed.
+constexpr size_t kStripRowCount = 16;
+constexpr size_t kStripCount = kBlockRowCount / kStripRowCount;
+// A 32-bit word holds this many consecutive codes of one point.
+constexpr size_t kCodesPerWord = 4;
+// A bounding box covers this many leading coordinates.
+constexpr size_t kBoxWidth = 8;
+constexpr size_t kBoxWordCount = kBoxWidth / kCodesPerWord;
+// The codes of queries are stored with this offset, because one factor of the 8-bit product is unsigned.
+constexpr uint8_t kQueryCodeOffset = 128;
+constexpr size_t kMaxListSize = 4096;
+// A kernel may read and write this many entries after the end of a list or of a column.
 constexpr size_t kListPadding = 16;
+// A query whose threshold is -2 * kMaxThreshold passes with every row.
+constexpr int32_t kMaxThreshold = 1 << 28;
 
-using ProbeIndex = uint16_t;
+// The indices of some queries, in a buffer with kListPadding spare entries.
+struct QueryList {
+  uint32_t* indices;
+  size_t size;
+};
 
+// The extent of a set of rows in their leading coordinates, and their largest tolerance.
 struct BoundingBox {
   float lower[kBoxWidth];
   float upper[kBoxWidth];
+  float max_tolerance;
 };
 
-// A probe passes if its squared distance to the box is at most its tolerance plus the largest row tolerance.
-// It is known only to be within half a code of center + scale * codes, so a farther probe may pass too.
+// A query passes if its squared distance to the box is at most its tolerance plus tolerance_factor times the
+// box's. A query is known only to within half a code, so a slightly farther one may pass too.
 struct BoxTest {
-  const uint32_t* probe_codes;  // As in CodeTest.
-  const float* probe_tolerances;
-  size_t probe_stride;
-  const float* center;
-  float scale;
-  const BoundingBox* box;
-  const float* row_tolerances;
+  // Each of these columns has `query_count` entries.
+  const uint32_t* query_indices;
+  const float* query_tolerances;
+  const uint32_t* query_codes[kBoxWordCount];
+  size_t query_count;
+  float query_scale;
+  float tolerance_factor;
 };
 
-// A pair passes if
-//   (dot(probe codes, row codes) + margin) * scale + row tolerance - row squared length >= probe threshold,
-// and may pass if it fails by less than `scale`, or if another row of the block passes by 2^30 * scale.
+// A pair passes if dot(query codes, row codes) + row bias > query threshold over the first `word_count`
+// words. A row's bias is
+//   (tolerance_factor * its tolerance + tolerance_offset - squared_row_scale * |its codes|^2) /
+//   product_scale,
+// truncated to an integer between -kMaxThreshold and 2 * kMaxThreshold.
 struct CodeTest {
-  const uint32_t* probe_codes;  // [group][probe_stride], plus kProbeCodeOffset.
-  const float* probe_thresholds;
-  size_t probe_stride;
-  const uint32_t* row_codes;  // [group][kBlockRowCount]
+  const uint32_t* query_codes;  // The layout is [query][query_word_count].
+  size_t query_word_count;
+  const int32_t* query_thresholds;
+  const uint32_t* row_codes;  // The layout is [word][kBlockRowCount].
   const float* row_tolerances;
-  const float* row_squared_lengths;
-  size_t group_count;
+  size_t word_count;
+  float tolerance_factor;
+  float tolerance_offset;
+  float squared_row_scale;
+  float product_scale;
+};
+
+// The fine codes of a query are the rounding errors of its codes, divided by `scale` and rounded again. Their
+// layout is that of CodeTest::query_codes.
+struct FineCodes {
+  const uint32_t* codes;
   float scale;
-  float margin;
+};
+
+// Each array needs kStripRowCount entries per tested query, plus kListPadding.
+struct PairEstimates {
+  uint32_t* pairs;  // A pair is query * kBlockRowCount + row.
+  // A value is squared_row_scale * |row codes|^2 - product_scale * dot(codes + scaled fine codes, row codes).
+  float* values;
 };
 
 struct CodeLimits {
-  float max_code;    // Of each code's magnitude.
-  float max_length;  // Of the vector of codes.
+  float max_code;    // No code has a larger magnitude.
+  float max_length;  // No vector of codes is longer.
 };
 
+// No list that is passed may be empty.
 struct FilterKernel {
   const char* name;
   CodeLimits row_limits;
-  CodeLimits probe_limits;
-  // Lists the probes below `probe_count` that pass, and returns their number.
-  size_t (*select_probes)(const BoxTest& test, size_t probe_count, ProbeIndex* list);
-  // Keeps the listed probes for which a row passes, and returns their number.
-  size_t (*filter_probes)(const CodeTest& test, ProbeIndex* list, size_t count);
-  // Writes for each listed probe a mask of the rows that pass.
-  void (*find_rows)(const CodeTest& test, ProbeIndex* list, size_t count, uint64_t* masks);
+  CodeLimits query_limits;
+  // Writes the indices of the queries that pass, and returns their number.
+  size_t (*filter_by_box)(const BoxTest& test, const BoundingBox& box, uint32_t* indices);
+  // Writes to each of the kStripCount `strip_lists` the queries for which a row of that strip passes.
+  void (*filter_block)(const CodeTest& test, QueryList list, QueryList* strip_lists);
+  // Keeps the queries for which a row of `strip` passes.
+  void (*filter_strip)(const CodeTest& test, size_t strip, QueryList& list);
+  // Writes the passing pairs of `strip`, and returns their number.
+  size_t (*estimate_pairs)(const CodeTest& test, FineCodes fine_codes, size_t strip, QueryList list,
+                           PairEstimates output);
 };
 
 // Returns the kernels that this CPU can run, fastest first.

@@ -5,15 +5,11 @@
 namespace snapknn::kernel {
 namespace {
 
-struct Avx2 {
-  using Ints [[gnu::vector_size(32)]] = int32_t;
-  using Floats [[gnu::vector_size(32)]] = float;
-  static constexpr size_t kProbeCount = 6;
-  static constexpr size_t kColumnCount = 2;
+struct Avx2 : AvxVectors {
   // vpmaddubsw saturates above 2 * 255 * 64. Each half of a sum has 16 bits and may wrap on the way, but
   // ends within +-181 * 181.
   static constexpr CodeLimits kRowLimits{64, 180.9F};
-  static constexpr CodeLimits kProbeLimits{127, 180.9F};
+  static constexpr CodeLimits kQueryLimits{127, 180.9F};
 
   static Ints AddProducts(Ints sums, Ints probes, Ints rows) {
     return _mm256_add_epi16(sums, _mm256_maddubs_epi16(probes, rows));
@@ -21,12 +17,6 @@ struct Avx2 {
   static Ints StartSums(Ints zero_sums, Ints /*biases*/) { return _mm256_sub_epi16(Ints{}, zero_sums); }
   static Ints FinishSums(Ints sums, Ints biases) {
     return Ints(_mm256_madd_epi16(sums, _mm256_set1_epi16(1))) + biases;
-  }
-  static Floats MultiplyAdd(Floats left, Floats right, Floats addend) {
-    return _mm256_fmadd_ps(left, right, addend);
-  }
-  static uint32_t CompareAtLeast(Floats left, Floats right) {
-    return _mm256_movemask_ps(_mm256_cmp_ps(left, right, _CMP_GE_OQ));
   }
 };
 

@@ -31,26 +31,27 @@ void MeasureRoofline(benchmark::State& state) {
 }
 
 void MeasureFilter(benchmark::State& state) {
-  constexpr size_t kGroupCount = 16;
-  constexpr size_t kProbeCount = 600;
-  constexpr size_t kProbeStride = kProbeCount + kListPadding;
+  constexpr size_t kWordCount = 16;
+  constexpr size_t kQueryCount = 2000;
+  constexpr size_t kCapacity = kQueryCount + kListPadding;
   if (static_cast<size_t>(state.range(0)) >= ListFilterKernels().size())
     return state.SkipWithError("no such kernel");
   const FilterKernel& kernel = ListFilterKernels()[state.range(0)];
   std::mt19937 generator(1);
-  alignas(64) static uint32_t codes[kGroupCount * kProbeStride];
-  for (uint32_t& group : codes) group = generator() & 0x0f0f0f0f;
-  alignas(64) static float row_terms[kBlockRowCount];
-  // No probe passes, which leaves the list as it is.
-  const std::vector<float> thresholds(kProbeStride, 1e9);
+  alignas(64) static uint32_t codes[kWordCount * kCapacity];
+  for (uint32_t& word : codes) word = generator() & 0x0f0f0f0f;
+  alignas(64) static float tolerances[kBlockRowCount];
+  // No query passes, which leaves the list as it is.
+  const std::vector<int32_t> thresholds(kCapacity, kMaxThreshold);
   const CodeTest test{
-      codes, thresholds.data(), kProbeStride, codes, row_terms, row_terms, state.range(1) / kGroupWidth, 1,
-      0};
-  std::vector<ProbeIndex> list(kProbeStride);
-  std::iota(list.begin(), list.end(), 0);
-  for (auto iteration : state) benchmark::DoNotOptimize(kernel.filter_probes(test, list.data(), kProbeCount));
+      codes, kWordCount, thresholds.data(), codes, tolerances, state.range(1) / kCodesPerWord, 1, 0, 1, 1};
+  std::vector<uint32_t> indices(kCapacity);
+  std::iota(indices.begin(), indices.end(), 0);
+  std::vector<uint32_t> passing_indices(kCapacity);
+  std::vector<QueryList> strip_lists(kStripCount, {passing_indices.data(), 0});
+  for (auto iteration : state) kernel.filter_block(test, {indices.data(), kQueryCount}, strip_lists.data());
   state.SetLabel(kernel.name);
-  state.SetItemsProcessed(state.iterations() * kProbeCount * kBlockRowCount);
+  state.SetItemsProcessed(state.iterations() * kQueryCount * kBlockRowCount);
 }
 
 BENCHMARK(MeasureRoofline);

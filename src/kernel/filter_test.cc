@@ -17,108 +17,152 @@ enum class Signs : uint8_t { kRandom, kPositive, kNegative };
 
 // Points around the origin, and their codes.
 struct EncodedPoints {
-  // Only the first `active_width` coordinates of each group but the last are not 0. Without random signs they
-  // are equal, which gives the largest sums.
+  // Only the first `active_width` coordinates of each word but the last are not 0. Without random signs they
+  // are equal, which gives the largest sums. The points are queries if `offset` is kQueryCodeOffset.
   EncodedPoints(PointShape shape, size_t count, size_t active_width, Signs signs, CodeLimits limits,
                 uint8_t offset, std::mt19937& generator)
       : width(shape.GetWidth()),
-        stride((count + kListPadding - 1) / kListPadding * kListPadding),
         code_offset(offset),
+        fine_scale(GetFineScale(shape, limits)),
         points(count * width),
-        codes(stride * width / kGroupWidth),
-        squared_lengths(stride * shape.level_count) {
+        codes(count * shape.GetWordCount()),
+        fine_codes(codes.size()) {
     std::normal_distribution<float> normal;
     for (size_t index = 0; index < points.size(); ++index) {
-      if (index % kGroupWidth >= active_width || index % width + kGroupWidth >= width) continue;
+      if (index % kCodesPerWord >= active_width || index % width + kCodesPerWord >= width) continue;
       points[index] = signs == Signs::kRandom ? normal(generator) : signs == Signs::kPositive ? 1 : -1;
     }
-    std::vector<uint32_t> indices(count);
-    std::iota(indices.begin(), indices.end(), 0);
     const std::vector<float> center(width);
-    const Residuals residuals{shape, points.data(), indices, center.data()};
-    std::vector<float> scales(count);
-    MeasureScales(residuals, limits, scales.data());
-    bounds = QuantizeResiduals(residuals, std::ranges::max(scales), offset, 1,
-                               {stride, codes.data(), squared_lengths.data()});
+    for (size_t point = 0; point < count; ++point)
+      scale =
+          std::max(scale, MeasureResidual({shape, &points[point * width], center.data()}, limits).min_scale);
+    for (size_t point = 0; point < count; ++point) {
+      const Residual residual{shape, &points[point * width], center.data()};
+      const size_t first = point * shape.GetWordCount();
+      lengths.push_back(offset == 0
+                            ? QuantizeRow(residual, scale, &codes[first])
+                            : QuantizeQuery(residual, scale, fine_scale, &codes[first], &fine_codes[first]));
+    }
   }
 
   int GetCode(size_t point, size_t axis) const {
-    return static_cast<int8_t>(codes[axis / kGroupWidth * stride + point] >> (axis % kGroupWidth * 8) ^
+    return static_cast<int8_t>(reinterpret_cast<const uint8_t*>(codes.data())[point * width + axis] ^
                                code_offset);
+  }
+  double GetScaledValue(size_t point, size_t axis) const {
+    return double{points[point * width + axis]} / scale;
   }
 
   size_t width;
-  size_t stride;
   uint8_t code_offset;
+  float scale = 0;
+  float fine_scale;
   std::vector<float> points;
   std::vector<uint32_t> codes;
-  std::vector<float> squared_lengths;
-  CodeBounds bounds;
+  std::vector<uint32_t> fine_codes;
+  std::vector<CodeLengths> lengths;
 };
 
 TEST(QuantizeTest, BoundsTheLengthsAndTheErrors) {
   constexpr size_t kCount = 37;
   std::mt19937 generator(1);
-  for (const PointShape shape : {PointShape{8, 1}, PointShape{8, 8}, PointShape{128, 8}}) {
+  for (const size_t dimension : {1, 13, 64, 130, 1024}) {
+    const PointShape shape = PointShape::FitDimension(dimension);
     const CodeLimits limits{64, 180};
-    const EncodedPoints encoded(shape, kCount, kGroupWidth, Signs::kRandom, limits, 0, generator);
+    const EncodedPoints encoded(shape, kCount, kCodesPerWord, Signs::kRandom, limits, 0, generator);
     for (size_t point = 0; point < kCount; ++point) {
       double length = 0;
-      double code_length = 0;
+      int squared_code_length = 0;
       double error = 0;
       for (size_t axis = 0; axis < shape.GetWidth(); ++axis) {
-        const double value = encoded.points[point * shape.GetWidth() + axis] / encoded.bounds.scale;
         const int code = encoded.GetCode(point, axis);
-        length = std::hypot(length, value);
-        code_length = std::hypot(code_length, code);
-        error = std::hypot(error, value - code);
+        length = std::hypot(length, encoded.GetScaledValue(point, axis));
+        squared_code_length += code * code;
+        error = std::hypot(error, encoded.GetScaledValue(point, axis) - code);
         ASSERT_LE(std::abs(code), limits.max_code);
-        ASSERT_LE(code_length, limits.max_length);
-        ASSERT_LE(length, encoded.bounds.lengths[axis / shape.level_width]);
-        ASSERT_LE(error, encoded.bounds.errors[axis / shape.level_width]);
+        const size_t level = axis / kCodesPerWord / shape.level_word_count;
+        if (axis + 1 < shape.GetWordCount(level) * kCodesPerWord) continue;
+        const CodeLengths& lengths = encoded.lengths[point];
+        ASSERT_LE(std::sqrt(squared_code_length), limits.max_length);
+        ASSERT_EQ(lengths.squared_code_lengths[level], squared_code_length);
+        ASSERT_NEAR(lengths.squared_residual_lengths[level] / (length * length), 1, 1e-6);
+        ASSERT_LE(error, lengths.errors[level]);
       }
     }
   }
 }
 
-// Each probe's threshold is exactly the value of its best row, or one more, or the value of another row.
-void CheckCodeTest(const FilterKernel& kernel, const EncodedPoints& probes, size_t probe_count,
-                   const EncodedPoints& rows, std::mt19937& generator) {
+// Each query's threshold is exactly the value of its best row, or one less, or the value of another row.
+void CheckCodeTest(const FilterKernel& kernel, const EncodedPoints& queries, const EncodedPoints& rows,
+                   std::mt19937& generator) {
+  const size_t query_count = queries.lengths.size();
   std::vector<float> row_tolerances(kBlockRowCount);
   for (float& tolerance : row_tolerances) tolerance = -static_cast<float>(generator() % 1000);
-  row_tolerances[0] = 0;
-  const std::vector<float> no_lengths(kBlockRowCount);
-  std::vector<float> thresholds(probes.stride);
-  std::vector<uint64_t> expected_masks(probe_count);
-  std::vector<ProbeIndex> expected_list;
-  for (size_t probe = 0; probe < probe_count; ++probe) {
-    std::vector<float> values = row_tolerances;
-    for (size_t index = 0; index < kBlockRowCount * rows.width; ++index)
-      values[index / rows.width] +=
-          probes.GetCode(probe, index % rows.width) * rows.GetCode(index / rows.width, index % rows.width);
-    const size_t choice = generator() % 3;
-    thresholds[probe] = choice < 2 ? std::ranges::max(values) + choice : values[probe % kBlockRowCount];
-    for (size_t row = 0; row < kBlockRowCount; ++row)
-      expected_masks[probe] |= static_cast<uint64_t>(values[row] >= thresholds[probe]) << row;
-    if (expected_masks[probe] != 0) expected_list.push_back(probe);
+  std::vector<int32_t> thresholds(query_count);
+  std::vector<uint32_t> expected_pairs[kStripCount];
+  std::vector<double> expected_values;
+  for (size_t query = 0; query < query_count; ++query) {
+    std::vector<int32_t> sums;
+    for (size_t row = 0; row < kBlockRowCount; ++row) {
+      expected_values.push_back(rows.lengths[row].squared_code_lengths.back());
+      sums.push_back(row_tolerances[row] - expected_values.back());
+      for (size_t axis = 0; axis < rows.width; ++axis) {
+        sums.back() += queries.GetCode(query, axis) * rows.GetCode(row, axis);
+        expected_values.back() -= queries.GetScaledValue(query, axis) * rows.GetCode(row, axis);
+      }
+    }
+    const int choice = generator() % 3;
+    thresholds[query] = choice < 2 ? std::ranges::max(sums) - choice : sums[query % kBlockRowCount];
+    for (size_t row = 0; row < kBlockRowCount; ++row) {
+      if (sums[row] > thresholds[query])
+        expected_pairs[row / kStripRowCount].push_back(query * kBlockRowCount + row);
+    }
   }
-  const CodeTest test{probes.codes.data(),
+  const size_t word_count = rows.width / kCodesPerWord;
+  std::vector<uint32_t> row_codes;
+  for (size_t index = 0; index < rows.codes.size(); ++index)
+    row_codes.push_back(rows.codes[index % kBlockRowCount * word_count + index / kBlockRowCount]);
+  const CodeTest test{queries.codes.data(),
+                      word_count,
                       thresholds.data(),
-                      probes.stride,
-                      rows.codes.data(),
+                      row_codes.data(),
                       row_tolerances.data(),
-                      no_lengths.data(),
-                      rows.width / kGroupWidth,
+                      word_count,
                       1,
-                      0};
-  std::vector<ProbeIndex> list(probe_count + kListPadding);
-  std::iota(list.begin(), list.end(), 0);
-  std::vector<uint64_t> masks(list.size());
-  kernel.find_rows(test, list.data(), probe_count, masks.data());
-  masks.resize(probe_count);
-  EXPECT_EQ(masks, expected_masks);
-  list.resize(kernel.filter_probes(test, list.data(), probe_count));
-  EXPECT_EQ(list, expected_list);
+                      0,
+                      1,
+                      1};
+  std::vector<uint32_t> all_queries(query_count + kListPadding);
+  std::iota(all_queries.begin(), all_queries.end(), 0);
+  std::vector strip_queries(kStripCount, all_queries);
+  std::vector<QueryList> strip_lists;
+  for (std::vector<uint32_t>& indices : strip_queries) strip_lists.push_back({indices.data(), 0});
+  kernel.filter_block(test, {all_queries.data(), query_count}, strip_lists.data());
+
+  for (size_t strip = 0; strip < kStripCount; ++strip) {
+    std::vector<uint32_t> expected_queries;
+    for (const uint32_t pair : expected_pairs[strip]) expected_queries.push_back(pair / kBlockRowCount);
+    expected_queries.erase(std::ranges::unique(expected_queries).begin(), expected_queries.end());
+    strip_queries[strip].resize(strip_lists[strip].size);
+    EXPECT_EQ(strip_queries[strip], expected_queries);
+    std::vector<uint32_t> indices = all_queries;
+    QueryList list{indices.data(), query_count};
+    kernel.filter_strip(test, strip, list);
+    indices.resize(list.size);
+    EXPECT_EQ(indices, expected_queries);
+
+    std::vector<uint32_t> pairs(query_count * kStripRowCount + kListPadding);
+    std::vector<float> values(pairs.size());
+    pairs.resize(kernel.estimate_pairs(test, {queries.fine_codes.data(), queries.fine_scale}, strip,
+                                       {all_queries.data(), query_count}, {pairs.data(), values.data()}));
+    EXPECT_EQ(pairs, expected_pairs[strip]);
+    const double fine_error = std::sqrt(rows.width) * queries.fine_scale / 2 + 0.01;
+    for (size_t index = 0; index < pairs.size(); ++index) {
+      const double row_length =
+          std::sqrt(rows.lengths[pairs[index] % kBlockRowCount].squared_code_lengths.back());
+      ASSERT_NEAR(values[index], expected_values[pairs[index]], fine_error * row_length);
+    }
+  }
 }
 
 TEST(FilterTest, ComputesExactSumsForTheLargestCodes) {
@@ -128,52 +172,53 @@ TEST(FilterTest, ComputesExactSumsForTheLargestCodes) {
       for (const size_t active_width : {1, 2, 4}) {
         for (const Signs signs : {Signs::kRandom, Signs::kPositive, Signs::kNegative}) {
           SCOPED_TRACE(testing::Message() << kernel.name << ", " << active_width << " of " << width);
-          const size_t probe_count = 1 + generator() % 40;
-          const EncodedPoints probes({width, 1}, probe_count, active_width,
-                                     signs == Signs::kRandom ? signs : Signs::kPositive, kernel.probe_limits,
-                                     kProbeCodeOffset, generator);
-          const EncodedPoints rows({width, 1}, kBlockRowCount, active_width, signs, kernel.row_limits, 0,
+          const PointShape shape = PointShape::FitDimension(width);
+          const EncodedPoints queries(shape, 1 + generator() % 40, active_width,
+                                      signs == Signs::kRandom ? signs : Signs::kPositive, kernel.query_limits,
+                                      kQueryCodeOffset, generator);
+          const EncodedPoints rows(shape, kBlockRowCount, active_width, signs, kernel.row_limits, 0,
                                    generator);
-          CheckCodeTest(kernel, probes, probe_count, rows, generator);
+          CheckCodeTest(kernel, queries, rows, generator);
         }
       }
     }
   }
 }
 
-// A probe with its exact distance as its tolerance passes. With two codes less per axis, it fails.
-TEST(FilterTest, SelectsTheProbesNearABox) {
+// A query with its exact distance as its tolerance passes. With two codes less per axis, it fails.
+TEST(FilterTest, SelectsTheQueriesNearABox) {
   std::mt19937 generator(1);
-  const std::vector<float> center(2 * kBoxWidth);
-  std::vector<float> row_tolerances(kBlockRowCount, -std::numeric_limits<float>::infinity());
-  row_tolerances[41] = -3;
+  const PointShape shape = PointShape::FitDimension(2 * kBoxWidth);
   for (const FilterKernel& kernel : ListFilterKernels()) {
-    for (const size_t probe_count : {size_t{1}, size_t{17}, size_t{32}, size_t{500}, kMaxListSize}) {
-      const EncodedPoints probes({center.size(), 1}, probe_count, kGroupWidth, Signs::kRandom,
-                                 kernel.probe_limits, kProbeCodeOffset, generator);
-      const float scale = probes.bounds.scale;
-      BoundingBox box{};
+    for (const size_t query_count : {size_t{1}, size_t{17}, size_t{32}, size_t{500}, kMaxListSize}) {
+      const EncodedPoints queries(shape, query_count, kCodesPerWord, Signs::kRandom, kernel.query_limits,
+                                  kQueryCodeOffset, generator);
+      BoundingBox box{.max_tolerance = -1.5F};
       for (size_t axis = 0; axis < kBoxWidth; ++axis) {
         box.lower[axis] = axis == 0 ? -1e6F : -0.013F * static_cast<float>(generator() % 50);
         box.upper[axis] = axis == 1 ? 1e6F : 0.013F * static_cast<float>(generator() % 50);
       }
-      std::vector<float> tolerances(probes.stride, 3);
-      std::vector<ProbeIndex> expected;
-      for (size_t probe = 0; probe < probe_count; ++probe) {
-        const bool is_near = probe % 3 != 0;
+      std::vector<uint32_t> indices(query_count + kListPadding);
+      std::iota(indices.begin(), indices.end(), 0);
+      std::vector codes(kBoxWordCount, indices);
+      std::vector<float> tolerances(indices.size(), 3);
+      std::vector<uint32_t> expected;
+      for (size_t query = 0; query < query_count; ++query) {
+        const bool is_near = query % 3 != 0;
         for (size_t axis = 0; axis < kBoxWidth; ++axis) {
-          const float value = probes.points[probe * probes.width + axis];
+          const float value = queries.points[query * queries.width + axis];
           const float gap = std::abs(value - std::clamp(value, box.lower[axis], box.upper[axis]));
-          tolerances[probe] += std::pow(is_near ? gap : std::max(gap - 2.1F * scale, 0.0F), 2);
+          tolerances[query] += std::pow(is_near ? gap : std::max(gap - 2.1F * queries.scale, 0.0F), 2);
+          codes[axis / kCodesPerWord][query] = queries.codes[(query * queries.width + axis) / kCodesPerWord];
         }
-        if (is_near) expected.push_back(probe);
-        if (!is_near) tolerances[probe] -= 1e-3F;
+        if (is_near) expected.push_back(query);
+        if (!is_near) tolerances[query] -= 1e-3F;
       }
-      std::vector<ProbeIndex> list(probe_count + kListPadding);
-      list.resize(kernel.select_probes({probes.codes.data(), tolerances.data(), probes.stride, center.data(),
-                                        scale, &box, row_tolerances.data()},
-                                       probe_count, list.data()));
-      EXPECT_EQ(list, expected) << kernel.name;
+      const BoxTest test{indices.data(), tolerances.data(), {codes[0].data(), codes[1].data()},
+                         query_count,    queries.scale,     2};
+      std::vector<uint32_t> selected(indices.size());
+      selected.resize(kernel.filter_by_box(test, box, selected.data()));
+      EXPECT_EQ(selected, expected) << kernel.name;
     }
   }
 }

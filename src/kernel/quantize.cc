@@ -4,170 +4,104 @@
 #include <bit>
 #include <cmath>
 
+#include "base/error.h"
+
 namespace snapknn::kernel {
 namespace {
 
-using Row [[gnu::vector_size(4 * kQuantizerWidth), gnu::aligned(4)]] = float;
-using RowBits [[gnu::vector_size(4 * kQuantizerWidth)]] = int32_t;
-using Floats [[gnu::vector_size(4 * kQuantizerLaneCount), gnu::aligned(4)]] = float;
-using Words [[gnu::vector_size(4 * kQuantizerLaneCount), gnu::aligned(4)]] = uint32_t;
-
-// Keeps the product of two scales normal, and exceeds any length whose square has underflowed.
-constexpr float kMinScale = 1e-17F;
-// Adding this rounds to an integer, which then fills the low bits.
+// Adding this value rounds to an integer, which then fills the low bits of the float.
 constexpr float kRoundingOffset = 0x1.8p23F;
 
-// No value may be negative.
-[[gnu::always_inline]] inline float FindMaximum(const Floats& values) {
-  return std::bit_cast<float>(__builtin_reduce_max(reinterpret_cast<Words>(values)));
-}
-
-// Reads kQuantizerWidth coordinates of each point, and gives one vector per coordinate.
-[[gnu::always_inline]] inline void TransposePoints(const float* const* points, size_t first,
-                                                   Floats* columns) {
-  Floats rows[8];
-#pragma unroll
-  for (size_t row = 0; row < 8; ++row) {
-    rows[row] = __builtin_shufflevector(*reinterpret_cast<const Row*>(points[row] + first),
-                                        *reinterpret_cast<const Row*>(points[row + 8] + first), 0, 1, 2, 3, 4,
-                                        5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15);
+[[gnu::target_clones("arch=x86-64-v4", "avx2", "default")]] ResidualExtent MeasureExtent(
+    const Residual& residual, CodeLimits limits) {
+  const size_t width = residual.shape.GetWidth();
+  float squared_length = 0;
+  // Floats that are not negative have the order of their bits.
+  int32_t max_magnitude = 0;
+#pragma clang loop vectorize_width(16) interleave_count(1)
+  for (size_t axis = 0; axis < width; ++axis) {
+    const float value = residual.point[axis] - residual.center[axis];
+    squared_length += value * value;
+    max_magnitude = std::max(max_magnitude, std::bit_cast<int32_t>(value) & INT32_MAX);
   }
-  // Three perfect shuffles transpose each half.
-#pragma unroll
-  for (size_t stage = 0; stage < 3; ++stage) {
-#pragma unroll
-    for (size_t row = 0; row < 4; ++row) {
-      columns[2 * row] = __builtin_shufflevector(rows[row], rows[row + 4], 0, 16, 1, 17, 2, 18, 3, 19, 8, 24,
-                                                 9, 25, 10, 26, 11, 27);
-      columns[2 * row + 1] = __builtin_shufflevector(rows[row], rows[row + 4], 4, 20, 5, 21, 6, 22, 7, 23, 12,
-                                                     28, 13, 29, 14, 30, 15, 31);
-    }
-#pragma unroll
-    for (size_t row = 0; row < 8; ++row) rows[row] = columns[row];
-  }
-}
-
-[[gnu::target_clones("arch=x86-64-v4", "avx2", "default")]] void MeasureEachScale(const Residuals& residuals,
-                                                                                  CodeLimits limits,
-                                                                                  float* scales) {
-  constexpr size_t kPrefetchDistance = 8;
-  const size_t width = residuals.shape.GetWidth();
-  const size_t count = residuals.indices.size();
-  const auto* center = reinterpret_cast<const Row*>(residuals.center);
-  const float code_factor = 1.0F / limits.max_code;
+  const float length = std::sqrt(squared_length);
   // Rounding lengthens a vector by at most half a unit per coordinate.
-  const float length_factor = 1 / (limits.max_length - std::sqrt(static_cast<float>(width)) / 2);
-  for (size_t index = 0; index < count; ++index) {
-    const auto* point = reinterpret_cast<const Row*>(residuals.points + residuals.indices[index] * width);
-    const auto* next = reinterpret_cast<const Row*>(
-        residuals.points + residuals.indices[std::min(index + kPrefetchDistance, count - 1)] * width);
-    Row sums{};
-    Row maxima{};
-    for (size_t part = 0; part < width / kQuantizerWidth; ++part) {
-      __builtin_prefetch(next + part);
-      const Row squares = (point[part] - center[part]) * (point[part] - center[part]);
-      sums += squares;
-      maxima = maxima > squares ? maxima : squares;
-    }
-    // The sum in every lane, so that one reduction finds the larger of the two squared scales.
-    sums += __builtin_shufflevector(sums, sums, 4, 5, 6, 7, 0, 1, 2, 3);
-    sums += __builtin_shufflevector(sums, sums, 2, 3, 0, 1, 6, 7, 4, 5);
-    sums += __builtin_shufflevector(sums, sums, 1, 0, 3, 2, 5, 4, 7, 6);
-    // Floats that are not negative have the order of their bits.
-    const RowBits squared_scales =
-        __builtin_elementwise_max(reinterpret_cast<RowBits>(sums * (length_factor * length_factor)),
-                                  reinterpret_cast<RowBits>(maxima * (code_factor * code_factor)));
-    scales[index] =
-        std::max(std::sqrt(std::bit_cast<float>(__builtin_reduce_max(squared_scales))), kMinScale);
-  }
+  const float max_length = limits.max_length - std::sqrt(static_cast<float>(width)) / 2;
+  return {length,
+          std::max({std::bit_cast<float>(max_magnitude) / limits.max_code, length / max_length, kMinScale})};
 }
 
-[[gnu::target_clones("arch=x86-64-v4", "avx2", "default")]] CodeBounds QuantizeColumns(
-    const Residuals& residuals, float scale, uint8_t code_offset, float length_factor, CodeColumns output) {
-  const PointShape shape = residuals.shape;
-  const float* center = residuals.center;
-  const size_t count = residuals.indices.size();
+[[gnu::target_clones("arch=x86-64-v4", "avx2", "default")]] void QuantizeResidual(
+    const Residual& residual, float scale, float fine_scale, uint8_t code_offset, uint8_t* __restrict codes,
+    uint8_t* __restrict fine_codes, CodeLengths& __restrict lengths) {
+  const PointShape shape = residual.shape;
   const float factor = 1 / scale;
-  const auto get_column = [&](auto* values, size_t line, size_t first) {
-    return values + line * output.stride + first;
-  };
-  Floats max_lengths[kMaxLevelCount] = {};
-  Floats max_errors[kMaxLevelCount] = {};
-  for (size_t first = 0; first < count; first += kQuantizerLaneCount) {
-    const float* points[kQuantizerLaneCount];
-    for (size_t lane = 0; lane < kQuantizerLaneCount; ++lane)
-      points[lane] =
-          residuals.points + residuals.indices[std::min(first + lane, count - 1)] * shape.GetWidth();
-    Floats lengths{};
-    Floats errors{};
-    for (size_t level = 0, axis = 0; level < shape.level_count; ++level) {
-      for (; axis < (level + 1) * shape.level_width; axis += kQuantizerWidth) {
-        Floats columns[kQuantizerWidth];
-        TransposePoints(points, axis, columns);
+  const float fine_factor = 1 / fine_scale;
+  // The three arrays hold the squares of the residual, of its codes and of its errors.
+  float squares[3][kMaxPointWidth];
+#pragma clang loop vectorize_width(16) interleave_count(1)
+  for (size_t axis = 0; axis < shape.GetWidth(); ++axis) {
+    const float value = (residual.point[axis] - residual.center[axis]) * factor;
+    const float code = value + kRoundingOffset - kRoundingOffset;
+    codes[axis] = std::bit_cast<uint32_t>(value + kRoundingOffset) ^ code_offset;
+    fine_codes[axis] = std::bit_cast<uint32_t>((value - code) * fine_factor + kRoundingOffset) ^ code_offset;
+    squares[0][axis] = value * value;
+    squares[1][axis] = code * code;
+    squares[2][axis] = (value - code) * (value - code);
+  }
+  float word_sums[3][kMaxPointWidth / kCodesPerWord];
+#pragma clang loop vectorize_width(8) interleave_count(1)
+  for (size_t word = 0; word < shape.GetWordCount(); ++word) {
 #pragma unroll
-        for (size_t group = 0; group < kQuantizerWidth; group += kGroupWidth) {
-          Words codes = Words{} + code_offset * 0x01010101U;
-          Floats group_lengths{};
-          Floats group_errors{};
-#pragma unroll
-          for (size_t index = 0; index < kGroupWidth; ++index) {
-            const Floats residual = columns[group + index] - center[axis + group + index];
-            const Floats rounded = residual * factor + kRoundingOffset;
-            const Floats error = residual * factor - (rounded - kRoundingOffset);
-            codes ^= (reinterpret_cast<Words>(rounded) & 0xff) << (8 * index);
-            group_lengths = index == 0 ? residual * residual : group_lengths + residual * residual;
-            group_errors = index == 0 ? error * error : group_errors + error * error;
-          }
-          lengths += group_lengths;
-          errors += group_errors;
-          *reinterpret_cast<Words*>(get_column(output.codes, (axis + group) / kGroupWidth, first)) = codes;
-        }
-      }
-      *reinterpret_cast<Floats*>(get_column(output.squared_lengths, level, first)) = lengths * length_factor;
-      max_lengths[level] = max_lengths[level] > lengths ? max_lengths[level] : lengths;
-      max_errors[level] = max_errors[level] > errors ? max_errors[level] : errors;
+    for (size_t kind = 0; kind < 3; ++kind) {
+      const float* values = &squares[kind][word * kCodesPerWord];
+      word_sums[kind][word] = (values[0] + values[1]) + (values[2] + values[3]);
     }
   }
-  CodeBounds bounds{scale};
-  for (size_t level = 0; level < shape.level_count; ++level) {
-    bounds.lengths[level] = std::sqrt(FindMaximum(max_lengths[level])) * factor * 1.001F + 0.2F;
-    bounds.errors[level] = std::sqrt(FindMaximum(max_errors[level])) * 1.001F + 0.01F;
+  float sums[3] = {};
+  for (size_t level = 0, word = 0; level < kMaxLevelCount; ++level) {
+#pragma nounroll
+    for (; word < std::min(shape.GetWordCount(level), shape.GetWordCount()); ++word) {
+      for (size_t kind = 0; kind < 3; ++kind) sums[kind] += word_sums[kind][word];
+    }
+    lengths.squared_residual_lengths[level] = sums[0];
+    lengths.squared_code_lengths[level] = sums[1];
+    lengths.errors[level] = sums[2];
   }
-  return bounds;
-}
-
-[[gnu::target_clones("arch=x86-64-v3", "default")]] float SumSquaredGaps(size_t width, const float* point,
-                                                                         const float* center,
-                                                                         const uint32_t* codes, float scale) {
-#pragma clang fp contract(fast)
-  using Groups [[gnu::vector_size(kQuantizerWidth)]] = uint32_t;
-  using Codes [[gnu::vector_size(kQuantizerWidth)]] = int8_t;
-  Row sums{};
-  for (size_t axis = 0; axis < width; axis += kQuantizerWidth, codes += 2 * kBlockRowCount) {
-    const Groups groups{codes[0], codes[kBlockRowCount]};
-    const Row gaps = *reinterpret_cast<const Row*>(point + axis) -
-                     *reinterpret_cast<const Row*>(center + axis) -
-                     scale * __builtin_convertvector(reinterpret_cast<Codes>(groups), Row);
-    sums += gaps * gaps;
-  }
-  sums += __builtin_shufflevector(sums, sums, 4, 5, 6, 7, 0, 1, 2, 3);
-  return (sums[0] + sums[2]) + (sums[1] + sums[3]);
+  for (float& error : lengths.errors) error = std::sqrt(error) * 1.001F + 0.01F;
 }
 
 }  // namespace
 
-void MeasureScales(const Residuals& residuals, CodeLimits limits, float* scales) {
-  MeasureEachScale(residuals, limits, scales);
+PointShape PointShape::FitDimension(size_t dimension) {
+  SNAPKNN_CHECK(dimension <= kMaxPointWidth);
+  const size_t word_count = (std::max(dimension, kBoxWidth) + kCodesPerWord - 1) / kCodesPerWord;
+  const size_t level_word_count = (word_count + kMaxLevelCount - 1) / kMaxLevelCount;
+  return {level_word_count, (word_count + level_word_count - 1) / level_word_count};
 }
 
-CodeBounds QuantizeResiduals(const Residuals& residuals, float scale, uint8_t code_offset,
-                             float length_factor, const CodeColumns& output) {
-  return QuantizeColumns(residuals, scale, code_offset, length_factor, output);
+ResidualExtent MeasureResidual(const Residual& residual, CodeLimits limits) {
+  return MeasureExtent(residual, limits);
 }
 
-float MeasureCodeDistance(size_t width, const float* point, const float* center, const uint32_t* codes,
-                          float scale) {
-  return SumSquaredGaps(width, point, center, codes, scale);
+CodeLengths QuantizeRow(const Residual& residual, float scale, uint32_t* codes) {
+  uint8_t unused_fine_codes[kMaxPointWidth];
+  CodeLengths lengths;
+  QuantizeResidual(residual, scale, 1, 0, reinterpret_cast<uint8_t*>(codes), unused_fine_codes, lengths);
+  return lengths;
+}
+
+float GetFineScale(PointShape shape, CodeLimits limits) {
+  const auto width = static_cast<float>(shape.GetWidth());
+  return 0.5F / std::floor(std::min(limits.max_code, limits.max_length / std::sqrt(width)));
+}
+
+CodeLengths QuantizeQuery(const Residual& residual, float scale, float fine_scale, uint32_t* codes,
+                          uint32_t* fine_codes) {
+  CodeLengths lengths;
+  QuantizeResidual(residual, scale, fine_scale, kQueryCodeOffset, reinterpret_cast<uint8_t*>(codes),
+                   reinterpret_cast<uint8_t*>(fine_codes), lengths);
+  return lengths;
 }
 
 }  // namespace snapknn::kernel

@@ -1,60 +1,63 @@
-// Turns the residuals between points and a cell's center into 8-bit codes with one common scale.
+// Turns the residual between a point and a center into 8-bit codes, and bounds the error of doing so.
 #pragma once
 
 #include <array>
 #include <cstddef>
 #include <cstdint>
-#include <span>
 
 #include "kernel/filter.h"
 
 namespace snapknn::kernel {
 
-constexpr size_t kQuantizerWidth = 8;
-constexpr size_t kQuantizerLaneCount = 16;
-constexpr size_t kMaxLevelCount = 8;
+constexpr size_t kMaxLevelCount = 16;
+constexpr size_t kMaxPointWidth = 1024;
+// This limit keeps the product of two scales normal, and exceeds any length whose square has underflowed.
+constexpr float kMinScale = 1e-17F;
 
-// Level l is the prefix of (l + 1) * level_width coordinates. level_width is a multiple of kQuantizerWidth.
+// Level l is the prefix of (l + 1) * level_word_count words of codes.
 struct PointShape {
-  size_t GetWidth() const { return level_width * level_count; }
-  size_t GetGroupCount(size_t level) const { return (level + 1) * level_width / kGroupWidth; }
+  // Returns the shape whose width is `dimension`, padded to whole levels and to at least kBoxWidth.
+  static PointShape FitDimension(size_t dimension);
 
-  size_t level_width;
+  size_t GetWordCount(size_t level) const { return (level + 1) * level_word_count; }
+  size_t GetWordCount() const { return level_count * level_word_count; }
+  size_t GetWidth() const { return GetWordCount() * kCodesPerWord; }
+
+  size_t level_word_count;
   size_t level_count;
 };
 
-// The selected rows of row-major points, relative to a center.
-struct Residuals {
+// One value per level. The entries from level_count on repeat the last level's, so back() covers the point.
+using LevelValues = std::array<float, kMaxLevelCount>;
+
+struct Residual {
   PointShape shape;
-  const float* points;
-  std::span<const uint32_t> indices;
+  const float* point;
   const float* center;
 };
 
-// Writes for each residual the smallest scale that keeps its codes within `limits`.
-void MeasureScales(const Residuals& residuals, CodeLimits limits, float* scales);
-
-// Each array has one column per residual, and is written up to a multiple of kQuantizerLaneCount columns.
-struct CodeColumns {
-  size_t stride;
-  uint32_t* codes;         // [group][column]
-  float* squared_lengths;  // [level][column], multiplied by `length_factor`.
+struct ResidualExtent {
+  float length;
+  float min_scale;  // A smaller scale would exceed the limits of the codes.
 };
 
-// For each level, upper bounds over all residuals, in units of the scale.
-struct CodeBounds {
-  float scale;
-  std::array<float, kMaxLevelCount> lengths;
-  std::array<float, kMaxLevelCount> errors;  // The distance between a residual and its codes.
+ResidualExtent MeasureResidual(const Residual& residual, CodeLimits limits);
+
+// These values are in units of the scale.
+struct CodeLengths {
+  LevelValues squared_residual_lengths;
+  LevelValues squared_code_lengths;
+  LevelValues errors;  // These are upper bounds of the distance between the residual and its codes.
 };
 
-// `scale` must be at least what MeasureScales gives for each residual. `code_offset` is 0 or 128.
-CodeBounds QuantizeResiduals(const Residuals& residuals, float scale, uint8_t code_offset,
-                             float length_factor, const CodeColumns& output);
+// `scale` must be at least the residual's min_scale. `codes` receives shape.GetWordCount() words.
+CodeLengths QuantizeRow(const Residual& residual, float scale, uint32_t* codes);
 
-// Returns the squared distance between a point's residual and the decoded row of a block. `codes` points to
-// the row's first group.
-float MeasureCodeDistance(size_t width, const float* point, const float* center, const uint32_t* codes,
-                          float scale);
+// Returns the FineCodes::scale that keeps any fine codes within `limits`.
+float GetFineScale(PointShape shape, CodeLimits limits);
+
+// Works like QuantizeRow, but also writes the fine codes, and adds kQueryCodeOffset to all codes.
+CodeLengths QuantizeQuery(const Residual& residual, float scale, float fine_scale, uint32_t* codes,
+                          uint32_t* fine_codes);
 
 }  // namespace snapknn::kernel

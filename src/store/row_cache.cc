@@ -39,6 +39,12 @@ float ComputeScore(const Chunk& chunk, size_t chunk_bytes) {
 
 }  // namespace
 
+RowCache& GetUnlimitedRowCache() {
+  // The cache is never destroyed, because stores may still exist when the process exits.
+  static auto* const cache = new RowCache;
+  return *cache;
+}
+
 RowCache::RowCache(std::unique_ptr<ScratchFile> file, size_t chunk_bytes)
     : file_(std::move(file)), chunk_bytes_(chunk_bytes), extents_(std::min(chunk_bytes, kPageBytes)) {
   SNAPKNN_CHECK(chunk_bytes > 0);

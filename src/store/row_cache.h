@@ -100,4 +100,7 @@ class RowCache {
   std::vector<Candidate> victims_;  // The coldest chunk is last.
 };
 
+// Returns a process-wide cache without a file, for stores that are small or short-lived.
+RowCache& GetUnlimitedRowCache();
+
 }  // namespace snapknn::store

@@ -1,9 +1,10 @@
-#include "index/frame.h"
+#include "index/coordinate_transform.h"
 
 #include <Eigen/Eigenvalues>
 #include <array>
 
 #include "base/scheduling.h"
+#include "index/selection.h"
 
 namespace snapknn::index {
 namespace {
@@ -17,24 +18,13 @@ constexpr size_t kBatchRowCount = 8 * kRotationRowCount;
 // A longer point could overflow float32 when it is squared.
 constexpr double kMaxSquaredLength = 1e24;
 
-kernel::PointShape ChooseShape(size_t dimension) {
-  const size_t level_width =
-      RoundUp((dimension + kernel::kMaxLevelCount - 1) / kernel::kMaxLevelCount, kernel::kQuantizerWidth);
-  return {level_width, (dimension + level_width - 1) / level_width};
-}
-
-double FindMedian(std::vector<double> values) {
-  std::ranges::nth_element(values, values.begin() + values.size() / 2);
-  return values[values.size() / 2];
-}
-
 // Returns the median of get_value(row) over evenly spaced rows.
 template <typename Getter>
 double EstimateMedian(size_t row_count, Getter get_value) {
   std::vector<double> values(std::min(row_count, kMedianRowCount));
   for (size_t index = 0; index < values.size(); ++index)
     values[index] = get_value(index * row_count / values.size());
-  return FindMedian(std::move(values));
+  return FindQuantile(values, 0.5);
 }
 
 double ComputeLength(uint32_t dimension, const float* vector) {
@@ -83,29 +73,50 @@ double ComputeLength(uint32_t dimension, const float* vector) {
   for (size_t index = 0; index < count; ++index) point[index] = static_cast<float>(values[index]);
 }
 
-}  // namespace
-
-double EstimateLength(uint32_t dimension, std::span<const float> vectors) {
-  const double length = EstimateMedian(vectors.size() / dimension, [&](size_t row) {
-    return ComputeLength(dimension, &vectors[row * dimension]);
-  });
-  return length > 0 ? length : 1;
+std::vector<double> ComputeLengths(uint32_t dimension, std::span<const float* const> vectors) {
+  std::vector<double> lengths;
+  for (const float* vector : vectors) lengths.push_back(ComputeLength(dimension, vector));
+  return lengths;
 }
 
-Frame::Frame(Space space, RowKind kind, std::span<const float> sample, size_t index_size)
+// The longest items have the best scores, but a few outliers must not decide the length.
+double EstimateBestItemLength(uint32_t dimension, std::span<const float* const> items) {
+  constexpr double kMaxMedianRatio = 8;
+  std::vector<double> lengths = ComputeLengths(dimension, items);
+  return std::min(FindQuantile(lengths, 0.998), kMaxMedianRatio * FindQuantile(lengths, 0.5));
+}
+
+// Returns the median length that an item needs to enter a ball, or 0 if no ball says.
+double EstimateEntryLength(uint32_t dimension, std::span<const float* const> users,
+                           std::span<const double> bound_distances) {
+  std::vector<double> lengths = ComputeLengths(dimension, users);
+  for (size_t row = 0; row < lengths.size(); ++row)
+    lengths[row] = std::abs(bound_distances[row]) / lengths[row];
+  std::erase_if(lengths, [](double length) { return !(length > 1e-60 && length < 1e60); });
+  return lengths.empty() ? 0 : FindQuantile(lengths, 0.5);
+}
+
+}  // namespace
+
+CoordinateTransform::CoordinateTransform(Space space, RowKind kind, std::span<const float* const> sample,
+                                         std::span<const double> bound_distances, size_t index_size)
     : space_(space),
-      shape_(ChooseShape(space.dimension)),
+      kind_(kind),
+      shape_(kernel::PointShape::FitDimension(space.dimension)),
       rounding_bound_(0x1p-24F * (static_cast<float>(space.dimension) / 4 + 32)) {
   const size_t dimension = space.dimension;
-  if (space.metric == Metric::kInnerProduct && kind == RowKind::kItem)
-    item_length_ = EstimateLength(dimension, sample);
-  const size_t sample_size = sample.size() / dimension;
+  if (space.metric == Metric::kInnerProduct) {
+    const double length = kind == RowKind::kItem ? EstimateBestItemLength(dimension, sample)
+                                                 : EstimateEntryLength(dimension, sample, bound_distances);
+    if (length > 0) item_length_ = length;
+  }
+  const size_t sample_size = sample.size();
   const bool is_rotated = sample_size >= kMinRotationRowCount && 2 * index_size >= dimension * dimension &&
-                          shape_.level_count > 1;
+                          dimension > kernel::kBoxWidth;
   const size_t row_count = std::min(sample_size, is_rotated ? kMinRotationRowCount : kMedianRowCount);
   std::vector<double> rows;
   for (size_t row = 0; row < row_count; ++row) {
-    const float* vector = &sample[row * sample_size / row_count * dimension];
+    const float* vector = sample[row * sample_size / row_count];
     const double multiplier = GetMultiplier(kind, vector, item_length_);
     for (size_t index = 0; index < dimension; ++index) rows.push_back(vector[index] * multiplier);
   }
@@ -119,13 +130,20 @@ Frame::Frame(Space space, RowKind kind, std::span<const float> sample, size_t in
   const double spread = std::max(
       EstimateMedian(row_count, [&](size_t row) { return columns.col(row).norm(); }), 1e-7 * origin.norm());
   if (spread > 0) scale_ = 1 / spread;
+  if (space.metric == Metric::kInnerProduct && kind == RowKind::kUser) {
+    // This is an upper bound of ComputeTerms for any user, whose multiplied vector has the length 1 or 0.
+    user_constant_ =
+        scale_ * scale_ *
+            (kPointRoundingBound * std::pow(1 + origin.norm(), 2) + 1 + 4 * kScoreRoundingBound) +
+        kMinTolerance;
+  }
   if (!is_rotated) return;
   // Clipping keeps outliers from deciding the components.
   for (auto column : columns.colwise()) column *= scale_ / std::max(1.0, column.norm() * scale_ / 4);
   FitRotation(rows);
 }
 
-void Frame::FitRotation(std::span<const double> rows) {
+void CoordinateTransform::FitRotation(std::span<const double> rows) {
   const auto dimension = static_cast<Eigen::Index>(space_.dimension);
   const Eigen::Map<const Eigen::MatrixXd> columns(rows.data(), dimension, rows.size() / dimension);
   const Eigen::MatrixXd components =
@@ -134,7 +152,7 @@ void Frame::FitRotation(std::span<const double> rows) {
   if (!((components.transpose() * components - Eigen::MatrixXd::Identity(dimension, dimension)).norm() <
         1e-9))
     return;
-  rotation_.resize(dimension * RoundUp(dimension, kRotationPanelWidth));
+  rotation_.resize(dimension * RoundUp(dimension, kRotationPanelWidth), 0);
   for (Eigen::Index input = 0; input < dimension; ++input) {
     for (Eigen::Index output = 0; output < dimension; ++output) {
       rotation_[(output / kRotationPanelWidth * dimension + input) * kRotationPanelWidth +
@@ -143,27 +161,75 @@ void Frame::FitRotation(std::span<const double> rows) {
   }
 }
 
-double Frame::GetMultiplier(RowKind kind, const float* vector, double item_length) const {
+double CoordinateTransform::GetMultiplier(RowKind kind, const float* vector, double item_length) const {
   if (space_.metric == Metric::kL2) return 1;
   if (space_.metric == Metric::kInnerProduct && kind == RowKind::kItem) return 1 / item_length;
   const double length = ComputeLength(space_.dimension, vector);
   return length > 0 ? 1 / length : 1;
 }
 
-void Frame::MapRows(RowKind kind, size_t row_count, absl::FunctionRef<const float*(size_t)> get_vector,
-                    double item_length, float* points, ToleranceTerms* terms) const {
+void CoordinateTransform::MapIndexRows(std::span<const float* const> vectors,
+                                       std::span<const double> bound_distances, float* points,
+                                       float* tolerances) const {
+  std::vector<ToleranceTerms> terms(vectors.size());
+  MapRows(kind_, vectors, item_length_, points, terms.data());
+  for (size_t row = 0; row < vectors.size(); ++row)
+    tolerances[row] = ComputeRowTolerance(terms[row], bound_distances[row]);
+}
+
+float CoordinateTransform::ComputeRowTolerance(const float* vector, double bound_distance) const {
+  double values[kernel::kMaxPointWidth];
+  const double multiplier = GetMultiplier(kind_, vector, item_length_);
+  const double squared_length =
+      TranslateRow(vector, space_.dimension, multiplier, origin_.data(), scale_, values);
+  return ComputeRowTolerance(ComputeTerms(kind_, vector, multiplier, squared_length), bound_distance);
+}
+
+float CoordinateTransform::ComputeRowTolerance(ToleranceTerms terms, double bound_distance) const {
+  if (user_constant_ > 0 && terms.constant < kMaxTolerance) terms.constant = 0;
+  return ComputeTolerance(terms, bound_distance);
+}
+
+QueryPoints CoordinateTransform::MapItemQueries(std::span<const float* const> vectors,
+                                                ParallelRunner& runner) const {
+  constexpr size_t kTaskRowCount = 1024;
+  // An item at the boundary of a ball is longer than the entry length, because it is not parallel to the
+  // user.
+  constexpr double kBoundaryLengthRatio = 1.2;
+  QueryPoints queries{AlignedVector<float>(vectors.size() * GetPointWidth()),
+                      std::vector<float>(vectors.size())};
+  if (space_.metric == Metric::kInnerProduct) {
+    std::vector<double> lengths = ComputeLengths(space_.dimension, vectors);
+    const double length = std::clamp(kBoundaryLengthRatio * item_length_, FindQuantile(lengths, 0.5),
+                                     std::ranges::max(lengths));
+    queries.row_tolerance_factor = static_cast<float>(std::clamp(item_length_ / length, 0x1p-20, 0x1p20));
+  }
+  runner.RunTasks((vectors.size() + kTaskRowCount - 1) / kTaskRowCount, [&](size_t task) {
+    const size_t first = task * kTaskRowCount;
+    std::vector<ToleranceTerms> terms(std::min(kTaskRowCount, vectors.size() - first));
+    MapRows(RowKind::kItem, vectors.subspan(first, terms.size()), item_length_ / queries.row_tolerance_factor,
+            &queries.points[first * GetPointWidth()], terms.data());
+    for (size_t row = 0; row < terms.size(); ++row)
+      queries.tolerances[first + row] = ComputeTolerance({terms[row].constant + user_constant_, 0}, 0);
+  });
+  return queries;
+}
+
+void CoordinateTransform::MapRows(RowKind kind, std::span<const float* const> vectors, double item_length,
+                                  float* points, ToleranceTerms* terms) const {
+  const size_t row_count = vectors.size();
   const size_t dimension = space_.dimension;
   const size_t width = GetPointWidth();
   const size_t stride = RoundUp(width, kRotationPanelWidth);
-  AlignedVector<double> values(kBatchRowCount * stride);
-  AlignedVector<double> rotated(rotation_.empty() ? 0 : values.size());
+  AlignedVector<double> values(kBatchRowCount * stride, 0);
+  AlignedVector<double> rotated(rotation_.empty() ? 0 : values.size(), 0);
   for (size_t first = 0; first < row_count; first += kBatchRowCount) {
     CountIterationAndYield();
     const size_t count = std::min(kBatchRowCount, row_count - first);
     for (size_t row = 0; row < count; ++row) {
       if (first + row + kBatchRowCount < row_count)
-        PrefetchFloats(get_vector(first + row + kBatchRowCount), dimension);
-      const float* vector = get_vector(first + row);
+        PrefetchFloats(vectors[first + row + kBatchRowCount], dimension);
+      const float* vector = vectors[first + row];
       const double multiplier = GetMultiplier(kind, vector, item_length);
       const double squared_length =
           TranslateRow(vector, dimension, multiplier, origin_.data(), scale_, &values[row * stride]);
@@ -177,13 +243,13 @@ void Frame::MapRows(RowKind kind, size_t row_count, absl::FunctionRef<const floa
   }
 }
 
-ToleranceTerms Frame::ComputeTerms(RowKind kind, const float* vector, double multiplier,
-                                   double squared_length) const {
+ToleranceTerms CoordinateTransform::ComputeTerms(RowKind kind, const float* vector, double multiplier,
+                                                 double squared_length) const {
   // An outlier passes every filter.
   if (squared_length > kMaxSquaredLength) return {kMaxTolerance, 0};
 
   const double squared_scale = scale_ * scale_;
-  ToleranceTerms terms{rounding_bound_ * squared_length + 1e-20, squared_scale};
+  ToleranceTerms terms{kPointRoundingBound * squared_length + kMinTolerance, squared_scale};
   if (space_.metric != Metric::kL2) {
     // |u - x|^2 = |u|^2 + |x|^2 + 2 * distance, for the multiplied vectors.
     const double length =

@@ -1,0 +1,125 @@
+#include "index/ball_matcher.h"
+
+#include <numeric>
+
+#include "base/bytes.h"
+#include "base/scheduling.h"
+
+namespace snapknn::index {
+
+using kernel::kBlockRowCount;
+
+DistinctItems::DistinctItems(ItemSpan items) : ids_(items.ids.size()) {
+  const size_t dimension = items.vectors.size() / items.ids.size();
+  absl::flat_hash_map<std::string_view, uint32_t> queries_by_vector(items.ids.size());
+  std::vector<uint32_t> queries;
+  for (size_t item = 0; item < items.ids.size(); ++item) {
+    CountIterationAndYield();
+    const std::span<const float> vector = items.vectors.subspan(item * dimension, dimension);
+    const auto [entry, is_new] = queries_by_vector.try_emplace(ViewBytes(vector), vectors_.size());
+    if (is_new) vectors_.push_back(vector.data());
+    queries.push_back(entry->second);
+  }
+  // A counting sort groups the IDs by query.
+  id_offsets_.resize(vectors_.size() + 1);
+  for (const uint32_t query : queries) ++id_offsets_[query];
+  std::partial_sum(id_offsets_.begin(), id_offsets_.end(), id_offsets_.begin());
+  for (size_t item = items.ids.size(); item-- > 0;) ids_[--id_offsets_[queries[item]]] = items.ids[item];
+  for (size_t query = 0; query < vectors_.size(); ++query)
+    std::sort(ids_.begin() + id_offsets_[query], ids_.begin() + id_offsets_[query + 1]);
+}
+
+const float* BallMatcher::GetRowTolerances(const CodeBlock& block) {
+  const auto entry = block_indices_.find(&block);
+  return (entry == block_indices_.end() ? block.tolerances : blocks_[entry->second].tolerances).data();
+}
+
+void BallMatcher::AddCandidates(const CodeBlock& block, std::span<const CandidatePair> pairs) {
+  // A larger batch overlaps more reads, but delays the effect of the hits on the tolerances.
+  constexpr size_t kBatchSize = 1024;
+  const auto [entry, is_new] = block_indices_.try_emplace(&block, blocks_.size());
+  if (is_new) {
+    blocks_.push_back({block.tolerances});
+    blocks_.back().ball_indices.fill(kNone);
+  }
+  for (const CandidatePair& pair : pairs) {
+    uint32_t& ball_index = blocks_[entry->second].ball_indices[pair.column];
+    if (ball_index == kNone) {
+      ball_index = balls_.size();
+      balls_.push_back(
+          {block.rows[pair.column], static_cast<uint32_t>(entry->second * kBlockRowCount + pair.column)});
+    }
+    BallState& ball = balls_[ball_index];
+    if (ball.last_candidate == kNone) {
+      pending_balls_.push_back(ball_index);
+      pending_rows_.push_back(ball.row);
+    }
+    candidates_.push_back({pair.query, std::exchange(ball.last_candidate, candidates_.size())});
+  }
+  if (candidates_.size() >= kBatchSize) ScoreCandidates();
+}
+
+void BallMatcher::ScoreCandidates() {
+  constexpr size_t kPrefetchDistance = 6;
+  table_.GetStore().VisitRows(pending_rows_, [&](size_t index, const std::byte* row) {
+    const BallState& later_ball =
+        balls_[pending_balls_[std::min(index + kPrefetchDistance, pending_balls_.size() - 1)]];
+    PrefetchFloats(items_.GetVectors()[candidates_[later_ball.last_candidate].query],
+                   codes_.GetSpace().dimension);
+    ScoreBall(balls_[pending_balls_[index]], row);
+  });
+  for (const uint32_t index : pending_balls_) balls_[index].last_candidate = kNone;
+  read_vector_count_ += pending_rows_.size();
+  candidates_.clear();
+  pending_balls_.clear();
+  pending_rows_.clear();
+}
+
+void BallMatcher::ScoreBall(BallState& ball, const std::byte* row) {
+  const Space space = codes_.GetSpace();
+  const Neighbor bound = GetStoredBound(space, row);
+  bool has_bound_moved = false;
+  for (uint32_t index = ball.last_candidate; index != kNone; index = candidates_[index].previous) {
+    const uint32_t query = candidates_[index].query;
+    const double distance = ComputeDistance(space, GetStoredVector(row), items_.GetVectors()[query]);
+    if (distance > bound.distance) continue;
+    if (ball.collector_index == kNone) {
+      ball.collector_index = collectors_.size();
+      collectors_.emplace_back(ball.row, HitCollector(bound, limit_));
+    }
+    HitCollector& collector = collectors_[ball.collector_index].second;
+    for (const uint64_t id : items_.GetIds(query)) {
+      if (Neighbor{distance, id} > collector.GetBound()) break;
+      has_bound_moved |= collector.AddHit({distance, id});
+    }
+  }
+  if (!has_bound_moved) return;
+  blocks_[ball.position / kBlockRowCount].tolerances[ball.position % kBlockRowCount] =
+      codes_.GetTransform().ComputeRowTolerance(GetStoredVector(row),
+                                                collectors_[ball.collector_index].second.GetBound().distance);
+}
+
+JoinResult BallMatcher::TakeResult() {
+  constexpr size_t kPrefetchDistance = 16;
+  ScoreCandidates();
+  JoinResult result{.read_vector_count = std::exchange(read_vector_count_, 0)};
+  result.hits.reserve(2 * collectors_.size());
+  for (size_t index = 0; index < collectors_.size(); ++index) {
+    table_.PrefetchIds(collectors_[std::min(index + kPrefetchDistance, collectors_.size() - 1)].first);
+    // The move frees each collector's hits as soon as the result has them.
+    auto [row, collector] = std::move(collectors_[index]);
+    const std::span<const Neighbor> hits = collector.SortHits();
+    if (hits.empty()) continue;
+    table_.VisitIds(row, kCurrentView, [&](uint64_t user_id) {
+      for (const Neighbor& hit : hits) result.hits.push_back({user_id, hit});
+      return true;
+    });
+  }
+  block_indices_.clear();
+  blocks_.clear();
+  balls_.clear();
+  collectors_.clear();
+  return result;
+}
+
+}  // namespace snapknn::index

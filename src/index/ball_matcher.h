@@ -1,0 +1,75 @@
+// The last stages of a match: fetches the candidates' balls in batches, scores the pairs and collects the
+// hits.
+#pragma once
+
+#include "index/cluster_scanner.h"
+#include "index/hit_collector.h"
+
+namespace snapknn::index {
+
+// A batch of items in which identical vectors form one query.
+class DistinctItems {
+ public:
+  // `items` must not be empty, and its vectors must outlive this object.
+  explicit DistinctItems(ItemSpan items);
+
+  std::span<const float* const> GetVectors() const { return vectors_; }
+  // Returns the IDs of the items that have the query's vector, in ascending order.
+  std::span<const uint64_t> GetIds(size_t query) const {
+    return std::span(ids_).subspan(id_offsets_[query], id_offsets_[query + 1] - id_offsets_[query]);
+  }
+
+ private:
+  std::vector<const float*> vectors_;
+  std::vector<uint32_t> id_offsets_;
+  std::vector<uint64_t> ids_;
+};
+
+class BallMatcher : public CandidateSink {
+ public:
+  BallMatcher(const RowTable& table, const CodeIndex& codes, const DistinctItems& items, uint32_t limit)
+      : table_(table), codes_(codes), items_(items), limit_(limit) {}
+
+  const float* GetRowTolerances(const CodeBlock& block) override;
+  void AddCandidates(const CodeBlock& block, std::span<const CandidatePair> pairs) override;
+  // Returns the hits of all candidates since the last call. Their balls must get no further candidates.
+  JoinResult TakeResult();
+
+ private:
+  static constexpr uint32_t kNone = UINT32_MAX;
+
+  // The state of a block that has had a candidate.
+  struct BlockState {
+    std::array<float, kernel::kBlockRowCount> tolerances;
+    std::array<uint32_t, kernel::kBlockRowCount> ball_indices;  // These are indices in balls_, or kNone.
+  };
+  struct BallState {
+    RowId row;
+    uint32_t position;                 // This is the index in blocks_ times kBlockRowCount, plus the column.
+    uint32_t last_candidate = kNone;   // This is the head of a list in candidates_.
+    uint32_t collector_index = kNone;  // A ball gets a collector with its first hit.
+  };
+  struct Candidate {
+    uint32_t query;
+    uint32_t previous;
+  };
+
+  void ScoreCandidates();
+  void ScoreBall(BallState& ball, const std::byte* row);
+
+  const RowTable& table_;
+  const CodeIndex& codes_;
+  const DistinctItems& items_;
+  const uint32_t limit_;
+  absl::flat_hash_map<const CodeBlock*, uint32_t> block_indices_;
+  std::vector<BlockState> blocks_;
+  std::vector<BallState> balls_;
+  std::vector<std::pair<RowId, HitCollector>> collectors_;
+  // These are the candidates that await their scores, their distinct balls, and the rows of those balls.
+  std::vector<Candidate> candidates_;
+  std::vector<uint32_t> pending_balls_;
+  std::vector<RowId> pending_rows_;
+  uint64_t read_vector_count_ = 0;
+};
+
+}  // namespace snapknn::index

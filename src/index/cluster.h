@@ -1,0 +1,43 @@
+// A set of rows that are encoded relative to one center.
+#pragma once
+
+#include <map>
+
+#include "index/code_tree.h"
+
+namespace snapknn::index {
+
+// One in this many rows of a large cluster of items goes to its sample trees. A search scans those first, and
+// guesses its bound from them.
+constexpr size_t kRowsPerSampleRow = 32;
+
+// Identifies a tree within its cluster. The tree's scale is the cluster's base scale times 2^scale_exponent.
+struct TreeKey {
+  // Sample trees come first. Coarse trees precede fine ones, because long items have the best inner products.
+  friend bool operator<(TreeKey left, TreeKey right) {
+    return std::pair(left.is_sample, left.scale_exponent) > std::pair(right.is_sample, right.scale_exponent);
+  }
+
+  bool is_sample;
+  uint8_t scale_exponent;
+};
+
+// Nearly all rows fit the base scale. The others go to coarser trees, so that they cost the rest no
+// precision.
+struct Cluster {
+  std::vector<float> center;
+  // The cluster accepts only rows within this distance of its center.
+  float max_distance;
+  float base_scale;
+  // This typical tolerance of the rows is moved to the queries' side of the test, to keep its integers small.
+  float reference_tolerance;
+  bool has_sample;
+
+  std::map<TreeKey, CodeTree> trees;
+  // No row is farther from the center than `radius`, and none has a larger tolerance than `max_tolerance`.
+  float radius = 0;
+  float max_tolerance = -kInfinity;
+  size_t row_count = 0;
+};
+
+}  // namespace snapknn::index

@@ -1,0 +1,227 @@
+#include "index/cluster_scanner.h"
+
+#include <numeric>
+
+#include "base/scheduling.h"
+
+namespace snapknn::index {
+namespace {
+
+using kernel::kBlockRowCount;
+using kernel::kStripCount;
+using kernel::QueryList;
+
+// The points of this many queries stay in the caches from their sorting until their encoding.
+constexpr size_t kSortedQueryCount = 2 * kernel::kMaxListSize;
+// A chunk has one scale, so it ends before a query that needs this many times the scale of its first.
+constexpr float kMaxScaleRatio = 4;
+// The sink gets the pairs of this many queries at a time, so that lowered tolerances take effect soon.
+constexpr size_t kEstimatedQueryCount = 64;
+constexpr size_t kMaxPairCount = kEstimatedQueryCount * kernel::kStripRowCount;
+
+// Scales within a quarter of an octave share a class.
+uint32_t GetScaleClass(float scale) { return std::bit_cast<uint32_t>(scale) >> 21; }
+
+size_t DivideEvenly(size_t count, size_t max_part_size) {
+  const size_t part_count = (count + max_part_size - 1) / max_part_size;
+  return (count + part_count - 1) / part_count;
+}
+
+}  // namespace
+
+ClusterScanner::ClusterScanner(const CodeIndex& index, const QueryPoints& batch, View view,
+                               CandidateSink& sink, std::stop_token stop)
+    : kernel_(index.GetKernel()),
+      shape_(index.GetTransform().GetShape()),
+      batch_(batch),
+      view_(view),
+      sink_(sink),
+      stop_(std::move(stop)),
+      planner_(shape_),
+      chunk_(index.GetTransform(), kernel_, batch),
+      block_list_(chunk_.GetCapacity()),
+      strip_lists_(kStripCount * chunk_.GetCapacity()),
+      candidates_(kMaxPairCount) {}
+
+void ClusterScanner::VisitChunks(const Cluster& cluster, std::span<const uint32_t> queries,
+                                 ChunkVisitor visit) {
+  while (!queries.empty() && !stop_.stop_requested()) {
+    const size_t count = DivideEvenly(queries.size(), kSortedQueryCount);
+    SortQueriesByScale(cluster, queries.first(count));
+    queries = queries.subspan(count);
+    for (size_t first = 0, end = 0; first < sorted_queries_.size(); first = end) {
+      const size_t max_end = first + DivideEvenly(sorted_queries_.size() - first, kernel::kMaxListSize);
+      float scale = 0;
+      for (; end < max_end && sorted_scales_[end] <= kMaxScaleRatio * sorted_scales_[first]; ++end)
+        scale = std::max(scale, sorted_scales_[end]);
+      chunk_.EncodeQueries(cluster, std::span(sorted_queries_).subspan(first, end - first), scale);
+      visit(chunk_.GetBatchIndices());
+    }
+  }
+}
+
+void ClusterScanner::SortQueriesByScale(const Cluster& cluster, std::span<const uint32_t> queries) {
+  constexpr size_t kPrefetchDistance = 8;
+  const size_t width = shape_.GetWidth();
+  const float row_tolerance = batch_.row_tolerance_factor * cluster.max_tolerance;
+  uint32_t min_class = UINT32_MAX;
+  uint32_t max_class = 0;
+  unsorted_queries_.clear();
+  for (size_t index = 0; index < queries.size(); ++index) {
+    CountIterationAndYield();
+    PrefetchFloats(&batch_.points[queries[std::min(index + kPrefetchDistance, queries.size() - 1)] * width],
+                   width);
+    const uint32_t query = queries[index];
+    const kernel::ResidualExtent extent = kernel::MeasureResidual(
+        {shape_, &batch_.points[query * width], cluster.center.data()}, kernel_.query_limits);
+    const float reach = cluster.radius + std::sqrt(std::max(batch_.tolerances[query] + row_tolerance, 0.0F));
+    if (extent.length > 1.001F * reach) continue;
+    // Codes much finer than the rows' gain nothing.
+    const float scale = std::max(extent.min_scale, cluster.base_scale / 2);
+    unsorted_queries_.push_back({scale, query});
+    min_class = std::min(min_class, GetScaleClass(scale));
+    max_class = std::max(max_class, GetScaleClass(scale));
+  }
+  sorted_queries_.resize(unsorted_queries_.size());
+  sorted_scales_.resize(unsorted_queries_.size());
+  if (unsorted_queries_.empty()) return;
+  absl::InlinedVector<uint32_t, 32> offsets(max_class - min_class + 1);
+  for (const auto [scale, query] : unsorted_queries_) ++offsets[GetScaleClass(scale) - min_class];
+  std::exclusive_scan(offsets.begin(), offsets.end(), offsets.begin(), 0U);
+  for (const auto [scale, query] : unsorted_queries_) {
+    const uint32_t offset = offsets[GetScaleClass(scale) - min_class]++;
+    sorted_queries_[offset] = query;
+    sorted_scales_[offset] = scale;
+  }
+}
+
+void ClusterScanner::ScanSubtree(const CodeTree& tree, const TreeNode& node) {
+  chunk_.SelectTree(tree);
+  const size_t count = chunk_.GetBatchIndices().size();
+  std::iota(block_list_.begin(), block_list_.begin() + count, 0);
+  ScanNode(node, GatherColumns(count, 0), 1);
+}
+
+kernel::BoxTest ClusterScanner::GatherColumns(size_t count, size_t depth) {
+  if (depth == columns_.size()) {
+    const AlignedVector<uint32_t> column(chunk_.GetCapacity(), 0);
+    columns_.push_back({column, AlignedVector<float>(column.size(), 0), {column, column}});
+  }
+  auto& [indices, tolerances, codes] = columns_[depth];
+  for (size_t index = 0; index < count; ++index) {
+    const uint32_t query = indices[index] = block_list_[index];
+    tolerances[index] = chunk_.GetTolerance(query);
+    for (size_t word = 0; word < kernel::kBoxWordCount; ++word)
+      codes[word][index] = chunk_.GetCodes(query)[word];
+  }
+  return {indices.data(), tolerances.data(), {codes[0].data(), codes[1].data()},
+          count,          chunk_.GetScale(), batch_.row_tolerance_factor};
+}
+
+void ClusterScanner::ScanNode(const TreeNode& node, kernel::BoxTest test, size_t depth) {
+  if (node.row_count == 0 || stop_.stop_requested()) return;
+  const size_t count = kernel_.filter_by_box(test, node.box, block_list_.data());
+  if (count == 0) return;
+  // Gathering a query costs as much as several box tests. In a leaf it also picks up the latest tolerances.
+  if (node.IsLeaf() || 2 * count < test.query_count) test = GatherColumns(count, depth++);
+  if (node.IsLeaf()) return ScanLeaf(node, test);
+  for (const auto& child : node.children) ScanNode(*child, test, depth);
+}
+
+void ClusterScanner::ScanLeaf(const TreeNode& leaf, const kernel::BoxTest& test) {
+  constexpr size_t kPrefetchDistance = 2;
+  leaf.wasted_pair_count.fetch_add(test.query_count * leaf.changed_row_count, std::memory_order_relaxed);
+  // Few queries reach only some of the blocks, and the others should not be prefetched.
+  absl::InlinedVector<const CodeBlock*, RowLocator::kMaxLeafSize / kBlockRowCount> blocks;
+  for (const CodeBlock& block : leaf.blocks) {
+    if (block.visible_columns[view_] == 0) continue;
+    if (test.query_count > kernel::kListPadding ||
+        kernel_.filter_by_box(test, block.box, block_list_.data()) > 0)
+      blocks.push_back(&block);
+  }
+  for (size_t index = 0, prefetched_count = 0; index < blocks.size(); ++index) {
+    CountIterationAndYield();
+    while (prefetched_count < std::min(blocks.size(), index + kPrefetchDistance + 1))
+      PrefetchBlock(*blocks[prefetched_count++]);
+    const size_t count = kernel_.filter_by_box(test, blocks[index]->box, block_list_.data());
+    if (count > 0) ScanBlock(*blocks[index], {block_list_.data(), count});
+  }
+}
+
+void ClusterScanner::PrefetchBlock(const CodeBlock& block) const {
+  constexpr size_t kMaxWordCount = 16;
+  PrefetchFloats(block.tolerances.data(), kBlockRowCount);
+  PrefetchFloats(block.codes.data(), std::min(last_word_count_, kMaxWordCount) * kBlockRowCount);
+  if (last_word_count_ == shape_.GetWordCount()) PrefetchFloats(block.rows.data(), kBlockRowCount);
+}
+
+void ClusterScanner::ScanBlock(const CodeBlock& block, QueryList list) {
+  scanned_pair_count_ += list.size * std::popcount(block.visible_columns[view_]);
+  const float extra_reach = chunk_.ComputeExtraReach(block.box);
+  if (planner_.CountQueries(list.size)) SampleFilters(block, list, extra_reach);
+  const Cascade& cascade = planner_.GetCascade();
+  const float* tolerances = sink_.GetRowTolerances(block);
+  std::array<QueryList, kStripCount> lists;
+  for (size_t strip = 0; strip < kStripCount; ++strip)
+    lists[strip].indices = &strip_lists_[strip * chunk_.GetCapacity()];
+
+  for (size_t stage = 0; stage < cascade.size(); ++stage) {
+    const kernel::CodeTest test = chunk_.CreateCodeTest(block, tolerances, extra_reach, cascade[stage]);
+    last_word_count_ = test.word_count;
+    if (stage == 0) kernel_.filter_block(test, list, lists.data());
+    size_t remaining_count = 0;
+    for (size_t strip = 0; strip < kStripCount; ++strip) {
+      if (stage > 0 && lists[strip].size > 0) kernel_.filter_strip(test, strip, lists[strip]);
+      remaining_count += lists[strip].size;
+    }
+    if (remaining_count == 0) return;
+  }
+  last_word_count_ = shape_.GetWordCount();
+  for (size_t strip = 0; strip < kStripCount; ++strip) {
+    const auto [indices, size] = lists[strip];
+    for (size_t first = 0; first < size; first += kEstimatedQueryCount)
+      SendCandidates(block, strip, {indices + first, std::min(kEstimatedQueryCount, size - first)});
+  }
+}
+
+void ClusterScanner::SampleFilters(const CodeBlock& block, QueryList list, float extra_reach) {
+  constexpr size_t kSampleQueryCount = 24;
+  const size_t sample_size = std::min(list.size, kSampleQueryCount);
+  const float* tolerances = sink_.GetRowTolerances(block);
+  kernel::LevelValues pass_rates = {};
+  for (size_t strip = 0; strip < kStripCount; ++strip) {
+    QueryList sample{strip_lists_.data(), sample_size};
+    for (size_t index = 0; index < sample_size; ++index)
+      sample.indices[index] = list.indices[index * list.size / sample_size];
+    for (size_t level = 0; level < shape_.level_count && sample.size > 0; ++level) {
+      kernel_.filter_strip(chunk_.CreateCodeTest(block, tolerances, extra_reach, level), strip, sample);
+      pass_rates[level] += static_cast<float>(sample.size) / static_cast<float>(kStripCount * sample_size);
+    }
+  }
+  planner_.AddSample(pass_rates);
+}
+
+void ClusterScanner::SendCandidates(const CodeBlock& block, size_t strip, QueryList list) {
+  CountIterationAndYield();
+  uint32_t pairs[kMaxPairCount + kernel::kListPadding];
+  float values[kMaxPairCount + kernel::kListPadding];
+  const float* tolerances = sink_.GetRowTolerances(block);
+  // The extra reach is computed again, because it depends on tolerances that the sink may have lowered.
+  const size_t pair_count = kernel_.estimate_pairs(
+      chunk_.CreateCodeTest(block, tolerances, chunk_.ComputeExtraReach(block.box), shape_.level_count - 1),
+      chunk_.GetFineCodes(), strip, list, {pairs, values});
+  size_t count = 0;
+  for (size_t index = 0; index < pair_count; ++index) {
+    const uint32_t query = pairs[index] / kBlockRowCount;
+    const uint32_t column = pairs[index] % kBlockRowCount;
+    const ToleranceEstimate estimate = chunk_.EstimateTolerance(query, values[index], tolerances[column]);
+    candidates_[count] = {chunk_.GetBatchIndices()[query], column, estimate};
+    count +=
+        block.visible_columns[view_] >> column & (estimate.lower_bound <= chunk_.GetTolerance(query) ? 1 : 0);
+  }
+  if (count == 0) return;
+  sink_.AddCandidates(block, std::span(candidates_).first(count));
+  for (const uint32_t query : std::span(list.indices, list.size)) chunk_.RefreshTolerance(query);
+}
+
+}  // namespace snapknn::index

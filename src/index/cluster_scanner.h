@@ -1,0 +1,90 @@
+// The first stage of a join in either direction. It finds, from codes alone, the pairs that may be hits.
+#pragma once
+
+#include <deque>
+#include <stop_token>
+
+#include "index/cascade_planner.h"
+#include "index/code_index.h"
+#include "index/query_chunk.h"
+
+namespace snapknn::index {
+
+struct CandidatePair {
+  uint32_t query;  // This is the index in the batch.
+  uint32_t column;
+  ToleranceEstimate tolerance;
+};
+
+// The next stage of a join.
+class CandidateSink {
+ public:
+  virtual ~CandidateSink() = default;
+
+  // Returns the tolerances of the block's rows, which the sink may have lowered. AddCandidates invalidates
+  // them.
+  virtual const float* GetRowTolerances(const CodeBlock& block) { return block.tolerances.data(); }
+  // The sink may lower the tolerances of the pairs' queries in the batch.
+  virtual void AddCandidates(const CodeBlock& block, std::span<const CandidatePair> pairs) = 0;
+};
+
+// Passes chunks of queries down a cluster's trees, and through the filters of each block that they reach.
+class ClusterScanner {
+ public:
+  using ChunkVisitor = absl::FunctionRef<void(std::span<const uint32_t> queries)>;
+
+  // Only the rows of `view` become candidates.
+  ClusterScanner(const CodeIndex& index, const QueryPoints& batch, View view, CandidateSink& sink,
+                 std::stop_token stop);
+
+  uint64_t TakeScannedPairCount() { return std::exchange(scanned_pair_count_, 0); }
+
+  // Encodes those of `queries` that reach the cluster's sphere, and visits each chunk of them.
+  void VisitChunks(const Cluster& cluster, std::span<const uint32_t> queries, ChunkVisitor visit);
+  // Scans a subtree of one of the cluster's trees for the chunk that is being visited.
+  void ScanSubtree(const CodeTree& tree, const TreeNode& node);
+
+ private:
+  // The queries that reach a node, in the layout of kernel::BoxTest.
+  struct BoxColumns {
+    AlignedVector<uint32_t> indices;
+    AlignedVector<float> tolerances;
+    std::array<AlignedVector<uint32_t>, kernel::kBoxWordCount> codes;
+  };
+
+  void SortQueriesByScale(const Cluster& cluster, std::span<const uint32_t> queries);
+  // Copies the first `count` queries of block_list_ to columns_[depth].
+  kernel::BoxTest GatherColumns(size_t count, size_t depth);
+  // `test` uses the columns below `depth`.
+  void ScanNode(const TreeNode& node, kernel::BoxTest test, size_t depth);
+  void ScanLeaf(const TreeNode& leaf, const kernel::BoxTest& test);
+  void PrefetchBlock(const CodeBlock& block) const;
+  void ScanBlock(const CodeBlock& block, kernel::QueryList list);
+  void SampleFilters(const CodeBlock& block, kernel::QueryList list, float extra_reach);
+  void SendCandidates(const CodeBlock& block, size_t strip, kernel::QueryList list);
+
+  const kernel::FilterKernel& kernel_;
+  const kernel::PointShape shape_;
+  const QueryPoints& batch_;
+  const View view_;
+  CandidateSink& sink_;
+  const std::stop_token stop_;
+  CascadePlanner planner_;
+  QueryChunk chunk_;
+  uint64_t scanned_pair_count_ = 0;
+  size_t last_word_count_ = 0;  // The filters of the last block read this many words.
+
+  struct ScaledQuery {
+    float scale;
+    uint32_t query;
+  };
+  std::vector<ScaledQuery> unsorted_queries_;
+  std::vector<uint32_t> sorted_queries_;
+  std::vector<float> sorted_scales_;
+  std::deque<BoxColumns> columns_;
+  AlignedVector<uint32_t> block_list_;
+  AlignedVector<uint32_t> strip_lists_;
+  AlignedVector<CandidatePair> candidates_;
+};
+
+}  // namespace snapknn::index

@@ -1,0 +1,126 @@
+#include "index/cluster_training.h"
+
+#include <numeric>
+
+#include "index/cell_training.h"
+#include "index/kmeans.h"
+#include "index/selection.h"
+
+namespace snapknn::index {
+namespace {
+
+size_t GetMaxClusterCount(size_t row_count) {
+  constexpr size_t kMinMeanClusterSize = 96;
+  constexpr size_t kMaxClusterCount = 2048;  // The time of a fit grows with the square of this count.
+  const auto count = static_cast<size_t>(3 * std::sqrt(row_count));
+  return std::clamp<size_t>(std::min(count, row_count / kMinMeanClusterSize), 1, kMaxClusterCount);
+}
+
+// The residuals of some rows of a sample relative to a center.
+struct ResidualSample {
+  void AddRow(const RowPoints& sample, size_t row, const ClusterOptions& options) {
+    const kernel::ResidualExtent extent = kernel::MeasureResidual(
+        {options.shape, &sample.points[row * center.size()], center.data()}, options.limits);
+    lengths.push_back(extent.length);
+    scales.push_back(extent.min_scale);
+    if (sample.tolerances[row] < kInfinity) finite_tolerances.push_back(sample.tolerances[row]);
+  }
+
+  std::vector<float> center;
+  std::vector<float> lengths;
+  std::vector<float> scales;
+  std::vector<float> finite_tolerances;
+};
+
+ResidualSample MeasureAllRows(const RowPoints& sample, std::vector<float> center,
+                              const ClusterOptions& options) {
+  ResidualSample residuals{std::move(center)};
+  for (size_t row = 0; row < sample.tolerances.size(); ++row) residuals.AddRow(sample, row, options);
+  return residuals;
+}
+
+float MeasureLength(std::span<const float> point) {
+  return std::sqrt(std::inner_product(point.begin(), point.end(), point.begin(), 0.0F));
+}
+
+Cluster CreateCluster(ResidualSample residuals, float max_distance, bool has_sample) {
+  constexpr float kMaxMedianRatio = 2.5F;
+  const float tolerance =
+      residuals.finite_tolerances.empty() ? 0 : FindQuantile(residuals.finite_tolerances, 0.5);
+  // The fewer rows were sampled, the more the largest of all rows exceeds the largest of them.
+  const float headroom = 1 + 2 / std::sqrt(static_cast<float>(residuals.scales.size()));
+  const float scale = std::min(headroom * std::ranges::max(residuals.scales),
+                               kMaxMedianRatio * FindQuantile(residuals.scales, 0.5));
+  // Finer codes would only resolve the rounding errors of the points and of the tolerances.
+  const float min_scale =
+      0x1p-24F * MeasureLength(residuals.center) + 0x1p-21F * std::sqrt(std::abs(tolerance));
+  return {std::move(residuals.center), max_distance, std::max(scale, min_scale), tolerance, has_sample};
+}
+
+}  // namespace
+
+size_t GetTrainingSampleSize(size_t row_count) {
+  constexpr size_t kSampleRowsPerCluster = 16;
+  // The larger minimum lets the coordinate transform fit a rotation.
+  const size_t min_size = row_count > 8192 ? 2048 : 64;
+  return std::min(row_count, std::max(kSampleRowsPerCluster * GetMaxClusterCount(row_count), min_size));
+}
+
+std::vector<Cluster> TrainClusters(const RowPoints& sample, size_t row_count, const ClusterOptions& options,
+                                   ParallelRunner& runner) {
+  constexpr uint32_t kMaxClusterWidth = 64;
+  constexpr size_t kMinMeasuredGroupSize = 8;
+  constexpr size_t kMinSampledClusterSize = 24 * kRowsPerSampleRow;
+  // A group is separate if its radius is below this fraction of its distance from the origin.
+  constexpr float kMaxRelativeRadius = 0.7F;
+  const size_t width = options.shape.GetWidth();
+  const std::vector<float> centers =
+      TrainCoveringCentroids(width, sample.points,
+                             {.cluster_count = static_cast<uint32_t>(GetMaxClusterCount(row_count)),
+                              .points_per_cell = SIZE_MAX,
+                              .limits_clusters = true,
+                              .max_cluster_width = kMaxClusterWidth},
+                             runner);
+  std::vector<ResidualSample> groups;
+  for (auto center = centers.begin(); center != centers.end(); center += width)
+    groups.push_back({{center, center + width}});
+  std::vector<float> lengths;
+  std::vector<float> scales;
+  for (const uint32_t group : CentroidSet(width, centers).AssignRows(sample.points, runner)) {
+    groups[group].AddRow(sample, lengths.size(), options);
+    lengths.push_back(groups[group].lengths.back());
+    scales.push_back(groups[group].scales.back());
+  }
+  const float typical_scale = FindQuantile(scales, 0.9);
+  // Outliers go to the background cluster, so that they widen no bounding sphere.
+  const float max_distance = 1.4F * FindQuantile(lengths, 0.995);
+
+  const auto has_sample = [&](size_t sampled_count) {
+    return options.needs_sample_trees && sampled_count * row_count >= kMinSampledClusterSize * lengths.size();
+  };
+  std::vector<Cluster> clusters;
+  clusters.push_back(CreateCluster(MeasureAllRows(sample, std::vector<float>(width), options), kInfinity,
+                                   has_sample(lengths.size())));
+  for (ResidualSample& group : groups) {
+    const size_t size = group.lengths.size();
+    if (size == 0 || FindQuantile(group.lengths, 0.5) >= kMaxRelativeRadius * MeasureLength(group.center))
+      continue;
+    // A center lies too near the few rows that define it, so these get the typical extent of the other
+    // groups.
+    if (size < kMinMeasuredGroupSize) group.scales.assign(kMinMeasuredGroupSize, typical_scale);
+    clusters.push_back(CreateCluster(std::move(group), max_distance, has_sample(size)));
+  }
+  return clusters;
+}
+
+Cluster CreateDenseCluster(const RowPoints& sample, const ClusterOptions& options) {
+  constexpr float kMaxMedianRatio = 3;
+  ResidualSample residuals =
+      MeasureAllRows(sample, EstimateMedian(options.shape.GetWidth(), sample.points), options);
+  const float max_distance = kMaxMedianRatio * FindQuantile(residuals.lengths, 0.5);
+  Cluster cluster = CreateCluster(std::move(residuals), max_distance, options.needs_sample_trees);
+  cluster.max_distance = std::max(max_distance, cluster.base_scale * options.limits.max_code);
+  return cluster;
+}
+
+}  // namespace snapknn::index

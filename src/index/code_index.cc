@@ -1,0 +1,271 @@
+#include "index/code_index.h"
+
+#include <numeric>
+
+#include "base/hash.h"
+#include "base/scheduling.h"
+#include "index/selection.h"
+
+namespace snapknn::index {
+namespace {
+
+using RebuildPolicy = CodeTree::RebuildPolicy;
+
+constexpr size_t kTaskRowCount = 256;
+
+// Copies of some stored rows.
+struct StoredRows {
+  StoredRows(const RowTable& table, std::span<const RowId> rows, Space space, RowKind kind)
+      : bytes(rows.size() * table.GetStore().GetRowBytes()) {
+    table.GetStore().ReadRows(rows, bytes);
+    for (size_t offset = 0; offset < bytes.size(); offset += table.GetStore().GetRowBytes()) {
+      vectors.push_back(GetStoredVector(&bytes[offset]));
+      bound_distances.push_back(kind == RowKind::kUser ? GetStoredBound(space, &bytes[offset]).distance : 0);
+    }
+  }
+
+  RowPoints MapRows(const CoordinateTransform& transform) const {
+    RowPoints rows{std::vector<float>(vectors.size() * transform.GetPointWidth()),
+                   std::vector<float>(vectors.size())};
+    transform.MapIndexRows(vectors, bound_distances, rows.points.data(), rows.tolerances.data());
+    return rows;
+  }
+
+  std::vector<std::byte> bytes;
+  std::vector<const float*> vectors;
+  std::vector<double> bound_distances;
+};
+
+// Drops the empty trees and recomputes the fields that summarize the others.
+void SummarizeTrees(Cluster& cluster) {
+  std::erase_if(cluster.trees, [](const auto& entry) { return entry.second.GetRoot().row_count == 0; });
+  cluster.radius = 0;
+  cluster.max_tolerance = -kInfinity;
+  cluster.row_count = 0;
+  for (const auto& [key, tree] : cluster.trees) {
+    cluster.radius =
+        std::max(cluster.radius, (tree.GetMaxCodeLength() + tree.GetMaxErrors().back()) * tree.GetScale());
+    cluster.max_tolerance = std::max(cluster.max_tolerance, tree.GetRoot().box.max_tolerance);
+    cluster.row_count += tree.GetRoot().row_count;
+  }
+}
+
+}  // namespace
+
+ClusterOptions CodeIndex::GetClusterOptions() const {
+  return {kernel::PointShape::FitDimension(space_.dimension), kernel_->row_limits, kind_ == RowKind::kItem};
+}
+
+void CodeIndex::ApplyChanges(RowTable& table) {
+  const std::vector<RowId> rows = table.TakeChangedRows();
+  if (table.GetStore().GetRowCount() == 0) model_.reset();
+  if (model_) model_->locator.SetRowIdLimit(table.GetStore().GetRowIdLimit());
+  bool has_removed_rows = false;
+  for (const RowId row : rows) {
+    CountIterationAndYield();
+    if (!model_ || !model_->locator.IsIndexed(row)) {
+      if (table.IsLive(row)) new_rows_.push_back(row);
+    } else if (table.IsLive(row)) {
+      model_->locator.SetViews(row, table.GetViews(row));
+    } else {
+      model_->locator.RemoveRow(row);
+      has_removed_rows = true;
+    }
+  }
+  if (!has_removed_rows) return;
+  ParallelRunner serial_runner;
+  RebuildNodes(RebuildPolicy::kRequired, serial_runner);
+  dense_samples_.clear();
+}
+
+void CodeIndex::IndexNewRows(const RowTable& table, ParallelRunner& runner) {
+  constexpr float kMaxDistanceGrowth = 1.12F;
+  constexpr size_t kMaxDenseNestingDepth = 4;
+  std::vector<RowId> rows = std::exchange(new_rows_, {});
+  if (!std::ranges::is_sorted(rows)) std::ranges::sort(rows);
+  rows.erase(std::unique(rows.begin(), rows.end()), rows.end());
+  std::erase_if(rows, [&](RowId row) { return !table.IsLive(row); });
+  if (rows.empty()) return;
+
+  const size_t row_count = table.GetStore().GetRowCount();
+  if (model_) model_->inserted_row_count += rows.size();
+  const bool needs_fit = NeedsFit(row_count);
+  if (needs_fit) {
+    rows.resize(table.GetStore().GetRowIdLimit());
+    std::iota(rows.begin(), rows.end(), 0);
+    std::erase_if(rows, [&](RowId row) { return !table.IsLive(row); });
+    FitModel(table, rows, runner);
+    model_->fitted_row_count = row_count;
+    model_->fitted_distance = InsertRows(table, rows, runner);
+    model_->fitted_background_share =
+        static_cast<double>(GetClusterSet().GetClusters().front().row_count) / row_count;
+  } else if (InsertRows(table, rows, runner) > kMaxDistanceGrowth * model_->fitted_distance) {
+    model_->drifted_row_count += rows.size();
+  }
+  for (size_t depth = 0; depth <= kMaxDenseNestingDepth; ++depth) {
+    RebuildNodes(needs_fit ? RebuildPolicy::kChanged : RebuildPolicy::kUseful, runner);
+    if (depth == kMaxDenseNestingDepth || (rows = CreateDenseClusters(table)).empty()) break;
+    InsertRows(table, rows, runner);
+  }
+  dense_samples_.clear();
+}
+
+bool CodeIndex::NeedsFit(size_t row_count) const {
+  // From this size on, the training sample no longer grows with the index.
+  constexpr size_t kFullSampleRowCount = 400'000;
+  constexpr size_t kMaxTurnoverCount = 8;
+  constexpr size_t kRowsPerOutlier = 16;
+  constexpr size_t kMinOutlierCount = 16384;
+  if (!model_) return true;
+  const Model& model = *model_;
+  const size_t max_growth = model.fitted_row_count < kFullSampleRowCount ? 2 : 16;
+  if (row_count >= max_growth * model.fitted_row_count ||
+      model.inserted_row_count >= kMaxTurnoverCount * row_count)
+    return true;
+  const double outlier_count =
+      GetClusterSet().GetClusters().front().row_count - model.fitted_background_share * row_count;
+  const size_t max_outlier_count = kMinOutlierCount + row_count / kRowsPerOutlier;
+  if (outlier_count > max_outlier_count) return model.inserted_row_count > row_count / kRowsPerOutlier;
+  return 2 * model.inserted_row_count >= row_count &&
+         (3 * row_count < model.fitted_row_count || 2 * model.drifted_row_count >= row_count);
+}
+
+void CodeIndex::FitModel(const RowTable& table, std::span<const RowId> rows, ParallelRunner& runner) {
+  // The old codes are freed first, so that a fit needs little more memory than the index.
+  model_.reset();
+  std::vector<RowId> sampled_rows(GetTrainingSampleSize(rows.size()));
+  for (size_t index = 0; index < sampled_rows.size(); ++index)
+    sampled_rows[index] = rows[index * rows.size() / sampled_rows.size()];
+  std::optional<StoredRows> sample(std::in_place, table, sampled_rows, space_, kind_);
+  CoordinateTransform transform(space_, kind_, sample->vectors, sample->bound_distances, rows.size());
+  const RowPoints points = std::exchange(sample, std::nullopt)->MapRows(transform);
+  ClusterSet cluster_set(transform.GetShape(),
+                         TrainClusters(points, rows.size(), GetClusterOptions(), runner));
+  model_.reset(new Model{.transform = std::move(transform), .cluster_set = std::move(cluster_set)});
+  model_->locator.SetRowIdLimit(table.GetStore().GetRowIdLimit());
+}
+
+float CodeIndex::InsertRows(const RowTable& table, std::span<const RowId> rows, ParallelRunner& runner) {
+  constexpr size_t kMinBatchRowCount = 32768;
+  constexpr size_t kMaxBatchCount = 256;
+  // The first batch decides the upper splits of new trees, so each batch consists of random runs of the rows.
+  // A run is one sequential read if the rows are spilled.
+  std::vector<size_t> runs((rows.size() + kTaskRowCount - 1) / kTaskRowCount);
+  std::iota(runs.begin(), runs.end(), 0);
+  std::ranges::sort(runs, {}, MixBits);
+  std::vector<RowId> batch;
+  std::vector<float> distances;
+  for (const size_t run : runs) {
+    const auto first = rows.begin() + run * kTaskRowCount;
+    batch.insert(batch.end(), first, first + std::min<size_t>(kTaskRowCount, rows.end() - first));
+    if (batch.size() < std::max(kMinBatchRowCount, rows.size() / kMaxBatchCount) && run != runs.back())
+      continue;
+    distances.push_back(InsertBatch(table, batch, runner));
+    RebuildNodes(RebuildPolicy::kRequired, runner);
+    batch.clear();
+  }
+  return FindQuantile(distances, 0.5);
+}
+
+float CodeIndex::InsertBatch(const RowTable& table, std::span<const RowId> rows, ParallelRunner& runner) {
+  struct EncodedRow {
+    Cluster* cluster;
+    TreeKey key;
+    float tolerance;
+    kernel::CodeLengths lengths;
+  };
+  const kernel::PointShape shape = GetTransform().GetShape();
+  const auto encoded_rows = std::make_unique_for_overwrite<EncodedRow[]>(rows.size());
+  const auto codes = std::make_unique_for_overwrite<uint32_t[]>(rows.size() * shape.GetWordCount());
+  std::vector<float> distances(rows.size());
+  runner.RunTasks((rows.size() + kTaskRowCount - 1) / kTaskRowCount, [&](size_t task) {
+    const size_t first = task * kTaskRowCount;
+    const std::span<const RowId> task_rows =
+        rows.subspan(first, std::min(kTaskRowCount, rows.size() - first));
+    const RowPoints points = StoredRows(table, task_rows, space_, kind_).MapRows(GetTransform());
+    const std::vector<uint32_t> labels = GetClusterSet().AssignRows(points.points);
+    for (size_t index = 0; index < labels.size(); ++index) {
+      Cluster& cluster = model_->cluster_set.GetClusters()[labels[index]];
+      const kernel::Residual residual{shape, &points.points[index * shape.GetWidth()], cluster.center.data()};
+      const kernel::ResidualExtent extent = kernel::MeasureResidual(residual, kernel_->row_limits);
+      TreeKey key{cluster.has_sample && MixBits(task_rows[index] + 1) % kRowsPerSampleRow == 0, 0};
+      float scale = cluster.base_scale;
+      for (; scale < extent.min_scale; scale *= 2) ++key.scale_exponent;
+      encoded_rows[first + index] = {
+          &cluster, key, points.tolerances[index],
+          kernel::QuantizeRow(residual, scale, &codes[(first + index) * shape.GetWordCount()])};
+      distances[first + index] = extent.length;
+    }
+  });
+  for (size_t index = 0; index < rows.size(); ++index) {
+    CountIterationAndYield();
+    const auto& [cluster, key, tolerance, lengths] = encoded_rows[index];
+    const float scale = std::ldexp(cluster->base_scale, key.scale_exponent);
+    CodeTree& tree =
+        cluster->trees.try_emplace(key, shape, kernel_->row_limits, scale, model_->locator).first->second;
+    tree.InsertRow({rows[index], tolerance, table.GetViews(rows[index])},
+                   &codes[index * shape.GetWordCount()], lengths);
+  }
+  return FindQuantile(distances, 0.5);
+}
+
+void CodeIndex::RebuildNodes(RebuildPolicy policy, ParallelRunner& runner) {
+  struct Task {
+    size_t cluster;
+    CodeTree* tree;
+    TreeNode* node;
+    std::vector<std::vector<RowId>> dense_samples;
+  };
+  const std::span<Cluster> clusters = model_->cluster_set.GetClusters();
+  std::vector<Task> tasks;
+  for (size_t cluster = 0; cluster < clusters.size(); ++cluster) {
+    for (auto& [key, tree] : clusters[cluster].trees) {
+      for (TreeNode* node : tree.RefreshNodes(policy)) tasks.push_back({cluster, &tree, node});
+    }
+  }
+  runner.RunTasks(tasks.size(), [&](size_t index) {
+    tasks[index].dense_samples = tasks[index].tree->RebuildNode(*tasks[index].node);
+  });
+  for (Task& task : tasks) {
+    for (std::vector<RowId>& rows : task.dense_samples)
+      dense_samples_.push_back({task.cluster, task.tree->GetScale(), std::move(rows)});
+  }
+  std::ranges::for_each(clusters, SummarizeTrees);
+}
+
+std::vector<RowId> CodeIndex::CreateDenseClusters(const RowTable& table) {
+  // Every query is compared with every center, so their number is limited.
+  constexpr size_t kMaxClusterCount = 4096;
+  constexpr float kMinScaleRatio = 4;
+  const ClusterOptions options = GetClusterOptions();
+  const std::span<const Cluster> clusters = GetClusterSet().GetClusters();
+  const size_t used_count =
+      std::ranges::count_if(clusters, [](const Cluster& cluster) { return cluster.row_count > 0; });
+  std::vector<Cluster> new_clusters;
+  std::vector<RowId> rows;
+  for (const DenseSample& sample : std::exchange(dense_samples_, {})) {
+    if (used_count + new_clusters.size() >= kMaxClusterCount) break;
+    const Cluster& source = clusters[sample.cluster];
+    Cluster cluster =
+        CreateDenseCluster(StoredRows(table, sample.rows, space_, kind_).MapRows(GetTransform()), options);
+    const auto contains_center = [&](const Cluster& other) {
+      return kernel::MeasureResidual({options.shape, cluster.center.data(), other.center.data()},
+                                     options.limits)
+                 .length <= other.max_distance;
+    };
+    if (kMinScaleRatio * cluster.base_scale > sample.scale || cluster.max_distance >= source.max_distance ||
+        std::ranges::any_of(new_clusters, contains_center))
+      continue;
+    std::vector<float> residual(cluster.center.size());
+    std::ranges::transform(cluster.center, source.center, residual.begin(), std::minus());
+    const size_t first = rows.size();
+    for (const auto& [key, tree] : source.trees) tree.ListRowsNear(residual, cluster.max_distance, rows);
+    for (const RowId row : std::span(rows).subspan(first)) model_->locator.RemoveRow(row);
+    new_clusters.push_back(std::move(cluster));
+  }
+  if (!new_clusters.empty()) model_->cluster_set.AddClusters(std::move(new_clusters));
+  std::ranges::sort(rows);
+  return rows;
+}
+
+}  // namespace snapknn::index

@@ -1,0 +1,232 @@
+#include "index/code_tree.h"
+
+#include "base/scheduling.h"
+#include "index/kmeans.h"
+#include "index/selection.h"
+
+namespace snapknn::index {
+namespace {
+
+using kernel::kBlockRowCount;
+using RebuildPolicy = CodeTree::RebuildPolicy;
+
+constexpr size_t kMaxLeafSize = 2048;
+static_assert(kMaxLeafSize <= RowLocator::kMaxLeafSize);
+// A new leaf has room for the insertions until its next rebuild.
+constexpr size_t kMaxNewLeafSize = kMaxLeafSize - 2 * kBlockRowCount;
+// A rebuild copies its rows, so a larger subtree stays unbalanced until the index is fitted again.
+constexpr size_t kMaxRebalancedRowCount = 1 << 16;
+
+bool NeedsRebuild(const TreeNode& node, RebuildPolicy policy) {
+  // Scanning this many pairs takes as long as sorting one row.
+  constexpr uint64_t kPairsPerSortedRow = 2000;
+  constexpr size_t kRowsPerChangedRow = 6;
+  if (!node.IsLeaf()) {
+    const size_t smaller_count = std::min(node.children[0]->row_count, node.children[1]->row_count);
+    return node.row_count <= kMaxLeafSize * 3 / 4 ||
+           (node.row_count <= kMaxRebalancedRowCount && 5 * smaller_count < node.row_count);
+  }
+  if (node.end_position > std::min(kMaxLeafSize, 2 * node.row_count + kBlockRowCount)) return true;
+  if (policy == RebuildPolicy::kRequired || node.changed_row_count == 0) return false;
+  return policy == RebuildPolicy::kChanged || node.wasted_pair_count > kPairsPerSortedRow * node.row_count ||
+         kRowsPerChangedRow * node.changed_row_count > node.row_count + kBlockRowCount;
+}
+
+void RefreshSubtree(TreeNode& node, RebuildPolicy policy, std::vector<TreeNode*>& rebuilt_nodes) {
+  const size_t old_size = rebuilt_nodes.size();
+  if (!node.IsLeaf()) {
+    for (const auto& child : node.children) RefreshSubtree(*child, policy, rebuilt_nodes);
+    node.row_count = node.children[0]->row_count + node.children[1]->row_count;
+    node.box = node.children[0]->box;
+    ExtendBox(node.box, node.children[1]->box);
+  }
+  if (!NeedsRebuild(node, policy)) return;
+  rebuilt_nodes.resize(old_size);
+  rebuilt_nodes.push_back(&node);
+}
+
+// Calls visit(leaf) for each leaf below `node`, and skips the subtrees for whose box is_selected returns
+// false.
+void VisitLeaves(auto& node, const auto& is_selected, const auto& visit) {
+  if (!is_selected(node.box)) return;
+  if (node.IsLeaf()) return visit(node);
+  for (const auto& child : node.children) VisitLeaves(*child, is_selected, visit);
+}
+
+bool SelectAll(const kernel::BoundingBox& /*box*/) { return true; }
+
+void CopyCodes(const CodeBlock& block, size_t column, size_t word_count, uint32_t* codes) {
+  for (size_t word = 0; word < word_count; ++word) codes[word] = block.codes[word * kBlockRowCount + column];
+}
+
+}  // namespace
+
+struct CodeTree::RebuildState {
+  std::vector<TreeRow> rows;
+  std::vector<uint32_t> codes;
+  RowSplitter splitter;
+  std::vector<std::vector<RowId>> dense_samples;
+};
+
+CodeTree::CodeTree(kernel::PointShape shape, kernel::CodeLimits limits, float scale, RowLocator& locator)
+    : shape_(shape), limits_(limits), scale_(scale), locator_(locator) {
+  locator_.RegisterLeaf(root_);
+}
+
+CodeTree::~CodeTree() {
+  VisitLeaves(root_, SelectAll, [&](const TreeNode& leaf) { locator_.UnregisterLeaf(leaf); });
+}
+
+void CodeTree::InsertRow(TreeRow row, const uint32_t* codes, const kernel::CodeLengths& lengths) {
+  std::ranges::transform(max_errors_, lengths.errors, max_errors_.begin(), std::ranges::max);
+  max_squared_code_length_ = std::max(max_squared_code_length_, lengths.squared_code_lengths.back());
+  const RowFeatures features = GetRowFeatures(codes, row.tolerance);
+  TreeNode* node = &root_;
+  while (!node->IsLeaf()) node = node->children[features[node->split.axis] < node->split.value ? 0 : 1].get();
+  AppendRow(*node, row, codes);
+  ++node->changed_row_count;
+}
+
+void CodeTree::AppendRow(TreeNode& leaf, TreeRow row, const uint32_t* codes) {
+  const size_t word_count = shape_.GetWordCount();
+  const size_t column = leaf.end_position % kBlockRowCount;
+  if (column == 0) {
+    if (leaf.blocks.size() == leaf.blocks.capacity()) leaf.blocks.reserve(leaf.blocks.size() * 9 / 8 + 1);
+    leaf.blocks.emplace_back(word_count);
+  }
+  CodeBlock& block = leaf.blocks.back();
+  for (size_t word = 0; word < word_count; ++word) block.codes[word * kBlockRowCount + column] = codes[word];
+  block.tolerances[column] = row.tolerance;
+  block.rows[column] = row.row;
+  block.SetViews(column, row.views);
+
+  // The row's residual is within half a code of its codes, apart from rounding.
+  const RowFeatures features = GetRowFeatures(codes, row.tolerance);
+  kernel::BoundingBox box{.max_tolerance = row.tolerance};
+  for (size_t axis = 0; axis < kernel::kBoxWidth; ++axis) {
+    box.lower[axis] = (features[axis] - 0.51F) * scale_;
+    box.upper[axis] = (features[axis] + 0.51F) * scale_;
+  }
+  ExtendBox(block.box, box);
+  ExtendBox(leaf.box, box);
+  locator_.SetLocation(row.row, leaf, leaf.end_position++);
+  ++leaf.row_count;
+}
+
+std::vector<TreeNode*> CodeTree::RefreshNodes(RebuildPolicy policy) {
+  std::vector<TreeNode*> rebuilt_nodes;
+  RefreshSubtree(root_, policy, rebuilt_nodes);
+  return rebuilt_nodes;
+}
+
+std::vector<std::vector<RowId>> CodeTree::RebuildNode(TreeNode& node) {
+  // A typical gap between a query and a box is this fraction of the largest code.
+  constexpr float kTypicalGap = 0.18F;
+  const size_t word_count = shape_.GetWordCount();
+  std::vector<TreeRow> rows(node.row_count);
+  std::vector<uint32_t> codes(node.row_count * word_count);
+  std::vector<RowFeatures> features(node.row_count);
+  size_t count = 0;
+  VisitLeaves(node, SelectAll, [&](TreeNode& leaf) {
+    YieldIfDue();
+    locator_.UnregisterLeaf(leaf);
+    for (const CodeBlock& block : std::exchange(leaf.blocks, {})) {
+      PrefetchFloats(block.codes.data(), block.codes.size());
+      for (size_t column = 0; column < kBlockRowCount; ++column) {
+        if (block.rows[column] == kNoRow) continue;
+        rows[count] = {block.rows[column], block.tolerances[column], block.GetViews(column)};
+        CopyCodes(block, column, word_count, &codes[count * word_count]);
+        features[count] = GetRowFeatures(&codes[count * word_count], block.tolerances[column]);
+        ++count;
+      }
+    }
+  });
+  node.children = {};
+  node.box = CreateEmptyBox();
+  node.wasted_pair_count = node.row_count = node.end_position = node.changed_row_count = 0;
+  RebuildState state{std::move(rows), std::move(codes),
+                     RowSplitter(std::move(features), 2 * kTypicalGap * limits_.max_code * scale_ * scale_)};
+  BuildNode(node, state, 0, count);
+  return std::move(state.dense_samples);
+}
+
+void CodeTree::BuildNode(TreeNode& node, RebuildState& state, size_t first, size_t end) {
+  YieldIfDue();
+  if (end - first > kMaxNewLeafSize) {
+    const size_t bounds[] = {first, first + RoundUp((end - first) / 2, kBlockRowCount), end};
+    node.split = state.splitter.SplitRange(first, bounds[1], end);
+    node.row_count = end - first;
+    for (size_t side = 0; side < 2; ++side) {
+      node.children[side] = std::make_unique<TreeNode>();
+      BuildNode(*node.children[side], state, bounds[side], bounds[side + 1]);
+      ExtendBox(node.box, node.children[side]->box);
+    }
+    return;
+  }
+  locator_.RegisterLeaf(node);
+  state.splitter.SplitIntoStrips(first, end);
+  node.blocks.reserve((end - first + kBlockRowCount - 1) / kBlockRowCount);
+  for (size_t position = first; position < end; ++position) {
+    const size_t index = state.splitter.GetRow(position);
+    AppendRow(node, state.rows[index], &state.codes[index * shape_.GetWordCount()]);
+  }
+  if (std::vector<RowId> sample = SampleIfDense(node); !sample.empty())
+    state.dense_samples.push_back(std::move(sample));
+}
+
+std::vector<RowId> CodeTree::SampleIfDense(const TreeNode& leaf) const {
+  constexpr size_t kMinRowCount = 256;
+  constexpr size_t kSampleSize = 15;
+  // Rows are dense if codes around their own median could be this many times finer.
+  constexpr float kMinScaleRatio = 16;
+  if (leaf.row_count < kMinRowCount) return {};
+  const size_t width = shape_.GetWidth();
+  std::vector<RowId> rows;
+  std::vector<float> residuals(kSampleSize * width);
+  for (size_t index = 0; index < kSampleSize; ++index) {
+    const size_t position = (2 * index + 1) * leaf.row_count / (2 * kSampleSize);
+    const CodeBlock& block = leaf.blocks[position / kBlockRowCount];
+    rows.push_back(block.rows[position % kBlockRowCount]);
+    DecodeRow(block, position % kBlockRowCount, &residuals[index * width]);
+  }
+  const std::vector<float> median = EstimateMedian(width, residuals);
+  std::vector<float> scales;
+  for (size_t index = 0; index < kSampleSize; ++index)
+    scales.push_back(
+        kernel::MeasureResidual({shape_, &residuals[index * width], median.data()}, limits_).min_scale);
+  if (kMinScaleRatio * FindQuantile(scales, 0.5) > scale_) rows.clear();
+  return rows;
+}
+
+void CodeTree::DecodeRow(const CodeBlock& block, size_t column, float* residual) const {
+  uint32_t words[kernel::kMaxPointWidth / kernel::kCodesPerWord];
+  CopyCodes(block, column, shape_.GetWordCount(), words);
+  for (size_t axis = 0; axis < shape_.GetWidth(); ++axis)
+    residual[axis] = scale_ * reinterpret_cast<const int8_t*>(words)[axis];
+}
+
+void CodeTree::ListRowsNear(std::span<const float> residual, float radius, std::vector<RowId>& rows) const {
+  const auto is_near = [&](const kernel::BoundingBox& box) {
+    for (size_t axis = 0; axis < kernel::kBoxWidth; ++axis) {
+      if (residual[axis] + radius < box.lower[axis] || residual[axis] - radius > box.upper[axis])
+        return false;
+    }
+    return true;
+  };
+  std::vector<float> decoded(residual.size());
+  VisitLeaves(root_, is_near, [&](const TreeNode& leaf) {
+    YieldIfDue();
+    for (const CodeBlock& block : leaf.blocks) {
+      if (!is_near(block.box)) continue;
+      for (size_t column = 0; column < kBlockRowCount; ++column) {
+        if (block.rows[column] == kNoRow) continue;
+        DecodeRow(block, column, decoded.data());
+        const float distance =
+            kernel::MeasureResidual({shape_, decoded.data(), residual.data()}, limits_).length;
+        if (distance <= radius + max_errors_.back() * scale_) rows.push_back(block.rows[column]);
+      }
+    }
+  });
+}
+
+}  // namespace snapknn::index

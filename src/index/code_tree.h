@@ -1,0 +1,68 @@
+// A k-d tree of rows whose codes share one center and one scale. A row's codes therefore stay valid wherever
+// it moves, and the tree reorganizes itself without reading a vector.
+#pragma once
+
+#include "index/row_splitter.h"
+#include "kernel/quantize.h"
+
+namespace snapknn::index {
+
+// A row that is in no block, without its codes.
+struct TreeRow {
+  RowId row;
+  float tolerance;
+  ViewSet views;
+};
+
+class CodeTree {
+ public:
+  // Says which nodes RefreshNodes selects for a rebuild.
+  enum class RebuildPolicy : uint8_t {
+    kRequired,  // Only the nodes that are too large, too sparse or unbalanced are rebuilt.
+    kUseful,    // Leaves whose changes have cost enough scan time or memory are rebuilt too.
+    kChanged,   // Every leaf that has changed is rebuilt too.
+  };
+
+  CodeTree(kernel::PointShape shape, kernel::CodeLimits limits, float scale, RowLocator& locator);
+  CodeTree(const CodeTree&) = delete;
+  CodeTree& operator=(const CodeTree&) = delete;
+  ~CodeTree();
+
+  const TreeNode& GetRoot() const { return root_; }
+  float GetScale() const { return scale_; }
+  // These are upper bounds over all rows that the tree has ever had, in units of the scale.
+  const kernel::LevelValues& GetMaxErrors() const { return max_errors_; }
+  float GetMaxCodeLength() const { return std::sqrt(max_squared_code_length_) * 1.001F; }
+
+  // Appends a row to its leaf. RefreshNodes and the rebuilds that it requests must precede any other use.
+  void InsertRow(TreeRow row, const uint32_t* codes, const kernel::CodeLengths& lengths);
+  // Updates the boxes and the row counts of the inner nodes, and returns disjoint subtrees that need
+  // RebuildNode.
+  std::vector<TreeNode*> RefreshNodes(RebuildPolicy policy);
+  // Sorts the rows of a subtree into new leaves and blocks. Calls for disjoint subtrees may run concurrently.
+  // Returns a sample of the rows of each new leaf whose rows are so close together that their codes barely
+  // differ.
+  std::vector<std::vector<RowId>> RebuildNode(TreeNode& node);
+
+  // Appends the rows that may be within `radius` of the point whose residual is `residual`.
+  void ListRowsNear(std::span<const float> residual, float radius, std::vector<RowId>& rows) const;
+
+ private:
+  struct RebuildState;
+
+  void AppendRow(TreeNode& leaf, TreeRow row, const uint32_t* codes);
+  void BuildNode(TreeNode& node, RebuildState& state, size_t first, size_t end);
+  // Returns a sample of a newly built leaf's rows if they are dense, and otherwise no rows.
+  std::vector<RowId> SampleIfDense(const TreeNode& leaf) const;
+  void DecodeRow(const CodeBlock& block, size_t column, float* residual) const;
+
+  const kernel::PointShape shape_;
+  const kernel::CodeLimits limits_;
+  const float scale_;
+  RowLocator& locator_;
+  kernel::LevelValues max_errors_ = {};
+  float max_squared_code_length_ = 0;
+  TreeNode root_;
+};
+
+}  // namespace snapknn::index

@@ -1,0 +1,37 @@
+// Splits encoded rows as a k-d tree does, so that each part has a small bounding box and similar tolerances.
+#pragma once
+
+#include "index/tree_node.h"
+
+namespace snapknn::index {
+
+// A row's codes in the coordinates of the bounding box, followed by its tolerance.
+using RowFeatures = std::array<float, kernel::kBoxWidth + 1>;
+
+RowFeatures GetRowFeatures(const uint32_t* codes, float tolerance);
+
+// Holds a permutation of some rows. A range of positions in it is split in place.
+class RowSplitter {
+ public:
+  // A difference of `tolerance_per_code` between two tolerances costs as much pruning as one code does.
+  RowSplitter(std::vector<RowFeatures> features, float tolerance_per_code);
+
+  // Returns the index in `features` of the row at `position`.
+  uint32_t GetRow(size_t position) const { return static_cast<uint32_t>(entries_[position]); }
+
+  // Splits the positions from `first` to `end` at `middle`, along the feature that varies most.
+  Split SplitRange(size_t first, size_t middle, size_t end);
+  // Splits the positions into full blocks, and these into strips. Only the last block may be partial.
+  void SplitIntoStrips(size_t first, size_t end);
+
+ private:
+  size_t ChooseAxis(size_t first, size_t end) const;
+
+  std::vector<RowFeatures> features_;
+  // These are the tolerances in units of codes, relative to their median and clipped.
+  std::vector<float> scaled_tolerances_;
+  // An entry has a row index in its low half, and the sort key in its high half.
+  std::vector<uint64_t> entries_;
+};
+
+}  // namespace snapknn::index

@@ -1,0 +1,78 @@
+#include "index/tree_node.h"
+
+#include "base/error.h"
+
+namespace snapknn::index {
+
+using kernel::kBlockRowCount;
+
+kernel::BoundingBox CreateEmptyBox() {
+  kernel::BoundingBox box{.max_tolerance = -kInfinity};
+  std::ranges::fill(box.lower, kInfinity);
+  std::ranges::fill(box.upper, -kInfinity);
+  return box;
+}
+
+void ExtendBox(kernel::BoundingBox& box, const kernel::BoundingBox& other) {
+  kernel::BoundingBox result{.max_tolerance = std::max(box.max_tolerance, other.max_tolerance)};
+  for (size_t axis = 0; axis < kernel::kBoxWidth; ++axis) {
+    result.lower[axis] = std::min(box.lower[axis], other.lower[axis]);
+    result.upper[axis] = std::max(box.upper[axis], other.upper[axis]);
+  }
+  box = result;
+}
+
+CodeBlock::CodeBlock(size_t word_count) : codes(word_count * kBlockRowCount, 0) {
+  tolerances.fill(-kInfinity);
+  rows.fill(kNoRow);
+}
+
+ViewSet CodeBlock::GetViews(size_t column) const {
+  ViewSet views = 0;
+  for (size_t view = 0; view < kSearchableViewCount; ++view)
+    views |= (visible_columns[view] >> column & 1) << view;
+  return views;
+}
+
+void CodeBlock::SetViews(size_t column, ViewSet views) {
+  const uint64_t changed_views = views ^ GetViews(column);
+  for (size_t view = 0; view < kSearchableViewCount; ++view)
+    visible_columns[view] ^= (changed_views >> view & 1) << column;
+}
+
+void RowLocator::RegisterLeaf(TreeNode& leaf) {
+  const std::lock_guard lock(mutex_);
+  if (free_leaf_indices_.empty()) {
+    SNAPKNN_CHECK(leaves_.size() <= UINT32_MAX / kMaxLeafSize);
+    free_leaf_indices_.push_back(leaves_.size());
+    leaves_.emplace_back();
+  }
+  leaf.leaf_index = free_leaf_indices_.back();
+  free_leaf_indices_.pop_back();
+  leaves_[leaf.leaf_index] = &leaf;
+}
+
+void RowLocator::UnregisterLeaf(const TreeNode& leaf) {
+  const std::lock_guard lock(mutex_);
+  free_leaf_indices_.push_back(leaf.leaf_index);
+}
+
+void RowLocator::SetViews(RowId row, ViewSet views) {
+  const uint32_t location = locations_[row];
+  leaves_[location / kMaxLeafSize]->blocks[location % kMaxLeafSize / kBlockRowCount].SetViews(
+      location % kBlockRowCount, views);
+}
+
+void RowLocator::RemoveRow(RowId row) {
+  const uint32_t location = std::exchange(locations_[row], 0);
+  TreeNode& leaf = *leaves_[location / kMaxLeafSize];
+  CodeBlock& block = leaf.blocks[location % kMaxLeafSize / kBlockRowCount];
+  const size_t column = location % kBlockRowCount;
+  block.SetViews(column, 0);
+  block.tolerances[column] = -kInfinity;
+  block.rows[column] = kNoRow;
+  --leaf.row_count;
+  ++leaf.changed_row_count;
+}
+
+}  // namespace snapknn::index

@@ -1,0 +1,88 @@
+// The nodes and blocks of a CodeTree, and the map from a row to its position in them.
+#pragma once
+
+#include <atomic>
+#include <limits>
+#include <mutex>
+
+#include "index/aligned_vector.h"
+#include "index/row_table.h"
+#include "kernel/filter.h"
+
+namespace snapknn::index {
+
+constexpr float kInfinity = std::numeric_limits<float>::infinity();
+
+kernel::BoundingBox CreateEmptyBox();
+// Enlarges `box` so that it includes `other`.
+void ExtendBox(kernel::BoundingBox& box, const kernel::BoundingBox& other);
+
+// Up to kBlockRowCount encoded rows, one per column. An unused column has the row kNoRow, a tolerance of
+// -infinity and no view.
+struct CodeBlock {
+  explicit CodeBlock(size_t word_count);
+
+  ViewSet GetViews(size_t column) const;
+  void SetViews(size_t column, ViewSet views);
+
+  kernel::BoundingBox box = CreateEmptyBox();
+  std::array<uint64_t, kSearchableViewCount> visible_columns = {};
+  AlignedVector<uint32_t> codes;  // The layout is [word][column].
+  std::array<float, kernel::kBlockRowCount> tolerances;
+  std::array<RowId, kernel::kBlockRowCount> rows;
+};
+
+// Rows whose feature number `axis` is below `value` belong to the first child of an inner node.
+struct Split {
+  size_t axis;
+  float value;
+};
+
+// A removal from a leaf leaves a hole and an insertion appends, until the leaf is built again.
+struct TreeNode {
+  bool IsLeaf() const { return children[0] == nullptr; }
+
+  kernel::BoundingBox box = CreateEmptyBox();
+  size_t row_count = 0;
+
+  // These fields belong to an inner node.
+  Split split = {};
+  std::array<std::unique_ptr<TreeNode>, 2> children;
+
+  // The remaining fields belong to a leaf.
+  std::vector<CodeBlock> blocks;
+  uint32_t leaf_index = 0;
+  uint32_t end_position = 0;       // No column from this position on has been used.
+  uint32_t changed_row_count = 0;  // This many rows were inserted or removed since the leaf was built.
+  // Scans have paired a query with a hole or an appended row this many times.
+  mutable std::atomic<uint64_t> wasted_pair_count = 0;
+};
+
+// Finds the leaf and the column of each indexed row, for all trees of an index.
+class RowLocator {
+ public:
+  // A leaf may be larger for a moment, but its rows cannot be located until it is built again.
+  static constexpr size_t kMaxLeafSize = 4096;
+
+  void SetRowIdLimit(size_t limit) { ResizeTightly(locations_, limit); }
+  bool IsIndexed(RowId row) const { return locations_[row] != 0; }
+
+  // These three methods may run concurrently for different leaves.
+  void RegisterLeaf(TreeNode& leaf);
+  void UnregisterLeaf(const TreeNode& leaf);
+  void SetLocation(RowId row, const TreeNode& leaf, size_t position) {
+    locations_[row] = leaf.leaf_index * kMaxLeafSize + position % kMaxLeafSize;
+  }
+
+  // These methods need an indexed row. After a removal, the row's tree needs CodeTree::RefreshNodes.
+  void SetViews(RowId row, ViewSet views);
+  void RemoveRow(RowId row);
+
+ private:
+  std::vector<uint32_t> locations_;
+  std::mutex mutex_;
+  std::vector<TreeNode*> leaves_ = {nullptr};  // Index 0 is unused, so that no row has the location 0.
+  std::vector<uint32_t> free_leaf_indices_;
+};
+
+}  // namespace snapknn::index

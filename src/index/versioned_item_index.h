@@ -1,0 +1,68 @@
+// A set of items that answers exact, batched nearest-neighbor searches, both in its current state and as of
+// the last published snapshot.
+#pragma once
+
+#include "index/code_index.h"
+#include "index/join.h"
+
+namespace snapknn::index {
+
+// The states to which an appended item belongs.
+enum class ItemVersion : ViewSet {
+  kStaged = GetViewBit(kCurrentView),  // The open round inserts the item.
+  kUnpublished = kStaged | GetViewBit(kCommittedView),
+  kPublished = kUnpublished | GetViewBit(kPublishedView),
+  // The same ID may also have a version that is kUnpublished or kStaged.
+  kRemovedButPublished = GetViewBit(kPublishedView),
+};
+
+// The codes are resident, and the vectors are rows of the cache. Insertions, searches and ReadVectors throw
+// Error(kStorage) if the cache's file fails; the index must then be destroyed. The other methods never use
+// the file. Const methods may run concurrently.
+class VersionedItemIndex {
+ public:
+  explicit VersionedItemIndex(Space space, store::RowCache& cache = store::GetUnlimitedRowCache(),
+                              const kernel::FilterKernel& kernel = kernel::GetDefaultFilterKernel())
+      : table_(cache, GetStoredRowBytes(space, RowKind::kItem)), codes_(space, RowKind::kItem, kernel) {}
+
+  // These three methods refer to the current state, which includes the open round's changes.
+  size_t GetSize() const { return table_.GetIdCount(); }
+  bool ContainsItem(uint64_t id) const { return table_.FindRow(id).has_value(); }
+  // Returns the row-major vectors of `ids`, which must all be present.
+  std::vector<float> ReadVectors(std::span<const uint64_t> ids) const;
+
+  // Stages the removal of the IDs that are present.
+  void RemoveItems(std::span<const uint64_t> ids);
+  // Stages an insertion. No ID may be present.
+  void InsertItems(ItemSpan items, ParallelRunner& runner) {
+    AppendItems(items, ItemVersion::kStaged);
+    IndexItems(runner);
+  }
+  void CommitRound();
+  void AbortRound();
+  // Makes the committed state the published snapshot.
+  void PublishItems();
+
+  // These are the two halves of an insertion. Indexing several batches at once is faster, but no search may
+  // come in between.
+  void AppendItems(ItemSpan items, ItemVersion version);
+  void IndexItems(ParallelRunner& runner) { codes_.IndexNewRows(table_, runner); }
+  // Removes all versions of the matching IDs at once.
+  void RemoveItemsIf(absl::FunctionRef<bool(uint64_t id)> predicate);
+
+  // Searches the current state. `excluded_ids` is empty, or has an ascending list for each ball. Excluded
+  // items count toward no limit.
+  JoinResult SearchBalls(BallSpan balls, const JoinOptions& options,
+                         std::span<const std::span<const uint64_t>> excluded_ids = {}) const;
+  // Returns each query's hits in the published snapshot, in ascending order.
+  std::vector<std::vector<Neighbor>> SearchPublished(std::span<const ItemQuery> queries,
+                                                     ParallelRunner& runner) const;
+
+ private:
+  friend class ItemIndex;
+
+  RowTable table_;
+  CodeIndex codes_;
+};
+
+}  // namespace snapknn::index
