@@ -5,6 +5,7 @@
 #include <ctime>
 #include <thread>
 
+#include "base/allocator.h"
 #include "base/hash.h"
 #include "base/thread_pool.h"
 #include "index/ball_index.h"
@@ -153,7 +154,7 @@ int RunBenchmark(int argc, char** argv) {
   CLI::App app("Times one node's joins on one core");
   app.option_defaults()->always_capture_default();
   app.add_option("data", workload_options.data,
-                 "separated, overlapping, isotropic, or a directory of .npy files")
+                 "separated, overlapping, isotropic, uneven, or a directory of .npy files")
       ->required();
   app.add_option("--metric", metric, "l2, inner_product or cosine");
   app.add_option("--dimension", workload_options.space.dimension, "Of generated vectors");
@@ -169,6 +170,7 @@ int RunBenchmark(int argc, char** argv) {
   app.add_option("--snapshots", options.snapshot_count, "Runs of the phases");
   CLI11_PARSE(app, argc, argv);
   workload_options.space.metric = ParseMetric(metric);
+  SetAllocatorMode(AllocatorMode::kFast);
   const bool is_cached = std::filesystem::exists(cache_path);
   ThreadPool pool(std::thread::hardware_concurrency());
   const NodeWorkload workload =

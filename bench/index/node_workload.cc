@@ -24,6 +24,8 @@ class Data {
   Data(const NodeWorkloadOptions& options, ParallelRunner& runner)
       : length_spread_(options.length_spread), runner_(runner) {
     space = options.space;
+    has_uneven_scores =
+        space.metric == Metric::kInnerProduct && (options.data == "uneven" || length_spread_ > 0);
     if (std::filesystem::is_directory(options.data)) {
       users_.emplace(std::filesystem::path(options.data) / "users.npy");
       items_.emplace(std::filesystem::path(options.data) / "items.npy");
@@ -61,6 +63,7 @@ class Data {
   }
 
   Space space;
+  bool has_uneven_scores;  // The best score is not near 1.
   size_t user_count;
   size_t item_count;
   size_t new_item_count;
@@ -124,7 +127,7 @@ void SetBounds(const index::VersionedItemIndex& index, uint32_t rank, RowSet& us
 class RadiusEstimator {
  public:
   RadiusEstimator(const Data& data, const RowSet& reference_items, ParallelRunner& runner)
-      : origin_(data.space.metric == Metric::kL2 ? 0 : -1),
+      : origin_(data.space.metric == Metric::kL2 || data.has_uneven_scores ? 0 : -1),
         stride_(std::max<size_t>(1, data.item_count / kRadiusSampleSize)),
         index_(IndexItems(data.space, CreateRows(data.space, data.ReadItems(0, data.item_count, stride_)),
                           runner)) {

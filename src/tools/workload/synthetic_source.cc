@@ -14,7 +14,8 @@
 namespace snapknn::workload {
 namespace {
 
-constexpr std::array<std::string_view, 3> kDistributionNames = {"separated", "overlapping", "isotropic"};
+constexpr std::array<std::string_view, 4> kDistributionNames = {"separated", "overlapping", "isotropic",
+                                                                "uneven"};
 constexpr uint32_t kTopicCount = 1000;
 // The distance of an updated user from its version 0, as a multiple of the topic's radius.
 constexpr float kUpdateDistance = 0.2F;
@@ -229,6 +230,38 @@ class OverlappingSource : public VectorSource {
   Eigen::ArrayXf spectrum_;
 };
 
+// Identical vectors stay identical, and an update keeps a user's length.
+class UnevenSource : public OverlappingSource {
+ public:
+  UnevenSource(const SyntheticOptions& options, RandomStream random)
+      : OverlappingSource(options, random), seed_(options.seed) {}
+
+  void ReadItem(uint64_t row, std::span<float> vector) const override {
+    OverlappingSource::ReadItem(row, vector);
+    MapVector(vector) *= DrawLength(vector);
+  }
+
+  void ReadUser(uint64_t row, uint64_t version, std::span<float> vector) const override {
+    OverlappingSource::ReadUser(row, 0, vector);
+    const float length = DrawLength(vector);
+    if (version > 0) OverlappingSource::ReadUser(row, version, vector);
+    MapVector(vector) *= length;
+  }
+
+ private:
+  static constexpr float kLogLengthDeviation = 0.3F;
+
+  float DrawLength(std::span<const float> direction) const {
+    float normal = 0;
+    RandomStream(seed_, StreamKind::kModel, std::bit_cast<uint32_t>(direction.front()),
+                 std::bit_cast<uint32_t>(direction.back()))
+        .DrawNormals({&normal, 1});
+    return std::exp(kLogLengthDeviation * normal);
+  }
+
+  uint64_t seed_;
+};
+
 }  // namespace
 
 std::string_view GetDistributionName(Distribution distribution) {
@@ -238,8 +271,8 @@ std::string_view GetDistributionName(Distribution distribution) {
 Distribution ParseDistribution(std::string_view name) {
   const auto* found = std::ranges::find(kDistributionNames, name);
   if (found == kDistributionNames.end()) {
-    throw Error(ErrorCode::kInvalid, "distribution '{}' is not one of separated, overlapping, isotropic",
-                name);
+    throw Error(ErrorCode::kInvalid,
+                "distribution '{}' is not one of separated, overlapping, isotropic, uneven", name);
   }
   return static_cast<Distribution>(found - kDistributionNames.begin());
 }
@@ -255,6 +288,8 @@ std::unique_ptr<VectorSource> CreateSyntheticSource(const SyntheticOptions& opti
       return std::make_unique<SeparatedSource>(options, random);
     case Distribution::kOverlapping:
       return std::make_unique<OverlappingSource>(options, random);
+    case Distribution::kUneven:
+      return std::make_unique<UnevenSource>(options, random);
     case Distribution::kIsotropic:
       break;
   }

@@ -17,6 +17,9 @@ enum class Distribution : uint8_t {
   kOverlapping,
   // Uniform on the sphere.
   kIsotropic,
+  // The directions of kOverlapping with log-normal lengths, as in a recommender that ranks by inner product.
+  // The long items are hubs: each is among the best items of many users.
+  kUneven,
 };
 
 std::string_view GetDistributionName(Distribution distribution);
@@ -36,8 +39,8 @@ struct SyntheticOptions {
   double topic_exponent = 0.75;
 };
 
-// Every vector has length 1. GetItemTopic returns the topic that generated the item, except for kIsotropic.
-// Throws Error(kInvalid) for an option out of range.
+// Every vector has length 1, except for kUneven. GetItemTopic returns the topic that generated the item,
+// except for kIsotropic. Throws Error(kInvalid) for an option out of range.
 std::unique_ptr<VectorSource> CreateSyntheticSource(const SyntheticOptions& options);
 
 }  // namespace snapknn::workload

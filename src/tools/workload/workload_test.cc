@@ -100,6 +100,22 @@ TEST(SyntheticSourceTest, OverlappingHasDuplicateItemsAndIdenticalNewUsers) {
   EXPECT_NEAR(users.size(), 19'800, 60);
 }
 
+TEST(SyntheticSourceTest, UnevenScalesTheOverlappingVectors) {
+  const auto directions = CreateSyntheticSource({});
+  const auto source = CreateSyntheticSource({.distribution = ParseDistribution("uneven")});
+  std::set<float> lengths;
+  for (uint64_t row = 0; row < 1000; ++row) {
+    Vector item = GetItem(*source, row);
+    lengths.insert(MapVector(item).norm());
+    ScaleToLength(1, item);
+    EXPECT_LT(MeasureDistance(item, GetItem(*directions, row)), 1e-6);
+  }
+  EXPECT_GT(*lengths.rbegin(), 4 * *lengths.begin());
+  const Vector origin(source->GetDimension());
+  EXPECT_NEAR(MeasureDistance(GetUser(*source, 5), origin), MeasureDistance(GetUser(*source, 5, 1), origin),
+              1e-5);
+}
+
 TEST(SyntheticSourceTest, DriftDependsOnTheRowOverTheWindow) {
   const auto get_item = [](uint64_t window_item_count) {
     return GetItem(*CreateSyntheticSource({.window_item_count = window_item_count, .drift = 1}), 1000);
