@@ -113,10 +113,11 @@ void RunNode(const NodeFlags& flags) {
                                peer_tls ? &*peer_tls : nullptr);
   const node::NodeOptions options = CreateNodeOptions(flags);
   const std::unique_ptr<node::Node> node =
-      node::StartNode(options, {runtime, transport, file_system, metadata});
+      node::StartNode(options, {runtime, transport, file_system, metadata, &row_cache});
 
   server::FrontEnd front_end{runtime, *node, std::move(credentials), client_tls ? &*client_tls : nullptr,
                              options.tuning.client_buffer_bytes};
+  if (client_tls) front_end.certificate_expiry_times = net::ReadCertificateExpiryTimes(flags.tls_directory);
   const net::Listener resp_listener(context.get_executor(), flags.client_address, [&](net::TcpSocket socket) {
     server::RespConnection::AcceptClient(front_end, std::move(socket));
   });
