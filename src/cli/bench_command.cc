@@ -51,7 +51,7 @@ void AddWorkloadFlags(CLI::App& group, benchmarking::BenchOptions& options) {
   CLI::Option* const workload = group.add_option_function<std::string>(
       "--workload",
       [&options](const std::string& name) { options.distribution = workload::ParseDistribution(name); },
-      "separated, overlapping (default) or isotropic");
+      "separated, overlapping (default), uneven or isotropic");
   CLI::Option* const users_file =
       group.add_option("--users-file", options.users_file, "Real user vectors (.npy)");
   CLI::Option* const items_file = group.add_option(

@@ -9,23 +9,12 @@ namespace {
 
 constexpr uint64_t kRequestTimeoutMs = 10'000;
 
-// Returns the value, or nothing after an error that asks for a retry.
-template <typename T>
-std::optional<T> UnwrapReply(std::string_view command, size_t machine, Reply<T> reply) {
-  if (reply.result.IsOk()) return std::move(reply.result.GetValue());
-  const Error& error = reply.result.GetError();
-  spdlog::debug("{} on {}: {}", command, GetNodeName(machine), error.what());
-  RequireThat(error.GetCode() != ErrorCode::kInvalid && error.GetCode() != ErrorCode::kGone,
-              "{} on {} fails with {}: {}", command, GetNodeName(machine), GetErrorCodeName(error.GetCode()),
-              error.what());
-  return std::nullopt;
-}
-
-Task<Reply<uint64_t>> CallWrite(Cluster& cluster, size_t machine, const pb::WriteRequest& request) {
-  return cluster.CallWithCallback<uint64_t>(machine,
-                                            [request](node::Node& node, Callback<uint64_t> callback) {
-                                              node.StartWrite(request, std::move(callback));
-                                            });
+Task<Reply<uint64_t>> CallWrite(Cluster& cluster, size_t machine, const pb::WriteRequest& request,
+                                bool is_ordered) {
+  const uint64_t connection_id = is_ordered ? 1 : 0;
+  return cluster.CallWithCallback<uint64_t>(machine, [=](node::Node& node, Callback<uint64_t> callback) {
+    node.StartWrite(request, std::move(callback), connection_id);
+  });
 }
 
 }  // namespace
@@ -38,26 +27,34 @@ int64_t Client::GetCutoffClockMs() const {
 Task<WriteOutcome> Client::SendWrite(size_t machine, pb::WriteRequest request, Knowledge before,
                                      bool is_only_attempt) {
   if (!cluster_.IsRunning(machine)) co_return WriteOutcome::kRefused;
-  const Reply<uint64_t> reply = co_await CallWrite(cluster_, machine, request);
+  const uint64_t known_offset = history_.GetOffsets().GetKnownOffset(request.source().name());
+  const bool is_ordered = cluster_.GetScheduler().GetRandom().DrawBool(0.7);
+  const Reply<uint64_t> reply = co_await CallWrite(cluster_, machine, request, is_ordered);
   if (const std::optional<uint64_t> position = UnwrapReply("write", machine, reply)) {
     spdlog::debug("write '{}' on {} has position {}", request.token(), GetNodeName(machine), *position);
-    history_.RecordWrite(request, *position, before, is_only_attempt ? &reply.order : nullptr);
+    history_.RecordWrite(request, *position, before, is_only_attempt && is_ordered ? &reply.order : nullptr);
     co_return WriteOutcome::kAcknowledged;
   }
-  const bool is_refused = reply.result.GetError().GetCode() == ErrorCode::kBusy;
+  const Error& error = reply.result.GetError();
+  if (error.GetCode() == ErrorCode::kConflict) {
+    history_.GetOffsets().RecordConflict(request, std::stoull(error.what()), known_offset);
+    CountProbe("client.write_conflict");
+    co_return WriteOutcome::kConflict;
+  }
+  const bool is_refused = error.GetCode() == ErrorCode::kBusy;
   CountProbe(is_refused ? "client.write_refused" : "client.write_unknown");
   co_return is_refused ? WriteOutcome::kRefused : WriteOutcome::kUnknown;
 }
 
 Task<> Client::SendInvalidWrite(size_t machine, pb::WriteRequest request) {
-  const Reply<uint64_t> reply = co_await CallWrite(cluster_, machine, request);
+  const Reply<uint64_t> reply = co_await CallWrite(cluster_, machine, request, true);
   RequireThat(!reply.result.IsOk(), "{} accepts an invalid write with token '{}'", GetNodeName(machine),
               request.token());
   if (reply.result.GetError().GetCode() == ErrorCode::kInvalid)
     CountProbe(request.has_token() ? "client.token_conflict" : "client.invalid_write");
 }
 
-Task<bool> Client::SendLookup(size_t machine, node::LookupRequest request) {
+Task<std::optional<node::LookupReply>> Client::SendLookup(size_t machine, node::LookupRequest request) {
   const Knowledge before = history_.GetKnowledge();
   Reply<node::LookupReply> reply = co_await cluster_.CallWithCallback<node::LookupReply>(
       machine, [request](node::Node& node, Callback<node::LookupReply> callback) {
@@ -68,8 +65,9 @@ Task<bool> Client::SendLookup(size_t machine, node::LookupRequest request) {
       "lookup in mode {} of snapshot {} on {}: {}", static_cast<int>(request.mode), request.snapshot,
       GetNodeName(machine),
       is_answered ? std::to_string(reply.result.GetValue().snapshot) : reply.result.GetError().what());
-  history_.RecordLookup(request, before, std::move(reply));
-  co_return is_answered;
+  history_.RecordLookup(request, before, reply);
+  if (!is_answered) co_return std::nullopt;
+  co_return std::move(reply.result.GetValue());
 }
 
 Task<std::optional<pb::SnapshotRecord>> Client::TakeSnapshot(size_t machine) {

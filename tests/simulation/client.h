@@ -1,13 +1,27 @@
 // The requests of the API. Each reply is recorded in the history.
 #pragma once
 
+#include <spdlog/spdlog.h>
+
 #include <optional>
 
 #include "simulation/history.h"
 
 namespace snapknn::simulation {
 
-enum class WriteOutcome : uint8_t { kAcknowledged, kRefused, kUnknown };
+enum class WriteOutcome : uint8_t { kAcknowledged, kRefused, kUnknown, kConflict };
+
+// Returns the value, or nothing after an error that asks for a retry.
+template <typename T>
+std::optional<T> UnwrapReply(std::string_view command, size_t machine, Reply<T> reply) {
+  if (reply.result.IsOk()) return std::move(reply.result.GetValue());
+  const Error& error = reply.result.GetError();
+  spdlog::debug("{} on {}: {}", command, GetNodeName(machine), error.what());
+  RequireThat(error.GetCode() != ErrorCode::kInvalid && error.GetCode() != ErrorCode::kGone,
+              "{} on {} fails with {}: {}", command, GetNodeName(machine), GetErrorCodeName(error.GetCode()),
+              error.what());
+  return std::nullopt;
+}
 
 // Each method sends one request. An empty result means an error that the API allows for that request.
 class Client {
@@ -22,7 +36,7 @@ class Client {
                                bool is_only_attempt);
   // Requires an error, which is INVALID if the node has examined the request.
   Task<> SendInvalidWrite(size_t machine, pb::WriteRequest request);
-  Task<bool> SendLookup(size_t machine, node::LookupRequest request);
+  Task<std::optional<node::LookupReply>> SendLookup(size_t machine, node::LookupRequest request);
   // Calls must not overlap if the scenario has explicit cutoff times.
   Task<std::optional<pb::SnapshotRecord>> TakeSnapshot(size_t machine);
   Task<std::optional<pb::SnapshotRecord>> GetRecord(size_t machine, pb::RecordRequest request);

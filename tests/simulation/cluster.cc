@@ -50,6 +50,12 @@ void Cluster::StartProcess(size_t machine) {
                                 [this, machine](const Error& error) { HandleFatalError(machine, error); });
   incarnation.transport = std::make_unique<SimulatedTransport>(network_, machine, *incarnation.process);
   incarnation.metadata = std::make_unique<SimulatedMetadataStore>(metadata_, machine, *incarnation.process);
+  auto scratch_file =
+      std::make_unique<SimulatedScratchFile>(scheduler_.GetRandom(), GetDisk(machine).GetConditions());
+  incarnation.scratch_file = scratch_file.get();
+  incarnation.row_cache =
+      std::make_unique<store::RowCache>(std::move(scratch_file), scenario_.cache_chunk_bytes);
+  if (scenario_.max_cache_bytes != UINT64_MAX) MaintainCache(incarnation);
   const node::NodeOptions options{
       .name = GetNodeName(machine),
       .peer_address = GetMachineAddress(machine),
@@ -58,8 +64,9 @@ void Cluster::StartProcess(size_t machine) {
       .config = scenario_.config,
       .tuning = scenario_.tuning};
   try {
-    incarnation.node = node::StartNode(
-        options, {*incarnation.process, *incarnation.transport, GetDisk(machine), *incarnation.metadata});
+    incarnation.node =
+        node::StartNode(options, {*incarnation.process, *incarnation.transport, GetDisk(machine),
+                                  *incarnation.metadata, incarnation.row_cache.get()});
     incarnation.process->ResumeProcess();
   } catch (const Error& error) {
     HandleFatalError(machine, error);
@@ -90,8 +97,19 @@ std::vector<std::string> Cluster::FindBytes(std::string_view bytes) const {
     for (const auto& [name, contents] : machines_[machine].disk.GetImage()) {
       if (contents->find(bytes) != std::string::npos) paths.push_back(GetNodeName(machine) + '/' + name);
     }
+    if (IsRunning(machine) &&
+        ViewBytes(machines_[machine].incarnation->scratch_file->contents).find(bytes) != std::string::npos)
+      paths.push_back(GetNodeName(machine) + "/scratch");
   }
   return paths;
+}
+
+void Cluster::MaintainCache(Incarnation& incarnation) {
+  Random& random = scheduler_.GetRandom();
+  incarnation.row_cache->SetBudget(random.DrawIndex(scenario_.max_cache_bytes + 1));
+  incarnation.row_cache->RebalanceChunks();
+  incarnation.process->StartTimer(random.DrawDuration(300ms, 2s),
+                                  [this, &incarnation] { MaintainCache(incarnation); });
 }
 
 void Cluster::HandleFatalError(size_t machine, const Error& error) {
@@ -112,7 +130,7 @@ void Cluster::DeliverCall(size_t machine,
       RequireThat(incarnation.open_calls.erase(start_index) == 1, "{} answers a call twice",
                   GetNodeName(machine));
       if (error)
-        RequireThat(error->GetCode() <= ErrorCode::kGone, "{} returns an internal error: {}",
+        RequireThat(error->GetCode() < ErrorCode::kUnreachable, "{} returns an internal error: {}",
                     GetNodeName(machine), error->what());
       return CallOrder{incarnation.id, start_index, ++incarnation.last_call_index};
     });

@@ -10,7 +10,9 @@
 #include "simulation/metadata.h"
 #include "simulation/network.h"
 #include "simulation/scenario.h"
+#include "simulation/scratch_file.h"
 #include "simulation/violation.h"
+#include "store/row_cache.h"
 
 namespace snapknn::simulation {
 
@@ -81,6 +83,8 @@ class Cluster {
     std::shared_ptr<Process> process;
     std::unique_ptr<SimulatedTransport> transport;
     std::unique_ptr<SimulatedMetadataStore> metadata;
+    const SimulatedScratchFile* scratch_file = nullptr;  // The cache owns it.
+    std::unique_ptr<store::RowCache> row_cache;
     std::unique_ptr<node::Node> node;
     uint64_t last_call_index = 0;
     std::map<uint64_t, Duration> open_calls;  // Start times by start_index.
@@ -93,6 +97,8 @@ class Cluster {
     size_t start_count = 0;
   };
 
+  // Stands for the memory monitor: it changes the cache's budget now and about once per second.
+  void MaintainCache(Incarnation& incarnation);
   void HandleFatalError(size_t machine, const Error& error);
   // Calls `start` on the node's event loop with a function that ends the call.
   void DeliverCall(size_t machine,

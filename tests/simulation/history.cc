@@ -153,6 +153,28 @@ void History::CheckLookupOrder(const OrderedLookup& lookup) {
   others.push_back(lookup);
 }
 
+void History::RecordSearch(const node::SearchRequest& request, const Knowledge& before,
+                           node::LookupReply reply) {
+  const uint64_t snapshot = reply.snapshot;
+  const uint64_t minimum = request.min_snapshot.value_or(before.snapshot);
+  RequireThat(snapshot >= minimum, "a search returns snapshot {}, expected at least {}", snapshot, minimum);
+  RequireEqual("the entry count of a search", reply.entries.size(), 1);
+  knowledge_.snapshot = std::max(knowledge_.snapshot, snapshot);
+  AddObservation(snapshot, [this, request, reply = std::move(reply)](const Reference& reference,
+                                                                     const pb::SnapshotRecord& record) {
+    RequireEqual("cutoff_time_ms of a search", reply.cutoff_time_ms, record.cutoff_time_ms());
+    CheckSearch(reference, request, reply.entries.front());
+  });
+}
+
+void History::RecordExportedOffsets(uint64_t snapshot, std::map<std::string, uint64_t> offsets) {
+  AddObservation(snapshot,
+                 [offsets = std::move(offsets)](const Reference& reference, const pb::SnapshotRecord&) {
+                   RequireThat(offsets == reference.GetOffsets(), "the exported offsets are {}, expected {}",
+                               offsets, reference.GetOffsets());
+                 });
+}
+
 // The first observation saves the lists of the previous snapshot for the second one.
 void History::RecordChanges(uint64_t snapshot, uint32_t shard, uint32_t shard_count,
                             std::vector<uint64_t> user_ids) {
@@ -231,6 +253,28 @@ std::map<uint64_t, NeighborList> History::ComputeShardLists(const Reference& ref
       lists[user_id] = reference.ComputeList({user.vector, scenario_.config.k, user.excluded_ids});
   }
   return lists;
+}
+
+void History::CheckSearch(const Reference& reference, const node::SearchRequest& request,
+                          const node::LookupEntry& entry) const {
+  Query query{CopyArray<float>(request.vector), request.count == 0 ? scenario_.config.k : request.count,
+              CopyArray<uint64_t>(request.excluded_ids)};
+  if (request.after) query.after = {request.after->score, request.after->item_id};
+  const uint64_t id = request.subject_id;
+  try {
+    if (request.subject == node::SearchRequest::Subject::kUser)
+      return CheckUserList(reference, id, std::move(query), entry, request.with_scores);
+    if (request.subject == node::SearchRequest::Subject::kItem) {
+      CheckPresence(fmt::format("item {}", id), reference.GetItems().contains(id), entry);
+      if (!entry.is_present) return;
+      query.vector = reference.GetItems().at(id).vector;
+      query.excluded_ids.push_back(id);
+    }
+    CheckPresence("the entry", true, entry);
+    CheckList("the entry", reference.ComputeList(query), entry, request.with_scores);
+  } catch (const Violation& violation) {
+    throw Violation("in a search, {}", violation.what());
+  }
 }
 
 void History::CheckExport(const Reference& reference, const pb::ExportRequest& request, uint32_t shard_count,

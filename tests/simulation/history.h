@@ -42,6 +42,8 @@ class History {
   void RecordFirstSnapshot(uint64_t position, const pb::SnapshotRecord& record);
   void RecordLookup(const node::LookupRequest& request, const Knowledge& before,
                     Reply<node::LookupReply> reply);
+  void RecordSearch(const node::SearchRequest& request, const Knowledge& before, node::LookupReply reply);
+  void RecordExportedOffsets(uint64_t snapshot, std::map<std::string, uint64_t> offsets);
   void RecordChanges(uint64_t snapshot, uint32_t shard, uint32_t shard_count, std::vector<uint64_t> user_ids);
   void RecordExport(const pb::ExportRequest& request, uint32_t shard_count, pb::ExportReply reply);
   // Requires that `reply` shows `snapshot`: no write may follow that snapshot's cutoff.
@@ -70,6 +72,8 @@ class History {
                      const node::LookupEntry& entry, bool has_scores) const;
   std::map<uint64_t, NeighborList> ComputeShardLists(const Reference& reference, uint32_t shard,
                                                      uint32_t shard_count) const;
+  void CheckSearch(const Reference& reference, const node::SearchRequest& request,
+                   const node::LookupEntry& entry) const;
   void CheckExport(const Reference& reference, const pb::ExportRequest& request, uint32_t shard_count,
                    const pb::ExportReply& reply) const;
   void CheckRecord(const Reference& reference, const Reference::ItemChanges& changes,

@@ -116,9 +116,9 @@ Scenario DrawScenario(Random& random) {
       scenario.config.snapshot_interval == 0ms && scenario.config.node_count <= 4 && random.DrawBool(0.2);
   scenario.has_metadata_rollback = random.DrawBool(0.1);
   // The node does not support these yet.
-  scenario.has_exclusions = scenario.has_item_updates = scenario.has_erasure_phase = false;
-  scenario.has_sources = scenario.has_searches = scenario.has_change_readers = scenario.has_interval_changes =
-      false;
+  scenario.has_exclusions = scenario.has_item_updates = false;
+  scenario.has_searches = scenario.has_change_readers = false;
+  scenario.has_sources = scenario.has_interval_changes = scenario.has_erasure_phase = false;
   return scenario;
 }
 

@@ -40,6 +40,8 @@ Task<> Script::RunPhases() {
   if (cluster_.GetMachines().size() > 3 && random_.DrawBool(0.3)) co_await SurviveLastingFault();
   BeginPhase("reading a whole snapshot");
   co_await ReadWholeSnapshot();
+  BeginPhase("reading the feed");
+  co_await CheckFeed();
   if (scenario_.has_erasure_phase) co_await CheckErasure();
   co_await CheckStorageBounds();
   BeginPhase("reading every record");
@@ -83,6 +85,12 @@ Task<> Script::WaitForStatus(std::function<bool(const pb::ClusterStatus&)> predi
   });
 }
 
+Task<> Script::RetryLookup(const node::LookupRequest& request, std::optional<size_t> fixed_machine) {
+  co_await RetryUntil([&](size_t machine) -> Task<bool> {
+    co_return (co_await client_.SendLookup(fixed_machine.value_or(machine), request)).has_value();
+  });
+}
+
 Task<uint64_t> Script::PublishSnapshot() {
   std::optional<pb::SnapshotRecord> record;
   co_await RetryUntil([&](size_t machine) -> Task<bool> {
@@ -116,7 +124,8 @@ Task<> Script::SurviveLastingFault() {
   co_await workload_.StopTraffic();
   co_await PublishSnapshot();
   const node::LookupRequest request{.user_ids = workload_.GetUserIds()};
-  co_await RetryUntil([&](size_t machine) { return client_.SendLookup(machine, request); });
+  co_await RetryLookup(request);
+  co_await CheckFeed();
   CountProbe("client.progress_under_lasting_fault");
   co_await faults_.HealFaults();
   co_await WaitUntilRepaired();
@@ -137,7 +146,7 @@ Task<> Script::ReadWholeSnapshot() {
   }
   for (const size_t machine : cluster_.GetMachines()) {
     const node::LookupRequest request{.with_scores = true, .user_ids = workload_.GetUserIds()};
-    co_await RetryUntil([&](size_t) { return client_.SendLookup(machine, request); });
+    co_await RetryLookup(request, machine);
   }
   if (!scenario_.has_exports) co_return;
   pb::ExportRequest request;
@@ -153,6 +162,22 @@ Task<> Script::ReadWholeSnapshot() {
       co_return !error;
     });
   }
+}
+
+// Each kind of read must be answered, and the snapshot interval that was set last must be in force.
+Task<> Script::CheckFeed() {
+  FeedWorkload& feed = workload_.GetFeed();
+  if (scenario_.has_searches) co_await RetryUntil([&](size_t machine) { return feed.SearchItems(machine); });
+  if (scenario_.has_change_readers)
+    co_await RetryUntil([&](size_t machine) { return feed.ReadChanges(machine); });
+  if (scenario_.has_sources) co_await RetryUntil([&](size_t machine) { return feed.ReadOffset(machine); });
+  if (!scenario_.has_interval_changes) co_return;
+  const uint64_t snapshot = history_.GetKnowledge().snapshot;
+  co_await WaitForStatus([&](const pb::ClusterStatus& status) {
+    if (status.snapshot().snapshot() < snapshot) return false;
+    feed.CheckInterval(status.snapshot_interval_ms());
+    return status.snapshot_interval_ms() == 0 || status.snapshot().snapshot() >= snapshot + 2;
+  });
 }
 
 // Every vector that a deleted user has had must leave all files, although the cluster gets no request.

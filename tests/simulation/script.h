@@ -24,6 +24,8 @@ class Script {
   Task<> WaitUntilRepaired();
   Task<> SurviveLastingFault();
   Task<> ReadWholeSnapshot();
+  Task<> RetryLookup(const node::LookupRequest& request, std::optional<size_t> fixed_machine = std::nullopt);
+  Task<> CheckFeed();
   Task<> CheckErasure();
   Task<> RetryTokenAfter(Duration delay);
   Task<> CheckStorageBounds();

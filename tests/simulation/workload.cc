@@ -19,15 +19,17 @@ Workload::Workload(Cluster& cluster, History& history, Client& client)
       client_(client),
       random_(cluster.GetScheduler().GetRandom()),
       generator_(random_, cluster.GetScenario()),
+      feed_(cluster, history, client, generator_),
       tasks_(cluster.GetClient(), random_) {}
 
 void Workload::StartTraffic(bool retries_writes) {
   const Duration write_gap = cluster_.GetScenario().mean_write_gap;
-  if (retries_writes)
-    tasks_.StartPeriodicTask(write_gap, [this]() -> Task<> {
-      if (pending_write_count_ < kMaxPendingWriteCount)
-        co_await WriteWithRetries(generator_.DrawWrite(client_.GetCutoffClockMs()), 0.1);
-    });
+  if (retries_writes) {
+    tasks_.StartPeriodicTask(write_gap, [this] { return WriteChanges(); });
+    if (cluster_.GetScenario().has_exclusions)
+      tasks_.StartPeriodicTask(write_gap, [this] { return ConsumeItems(); });
+  }
+  feed_.StartTraffic(tasks_);
   tasks_.StartPeriodicTask(4 * write_gap, [this] { return WriteWithoutToken(); });
   tasks_.StartPeriodicTask(2s, [this] { return RepeatAcknowledgedWrite(); });
   tasks_.StartPeriodicTask(
@@ -44,6 +46,37 @@ void Workload::StartTraffic(bool retries_writes) {
     tasks_.StartTask([this] { return RequestSnapshots(); });
 }
 
+// Writes of one source that overlap expect the same offset, so only one of them may apply.
+Task<> Workload::WriteChanges() {
+  if (pending_write_count_ >= kMaxPendingWriteCount) co_return;
+  pb::WriteRequest request = generator_.DrawWrite(client_.GetCutoffClockMs());
+  if (cluster_.GetScenario().has_sources && random_.DrawBool()) {
+    pb::WriteRequest::Source& source = *request.mutable_source();
+    source.set_name(generator_.DrawSourceName());
+    source.set_expected_offset(random_.DrawBool(0.05) ? 0
+                                                      : history_.GetOffsets().GetKnownOffset(source.name()));
+    source.set_next_offset(source.expected_offset() + random_.DrawInteger(1, 1000));
+  }
+  co_await WriteWithRetries(std::move(request), 0.1);
+}
+
+// Some users exclude the best items of their lists, as a feed server does after it has shown them.
+Task<> Workload::ConsumeItems() {
+  node::LookupRequest lookup;
+  lookup.count = random_.DrawInteger(1, cluster_.GetScenario().config.k);
+  lookup.user_ids = {ConvertIndexToId(4), generator_.DrawUserId(), generator_.DrawUserId()};
+  const std::optional<node::LookupReply> reply = co_await client_.SendLookup(cluster_.DrawMachine(), lookup);
+  if (!reply || pending_write_count_ >= kMaxPendingWriteCount) co_return;
+  pb::WriteRequest request;
+  for (size_t index = 0; index < lookup.user_ids.size(); ++index) {
+    for (const uint64_t item_id : CopyArray<uint64_t>(reply->entries[index].ids)) {
+      AppendValue(*request.mutable_excluded_user_ids(), lookup.user_ids[index]);
+      AppendValue(*request.mutable_excluded_item_ids(), item_id);
+    }
+  }
+  if (!request.excluded_user_ids().empty()) co_await WriteWithRetries(std::move(request), 0.1);
+}
+
 // Some writes are sent to two nodes at once. Some are abandoned after BUSY, and must then have no effect.
 Task<> Workload::WriteWithRetries(pb::WriteRequest request, double abandon_probability) {
   ++pending_write_count_;
@@ -55,7 +88,7 @@ Task<> Workload::WriteWithRetries(pb::WriteRequest request, double abandon_proba
     while (true) {
       const WriteOutcome outcome =
           co_await client_.SendWrite(cluster_.DrawMachine(), request, before, is_only_attempt);
-      if (outcome == WriteOutcome::kAcknowledged) co_return;
+      if (outcome == WriteOutcome::kAcknowledged || outcome == WriteOutcome::kConflict) co_return;
       if (outcome == WriteOutcome::kUnknown) is_only_attempt = false;
       if (is_only_attempt && random_.DrawBool(abandon_probability)) co_return;
       co_await SleepFor(cluster_.GetClient(), random_.DrawDuration(20ms, 2s));

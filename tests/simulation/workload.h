@@ -1,9 +1,7 @@
 // Open-loop traffic of every kind, sent to random nodes.
 #pragma once
 
-#include "simulation/client.h"
-#include "simulation/task_group.h"
-#include "simulation/write_generator.h"
+#include "simulation/feed_workload.h"
 
 namespace snapknn::simulation {
 
@@ -20,10 +18,13 @@ class Workload {
   // that the write was not applied, it gives up with `abandon_probability`.
   Task<> WriteWithRetries(pb::WriteRequest request, double abandon_probability = 0);
 
+  FeedWorkload& GetFeed() { return feed_; }
   WriteGenerator& GetGenerator() { return generator_; }
   std::vector<uint64_t> GetUserIds() const { return generator_.GetUserIds(); }
 
  private:
+  Task<> WriteChanges();
+  Task<> ConsumeItems();
   Task<> WriteWithoutToken();
   Task<> RepeatAcknowledgedWrite();
   Task<> LookUpUsers(node::LookupRequest::Mode mode);
@@ -39,6 +40,7 @@ class Workload {
   Client& client_;
   Random& random_;
   WriteGenerator generator_;
+  FeedWorkload feed_;
   TaskGroup tasks_;
   uint64_t last_token_ = 0;
   size_t pending_write_count_ = 0;

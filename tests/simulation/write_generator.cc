@@ -113,7 +113,7 @@ void WriteGenerator::AddUsers(pb::WriteRequest& request, const std::vector<uint6
 void WriteGenerator::AddExclusions(pb::WriteRequest& request) {
   std::vector<uint64_t> user_ids = CopyArray<uint64_t>(request.user_ids() + request.deleted_user_ids());
   std::vector<uint64_t> item_ids = CopyArray<uint64_t>(request.item_ids() + request.updated_item_ids());
-  user_ids.push_back(DrawId(scenario_.user_id_count));
+  user_ids.push_back(DrawUserId());
   for (int count = random_.DrawOneOf({0, 1, 8, 60}); count > 0; --count) {
     item_ids.push_back(DrawId(next_burst_index_ + 50));
     AppendValue(*request.mutable_excluded_user_ids(), random_.DrawElement(user_ids));

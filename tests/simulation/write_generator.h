@@ -29,13 +29,18 @@ class WriteGenerator {
   // Returns a write that removes every user and item so far.
   pb::WriteRequest CreateFullDeletion() const;
 
+  std::vector<float> DrawVector();
+  // These two return an ID that DrawWrite may use.
+  uint64_t DrawUserId() { return DrawId(scenario_.user_id_count); }
+  uint64_t DrawItemId() { return DrawId(next_burst_index_); }
+  std::string DrawSourceName() { return random_.DrawBool() ? "clips" : "takedowns"; }
+
   // Returns the IDs of DrawWrite and DrawNewUser so far, and some that neither has used.
   std::vector<uint64_t> GetUserIds() const;
 
  private:
   using VectorsById = std::map<uint64_t, std::vector<float>>;
 
-  std::vector<float> DrawVector();
   uint64_t DrawId(size_t id_count);
   // Returns up to `count` distinct IDs with an index below `id_count`, and adds them to `used_ids`.
   std::vector<uint64_t> DrawIds(size_t count, size_t id_count, std::set<uint64_t>& used_ids);

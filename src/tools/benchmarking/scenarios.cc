@@ -142,6 +142,7 @@ void AddViralOverLimit(ScriptBuilder& script) {
   };
   const uint64_t limit = script.options.hot_item_limit;
   AddBaseline(script);
+  add_topic("half", "half-takedown", limit / 2);
   add_topic("at-limit", "at-limit-takedown", limit);
   add_topic("one-over", "one-over-takedown", limit + 1);
   add_topic("twice", "twice-takedown", 2 * limit);
@@ -262,8 +263,8 @@ constexpr Scenario kScenarios[] = {
      AddSlowViral<false>, kFans},
     {"viral-slow-burst", "the same, with a burst before the takedown", AddSlowViral<true>, kFans},
     {"viral-copies", "exact copies of one vector, whose oldest 1% then expire", AddViralCopies, kFans},
-    {"viral-over-limit", "topics of --hot-item-limit items, of one more, and of twice as many",
-     AddViralOverLimit, kFans | kHotItemLimit},
+    {"viral-over-limit", "topics below, at, one item over and far over --hot-item-limit", AddViralOverLimit,
+     kFans | kHotItemLimit},
     {"viral-hourly", "a topic in every snapshot, of which --viral-topics are live", AddHourlyViral},
     {"zero-users", "5% of the users are zero vectors", AddZeroUsers, kZeroVectors},
     {"one-hot", "all users and items become one-hot vectors, and stay so", AddOneHot},
