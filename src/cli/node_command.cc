@@ -12,9 +12,9 @@
 #include "base/system_limits.h"
 #include "base/system_runtime.h"
 #include "cli/config_flags.h"
+#include "cli/metadata_flags.h"
 #include "cli/server_flags.h"
 #include "kernel/filter.h"
-#include "metadata/etcd_store.h"
 #include "net/tcp_transport.h"
 #include "net/tls.h"
 #include "node/node.h"
@@ -33,7 +33,7 @@ struct NodeFlags {
   net::Address http_address{"127.0.0.1", 8001};
   net::Address peer_address{"127.0.0.1", 9001};
   std::string advertise_host;
-  std::vector<std::string> metadata_endpoints;
+  MetadataFlags metadata;
   uint32_t thread_count = CountUsableCores();
   uint64_t memory_limit_bytes = GetUsableMemoryBytes();
   uint64_t disk_limit_bytes = UINT64_MAX;
@@ -109,11 +109,10 @@ void RunNode(const NodeFlags& flags) {
       runtime, {.listen_address = flags.peer_address,
                 .tls = peer_tls ? &*peer_tls : nullptr,
                 .silence_timeout = std::max<std::chrono::milliseconds>(flags.config.failure_timeout, 3s)});
-  metadata::EtcdStore metadata(context.get_executor(), flags.metadata_endpoints,
-                               peer_tls ? &*peer_tls : nullptr);
+  MetadataConnection metadata(context.get_executor(), flags.metadata, peer_tls ? &*peer_tls : nullptr);
   const node::NodeOptions options = CreateNodeOptions(flags);
   const std::unique_ptr<node::Node> node =
-      node::StartNode(options, {runtime, transport, file_system, metadata, &row_cache});
+      node::StartNode(options, {runtime, transport, file_system, metadata.GetStore(), &row_cache});
 
   server::FrontEnd front_end{runtime, *node, std::move(credentials), client_tls ? &*client_tls : nullptr,
                              options.tuning.client_buffer_bytes};
@@ -154,12 +153,7 @@ void AddNodeCommand(CLI::App& app) {
   command->add_option("--data-directory", flags->data_directory, "Created if it is missing")
       ->type_name("DIR")
       ->required();
-  command
-      ->add_option("--metadata", flags->metadata_endpoints,
-                   "The metadata members' --listen addresses, separated by commas")
-      ->type_name("HOST:PORT")
-      ->delimiter(',')
-      ->required();
+  AddMetadataFlags(*command, flags->metadata);
   command->add_option("--nodes", flags->config.node_count, "The nodes that a new cluster waits for")
       ->required();
   AddAddressFlag(*command, "--listen", flags->client_address, "The listener for Redis clients");

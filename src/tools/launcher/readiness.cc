@@ -45,12 +45,10 @@ void ProbeMetadataMember(const ClusterFile& cluster, const ProcessEntry& entry) 
   asio::io_context context;
   metadata::HttpConnection connection(context.get_executor(), net::ParseAddress(entry.http_endpoint),
                                       tls ? &*tls : nullptr);
-  auto state =
-      asio::co_spawn(context, metadata::FetchMemberState(connection, kProbeTimeout), asio::use_future);
+  auto outcome =
+      asio::co_spawn(context, metadata::RequireServingMember(connection, kProbeTimeout), asio::use_future);
   context.run();
-  if (const MemberState::Phase phase = state.get().phase(); phase != MemberState::SERVING) {
-    throw Error(ErrorCode::kTryAgain, "its phase is {}", MemberState::Phase_Name(phase));
-  }
+  outcome.get();
 }
 
 }  // namespace
