@@ -56,7 +56,7 @@ void WriteFile(const fs::path& path, std::string_view contents) {
 
 // Returns the subjectAltName entry for `host`.
 std::string FormatAlternativeName(std::string_view flag, const std::string& host) {
-  static const std::regex kDnsName(R"([A-Za-z0-9][-A-Za-z0-9_]*(\.[-A-Za-z0-9_]+)*)");
+  static const std::regex kDnsName(R"((\*\.)?[A-Za-z0-9][-A-Za-z0-9_]*(\.[-A-Za-z0-9_]+)*)");
   boost::system::error_code error;
   boost::asio::ip::make_address(host, error);
   if (!error && host.find('%') == std::string::npos) return "IP:" + host;
