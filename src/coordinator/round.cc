@@ -3,34 +3,34 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "coordinator/change_log.h"
 
 namespace snapknn::coordinator {
 namespace {
 
-// Returns the nodes whose reply has a nonzero counter.
-template <typename Getter>
-std::vector<rpc::NodeId> SelectNodes(const StepResult& result, Getter get_count) {
-  std::vector<rpc::NodeId> nodes;
-  for (const auto& [node, reply] : result.replies) {
-    if (get_count(reply.counters()) > 0) nodes.push_back(node);
+pb::RoundRecord AdoptSegments(Transaction& transaction, std::span<const pb::StepReply::Deltas> segments) {
+  pb::RoundRecord record;
+  for (const pb::StepReply::Deltas& segment : segments) {
+    pb::RoundRecord::Deltas& entry = *record.add_deltas();
+    *entry.mutable_shards() = segment.shards();
+    *entry.mutable_segment() = transaction.AdoptSegment(segment.stored());
   }
-  return nodes;
+  return record;
 }
 
 }  // namespace
 
-bool IsBulkLoad(const ClusterState& state, const pb::SnapshotRecord& levels) {
+bool IsBulkLoad(const ClusterState& state, const pb::SnapshotRecord& gauges) {
   const pb::SnapshotRecord& published = state.GetPublishedSnapshot().record();
-  return levels.item_count() > 2 * published.item_count() || levels.user_count() > 2 * published.user_count();
+  return gauges.item_count() > 2 * published.item_count() || gauges.user_count() > 2 * published.user_count();
 }
 
 RoundRunner::Round RoundRunner::ChooseRange() const {
-  const ClusterState& state = context_.state;
+  const ClusterState& state = state_;
   const pb::StoredSnapshot* pending = state.FindPendingSnapshot();
   const uint64_t end_position =
       pending != nullptr ? pending->record().cutoff_position() : state.head.last_position();
-  const uint64_t max_bytes =
-      context_.tuning.round_bytes_per_node * context_.GetTopology().GetLiveNodes().size();
+  const uint64_t max_bytes = term_.GetTuning().round_bytes_per_node * state_.topology->GetLiveNodes().size();
   Round round{.last_position = state.head.processed_position()};
   uint64_t byte_count = 0;
   for (auto row = state.log.rows.upper_bound(round.last_position);
@@ -48,13 +48,18 @@ RoundRunner::Round RoundRunner::ChooseRange() const {
   return round;
 }
 
-Task<StepResult> RoundRunner::RunStep(Round& round, std::string phase, pb::StepRequest request,
+Task<StepResult> RoundRunner::RunStep(Round& round, Phase phase, pb::StepRequest request,
                                       std::optional<std::vector<rpc::NodeId>> nodes) {
-  context_.SetPhase(std::move(phase), "the step to finish");
-  StepResult result = co_await steps_.RunStep(
-      std::move(request), nodes ? *std::move(nodes) : context_.GetTopology().GetLiveNodes());
+  phases_.SetPhase(phase, "the step to finish");
+  StepResult result = co_await steps_.RunStep(std::move(request),
+                                              nodes ? *std::move(nodes) : state_.topology->GetLiveNodes());
   AddCounters(round.counters, result.counters);
   co_return result;
+}
+
+Task<> RoundRunner::RunStep(Round& round, Phase phase, std::map<rpc::NodeId, pb::StepRequest> requests) {
+  phases_.SetPhase(phase, "the step to finish");
+  AddCounters(round.counters, (co_await steps_.RunStep(std::move(requests))).counters);
 }
 
 Task<uint64_t> RoundRunner::RunRound() {
@@ -68,13 +73,13 @@ Task<uint64_t> RoundRunner::RunRound() {
 
 // Each segment is read by the least loaded of its live holders.
 Task<> RoundRunner::ScatterLog(Round& round) {
-  const rpc::Topology& topology = context_.GetTopology();
+  const rpc::Topology& topology = *state_.topology;
   std::map<rpc::NodeId, pb::StepRequest> requests;
   std::map<rpc::NodeId, uint64_t> byte_counts;
   uint64_t item_delivery_count = 0;
   for (const pb::LogEntry& entry : round.entries) {
     if (!entry.has_segment()) continue;
-    pb::SegmentLocation location = context_.state.segments.LocateSegment(entry.segment());
+    pb::SegmentLocation location = state_.segments.LocateSegment(entry.segment());
     rpc::NodeId reader = rpc::kNoNode;
     for (const rpc::NodeId node : location.nodes()) {
       if (topology.IsLive(node) && (reader == rpc::kNoNode || byte_counts[node] < byte_counts[reader]))
@@ -91,145 +96,161 @@ Task<> RoundRunner::ScatterLog(Round& round) {
     *input->mutable_location() = std::move(location);
   }
   round.counters.mutable_record()->set_item_delivery_count(item_delivery_count);
-  context_.SetPhase("scatter", "the step to finish");
-  AddCounters(round.counters, (co_await steps_.RunStep(std::move(requests))).counters);
-}
-
-// A few items that many users share are hubs, and cheaper to treat as ordinary. A burst is at least k of
-// them.
-bool RoundRunner::AreCandidatesHot(const pb::Counters& counters) {
-  recent_hot_candidate_count_ += static_cast<double>(counters.hot_candidate_count());
-  return counters.hot_candidate_count() > 0 && recent_hot_candidate_count_ >= context_.config.k &&
-         counters.record().hot_item_count() + counters.hot_candidate_count() <=
-             context_.config.hot_item_limit;
+  co_await RunStep(round, Phase::kScatter, std::move(requests));
 }
 
 uint32_t RoundRunner::GetSearchLimit(const Round& round) const {
-  const pb::SnapshotRecord& levels = round.counters.record();
-  const bool is_bulk_load = IsBulkLoad(context_.state, levels);
-  const bool is_ahead_of_schedule = context_.config.snapshot_interval > 0s && !is_bulk_load &&
-                                    context_.state.FindPendingSnapshot() == nullptr;
+  const pb::SnapshotRecord& gauges = round.counters.record();
+  const bool is_bulk_load = IsBulkLoad(state_, gauges);
+  const bool is_ahead_of_schedule = state_.GetSnapshotInterval(term_.GetConfig()) > 0s &&
+                                    (!is_bulk_load || state_.ServesLists()) &&
+                                    state_.FindPendingSnapshot() == nullptr;
   if (!(round.cutoff_time_ms || is_ahead_of_schedule)) return 0;
-  if (is_bulk_load && replanner_.IsOutgrown(levels.item_count(), 0)) return 0;
+  if (is_bulk_load && replanner_.IsOutgrown(gauges.item_count(), 0)) return 0;
   // Where nothing prunes, each node receives the queries of all nodes. This bounds the copies in flight.
   constexpr uint64_t kMaxQueryCopies = 32 << 20;
-  const uint64_t node_count = context_.GetTopology().GetLiveNodes().size();
+  const uint64_t node_count = state_.topology->GetLiveNodes().size();
   return std::clamp<uint64_t>(kMaxQueryCopies / (node_count * node_count), 1,
-                              context_.tuning.searches_per_round);
+                              term_.GetTuning().searches_per_round);
 }
 
 // If the new items would replace much of every list, one search per user costs less than their hits and their
 // copies to all members of a group.
-bool RoundRunner::ShouldRejoin(const pb::SnapshotRecord& old_levels, uint64_t new_item_count) const {
-  if (old_levels.user_count() == 0) return true;
-  const rpc::Topology& topology = context_.GetTopology();
-  const double hit_count = static_cast<double>(old_levels.user_count()) *
-                           std::min<uint64_t>(new_item_count, GetListLength(context_.config));
+bool RoundRunner::NeedsFullRecompute(const pb::SnapshotRecord& old_gauges, uint64_t new_item_count) const {
+  if (old_gauges.user_count() == 0) return true;
+  const rpc::Topology& topology = *state_.topology;
+  const double hit_count = static_cast<double>(old_gauges.user_count()) *
+                           std::min<uint64_t>(new_item_count, GetListLength(term_.GetConfig()));
   const double copy_count = static_cast<double>(new_item_count) * topology.GetLiveNodes().size() /
                             topology.GetPlans().front()->groups_size();
-  const bool is_rejoin = new_item_count > old_levels.item_count() / 2 &&
-                         hit_count + copy_count > context_.tuning.min_rejoin_hit_count;
-  if (is_rejoin) CountProbe("rejoin");
-  return is_rejoin;
+  const bool is_cheaper = new_item_count > old_gauges.item_count() / 2 &&
+                          hit_count + copy_count > term_.GetTuning().min_rejoin_hit_count;
+  if (is_cheaper) CountProbe("full_recompute");
+  return is_cheaper;
 }
 
 Task<> RoundRunner::ApplyChanges(Round& round) {
-  const pb::SnapshotRecord old_levels = context_.state.head.totals();
+  const pb::SnapshotRecord old_gauges = state_.head.totals();
   pb::StepRequest request;
   pb::StepRequest::Resolve& resolve = *request.mutable_resolve();
   if (round.cutoff_time_ms) resolve.set_cutoff_time_ms(*round.cutoff_time_ms);
-  resolve.set_previous_cutoff_time_ms(context_.state.GetPublishedSnapshot().record().cutoff_time_ms());
-  resolve.set_item_count(old_levels.item_count());
-  resolve.set_finds_hot_candidates(context_.config.hot_item_limit > 0 && old_levels.item_count() > 0);
-  const StepResult resolved = co_await RunStep(round, "resolve", request);
+  resolve.set_previous_cutoff_time_ms(state_.GetPublishedSnapshot().record().cutoff_time_ms());
+  resolve.set_item_count(old_gauges.item_count());
+  resolve.set_finds_hot_candidates(term_.GetConfig().hot_item_limit > 0 && old_gauges.item_count() > 0);
+  const StepResult resolved = co_await RunStep(round, Phase::kResolve, request);
 
-  pb::SnapshotRecord& levels = *round.counters.mutable_record();
-  uint64_t ordinary_count = resolved.counters.new_item_count();
-  request.mutable_route()->set_are_candidates_hot(AreCandidatesHot(resolved.counters));
-  if (request.route().are_candidates_hot()) {
-    CountProbe("hot_items");
-    levels.set_hot_item_count(levels.hot_item_count() + resolved.counters.hot_candidate_count());
-    ordinary_count -= resolved.counters.hot_candidate_count();
-  }
-  const bool is_rejoin = ShouldRejoin(old_levels, ordinary_count);
-  request.mutable_route()->set_is_rejoin(is_rejoin);
-  co_await RunStep(round, "route", request,
-                   SelectNodes(resolved, std::mem_fn(&pb::Counters::item_change_count)));
+  pb::SnapshotRecord& gauges = *round.counters.mutable_record();
+  const uint64_t hot_item_limit =
+      GetHotItemLimit(term_.GetConfig(), gauges.item_count(), state_.topology->GetLiveNodes().size());
+  const uint64_t hot_count = std::min(resolved.counters.hot_candidate_count(),
+                                      hot_item_limit - std::min(hot_item_limit, gauges.hot_item_count()));
+  if (hot_count > 0) CountProbe("hot_items");
+  gauges.set_hot_item_count(gauges.hot_item_count() + hot_count);
+  const uint64_t ordinary_count = resolved.counters.new_item_count() - hot_count;
+
+  // A primary needs about as long to read and encode a user as a group member needs to match a ball with this
+  // many items. A member has one ball per region for each user of a primary. In a small cluster, the hits
+  // cost more than the scan.
+  constexpr uint64_t kItemsPerUserScan = 4096;
+  pb::JoinMode mode;
+  mode.set_is_full_recompute(NeedsFullRecompute(old_gauges, ordinary_count));
+  mode.set_groups_match_hot_items(!mode.is_full_recompute() &&
+                                  hot_count * state_.topology->GetPlans().front()->groups_size() <=
+                                      std::min(kItemsPerUserScan, gauges.item_count() / 16));
+
+  co_await RouteChanges(round, resolved, mode, hot_count);
   if (resolved.counters.item_change_count() > 0) {
-    request.mutable_match()->set_is_rejoin(is_rejoin);
-    replanner_.RecordRound(co_await RunStep(round, "match", request), ordinary_count);
+    *request.mutable_match() = mode;
+    replanner_.RecordRound(co_await RunStep(round, Phase::kMatch, request), ordinary_count);
   }
-  request.mutable_merge()->set_is_rejoin(is_rejoin);
+  *request.mutable_merge()->mutable_mode() = mode;
   request.mutable_merge()->set_search_limit(GetSearchLimit(round));
-  co_await SearchUsers(round, co_await RunStep(round, "merge", request));
+  
+  co_await SearchUsers(round, co_await RunStep(round, Phase::kMerge, request));
+}
+
+Task<> RoundRunner::RouteChanges(Round& round, const StepResult& resolved, const pb::JoinMode& mode,
+                                 uint64_t hot_count) {
+  std::map<rpc::NodeId, pb::StepRequest> requests;
+  for (const auto& [node, reply] : resolved.replies) {
+    if (reply.counters().item_change_count() == 0 && !std::ranges::binary_search(resolved.recipients, node))
+      continue;
+    pb::StepRequest::Route& route = *requests[node].mutable_route();
+    *route.mutable_mode() = mode;
+    const uint64_t quota = std::min(hot_count, reply.counters().hot_candidate_count());
+    if (quota < reply.counters().hot_candidate_count()) route.set_hot_item_quota(quota);
+    hot_count -= quota;
+  }
+  co_await RunStep(round, Phase::kRoute, std::move(requests));
 }
 
 Task<> RoundRunner::SearchUsers(Round& round, StepResult merge) {
   pb::StepRequest search;
   search.mutable_search();
-  pb::StepRequest widen;
-  widen.mutable_widen();
-  co_await RunStep(round, "search", search, merge.recipients);
-  const StepResult widened = co_await RunStep(
-      round, "widen", widen,
-      SelectNodes(merge, [](const pb::Counters& counters) { return counters.record().search_count(); }));
-  co_await RunStep(round, "search", search, widened.recipients);
+  pb::StepRequest search_remote_regions;
+  search_remote_regions.mutable_search_remote_regions();
+  std::vector<rpc::NodeId> searching_nodes;
+  for (const auto& [node, reply] : merge.replies) {
+    if (reply.counters().started_search_count() > 0) searching_nodes.push_back(node);
+  }
+  co_await RunStep(round, Phase::kSearch, search, merge.recipients);
+  const StepResult sent =
+      co_await RunStep(round, Phase::kSearchRemoteRegions, search_remote_regions, searching_nodes);
+  co_await RunStep(round, Phase::kSearch, search, sent.recipients);
 }
 
 Task<> RoundRunner::PrepareRound(Round& round) {
-  const pb::SnapshotRecord& levels = round.counters.record();
-  round.publishes = round.cutoff_time_ms && round.counters.pending_search_count() == 0 &&
-                    !(IsBulkLoad(context_.state, levels) &&
-                      replanner_.IsOutgrown(levels.item_count(), levels.user_count()));
+  const pb::SnapshotRecord& gauges = round.counters.record();
+  round.publishes =
+      round.cutoff_time_ms && round.counters.pending_search_count() == 0 &&
+      !(IsBulkLoad(state_, gauges) && replanner_.IsOutgrown(gauges.item_count(), gauges.user_count()));
   pb::StepRequest request;
   request.mutable_finish();
   if (round.publishes) {
-    const int64_t window_ms = context_.config.window.count();
+    const int64_t window_ms = term_.GetConfig().window.count();
     request.mutable_finish()->set_window_end_ms(std::min(*round.cutoff_time_ms, INT64_MAX - window_ms) +
                                                 window_ms);
   }
-  for (const auto& [node, reply] : (co_await RunStep(round, "finish", request)).replies) {
-    for (const pb::StepReply::Deltas& deltas : reply.deltas()) {
-      *round.record.add_deltas()->mutable_shards() = deltas.shards();
-      round.segments.push_back(deltas.stored());
-    }
+  for (const auto& [node, reply] : (co_await RunStep(round, Phase::kFinish, request)).replies) {
+    round.deltas.insert(round.deltas.end(), reply.deltas().begin(), reply.deltas().end());
+    if (reply.has_changed_users()) round.changed_users.push_back(reply.changed_users());
   }
 
   // A process outside the placement does not prepare, so it must not answer from its lease any more.
-  if (round.publishes && membership_.GetForeignLeaseEnd() > context_.GetTime()) {
+  if (round.publishes && membership_.GetForeignLeaseEnd() > term_.GetTime()) {
     CountProbe("lease_awaited");
-    context_.SetPhase("prepare", "the read leases of failed nodes to end");
-    co_await SleepFor(context_.runtime, membership_.GetForeignLeaseEnd() - context_.GetTime(),
+    phases_.SetPhase(Phase::kPrepare, "the read leases of failed nodes to end");
+    co_await SleepFor(term_.GetRuntime(), membership_.GetForeignLeaseEnd() - term_.GetTime(),
                       steps_.GetStopToken());
   }
   request.mutable_prepare()->set_publishes(round.publishes);
-  co_await RunStep(round, "prepare", request);
+  co_await RunStep(round, Phase::kPrepare, request);
 }
 
 Task<> RoundRunner::CommitRound(Round& round) {
-  context_.SetPhase("publish", "the metadata store");
+  phases_.SetPhase(Phase::kPublish, "the metadata store");
   round.counters.mutable_record()->set_round_count(1);
-  round.counters.mutable_record()->set_region_count(context_.GetTopology().GetPlans().front()->groups_size());
-  co_await context_.CommitTransaction([&](Transaction& transaction) {
+  round.counters.mutable_record()->set_region_count(state_.topology->GetPlans().front()->groups_size());
+  co_await term_.CommitTransaction([&](Transaction& transaction) {
     pb::Head& head = transaction.head;
     head.mutable_round()->set_number(head.round().number() + 1);
-    head.mutable_round()->set_epoch(context_.GetTopology().GetEpoch());
+    head.mutable_round()->set_epoch(state_.topology->GetEpoch());
     head.set_processed_position(round.last_position);
     head.set_pending_search_count(round.counters.pending_search_count());
     AddRecord(*head.mutable_totals(), round.counters.record());
     CopyLevels(*head.mutable_totals(), round.counters.record());
-    for (int index = 0; index < round.record.deltas_size(); ++index) {
-      *round.record.mutable_deltas(index)->mutable_segment() =
-          transaction.AdoptSegment(round.segments[index]);
+    if (!round.deltas.empty())
+      transaction.PutRow(state_.rounds, head.round().number(), AdoptSegments(transaction, round.deltas));
+    if (round.publishes) {
+      ChangeLog(state_).AddSnapshot(transaction, state_.FindPendingSnapshot()->record().snapshot(),
+                                    AdoptSegments(transaction, round.changed_users));
+      schedule_.PublishSnapshot(transaction);
     }
-    if (!round.segments.empty())
-      transaction.PutRow(context_.state.rounds, head.round().number(), round.record);
-    if (round.publishes) schedule_.PublishSnapshot(transaction);
     transaction.RunAfterCommit([&] {
       for (const pb::LogEntry& entry : round.entries) sequencer_.RemoveFromBacklog(entry);
     });
   });
-  if (round.publishes) recent_hot_candidate_count_ *= 15.0 / 16;
+
   CountProbe(round.publishes ? "published_round" : "unpublished_round");
 }
 

@@ -1,6 +1,7 @@
 // Runs rounds: each one consumes a range of the log, and may publish a snapshot.
 #pragma once
 
+#include "coordinator/phase.h"
 #include "coordinator/replanner.h"
 #include "coordinator/sequencer.h"
 #include "coordinator/snapshot_schedule.h"
@@ -9,13 +10,15 @@ namespace snapknn::coordinator {
 
 // Returns whether the users or the items have doubled since the published snapshot. Searches then wait for
 // the cutoff, and rounds wait for a plan that fits the new data.
-bool IsBulkLoad(const ClusterState& state, const pb::SnapshotRecord& levels);
+bool IsBulkLoad(const ClusterState& state, const pb::SnapshotRecord& gauges);
 
 class RoundRunner {
  public:
-  RoundRunner(CoordinatorContext& context, const Membership& membership, StepCaller& steps,
-              Sequencer& sequencer, SnapshotSchedule& schedule, Replanner& replanner)
-      : context_(context),
+  RoundRunner(Term& term, ClusterState& state, PhaseTracker& phases, const Membership& membership,
+              StepCaller& steps, Sequencer& sequencer, SnapshotSchedule& schedule, Replanner& replanner)
+      : term_(term),
+        state_(state),
+        phases_(phases),
         membership_(membership),
         steps_(steps),
         sequencer_(sequencer),
@@ -32,29 +35,33 @@ class RoundRunner {
     std::optional<int64_t> cutoff_time_ms;  // Set if the round reaches the pending cutoff.
     pb::Counters counters;
     bool publishes = false;
-    pb::RoundRecord record;
-    std::vector<pb::StoredSegment> segments;
+    std::vector<pb::StepReply::Deltas> deltas;
+    std::vector<pb::StepReply::Deltas> changed_users;
   };
 
   Round ChooseRange() const;
-  Task<StepResult> RunStep(Round& round, std::string phase, pb::StepRequest request,
+  Task<StepResult> RunStep(Round& round, Phase phase, pb::StepRequest request,
                            std::optional<std::vector<rpc::NodeId>> nodes = std::nullopt);
+  Task<> RunStep(Round& round, Phase phase, std::map<rpc::NodeId, pb::StepRequest> requests);
   Task<> ScatterLog(Round& round);
   Task<> ApplyChanges(Round& round);
+  // Of the candidates that `resolved` reports, `hot_count` become hot.
+  Task<> RouteChanges(Round& round, const StepResult& resolved, const pb::JoinMode& mode, uint64_t hot_count);
   Task<> SearchUsers(Round& round, StepResult merge);
   Task<> PrepareRound(Round& round);
   Task<> CommitRound(Round& round);
-  bool AreCandidatesHot(const pb::Counters& counters);
-  bool ShouldRejoin(const pb::SnapshotRecord& old_levels, uint64_t new_item_count) const;
+
+  bool NeedsFullRecompute(const pb::SnapshotRecord& old_gauges, uint64_t new_item_count) const;
   uint32_t GetSearchLimit(const Round& round) const;
 
-  CoordinatorContext& context_;
+  Term& term_;
+  ClusterState& state_;
+  PhaseTracker& phases_;
   const Membership& membership_;
   StepCaller& steps_;
   Sequencer& sequencer_;
   SnapshotSchedule& schedule_;
   Replanner& replanner_;
-  double recent_hot_candidate_count_ = 0;  // Recent hot candidates, decaying with each snapshot.
 };
 
 }  // namespace snapknn::coordinator

@@ -1,6 +1,10 @@
 #include "engine/engine.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/probe.h"
+#include "engine/partition_steps.h"
+#include "engine/scatter_step.h"
 
 namespace snapknn::engine {
 
@@ -8,55 +12,51 @@ Engine::Engine(Dependencies dependencies, std::string node_name, const ClusterCo
                const Tuning& tuning)
     : dependencies_(std::move(dependencies)),
       node_name_(std::move(node_name)),
-      space_(config.space),
-      k_(config.k),
+      config_(config),
       tuning_(tuning),
-      step_finished_(dependencies_.runtime),
-      state_(config.space, tuning) {
-  dependencies_.rpc.ServeInline(rpc::Method::kDeliverParcels, [this](std::string message) {
+      state_lock_(dependencies_.runtime),
+      member_(std::make_unique<GroupMember>(config.space, dependencies_.row_cache)) {
+  dependencies_.rpc.ServeInline(rpc::Method::kDeliverRows, [this](std::string message) {
     Inbox::CheckEpoch(message, epoch_);
-    received_messages_.push_back(std::move(message));
+    received_messages_.push_back(ShareBytes(std::move(message)));
     return std::string();
   });
 }
 
 void Engine::ObservePublication(const pb::Publication& publication) {
-  if (publication.revision().sequence() < publication_.revision().sequence()) return;
-  publication_ = publication;
-  if (!open_round_ || *open_round_ != publication.round()) return;
-  committed_round_ = *std::exchange(open_round_, std::nullopt);
-  committed_sent_bytes_ = prepared_sent_bytes_;
-  is_commit_unapplied_ = true;
-  has_prepared_snapshot_ = false;
+  if (publication.revision().sequence() >= publication_.revision().sequence()) publication_ = publication;
 }
 
-const UserShard* Engine::FindUsers(uint64_t user_id, uint64_t round_number, uint64_t round_epoch) {
-  const bool is_open_round =
-      open_round_ && open_round_->number() == round_number && open_round_->epoch() == round_epoch;
-  if (!topology_ || (round_number > committed_round_.number() && !is_open_round)) return nullptr;
-  const uint32_t shard = topology_->GetShard(user_id);
-  return shard < users_by_shard_.size() ? users_by_shard_[shard] : nullptr;
+Task<> Engine::RunStateJob(std::function<void(ParallelRunner&)> job) {
+  if (is_state_lost_)
+    throw Error(ErrorCode::kTryAgain, "{} must reload its state after a disk error", node_name_);
+  ParallelRunner& runner = dependencies_.runtime.GetParallelRunner();
+  const std::optional<Error> error =
+      co_await CatchError(RunJob(dependencies_.runtime, Pool::kCompute, [&] { job(runner); }));
+  if (!error) co_return;
+  if (error->GetCode() != ErrorCode::kStorage) throw Error(*error);
+  MarkStateLost(*error);
+  throw Error(ErrorCode::kTryAgain, "{} cannot use its scratch file: {}", node_name_, error->what());
 }
 
-pb::InspectReply Engine::InspectId(const pb::InspectRequest& request) {
-  const uint64_t id = request.has_item_id() ? request.item_id() : request.user_id();
-  const auto found = state_.GetShards().find(topology_ ? topology_->GetShard(id) : 0);
-  if (found == state_.GetShards().end() || !found->second.items ||
-      committed_round_.number() < request.min_round() || is_commit_unapplied_) {
-    throw Error(ErrorCode::kTryAgain, "{} does not hold the current state of ID {}", node_name_, id);
+void Engine::MarkStateLost(const Error& cause) {
+  if (std::exchange(is_state_lost_, true)) return;
+  CountProbe("state_lost");
+  spdlog::error("reloading all shards and partitions: {}", cause.what());
+}
+
+void Engine::CheckStep(const pb::StepRequest& request) const {
+  if (request.epoch() != epoch_) {
+    CountProbe("stale_step");
+    throw Error(ErrorCode::kTryAgain, "the step has epoch {}, but {} is in epoch {}", request.epoch(),
+                node_name_, epoch_);
   }
-  pb::InspectReply reply = request.has_item_id() ? found->second.items->InspectItem(id) : pb::InspectReply();
-  reply.set_shard(found->first);
-  if (request.has_item_id()) return reply;
-  found->second.users->ReadUser(id, committed_round_.number(), [&](const UserView& user) {
-    if (user.state == UserState::kAbsent) return;
-    reply.set_is_present(true);
-    reply.mutable_vector()->assign(user.vector);
-    reply.set_list_length(user.list.GetSize());
-    if (user.list.GetBall() != kUnbounded)
-      reply.set_ball_score(ConvertDistanceToScore(space_.metric, user.list.GetBall().distance));
-  });
-  return reply;
+  // A node that was left out of the next epoch learns of its rounds only from heartbeats.
+  if (request.publication().round() != publication_.round()) {
+    CountProbe("step_after_later_round");
+    throw Error(ErrorCode::kTryAgain, "the step follows round {}, but round {} is committed",
+                request.publication().round().number(), publication_.round().number());
+  }
 }
 
 Task<pb::StepReply> Engine::RunStep(pb::StepRequest request) {
@@ -66,38 +66,18 @@ Task<pb::StepReply> Engine::RunStep(pb::StepRequest request) {
     std::exchange(epoch_stop_, {}).request_stop();
   }
   const std::stop_token stop = epoch_stop_.get_token();
-  if (request.has_store_checkpoints() && request.epoch() == epoch_) {
-    // This step touches no shard, so it runs beside the following rounds.
-    if (checkpoint_round_ != request.publication().round().number()) {
-      throw Error(ErrorCode::kTryAgain, "{} holds no checkpoints of round {}", node_name_,
-                  request.publication().round().number());
-    }
-    checkpoint_round_.reset();
-    pb::StepReply reply;
-    co_await StoreBundles(dependencies_.runtime, dependencies_.segments,
-                          std::exchange(checkpoint_bundles_, {}), request.publication().segment_epoch(), stop,
-                          reply);
-    co_return reply;
-  }
-  co_await step_finished_.WaitUntil([&] { return !is_step_running_ || request.epoch() != epoch_; });
-  if (request.epoch() != epoch_) {
-    CountProbe("stale_step");
-    throw Error(ErrorCode::kTryAgain, "the step has epoch {}, but {} is in epoch {}", request.epoch(),
-                node_name_, epoch_);
-  }
-  // A node that was left out of the next epoch learns of its rounds only from heartbeats.
-  if (!request.has_configure() && request.publication().round() != publication_.round()) {
-    CountProbe("step_after_later_round");
-    throw Error(ErrorCode::kTryAgain, "the step follows round {}, but round {} is committed",
-                request.publication().round().number(), publication_.round().number());
-  }
-  is_step_running_ = true;
-  Result<pb::StepReply> result = co_await CatchError(
-      request.has_configure() ? ApplyPlacement(request.configure(), stop) : RunComputeStep(request, stop));
-  is_step_running_ = false;
-  step_finished_.NotifyAll();
+  if (request.has_store_checkpoints()) co_return co_await StoreCheckpoints(request, stop);
+
+  pb::StepReply reply;
+  const std::optional<Error> error =
+      co_await CatchError(state_lock_.RunExclusively(StateLock::Priority::kStep, [&]() -> Task<> {
+        CheckStep(request);
+        reply = co_await (request.has_configure() ? ApplyPlacement(request.configure(), stop)
+                                                  : RunComputeStep(request, stop));
+      }));
   if (stop.stop_requested()) throw Error(ErrorCode::kTryAgain, "epoch {} has ended", request.epoch());
-  co_return std::move(result.GetValue());
+  if (error) throw Error(*error);
+  co_return reply;
 }
 
 Task<std::vector<std::string>> Engine::ReadWriteBatches(const pb::StepRequest::Scatter& request,
@@ -112,47 +92,75 @@ Task<std::vector<std::string>> Engine::ReadWriteBatches(const pb::StepRequest::S
   co_return batches;
 }
 
+std::vector<PendingSegment> Engine::DispatchStep(StepContext& context, const pb::StepRequest& request,
+                                                 std::span<std::string> write_batches) {
+  switch (request.step_case()) {
+    case pb::StepRequest::kSendPartitions:
+      SendPartitions(context, request.send_partitions());
+      break;
+    case pb::StepRequest::kInstallPartitions:
+      member_->InstallPartitions(context, request.install_partitions());
+      break;
+    case pb::StepRequest::kSample:
+      SampleShards(context, request.sample());
+      break;
+    case pb::StepRequest::kRelay:
+      context.inbox.ForwardBatches(context.outbox);
+      break;
+    case pb::StepRequest::kScatter:
+      ScatterWrites(context, request.scatter(), write_batches);
+      break;
+    case pb::StepRequest::kCommit:
+      if (request.commit().checkpoint_shards().empty()) break;
+      checkpoint_readers_.clear();
+      checkpoint_round_ = request.publication().round().number();
+      for (const uint32_t shard : request.commit().checkpoint_shards())
+        checkpoint_readers_.emplace_back(shards_.at(shard), checkpoint_round_);
+      break;
+    default:
+      SNAPKNN_CHECK(round_ != nullptr);
+      return round_->RunStep(context, request);
+  }
+  return {};
+}
+
 Task<pb::StepReply> Engine::RunComputeStep(const pb::StepRequest& request, std::stop_token stop) {
   Runtime& runtime = dependencies_.runtime;
-  if (is_commit_unapplied_) co_await CommitOrAbortRound();
+  co_await CommitObservedRound();
   SNAPKNN_CHECK(committed_round_ == request.publication().round());
   if (request.has_resolve()) {
-    open_round_.emplace().set_number(committed_round_.number() + 1);
-    open_round_->set_epoch(epoch_);
+    pb::RoundId id;
+    id.set_number(committed_round_.number() + 1);
+    id.set_epoch(request.epoch());
+    round_ = std::make_unique<NodeRound>(id, published_round_, tuning_, shards_, *member_);
   }
   std::vector<std::string> write_batches;
   if (request.has_scatter()) write_batches = co_await ReadWriteBatches(request.scatter(), stop);
 
-  const std::shared_ptr<const rpc::Topology> topology = topology_;
   std::vector<Shard*> primaries;
-  for (auto& [index, shard] : state_.GetShards()) {
-    if (shard.items) primaries.push_back(&shard);
+  for (auto& [index, shard] : shards_) {
+    if (shard.IsPrimary()) primaries.push_back(&shard);
   }
   pb::StepReply reply;
-  Outbox outbox(*topology, self_, topology->GetLiveNodes().size() > tuning_.max_direct_node_count);
-  StepContext context{*topology, region_maps_,
-                      space_,    {k_, request.list_length()},
-                      primaries, runtime.GetParallelRunner(),
-                      stop,      inbox_,
-                      outbox,    reply};
-  std::vector<std::string> messages = std::exchange(received_messages_, {});
-  std::vector<DeltaBundle> bundles;
-  co_await RunJob(runtime, Pool::kCompute, [&] {
-    for (std::string& message : messages) inbox_.AddMessage(std::exchange(message, {}));
-    bundles = state_.RunStep(context, request, write_batches);
-    for (pb::Parcel& parcel : outbox.TakeLocalParcels()) inbox_.AddParcel(std::move(parcel));
+  Outbox outbox(*topology_, self_, topology_->GetLiveNodes().size() > tuning_.max_direct_node_count);
+  std::vector<SharedBytes> messages = std::exchange(received_messages_, {});
+  std::vector<PendingSegment> segments;
+  co_await RunStateJob([&](ParallelRunner& runner) {
+    const ListPolicy policy{config_.k, request.list_length()};
+    StepContext context{*topology_, region_maps_, config_.space, policy, primaries,
+                        runner,     stop,         inbox_,        outbox, reply};
+    inbox_.AddMessages(std::exchange(messages, {}));
+    segments = DispatchStep(context, request, write_batches);
+    inbox_.AddMessages(outbox.TakeLocalMessages());
   });
   if (stop.stop_requested()) co_return reply;
 
-  if (request.has_commit() && !request.commit().checkpoint_shards().empty()) {
-    checkpoint_bundles_ = std::exchange(bundles, {});
-    checkpoint_round_ = committed_round_.number();
-  }
-  co_await RunConcurrently(runtime, bundles.empty() ? 1 : 2, [&](size_t index) {
+  const SegmentWriter writer{runtime, dependencies_.segments, request.publication().segment_epoch(), stop};
+  co_await RunConcurrently(runtime, segments.empty() ? 1 : 2, [&](size_t index) {
     return index == 0 ? outbox.DeliverMessages(runtime, dependencies_.rpc, stop, reply)
-                      : StoreBundles(runtime, dependencies_.segments, std::move(bundles),
-                                     request.publication().segment_epoch(), stop, reply);
+                      : writer.StoreSegments(std::move(segments), reply);
   });
+
   if (request.has_prepare()) {
     has_prepared_snapshot_ = request.prepare().publishes();
     prepared_sent_bytes_ = dependencies_.transport.GetSentByteCount();
@@ -163,138 +171,65 @@ Task<pb::StepReply> Engine::RunComputeStep(const pb::StepRequest& request, std::
   co_return reply;
 }
 
-// Applies a committed round or reverts an aborted one. An open round's outcome must be known.
-Task<> Engine::CommitOrAbortRound() {
+Task<> Engine::CommitObservedRound() {
+  if (!round_ || HasOpenRound()) co_return;
+  // The lists already contain the round, so lookups continue while the job applies the rest.
+  std::unique_ptr<NodeRound> round = std::move(round_);
+  committed_round_ = round->GetId();
+  published_round_ = GetPublishedRound();
+  committed_sent_bytes_ = prepared_sent_bytes_;
+  has_prepared_snapshot_ = false;
+  co_await RunStateJob([&](ParallelRunner& runner) { std::exchange(round, nullptr)->CommitRound(runner); });
+  co_await ReclaimVersions();
+}
+
+Task<> Engine::AbortRound() {
+  CountProbe(std::exchange(has_prepared_snapshot_, false) ? "prepared_snapshot_aborted" : "round_aborted");
+  std::unique_ptr<NodeRound> round = std::move(round_);
+  co_await RunStateJob([&](ParallelRunner& runner) { std::exchange(round, nullptr)->AbortRound(runner); });
+}
+
+Task<> Engine::ReclaimVersions() {
+  if (round_) co_return;
+  const uint64_t oldest_round = std::min(GetOldestReadableRound(), published_round_);
+  co_await RunStateJob([&](ParallelRunner& runner) {
+    VisitShards(shards_, runner, [&](Shard& shard) { shard.ReclaimVersions(oldest_round); });
+  });
+}
+
+// This step runs beside the following rounds. It holds the state lock only while it encodes a few megabytes.
+Task<pb::StepReply> Engine::StoreCheckpoints(const pb::StepRequest& request, std::stop_token stop) {
+  const size_t segment_bytes = std::min<size_t>(tuning_.delta_bytes, 8 << 20);
+  const size_t batch_bytes = std::min<size_t>(16 * segment_bytes, 4 << 20);
+  // A batch waits this long for the end of a round, and then delays the round instead of starving.
+  constexpr Duration kMaxRoundWait = 500ms;
   Runtime& runtime = dependencies_.runtime;
-  ParallelRunner& runner = runtime.GetParallelRunner();
-  if (is_commit_unapplied_) {
-    const uint64_t oldest_round = std::min(GetOldestReadableRound(), committed_round_.number());
-    co_await RunJob(runtime, Pool::kCompute, [&] { state_.CommitRound(runner, oldest_round); });
-    is_commit_unapplied_ = false;
-  } else if (open_round_) {
-    CountProbe(has_prepared_snapshot_ ? "prepared_snapshot_aborted" : "round_aborted");
-    const uint64_t round = std::exchange(open_round_, std::nullopt)->number();
-    has_prepared_snapshot_ = false;
-    co_await RunJob(runtime, Pool::kCompute, [&] { state_.AbortRound(runner, round); });
-  }
-}
-
-// A new epoch is committed after every round of the earlier epochs, so its publication settles the open
-// round.
-Task<pb::StepReply> Engine::ApplyPlacement(const pb::StepRequest::Configure& request, std::stop_token stop) {
-  topology_ = std::make_shared<rpc::Topology>(request.placement());
-  self_ = topology_->FindNode(node_name_);
-  SNAPKNN_CHECK(topology_->IsLive(self_));
-  dependencies_.rpc.ObservePlacement(request.placement());
-  dependencies_.segments.SetTopology(topology_, self_);
-  received_messages_.clear();
-  inbox_ = {};
-  checkpoint_bundles_.clear();
-  checkpoint_round_.reset();
-
-  co_await CommitOrAbortRound();
-  co_await DropShards(committed_round_ != publication_.round());
+  const SegmentWriter writer{runtime, dependencies_.segments, request.publication().segment_epoch(), stop,
+                             storage::Priority::kBackground};
+  const uint64_t round = request.publication().round().number();
   pb::StepReply reply;
-  co_await RunJob(dependencies_.runtime, Pool::kCompute, [&] {
-    state_.GetMember().ApplyTopology(*topology_, self_, dependencies_.runtime.GetParallelRunner(), reply);
-  });
-  co_await LoadShards(stop);
-  is_configured_ = true;
-  co_await LoadRegionMaps(request, stop);
-  co_return reply;
-}
-
-// Drops the copies that the placement has moved, or everything if this node has missed a round.
-Task<> Engine::DropShards(bool drops_all) {
-  std::vector<Shard> dropped;
-  for (auto& [index, shard] : state_.GetShards()) {
-    const bool is_primary = !drops_all && topology_->GetPrimary(index) == self_;
-    const bool is_backup = !drops_all && topology_->GetBackup(index) == self_;
-    if (!is_primary && !is_backup) users_by_shard_[index] = nullptr;
-    if (!is_primary)
-      dropped.push_back({index, is_backup ? nullptr : std::move(shard.users), std::move(shard.items)});
+  for (bool is_finished = false; !is_finished;) {
+    const Duration deadline = runtime.GetMonotonicTime() + kMaxRoundWait;
+    while (HasOpenRound() && runtime.GetMonotonicTime() < deadline)
+      co_await SleepFor(runtime, kMaxRoundWait / 50);
+    std::vector<PendingSegment> segments;
+    co_await state_lock_.RunExclusively(StateLock::Priority::kBackground, [&]() -> Task<> {
+      if (request.epoch() != epoch_ || checkpoint_round_ != round || checkpoint_readers_.empty())
+        throw Error(ErrorCode::kTryAgain, "{} holds no checkpoints of round {}", node_name_, round);
+      co_await RunStateJob([&](ParallelRunner&) {
+        for (size_t byte_count = 0; byte_count < batch_bytes && !checkpoint_readers_.empty();) {
+          PendingSegment segment = checkpoint_readers_.front().ReadSegment(segment_bytes);
+          if (checkpoint_readers_.front().IsFinished()) checkpoint_readers_.pop_front();
+          byte_count += segment.byte_count;
+          if (segment.byte_count > 0) segments.push_back(std::move(segment));
+        }
+      });
+      if (committed_round_.number() > round) CountProbe("checkpoint_beside_round");
+      is_finished = checkpoint_readers_.empty();
+      if (is_finished) co_await ReclaimVersions();
+    });
+    co_await writer.StoreSegments(std::move(segments), reply);
   }
-  std::erase_if(state_.GetShards(), [](const auto& entry) { return !entry.second.users; });
-  if (drops_all) committed_round_ = publication_.round();
-  co_await RunJob(dependencies_.runtime, Pool::kCompute, [&] {
-    dropped.clear();
-    if (drops_all) state_.GetMember() = GroupMember(space_);
-  });
-}
-
-Task<> Engine::LoadShards(std::stop_token stop) {
-  constexpr size_t kConcurrency = 4;
-  std::map<uint32_t, Shard>& shards = state_.GetShards();
-  users_by_shard_.resize(topology_->GetShardCount());
-  std::vector<Shard> missing;
-  for (uint32_t index = 0; index < topology_->GetShardCount(); ++index) {
-    const bool is_primary = topology_->GetPrimary(index) == self_;
-    if (!is_primary && topology_->GetBackup(index) != self_) continue;
-    Shard shard{index};
-    const auto found = shards.find(index);
-    if (found == shards.end())
-      shard.users = std::make_unique<UserShard>(space_.dimension, GetOldestReadableRound());
-    if (is_primary && (found == shards.end() || !found->second.items))
-      shard.items = std::make_unique<ItemShard>();
-    if (shard.users || shard.items) missing.push_back(std::move(shard));
-  }
-  // A shard whose data is unavailable must not keep the others from serving lookups.
-  std::optional<Error> failure;
-  const auto load_shard = [&](Shard& loaded) -> Task<> {
-    pb::ChainRequest request;
-    request.set_shard(loaded.index);
-    if (committed_round_.number() > 0) {
-      const pb::Chain chain = co_await dependencies_.fetch_chain(request, stop);
-      if (chain.last_round() != committed_round_.number()) {
-        throw Error(ErrorCode::kTryAgain, "round {} was committed during the load", chain.last_round());
-      }
-      co_await LoadShard(dependencies_.runtime, dependencies_.segments, chain, loaded, stop);
-      CountProbe("shard_loaded");
-    }
-    Shard& shard = shards.try_emplace(loaded.index, loaded.index).first->second;
-    if (loaded.users) shard.users = std::move(loaded.users);
-    if (loaded.items) shard.items = std::move(loaded.items);
-    users_by_shard_[shard.index] = shard.users.get();
-  };
-  const auto try_shard = [&](size_t index) -> Task<> {
-    if (auto error = co_await CatchError(load_shard(missing[index]))) failure = std::move(error);
-  };
-  co_await RunConcurrently(dependencies_.runtime, missing.size(), try_shard, kConcurrency);
-  if (failure) throw Error(*failure);
-}
-
-Task<> Engine::LoadRegionMaps(const pb::StepRequest::Configure& request, std::stop_token stop) {
-  const std::vector<const pb::Plan*>& plans = topology_->GetPlans();
-  std::erase_if(region_maps_, [&](const auto& entry) {
-    return std::ranges::count(plans, entry.first, &pb::Plan::id) == 0;
-  });
-  for (size_t index = 0; index < plans.size(); ++index) {
-    if (region_maps_.contains(plans[index]->id())) continue;
-    partition::RegionMap region_map(space_);
-    if (plans[index]->has_region_map()) {
-      const std::string bytes =
-          co_await dependencies_.segments.ReadSegment(request.region_maps(static_cast<int>(index)), 0, stop);
-      co_await RunJob(dependencies_.runtime, Pool::kCompute,
-                      [&] { region_map = partition::RegionMap::Parse(space_, bytes); });
-    }
-    region_maps_.emplace(plans[index]->id(), std::move(region_map));
-  }
-}
-
-Task<pb::ExportReply> Engine::ExportShard(pb::ExportRequest request) {
-  pb::ChainRequest chain_request;
-  chain_request.set_shard(request.shard());
-  chain_request.set_snapshot(request.snapshot());
-  const pb::Chain chain = co_await dependencies_.fetch_chain(chain_request, {});
-  Shard shard{request.shard()};
-  if (request.with_users() || request.with_lists()) {
-    shard.users = std::make_unique<UserShard>(space_.dimension, chain.last_round());
-  }
-  if (request.with_items()) shard.items = std::make_unique<ItemShard>();
-  co_await LoadShard(dependencies_.runtime, dependencies_.segments, chain, shard, {});
-  pb::ExportReply reply;
-  co_await RunJob(dependencies_.runtime, Pool::kCompute,
-                  [&] { reply = engine::ExportShard(std::exchange(shard, {}), request, space_.metric, k_); });
   co_return reply;
 }
 

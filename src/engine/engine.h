@@ -1,15 +1,14 @@
 // A node's part in the rounds: it runs the coordinator's steps and knows which rounds its shards can serve.
+// engine.cc has the steps, engine_placement.cc applies a new placement, and engine_queries.cc has the reads.
 #pragma once
 
-#include "engine/node_state.h"
-#include "protocol/cluster_config.h"
-#include "store/row_cache.h"
+#include "engine/checkpoint_reader.h"
+#include "engine/node_round.h"
+#include "engine/state_lock.h"
 
 namespace snapknn::engine {
 
-inline store::RowCache unlimited_row_cache;
-
-// Methods run on the event loop.
+// The methods run on the event loop.
 class Engine {
  public:
   struct Dependencies {
@@ -18,80 +17,110 @@ class Engine {
     rpc::Rpc& rpc;
     storage::SegmentClient& segments;
     std::function<Task<pb::Chain>(pb::ChainRequest, std::stop_token)> fetch_chain;
-    store::RowCache& row_cache = unlimited_row_cache;
+    store::RowCache& row_cache;
   };
 
   Engine(Dependencies dependencies, std::string node_name, const ClusterConfig& config, const Tuning& tuning);
 
-  // Null until the first kConfigure step.
+  // The topology is null until the first kConfigure step.
   const std::shared_ptr<const rpc::Topology>& GetTopology() const { return topology_; }
   // Returns whether this process has loaded its shards at least once.
-  bool IsConfigured() const { return is_configured_; }
+  bool IsConfigured() const { return configured_epoch_ > 0; }
   rpc::NodeId GetSelf() const { return self_; }
   uint64_t GetBallCount() const { return ball_count_; }
+  // Returns whether spilled rows were unreadable. Steps then fail until a new epoch has reloaded the state.
+  bool IsStateLost() const { return is_state_lost_; }
+  void MarkStateLost(const Error& cause);
 
-  // The newest publication that this node has seen; it has no snapshots before the first.
+  // Returns the newest publication that this node has seen. It has no snapshots before the first one.
   const pb::Publication& GetPublication() const { return publication_; }
   void ObservePublication(const pb::Publication& publication);
 
-  // Returns whether the coordinator may have published a snapshot that this node prepared but has not
-  // observed.
-  bool HasPreparedSnapshot() const { return has_prepared_snapshot_; }
+  // Returns whether a round is in progress whose commit this node has not observed.
+  bool HasOpenRound() const { return round_ && round_->GetId() != publication_.round(); }
+  // Returns whether the coordinator may have published a snapshot that this node has not observed.
+  bool HasPreparedSnapshot() const { return has_prepared_snapshot_ && HasOpenRound(); }
 
   // Returns this node's copy of the user's shard if it holds the given round, which must be committed, or
   // null.
-  const UserShard* FindUsers(uint64_t user_id, uint64_t round_number, uint64_t round_epoch);
-  // Throws Error(kTryAgain) unless this node is the primary of the ID's shard.
-  pb::InspectReply InspectId(const pb::InspectRequest& request);
-  Task<pb::InspectReply> InspectStoredId(pb::InspectRequest request) { co_return InspectId(request); }
-  bool HasOpenRound() const { return open_round_.has_value(); }
+  const std::shared_ptr<const UserShard>& FindUsers(uint64_t user_id, uint64_t round_number,
+                                                    uint64_t round_epoch) const;
 
   // Throws Error(kTryAgain) for a step of another epoch.
   Task<pb::StepReply> RunStep(pb::StepRequest request);
 
+  // These three methods run between steps. They throw Error(kTryAgain) if this node lacks the requested
+  // state.
+  Task<pb::InspectReply> InspectStoredId(pb::InspectRequest request);
+  Task<pb::SearchSubjectsReply> ReadSearchSubjects(pb::SearchSubjectsRequest request);
+  Task<pb::SearchItemsReply> SearchItems(pb::SearchItemsRequest request);
+
   Task<pb::ExportReply> ExportShard(pb::ExportRequest request);
 
  private:
-  Task<pb::StepReply> ApplyPlacement(const pb::StepRequest::Configure& request, std::stop_token stop);
+  uint64_t GetOldestReadableRound() const { return publication_.snapshots(0).round().number(); }
+  uint64_t GetPublishedRound() const { return publication_.snapshots().rbegin()->round().number(); }
+
+  Task<pb::StepReply> StoreCheckpoints(const pb::StepRequest& request, std::stop_token stop);
+
+  // The methods below need the state lock.
+
+  // Runs `job` on the compute pool. If it throws Error(kStorage), the state is lost.
+  Task<> RunStateJob(std::function<void(ParallelRunner&)> job);
+  void CheckStep(const pb::StepRequest& request) const;
   Task<pb::StepReply> RunComputeStep(const pb::StepRequest& request, std::stop_token stop);
   Task<std::vector<std::string>> ReadWriteBatches(const pb::StepRequest::Scatter& request,
                                                   std::stop_token stop);
-  Task<> CommitOrAbortRound();
+  // This method runs on the compute pool.
+  std::vector<PendingSegment> DispatchStep(StepContext& context, const pb::StepRequest& request,
+                                           std::span<std::string> write_batches);
+  // Commits the round if this node has observed that the coordinator did.
+  Task<> CommitObservedRound();
+  Task<> AbortRound();
+  Task<> ReclaimVersions();
+
+  Task<pb::StepReply> ApplyPlacement(const pb::StepRequest::Configure& request, std::stop_token stop);
   Task<> DropShards(bool drops_all);
-  Task<> LoadRegionMaps(const pb::StepRequest::Configure& request, std::stop_token stop);
   Task<> LoadShards(std::stop_token stop);
-  uint64_t GetOldestReadableRound() const { return publication_.snapshots(0).round().number(); }
+  Task<> LoadRegionMaps(const pb::StepRequest::Configure& request, std::stop_token stop);
+
+  const Shard& GetPrimaryShard(uint64_t id) const;
+  void CheckSearchView(const pb::SearchView& view) const;
 
   Dependencies dependencies_;
   const std::string node_name_;
-  const Space space_;
-  const uint32_t k_;
+  const ClusterConfig config_;
   const Tuning tuning_;
 
   uint64_t epoch_ = 0;
   std::stop_source epoch_stop_;
-  bool is_step_running_ = false;
-  Signal step_finished_;
+  uint64_t configured_epoch_ = 0;
   std::shared_ptr<const rpc::Topology> topology_;
   rpc::NodeId self_ = rpc::kNoNode;
-  bool is_configured_ = false;
   pb::Publication publication_;
 
-  NodeState state_;
-  std::vector<const UserShard*> users_by_shard_;  // Indexes the shards of state_ for lookups. Null: not held.
+  StateLock state_lock_;
+  Shards shards_;
+  std::vector<std::shared_ptr<const UserShard>> users_by_shard_;  // A shard that is not held has null.
+  std::unique_ptr<GroupMember> member_;
   RegionMaps region_maps_;
-  pb::RoundId committed_round_;            // The newest committed round that state_ holds.
-  std::optional<pb::RoundId> open_round_;  // state_ holds some of its changes, and its outcome is unknown.
-  bool is_commit_unapplied_ = false;
-  bool has_prepared_snapshot_ = false;
+  bool is_state_lost_ = false;
+  // The state contains this committed round, and the round of the newest snapshot up to it.
+  pb::RoundId committed_round_;
+  uint64_t published_round_ = 0;
 
-  std::vector<std::string> received_messages_;
+  std::unique_ptr<NodeRound> round_;
+  bool has_prepared_snapshot_ = false;
+  std::vector<SharedBytes> received_messages_;
   Inbox inbox_;
-  std::vector<DeltaBundle> checkpoint_bundles_;
-  std::optional<uint64_t>
-      checkpoint_round_;  // Set while checkpoint_bundles_ awaits its kStoreCheckpoints step.
+
+  // A kCommit step creates these readers, and the next kStoreCheckpoints step drains them.
+  std::deque<CheckpointReader> checkpoint_readers_;
+  uint64_t checkpoint_round_ = 0;
+
   uint64_t ball_count_ = 0;
-  // The transport's count when the newest committed round, and the open one, were prepared.
+  // The transport had sent these byte counts when the newest committed round, and the open one, were
+  // prepared.
   uint64_t committed_sent_bytes_ = 0;
   uint64_t prepared_sent_bytes_ = 0;
 };

@@ -1,185 +1,171 @@
 #include "engine/exchange.h"
 
-#include <absl/functional/function_ref.h>
-
 #include <cmath>
+#include <tuple>
 
 #include "base/probe.h"
 
 namespace snapknn::engine {
 namespace {
 
-// A message is closed once it has this size.
-constexpr size_t kMessageBytes = 16 << 20;
-// The broadcast bytes that one node forwards for its whole block: 50 ms at 10 Gb/s.
+// A message of small batches is closed at this size. A batch of this size is a message of its own, which all
+// of its destinations share.
+constexpr size_t kMinMessageBytes = 256 << 10;
+// A larger batch is split by rows.
+constexpr size_t kMaxBatchBytes = 4 << 20;
+// This many messages to one node are in flight at once.
+constexpr size_t kMessagesPerLink = 8;
+// One node forwards at most this many broadcast bytes for its whole relay group, which takes 50 ms at 10
+// Gb/s.
 constexpr double kMaxSharedRelayBytes = 64 << 20;
-// A larger parcel is split by rows, so that no message exceeds kMaxPeerMessageBytes.
-constexpr size_t kMaxParcelBytes = 64 << 20;
-
-// Calls `visit` with parcels of about kMessageBytes that have the same header and together the same rows.
-void SplitParcel(pb::Parcel parcel, absl::FunctionRef<void(const pb::Parcel&)> visit) {
-  const size_t part_count = parcel.ByteSizeLong() / kMessageBytes;
-  const std::string ids = std::exchange(*parcel.mutable_ids(), {});
-  const std::string vectors = std::exchange(*parcel.mutable_vectors(), {});
-  const std::string attributes = std::exchange(*parcel.mutable_attributes(), {});
-  const size_t row_count = ids.size() / sizeof(uint64_t);
-  for (size_t part = 0; part < part_count; ++part) {
-    const size_t first = part * row_count / part_count;
-    const size_t count = (part + 1) * row_count / part_count - first;
-    const auto get_rows = [&](const std::string& column) {
-      const size_t row_bytes = column.size() / row_count;
-      return column.substr(first * row_bytes, count * row_bytes);
-    };
-    parcel.set_ids(get_rows(ids));
-    parcel.set_vectors(get_rows(vectors));
-    parcel.set_attributes(get_rows(attributes));
-    visit(parcel);
-  }
-}
 
 }  // namespace
 
-void Outbox::BroadcastParcel(pb::Parcel parcel) {
-  // What one relay per block would send if every node broadcast a parcel of this size.
-  const double relay_bytes = std::pow(topology_.GetLiveNodes().size(), 1.5) * parcel.ByteSizeLong();
+void Outbox::Link::CloseMessage() {
+  if (!open_message.empty()) messages.push_back(ShareBytes(std::exchange(open_message, {})));
+}
+
+// A small batch first goes to the first member of the relay group, which sends those of all members as one.
+void Outbox::BroadcastBatch(RawBatch batch) {
+  if (batch.GetRowCount() == 0) return;
+  // That member would send this many bytes if every node broadcast a batch of this size.
+  const double relay_bytes = std::pow(topology_.GetLiveNodes().size(), 1.5) * batch.GetColumnBytes();
   const rpc::NodeId relay = topology_.GetRelay(topology_.GetBlock(self_), 0);
-  if (!uses_relays_ || relay == self_ || relay_bytes > kMaxSharedRelayBytes) {
-    return SendParcel(std::move(parcel), topology_.GetLiveNodes());
-  }
-  parcel.set_is_broadcast(true);
-  SendToRelay(parcel, relay);
+  if (!uses_relays_ || relay == self_ || relay_bytes > kMaxSharedRelayBytes)
+    return SendBatch(batch, topology_.GetLiveNodes());
+  batch.is_broadcast = true;
+  AppendBatch(batch, {&relay, 1});
 }
 
-void Outbox::ForwardParcel(pb::Parcel parcel) {
-  if (parcel.is_broadcast()) {
-    parcel.clear_is_broadcast();
-    return SendParcel(std::move(parcel), topology_.GetLiveNodes());
-  }
-  const std::vector<rpc::NodeId> destinations(parcel.destinations().begin(), parcel.destinations().end());
-  parcel.clear_destinations();
-  SendParcelDirectly(std::move(parcel), destinations);
+void Outbox::ForwardBatch(RawBatch batch) {
+  if (std::exchange(batch.is_broadcast, false)) return SendBatch(batch, topology_.GetLiveNodes());
+  const Destinations destinations = std::exchange(batch.destinations, {});
+  AppendBatch(batch, destinations);
 }
 
-void Outbox::SendToRelay(const pb::Parcel& parcel, rpc::NodeId relay) {
-  const std::lock_guard lock(mutex_);
-  AppendParcel(parcel, relay);
-  links_[relay].is_relay = true;
-}
-
-void Outbox::SendParcel(pb::Parcel parcel, std::span<const rpc::NodeId> destinations) {
-  if (parcel.ByteSizeLong() > kMaxParcelBytes) {
-    return SplitParcel(std::move(parcel), [&](const pb::Parcel& part) { SendParcel(part, destinations); });
+void Outbox::SendBatch(RawBatch batch, Destinations destinations) {
+  const size_t row_count = batch.GetRowCount();
+  if (row_count == 0) return;
+  if (batch.GetColumnBytes() > kMaxBatchBytes && row_count > 1) {
+    SendBatch(batch.SliceRows(0, row_count / 2), destinations);
+    return SendBatch(batch.SliceRows(row_count / 2, row_count - row_count / 2), destinations);
   }
-  if (!uses_relays_) return SendParcelDirectly(std::move(parcel), destinations);
-  std::map<uint32_t, std::vector<rpc::NodeId>> blocks;
-  for (const rpc::NodeId node : destinations) blocks[topology_.GetBlock(node)].push_back(node);
+  if (!uses_relays_) return AppendBatch(batch, destinations);
+
+  std::map<uint32_t, std::vector<rpc::NodeId>> relay_groups;
+  for (const rpc::NodeId node : destinations) relay_groups[topology_.GetBlock(node)].push_back(node);
   std::vector<rpc::NodeId> direct_nodes;
-  for (const auto& [block, nodes] : blocks) {
-    const rpc::NodeId relay = topology_.GetRelay(block, topology_.GetRankInBlock(self_));
-    const bool is_own_block = block == topology_.GetBlock(self_);
-    if (relay == self_ || (is_own_block && blocks.size() == 1) || nodes == std::vector{relay}) {
+  for (const auto& [relay_group, nodes] : relay_groups) {
+    const rpc::NodeId relay = topology_.GetRelay(relay_group, topology_.GetRankInBlock(self_));
+    const bool is_own_group = relay_group == topology_.GetBlock(self_);
+    if (relay == self_ || (is_own_group && relay_groups.size() == 1) || nodes == std::vector{relay}) {
       direct_nodes.insert(direct_nodes.end(), nodes.begin(), nodes.end());
       continue;
     }
-    parcel.mutable_destinations()->Assign(nodes.begin(), nodes.end());
-    SendToRelay(parcel, relay);
+    batch.destinations = nodes;
+    AppendBatch(batch, {&relay, 1});
   }
-  parcel.clear_destinations();
-  SendParcelDirectly(std::move(parcel), direct_nodes);
+  batch.destinations = {};
+  if (!direct_nodes.empty()) AppendBatch(batch, direct_nodes);
 }
 
-void Outbox::SendParcelDirectly(pb::Parcel parcel, std::span<const rpc::NodeId> destinations) {
+void Outbox::AppendBatch(const RawBatch& batch, Destinations next_hops) {
+  const auto append_to = [&](std::string& message) {
+    if (message.empty()) AppendValue(message, topology_.GetEpoch());
+    batch.AppendTo(message);
+  };
+  SharedBytes shared_message;
+  if (batch.GetColumnBytes() >= kMinMessageBytes) {
+    std::string message;
+    append_to(message);
+    shared_message = ShareBytes(std::move(message));
+  }
   const std::lock_guard lock(mutex_);
-  for (const rpc::NodeId node : destinations) {
-    if (node != self_) AppendParcel(parcel, node);
+  for (const rpc::NodeId node : next_hops) {
+    Link& link = links_[node];
+    shared_message ? link.messages.push_back(shared_message) : append_to(link.open_message);
+    if (link.open_message.size() >= kMinMessageBytes) link.CloseMessage();
+    link.is_relay |= batch.is_broadcast || !batch.destinations.empty();
+    if (node != self_) delivery_counts_[batch.counter] += batch.GetRowCount();
   }
-  if (std::ranges::find(destinations, self_) == destinations.end()) return;
-  local_parcels_.push_back(std::move(parcel));
-  has_local_parcels_ = true;
 }
 
-void Outbox::AppendParcel(const pb::Parcel& parcel, rpc::NodeId next_hop) {
-  std::vector<std::string>& messages = links_[next_hop].messages;
-  if (messages.empty() || messages.back().size() >= kMessageBytes) {
-    AppendValue(messages.emplace_back(), topology_.GetEpoch());
-  }
-  AppendValue(messages.back(), static_cast<uint32_t>(parcel.ByteSizeLong()));
-  parcel.AppendToString(&messages.back());
-
-  const size_t row_count = parcel.ids().size() / sizeof(uint64_t);
-  const pb::Parcel::Kind kind = parcel.kind();
-  if (kind == pb::Parcel::ITEM_WRITES || kind == pb::Parcel::NEW_ITEMS || kind == pb::Parcel::NEW_HOT_ITEMS) {
-    item_delivery_count_ += row_count;
-  }
-  if (kind == pb::Parcel::QUERIES) search_delivery_count_ += row_count;
+std::vector<SharedBytes> Outbox::TakeLocalMessages() {
+  const auto link = links_.find(self_);
+  if (link == links_.end()) return {};
+  link->second.CloseMessage();
+  return std::exchange(link->second.messages, {});
 }
 
 Task<> Outbox::DeliverMessages(Runtime& runtime, rpc::Rpc& rpc, std::stop_token stop, pb::StepReply& reply) {
   pb::SnapshotRecord& record = *reply.mutable_counters()->mutable_record();
-  record.set_item_delivery_count(record.item_delivery_count() + item_delivery_count_);
-  record.set_search_delivery_count(search_delivery_count_);
-  if (has_local_parcels_) reply.add_recipients(self_);
+  record.set_item_delivery_count(record.item_delivery_count() + delivery_counts_[DeliveryCounter::kItems]);
+  record.set_search_delivery_count(delivery_counts_[DeliveryCounter::kSearches]);
+
   std::vector<rpc::NodeId> nodes;
   size_t total_bytes = 0;
-  for (const auto& [node, link] : links_) {
+  for (auto& [node, link] : links_) {
+    link.CloseMessage();
     nodes.push_back(node);
     reply.add_recipients(node);
     if (link.is_relay) reply.add_relays(node);
-    for (const std::string& message : link.messages) total_bytes += message.size();
+    for (const SharedBytes& message : link.messages) total_bytes += message->size();
   }
   // The messages share this node's bandwidth, and the receiver's with as many from other nodes.
   const rpc::CallOptions options{rpc.GetTransferTimeout(total_bytes), stop};
-  co_await RunConcurrently(runtime, nodes.size(), [&](size_t index) -> Task<> {
-    for (std::string& message : links_[nodes[index]].messages) {
-      const Result<std::string> result =
-          co_await CatchError(rpc.CallBytes(topology_.GetAddress(nodes[index]), rpc::Method::kDeliverParcels,
-                                            ShareBytes(std::move(message)), options));
-      if (result.IsOk()) continue;
-      reply.add_unreachable_nodes(nodes[index]);
-      break;
-    }
+  co_await RunConcurrently(runtime, nodes.size(), [&](size_t node_index) -> Task<> {
+    const rpc::NodeId node = nodes[node_index];
+    std::vector<SharedBytes>& messages = links_[node].messages;
+    const auto send_message = [&](size_t index) -> Task<> {
+      co_await rpc.CallBytes(topology_.GetAddress(node), rpc::Method::kDeliverRows,
+                             std::move(messages[index]), options);
+    };
+    if (co_await CatchError(RunConcurrently(runtime, messages.size(), send_message, kMessagesPerLink)))
+      reply.add_unreachable_nodes(node);
   });
 }
 
 void Inbox::CheckEpoch(std::string_view message, uint64_t epoch) {
   if (message.size() >= sizeof(uint64_t) && LoadValue<uint64_t>(message) == epoch) return;
-  CountProbe("stale_parcel");
-  throw Error(ErrorCode::kTryAgain, "the parcels do not belong to epoch {}", epoch);
+  CountProbe("stale_rows");
+  throw Error(ErrorCode::kTryAgain, "the rows do not belong to epoch {}", epoch);
 }
 
-void Inbox::AddMessage(std::string_view message) {
-  for (message.remove_prefix(sizeof(uint64_t)); message.size() >= sizeof(uint32_t);) {
-    const std::string_view bytes = message.substr(sizeof(uint32_t), LoadValue<uint32_t>(message));
-    AddParcel(ParseMessage<pb::Parcel>(bytes));
-    message.remove_prefix(sizeof(uint32_t) + bytes.size());
+void Inbox::AddMessages(std::span<const SharedBytes> messages) {
+  for (const SharedBytes& message : messages) {
+    for (auto bytes = std::string_view(*message).substr(sizeof(uint64_t)); !bytes.empty();) {
+      const RawBatch batch = RawBatch::ParseBatch(bytes);
+      const bool is_relayed = batch.is_broadcast || !batch.destinations.empty();
+      (is_relayed ? relayed_batches_ : batches_[batch.kind]).push_back({batch, message});
+    }
   }
 }
 
-void Inbox::AddParcel(pb::Parcel parcel) {
-  const bool is_relayed = parcel.is_broadcast() || !parcel.destinations().empty();
-  (is_relayed ? relayed_parcels_ : parcels_.at(parcel.kind())).push_back(std::move(parcel));
-}
-
-// The rows of parcels that differ in nothing else are concatenated, or a broadcast by all P nodes would
-// arrive as P^2 parcels.
-void Inbox::ForwardParcels(Outbox& outbox) {
+// Small batches that differ only in their rows are concatenated. Otherwise a broadcast by all P nodes would
+// arrive as P^2 batches.
+void Inbox::ForwardBatches(Outbox& outbox) {
   CountProbe("relay");
-  std::map<std::string, pb::Parcel> parcels_by_header;
-  for (pb::Parcel& parcel : std::exchange(relayed_parcels_, {})) {
-    const std::string ids = std::exchange(*parcel.mutable_ids(), {});
-    const std::string vectors = std::exchange(*parcel.mutable_vectors(), {});
-    const std::string attributes = std::exchange(*parcel.mutable_attributes(), {});
-    std::string header = parcel.SerializeAsString();
-    const auto entry = parcels_by_header.try_emplace(std::move(header), std::move(parcel)).first;
-    pb::Parcel& merged = entry->second;
-    merged.mutable_ids()->append(ids);
-    merged.mutable_vectors()->append(vectors);
-    merged.mutable_attributes()->append(attributes);
-    if (merged.ByteSizeLong() < kMessageBytes) continue;
-    outbox.ForwardParcel(std::move(merged));
-    parcels_by_header.erase(entry);
+  struct MergedBatch {
+    RawBatch batch;
+    std::array<std::string, 3> columns;
+  };
+  using Header = std::tuple<uint8_t, BatchTarget, bool, std::string_view>;
+  std::map<Header, MergedBatch> merged_batches;
+  for (const auto& [batch, message] : relayed_batches_) {
+    if (batch.GetColumnBytes() >= kMinMessageBytes) {
+      outbox.ForwardBatch(batch);
+      continue;
+    }
+    const Header header{batch.kind, batch.target, batch.is_broadcast, ViewBytes(batch.destinations)};
+    MergedBatch& merged = merged_batches.try_emplace(header, batch).first->second;
+    for (size_t index = 0; index < merged.columns.size(); ++index)
+      merged.batch.columns[index] = merged.columns[index].append(batch.columns[index]);
+    if (merged.batch.GetColumnBytes() < kMinMessageBytes) continue;
+    outbox.ForwardBatch(merged.batch);
+    merged_batches.erase(header);
   }
-  for (auto& [header, parcel] : parcels_by_header) outbox.ForwardParcel(std::move(parcel));
+  for (const auto& [header, merged] : merged_batches) outbox.ForwardBatch(merged.batch);
+  relayed_batches_.clear();
 }
 
 }  // namespace snapknn::engine

@@ -1,39 +1,59 @@
 #include "engine/group_member.h"
 
-#include <algorithm>
-
 #include "base/probe.h"
 
 namespace snapknn::engine {
 namespace {
 
+// Sends the hits to the primaries of their users. A user with `limit` hits also gets a row of `LimitType`.
+template <typename LimitType>
 void SendHits(StepContext& context, const index::JoinResult& result, uint32_t limit) {
-  PrimarySender<Neighbor> hits(context, pb::Parcel::HITS);
-  PrimarySender<Neighbor> limits(context, pb::Parcel::HIT_LIMITS);
-  VisitUsers(result, [&](uint64_t user_id, std::span<const Neighbor> neighbors) {
-    HitRows& rows = hits.GetRows(user_id);
-    for (const Neighbor& neighbor : neighbors) rows.AddRow(user_id, {}, neighbor);
-    if (neighbors.size() == limit) limits.GetRows(user_id).AddRow(user_id, {}, neighbors.back());
+  constexpr size_t kMinTaskHitCount = 65'536;
+  const std::vector<index::Hit>& hits = result.hits;
+  const size_t task_count =
+      std::min(context.runner.GetThreadCount(), (hits.size() + kMinTaskHitCount - 1) / kMinTaskHitCount);
+  const auto find_user_start = [&](size_t index) {
+    while (index > 0 && index < hits.size() && hits[index].user_id == hits[index - 1].user_id) ++index;
+    return index;
+  };
+  context.runner.RunTasks(task_count, [&](size_t task) {
+    PrimarySender<Hits> hit_sender(context);
+    PrimarySender<LimitType> limit_sender(context);
+    const size_t task_end = (task + 1) * hits.size() / task_count;
+    for (size_t first = find_user_start(task * hits.size() / task_count), end = 0; first < task_end;
+         first = end) {
+      CountIterationAndYield();
+      end = find_user_start(first + 1);
+      const uint64_t user_id = hits[first].user_id;
+      Rows<Neighbor>& rows = hit_sender.GetRows(user_id);
+      for (size_t index = first; index < end; ++index) {
+        rows.ids.push_back(user_id);
+        rows.attributes.push_back(hits[index].neighbor);
+      }
+      if (end - first == limit) limit_sender.GetRows(user_id).AddRow(user_id, {}, hits[end - 1].neighbor);
+    }
+    hit_sender.SendRows();
+    limit_sender.SendRows();
   });
-  hits.SendRows();
-  limits.SendRows();
+}
+
+// Appends each run of rows that have the same version.
+void AppendItems(index::VersionedItemIndex& items, RowSpan<index::ItemVersion> rows) {
+  const size_t dimension = rows.GetVector(0).size();
+  for (size_t first = 0, end = 0; first < rows.GetSize(); first = end) {
+    while (end < rows.GetSize() && rows.attributes[end] == rows.attributes[first]) ++end;
+    items.AppendItems({rows.ids.subspan(first, end - first),
+                       rows.vectors.subspan(first * dimension, (end - first) * dimension)},
+                      rows.attributes[first]);
+  }
 }
 
 }  // namespace
 
-template <typename Attribute>
-std::map<GroupMember::RegionKey, Rows<Attribute>> GroupMember::TakeRowsByRegion(StepContext& context,
-                                                                                pb::Parcel::Kind kind) {
-  std::map<RegionKey, Rows<Attribute>> rows;
-  for (pb::Parcel& parcel : context.inbox.TakeParcels(kind)) {
-    rows[{parcel.plan(), parcel.region()}].AddParcel(std::exchange(parcel, {}));
-  }
-  return rows;
-}
-
 void GroupMember::IndexPartitions(ParallelRunner& runner) {
+  hot_items_.IndexItems(runner);
   for (auto& [key, region] : regions_) {
-    region.items.GetCommittedIndex().IndexItems(runner);
+    region.items.IndexItems(runner);
     region.balls.IndexBalls(runner);
   }
 }
@@ -41,16 +61,15 @@ void GroupMember::IndexPartitions(ParallelRunner& runner) {
 void GroupMember::ApplyTopology(const rpc::Topology& topology, rpc::NodeId self, ParallelRunner& runner,
                                 pb::StepReply& reply) {
   const uint32_t shard_count = topology.GetShardCount();
-  std::map<RegionKey, std::vector<bool>> owned_shards;
+  std::map<BatchTarget, std::vector<bool>> owned_shards;
   for (const pb::Plan* plan : topology.GetPlans()) {
     for (uint32_t region = 0; region < static_cast<uint32_t>(plan->groups_size()); ++region) {
       if (std::ranges::count(topology.GetGroup(plan->id(), region), self) == 0) continue;
       if (std::ranges::count(plan->groups(static_cast<int>(region)).nodes(), self) == 0)
-        CountProbe("substitute");
+        CountProbe("temporary_owner");
       std::vector<bool>& is_owned = owned_shards[{plan->id(), region}];
-      for (uint32_t shard = 0; shard < shard_count; ++shard) {
+      for (uint32_t shard = 0; shard < shard_count; ++shard)
         is_owned.push_back(&topology.GetPlan(shard) == plan && topology.GetOwner(region, shard) == self);
-      }
     }
   }
   std::erase_if(regions_, [&](const auto& entry) { return !owned_shards.contains(entry.first); });
@@ -58,7 +77,7 @@ void GroupMember::ApplyTopology(const rpc::Topology& topology, rpc::NodeId self,
   IndexPartitions(runner);
 
   for (auto& [key, is_owned] : owned_shards) {
-    Region& region = regions_.try_emplace(key, space_).first->second;
+    Region& region = regions_.try_emplace(key, space_, cache_).first->second;
     region.is_owned = std::move(is_owned);
     region.is_installed.resize(shard_count);
     bool has_lost_shard = false;
@@ -66,7 +85,7 @@ void GroupMember::ApplyTopology(const rpc::Topology& topology, rpc::NodeId self,
       if (region.is_owned[shard] && !region.is_installed[shard]) {
         pb::Partitions* missing = reply.add_missing_partitions();
         missing->set_shard(shard);
-        missing->add_regions(key.second);
+        missing->add_regions(key.region);
       } else if (!region.is_owned[shard] && region.is_installed[shard]) {
         region.is_installed[shard] = false;
         has_lost_shard = true;
@@ -74,34 +93,35 @@ void GroupMember::ApplyTopology(const rpc::Topology& topology, rpc::NodeId self,
     }
     if (!has_lost_shard) continue;
     const auto is_foreign = [&](uint64_t id) { return !region.is_owned[topology.GetShard(id)]; };
-    region.items.GetCommittedIndex().RemoveItemsIf(is_foreign);
+    region.items.RemoveItemsIf(is_foreign);
     region.balls.RemoveBallsIf(is_foreign);
   }
   reply.set_is_missing_hot_items(!has_hot_items_);
+  is_complete_ = has_hot_items_ && reply.missing_partitions().empty();
 }
 
 void GroupMember::InstallPartitions(StepContext& context, const pb::StepRequest::InstallPartitions& request) {
-  for (const auto& [key, items] : TakeRowsByRegion<NoAttribute>(context, pb::Parcel::RESIDENT_ITEMS)) {
-    regions_.at(key).items.GetCommittedIndex().AppendItems(ViewItems(items));
-  }
-  for (const auto& [key, balls] : TakeRowsByRegion<Neighbor>(context, pb::Parcel::BALLS)) {
-    regions_.at(key).balls.AppendBalls(ViewBalls(balls));
-  }
-  if (request.is_last()) IndexPartitions(context.runner);
+  for (const auto& batch : context.inbox.TakeBatches<ResidentItems>())
+    AppendItems(regions_.at(batch.target).items, batch);
+  for (const auto& batch : context.inbox.TakeBatches<ResidentHotItems>()) AppendItems(hot_items_, batch);
+  for (const auto& batch : context.inbox.TakeBatches<Balls>())
+    regions_.at(batch.target).balls.AppendBalls(ViewBalls(batch));
   for (auto& [key, region] : regions_) {
     for (const uint32_t shard : request.shards()) region.is_installed[shard] = region.is_owned[shard];
   }
-  const ItemRows hot_items = context.TakeRows<NoAttribute>(pb::Parcel::RESIDENT_HOT_ITEMS);
-  hot_items_.GetCommittedIndex().InsertItems(ViewItems(hot_items), context.runner);
   has_hot_items_ |= request.has_hot_items();
+  if (!request.is_last()) return;
+  IndexPartitions(context.runner);
+  is_complete_ = true;
 }
 
 void GroupMember::MatchItems(StepContext& context, std::span<const uint64_t> removed_ids,
-                             const ItemRows& new_hot_items, bool is_rejoin) {
-  if (GetHotItems().GetSize() > 0) hot_items_.RemoveItems(removed_ids);
-  hot_items_.InsertItems(new_hot_items, context.runner);
+                             const ItemRows& new_hot_items, const pb::JoinMode& mode) {
+  if (hot_items_.GetSize() > 0) hot_items_.RemoveItems(removed_ids);
+  hot_items_.InsertItems(ViewItems(new_hot_items), context.runner);
 
-  std::map<RegionKey, ItemRows> new_items = TakeRowsByRegion<NoAttribute>(context, pb::Parcel::NEW_ITEMS);
+  std::map<BatchTarget, ItemRows> new_items = context.inbox.TakeRowsByTarget<NewItems>();
+  std::map<BatchTarget, ItemRows> hot_items = context.inbox.TakeRowsByTarget<HotItemsToMatch>();
   for (auto& [key, region] : regions_) {
     const auto is_owned = [&](uint64_t id) -> bool { return region.is_owned[context.topology.GetShard(id)]; };
     std::vector<uint64_t> owned_ids;
@@ -109,63 +129,111 @@ void GroupMember::MatchItems(StepContext& context, std::span<const uint64_t> rem
     region.items.RemoveItems(owned_ids);
 
     const ItemRows& items = new_items[key];
-    if (items.IsEmpty()) continue;
-    ItemRows owned_items;
-    for (size_t row = 0; row < items.GetSize(); ++row) {
-      if (is_owned(items.ids[row])) owned_items.CopyRow(items, row);
+    if (mode.is_full_recompute()) {
+      // Each item was sent only to its owner.
+      region.items.InsertItems(ViewItems(items), context.runner);
+      continue;
     }
-    region.items.InsertItems(owned_items, context.runner);
-    if (is_rejoin) continue;
-    // A user with this many hits gets a smaller ball anyway.
+    std::vector<uint32_t> owned_rows;
+    for (uint32_t row = 0; row < items.GetSize(); ++row) {
+      if (is_owned(items.ids[row])) owned_rows.push_back(row);
+    }
+    region.items.InsertItems(ViewItems(SelectRows(items.GetSpan(), owned_rows)), context.runner);
+
+    const auto match_items = [&](const ItemRows& rows, uint32_t limit) {
+      return context.CountPairs(region.balls.MatchItems(ViewItems(rows), context.GetJoinOptions(limit)));
+    };
+    // A user with this many hits gets a smaller ball, or a smaller hot bound, anyway.
     const uint32_t limit = context.policy.GetMaxLength() + 1;
-    SendHits(context,
-             context.CountPairs(region.balls.MatchItems(ViewItems(items), context.GetJoinOptions(limit))),
-             limit);
+    const uint32_t hot_limit = context.policy.GetMaxHotLength();
+    SendHits<HitLimits>(context, match_items(items, limit), limit);
+    SendHits<HotHitLimits>(context, match_items(hot_items[key], hot_limit), hot_limit);
   }
 }
 
 void GroupMember::AnswerQueries(StepContext& context) const {
-  std::map<std::pair<RegionKey, uint32_t>, BallRows> batches;
-  for (const pb::Parcel& parcel : context.inbox.TakeParcels(pb::Parcel::QUERIES)) {
-    batches[{{parcel.plan(), parcel.region()}, parcel.limit()}].AddParcel(parcel);
+  absl::flat_hash_map<uint64_t, std::vector<uint64_t>> excluded_ids_by_user;
+  for (const auto& batch : context.inbox.TakeBatches<QueryExclusions>()) {
+    for (size_t row = 0; row < batch.GetSize(); ++row)
+      excluded_ids_by_user[batch.ids[row]].push_back(batch.attributes[row]);
   }
-  for (const auto& [key, queries] : batches) {
-    const auto& [region_key, limit] = key;
-    const index::ItemIndex& index = regions_.at(region_key).items.GetIndex();
-    SendHits(context,
-             context.CountPairs(index.SearchBalls(ViewBalls(queries), context.GetJoinOptions(limit))), limit);
+  for (auto& [user_id, item_ids] : excluded_ids_by_user) SortAndDeduplicate(item_ids);
+
+  for (const auto& [target, queries] : context.inbox.TakeRowsByTarget<Queries>()) {
+    std::vector<std::vector<uint64_t>> excluded_ids;
+    if (!excluded_ids_by_user.empty()) {
+      for (const uint64_t user_id : queries.ids) excluded_ids.push_back(excluded_ids_by_user[user_id]);
+    }
+    const Region& region = regions_.at({target.plan, target.region});
+    SendHits<HitLimits>(context, context.SearchItems(region.items, queries, target.limit, excluded_ids),
+                        target.limit);
   }
 }
 
-uint64_t GroupMember::StageBalls(StepContext& context) {
-  const ItemRows removed = context.TakeRows<NoAttribute>(pb::Parcel::REMOVED_BALLS);
-  std::map<RegionKey, BallRows> new_balls = TakeRowsByRegion<Neighbor>(context, pb::Parcel::BALLS);
+uint64_t GroupMember::CountBallsAfter(const BallChanges& changes) const {
   uint64_t ball_count = 0;
-  for (auto& [key, region] : regions_) {
-    std::ranges::copy_if(removed.ids, std::back_inserter(region.removed_ball_ids),
-                         [&](uint64_t id) { return region.balls.ContainsBall(id); });
-    region.new_balls = std::move(new_balls[key]);
-    ball_count += region.balls.GetSize() - region.removed_ball_ids.size() + region.new_balls.GetSize();
+  for (const auto& [key, region] : regions_) {
+    ball_count += region.balls.GetSize();
+    for (const uint64_t id : changes.removed_ids) ball_count -= region.balls.ContainsBall(id);
   }
+  for (const RowBatch<Neighbor>& balls : changes.new_balls) ball_count += balls.GetSize();
   return ball_count;
 }
 
-void GroupMember::CommitRound(ParallelRunner& runner) {
-  hot_items_.CommitChanges();
+void GroupMember::CommitRound(BallChanges changes, bool publishes, ParallelRunner& runner) {
+  const auto commit_items = [&](index::VersionedItemIndex& items) {
+    items.CommitRound();
+    if (publishes) items.PublishItems();
+  };
+  commit_items(hot_items_);
   for (auto& [key, region] : regions_) {
-    region.items.CommitChanges();
-    region.balls.RemoveBalls(std::exchange(region.removed_ball_ids, {}));
-    region.balls.InsertBalls(ViewBalls(std::exchange(region.new_balls, {})), runner);
+    commit_items(region.items);
+    region.balls.RemoveBalls(changes.removed_ids);
   }
+  for (const RowBatch<Neighbor>& balls : std::exchange(changes.new_balls, {}))
+    regions_.at(balls.target).balls.AppendBalls(ViewBalls(balls));
+  for (auto& [key, region] : regions_) region.balls.IndexBalls(runner);
 }
 
-void GroupMember::AbortRound(ParallelRunner& runner) {
-  hot_items_.RevertChanges(runner);
-  for (auto& [key, region] : regions_) {
-    region.items.RevertChanges(runner);
-    region.removed_ball_ids.clear();
-    region.new_balls = {};
+void GroupMember::AbortRound() {
+  hot_items_.AbortRound();
+  for (auto& [key, region] : regions_) region.items.AbortRound();
+}
+
+pb::SearchItemsReply GroupMember::SearchPublishedItems(const pb::SearchItemsRequest& request,
+                                                       bool includes_hot_items,
+                                                       ParallelRunner& runner) const {
+  const size_t query_count = request.queries_size();
+  std::vector<std::vector<float>> vectors(query_count);
+  std::vector<std::vector<uint64_t>> excluded_ids(query_count);
+  std::vector<index::ItemQuery> queries(query_count);
+  for (size_t index = 0; index < query_count; ++index) {
+    const pb::SearchItemsRequest::Query& query = request.queries(static_cast<int>(index));
+    vectors[index] = CopyArray<float>(query.vector());
+    SortAndDeduplicate(excluded_ids[index] = CopyArray<uint64_t>(query.excluded_ids()));
+    queries[index] = {
+        .vector = vectors[index].data(), .limit = query.limit(), .excluded_ids = excluded_ids[index]};
+    if (!query.after().empty()) queries[index].after = LoadValue<Neighbor>(query.after());
   }
+
+  std::vector<std::vector<Neighbor>> results(query_count);
+  const auto search_items = [&](const index::VersionedItemIndex& items) {
+    const std::vector<std::vector<Neighbor>> hits = items.SearchPublished(queries, runner);
+    for (size_t index = 0; index < query_count; ++index) {
+      std::vector<Neighbor>& result = results[index];
+      const auto first_hit = result.insert(result.end(), hits[index].begin(), hits[index].end());
+      std::inplace_merge(result.begin(), first_hit, result.end());
+      if (result.size() < queries[index].limit) continue;
+      result.resize(queries[index].limit);
+      queries[index].bound = result.back();
+    }
+  };
+  for (const auto& [key, region] : regions_) search_items(region.items);
+  if (includes_hot_items) search_items(hot_items_);
+
+  pb::SearchItemsReply reply;
+  for (const std::vector<Neighbor>& result : results) reply.add_neighbors()->assign(ViewBytes(result));
+  return reply;
 }
 
 }  // namespace snapknn::engine

@@ -2,55 +2,63 @@
 // the shards and can be rebuilt from them.
 #pragma once
 
-#include "engine/staged_item_index.h"
 #include "engine/step_context.h"
 #include "index/ball_index.h"
+#include "protocol/search.pb.h"
 
 namespace snapknn::engine {
 
+// The balls that a round replaces on one node. They reach the indexes only if the round commits.
+struct BallChanges {
+  std::vector<uint64_t> removed_ids;
+  std::vector<RowBatch<Neighbor>> new_balls;
+};
+
 class GroupMember {
  public:
-  explicit GroupMember(Space space) : space_(space), hot_items_(space) {}
+  GroupMember(Space space, store::RowCache& cache) : space_(space), cache_(cache), hot_items_(space, cache) {}
 
-  const index::ItemIndex& GetHotItems() const { return hot_items_.GetIndex(); }
+  const index::VersionedItemIndex& GetHotItems() const { return hot_items_; }
+  // Returns whether the hot items and all partitions of the placement are installed and indexed.
+  bool IsComplete() const { return is_complete_; }
 
   // Drops the partitions that `self` no longer owns, and lists in `reply` those that it owns but lacks.
   void ApplyTopology(const rpc::Topology& topology, rpc::NodeId self, ParallelRunner& runner,
                      pb::StepReply& reply);
   void InstallPartitions(StepContext& context, const pb::StepRequest::InstallPartitions& request);
 
-  // Applies the round's item changes to the indexes and sends each hit to its user's primary.
+  // Stages the round's item changes in the indexes, and sends each hit to its user's primary.
   void MatchItems(StepContext& context, std::span<const uint64_t> removed_ids, const ItemRows& new_hot_items,
-                  bool is_rejoin);
+                  const pb::JoinMode& mode);
   void AnswerQueries(StepContext& context) const;
+  uint64_t CountBallsAfter(const BallChanges& changes) const;
 
-  // Holds the round's ball changes until the commit. Returns the number of balls after them.
-  uint64_t StageBalls(StepContext& context);
-  void CommitRound(ParallelRunner& runner);
-  void AbortRound(ParallelRunner& runner);
+  void CommitRound(BallChanges changes, bool publishes, ParallelRunner& runner);
+  void AbortRound();
+
+  // Searches the items of the newest snapshot. Every node has the hot items, so only one should include them.
+  pb::SearchItemsReply SearchPublishedItems(const pb::SearchItemsRequest& request, bool includes_hot_items,
+                                            ParallelRunner& runner) const;
 
  private:
-  using RegionKey = std::pair<uint64_t, uint32_t>;  // Plan ID and region.
-
   struct Region {
-    explicit Region(Space space) : items(space), balls(space) {}
+    Region(Space space, store::RowCache& cache) : items(space, cache), balls(space, cache) {}
 
-    StagedItemIndex items;
+    index::VersionedItemIndex items;
     index::BallIndex balls;
-    std::vector<bool> is_owned;      // By shard.
-    std::vector<bool> is_installed;  // By shard.
-    std::vector<uint64_t> removed_ball_ids;
-    BallRows new_balls;
+    // The index of these two vectors is the shard.
+    std::vector<bool> is_owned;
+    std::vector<bool> is_installed;
   };
 
-  template <typename Attribute>
-  static std::map<RegionKey, Rows<Attribute>> TakeRowsByRegion(StepContext& context, pb::Parcel::Kind kind);
   void IndexPartitions(ParallelRunner& runner);
 
   Space space_;
-  std::map<RegionKey, Region> regions_;
-  StagedItemIndex hot_items_;
+  store::RowCache& cache_;
+  std::map<BatchTarget, Region> regions_;  // A key has only a plan and a region.
+  index::VersionedItemIndex hot_items_;
   bool has_hot_items_ = false;
+  bool is_complete_ = false;
 };
 
 }  // namespace snapknn::engine

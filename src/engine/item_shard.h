@@ -1,66 +1,69 @@
 // The items of one shard: the authority on which items are live, and the source of the item indexes.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
-#include <mutex>
-#include <optional>
-
-#include "engine/rows.h"
+#include "engine/item_changes.h"
+#include "engine/slot_set.h"
+#include "index/versioned_item_index.h"
+#include "store/id_table.h"
+#include "store/row_store.h"
 
 namespace snapknn::engine {
 
-// The expire time of an item whose window starts with the next snapshot. Part of the stored format.
-constexpr int64_t kWindowNotStarted = -2;
-
-struct ItemState {
-  int64_t expire_time_ms;
-  bool is_hot = false;
-  bool is_published = false;  // A published snapshot holds this version of the item.
-};
-
-// The net effect of a round on a shard. A replaced item is both removed and inserted.
-struct ItemChanges {
-  std::vector<uint64_t> removed_ids;
-  Rows<ItemState> inserted;
-  std::optional<int64_t> window_end_ms;  // Set if the round publishes a snapshot.
-
-  // Returns deltas of about `delta_bytes` at most, to be applied in order. There is none if nothing changed.
-  std::vector<std::string> EncodeDeltas(size_t delta_bytes) const;
-  static ItemChanges DecodeDelta(std::string_view delta);
-};
-
-// A round only reads the shard; its changes are applied after the commit. One thread at a time writes, and
-// InspectItem may run beside it.
+// A round only reads the shard, and its changes are applied after the commit. The join never reads these
+// vectors, so they are the first rows that the cache spills. The class is not thread-safe.
 class ItemShard {
  public:
-  const Rows<ItemState>& GetItems() const { return items_; }
-  const ItemState* FindItem(uint64_t id) const;
+  struct [[gnu::packed]] Item {
+    ItemState GetState() const {
+      return {expire_time_ms, is_hot, version != index::ItemVersion::kUnpublished};
+    }
+
+    uint64_t id = 0;
+    int64_t expire_time_ms = 0;
+    index::ItemVersion version = index::ItemVersion::kUnpublished;
+    bool is_hot = false;
+    bool is_live = false;
+  };
+
+  ItemShard(store::RowCache& cache, uint32_t dimension)
+      : vectors_(cache, dimension * sizeof(float), store::Priority::kLow) {}
+
+  size_t GetDimension() const { return vectors_.GetRowBytes() / sizeof(float); }
+  size_t GetItemCount() const { return live_rows_.GetSize(); }
   size_t GetHotCount() const { return hot_count_; }
-  bool HasUnpublishedItems() const { return unpublished_count_ > 0; }
+  bool HasUnpublishedItems() const { return !unpublished_rows_.ListSlots(1).empty(); }
+
+  std::optional<store::RowId> FindLiveRow(uint64_t id) const {
+    return live_rows_.FindValue(id, [&](store::RowId row) { return items_[row].id; });
+  }
+  // Returns the row of the item in the newest snapshot.
+  std::optional<store::RowId> FindPublishedRow(uint64_t id) const;
+  // Returns the selected rows among those that are live or in the newest snapshot.
+  std::vector<store::RowId> FindRows(absl::FunctionRef<bool(const Item&)> is_selected) const;
   std::vector<uint64_t> FindExpiredItems(int64_t cutoff_time_ms);
-  pb::InspectReply InspectItem(uint64_t id) const;
+
+  const Item& GetItem(store::RowId row) const { return items_[row]; }
+  // Returns row-major vectors. The row of a removed item stays readable until ReclaimVersions.
+  std::vector<float> ReadVectors(std::span<const store::RowId> rows) const;
 
   void ApplyChanges(const ItemChanges& changes);
-
-  // Returns deltas of about `delta_bytes` each that turn an empty shard into this one.
-  std::vector<std::string> CreateCheckpoint(size_t delta_bytes) const;
+  // Notes that the newest snapshot contains all applied removals.
+  void MarkPublished();
+  void ReclaimVersions();
 
  private:
   void RemoveItem(uint64_t id);
-  void LowerBlockTime(size_t row);
+  void LowerBlockTime(store::RowId row);
 
-  mutable std::mutex mutex_;
-  absl::flat_hash_map<uint64_t, uint32_t> row_indices_;
-  Rows<ItemState> items_;
-  // For each block of rows, a time before which none of them expires.
+  store::RowStore vectors_;
+  std::vector<Item> items_;  // The index is the row of the item's vector.
+  store::IdTable live_rows_;
+  SlotSet unpublished_rows_;
+  store::IdTable removed_published_rows_;
+  std::vector<store::RowId> removed_rows_;
+  // No live item of a block of rows expires before that block's time.
   std::vector<uint64_t> block_times_;
   size_t hot_count_ = 0;
-  size_t unpublished_count_ = 0;
 };
-
-inline bool IsExpired(int64_t expire_time_ms, int64_t cutoff_time_ms) {
-  return expire_time_ms >= 0 && expire_time_ms <= cutoff_time_ms;
-}
 
 }  // namespace snapknn::engine

@@ -5,6 +5,7 @@
 #include <map>
 #include <random>
 
+#include "protocol/records.h"
 #include "protocol/write_request.h"
 
 namespace snapknn::engine {
@@ -12,7 +13,8 @@ namespace {
 
 TEST(ItemShardTest, FindsExactlyTheExpiredItemsWhileRowsMove) {
   std::mt19937 generator(1);
-  ItemShard shard;
+  store::RowCache cache;
+  ItemShard shard(cache, 1);
   std::map<uint64_t, int64_t> expire_times;
   uint64_t next_id = 0;
   size_t expired_count = 0;
@@ -39,9 +41,27 @@ TEST(ItemShardTest, FindsExactlyTheExpiredItemsWhileRowsMove) {
     }
     // A delta holds at most 2 removals or 1 insertion in even rounds, and everything in odd ones.
     for (const std::string& delta : changes.EncodeDeltas(time_ms % 2 == 0 ? 8 : 1 << 20))
-      shard.ApplyChanges(ItemChanges::DecodeDelta(delta));
+      shard.ApplyChanges(ItemChanges::DecodeDelta(ParseMessage<pb::PrimaryDelta>(delta)));
+    shard.MarkPublished();
+    shard.ReclaimVersions();
   }
   EXPECT_GT(expired_count, 1000);
+}
+
+TEST(ItemShardTest, KeepsThePublishedVersionOfAReplacedItemUntilTheNextSnapshot) {
+  store::RowCache cache;
+  ItemShard shard(cache, 1);
+  const auto read_published = [&] { return shard.ReadVectors(std::array{*shard.FindPublishedRow(7)})[0]; };
+  shard.ApplyChanges({.inserted = {{7}, {1}, {{kNeverExpires}}}, .window_end_ms = 0});
+  for (const float coordinate : {2.0F, 3.0F}) {
+    shard.ApplyChanges({.removed_ids = {7}, .inserted = {{7}, {coordinate}, {{kNeverExpires}}}});
+    shard.ReclaimVersions();
+    EXPECT_EQ(read_published(), 1);
+  }
+  shard.ApplyChanges({.window_end_ms = 0});
+  shard.MarkPublished();
+  EXPECT_EQ(read_published(), 3);
+  EXPECT_EQ(shard.FindRows([](const ItemShard::Item&) { return true; }).size(), 1);
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <random>
 
 #include "engine/merge_step.h"
+#include "engine/single_node.h"
 
 namespace snapknn::engine {
 namespace {
@@ -15,16 +16,6 @@ constexpr uint32_t kShardCount = 32;
 constexpr uint64_t kUserCount = 187'500;
 constexpr uint64_t kItemCount = 20'000'000;
 
-pb::Placement CreatePlacement() {
-  pb::Placement placement;
-  placement.mutable_schema()->set_shard_count(kShardCount);
-  placement.add_members()->set_incarnation(1);
-  placement.mutable_primaries()->Resize(kShardCount, 0);
-  placement.mutable_backups()->Resize(kShardCount, 0);
-  placement.mutable_plan()->add_groups()->add_nodes(0);
-  return placement;
-}
-
 // Argument: the items removed, and inserted, per round.
 void MergeAndReplicate(benchmark::State& state) {
   const uint64_t change_count = state.range(0);
@@ -32,17 +23,12 @@ void MergeAndReplicate(benchmark::State& state) {
   const auto draw_entry = [&](uint64_t first_id, uint64_t id_count) {
     return Neighbor{std::uniform_real_distribution()(generator), first_id + generator() % id_count};
   };
-  const rpc::Topology topology(CreatePlacement());
-  std::vector<Shard> shards(kShardCount);
-  std::vector<Shard*> primaries;
+  SingleNode node(kSpace, kPolicy, kShardCount);
   std::deque<UserShard> backups;
-  for (Shard& shard : shards) {
-    shard = {static_cast<uint32_t>(primaries.size()), std::make_unique<UserShard>(kSpace.dimension, 0)};
-    primaries.push_back(&shard);
-    backups.emplace_back(kSpace.dimension, 0);
-  }
+  for (uint32_t shard = 0; shard < kShardCount; ++shard)
+    backups.emplace_back(node.cache, kSpace.dimension, kPolicy.k, 0);
   const auto replicate = [&] {
-    for (const Shard& shard : shards) {
+    for (const auto& [index, shard] : node.shards) {
       for (const std::string& delta : shard.users->TakeChanges().deltas)
         backups[shard.index].ApplyDelta(delta);
     }
@@ -51,35 +37,30 @@ void MergeAndReplicate(benchmark::State& state) {
     NeighborList list{std::vector<Neighbor>(kPolicy.target_length), {1, 0}};
     std::ranges::generate(list.entries, [&] { return draw_entry(0, kItemCount); });
     std::ranges::sort(list.entries);
-    UserShard& users = *shards[topology.GetShard(id)].users;
+    UserShard& users = *node.shards[node.topology.GetShard(id)].users;
     users.PutUser(id, std::vector<float>(kSpace.dimension));
-    users.SetList(*users.FindSlot(id), UserState::kReady, list);
+    users.SetList(*users.FindSlot(id), list);
   }
   replicate();
 
-  const RegionMaps region_maps;
-  ParallelRunner runner;
-  Inbox inbox;
-  Outbox outbox(topology, 0, false);
-  pb::StepReply reply;
-  StepContext context{topology, region_maps, kSpace, kPolicy, primaries, runner, {}, inbox, outbox, reply};
   for (uint64_t round = 1; state.KeepRunning(); ++round) {
     state.PauseTiming();
     const uint64_t first_id = (round - 1) * change_count;
     std::vector<uint64_t> removed_ids(change_count);
     std::iota(removed_ids.begin(), removed_ids.end(), first_id);
-    HitRows hits;
+    Rows<Neighbor> hits;
     while (hits.GetSize() < kUserCount * kPolicy.target_length * change_count / kItemCount)
       hits.AddRow(generator() % kUserCount, {}, draw_entry(first_id + kItemCount, change_count));
-    inbox.AddParcel(hits.ToParcel(pb::Parcel::HITS));
+    node.DeliverRows<Hits>(hits);
     state.ResumeTiming();
-    for (const Shard& shard : shards) {
+    for (const auto& [index, shard] : node.shards) {
       for (UserShard* users : {shard.users.get(), &backups[shard.index]}) {
-        users->DiscardRoundsBefore(round - 1);
-        users->BeginRound(round);
+        users->ReclaimVersions(round - 1);
+        users->BeginRound(round, round - 1);
       }
     }
-    MergeChanges(context, {}, {removed_ids, ItemRows(), index::ItemIndex(kSpace)});
+    MergeChanges(node.context, {},
+                 {node.changes, removed_ids, ItemRows(), index::VersionedItemIndex(kSpace, node.cache)});
     replicate();
   }
 }

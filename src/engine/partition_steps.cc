@@ -1,120 +1,87 @@
 #include "engine/partition_steps.h"
 
-#include <algorithm>
 #include <numeric>
 
 namespace snapknn::engine {
 namespace {
 
-template <typename Predicate>
-BallRows CollectBalls(const UserShard& users, Predicate is_selected) {
-  BallRows balls;
-  for (UserShard::Slot slot = 0; slot < users.GetUsers().size(); ++slot) {
-    const User& user = users.GetUsers()[slot];
-    if (user.state == UserState::kReady && is_selected(user)) {
-      balls.AddRow(user.id, users.GetVector(slot), user.list.GetBall());
-    }
-  }
-  return balls;
+const partition::RegionMap& GetRegionMap(const StepContext& context, const Shard& shard) {
+  return context.region_maps.at(context.topology.GetPlan(shard.index).id());
 }
 
-template <typename Predicate>
-void CollectItems(const ItemShard& shard, ItemRows& output, Predicate is_selected) {
-  const Rows<ItemState>& items = shard.GetItems();
-  for (size_t row = 0; row < items.GetSize(); ++row) {
-    if (is_selected(items.ids[row], items.attributes[row]))
-      output.AddRow(items.ids[row], items.GetVector(row));
-  }
+// Sends the selected rows to the member that holds the partition (region, shard).
+template <typename Type>
+void SendToOwner(StepContext& context, const Shard& shard, uint32_t region,
+                 const Rows<typename Type::Attribute>& rows, std::span<const uint32_t> selected_rows) {
+  context.outbox.SendRows<Type>(SelectRows(rows.GetSpan(), selected_rows).GetSpan(),
+                                context.topology.GetOwner(region, shard.index),
+                                {context.topology.GetPlan(shard.index).id(), region});
 }
 
-template <typename Attribute>
-void SendToOwner(StepContext& context, pb::Parcel::Kind kind, uint32_t shard, uint32_t region,
-                 const Rows<Attribute>& rows) {
-  if (rows.IsEmpty()) return;
-  context.outbox.SendParcel(rows.ToParcel(kind, context.topology.GetPlan(shard).id(), region),
-                            context.topology.GetOwner(region, shard));
-}
-
-const partition::RegionMap& GetRegionMap(const StepContext& context, uint32_t shard) {
-  return context.region_maps.at(context.topology.GetPlan(shard).id());
-}
-
-void SendBalls(StepContext& context, uint32_t shard, const BallRows& balls,
+void SendBalls(StepContext& context, const Shard& shard, std::span<const Slot> slots,
                std::span<const uint32_t> regions) {
-  if (balls.IsEmpty()) return;
-  const auto rows_by_region =
-      GetRegionMap(context, shard).FindCrossingBalls(ViewBalls(balls), context.runner);
-  for (const uint32_t region : regions) {
-    BallRows selected;
-    selected.vectors.reserve(rows_by_region[region].size() * context.space.dimension);
-    for (const uint32_t row : rows_by_region[region]) selected.CopyRow(balls, row);
-    SendToOwner(context, pb::Parcel::BALLS, shard, region, selected);
-  }
-}
-
-void SendOrdinaryItems(StepContext& context, const Shard& shard, std::span<const uint32_t> regions) {
-  const Rows<ItemState>& items = shard.items->GetItems();
-  const partition::RegionMap& region_map = GetRegionMap(context, shard.index);
-  std::vector<std::vector<uint32_t>> rows_by_region(region_map.GetRegionCount());
-  for (uint32_t row = 0; const uint32_t region : region_map.LocateItems(items.vectors, context.runner)) {
-    if (!items.attributes[row].is_hot) rows_by_region[region].push_back(row);
-    ++row;
-  }
-  context.runner.RunTasks(regions.size(), [&](size_t index) {
-    const std::vector<uint32_t>& rows = rows_by_region[regions[index]];
-    ItemRows selected;
-    selected.vectors.reserve(rows.size() * context.space.dimension);
-    for (const uint32_t row : rows) selected.AddRow(items.ids[row], items.GetVector(row));
-    SendToOwner(context, pb::Parcel::RESIDENT_ITEMS, shard.index, regions[index], selected);
+  VisitChunks(slots, [&](std::span<const Slot> chunk) {
+    const BallRows balls = shard.ReadBalls(chunk);
+    const auto rows_by_region =
+        GetRegionMap(context, shard).FindCrossingBalls(ViewBalls(balls), context.runner);
+    for (const uint32_t region : regions)
+      SendToOwner<Balls>(context, shard, region, balls, rows_by_region[region]);
   });
 }
 
-template <typename T>
-void SortAndDeduplicate(std::vector<T>& values) {
-  std::ranges::sort(values);
-  values.erase(std::unique(values.begin(), values.end()), values.end());
+Rows<index::ItemVersion> ReadItems(const ItemShard& shard, std::span<const store::RowId> rows) {
+  Rows<index::ItemVersion> items{.vectors = shard.ReadVectors(rows)};
+  for (const store::RowId row : rows)
+    items.AddRow(shard.GetItem(row).id, {}, index::ItemVersion{shard.GetItem(row).version});
+  return items;
+}
+
+void SendOrdinaryItems(StepContext& context, const Shard& shard, std::span<const uint32_t> regions) {
+  const partition::RegionMap& region_map = GetRegionMap(context, shard);
+  const auto is_ordinary = [](const ItemShard::Item& item) { return !item.is_hot; };
+  VisitChunks(shard.items->FindRows(is_ordinary), [&](std::span<const store::RowId> chunk) {
+    const Rows<index::ItemVersion> items = ReadItems(*shard.items, chunk);
+    std::vector<std::vector<uint32_t>> rows_by_region(region_map.GetRegionCount());
+    for (uint32_t row = 0; const uint32_t region : region_map.LocateItems(items.vectors, context.runner))
+      rows_by_region[region].push_back(row++);
+    for (const uint32_t region : regions)
+      SendToOwner<ResidentItems>(context, shard, region, items, rows_by_region[region]);
+  });
 }
 
 }  // namespace
 
 void SendBallChanges(StepContext& context, const Shard& shard, UserShard::Changes& changes) {
-  std::vector<uint32_t> regions(GetRegionMap(context, shard.index).GetRegionCount());
+  std::vector<uint32_t> regions(GetRegionMap(context, shard).GetRegionCount());
   std::iota(regions.begin(), regions.end(), 0);
   if (!changes.removed_ball_ids.empty()) {
     std::vector<rpc::NodeId> owners;
     for (const uint32_t region : regions) owners.push_back(context.topology.GetOwner(region, shard.index));
     SortAndDeduplicate(owners);
     SortAndDeduplicate(changes.removed_ball_ids);
-    context.outbox.SendParcel(ItemRows{changes.removed_ball_ids}.ToParcel(pb::Parcel::REMOVED_BALLS), owners);
+    context.outbox.SendRows<RemovedBalls>({changes.removed_ball_ids}, owners);
   }
   SortAndDeduplicate(changes.new_ball_slots);
-  BallRows balls;
-  for (const UserShard::Slot slot : changes.new_ball_slots) {
-    const User& user = shard.users->GetUsers()[slot];
-    if (user.state == UserState::kReady)
-      balls.AddRow(user.id, shard.users->GetVector(slot), user.list.GetBall());
-  }
-  SendBalls(context, shard.index, balls, regions);
+  std::erase_if(changes.new_ball_slots,
+                [&](Slot slot) { return shard.users->GetUsers()[slot].state != UserState::kReady; });
+  SendBalls(context, shard, changes.new_ball_slots, regions);
 }
 
 void SendPartitions(StepContext& context, const pb::StepRequest::SendPartitions& request) {
+  const std::vector<rpc::NodeId> hot_item_destinations(request.hot_item_destinations().begin(),
+                                                       request.hot_item_destinations().end());
   context.VisitPrimaries([&](const Shard& shard) {
+    if (!hot_item_destinations.empty()) {
+      const auto hot_rows = shard.items->FindRows([](const ItemShard::Item& item) { return item.is_hot; });
+      context.outbox.SendRows<ResidentHotItems>(ReadItems(*shard.items, hot_rows).GetSpan(),
+                                                hot_item_destinations);
+    }
     const auto partitions = std::ranges::find(request.partitions(), shard.index, &pb::Partitions::shard);
     if (partitions == request.partitions().end() || context.stop.stop_requested()) return;
     const std::span<const uint32_t> regions(partitions->regions().data(), partitions->regions().size());
-    SendBalls(context, shard.index, CollectBalls(*shard.users, [](const User&) { return true; }), regions);
+    SendBalls(context, shard, shard.users->FindReadySlots(), regions);
     SendOrdinaryItems(context, shard, regions);
   });
-
-  if (request.hot_item_destinations().empty()) return;
-  ItemRows hot_items;
-  for (const Shard* shard : context.primaries) {
-    CollectItems(*shard->items, hot_items, [](uint64_t, const ItemState& state) { return state.is_hot; });
-  }
-  if (hot_items.IsEmpty()) return;
-  const auto& destinations = request.hot_item_destinations();
-  context.outbox.SendParcel(hot_items.ToParcel(pb::Parcel::RESIDENT_HOT_ITEMS),
-                            {destinations.data(), static_cast<size_t>(destinations.size())});
 }
 
 void SampleShards(StepContext& context, const pb::StepRequest::Sample& request) {
@@ -122,18 +89,23 @@ void SampleShards(StepContext& context, const pb::StepRequest::Sample& request) 
   const auto is_sampled = [](uint64_t id, double share) {
     return static_cast<uint32_t>(MixBits(id)) < share * 0x1p32;
   };
-  ItemRows items;
-  BallRows balls;
   for (const Shard* shard : context.primaries) {
-    CollectItems(*shard->items, items, [&](uint64_t id, const ItemState& state) {
-      return !state.is_hot && is_sampled(id, request.item_share());
+    const std::vector<store::RowId> rows = shard->items->FindRows([&](const ItemShard::Item& item) {
+      return item.is_live && !item.is_hot && is_sampled(item.id, request.item_share());
     });
-    const BallRows shard_balls = CollectBalls(
-        *shard->users, [&](const User& user) { return is_sampled(user.id, request.ball_share()); });
-    for (size_t row = 0; row < shard_balls.GetSize(); ++row) balls.CopyRow(shard_balls, row);
+    context.reply.mutable_item_sample()->mutable_vectors()->append(
+        ViewBytes(shard->items->ReadVectors(rows)));
+
+    std::vector<Slot> slots = shard->users->FindReadySlots();
+    std::erase_if(slots, [&](Slot slot) {
+      return !is_sampled(shard->users->GetUsers()[slot].id, request.ball_share());
+    });
+    const BallRows balls = shard->ReadBalls(slots);
+    pb::RowSample& sample = *context.reply.mutable_ball_sample();
+    sample.mutable_ids()->append(ViewBytes(balls.ids));
+    sample.mutable_vectors()->append(ViewBytes(balls.vectors));
+    sample.mutable_attributes()->append(ViewBytes(balls.attributes));
   }
-  *context.reply.mutable_item_sample() = items.ToParcel(pb::Parcel::RESIDENT_ITEMS);
-  *context.reply.mutable_ball_sample() = balls.ToParcel(pb::Parcel::BALLS);
 }
 
 }  // namespace snapknn::engine

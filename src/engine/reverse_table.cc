@@ -14,9 +14,9 @@ namespace snapknn::engine {
 namespace {
 
 constexpr size_t kPostingsPerBucket = 8;
-// Reading one list costs about as much as this many probes of the table (journal/removals.md).
-constexpr size_t kProbesPerList = 24;
-// A probe first tests this many postings from the start of its bucket, whatever the bucket's size.
+// Reading one list costs about as much as this many lookups in the table (journal/removals.md).
+constexpr size_t kLookupsPerList = 24;
+// A lookup first tests this many postings from the start of its bucket, whatever the bucket's size.
 constexpr uint32_t kWindowSize = 32;
 
 // Returns the index of the first member from `first` on whose bucket may have a posting with its hash, or the
@@ -46,18 +46,15 @@ constexpr uint32_t kWindowSize = 32;
   return members.size();
 }
 
-std::vector<ItemHolder> ScanLists(const IdFilter& items, uint32_t slot_count,
-                                  ReverseTable::ListGetter get_list) {
+std::vector<Posting> ScanLists(const IdFilter& items, ReverseTable::ListScanner scan_lists) {
   CountProbe("list_scan");
-  std::vector<ItemHolder> holders;
+  std::vector<Posting> matches;
   std::vector<uint16_t> indices;
-  for (uint32_t slot = 0; slot < slot_count; ++slot) {
-    CountIterationAndYield();
-    const std::span<const uint64_t> ids = get_list(slot);
+  scan_lists([&](uint32_t slot, std::span<const uint64_t> ids) {
     items.FindMembers(ids, indices);
-    for (const uint16_t index : indices) holders.push_back({slot, ids[index]});
-  }
-  return holders;
+    for (const uint16_t index : indices) matches.push_back({slot, ids[index]});
+  });
+  return matches;
 }
 
 }  // namespace
@@ -76,15 +73,15 @@ void ReverseTable::AddEntries(uint32_t slot, std::string_view entries) {
   }
 }
 
-void ReverseTable::BuildTable(uint32_t slot_count, ListGetter get_list) {
-  size_t entry_count = 0;
-  for (uint32_t slot = 0; slot < slot_count; ++slot) entry_count += get_list(slot).size();
-  std::vector<uint32_t> hashes(entry_count);
-  uint32_t* next_hash = hashes.data();
-  for (uint32_t slot = 0; slot < slot_count; ++slot) {
-    CountIterationAndYield();
-    for (const uint64_t id : get_list(slot)) *next_hash++ = HashItemId(id);
-  }
+void ReverseTable::BuildTable(uint32_t slot_count, ListScanner scan_lists) {
+  std::vector<uint32_t> hashes;
+  std::vector<uint16_t> list_sizes(slot_count);
+  scan_lists([&](uint32_t slot, std::span<const uint64_t> ids) {
+    list_sizes[slot] = ids.size();
+    hashes.resize(hashes.size() + ids.size());
+    std::ranges::transform(ids, hashes.end() - ids.size(), HashItemId);
+  });
+  const size_t entry_count = hashes.size();
 
   // A counting sort. There are at least as many buckets as slots, so that a posting has room for a slot.
   bucket_bits_ = std::bit_width(std::max<size_t>(slot_count, entry_count / kPostingsPerBucket / 2));
@@ -93,10 +90,10 @@ void ReverseTable::BuildTable(uint32_t slot_count, ListGetter get_list) {
   for (const uint32_t hash : hashes) ++bucket_offsets_[hash >> bucket_shift];
   std::partial_sum(bucket_offsets_.begin(), bucket_offsets_.end(), bucket_offsets_.begin());
   postings_.resize(entry_count + kWindowSize);
-  next_hash = hashes.data();
+  const uint32_t* next_hash = hashes.data();
   for (uint32_t slot = 0; slot < slot_count; ++slot) {
     CountIterationAndYield();
-    for (const uint32_t* end = next_hash + get_list(slot).size(); next_hash < end; ++next_hash) {
+    for (const uint32_t* end = next_hash + list_sizes[slot]; next_hash < end; ++next_hash) {
       postings_[--bucket_offsets_[*next_hash >> bucket_shift]] = *next_hash << bucket_bits_ | slot;
     }
   }
@@ -104,10 +101,10 @@ void ReverseTable::BuildTable(uint32_t slot_count, ListGetter get_list) {
   log_capacity_ = MixBits(std::reduce(hashes.begin(), hashes.end())) % (entry_count / 2 + 1);
 }
 
-std::optional<std::vector<ItemHolder>> ReverseTable::ProbeTable(const IdFilter& items) const {
-  const size_t max_holder_count = postings_.size() + log_hashes_.size();
+std::optional<std::vector<Posting>> ReverseTable::SearchTable(const IdFilter& items) const {
+  const size_t max_match_count = postings_.size() + log_hashes_.size();
   const std::span<const IdFilter::Member> members = items.GetMembers();
-  std::vector<ItemHolder> holders;
+  std::vector<Posting> matches;
   for (size_t index = 0;; ++index) {
     CountIterationAndYield();
     index = FindCandidate(members, index, bucket_offsets_.data(), postings_.data(), bucket_bits_);
@@ -116,29 +113,29 @@ std::optional<std::vector<ItemHolder>> ReverseTable::ProbeTable(const IdFilter& 
     const uint32_t* bucket = &bucket_offsets_[hash >> (32 - bucket_bits_)];
     for (uint32_t offset = bucket[0]; offset < bucket[1]; ++offset) {
       const uint32_t slot = postings_[offset] ^ (hash << bucket_bits_);
-      if (slot >> bucket_bits_ == 0) holders.push_back({slot, id});
+      if (slot >> bucket_bits_ == 0) matches.push_back({slot, id});
     }
-    if (holders.size() > max_holder_count) return std::nullopt;
+    if (matches.size() > max_match_count) return std::nullopt;
   }
   std::vector<uint32_t> log_indices;
   items.FindHashes(log_hashes_, log_indices);
   for (const uint32_t index : log_indices) {
     for (const IdFilter::Member& member : items.GetMembers(log_hashes_[index]))
-      holders.push_back({log_slots_[index], member.id});
-    if (holders.size() > max_holder_count) return std::nullopt;
+      matches.push_back({log_slots_[index], member.id});
+    if (matches.size() > max_match_count) return std::nullopt;
   }
-  return holders;
+  return matches;
 }
 
-std::vector<ItemHolder> ReverseTable::FindHolders(const IdFilter& items, uint32_t slot_count,
-                                                  ListGetter get_list) {
+std::vector<Posting> ReverseTable::FindPostings(const IdFilter& items, uint32_t slot_count,
+                                                ListScanner scan_lists) {
   if (items.GetMembers().empty()) return {};
-  if (items.GetMembers().size() > kProbesPerList * slot_count) return ScanLists(items, slot_count, get_list);
-  if (bucket_offsets_.empty()) BuildTable(slot_count, get_list);
-  std::optional<std::vector<ItemHolder>> holders = ProbeTable(items);
-  if (!holders) return ScanLists(items, slot_count, get_list);
-  SortByKey(*holders, slot_count, &ItemHolder::slot);
-  return *std::move(holders);
+  if (items.GetMembers().size() > kLookupsPerList * slot_count) return ScanLists(items, scan_lists);
+  if (bucket_offsets_.empty()) BuildTable(slot_count, scan_lists);
+  std::optional<std::vector<Posting>> matches = SearchTable(items);
+  if (!matches) return ScanLists(items, scan_lists);
+  SortByKey(*matches, slot_count, &Posting::slot);
+  return *std::move(matches);
 }
 
 }  // namespace snapknn::engine

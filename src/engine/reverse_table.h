@@ -12,7 +12,7 @@
 namespace snapknn::engine {
 
 // A list that may hold an item.
-struct ItemHolder {
+struct Posting {
   uint32_t slot;
   uint64_t item_id;
 };
@@ -22,20 +22,21 @@ struct ItemHolder {
 // discarded, and the next use builds it again, so a shard that is never asked (a backup) pays nothing.
 class ReverseTable {
  public:
-  // Returns the item IDs of a list.
-  using ListGetter = absl::FunctionRef<std::span<const uint64_t>(uint32_t slot)>;
+  using ListVisitor = absl::FunctionRef<void(uint32_t slot, std::span<const uint64_t> item_ids)>;
+  // Calls its argument for each list, in ascending order of the slot.
+  using ListScanner = absl::FunctionRef<void(ListVisitor)>;
 
   // `entries` is a packed array of Neighbor values.
   void AddEntries(uint32_t slot, std::string_view entries);
 
   // Returns, in ascending order of the slot, pairs that include every list entry that is a member of `items`.
   // Pairs may repeat. The slots are below `slot_count`.
-  std::vector<ItemHolder> FindHolders(const IdFilter& items, uint32_t slot_count, ListGetter get_list);
+  std::vector<Posting> FindPostings(const IdFilter& items, uint32_t slot_count, ListScanner scan_lists);
 
  private:
-  void BuildTable(uint32_t slot_count, ListGetter get_list);
+  void BuildTable(uint32_t slot_count, ListScanner scan_lists);
   // Returns nothing if colliding hashes yield more pairs than a scan could.
-  std::optional<std::vector<ItemHolder>> ProbeTable(const IdFilter& items) const;
+  std::optional<std::vector<Posting>> SearchTable(const IdFilter& items) const;
 
   // A hash's high bits select a bucket. A posting holds its other bits, followed by the slot.
   int bucket_bits_ = 0;

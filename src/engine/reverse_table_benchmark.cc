@@ -14,7 +14,7 @@ constexpr size_t kUsersPerNode = 1 << 20;  // Enough that the lists of a node's 
 
 // Arguments: users per shard, live items, removed items per round, and whether the table is used. Each round
 // also adds twice as many entries as it removes, since searches replace whole lists.
-void FindHolders(benchmark::State& state) {
+void FindPostings(benchmark::State& state) {
   const size_t user_count = state.range(0);
   const uint64_t item_count = state.range(1);
   std::mt19937_64 generator(1);
@@ -35,7 +35,10 @@ void FindHolders(benchmark::State& state) {
       for (uint32_t slot = 0; slot < user_count; ++slot) removed.FindMembers(get_list(slot), indices);
       return;
     }
-    benchmark::DoNotOptimize(tables[shard].FindHolders(removed, user_count, get_list));
+    const auto scan_lists = [&](ReverseTable::ListVisitor visit) {
+      for (uint32_t slot = 0; slot < user_count; ++slot) visit(slot, get_list(slot));
+    };
+    benchmark::DoNotOptimize(tables[shard].FindPostings(removed, user_count, scan_lists));
     for (size_t count = 0; count < added_count; ++count) {
       const Neighbor entry{0, generator() % item_count};
       tables[shard].AddEntries(generator() % user_count, ViewBytes(std::span(&entry, 1)));
@@ -45,7 +48,7 @@ void FindHolders(benchmark::State& state) {
   for (size_t round = 0; state.KeepRunning(); ++round) run_round(round % tables.size());
 }
 
-BENCHMARK(FindHolders)
+BENCHMARK(FindPostings)
     ->ArgNames({"users", "items", "removed", "table"})
     ->ArgsProduct({{1'172}, {2'000'000}, {100}, {0, 1}})                              // Scaled 0.001.
     ->ArgsProduct({{5'860}, {20'000'000}, {3'333, 15'000, 40'000, 100'000}, {0, 1}})  // Slice 0.01.

@@ -32,11 +32,13 @@ TEST(ReverseTableTest, FindsEveryListThatHoldsAnItemAndFewOthers) {
     std::vector<uint64_t> ids(generator() % 200);
     for (uint64_t& id : ids) id = generator() % kItemCount;
     if (round % 50 == 0) ids.push_back(0);
-    const std::vector<ItemHolder> holders =
-        table.FindHolders(IdFilter(ids), lists.size(), [&](uint32_t slot) { return std::span(lists[slot]); });
-    ASSERT_TRUE(std::ranges::is_sorted(holders, {}, &ItemHolder::slot));
+    const std::vector<Posting> matches =
+        table.FindPostings(IdFilter(ids), lists.size(), [&](ReverseTable::ListVisitor visit) {
+          for (uint32_t slot = 0; slot < lists.size(); ++slot) visit(slot, lists[slot]);
+        });
+    ASSERT_TRUE(std::ranges::is_sorted(matches, {}, &Posting::slot));
     std::set<std::pair<uint32_t, uint64_t>> pairs;
-    for (const ItemHolder& holder : holders) pairs.emplace(holder.slot, holder.item_id);
+    for (const Posting& posting : matches) pairs.emplace(posting.slot, posting.item_id);
     found_count += pairs.size();
     const std::set<uint64_t> members(ids.begin(), ids.end());
     for (uint32_t slot = 0; slot < lists.size(); ++slot) {
@@ -58,10 +60,12 @@ TEST(ReverseTableTest, ReturnsNoMorePairsThanEntriesIfAllHashesCollide) {
     const uint64_t folded = product * kInverseMultiplier;
     ASSERT_EQ(HashItemId(ids.emplace_back(folded ^ (folded >> 32))), 0);
   }
-  const auto get_list = [&](uint32_t slot) { return std::span<const uint64_t>(ids).subspan(slot, 1); };
-  const std::vector<ItemHolder> holders = ReverseTable().FindHolders(IdFilter(ids), ids.size(), get_list);
-  ASSERT_EQ(holders.size(), ids.size());
-  for (const ItemHolder& holder : holders) EXPECT_EQ(holder.item_id, ids[holder.slot]);
+  const auto scan_lists = [&](ReverseTable::ListVisitor visit) {
+    for (uint32_t slot = 0; slot < ids.size(); ++slot) visit(slot, {&ids[slot], 1});
+  };
+  const std::vector<Posting> matches = ReverseTable().FindPostings(IdFilter(ids), ids.size(), scan_lists);
+  ASSERT_EQ(matches.size(), ids.size());
+  for (const Posting& posting : matches) EXPECT_EQ(posting.item_id, ids[posting.slot]);
 }
 
 }  // namespace

@@ -1,45 +1,56 @@
-// Column-wise rows, the form in which users, items and hits travel between nodes.
+// Column-wise rows, the form in which users, items and hits travel between steps and between nodes.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
+#include <algorithm>
 #include <span>
 #include <vector>
 
-#include "base/bytes.h"
 #include "base/scheduling.h"
 #include "index/join.h"
-#include "protocol/step.pb.h"
 
 namespace snapknn::engine {
 
 // Each row has an ID. The vectors and the attributes are each either present for all rows or absent.
 template <typename Attribute>
-struct Rows {
-  std::vector<uint64_t> ids;
-  std::vector<float> vectors;
-  std::vector<Attribute> attributes;
-
+struct RowSpan {
   size_t GetSize() const { return ids.size(); }
-  bool IsEmpty() const { return ids.empty(); }
-
   std::span<const float> GetVector(size_t row) const {
     const size_t dimension = vectors.size() / ids.size();
-    return {vectors.data() + row * dimension, dimension};
+    return vectors.subspan(row * dimension, dimension);
   }
+
+  std::span<const uint64_t> ids;
+  std::span<const float> vectors;
+  std::span<const Attribute> attributes;
+};
+
+// Owns the columns of a RowSpan.
+template <typename Attribute>
+struct Rows {
+  RowSpan<Attribute> GetSpan() const { return {ids, vectors, attributes}; }
+  size_t GetSize() const { return ids.size(); }
+  bool IsEmpty() const { return ids.empty(); }
+  std::span<const float> GetVector(size_t row) const { return GetSpan().GetVector(row); }
 
   void AddRow(uint64_t id, std::span<const float> vector) {
     CountIterationAndYield();
     ids.push_back(id);
-    vectors.insert(vectors.end(), vector.begin(), vector.end());
+    if (!vector.empty()) vectors.insert(vectors.end(), vector.begin(), vector.end());
   }
-
   void AddRow(uint64_t id, std::span<const float> vector, const Attribute& attribute) {
     AddRow(id, vector);
     attributes.push_back(attribute);
   }
-
-  void CopyRow(const Rows& source, size_t row) {
+  void CopyRow(RowSpan<Attribute> source, size_t row) {
     AddRow(source.ids[row], source.GetVector(row));
     if (!source.attributes.empty()) attributes.push_back(source.attributes[row]);
+  }
+  void CopyRows(RowSpan<Attribute> source) {
+    ids.insert(ids.end(), source.ids.begin(), source.ids.end());
+    vectors.insert(vectors.end(), source.vectors.begin(), source.vectors.end());
+    attributes.insert(attributes.end(), source.attributes.begin(), source.attributes.end());
   }
 
   // Keeps the capacity.
@@ -49,46 +60,51 @@ struct Rows {
     attributes.clear();
   }
 
-  void AddParcel(const pb::Parcel& parcel) {
-    AppendArray(ids, parcel.ids());
-    AppendArray(vectors, parcel.vectors());
-    AppendArray(attributes, parcel.attributes());
-  }
-
-  pb::Parcel ToParcel(pb::Parcel::Kind kind, uint64_t plan = 0, uint32_t region = 0) const {
-    pb::Parcel parcel;
-    parcel.set_kind(kind);
-    parcel.set_plan(plan);
-    parcel.set_region(region);
-    parcel.mutable_ids()->assign(ViewBytes(ids));
-    parcel.mutable_vectors()->assign(ViewBytes(vectors));
-    parcel.mutable_attributes()->assign(ViewBytes(attributes));
-    return parcel;
-  }
+  std::vector<uint64_t> ids;
+  std::vector<float> vectors;
+  std::vector<Attribute> attributes;
 };
 
-struct NoAttribute {};
-
-using ItemRows = Rows<NoAttribute>;
-using BallRows = Rows<Neighbor>;  // The attribute is the bound.
-using HitRows = Rows<Neighbor>;   // The ID is the user's; there are no vectors.
-
-inline index::ItemSpan ViewItems(const ItemRows& items) { return {items.ids, items.vectors}; }
-inline index::BallSpan ViewBalls(const BallRows& balls) {
-  return {balls.ids, balls.vectors, balls.attributes};
+template <typename Attribute>
+Rows<Attribute> SelectRows(RowSpan<Attribute> source, std::span<const uint32_t> rows) {
+  Rows<Attribute> selected;
+  if (!rows.empty()) selected.vectors.reserve(rows.size() * source.GetVector(0).size());
+  for (const uint32_t row : rows) selected.CopyRow(source, row);
+  return selected;
 }
 
-// Calls visit(user_id, neighbors) for each user that has hits.
-template <typename Visitor>
-void VisitUsers(const index::JoinResult& result, Visitor visit) {
+struct NoAttribute {};
+using ItemRows = Rows<NoAttribute>;
+using BallRows = Rows<Neighbor>;  // The attribute is the bound of the ball.
+
+inline index::ItemSpan ViewItems(const auto& items) { return {items.ids, items.vectors}; }
+inline index::BallSpan ViewBalls(const auto& balls) { return {balls.ids, balls.vectors, balls.attributes}; }
+
+// Calls `visit` for each user that has hits.
+inline void VisitUsers(const index::JoinResult& result,
+                       absl::FunctionRef<void(uint64_t user_id, std::span<const Neighbor>)> visit) {
   std::vector<Neighbor> neighbors;
   for (size_t index = 0; index < result.hits.size(); ++index) {
     const index::Hit& hit = result.hits[index];
     neighbors.push_back(hit.neighbor);
     if (index + 1 < result.hits.size() && result.hits[index + 1].user_id == hit.user_id) continue;
-    visit(hit.user_id, std::span<const Neighbor>(neighbors));
+    visit(hit.user_id, neighbors);
     neighbors.clear();
   }
+}
+
+// Calls `visit` with consecutive spans of `values`, which bounds the memory of a pass over a whole shard.
+template <typename Range, typename Visitor>
+void VisitChunks(const Range& values, Visitor visit) {
+  constexpr size_t kChunkSize = 8192;
+  for (size_t first = 0; first < values.size(); first += kChunkSize)
+    visit(std::span(values).subspan(first, std::min(kChunkSize, values.size() - first)));
+}
+
+template <typename T>
+void SortAndDeduplicate(std::vector<T>& values) {
+  std::ranges::sort(values);
+  values.erase(std::unique(values.begin(), values.end()), values.end());
 }
 
 }  // namespace snapknn::engine

@@ -1,29 +1,35 @@
 // The searches that a node's primaries run in one round.
-//
-// Each user is searched first in its home region, which gives a bound, and then only in the other regions
-// that the bound crosses. No pair is scanned twice.
 #pragma once
 
-#include "engine/step_context.h"
-#include "index/item_index.h"
+#include "engine/merge_step.h"
 
 namespace snapknn::engine {
 
+// Each query is searched first in its home region, which gives a bound, and then only in the other regions
+// that the bound crosses. No pair is scanned twice. Users with one vector and no exclusions share one query.
 class SearchBatch {
  public:
-  // Sends `queries`, whose bounds are kUnbounded, to their home regions.
-  void SendHomeQueries(StepContext& context, BallRows queries);
+  void SendHomeQueries(StepContext& context, const PrimarySlots& slots);
   void SendRemoteQueries(StepContext& context);
   // Adds the hot items and stores the new lists.
-  void StoreLists(StepContext& context, const index::ItemIndex& hot_items);
+  void StoreLists(StepContext& context, const index::VersionedItemIndex& hot_items);
 
  private:
+  void CreateQueries(StepContext& context);
+  void SendQueries(StepContext& context, std::span<const uint32_t> rows, BatchTarget target) const;
   // Merges the hits that have arrived, and lowers each bound to where the candidates are known to be
   // complete.
   void CollectHits(StepContext& context);
+  void AddHotItems(StepContext& context, const index::VersionedItemIndex& hot_items,
+                   std::span<NeighborList> lists) const;
 
+  PrimarySlots slots_;
+  std::vector<std::vector<uint32_t>> slot_rows_;  // Each element of slots_ has the row of its query here.
+
+  // A query has the ID of its first user. The vectors below have one element per query.
   BallRows queries_;
-  absl::flat_hash_map<uint64_t, uint32_t> rows_;  // By user ID.
+  absl::flat_hash_map<uint64_t, uint32_t> rows_by_id_;
+  std::vector<std::vector<uint64_t>> excluded_ids_;
   std::vector<uint32_t> home_regions_;
   std::vector<std::vector<Neighbor>> candidates_;
 };

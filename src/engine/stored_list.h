@@ -1,55 +1,67 @@
-// The form in which a shard keeps a user's list.
+// The layout of a user's list in a row: the ball, the hot bound, all IDs, and then all distances. The IDs lie
+// apart from the distances because most reads need only the IDs.
 #pragma once
 
-#include <bit>
+#include <array>
+#include <span>
+#include <string_view>
 
-#include "engine/user_edit.h"
+#include "engine/neighbor_list.h"
 
 namespace snapknn::engine {
 
-// What an edit's inverse needs. Reused between edits.
-struct DisplacedEntries {
-  std::vector<Neighbor> removed_entries;
-  std::vector<uint16_t> added_indices;
-};
+constexpr size_t kListBoundsBytes = 2 * sizeof(Neighbor);
 
-// A NeighborList whose IDs lie apart from its distances, since most reads need only the IDs.
-class StoredList {
+// Returns the smallest row size for a list of `entry_count` entries.
+constexpr size_t GetListBytes(size_t entry_count) {
+  return kListBoundsBytes + entry_count * sizeof(Neighbor);
+}
+
+// Reads a list from a row that it does not own.
+class ListView {
  public:
+  // The default list is empty and unbounded. It needs no row.
+  ListView() = default;
+  ListView(std::span<const std::byte> row, size_t size)
+      : bounds_(reinterpret_cast<const Neighbor*>(row.data())),
+        capacity_((row.size() - kListBoundsBytes) / sizeof(Neighbor)),
+        size_(size) {}
+
   size_t GetSize() const { return size_; }
-  std::span<const uint64_t> GetIds() const { return {words_.data(), size_}; }
-  double GetDistance(size_t rank) const { return std::bit_cast<double>(words_[GetCapacity() + rank]); }
-  Neighbor GetEntry(size_t rank) const { return {GetDistance(rank), words_[rank]}; }
-  Neighbor GetBall() const { return ball_; }
-  Neighbor GetHotBound() const { return hot_bound_; }
+  std::span<const uint64_t> GetIds() const { return {reinterpret_cast<const uint64_t*>(bounds_ + 2), size_}; }
+  std::span<const double> GetDistances() const {
+    return {reinterpret_cast<const double*>(bounds_ + 2) + capacity_, size_};
+  }
+  Neighbor GetEntry(size_t rank) const { return {GetDistances()[rank], GetIds()[rank]}; }
+  Neighbor GetBall() const { return bounds_[0]; }
+  Neighbor GetHotBound() const { return bounds_[1]; }
   NeighborList CopyList() const;
 
-  // Applies the bounds and the entries of `edit`.
-  void ApplyEdit(const UserEdit& edit, DisplacedEntries& displaced);
+ protected:
+  static constexpr std::array kNoBounds{kUnbounded, kUnbounded};
 
-  // Both start to load the first `count` values into the cache.
-  void PrefetchIds(size_t count = SIZE_MAX) const { PrefetchWords(0, 0, count); }
-  void PrefetchDistances(size_t count = SIZE_MAX) const { PrefetchWords(GetCapacity(), 0, count); }
-  // Starts to load the entries that `edit` may move.
-  void PrefetchEdit(const UserEdit& edit) const;
+  const Neighbor* bounds_ = kNoBounds.data();
+  size_t capacity_ = 0;
+  size_t size_ = 0;
+};
+
+// Changes a list in its row, which must be large enough for the result. An `indices` argument is a packed
+// array of ascending uint16 values, and an `entries` argument is one of ascending Neighbor values.
+class ListEditor : public ListView {
+ public:
+  ListEditor(std::span<std::byte> row, size_t size) : ListView(row, size) {}
+
+  void SetBounds(Neighbor ball, Neighbor hot_bound);
+  // Appends the entries of `source` other than those at `skipped_indices`.
+  void CopyEntries(const ListView& source, std::string_view skipped_indices);
+  void RemoveEntries(std::string_view indices);
+  // Writes the index that each entry gets to `indices`, unless that is empty.
+  void AddEntries(std::string_view entries, std::span<uint16_t> indices = {});
 
  private:
-  size_t GetCapacity() const { return words_.size() / 2; }
-  void PrefetchWords(size_t column, size_t first, size_t end) const {
-    constexpr size_t kLineWords = 64 / sizeof(uint64_t);
-    for (size_t rank = first / kLineWords * kLineWords; rank < std::min(size_, end); rank += kLineWords)
-      __builtin_prefetch(&words_[column + rank]);
-  }
-  void FitCapacity(size_t size);
+  void SetEntry(size_t rank, Neighbor entry);
   void MoveEntries(size_t first, size_t end, size_t target);
   size_t FindRank(Neighbor entry, size_t end) const;
-  void RemoveEntries(std::string_view indices, std::vector<Neighbor>& removed);
-  void AddEntries(std::string_view added, std::vector<uint16_t>& indices);
-
-  std::vector<uint64_t> words_;  // The first half has the IDs, and the second half the distances.
-  size_t size_ = 0;
-  Neighbor ball_ = kUnbounded;
-  Neighbor hot_bound_ = kUnbounded;
 };
 
 }  // namespace snapknn::engine

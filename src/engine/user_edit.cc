@@ -23,31 +23,20 @@ struct [[gnu::packed]] EditHeader {
 
 }  // namespace
 
-size_t UserEdit::GetEncodedSize() const {
-  return sizeof(EditHeader) + bounds.size() + vector.size() + removed_indices.size() + added_entries.size();
-}
-
-void UserEdit::EncodeEdit(char* output) const {
-  SNAPKNN_CHECK(added_entries.size() / sizeof(Neighbor) <= UINT16_MAX);
-  const EditHeader header{
-      user_id,
-      static_cast<uint8_t>(static_cast<uint8_t>(state) | (bounds.empty() ? 0 : kHasBounds) |
-                           (vector.empty() ? 0 : kHasVector)),
-      static_cast<uint16_t>(removed_indices.size() / sizeof(uint16_t)),
-      static_cast<uint16_t>(added_entries.size() / sizeof(Neighbor))};
-  std::memcpy(output, &header, sizeof(header));
-  output += sizeof(header);
+void UserEdit::AppendTo(std::string& delta) const {
+  SNAPKNN_CHECK(GetAddedCount() <= UINT16_MAX);
+  const auto flags = static_cast<uint8_t>(static_cast<uint8_t>(state) | (bounds.empty() ? 0 : kHasBounds) |
+                                          (vector.empty() ? 0 : kHasVector));
+  AppendValue(delta, EditHeader{user_id, flags, static_cast<uint16_t>(GetRemovedCount()),
+                                static_cast<uint16_t>(GetAddedCount())});
   for (const std::string_view part : {bounds, vector, removed_indices, added_entries}) {
-    output = std::copy(part.begin(), part.end(), output);
+    if (!part.empty()) delta.append(part);
   }
 }
 
 void UserEdit::AppendTo(std::vector<std::string>& deltas, size_t delta_bytes) const {
   if (deltas.empty() || deltas.back().size() >= delta_bytes) deltas.emplace_back();
-  std::string& bytes = deltas.back();
-  const size_t offset = bytes.size();
-  bytes.resize(offset + GetEncodedSize());
-  EncodeEdit(bytes.data() + offset);
+  AppendTo(deltas.back());
 }
 
 UserEdit UserEdit::DecodeEdit(const char*& input, uint32_t dimension) {

@@ -1,4 +1,4 @@
-// A change to one user. The same encoding serves replication, deltas, checkpoints and undo records.
+// A change to one user. The same encoding serves replication, deltas and checkpoints.
 #pragma once
 
 #include <cstdint>
@@ -25,9 +25,10 @@ struct UserEdit {
   std::string_view removed_indices;  // Ascending uint16 indices into the old list.
   std::string_view added_entries;    // Ascending Neighbor values.
 
-  size_t GetEncodedSize() const;
-  // Writes GetEncodedSize() bytes.
-  void EncodeEdit(char* output) const;
+  size_t GetRemovedCount() const { return removed_indices.size() / sizeof(uint16_t); }
+  size_t GetAddedCount() const { return added_entries.size() / sizeof(Neighbor); }
+
+  void AppendTo(std::string& delta) const;
   // Appends the edit to the last delta, or to a new one if that has `delta_bytes` or more.
   void AppendTo(std::vector<std::string>& deltas, size_t delta_bytes) const;
 

@@ -4,312 +4,307 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
-#include "base/scheduling.h"
+#include "engine/vector_growth.h"
 
 namespace snapknn::engine {
 namespace {
 
-// An undo record is this link to the user's previous record, then the inverse edit.
-struct UndoLink {
-  uint64_t round;
-  const char* record;
-};
-
-// Returns the inverse edit at `link` and moves `link` to the previous record.
-UserEdit FollowLink(UndoLink& link, uint32_t dimension) {
-  const char* input = link.record + sizeof(UndoLink);
-  link = LoadValue<UndoLink>({link.record, sizeof(UndoLink)});
-  return UserEdit::DecodeEdit(input, dimension);
-}
-
-// Holds the distinct mutexes of a batch of queries. It locks them in the order of their addresses.
-class LockSet {
- public:
-  LockSet() = default;
-  LockSet(const LockSet&) = delete;
-  LockSet& operator=(const LockSet&) = delete;
-  ~LockSet() {
-    for (std::mutex* mutex : std::span(mutexes_).first(count_)) mutex->unlock();
-  }
-
-  void AddMutex(std::mutex& mutex) { mutexes_[count_++] = &mutex; }
-
-  void LockAll() {
-    std::ranges::sort(std::span(mutexes_).first(count_));
-    count_ = std::unique(mutexes_.begin(), mutexes_.begin() + count_) - mutexes_.begin();
-    for (std::mutex* mutex : std::span(mutexes_).first(count_)) mutex->lock();
-  }
-
- private:
-  std::array<std::mutex*, UserShard::kMaxQueryCount> mutexes_;
-  size_t count_ = 0;
-};
+// An edit that removes or adds more entries writes a new row, which bounds the size of an undo record.
+constexpr size_t kMaxInPlaceEntryCount = 8;
+// A new row has room for this many further entries, and a list leaves a row that has more than the maximum.
+constexpr size_t kMinSpareEntryCount = 2;
+constexpr size_t kMaxSpareEntryCount = 24;
 
 }  // namespace
 
-bool UserShard::ReadUser(uint64_t id, uint64_t round, absl::FunctionRef<void(const UserView&)> visit) const {
-  bool is_readable = false;
-  ReadUsers({{{this, id, round, 0}}}, [&](size_t, const UserView* user) {
-    is_readable = user != nullptr;
-    if (is_readable) visit(*user);
+UserShard::UserShard(store::RowCache& cache, uint32_t dimension, uint32_t k, uint64_t oldest_round)
+    : dimension_(dimension),
+      k_(k),
+      vectors_(cache, dimension * sizeof(float), store::Priority::kLow),
+      lists_(cache),
+      oldest_round_(oldest_round) {}
+
+void UserShard::SetIsPrimary(bool is_primary) {
+  lists_.SetPriority(is_primary ? store::Priority::kHigh : store::Priority::kNormal);
+  if (!is_primary) reverse_table_ = {};
+}
+
+std::vector<Slot> UserShard::FindReadySlots() const {
+  std::vector<Slot> slots;
+  slots.reserve(CountUsers(UserState::kReady));
+  for (Slot slot = 0; slot < users_.size(); ++slot) {
+    if (users_[slot].state == UserState::kReady) slots.push_back(slot);
+  }
+  return slots;
+}
+
+std::vector<Posting> UserShard::FindPostings(const IdFilter& items) {
+  return reverse_table_.FindPostings(items, users_.size(), [&](ReverseTable::ListVisitor visit) {
+    const std::vector<Slot> slots = FindReadySlots();
+    VisitSlots(
+        slots, [&](size_t index) { visit(slots[index], ReadList(slots[index]).GetIds()); }, GetListBytes(k_));
   });
-  return is_readable;
 }
 
-// A user costs three dependent cache misses, most with a TLB miss: the hash slot, the user and the list. An
-// atomic instruction waits for the page walks before it, so no loop that prefetches takes a lock.
-void UserShard::ReadUsers(std::span<const Query> queries,
-                          absl::FunctionRef<void(size_t, const UserView*)> visit) {
-  SNAPKNN_CHECK(queries.size() <= kMaxQueryCount);
-  LockSet table_locks;
-  for (const Query& query : queries) {
-    if (query.shard != nullptr) table_locks.AddMutex(query.shard->table_mutex_);
-  }
-  table_locks.LockAll();
-  for (const Query& query : queries) {
-    if (query.shard != nullptr) query.shard->slots_.prefetch(query.id);
-  }
-
-  std::array<const User*, kMaxQueryCount> users{};
-  LockSet user_locks;
-  for (size_t index = 0; index < queries.size(); ++index) {
-    const UserShard* shard = queries[index].shard;
-    const std::optional<Slot> slot = shard != nullptr ? shard->FindSlot(queries[index].id) : std::nullopt;
-    if (!slot) continue;
-    users[index] = &shard->users_[*slot];
-    user_locks.AddMutex(shard->GetUserMutex(*slot));
-    __builtin_prefetch(&shard->GetUserMutex(*slot));
-  }
-  for (const User* user : std::span(users).first(queries.size())) {
-    if (user != nullptr) PrefetchUserFields(*user);
-  }
-  user_locks.LockAll();
-  // The first cache lines start all page walks, before the other lines fill the miss queue.
-  for (const User* user : std::span(users).first(queries.size())) {
-    if (user != nullptr) user->list.PrefetchIds(1);
-  }
-  for (size_t index = 0; index < queries.size(); ++index) {
-    if (users[index] != nullptr) users[index]->list.PrefetchIds(queries[index].prefetch_count);
-  }
-
-  for (size_t index = 0; index < queries.size(); ++index) {
-    const auto& [shard, id, round, prefetch_count] = queries[index];
-    if (shard == nullptr || round < shard->oldest_round_) {
-      visit(index, nullptr);
-      continue;
-    }
-    static const StoredList empty_list;
-    const UserView view = users[index] != nullptr
-                              ? shard->ViewUser(users[index] - shard->users_.data(), round)
-                              : UserView{UserState::kAbsent, {}, empty_list};
-    visit(index, &view);
-  }
+std::vector<float> UserShard::ReadVectors(std::span<const Slot> slots) const {
+  std::vector<store::RowId> rows(slots.size());
+  std::ranges::transform(slots, rows.begin(), [&](Slot slot) { return users_[slot].vector_row; });
+  std::vector<float> vectors(slots.size() * dimension_);
+  vectors_.ReadRows(rows, std::as_writable_bytes(std::span(vectors)));
+  return vectors;
 }
 
-UserView UserShard::ViewUser(Slot slot, uint64_t round) const {
-  const User& user = users_[slot];
-  UserState state = user.state;
-  std::string_view vector = ViewBytes(GetVector(slot));
-  if (user.undo_round <= round) return {state, vector, user.list};
-  thread_local StoredList list;
-  thread_local DisplacedEntries displaced;
-  list = user.list;
-  for (UndoLink link{user.undo_round, user.undo_record}; link.round > round;) {
-    const UserEdit edit = FollowLink(link, dimension_);
-    list.ApplyEdit(edit, displaced);
-    state = edit.state;
-    if (!edit.vector.empty()) vector = edit.vector;
-  }
-  return {state, vector, list};
+PinnedList UserShard::ReadList(Slot slot) const {
+  const SizedRow row = users_[slot].list_row;
+  if (!row.IsAllocated()) return {};
+  store::RowReference reference = lists_.GetStore(row).ReadRow(row.id);
+  return {ListView({reference.GetData(), row.GetBytes()}, users_[slot].list_size), std::move(reference)};
 }
 
-std::optional<UserShard::Slot> UserShard::FindSlot(uint64_t id) const {
-  const auto found = slots_.find(id);
-  return found == slots_.end() ? std::nullopt : std::optional(found->second);
-}
-
-UserShard::Slot UserShard::FindOrAddSlot(uint64_t id) {
+Slot UserShard::FindOrAddSlot(uint64_t id) {
   if (const std::optional<Slot> slot = FindSlot(id)) return *slot;
   const std::lock_guard table_lock(table_mutex_);
   if (free_slots_.empty()) {
     free_slots_.push_back(users_.size());
-    users_.emplace_back();
-    vectors_.resize(vectors_.size() + dimension_);
+    GrowVector(users_, users_.size() + 1);
     ++state_counts_[static_cast<size_t>(UserState::kAbsent)];
   }
   const Slot slot = free_slots_.back();
   free_slots_.pop_back();
-  users_[slot] = {.id = id};
-  slots_.emplace(id, slot);
+  users_[slot] = {{}, id};
+  slots_.InsertValue(id, slot, [&](Slot other) { return users_[other].id; });
   return slot;
 }
 
-std::vector<ItemHolder> UserShard::FindHolders(const IdFilter& items) {
-  return reverse_table_.FindHolders(items, users_.size(),
-                                    [&](Slot slot) { return users_[slot].list.GetIds(); });
-}
-
-void UserShard::BeginRound(uint64_t round, size_t delta_bytes) {
+void UserShard::BeginRound(uint64_t round, uint64_t published_round, size_t delta_bytes) {
   round_ = round;
+  published_round_ = published_round;
   delta_bytes_ = delta_bytes;
 }
 
-void UserShard::SetStateAndVector(Slot slot, const UserEdit& edit) {
-  User& user = users_[slot];
+UndoLog& UserShard::GetUndoLog() {
+  if (undo_logs_.empty() || undo_logs_.back().round != round_) undo_logs_.emplace_back(round_);
+  return undo_logs_.back();
+}
+
+void UserShard::SetVersion(Slot slot, const UserVersion& version) {
+  UserVersion& user = users_[slot];
   --state_counts_[static_cast<size_t>(user.state)];
-  ++state_counts_[static_cast<size_t>(edit.state)];
+  ++state_counts_[static_cast<size_t>(version.state)];
   if (user.state == UserState::kPending) pending_slots_.RemoveSlot(slot);
-  if (edit.state == UserState::kPending) pending_slots_.AddSlot(slot);
-  user.state = edit.state;
-  if (edit.state == UserState::kAbsent) absent_slots_.push_back(slot);
-  if (!edit.vector.empty())
-    std::memcpy(&vectors_[size_t{slot} * dimension_], edit.vector.data(), edit.vector.size());
+  if (version.state == UserState::kPending) pending_slots_.AddSlot(slot);
+  if (version.state == UserState::kAbsent) absent_slots_.push_back(slot);
+  user = version;
 }
 
 void UserShard::ApplyEdit(Slot slot, const UserEdit& edit) {
   reverse_table_.AddEntries(slot, edit.added_entries);
-  CountIterationAndYield();
-  const std::lock_guard user_lock(GetUserMutex(slot));
+  const User& user = users_[slot];
+  SNAPKNN_CHECK(edit.GetRemovedCount() <= user.list_size);
+  const size_t list_size = user.list_size - edit.GetRemovedCount() + edit.GetAddedCount();
+  SNAPKNN_CHECK(list_size <= UINT16_MAX);
+  const bool is_small = edit.state == user.state && edit.bounds.empty() && edit.vector.empty() &&
+                        std::max(edit.GetRemovedCount(), edit.GetAddedCount()) <= kMaxInPlaceEntryCount;
+  const bool fits_row = user.list_row.GetBytes() >= GetListBytes(list_size) &&
+                        user.list_row.GetBytes() <= GetListBytes(list_size * 9 / 8 + kMaxSpareEntryCount);
+  is_small&& fits_row ? EditInPlace(slot, edit) : EditCopy(slot, edit, list_size);
+}
+
+void UserShard::EditInPlace(Slot slot, const UserEdit& edit) {
   User& user = users_[slot];
-  const std::array old_bounds{user.list.GetBall(), user.list.GetHotBound()};
-  user.list.ApplyEdit(edit, displaced_);
-  if (round_ > oldest_round_) {
-    // A deleted user keeps its vector, so that the vector needs an undo record only when it is overwritten.
-    const bool is_new_slot = user.state == UserState::kAbsent && user.undo_round <= oldest_round_;
-    const UserEdit inverse{.user_id = user.id,
-                           .state = user.state,
-                           .bounds = edit.bounds.empty() ? "" : ViewBytes(old_bounds),
-                           .vector = edit.vector.empty() || is_new_slot ? "" : ViewBytes(GetVector(slot)),
-                           .removed_indices = ViewBytes(displaced_.added_indices),
-                           .added_entries = ViewBytes(displaced_.removed_entries)};
-    if (undo_logs_.empty() || undo_logs_.back().round != round_) undo_logs_.emplace_back(round_);
-    auto* record = static_cast<char*>(
-        undo_logs_.back().records.allocate(sizeof(UndoLink) + inverse.GetEncodedSize(), 1));
-    const UndoLink link{std::exchange(user.undo_round, round_), std::exchange(user.undo_record, record)};
-    std::memcpy(record, &link, sizeof(link));
-    inverse.EncodeEdit(record + sizeof(link));
+  // The lock is taken after a spilled row has been read, and held until it has been written back.
+  std::unique_lock user_lock(GetUserMutex(user.id), std::defer_lock);
+  lists_.GetStore(user.list_row).ModifyRow(user.list_row.id, [&](std::byte* row) {
+    ListEditor list({row, user.list_row.GetBytes()}, user.list_size);
+    std::array<Neighbor, kMaxInPlaceEntryCount> entry_buffer;
+    std::array<uint16_t, kMaxInPlaceEntryCount> index_buffer;
+    const std::span removed_entries(entry_buffer.data(), edit.GetRemovedCount());
+    const std::span added_indices(index_buffer.data(), edit.GetAddedCount());
+    for (size_t index = 0; index < removed_entries.size(); ++index)
+      removed_entries[index] = list.GetEntry(LoadValue<uint16_t>(edit.removed_indices, index));
+
+    user_lock.lock();
+    list.RemoveEntries(edit.removed_indices);
+    list.AddEntries(edit.added_entries, added_indices);
+
+    LookupEffect effect = LookupEffect::kUnchanged;
+    if ((!removed_entries.empty() && LoadValue<uint16_t>(edit.removed_indices) < k_) ||
+        (!added_indices.empty() && added_indices[0] < k_)) {
+      edited_slots_.AddSlot(slot);
+      // A replaced item may return with the same score.
+      const bool restores_entry = std::ranges::any_of(added_indices, [&](uint16_t index) {
+        return std::ranges::count(removed_entries, list.GetEntry(index)) > 0;
+      });
+      effect = restores_entry ? LookupEffect::kUnknown : LookupEffect::kChanged;
+    }
+    user.undo = GetUndoLog().AddRecord({user.undo, user, effect}, removed_entries, added_indices);
+    user.list_size = list.GetSize();
+  });
+}
+
+void UserShard::EditCopy(Slot slot, const UserEdit& edit, size_t list_size) {
+  User& user = users_[slot];
+  UserVersion next{.state = edit.state, .list_size = static_cast<uint16_t>(list_size)};
+  if (edit.state != UserState::kAbsent) {
+    next.vector_row =
+        edit.vector.empty() ? user.vector_row : vectors_.AddRow(std::as_bytes(std::span(edit.vector)));
   }
-  SetStateAndVector(slot, edit);
+  if (edit.state == UserState::kReady) {
+    const PinnedList old_list = ReadList(slot);
+    row_buffer_.assign(SizeClassStore::RoundUpSize(GetListBytes(list_size + kMinSpareEntryCount)), {});
+    ListEditor list(row_buffer_, 0);
+    if (edit.bounds.empty()) {
+      list.SetBounds(old_list.GetBall(), old_list.GetHotBound());
+    } else {
+      list.SetBounds(LoadValue<Neighbor>(edit.bounds, 0), LoadValue<Neighbor>(edit.bounds, 1));
+    }
+    list.CopyEntries(old_list, edit.removed_indices);
+    list.AddEntries(edit.added_entries);
+    next.list_row = lists_.AddRow(row_buffer_);
+  }
+  RetireRows(user, next);
+  edited_slots_.AddSlot(slot);
+  const std::lock_guard user_lock(GetUserMutex(user.id));
+  user.undo = GetUndoLog().AddRecord({user.undo, user}, {}, {});
+  SetVersion(slot, next);
+}
+
+void UserShard::RetireRows(const User& user, const UserVersion& next) {
+  const UserVersion* published = &user;
+  for (UndoLink link = user.undo; link.round > std::max(published_round_, oldest_round_);
+       link = link.record->previous)
+    published = &link.record->version;
+  const auto get_rows = [&](bool is_published) -> RetiredRows& {
+    return is_published ? GetUndoLog().published_rows : GetUndoLog().unpublished_rows;
+  };
+  if (user.vector_row != next.vector_row && user.vector_row != store::kNoRow)
+    get_rows(user.vector_row == published->vector_row).vector_rows.push_back(user.vector_row);
+  if (user.list_row.IsAllocated())
+    get_rows(user.list_row == published->list_row).list_rows.push_back(user.list_row);
+}
+
+void UserShard::FreeRows(RetiredRows& rows) {
+  for (const store::RowId row : rows.vector_rows) vectors_.FreeRow(row);
+  for (const SizedRow row : rows.list_rows) lists_.FreeRow(row);
+  rows = {};
 }
 
 void UserShard::EditUser(Slot slot, const UserEdit& edit) {
-  const User& user = users_[slot];
-  if (edit.state != user.state ||
-      (!edit.bounds.empty() && LoadValue<Neighbor>(edit.bounds) != user.list.GetBall())) {
-    if (user.state == UserState::kReady) changes_.removed_ball_ids.push_back(user.id);
-    if (edit.state == UserState::kReady) changes_.new_ball_slots.push_back(slot);
-  }
   edit.AppendTo(changes_.deltas, delta_bytes_);
   ApplyEdit(slot, edit);
 }
 
 void UserShard::ReplaceUser(Slot slot, UserState state, const NeighborList& list, std::string_view vector) {
   const User& user = users_[slot];
+  // Unless the user stays ready, the whole list is replaced, and its row need not be read.
+  const bool stays_ready = user.state == UserState::kReady && state == UserState::kReady;
+  const PinnedList old_list = stays_ready ? ReadList(slot) : PinnedList();
   std::vector<uint16_t> removed_indices;
   std::vector<Neighbor> added_entries;
+  removed_indices.reserve(user.list_size);
   added_entries.reserve(list.entries.size());
   auto next = list.entries.begin();
-  for (size_t index = 0; index < user.list.GetSize(); ++index) {
-    const Neighbor old_entry = user.list.GetEntry(index);
-    while (next != list.entries.end() && *next < old_entry) added_entries.push_back(*next++);
-    if (next != list.entries.end() && *next == old_entry) {
+  for (uint16_t index = 0; index < user.list_size; ++index) {
+    while (next != list.entries.end() && *next < old_list.GetEntry(index)) added_entries.push_back(*next++);
+    if (next != list.entries.end() && *next == old_list.GetEntry(index)) {
       ++next;
     } else {
-      removed_indices.push_back(static_cast<uint16_t>(index));
+      removed_indices.push_back(index);
     }
   }
   added_entries.insert(added_entries.end(), next, list.entries.end());
-  const bool has_same_bounds = list.ball == user.list.GetBall() && list.hot_bound == user.list.GetHotBound();
+
+  const bool has_same_ball = stays_ready ? list.ball == old_list.GetBall()
+                                         : user.state != UserState::kReady && state != UserState::kReady;
+  const bool has_same_bounds = has_same_ball && list.hot_bound == old_list.GetHotBound();
   if (state == user.state && has_same_bounds && vector.empty() && removed_indices.empty() &&
       added_entries.empty()) {
     return;
   }
+  if (!has_same_ball && user.state == UserState::kReady) changes_.removed_ball_ids.push_back(user.id);
+  if (!has_same_ball && state == UserState::kReady) changes_.new_ball_slots.push_back(slot);
   EditUser(slot, {user.id, state, has_same_bounds ? "" : ViewBounds(list), vector, ViewBytes(removed_indices),
                   ViewBytes(added_entries)});
 }
 
-void UserShard::SetList(Slot slot, UserState state, const NeighborList& list) {
-  ReplaceUser(slot, state, list, {});
+void UserShard::SetList(Slot slot, const NeighborList& list) {
+  ReplaceUser(slot, UserState::kReady, list, {});
 }
 
 void UserShard::PutUser(uint64_t id, std::span<const float> vector) {
   ReplaceUser(FindOrAddSlot(id), UserState::kPending, {}, ViewBytes(vector));
 }
 
-void UserShard::DeleteUser(uint64_t id) {
-  if (const std::optional<Slot> slot = FindSlot(id)) SetList(*slot, UserState::kAbsent, {});
-}
-
 void UserShard::ApplyDelta(std::string_view delta) {
   // Each pass over a batch prefetches for the next one, so that the cache misses of several users overlap.
-  constexpr size_t kBatchSize = 128;
-  constexpr size_t kPrefetchDistance = 4;
+  constexpr size_t kBatchSize = 256;
   std::vector<UserEdit> edits;
   std::array<Slot, kBatchSize> slots;
   for (const char* input = delta.data(); input < delta.data() + delta.size(); edits.clear()) {
     while (edits.size() < kBatchSize && input < delta.data() + delta.size())
       PrefetchSlot(edits.emplace_back(UserEdit::DecodeEdit(input, dimension_)).user_id);
-    for (size_t index = 0; index < edits.size(); ++index) {
-      slots[index] = FindOrAddSlot(edits[index].user_id);
-      PrefetchUserFields(users_[slots[index]]);
-    }
-    for (size_t index = 0; index < edits.size(); ++index) {
-      const size_t next_index = std::min(index + kPrefetchDistance, edits.size() - 1);
-      users_[slots[next_index]].list.PrefetchEdit(edits[next_index]);
-      ApplyEdit(slots[index], edits[index]);
-    }
+    for (size_t index = 0; index < edits.size(); ++index) slots[index] = FindOrAddSlot(edits[index].user_id);
+    VisitSlots({slots.data(), edits.size()}, [&](size_t index) { ApplyEdit(slots[index], edits[index]); });
   }
 }
 
 void UserShard::AbortRound(uint64_t round) {
   changes_ = {};
   if (undo_logs_.empty() || undo_logs_.back().round != round) return;
+  std::vector<Slot> slots;
   for (Slot slot = 0; slot < users_.size(); ++slot) {
-    const std::lock_guard user_lock(GetUserMutex(slot));
-    User& user = users_[slot];
-    UndoLink link{user.undo_round, user.undo_record};
-    while (link.round == round) {
-      const UserEdit edit = FollowLink(link, dimension_);
-      reverse_table_.AddEntries(slot, edit.added_entries);
-      user.list.ApplyEdit(edit, displaced_);
-      SetStateAndVector(slot, edit);
-    }
-    user.undo_round = link.round;
-    user.undo_record = link.record;
+    if (users_[slot].undo.round == round) slots.push_back(slot);
   }
+  VisitSlots(slots, [&](size_t index) {
+    User& user = users_[slots[index]];
+    const std::lock_guard user_lock(GetUserMutex(user.id));
+    while (user.undo.round == round) {
+      const UndoRecord& record = *user.undo.record;
+      const UserVersion aborted = user;
+      const auto restore_version = [&] {
+        user.undo = record.previous;
+        SetVersion(slots[index], record.version);
+      };
+      if (aborted.list_row.IsAllocated() && aborted.list_row == record.version.list_row) {
+        lists_.GetStore(aborted.list_row).ModifyRow(aborted.list_row.id, [&](std::byte* row) {
+          ListEditor list({row, aborted.list_row.GetBytes()}, aborted.list_size);
+          record.RevertEntries(list);
+          restore_version();
+        });
+      } else {
+        restore_version();
+        lists_.FreeRow(aborted.list_row);
+        if (aborted.vector_row != user.vector_row && aborted.vector_row != store::kNoRow)
+          vectors_.FreeRow(aborted.vector_row);
+      }
+    }
+  });
   undo_logs_.pop_back();
+  // The reverse table may have been built during the round, without the entries that have now returned.
+  VisitSlots(slots, [&](size_t index) {
+    reverse_table_.AddEntries(slots[index], ViewBytes(ReadList(slots[index]).CopyList().entries));
+  });
 }
 
-void UserShard::DiscardRoundsBefore(uint64_t round) {
+void UserShard::ReclaimVersions(uint64_t oldest_round) {
   {
     const std::lock_guard table_lock(table_mutex_);
-    oldest_round_ = std::max(oldest_round_, round);
+    oldest_round_ = std::max(oldest_round_, oldest_round);
     std::erase_if(absent_slots_, [&](Slot slot) {
       const User& user = users_[slot];
       if (user.state != UserState::kAbsent || FindSlot(user.id) != slot) return true;
-      if (user.undo_round > oldest_round_) return false;
-      slots_.erase(user.id);
+      if (user.undo.round > oldest_round_) return false;
+      slots_.EraseValue(user.id, slot);
       free_slots_.push_back(slot);
       return true;
     });
   }
-  while (!undo_logs_.empty() && undo_logs_.front().round <= oldest_round_) undo_logs_.pop_front();
-}
-
-std::vector<std::string> UserShard::CreateCheckpoint(size_t delta_bytes) const {
-  std::vector<std::string> deltas;
-  for (Slot slot = 0; slot < users_.size(); ++slot) {
-    const User& user = users_[slot];
-    if (user.state == UserState::kAbsent) continue;
-    const NeighborList list = user.list.CopyList();
-    const UserEdit edit{
-        user.id, user.state, ViewBounds(list), ViewBytes(GetVector(slot)), {}, ViewBytes(list.entries)};
-    const size_t delta_count = deltas.size();
-    edit.AppendTo(deltas, delta_bytes);
-    if (deltas.size() > delta_count)
-      deltas.back().reserve(std::min(delta_bytes, (users_.size() - slot) * edit.GetEncodedSize()) * 5 / 4);
-  }
-  return deltas;
+  for (UndoLog& log : undo_logs_) FreeRows(log.unpublished_rows);
+  if (undo_logs_.empty() || undo_logs_.front().round > oldest_round_) return;
+  // Readers that passed the check of oldest_round_ before it changed still hold their users' mutexes.
+  for (std::mutex& mutex : user_mutexes_) const std::lock_guard user_lock(mutex);
+  for (; !undo_logs_.empty() && undo_logs_.front().round <= oldest_round_; undo_logs_.pop_front())
+    FreeRows(undo_logs_.front().published_rows);
 }
 
 }  // namespace snapknn::engine

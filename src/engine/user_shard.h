@@ -1,141 +1,192 @@
-// The users of one shard with their lists, readable as of recent rounds.
+// The users of one shard with their vectors and lists, readable as of the recent snapshots.
+// user_shard.cc has the methods that write, and user_shard_reads.cc those that read earlier rounds.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <array>
 #include <deque>
-#include <memory_resource>
 #include <mutex>
 #include <optional>
 
+#include "base/scheduling.h"
 #include "engine/reverse_table.h"
 #include "engine/slot_set.h"
-#include "engine/stored_list.h"
+#include "engine/undo_log.h"
+#include "store/id_table.h"
 
 namespace snapknn::engine {
 
-struct User {
+// A slot is a user's index in its shard. It differs between the copies of the shard.
+using Slot = uint32_t;
+
+struct User : UserVersion {
   uint64_t id = 0;
-  UserState state = UserState::kAbsent;
-  // The newest undo record. It may be followed only if undo_round is after the shard's oldest round.
-  uint64_t undo_round = 0;
-  const char* undo_record = nullptr;
-  StoredList list;
+  UndoLink undo;  // This link leads to the record of the user's newest edit.
 };
 
-// A user as of some round. The references are valid only inside the visitor that received them.
+// A user as of some round. It is valid only inside the visitor that receives it.
 struct UserView {
-  UserState state;
-  std::string_view vector;
-  const StoredList& list;
+  UserState state = UserState::kAbsent;
+  store::RowId vector_row = store::kNoRow;
+  ListView list;
 };
 
-// Edits apply in place and leave undo records, which serve both reads of older rounds and aborts.
-// One thread at a time writes; ReadUser and ReadUsers may run beside it.
+// A list together with the reference that keeps its row readable. An edit of its user invalidates it.
+struct PinnedList : ListView {
+  store::RowReference row;
+};
+
+enum class ReadStatus : uint8_t {
+  kOk,
+  kNoShard,
+  kRoundGone,
+  kWouldBlock,  // The list is on the disk or another thread has locked it.
+};
+
+// Every edit leaves an undo record, which serves both reads of older rounds and aborts. One thread at a time
+// writes, and the methods of the first section may run beside it. A method that needs a spilled row throws
+// Error(kStorage) if the row is unreadable. The shard must then be replaced, but its reads remain correct.
 class UserShard {
  public:
-  using Slot = uint32_t;
-
   // The shard is not readable as of rounds before `oldest_round`.
-  UserShard(uint32_t dimension, uint64_t oldest_round) : dimension_(dimension), oldest_round_(oldest_round) {}
+  UserShard(store::RowCache& cache, uint32_t dimension, uint32_t k, uint64_t oldest_round);
 
-  // Calls `visit` with the user's state after `round`. Returns false if that round is no longer readable.
+  // Calls `visit` with the user's state after `round`, and may wait for the disk. Returns false if that round
+  // is no longer readable. The round must have published a snapshot, or be the newest committed one.
   bool ReadUser(uint64_t id, uint64_t round, absl::FunctionRef<void(const UserView&)> visit) const;
+  // Starts the disk read that ReadUser is likely to need.
+  void PrefetchSpilledUser(uint64_t id) const;
+  // Returns the packed vector of a user that is not absent.
+  std::string ReadVector(const UserView& user) const;
 
   struct Query {
-    const UserShard* shard;  // May be null.
+    const UserShard* shard;  // This pointer may be null.
     uint64_t id;
     uint64_t round;
-    uint16_t prefetch_count;  // Of the list's IDs.
+    uint16_t prefetch_count;  // The visitor will read this many IDs of the list.
   };
   static constexpr size_t kMaxQueryCount = 16;
-
-  // Reads users of several shards so that their cache misses overlap. Calls `visit` for each query in order,
-  // with null if it has no shard or its round is no longer readable. `visit` must not read a shard.
-  static void ReadUsers(std::span<const Query> queries,
-                        absl::FunctionRef<void(size_t index, const UserView* user)> visit);
+  // Reads users of several shards so that their cache misses overlap, and never waits for the disk. Calls
+  // `visit` for each query in order. `visit` must not read a shard.
+  static void ReadResidentUsers(std::span<const Query> queries,
+                                absl::FunctionRef<void(size_t index, ReadStatus, const UserView&)> visit);
 
   // The remaining methods belong to the writer.
 
-  // Indexed by slot; unused slots are kAbsent.
+  // A primary's lists take precedence in the cache, because it serves the lookups of spilled backups.
+  void SetIsPrimary(bool is_primary);
+
+  // The index is the slot. Unused slots are kAbsent.
   const std::vector<User>& GetUsers() const { return users_; }
-  std::span<const float> GetVector(Slot slot) const {
-    return {&vectors_[size_t{slot} * dimension_], dimension_};
+  std::optional<Slot> FindSlot(uint64_t id) const {
+    return slots_.FindValue(id, [&](Slot slot) { return users_[slot].id; });
   }
-  std::optional<Slot> FindSlot(uint64_t id) const;
-  void PrefetchSlot(uint64_t id) const { slots_.prefetch(id); }
+  void PrefetchSlot(uint64_t id) const { slots_.PrefetchId(id); }
   size_t CountUsers(UserState state) const { return state_counts_[static_cast<size_t>(state)]; }
   // Returns the first `limit` slots of kPending users.
   std::vector<Slot> FindPendingSlots(size_t limit) const { return pending_slots_.ListSlots(limit); }
-  // See ReverseTable::FindHolders.
-  std::vector<ItemHolder> FindHolders(const IdFilter& items);
+  std::vector<Slot> FindReadySlots() const;
+  // See ReverseTable::FindPostings.
+  std::vector<Posting> FindPostings(const IdFilter& items);
 
-  // Sets the round of the edits that follow, and the size at which a delta of their changes is closed.
-  void BeginRound(uint64_t round, size_t delta_bytes = SIZE_MAX);
+  // Returns the row-major vectors of users that are not absent.
+  std::vector<float> ReadVectors(std::span<const Slot> slots) const;
+  PinnedList ReadList(Slot slot) const;
+  // Calls visit(index) for each index of `slots` in order, after starting to load the first `list_bytes` of
+  // that user's list from the disk or from memory. `visit` may edit users.
+  template <typename Visitor>
+  void VisitSlots(std::span<const Slot> slots, Visitor visit, size_t list_bytes = UINT32_MAX) const;
 
-  // These methods also record the edit in the round's changes.
+  // Returns the ascending IDs of the users whose lookups differ from those of the newest snapshot.
+  std::vector<uint64_t> FindChangedUsers() const;
+  // Appends the edits that create the users of `slots` as they were after `round`.
+  void EncodeUsers(std::span<const Slot> slots, uint64_t round, std::string& delta) const;
+
+  // Sets the round of the edits that follow, the round of the newest snapshot, and the size at which a delta
+  // is closed.
+  void BeginRound(uint64_t round, uint64_t published_round, size_t delta_bytes = SIZE_MAX);
+  // These four methods also record the edit in the round's changes.
   void EditUser(Slot slot, const UserEdit& edit);
-  void SetList(Slot slot, UserState state, const NeighborList& list);
+  void SetList(Slot slot, const NeighborList& list);
+  // Empties the list. `state` is kPending or kAbsent.
+  void ResetUser(Slot slot, UserState state) { ReplaceUser(slot, state, {}, {}); }
   void PutUser(uint64_t id, std::span<const float> vector);
-  void DeleteUser(uint64_t id);
 
   struct Changes {
-    std::vector<std::string> deltas;         // To be applied in this order.
-    std::vector<uint64_t> removed_ball_ids;  // May repeat IDs, or list a ball that was never sent.
-    std::vector<Slot> new_ball_slots;        // May repeat slots, or list a user that is no longer kReady.
+    std::vector<std::string> deltas;         // The deltas must be applied in this order.
+    std::vector<uint64_t> removed_ball_ids;  // IDs may repeat, or belong to a ball that was never sent.
+    std::vector<Slot> new_ball_slots;  // Slots may repeat, or belong to a user that is no longer kReady.
   };
   Changes TakeChanges() { return std::exchange(changes_, {}); }
-
   void ApplyDelta(std::string_view delta);
+
   // Reverts the edits of `round`, which no later round may follow.
   void AbortRound(uint64_t round);
-  // Frees what only reads of rounds before `round` need.
-  void DiscardRoundsBefore(uint64_t round);
-
-  // Returns deltas of about `delta_bytes` each that turn an empty shard into this one.
-  std::vector<std::string> CreateCheckpoint(size_t delta_bytes) const;
+  // Notes that the newest round has published a snapshot.
+  void MarkPublished() { edited_slots_ = {}; }
+  // Frees everything that neither the current state nor a snapshot from `oldest_round` on needs. No round may
+  // be open.
+  void ReclaimVersions(uint64_t oldest_round);
 
  private:
-  struct UndoLog {
-    explicit UndoLog(uint64_t round) : round(round) {}
-    uint64_t round;
-    std::pmr::monotonic_buffer_resource records;
-  };
+  std::mutex& GetUserMutex(uint64_t id) const { return user_mutexes_[HashItemId(id) % user_mutexes_.size()]; }
+  // Returns a copy of the user's fields, or nothing if `round` is gone. The caller holds both mutexes.
+  std::optional<User> CopyUser(uint64_t id, uint64_t round) const;
+  // The caller is the writer or holds the user's mutex.
+  void VisitVersion(const User& user, uint64_t round, absl::FunctionRef<void(const UserView&)> visit) const;
+  void PrefetchSpilledLists(std::span<const Slot> slots, uint64_t round = UINT64_MAX) const;
 
-  // The caller holds both mutexes.
-  UserView ViewUser(Slot slot, uint64_t round) const;
   Slot FindOrAddSlot(uint64_t id);
   void ReplaceUser(Slot slot, UserState state, const NeighborList& list, std::string_view vector);
   void ApplyEdit(Slot slot, const UserEdit& edit);
-  void SetStateAndVector(Slot slot, const UserEdit& edit);
-  std::mutex& GetUserMutex(Slot slot) const { return user_mutexes_[slot % user_mutexes_.size()]; }
+  void EditInPlace(Slot slot, const UserEdit& edit);
+  void EditCopy(Slot slot, const UserEdit& edit, size_t list_size);
+  void RetireRows(const User& user, const UserVersion& next);
+  void FreeRows(RetiredRows& rows);
+  void SetVersion(Slot slot, const UserVersion& version);
+  UndoLog& GetUndoLog();
 
   const uint32_t dimension_;
-  // Readers hold table_mutex_ and the user's mutex. The writer takes the first only to add or free a slot.
+  const uint32_t k_;
+  store::RowStore vectors_;
+  SizeClassStore lists_;
+
+  // A user's mutex guards its fields and its rows. The table mutex guards the next three members, and nobody
+  // holds it while waiting for the disk or for a user's mutex. The writer locks only what it changes.
+  mutable std::array<std::mutex, 128> user_mutexes_;
   mutable std::mutex table_mutex_;
-  mutable std::array<std::mutex, 256> user_mutexes_;
   uint64_t oldest_round_;
-  absl::flat_hash_map<uint64_t, Slot> slots_;
+  store::IdTable slots_;
   std::vector<User> users_;
-  std::vector<float> vectors_;
 
   uint64_t round_ = 0;
+  uint64_t published_round_ = 0;
   size_t delta_bytes_ = SIZE_MAX;
   std::array<size_t, 3> state_counts_{};
   SlotSet pending_slots_;
-  std::vector<Slot> absent_slots_;  // Freed once no readable round holds their users.
+  SlotSet edited_slots_;            // This set includes every user that FindChangedUsers must return.
+  std::vector<Slot> absent_slots_;  // These slots are freed once no readable round contains their users.
   std::vector<Slot> free_slots_;
   std::deque<UndoLog> undo_logs_;
   ReverseTable reverse_table_;
   Changes changes_;
-  DisplacedEntries displaced_;
+  std::vector<std::byte> row_buffer_;
 };
 
-// Starts to load a user, apart from the entries of its list.
-inline void PrefetchUserFields(const User& user) {
-  __builtin_prefetch(&user);
-  __builtin_prefetch(reinterpret_cast<const char*>(&user + 1) - 1);
+template <typename Visitor>
+void UserShard::VisitSlots(std::span<const Slot> slots, Visitor visit, size_t list_bytes) const {
+  constexpr size_t kDiskBatchSize = 256;
+  constexpr size_t kPrefetchDistance = 4;
+  for (size_t index = 0; index < slots.size(); ++index) {
+    CountIterationAndYield();
+    if (index % kDiskBatchSize == 0)
+      PrefetchSpilledLists(slots.subspan(index, std::min(kDiskBatchSize, slots.size() - index)));
+    __builtin_prefetch(&users_[slots[std::min(index + 2 * kPrefetchDistance, slots.size() - 1)]]);
+    const SizedRow row = users_[slots[std::min(index + kPrefetchDistance, slots.size() - 1)]].list_row;
+    if (row.IsAllocated()) lists_.GetStore(row).PrefetchRow(row.id, 0, list_bytes);
+    visit(index);
+  }
 }
 
 }  // namespace snapknn::engine

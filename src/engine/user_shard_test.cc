@@ -9,11 +9,13 @@
 #include <thread>
 
 #include "base/bytes.h"
+#include "store/memory_scratch_file.h"
 
 namespace snapknn::engine {
 namespace {
 
 constexpr uint32_t kDimension = 3;
+constexpr uint32_t kK = 5;
 constexpr uint64_t kUserCount = 40;
 
 struct ModelUser {
@@ -30,7 +32,7 @@ Model ReadAllUsers(const UserShard& shard, uint64_t round) {
   for (uint64_t id = 0; id < kUserCount; ++id) {
     EXPECT_TRUE(shard.ReadUser(id, round, [&](const UserView& user) {
       if (user.state != UserState::kAbsent)
-        model[id] = {user.state, CopyArray<float>(user.vector), user.list.CopyList()};
+        model[id] = {user.state, CopyArray<float>(shard.ReadVector(user)), user.list.CopyList()};
     }));
   }
   return model;
@@ -39,102 +41,139 @@ Model ReadAllUsers(const UserShard& shard, uint64_t round) {
 void EditRandomUser(std::mt19937& generator, UserShard& shard, Model& model) {
   const uint64_t id = generator() % kUserCount;
   if (generator() % 8 == 0) {
-    shard.DeleteUser(id);
+    if (const auto slot = shard.FindSlot(id)) shard.ResetUser(*slot, UserState::kAbsent);
     model.erase(id);
   } else if (generator() % 4 == 0 || !model.contains(id)) {
     model[id] = {UserState::kPending, {static_cast<float>(generator() % 1000), 1, 2}};
     shard.PutUser(id, model[id].vector);
   } else {
-    std::set<Neighbor> entries;
-    for (size_t count = generator() % 60; count > 0; --count)
-      entries.insert({1.0 * (generator() % 9), generator() % 9});
+    // Most edits toggle a few entries, which happens in place.
+    NeighborList& list = model[id].list;
+    std::set<Neighbor> entries(list.entries.begin(), list.entries.end());
+    const bool is_large = list.entries.empty() || generator() % 4 == 0;
+    for (size_t count = generator() % (is_large ? 60 : 4); count > 0; --count) {
+      const Neighbor entry{1.0 * (generator() % 9), generator() % 9};
+      if (entries.erase(entry) == 0) entries.insert(entry);
+    }
     model[id].state = UserState::kReady;
-    model[id].list = {{entries.begin(), entries.end()}, {9.0 + generator() % 2, 0}};
-    shard.SetList(*shard.FindSlot(id), UserState::kReady, model[id].list);
+    list.entries.assign(entries.begin(), entries.end());
+    if (is_large) list.ball = {9.0 + generator() % 2, 0};
+    shard.SetList(*shard.FindSlot(id), list);
   }
 }
 
-TEST(UserShardTest, ReadsRecentRoundsThroughEditsAbortsAndReplication) {
+std::vector<uint64_t> FindChangedUsers(Model before, Model after) {
+  const auto get_lookup = [](ModelUser& user) {
+    user.list.entries.resize(std::min<size_t>(kK, user.list.entries.size()));
+    return std::pair(user.state, user.list.entries);
+  };
+  std::vector<uint64_t> ids;
+  for (uint64_t id = 0; id < kUserCount; ++id) {
+    if (get_lookup(before[id]) != get_lookup(after[id])) ids.push_back(id);
+  }
+  return ids;
+}
+
+// The cache is so small that most rows are spilled.
+class UserShardTest : public testing::Test {
+ protected:
+  UserShardTest() { cache_.SetBudget(20'000); }
+
+  store::RowCache cache_{std::make_unique<store::MemoryScratchFile>(), 1024};
+};
+
+TEST_F(UserShardTest, ReadsRecentSnapshotsThroughEditsAbortsAndReplication) {
   std::mt19937 generator(1);
-  UserShard primary(kDimension, 0);
-  UserShard backup(kDimension, 0);
+  UserShard primary(cache_, kDimension, kK, 0);
+  UserShard backup(cache_, kDimension, kK, 0);
   std::vector<Model> history(1);
+  uint64_t oldest_round = 0;
+  uint64_t published_round = 0;
   while (history.size() < 300) {
     const uint64_t round = history.size();
     Model model = history.back();
-    primary.BeginRound(round, 1000);
-    backup.BeginRound(round);
+    primary.BeginRound(round, published_round, 1000);
+    backup.BeginRound(round, published_round);
     for (int edit = 0; edit < 30; ++edit) EditRandomUser(generator, primary, model);
     for (const std::string& delta : primary.TakeChanges().deltas) backup.ApplyDelta(delta);
+    for (const UserShard* shard : {&primary, &backup})
+      ASSERT_EQ(shard->FindChangedUsers(), FindChangedUsers(history[published_round], model));
+
     const bool is_aborted = generator() % 4 == 0;
     if (!is_aborted) history.push_back(model);
-
-    const uint64_t oldest_round = std::max<uint64_t>(history.size(), 4) - 4;
+    if (!is_aborted && generator() % 2 == 0) oldest_round = std::exchange(published_round, round);
     for (UserShard* shard : {&primary, &backup}) {
       if (is_aborted) shard->AbortRound(round);
-      shard->DiscardRoundsBefore(oldest_round);
-      for (uint64_t old_round = oldest_round; old_round < history.size(); ++old_round) {
+      if (published_round == round) shard->MarkPublished();
+      shard->ReclaimVersions(oldest_round);
+      for (const uint64_t old_round : {oldest_round, published_round, history.size() - 1})
         ASSERT_TRUE(ReadAllUsers(*shard, old_round) == history[old_round])
             << "round " << old_round << " in " << round;
-      }
     }
+    cache_.RebalanceChunks();
   }
   EXPECT_FALSE(primary.ReadUser(0, 1, [](const UserView&) {}));
+  EXPECT_GT(cache_.GetSpilledBytes(), 0);
+  // Thousands of rows were replaced, so this bound fails if they are not freed.
+  EXPECT_LT(cache_.GetSpilledBytes(), 300'000);
 
-  UserShard restored(kDimension, 0);
-  const std::vector<std::string> deltas = primary.CreateCheckpoint(1000);
-  EXPECT_GT(deltas.size(), 1);
-  for (const std::string& delta : deltas) restored.ApplyDelta(delta);
-  EXPECT_TRUE(ReadAllUsers(restored, 0) == history.back());
+  std::vector<Slot> slots(primary.GetUsers().size());
+  std::iota(slots.begin(), slots.end(), 0);
+  std::string checkpoint;
+  primary.EncodeUsers(slots, oldest_round, checkpoint);
+  UserShard restored(cache_, kDimension, kK, 0);
+  restored.ApplyDelta(checkpoint);
+  EXPECT_TRUE(ReadAllUsers(restored, 0) == history[oldest_round]);
 }
 
-TEST(UserShardTest, ReusesTheSlotsOfDeletedUsers) {
-  UserShard shard(kDimension, 0);
+TEST_F(UserShardTest, ReusesTheSlotsOfDeletedUsers) {
+  UserShard shard(cache_, kDimension, kK, 0);
   for (uint64_t round = 1; round < 1000; ++round) {
-    shard.BeginRound(round);
+    shard.BeginRound(round, round - 1);
     shard.PutUser(round, std::vector<float>(kDimension));
-    shard.DeleteUser(round - 1);
-    shard.DiscardRoundsBefore(round - 1);
+    if (round > 1) shard.ResetUser(*shard.FindSlot(round - 1), UserState::kAbsent);
+    shard.ReclaimVersions(round - 1);
   }
   EXPECT_LE(shard.GetUsers().size(), 4);
 }
 
-TEST(UserShardTest, ReadsRepeatedUsersOfSeveralShardsAndRoundsInOneCall) {
-  UserShard first(kDimension, 1);
-  UserShard second(kDimension, 0);
-  first.BeginRound(1);
+TEST_F(UserShardTest, ReadsRepeatedUsersOfSeveralShardsAndRoundsInOneCall) {
+  UserShard first(cache_, kDimension, kK, 1);
+  UserShard second(cache_, kDimension, kK, 0);
+  first.BeginRound(1, 0);
   first.PutUser(7, std::vector<float>{1, 0, 0});
-  first.BeginRound(2);
+  first.BeginRound(2, 1);
   first.PutUser(7, std::vector<float>{2, 0, 0});
-  second.BeginRound(1);
+  second.BeginRound(1, 0);
   second.PutUser(7, std::vector<float>{3, 0, 0});
   const std::vector<UserShard::Query> queries{{&first, 7, 2}, {&second, 7, 1}, {nullptr, 7, 1},
                                               {&first, 7, 1}, {&first, 7, 0},  {&second, 8, 1},
                                               {&second, 7, 0}};
   std::vector<std::string> outcomes;
-  UserShard::ReadUsers(queries, [&](size_t index, const UserView* user) {
+  UserShard::ReadResidentUsers(queries, [&](size_t index, ReadStatus status, const UserView& user) {
     EXPECT_EQ(index, outcomes.size());
-    if (user == nullptr || user->state == UserState::kAbsent) {
-      outcomes.emplace_back(user == nullptr ? "unreadable" : "absent");
+    if (user.state == UserState::kAbsent) {
+      outcomes.emplace_back(status == ReadStatus::kOk ? "absent" : "unreadable");
     } else {
-      outcomes.push_back(std::to_string(static_cast<int>(LoadValue<float>(user->vector))));
+      outcomes.push_back(
+          std::to_string(static_cast<int>(LoadValue<float>(queries[index].shard->ReadVector(user)))));
     }
   });
   EXPECT_EQ(outcomes,
             (std::vector<std::string>{"2", "3", "unreadable", "1", "unreadable", "absent", "absent"}));
 }
 
-TEST(UserShardTest, ReadsACommittedRoundWhileTheNextIsWrittenAndAborted) {
+TEST_F(UserShardTest, ReadsACommittedRoundWhileTheNextIsWrittenAndAborted) {
   std::mt19937 generator(2);
-  UserShard shard(kDimension, 0);
+  UserShard shard(cache_, kDimension, kK, 0);
   Model committed;
-  shard.BeginRound(1);
+  shard.BeginRound(1, 0);
   for (int edit = 0; edit < 60; ++edit) EditRandomUser(generator, shard, committed);
   std::atomic<bool> is_done = false;
   const std::jthread writer([&] {
     for (int attempt = 0; attempt < 200; ++attempt) {
       Model model = committed;
-      shard.BeginRound(2);
+      shard.BeginRound(2, 1);
       for (int edit = 0; edit < 100; ++edit) EditRandomUser(generator, shard, model);
       shard.AbortRound(2);
     }

@@ -1,0 +1,76 @@
+// The kinds of rows that nodes send each other. Each kind is a type of its own, so a receiver cannot read
+// rows with the attribute of another kind.
+#pragma once
+
+#include "index/versioned_item_index.h"
+
+namespace snapknn::engine {
+
+// Names the counter of the snapshot record that includes each delivered row.
+enum class DeliveryCounter : uint8_t { kNone, kItems, kSearches };
+
+// `kind` identifies the type in the peer protocol.
+template <uint8_t kind, typename AttributeType, DeliveryCounter counter = DeliveryCounter::kNone>
+struct BatchType {
+  static constexpr uint8_t kKind = kind;
+  static constexpr DeliveryCounter kCounter = counter;
+  using Attribute = AttributeType;
+};
+
+struct NoAttribute;
+
+struct Position {
+  uint64_t position;
+};
+struct ItemInsert {
+  uint64_t position;
+  int64_t expire_time_ms;
+};
+struct Exclusion {
+  uint64_t position;
+  uint64_t pair_index;  // This index orders the pairs of one request.
+  uint64_t item_id;
+};
+
+// The scatter step sends the operations of the log to the primaries of their IDs.
+using ItemInserts = BatchType<0, ItemInsert, DeliveryCounter::kItems>;
+using ItemUpdates = BatchType<1, Position, DeliveryCounter::kItems>;
+using ItemExpiries = BatchType<2, Position>;
+using UserWrites = BatchType<3, Position>;
+using UserDeletions = BatchType<4, Position>;
+using Exclusions = BatchType<5, Exclusion>;
+
+// A user's primary asks an item's primary for the score of an item that the user no longer excludes. A row
+// has the item's ID, the user's vector and the user's ID.
+using ScoreRequests = BatchType<6, uint64_t>;
+
+// The route step sends a round's net changes. Hot items go to all nodes. If they are few, they also go to
+// their region's group, which then matches them.
+using NewItems = BatchType<7, NoAttribute, DeliveryCounter::kItems>;
+using NewHotItems = BatchType<8, NoAttribute, DeliveryCounter::kItems>;
+using HotItemsToMatch = BatchType<9, NoAttribute, DeliveryCounter::kItems>;
+using RemovedItems = BatchType<10, NoAttribute>;
+
+// A query has a user's ID, vector and bound. A row of QueryExclusions has that ID and one excluded item ID.
+using Queries = BatchType<11, Neighbor, DeliveryCounter::kSearches>;
+using QueryExclusions = BatchType<12, uint64_t>;
+
+// Group members send these rows to the primaries of the users. A limit says that the member has omitted the
+// user's ordinary or hot hits beyond that key.
+using Hits = BatchType<13, Neighbor>;
+using HitLimits = BatchType<14, Neighbor>;
+using HotHitLimits = BatchType<15, Neighbor>;
+
+using Balls = BatchType<16, Neighbor>;
+using RemovedBalls = BatchType<17, NoAttribute>;
+
+// A delta for a shard's backup is one row. Its ID orders the deltas of the round.
+using UserDelta = BatchType<18, char>;
+
+// A rebuild sends the items that a group member lacks.
+using ResidentItems = BatchType<19, index::ItemVersion>;
+using ResidentHotItems = BatchType<20, index::ItemVersion>;
+
+constexpr size_t kBatchKindCount = 21;
+
+}  // namespace snapknn::engine

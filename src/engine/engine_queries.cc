@@ -1,0 +1,98 @@
+// The methods of Engine that answer reads.
+#include "engine/engine.h"
+#include "engine/shard_loader.h"
+#include "engine/shard_queries.h"
+
+namespace snapknn::engine {
+namespace {
+
+const std::shared_ptr<const UserShard> kNoUsers;
+
+}  // namespace
+
+const std::shared_ptr<const UserShard>& Engine::FindUsers(uint64_t user_id, uint64_t round_number,
+                                                          uint64_t round_epoch) const {
+  const bool holds_round =
+      round_number <= committed_round_.number() ||
+      (round_ && round_->GetId().number() == round_number && round_->GetId().epoch() == round_epoch);
+  return topology_ && holds_round ? users_by_shard_[topology_->GetShard(user_id)] : kNoUsers;
+}
+
+const Shard& Engine::GetPrimaryShard(uint64_t id) const {
+  const auto found = shards_.find(topology_ ? topology_->GetShard(id) : 0);
+  if (found == shards_.end() || !found->second.IsPrimary())
+    throw Error(ErrorCode::kTryAgain, "{} is not the primary of ID {}", node_name_, id);
+  return found->second;
+}
+
+Task<pb::InspectReply> Engine::InspectStoredId(pb::InspectRequest request) {
+  pb::InspectReply reply;
+  co_await state_lock_.RunExclusively(StateLock::Priority::kBackground, [&]() -> Task<> {
+    co_await CommitObservedRound();
+    if (committed_round_.number() < request.min_round())
+      throw Error(ErrorCode::kTryAgain, "{} does not hold round {}", node_name_, request.min_round());
+    const Shard& shard = GetPrimaryShard(request.has_item_id() ? request.item_id() : request.user_id());
+    co_await RunStateJob([&](ParallelRunner&) {
+      reply = InspectShard(shard, request, config_.space.metric, committed_round_.number());
+    });
+  });
+  co_return reply;
+}
+
+void Engine::CheckSearchView(const pb::SearchView& view) const {
+  if (view.epoch() != epoch_ || configured_epoch_ != epoch_ || !member_->IsComplete())
+    throw Error(ErrorCode::kTryAgain, "{} does not hold its partitions of epoch {}", node_name_,
+                view.epoch());
+  if (view.round().number() != published_round_) {
+    throw Error(ErrorCode::kTryAgain, "the search reads round {}, but the newest snapshot on {} has round {}",
+                view.round().number(), node_name_, published_round_);
+  }
+}
+
+Task<pb::SearchSubjectsReply> Engine::ReadSearchSubjects(pb::SearchSubjectsRequest request) {
+  pb::SearchSubjectsReply reply;
+  co_await state_lock_.RunExclusively(StateLock::Priority::kBackground, [&]() -> Task<> {
+    co_await CommitObservedRound();
+    CheckSearchView(request.view());
+    co_await RunStateJob([&](ParallelRunner&) {
+      for (const pb::SearchSubjectsRequest::Subject& subject : request.subjects())
+        *reply.add_subjects() = ReadSearchSubject(GetPrimaryShard(subject.id()), subject, published_round_);
+    });
+  });
+  co_return reply;
+}
+
+Task<pb::SearchItemsReply> Engine::SearchItems(pb::SearchItemsRequest request) {
+  pb::SearchItemsReply reply;
+  co_await state_lock_.RunExclusively(StateLock::Priority::kBackground, [&]() -> Task<> {
+    co_await CommitObservedRound();
+    CheckSearchView(request.view());
+    co_await RunStateJob([&](ParallelRunner& runner) {
+      reply = member_->SearchPublishedItems(request, self_ == topology_->GetLiveNodes().back(), runner);
+    });
+  });
+  co_return reply;
+}
+
+Task<pb::ExportReply> Engine::ExportShard(pb::ExportRequest request) {
+  pb::ChainRequest chain_request;
+  chain_request.set_shard(request.shard());
+  chain_request.set_snapshot(request.snapshot());
+  const pb::Chain chain = co_await dependencies_.fetch_chain(chain_request, {});
+  const uint64_t round = chain.last_round();
+
+  Shard shard{request.shard()};
+  if (request.with_users() || request.with_lists())
+    shard.CreateUsers(dependencies_.row_cache, config_, round);
+  if (request.with_users() || request.with_items())
+    shard.CreatePrimaryState(dependencies_.row_cache, config_);
+  const ShardLoader loader{dependencies_.runtime, dependencies_.segments, {}, round, round,
+                           tuning_.delta_bytes};
+  co_await loader.LoadShard(chain, shard);
+  pb::ExportReply reply;
+  co_await RunJob(dependencies_.runtime, Pool::kCompute,
+                  [&] { reply = ExportLoadedShard(std::exchange(shard, {}), request, config_); });
+  co_return reply;
+}
+
+}  // namespace snapknn::engine

@@ -1,0 +1,150 @@
+#include "engine/node_round.h"
+
+#include "base/probe.h"
+#include "engine/hot_items.h"
+#include "engine/partition_steps.h"
+#include "engine/route_step.h"
+
+namespace snapknn::engine {
+namespace {
+
+// Encodes a primary's changes, and sends them to its backup and to the owners of its balls.
+ShardDeltas FinishShard(StepContext& context, Shard& shard, const ItemChanges& item_changes,
+                        size_t delta_bytes) {
+  UserShard::Changes changes = shard.users->TakeChanges();
+  SendBallChanges(context, shard, changes);
+  const rpc::NodeId backup = context.topology.GetBackup(shard.index);
+  if (backup != context.topology.GetPrimary(shard.index)) {
+    for (uint64_t index = 0; index < changes.deltas.size(); ++index) {
+      context.outbox.SendRowsDirectly<UserDelta>({{&index, 1}, {}, changes.deltas[index]}, backup,
+                                                 {.shard = static_cast<uint16_t>(shard.index)});
+    }
+  }
+  ShardDeltas deltas{std::move(changes.deltas), item_changes.EncodeDeltas(delta_bytes),
+                     item_changes.inserted.GetSize()};
+  if (deltas.user_deltas.size() > 1) CountProbe("user_delta_split");
+  if (deltas.primary_deltas.size() > 1) CountProbe("item_delta_split");
+  for (size_t index = 0; const std::string& delta : shard.exclusions->TakeDeltas(delta_bytes)) {
+    if (index == deltas.primary_deltas.size()) deltas.primary_deltas.emplace_back();
+    deltas.primary_deltas[index++] += delta;
+  }
+  return deltas;
+}
+
+}  // namespace
+
+void VisitShards(Shards& shards, ParallelRunner& runner, absl::FunctionRef<void(Shard&)> visit) {
+  std::vector<Shard*> pointers;
+  for (auto& [index, shard] : shards) pointers.push_back(&shard);
+  runner.RunTasks(pointers.size(), [&](size_t index) { visit(*pointers[index]); });
+}
+
+std::vector<PendingSegment> NodeRound::RunStep(StepContext& context, const pb::StepRequest& request) {
+  switch (request.step_case()) {
+    case pb::StepRequest::kResolve:
+      ResolveChanges(context, request.resolve());
+      break;
+    case pb::StepRequest::kRoute:
+      if (request.route().has_hot_item_quota())
+        LimitHotCandidates(changes_, request.route().hot_item_quota());
+      RouteChanges(context, changes_, request.route().mode());
+      AnswerScoreRequests(context, changes_);
+      break;
+    case pb::StepRequest::kMatch:
+      removed_item_ids_ = context.inbox.TakeRows<RemovedItems>().ids;
+      new_hot_items_ = context.inbox.TakeRows<NewHotItems>();
+      member_.MatchItems(context, removed_item_ids_, new_hot_items_, request.match());
+      break;
+    case pb::StepRequest::kMerge:
+      searches_.SendHomeQueries(context,
+                                MergeChanges(context, request.merge(),
+                                             {changes_, std::exchange(removed_item_ids_, {}),
+                                              std::exchange(new_hot_items_, {}), member_.GetHotItems()}));
+      break;
+    case pb::StepRequest::kSearch:
+      member_.AnswerQueries(context);
+      break;
+    case pb::StepRequest::kSearchRemoteRegions:
+      searches_.SendRemoteQueries(context);
+      break;
+    case pb::StepRequest::kFinish:
+      return FinishRound(context, request.finish());
+    case pb::StepRequest::kPrepare:
+      PrepareRound(context);
+      break;
+    default:
+      throw Error(ErrorCode::kInvalid, "step {} is unknown", static_cast<int>(request.step_case()));
+  }
+  return {};
+}
+
+void NodeRound::ResolveChanges(StepContext& context, const pb::StepRequest::Resolve& request) {
+  for (auto& [index, shard] : shards_)
+    shard.users->BeginRound(id_.number(), published_round_, tuning_.delta_bytes);
+  changes_ = ResolveWrites(context, request);
+  if (request.finds_hot_candidates())
+    FindHotCandidates(context, changes_, request.item_count(), tuning_.hot_item_factor);
+}
+
+std::vector<PendingSegment> NodeRound::FinishRound(StepContext& context,
+                                                   const pb::StepRequest::Finish& request) {
+  std::exchange(searches_, {}).StoreLists(context, member_.GetHotItems());
+  publishes_ = request.has_window_end_ms();
+  std::vector<ShardDeltas> deltas(context.primaries.size());
+  std::vector<std::vector<uint64_t>> changed_user_ids(context.primaries.size());
+  context.runner.RunTasks(context.primaries.size(), [&](size_t index) {
+    Shard& shard = *context.primaries[index];
+    ShardChanges& changes = changes_.at(shard.index);
+    changes.items.AddChanges(std::exchange(changes.renewed_items, {}));
+    if (publishes_ && (!changes.items.inserted.IsEmpty() || shard.items->HasUnpublishedItems()))
+      changes.items.window_end_ms = request.window_end_ms();
+    deltas[index] = FinishShard(context, shard, changes.items, tuning_.delta_bytes);
+    if (publishes_) changed_user_ids[index] = shard.users->FindChangedUsers();
+  });
+
+  std::vector<PendingSegment> segments;
+  PendingSegment change_segment{.has_changed_users = true};
+  for (size_t index = 0; index < context.primaries.size(); ++index) {
+    const uint32_t shard = context.primaries[index]->index;
+    PackDeltas(segments, shard, std::move(deltas[index]), tuning_.delta_bytes);
+    change_segment.AddSection(shard, shard, std::string(ViewBytes(changed_user_ids[index])));
+  }
+  if (!change_segment.sections.empty()) segments.push_back(std::move(change_segment));
+  return segments;
+}
+
+void NodeRound::PrepareRound(StepContext& context) {
+  std::map<uint32_t, std::map<uint64_t, RowBatch<char>>> deltas_by_shard;
+  for (const RowBatch<char>& delta : context.inbox.TakeBatches<UserDelta>())
+    deltas_by_shard[delta.target.shard].emplace(delta.ids[0], delta);
+  VisitShards(shards_, context.runner, [&](const Shard& shard) {
+    const auto deltas = deltas_by_shard.find(shard.index);
+    if (deltas == deltas_by_shard.end()) return;
+    for (const auto& [index, delta] : std::exchange(deltas->second, {}))
+      shard.users->ApplyDelta(ViewBytes(delta.attributes));
+  });
+  ball_changes_ = {context.inbox.TakeRows<RemovedBalls>().ids, context.inbox.TakeBatches<Balls>()};
+  context.reply.mutable_counters()->mutable_record()->set_ball_copy_count(
+      member_.CountBallsAfter(ball_changes_));
+}
+
+void NodeRound::CommitRound(ParallelRunner& runner) {
+  VisitShards(shards_, runner, [&](Shard& shard) {
+    if (shard.IsPrimary()) {
+      shard.items->ApplyChanges(std::exchange(changes_.at(shard.index).items, {}));
+      shard.exclusions->CommitRound();
+    }
+    if (publishes_) shard.MarkPublished();
+  });
+  member_.CommitRound(std::move(ball_changes_), publishes_, runner);
+}
+
+void NodeRound::AbortRound(ParallelRunner& runner) {
+  VisitShards(shards_, runner, [&](const Shard& shard) {
+    if (shard.IsPrimary()) shard.exclusions->AbortRound();
+    shard.users->AbortRound(id_.number());
+  });
+  member_.AbortRound();
+}
+
+}  // namespace snapknn::engine

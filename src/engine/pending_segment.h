@@ -1,0 +1,50 @@
+// Packs the deltas of shards into segments, and makes those durable.
+#pragma once
+
+#include "protocol/step.pb.h"
+#include "storage/segment_client.h"
+
+namespace snapknn::engine {
+
+// The section keys are part of the stored format. A user section holds concatenated UserEdit values, and a
+// primary section holds a pb::PrimaryDelta.
+constexpr uint64_t GetUserSection(uint32_t shard) { return uint64_t{shard} * 2; }
+constexpr uint64_t GetPrimarySection(uint32_t shard) { return uint64_t{shard} * 2 + 1; }
+
+// The contents of one future segment.
+struct PendingSegment {
+  // Ignores empty contents. Shards must be added in ascending order.
+  void AddSection(uint32_t shard, uint64_t key, std::string contents);
+
+  // The segment serves KNN.CHANGES. Its key for a shard is the shard's index.
+  bool has_changed_users = false;
+  std::vector<uint32_t> shards;
+  std::vector<storage::Section> sections;
+  size_t byte_count = 0;
+  uint64_t new_item_count = 0;
+};
+
+// The changes of one shard in one round. The deltas of each kind apply in order.
+struct ShardDeltas {
+  std::vector<std::string> user_deltas;
+  std::vector<std::string> primary_deltas;
+  uint64_t new_item_count = 0;
+};
+
+// Adds a shard's deltas to the last segment and to new ones. A segment is closed once it has `segment_bytes`.
+void PackDeltas(std::vector<PendingSegment>& segments, uint32_t shard, ShardDeltas deltas,
+                size_t segment_bytes);
+
+// Writes the segments of one step.
+struct SegmentWriter {
+  // Makes the segments durable and appends them to `reply`, in order.
+  Task<> StoreSegments(std::vector<PendingSegment> segments, pb::StepReply& reply) const;
+
+  Runtime& runtime;
+  storage::SegmentClient& client;
+  uint64_t segment_epoch;
+  std::stop_token stop;
+  storage::Priority priority = storage::Priority::kForeground;
+};
+
+}  // namespace snapknn::engine

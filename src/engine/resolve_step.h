@@ -1,0 +1,24 @@
+// The step that reduces a round's operations to net changes.
+#pragma once
+
+#include "engine/step_context.h"
+
+namespace snapknn::engine {
+
+// What a round changes in one primary shard, apart from the edits that are applied at once.
+struct ShardChanges {
+  ItemChanges items;
+  // These items are replaced by the same vector. Their new admission counts, but no list or index changes.
+  ItemChanges renewed_items;
+  // These entries must leave the lists, because their users have excluded them.
+  std::vector<Posting> excluded_entries;
+};
+
+// The key is the index of a primary shard.
+using RoundChanges = std::map<uint32_t, ShardChanges>;
+
+// Applies the operations of each ID in position order. Edits the users and their exclusions, and returns the
+// other changes.
+RoundChanges ResolveWrites(StepContext& context, const pb::StepRequest::Resolve& request);
+
+}  // namespace snapknn::engine

@@ -1,0 +1,14 @@
+// The step that sends a round's net changes to the nodes where they have an effect.
+#pragma once
+
+#include "engine/resolve_step.h"
+
+namespace snapknn::engine {
+
+// Sends each new item to its region's group, or to all nodes if it is hot, and the removed IDs to all nodes.
+void RouteChanges(StepContext& context, const RoundChanges& changes, const pb::JoinMode& mode);
+
+// Sends a hit for each requested item that is live and that the match step will not see.
+void AnswerScoreRequests(StepContext& context, const RoundChanges& changes);
+
+}  // namespace snapknn::engine

@@ -1,0 +1,38 @@
+#include "engine/shard.h"
+
+namespace snapknn::engine {
+
+void Shard::CreateUsers(store::RowCache& cache, const ClusterConfig& config, uint64_t oldest_round) {
+  users = std::make_shared<UserShard>(cache, config.space.dimension, config.k, oldest_round);
+}
+
+void Shard::CreatePrimaryState(store::RowCache& cache, const ClusterConfig& config) {
+  items = std::make_unique<ItemShard>(cache, config.space.dimension);
+  exclusions = std::make_unique<ExclusionShard>(cache, config.exclusion_limit);
+}
+
+BallRows Shard::ReadBalls(std::span<const Slot> slots) const {
+  BallRows balls{.vectors = users->ReadVectors(slots)};
+  const auto add_ball = [&](size_t row) {
+    balls.AddRow(users->GetUsers()[slots[row]].id, {}, users->ReadList(slots[row]).GetBall());
+  };
+  users->VisitSlots(slots, add_ball, kListBoundsBytes);
+  return balls;
+}
+
+void Shard::MarkPublished() {
+  if (users) users->MarkPublished();
+  if (!IsPrimary()) return;
+  items->MarkPublished();
+  exclusions->MarkPublished();
+}
+
+void Shard::ReclaimVersions(uint64_t oldest_round) {
+  if (has_checkpoint_reader) return;
+  if (users) users->ReclaimVersions(oldest_round);
+  if (!IsPrimary()) return;
+  items->ReclaimVersions();
+  exclusions->ReclaimVersions();
+}
+
+}  // namespace snapknn::engine

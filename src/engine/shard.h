@@ -1,0 +1,35 @@
+// A node's copy of a shard.
+#pragma once
+
+#include "engine/exclusion_shard.h"
+#include "engine/item_shard.h"
+#include "engine/user_shard.h"
+#include "protocol/cluster_config.h"
+
+namespace snapknn::engine {
+
+// A backup has only the users.
+struct Shard {
+  bool IsPrimary() const { return items != nullptr; }
+
+  // These two methods create empty parts.
+  void CreateUsers(store::RowCache& cache, const ClusterConfig& config, uint64_t oldest_round);
+  void CreatePrimaryState(store::RowCache& cache, const ClusterConfig& config);
+
+  // Returns the IDs, the vectors and the balls of ready users.
+  BallRows ReadBalls(std::span<const Slot> slots) const;
+
+  // Notes that the newest snapshot contains every committed change.
+  void MarkPublished();
+  // Frees the versions that no snapshot from `oldest_round` on contains, unless a checkpoint reads them.
+  void ReclaimVersions(uint64_t oldest_round);
+
+  uint32_t index = 0;
+  // A lookup that waits for the disk shares this pointer, so the shard may be dropped meanwhile.
+  std::shared_ptr<UserShard> users;
+  std::unique_ptr<ItemShard> items;
+  std::unique_ptr<ExclusionShard> exclusions;
+  bool has_checkpoint_reader = false;
+};
+
+}  // namespace snapknn::engine

@@ -1,0 +1,24 @@
+// Answers the requests that read a shard's vectors. Each function needs exclusive access to the shard, and
+// may wait for the disk.
+#pragma once
+
+#include "engine/shard.h"
+#include "protocol/api.pb.h"
+#include "protocol/search.pb.h"
+
+namespace snapknn::engine {
+
+// Describes an ID after `round`, the newest committed round of the primary `shard`.
+pb::InspectReply InspectShard(const Shard& shard, const pb::InspectRequest& request, Metric metric,
+                              uint64_t round);
+
+// Returns a user or an item of the newest snapshot, which `published_round` has published.
+pb::SearchSubjectsReply::Subject ReadSearchSubject(const Shard& shard,
+                                                   const pb::SearchSubjectsRequest::Subject& subject,
+                                                   uint64_t published_round);
+
+// Returns the requested parts of a shard that was loaded for an export, with the lists cut to k entries.
+pb::ExportReply ExportLoadedShard(const Shard& shard, const pb::ExportRequest& request,
+                                  const ClusterConfig& config);
+
+}  // namespace snapknn::engine

@@ -1,0 +1,41 @@
+// Gives one coroutine at a time access to a node's shards and indexes.
+#pragma once
+
+#include <deque>
+
+#include "base/async.h"
+
+namespace snapknn::engine {
+
+// Steps get the lock before all other work, and each of the two classes is served in order. The methods run
+// on the event loop.
+class StateLock {
+ public:
+  enum class Priority : uint8_t { kStep, kBackground };
+
+  explicit StateLock(Runtime& runtime) : released_(runtime) {}
+
+  // Runs `action` while holding the lock, and rethrows its Error.
+  Task<> RunExclusively(Priority priority, std::function<Task<>()> action) {
+    std::deque<uint64_t>& queue = priority == Priority::kStep ? step_tickets_ : background_tickets_;
+    const uint64_t ticket = queue.emplace_back(next_ticket_++);
+    co_await released_.WaitUntil([&] {
+      return !is_held_ && (step_tickets_.empty() ? background_tickets_ : step_tickets_).front() == ticket;
+    });
+    queue.pop_front();
+    is_held_ = true;
+    const std::optional<Error> error = co_await CatchError(action());
+    is_held_ = false;
+    released_.NotifyAll();
+    if (error) throw Error(*error);
+  }
+
+ private:
+  Signal released_;
+  bool is_held_ = false;
+  uint64_t next_ticket_ = 0;
+  std::deque<uint64_t> step_tickets_;
+  std::deque<uint64_t> background_tickets_;
+};
+
+}  // namespace snapknn::engine

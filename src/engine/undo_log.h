@@ -1,0 +1,67 @@
+// The records from which a user shard reconstructs the earlier versions of its users.
+#pragma once
+
+#include <memory_resource>
+#include <vector>
+
+#include "engine/size_class_store.h"
+#include "engine/stored_list.h"
+#include "engine/user_edit.h"
+
+namespace snapknn::engine {
+
+// A user's state and the rows that hold its vector and its list. An absent user has no vector row, and an
+// empty, unbounded list may have no list row.
+struct UserVersion {
+  store::RowId vector_row = store::kNoRow;
+  SizedRow list_row;
+  UserState state = UserState::kAbsent;
+  uint16_t list_size = 0;
+};
+
+// Tells whether an edit changed the answer to a lookup, which consists of the first k entries.
+enum class LookupEffect : uint8_t { kUnchanged, kChanged, kUnknown };
+
+struct UndoRecord;
+
+// Points to the record of an edit in `round`. The record is freed when all readable rounds include that edit,
+// so a reader follows the link only if `round` is after the round that it reads.
+struct UndoLink {
+  uint64_t round = 0;
+  const UndoRecord* record = nullptr;
+};
+
+// Describes a user before one edit. A small edit changes the list in its row, and its record is followed by
+// the removed entries and the indices of the added ones. Any other edit writes new rows and keeps the old
+// ones, which the cache can spill. A record is therefore small, whatever the edit.
+struct UndoRecord {
+  // Reverts a small edit in `list`. Does nothing for any other edit.
+  void RevertEntries(ListEditor& list) const;
+
+  UndoLink previous;
+  UserVersion version;
+  LookupEffect effect = LookupEffect::kUnknown;
+  uint8_t removed_count = 0;
+  uint8_t added_count = 0;
+};
+
+// The rows that edits have replaced.
+struct RetiredRows {
+  std::vector<store::RowId> vector_rows;
+  std::vector<SizedRow> list_rows;
+};
+
+// Holds the undo records of one round.
+struct UndoLog {
+  explicit UndoLog(uint64_t round) : round(round) {}
+
+  UndoLink AddRecord(UndoRecord record, std::span<const Neighbor> removed_entries,
+                     std::span<const uint16_t> added_indices);
+
+  uint64_t round;
+  std::pmr::monotonic_buffer_resource records;
+  RetiredRows published_rows;    // A published snapshot may contain these rows.
+  RetiredRows unpublished_rows;  // Only an abort of the round needs these rows.
+};
+
+}  // namespace snapknn::engine
