@@ -66,8 +66,7 @@ void FindHotCandidates(StepContext& context, RoundChanges& changes, uint64_t ite
     if (sample_row == end_row || undecided.IsEmpty()) break;
     BallRows balls;
     while (sample_row < end_row) balls.CopyRow(sample.GetSpan(), sample_row++);
-    store::RowCache cache;
-    index::BallIndex index(context.space, cache);
+    index::BallIndex index(context.space);
     index.InsertBalls(ViewBalls(balls), context.runner);
     const size_t dimension = context.space.dimension;
     context.runner.RunTasks((undecided.GetSize() + kBatchItemCount - 1) / kBatchItemCount, [&](size_t task) {

@@ -76,8 +76,7 @@ PrimarySlots MergeChanges(StepContext& context, const pb::StepRequest::Merge& re
       !input.new_hot_items.IsEmpty() && !mode.groups_match_hot_items() && !mode.is_full_recompute();
   // If every hot item is new, the index of all hot items serves as the index of the burst.
   const bool are_all_new = input.new_hot_items.GetSize() == input.hot_items.GetSize();
-  store::RowCache burst_cache;
-  index::VersionedItemIndex burst(context.space, burst_cache);
+  index::VersionedItemIndex burst(context.space);
   if (has_burst && !are_all_new) burst.InsertItems(ViewItems(input.new_hot_items), context.runner);
 
   PrimarySlots low_slots(context.primaries.size());

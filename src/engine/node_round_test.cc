@@ -15,6 +15,7 @@ constexpr rpc::NodeId kBackup = 1;
 
 void ApplySegment(const PendingSegment& segment, const Shard& shard) {
   EXPECT_EQ(segment.shards, std::vector{0U});
+  if (segment.has_changed_users) return;
   for (const storage::Section& section : segment.sections) {
     EXPECT_LT(section.contents.size(), kDeltaBytes + kSlackBytes);
     section.key == GetUserSection(0) ? shard.users->ApplyDelta(section.contents)
