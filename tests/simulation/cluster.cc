@@ -45,16 +45,19 @@ void Cluster::StartProcess(size_t machine) {
   Incarnation& incarnation = *(machines_[machine].incarnation = std::make_unique<Incarnation>());
   ++machines_[machine].start_count;
   incarnation.id = ++last_incarnation_;
-  incarnation.process =
-      std::make_shared<Process>(scheduler_, GetNodeName(machine), GetConditions(machine),
-                                [this, machine](const Error& error) { HandleFatalError(machine, error); });
-  incarnation.transport = std::make_unique<SimulatedTransport>(network_, machine, *incarnation.process);
-  incarnation.metadata = std::make_unique<SimulatedMetadataStore>(metadata_, machine, *incarnation.process);
   auto scratch_file =
       std::make_unique<SimulatedScratchFile>(scheduler_.GetRandom(), GetDisk(machine).GetConditions());
   incarnation.scratch_file = scratch_file.get();
   incarnation.row_cache =
-      std::make_unique<store::RowCache>(std::move(scratch_file), scenario_.cache_chunk_bytes);
+      std::make_shared<store::RowCache>(std::move(scratch_file), scenario_.cache_chunk_bytes);
+  // The process's suspended coroutines own row stores, so its error handler keeps the cache alive as long.
+  incarnation.process =
+      std::make_shared<Process>(scheduler_, GetNodeName(machine), GetConditions(machine),
+                                [this, machine, cache = incarnation.row_cache](const Error& error) {
+                                  HandleFatalError(machine, error);
+                                });
+  incarnation.transport = std::make_unique<SimulatedTransport>(network_, machine, *incarnation.process);
+  incarnation.metadata = std::make_unique<SimulatedMetadataStore>(metadata_, machine, *incarnation.process);
   if (scenario_.max_cache_bytes != UINT64_MAX) MaintainCache(incarnation);
   const node::NodeOptions options{
       .name = GetNodeName(machine),

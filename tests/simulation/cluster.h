@@ -84,7 +84,7 @@ class Cluster {
     std::unique_ptr<SimulatedTransport> transport;
     std::unique_ptr<SimulatedMetadataStore> metadata;
     const SimulatedScratchFile* scratch_file = nullptr;  // The cache owns it.
-    std::unique_ptr<store::RowCache> row_cache;
+    std::shared_ptr<store::RowCache> row_cache;
     std::unique_ptr<node::Node> node;
     uint64_t last_call_index = 0;
     std::map<uint64_t, Duration> open_calls;  // Start times by start_index.

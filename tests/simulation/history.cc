@@ -305,10 +305,7 @@ void History::CheckExport(const Reference& reference, const pb::ExportRequest& r
         !request.with_users() || get_row(reply.user_vectors(), row, vector_bytes) == ViewBytes(vector),
         "user {} is exported with another vector", id);
     if (!request.with_lists()) continue;
-    const size_t list_bytes =
-        sizeof(uint64_t) * (scenario_.has_exclusions
-                                ? LoadValue<uint32_t>(reply.list_lengths(), row)
-                                : std::min<size_t>(scenario_.config.k, reference.GetItems().size()));
+    const size_t list_bytes = sizeof(uint64_t) * LoadValue<uint32_t>(reply.list_lengths(), row);
     const node::LookupEntry entry{true, reply.neighbor_ids().substr(list_offset, list_bytes),
                                   reply.neighbor_scores().substr(list_offset, list_bytes)};
     CheckUserList(reference, id, {.count = scenario_.config.k}, entry, true);
