@@ -5,6 +5,7 @@
 
 #include "base/byte_size.h"
 #include "base/error.h"
+#include "engine/size_estimates.h"
 
 namespace snapknn::coordinator {
 namespace {
@@ -12,19 +13,33 @@ namespace {
 // The rest of a memory limit is for the buffers of a round, the row cache, and the monitor's margin.
 constexpr double kRequiredMemoryShare = 0.65;
 // The rest of a disk limit is for removals, and for segments that await their deletion.
-constexpr double kUsableDiskShare = 0.9;
+constexpr double kUsableDiskShare = 0.95;
 // Obsolete rows may always amount to this share of the live ones, which bounds the rate of checkpoints.
-constexpr double kMinGarbageShare = 0.25;
+constexpr double kMinGarbageShare = 0.125;
 // Compaction starts before the usable disk space is exhausted, because writes continue while it runs.
-constexpr double kCompactionStartShare = 0.9;
+constexpr double kCompactionStartShare = 0.85;
 // A heartbeat reports growth after the node's window, and after its own delay.
 constexpr Duration kReportDelay = kRequiredMemoryWindow + 1s;
+
+// Returns how many bytes of segments, all copies included, fit on disks of the ascending `sizes`. A segment
+// goes to any nodes that have space, so the sizes add up. But its copies need distinct nodes: if the largest
+// disks each hold a copy of everything, the other disks must hold the remaining copies.
+double ComputeStorableBytes(const std::vector<double>& sizes, size_t copy_count) {
+  double remaining_bytes = std::reduce(sizes.begin(), sizes.end());
+  double bytes_per_copy = remaining_bytes;
+  auto largest_size = sizes.rbegin();
+  for (size_t remaining_count = std::min(copy_count, sizes.size()); remaining_count > 0; --remaining_count) {
+    bytes_per_copy = std::min(bytes_per_copy, remaining_bytes / remaining_count);
+    remaining_bytes -= *largest_size++;
+  }
+  return bytes_per_copy * copy_count;
+}
 
 }  // namespace
 
 void Capacity::RecordUsage(Duration now, std::vector<pb::NodeStatus> live_nodes) {
   if (!state_.topology) return;
-  required_memory_history_.emplace_back(now, EstimateCurrentBytes().required_memory);
+  required_memory_history_.emplace_back(now, EstimateRowBytes(state_.head).required_memory);
   while (now - required_memory_history_.front().first > kReportDelay) required_memory_history_.pop_front();
 
   // A node that has not reported to this coordinator yet is assumed to resemble one that has.
@@ -33,10 +48,17 @@ void Capacity::RecordUsage(Duration now, std::vector<pb::NodeStatus> live_nodes)
   if (reporter == live_nodes.end()) return;
   std::ranges::replace_if(live_nodes, std::not_fn(has_reported), *reporter);
   RecordMemoryUsage(live_nodes);
-  RecordDiskUsage(std::move(live_nodes));
+  RecordDiskUsage(live_nodes);
 }
 
 double Capacity::GetCopyCount() const { return state_.topology->GetPlacement().schema().copy_count(); }
+
+// A segment holds deltas of several shards of one primary, so it is deleted only once all of those have new
+// checkpoints. A step has room for the shards of two nodes, because shards move.
+double Capacity::GetCompactionStepShare() const {
+  constexpr double kMinShare = 0.125;
+  return std::clamp(2.0 / state_.topology->GetLiveNodes().size(), kMinShare, 1.0);
+}
 
 // A cluster that already lacks a node keeps no room for a second loss, so that the first stops no writes. A
 // cluster of two nodes cannot continue without one.
@@ -61,62 +83,51 @@ void Capacity::RecordMemoryUsage(const std::vector<pb::NodeStatus>& nodes) {
   fullest_node_name_ = fullest_node.name();
 }
 
-// A segment goes to any nodes that have space, so the disks add up. But its copies need distinct nodes: if
-// the largest disks each hold a copy of everything, the other disks must hold the remaining copies.
-void Capacity::RecordDiskUsage(std::vector<pb::NodeStatus> nodes) {
+void Capacity::RecordDiskUsage(const std::vector<pb::NodeStatus>& nodes) {
   used_disk_bytes_ = 0;
-  for (const pb::NodeStatus& node : nodes) used_disk_bytes_ += node.disk_bytes();
-  std::ranges::sort(nodes, {}, &pb::NodeStatus::disk_limit_bytes);
-  nodes.resize(std::min<size_t>(nodes.size(), std::max(CountSurvivors(nodes.size()), GetCopyCount())));
-  double remaining_bytes = 0;
-  for (const pb::NodeStatus& node : nodes) remaining_bytes += node.disk_limit_bytes();
-  double bytes_per_copy = remaining_bytes;
-  for (auto copy_count = std::min<size_t>(GetCopyCount(), nodes.size()); copy_count > 0; --copy_count) {
-    bytes_per_copy = std::min(bytes_per_copy, remaining_bytes / copy_count);
-    remaining_bytes -= nodes.back().disk_limit_bytes();
-    nodes.pop_back();
+  std::vector<double> limits;
+  std::vector<double> free_sizes;
+  for (const pb::NodeStatus& node : nodes) {
+    used_disk_bytes_ += node.disk_bytes();
+    limits.push_back(node.disk_limit_bytes());
+    free_sizes.push_back(std::max(0.0, limits.back() - node.disk_bytes()));
   }
-  usable_disk_bytes_ = kUsableDiskShare * bytes_per_copy * GetCopyCount();
+  std::ranges::sort(limits);
+  std::ranges::sort(free_sizes);
+  if (limits.size() > std::max(CountSurvivors(nodes.size()), GetCopyCount())) limits.pop_back();
+  disk_bytes_ = ComputeStorableBytes(limits, GetCopyCount());
+  free_disk_bytes_ = ComputeStorableBytes(free_sizes, GetCopyCount());
 }
 
 // journal/limits.md compares these sizes with measurements.
-Capacity::RowBytes Capacity::EstimateRowBytes(double item_count, double user_count, double entry_count,
-                                              double ball_count) const {
+Capacity::RowBytes Capacity::EstimateRowBytes(const pb::Head& head) const {
   constexpr double kShardRowBytes = 40;  // An item's ID, expire time and hash table entry.
   constexpr double kIndexRowBytes = 60;  // The same in an index, where a row also has one code per component.
   constexpr double kUserBytes = 300;     // A user's fields on the primary and the backup.
   constexpr double kReverseEntryBytes = 5;
-  constexpr double kListEntryBytes = 16;
-  constexpr double kStoredItemHeaderBytes = 17;
-  constexpr double kStoredUserHeaderBytes = 45;
+  const pb::SnapshotRecord& totals = head.totals();
   const double dimension = config_.space.dimension;
-  const double vector_bytes = sizeof(float) * dimension;
-  const double payload_bytes = (item_count + user_count) * vector_bytes + entry_count * kListEntryBytes;
-  return {.required_memory = item_count * kShardRowBytes +
-                             (item_count + ball_count) * (kIndexRowBytes + dimension) +
-                             user_count * kUserBytes + entry_count * kReverseEntryBytes,
-          .spillable_memory = 2 * payload_bytes + ball_count * vector_bytes,
-          .checkpoints =
-              payload_bytes + item_count * kStoredItemHeaderBytes + user_count * kStoredUserHeaderBytes};
-}
-
-Capacity::RowBytes Capacity::EstimateCurrentBytes() const {
-  const pb::SnapshotRecord& totals = state_.head.totals();
-  const double list_count = totals.user_count() - state_.head.pending_search_count();
-  const double list_length = std::min<double>(GetListLength(config_), totals.item_count());
-  return EstimateRowBytes(totals.item_count(), totals.user_count(), list_count * list_length,
-                          totals.ball_copy_count());
+  const double entry_count = (totals.user_count() - head.pending_search_count()) *
+                             std::min<double>(GetListLength(config_), totals.item_count());
+  const double checkpoint_bytes = engine::EstimateCheckpointBytes(config_, head);
+  return {.required_memory = totals.item_count() * kShardRowBytes +
+                             (totals.item_count() + totals.ball_copy_count()) * (kIndexRowBytes + dimension) +
+                             totals.user_count() * kUserBytes + entry_count * kReverseEntryBytes,
+          .spillable_memory = 2 * checkpoint_bytes + totals.ball_copy_count() * sizeof(float) * dimension,
+          .checkpoints = checkpoint_bytes};
 }
 
 Capacity::RowBytes Capacity::EstimateFutureBytes(const DataGrowth& growth) const {
-  const pb::SnapshotRecord& totals = state_.head.totals();
-  const double user_count = totals.user_count() + growth.user_count;
+  pb::Head future;
+  pb::SnapshotRecord& totals = *future.mutable_totals() = state_.head.totals();
   const double list_count = totals.user_count() - state_.head.pending_search_count();
   const double balls_per_user = list_count > 0 && totals.item_count() > 0
                                     ? totals.ball_copy_count() / list_count
                                     : std::sqrt(state_.topology->GetLiveNodes().size());
-  return EstimateRowBytes(totals.item_count() + growth.item_count, user_count,
-                          user_count * GetListLength(config_), user_count * balls_per_user);
+  totals.set_user_count(totals.user_count() + growth.user_count);
+  totals.set_item_count(std::max<uint64_t>(totals.item_count() + growth.item_count, GetListLength(config_)));
+  totals.set_ball_copy_count(static_cast<uint64_t>(totals.user_count() * balls_per_user));
+  return EstimateRowBytes(future);
 }
 
 std::optional<Capacity::Demand> Capacity::GetMemoryDemand(const DataGrowth& growth) const {
@@ -129,15 +140,16 @@ std::optional<Capacity::Demand> Capacity::GetMemoryDemand(const DataGrowth& grow
 
 std::optional<Capacity::Demand> Capacity::GetDiskDemand(const DataGrowth& growth) const {
   const std::optional<Demand> memory = GetMemoryDemand(growth);
-  if (!memory || usable_disk_bytes_ == 0) return std::nullopt;
+  if (!memory || disk_bytes_ == 0) return std::nullopt;
   const RowBytes rows = EstimateFutureBytes(growth);
   const double cache_bytes = std::max(0.0, memory->available_bytes - memory->needed_bytes);
   const double scratch_bytes = std::max(0.0, rows.spillable_memory - cache_bytes);
-  // The old segments can be deleted only once every shard has a new checkpoint beside them.
-  const double peak_bytes = (2 + kMinGarbageShare) * rows.checkpoints * GetCopyCount() + scratch_bytes;
+  const double peak_bytes =
+      (1 + kMinGarbageShare + GetCompactionStepShare()) * rows.checkpoints * GetCopyCount() + scratch_bytes;
   // A round writes its deltas before it deletes the log.
   const double measured_bytes = used_disk_bytes_ + growth.byte_count * GetCopyCount();
-  return Demand{.needed_bytes = std::max(peak_bytes, measured_bytes), .available_bytes = usable_disk_bytes_};
+  return Demand{.needed_bytes = std::max(peak_bytes, measured_bytes),
+                .available_bytes = kUsableDiskShare * disk_bytes_};
 }
 
 void Capacity::RequireHeadroom(const DataGrowth& growth) const {
@@ -167,10 +179,10 @@ void Capacity::DescribeHeadroom(const DataGrowth& growth, pb::ClusterStatus& sta
 }
 
 bool Capacity::IsCompactionDue() const {
-  if (usable_disk_bytes_ == 0) return false;
-  const double live_bytes = EstimateCurrentBytes().checkpoints;
-  if (used_disk_bytes_ + live_bytes * GetCopyCount() < kCompactionStartShare * usable_disk_bytes_)
-    return false;
+  if (disk_bytes_ == 0) return false;
+  const double live_bytes = EstimateRowBytes(state_.head).checkpoints;
+  const double step_bytes = GetCompactionStepShare() * live_bytes * GetCopyCount();
+  if (used_disk_bytes_ + step_bytes < kCompactionStartShare * disk_bytes_) return false;
   double stored_bytes = 0;
   for (const auto& [round, record] : state_.rounds.rows) {
     for (const pb::RoundRecord::Deltas& deltas : record.deltas()) stored_bytes += deltas.segment().size();
@@ -179,6 +191,23 @@ bool Capacity::IsCompactionDue() const {
     for (const pb::Segment& segment : checkpoint.segments()) stored_bytes += segment.size();
   }
   return stored_bytes > (1 + kMinGarbageShare) * live_bytes && !state_.rounds.rows.empty();
+}
+
+size_t Capacity::CountAllowedCheckpoints() const {
+  const double shard_count = state_.topology->GetShardCount();
+  if (disk_bytes_ == 0) return shard_count;
+  const double shard_bytes =
+      std::max(1.0, EstimateRowBytes(state_.head).checkpoints * GetCopyCount() / shard_count);
+  // A checkpoint replaces nothing while an older snapshot is readable.
+  const double pending_count = std::ranges::count_if(state_.checkpoints.rows, [&](const auto& row) {
+    return row.second.round() > state_.head.retained_round();
+  });
+  // The nodes report their usage with a delay, so one call takes only half of any space.
+  const double spare_count = (kCompactionStartShare * disk_bytes_ - used_disk_bytes_) / 2 / shard_bytes;
+  const double count =
+      std::max(spare_count, std::ceil(GetCompactionStepShare() * shard_count) - pending_count);
+  return static_cast<size_t>(
+      std::clamp(count, 0.0, std::min(shard_count, free_disk_bytes_ / 2 / shard_bytes)));
 }
 
 }  // namespace snapknn::coordinator

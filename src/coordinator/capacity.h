@@ -31,9 +31,11 @@ class Capacity {
   void RequireHeadroom(const DataGrowth& growth) const;
   void DescribeHeadroom(const DataGrowth& growth, pb::ClusterStatus& status) const;
 
-  // Returns whether obsolete rows take up the disk space that a new checkpoint of every shard needs. Only
-  // such a series of checkpoints frees their space.
+  // Returns whether disk space is short, and obsolete rows take up a good part of it. Only checkpoints free
+  // their space.
   bool IsCompactionDue() const;
+  // Returns how many more shards have room for a checkpoint beside the segments that it will replace.
+  size_t CountAllowedCheckpoints() const;
 
  private:
   // Both values are for the whole cluster, after it has lost a node.
@@ -50,13 +52,12 @@ class Capacity {
   };
 
   double GetCopyCount() const;
+  double GetCompactionStepShare() const;
   double CountSurvivors(size_t live_node_count) const;
   void RecordMemoryUsage(const std::vector<pb::NodeStatus>& nodes);
-  void RecordDiskUsage(std::vector<pb::NodeStatus> nodes);
+  void RecordDiskUsage(const std::vector<pb::NodeStatus>& nodes);
 
-  RowBytes EstimateRowBytes(double item_count, double user_count, double entry_count,
-                            double ball_count) const;
-  RowBytes EstimateCurrentBytes() const;
+  RowBytes EstimateRowBytes(const pb::Head& head) const;
   // Assumes that `growth` has only new IDs, and that every user has been searched and has a full list.
   RowBytes EstimateFutureBytes(const DataGrowth& growth) const;
 
@@ -72,7 +73,8 @@ class Capacity {
   // RowBytes::required_memory at each recent RecordUsage. The nodes' reports include only the oldest for
   // certain.
   std::deque<std::pair<Duration, double>> required_memory_history_;
-  double usable_disk_bytes_ = 0;
+  double disk_bytes_ = 0;  // What the disks can hold after the loss of a node.
+  double free_disk_bytes_ = 0;
   double used_disk_bytes_ = 0;
 };
 
