@@ -16,6 +16,34 @@ std::string DescribeDuration(uint64_t duration_ms, std::string_view zero_text) {
   return duration_ms == 0 ? std::string(zero_text) : FormatDuration(std::chrono::milliseconds(duration_ms));
 }
 
+std::string FormatProgress(const pb::ClusterStatus::Progress& progress) {
+  const auto completed_count = static_cast<double>(progress.completed_count());
+  const auto total_count = static_cast<double>(progress.total_count());
+  const std::string counts =
+      progress.task() == "load"
+          ? fmt::format("{} of {} of the acknowledged writes", FormatByteCount(completed_count),
+                        FormatByteCount(total_count))
+          : fmt::format("{} of {} {}", progress.completed_count(), progress.total_count(),
+                        progress.task() == "join" ? "users" : "shards");
+  const std::string text = fmt::format("{} {}%, {}", progress.task(),
+                                       static_cast<int>(100 * completed_count / total_count), counts);
+  if (!progress.has_remaining_ms()) return text;
+  const uint64_t seconds = (progress.remaining_ms() + 999) / 1000;
+  return fmt::format("{}, about {}:{:02}:{:02} left", text, seconds / 3600, seconds / 60 % 60, seconds % 60);
+}
+
+std::string FormatCapacity(double used_share, int64_t headroom_bytes) {
+  return fmt::format("{:.0f}% of the capacity used, {}", 100 * used_share,
+                     headroom_bytes > 0
+                         ? FormatByteCount(static_cast<double>(headroom_bytes)) + " of headroom"
+                         : "so writes that add data are refused");
+}
+
+std::string FormatUsage(uint64_t used_bytes, uint64_t limit_bytes) {
+  const std::string text = FormatByteCount(static_cast<double>(used_bytes));
+  return limit_bytes == 0 ? text : text + " of " + FormatByteCount(static_cast<double>(limit_bytes));
+}
+
 std::string FormatSummary(const pb::ClusterStatus& status) {
   const pb::SnapshotRecord& record = status.snapshot();
   const uint64_t interval_ms = status.snapshot_interval_ms();
@@ -37,12 +65,20 @@ std::string FormatSummary(const pb::ClusterStatus& status) {
                    status.shard_count(), record.region_count(), status.under_replicated_segment_count())},
       {"Coordinator:",
        fmt::format("{}, epoch {}, phase {}", status.coordinator(), status.epoch(), status.phase())}};
+  if (status.has_memory_headroom_bytes())
+    rows.push_back(
+        {"Memory:", FormatCapacity(status.memory_capacity_used(), status.memory_headroom_bytes())});
+  if (status.has_disk_headroom_bytes())
+    rows.push_back({"Disk:", FormatCapacity(status.disk_capacity_used(), status.disk_headroom_bytes())});
+  for (const pb::ClusterStatus::Progress& progress : status.progress())
+    rows.push_back({"Progress:", FormatProgress(progress)});
   if (interval_ms > 0 && status.snapshot_age_ms() > interval_ms + kLatenessThresholdMs) {
     rows.push_back(
         {"Late:", fmt::format("snapshot {} is overdue by at least {:.1f} s", record.snapshot() + 1,
                               static_cast<double>(status.snapshot_age_ms() - interval_ms) / 1000)});
   }
   if (!status.waiting_for().empty()) rows.push_back({"Waiting for:", status.waiting_for()});
+  for (const std::string& problem : status.problems()) rows.push_back({"Problem:", problem});
   return FormatTable(rows, 2);
 }
 

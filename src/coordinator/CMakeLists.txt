@@ -1,1 +1,1 @@
-add_module(coordinator snapknn_engine)
+add_module(coordinator snapknn_engine snapknn_metadata)

@@ -1,9 +1,10 @@
-// The term's life cycle and its calls. driver.cc has the loop that decides what to do next.
+// The term's life cycle and its calls. round_driver.cc has the loop that decides what to do next.
 #include "coordinator/coordinator.h"
 
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "coordinator/change_log.h"
 #include "coordinator/placement.h"
 #include "coordinator/status.h"
 
@@ -15,12 +16,14 @@ constexpr uint64_t kMaxAdvance = uint64_t{1} << 52;  // Integer replies stay bel
 
 }  // namespace
 
-Coordinator::Coordinator(const CoordinatorDependencies& dependencies, std::string head)
+Coordinator::Coordinator(const CoordinatorDependencies& dependencies, std::string head,
+                         const PreviousTerm& previous)
     : metadata_(dependencies.metadata),
       rpc_(dependencies.rpc),
       segment_client_(dependencies.segment_client),
-      session_(dependencies.runtime, metadata_, dependencies.revision_file, state_, head),
-      term_(dependencies.runtime, dependencies.config, dependencies.tuning, session_) {
+      session_(dependencies.runtime, rpc_, metadata_, dependencies.revision_file, state_, head),
+      term_(dependencies.runtime, dependencies.config, dependencies.tuning, session_),
+      membership_(term_, state_, phases_, previous) {
   ParseMessage(head, state_.head);
 }
 
@@ -47,17 +50,18 @@ Task<> Coordinator::LoadState() {
   retention_.InheritExports();
 }
 
-Task<> Coordinator::RunTerm(Duration previous_failure_timeout) {
-  SpawnWork([this]() -> Task<> {
-    const Duration period = term_.GetConfig().failure_timeout / 6;
-    while (!session_.IsClosed()) {
-      if (term_.GetTime() >= session_.GetLastCommitTime() + period)
-        co_await CatchError(session_.RenewLease());
-      co_await SleepFor(term_.GetRuntime(), session_.GetLastCommitTime() + period - term_.GetTime(),
-                        session_.GetStopToken());
-    }
-    StopWork();
-  });
+Task<> Coordinator::RenewLeases() {
+  const Duration period = GetLeaseDuration(term_.GetConfig().failure_timeout) / 4;
+  while (!session_.IsClosed()) {
+    if (term_.GetTime() >= session_.GetLastCommitTime() + period) co_await CatchError(session_.RenewLease());
+    co_await SleepFor(term_.GetRuntime(), session_.GetLastCommitTime() + period - term_.GetTime(),
+                      session_.GetStopToken());
+  }
+  StopWork();
+}
+
+Task<> Coordinator::RunTerm() {
+  SpawnWork([this] { return RenewLeases(); });
   if (const std::optional<Error> error = co_await CatchError(LoadState())) {
     co_await ResignTerm();
     if (error->GetCode() == ErrorCode::kInvalid) throw Error(*error);
@@ -66,11 +70,13 @@ Task<> Coordinator::RunTerm(Duration previous_failure_timeout) {
   }
   CountProbe(state_.topology ? "coordinator_failover" : "cluster_created");
   spdlog::info("coordinating from snapshot {}", state_.head.published_snapshot());
-  membership_.InheritLeases(previous_failure_timeout);
-  segment_epoch_time_ = term_.GetTime();
-  if (state_.topology) repair_.UpdateAvailability();
+  if (state_.topology) {
+    membership_.InheritMembers();
+    repair_.UpdateAvailability();
+  }
   is_loaded_ = true;
   SpawnWork([this] { return RunEpochs(); });
+  SpawnWork([this] { return announcer_.AnnounceToAll(pb::TermAnnouncement::ELECTED); });
   co_await MonitorNodes();
 }
 
@@ -79,9 +85,11 @@ Task<> Coordinator::MonitorNodes() {
   while (!session_.IsClosed()) {
     co_await SleepFor(term_.GetRuntime(), membership_.GetHeartbeatInterval() / 2, session_.GetStopToken());
     if (term_.IsStopped()) continue;
+    if (state_.topology) capacity_.RecordUsage(term_.GetTime(), membership_.ListLiveUsage());
     status_.RecordProgress(sequencer_.GetBacklog().byte_count);
     term_.GetChangeSignal().NotifyAll();
-    if (state_.topology && membership_.HasFailedNode()) steps_.EndEpoch();
+    if (!membership_.HasEnoughNodes() || recovery_.IsBlockedBySegments()) membership_.EndQuarantines();
+    if (membership_.HasFailedNode()) steps_.EndEpoch();
     if (!state_.topology || membership_.HasQuorum()) quorum_time = term_.GetTime();
     // A node on the other side of a partition may reach more nodes.
     if (term_.GetTime() - quorum_time > 2 * term_.GetConfig().failure_timeout) {
@@ -98,12 +106,15 @@ Task<> Coordinator::RunEpochs() {
   bool has_background_work = false;
   co_await recovery_.WaitForNodes();
   while (!term_.IsStopped()) {
-    std::optional<Error> error = co_await CatchError(recovery_.StartEpoch(GetMoveTimeLimit()));
+    std::optional<Error> error = co_await CatchError(recovery_.StartEpoch(driver_.GetMoveTimeLimit()));
     if (state_.topology && !std::exchange(has_background_work, true)) {
       SpawnWork([this] { return schedule_.RunSchedule(); });
       SpawnWork([this] { return repair_.RunRepairs(); });
+      SpawnWork([this] { return sequencer_.RunTrimming(); });
+      SpawnWork([this] { return erasure_.RunPasses(); });
+      SpawnWork([this] { return slow_nodes_.RunTests(); });
     }
-    if (!error) error = co_await CatchError(DriveRounds());
+    if (!error) error = co_await CatchError(driver_.DriveRounds());
     steps_.EndEpoch();
     blocked_epoch_count = error && recovery_.IsBlockedBySegments() ? blocked_epoch_count + 1 : 0;
     if (!error || term_.IsStopped()) continue;
@@ -126,13 +137,37 @@ void Coordinator::StopWork() {
 
 Task<> Coordinator::ResignTerm() {
   StopWork();
+  // The next coordinator relies on this wait (read_leases.h).
+  co_await SleepFor(term_.GetRuntime(), membership_.GetEvictedNodeLeaseEnd() - term_.GetTime(),
+                    session_.GetStopToken());
   co_await CatchError(session_.RenewLease(/*resigns=*/true));
+}
+
+Task<bool> Coordinator::HandOverTerm() {
+  constexpr Duration kResignationTimeout = 1s;
+  is_handing_over_ = true;
+  // ResignTerm would wait for the same leases, but without serving calls.
+  co_await SleepFor(term_.GetRuntime(), membership_.GetEvictedNodeLeaseEnd() - term_.GetTime(),
+                    term_.GetStopToken());
+  co_await announcer_.AnnounceToAll(pb::TermAnnouncement::RESIGNING);
+  // The resignation waits for the metadata store, which may be stopping too.
+  std::stop_source resigned;
+  SpawnWork([this, resigned]() mutable -> Task<> {
+    co_await ResignTerm();
+    resigned.request_stop();
+  });
+  co_await SleepFor(term_.GetRuntime(), kResignationTimeout, resigned.get_token());
+  if (!resigned.stop_requested() || !co_await announcer_.NominateSuccessor()) co_return false;
+  CountProbe("coordinator_handover");
+  co_return true;
 }
 
 void Coordinator::RequireLease() const {
   if (!rollback_report_.empty()) throw Error(ErrorCode::kTryAgain, "{}", rollback_report_);
   if (!is_loaded_ || term_.IsStopped() || !session_.HasLease()) {
-    throw Error(ErrorCode::kTryAgain, "the coordinator is changing or cannot reach the metadata store");
+    const std::string& cause = session_.GetStoreError();
+    throw Error(ErrorCode::kTryAgain, "the coordinator is changing or cannot reach the metadata store{}{}",
+                cause.empty() ? "" : ": ", cause);
   }
 }
 
@@ -141,16 +176,18 @@ void Coordinator::RequireAuthority() const {
   if (!is_confirmed_ || !state_.topology) {
     throw Error(ErrorCode::kTryAgain, "the cluster is waiting for {}", phases_.GetWaitingFor());
   }
+  if (!session_.HasWitnessedLease())
+    throw Error(ErrorCode::kTryAgain, "too few nodes answer the coordinator as witnesses of its commits");
 }
 
-pb::HeartbeatReply Coordinator::HandleHeartbeat(const pb::HeartbeatRequest& request) {
-  RequireLease();
+void Coordinator::CheckHeartbeat(const pb::HeartbeatRequest& request) {
   if (request.revision().sequence() > 0 &&
       request.revision().cluster_id() != state_.head.revision().cluster_id()) {
     throw Error(ErrorCode::kInvalid, "the data directory belongs to another cluster than the metadata");
   }
   CheckSchema(request.schema(), CreateSchema(term_.GetConfig()));
-  if (!state_.ContainsRevision(request.revision())) {
+  // Without the lease, a newer revision may be that of the next coordinator.
+  if (session_.HasLease() && !state_.ContainsRevision(request.revision())) {
     CountProbe("rollback_detected");
     rollback_report_ = fmt::format("the metadata was rolled back: {} has seen transaction {}, which is lost",
                                    request.member().name(), request.revision().sequence());
@@ -158,6 +195,12 @@ pb::HeartbeatReply Coordinator::HandleHeartbeat(const pb::HeartbeatRequest& requ
     StopWork();
     RequireLease();
   }
+}
+
+pb::HeartbeatReply Coordinator::HandleHeartbeat(const pb::HeartbeatRequest& request) {
+  // Heartbeats count even while the metadata store is down, so that its outage evicts no node.
+  if (!is_confirmed_) RequireLease();
+  CheckHeartbeat(request);
   membership_.RecordHeartbeat(request);
   // After a restart of all nodes, perhaps only the last coordinator has the newest revision, so it gets time
   // to send a heartbeat.
@@ -166,9 +209,16 @@ pb::HeartbeatReply Coordinator::HandleHeartbeat(const pb::HeartbeatRequest& requ
         membership_.HasQuorum() && (membership_.HasHeardLiveNode() || membership_.HasAllHeartbeatsSince({}));
   RequireAuthority();
 
+  if (request.lost_state_epoch() == state_.topology->GetEpoch()) steps_.EndEpoch();
+  const bool is_slow = membership_.GetRecords().at(request.member().name()).is_slow;
+  // Once its own node knows that it is slow, that node will tell the next coordinator.
+  if (is_slow && request.is_slow() && membership_.IsCoordinator(request.member()) && !is_handing_over_)
+    SpawnWork([this]() -> Task<> { co_await HandOverTerm(); });
+
   pb::HeartbeatReply reply;
+  reply.set_is_slow(is_slow);
   *reply.mutable_publication() = state_.GetPublication();
-  reply.set_lease_ms(membership_.GrantLease(request.member()) / 1ms);
+  reply.set_lease_ms(membership_.GrantLease(request.member(), session_.GetLastCommitTime()) / 1ms);
   reply.set_interval_ms(membership_.GetHeartbeatInterval() / 1ms);
   if (recovery_.IsBlockedBySegments()) reply.set_missing_data(repair_.DescribeUnavailableSegments());
   for (const storage::SegmentId id :
@@ -178,7 +228,7 @@ pb::HeartbeatReply Coordinator::HandleHeartbeat(const pb::HeartbeatRequest& requ
   return reply;
 }
 
-Task<pb::CommitWritesReply> Coordinator::CommitWrites(pb::CommitWritesRequest request) {
+Task<pb::CommitBatchReply> Coordinator::CommitWrites(pb::CommitBatchRequest request) {
   RequireAuthority();
   // A new coordinator needs a moment to learn where the segments are.
   co_await term_.GetChangeSignal().WaitUntil(
@@ -188,7 +238,25 @@ Task<pb::CommitWritesReply> Coordinator::CommitWrites(pb::CommitWritesRequest re
     CountProbe("write_refused_without_segments");
     throw Error(ErrorCode::kBusy, "the cluster is waiting for {}", status_.DescribeWait());
   }
-  co_return co_await sequencer_.CommitWrites(std::move(request));
+  co_return co_await sequencer_.CommitBatch(std::move(request));
+}
+
+Task<pb::Empty> Coordinator::AdmitWrites(pb::RowCounts rows) {
+  RequireAuthority();
+  co_await sequencer_.GetPacer().AdmitWrites(std::move(rows));
+  co_return pb::Empty();
+}
+
+Task<pb::Offsets> Coordinator::GetOffsets(pb::OffsetsRequest request) {
+  RequireAuthority();
+  pb::Offsets offsets = sequencer_.GetOffsets(request);
+  if (request.has_snapshot()) co_await retention_.PinSnapshot(request.snapshot());
+  co_return offsets;
+}
+
+Task<pb::SegmentLocation> Coordinator::LocateChanges(pb::ChangesRequest request) {
+  RequireAuthority();
+  co_return ChangeLog(state_).LocateChanges(request);
 }
 
 Task<pb::Chain> Coordinator::GetChain(pb::ChainRequest request) {
@@ -198,8 +266,7 @@ Task<pb::Chain> Coordinator::GetChain(pb::ChainRequest request) {
 
 Task<pb::SnapshotRecord> Coordinator::TakeCutoff(pb::SnapshotRequest request) {
   RequireAuthority();
-  co_return co_await schedule_.TakeCutoff(
-      request.has_cutoff_time_ms() ? std::optional(request.cutoff_time_ms()) : std::nullopt, term_.GetTime());
+  co_return co_await schedule_.TakeCutoff(std::move(request));
 }
 
 Task<pb::SnapshotRecord> Coordinator::GetRecord(pb::RecordRequest request) {
@@ -216,7 +283,10 @@ Task<pb::SnapshotRecord> Coordinator::GetRecord(pb::RecordRequest request) {
 Task<pb::ClusterStatus> Coordinator::GetStatus(pb::Empty) {
   RequireLease();
   pb::ClusterStatus status = status_.DescribeCluster();
-  status.set_backlog_bytes(sequencer_.GetBacklog().byte_count);
+  const auto& backlog = sequencer_.GetBacklog();
+  sequencer_.DescribeWrites(status);
+  if (state_.topology)
+    capacity_.DescribeHeadroom({backlog.byte_count, backlog.item_count, backlog.user_count}, status);
   co_return status;
 }
 
@@ -224,8 +294,11 @@ Task<pb::Empty> Coordinator::RunAdminAction(pb::AdminRequest request) {
   RequireAuthority();
   if (request.has_drain_node()) {
     co_await recovery_.DrainNode(request.drain_node());
+  } else if (request.has_snapshot_interval_ms()) {
+    co_await schedule_.SetInterval(request.snapshot_interval_ms());
   } else if (request.has_advance()) {
     const pb::AdminRequest::Advance& advance = request.advance();
+    schedule_.ValidateCutoffTime(advance.cutoff_time_ms());
     if (std::max(advance.position(), advance.snapshot()) > kMaxAdvance) {
       throw Error(ErrorCode::kInvalid, "POSITION {} or SNAPSHOT {} exceeds the limit {}", advance.position(),
                   advance.snapshot(), kMaxAdvance);

@@ -1,10 +1,14 @@
 // One term of the elected coordinator: it orders the writes, drives the rounds and replaces failed nodes.
 #pragma once
 
+#include "coordinator/capacity.h"
+#include "coordinator/erasure.h"
 #include "coordinator/recovery.h"
 #include "coordinator/retention.h"
-#include "coordinator/round.h"
+#include "coordinator/round_driver.h"
+#include "coordinator/slow_node_detector.h"
 #include "coordinator/status.h"
+#include "coordinator/term_announcer.h"
 
 namespace snapknn::coordinator {
 
@@ -22,15 +26,22 @@ struct CoordinatorDependencies {
 class Coordinator : public std::enable_shared_from_this<Coordinator> {
  public:
   // `head` is the value that this node's election wrote.
-  Coordinator(const CoordinatorDependencies& dependencies, std::string head);
+  Coordinator(const CoordinatorDependencies& dependencies, std::string head, const PreviousTerm& previous);
 
   // Returns when the term has ended. Throws Error(kInvalid) if the configuration contradicts the cluster's.
-  Task<> RunTerm(Duration previous_failure_timeout);
+  Task<> RunTerm();
+  // Ends the term, and lets a candidate take over without waiting for a timeout.
   Task<> ResignTerm();
+  // Resigns while the nodes hold their calls for the next coordinator. Returns whether a node will succeed
+  // it.
+  Task<bool> HandOverTerm();
 
   // The methods below serve the calls of rpc/method.h. Error(kTryAgain) means that nothing was changed.
   pb::HeartbeatReply HandleHeartbeat(const pb::HeartbeatRequest& request);
-  Task<pb::CommitWritesReply> CommitWrites(pb::CommitWritesRequest request);
+  Task<pb::CommitBatchReply> CommitWrites(pb::CommitBatchRequest request);
+  Task<pb::Empty> AdmitWrites(pb::RowCounts rows);
+  Task<pb::Offsets> GetOffsets(pb::OffsetsRequest request);
+  Task<pb::SegmentLocation> LocateChanges(pb::ChangesRequest request);
   Task<pb::Chain> GetChain(pb::ChainRequest request);
   Task<pb::SnapshotRecord> TakeCutoff(pb::SnapshotRequest request);
   Task<pb::SnapshotRecord> GetRecord(pb::RecordRequest request);
@@ -39,22 +50,16 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
 
  private:
   Task<> LoadState();
+  // Throws unless the node's data and settings fit this cluster.
+  void CheckHeartbeat(const pb::HeartbeatRequest& request);
   void StopWork();
   void RequireLease() const;
   void RequireAuthority() const;
   void SpawnWork(std::function<Task<>()> work);
 
+  Task<> RenewLeases();
   Task<> MonitorNodes();
   Task<> RunEpochs();
-  Task<> DriveEpochs();
-  void StartBackgroundWork();
-  Task<> DriveRounds();
-  Task<> RunRound();
-  Task<> FinishRound(double garbage_bytes);
-  Task<> TrimMetadata();
-  Duration GetMoveTimeLimit() const;
-  // Returns when the next round should start; Duration::max() if there is nothing to do.
-  Duration GetNextRoundTime() const;
 
   metadata::MetadataStore& metadata_;
   rpc::Rpc& rpc_;
@@ -65,13 +70,14 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
   PhaseTracker phases_{term_.GetRuntime()};
   CoordinatorContext context_{term_, state_, phases_, rpc_, segment_client_};
   AnyPart<CoordinatorContext, Term, ClusterState, PhaseTracker, rpc::Rpc, storage::SegmentClient, Membership,
-          StepCaller, Sequencer, SnapshotSchedule, Retention, Replanner>
+          StepCaller, Sequencer, SnapshotSchedule, Retention, Replanner, Capacity>
   GetParts() {
     return {{context_, term_, state_, phases_, rpc_, segment_client_, membership_, steps_, sequencer_,
-             schedule_, retention_, replanner_}};
+             schedule_, retention_, replanner_, capacity_}};
   }
-  Membership membership_{term_, state_, phases_};
+  Membership membership_;
   StepCaller steps_{term_, state_, rpc_};
+  Capacity capacity_{term_.GetConfig(), state_};
   Sequencer sequencer_ = CreatePart<Sequencer>(GetParts());
   SnapshotSchedule schedule_ = CreatePart<SnapshotSchedule>(GetParts());
   SegmentRepair repair_{term_, state_, phases_, membership_, rpc_};
@@ -79,14 +85,27 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
   Replanner replanner_{term_, state_, membership_, steps_, segment_client_};
   Recovery recovery_{term_, state_, phases_, rpc_, membership_, steps_, repair_, replanner_};
   RoundRunner rounds_ = CreatePart<RoundRunner>(GetParts());
+  RoundDriver driver_{term_,
+                      state_,
+                      phases_,
+                      steps_,
+                      sequencer_,
+                      schedule_,
+                      retention_,
+                      replanner_,
+                      recovery_,
+                      rounds_,
+                      std::bind_front(&Coordinator::SpawnWork, this)};
+  Erasure erasure_{term_, state_, phases_, rpc_, membership_, retention_};
   StatusReporter status_{term_, state_, phases_, membership_, steps_, repair_, recovery_};
+  SlowNodeDetector slow_nodes_{term_, state_, phases_, steps_, membership_, rpc_};
+  TermAnnouncer announcer_{term_.GetRuntime(), state_, membership_, rpc_};
 
   bool is_loaded_ = false;
+  bool is_handing_over_ = false;
   // A majority of the nodes has found the metadata consistent with what it saw before.
   bool is_confirmed_ = false;
   std::string rollback_report_;
-  Duration last_round_time_{};
-  Duration segment_epoch_time_{};
 };
 
 }  // namespace snapknn::coordinator

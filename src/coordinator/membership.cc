@@ -7,67 +7,71 @@
 #include "base/probe.h"
 
 namespace snapknn::coordinator {
-namespace {
 
-Duration GetLeaseDuration(Duration failure_timeout) { return failure_timeout * 2 / 3; }
+Membership::Membership(Term& term, ClusterState& state, const PhaseTracker& phases,
+                       const PreviousTerm& previous)
+    : term_(term),
+      state_(state),
+      phases_(phases),
+      leases_(GetLeaseDuration(failure_timeout_), previous),
+      failed_coordinator_address_(
+          previous.last_head.has_resigned() ? "" : previous.last_head.coordinator_address()) {}
 
-// How long the grantor waits for a lease to end. The margin covers clock rate differences.
-Duration GetLeaseWait(Duration failure_timeout) { return GetLeaseDuration(failure_timeout) * 11 / 10; }
+void Membership::InheritMembers() {
+  const pb::Placement& placement = state_.topology->GetPlacement();
+  leases_.InheritLeases(placement, term_.GetTime());
+  for (const pb::Member& member : placement.members())
+    records_[member.name()] = {.member = member, .last_heartbeat = term_.GetTime() - failure_timeout_ / 4};
+}
 
-}  // namespace
-
-void Membership::InheritLeases(Duration previous_failure_timeout) {
-  if (!state_.topology) return;
-  const Duration lease_end = term_.GetTime() + GetLeaseWait(previous_failure_timeout);
-  // The previous coordinator may have left before the leases of the nodes that it evicted had ended.
-  replaced_lease_end_ = lease_end;
-  for (const pb::Member& member : state_.topology->GetPlacement().members()) {
-    records_[member.name()] = {.member = member,
-                               .last_heartbeat = term_.GetTime() - term_.GetConfig().failure_timeout / 4,
-                               .lease_end = lease_end};
+Membership::NodeRecord& Membership::RegisterProcess(const pb::Member& process) {
+  NodeRecord& record = records_[process.name()];
+  if (record.member.incarnation() == process.incarnation()) return record;
+  const Duration now = term_.GetTime();
+  if (record.is_heard && !record.is_leaving && now - record.last_heartbeat < 3 * GetHeartbeatInterval()) {
+    throw Error(ErrorCode::kTryAgain, "the process at {} still uses the node name '{}'",
+                record.member.peer_address(), record.member.name());
   }
+  return record = {.member = process, .last_heartbeat = now - failure_timeout_};
 }
 
 void Membership::RecordHeartbeat(const pb::HeartbeatRequest& request) {
-  const Duration now = term_.GetTime();
-  NodeRecord& record = records_[request.member().name()];
-  if (record.member.incarnation() != request.member().incarnation()) {
-    if (record.is_heard && !record.is_leaving && now - record.last_heartbeat < 3 * GetHeartbeatInterval()) {
-      throw Error(ErrorCode::kTryAgain, "the process at {} still uses the node name '{}'",
-                  record.member.peer_address(), record.member.name());
-    }
-    replaced_lease_end_ = std::max(replaced_lease_end_, record.lease_end);
-    record = {.member = request.member(), .last_heartbeat = now - term_.GetConfig().failure_timeout};
-  }
+  NodeRecord& record = RegisterProcess(request.member());
   // A node that gets no replies cannot take part in rounds. It is answered, but does not count as heard.
   if (request.is_missing_replies()) return;
-  const bool has_changed = !record.is_heard || !IsResponsive(record) || request.is_leaving() ||
+  const bool has_changed = !record.is_heard || !IsSendingHeartbeats(record) || request.is_leaving() ||
                            phases_.GetPhase() == Phase::kRecover;
-  record.is_heard = true;
-  record.last_heartbeat = now;
-  clock_.RecordReading(record.member.name(), request.unix_time_ms(), now);
+  if (!std::exchange(record.is_heard, true)) record.is_slow = request.is_slow();
+  record.last_heartbeat = term_.GetTime();
   record.usage = request.usage();
+  record.load = request.load();
   record.is_leaving |= request.is_leaving();
-  if (record.is_leaving) record.lease_end = {};
-  if (std::exchange(record.corrupt_segment_count, request.corrupt_segment_count()) !=
-          request.corrupt_segment_count() &&
-      IsLive(record.member)) {
-    state_.stale_inventories.insert(state_.topology->FindNode(record.member.name()));
+  if (record.is_leaving) leases_.ReleaseLease(record.member.incarnation());
+  clock_.RecordReading(record.member.name(), request.unix_time_ms(), record.last_heartbeat);
+  const bool has_new_corruption =
+      std::exchange(record.corrupt_segment_count, request.corrupt_segment_count()) !=
+      request.corrupt_segment_count();
+  if (IsLive(record.member)) {
+    if (has_new_corruption) state_.stale_inventories.insert(state_.topology->FindNode(record.member.name()));
+    if (!failed_coordinator_address_.empty()) ShortenPreviousCoordinatorTimeout();
   }
   // Each wakeup scans all records, so a large cluster relies on the periodic one.
   if (has_changed && (records_.size() <= 64 || request.is_leaving())) term_.GetChangeSignal().NotifyAll();
 }
 
-Duration Membership::GrantLease(const pb::Member& member) {
-  NodeRecord& record = records_.at(member.name());
-  if (!IsLive(member) || !IsResponsive(record)) return {};
-  record.lease_end =
-      std::max(record.lease_end, term_.GetTime() + GetLeaseWait(term_.GetConfig().failure_timeout));
-  return GetLeaseDuration(term_.GetConfig().failure_timeout);
+// That node was already silent for a whole lease before the election, so it gets only one more heartbeat
+// interval. After a restart of all nodes no live process is heard, and it keeps the usual timeout.
+void Membership::ShortenPreviousCoordinatorTimeout() {
+  const std::string address = std::exchange(failed_coordinator_address_, {});
+  for (auto& [name, record] : records_) {
+    if (record.is_heard || record.member.peer_address() != address) continue;
+    record.last_heartbeat =
+        std::min(record.last_heartbeat, term_.GetTime() + GetHeartbeatInterval() - failure_timeout_);
+  }
 }
 
 Duration Membership::GetHeartbeatInterval() const {
-  return term_.GetConfig().failure_timeout / (records_.size() > 128 ? 5 : 10);
+  return failure_timeout_ / (records_.size() > 128 ? 5 : 10);
 }
 
 const pb::Member* Membership::FindPlacedMember(const std::string& name) const {
@@ -76,9 +80,14 @@ const pb::Member* Membership::FindPlacedMember(const std::string& name) const {
   return node == rpc::kNoNode ? nullptr : &state_.topology->GetMember(node);
 }
 
-bool Membership::IsLive(const pb::Member& member) const {
-  const pb::Member* placed = FindPlacedMember(member.name());
-  return placed != nullptr && placed->incarnation() != 0 && placed->incarnation() == member.incarnation();
+bool Membership::IsLive(const pb::Member& process) const {
+  const pb::Member* placed = FindPlacedMember(process.name());
+  return placed != nullptr && placed->incarnation() != 0 && placed->incarnation() == process.incarnation();
+}
+
+bool Membership::IsMember(const pb::Member& process) const {
+  const pb::Member* placed = FindPlacedMember(process.name());
+  return placed != nullptr && !placed->is_retired();
 }
 
 bool Membership::IsRetired(const pb::Member& process) const {
@@ -88,11 +97,25 @@ bool Membership::IsRetired(const pb::Member& process) const {
 
 bool Membership::IsSendingHeartbeats(const NodeRecord& record) const {
   return record.member.incarnation() != 0 && !record.is_leaving &&
-         term_.GetTime() - record.last_heartbeat < term_.GetConfig().failure_timeout;
+         term_.GetTime() - record.last_heartbeat < failure_timeout_;
+}
+
+bool Membership::IsQuarantined(const NodeRecord& record) const {
+  return term_.GetTime() < record.link_quarantine_end || (record.is_slow && !IsCoordinator(record.member));
 }
 
 bool Membership::IsResponsive(const NodeRecord& record) const {
   return IsSendingHeartbeats(record) && !IsQuarantined(record);
+}
+
+bool Membership::IsLongDown(rpc::NodeId node) const {
+  if (state_.topology->IsLive(node)) return false;
+  const NodeRecord& record = records_.at(state_.topology->GetMember(node).name());
+  // A slow node keeps sending heartbeats, and may stay slow for good.
+  const auto eviction = eviction_times_.find(node);
+  const Duration down_time =
+      record.is_slow && eviction != eviction_times_.end() ? eviction->second : record.last_heartbeat;
+  return term_.GetTime() - down_time > term_.GetTuning().repair_delay;
 }
 
 std::vector<pb::Member> Membership::ListResponsiveMembers() const {
@@ -104,22 +127,12 @@ std::vector<pb::Member> Membership::ListResponsiveMembers() const {
   return members;
 }
 
-bool Membership::HasQuorum() const {
-  const std::vector<pb::Member> responsive = ListResponsiveMembers();
-  if (!state_.topology) return responsive.size() >= term_.GetConfig().node_count;
-  const auto is_member = [&](const pb::Member& member) {
-    const pb::Member* placed = FindPlacedMember(member.name());
-    return placed != nullptr && !placed->is_retired();
-  };
-  return 2 * std::ranges::count_if(responsive, is_member) >
-         std::ranges::count_if(state_.topology->GetPlacement().members(), is_member);
-}
-
-bool Membership::HasAllHeartbeatsSince(Duration time) const {
-  return std::ranges::none_of(records_, [&](const auto& entry) {
-    const NodeRecord& record = entry.second;
-    return IsResponsive(record) && (!record.is_heard || record.last_heartbeat < time);
-  });
+std::vector<pb::NodeStatus> Membership::ListLiveUsage() const {
+  std::vector<pb::NodeStatus> usages;
+  for (const auto& [name, record] : records_) {
+    if (record.is_heard && IsLive(record.member)) usages.emplace_back(record.usage).set_name(name);
+  }
+  return usages;
 }
 
 std::vector<rpc::NodeId> Membership::ListSilentNodes() const {
@@ -132,40 +145,59 @@ std::vector<rpc::NodeId> Membership::ListSilentNodes() const {
   return nodes;
 }
 
+bool Membership::HasQuorum() const {
+  const std::vector<pb::Member> responsive = ListResponsiveMembers();
+  if (!state_.topology) return responsive.size() >= term_.GetConfig().node_count;
+  const auto is_member = [&](const pb::Member& member) { return IsMember(member); };
+  return 2 * std::ranges::count_if(responsive, is_member) >
+         std::ranges::count_if(state_.topology->GetPlacement().members(), is_member);
+}
+
+bool Membership::HasAllHeartbeatsSince(Duration time) const {
+  return std::ranges::none_of(records_, [&](const auto& entry) {
+    const NodeRecord& record = entry.second;
+    return IsResponsive(record) && (!record.is_heard || record.last_heartbeat < time);
+  });
+}
+
 bool Membership::HasHeardLiveNode() const {
   return std::ranges::any_of(
       records_, [&](const auto& entry) { return entry.second.is_heard && IsLive(entry.second.member); });
 }
 
 bool Membership::HasFailedNode() const {
-  return std::ranges::any_of(state_.topology->GetLiveNodes(), [&](rpc::NodeId node) {
-    const NodeRecord& record = records_.at(state_.topology->GetMember(node).name());
-    return !IsResponsive(record) || !IsLive(record.member);
-  });
+  return state_.topology && std::ranges::any_of(state_.topology->GetLiveNodes(), [&](rpc::NodeId node) {
+           const NodeRecord& record = records_.at(state_.topology->GetMember(node).name());
+           return !IsResponsive(record) || !IsLive(record.member);
+         });
 }
 
 bool Membership::HasJoiningNode() const {
   return ListResponsiveMembers().size() > state_.topology->GetLiveNodes().size();
 }
 
-bool Membership::IsLongDown(rpc::NodeId node) const {
-  const rpc::Topology& topology = *state_.topology;
-  return !topology.IsLive(node) &&
-         term_.GetTime() - records_.at(topology.GetMember(node).name()).last_heartbeat >
-             term_.GetTuning().repair_delay;
+bool Membership::HasEnoughNodes() const {
+  uint32_t member_count = 0;
+  uint32_t responsive_count = 0;
+  for (const auto& [name, record] : records_) {
+    if (!IsMember(record.member)) continue;
+    ++member_count;
+    responsive_count += IsResponsive(record);
+  }
+  return 2 * responsive_count > member_count &&
+         responsive_count >= state_.topology->GetPlacement().schema().copy_count();
 }
 
-void Membership::QuarantineNode(rpc::NodeId node) {
+void Membership::QuarantineUnreachableNode(rpc::NodeId node) {
   NodeRecord& record = records_.at(state_.topology->GetMember(node).name());
   const auto try_quarantine = [&] {
-    record.quarantine_end = term_.GetTime() + 10 * term_.GetConfig().failure_timeout;
-    const uint32_t copy_count = state_.topology->GetPlacement().schema().copy_count();
-    if (HasQuorum() && ListResponsiveMembers().size() >= copy_count) return true;
-    record.quarantine_end = {};
+    record.link_quarantine_end = term_.GetTime() + 10 * failure_timeout_;
+    if (HasEnoughNodes()) return true;
+    record.link_quarantine_end = {};
     return false;
   };
   if (!try_quarantine()) {
-    for (auto& [name, other] : records_) other.quarantine_end = {};
+    EndQuarantines();
     if (!try_quarantine()) return;
     CountProbe("quarantine_replaced");
   }
@@ -173,12 +205,55 @@ void Membership::QuarantineNode(rpc::NodeId node) {
   spdlog::warn("{} sends heartbeats but fails calls; continuing without it", record.member.name());
 }
 
-Duration Membership::GetForeignLeaseEnd() const {
-  Duration lease_end = replaced_lease_end_;
-  for (const auto& [name, record] : records_) {
-    if (!IsLive(record.member)) lease_end = std::max(lease_end, record.lease_end);
+void Membership::QuarantineSlowNode(const std::string& name) {
+  // The remaining nodes must hold the data and do the work of the quarantined ones.
+  const ptrdiff_t max_slow_count = std::max<ptrdiff_t>(1, std::ssize(records_) / 10);
+  if (std::ranges::count_if(records_, [&](const auto& entry) {
+        return entry.second.is_slow && IsSendingHeartbeats(entry.second);
+      }) >= max_slow_count)
+    return;
+  NodeRecord& record = records_.at(name);
+  record.is_slow = true;
+  if (!HasEnoughNodes()) {
+    record.is_slow = false;
+    return;
   }
-  return lease_end;
+  CountProbe("slow_node_quarantined");
+  spdlog::warn("{} is far slower than its peers; continuing without it", name);
+}
+
+void Membership::ReadmitSlowNode(const std::string& name) {
+  CountProbe("slow_node_readmitted");
+  spdlog::info("{} is as fast as its peers again", name);
+  records_.at(name).is_slow = false;
+}
+
+void Membership::EndQuarantines() {
+  for (auto& [name, record] : records_) {
+    if (!IsSendingHeartbeats(record)) continue;
+    if (IsQuarantined(record))
+      spdlog::warn("ending the quarantine of {}, because the cluster needs it", name);
+    record.link_quarantine_end = {};
+    record.is_slow = false;
+  }
+}
+
+Duration Membership::GrantLease(const pb::Member& process, Duration last_commit_time) {
+  if (!IsLive(process) || !IsResponsive(records_.at(process.name()))) return 0s;
+  const Duration now = term_.GetTime();
+  return leases_.GrantLease(process.incarnation(), IsCoordinator(process) ? last_commit_time : now, now);
+}
+
+void Membership::ProposePlacement(const pb::Placement& placement) {
+  leases_.ProposePlacement(placement);
+  for (rpc::NodeId node = 0; const pb::Member& member : placement.members()) {
+    if (member.incarnation() == 0) {
+      eviction_times_.try_emplace(node, term_.GetTime());
+    } else {
+      eviction_times_.erase(node);
+    }
+    ++node;
+  }
 }
 
 std::optional<int64_t> Membership::GetMajorityTimeMs() const {

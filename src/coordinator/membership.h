@@ -1,63 +1,84 @@
-// Tracks the nodes through their heartbeats: who is responsive, who holds a read lease, and what time it is.
+// Tracks the nodes through their heartbeats, and decides which of them belong in the next placement.
 #pragma once
 
 #include "coordinator/cluster_clock.h"
 #include "coordinator/context.h"
 #include "coordinator/phase.h"
+#include "coordinator/read_leases.h"
 #include "coordinator/term.h"
 
 namespace snapknn::coordinator {
 
+// A process is live if the current placement lists it. It is responsive if it sends heartbeats and is not
+// quarantined.
 class Membership {
  public:
+  // Describes the newest process that has used a node name.
   struct NodeRecord {
-    pb::Member member;  // As the process reports it.
-    bool is_heard = false;
+    pb::Member member;
+    bool is_heard = false;  // If not, the record comes from the stored placement.
     bool is_leaving = false;
     Duration last_heartbeat{};
-    Duration lease_end{};
-    Duration quarantine_end{};
+    Duration link_quarantine_end{};
+    bool is_slow = false;
     uint64_t corrupt_segment_count = 0;
     pb::NodeStatus usage;
+    pb::NodeLoad load;
   };
 
-  Membership(Term& term, ClusterState& state, const PhaseTracker& phases)
-      : term_(term), state_(state), phases_(phases) {}
+  Membership(Term& term, ClusterState& state, const PhaseTracker& phases, const PreviousTerm& previous);
 
-  // Assumes that every live node of the stored placement holds a lease from the previous coordinator.
-  void InheritLeases(Duration previous_failure_timeout);
-
+  // Creates the records of the stored placement's members.
+  void InheritMembers();
   // Throws Error(kTryAgain) while another process with the same name is responsive.
   void RecordHeartbeat(const pb::HeartbeatRequest& request);
-  // Returns the duration of a new read lease, or zero if the process is not live in the placement.
-  Duration GrantLease(const pb::Member& member);
   Duration GetHeartbeatInterval() const;
 
   const std::map<std::string, NodeRecord>& GetRecords() const { return records_; }
   bool IsSendingHeartbeats(const NodeRecord& record) const;
-  bool IsQuarantined(const NodeRecord& record) const { return term_.GetTime() < record.quarantine_end; }
+  bool IsQuarantined(const NodeRecord& record) const;
+  bool IsLive(const pb::Member& process) const;
+  bool IsCoordinator(const pb::Member& process) const {
+    return process.peer_address() == state_.head.coordinator_address();
+  }
   // Returns whether a drain has removed `process`. A new process with its name joins again.
   bool IsRetired(const pb::Member& process) const;
+  // Returns whether the node has been out of the placement for so long that it is unlikely to return soon.
+  bool IsLongDown(rpc::NodeId node) const;
+
   // Returns the processes that the next placement should have as live nodes.
   std::vector<pb::Member> ListResponsiveMembers() const;
-  // Returns whether those are a majority of the members, or enough nodes to create the cluster.
+  // Returns the name and the last reported usage of each live process.
+  std::vector<pb::NodeStatus> ListLiveUsage() const;
+  // Returns the live nodes whose heartbeats are late, but that have not timed out yet.
+  std::vector<rpc::NodeId> ListSilentNodes() const;
+  // Returns whether the responsive processes are a majority of the members, or enough to create the cluster.
   bool HasQuorum() const;
   // Returns whether every live node has either sent a heartbeat since `time` or timed out.
   bool HasAllHeartbeatsSince(Duration time) const;
-  // Returns the live nodes whose heartbeats are late, but that have not timed out yet.
-  std::vector<rpc::NodeId> ListSilentNodes() const;
   // Returns whether a process of the stored placement has sent a heartbeat.
   bool HasHeardLiveNode() const;
   bool HasFailedNode() const;
   bool HasJoiningNode() const;
-  bool IsLongDown(rpc::NodeId node) const;
 
-  // Keeps a node that sends heartbeats but cannot work with its peers out of the placement for a while. If
-  // too few nodes would remain, it takes the place of the nodes that are quarantined already.
-  void QuarantineNode(rpc::NodeId node);
+  // Keeps a node that cannot reach its peers out of the placement for a while. If too few nodes would remain,
+  // it replaces the nodes that are quarantined already.
+  void QuarantineUnreachableNode(rpc::NodeId node);
+  // Keeps a node out of the placement until ReadmitSlowNode, unless too few nodes would remain. A slow
+  // coordinator stays, and must hand over its role.
+  void QuarantineSlowNode(const std::string& name);
+  void ReadmitSlowNode(const std::string& name);
+  // Returns whether rounds can run without the quarantined nodes, if the unheard nodes prove to be
+  // responsive.
+  bool HasEnoughNodes() const;
+  void EndQuarantines();
 
-  // Returns when the last lease ends that a process outside the placement may hold.
-  Duration GetForeignLeaseEnd() const;
+  // Returns the duration of a new read lease, or zero. `last_commit_time` is when the last commit started.
+  Duration GrantLease(const pb::Member& process, Duration last_commit_time);
+  // Call this before `placement` is sent to the metadata store.
+  void ProposePlacement(const pb::Placement& placement);
+  Duration GetEvictedNodeLeaseEnd() const { return leases_.GetEvictedNodeLeaseEnd(); }
+  Duration GetForeignLeaseEnd() const { return GetEvictedNodeLeaseEnd(); }
 
   // Returns the Unix time that the clocks of a majority of all members have reached. Until a majority has
   // reported, it returns the newest cutoff time.
@@ -66,17 +87,23 @@ class Membership {
   std::map<std::string, int64_t> GetClockOffsetsMs() const;
 
  private:
+  // Returns the record of `process`, and replaces that of an earlier process with its name.
+  NodeRecord& RegisterProcess(const pb::Member& process);
+  void ShortenPreviousCoordinatorTimeout();
   bool IsResponsive(const NodeRecord& record) const;
-  bool IsLive(const pb::Member& member) const;
-  std::optional<int64_t> GetMajorityTimeMs() const;
+  bool IsMember(const pb::Member& process) const;
   const pb::Member* FindPlacedMember(const std::string& name) const;
+  std::optional<int64_t> GetMajorityTimeMs() const;
 
   Term& term_;
   ClusterState& state_;
   const PhaseTracker& phases_;
+  const Duration failure_timeout_ = term_.GetConfig().failure_timeout;
   ClusterClock clock_;
+  ReadLeases leases_;
   std::map<std::string, NodeRecord> records_;
-  Duration replaced_lease_end_{};  // Of processes whose names others have taken.
+  std::map<rpc::NodeId, Duration> eviction_times_;
+  std::string failed_coordinator_address_;  // Cleared once its timeout has been shortened.
 };
 
 }  // namespace snapknn::coordinator

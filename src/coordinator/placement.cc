@@ -147,7 +147,7 @@ void SetLiveMembers(pb::Placement& placement, std::span<const pb::Member> respon
       std::max(placement.schema().copy_count(), std::min(kMaxCopyCount, member_count)));
 }
 
-bool AssignShards(pb::Placement& placement) {
+bool AssignShards(pb::Placement& placement, uint32_t max_new_backup_count) {
   const auto node_count = static_cast<rpc::NodeId>(placement.members_size());
   const auto get_member = [&](rpc::NodeId node) -> const pb::Member& {
     return placement.members(static_cast<int>(node));
@@ -177,6 +177,10 @@ bool AssignShards(pb::Placement& placement) {
     if (!is_live(primaries[shard])) std::swap(primaries[shard], backups[shard]);
     if (backups[shard] == primaries[shard]) backups[shard] = rpc::kNoNode;
   }
+  // Balancing loads shards too, so it waits for the last missing backup.
+  const bool defers_backups =
+      nodes.size() > 1 && std::ranges::count(backups, false, is_live) > max_new_backup_count;
+  if (defers_backups) CountProbe("backups_deferred");
   LoadOrder primary_loads(placement, nodes, primaries);
   LoadOrder backup_loads(placement, nodes, backups);
   for (size_t shard = 0; shard < primaries.size(); ++shard) {
@@ -196,7 +200,13 @@ bool AssignShards(pb::Placement& placement) {
     if (!is_live(backup)) {
       if (!is_live(primary)) rebalance_copy(primary_loads, primary, backup, 0);
       backup = rpc::kNoNode;
-      if (!rebalance_copy(backup_loads, backup, primary, backup_start)) backup = primary;
+      if (max_new_backup_count > 0 && rebalance_copy(backup_loads, backup, primary, backup_start)) {
+        --max_new_backup_count;
+      } else {
+        backup = primary;
+      }
+    } else if (defers_backups) {
+      continue;
     } else if (primary_loads.GetLoad(backup) + 1 < primary_loads.GetLoad(primary) &&
                primary_loads.GetLoad(backup) == primary_loads.GetLoad(primary_loads.FindNode(0, is_live))) {
       const rpc::NodeId old_primary = primary;

@@ -25,6 +25,8 @@ void SetLiveMembers(pb::Placement& placement, std::span<const pb::Member> respon
 // Gives every shard a live primary and a live backup, in distinct failure domains where possible, and evens
 // out the nodes' loads. It moves at most one live copy of a shard, so that the other keeps serving lookups.
 // Returns whether anything changed; if so, another call may improve the balance further.
-bool AssignShards(pb::Placement& placement);
+// At most `max_new_backup_count` shards that lack a backup get one. The others list their primary as the
+// backup.
+bool AssignShards(pb::Placement& placement, uint32_t max_new_backup_count = UINT32_MAX);
 
 }  // namespace snapknn::coordinator

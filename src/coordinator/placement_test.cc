@@ -86,6 +86,27 @@ TEST(PlacementTest, SpreadsALostNodesShardsOverManyPeers) {
   EXPECT_GE(peers.size(), 8);
 }
 
+TEST(PlacementTest, OnlyPromotesBackupsIfNoNewOneIsAllowed) {
+  const std::vector<pb::Member> members = CreateMembers(16, 16);
+  pb::Placement placement = CreatePlacement({.node_count = 16});
+  SetLiveMembers(placement, members);
+  SettleShards(placement);
+  const pb::Placement before = placement;
+
+  SetLiveMembers(placement, std::span(members).subspan(1));
+  AssignShards(placement, 0);
+  for (int shard = 0; shard < placement.primaries_size(); ++shard) {
+    EXPECT_EQ(placement.primaries(shard),
+              before.primaries(shard) == 0 ? before.backups(shard) : before.primaries(shard));
+    EXPECT_EQ(placement.backups(shard),
+              before.backups(shard) == 0 ? before.primaries(shard) : before.backups(shard));
+  }
+  int epoch_count = 0;
+  while (AssignShards(placement, 15)) ASSERT_LT(++epoch_count, 20);
+  EXPECT_GE(epoch_count, 4);
+  ExpectBalancedAndSeparate(placement, 15);
+}
+
 TEST(PlacementTest, GivesARestartedNodeItsShardsOverSeveralEpochs) {
   std::vector<pb::Member> members = CreateMembers(16, 16);
   pb::Placement placement = CreatePlacement({.node_count = 16});

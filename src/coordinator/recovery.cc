@@ -8,16 +8,33 @@
 #include "base/probe.h"
 #include "coordinator/placement.h"
 #include "coordinator/rebuild_batch.h"
+#include "engine/size_estimates.h"
 
 namespace snapknn::coordinator {
 
 Task<> Recovery::WaitForNodes() {
-  const Duration failure_time = term_.GetTime();
+  // If a known failure explains the end of the epoch, the other nodes' usual heartbeats suffice. Otherwise
+  // the wait
+  // for new ones also spaces the attempts.
+  const bool is_explained = std::exchange(has_new_placement_, false) && membership_.HasFailedNode();
+  const Duration heartbeat_time =
+      term_.GetTime() - (is_explained ? 2 * membership_.GetHeartbeatInterval() : 0s);
   phases_.SetPhase(Phase::kRecover);
+  bool has_lacked_nodes = false;
   co_await term_.GetChangeSignal().WaitUntil([&] {
     phases_.SetWaitingFor(DescribeMissingNodes());
-    return term_.IsStopped() || (membership_.HasAllHeartbeatsSince(failure_time) && membership_.HasQuorum());
+    if (term_.IsStopped() || !membership_.HasAllHeartbeatsSince(heartbeat_time)) return term_.IsStopped();
+    const bool has_quorum = membership_.HasQuorum();
+    has_lacked_nodes |= !has_quorum;
+    return has_quorum;
   });
+  // Nodes that were cut off together return together. Evicting the last ones would make them load all data
+  // again.
+  if (has_lacked_nodes) {
+    co_await term_.GetChangeSignal().WaitUntil(
+        [&] { return term_.IsStopped() || !membership_.HasFailedNode(); },
+        term_.GetConfig().failure_timeout / 2);
+  }
   if (!term_.IsStopped()) QuarantineFailingNode();
 }
 
@@ -46,7 +63,7 @@ void Recovery::QuarantineFailingNode() {
   const std::vector<FailedLink> links = steps_.TakeFailedLinks();
   if (links.empty() || membership_.HasFailedNode()) return;
   if (const std::optional<rpc::NodeId> node = failure_scores_.AddAttempt(links))
-    membership_.QuarantineNode(*node);
+    membership_.QuarantineUnreachableNode(*node);
 }
 
 bool Recovery::IsDrained(rpc::NodeId node) const {
@@ -94,6 +111,17 @@ Task<> Recovery::DrainNode(std::string name) {
   });
 }
 
+// No round runs while shards load, and a round needs no backup. So the epoch that follows a failure loads few
+// backups, and each later one loads at least one per node.
+uint32_t Recovery::GetMaxNewBackupCount() const {
+  const double shard_count = state_.topology->GetShardCount();
+  const double shard_bytes =
+      1 + engine::EstimateCheckpointBytes(term_.GetConfig(), state_.head) / shard_count;
+  const auto count =
+      static_cast<uint32_t>(std::min(shard_count, term_.GetTuning().rebuild_bytes_per_node / shard_bytes));
+  return membership_.HasFailedNode() ? count : std::max(1U, count) * state_.topology->GetLiveNodes().size();
+}
+
 uint32_t Recovery::BuildPlacement(Transaction& transaction, Duration move_time_limit) {
   if (!membership_.HasQuorum()) throw Error(ErrorCode::kTryAgain, "too few nodes respond");
   const bool is_new = !state_.topology;
@@ -111,7 +139,7 @@ uint32_t Recovery::BuildPlacement(Transaction& transaction, Duration move_time_l
   }
   SetLiveMembers(placement, responsive,
                  is_new ? UINT32_MAX : replanner_.GetShardsPerStep(placement.plan()) * responsive.size());
-  AssignShards(placement);
+  AssignShards(placement, is_new ? UINT32_MAX : GetMaxNewBackupCount());
   pb::Placement next_placement = placement;
   are_shards_unbalanced_ = AssignShards(next_placement);
   uint32_t moved_count = 0;
@@ -122,8 +150,10 @@ uint32_t Recovery::BuildPlacement(Transaction& transaction, Duration move_time_l
   } else if (!membership_.HasFailedNode()) {
     moved_count = replanner_.MoveShards(transaction, placement, move_time_limit);
   }
+  membership_.ProposePlacement(placement);
   transaction.PutRow(state_.placement, 0, std::move(placement));
   transaction.RunAfterCommit([this] {
+    has_new_placement_ = true;
     are_shards_loaded_ = false;
     repair_.UpdateAvailability();
   });

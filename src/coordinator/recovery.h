@@ -41,6 +41,7 @@ class Recovery {
  private:
   std::string DescribeMissingNodes() const;
   void QuarantineFailingNode();
+  uint32_t GetMaxNewBackupCount() const;
   // Returns the number of shards that move to a new plan.
   uint32_t BuildPlacement(Transaction& transaction, Duration move_time_limit);
   bool IsDrained(rpc::NodeId node) const;
@@ -54,6 +55,7 @@ class Recovery {
   StepCaller& steps_;
   SegmentRepair& repair_;
   Replanner& replanner_;
+  bool has_new_placement_ = false;  // One was committed after the last call of WaitForNodes.
   bool are_shards_loaded_ = false;
   bool are_shards_unbalanced_ = false;
   FailureScores failure_scores_;

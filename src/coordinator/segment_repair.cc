@@ -7,7 +7,8 @@
 namespace snapknn::coordinator {
 namespace {
 
-constexpr size_t kConcurrency = 32;
+constexpr size_t kMaxConcurrency = 32;
+constexpr int64_t kYieldingBytesPerSecond = 32 << 20;
 
 bool IsLastingHolder(const rpc::Topology& topology, rpc::NodeId node) {
   return topology.IsLive(node) && !topology.GetMember(node).is_draining();
@@ -131,9 +132,8 @@ rpc::NodeId SegmentRepair::ChooseTarget(const SegmentDirectory::Entry& entry,
   return target;
 }
 
-Task<> SegmentRepair::CopySegments() {
+std::vector<SegmentRepair::Copy> SegmentRepair::PlanCopies() const {
   const std::shared_ptr<const rpc::Topology> topology = state_.topology;
-  SegmentDirectory& directory = state_.segments;
   std::vector<rpc::NodeId> candidates;
   std::vector<bool> is_counted;
   for (rpc::NodeId node = 0; node < static_cast<rpc::NodeId>(topology->GetPlacement().members_size());
@@ -142,8 +142,8 @@ Task<> SegmentRepair::CopySegments() {
     // A node that went down recently is likely to return with its disk.
     is_counted.push_back(!topology->GetMember(node).is_draining() && !membership_.IsLongDown(node));
   }
-  std::vector<std::pair<pb::Segment, rpc::NodeId>> copies;
-  for (const auto& [id, entry] : directory.GetEntries()) {
+  std::vector<Copy> copies;
+  for (const auto& [id, entry] : state_.segments.GetEntries()) {
     const auto copy_count =
         std::ranges::count_if(entry.nodes, [&](rpc::NodeId node) { return is_counted[node]; });
     if (copy_count >= topology->GetPlacement().schema().copy_count() || candidates.empty()) continue;
@@ -152,26 +152,47 @@ Task<> SegmentRepair::CopySegments() {
         std::ranges::none_of(entry.nodes, [&](rpc::NodeId node) { return topology->IsLive(node); })) {
       continue;
     }
-    pb::Segment& segment = copies.emplace_back(pb::Segment(), target).first;
-    *segment.mutable_id() = id.ToMessage();
-    segment.set_size(entry.size);
+    Copy& copy = copies.emplace_back(Copy{.target = target, .is_urgent = copy_count <= 1});
+    *copy.segment.mutable_id() = id.ToMessage();
+    copy.segment.set_size(entry.size);
   }
-  std::set<rpc::NodeId> failed_targets;
-  const auto copy_segment = [&](size_t index) -> Task<> {
-    const auto& [segment, target] = copies[index];
-    if (failed_targets.contains(target)) co_return;
-    const rpc::CallOptions options{2 * rpc_.GetTransferTimeout(segment.size()), term_.GetStopToken()};
-    const Result<pb::Empty> result = co_await CatchError(rpc_.Call<pb::Empty>(
-        topology->GetAddress(target), rpc::Method::kCopySegment, directory.LocateSegment(segment), options));
-    if (!result.IsOk()) {
-      if (result.GetError().GetCode() == ErrorCode::kUnreachable) failed_targets.insert(target);
-    } else if (state_.topology->GetMember(target).incarnation() ==
-               topology->GetMember(target).incarnation()) {
-      CountProbe("segment_repaired");
-      directory.AddCopy(storage::SegmentId::FromMessage(segment.id()), target);
-    }
-  };
-  co_await RunConcurrently(term_.GetRuntime(), copies.size(), copy_segment, kConcurrency);
+  std::ranges::stable_partition(copies, &Copy::is_urgent);
+  return copies;
+}
+
+Task<> SegmentRepair::CopySegment(const Copy& copy) {
+  const pb::Member target = state_.topology->GetMember(copy.target);
+  const rpc::CallOptions options{2 * rpc_.GetTransferTimeout(copy.segment.size()), term_.GetStopToken()};
+  co_await rpc_.Call<pb::Empty>(target.peer_address(), rpc::Method::kCopySegment,
+                                state_.segments.LocateSegment(copy.segment), options);
+  if (state_.topology->GetMember(copy.target).incarnation() != target.incarnation()) co_return;
+  CountProbe("segment_repaired");
+  state_.segments.AddCopy(storage::SegmentId::FromMessage(copy.segment.id()), copy.target);
+}
+
+// While a round or a recovery runs, each copy first waits for as long as it would take at
+// kYieldingBytesPerSecond. So repair yields to short rounds entirely, and still ends if rounds never pause.
+Task<> SegmentRepair::RunCopies(std::span<const Copy> copies) {
+  for (const Copy& copy : copies) {
+    const Duration max_delay =
+        Duration(1s) * static_cast<int64_t>(copy.segment.size()) / kYieldingBytesPerSecond;
+    co_await term_.GetChangeSignal().WaitUntil(
+        [&] { return copy.is_urgent || phases_.GetPhase() == Phase::kIdle || term_.IsStopped(); }, max_delay);
+    if (!state_.topology->IsLive(copy.target)) co_return;
+    const std::optional<Error> error = co_await CatchError(CopySegment(copy));
+    if (error && error->GetCode() == ErrorCode::kUnreachable) co_return;
+  }
+}
+
+// Each target receives one segment at a time, which leaves its event loop and its link to the lookups.
+Task<> SegmentRepair::CopySegments() {
+  std::vector<std::vector<Copy>> copies_by_target(state_.topology->GetPlacement().members_size());
+  for (Copy& copy : PlanCopies()) copies_by_target[copy.target].push_back(std::move(copy));
+  const size_t concurrency =
+      std::clamp<size_t>(state_.topology->GetLiveNodes().size() / 4, 2, kMaxConcurrency);
+  co_await RunConcurrently(
+      term_.GetRuntime(), copies_by_target.size(),
+      [&](size_t target) { return RunCopies(copies_by_target[target]); }, concurrency);
 }
 
 Task<> SegmentRepair::RunRepairs() {

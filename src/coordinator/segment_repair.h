@@ -30,12 +30,17 @@ class SegmentRepair {
 
   // Scans all segments. Call it after each change of the placement. A new inventory calls it too.
   void UpdateAvailability();
-  bool HasUnreachableSegment() const { return availability_.unavailable_count > 0; }
   const Availability& GetAvailability() const { return availability_; }
   // Completes the sentence "The cluster is waiting for ...", and names the remedy.
   std::string DescribeUnavailableSegments() const;
 
  private:
+  struct Copy {
+    pb::Segment segment;
+    rpc::NodeId target;
+    bool is_urgent;  // One more lost disk would lose the segment, so the copy yields to nothing.
+  };
+
   // Returns whether `node` is live, and its current process has given an inventory.
   bool HasInventory(rpc::NodeId node) const;
   bool IsInventoryCurrent(rpc::NodeId node) const {
@@ -43,6 +48,9 @@ class SegmentRepair {
   }
   bool AreInventoriesCurrent() const;
   Task<> FetchInventory(rpc::NodeId node, std::stop_token stop);
+  std::vector<Copy> PlanCopies() const;
+  Task<> CopySegment(const Copy& copy);
+  Task<> RunCopies(std::span<const Copy> copies);
   Task<> CopySegments();
   rpc::NodeId ChooseTarget(const SegmentDirectory::Entry& entry,
                            std::span<const rpc::NodeId> candidates) const;

@@ -56,7 +56,7 @@ void StatusReporter::DescribeSettings(pb::ClusterStatus& status) const {
   status.set_dimension(config.space.dimension);
   status.set_k(config.k);
   status.set_metric(std::string(GetMetricName(config.space.metric)));
-  status.set_snapshot_interval_ms(config.snapshot_interval.count());
+  status.set_snapshot_interval_ms(state_.GetSnapshotInterval(term_.GetConfig()).count());
   status.set_window_ms(config.window.count());
   status.set_exclusion_limit(config.exclusion_limit);
   if (!state_.topology) return;
@@ -101,8 +101,7 @@ void StatusReporter::DescribeNodes(pb::ClusterStatus& status) const {
   std::map<std::string, int64_t> clock_offsets_ms = membership_.GetClockOffsetsMs();
 
   for (const auto& [name, record] : membership_.GetRecords()) {
-    if (record.is_heard && record.member.peer_address() == state_.head.coordinator_address())
-      status.set_coordinator(name);
+    if (record.is_heard && membership_.IsCoordinator(record.member)) status.set_coordinator(name);
     const rpc::NodeId node = topology != nullptr ? topology->FindNode(name) : rpc::kNoNode;
     const pb::Member& placed =
         node != rpc::kNoNode ? topology->GetMember(node) : pb::Member::default_instance();
@@ -123,8 +122,9 @@ void StatusReporter::DescribeNodes(pb::ClusterStatus& status) const {
     if (!is_running) continue;
     if (membership_.IsQuarantined(record)) {
       entry.set_state("quarantined");
-      status.add_problems(
-          fmt::format("{} is quarantined, because calls between it and its peers fail", name));
+      status.add_problems(fmt::format("{} is quarantined, because {}", name,
+                                      record.is_slow ? "its CPU or network is far slower than its peers'"
+                                                     : "calls between it and its peers fail"));
     }
     const int64_t offset_ms = clock_offsets_ms[name];
     entry.set_clock_offset_ms(offset_ms);

@@ -38,7 +38,7 @@ std::vector<StepCaller::Batch> StepCaller::SplitBatches(const std::vector<Batch>
   for (const Batch& batch : batches) {
     std::map<uint32_t, std::vector<rpc::NodeId>> groups;
     for (const rpc::NodeId node : batch.nodes)
-      groups[uses_relays ? topology.GetBlock(node) : node].push_back(node);
+      groups[uses_relays ? topology.GetRelayGroup(node) : node].push_back(node);
     for (auto& [key, nodes] : groups) parts.push_back({batch.request, std::move(nodes)});
   }
   return parts;
@@ -67,7 +67,7 @@ Task<std::vector<std::string>> StepCaller::CallBatch(Batch batch) {
   // The relay of rank 0 forwards the broadcasts.
   constexpr uint32_t kForwarderRank = 1;
   const std::shared_ptr<const rpc::Topology> topology = state_.topology;
-  const rpc::NodeId forwarder = topology->GetRelay(topology->GetBlock(batch.nodes[0]), kForwarderRank);
+  const rpc::NodeId forwarder = topology->GetRelay(topology->GetRelayGroup(batch.nodes[0]), kForwarderRank);
   pb::ForwardStepRequest request;
   request.set_epoch(topology->GetEpoch());
   request.set_step(*batch.request);

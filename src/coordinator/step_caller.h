@@ -45,7 +45,7 @@ class StepCaller {
   };
 
   Task<StepResult> CallNodes(std::vector<Batch> batches);
-  // Splits each batch into those of single nodes or, in a large cluster, those of blocks.
+  // Splits each batch into those of single nodes or, in a large cluster, those of relay groups.
   std::vector<Batch> SplitBatches(const std::vector<Batch>& batches) const;
   // Returns the serialized reply of each node.
   Task<std::vector<std::string>> CallBatch(Batch batch);

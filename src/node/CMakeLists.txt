@@ -1,1 +1,2 @@
 add_module(node snapknn_coordinator)
+target_link_libraries(node_test PRIVATE snapknn_simulation)

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "coordinator/placement.h"
+#include "coordinator/witness_client.h"
 
 namespace snapknn::node {
 
@@ -11,10 +12,12 @@ CoordinatorLink::CoordinatorLink(const NodeOptions& options, NodeEnvironment env
                                  storage::RevisionFile& revision_file)
     : runtime_(environment.runtime),
       transport_(environment.transport),
+      file_system_(environment.file_system),
       rpc_(rpc),
       engine_(engine),
       store_(store),
       revision_file_(revision_file),
+      speed_tests_(runtime_, rpc, options.tuning),
       failure_timeout_(options.config.failure_timeout),
       last_reply_time_(runtime_.GetMonotonicTime()),
       interval_(failure_timeout_ / (options.config.node_count > 128 ? 10 : 30)),
@@ -27,15 +30,28 @@ CoordinatorLink::CoordinatorLink(const NodeOptions& options, NodeEnvironment env
   member.set_http_endpoint(options.http_endpoint);
   member.set_failure_domain(options.failure_domain);
   member.set_incarnation(runtime_.GetRandom() | 1);
+  coordinator::ServeWitness(rpc_, environment.metadata.GetWitness(), member.incarnation());
   *heartbeat_.mutable_schema() = coordinator::CreateSchema(options.config);
 }
 
-void CoordinatorLink::SetAddress(const std::string& address) {
-  if (address == address_) return;
-  address_ = address;
-  last_reply_time_ = runtime_.GetMonotonicTime();
-  std::exchange(address_stop_, {}).request_stop();
+void CoordinatorLink::ConnectTo(const std::string& address) {
+  if (std::exchange(address_, address) != address) {
+    last_reply_time_ = runtime_.GetMonotonicTime();
+    std::exchange(address_stop_, {}).request_stop();
+  }
+  is_heartbeat_requested_ = true;
   heartbeat_due_.NotifyAll();
+}
+
+void CoordinatorLink::BeginHandover(const std::string& address) {
+  if (address != address_) return;
+  resigning_address_ = address;
+  handover_end_ = runtime_.GetMonotonicTime() + failure_timeout_ / 3;
+  changed_.NotifyAll();
+}
+
+Task<> CoordinatorLink::WaitForHandover() {
+  co_await changed_.WaitUntil([&] { return !IsInHandover(); }, handover_end_ - runtime_.GetMonotonicTime());
 }
 
 void CoordinatorLink::SetElectionFailure(std::string message) {
@@ -52,44 +68,73 @@ void CoordinatorLink::RefreshPublication(std::function<void(bool)> callback) {
 
 Task<std::string> CoordinatorLink::CallBytes(rpc::Method method, const google::protobuf::MessageLite& request,
                                              rpc::CallOptions options) {
+  const SharedBytes bytes = ShareBytes(request.SerializeAsString());
+  if (!IsInHandover()) {
+    Result<std::string> reply = co_await CatchError(SendCall(method, bytes, options));
+    // A call that the resigning coordinator refused goes to its successor.
+    if (reply.IsOk() || reply.GetError().GetCode() != ErrorCode::kTryAgain || !IsInHandover())
+      co_return std::move(reply.GetValue());
+  }
+  co_await WaitForHandover();
+  co_return co_await SendCall(method, bytes, options);
+}
+
+Task<std::string> CoordinatorLink::SendCall(rpc::Method method, SharedBytes request,
+                                            rpc::CallOptions options) {
   if (address_.empty()) throw Error(ErrorCode::kTryAgain, "{}", GetLastFailure());
   std::stop_source stop;
   const std::stop_callback on_address_change(address_stop_.get_token(), [&] { stop.request_stop(); });
   const std::stop_callback on_caller_stop(options.stop, [&] { stop.request_stop(); });
-  Result<std::string> reply = co_await CatchError(rpc_.CallBytes(
-      address_, method, ShareBytes(request.SerializeAsString()), {options.timeout, stop.get_token()}));
+  Result<std::string> reply = co_await CatchError(
+      rpc_.CallBytes(address_, method, std::move(request), {options.timeout, stop.get_token()}));
   if (!reply.IsOk() && !election_failure_.empty())
     throw Error(reply.GetError().GetCode(), "{}", election_failure_);
   co_return std::move(reply.GetValue());
 }
 
+void CoordinatorLink::MeasureUsage() {
+  usage_time_ = runtime_.GetMonotonicTime();
+  const ResourceUsage resources = runtime_.GetResourceUsage();
+  pb::NodeStatus& usage = *heartbeat_.mutable_usage();
+  usage.set_cpu_seconds(resources.cpu_seconds);
+  usage.set_resident_bytes(resources.resident_bytes);
+  usage.set_network_bytes(transport_.GetSentByteCount());
+  usage.set_memory_limit_bytes(resources.memory_limit_bytes);
+  usage.set_required_memory_bytes(resources.required_memory_bytes);
+  const DiskUsage disk = file_system_.GetDiskUsage();
+  usage.set_disk_bytes(std::max(disk.used_bytes, store_.GetDiskBytes()));
+  usage.set_disk_limit_bytes(disk.limit_bytes);
+  usage.set_ball_copy_count(engine_.GetBallCount());
+  if (usage_reporter_) usage_reporter_(usage);
+  load_meter_.RecordCounters(usage_time_,
+                             resources.cpu_seconds / runtime_.GetParallelRunner().GetThreadCount(),
+                             transport_.GetTransferredByteCount());
+  *heartbeat_.mutable_load() = load_meter_.GetLoad();
+}
+
 pb::HeartbeatRequest CoordinatorLink::CreateHeartbeat() {
   const Duration now = runtime_.GetMonotonicTime();
-  if (now - usage_time_ >= interval_ / 2) {
-    usage_time_ = now;
-    const ResourceUsage usage = runtime_.GetResourceUsage();
-    heartbeat_.mutable_usage()->set_cpu_seconds(usage.cpu_seconds);
-    heartbeat_.mutable_usage()->set_resident_bytes(usage.resident_bytes);
-    heartbeat_.mutable_usage()->set_network_bytes(transport_.GetSentByteCount());
-    heartbeat_.mutable_usage()->set_disk_bytes(store_.GetDiskBytes());
-    heartbeat_.mutable_usage()->set_ball_copy_count(engine_.GetBallCount());
-    if (usage_reporter_) usage_reporter_(*heartbeat_.mutable_usage());
-  }
+  if (now - usage_time_ >= interval_ / 2) MeasureUsage();
   revision_file_.UpdateRevision(engine_.GetPublication().revision());
   *heartbeat_.mutable_revision() = revision_file_.GetRevision();
   heartbeat_.set_unix_time_ms(runtime_.GetUnixTimeMs());
   heartbeat_.set_is_missing_replies(now - last_reply_time_ > failure_timeout_);
   heartbeat_.set_corrupt_segment_count(store_.GetCorruptSegmentCount());
+  heartbeat_.set_lost_state_epoch(engine_.IsStateLost() ? engine_.GetTopology()->GetEpoch() : 0);
   return heartbeat_;
 }
 
 Task<> CoordinatorLink::SendHeartbeat() {
   const Duration send_time = runtime_.GetMonotonicTime();
-  const auto reply =
-      co_await Call<pb::HeartbeatReply>(rpc::Method::kHeartbeat, CreateHeartbeat(), {failure_timeout_ / 3});
+  const SharedBytes request = ShareBytes(CreateHeartbeat().SerializeAsString());
+  Result<std::string> bytes =
+      co_await CatchError(SendCall(rpc::Method::kHeartbeat, request, {failure_timeout_ / 3}));
+  load_meter_.RecordRoundTrip(runtime_.GetMonotonicTime() - send_time);
+  const auto reply = ParseMessage<pb::HeartbeatReply>(bytes.GetValue());
   engine_.ObservePublication(reply.publication());
   election_failure_.clear();
   missing_data_ = reply.missing_data();
+  heartbeat_.set_is_slow(reply.is_slow());
   interval_ = std::chrono::milliseconds(reply.interval_ms());
   if (reply.lease_ms() > 0 && !heartbeat_.is_leaving())
     lease_end_ = send_time + std::chrono::milliseconds(reply.lease_ms());
@@ -100,29 +145,52 @@ Task<> CoordinatorLink::SendHeartbeat() {
             [this, ids = std::move(ids)]() -> Task<> { co_await CatchError(store_.RemoveSegments(ids)); });
 }
 
+Task<bool> CoordinatorLink::RunHeartbeat() {
+  const std::string address = address_;
+  const size_t refresh_count = refresh_callbacks_.size();
+  const Runtime::TimerId timer = runtime_.StartTimer(interval_ / 2, [this] {
+    is_heartbeat_late_ = true;
+    changed_.NotifyAll();
+  });
+  const std::optional<Error> error = co_await CatchError(SendHeartbeat());
+  runtime_.CancelTimer(timer);
+  is_heartbeat_late_ = false;
+  if (error && error->GetCode() == ErrorCode::kInvalid) throw Error(*error);
+  if (!error || error->GetCode() != ErrorCode::kUnreachable) last_reply_time_ = runtime_.GetMonotonicTime();
+  if (IsInHandover()) {
+    if (error) co_return false;
+    if (address != resigning_address_) handover_end_ = {};
+    changed_.NotifyAll();
+  }
+  if (error && std::exchange(heartbeat_failure_, error->what()) != error->what())
+    spdlog::info("no coordinator: {}", error->what());
+  if (std::exchange(is_connected_, !error) != !error) changed_.NotifyAll();
+
+  // A reply serves only the refreshes from before its request. A failure fails all of them, since later ones
+  // fail at once and must not overtake these.
+  const auto end = error ? refresh_callbacks_.end() : refresh_callbacks_.begin() + refresh_count;
+  const std::vector callbacks(std::make_move_iterator(refresh_callbacks_.begin()),
+                              std::make_move_iterator(end));
+  refresh_callbacks_.erase(refresh_callbacks_.begin(), end);
+  for (const auto& callback : callbacks) callback(!error);
+  co_return !error;
+}
+
 Task<> CoordinatorLink::RunHeartbeats() {
+  Duration retry_delay = interval_ / 2;
   while (true) {
-    const std::string address = address_;
-    const std::vector<std::function<void(bool)>> callbacks = std::exchange(refresh_callbacks_, {});
-    const std::optional<Error> error = co_await CatchError(SendHeartbeat());
-    if (error && error->GetCode() == ErrorCode::kInvalid) throw Error(*error);
-    if (!error || error->GetCode() != ErrorCode::kUnreachable) last_reply_time_ = runtime_.GetMonotonicTime();
-    if (error && std::exchange(heartbeat_failure_, error->what()) != error->what())
-      spdlog::info("no coordinator: {}", error->what());
-    if (std::exchange(is_connected_, !error) != !error) changed_.NotifyAll();
-    for (const auto& callback : callbacks) callback(!error);
-    // Later refreshes fail at once, and must not overtake the queued ones.
-    if (error) {
-      for (const auto& callback : std::exchange(refresh_callbacks_, {})) callback(false);
-    }
-    // A node that waits to join asks more often.
-    const Duration delay = HasLease() && !error ? interval_ : interval_ / 2;
-    co_await heartbeat_due_.WaitUntil([&] { return !refresh_callbacks_.empty() || address_ != address; },
-                                      delay);
+    // A new coordinator refuses heartbeats until it has heard a majority, so the first retries come quickly.
+    if (std::exchange(is_heartbeat_requested_, false)) retry_delay = interval_ / 128;
+    const bool is_answered = co_await RunHeartbeat();
+    retry_delay = std::min(2 * retry_delay, interval_ / 2);
+    co_await heartbeat_due_.WaitUntil(
+        [&] { return is_heartbeat_requested_ || (is_answered && !refresh_callbacks_.empty()); },
+        is_answered && HasLease() ? interval_ : retry_delay);
   }
 }
 
 Task<> CoordinatorLink::LeaveCluster() {
+  co_await WaitForHandover();
   heartbeat_.set_is_leaving(true);
   lease_end_ = Duration::min();
   co_await CatchError(SendHeartbeat());

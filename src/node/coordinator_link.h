@@ -2,7 +2,9 @@
 #pragma once
 
 #include "engine/engine.h"
+#include "node/load_meter.h"
 #include "node/node.h"
+#include "rpc/speed_test_service.h"
 #include "storage/revision_file.h"
 
 namespace snapknn::node {
@@ -17,10 +19,22 @@ class CoordinatorLink {
   // Gives up the lease and asks the coordinator to continue without this node.
   Task<> LeaveCluster();
 
-  void SetAddress(const std::string& address);
+  const std::string& GetAddress() const { return address_; }
+  // Cancels the calls to any other address, and sends a heartbeat at once.
+  void ConnectTo(const std::string& address);
+  // Holds new calls and refreshes until a coordinator other than `address` answers, or a short timeout
+  // passes.
+  void BeginHandover(const std::string& address);
+  bool IsInHandover() const { return runtime_.GetMonotonicTime() < handover_end_; }
+
   // Returns whether the last heartbeat was answered.
   bool IsConnected() const { return is_connected_; }
-  // Notified when the address or IsConnected changes.
+  // Returns whether the cluster may need an election. That includes a heartbeat that is late but has not
+  // failed.
+  bool IsCoordinatorInDoubt() const { return !is_connected_ || is_heartbeat_late_ || IsInHandover(); }
+  // Returns whether the coordinator has found this node to be far slower than its peers.
+  bool IsSlow() const { return heartbeat_.is_slow(); }
+  // The signal is notified when IsConnected changes, or IsCoordinatorInDoubt becomes true.
   Signal& GetChangeSignal() { return changed_; }
   // Returns why this node has no coordinator.
   const std::string& GetLastFailure() const {
@@ -59,23 +73,35 @@ class CoordinatorLink {
  private:
   Task<std::string> CallBytes(rpc::Method method, const google::protobuf::MessageLite& request,
                               rpc::CallOptions options);
+  Task<std::string> SendCall(rpc::Method method, SharedBytes request, rpc::CallOptions options);
+  Task<> WaitForHandover();
+  void MeasureUsage();
   pb::HeartbeatRequest CreateHeartbeat();
   Task<> SendHeartbeat();
+  // Sends a heartbeat, and completes the refreshes that wait for it. Returns whether it was answered.
+  Task<bool> RunHeartbeat();
 
   Runtime& runtime_;
   net::Transport& transport_;
+  const FileSystem& file_system_;
   rpc::Rpc& rpc_;
   engine::Engine& engine_;
   storage::SegmentStore& store_;
   storage::RevisionFile& revision_file_;
+  rpc::SpeedTestService speed_tests_;
   const Duration failure_timeout_;
   pb::HeartbeatRequest heartbeat_;
   Duration usage_time_ = -1h;
+  LoadMeter load_meter_;
   std::function<void(pb::NodeStatus&)> usage_reporter_;
 
   std::string address_;
   std::stop_source address_stop_;  // Cancels the calls to a former coordinator.
   bool is_connected_ = false;
+  bool is_heartbeat_late_ = false;
+  bool is_heartbeat_requested_ = false;
+  std::string resigning_address_;
+  Duration handover_end_{};
   std::string heartbeat_failure_ = "no coordinator is known yet";
   std::string election_failure_;
   std::string missing_data_;

@@ -64,7 +64,7 @@ void DataDirectory::RequireCluster() const {
 
 void DataDirectory::WriteFile(const std::string& name, std::string_view contents) {
   RequireCluster();
-  if (const std::lock_guard lock(marker_mutex_); !is_marker_durable_) {
+  if (const MutexLock lock(marker_mutex_); !is_marker_durable_) {
     files_.WriteFile(FormatMarkerName(cluster_id_), kMarkerContents);
     is_marker_durable_ = true;
   }

@@ -2,9 +2,9 @@
 #pragma once
 
 #include <atomic>
-#include <mutex>
 
 #include "base/file_system.h"
+#include "base/mutex.h"
 #include "protocol/metadata.pb.h"
 
 namespace snapknn::node {
@@ -30,6 +30,7 @@ class DataDirectory : public FileSystem {
   }
   void RemoveFile(const std::string& name) override;
   std::vector<std::string> ListFiles() override { return files_.ListFiles(); }
+  DiskUsage GetDiskUsage() const override { return files_.GetDiskUsage(); }
 
  private:
   void RequireCluster() const;
@@ -42,8 +43,8 @@ class DataDirectory : public FileSystem {
   uint64_t cluster_id_ = 0;  // Constant once is_bound_ is set.
   std::atomic<bool> is_bound_ = false;
   // Each process writes the marker again, since an earlier one may have exited before it was durable.
-  bool is_marker_durable_ = false;
-  std::mutex marker_mutex_;
+  bool is_marker_durable_ ABSL_GUARDED_BY(marker_mutex_) = false;
+  Mutex marker_mutex_;
 };
 
 }  // namespace snapknn::node

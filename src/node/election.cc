@@ -14,12 +14,20 @@ void Election::ServeMethod(rpc::Method method, Task<Reply> (coordinator::Coordin
   });
 }
 
-Election::Election(coordinator::CoordinatorDependencies dependencies, CoordinatorLink& link)
-    : dependencies_(dependencies), link_(link) {
+Election::Election(coordinator::CoordinatorDependencies dependencies, CoordinatorLink& link,
+                   DataDirectory& directory)
+    : dependencies_(dependencies), link_(link), directory_(directory) {
   dependencies_.rpc.ServeInline(rpc::Method::kHeartbeat, [this](const std::string& request) {
     return GetCoordinator()->HandleHeartbeat(ParseMessage<pb::HeartbeatRequest>(request)).SerializeAsString();
   });
+  dependencies_.rpc.ServeInline(rpc::Method::kAnnounceTerm, [this](const std::string& request) {
+    HandleAnnouncement(ParseMessage<pb::TermAnnouncement>(request));
+    return std::string();
+  });
   ServeMethod(rpc::Method::kCommitWrites, &coordinator::Coordinator::CommitWrites);
+  ServeMethod(rpc::Method::kAdmitWrites, &coordinator::Coordinator::AdmitWrites);
+  ServeMethod(rpc::Method::kGetOffsets, &coordinator::Coordinator::GetOffsets);
+  ServeMethod(rpc::Method::kLocateChanges, &coordinator::Coordinator::LocateChanges);
   ServeMethod(rpc::Method::kGetChain, &coordinator::Coordinator::GetChain);
   ServeMethod(rpc::Method::kTakeSnapshot, &coordinator::Coordinator::TakeCutoff);
   ServeMethod(rpc::Method::kGetRecord, &coordinator::Coordinator::GetRecord);
@@ -33,18 +41,32 @@ std::shared_ptr<coordinator::Coordinator> Election::GetCoordinator() const {
   return coordinator_;
 }
 
+void Election::HandleAnnouncement(const pb::TermAnnouncement& announcement) {
+  if (!directory_.IsBoundTo(announcement.cluster_id()))
+    throw Error(ErrorCode::kTryAgain, "this node has not joined cluster {:016x}", announcement.cluster_id());
+  // A coordinator does not watch the head, so nothing would correct a delayed announcement of its
+  // predecessor.
+  if (announcement.renewal_count() < own_term_renewal_count_) return;
+  if (announcement.event() == pb::TermAnnouncement::ELECTED)
+    return link_.ConnectTo(announcement.coordinator_address());
+  link_.BeginHandover(announcement.coordinator_address());
+  if (announcement.event() != pb::TermAnnouncement::RESIGNED) return;
+  if (is_stopped_) throw Error(ErrorCode::kTryAgain, "the node is shutting down");
+  is_nominated_ = true;
+}
+
 Task<> Election::RunElections() {
   Runtime& runtime = dependencies_.runtime;
   const Duration period =
       dependencies_.config.failure_timeout / (dependencies_.config.node_count > 128 ? 5 : 30);
   while (!is_stopped_) {
-    co_await link_.GetChangeSignal().WaitUntil([&] { return !link_.IsConnected(); });
+    co_await link_.GetChangeSignal().WaitUntil([&] { return link_.IsCoordinatorInDoubt(); });
+    is_nominated_ = false;
     const std::optional<Error> error = co_await CatchError(WatchHead());
-    last_error_ = error;
     if (error && error->GetCode() == ErrorCode::kInvalid) throw Error(*error);
     link_.SetElectionFailure(error ? error->what() : "");
-    co_await SleepFor(runtime,
-                      (error ? 4 : 1) * (period / 2 + Duration(runtime.GetRandom() % period.count())));
+    const Duration delay = (error ? 4 : 1) * (period / 2 + Duration(runtime.GetRandom() % period.count()));
+    co_await link_.GetChangeSignal().WaitUntil([&] { return is_nominated_; }, delay);
   }
 }
 
@@ -54,26 +76,27 @@ void Election::BindToCluster(const pb::Head& head) {
                 "the metadata has format version {}, but this release reads versions 1 to {}",
                 head.format_version(), coordinator::kMetadataFormatVersion);
   }
-  if (directory_)
-    directory_->BindToCluster(head.revision().cluster_id(), dependencies_.revision_file.GetRevision());
+  directory_.BindToCluster(head.revision().cluster_id(), dependencies_.revision_file.GetRevision());
 }
 
 Task<> Election::WatchHead() {
   Runtime& runtime = dependencies_.runtime;
   const uint64_t seen_sequence = dependencies_.revision_file.GetRevision().sequence();
+  const std::string old_address = link_.GetAddress();
   std::string bytes = co_await dependencies_.metadata.ReadHead();
-  last_error_.reset();
   const auto head = ParseMessage<pb::Head>(bytes);
   if (!bytes.empty()) BindToCluster(head);
   if (bytes != head_bytes_) {
     head_bytes_ = std::move(bytes);
     head_time_ = runtime.GetMonotonicTime();
   }
-  if (!head.coordinator_address().empty() && !link_.IsConnected())
-    link_.SetAddress(head.coordinator_address());
+  // An address that was announced during the read may be newer than the head.
+  const bool is_new_address =
+      !head_bytes_->empty() && head.coordinator_address() != old_address && link_.GetAddress() == old_address;
+  if (is_new_address && (!link_.IsConnected() || link_.IsInHandover()))
+    link_.ConnectTo(head.coordinator_address());
 
-  if (head.revision().sequence() < seen_sequence ||
-      (head_bytes_->empty() && directory_ && directory_->IsInUse())) {
+  if (head.revision().sequence() < seen_sequence || (head_bytes_->empty() && directory_.IsInUse())) {
     CountProbe("rolled_back_head_refused");
     throw Error(
         ErrorCode::kStorage,
@@ -83,55 +106,49 @@ Task<> Election::WatchHead() {
   }
   link_.SetElectionFailure("");
 
-  // The read may be stale. The compare-and-swap succeeds only if the head was current all along.
-  const bool is_vacant =
-      head_bytes_->empty() || head.has_resigned() ||
-      runtime.GetMonotonicTime() - head_time_ >= std::chrono::milliseconds(head.failure_timeout_ms());
-  if (!is_vacant || is_stopped_) co_return;
-  co_await BecomeCoordinator(head);
+  if (IsCandidacyDue(head)) co_await BecomeCoordinator(head);
+}
+
+// The read may be stale, but the election's transaction succeeds only if `head` was current all along.
+bool Election::IsCandidacyDue(const pb::Head& head) const {
+  Duration due_time = head_time_;
+  if (!head.has_resigned()) due_time += std::chrono::milliseconds(head.failure_timeout_ms());
+  if (link_.IsSlow()) due_time += dependencies_.config.failure_timeout;
+  return !is_stopped_ &&
+         dependencies_.runtime.GetMonotonicTime() >= std::max(due_time, earliest_candidacy_time_);
 }
 
 Task<> Election::BecomeCoordinator(pb::Head head) {
   Runtime& runtime = dependencies_.runtime;
   const Duration failure_timeout = dependencies_.config.failure_timeout;
-  // Leases may date from before the previous coordinator, if its term was short.
-  const Duration previous_timeout =
-      std::max<Duration>(failure_timeout, std::chrono::milliseconds(head.failure_timeout_ms()));
+  const coordinator::PreviousTerm previous{head, head_time_};
   if (head_bytes_->empty()) head.mutable_revision()->set_cluster_id(runtime.GetRandom());
   head.set_format_version(coordinator::kMetadataFormatVersion);
   head.set_renewal_count(head.renewal_count() + 1);
   head.set_coordinator_address(dependencies_.rpc.GetOwnAddress());
-  head.set_failure_timeout_ms(failure_timeout / 1ms);
+  head.set_failure_timeout_ms(
+      std::chrono::ceil<std::chrono::milliseconds>(coordinator::GetLeaseDuration(failure_timeout)).count());
   head.set_has_resigned(false);
   const metadata::MetadataTransaction transaction{*head_bytes_, head.SerializeAsString()};
-  if (co_await dependencies_.metadata.CompareAndSwap(transaction) != transaction.new_head) co_return;
+  if (!co_await dependencies_.metadata.TryCommit(transaction)) co_return;
   BindToCluster(head);
+  own_term_renewal_count_ = head.renewal_count();
 
   const auto coordinator = coordinator_ =
-      std::make_shared<coordinator::Coordinator>(dependencies_, transaction.new_head);
-  link_.SetAddress(head.coordinator_address());
-  co_await (is_stopped_ ? coordinator->ResignTerm() : coordinator->RunTerm(previous_timeout));
+      std::make_shared<coordinator::Coordinator>(dependencies_, transaction.new_head, previous);
+  link_.ConnectTo(head.coordinator_address());
+  co_await (is_stopped_ ? coordinator->ResignTerm() : coordinator->RunTerm());
   coordinator_.reset();
   spdlog::info("no longer the coordinator");
   // Another node gets the first chance.
-  co_await SleepFor(runtime, failure_timeout / 6);
+  earliest_candidacy_time_ = runtime.GetMonotonicTime() + failure_timeout / 6;
 }
 
 Task<> Election::LeaveCluster() {
-  co_await link_.LeaveCluster();
-  // The resignation waits for the metadata store, which may be stopping too.
-  const auto resigned = std::make_shared<std::stop_source>();
-  SpawnTask(dependencies_.runtime, [this, resigned]() -> Task<> {
-    co_await StopElections();
-    resigned->request_stop();
-  });
-  co_await SleepFor(dependencies_.runtime, 1s, resigned->get_token());
-}
-
-Task<> Election::StopElections() {
   is_stopped_ = true;
-  if (const std::shared_ptr<coordinator::Coordinator> coordinator = coordinator_)
-    co_await coordinator->ResignTerm();
+  const std::shared_ptr<coordinator::Coordinator> coordinator = coordinator_;
+  if (coordinator && !co_await coordinator->HandOverTerm()) co_return;
+  co_await link_.LeaveCluster();
 }
 
 }  // namespace snapknn::node

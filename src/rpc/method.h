@@ -8,7 +8,7 @@ namespace snapknn::rpc {
 enum class Method : uint8_t {
   // Served by the coordinator.
   kHeartbeat = 1,       // HeartbeatRequest -> HeartbeatReply
-  kCommitWrites = 2,    // CommitWritesRequest -> CommitWritesReply
+  kCommitWrites = 2,    // CommitBatchRequest -> CommitBatchReply
   kGetChain = 3,        // ChainRequest -> Chain
   kTakeSnapshot = 4,    // SnapshotRequest -> SnapshotRecord
   kGetRecord = 5,       // RecordRequest -> SnapshotRecord

@@ -1,4 +1,4 @@
-// Calls a step on the nodes of one block, so that the coordinator of P nodes makes about sqrt(P) calls.
+// Calls a step on the nodes of one relay group, so that the coordinator of P nodes makes about sqrt(P) calls.
 #pragma once
 
 #include "protocol/peer.pb.h"

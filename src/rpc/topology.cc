@@ -28,13 +28,13 @@ Topology::Topology(pb::Placement placement) : placement_(std::move(placement)) {
   if (live_nodes_.empty()) return;
   plans_.push_back(&placement_.plan());
   groups_ = FindLiveGroups(placement_.plan());
-  AssignBlocks();
-  AddSubstitutes(placement_.plan(), groups_);
+  AssignRelayGroups();
+  AddTemporaryOwners(placement_.plan(), groups_);
   if (placement_.moved_shard_count() > 0) {
     const bool is_larger = 2 * placement_.moved_shard_count() > GetShardCount();
     plans_.insert(is_larger ? plans_.begin() : plans_.end(), &placement_.next_plan());
     next_groups_ = FindLiveGroups(placement_.next_plan());
-    AddSubstitutes(placement_.next_plan(), next_groups_);
+    AddTemporaryOwners(placement_.next_plan(), next_groups_);
   }
 }
 
@@ -47,7 +47,7 @@ std::vector<std::vector<NodeId>> Topology::FindLiveGroups(const pb::Plan& plan) 
   return groups;
 }
 
-void Topology::AddSubstitutes(const pb::Plan& plan, std::vector<std::vector<NodeId>>& groups) const {
+void Topology::AddTemporaryOwners(const pb::Plan& plan, std::vector<std::vector<NodeId>>& groups) const {
   const size_t min_size = std::min(kMinRebuildNodeCount, live_nodes_.size());
   for (int region = 0; region < plan.groups_size(); ++region) {
     std::vector<NodeId>& nodes = groups[region];
@@ -61,22 +61,23 @@ void Topology::AddSubstitutes(const pb::Plan& plan, std::vector<std::vector<Node
   }
 }
 
-void Topology::AssignBlocks() {
-  constexpr uint32_t kNoBlock = UINT32_MAX;
-  const auto block_size = static_cast<size_t>(std::sqrt(live_nodes_.size()));
-  block_indices_.assign(placement_.members_size(), kNoBlock);
-  block_ranks_.resize(placement_.members_size());
-  blocks_.emplace_back();
+void Topology::AssignRelayGroups() {
+  constexpr uint32_t kNoRelayGroup = UINT32_MAX;
+  const auto relay_group_size = static_cast<size_t>(std::sqrt(live_nodes_.size()));
+  relay_group_indices_.assign(placement_.members_size(), kNoRelayGroup);
+  relay_group_ranks_.resize(placement_.members_size());
+  relay_groups_.emplace_back();
   const auto add_group = [&](std::span<const NodeId> nodes) {
-    // A group that is much larger than a block is split.
-    const size_t part_size = nodes.size() > 3 * block_size ? block_size : nodes.size();
+    // A group that is much larger than a relay group is split.
+    const size_t part_size = nodes.size() > 3 * relay_group_size ? relay_group_size : nodes.size();
     for (size_t index = 0; index < nodes.size(); ++index) {
       const NodeId node = nodes[index];
-      if (block_indices_[node] != kNoBlock) continue;
-      if (index % part_size == 0 && 3 * blocks_.back().size() >= 2 * block_size) blocks_.emplace_back();
-      block_indices_[node] = blocks_.size() - 1;
-      block_ranks_[node] = blocks_.back().size();
-      blocks_.back().push_back(node);
+      if (relay_group_indices_[node] != kNoRelayGroup) continue;
+      if (index % part_size == 0 && 3 * relay_groups_.back().size() >= 2 * relay_group_size)
+        relay_groups_.emplace_back();
+      relay_group_indices_[node] = relay_groups_.size() - 1;
+      relay_group_ranks_[node] = relay_groups_.back().size();
+      relay_groups_.back().push_back(node);
     }
   };
   for (const std::vector<NodeId>& group : groups_) add_group(group);

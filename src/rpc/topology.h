@@ -44,26 +44,29 @@ class Topology {
   const std::vector<const pb::Plan*>& GetPlans() const { return plans_; }
   const pb::Plan& GetPlan(uint32_t shard) const;
 
-  // Returns the live members of a region's group. If a member is down or joining, substitutes from other
+  // Returns the live members of a region's group. If a member is down or joining, temporary owners from other
   // groups follow them, up to 16 nodes in all, and all of these share its partitions.
   const std::vector<NodeId>& GetGroup(uint64_t plan_id, uint32_t region) const;
   // Returns the member that holds the partition (region, shard) of the shard's plan.
   NodeId GetOwner(uint32_t region, uint32_t shard) const;
 
-  // A block is a union of groups with about sqrt(live node count) nodes. A node reaches the members of
-  // another block through one of them, which bounds its connections.
-  uint32_t GetBlock(NodeId node) const { return block_indices_[node]; }
-  NodeId GetRelay(uint32_t block, uint64_t rank) const {
-    return blocks_[block][rank % blocks_[block].size()];
+  // A relay group is a union of groups with about sqrt(live node count) nodes. A node reaches the members of
+  // another relay group through one of them, which bounds its connections.
+  uint32_t GetRelayGroup(NodeId node) const { return relay_group_indices_[node]; }
+  NodeId GetRelay(uint32_t relay_group, uint64_t rank) const {
+    return relay_groups_[relay_group][rank % relay_groups_[relay_group].size()];
   }
-  uint32_t GetRankInBlock(NodeId node) const { return block_ranks_[node]; }
+  uint32_t GetRankInRelayGroup(NodeId node) const { return relay_group_ranks_[node]; }
+
+  uint32_t GetBlock(NodeId node) const { return GetRelayGroup(node); }
+  uint32_t GetRankInBlock(NodeId node) const { return GetRankInRelayGroup(node); }
 
  private:
   // Returns whether `node` holds the partitions of `shard` that a plan gives it.
   bool HoldsPartitions(NodeId node, uint32_t shard) const;
   std::vector<std::vector<NodeId>> FindLiveGroups(const pb::Plan& plan) const;
-  void AddSubstitutes(const pb::Plan& plan, std::vector<std::vector<NodeId>>& groups) const;
-  void AssignBlocks();
+  void AddTemporaryOwners(const pb::Plan& plan, std::vector<std::vector<NodeId>>& groups) const;
+  void AssignRelayGroups();
 
   pb::Placement placement_;
   std::unordered_map<std::string_view, NodeId> nodes_by_name_;
@@ -71,9 +74,9 @@ class Topology {
   std::vector<const pb::Plan*> plans_;
   std::vector<std::vector<NodeId>> groups_;
   std::vector<std::vector<NodeId>> next_groups_;
-  std::vector<std::vector<NodeId>> blocks_;
-  std::vector<uint32_t> block_indices_;
-  std::vector<uint32_t> block_ranks_;
+  std::vector<std::vector<NodeId>> relay_groups_;
+  std::vector<uint32_t> relay_group_indices_;
+  std::vector<uint32_t> relay_group_ranks_;
 };
 
 }  // namespace snapknn::rpc

@@ -27,7 +27,7 @@ pb::Placement CreatePlacement(uint32_t region_count, uint32_t group_size,
   return placement;
 }
 
-TEST(TopologyTest, SpreadsLostPartitionsOverSubstitutes) {
+TEST(TopologyTest, SpreadsLostPartitionsOverTemporaryOwners) {
   const Topology before(CreatePlacement(20, 2, {}));
   const Topology after(CreatePlacement(20, 2, {1}));
   std::map<NodeId, uint32_t> moved_counts;
@@ -74,7 +74,7 @@ TEST(TopologyTest, ReturnsPartitionsToAJoiningMemberInShardOrder) {
   EXPECT_LT(owned_count, 50 + kShardCount / 2 / 10);
 }
 
-TEST(TopologyTest, LimitsSubstitutesByGroupSizeAndLiveNodeCount) {
+TEST(TopologyTest, LimitsTemporaryOwnersByGroupSizeAndLiveNodeCount) {
   EXPECT_THAT(Topology(CreatePlacement(2, 20, {1})).GetGroup(kPlanId, 0), SizeIs(19));
   EXPECT_THAT(Topology(CreatePlacement(3, 2, {0, 1})).GetGroup(kPlanId, 0),
               testing::UnorderedElementsAre(2, 3, 4, 5));

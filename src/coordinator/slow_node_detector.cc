@@ -1,0 +1,124 @@
+#include "coordinator/slow_node_detector.h"
+
+#include <algorithm>
+
+#include "rpc/speed_test_service.h"
+
+namespace snapknn::coordinator {
+namespace {
+
+// A round or a recovery that takes longer than this is late.
+constexpr Duration kMaxWorkDuration = 1s;
+// A set of tests includes at most this many nodes for each kind of suspicion, so its cost does not grow with
+// the cluster.
+constexpr size_t kMaxCandidateCount = 2;
+constexpr size_t kReferenceCount = 3;
+constexpr int kMinTestCount = 3;
+// Each readmission doubles the time for which the node must pass its tests, up to this many times.
+constexpr int kMaxDoublingCount = 4;
+
+}  // namespace
+
+Task<> SlowNodeDetector::RunTests() {
+  while (!term_.IsStopped()) {
+    if (IsTestDue()) {
+      co_await CatchError(TestNodes());
+      last_test_time_ = term_.GetTime();
+    }
+    co_await SleepFor(term_.GetRuntime(), failure_timeout_ / 15, term_.GetStopToken());
+  }
+}
+
+bool SlowNodeDetector::IsSuspect(const Membership::NodeRecord& record) const {
+  const auto series = series_.find(record.member.name());
+  return !record.is_slow && series != series_.end() && series->second.speed == Speed::kSlow &&
+         term_.GetTime() - series->second.end_time < failure_timeout_;
+}
+
+SlowNodeDetector::Records SlowNodeDetector::ListRunningNodes() const {
+  Records records;
+  for (const auto& [name, record] : membership_.GetRecords()) {
+    if (record.is_heard && membership_.IsSendingHeartbeats(record) &&
+        (record.is_slow || membership_.IsLive(record.member)))
+      records.push_back(&record);
+  }
+  return records;
+}
+
+bool SlowNodeDetector::IsTestDue() const {
+  const Records records = ListRunningNodes();
+  if (records.size() <= state_.topology->GetPlacement().schema().copy_count()) return false;
+  if (std::ranges::any_of(records, [&](const auto* record) { return IsSuspect(*record); })) return true;
+  return term_.GetTime() - last_test_time_ >= failure_timeout_ &&
+         (phases_.GetWorkDuration() > kMaxWorkDuration ||
+          std::ranges::any_of(records, &Membership::NodeRecord::is_slow));
+}
+
+std::vector<std::string> SlowNodeDetector::ChooseNodes() const {
+  Records records = ListRunningNodes();
+  std::ranges::stable_sort(records, std::greater(),
+                           [](const auto* record) { return record->load.round_trip_seconds(); });
+  const std::set<rpc::NodeId>& busy_nodes = steps_.GetBusyNodes();
+  std::vector<std::string> names;
+  std::vector<std::string> other_names;
+  for (size_t rank = 0; rank < records.size(); ++rank) {
+    const Membership::NodeRecord& record = *records[rank];
+    const bool is_straggler = busy_nodes.size() <= kMaxCandidateCount &&
+                              busy_nodes.contains(state_.topology->FindNode(record.member.name()));
+    // The coordinator's heartbeats do not cross the network, so their round trip says nothing about its link.
+    const bool is_candidate = rank < kMaxCandidateCount || is_straggler || record.is_slow ||
+                              IsSuspect(record) || membership_.IsCoordinator(record.member);
+    (is_candidate ? names : other_names).push_back(record.member.name());
+  }
+  for (size_t count = 0; count < kReferenceCount && !other_names.empty(); ++count) {
+    std::swap(other_names[term_.GetRuntime().GetRandom() % other_names.size()], other_names.back());
+    names.push_back(std::move(other_names.back()));
+    other_names.pop_back();
+  }
+  return names;
+}
+
+Task<> SlowNodeDetector::TestNodes() {
+  const Duration start_time = term_.GetTime();
+  const std::vector<std::string> names = ChooseNodes();
+  pb::TimeSpeedTestsRequest request;
+  for (const std::string& name : names) {
+    const Membership::NodeRecord& record = membership_.GetRecords().at(name);
+    request.add_addresses(record.member.peer_address());
+    if (!record.is_slow && !IsSuspect(record)) series_.erase(name);
+  }
+  const rpc::CallOptions options{rpc::kSpeedTestTimeout + failure_timeout_, term_.GetStopToken()};
+  const auto reply = co_await rpc_.Call<pb::TimeSpeedTestsReply>(
+      *request.addresses().rbegin(), rpc::Method::kTimeSpeedTests, request, options);
+
+  std::vector<SpeedSample> samples;
+  for (int index = 0; const std::string& name : names)
+    samples.push_back({std::chrono::microseconds(reply.durations_us().at(index++)),
+                       membership_.GetRecords().at(name).load});
+  for (size_t index = 0; const Speed speed : CompareSpeeds(samples))
+    RecordSpeed(names[index++], speed, start_time);
+}
+
+void SlowNodeDetector::RecordSpeed(const std::string& name, Speed speed, Duration start_time) {
+  if (speed == Speed::kUnknown) return;
+  Series& series = series_[name];
+  if (series.speed != speed) series = {speed, start_time};
+  series.end_time = term_.GetTime();
+  if (++series.test_count < kMinTestCount) return;
+
+  const Membership::NodeRecord& record = membership_.GetRecords().at(name);
+  const Duration duration = series.end_time - series.start_time;
+  if (speed == Speed::kSlow && !record.is_slow) {
+    // A node that has stopped altogether is left to the failure timeout.
+    if (duration < failure_timeout_ * 2 / 3 || record.last_heartbeat < series.start_time) return;
+    membership_.QuarantineSlowNode(name);
+    series_.erase(name);
+  } else if (speed == Speed::kNormal && record.is_slow) {
+    int& readmission_count = readmission_counts_[name];
+    if (duration < failure_timeout_ * (3 << std::min(readmission_count, kMaxDoublingCount))) return;
+    ++readmission_count;
+    membership_.ReadmitSlowNode(name);
+  }
+}
+
+}  // namespace snapknn::coordinator

@@ -1,0 +1,42 @@
+#include "coordinator/speed_comparison.h"
+
+#include <gtest/gtest.h>
+
+namespace snapknn::coordinator {
+namespace {
+
+SpeedSample CreateSample(Duration duration, double cpu_share = 0, double bytes_per_second = 0) {
+  SpeedSample sample{duration};
+  sample.load.set_cpu_share(cpu_share);
+  sample.load.set_bytes_per_second(bytes_per_second);
+  return sample;
+}
+
+Speed CompareWithPeers(const SpeedSample& node, const SpeedSample& peer) {
+  return CompareSpeeds(std::array{node, peer, peer, peer})[0];
+}
+
+TEST(SpeedComparisonTest, FindsANodeThatIsFarSlowerThanItsPeers) {
+  EXPECT_EQ(CompareWithPeers(CreateSample(320ms), CreateSample(20ms)), Speed::kSlow);
+  // Its peers idle while they wait for it, or all nodes serve the same lookups.
+  EXPECT_EQ(CompareWithPeers(CreateSample(1s, 0.05, 250e3), CreateSample(20ms)), Speed::kSlow);
+  EXPECT_EQ(CompareWithPeers(CreateSample(320ms, 0.4, 20e6), CreateSample(20ms, 0.4, 20e6)), Speed::kSlow);
+}
+
+TEST(SpeedComparisonTest, AcceptsSmallDifferencesAndSharedOverload) {
+  EXPECT_EQ(CompareWithPeers(CreateSample(100ms), CreateSample(1ms)), Speed::kNormal);
+  EXPECT_EQ(CompareWithPeers(CreateSample(900ms), CreateSample(300ms)), Speed::kNormal);
+}
+
+TEST(SpeedComparisonTest, DoesNotJudgeANodeThatHasMostOfTheWork) {
+  EXPECT_EQ(CompareWithPeers(CreateSample(1s, 0.9), CreateSample(20ms, 0.1)), Speed::kUnknown);
+  EXPECT_EQ(CompareWithPeers(CreateSample(1s, 0.1, 80e6), CreateSample(20ms, 0.1, 5e6)), Speed::kUnknown);
+}
+
+TEST(SpeedComparisonTest, DoesNotJudgeWithoutEnoughCompletedTests) {
+  EXPECT_EQ(CompareWithPeers(CreateSample(0s), CreateSample(20ms)), Speed::kUnknown);
+  EXPECT_EQ(CompareWithPeers(CreateSample(1s), CreateSample(0s)), Speed::kUnknown);
+}
+
+}  // namespace
+}  // namespace snapknn::coordinator
