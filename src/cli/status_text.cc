@@ -88,8 +88,8 @@ std::string FormatNodes(const pb::ClusterStatus& status) {
     rows.push_back({node.name(), node.state(), node.endpoint(), node.failure_domain(),
                     std::to_string(node.primary_shard_count()), std::to_string(node.ball_copy_count()),
                     FormatNumber(node.cpu_seconds()) + " s",
-                    FormatByteCount(static_cast<double>(node.resident_bytes())),
-                    FormatByteCount(static_cast<double>(node.disk_bytes())),
+                    FormatUsage(node.resident_bytes(), node.memory_limit_bytes()),
+                    FormatUsage(node.disk_bytes(), node.disk_limit_bytes()),
                     FormatByteCount(static_cast<double>(node.network_bytes()))});
   }
   return FormatTable(rows, 4);
