@@ -31,9 +31,9 @@ void FaultInjector::StartLastingFault() {
   is_fault_lasting_ = true;
   cluster_.GetScheduler().ArmFaultPoint(0, nullptr);
   tasks_.StartTask([this]() -> Task<> {
-    co_await InjectFault(
-        random_.DrawOneOf({Fault::kKill, Fault::kPause, Fault::kPartition, Fault::kOneWayPartition,
-                           Fault::kCutLinks, Fault::kFullDisk, Fault::kMetadataOutage}));
+    co_await InjectFault(random_.DrawOneOf({Fault::kKill, Fault::kPause, Fault::kPartition,
+                                            Fault::kOneWayPartition, Fault::kCutLinks, Fault::kFullDisk,
+                                            Fault::kMetadataOutage, Fault::kSteadilySlowMachine}));
     is_fault_lasting_ = false;
   });
 }
@@ -102,6 +102,9 @@ Task<> FaultInjector::InjectFault(Fault fault) {
     case Fault::kSlowMachine:
       co_await (is_first_variant ? ChangeCondition<Duration>(machine.max_loop_delay, 1s)
                                  : ChangeCondition<Duration>(machine.max_job_duration, 5s));
+      break;
+    case Fault::kSteadilySlowMachine:
+      co_await ChangeCondition<Duration>(machine.min_job_duration, 300ms);
       break;
     case Fault::kPartition:
     case Fault::kOneWayPartition:

@@ -29,7 +29,7 @@ void FeedWorkload::StartTraffic(TaskGroup& tasks) {
   if (scenario.has_change_readers) start_reads(400ms, &FeedWorkload::ReadChanges);
   if (scenario.has_sources) {
     start_reads(300ms, &FeedWorkload::ReadOffset);
-    tasks.StartPeriodicTask(2s, [this] { return ExportOffsets(); });
+    if (scenario.has_exports) tasks.StartPeriodicTask(2s, [this] { return ExportOffsets(); });
   }
   if (scenario.has_interval_changes) tasks.StartTask([this, &tasks] { return ChangeIntervals(tasks); });
 }

@@ -54,7 +54,8 @@ Runtime::TimerId Process::StartTimer(Duration delay, std::function<void()> callb
 // The job runs atomically, at a random moment between its start and its callback.
 void Process::StartJob(Pool pool, std::function<void()> job, std::function<void()> callback) {
   const auto draw_delay = [this] {
-    return scheduler_.GetRandom().DrawDuration(conditions_.min_job_duration, conditions_.max_job_duration);
+    return scheduler_.GetRandom().DrawDuration(
+        conditions_.min_job_duration, std::max(conditions_.min_job_duration, conditions_.max_job_duration));
   };
   const TimerId job_id = ++last_id_;
   if (pool == Pool::kStorage) storage_jobs_.emplace(job_id, job);

@@ -14,6 +14,7 @@ constexpr std::array<std::string_view, kFaultCount> kFaultNames = {"kill",
                                                                    "graceful_stop",
                                                                    "pause",
                                                                    "slow_machine",
+                                                                   "steadily_slow_machine",
                                                                    "partition",
                                                                    "one_way_partition",
                                                                    "cut_links",
@@ -98,7 +99,7 @@ Scenario DrawScenario(Random& random) {
   scenario.has_exclusions = random.DrawBool();
   scenario.has_item_updates = random.DrawBool();
   scenario.has_sources = random.DrawBool();
-  scenario.has_searches = random.DrawBool();
+  scenario.has_searches = random.DrawBool(0);
   scenario.has_change_readers = random.DrawBool();
   scenario.has_interval_changes = scenario.config.snapshot_interval > 0ms && random.DrawBool(0.3);
   scenario.mean_write_gap = random.DrawOneOf({150ms, 600ms});
@@ -115,10 +116,6 @@ Scenario DrawScenario(Random& random) {
   scenario.has_long_idle_phase =
       scenario.config.snapshot_interval == 0ms && scenario.config.node_count <= 4 && random.DrawBool(0.2);
   scenario.has_metadata_rollback = random.DrawBool(0.1);
-  // The node does not support these yet.
-  scenario.has_exclusions = scenario.has_item_updates = false;
-  scenario.has_searches = scenario.has_change_readers = false;
-  scenario.has_sources = scenario.has_interval_changes = scenario.has_erasure_phase = false;
   return scenario;
 }
 

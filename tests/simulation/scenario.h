@@ -27,6 +27,7 @@ enum class Fault : uint8_t {
   kGracefulStop,
   kPause,
   kSlowMachine,
+  kSteadilySlowMachine,
   kPartition,
   kOneWayPartition,
   kCutLinks,
