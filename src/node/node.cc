@@ -3,6 +3,7 @@
 #include "engine/vector_eraser.h"
 #include "node/election.h"
 #include "node/lookup_service.h"
+#include "node/search_executor.h"
 #include "node/searchable_cluster.h"
 #include "node/write_batcher.h"
 #include "protocol/write.pb.h"
@@ -22,10 +23,16 @@ class ClusterNode : public Node {
   ClusterNode(NodeOptions options, NodeEnvironment environment)
       : options_(std::move(options)), environment_(environment) {
     rpc_.Serve<pb::StepRequest>(rpc::Method::kRunStep, [this](pb::StepRequest request) {
-      return engine_.RunStep(std::move(request));
+      // Checkpoints are stored beside rounds and searches, so they hold up neither.
+      if (request.has_store_checkpoints()) return engine_.RunStep(std::move(request));
+      return search_executor_.RunStep(engine_.RunStep(std::move(request)));
     });
     rpc_.Serve<pb::InspectRequest>(rpc::Method::kInspect,
                                    std::bind_front(&engine::Engine::InspectStoredId, &engine_));
+    rpc_.Serve<pb::SearchSubjectsRequest>(rpc::Method::kReadSearchSubjects,
+                                          std::bind_front(&engine::Engine::ReadSearchSubjects, &engine_));
+    rpc_.Serve<pb::SearchItemsRequest>(rpc::Method::kSearchItems,
+                                       std::bind_front(&SearchExecutor::SearchItems, &search_executor_));
     link_.SetUsageReporter([this](pb::NodeStatus& usage) {
       usage.mutable_lookup_counts()->Assign(lookup_histogram_.counts.begin(), lookup_histogram_.counts.end());
     });
@@ -220,8 +227,7 @@ class ClusterNode : public Node {
   Runtime& runtime_ = environment_.runtime;
   const Duration failure_timeout_ = options_.config.failure_timeout;
 
-  store::RowCache unlimited_row_cache_;
-  store::RowCache& row_cache_ = environment_.row_cache ? *environment_.row_cache : unlimited_row_cache_;
+  store::RowCache& row_cache_ = *environment_.row_cache;
   rpc::Rpc rpc_{runtime_, environment_.transport, options_.peer_address, failure_timeout_};
   rpc::StepForwarder step_forwarder_{runtime_, rpc_};
   DataDirectory directory_{environment_.file_system};
@@ -247,6 +253,8 @@ class ClusterNode : public Node {
   ListFetcher fetcher_{runtime_, environment_.transport, rpc_, engine_, link_, row_cache_, options_.config};
   LookupService lookups_{runtime_, options_.config.k, engine_, link_, fetcher_};
   LookupHistogram lookup_histogram_;
+  SearchExecutor search_executor_{{runtime_, std::bind_front(&engine::Engine::SearchItems, &engine_),
+                                   std::bind_front(&engine::Engine::HasOpenRound, &engine_)}};
   SearchableCluster searchable_cluster_{runtime_, options_.config, rpc_, engine_, link_};
   SearchService searches_{runtime_, options_.config, options_.tuning.client_buffer_bytes / 16,
                           searchable_cluster_};

@@ -29,7 +29,7 @@ struct NodeEnvironment {
   net::Transport& transport;
   FileSystem& file_system;
   metadata::MetadataStore& metadata;
-  store::RowCache* row_cache = nullptr;  // Null keeps every row in memory.
+  store::RowCache* row_cache;  // Never null.
 };
 
 class Node : public Service {
