@@ -9,6 +9,8 @@ namespace {
 
 // Growing a payload copies 1/63 of it in total. Pages of the unused capacity are never touched.
 constexpr size_t kPayloadGrowthFactor = 64;
+constexpr size_t kMinDirectReadBytes = 16 << 10;
+constexpr size_t kMaxDirectReadBytes = 256 << 10;
 constexpr size_t kMaxCoalescedBytes = 16 << 10;
 constexpr size_t kMaxTailBytes = 128 << 10;
 
@@ -18,17 +20,30 @@ thread_local std::vector<std::string> spare_tails;
 
 }  // namespace
 
-bool AppendPayload(std::string& payload, size_t declared_size, std::string_view& input) {
-  const size_t count = std::min(declared_size - payload.size(), input.size());
-  const size_t new_size = payload.size() + count;
-  if (new_size > payload.capacity()) {
-    size_t capacity = declared_size;
-    while (capacity / kPayloadGrowthFactor >= new_size) capacity /= kPayloadGrowthFactor;
-    payload.reserve(capacity);
+void PayloadBuffer::Reserve(size_t size) {
+  if (size <= bytes_.capacity()) return;
+  size_t capacity = declared_size_;
+  while (capacity / kPayloadGrowthFactor >= size) capacity /= kPayloadGrowthFactor;
+  bytes_.reserve(capacity);
+}
+
+std::span<char> PayloadBuffer::GetFreeSpace() {
+  const size_t count = std::min(declared_size_ - received_count_, kMaxDirectReadBytes);
+  if (std::min(count, received_count_) < kMinDirectReadBytes) return {};
+  Reserve(received_count_ + count);
+  bytes_.resize(received_count_ + count);
+  return {&bytes_[received_count_], count};
+}
+
+bool PayloadBuffer::Append(std::string_view& input) {
+  const size_t count = std::min(declared_size_ - received_count_, input.size());
+  if (input.data() != bytes_.data() + received_count_) {
+    Reserve(received_count_ + count);
+    bytes_.replace(received_count_, count, input.data(), count);
   }
-  payload.append(input.data(), count);
+  received_count_ += count;
   input.remove_prefix(count);
-  return new_size == declared_size;
+  return received_count_ == declared_size_;
 }
 
 std::string& OutputQueue::GetTail() {

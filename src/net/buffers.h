@@ -7,14 +7,33 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "base/bytes.h"
 
 namespace snapknn::net {
 
-// Moves bytes from `input` to `payload` until it has `declared_size` bytes, and returns whether it has. The
-// sender declares that size, so the capacity stays within a constant factor of the bytes actually received.
-bool AppendPayload(std::string& payload, size_t declared_size, std::string_view& input);
+// Collects a payload whose size the sender has declared. The capacity stays within a constant factor of the
+// bytes that have arrived.
+class PayloadBuffer {
+ public:
+  explicit PayloadBuffer(size_t declared_size = 0) : declared_size_(declared_size) {}
+
+  size_t GetReceivedByteCount() const { return received_count_; }
+  // Returns the space for the next bytes if many are missing. Append does not copy bytes that were read into
+  // it.
+  std::span<char> GetFreeSpace();
+  // Moves bytes from `input` until the payload is complete, and returns whether it is.
+  bool Append(std::string_view& input);
+  std::string TakeBytes() { return std::exchange(*this, PayloadBuffer()).bytes_; }
+
+ private:
+  void Reserve(size_t size);
+
+  std::string bytes_;
+  size_t declared_size_;
+  size_t received_count_ = 0;
+};
 
 // Bytes that wait to be written. Small messages are coalesced, large ones are shared, and an empty queue
 // holds no memory.

@@ -95,18 +95,20 @@ bool Connection::CanRead() const {
 }
 
 std::string_view Connection::ReadInput() {
-  thread_local const auto buffer = std::make_unique_for_overwrite<char[]>(kMaxReadBytes);
-  const auto [status, byte_count] = socket_->Read({buffer.get(), kMaxReadBytes});
+  thread_local const auto shared_buffer = std::make_unique_for_overwrite<char[]>(kMaxReadBytes);
+  std::span<char> buffer = backlog_.empty() ? GetPayloadSpace() : std::span<char>();
+  if (buffer.empty()) buffer = {shared_buffer.get(), kMaxReadBytes};
+  const auto [status, byte_count] = socket_->Read(buffer);
   if (status == Socket::Status::kFailed) {
     Close(socket_->GetFailure());
   } else if (status == Socket::Status::kEndOfInput) {
     has_input_ended_ = true;
     WaitForSocket(TcpSocket::wait_error, is_waiting_for_error_);
-  } else if (byte_count < kMaxReadBytes) {
+  } else if (byte_count < buffer.size()) {
     WaitForSocket(TcpSocket::wait_read, is_waiting_for_input_);
   }
   transferred_byte_count_ += byte_count;
-  return {buffer.get(), byte_count};
+  return {buffer.data(), byte_count};
 }
 
 bool Connection::OfferInput(std::string_view input) {

@@ -1,7 +1,7 @@
 // A connection on the event loop, and the base class of the peer and RESP protocols.
 //
 // One turn makes at most one read, hands the input to the protocol, and makes at most one write. The read
-// buffer belongs to the thread, so an idle connection holds no buffer.
+// buffer belongs to the thread, so an idle connection holds no buffer. A large payload bypasses that buffer.
 //
 // When a socket becomes readable, its input is consumed at once, and the turn that writes follows the reads
 // of all other ready sockets. Consecutive writes wake a client's thread less often (journal/lookups.md).
@@ -39,6 +39,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Removes a prefix of `input`, which may be empty, in every turn. Returns false if the protocol is blocked.
   // The rest is then offered again after ScheduleTurn, or after output has been written.
   virtual bool ConsumeInput(std::string_view& input) = 0;
+  // Returns where the next input belongs, if it is part of a large payload, so that the socket writes it
+  // there.
+  virtual std::span<char> GetPayloadSpace() { return {}; }
   virtual void HandleClose(std::string_view reason) = 0;
   virtual void HandleEndOfTurn() {}
   // While this holds, the end of the input does not close the connection.

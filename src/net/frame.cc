@@ -1,7 +1,5 @@
 #include "net/frame.h"
 
-#include "net/buffers.h"
-
 namespace snapknn::net {
 namespace {
 
@@ -16,21 +14,22 @@ FrameHeader CreateHello(Channel channel) {
 std::optional<Frame> FrameParser::Parse(std::string_view& input) {
   if (input.empty()) return std::nullopt;
   if (header_byte_count_ < sizeof(FrameHeader)) {
-    char* destination = reinterpret_cast<char*>(&frame_.header) + header_byte_count_;
+    char* destination = reinterpret_cast<char*>(&header_) + header_byte_count_;
     const size_t count = input.copy(destination, sizeof(FrameHeader) - header_byte_count_);
     input.remove_prefix(count);
     header_byte_count_ += count;
     if (header_byte_count_ < sizeof(FrameHeader)) return std::nullopt;
     ValidateHeader();
     has_hello_ = true;
+    payload_ = PayloadBuffer(header_.payload_size);
   }
-  if (!AppendPayload(frame_.payload, frame_.header.payload_size, input)) return std::nullopt;
+  if (!payload_.Append(input)) return std::nullopt;
   header_byte_count_ = 0;
-  return std::exchange(frame_, {});
+  return Frame{header_, payload_.TakeBytes()};
 }
 
 void FrameParser::ValidateHeader() const {
-  const FrameHeader& header = frame_.header;
+  const FrameHeader& header = header_;
   if (!has_hello_ && header.call_id != kHelloMagic) {
     throw Error(ErrorCode::kInvalid, "the other side is not a snapknn peer port, or only one side uses TLS");
   }

@@ -9,6 +9,7 @@
 #include <string>
 #include <string_view>
 
+#include "net/buffers.h"
 #include "net/transport.h"
 
 namespace snapknn::net {
@@ -40,11 +41,13 @@ class FrameParser {
   // Consumes `input` up to the end of the next frame and returns that frame, or consumes all of it and
   // returns nothing. Throws Error(kInvalid) for a bad header, after which the parser is unusable.
   std::optional<Frame> Parse(std::string_view& input);
+  std::span<char> GetPayloadSpace() { return payload_.GetFreeSpace(); }
 
  private:
   void ValidateHeader() const;
 
-  Frame frame_;
+  FrameHeader header_;
+  PayloadBuffer payload_;
   uint8_t header_byte_count_ = 0;
   bool has_hello_ = false;
 };

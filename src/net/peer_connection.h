@@ -48,6 +48,7 @@ class PeerConnection : public Connection {
 
  private:
   bool ConsumeInput(std::string_view& input) override;
+  std::span<char> GetPayloadSpace() override { return parser_.GetPayloadSpace(); }
   void HandleClose(std::string_view reason) override { owner_.HandleClose(*this, reason); }
   // Tries `endpoints` from first to last.
   void ConnectTo(const boost::asio::any_io_executor& executor,

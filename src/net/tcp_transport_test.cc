@@ -194,12 +194,30 @@ TEST(FrameParserTest, RefusesBadHeaders) {
               HasSubstr("limit"));
 }
 
-TEST(AppendPayloadTest, CapacityFollowsTheReceivedBytes) {
-  std::string payload;
-  const std::string received(1000, 'x');
-  std::string_view input = received;
-  EXPECT_FALSE(AppendPayload(payload, kMaxPeerMessageBytes, input));
-  EXPECT_LE(payload.capacity(), 64 * received.size());
+TEST(PayloadBufferTest, CapacityFollowsTheReceivedBytes) {
+  PayloadBuffer payload(kMaxPeerMessageBytes);
+  const std::string bytes(1000, 'x');
+  std::string_view input = bytes;
+  EXPECT_FALSE(payload.Append(input));
+  EXPECT_TRUE(payload.GetFreeSpace().empty());
+  EXPECT_LE(payload.TakeBytes().capacity(), 64 * bytes.size());
+}
+
+TEST(PayloadBufferTest, CombinesDirectAndCopiedReadsOfAnySize) {
+  std::string expected;
+  for (uint32_t value = 0; value < 500'000; ++value) AppendValue(expected, value);
+  PayloadBuffer payload(expected.size());
+  size_t direct_count = 0;
+  for (size_t index = 1; payload.GetReceivedByteCount() < expected.size(); ++index) {
+    std::string_view input = std::string_view(expected).substr(payload.GetReceivedByteCount(), 9973 * index);
+    if (const std::span<char> space = payload.GetFreeSpace(); !space.empty() && index % 3 != 0) {
+      input = {space.data(), input.copy(space.data(), space.size())};
+      ++direct_count;
+    }
+    payload.Append(input);
+  }
+  EXPECT_GT(direct_count, 5);
+  EXPECT_TRUE(payload.TakeBytes() == expected);
 }
 
 }  // namespace

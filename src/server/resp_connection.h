@@ -46,6 +46,7 @@ class RespConnection : public net::Connection {
   };
 
   bool ConsumeInput(std::string_view& input) override;
+  std::span<char> GetPayloadSpace() override { return parser_.GetPayloadSpace(); }
   void HandleClose(std::string_view) override;
   void HandleEndOfTurn() override;
   bool HasPendingReplies() const override { return !replies_.empty() || deferred_; }

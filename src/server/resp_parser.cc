@@ -7,8 +7,7 @@
 #include <algorithm>
 #include <charconv>
 #include <optional>
-
-#include "net/buffers.h"
+#include <utility>
 
 namespace snapknn::server {
 namespace {
@@ -46,12 +45,13 @@ RespParser::Status RespParser::ReportProblem(Status status, std::string problem)
 
 size_t RespParser::GetPartialByteCount() const {
   if (state_ == State::kCommandLine || is_skipping_) return 0;
-  return state_ == State::kPayload ? byte_count_ - payload_size_ + arguments_.back().size() : byte_count_;
+  return state_ == State::kPayload ? byte_count_ - payload_size_ + payload_.GetReceivedByteCount()
+                                   : byte_count_;
 }
 
 void RespParser::DiscardCommand() {
-  if (state_ == State::kPayload && !is_skipping_ && !arguments_.empty())
-    payload_size_ -= arguments_.back().size();
+  if (state_ == State::kPayload)
+    payload_size_ -= std::exchange(payload_, net::PayloadBuffer()).GetReceivedByteCount();
   is_skipping_ = true;
   arguments_.clear();
   if (arguments_.capacity() > kRetainedArgumentCount) arguments_.shrink_to_fit();
@@ -82,7 +82,9 @@ RespParser::Status RespParser::ParseCommand(std::string_view& input, Limits limi
       input.remove_prefix(size);
       if ((payload_size_ -= size) == 0) state_ = State::kPayloadEnd;
     } else if (state_ == State::kPayload) {
-      if (net::AppendPayload(arguments_.back(), payload_size_, input)) state_ = State::kPayloadEnd;
+      if (!payload_.Append(input)) break;
+      arguments_.push_back(payload_.TakeBytes());
+      state_ = State::kPayloadEnd;
     } else {
       const size_t end = input.find('\n');
       std::string_view line = input.substr(0, end);
@@ -128,14 +130,13 @@ RespParser::Status RespParser::HandleLine(std::string_view line, Limits limits) 
     payload_size_ = *size;
     if (is_skipping_) return Status::kIncomplete;
     if (*size > limits.byte_count - byte_count_) {
-      arguments_.clear();
       return ReportProblem(Status::kTooLarge,
                            fmt::format("the request has an argument of {} bytes after {} others, but the "
                                        "limit is {} bytes",
                                        *size, byte_count_, limits.byte_count));
     }
     byte_count_ += *size;
-    arguments_.emplace_back();
+    payload_ = net::PayloadBuffer(*size);
     return Status::kIncomplete;
   }
 

@@ -6,6 +6,8 @@
 #include <string_view>
 #include <vector>
 
+#include "net/buffers.h"
+
 namespace snapknn::server {
 
 class RespParser {
@@ -24,6 +26,7 @@ class RespParser {
 
   // Removes a prefix of `input`, up to the end of the next command.
   Status ParseCommand(std::string_view& input, Limits limits);
+  std::span<char> GetPayloadSpace() { return payload_.GetFreeSpace(); }
 
   // Returns the bytes received of an incomplete command that is not being skipped.
   size_t GetPartialByteCount() const;
@@ -53,6 +56,7 @@ class RespParser {
   std::string partial_line_;
   std::vector<std::string> arguments_;
   size_t remaining_argument_count_ = 0;
+  net::PayloadBuffer payload_;
   size_t payload_size_ = 0;  // While skipping, the bytes that remain.
   size_t byte_count_ = 0;
   bool is_skipping_ = false;
