@@ -21,6 +21,11 @@ constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 constexpr std::string_view kGzipMagic = "\x1F\x8B";
 constexpr size_t kMaxFieldCount = 16;
 
+std::string_view StripTrailingSpaces(std::string_view token) {
+  while (!token.empty() && absl::ascii_isspace(token.back())) token.remove_suffix(1);
+  return token;
+}
+
 std::string JoinNames(std::initializer_list<JsonField> fields) {
   std::vector<std::string_view> names;
   for (const JsonField& field : fields) names.push_back(field.name);
@@ -29,6 +34,16 @@ std::string JoinNames(std::initializer_list<JsonField> fields) {
 
 [[noreturn]] void RejectSyntax(std::string_view cause) {
   throw Error(ErrorCode::kInvalid, "the body is not JSON: {}", cause);
+}
+
+// Returns the nearest float64 value, or NaN if `value` is not a number.
+double ConvertNumber(ondemand::value value) {
+  // The faster get_double of simdjson 3.0 misreads a number below 1 that has over 19 significant digits.
+  constexpr size_t kMaxSafeBytes = 21;
+  const std::string_view token = value.raw_json_token();
+  if (token.size() > kMaxSafeBytes) return ConvertToDouble(StripTrailingSpaces(token));
+  double number = 0;
+  return value.get_double().get(number) == simdjson::SUCCESS ? number : NAN;
 }
 
 std::string DescribeLocation(std::string_view body, ondemand::document& document) {
@@ -43,8 +58,7 @@ std::string DescribeLocation(std::string_view body, ondemand::document& document
 }  // namespace
 
 std::string_view JsonValue::GetToken() {
-  std::string_view token = value_.raw_json_token();
-  while (!token.empty() && absl::ascii_isspace(token.back())) token.remove_suffix(1);
+  const std::string_view token = StripTrailingSpaces(value_.raw_json_token());
   if (token.empty() || token[0] == ',' || token[0] == ':' || token[0] == ']' || token[0] == '}')
     throw simdjson::simdjson_error(simdjson::TAPE_ERROR);
   return token;
@@ -125,8 +139,7 @@ void JsonValue::ReadVector(uint32_t dimension, std::string& vectors) {
   vectors.resize(offset + dimension * sizeof(float));
   size_t count = 0;
   for (ondemand::value element : value_.get_array()) {
-    // The get_double of simdjson 3.0 misreads a number that starts with 0 and has over 19 significant digits.
-    const auto component = static_cast<float>(ConvertToDouble(JsonValue(name_, element).GetToken()));
+    const auto component = static_cast<float>(ConvertNumber(element));
     if (!std::isfinite(component))
       JsonValue(fmt::format("{}[{}]", name_, count), element).RejectValue("a finite float32 value");
     if (count < dimension) std::memcpy(&vectors[offset + count * sizeof(float)], &component, sizeof(float));
