@@ -5,7 +5,6 @@ from tests.metadata.members import (
     create_supervised_member,
     create_unsupervised_member,
     kill_members,
-    start_members,
 )
 
 
@@ -14,11 +13,12 @@ def start_member_cluster(tmp_path):
     """Starts members without nodes. Whichever members the returned list holds after the test are killed."""
     clusters = []
 
-    def start_cluster(member_count=3, is_supervised=True):
+    def start_cluster(member_count=3, is_supervised=True, etcd_directory=None):
         hosts = create_hosts(member_count)
         create_member = create_supervised_member if is_supervised else create_unsupervised_member
         clusters.append([create_member(tmp_path, host, hosts) for host in hosts])
-        start_members(clusters[-1])
+        for member in clusters[-1]:
+            member.start(etcd_directory)
         return clusters[-1]
 
     yield start_cluster

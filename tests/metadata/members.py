@@ -141,7 +141,8 @@ class Member:
         wait_until(try_read, f"{self.host} answers a read")
         pairs = responses[0].get("kvs", [])
         return {
-            base64.b64decode(pair["key"]).decode(): base64.b64decode(pair["value"]).decode() for pair in pairs
+            base64.b64decode(pair["key"]).decode(): base64.b64decode(pair["value"]).decode(errors="replace")
+            for pair in pairs
         }
 
 
