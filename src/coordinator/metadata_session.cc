@@ -6,12 +6,13 @@
 
 namespace snapknn::coordinator {
 
-MetadataSession::MetadataSession(Runtime& runtime, metadata::MetadataStore& store,
+MetadataSession::MetadataSession(Runtime& runtime, rpc::Rpc& rpc, metadata::MetadataStore& store,
                                  storage::RevisionFile& revision_file, ClusterState& state, std::string head)
     : runtime_(runtime),
       store_(store),
       revision_file_(revision_file),
       state_(state),
+      witnesses_(runtime, rpc),
       head_bytes_(std::move(head)),
       turn_ended_(runtime) {}
 
@@ -52,33 +53,82 @@ Task<> MetadataSession::RenewLease(bool resigns) {
 }
 
 Task<> MetadataSession::SendTransaction(Transaction& transaction) {
-  if (last_commit_time_ != Duration{})
-    transaction.AdvanceUptime(runtime_.GetMonotonicTime() - last_commit_time_);
-  transaction.changes_.expected_head = head_bytes_;
-  transaction.changes_.new_head = transaction.head.SerializeAsString();
-  const Duration timeout = std::chrono::milliseconds(state_.head.failure_timeout_ms());
-  const Duration start_time = runtime_.GetMonotonicTime();
-  // No head value ever recurs, so a retry can apply at most once and recognizes an earlier success.
-  Result<std::string> head = co_await CatchError(store_.CompareAndSwap(transaction.changes_));
-  while (!head.IsOk() && !IsClosed()) {
-    CountProbe("transaction_retried");
-    spdlog::warn("retrying a metadata transaction: {}", head.GetError().what());
-    co_await SleepFor(runtime_, timeout / 20, GetStopToken());
-    head = co_await CatchError(store_.CompareAndSwap(transaction.changes_));
+  const pb::Placement* placement = state_.topology ? &state_.topology->GetPlacement() : nullptr;
+  const std::optional<pb::Placement> new_placement = FindNewPlacement(transaction);
+  if (new_placement) {
+    if (placement != nullptr &&
+        !co_await witnesses_.AnnouncePlacement(*placement, *new_placement, GetTimeout() / 2)) {
+      throw Error(ErrorCode::kTryAgain, "too few nodes of the previous placement answer as witnesses");
+    }
+    placement = &*new_placement;
   }
-  if (IsClosed() || head.GetValue() != transaction.changes_.new_head) {
+  const metadata::CommitReceipt receipt = co_await CommitToStore(transaction);
+
+  const pb::Revision& revision = transaction.head.revision();
+  const bool is_renewal = revision.sequence() == state_.head.revision().sequence();
+  const bool starts_term = revision.term_nonce() != state_.head.revision().term_nonce();
+  // Those two acknowledge nothing, and must succeed after a restart has ended all of the witnesses.
+  const bool is_witnessed =
+      placement != nullptr && co_await RecordCommit(receipt, *placement, !is_renewal && !starts_term);
+  // A commit is reported only once a disk outside the store could reveal its loss. A failing disk only delays
+  // the report. An unwitnessed commit is not persisted, because its loss is legitimate.
+  if (is_witnessed) {
+    co_await revision_file_.PersistRevision(revision, GetTimeout() / 10);
+    last_witnessed_commit_time_ = last_commit_time_;
+    witnessed_lease_end_ = lease_end_;
+  }
+  transaction.ApplyToState();
+}
+
+std::optional<pb::Placement> MetadataSession::FindNewPlacement(const Transaction& transaction) const {
+  const std::vector<metadata::KeyValue>& puts = transaction.changes_.puts;
+  const auto put =
+      std::ranges::find(puts, Transaction::FormatKey(state_.placement.prefix, 0), &metadata::KeyValue::key);
+  return put == puts.end() ? std::nullopt : std::optional(ParseMessage<pb::Placement>(put->value));
+}
+
+Task<metadata::CommitReceipt> MetadataSession::CommitToStore(Transaction& transaction) {
+  const Duration start_time = runtime_.GetMonotonicTime();
+  if (last_commit_time_ != Duration{}) transaction.AdvanceUptime(start_time - last_commit_time_);
+  metadata::MetadataTransaction& changes = transaction.changes_;
+  changes.expected_head = head_bytes_;
+  changes.new_head = transaction.head.SerializeAsString();
+  // No head value ever recurs, so a retry can apply at most once and recognizes an earlier success.
+  auto result = co_await CatchError(store_.TryCommit(changes));
+  while (!result.IsOk() && !IsClosed()) {
+    CountProbe("transaction_retried");
+    store_error_ = result.GetError().what();
+    spdlog::warn("retrying a metadata transaction: {}", store_error_);
+    co_await SleepFor(runtime_, GetTimeout() / 20, GetStopToken());
+    result = co_await CatchError(store_.TryCommit(changes));
+  }
+  store_error_.clear();
+  std::optional<metadata::CommitReceipt> receipt = IsClosed() ? std::nullopt : std::move(result.GetValue());
+  if (!receipt) {
     Close();
     throw Error(ErrorCode::kUnreachable, "the coordinator changed during the transaction");
   }
-  head_bytes_ = std::move(head.GetValue());
+  head_bytes_ = changes.new_head;
   last_commit_time_ = start_time;
-  lease_end_ = start_time + timeout * 9 / 10;  // The margin covers clock rate differences.
+  lease_end_ = start_time + GetTimeout() * 9 / 10;  // The margin covers clock rate differences.
   state_.committed_sequence = transaction.head.revision().sequence();
-  // Nothing is reported before some disk outside the store could reveal its loss. A failing disk only delays.
-  if (transaction.head.revision().sequence() > state_.head.revision().sequence()) {
-    co_await revision_file_.PersistRevision(transaction.head.revision(), timeout / 10);
+  co_return *std::move(receipt);
+}
+
+// With `is_required`, retries for one timeout, and then closes the session instead of returning false.
+Task<bool> MetadataSession::RecordCommit(metadata::CommitReceipt receipt, const pb::Placement& placement,
+                                         bool is_required) {
+  const Duration deadline = runtime_.GetMonotonicTime() + GetTimeout();
+  while (!co_await witnesses_.RecordCommit(receipt, placement, GetTimeout() / 2)) {
+    if (!is_required) co_return false;
+    if (IsClosed() || runtime_.GetMonotonicTime() >= deadline) {
+      CountProbe("commit_not_witnessed");
+      Close();
+      throw Error(ErrorCode::kUnreachable, "too few nodes have witnessed the transaction");
+    }
+    co_await SleepFor(runtime_, GetTimeout() / 20, GetStopToken());
   }
-  transaction.ApplyToState();
+  co_return true;
 }
 
 }  // namespace snapknn::coordinator

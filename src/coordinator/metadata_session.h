@@ -10,18 +10,20 @@ namespace snapknn::coordinator {
 class MetadataSession {
  public:
   // `head` is the value that this node's election wrote.
-  MetadataSession(Runtime& runtime, metadata::MetadataStore& store, storage::RevisionFile& revision_file,
-                  ClusterState& state, std::string head);
-  MetadataSession(Runtime& runtime, rpc::Rpc&, metadata::MetadataStore& store,
-                  storage::RevisionFile& revision_file, ClusterState& state, std::string head)
-      : MetadataSession(runtime, store, revision_file, state, std::move(head)) {}
-  bool HasWitnessedLease() const { return HasLease(); }
-  std::string GetStoreError() const { return {}; }
+  MetadataSession(Runtime& runtime, rpc::Rpc& rpc, metadata::MetadataStore& store,
+                  storage::RevisionFile& revision_file, ClusterState& state, std::string head);
 
   // While this holds, no other node can be the coordinator: a candidate first watches an unchanged head for a
   // whole failure timeout.
   bool HasLease() const { return !IsClosed() && runtime_.GetMonotonicTime() < lease_end_; }
+  // Like HasLease, but counts only the transactions that witnesses have recorded. A recovery of the store may
+  // lose the others, so the state may be revealed only while this holds.
+  bool HasWitnessedLease() const { return !IsClosed() && runtime_.GetMonotonicTime() < witnessed_lease_end_; }
+  // Both return the time at which that transaction began.
   Duration GetLastCommitTime() const { return last_commit_time_; }
+  Duration GetLastWitnessedCommitTime() const { return last_witnessed_commit_time_; }
+  // Returns why the transaction in progress is being retried, or an empty string.
+  const std::string& GetStoreError() const { return store_error_; }
 
   bool IsClosed() const { return closed_.stop_requested(); }
   std::stop_token GetStopToken() const { return closed_.get_token(); }
@@ -37,15 +39,23 @@ class MetadataSession {
  private:
   Task<> RunInTurn(std::function<Task<>()> action);
   Task<> SendTransaction(Transaction& transaction);
+  std::optional<pb::Placement> FindNewPlacement(const Transaction& transaction) const;
+  Task<metadata::CommitReceipt> CommitToStore(Transaction& transaction);
+  Task<bool> RecordCommit(metadata::CommitReceipt receipt, const pb::Placement& placement, bool is_required);
+  Duration GetTimeout() const { return std::chrono::milliseconds(state_.head.failure_timeout_ms()); }
 
   Runtime& runtime_;
   metadata::MetadataStore& store_;
   storage::RevisionFile& revision_file_;
   ClusterState& state_;
+  WitnessClient witnesses_;
   std::string head_bytes_;
+  std::string store_error_;
   std::stop_source closed_;
   Duration lease_end_{};
+  Duration witnessed_lease_end_{};
   Duration last_commit_time_{};
+  Duration last_witnessed_commit_time_{};
   uint64_t next_ticket_ = 0;
   uint64_t current_ticket_ = 0;
   Signal turn_ended_;

@@ -1,3 +1,2 @@
 add_module(metadata snapknn_net Boost::json protobuf::libprotobuf xxhash)
 add_proto_sources(metadata)
-target_link_libraries(snapknn_coordinator PUBLIC snapknn_metadata)

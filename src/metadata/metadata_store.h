@@ -39,9 +39,6 @@ class MetadataStore {
   // Applies `transaction` atomically if the head equals its expected_head. Returns a receipt if the head is
   // new_head afterwards, also if an earlier attempt wrote it. The result is never stale.
   virtual Task<std::optional<CommitReceipt>> TryCommit(MetadataTransaction transaction) = 0;
-  Task<std::string> CompareAndSwap(MetadataTransaction transaction) {
-    co_return co_await TryCommit(transaction) ? transaction.new_head : "";
-  }
 
   // Returns every key except the head, ascending, from one state that is at least as new as the result of
   // this client's last TryCommit.

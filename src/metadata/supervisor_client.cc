@@ -5,12 +5,14 @@
 #include <spdlog/spdlog.h>
 
 namespace snapknn::metadata {
+namespace {
 
 namespace http = boost::beast::http;
 
 // A connection that was idle for longer may have been closed by the other side.
 constexpr Duration kMaxIdleTime = 5s;
 
+// Returns a state of version 0 if the reply is not a MemberState. Throws Error(kUnreachable).
 Task<MemberState> FetchMemberState(HttpConnection& connection, Duration timeout) {
   const HttpResponse response = co_await connection.SendRequest({http::verb::get, "/state", 11}, timeout);
   MemberState state;
@@ -19,6 +21,8 @@ Task<MemberState> FetchMemberState(HttpConnection& connection, Duration timeout)
   if (!google::protobuf::util::JsonStringToMessage(response.body(), &state, options).ok()) state.Clear();
   co_return state;
 }
+
+}  // namespace
 
 Task<> RequireServingMember(HttpConnection& connection, Duration timeout) {
   const MemberState state = co_await FetchMemberState(connection, timeout);

@@ -8,9 +8,6 @@
 
 namespace snapknn::metadata {
 
-// Returns a state of version 0 if the reply is not a MemberState. Throws Error(kUnreachable).
-Task<MemberState> FetchMemberState(HttpConnection& connection, Duration timeout);
-
 // Throws an Error that gives the reason unless the member is serving.
 Task<> RequireServingMember(HttpConnection& connection, Duration timeout);
 

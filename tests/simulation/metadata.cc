@@ -3,6 +3,7 @@
 #include <set>
 #include <span>
 
+#include "base/probe.h"
 #include "simulation/violation.h"
 
 namespace snapknn::simulation {
@@ -48,6 +49,56 @@ size_t MetadataServer::DrawReadVersion(size_t min_version) {
   return GetVersion() - random.DrawInteger(0, random.DrawBool() ? max_lag : std::min<size_t>(max_lag, 3));
 }
 
+std::optional<metadata::CommitReceipt> MetadataServer::ApplyTransaction(
+    const metadata::MetadataTransaction& transaction, size_t machine) {
+  if (GetHead(GetVersion()) == transaction.expected_head) {
+    transactions_.push_back(transaction);
+    if (!transaction.puts.empty()) scheduler_.PassFaultPoint(machine);
+    // Recoveries belong to the faults that make the store unreliable.
+    if (Random& random = scheduler_.GetRandom();
+        random.DrawBool(std::max(conditions_.failure_probability, conditions_.stale_read_probability))) {
+      scheduler_.ScheduleEvent(random.DrawDuration(10us, 2 * conditions_.max_latency),
+                               [this] { RecoverFromMajority(); });
+    }
+  }
+  if (GetHead(GetVersion()) != transaction.new_head) return std::nullopt;
+  metadata::CommitReceipt receipt;
+  receipt.set_term(term_);
+  receipt.set_revision(GetVersion());
+  receipt.set_fingerprint(transaction.new_head);
+  return receipt;
+}
+
+void MetadataServer::RecoverFromMajority() {
+  Random& random = scheduler_.GetRandom();
+  metadata::WitnessQuery query;
+  query.set_term(term_ + 1);
+  metadata::WitnessTally tally(query);
+  for (const auto& [machine, store] : stores_) {
+    if (random.DrawBool(0.8)) tally.AddReport(store->GetWitness().AnswerQuery(query));
+  }
+  const size_t version = GetVersion() - std::min<size_t>(GetVersion(), random.DrawInteger(1, 2));
+  const std::optional<metadata::CommitReceipt> last_commit = tally.FindLastCommit();
+  // A log that has reached a term holds all commits of the earlier terms.
+  const bool is_proved = last_commit && (last_commit->term() < term_ ? version >= term_start_version_
+                                                                     : version >= last_commit->revision());
+  if (is_proved) {
+    CountProbe("unwitnessed_commit_lost");
+    RollBackTo(version);
+  }
+  term_ = query.term();
+  term_start_version_ = GetVersion();
+}
+
+SimulatedMetadataStore::SimulatedMetadataStore(MetadataServer& server, size_t machine, Runtime& runtime)
+    : server_(server), machine_(machine), runtime_(runtime) {
+  server_.stores_[machine_] = this;
+}
+
+SimulatedMetadataStore::~SimulatedMetadataStore() {
+  std::erase_if(server_.stores_, [this](const auto& entry) { return entry.second == this; });
+}
+
 template <typename T>
 Task<T> SimulatedMetadataStore::SendRequest(std::function<T()> operation) {
   Scheduler& scheduler = server_.scheduler_;
@@ -75,17 +126,13 @@ Task<std::optional<metadata::CommitReceipt>> SimulatedMetadataStore::TryCommit(
     metadata::MetadataTransaction transaction) {
   CheckTransactionLimits(transaction);
   server_.scheduler_.TraceBytes(transaction.new_head);
-  auto [version, head] = co_await SendRequest<std::pair<size_t, std::string>>(
-      [&server = server_, machine = machine_, transaction] {
-        if (server.GetHead(server.GetVersion()) == transaction.expected_head) {
-          server.transactions_.push_back(transaction);
-          if (!transaction.puts.empty()) server.scheduler_.PassFaultPoint(machine);
-        }
-        return std::pair(server.GetVersion(), server.GetHead(server.GetVersion()));
+  auto [version, receipt] = co_await SendRequest<std::pair<size_t, std::optional<metadata::CommitReceipt>>>(
+      [&server = server_, machine = machine_, transaction = std::move(transaction)] {
+        auto receipt = server.ApplyTransaction(transaction, machine);
+        return std::pair(server.GetVersion(), std::move(receipt));
       });
   seen_version_ = std::max(seen_version_, version);
-  if (head != transaction.new_head) co_return std::nullopt;
-  co_return metadata::CommitReceipt();
+  co_return std::move(receipt);
 }
 
 Task<std::vector<metadata::KeyValue>> SimulatedMetadataStore::ReadAll() {

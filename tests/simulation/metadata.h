@@ -18,6 +18,8 @@ struct MetadataConditions {
   std::map<size_t, int> cut_counts;  // The same for the requests of one machine.
 };
 
+class SimulatedMetadataStore;
+
 // Keeps every transaction. Version n is the state after the first n.
 class MetadataServer {
  public:
@@ -36,16 +38,25 @@ class MetadataServer {
     return version == 0 ? "" : transactions_[version - 1].new_head;
   }
   size_t DrawReadVersion(size_t min_version);
+  // Returns a receipt if the head is the transaction's afterwards.
+  std::optional<metadata::CommitReceipt> ApplyTransaction(const metadata::MetadataTransaction& transaction,
+                                                          size_t machine);
+  // Starts a generation as a majority of the members does. Their logs lack the last few transactions, which
+  // are therefore lost unless the witnesses keep the members waiting for a complete log.
+  void RecoverFromMajority();
 
   Scheduler& scheduler_;
   MetadataConditions conditions_;
   std::vector<metadata::MetadataTransaction> transactions_;
+  uint64_t term_ = 1;
+  size_t term_start_version_ = 0;
+  std::map<size_t, SimulatedMetadataStore*> stores_;  // Of the newest process of each machine.
 };
 
 class SimulatedMetadataStore : public metadata::MetadataStore {
  public:
-  SimulatedMetadataStore(MetadataServer& server, size_t machine, Runtime& runtime)
-      : server_(server), machine_(machine), runtime_(runtime) {}
+  SimulatedMetadataStore(MetadataServer& server, size_t machine, Runtime& runtime);
+  ~SimulatedMetadataStore() override;
 
   Task<std::string> ReadHead() override;
   Task<std::optional<metadata::CommitReceipt>> TryCommit(metadata::MetadataTransaction transaction) override;

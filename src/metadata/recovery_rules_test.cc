@@ -1,0 +1,78 @@
+#include "metadata/recovery_rules.h"
+
+#include <gmock/gmock.h>
+
+namespace snapknn::metadata {
+namespace {
+
+using testing::HasSubstr;
+using testing::Optional;
+
+// Returns a view of the first `count` of three members, which are waiting with intact disks.
+ClusterView CreateView(size_t count) {
+  ClusterView view{.member_count = 3};
+  for (size_t index = 0; index < count; ++index) {
+    MemberState& state = view.states.emplace_back();
+    for (const char* address : {"a:1", "b:1", "c:1"}) state.add_members(address);
+    state.set_address(state.members(static_cast<int>(index)));
+    state.set_phase(MemberState::WAITING);
+    state.set_session_id(index + 1);
+    state.set_cluster_id(7);
+    state.mutable_disk()->set_replica_id(index + 1);
+  }
+  return view;
+}
+
+TEST(RecoveryRulesTest, MembersChooseDistinctGenerationsAboveEveryElection) {
+  for (const uint64_t term : {uint64_t{0}, uint64_t{5}, 9 * kTermsPerGeneration + 3}) {
+    std::set<uint64_t> generations;
+    for (const MemberState& state : CreateView(3).states) {
+      generations.insert(ChooseRecoveryTerm(term, state) / kTermsPerGeneration);
+    }
+    EXPECT_EQ(generations.size(), 3);
+    EXPECT_GT(*generations.begin(), term / kTermsPerGeneration);
+  }
+}
+
+TEST(RecoveryRulesTest, PlanOfAMajorityKeepsAVoterForTheAbsentMember) {
+  const RecoveryPlan plan = CreateRecoveryPlan(CreateView(2), CreateView(2), 0, 99).value_or(RecoveryPlan());
+  ASSERT_EQ(plan.members_size(), 3);
+  EXPECT_EQ(plan.members(2).peer_url(), FormatRetiredUrl("c:1", plan.members(2).id()));
+  EXPECT_EQ(plan.cluster_id(), 7);
+  EXPECT_FALSE(CreateRecoveryPlan(CreateView(1), CreateView(1), 0, 99));
+  EXPECT_FALSE(CreateRecoveryPlan(CreateView(2), CreateView(3), 0, 99));
+}
+
+TEST(RecoveryRulesTest, EmptyMemberChoosesNeitherOfTwoClusters) {
+  ClusterView view = CreateView(3);
+  view.states[0].clear_cluster_id();
+  view.states[1].set_cluster_id(8);
+  EXPECT_FALSE(RemoveForeignMembers(view, MemberState(view.states[0])));
+  EXPECT_THAT(FindRecoveryObstacle(view), Optional(HasSubstr("different clusters")));
+}
+
+TEST(RecoveryRulesTest, CorruptAndEmptyDisksTogetherMustBeAMinority) {
+  ClusterView view = CreateView(3);
+  view.states[0].mutable_disk()->add_corrupt_replica_ids(1);
+  EXPECT_FALSE(FindRecoveryObstacle(view));
+  view.states[1].clear_disk();
+  EXPECT_THAT(FindRecoveryObstacle(view), Optional(HasSubstr("corrupt")));
+}
+
+TEST(RecoveryRulesTest, MembersStopOnlyIfTheReachableVotersCannotElect) {
+  ClusterView view = CreateView(2);
+  for (MemberState& state : view.states) {
+    state.set_phase(MemberState::STALLED);
+    state.set_generation_id(1);
+  }
+  EXPECT_EQ(GetStallCause(view, view.states[0], 3), StallCause::kUnknown);
+  // The third member has failed before it could remove its retired voter.
+  EXPECT_EQ(GetStallCause(view, view.states[0], 4), StallCause::kTooFewVoters);
+  view.states[1].set_generation_id(2);
+  EXPECT_EQ(GetStallCause(view, view.states[0], 3), StallCause::kTooFewVoters);
+  view.states.pop_back();
+  EXPECT_EQ(GetStallCause(view, view.states[0], 3), StallCause::kUnknown);
+}
+
+}  // namespace
+}  // namespace snapknn::metadata
