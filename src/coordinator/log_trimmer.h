@@ -16,6 +16,7 @@ class LogTrimmer {
 
  private:
   bool HasRecordUpTo(uint64_t position) const;
+  bool IsTokenRunDue() const;
   Task<> TrimLog();
   Task<> SaveOffsets(uint64_t last_position);
   void DeleteOldestRecords(Transaction& transaction, uint64_t last_position);
@@ -24,6 +25,8 @@ class LogTrimmer {
   ClusterState& state_;
   TokenStore& tokens_;
   const SourceOffsets& offsets_;
+  uint64_t attempt_position_ =
+      0;  // The last position when the term, or the last attempt to write a run, began.
 };
 
 }  // namespace snapknn::coordinator

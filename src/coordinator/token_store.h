@@ -52,8 +52,8 @@ class TokenStore {
   // Returns the position up to which runs hold the tokens, so that the metadata need not.
   uint64_t GetLastRunPosition() const;
 
+  bool HasFullRun() const { return recent_.size() >= term_.GetTuning().token_run_size; }
   // Calls of WriteRun and DeleteExpiredTokens must not overlap.
-  bool IsRunDue() const { return recent_.size() >= term_.GetTuning().token_run_size; }
   Task<> WriteRun();
   Task<> DeleteExpiredTokens();
 

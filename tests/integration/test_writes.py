@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from tests.integration.errors import expect_error
-from tests.support.client import call_with_retries, parse_record
+from tests.support.client import call_with_retries, parse_record, wait_until
 from tests.support.write import Write, pack_ids, pack_times, pack_vectors
 
 ONE_ID, TWO_IDS = pack_ids([901]), pack_ids([901, 902])
@@ -101,6 +101,26 @@ def test_token_with_other_contents_is_invalid(cluster, client):
     assert_nothing_was_applied(client)
 
 
+def test_many_tokens_leave_no_log_segment_and_survive_a_crash(start_cluster):
+    token_count, pipeline_length = 280_000, 4000  # The first 262,144 or more move into one segment.
+    cluster = start_cluster(node_count=1, dimension=2)
+    client = cluster.connect()
+    write = Write(expired_item_ids=[1])
+    positions = {}
+    for first in range(0, token_count, pipeline_length):
+        commands = [write.build_command(str(number)) for number in range(first, first + pipeline_length)]
+        positions[str(first)] = client.execute_pipeline(commands)[0]
+    client.take_snapshot()
+    directory = cluster.list_processes("node")[0].data_directory
+    wait_until(lambda: len(list(directory.glob("*.segment"))) == 1, "only the tokens' segment is left")
+
+    cluster.close()
+    cluster.start()
+    with expect_error("INVALID"):
+        call_with_retries(lambda: client.send_write(create_item_write(1), "0"))
+    assert {token: client.send_write(write, token) for token in positions} == positions
+
+
 def test_invalid_request_does_not_use_up_its_token(client):
     with expect_error("INVALID"):
         client.send_write(Write(item_ids=[310], item_vectors=[0, 0]), "corrected")
@@ -157,6 +177,11 @@ def test_bad_vector_is_invalid_and_named_by_row_and_id(client, section, value):
         pytest.param(["EXPIRE", ONE_ID * 2, *VALID_USERS], [901], id="item_expired_twice"),
         pytest.param(["USERS", ONE_ID * 2, TWO_VECTORS], [901], id="user_twice"),
         pytest.param(["USERS", ONE_ID, ONE_VECTOR, "DELUSERS", ONE_ID], [901], id="user_written_and_deleted"),
+        pytest.param(["UPDATEITEMS", ONE_ID, ONE_VECTOR, "EXPIRE", ONE_ID], [901], id="updated_and_expired"),
+        pytest.param(["UPDATEITEMS", TWO_IDS, ONE_VECTOR, *VALID_USERS], [2], id="missing_updated_vector"),
+        pytest.param(["UPDATEITEMS", ONE_ID, bytes(8), *VALID_USERS], [901], id="zero_updated_vector"),
+        pytest.param(["EXCLUDE", TWO_IDS, ONE_ID, *VALID_USERS], [2, 1], id="unpaired_exclusion"),
+        pytest.param(["EXCLUDE", bytes(9), bytes(9), *VALID_USERS], [9], id="partial_excluded_id"),
         pytest.param(["REQUEST", b"", *VALID_USERS], [128], id="empty_token"),
         pytest.param(["REQUEST", b"x" * 129, *VALID_USERS], [128, 129], id="long_token"),
         pytest.param([*VALID_USERS, "USERS", ONE_ID, ONE_VECTOR], [], id="section_twice"),
