@@ -16,16 +16,20 @@ import numpy as np
 
 from tests.fault.network import run_command
 from tests.support.checked_cluster import CheckedCluster
-from tests.support.client import call_with_retries, wait_until
+from tests.support.client import Client, call_with_retries, wait_until
 from tests.support.cluster import Cluster, run_snapknn
+from tests.support.stored_vectors import wait_until_erased
 from tests.support.write import NEVER, Write
 
 SETTINGS = {"dimension": 8, "k": 5, "metric": "cosine", "window_ms": 100_000}
 FLAGS = ["--shard-count", 6, "--region-count", 2]
 TOKEN = "unpublished"
+# The history of each archive extends that of the one before it.
+ARCHIVE_NAMES = ["0.1.0", "0.1.0-tokens"]
+TOKEN_REVISION, FEED_REVISION = 1, 2
 
 
-def create_history():
+def create_history(revision):
     """Returns the writes of each snapshot, and one more that no snapshot holds."""
     generator = np.random.RandomState(0)  # NumPy guarantees this stream across its versions.
 
@@ -54,16 +58,41 @@ def create_history():
                 deleted_user_ids=[100 + index],
             )
         )
+    if revision >= FEED_REVISION:
+        for index in range(4):
+            history.append(
+                Write(
+                    excluded_user_ids=np.repeat(range(110, 130), 200),
+                    excluded_item_ids=generator.randint(1000, 2100, 4000),
+                    updated_item_ids=[500 + index],
+                    updated_item_vectors=draw_vectors(1),
+                    source=(f"partition-{index % 2}", index // 2, index // 2 + 1),
+                )
+            )
     return history[:-1], history[-1]
 
 
+def get_revision(path):
+    return ARCHIVE_NAMES.index(path.name.removesuffix(".tar.xz"))
+
+
+def send_history(client, history):
+    """Sends each write with a fixed token as the result is iterated, and yields its position."""
+    return (client.send_write(write, f"write-{index}") for index, write in enumerate(history))
+
+
+def list_offsets(client):
+    return [client.get_offset(f"partition-{index}") for index in range(2)]
+
+
 def write_archive(path, directory):
-    history, last_write = create_history()
+    history, last_write = create_history(get_revision(path))
     with closing(Cluster(directory / "cluster", flags=FLAGS, **SETTINGS)) as cluster:
         cluster.start()
         checked = CheckedCluster(cluster)
-        for index, write in enumerate(history):
-            checked.send_write(write)
+        for index, position in enumerate(send_history(cluster.connect(), history)):
+            assert position == index + 1
+            checked.oracle.apply_write(history[index])
             record = checked.check_snapshot(1000 * index)
         assert record["hot_item_count"] > 0 and record["region_count"] > 1
         run_snapknn("backup", "--endpoint", cluster.endpoints[0], "--directory", directory / "backup")
@@ -79,7 +108,9 @@ def check_archive(path, directory):
     """Needs its own network namespace, since the stored cluster has fixed ports."""
     run_command("ip", "link", "set", "lo", "up")
     run_command("tar", "--extract", "--no-same-owner", "--file", path, "--directory", directory)
-    history, last_write = create_history()
+    revision = get_revision(path)
+    history, last_write = create_history(revision)
+    deleted_vector = history[0].user_vectors[105]
     with closing(Cluster(directory / "cluster", **SETTINGS)) as cluster:
         cluster.start()
         checked = CheckedCluster(cluster)
@@ -90,6 +121,16 @@ def check_archive(path, directory):
         checked.check_lists(snapshot=len(history) - 1)
         user_ids = checked.oracle.list_user_ids(with_deleted=True)
         expected_lists = checked.get_client().get_lists(user_ids).entries
+
+        if revision >= TOKEN_REVISION:
+            checked.call_any_node(Client.send_write, history[0], "write-0")
+            assert list(send_history(checked.get_client(), history)) == list(range(1, len(history) + 1))
+        if revision >= FEED_REVISION:
+            assert list_offsets(checked.get_client()) == [2, 2]
+            assert checked.check_changes(len(history))
+        else:
+            # Version 1 never erased a deleted user, so the first pass is due at once.
+            wait_until_erased(cluster, [deleted_vector])
 
         checked.oracle.apply_write(last_write)
         position = call_with_retries(lambda: checked.get_client().send_write(last_write, TOKEN))
@@ -104,6 +145,7 @@ def check_archive(path, directory):
         cluster.start()
         run_snapknn("restore", "--endpoint", cluster.endpoints[0], "--directory", directory / "backup")
         assert cluster.connect().get_lists(user_ids).entries == expected_lists
+        assert list_offsets(cluster.connect()) == ([2, 1] if revision >= FEED_REVISION else [0, 0])
 
 
 if __name__ == "__main__":

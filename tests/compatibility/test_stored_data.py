@@ -6,12 +6,13 @@ from pathlib import Path
 
 import pytest
 
+from tests.compatibility.stored_data import ARCHIVE_NAMES
 from tests.fault.network import UNSHARE_COMMAND
 from tests.support.cluster import REPOSITORY_DIRECTORY
 
 
-@pytest.mark.parametrize("version", ["0.1.0"])
-def test_stored_data_opens_whole(version):
-    path = Path(__file__).with_name(f"{version}.tar.xz")
+@pytest.mark.parametrize("name", ARCHIVE_NAMES)
+def test_stored_data_opens_whole(name):
+    path = Path(__file__).with_name(f"{name}.tar.xz")
     command = [*UNSHARE_COMMAND, sys.executable, "-m", "tests.compatibility.stored_data", "check", path]
     subprocess.run(command, cwd=REPOSITORY_DIRECTORY, check=True)

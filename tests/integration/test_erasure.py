@@ -1,13 +1,12 @@
 """The vectors of deleted users leave every file, although the cluster takes no further snapshot."""
 
-import contextlib
-
 import numpy as np
 import pytest
 
 from tests.support.checked_cluster import CheckedCluster
 from tests.support.client import wait_until
-from tests.support.write import Write, pack_vectors
+from tests.support.stored_vectors import count_files_with_vector, wait_until_erased
+from tests.support.write import Write
 
 DIMENSION = 16
 VECTORS = np.random.default_rng(0).standard_normal((400, DIMENSION))
@@ -23,21 +22,6 @@ def checked(start_cluster):
     checked.send_write(Write(range(200), VECTORS[200:], user_ids=range(100), user_vectors=VECTORS[:100]))
     checked.check_snapshot()
     return checked
-
-
-def count_files_with_vector(directory, vector):
-    file_count = 0
-    for path in directory.rglob("*.segment"):
-        with contextlib.suppress(FileNotFoundError):
-            file_count += pack_vectors(vector) in path.read_bytes()
-    return file_count
-
-
-def wait_until_erased(cluster, vectors):
-    wait_until(
-        lambda: not any(count_files_with_vector(cluster.directory, vector) for vector in vectors),
-        "no file holds the vectors",
-    )
 
 
 def check_lists_after_restart(checked):

@@ -1,0 +1,26 @@
+"""Finds a vector's bytes in the segment files of a cluster."""
+
+import contextlib
+from collections.abc import Collection
+from pathlib import Path
+
+from numpy.typing import ArrayLike
+
+from tests.support.client import wait_until
+from tests.support.cluster import Cluster
+from tests.support.write import pack_vectors
+
+
+def count_files_with_vector(directory: Path, vector: ArrayLike) -> int:
+    file_count = 0
+    for path in [*directory.glob("*.segment"), *directory.glob("*/*.segment")]:
+        with contextlib.suppress(FileNotFoundError):
+            file_count += pack_vectors(vector) in path.read_bytes()
+    return file_count
+
+
+def wait_until_erased(cluster: Cluster, vectors: Collection[ArrayLike]) -> None:
+    wait_until(
+        lambda: not any(count_files_with_vector(cluster.directory, vector) for vector in vectors),
+        "no file holds the vectors",
+    )
