@@ -76,7 +76,8 @@ class Sequencer {
   TokenStore tokens_;
   SourceOffsets offsets_{state_};
   LogTrimmer trimmer_{term_, state_, tokens_, offsets_};
-  WritePacer pacer_{term_, state_, backlog_};
+  WritePacer pacer_{term_.GetRuntime(), term_.GetConfig(),       state_,
+                    backlog_,           term_.GetChangeSignal(), term_.GetStopToken()};
   std::deque<std::shared_ptr<PendingBatch>> queue_;
   std::map<uint64_t, uint64_t> last_batch_numbers_;  // By writer.
   Duration last_write_time_{};

@@ -42,9 +42,7 @@ void UpdateCost(pb::RowCost& cost, uint64_t row_count, double seconds, uint64_t 
 }  // namespace
 
 // Without a schedule no snapshot can be late, and before the first list is served only throughput matters.
-bool WritePacer::IsActive() const {
-  return state_.GetSnapshotInterval(term_.GetConfig()) > 0s && state_.ServesLists();
-}
+bool WritePacer::IsActive() const { return state_.GetSnapshotInterval(config_) > 0s && state_.ServesLists(); }
 
 WritePacer::Work WritePacer::GetSecondsPerRow() const {
   const pb::Head& head = state_.head;
@@ -69,7 +67,7 @@ pb::RowCounts WritePacer::GetCommittedRows() const {
 
 WritePacer::Work WritePacer::GetAdmittedWork() const {
   pb::RowCounts rows = GetCommittedRows();
-  if (term_.GetTime() < reservation_end_) AddRowCounts(rows, reserved_rows_);
+  if (runtime_.GetMonotonicTime() < reservation_end_) AddRowCounts(rows, reserved_rows_);
   return EstimateWork(rows);
 }
 
@@ -89,13 +87,14 @@ Task<> WritePacer::AdmitWrites(pb::RowCounts rows) {
   std::list<Signal>& queue = queues_[kind];
   if (!queue.empty() || !CanAdmit(kind, rows)) {
     CountProbe("write_paced");
-    const Duration deadline = term_.GetTime() + kMaxAdmissionWait;
-    const auto waiter = queue.emplace(queue.end(), term_.GetRuntime());
-    term_.GetChangeSignal().NotifyAll();
+    const Duration deadline = runtime_.GetMonotonicTime() + kMaxAdmissionWait;
+    const auto waiter = queue.emplace(queue.end(), runtime_);
+    changed_.NotifyAll();
     // Every earlier waiter has an earlier deadline.
     co_await waiter->WaitUntil([&] { return waiter == queue.begin(); });
-    const bool is_admitted = co_await term_.GetChangeSignal().WaitUntil(
-        [&] { return term_.IsStopped() || CanAdmit(kind, rows); }, deadline - term_.GetTime());
+    const bool is_admitted =
+        co_await changed_.WaitUntil([&] { return stop_.stop_requested() || CanAdmit(kind, rows); },
+                                    deadline - runtime_.GetMonotonicTime());
     queue.pop_front();
     if (!queue.empty()) queue.front().NotifyAll();
     if (!is_admitted) {
@@ -105,10 +104,10 @@ Task<> WritePacer::AdmitWrites(pb::RowCounts rows) {
                   kMaxAdmissionWait / 1s, committed.item_count(), committed.user_count());
     }
   }
-  if (term_.GetTime() >= reservation_end_) reserved_rows_.Clear();
+  if (runtime_.GetMonotonicTime() >= reservation_end_) reserved_rows_.Clear();
   // Later admissions do not extend a reservation, or that of a failed node might never expire.
   if (AreRowCountsWithin(reserved_rows_, {}))
-    reservation_end_ = term_.GetTime() + term_.GetConfig().failure_timeout;
+    reservation_end_ = runtime_.GetMonotonicTime() + config_.failure_timeout;
   AddRowCounts(reserved_rows_, rows);
 }
 

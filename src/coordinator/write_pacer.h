@@ -9,7 +9,7 @@
 #include <list>
 
 #include "coordinator/backlog.h"
-#include "coordinator/term.h"
+#include "coordinator/cluster_state.h"
 #include "protocol/write.pb.h"
 
 namespace snapknn::coordinator {
@@ -25,8 +25,15 @@ class WritePacer {
     Duration total_time{};
   };
 
-  WritePacer(Term& term, const ClusterState& state, const Backlog& backlog)
-      : term_(term), state_(state), backlog_(backlog) {}
+  // `changed` must be notified when `state` or `backlog` changes, and when `stop` is requested.
+  WritePacer(Runtime& runtime, const ClusterConfig& config, const ClusterState& state, const Backlog& backlog,
+             Signal& changed, std::stop_token stop)
+      : runtime_(runtime),
+        config_(config),
+        state_(state),
+        backlog_(backlog),
+        changed_(changed),
+        stop_(std::move(stop)) {}
 
   // Waits until `rows` fit into the budget, and reserves their share. Throws Error(kBusy) after
   // kMaxAdmissionWait.
@@ -57,9 +64,12 @@ class WritePacer {
   Work GetAdmittedWork() const;
   bool CanAdmit(Kind kind, const pb::RowCounts& rows) const;
 
-  Term& term_;
+  Runtime& runtime_;
+  const ClusterConfig& config_;
   const ClusterState& state_;
   const Backlog& backlog_;
+  Signal& changed_;
+  const std::stop_token stop_;
   std::array<std::list<Signal>, 2> queues_;  // By Kind. A signal is notified when it becomes the first.
   // Admitted rows that have not reached the sequencer. They expire, because their node may have failed.
   pb::RowCounts reserved_rows_;

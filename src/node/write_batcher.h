@@ -13,7 +13,7 @@ class WriteBatcher {
                engine::Engine& engine, CoordinatorLink& link);
 
   // Writes with the same nonzero `connection_id` get their positions in the order of these calls.
-  void StartWrite(pb::WriteRequest request, Callback<uint64_t> callback, uint64_t connection_id = 1);
+  void StartWrite(pb::WriteRequest request, Callback<uint64_t> callback, uint64_t connection_id);
   // Refuses new writes and waits for the accepted ones.
   Task<> DrainWrites(Duration timeout);
 

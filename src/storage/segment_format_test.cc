@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <xxhash.h>
 
 #include "base/error.h"
 
@@ -23,6 +24,14 @@ TEST(SegmentFormatTest, LocatesEachSection) {
   EXPECT_EQ(bytes.substr(header.extents[2].offset, header.extents[2].size), "items");
 }
 
+TEST(SegmentFormatTest, HashesALargeSectionAsOneString) {
+  std::string contents;
+  for (int number = 0; number < 200'000; ++number) contents += std::to_string(number);
+  const std::string bytes = EncodeSegment(kId, std::vector<Section>{{1, contents}});
+  EXPECT_EQ(VerifySegment(bytes).extents.at(0).checksum, XXH3_64bits(contents.data(), contents.size()));
+  EXPECT_EQ(DecodeSegment(bytes).at(0).contents, contents);
+}
+
 TEST(SegmentFormatTest, DetectsEveryFlippedByteAndEveryTruncation) {
   const std::string bytes = CreateSegment();
   for (size_t offset = 0; offset < bytes.size(); ++offset) {
@@ -35,9 +44,9 @@ TEST(SegmentFormatTest, DetectsEveryFlippedByteAndEveryTruncation) {
 
 TEST(SegmentFormatTest, NamesAnUnknownVersion) {
   std::string bytes = CreateSegment();
-  bytes[8] = 2;
+  bytes[8] = 3;
   EXPECT_THAT([&] { VerifySegment(bytes); },
-              testing::ThrowsMessage<Error>(testing::HasSubstr("format version 2")));
+              testing::ThrowsMessage<Error>(testing::HasSubstr("format version 3")));
 }
 
 TEST(SegmentFormatTest, ParsesOnlyItsOwnFileNames) {

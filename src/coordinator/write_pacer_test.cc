@@ -1,0 +1,107 @@
+#include "coordinator/write_pacer.h"
+
+#include <gmock/gmock.h>
+
+#include "base/system_runtime.h"
+#include "protocol/row_counts.h"
+
+namespace snapknn::coordinator {
+namespace {
+
+using ::testing::ElementsAre;
+
+// The cluster has a schedule and serves lists. Every item and every user costs 1 ms.
+class WritePacerTest : public ::testing::Test {
+ protected:
+  WritePacerTest() {
+    pb::SnapshotRecord& record = *state_.snapshots.rows[0].mutable_record();
+    record.set_user_count(1);
+    record.set_item_count(1);
+    WritePacer::RecordRound({1000, 1000, 1s, 1s, 2s}, state_.head);
+  }
+
+  // Once the write is admitted, it is committed and `name` is appended to admitted_names_.
+  void StartWrite(std::string name, uint64_t item_count, uint64_t user_count) {
+    SpawnTask(runtime_, [=, this]() -> Task<> {
+      co_await pacer_.AdmitWrites(CreateRowCounts(item_count, user_count));
+      pacer_.ReleaseRows(CreateRowCounts(item_count, user_count));
+      backlog_.item_count += item_count;
+      backlog_.user_count += user_count;
+      admitted_names_.push_back(name);
+    });
+    RunReadyTasks();
+  }
+
+  void RunReadyTasks() {
+    changed_.NotifyAll();
+    context_.restart();
+    context_.poll();
+  }
+
+  boost::asio::io_context context_;
+  SystemRuntime runtime_{context_, 1};
+  ClusterConfig config_;
+  ClusterState state_;
+  Backlog backlog_;
+  Signal changed_{runtime_};
+  WritePacer pacer_{runtime_, config_, state_, backlog_, changed_, {}};
+  std::vector<std::string> admitted_names_;
+};
+
+TEST_F(WritePacerTest, ItemsKeepTheirShareWhileUsersWait) {
+  StartWrite("first users", 0, 2400);
+  StartWrite("second users", 0, 2400);
+  StartWrite("first items", 400, 0);
+  StartWrite("second items", 400, 0);
+  EXPECT_THAT(admitted_names_, ElementsAre("first users", "first items", "second items"));
+  EXPECT_EQ(pacer_.GetAllowance().user_count(), 0);
+
+  // Users that a round has stored but not searched are still unfinished.
+  backlog_ = {};
+  state_.head.set_pending_search_count(200);
+  RunReadyTasks();
+  EXPECT_EQ(admitted_names_.size(), 3);
+  EXPECT_TRUE(pacer_.IsRoundDue());
+  state_.head.clear_pending_search_count();
+  RunReadyTasks();
+  EXPECT_EQ(admitted_names_.back(), "second users");
+}
+
+TEST_F(WritePacerTest, SmallerWritesDoNotStarveAnOversizedOne) {
+  StartWrite("items", 10, 0);
+  StartWrite("earlier", 0, 10);
+  StartWrite("oversized", 0, 100'000);
+  StartWrite("later", 0, 10);
+  for (const char* expected_name : {"earlier", "oversized", "later"}) {
+    EXPECT_EQ(admitted_names_.back(), expected_name);
+    backlog_.user_count = 0;
+    RunReadyTasks();
+  }
+}
+
+TEST_F(WritePacerTest, PacesNothingWithoutAScheduleOrBeforeListsAreServed) {
+  state_.head.set_snapshot_interval_ms(0);
+  StartWrite("first", 0, 100'000);
+  StartWrite("second", 0, 100'000);
+  state_.head.clear_snapshot_interval_ms();
+  state_.snapshots.rows[0].mutable_record()->clear_user_count();
+  StartWrite("third", 0, 100'000);
+  EXPECT_EQ(admitted_names_.size(), 3);
+  EXPECT_EQ(pacer_.GetRequestLimit().user_count(), 0);
+}
+
+TEST_F(WritePacerTest, CostsFollowLargeRoundsAndTheGrowthOfTheJoin) {
+  const auto record_searches = [&](uint64_t search_count, Duration time) {
+    WritePacer::RecordRound({.search_count = search_count, .search_time = time, .total_time = time},
+                            state_.head);
+    return pacer_.GetRequestLimit().user_count();
+  };
+  EXPECT_NEAR(record_searches(1, 500ms), 500, 1);
+  EXPECT_NEAR(record_searches(1000, 5s), 100, 1);
+  EXPECT_NEAR(record_searches(100, 10ms), 5000, 1);
+  state_.head.mutable_totals()->set_item_count(9);
+  EXPECT_NEAR(pacer_.GetRequestLimit().user_count(), 500, 1);
+}
+
+}  // namespace
+}  // namespace snapknn::coordinator
