@@ -105,7 +105,7 @@ void Retention::RecordRound(double garbage_bytes) {
       std::min(shard_bytes / kDeltaOverheadBytes, kMaxDeltaCount / state_.topology->GetLiveNodes().size()));
   checkpoint_credit_ +=
       std::max(garbage_bytes / (shard_bytes + kCheckpointOverheadBytes), shard_count / max_age);
-  checkpoint_credit_ = std::min(checkpoint_credit_, shard_count);
+  checkpoint_credit_ = capacity_.IsCompactionDue() ? shard_count : std::min(checkpoint_credit_, shard_count);
 }
 
 bool Retention::AreCheckpointsOverdue() const {
@@ -116,7 +116,8 @@ bool Retention::AreCheckpointsOverdue() const {
 std::vector<uint32_t> Retention::ChooseCheckpoints() {
   if (is_storing_) return {};
   // The shards that keep the oldest deltas alive go first.
-  const size_t limit = std::min<size_t>(kMaxRowsPerTransaction, checkpoint_credit_);
+  const size_t limit = std::min(
+      {kMaxRowsPerTransaction, static_cast<size_t>(checkpoint_credit_), capacity_.CountAllowedCheckpoints()});
   std::vector<uint32_t> shards;
   for (auto row = state_.rounds.rows.begin(); row != state_.rounds.rows.end() && shards.size() < limit;
        ++row) {
@@ -172,38 +173,78 @@ Task<> Retention::StoreCheckpoints(std::vector<uint32_t> shards) {
   term_.GetChangeSignal().NotifyAll();
 }
 
-void Retention::TrimChains(Transaction& transaction) {
+void Retention::AdvanceRetainedRound(pb::Head& head) {
   std::erase_if(export_deadlines_, [&](const auto& entry) { return entry.second < term_.GetTime(); });
   uint64_t retained_round = state_.GetOldestReadableSnapshot().round().number();
-  transaction.head.clear_export_round();
+  head.clear_export_round();
   if (!export_deadlines_.empty()) {
-    transaction.head.set_export_round(export_deadlines_.begin()->first);
+    head.set_export_round(export_deadlines_.begin()->first);
     retained_round = std::min(retained_round, export_deadlines_.begin()->first);
   }
-  retained_round = std::max(retained_round, state_.head.retained_round());
-  transaction.head.set_retained_round(retained_round);
+  head.set_retained_round(std::max(retained_round, head.retained_round()));
+}
 
+bool Retention::IsObsolete(uint64_t round, const pb::RoundRecord::Deltas& deltas,
+                           uint64_t retained_round) const {
+  return std::ranges::all_of(
+      deltas.shards(), [&](uint32_t shard) { return GetCheckpointRound(shard, retained_round) >= round; });
+}
+
+bool Retention::TrimChains(Transaction& transaction) {
+  AdvanceRetainedRound(transaction.head);
+  // A shard's segments are deleted oldest first, because Erasure finds a user's vectors through the later
+  // delta that deletes the user.
+  if (!DeleteOldCheckpoints(transaction)) return false;
   uint64_t obsolete_end = 0;
   for (const auto& [round, record] : state_.rounds.rows) {
     const auto is_obsolete = [&](const pb::RoundRecord::Deltas& deltas) {
-      return std::ranges::all_of(deltas.shards(), [&](uint32_t shard) {
-        return GetCheckpointRound(shard, retained_round) >= round;
-      });
+      return IsObsolete(round, deltas, transaction.head.retained_round());
     };
     if (!std::ranges::all_of(record.deltas(), is_obsolete)) break;
     obsolete_end = round + 1;
   }
   transaction.DeleteRows(state_.rounds, 0, obsolete_end);
+  return !capacity_.IsCompactionDue() || DeleteSingleDeltas(transaction, obsolete_end);
+}
 
+bool Retention::DeleteOldCheckpoints(Transaction& transaction) const {
   const pb::Checkpoint* previous = nullptr;
   for (const auto& [key, checkpoint] : state_.checkpoints.rows) {
-    if (transaction.GetOperationCount() >= kMaxRowsPerTransaction) break;
+    if (transaction.GetOperationCount() >= kMaxRowsPerTransaction) return false;
     if (previous != nullptr && previous->shard() == checkpoint.shard() &&
-        checkpoint.round() <= retained_round) {
+        checkpoint.round() <= transaction.head.retained_round()) {
       transaction.DeleteRows(state_.checkpoints, GetCheckpointKey(previous->shard(), previous->round()), key);
     }
     previous = &checkpoint;
   }
+  return true;
+}
+
+// A whole round becomes obsolete only once every shard has a checkpoint, and the disks may lack the room for
+// that. Rewriting the rounds' rows frees a primary's deltas as soon as its own shards have checkpoints.
+bool Retention::DeleteSingleDeltas(Transaction& transaction, uint64_t first_round) const {
+  constexpr size_t kMaxBytesPerTransaction = 256 << 10;
+  std::vector<bool> has_older_delta(state_.topology->GetShardCount());
+  size_t byte_count = 0;
+  for (auto row = state_.rounds.rows.lower_bound(first_round); row != state_.rounds.rows.end(); ++row) {
+    if (transaction.GetOperationCount() >= kMaxRowsPerTransaction || byte_count >= kMaxBytesPerTransaction)
+      return false;
+    std::vector<const pb::RoundRecord::Deltas*> kept_deltas;
+    for (const pb::RoundRecord::Deltas& deltas : row->second.deltas()) {
+      if (std::ranges::none_of(deltas.shards(), [&](uint32_t shard) { return has_older_delta[shard]; }) &&
+          IsObsolete(row->first, deltas, transaction.head.retained_round())) {
+        continue;
+      }
+      kept_deltas.push_back(&deltas);
+      for (const uint32_t shard : deltas.shards()) has_older_delta[shard] = true;
+    }
+    if (std::ssize(kept_deltas) == row->second.deltas_size()) continue;
+    pb::RoundRecord record;
+    for (const pb::RoundRecord::Deltas* deltas : kept_deltas) *record.add_deltas() = *deltas;
+    byte_count += record.ByteSizeLong();
+    transaction.PutRow(state_.rounds, row->first, std::move(record));
+  }
+  return true;
 }
 
 }  // namespace snapknn::coordinator

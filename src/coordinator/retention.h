@@ -2,14 +2,15 @@
 // them.
 #pragma once
 
+#include "coordinator/capacity.h"
 #include "coordinator/step_caller.h"
 
 namespace snapknn::coordinator {
 
 class Retention {
  public:
-  Retention(Term& term, ClusterState& state, rpc::Rpc& rpc, StepCaller& steps)
-      : term_(term), state_(state), rpc_(rpc), steps_(steps) {}
+  Retention(Term& term, ClusterState& state, const Capacity& capacity, rpc::Rpc& rpc, StepCaller& steps)
+      : term_(term), state_(state), capacity_(capacity), rpc_(rpc), steps_(steps) {}
 
   // Returns the segments that rebuild a shard. For an export, it also pins the snapshot.
   Task<pb::Chain> GetChain(pb::ChainRequest request);
@@ -33,7 +34,9 @@ class Retention {
   Task<> StoreCheckpoints(std::vector<uint32_t> shards);
   bool IsStoringCheckpoints() const { return is_storing_; }
 
-  void TrimChains(Transaction& transaction);
+  // Deletes the deltas and checkpoints that no retained snapshot needs. Returns false if some of them did not
+  // fit into the transaction.
+  bool TrimChains(Transaction& transaction);
 
  private:
   // Throws Error(kTryAgain) for an unpublished snapshot, and Error(kGone) for one that is not loadable.
@@ -41,12 +44,18 @@ class Retention {
   void AddLink(pb::Chain& chain, uint64_t round, const pb::Segment& segment) const;
   // Adds the deltas of `shard` in the rounds after `previous_round`, up to chain.last_round().
   void AddDeltas(pb::Chain& chain, uint32_t shard, uint64_t previous_round) const;
+  void AdvanceRetainedRound(pb::Head& head);
+  bool IsObsolete(uint64_t round, const pb::RoundRecord::Deltas& deltas, uint64_t retained_round) const;
+  // These two return false if the transaction is full.
+  bool DeleteOldCheckpoints(Transaction& transaction) const;
+  bool DeleteSingleDeltas(Transaction& transaction, uint64_t first_round) const;
   // Returns the newest checkpoint of `shard` at or before `round`, or null.
   const pb::Checkpoint* FindCheckpoint(uint32_t shard, uint64_t round) const;
   uint64_t GetCheckpointRound(uint32_t shard, uint64_t round) const;
 
   Term& term_;
   ClusterState& state_;
+  const Capacity& capacity_;
   rpc::Rpc& rpc_;
   StepCaller& steps_;
   std::map<uint64_t, Duration> export_deadlines_;  // By round.

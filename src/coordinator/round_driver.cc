@@ -133,14 +133,17 @@ bool RoundDriver::IsCollectionDue() const {
 }
 
 Task<> RoundDriver::TrimMetadata() {
-  co_await term_.CommitTransaction([&](Transaction& transaction) {
-    if (round_sample_) WritePacer::RecordRound(*std::exchange(round_sample_, std::nullopt), transaction.head);
-    retention_.TrimChains(transaction);
-    ChangeLog(state_).TrimChanges(transaction);
-    if (!IsCollectionDue()) return;
-    transaction.head.set_segment_epoch(transaction.head.segment_epoch() + 1);
-    last_collection_time_ = term_.GetTime();
-  });
+  for (bool is_complete = false; !is_complete;) {
+    co_await term_.CommitTransaction([&](Transaction& transaction) {
+      if (round_sample_)
+        WritePacer::RecordRound(*std::exchange(round_sample_, std::nullopt), transaction.head);
+      is_complete = retention_.TrimChains(transaction);
+      ChangeLog(state_).TrimChanges(transaction);
+      if (!IsCollectionDue()) return;
+      transaction.head.set_segment_epoch(transaction.head.segment_epoch() + 1);
+      last_collection_time_ = term_.GetTime();
+    });
+  }
 }
 
 }  // namespace snapknn::coordinator

@@ -207,6 +207,9 @@ void Sequencer::CheckWrite(const OpenRecord& open, const pb::WriteSummary& write
     throw Error(ErrorCode::kInvalid, "{}", write.unix_time_error());
   if (write.has_source()) offsets_.CheckOffset(write.source(), open.offsets);
   if (!write.token().empty()) tokens_.RequireRoom();
+  // A request that only removes rows frees space, so it needs no headroom.
+  if (write.item_count() > 0 || write.user_count() > 0 || write.exclusion_count() > 0)
+    capacity_.RequireHeadroom({open.backlog.byte_count, open.backlog.item_count, open.backlog.user_count});
 }
 
 void Sequencer::SkipPositions(Transaction& transaction, uint64_t position) {

@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "coordinator/capacity.h"
 #include "coordinator/log_trimmer.h"
 #include "coordinator/write_pacer.h"
 
@@ -11,8 +12,8 @@ namespace snapknn::coordinator {
 
 class Sequencer {
  public:
-  Sequencer(Term& term, ClusterState& state, storage::SegmentClient& segments)
-      : term_(term), state_(state), tokens_(term, state, segments) {}
+  Sequencer(Term& term, ClusterState& state, const Capacity& capacity, storage::SegmentClient& segments)
+      : term_(term), state_(state), capacity_(capacity), tokens_(term, state, segments) {}
 
   // Derives the tokens, the offsets and the backlog from the loaded metadata.
   Task<> LoadLog();
@@ -21,11 +22,6 @@ class Sequencer {
 
   // Throws Error(kBusy) or Error(kTryAgain) if the batch is certain not to be committed.
   Task<pb::CommitBatchReply> CommitBatch(pb::CommitBatchRequest request);
-  Task<pb::CommitWritesReply> CommitWrites(pb::CommitWritesRequest request) {        // SHIM
-    auto batch = ParseMessage<pb::CommitBatchRequest>(request.SerializeAsString());  // SHIM
-    const auto reply = co_await CommitBatch(std::move(batch));                       // SHIM
-    co_return ParseMessage<pb::CommitWritesReply>(reply.SerializeAsString());        // SHIM
-  }  // SHIM
   // Makes later positions at least `position`.
   void SkipPositions(Transaction& transaction, uint64_t position);
 
@@ -72,6 +68,7 @@ class Sequencer {
 
   Term& term_;
   ClusterState& state_;
+  const Capacity& capacity_;
   Backlog backlog_;
   TokenStore tokens_;
   SourceOffsets offsets_{state_};

@@ -20,11 +20,6 @@ class SnapshotSchedule {
 
   // Commits a cutoff and returns its record, without the counts.
   Task<pb::SnapshotRecord> TakeCutoff(pb::SnapshotRequest request);
-  Task<pb::SnapshotRecord> TakeCutoff(std::optional<int64_t> cutoff_time_ms, Duration) {  // SHIM
-    pb::SnapshotRequest request;                                                          // SHIM
-    if (cutoff_time_ms) request.set_cutoff_time_ms(*cutoff_time_ms);                      // SHIM
-    return TakeCutoff(request);                                                           // SHIM
-  }  // SHIM
   // Throws Error(kInvalid) if `cutoff_time_ms` is too far ahead of the nodes' clocks.
   void ValidateCutoffTime(int64_t cutoff_time_ms) const;
 

@@ -11,7 +11,7 @@ namespace {
 
 // A write is admitted if all unfinished work then stays within the budget, or that of its own kind stays
 // within the reserved share.
-constexpr double kBudgetSeconds = 2.5;
+constexpr double kBudgetSeconds = 2;
 constexpr double kReservedSeconds = 1;
 // A round starts at this much work, so that a load that the cluster sustains never reaches the budget.
 constexpr double kRoundSeconds = 1;

@@ -49,8 +49,8 @@ class WritePacerTest : public ::testing::Test {
 };
 
 TEST_F(WritePacerTest, ItemsKeepTheirShareWhileUsersWait) {
-  StartWrite("first users", 0, 2400);
-  StartWrite("second users", 0, 2400);
+  StartWrite("first users", 0, 1900);
+  StartWrite("second users", 0, 1900);
   StartWrite("first items", 400, 0);
   StartWrite("second items", 400, 0);
   EXPECT_THAT(admitted_names_, ElementsAre("first users", "first items", "second items"));

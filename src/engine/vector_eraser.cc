@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "engine/shard_storage.h"
+#include "engine/pending_segment.h"
 #include "engine/user_edit.h"
 
 namespace snapknn::engine {
