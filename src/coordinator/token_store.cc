@@ -115,9 +115,9 @@ Task<> TokenStore::WriteRun() {
   // Growing the table would stall the event loop.
   recent_.reserve(term_.GetTuning().token_run_size);
   const std::optional<Error> error = co_await CatchError(StoreFrozenTokens(state_.head.last_position()));
-  if (error) recent_.merge(frozen_);
-  frozen_ = TokenSet();
-  if (error) throw Error(*error);
+  if (!error) co_return;
+  recent_.merge(frozen_);
+  throw Error(*error);
 }
 
 Task<> TokenStore::StoreFrozenTokens(uint64_t last_position) {
@@ -145,6 +145,7 @@ Task<> TokenStore::StoreFrozenTokens(uint64_t last_position) {
 }
 
 Task<> TokenStore::DeleteExpiredTokens() {
+  frozen_ = TokenSet();
   co_await term_.CommitTransaction([&](Transaction& transaction) {
     const uint64_t rows_end = state_.FindExpiredEnd(state_.tokens);
     const uint64_t runs_end = state_.FindExpiredEnd(state_.token_runs);

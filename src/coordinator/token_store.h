@@ -66,7 +66,9 @@ class TokenStore {
   ClusterState& state_;
   storage::SegmentClient& segments_;
   TokenSet recent_;
-  TokenSet frozen_;                          // The tokens that WriteRun is storing.
+  // The tokens of the newest run. They stay until the next DeleteExpiredTokens, for the batches that searched
+  // the runs just before it was committed.
+  TokenSet frozen_;
   std::map<uint64_t, TokenFilter> filters_;  // By the keys of state_.token_runs.
   uint64_t run_token_count_ = 0;             // In the runs whose filters are loaded.
   bool is_loading_filters_ = false;
