@@ -99,7 +99,7 @@ Scenario DrawScenario(Random& random) {
   scenario.has_exclusions = random.DrawBool();
   scenario.has_item_updates = random.DrawBool();
   scenario.has_sources = random.DrawBool();
-  scenario.has_searches = random.DrawBool(0);
+  scenario.has_searches = random.DrawBool();
   scenario.has_change_readers = random.DrawBool();
   scenario.has_interval_changes = scenario.config.snapshot_interval > 0ms && random.DrawBool(0.3);
   scenario.mean_write_gap = random.DrawOneOf({150ms, 600ms});
