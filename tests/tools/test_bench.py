@@ -5,6 +5,7 @@ import json
 import pytest
 
 from tests.support.cluster import run_snapknn
+from tests.support.write import Write
 
 USER_COUNT = 3000
 VIRAL_ITEM_COUNT = 1000
@@ -79,6 +80,36 @@ def test_outputs_never_overwrite_a_file(tmp_path, flag, argument):
     assert str(tmp_path) in result.stderr
     assert "exists" in result.stderr
     assert (list(tmp_path.iterdir()), path.read_text()) == ([path], "the user's data")
+
+
+def test_load_in_parts_then_resume_and_verify_later(cluster, tmp_path):
+    command = ("bench", "--endpoint", cluster.endpoints[0], "--keep-roles", *SIZE_FLAGS)
+    for rows, part in [("items", 0), ("items", 1), ("users", 1), ("users", 0)]:
+        run_snapknn(*command, "--load-only", rows, "--part", part, "--parts", 2)
+    run_snapknn(*command, "--resume", "--scenario", "viral")
+    # The scenario "edge" stands for one that was interrupted before its first write.
+    run_snapknn(
+        *command, "--resume", "--resume-after", "viral,edge", "--record-samples", tmp_path / "samples"
+    )
+    assert "same workload" in run_snapknn(*command, "--resume", "--seed", 2, check=False).stderr
+    cluster.kill()
+
+    paths = sorted((tmp_path / "samples").iterdir())
+    assert run_snapknn("bench", "--verify-samples", *paths).stdout.count("200 users equal brute force") == 2
+    sample = json.loads(paths[0].read_text())
+    sample["users"][7]["score_bits"][0] += 1
+    paths[0].write_text(json.dumps(sample))
+    result = run_snapknn("bench", "--verify-samples", *paths, check=False)
+    assert result.returncode != 0
+    assert f"user {sample['users'][7]['id']}" in result.stderr
+
+
+@pytest.mark.parametrize("flags", [(), ("--resume",), ("--load-only", "items")], ids=str)
+def test_cluster_with_other_rows_is_refused(cluster, flags):
+    position = cluster.connect().send_write(Write(item_ids=[1], item_vectors=[1] * 8))
+    result = run_snapknn("bench", "--endpoint", cluster.endpoints[0], *SIZE_FLAGS, *flags, check=False)
+    assert "bench needs" in result.stderr
+    assert cluster.connect().get_status()["last_position"] == position
 
 
 def test_relays_bound_the_fan_out_and_survive_a_kill_during_all_storms():

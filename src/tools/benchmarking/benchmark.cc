@@ -95,7 +95,7 @@ class Benchmark {
         options_.seed, size_.user_count, size_.item_count, options_.keeps_roles);
     const pb::ClusterStatus status = client_.GetStatus();
     const bool accepts_own_rows = options_.resumes || options_.load_part;
-    const bool is_marked = accepts_own_rows && client_.GetOffset(name) > 0;
+    const bool is_marked = client_.GetOffset(name) > 0;
     if (accepts_own_rows && is_marked) return;
     const pb::SnapshotRecord& record = status.snapshot();
     if (options_.resumes || record.user_count() + record.item_count() + status.backlog_bytes() > 0 ||
@@ -111,7 +111,7 @@ class Benchmark {
     request.mutable_source()->set_name(name);
     request.mutable_source()->set_next_offset(1);
     request.set_token(name);  // Several machines may start their parts at once.
-    if (accepts_own_rows) client_.SendWrite(request);
+    if (!is_marked) client_.SendWrite(request);
   }
 
   json::object LoadCluster() {
@@ -344,7 +344,7 @@ void ValidateBenchOptions(const BenchOptions& options, const ClusterConfig& conf
             "a local cluster with --hot-item-limit above 0");
     require(Scenario::kTopics,
             options.items_file.empty() && options.distribution != workload::Distribution::kIsotropic,
-            "--workload separated or overlapping");
+            "--workload separated, overlapping or uneven");
   }
 }
 
