@@ -3,10 +3,9 @@
 # Usage: redis-cli.sh HOST:PORT
 set -euo pipefail
 
-# Blobs are little-endian: item 1 has the vector (1.0, 0.0), and user 7 has (0.0, 0.0).
+# Item 1 has the vector (1, 0), and user 7 has (0, 0).
 redis-cli -u "redis://$1" >/dev/null <<'EOF'
-KNN.WRITE ITEMS "\x01\x00\x00\x00\x00\x00\x00\x00" "\x00\x00\x80\x3f\x00\x00\x00\x00"
-KNN.WRITE USERS "\x07\x00\x00\x00\x00\x00\x00\x00" "\x00\x00\x00\x00\x00\x00\x00\x00"
+KNN.WRITE FORMAT TEXT ITEMS 1 1,0 USERS 7 0,0
 KNN.SNAPSHOT
 EOF
 

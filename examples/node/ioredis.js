@@ -11,7 +11,7 @@ const redis = new Redis(`redis://${process.argv[2]}`);
 
 // ioredis resends a command after a reconnect. The token makes that safe.
 await redis.call(
-  "KNN.WRITE", "REQUEST", randomUUID(),
+  "KNN.WRITE", "REQUEST", randomUUID(), "FORMAT", "BLOB",
   "ITEMS", packIds([1n, 2n, 18446744073709551615n]), packVectors([[1, 0], [0, 3], [2, 0]]),
   "USERS", packIds([7n]), packVectors([[0, 0]]),
 );

@@ -11,7 +11,7 @@ const unpackIds = (blob) => new BigUint64Array(Uint8Array.from(blob).buffer);
 const redis = await createClient({ url: `redis://${process.argv[2]}` }).connect();
 
 await redis.sendCommand([
-  "KNN.WRITE", "REQUEST", randomUUID(),
+  "KNN.WRITE", "REQUEST", randomUUID(), "FORMAT", "BLOB",
   "ITEMS", packIds([1n, 2n, 18446744073709551615n]), packVectors([[1, 0], [0, 3], [2, 0]]),
   "USERS", packIds([7n]), packVectors([[0, 0]]),
 ]);

@@ -60,6 +60,8 @@ std::vector<SearchService::QueuedSearch> SearchService::TakeBatch() {
       continue;
     }
     const SearchRequest& request = search.request;
+    if (request.subject == SearchRequest::Subject::kUser)
+      byte_count += config_.exclusion_limit * sizeof(uint64_t);
     byte_count += request.excluded_ids.size() +
                   cluster_.CountLiveNodes() * request.GetCount(config_.k) * sizeof(Neighbor);
     batch.push_back(std::move(search));

@@ -40,7 +40,7 @@ class SearchServiceTest : public testing::Test, public SearchService::Cluster {
   }
 
   ManualRuntime runtime;
-  SearchService service{runtime, {}, /*max_batch_bytes=*/400'000, *this};
+  SearchService service{runtime, {}, /*max_batch_bytes=*/500'000, *this};
   uint64_t known_snapshot = 5;
   bool has_coordinator = true;
   int failure_count = 0;

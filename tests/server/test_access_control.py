@@ -6,13 +6,14 @@ import http.client
 import json
 import socket
 import ssl
+import subprocess
 
 import psutil
 import pytest
 import redis
 
 from tests.server.http_client import connect_http
-from tests.support.cluster import list_group_members, run_snapknn
+from tests.support.cluster import BINARY, list_group_members, run_snapknn
 
 ROLES = ("read", "write", "admin")
 
@@ -80,6 +81,17 @@ def test_http_roles(secure_cluster):
             lookup = client.send_request("POST", "/v1/lookup", {"users": [1]})
             expiry = client.send_request("POST", "/v1/write", {"expire": [1]})
             assert [lookup.status, expiry.status] == expected
+
+
+def test_metrics_give_the_expiry_of_the_certificates(secure_cluster):
+    context = create_tls_context(secure_cluster)
+    headers = {"Authorization": f"Bearer {read_password(secure_cluster, 'read')}"}
+    with connect_http(secure_cluster, tls_context=context, headers=headers) as client:
+        metrics = client.get_metrics()
+        certificates = {"node.pem": client.connection.sock.getpeercert(), "ca.pem": context.get_ca_certs()[0]}
+    for name, certificate in certificates.items():
+        expiry_time = metrics[f'snapknn_certificate_expiry_timestamp_seconds{{file="{name}"}}']
+        assert expiry_time == ssl.cert_time_to_seconds(certificate["notAfter"])
 
 
 def test_only_health_checks_are_open(secure_cluster):
@@ -159,6 +171,20 @@ def test_world_readable_credentials_are_refused(tmp_path):
     path.write_text("admin 0123456789abcdef\n")
     path.chmod(0o644)
     assert "chmod o=" in run_refused_node(tmp_path, "--credentials-file", path)
+
+
+def test_secret_on_a_read_only_tmpfs_may_have_mode_644(tmp_path):
+    unshare = ["unshare", "--map-root-user", "--mount", "sh", "-ec"]
+    if subprocess.run([*unshare, 'mount -t tmpfs none "$0"', tmp_path], check=False).returncode != 0:
+        pytest.skip("needs a mount namespace")
+    script = """
+        mount -t tmpfs none "$1"; echo invalid > "$1/secret"; chmod 644 "$1/secret"; mount -o remount,ro "$1"
+        exec "$0" node --data-directory "$1" --metadata "$2" --nodes 1 --credentials-file "$1/secret"
+    """
+    with socket.create_server(("127.0.0.1", 0)) as metadata:
+        command = [*unshare, script, BINARY, tmp_path, "{}:{}".format(*metadata.getsockname())]
+        result = subprocess.run(command, capture_output=True, text=True, timeout=60, check=False)
+    assert "line 1 of the credentials file" in result.stderr
 
 
 @pytest.fixture(scope="module")

@@ -224,9 +224,19 @@ def test_requests_and_replies_follow_the_openapi_file(client):
 
     items = build_rows([1, str(MAX_ID)], [ONES, ONES], expire_time_ms=-1)
     bodies = {
-        "/v1/write": {"request": "token", "items": items, "users": build_rows([1], [ONES]), "expire": [2]},
+        "/v1/write": {
+            "request": "token",
+            "items": items,
+            "users": build_rows([1], [ONES]),
+            "expire": [2],
+            "update_items": build_rows([3], [ONES]),
+            "exclude": [{"user": 1, "item": "4"}],
+            "source": {"name": "1", "expected_offset": 0, "next_offset": 1},
+        },
         "/v1/snapshots": {"timeout_ms": 0},
         "/v1/lookup": {"users": [1, "2"], "count": 2, "with_scores": True},
+        "/v1/search": {"vector": ONES, "with_scores": True, "after": {"score": 0, "id": 1}, "exclude": [5]},
+        "/v1/settings": {"snapshot_interval_ms": 0},
     }
     # The write and the snapshot come first, so that ID 1, snapshot 1 and position 1 exist.
     for path in dict.fromkeys([*bodies, *document["paths"]]):

@@ -92,5 +92,6 @@ def test_dashboard_plots_snapshots_and_nodes(loaded_cluster, tmp_path):
     ]
     page = subprocess.run(command, capture_output=True, text=True, timeout=120, check=True).stdout
     assert len(re.findall(r'<i title="Snapshot \d+', page)) == 4 * 12
+    assert "Lookups per second, at most" in page and "NaN" not in page.partition("<script>")[0]
     assert page.count('<tr class="live">') == 4
     assert 'role="alert"></span>' in page
