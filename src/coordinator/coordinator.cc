@@ -218,7 +218,7 @@ pb::HeartbeatReply Coordinator::HandleHeartbeat(const pb::HeartbeatRequest& requ
   pb::HeartbeatReply reply;
   reply.set_is_slow(is_slow);
   *reply.mutable_publication() = state_.GetPublication();
-  reply.set_lease_ms(membership_.GrantLease(request.member(), session_.GetLastCommitTime()) / 1ms);
+  reply.set_lease_ms(membership_.GrantLease(request.member(), session_.GetLastWitnessedCommitTime()) / 1ms);
   reply.set_interval_ms(membership_.GetHeartbeatInterval() / 1ms);
   if (recovery_.IsBlockedBySegments()) reply.set_missing_data(repair_.DescribeUnavailableSegments());
   for (const storage::SegmentId id :

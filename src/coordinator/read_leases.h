@@ -4,7 +4,7 @@
 // until the leases of evicted nodes have ended. Three rules let a new coordinator bound those leases:
 //
 // 1. A process gets no lease once a placement without it has been proposed.
-// 2. The lease of the coordinator's own node counts from the start of its last commit.
+// 2. The lease of the coordinator's own node counts from the start of its last witnessed commit.
 // 3. A coordinator resigns only after the leases of all evicted nodes have ended.
 #pragma once
 
