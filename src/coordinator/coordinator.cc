@@ -101,22 +101,18 @@ Task<> Coordinator::MonitorNodes() {
 
 // Starts one epoch after the other, and runs rounds in each until it fails or its placement is outdated.
 Task<> Coordinator::RunEpochs() {
-  constexpr int kMaxBlockedEpochCount = 50;
+  constexpr int kMaxBlockedEpochCount = 20;
   int blocked_epoch_count = 0;
   bool has_background_work = false;
   co_await recovery_.WaitForNodes();
   while (!term_.IsStopped()) {
     std::optional<Error> error = co_await CatchError(recovery_.StartEpoch(driver_.GetMoveTimeLimit()));
-    if (state_.topology && !std::exchange(has_background_work, true)) {
-      SpawnWork([this] { return schedule_.RunSchedule(); });
-      SpawnWork([this] { return repair_.RunRepairs(); });
-      SpawnWork([this] { return sequencer_.RunTrimming(); });
-      SpawnWork([this] { return erasure_.RunPasses(); });
-      SpawnWork([this] { return slow_nodes_.RunTests(); });
-    }
+    if (state_.topology && !std::exchange(has_background_work, true)) StartBackgroundWork();
     if (!error) error = co_await CatchError(driver_.DriveRounds());
     steps_.EndEpoch();
-    blocked_epoch_count = error && recovery_.IsBlockedBySegments() ? blocked_epoch_count + 1 : 0;
+    const bool is_blocked =
+        error && recovery_.IsBlockedBySegments() && !state_.topology->ListDownNodes().empty();
+    blocked_epoch_count = is_blocked ? blocked_epoch_count + 1 : 0;
     if (!error || term_.IsStopped()) continue;
     phases_.RecordFailure(error->what());
     spdlog::warn("{}", phases_.GetFailure());
@@ -127,6 +123,14 @@ Task<> Coordinator::RunEpochs() {
     }
     co_await recovery_.WaitForNodes();
   }
+}
+
+void Coordinator::StartBackgroundWork() {
+  SpawnWork([this] { return schedule_.RunSchedule(); });
+  SpawnWork([this] { return repair_.RunRepairs(); });
+  SpawnWork([this] { return sequencer_.RunTrimming(); });
+  SpawnWork([this] { return erasure_.RunPasses(); });
+  SpawnWork([this] { return slow_nodes_.RunTests(); });
 }
 
 void Coordinator::StopWork() {
@@ -290,6 +294,20 @@ Task<pb::ClusterStatus> Coordinator::GetStatus(pb::Empty) {
   co_return status;
 }
 
+Task<> Coordinator::AdvanceCounters(pb::AdminRequest::Advance advance) {
+  schedule_.ValidateCutoffTime(advance.cutoff_time_ms());
+  if (std::max(advance.position(), advance.snapshot()) > kMaxAdvance) {
+    throw Error(ErrorCode::kInvalid, "POSITION {} or SNAPSHOT {} exceeds the limit {}", advance.position(),
+                advance.snapshot(), kMaxAdvance);
+  }
+  co_await term_.CommitTransaction([&](Transaction& transaction) {
+    pb::Head& head = transaction.head;
+    sequencer_.SkipPositions(transaction, advance.position());
+    head.set_min_snapshot(std::max(head.min_snapshot(), advance.snapshot()));
+    head.set_min_cutoff_time_ms(std::max(head.min_cutoff_time_ms(), advance.cutoff_time_ms()));
+  });
+}
+
 Task<pb::Empty> Coordinator::RunAdminAction(pb::AdminRequest request) {
   RequireAuthority();
   if (request.has_drain_node()) {
@@ -297,18 +315,7 @@ Task<pb::Empty> Coordinator::RunAdminAction(pb::AdminRequest request) {
   } else if (request.has_snapshot_interval_ms()) {
     co_await schedule_.SetInterval(request.snapshot_interval_ms());
   } else if (request.has_advance()) {
-    const pb::AdminRequest::Advance& advance = request.advance();
-    schedule_.ValidateCutoffTime(advance.cutoff_time_ms());
-    if (std::max(advance.position(), advance.snapshot()) > kMaxAdvance) {
-      throw Error(ErrorCode::kInvalid, "POSITION {} or SNAPSHOT {} exceeds the limit {}", advance.position(),
-                  advance.snapshot(), kMaxAdvance);
-    }
-    co_await term_.CommitTransaction([&](Transaction& transaction) {
-      pb::Head& head = transaction.head;
-      sequencer_.SkipPositions(transaction, advance.position());
-      head.set_min_snapshot(std::max(head.min_snapshot(), advance.snapshot()));
-      head.set_min_cutoff_time_ms(std::max(head.min_cutoff_time_ms(), advance.cutoff_time_ms()));
-    });
+    co_await AdvanceCounters(request.advance());
   } else {
     replanner_.RequestPlan();
     term_.GetChangeSignal().NotifyAll();

@@ -50,6 +50,7 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
 
  private:
   Task<> LoadState();
+  Task<> AdvanceCounters(pb::AdminRequest::Advance advance);
   // Throws unless the node's data and settings fit this cluster.
   void CheckHeartbeat(const pb::HeartbeatRequest& request);
   void StopWork();
@@ -60,6 +61,8 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
   Task<> RenewLeases();
   Task<> MonitorNodes();
   Task<> RunEpochs();
+  // Starts the work that needs a placement and runs beside the epochs.
+  void StartBackgroundWork();
 
   metadata::MetadataStore& metadata_;
   rpc::Rpc& rpc_;
@@ -68,23 +71,16 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
   MetadataSession session_;
   Term term_;
   PhaseTracker phases_{term_.GetRuntime()};
-  CoordinatorContext context_{term_, state_, phases_, rpc_, segment_client_};
-  AnyPart<CoordinatorContext, Term, ClusterState, PhaseTracker, rpc::Rpc, storage::SegmentClient, Membership,
-          StepCaller, Sequencer, SnapshotSchedule, Retention, Replanner, Capacity>
-  GetParts() {
-    return {{context_, term_, state_, phases_, rpc_, segment_client_, membership_, steps_, sequencer_,
-             schedule_, retention_, replanner_, capacity_}};
-  }
   Membership membership_;
   StepCaller steps_{term_, state_, rpc_};
   Capacity capacity_{term_.GetConfig(), state_};
-  Sequencer sequencer_ = CreatePart<Sequencer>(GetParts());
-  SnapshotSchedule schedule_ = CreatePart<SnapshotSchedule>(GetParts());
+  Sequencer sequencer_{term_, state_, capacity_, segment_client_};
+  SnapshotSchedule schedule_{term_, state_, membership_};
   SegmentRepair repair_{term_, state_, phases_, membership_, rpc_};
-  Retention retention_ = CreatePart<Retention>(GetParts());
+  Retention retention_{term_, state_, capacity_, rpc_, steps_};
   Replanner replanner_{term_, state_, membership_, steps_, segment_client_};
   Recovery recovery_{term_, state_, phases_, rpc_, membership_, steps_, repair_, replanner_};
-  RoundRunner rounds_ = CreatePart<RoundRunner>(GetParts());
+  RoundRunner rounds_{term_, state_, phases_, membership_, steps_, sequencer_, schedule_, replanner_};
   RoundDriver driver_{term_,
                       state_,
                       phases_,

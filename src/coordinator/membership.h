@@ -2,7 +2,6 @@
 #pragma once
 
 #include "coordinator/cluster_clock.h"
-#include "coordinator/context.h"
 #include "coordinator/phase.h"
 #include "coordinator/read_leases.h"
 #include "coordinator/term.h"

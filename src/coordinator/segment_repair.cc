@@ -102,11 +102,7 @@ void SegmentRepair::UpdateAvailability() {
 }
 
 std::string SegmentRepair::DescribeUnavailableSegments() const {
-  std::vector<rpc::NodeId> down_nodes;
-  for (rpc::NodeId node = 0; const pb::Member& member : state_.topology->GetPlacement().members()) {
-    if (!state_.topology->IsLive(node) && !member.is_retired()) down_nodes.push_back(node);
-    ++node;
-  }
+  const std::vector<rpc::NodeId> down_nodes = state_.topology->ListDownNodes();
   return fmt::format(
       "{} committed segments that no live node holds: start {} with the original data directories, or "
       "restore a backup",

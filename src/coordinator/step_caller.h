@@ -1,7 +1,6 @@
 // Runs the steps of one epoch on the nodes. Any failure ends the epoch.
 #pragma once
 
-#include "coordinator/context.h"
 #include "coordinator/failure_scores.h"
 #include "coordinator/term.h"
 #include "rpc/rpc.h"

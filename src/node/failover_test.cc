@@ -1,4 +1,5 @@
 // Checks how soon the cluster works again when its coordinator fails or leaves, or a node turns slow.
+#include "base/probe.h"
 #include "node/cluster_fixture_test.h"
 
 namespace snapknn::node {
@@ -89,6 +90,32 @@ TEST_P(FailoverTest, EndsAQuarantineWhenTooFewOtherNodesRemain) {
   cluster_->KillProcess(GetPeer(1));
   cluster_->KillProcess(GetPeer(2));
   EXPECT_LT(MeasureTimeUntil([&] { return GetNodeState(coordinator_, GetPeer(0)) == "live"; }) / 1.0s, 6);
+}
+
+TEST_P(FailoverTest, PublishesSoonAfterTheLastOfManyFaults) {
+  simulation::Network& network = cluster_->GetNetwork();
+  network.ChangeCutCount(GetPeer(0), GetPeer(1), 1);
+  network.ChangeCutCount(GetPeer(1), GetPeer(0), 1);
+  MeasureTimeUntil([&] {
+    return MeasureVisibilitySeconds(coordinator_) > 0 &&
+           !GetStatus(coordinator_).GetValue().problems().empty();
+  });
+  ASSERT_THAT(GetStatus(coordinator_).GetValue().problems(),
+              testing::Contains(testing::HasSubstr("quarantined")));
+  network.ChangeCutCount(GetPeer(0), GetPeer(1), -1);
+  network.ChangeCutCount(GetPeer(1), GetPeer(0), -1);
+  cluster_->KillProcess(GetPeer(2));
+  cluster_->KillProcess(GetPeer(3));
+  EXPECT_LT(MeasureTimeUntil([&] { return TakeSnapshot(coordinator_).IsOk(); }) / 1.0s, 15);
+}
+
+TEST_P(FailoverTest, EvictsNoNodeAfterAMetadataOutage) {
+  cluster_->GetMetadata().GetConditions().outage_count = 1;
+  AdvanceTime(5s);
+  const uint64_t load_count = GetProbeCounts()["shard_loaded"];
+  cluster_->GetMetadata().GetConditions().outage_count = 0;
+  EXPECT_LT(MeasureVisibilitySeconds(0), 15);
+  EXPECT_EQ(GetProbeCounts()["shard_loaded"], load_count);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, FailoverTest, testing::Range(0, 5));

@@ -18,9 +18,8 @@ enum class Method : uint8_t {
   kGetOffsets = 9,      // OffsetsRequest -> Offsets
   kLocateChanges = 10,  // ChangesRequest -> SegmentLocation
   // Served by every node.
-  kRunStep = 16,         // StepRequest -> StepReply
-  kDeliverParcels = 17,  // The epoch as a uint64, then Parcels after their uint32 sizes -> nothing
-  kDeliverRows = kDeliverParcels,
+  kRunStep = 16,                 // StepRequest -> StepReply
+  kDeliverRows = 17,             // A message of engine/exchange.h -> nothing
   kLookup = 18,                  // Packed ListQuery values -> their lists (node/list_reader.h)
   kInspect = 19,                 // InspectRequest -> InspectReply
   kWriteSegment = 20,            // A segment file -> nothing

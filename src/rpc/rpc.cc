@@ -11,7 +11,7 @@ net::Channel GetChannel(Method method) {
     case Method::kSearchItems:
       return net::Channel::kLookup;
     case Method::kGetChain:
-    case Method::kDeliverParcels:
+    case Method::kDeliverRows:
     case Method::kWriteSegment:
     case Method::kReadSegment:
     case Method::kListSegments:

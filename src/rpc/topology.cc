@@ -102,6 +102,14 @@ bool Topology::IsLive(NodeId node) const {
   return node < static_cast<NodeId>(placement_.members_size()) && GetMember(node).incarnation() != 0;
 }
 
+std::vector<NodeId> Topology::ListDownNodes() const {
+  std::vector<NodeId> nodes;
+  for (NodeId node = 0; node < static_cast<NodeId>(placement_.members_size()); ++node) {
+    if (!IsLive(node) && !GetMember(node).is_retired()) nodes.push_back(node);
+  }
+  return nodes;
+}
+
 bool Topology::HasWithheldShards() const {
   return std::ranges::any_of(placement_.members(), &pb::Member::withheld_shard_count);
 }

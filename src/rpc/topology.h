@@ -32,6 +32,8 @@ class Topology {
   std::string FormatNames(const std::vector<NodeId>& nodes) const;
   bool IsLive(NodeId node) const;
   const std::vector<NodeId>& GetLiveNodes() const { return live_nodes_; }
+  // Returns the members that are not live, apart from those that a drain has removed.
+  std::vector<NodeId> ListDownNodes() const;
   // Returns whether a joining node still lacks a part of its share.
   bool HasWithheldShards() const;
 
