@@ -1,12 +1,13 @@
-"""Compares the write and lookup throughput of the Python client and `snapknn import` with the raw protocol.
+"""Compares the write and lookup throughput of the Python client and the command line with the raw protocol.
 
 The raw protocol sends prebuilt commands from sockets, with the clients' batch size and connection count.
-Each run uses a new local cluster. The contenders alternate.
+Each run uses a new local cluster. The contenders alternate. It needs pyarrow in the first python3 on PATH.
 """
 
 import argparse
 import concurrent.futures
 import functools
+import gzip
 import json
 import os
 import socket
@@ -20,6 +21,10 @@ from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.compute
+import pyarrow.csv
+import pyarrow.parquet
 from numpy.typing import NDArray
 
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[1]
@@ -31,6 +36,8 @@ BINARY = os.environ.get("SNAPKNN_BINARY", str(REPOSITORY_DIRECTORY / "build/rele
 DIMENSION, K = 64, 50
 CONNECTION_COUNT = 4
 BATCH_ROW_COUNT = (4 << 20) // (4 * DIMENSION + 16)
+PART_COUNT = 8
+WRITE_COMMAND = (b"KNN.WRITE", b"FORMAT", b"BLOB")
 
 Vectors = NDArray[np.float32]
 Action = Callable[[], object]
@@ -55,7 +62,7 @@ def prepare_raw_write(client: snapknn.Client, vectors: Vectors, _: Path) -> Acti
     commands = iter(
         [
             encode_command(
-                b"KNN.WRITE",
+                *WRITE_COMMAND,
                 b"REQUEST",
                 b"%d" % rows.start,
                 b"ITEMS",
@@ -83,25 +90,91 @@ def prepare_python_write(client: snapknn.Client, vectors: Vectors, _: Path) -> A
     return lambda: client.upsert_items(np.arange(len(vectors)), vectors)
 
 
-def prepare_import(client: snapknn.Client, path: Path) -> Action:
-    command = [BINARY, "import", "--endpoint", ",".join(client.endpoints), "--items", str(path)]
-    return lambda: subprocess.run(command, check=True, capture_output=True)
+def create_table(vectors: Vectors, first_id: int) -> pa.Table:
+    lists = pa.FixedSizeListArray.from_arrays(vectors.reshape(-1), DIMENSION).cast(pa.list_(pa.float32()))
+    return pa.table({"id": first_id + np.arange(len(vectors)), "vector": lists})
 
 
-def prepare_npy_import(client: snapknn.Client, vectors: Vectors, directory: Path) -> Action:
-    if not (path := directory / f"{len(vectors)}.npy").exists():
-        np.save(path, vectors)
-        os.sync()
-    return prepare_import(client, path)
+def write_npy(path: Path, vectors: Vectors, _: int) -> None:
+    np.save(path, vectors)
 
 
-def prepare_json_import(client: snapknn.Client, vectors: Vectors, directory: Path) -> Action:
-    if not (path := directory / f"{len(vectors)}.jsonl").exists():
-        with path.open("w") as file:
-            for row, vector in enumerate(vectors):
-                print(json.dumps({"id": row, "vector": vector.tolist()}), file=file)
-        os.sync()
-    return prepare_import(client, path)
+def write_parquet(path: Path, vectors: Vectors, first_id: int) -> None:
+    pyarrow.parquet.write_table(create_table(vectors, first_id), path)
+
+
+def write_csv(path: Path, vectors: Vectors, first_id: int) -> None:
+    """Writes the shortest digits of each float32, as pgvector does."""
+    table = create_table(vectors, first_id)
+    with pyarrow.csv.CSVWriter(path, pa.schema({"id": pa.int64(), "vector": pa.string()})) as writer:
+        for batch in table.to_batches(BATCH_ROW_COUNT):
+            values = pyarrow.compute.binary_join(batch["vector"].cast(pa.list_(pa.string())), ",")
+            text = pyarrow.compute.binary_join_element_wise("[", values, "]", "")
+            writer.write(pa.table({"id": batch["id"], "vector": text}))
+
+
+def write_json_lines(path: Path, vectors: Vectors, first_id: int) -> None:
+    """Writes about 17 digits per value, as json.dumps does."""
+    with (
+        gzip.open(path, "wb", compresslevel=1)
+        if path.suffix == ".gz"
+        else pa.output_stream(path, buffer_size=1 << 20) as file
+    ):
+        for row_id, vector in enumerate(vectors, first_id):
+            file.write(json.dumps({"id": row_id, "vector": vector.tolist()}).encode() + b"\n")
+
+
+# An input whose name starts with "parts" is a directory of PART_COUNT files.
+INPUT_WRITERS = {
+    "file.npy": write_npy,
+    "file.parquet": write_parquet,
+    "parts.parquet": write_parquet,
+    "file.csv": write_csv,
+    "file.jsonl": write_json_lines,
+    "file.jsonl.zst": write_json_lines,
+    "parts.jsonl.gz": write_json_lines,
+}
+# These scripts only decode an input, with the library that the import uses, and check no row.
+DECODER_SCRIPTS = {
+    ".parquet": "import sys, pyarrow.parquet as p; p.read_table(sys.argv[1])",
+    ".csv": "import sys, pyarrow.csv as c; "
+    "c.read_csv(sys.argv[1], None, c.ParseOptions(newlines_in_values=True))",
+    ".zst": "import sys, pyarrow; file = pyarrow.input_stream(sys.argv[1])\nwhile file.read(1 << 20): pass",
+    ".gz": "import sys, gzip, pathlib, concurrent.futures as f; "
+    "list(f.ThreadPoolExecutor().map(lambda p: len(gzip.decompress(p.read_bytes())), "
+    "pathlib.Path(sys.argv[1]).iterdir()))",
+}
+
+
+def create_input(name: str, vectors: Vectors, directory: Path) -> Path:
+    path = directory / f"{len(vectors)}-{name}"
+    if path.exists():
+        return path
+    if name.startswith("parts"):
+        path.mkdir()
+        for rows in np.array_split(np.arange(len(vectors)), PART_COUNT):
+            INPUT_WRITERS[name](path / f"{rows[0]}-{name}", vectors[rows], int(rows[0]))
+    else:
+        INPUT_WRITERS[name](path, vectors, 0)
+    os.sync()
+    return path
+
+
+def prepare_program(*command: object) -> Action:
+    arguments = list(map(str, command))
+    return lambda: subprocess.run(arguments, check=True, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE)
+
+
+def prepare_import(name: str, client: snapknn.Client, vectors: Vectors, directory: Path) -> Action:
+    return prepare_program(
+        BINARY,
+        "import",
+        "--endpoint",
+        ",".join(client.endpoints),
+        "--replace",
+        "--items",
+        create_input(name, vectors, directory),
+    )
 
 
 def measure_seconds(action: Action) -> float:
@@ -112,19 +185,18 @@ def measure_seconds(action: Action) -> float:
 
 def print_times(title: str, row_count: int, times: dict[str, list[float]]) -> None:
     print(f"\n{title}, {row_count:,} rows")
-    print(f"{'':14} {'median ms':>10} {'worst ms':>10} {'rows/s':>12} {'of raw':>7}")
+    print(f"{'':28} {'median ms':>10} {'worst ms':>10} {'rows/s':>12} {'of raw':>7}")
     for name, seconds in times.items():
         median, worst = statistics.median(seconds), max(seconds)
         share = statistics.median(times["raw"]) / median
-        print(f"{name:14} {median * 1e3:10.3f} {worst * 1e3:10.3f} {row_count / median:12,.0f} {share:7.0%}")
+        print(f"{name:28} {median * 1e3:10.3f} {worst * 1e3:10.3f} {row_count / median:12,.0f} {share:7.0%}")
 
 
 def compare_writes(vectors: Vectors, repeat_count: int, directory: Path) -> None:
-    contenders = {
+    contenders: dict[str, Callable[[snapknn.Client, Vectors, Path], Action]] = {
         "raw": prepare_raw_write,
         "python": prepare_python_write,
-        "import .npy": prepare_npy_import,
-        "import .jsonl": prepare_json_import,
+        **{name: functools.partial(prepare_import, name) for name in INPUT_WRITERS},
     }
     times = defaultdict(list)
     for _ in range(repeat_count):
@@ -133,6 +205,11 @@ def compare_writes(vectors: Vectors, repeat_count: int, directory: Path) -> None
                 client.upsert_items([0], vectors[0])  # Opens the connections between the nodes.
                 times[name].append(measure_seconds(prepare_write(client, vectors, directory)))
                 assert client.take_snapshot().item_count == len(vectors)
+            if script := DECODER_SCRIPTS.get(Path(name).suffix):
+                decode_input = prepare_program(
+                    "python3", "-c", script, create_input(name, vectors, directory)
+                )
+                times[f"  decoder of {name}"].append(measure_seconds(decode_input))
     print_times("Write", len(vectors), times)
 
 
@@ -146,7 +223,7 @@ def compare_single_writes(client: snapknn.Client, vector: Vectors, repeat_count:
 
         for index in range(repeat_count):
             command = encode_command(
-                b"KNN.WRITE", b"REQUEST", b"%d" % index, b"ITEMS", bytes(8), vector.tobytes()
+                *WRITE_COMMAND, b"REQUEST", b"%d" % index, b"ITEMS", bytes(8), vector.tobytes()
             )
             times["raw"].append(measure_seconds(functools.partial(send_raw_write, command)))
             times["python"].append(measure_seconds(lambda: client.upsert_items(0, vector)))
@@ -174,6 +251,14 @@ def compare_lookups(client: snapknn.Client, user_count: int, repeat_count: int) 
         for _ in range(repeat_count):
             times["raw"].append(measure_seconds(send_raw_lookup))
             times["python"].append(measure_seconds(send_python_lookup))
+        for flags in [list[str](), ["--json"]] * 10:
+            run_lookup = prepare_program(
+                BINARY, "lookup", "--endpoint", client.endpoints[0], *flags, *user_ids.tolist()
+            )
+            times[" ".join(["lookup", *flags])].append(measure_seconds(run_lookup))
+            times["python with scores"].append(
+                measure_seconds(lambda: client.get_neighbor_batch(user_ids, with_scores=True))
+            )
     print_times("Lookup", user_count, times)
 
 
@@ -181,15 +266,18 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--rows", type=int, default=1_000_000, help="row count of the large write")
     parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--input-directory", type=Path, help="keeps the generated files for later runs")
     arguments = parser.parse_args()
     vectors = np.random.default_rng(0).standard_normal((arguments.rows, DIMENSION), np.float32)
     with tempfile.TemporaryDirectory() as directory:
         for row_count in (arguments.rows, 100):
-            compare_writes(vectors[:row_count], arguments.repeats, Path(directory))
+            compare_writes(
+                vectors[:row_count], arguments.repeats, arguments.input_directory or Path(directory)
+            )
     with snapknn.start_local_cluster(node_count=3, dimension=DIMENSION, k=K, binary=BINARY) as client:
-        client.upsert_items(np.arange(4000), vectors[:4000])
-        client.wait_until_visible(client.upsert_users(np.arange(4000), vectors[:4000]))
-        compare_lookups(client, 4000, 100)
+        client.upsert_items(np.arange(10_000), vectors[:10_000])
+        client.wait_until_visible(client.upsert_users(np.arange(10_000), vectors[:10_000]))
+        compare_lookups(client, 10_000, 100)
         compare_lookups(client, 1, 2000)
         compare_single_writes(client, vectors[0], 500)
 

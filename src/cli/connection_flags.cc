@@ -7,16 +7,25 @@
 
 #include "cli/config_flags.h"
 #include "net/tls.h"
+#include "tools/formats/field_text.h"
 
 namespace snapknn::cli {
+namespace {
+
+// Editors and secret stores add a byte order mark or a final newline, which are never part of a password.
+std::string StripPassword(std::string_view text) {
+  if (text.starts_with(formats::kByteOrderMark)) text.remove_prefix(formats::kByteOrderMark.size());
+  return std::string(absl::StripAsciiWhitespace({text.data(), text.size()}));
+}
+
+}  // namespace
 
 CLI::Option* AddConnectionFlags(CLI::App& app, client::ClientOptions& options) {
   const std::string group = "Connection";
-  if (const char* password = std::getenv("SNAPKNN_PASSWORD")) options.password = password;
+  if (const char* password = std::getenv("SNAPKNN_PASSWORD")) options.password = StripPassword(password);
   options.report_retries = [](const std::string& message) { fmt::print(stderr, "warning: {}\n", message); };
   const auto read_password = [&options](const std::string& path) {
-    options.password = net::ReadSecretFile(path);
-    absl::StripAsciiWhitespace(&options.password);
+    options.password = StripPassword(net::ReadSecretFile(path));
   };
 
   CLI::Option* const endpoint =
@@ -40,6 +49,11 @@ CLI::Option* AddConnectionFlags(CLI::App& app, client::ClientOptions& options) {
   AddDurationFlag(app, "--retry-timeout", options.retry_timeout, "How long a failing request is retried")
       ->group(group);
   return endpoint;
+}
+
+void AddSignedIdsFlag(CLI::App& app, bool& has_signed_ids) {
+  app.add_flag("--signed-ids", has_signed_ids,
+               "IDs are signed 64-bit integers, which stand for the unsigned IDs with the same bits");
 }
 
 }  // namespace snapknn::cli

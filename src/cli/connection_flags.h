@@ -2,8 +2,9 @@
 #pragma once
 
 #include <CLI/App.hpp>
+#include <memory>
 
-#include "tools/client/client_options.h"
+#include "tools/client/client.h"
 
 namespace snapknn::cli {
 
@@ -11,5 +12,23 @@ namespace snapknn::cli {
 // `options`. Without --password-file, the password is $SNAPKNN_PASSWORD. Returns --endpoint, which is
 // required unless the caller changes that.
 CLI::Option* AddConnectionFlags(CLI::App& app, client::ClientOptions& options);
+
+void AddSignedIdsFlag(CLI::App& app, bool& has_signed_ids);
+
+// Adds a command that checks its endpoints and calls `run` with a client. Sets `flags` to a new object, whose
+// member `connection` receives the connection flags. Commands cannot share one, because CLI11 also applies
+// the environment to the commands that are not run.
+template <typename Flags>
+CLI::App* AddClientCommand(CLI::App& app, const char* name, const char* description,
+                           std::shared_ptr<Flags>& flags, void (*run)(client::Client&, const Flags&)) {
+  flags = std::make_shared<Flags>();
+  CLI::App* const command = app.add_subcommand(name, description);
+  AddConnectionFlags(*command, flags->connection);
+  return command->callback([flags, run] {
+    client::Client client(flags->connection);
+    client.CheckEndpoints();
+    run(client, *flags);
+  });
+}
 
 }  // namespace snapknn::cli

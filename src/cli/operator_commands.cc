@@ -4,18 +4,15 @@
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
-#include <boost/json/serialize.hpp>
-#include <boost/json/value_from.hpp>
-#include <charconv>
 #include <memory>
 #include <random>
 #include <thread>
 
-#include "base/error.h"
 #include "base/thread_pool.h"
+#include "cli/config_flags.h"
 #include "cli/connection_flags.h"
+#include "cli/feed_commands.h"
 #include "cli/status_text.h"
-#include "cli/text_table.h"
 #include "tools/client/client.h"
 #include "tools/verify/verify_cluster.h"
 
@@ -27,73 +24,17 @@ constexpr auto kDrainPollPeriod = std::chrono::milliseconds(250);
 struct Flags {
   client::ClientOptions connection;
   bool prints_json = false;
-  std::vector<std::string> user_ids;
-  std::optional<uint64_t> snapshot;
-  uint32_t count = 0;
   verify::VerifyOptions verify{.seed = std::random_device()()};
   uint32_t thread_count = std::min(CountUsableCores(), 8U);
   std::string node_name;
+  std::chrono::milliseconds snapshot_interval{};
 };
 
-// CLI11 would read a leading zero as octal, and accept a negative number.
-uint64_t ParseUserId(const std::string& text) {
-  uint64_t user_id = 0;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), user_id);
-  if (error != std::errc() || end != text.data() + text.size()) {
-    throw Error(ErrorCode::kInvalid, "USER_ID is \"{}\", but must be a decimal integer from 0 to {}", text,
-                UINT64_MAX);
-  }
-  return user_id;
-}
-
-// IDs are strings, because JSON parsers round integers above 2^53.
-std::string FormatListsAsJson(std::span<const uint64_t> user_ids, const client::NeighborLists& result) {
-  boost::json::array users;
-  for (size_t index = 0; index < user_ids.size(); ++index) {
-    boost::json::object user{
-        {"user_id", std::to_string(user_ids[index])}, {"item_ids", nullptr}, {"scores", nullptr}};
-    if (const std::optional<client::UserList>& list = result.lists[index]) {
-      boost::json::array& item_ids = user["item_ids"].emplace_array();
-      for (const uint64_t item_id : list->item_ids) item_ids.emplace_back(std::to_string(item_id));
-      user["scores"] = boost::json::value_from(list->scores);
-    }
-    users.push_back(std::move(user));
-  }
-  return boost::json::serialize(boost::json::object{{"snapshot", result.snapshot}, {"users", users}}) + '\n';
-}
-
-std::string FormatLists(std::span<const uint64_t> user_ids, const client::NeighborLists& result) {
-  std::string text = fmt::format("snapshot {}\n", result.snapshot);
-  for (size_t index = 0; index < user_ids.size(); ++index) {
-    const std::optional<client::UserList>& list = result.lists[index];
-    if (!list || list->item_ids.empty()) {
-      text += fmt::format("user {}: {}\n", user_ids[index], list ? "no items" : "not in this snapshot");
-      continue;
-    }
-    TableRows rows{{"RANK", "ITEM", "SCORE"}};
-    for (size_t rank = 0; rank < list->item_ids.size(); ++rank) {
-      rows.push_back({std::to_string(rank + 1), std::to_string(list->item_ids[rank]),
-                      fmt::to_string(list->scores[rank])});
-    }
-    text += fmt::format("user {}:\n{}", user_ids[index], FormatTable(rows, 0));
-  }
-  return text;
-}
-
-void RunStatus(const Flags& flags) {
-  client::Client client(flags.connection);
+void RunStatus(client::Client& client, const Flags& flags) {
   fmt::print("{}", flags.prints_json ? client.GetStatusJson() + '\n' : FormatStatus(client.GetStatus()));
 }
 
-void RunLookup(const Flags& flags) {
-  std::vector<uint64_t> user_ids(flags.user_ids.size());
-  std::ranges::transform(flags.user_ids, user_ids.begin(), ParseUserId);
-  const client::NeighborLists result =
-      client::Client(flags.connection).GetLists(user_ids, flags.snapshot, flags.count);
-  fmt::print("{}", flags.prints_json ? FormatListsAsJson(user_ids, result) : FormatLists(user_ids, result));
-}
-
-void RunVerify(const Flags& flags) {
+void RunVerify(client::Client&, const Flags& flags) {
   ThreadPool pool(flags.thread_count);
   fmt::print(stderr, "sampling with --seed {}\n", flags.verify.seed);
   const auto [record, verified_user_count] = verify::VerifyCluster(flags.connection, flags.verify, pool);
@@ -101,8 +42,7 @@ void RunVerify(const Flags& flags) {
              record.snapshot(), verified_user_count, record.user_count(), record.item_count());
 }
 
-void RunDrain(const Flags& flags) {
-  client::Client client(flags.connection);
+void RunDrain(client::Client& client, const Flags& flags) {
   pb::AdminRequest request;
   request.set_drain_node(flags.node_name);
   client::ClientOptions remaining_nodes = flags.connection;
@@ -124,34 +64,32 @@ void RunDrain(const Flags& flags) {
   fmt::print("{} has left the cluster, and its process can be stopped\n", flags.node_name);
 }
 
-void RunReplan(const Flags& flags) {
+void RunReplan(client::Client& client, const Flags&) {
   pb::AdminRequest request;
   request.set_replan(true);
-  client::Client(flags.connection).RunAdminAction(request);
+  client.RunAdminAction(request);
   fmt::print("the replan is requested, and runs between rounds\n");
+}
+
+void RunSet(client::Client& client, const Flags& flags) {
+  pb::AdminRequest request;
+  request.set_snapshot_interval_ms(flags.snapshot_interval.count());
+  client.RunAdminAction(request);
+  fmt::print("the snapshot interval is now {}\n", FormatDuration(flags.snapshot_interval));
 }
 
 }  // namespace
 
 void AddOperatorCommands(CLI::App& app) {
-  // Each command has its own flags, because CLI11 also applies the environment to those that are not run.
+  AddFeedCommands(app);
   std::shared_ptr<Flags> flags;
-  const auto add_command = [&](const char* name, const char* description, void (*run)(const Flags&)) {
-    flags = std::make_shared<Flags>();
-    CLI::App* const command = app.add_subcommand(name, description);
-    AddConnectionFlags(*command, flags->connection);
-    return command->callback([flags, run] { run(*flags); });
+  const auto add_command = [&](const char* name, const char* description, auto run) {
+    return AddClientCommand(app, name, description, flags, run);
   };
 
   CLI::App* command =
       add_command("status", "Show the newest snapshot, the current work and the nodes", RunStatus);
   command->add_flag("--json", flags->prints_json, "Print JSON");
-
-  command = add_command("lookup", "Print users' lists from one snapshot", RunLookup);
-  command->add_option("USER_ID", flags->user_ids, "Decimal user IDs")->required();
-  command->add_option("--snapshot", flags->snapshot, "The snapshot to read (default: the newest)");
-  command->add_option("--count", flags->count, "Items per list (default: k)")->check(CLI::Range(1, 256));
-  command->add_flag("--json", flags->prints_json, "Print JSON, with IDs as strings");
 
   command = add_command("verify", "Compare sampled lists of the newest snapshot with brute force", RunVerify);
   command->add_option("--sample-size", flags->verify.sample_size, "Users to verify")
@@ -166,6 +104,12 @@ void AddOperatorCommands(CLI::App& app) {
   command->add_option("NODE", flags->node_name, "The node's name, as status shows it")->required();
 
   add_command("replan", "Request a new partition of the vector space", RunReplan);
+
+  command = add_command("set", "Change a setting of the running cluster, durably", RunSet);
+  AddDurationFlag(*command, "--snapshot-interval", flags->snapshot_interval,
+                  "Time between snapshots; 0: only on request")
+      ->default_str("")
+      ->required();
 }
 
 }  // namespace snapknn::cli

@@ -1,4 +1,4 @@
-// The commands that inspect and administer a running cluster: status, lookup, verify, drain and replan.
+// The commands that inspect and administer a running cluster: status, verify, drain, replan and set.
 #pragma once
 
 #include <CLI/App.hpp>

@@ -32,27 +32,49 @@ void AddSendFlags(CLI::App& command, transfer::SendOptions& options) {
 
 void AddImportCommand(CLI::App& app) {
   const auto options = std::make_shared<transfer::ImportOptions>();
-  CLI::App& command =
-      *app.add_subcommand("import", "Load users and items from .npy, .fvecs, .fbin or .jsonl files");
+  CLI::App& command = *app.add_subcommand(
+      "import", "Load users and items from Parquet, CSV, JSON Lines, .npy, .fvecs or .fbin files");
   const auto add_files = [&](const char* flag, std::vector<std::filesystem::path>& paths,
                              const char* description) {
-    return command.add_option(flag, paths, description)->type_name("FILE");
+    return command.add_option(flag, paths, description)->type_name("PATH");
   };
   transfer::ImportInput& input = options->input;
-  CLI::Option* const users = add_files("--users", input.users.vectors, "User vectors");
+  CLI::Option* const users =
+      add_files("--users", input.users.vectors, "Files of users, or directories of them");
   add_files("--user-ids", input.users.ids, "One .npy file per --users file (default: row indices)")
       ->needs(users);
-  CLI::Option* const items = add_files("--items", input.items.vectors, "Item vectors");
+  CLI::Option* const items =
+      add_files("--items", input.items.vectors, "Files of items, or directories of them");
   add_files("--item-ids", input.items.ids, "One .npy file per --items file (default: row indices)")
       ->needs(items);
   add_files("--expire-times", input.items.expire_times,
             "One .npy file per --items file: Unix milliseconds (-1: never) or datetime64")
       ->needs(items);
+  const auto add_column = [&](const char* flag, auto& name, const char* description) {
+    return command.add_option(flag, name, description)->type_name("NAME")->group("Tables");
+  };
+  add_column("--id-column", input.table.id_column, "The column of IDs")->capture_default_str();
+  add_column("--vector-column", input.table.vector_column, "The column of vectors")->capture_default_str();
+  CLI::Option* const expire_column =
+      add_column("--expire-column", input.table.expire_column, "The column of the items' expire times")
+          ->capture_default_str();
+  add_column("--ignore-column", input.ignored_columns,
+             "Do not read this column, even if it looks like expire times");
+  AddSignedIdsFlag(command, input.table.has_signed_ids);
+  command.add_flag("--replace", options->may_replace_rows,
+                   "Let row indices overwrite the IDs of a cluster that already has such rows");
+  command
+      .add_option("--cache-size", options->cache_bytes,
+                  "Memory for checked table rows; the others are parsed twice")
+      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false).description(""))
+      ->type_name("SIZE")
+      ->default_str("1GiB");
   command.add_flag("--wait", options->wait, "Return once a snapshot shows every row");
   command.add_flag("--dry-run", options->is_dry_run, "Check every row and send nothing");
   AddSendFlags(command, options->send);
   command.callback([=] {
     if (!*users && !*items) throw CLI::RequiredError("--users or --items");
+    options->input.requires_expire_column = expire_column->count() > 0;
     transfer::RunImport(*options);
   });
 }
@@ -70,14 +92,24 @@ CLI::App& AddExportFlags(CLI::App& command, const std::shared_ptr<transfer::Expo
 
 void AddExportCommand(CLI::App& app) {
   const auto options = std::make_shared<transfer::ExportOptions>();
-  AddExportFlags(*app.add_subcommand("export", "Write the lists of one snapshot as .npy files"), options)
-      .add_flag("--vectors", options->with_vectors, "Also write the users' and items' vectors");
+  CLI::App& command = AddExportFlags(
+      *app.add_subcommand("export", "Write the lists of one snapshot as .npy or Parquet files"), options);
+  const auto set_format = [options](const std::string& name) {
+    options->list_format = name == "parquet" ? transfer::ListFormat::kParquet : transfer::ListFormat::kNpy;
+  };
+  command.add_option_function<std::string>("--format", set_format, "The format of the lists")
+      ->check(CLI::IsMember({"npy", "parquet"}))
+      ->default_str("npy");
+  command.add_flag("--vectors", options->with_vectors, "Also write the files of a backup");
+  AddSignedIdsFlag(command, options->has_signed_ids);
 }
 
 void AddBackupCommand(CLI::App& app) {
-  AddExportFlags(*app.add_subcommand("backup", "Write the users and items of one snapshot, for restore"),
+  AddExportFlags(*app.add_subcommand("backup", "Write a snapshot with every acknowledged write, for restore"),
                  std::make_shared<transfer::ExportOptions>(
-                     transfer::ExportOptions{.with_lists = false, .with_vectors = true}));
+                     transfer::ExportOptions{.covers_acknowledged_writes = true,
+                                             .list_format = transfer::ListFormat::kNone,
+                                             .with_vectors = true}));
 }
 
 void AddRestoreCommand(CLI::App& app) {

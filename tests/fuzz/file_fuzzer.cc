@@ -10,7 +10,7 @@
 namespace snapknn {
 namespace {
 
-void CheckFinite(const std::vector<float>& values) {
+void CheckFinite(std::span<const float> values) {
   SNAPKNN_CHECK(std::ranges::all_of(values, [](float value) { return std::isfinite(value); }));
 }
 
@@ -31,10 +31,18 @@ void ReadArray(const formats::ArrayFile& file) {
   });
 }
 
-void ReadJsonLines(const formats::JsonLinesFile& file) {
-  for (size_t index = 0; index < file.GetChunkCount(); ++index) {
-    CatchInvalid(
-        [&] { file.VisitRows(index, [](const formats::JsonRow& row) { CheckFinite(row.vector); }); });
+void ReadJsonLines(const std::filesystem::path& path) {
+  const auto reader = formats::OpenJsonLines(path, {}, {.text_bytes = 64});
+  // A small compressed file can hold gigabytes of text.
+  for (int chunk_count = 0; chunk_count < 1000; ++chunk_count) {
+    const formats::TableChunk chunk = reader->ReadChunk();
+    if (!chunk) return;
+    CatchInvalid([&] {
+      chunk([](const formats::TableRow& row) {
+        CheckFinite(row.vector);
+        SNAPKNN_CHECK(row.expire_time_ms.value_or(0) >= -1);
+      });
+    });
   }
 }
 
@@ -43,7 +51,7 @@ void ReadJsonLines(const formats::JsonLinesFile& file) {
 extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size) {
   static const formats::TemporaryDirectory directory;
   std::filesystem::path path = directory.WriteFile("input.jsonl", {data, size});
-  CatchInvalid([&] { ReadJsonLines(formats::JsonLinesFile(path, 64)); });
+  CatchInvalid([&] { ReadJsonLines(path); });
   for (const char* name : {"input.npy", "input.fvecs", "input.fbin"}) {
     rename(std::exchange(path, directory.GetPath() / name), directory.GetPath() / name);
     CatchInvalid([&] { ReadArray(formats::ArrayFile(path)); });

@@ -1,5 +1,6 @@
 """Input rows and expected lists for the tests of the command line and the Python client."""
 
+import json
 from pathlib import Path
 
 import numpy as np
@@ -27,6 +28,11 @@ def get_error_output(cluster: Cluster, command: str, *arguments) -> str:
     result = run_command(cluster, command, *arguments, check=False)
     assert result.returncode > 0, result.stdout
     return result.stderr
+
+
+def count_acknowledged_requests(progress_file: Path) -> int:
+    lines = progress_file.read_text().split("\n")[1:-1] if progress_file.exists() else []
+    return sum(line.split()[1] != "0" for line in lines)
 
 
 def clear_cluster(cluster: Cluster, client: snapknn.Client, directory: Path) -> None:
@@ -59,3 +65,19 @@ def assert_contents(cluster: Cluster, user_ids, user_vectors, item_ids, item_vec
         batch = client.get_neighbor_batch(user_ids, with_scores=True)
     assert (record.user_count, record.item_count) == (len(user_ids), len(item_ids))
     assert_exact_lists(cluster, batch.item_ids, batch.scores, user_vectors, item_ids, item_vectors)
+
+
+def format_json_lines(ids, vectors, **fields) -> bytes:
+    rows = (
+        {"id": row_id, "vector": vector, **fields}
+        for row_id, vector in zip(ids, vectors.tolist(), strict=True)
+    )
+    return "".join(json.dumps(row) + "\n" for row in rows).encode()
+
+
+def assert_items(client: snapknn.Client, ids, vectors, expire_times=None) -> None:
+    """Asserts that the newest snapshot holds exactly these items, with the same bits."""
+    assert client.get_snapshot_record().item_count == len(ids)
+    items = [client.get_item(item_id) for item_id in ids]
+    assert np.stack([item.vector for item in items]).tobytes() == np.float32(vectors).tobytes()
+    assert [item.expire_time_ms for item in items] == (expire_times or [snapknn.NEVER] * len(ids))

@@ -2,7 +2,10 @@
 
 import json
 import shutil
+import stat
 import subprocess
+import tarfile
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -13,9 +16,11 @@ from tests.support.cluster import BINARY
 from tests.tools.rows import (
     assert_contents,
     assert_exact_lists,
+    count_acknowledged_requests,
     generate_vectors,
     get_error_output,
     run_command,
+    save_array,
 )
 
 USERS, ITEMS = generate_vectors(200, 1), generate_vectors(600)
@@ -101,7 +106,8 @@ def test_restore_refuses_bad_backups_and_settings(source, backup, start_cluster,
     assert "user_vectors.npy is damaged" in restore_copy("user_vectors.npy", lambda data: data[:-1] + b"\1")
     assert "item_ids.npy is damaged" in restore_copy("item_ids.npy", lambda data: data[:-8])
     assert "do not match the checksum" in restore_copy("manifest.json", set_field("cutoff_time_ms", 0))
-    assert "format_version is 2" in restore_copy("manifest.json", set_field("format_version", 2))
+    assert "format_version is 3" in restore_copy("manifest.json", set_field("format_version", 3))
+    assert "offsets.txt is damaged" in restore_copy("offsets.txt", lambda data: b"1 a\n")
     assert "not a complete backup" in get_error_output(target, "restore", "--directory", tmp_path)
     run_command(target, "restore", "--directory", backup, "--allow-other-settings", "--dry-run")
     assert target.connect().get_status()["last_position"] == 0
@@ -122,7 +128,7 @@ def test_interrupted_restore_resumes(backup, start_cluster, tmp_path):
         "--connections=1",
     ]
     with subprocess.Popen([BINARY, "restore", "--endpoint", target.endpoints[0], *arguments]) as process:
-        wait_until(lambda: progress_file.exists() and progress_file.read_text().count("\n") > 1, "one batch")
+        wait_until(lambda: count_acknowledged_requests(progress_file) >= 1, "one batch")
         process.kill()
     assert "Resuming" in run_command(target, "restore", *arguments).stdout
     assert_contents(target, range(200), USERS, range(600), ITEMS)
@@ -133,3 +139,47 @@ def test_backup_without_rows_restores_the_numbers(start_cluster, tmp_path):
     run_command(cluster, "backup", "--directory", tmp_path)
     run_command(cluster, "restore", "--directory", tmp_path)
     assert cluster.connect().get_record()["snapshot"] > 1
+
+
+@pytest.mark.parametrize("snapshot_interval_ms", [0, 3_600_000])
+def test_backup_covers_unpublished_writes(start_cluster, tmp_path, snapshot_interval_ms):
+    cluster = start_cluster(node_count=1, snapshot_interval_ms=snapshot_interval_ms)
+    run_command(cluster, "import", "--items", save_array(tmp_path / "items.npy", ITEMS))
+    run_command(cluster, "backup", "--directory", tmp_path / "backup")
+    assert sorted(np.load(tmp_path / "backup/item_ids.npy")) == list(range(600))
+
+
+def test_backup_and_import_keep_the_clock_of_a_replay(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1)
+    replay_time_ms = 1_500_000_000_000
+    with snapknn.Client(cluster.endpoints) as client:
+        client.take_snapshot(replay_time_ms)
+        client.upsert_items(range(600), ITEMS, replay_time_ms + 1)
+        run_command(cluster, "backup", "--directory", tmp_path / "backup")
+        run_command(cluster, "import", "--users", save_array(tmp_path / "users.npy", USERS), "--wait")
+        record = client.get_snapshot_record()
+    assert (record.cutoff_time_ms, record.item_count, record.user_count) == (replay_time_ms, 600, 200)
+    assert len(np.load(tmp_path / "backup/item_ids.npy")) == 600
+
+
+@pytest.mark.parametrize("command", ["backup", "export"])
+def test_only_the_owner_can_read_the_files(source, tmp_path, command):
+    run_command(source, command, "--directory", directory := tmp_path / "output")
+    assert stat.S_IMODE(directory.stat().st_mode) == 0o700
+    assert {stat.S_IMODE(path.stat().st_mode) for path in directory.iterdir()} == {0o600}
+
+
+def test_backup_of_version_1_is_restored(start_cluster, tmp_path):
+    """Release 0.1.0 wrote the archive. It accepted the expire time in microseconds that item 2 has."""
+    with tarfile.open(Path(__file__).with_name("backup-0.1.0.tar.xz")) as archive:
+        for member in archive:
+            (tmp_path / member.name).write_bytes(archive.extractfile(member).read())
+    files = {path.stem: np.load(path) for path in tmp_path.glob("*.npy")}
+    assert files["expire_times"].max() == 1_900_000_000_000_000
+    cluster = start_cluster(node_count=1)
+    run_command(cluster, "restore", "--directory", tmp_path)
+    assert_contents(
+        cluster, *(files[name] for name in ("user_ids", "user_vectors", "item_ids", "item_vectors"))
+    )
+    with snapknn.Client(cluster.endpoints) as client:
+        assert [client.get_item(item_id).expire_time_ms for item_id in range(3)] == [-1, 2**42, -1]

@@ -5,11 +5,9 @@ import os
 import subprocess
 import sys
 
-import numpy as np
 import pytest
 
 from tests.support.cluster import BINARY, REPOSITORY_DIRECTORY
-from tests.tools.rows import generate_vectors
 
 EXAMPLES = REPOSITORY_DIRECTORY / "examples"
 
@@ -40,18 +38,3 @@ def test_node_client(start_cluster, script):
         "node", EXAMPLES / "node" / script, start_cluster(node_count=1, dimension=2).endpoints[0]
     )
     assert output == "snapshot 1: 1 18446744073709551615\n"
-
-
-def test_parquet(client, tmp_path):
-    pyarrow, parquet = pytest.importorskip("pyarrow"), pytest.importorskip("pyarrow.parquet")
-    vectors = generate_vectors(2)
-    columns = {
-        "id": np.array([1, 2**64 - 1], "u8"),
-        "vector": vectors.tolist(),
-        "expire_time": pyarrow.array([None, 2**42], pyarrow.timestamp("ms", tz="UTC")),
-    }
-    parquet.write_table(pyarrow.table(columns), tmp_path / "items.parquet")
-    run_example(sys.executable, EXAMPLES / "load_parquet.py", client.endpoints[0], tmp_path / "items.parquet")
-    items = [client.get_item(item_id) for item_id in columns["id"]]
-    assert [item.expire_time_ms for item in items] == [-1, 2**42]
-    assert (np.stack([item.vector for item in items]) == vectors).all()

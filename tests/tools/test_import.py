@@ -1,14 +1,27 @@
 """`snapknn import` on a real cluster."""
 
+import bz2
+import gzip
 import json
+import lzma
 import subprocess
 
 import numpy as np
+import pytest
 
 import snapknn
 from tests.support.client import wait_until
-from tests.support.cluster import BINARY
-from tests.tools.rows import assert_contents, generate_vectors, get_error_output, run_command, save_array
+from tests.support.cluster import BINARY, run_snapknn
+from tests.tools.rows import (
+    assert_contents,
+    assert_items,
+    count_acknowledged_requests,
+    format_json_lines,
+    generate_vectors,
+    get_error_output,
+    run_command,
+    save_array,
+)
 
 USERS = generate_vectors(20, 1)
 
@@ -88,7 +101,7 @@ def test_window_needs_expire_times_and_wait_follows_the_schedule(start_cluster, 
     assert 'add "expire_time_ms"' in get_error_output(cluster, "import", "--items", tmp_path / "i.jsonl")
 
     with snapknn.Client(cluster.endpoints) as client:
-        times = save_array(tmp_path / "t.npy", ["NaT", "2200-01-01", "2000-01-01"], "M8[ns]")
+        times = save_array(tmp_path / "t.npy", ["NaT", "2200-01-01", "2010-01-01"], "M8[ns]")
         result = run_command(cluster, "import", "--items", items, "--expire-times", times, "--wait")
         assert "1 items have expire times in the past" in result.stderr
         assert client.get_snapshot_record().item_count == 2
@@ -112,9 +125,7 @@ def test_resumed_import_keeps_newer_writes_and_sends_changed_rows(empty_cluster,
     with subprocess.Popen(
         [BINARY, "import", "--endpoint", empty_cluster.endpoints[0], *arguments]
     ) as process:
-        wait_until(
-            lambda: progress_file.exists() and progress_file.read_text().count("\n") > 2, "two batches"
-        )
+        wait_until(lambda: count_acknowledged_requests(progress_file) >= 2, "two batches")
         process.kill()
     assert progress_file.exists(), "the import ended before it was killed"
 
@@ -127,3 +138,153 @@ def test_resumed_import_keeps_newer_writes_and_sends_changed_rows(empty_cluster,
     assert "Resuming" in run_command(empty_cluster, "import", *arguments, "--wait").stdout
     assert not progress_file.exists()
     assert_contents(empty_cluster, range(20), USERS, range(4000), items)
+
+
+def test_row_indices_overwrite_rows_only_with_replace(empty_cluster, client, tmp_path):
+    items = generate_vectors(20)
+    monday, tuesday = save_array(tmp_path / "monday.npy", USERS), save_array(tmp_path / "tuesday.npy", items)
+    for flag in ("--items", "--users"):
+        run_command(empty_cluster, "import", flag, monday)
+        assert "--replace" in get_error_output(empty_cluster, "import", flag, tuesday)
+    client.take_snapshot()
+    assert "--replace" in get_error_output(empty_cluster, "import", "--items", tuesday)
+    assert_contents(empty_cluster, range(20), USERS, range(20), USERS)
+    run_command(empty_cluster, "import", "--items", tuesday, "--replace", "--wait")
+    assert_contents(empty_cluster, range(20), USERS, range(20), items)
+
+
+def test_part_files_are_paired_by_their_numbers(empty_cluster, client, tmp_path):
+    for part in range(12):
+        save_array(tmp_path / f"v{part}.npy", USERS[part : part + 1])
+        save_array(tmp_path / f"{part}_ids.npy", [part])
+        save_array(tmp_path / f"t{part:03}.npy", [2**42 + part])
+    patterns = {"--items": "v*", "--item-ids": "*ids.npy", "--expire-times": "t*"}
+    arguments = [
+        value for flag, pattern in patterns.items() for value in (flag, *sorted(tmp_path.glob(pattern)))
+    ]
+    run_command(empty_cluster, "import", *arguments, "--wait")
+    assert_items(client, range(12), USERS[:12], [2**42 + part for part in range(12)])
+
+
+def test_endpoints_of_two_clusters_are_refused_before_any_write(empty_cluster, start_cluster, tmp_path):
+    clusters = [empty_cluster, start_cluster(node_count=1)]
+    endpoints = ",".join(cluster.endpoints[0] for cluster in clusters)
+    for arguments in (["import", "--items", save_array(tmp_path / "i.npy", USERS)], ["lookup", 1]):
+        result = run_snapknn(*arguments, "--endpoint", endpoints, check=False)
+        assert "must belong to one cluster" in result.stderr
+    assert [cluster.connect().get_status()["has_items"] for cluster in clusters] == [False, False]
+
+
+@pytest.mark.parametrize("name", ["expires_at", "expireTime", "EXPIRY", "ttl", "cacheTtlMs", "valid_until"])
+def test_field_like_an_expire_time_is_not_dropped(empty_cluster, client, tmp_path, name):
+    (path := tmp_path / "i.jsonl").write_bytes(format_json_lines([1], USERS[:1], **{name: 2**42}))
+    arguments = [empty_cluster, "import", "--items", path, "--wait"]
+    assert f'line 1: "{name}" looks like an expire time' in get_error_output(*arguments)
+    assert 'no row has the column "x"' in get_error_output(
+        *arguments, "--ignore-column", name, "--expire-column=x"
+    )
+    run_command(*arguments, "--ignore-column", name)
+    assert_items(client, [1], USERS[:1])
+    run_command(*arguments, "--expire-column", name)
+    assert_items(client, [1], USERS[:1], [2**42])
+
+
+def test_every_ignored_field_is_named(empty_cluster, tmp_path):
+    names = sorted(
+        ["bottle", "exp_group", "experiment", "live_topic", *(f"field_{index}" for index in range(20))]
+    )
+    (path := tmp_path / "i.jsonl").write_bytes(
+        format_json_lines([1], USERS[:1], **dict.fromkeys(names, np.nan))
+    )
+    assert f"ignored: {', '.join(names)}\n" in run_command(empty_cluster, "import", "--items", path).stderr
+
+
+@pytest.mark.parametrize(("time", "unit"), [(1_900_000_000, "in seconds"), (19 * 10**14, "in microseconds")])
+def test_time_in_another_unit_is_refused_before_any_write(empty_cluster, client, tmp_path, time, unit):
+    position = client.take_snapshot().cutoff_position
+    times = save_array(tmp_path / "t.npy", [-1] * 19 + [time])
+    arguments = ["--items", save_array(tmp_path / "i.npy", USERS), "--expire-times", times, "--batch-size=1"]
+    assert f"t.npy: row 19 (ID 19): the time is {time}, which is probably {unit}" in get_error_output(
+        empty_cluster, "import", *arguments
+    )
+    assert client.get_status()["last_position"] == position
+
+
+def compress_with_zstd(data: bytes) -> bytes:
+    return subprocess.run(["zstd"], input=data, stdout=subprocess.PIPE, check=True).stdout
+
+
+@pytest.mark.parametrize(
+    ("extension", "compress"),
+    [("gz", gzip.compress), ("zst", compress_with_zstd), ("bz2", bz2.compress), ("xz", lzma.compress)],
+)
+def test_compressed_json_lines(empty_cluster, client, tmp_path, extension, compress):
+    path = tmp_path / f"i.jsonl.{extension}"
+    data = compress(format_json_lines(range(10), USERS[:10])) + compress(
+        format_json_lines(range(10, 20), USERS[10:])
+    )
+    for damaged_data in (data[:-2], data[:-40], data[:-30] + bytes([data[-30] ^ 1]) + data[-29:]):
+        path.write_bytes(damaged_data)
+        assert "damaged or truncated" in get_error_output(empty_cluster, "import", "--items", path)
+    path.write_bytes(data)
+    run_command(empty_cluster, "import", "--items", path, "--batch-size=100", "--cache-size=400", "--wait")
+    assert_items(client, range(20), USERS)
+
+
+def test_directory_of_part_files(empty_cluster, client, tmp_path):
+    (tmp_path / "day=1").mkdir()
+    (tmp_path / "day=1/part-2.json").write_bytes(format_json_lines([0, 1], USERS[:2]))
+    (tmp_path / "day=1/part-10.json.gz").write_bytes(gzip.compress(format_json_lines([1], USERS[2:3])))
+    for name in ("_SUCCESS", "day=1/.part-2.json.crc", "_committed_7"):
+        (tmp_path / name).write_text("marker")
+    for paths in ([tmp_path], list(tmp_path.iterdir())):
+        run_command(empty_cluster, "import", "--items", *paths, "--wait")
+        assert_items(client, [0, 1], USERS[[0, 2]])
+    (tmp_path / "_delta_log").mkdir()
+    assert "Delta Lake" in get_error_output(empty_cluster, "import", "--items", tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("name", "contents", "message"),
+    [
+        ("a.npz", b"PK\3\4", "a NumPy archive"),
+        ("a.hdf5", b"\x89HDF", "an HDF5 file"),
+        ("a.bvecs", b"\2\0\0\0", "a .bvecs file"),
+        ("a.csv", "id,vector".encode("utf-16"), "UTF-16 text"),
+    ],
+)
+def test_unsupported_format_is_named(empty_cluster, tmp_path, name, contents, message):
+    (tmp_path / name).write_bytes(contents)
+    assert f"{name}: cannot read {message}" in get_error_output(
+        empty_cluster, "import", "--items", tmp_path / name
+    )
+
+
+def test_missing_reader_says_what_to_install(empty_cluster, tmp_path, monkeypatch):
+    (tmp_path / "a.parquet").write_bytes(b"PAR1")
+    (tmp_path / "pyarrow.py").write_text("raise ImportError('no pyarrow')")
+    for variable in ("PYTHONPATH", "PATH"):
+        monkeypatch.setenv(variable, str(tmp_path))
+        assert "pip install pyarrow" in get_error_output(
+            empty_cluster, "import", "--items", tmp_path / "a.parquet"
+        )
+        assert "pip install pyarrow" in get_error_output(
+            empty_cluster, "export", "--format=parquet", "--directory", tmp_path / "lists"
+        )
+        assert list((tmp_path / "lists").iterdir()) == []
+
+
+def test_requests_fit_the_pacing_of_a_serving_cluster(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1, snapshot_interval_ms=200)
+    small = save_array(tmp_path / "small.npy", USERS)
+    run_command(cluster, "import", "--users", small, "--items", small, "--wait")
+    client = cluster.connect()
+    wait_until(lambda: client.get_status()["paced_user_count"] > 0, "the cluster paces writes")
+    status = client.get_status()
+    users = generate_vectors(min(8 * status["paced_user_count"], 80_000))  # They fit in one batch.
+    assert len(users) > status["paced_user_count"]
+    run_command(cluster, "import", "--users", save_array(tmp_path / "u.npy", users), "--replace", "--wait")
+    assert client.get_status()["last_position"] > status["last_position"] + 1
+    run_command(cluster, "backup", "--directory", tmp_path / "backup")
+    order = np.load(tmp_path / "backup/user_ids.npy").argsort()
+    assert np.array_equal(np.load(tmp_path / "backup/user_vectors.npy")[order], users)

@@ -117,12 +117,12 @@ def test_reinsertion_and_expiry(empty_cluster, client, load_rows):
     old, new = np.split(generate_vectors(2), 2)
     load_rows(empty_cluster, "user", [0], old)
     load_rows(empty_cluster, "item", [1], old)
-    load_rows(empty_cluster, "item", [1], old, [2**50])
+    load_rows(empty_cluster, "item", [1], old, [2**45])
     client.wait_until_visible(client.expire_items([1]))
     assert client.get_item(1) is None
     assert_contents(empty_cluster, [0], old, [], old[:0])
-    load_rows(empty_cluster, "item", [1], new, [2**51])
-    assert client.get_item(1).expire_time_ms == 2**51
+    load_rows(empty_cluster, "item", [1], new, [2**46])
+    assert client.get_item(1).expire_time_ms == 2**46
     assert_contents(empty_cluster, [0], old, [1], new)
 
 

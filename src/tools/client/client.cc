@@ -113,6 +113,16 @@ uint64_t Client::SendWrite(const pb::WriteRequest& request) {
   return channel_->RunCommand(command.GetArguments()).GetInteger();
 }
 
+RequestLimits Client::GetRequestLimits() {
+  if (std::chrono::steady_clock::now() < request_limits_expiry_) return request_limits_;
+  const pb::ClusterStatus status = GetStatus();
+  request_limits_ = {};
+  if (status.paced_item_count() > 0) request_limits_.item_count = status.paced_item_count();
+  if (status.paced_user_count() > 0) request_limits_.user_count = status.paced_user_count();
+  request_limits_expiry_ = std::chrono::steady_clock::now() + 500ms;
+  return request_limits_;
+}
+
 NeighborLists Client::GetLists(std::span<const uint64_t> user_ids, std::optional<uint64_t> snapshot,
                                uint32_t count) {
   Command command("KNN.GET");
@@ -197,18 +207,15 @@ pb::RoutingTable Client::GetRoutingTable() {
   return table;
 }
 
-pb::SnapshotRecord Client::PinSnapshot(std::optional<uint64_t> snapshot) {
+PinnedSnapshot Client::PinSnapshot(std::optional<uint64_t> snapshot) {
   // Two newer snapshots may be published between reading the newest record and the first export.
   constexpr int kMaxAttemptCount = 10;
   for (int attempt = 1;; ++attempt) {
     pb::RecordRequest record_request;
     if (snapshot) record_request.set_snapshot(*snapshot);
-    pb::SnapshotRecord record = GetRecord(record_request);
-    pb::ExportRequest request;
-    request.set_snapshot(record.snapshot());
+    const pb::SnapshotRecord record = GetRecord(record_request);
     try {
-      ExportShard(request);
-      return record;
+      return {record, ExportOffsets(record.snapshot())};
     } catch (const Error& error) {
       if (error.GetCode() != ErrorCode::kGone || snapshot || attempt == kMaxAttemptCount) throw;
     }
@@ -240,6 +247,8 @@ void Client::RunAdminAction(const pb::AdminRequest& request) {
   Command command("KNN.ADMIN");
   if (request.has_drain_node()) command.AddArguments("DRAIN", request.drain_node());
   if (request.has_replan()) command.AddArguments("REPLAN");
+  if (request.has_snapshot_interval_ms())
+    command.AddArguments("SET", "SNAPSHOT-INTERVAL", request.snapshot_interval_ms());
   if (request.has_advance()) {
     const pb::AdminRequest::Advance& advance = request.advance();
     command.AddArguments("ADVANCE", "POSITION", advance.position(), "SNAPSHOT", advance.snapshot(), "TIME",
@@ -252,6 +261,12 @@ ClientOptions RotateEndpoints(ClientOptions options, size_t index) {
   std::vector<std::string>& endpoints = options.endpoints;
   if (!endpoints.empty()) std::ranges::rotate(endpoints, endpoints.begin() + index % endpoints.size());
   return options;
+}
+
+std::vector<Client> CreateClients(const ClientOptions& options, size_t client_count) {
+  std::vector<Client> clients;
+  for (size_t index = 0; index < client_count; ++index) clients.emplace_back(RotateEndpoints(options, index));
+  return clients;
 }
 
 }  // namespace snapknn::client

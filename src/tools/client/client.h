@@ -52,6 +52,17 @@ struct SearchResult {
 // Maps the name of each SOURCE to its stored offset.
 using SourceOffsets = std::map<std::string, uint64_t>;
 
+struct PinnedSnapshot {
+  pb::SnapshotRecord record;
+  SourceOffsets offsets;  // These are as of the snapshot's cutoff.
+};
+
+// A request of a bulk write should hold at most this many items or users, so that it delays no snapshot.
+struct RequestLimits {
+  uint64_t item_count = UINT64_MAX;
+  uint64_t user_count = UINT64_MAX;
+};
+
 // Holds one connection, opened on first use. Not thread-safe: use one client per thread. Every method retries
 // and fails over as ClientChannel::RunCommand describes, and throws Error.
 class Client {
@@ -65,6 +76,10 @@ class Client {
 
   // Returns the write's position. A request without a token gets a random one, so it is applied once.
   uint64_t SendWrite(const pb::WriteRequest& request);
+
+  // The limits change with the cluster's load. Call this before each request; it asks at most twice per
+  // second.
+  RequestLimits GetRequestLimits();
 
   // Reads `snapshot`, or by default the newest one. A `count` of 0 means k.
   NeighborLists GetLists(std::span<const uint64_t> user_ids, std::optional<uint64_t> snapshot = std::nullopt,
@@ -84,18 +99,23 @@ class Client {
   std::string GetStatusJson();
   pb::RoutingTable GetRoutingTable();
 
-  // Returns the record of `snapshot`, or by default of the newest one, which then stays exportable for 10
-  // minutes.
-  pb::SnapshotRecord PinSnapshot(std::optional<uint64_t> snapshot = std::nullopt);
+  // Keeps `snapshot`, or by default the newest one, exportable for 10 minutes.
+  PinnedSnapshot PinSnapshot(std::optional<uint64_t> snapshot = std::nullopt);
   pb::ExportReply ExportShard(const pb::ExportRequest& request);
-  SourceOffsets ExportOffsets(uint64_t snapshot);
   void RunAdminAction(const pb::AdminRequest& request);
 
  private:
+  SourceOffsets ExportOffsets(uint64_t snapshot);
+
   std::unique_ptr<ClientChannel> channel_;
+  RequestLimits request_limits_;
+  std::chrono::steady_clock::time_point request_limits_expiry_;
 };
 
 // Returns `options` with endpoint `index` (modulo their count) first, to spread several clients over them.
 ClientOptions RotateEndpoints(ClientOptions options, size_t index);
+
+// Returns clients that are spread over the endpoints.
+std::vector<Client> CreateClients(const ClientOptions& options, size_t client_count);
 
 }  // namespace snapknn::client

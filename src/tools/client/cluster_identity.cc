@@ -5,7 +5,7 @@
 namespace snapknn::client {
 
 void ClusterIdentity::CheckClusterId(const std::string& endpoint, const std::string& cluster_id) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (first_endpoint_.empty()) {
     first_endpoint_ = endpoint;
     cluster_id_ = cluster_id;

@@ -1,9 +1,9 @@
 // Keeps the connections of one job on one cluster.
 #pragma once
 
-#include <mutex>
 #include <string>
 
+#include "base/mutex.h"
 namespace snapknn::client {
 
 // Remembers the cluster ID that the first endpoint reported. The class is thread-safe.
@@ -13,9 +13,9 @@ class ClusterIdentity {
   void CheckClusterId(const std::string& endpoint, const std::string& cluster_id);
 
  private:
-  std::mutex mutex_;
-  std::string first_endpoint_;
-  std::string cluster_id_;
+  Mutex mutex_;
+  std::string first_endpoint_ ABSL_GUARDED_BY(mutex_);
+  std::string cluster_id_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace snapknn::client

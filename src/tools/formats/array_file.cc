@@ -9,11 +9,12 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "protocol/time_limits.h"
+#include "tools/formats/field_text.h"
 
 namespace snapknn::formats {
 namespace {
 
-constexpr int64_t kNever = -1;
 constexpr int64_t kNotATime = std::numeric_limits<int64_t>::min();
 
 ArrayLayout ParseLayout(const MappedFile& file) {
@@ -97,18 +98,19 @@ std::vector<float> ArrayFile::ReadVectors(uint64_t first_row, uint64_t row_count
   });
 }
 
-std::vector<uint64_t> ArrayFile::ReadIds(uint64_t first_row, uint64_t row_count) const {
+std::vector<uint64_t> ArrayFile::ReadIds(uint64_t first_row, uint64_t row_count, bool has_signed_ids) const {
   if (layout_.column_count != 1 || layout_.type.kind == ElementKind::kFloat ||
       layout_.type.kind == ElementKind::kDatetime) {
     throw Error(ErrorCode::kInvalid, "{}: expected one column of integer IDs, found {}", GetPath().string(),
                 DescribeArray());
   }
   return ConvertRows<uint64_t>(first_row, row_count, [&](auto value, uint64_t row, uint64_t) {
-    if (value < 0) {
-      throw Error(ErrorCode::kInvalid, "{}: row {}: ID {} is negative", GetPath().string(), row,
-                  static_cast<int64_t>(value));
+    try {
+      return value < 0 ? ConvertSignedId(static_cast<int64_t>(value), has_signed_ids)
+                       : static_cast<uint64_t>(value);
+    } catch (const Error& error) {
+      throw Error(ErrorCode::kInvalid, "{}: row {}: {}", GetPath().string(), row, error.what());
     }
-    return static_cast<uint64_t>(value);
   });
 }
 
@@ -121,7 +123,7 @@ std::vector<int64_t> ArrayFile::ReadTimes(uint64_t first_row, uint64_t row_count
   const bool is_datetime = layout_.type.kind == ElementKind::kDatetime;
   return ConvertRows<int64_t>(first_row, row_count, [&](auto value, uint64_t row, uint64_t) {
     auto time_ms = static_cast<__int128>(value);  // NOLINT(bugprone-signed-char-misuse): int8 is a number.
-    if (time_ms == (is_datetime ? kNotATime : kNever)) return kNever;
+    if (time_ms == (is_datetime ? kNotATime : kNeverExpires)) return kNeverExpires;
     if (is_datetime) time_ms = time_ms * layout_.type.unit_ns / 1'000'000;
     if (value < 0 || time_ms > std::numeric_limits<int64_t>::max()) {
       throw Error(ErrorCode::kInvalid, "{}: row {}: expire time {} ms is neither -1 (never) nor in [0, 2^63)",

@@ -28,8 +28,8 @@ class ArrayFile {
   std::vector<float> ReadVectors(uint64_t first_row, uint64_t row_count,
                                  std::span<const uint64_t> ids = {}) const;
 
-  // The array has one column of integers. Refuses negative values.
-  std::vector<uint64_t> ReadIds(uint64_t first_row, uint64_t row_count) const;
+  // The array has one column of integers. Refuses negative values without `has_signed_ids`.
+  std::vector<uint64_t> ReadIds(uint64_t first_row, uint64_t row_count, bool has_signed_ids = false) const;
 
   // Returns Unix milliseconds, or -1 for never. The array has one column of integers, which are returned
   // unchanged, or of datetime64, where NaT means never.

@@ -100,7 +100,7 @@ TEST_F(ArrayFileTest, RefusesMalformedFiles) {
   EXPECT_THAT([&] { ArrayFile(directory.GetPath() / "missing.npy"); },
               ThrowsError("missing.npy: No such file"));
   EXPECT_THAT([&] { OpenBytes("a.npy", ""); }, ThrowsError("a.npy: not a .npy file"));
-  EXPECT_THAT([&] { OpenNpy("|O", "(1,)", ""); }, ThrowsError("dtype '|O' is not supported"));
+  EXPECT_THAT([&] { OpenNpy("|O", "(1,)", ""); }, ThrowsError("the array holds Python objects"));
   EXPECT_THAT([&] { OpenNpy("<f4", "(1, 1, 1)", "1234"); }, ThrowsError("has 3 dimensions"));
   EXPECT_THAT([&] { OpenNpy("<f4", "(2, 1)", "1234"); }, ThrowsError("2 x 1 float32 values, but 4 bytes"));
   EXPECT_THAT([&] { OpenNpy("<f4", "(4294967296, 4294967296)", ""); }, ThrowsError("but 0 bytes"));

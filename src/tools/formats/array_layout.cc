@@ -51,7 +51,16 @@ ElementType ParseElementType(std::string_view value) {
   if (value.starts_with('[')) throw Error(ErrorCode::kInvalid, "structured dtypes are not supported");
   const std::string_view descriptor = value.substr(1, value.find(value[0], 1) - 1);
   const bool has_byte_order = descriptor.find_first_of("<>|=") == 0;
-  const auto entry = kTypes.find(descriptor.substr(has_byte_order ? 1 : 0));
+  const std::string_view type_code = descriptor.substr(has_byte_order ? 1 : 0);
+  if (type_code.starts_with('O')) {
+    throw Error(ErrorCode::kInvalid,
+                "the array holds Python objects; save vectors with numpy.stack(column), and IDs with "
+                "astype(\"uint64\")");
+  }
+  if (type_code.starts_with('U') || type_code.starts_with('S')) {
+    throw Error(ErrorCode::kInvalid, "the array holds strings; save IDs with astype(\"uint64\")");
+  }
+  const auto entry = kTypes.find(type_code);
   if (entry == kTypes.end()) {
     throw Error(ErrorCode::kInvalid,
                 "dtype '{}' is not supported; expected f2, f4, f8, i1 to i8, u1 to u8, or M8[D] to M8[ns]",
@@ -116,9 +125,7 @@ std::string GetElementTypeName(const ElementType& type) {
 
 ArrayLayout ParseNpyLayout(std::string_view file) {
   if (!file.starts_with(kNpyMagic)) {
-    throw Error(ErrorCode::kInvalid,
-                "not a .npy file: it does not start with \\x93NUMPY; other formats must be named *.fvecs, "
-                "*.fbin or *.jsonl");
+    throw Error(ErrorCode::kInvalid, "not a .npy file: it does not start with \\x93NUMPY");
   }
   CheckHeaderSize(file, 12);
   const int version = LoadValue<uint8_t>(file, 6);

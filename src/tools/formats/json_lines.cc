@@ -1,206 +1,196 @@
 #include "tools/formats/json_lines.h"
 
+#include <simdjson.h>
+
 #include <algorithm>
-#include <array>
-#include <boost/json/basic_parser_impl.hpp>
-#include <charconv>
 #include <cmath>
 #include <utility>
 
 #include "base/error.h"
+#include "protocol/cluster_config.h"
+#include "tools/formats/field_text.h"
+#include "tools/formats/line_reader.h"
 
 namespace snapknn::formats {
 namespace {
 
-namespace json = boost::json;
+namespace json = simdjson::ondemand;
 
-constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
-constexpr size_t kMaxQuotedBytes = 40;
+constexpr std::string_view kWhitespace = " \t\r\n";
 
-template <typename Number>
-bool ParseNumber(std::string_view text, Number& number) {
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
-  return error == std::errc() && end == text.data() + text.size();
+// Returns the contents of a string, or the first token of any other value.
+std::string_view GetText(json::value value) {
+  const std::string_view token = value.raw_json_token();
+  return token.starts_with('"') ? value.get_string().value()
+                                : token.substr(0, token.find_first_of(kWhitespace));
 }
 
-// Returns the float32 nearest to the float64 nearest to `text`. `approximation` is from Boost.JSON 1.81,
-// which errs by a few units in the last place of a float64. That matters only next to a midpoint of two
-// float32 values.
-float RoundToFloat(std::string_view text, double approximation) {
-  constexpr double kMaxRelativeError = 1e-12;
-  constexpr size_t kMaxShortestBytes = 24;  // The longest shortest representation of a float64.
-  const auto rounded = static_cast<float>(approximation * (1 - kMaxRelativeError));
-  if (text.size() <= kMaxShortestBytes && std::isnormal(rounded) &&
-      rounded == static_cast<float>(approximation * (1 + kMaxRelativeError))) {
-    return rounded;
-  }
-  ParseNumber(text, approximation);  // Leaves it unchanged outside the range of float64.
-  return static_cast<float>(approximation);
+// simdjson 3.0 returns a wrong value for a number below 1 that has more than 19 significant digits.
+bool HasFewDigits(std::string_view token) {
+  constexpr size_t kMaxDigitCount = 19;
+  return token.size() <= kMaxDigitCount + 2 ||
+         token.find_first_not_of("-0.") >= token.size() - kMaxDigitCount;
 }
 
-// Builds a JsonRow from the events of one line.
-class RowHandler {
+// Parses one line at a time, and reuses its buffers.
+class RowParser {
  public:
-  // NOLINTBEGIN(readability-identifier-naming): json::basic_parser prescribes these names.
-  static constexpr size_t max_array_size = SIZE_MAX;
-  static constexpr size_t max_object_size = SIZE_MAX;
-  static constexpr size_t max_string_size = SIZE_MAX;
-  static constexpr size_t max_key_size = SIZE_MAX;
-  using Status = json::error_code;
+  explicit RowParser(const TableOptions& options) : options_(options) {}
 
-  bool on_document_begin(Status&) { return StartRow(); }
-  bool on_document_end(Status&) { return FinishRow(); }
-  bool on_object_begin(Status&) { return OpenContainer(depth_ == 0, "an object"); }
-  bool on_array_begin(Status&) { return OpenContainer(depth_ == 1 && field_ == kVector, "an array"); }
-  bool on_object_end(size_t, Status&) { return CloseContainer(); }
-  bool on_array_end(size_t, Status&) { return CloseContainer(); }
-  bool on_key_part(json::string_view text, size_t, Status&) { return AppendPart(text); }
-  bool on_key(json::string_view text, size_t, Status&) { return StartField(TakeText(text)); }
-  bool on_string_part(json::string_view text, size_t, Status&) { return AppendPart(text); }
-  bool on_string(json::string_view text, size_t, Status&) { return AddString(TakeText(text)); }
-  bool on_number_part(json::string_view, Status&) { return true; }  // The parser receives whole lines.
-  bool on_int64(int64_t value, json::string_view text, Status&) { return AddNumber(text, value); }
-  bool on_uint64(uint64_t value, json::string_view text, Status&) { return AddNumber(text, value); }
-  bool on_double(double value, json::string_view text, Status&) { return AddNumber(text, value); }
-  bool on_bool(bool value, Status&) { return RefuseUnlessIgnored(value ? "true" : "false"); }
-  bool on_null(Status&) { return field_ == kExpireTime || RefuseUnlessIgnored("null"); }
-  bool on_comment_part(json::string_view, Status&) { return true; }
-  bool on_comment(json::string_view, Status&) { return true; }
-  // NOLINTEND(readability-identifier-naming)
-
-  const JsonRow& GetRow() const { return row_; }
+  // The row is valid until the next call.
+  TableRow ParseLine(std::string_view line) {
+    padded_line_.assign(line).append(simdjson::SIMDJSON_PADDING, ' ');
+    try {
+      json::document document = parser_.iterate(padded_line_.data(), line.size(), padded_line_.size());
+      const TableRow row = ParseObject(document.get_object());
+      if (document.current_location().error() != simdjson::OUT_OF_BOUNDS) {
+        throw Error(ErrorCode::kInvalid,
+                    "invalid JSON: text follows the object; each line must be one JSON object");
+      }
+      return row;
+    } catch (const simdjson::simdjson_error& error) {
+      throw Error(ErrorCode::kInvalid, "invalid JSON in {}; each line must be one JSON object ({})",
+                  QuoteText(line), error.what());
+    }
+  }
 
  private:
-  enum Field : uint8_t { kNone, kId, kVector, kExpireTime, kIgnored };
-
-  bool StartRow() {
-    row_.vector.clear();
-    row_.expire_time_ms.reset();
-    row_.ignored_fields.clear();
-    field_ = kNone;
-    has_field_ = {};
-    return true;
-  }
-
-  bool FinishRow() {
-    if (has_field_[kId] && has_field_[kVector]) return true;
-    throw Error(ErrorCode::kInvalid, R"(the object has no field "{}")", has_field_[kId] ? "vector" : "id");
-  }
-
-  bool OpenContainer(bool is_expected, std::string_view description) {
-    if (!is_expected) RefuseUnlessIgnored(description);
-    ++depth_;
-    return true;
-  }
-
-  bool CloseContainer() {
-    --depth_;
-    return true;
-  }
-
-  bool AppendPart(std::string_view text) {
-    parts_ += text;
-    return true;
-  }
-
-  std::string TakeText(std::string_view last_part) { return std::exchange(parts_, {}).append(last_part); }
-
-  bool StartField(const std::string& name) {
-    if (depth_ > 1) return true;
-    field_ = name == "id"               ? kId
-             : name == "vector"         ? kVector
-             : name == "expire_time_ms" ? kExpireTime
-                                        : kIgnored;
-    if (field_ == kIgnored) {
-      row_.ignored_fields.push_back(name.substr(0, kMaxQuotedBytes));
-    } else if (std::exchange(has_field_[field_], true)) {
-      throw Error(ErrorCode::kInvalid, R"(the field "{}" occurs twice)", name);
+  TableRow ParseObject(json::object object) {
+    TableRow row;
+    bool has_id = false;
+    bool has_vector = false;
+    unread_fields_.clear();
+    for (json::field field : object) {
+      const std::string_view name = field.unescaped_key();
+      const auto match_name = [name](std::string_view column, bool& has_column) {
+        if (column.empty() || name != column) return false;
+        if (!std::exchange(has_column, true)) return true;
+        throw Error(ErrorCode::kInvalid, "the field {} occurs twice", QuoteText(name));
+      };
+      if (match_name(options_.id_column, has_id)) {
+        row.id = ParseId(GetText(field.value()), options_.has_signed_ids);
+      } else if (match_name(options_.vector_column, has_vector)) {
+        ParseVectorField(field.value());
+      } else if (match_name(options_.expire_column, row.has_expire_column)) {
+        row.expire_time_ms = ParseExpireTime(GetText(field.value()));
+      } else {
+        unread_fields_.push_back(name);
+      }
     }
-    return true;
+    if (!has_id) ThrowMissingField(options_.id_column, "--id-column");
+    if (!has_vector) ThrowMissingField(options_.vector_column, "--vector-column");
+    row.vector = vector_;
+    row.unread_columns = unread_fields_;
+    return row;
   }
 
-  bool AddString(std::string_view text) {
-    return StoreInteger(text) || RefuseUnlessIgnored(fmt::format(R"("{}")", text.substr(0, kMaxQuotedBytes)));
+  void ParseVectorField(json::value value) {
+    const std::string_view token = value.raw_json_token();
+    if (token.starts_with('[')) return ParseValues(value.get_array());
+    if (token.starts_with('{')) return ParseSparkVector(value.get_object());
+    if (token.starts_with('"')) return ParseVector(value.get_string(), vector_);
+    throw Error(ErrorCode::kInvalid, "{} is {}, but must be an array of numbers; fill or drop the row",
+                QuoteText(options_.vector_column), QuoteText(GetText(value)));
   }
 
-  bool AddNumber(std::string_view text, double approximation) {
-    if (field_ != kVector || depth_ != 2) {
-      return StoreInteger(text) || RefuseUnlessIgnored(text.substr(0, kMaxQuotedBytes));
+  void ParseValues(json::array array) {
+    vector_.clear();
+    for (json::value element : array) {
+      const std::string_view token = element.raw_json_token();
+      double number = 0;
+      if (HasFewDigits(token) && element.get_double().get(number) == simdjson::SUCCESS &&
+          std::isfinite(static_cast<float>(number))) {
+        vector_.push_back(static_cast<float>(number));
+      } else {
+        vector_.push_back(
+            ParseVectorValue(token.substr(0, token.find_first_of(kWhitespace)), vector_.size()));
+      }
     }
-    if (!std::isfinite(row_.vector.emplace_back(RoundToFloat(text, approximation)))) {
-      throw Error(ErrorCode::kInvalid, "vector[{}]: {} overflows float32", row_.vector.size() - 1,
-                  text.substr(0, kMaxQuotedBytes));
+  }
+
+  // A dense vector has only `values`. A sparse one also has `size` and `indices`.
+  void ParseSparkVector(json::object object) {
+    std::optional<uint64_t> size;
+    std::vector<uint64_t> indices;
+    vector_.clear();
+    for (json::field field : object) {
+      const std::string_view name = field.unescaped_key();
+      if (field.value().is_null()) continue;
+      if (name == "values") ParseValues(field.value().get_array());
+      if (name == "size") size = field.value().get_uint64().value();
+      if (name == "indices") {
+        for (const uint64_t index : field.value().get_array()) indices.push_back(index);
+      }
     }
-    return true;
+    if (!size && indices.empty()) return;
+    if (!size || *size > kMaxDimension || indices.size() != vector_.size() ||
+        std::ranges::adjacent_find(indices, std::greater_equal()) != indices.end() ||
+        (!indices.empty() && indices.back() >= *size)) {
+      throw Error(ErrorCode::kInvalid,
+                  "a sparse vector needs a size of at most {}, and one ascending index below it per value",
+                  kMaxDimension);
+    }
+    const std::vector<float> values = std::exchange(vector_, std::vector<float>(*size));
+    for (size_t entry = 0; entry < values.size(); ++entry) vector_[indices[entry]] = values[entry];
   }
 
-  bool StoreInteger(std::string_view text) {
-    if (field_ == kId) return ParseNumber(text, row_.id);
-    // pandas stores an integer column with nulls as float64, which holds a time exactly, but not an ID.
-    if (text.ends_with(".0")) text.remove_suffix(2);
-    return field_ == kExpireTime && ParseNumber(text, row_.expire_time_ms.emplace()) &&
-           row_.expire_time_ms >= -1;
+  [[noreturn]] void ThrowMissingField(std::string_view name, std::string_view flag) const {
+    std::vector<std::string> names(unread_fields_.size());
+    std::ranges::transform(unread_fields_, names.begin(), QuoteText);
+    throw Error(ErrorCode::kInvalid, "the object has no field {}; {}", QuoteText(name),
+                names.empty()
+                    ? "fill or drop the row"
+                    : fmt::format("add it, or pass {} with one of {}", flag, fmt::join(names, ", ")));
   }
 
-  bool RefuseUnlessIgnored(std::string_view value) const {
-    static constexpr std::array<std::string_view, kIgnored> kExpectations = {
-        "each line must be one JSON object", R"("id" must be an integer from 0 to 2^64-1)",
-        R"("vector" must be an array of numbers)",
-        R"("expire_time_ms" must be -1 (never) or Unix milliseconds)"};
-    if (field_ == kIgnored) return true;
-    throw Error(ErrorCode::kInvalid, "{}, found {}", kExpectations[field_], value);
-  }
-
-  JsonRow row_;
-  size_t depth_ = 0;
-  Field field_ = kNone;
-  std::array<bool, kIgnored> has_field_ = {};
-  std::string parts_;
+  const TableOptions& options_;
+  json::parser parser_;
+  std::string padded_line_;
+  std::vector<float> vector_;
+  std::vector<std::string_view> unread_fields_;
 };
 
-// Removes the prefix that ends with the first newline at or after `min_size`, and returns it.
-std::string_view TakeLines(std::string_view& text, size_t min_size = 0) {
-  const std::string_view lines = text.substr(0, std::min(text.find('\n', min_size), text.size()) + 1);
-  text.remove_prefix(lines.size());
-  return lines;
+void VisitLines(const std::filesystem::path& path, const TableOptions& options, const LineBlock& block,
+                RowVisitor visit) {
+  RowParser parser(options);
+  for (std::string_view text = block.text; !text.empty();) {
+    std::string_view line = text.substr(0, text.find('\n'));
+    text.remove_prefix(std::min(line.size() + 1, text.size()));
+    // Concatenated files have the mark at the start of any line.
+    if (line.starts_with(kByteOrderMark)) line.remove_prefix(kByteOrderMark.size());
+    if (line.find_first_not_of(kWhitespace) == std::string_view::npos) continue;
+    try {
+      visit(parser.ParseLine(line));
+    } catch (const Error& error) {
+      throw Error(ErrorCode::kInvalid, "{}: line {}: {}", path.string(), block.ComputeLineNumber(line.data()),
+                  error.what());
+    }
+  }
 }
 
-void ParseLine(json::basic_parser<RowHandler>& parser, std::string_view line) {
-  json::error_code error;
-  parser.reset();
-  const size_t size = parser.write_some(/*more=*/false, line.data(), line.size(), error);
-  if (!error && size == line.size()) return;
-  const std::string_view rest = line.substr(size, kMaxQuotedBytes);
-  throw Error(ErrorCode::kInvalid, "invalid JSON at byte {} ({}): {}", size + 1,
-              error ? error.message() : "text after the object", rest.substr(0, rest.find_first_of("\r\n")));
-}
+class JsonLinesReader : public TableReader {
+ public:
+  JsonLinesReader(const std::filesystem::path& path, TableOptions options, ChunkSize chunk_size)
+      : path_(path), options_(std::move(options)), chunk_size_(chunk_size), lines_(path) {}
+
+  TableChunk ReadChunk() override {
+    const LineBlock block = lines_.ReadBlock(chunk_size_.text_bytes);
+    if (block.text.empty()) return {};
+    return std::bind_front(VisitLines, path_, options_, block);
+  }
+
+ private:
+  std::filesystem::path path_;
+  TableOptions options_;
+  ChunkSize chunk_size_;
+  LineReader lines_;
+};
 
 }  // namespace
 
-JsonLinesFile::JsonLinesFile(std::filesystem::path path, size_t chunk_bytes) : file_(std::move(path)) {
-  std::string_view text = file_.GetBytes();
-  if (text.substr(0, 4).find('\0') != std::string_view::npos) {
-    throw Error(ErrorCode::kInvalid, "{}: the file is UTF-16 or binary; JSON Lines must be UTF-8",
-                file_.GetPath().string());
-  }
-  while (!text.empty()) chunks_.push_back(TakeLines(text, chunk_bytes));
-}
-
-void JsonLinesFile::VisitRows(size_t chunk_index, const std::function<void(const JsonRow&)>& visit) const {
-  json::basic_parser<RowHandler> parser({});
-  for (std::string_view text = chunks_[chunk_index]; !text.empty();) {
-    std::string_view line = TakeLines(text);
-    // Concatenated files have the mark at the start of any line.
-    if (line.starts_with(kByteOrderMark)) line.remove_prefix(kByteOrderMark.size());
-    if (line.find_first_not_of(" \t\r\n") == std::string_view::npos) continue;
-    try {
-      ParseLine(parser, line);
-      visit(parser.handler().GetRow());
-    } catch (const Error& error) {
-      throw Error(ErrorCode::kInvalid, "{}: line {}: {}", file_.GetPath().string(),
-                  1 + std::count(file_.GetBytes().data(), line.data(), '\n'), error.what());
-    }
-  }
+std::unique_ptr<TableReader> OpenJsonLines(const std::filesystem::path& path, const TableOptions& options,
+                                           ChunkSize chunk_size) {
+  return std::make_unique<JsonLinesReader>(path, options, chunk_size);
 }
 
 }  // namespace snapknn::formats

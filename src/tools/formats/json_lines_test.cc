@@ -18,12 +18,25 @@ using ::testing::HasSubstr;
 using ::testing::IsEmpty;
 using ::testing::ThrowsMessage;
 
+struct JsonRow {
+  uint64_t id;
+  std::vector<float> vector;
+  std::optional<int64_t> expire_time_ms;
+  std::vector<std::string> unread_columns;
+};
+
 std::vector<JsonRow> ReadRows(std::string_view contents, size_t chunk_bytes = 1) {
   const TemporaryDirectory directory;
-  const JsonLinesFile file(directory.WriteFile("a.jsonl", contents), chunk_bytes);
+  const auto reader =
+      OpenJsonLines(directory.WriteFile("a.jsonl", contents), {}, {.text_bytes = chunk_bytes});
   std::vector<JsonRow> rows;
-  for (size_t index = 0; index < file.GetChunkCount(); ++index) {
-    file.VisitRows(index, [&](const JsonRow& row) { rows.push_back(row); });
+  while (const TableChunk chunk = reader->ReadChunk()) {
+    chunk([&](const TableRow& row) {
+      rows.push_back({row.id,
+                      {row.vector.begin(), row.vector.end()},
+                      row.expire_time_ms,
+                      {row.unread_columns.begin(), row.unread_columns.end()}});
+    });
   }
   return rows;
 }
@@ -42,6 +55,19 @@ TEST(JsonLinesTest, AcceptsByteOrderMarkCrlfAndBlankLinesAtAnyChunkSize) {
 TEST(JsonLinesTest, AcceptsAnExpireTimeFromAFloatingPointColumn) {
   EXPECT_EQ(ReadRows(R"({"id": 0, "vector": [], "expire_time_ms": 1900000000000.0})")[0].expire_time_ms,
             1'900'000'000'000);
+}
+
+TEST(JsonLinesTest, AcceptsNanInAnUnreadField) {
+  EXPECT_THAT(ReadRows(R"({"a": NaN, "id": 1, "b": [-Infinity], "vector": [2]})"),
+              ElementsAre(FieldsAre(1, ElementsAre(2), std::nullopt, ElementsAre("a", "b"))));
+}
+
+TEST(JsonLinesTest, ReadsTheVectorsOfSparkAndPgvector) {
+  for (const char* vector : {R"("[0,2.5,0]")", R"({"type": 1, "size": null, "values": [0, 2.5, 0]})",
+                             R"({"type": 0, "size": 3, "indices": [1], "values": [2.5]})"}) {
+    EXPECT_THAT(ReadRows(fmt::format(R"({{"id": 0, "vector": {}}})", vector))[0].vector,
+                ElementsAre(0, 2.5, 0));
+  }
 }
 
 TEST(JsonLinesTest, RoundsLikeACastFromFloat64) {
@@ -72,24 +98,27 @@ TEST(JsonLinesTest, EqualsStrtodInEveryNotation) {
 
 TEST(JsonLinesTest, NamesTheLineAndTheProblem) {
   const std::vector<std::pair<std::string, std::string>> cases = {
-      {R"({"id": -1, "vector": []})", R"("id" must be an integer from 0 to 2^64-1, found -1)"},
-      {R"({"id": 18446744073709551616})",
-       R"("id" must be an integer from 0 to 2^64-1, found 18446744073709551616)"},
-      {R"({"id": 1.0})", R"("id" must be an integer from 0 to 2^64-1, found 1.0)"},
-      {R"({"id": "a\n"})", "\"id\" must be an integer from 0 to 2^64-1, found \"a\n\""},
+      {R"({"id": -1, "vector": []})", "ID -1 is negative; pass --signed-ids"},
+      {R"({"id": 18446744073709551616})", R"(ID "18446744073709551616" is not an integer of up to 64 bits)"},
+      {R"({"id": 1.0})", R"(ID "1.0" is not an integer of up to 64 bits; a floating-point ID)"},
+      {R"({"id": "a\nb"})", R"(ID "a\nb" is not an integer)"},
       {R"({"id": 1, "id": 2})", R"(the field "id" occurs twice)"},
-      {R"({"id": 1})", R"(the object has no field "vector")"},
+      {R"({"id": 1, "v": [1]})",
+       R"(the object has no field "vector"; add it, or pass --vector-column with one of "v")"},
       {R"({"vector": [1]})", R"(the object has no field "id")"},
-      {R"({"vector": 1})", R"("vector" must be an array of numbers, found 1)"},
-      {R"({"vector": [[1]]})", R"("vector" must be an array of numbers, found an array)"},
-      {R"({"vector": [null]})", R"("vector" must be an array of numbers, found null)"},
-      {R"({"vector": [0, 1e39]})", "vector[1]: 1e39 overflows float32"},
-      {R"({"vector": [1e999]})", "vector[0]: 1e999 overflows float32"},
-      {R"({"vector": [NaN]})", "invalid JSON at byte 13 (syntax error): NaN]}"},
-      {R"({"expire_time_ms": -2})", R"("expire_time_ms" must be -1 (never) or Unix milliseconds, found -2)"},
-      {R"({"id": 1, "vector": []} {})", "invalid JSON at byte 25 (text after the object): {}"},
+      {R"({"vector": null})", R"("vector" is "null", but must be an array of numbers)"},
+      {R"({"vector": [[1]]})", R"(vector[0]: "[" is not a number)"},
+      {R"({"vector": [null]})", R"(vector[0]: "null" is not a number)"},
+      {R"({"vector": [0, 1e39]})", R"(vector[1]: "1e39" overflows float32)"},
+      {R"({"vector": [1e999]})", R"(vector[0]: "1e999" overflows float32)"},
+      {R"({"vector": [NaN]})", R"(vector[0]: "NaN" is not finite)"},
+      {R"({"vector": {"size": 2, "indices": [2], "values": [1]}})", "a sparse vector needs"},
+      {R"({"expire_time_ms": -2})", R"(the expire time "-2" must be Unix milliseconds)"},
+      {R"({"id": 1, "vector": []} {})", "invalid JSON: text follows the object"},
       {R"({"id": 1, "vector": [1)", "invalid JSON"},
-      {"[1]", "each line must be one JSON object, found an array"}};
+      {R"({"id": 1, "vector": [1 2]})", "invalid JSON"},
+      {R"({"id": 1, "vector": [1], "a": {"id": 2, "vector": [1]})", "invalid JSON"},
+      {"[1]", R"(invalid JSON in "[1]"; each line must be one JSON object)"}};
   for (const auto& [line, message] : cases) {
     EXPECT_THAT([&] { ReadRows("{\"id\": 0, \"vector\": []}\n\n" + line); },
                 ThrowsMessage<Error>(HasSubstr("a.jsonl: line 3: " + message)));

@@ -4,109 +4,25 @@
 
 #include <algorithm>
 #include <deque>
-#include <functional>
 #include <future>
 
-#include "base/bytes.h"
 #include "base/directories.h"
 #include "base/error.h"
 #include "tools/client/client.h"
-#include "tools/formats/npy_writer.h"
+#include "tools/transfer/export_files.h"
 #include "tools/transfer/manifest.h"
 #include "tools/transfer/progress_bar.h"
+#include "tools/transfer/snapshot_wait.h"
 
 namespace snapknn::transfer {
 namespace {
-
-// The output files, which receive one shard at a time.
-class ExportFiles {
- public:
-  ExportFiles(const ExportOptions& options, Manifest manifest)
-      : directory_(options.directory), manifest_(std::move(manifest)) {
-    using Reply = pb::ExportReply;
-    AddColumn<uint64_t>(kUserIdsFile, &Reply::user_ids, &Reply::user_ids);
-    if (options.with_lists) {
-      const uint64_t list_length = std::min<uint64_t>(manifest_.k, manifest_.item_count);
-      AddColumn<uint64_t>(kNeighborIdsFile, &Reply::neighbor_ids, &Reply::user_ids, list_length);
-      AddColumn<double>(kNeighborScoresFile, &Reply::neighbor_scores, &Reply::user_ids, list_length);
-    }
-    if (options.with_vectors) {
-      AddColumn<float>(kUserVectorsFile, &Reply::user_vectors, &Reply::user_ids, manifest_.dimension);
-      AddColumn<uint64_t>(kItemIdsFile, &Reply::item_ids, &Reply::item_ids);
-      AddColumn<float>(kItemVectorsFile, &Reply::item_vectors, &Reply::item_ids, manifest_.dimension);
-      AddColumn<int64_t>(kExpireTimesFile, &Reply::expire_times, &Reply::item_ids);
-    }
-  }
-
-  void AppendShard(const pb::ExportReply& shard) {
-    for (const Column& column : columns_) column.append_shard(shard);
-  }
-
-  void Commit() {
-    for (const Column& column : columns_) {
-      column.commit();
-      manifest_.file_checksums[column.name] = ComputeFileChecksum(directory_ / column.name);
-    }
-    WriteManifest(directory_, manifest_);
-  }
-
- private:
-  using BlobGetter = const std::string& (pb::ExportReply::*)() const;
-
-  struct Column {
-    const char* name;
-    std::function<void(const pb::ExportReply&)> append_shard;
-    std::function<void()> commit;
-  };
-
-  // The column has one row per ID of `get_ids`.
-  template <typename T>
-  void AddColumn(const char* name, BlobGetter get_values, BlobGetter get_ids,
-                 std::optional<uint64_t> column_count = std::nullopt) {
-    const auto writer = std::make_shared<formats::NpyWriter<T>>(directory_ / name, column_count);
-    const auto append_shard = [=](const pb::ExportReply& shard) {
-      writer->AppendRows((shard.*get_ids)().size() / sizeof(uint64_t), CopyArray<T>((shard.*get_values)()));
-    };
-    const uint64_t expected_count =
-        get_ids == &pb::ExportReply::user_ids ? manifest_.user_count : manifest_.item_count;
-    const auto commit = [=] {
-      if (writer->GetRowCount() != expected_count) {
-        throw Error(ErrorCode::kInvalid, "the shards hold {} rows for {}, but the snapshot's record has {}",
-                    writer->GetRowCount(), name, expected_count);
-      }
-      writer->Commit();
-    };
-    columns_.push_back({name, append_shard, commit});
-  }
-
-  std::filesystem::path directory_;
-  Manifest manifest_;
-  std::vector<Column> columns_;
-};
-
-// Returns the record of a snapshot that the cluster now keeps exportable.
-pb::SnapshotRecord PinSnapshot(client::Client& client, std::optional<uint64_t> snapshot) {
-  constexpr int kMaxAttemptCount = 10;
-  for (int attempt = 1;; ++attempt) {
-    pb::RecordRequest record_request;
-    if (snapshot) record_request.set_snapshot(*snapshot);
-    pb::SnapshotRecord record = client.GetRecord(record_request);
-    pb::ExportRequest request;
-    request.set_snapshot(record.snapshot());
-    try {
-      client.ExportShard(request);
-      return record;
-    } catch (const Error& error) {
-      if (error.GetCode() != ErrorCode::kGone || snapshot || attempt == kMaxAttemptCount) throw;
-    }
-  }
-}
 
 Manifest CreateManifest(const pb::ClusterStatus& cluster, const pb::SnapshotRecord& record) {
   return {.dimension = cluster.dimension(),
           .k = cluster.k(),
           .metric = cluster.metric(),
           .window_ms = cluster.window_ms(),
+          .exclusion_limit = cluster.exclusion_limit(),
           .snapshot = record.snapshot(),
           .cutoff_position = record.cutoff_position(),
           .cutoff_time_ms = record.cutoff_time_ms(),
@@ -121,15 +37,11 @@ Manifest CreateManifest(const pb::ClusterStatus& cluster, const pb::SnapshotReco
 void CopyShards(const ExportOptions& options, uint64_t snapshot, uint32_t shard_count, ExportFiles& files) {
   pb::ExportRequest request;
   request.set_snapshot(snapshot);
-  request.set_with_lists(options.with_lists);
+  request.set_with_lists(options.list_format != ListFormat::kNone);
   request.set_with_users(options.with_vectors);
   request.set_with_items(options.with_vectors);
 
-  std::vector<client::Client> clients;
-  clients.reserve(options.connection_count);
-  for (size_t index = 0; index < options.connection_count; ++index) {
-    clients.emplace_back(client::RotateEndpoints(options.client, index));
-  }
+  std::vector<client::Client> clients = client::CreateClients(options.client, options.connection_count);
   ProgressBar progress_bar("Exporting", shard_count);
   std::deque<std::future<pb::ExportReply>> pending_shards;
   for (uint32_t next_shard = 0; next_shard < shard_count || !pending_shards.empty();) {
@@ -152,15 +64,17 @@ void RunExport(const ExportOptions& options) {
                 options.directory.string());
   }
   client::Client client(options.client);
+  client.CheckEndpoints();
+  if (options.covers_acknowledged_writes && !options.snapshot) PublishAcknowledgedWrites(options.client);
   const pb::ClusterStatus cluster = client.GetStatus();
   if (options.snapshot > cluster.snapshot().snapshot()) {
     throw Error(ErrorCode::kInvalid, "--snapshot {} is not published; the newest snapshot is {}",
                 *options.snapshot, cluster.snapshot().snapshot());
   }
-  const pb::SnapshotRecord record = PinSnapshot(client, options.snapshot);
+  const auto [record, offsets] = client.PinSnapshot(options.snapshot);
 
-  CreateDurableDirectory(options.directory, std::filesystem::perms::all);
-  ExportFiles files(options, CreateManifest(cluster, record));
+  CreateDurableDirectory(options.directory);
+  ExportFiles files(options, CreateManifest(cluster, record), offsets);
   CopyShards(options, record.snapshot(), cluster.shard_count(), files);
   files.Commit();
 

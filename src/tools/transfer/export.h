@@ -1,4 +1,4 @@
-// Writes one snapshot as .npy files. A backup is an export with the vectors and without the lists.
+// Writes one snapshot as files. A backup is an export with the vectors and without the lists.
 #pragma once
 
 #include <cstdint>
@@ -9,13 +9,18 @@
 
 namespace snapknn::transfer {
 
+enum class ListFormat : uint8_t { kNone, kNpy, kParquet };
+
 struct ExportOptions {
   client::ClientOptions client;
   size_t connection_count = 4;
-  std::filesystem::path directory;   // Missing or empty.
-  std::optional<uint64_t> snapshot;  // By default the newest one.
-  bool with_lists = true;
-  bool with_vectors = false;  // Of users and items, with the expire times.
+  std::filesystem::path directory;   // It must be missing or empty.
+  std::optional<uint64_t> snapshot;  // The default is the newest snapshot.
+  // Unless `snapshot` is set, the export first takes a snapshot if an acknowledged write is not published.
+  bool covers_acknowledged_writes = false;
+  ListFormat list_format = ListFormat::kNpy;
+  bool with_vectors = false;  // This includes everything that a restore needs.
+  bool has_signed_ids = false;
 };
 
 // Holds up to `connection_count` shards in memory. Reports to the user on the standard streams.

@@ -5,7 +5,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
-#include <mutex>
+#include <map>
 #include <optional>
 #include <span>
 #include <utility>
@@ -13,6 +13,10 @@
 #include "base/bytes.h"
 #include "base/error.h"
 #include "base/hash.h"
+#include "base/mutex.h"
+#include "protocol/time_limits.h"
+#include "tools/formats/field_text.h"
+#include "tools/transfer/job_streams.h"
 #include "tools/transfer/progress_bar.h"
 
 namespace snapknn::transfer {
@@ -20,6 +24,10 @@ namespace {
 
 // Bounds the hash set of one pass of MarkSupersededRows to about 600 MB.
 constexpr uint64_t kRowsPerDeduplicationPass = 50'000'000;
+
+// A float32 typically takes 12 to 20 bytes of text.
+constexpr size_t kTextBytesPerByte = 4;
+constexpr size_t kMaxTextBytes = 16 << 20;
 
 using IdBatch = std::vector<uint64_t>;
 
@@ -32,43 +40,77 @@ uint64_t HashRows(RowKind kind, const RowBatch& rows) {
   return hash;
 }
 
-// Returns the IDs of each batch.
-std::vector<IdBatch> ValidateBatches(ImportPlan& plan, size_t cache_bytes, ParallelRunner& runner) {
-  const int64_t now_ms = absl::ToUnixMillis(absl::Now());
-  std::vector<IdBatch> ids(plan.batches.size());
-  ProgressBar progress_bar("Checking", plan.batches.size());
-  std::mutex mutex;
-  size_t first_invalid_index = SIZE_MAX;
-  std::optional<Error> first_error;
-  runner.RunTasks(plan.batches.size(), [&](size_t index) {
-    if (const std::lock_guard lock(mutex); index > first_invalid_index) return;
-    PlannedBatch& batch = plan.batches[index];
-    try {
-      RowBatch rows = batch.source->ReadBatch(batch.batch_index);
-      batch.content_hash = HashRows(batch.kind, rows);
-      batch.is_superseded.resize(rows.ids.size());
-      ids[index] = rows.ids;
-      const auto expired_row_count =
-          std::ranges::count_if(rows.expire_times, [&](int64_t time) { return time >= 0 && time <= now_ms; });
-      const std::lock_guard lock(mutex);
-      plan.expired_row_count += expired_row_count;
-      plan.ignored_fields.merge(rows.ignored_fields);
-      const size_t byte_count = rows.vectors.capacity() * sizeof(float) +
-                                (rows.ids.capacity() + rows.expire_times.capacity()) * sizeof(uint64_t);
-      if (batch.source->IsText() && byte_count <= cache_bytes) {
-        cache_bytes -= byte_count;
-        batch.cached_rows = std::move(rows);
-      }
-    } catch (const Error& error) {
-      const std::lock_guard lock(mutex);
-      if (index < first_invalid_index) first_error = error;
-      first_invalid_index = std::min(first_invalid_index, index);
+// Reads every chunk of a plan's sources, and appends a batch for each to the plan.
+class SourceValidator {
+ public:
+  SourceValidator(ImportPlan& plan, size_t cache_bytes, size_t row_count_hint, int64_t now_ms)
+      : plan_(plan), row_count_hint_(row_count_hint), now_ms_(now_ms), free_cache_bytes_(cache_bytes) {}
+
+  // Returns the IDs of each batch.
+  std::vector<IdBatch> ValidateSources(ParallelRunner& runner) {
+    std::vector<JobStream> streams;
+    for (size_t index = 0; index < plan_.sources.size(); ++index) streams.push_back(CreateStream(index));
+    RunJobStreams(std::move(streams), runner);
+    std::vector<IdBatch> ids;
+    for (auto& [position, result] : results_) {
+      plan_.batches.push_back(std::move(result.batch));
+      ids.push_back(std::move(result.ids));
     }
-    progress_bar.AddProgress(1);
-  });
-  if (first_error) throw Error(*first_error);
-  return ids;
-}
+    return ids;
+  }
+
+ private:
+  struct ValidatedChunk {
+    PlannedBatch batch;
+    IdBatch ids;
+  };
+
+  JobStream CreateStream(size_t source_index) {
+    return [this, source_index, chunk_index = size_t{0},
+            reader = std::shared_ptr<formats::TableReader>()]() mutable -> Job {
+      if (!reader) reader = plan_.sources[source_index].open_reader();
+      formats::TableChunk chunk = reader->ReadChunk();
+      if (!chunk) return {};
+      return [this, chunk, batch = PlannedBatch{source_index, chunk_index++}](size_t) {
+        ValidateChunk(chunk, batch);
+      };
+    };
+  }
+
+  void ValidateChunk(const formats::TableChunk& chunk, PlannedBatch batch) {
+    const RowSource& source = plan_.sources[batch.source_index];
+    RowBatch rows = ReadRowBatch(source, chunk, plan_.rules, row_count_hint_);
+    if (rows.ids.empty()) return;
+    progress_bar_.AddProgress(rows.ids.size());
+    batch.content_hash = HashRows(source.kind, rows);
+    batch.is_superseded.resize(rows.ids.size());
+    IdBatch ids = rows.ids;
+    const auto expired_row_count =
+        std::ranges::count_if(rows.expire_times, [&](int64_t time) { return time >= 0 && time <= now_ms_; });
+    if (!source.is_array) rows.vectors.shrink_to_fit();
+    const size_t byte_count = rows.vectors.capacity() * sizeof(float) +
+                              (rows.ids.capacity() + rows.expire_times.capacity()) * sizeof(uint64_t);
+
+    const MutexLock lock(mutex_);
+    plan_.expired_row_count += expired_row_count;
+    plan_.has_expire_column |= rows.has_expire_column && source.kind == RowKind::kItem;
+    if (plan_.unread_columns.size() < kMaxUnreadColumnCount) plan_.unread_columns.merge(rows.unread_columns);
+    if (!source.is_array && byte_count <= free_cache_bytes_) {
+      free_cache_bytes_ -= byte_count;
+      batch.cached_rows = std::move(rows);
+    }
+    const std::pair position(batch.source_index, batch.chunk_index);
+    results_[position] = {std::move(batch), std::move(ids)};
+  }
+
+  ImportPlan& plan_;
+  const size_t row_count_hint_;
+  const int64_t now_ms_;
+  ProgressBar progress_bar_{"Checking", std::nullopt};
+  Mutex mutex_;
+  size_t free_cache_bytes_ ABSL_GUARDED_BY(mutex_);
+  std::map<std::pair<size_t, size_t>, ValidatedChunk> results_;
+};
 
 bool AreIdsIncreasing(std::span<const IdBatch> batches) {
   std::optional<uint64_t> previous_id;
@@ -114,20 +156,40 @@ std::string SelectRows(const std::vector<T>& values, const PlannedBatch& batch) 
 
 ImportPlan PlanImport(const ImportInput& input, size_t batch_bytes, size_t cache_bytes,
                       const pb::ClusterStatus& cluster, ParallelRunner& runner) {
-  const RowRules rules = {{cluster.dimension(), ParseMetric(cluster.metric())}, cluster.window_ms() > 0};
-  ImportPlan plan;
-  const auto add_batches = [&](RowKind kind, const InputFiles& files) {
-    for (const auto& source : OpenRowSources(kind, files, rules, batch_bytes)) {
-      if (source->GetBatchCount() == 0) plan.empty_files.push_back(source->GetPath());
-      for (size_t index = 0; index < source->GetBatchCount(); ++index)
-        plan.batches.push_back({kind, source, index});
-    }
-  };
-  add_batches(RowKind::kItem, input.items);
-  const size_t item_batch_count = plan.batches.size();
-  add_batches(RowKind::kUser, input.users);
+  const int64_t cutoff_time_ms = cluster.snapshot().cutoff_time_ms();
+  ImportPlan plan{.rules = {.space = {cluster.dimension(), ParseMetric(cluster.metric())},
+                            .has_window = cluster.window_ms() > 0,
+                            .is_on_unix_time = IsOnUnixTime(cluster.snapshot_interval_ms(), cutoff_time_ms),
+                            .is_restore = input.is_restore,
+                            .expire_column = input.table.expire_column,
+                            .ignored_columns = input.ignored_columns}};
+  formats::TableOptions table = input.table;
+  if (input.ignored_columns.contains(table.expire_column)) table.expire_column.clear();
+  const formats::ChunkSize chunk_size{
+      .row_count = std::max<size_t>(batch_bytes / ComputeRowBytes(cluster.dimension()), 1),
+      .text_bytes = std::clamp<size_t>(kTextBytesPerByte * batch_bytes, 1, kMaxTextBytes)};
+  plan.sources = ListRowSources(RowKind::kItem, input.items, table, chunk_size);
+  const size_t item_source_count = plan.sources.size();
+  std::ranges::move(ListRowSources(RowKind::kUser, input.users, table, chunk_size),
+                    std::back_inserter(plan.sources));
 
-  const std::vector<IdBatch> ids = ValidateBatches(plan, cache_bytes, runner);
+  // Without a schedule, the cluster may be a replay, whose clock is its cutoff time.
+  const int64_t now_ms =
+      cluster.snapshot_interval_ms() > 0 ? absl::ToUnixMillis(absl::Now()) : cutoff_time_ms;
+  const std::vector<IdBatch> ids =
+      SourceValidator(plan, cache_bytes, chunk_size.row_count, now_ms).ValidateSources(runner);
+  for (size_t index = 0; index < plan.sources.size(); ++index) {
+    if (!std::ranges::binary_search(plan.batches, index, {}, &PlannedBatch::source_index))
+      plan.empty_sources.push_back(plan.sources[index].name);
+  }
+  const size_t item_batch_count =
+      std::ranges::lower_bound(plan.batches, item_source_count, {}, &PlannedBatch::source_index) -
+      plan.batches.begin();
+  if (input.requires_expire_column && item_batch_count > 0 && !plan.has_expire_column) {
+    throw Error(ErrorCode::kInvalid, "{}: no row has the column {}; correct or omit --expire-column",
+                plan.sources[0].name, formats::QuoteText(input.table.expire_column));
+  }
+
   MarkSupersededRows(std::span(plan.batches).first(item_batch_count), std::span(ids).first(item_batch_count));
   MarkSupersededRows(std::span(plan.batches).subspan(item_batch_count),
                      std::span(ids).subspan(item_batch_count));
@@ -142,20 +204,26 @@ ImportPlan PlanImport(const ImportInput& input, size_t batch_bytes, size_t cache
         ++batch.row_count;
       }
     }
-    (batch.kind == RowKind::kItem ? plan.item_count : plan.user_count) += batch.row_count;
+    (plan.sources[batch.source_index].kind == RowKind::kItem ? plan.item_count : plan.user_count) +=
+        batch.row_count;
   }
   std::erase_if(plan.batches, [](const PlannedBatch& batch) { return batch.row_count == 0; });
   return plan;
 }
 
-pb::WriteRequest BuildWriteRequest(const PlannedBatch& batch) {
-  const RowBatch rows = batch.cached_rows ? *batch.cached_rows : batch.source->ReadBatch(batch.batch_index);
-  if (HashRows(batch.kind, rows) != batch.content_hash) {
-    throw Error(ErrorCode::kInvalid, "{}: the rows changed during the import",
-                batch.source->GetPath().string());
+pb::WriteRequest BuildWriteRequest(const ImportPlan& plan, const PlannedBatch& batch,
+                                   const formats::TableChunk& chunk) {
+  const RowSource& source = plan.sources[batch.source_index];
+  RowBatch reread_rows;
+  if (!batch.cached_rows) {
+    if (chunk) reread_rows = ReadRowBatch(source, chunk, plan.rules, batch.is_superseded.size());
+    if (HashRows(source.kind, reread_rows) != batch.content_hash) {
+      throw Error(ErrorCode::kInvalid, "{}: the rows changed during the import", source.name);
+    }
   }
+  const RowBatch& rows = batch.cached_rows ? *batch.cached_rows : reread_rows;
   pb::WriteRequest request;
-  if (batch.kind == RowKind::kUser) {
+  if (source.kind == RowKind::kUser) {
     request.set_user_ids(SelectRows(rows.ids, batch));
     request.set_user_vectors(SelectRows(rows.vectors, batch));
     return request;

@@ -2,15 +2,13 @@
 #pragma once
 
 #include <cstdint>
-#include <filesystem>
-#include <memory>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
 #include "base/parallel.h"
 #include "protocol/api.pb.h"
+#include "tools/transfer/row_batch.h"
 #include "tools/transfer/row_source.h"
 
 namespace snapknn::transfer {
@@ -18,39 +16,47 @@ namespace snapknn::transfer {
 struct ImportInput {
   InputFiles items;
   InputFiles users;
+  formats::TableOptions table;
+  bool requires_expire_column = false;  // The user has named the column, so some item must have it.
+  NameSet ignored_columns;
+  bool is_restore = false;
 };
 
-// One future write request.
+// The rows of one chunk. They form one write request, unless the cluster paces writes.
 struct PlannedBatch {
-  RowKind kind;
-  std::shared_ptr<const RowSource> source;
-  size_t batch_index;  // Within `source`.
+  size_t source_index = 0;
+  size_t chunk_index = 0;
   std::optional<RowBatch> cached_rows;
   uint64_t content_hash = 0;
-  std::vector<bool> is_superseded;  // Per row: a later row has the same ID.
-  uint64_t row_count = 0;           // Of the other rows.
-  uint64_t key = 0;                 // Identifies the contents of the request.
+  std::vector<bool> is_superseded;  // Each entry says whether a later row has that row's ID.
+  uint64_t row_count = 0;           // It counts the rows that are not superseded.
+  uint64_t key = 0;                 // It identifies the contents of those rows.
 };
 
-// Every ID occurs in one request, so the requests give the same result in any order.
+// Every ID occurs in one batch, so the batches give the same result in any order.
 struct ImportPlan {
+  RowRules rules;
   // Items precede users, so that each user is searched once, against all items.
-  std::vector<PlannedBatch> batches;
+  std::vector<RowSource> sources;
+  std::vector<PlannedBatch> batches;  // They are ordered by source and chunk.
   uint64_t item_count = 0;
   uint64_t user_count = 0;
   uint64_t superseded_row_count = 0;
-  uint64_t expired_row_count = 0;  // Rows whose expire time has passed on this machine's clock.
-  std::set<std::string> ignored_fields;
-  std::vector<std::string> empty_files;
+  uint64_t expired_row_count = 0;  // The next snapshot removes these items.
+  bool has_expire_column = false;
+  NameSet unread_columns;
+  std::vector<std::string> empty_sources;
 };
 
 // Of several rows with one ID, the last one is kept, in the order of the files and then of the rows. Needs 8
-// bytes of memory per row, and keeps up to `cache_bytes` of rows that were parsed from text. Throws
+// bytes of memory per row, and keeps up to `cache_bytes` of the rows that were not read from arrays. Throws
 // Error(kInvalid) for the first invalid row.
 ImportPlan PlanImport(const ImportInput& input, size_t batch_bytes, size_t cache_bytes,
                       const pb::ClusterStatus& cluster, ParallelRunner& runner);
 
-// Reads the batch again unless it is cached. Throws Error(kInvalid) if its file has changed since PlanImport.
-pb::WriteRequest BuildWriteRequest(const PlannedBatch& batch);
+// Returns the request with all rows of the batch. Unless they are cached, `chunk` must be the batch's chunk
+// from a new reader of its source. Throws Error(kInvalid) if the rows have changed since PlanImport.
+pb::WriteRequest BuildWriteRequest(const ImportPlan& plan, const PlannedBatch& batch,
+                                   const formats::TableChunk& chunk);
 
 }  // namespace snapknn::transfer

@@ -18,6 +18,20 @@ using ::testing::ThrowsMessage;
 
 using Rows = std::vector<std::pair<uint8_t, int16_t>>;  // An ID and its one-dimensional vector.
 
+std::string StartFirstRequest(ImportProgress& progress, const ImportPlan& plan) {
+  return progress.StartRequest(plan.batches[0], {0, plan.batches[0].row_count});
+}
+
+bool IsAcknowledged(const ImportProgress& progress, const PlannedBatch& batch) {
+  return progress.GetPendingRange(batch).begin == batch.row_count;
+}
+
+pb::WriteRequest RereadBatch(const ImportPlan& plan, const PlannedBatch& batch) {
+  const auto reader = plan.sources[batch.source_index].open_reader();
+  for (size_t index = 0; index < batch.chunk_index; ++index) reader->ReadChunk();
+  return BuildWriteRequest(plan, batch, reader->ReadChunk());
+}
+
 class ImportTest : public ::testing::Test {
  protected:
   // Every row is its own batch, unless `batch_bytes` is larger than a line.
@@ -41,8 +55,10 @@ class ImportTest : public ::testing::Test {
   std::string RecordRun(const ImportPlan& plan) {
     ImportProgress progress(progress_file, "cluster", plan);
     progress.StartRecording();
-    for (const PlannedBatch& batch : plan.batches) progress.RecordAcknowledgment(batch, ++last_position);
-    return progress.GetToken(plan.batches[0]);
+    const std::string token = StartFirstRequest(progress, plan);
+    for (const PlannedBatch& batch : plan.batches)
+      progress.RecordAcknowledgment(batch, {0, batch.row_count}, ++last_position);
+    return token;
   }
 
   formats::TemporaryDirectory directory;
@@ -57,8 +73,9 @@ RC_GTEST_FIXTURE_PROP(ImportTest, SendsOnlyTheLastRowOfEachId,
     for (const auto& [id, value] : rows) expected[id] = value;
   }
   std::map<uint64_t, float> sent;
-  for (const PlannedBatch& batch : PlanItems(files, batch_bytes, cache_bytes).batches) {
-    const pb::WriteRequest request = BuildWriteRequest(batch);
+  const ImportPlan plan = PlanItems(files, batch_bytes, cache_bytes);
+  for (const PlannedBatch& batch : plan.batches) {
+    const pb::WriteRequest request = RereadBatch(plan, batch);
     RC_ASSERT(request.expire_times().size() == request.item_ids().size());
     for (size_t row = 0; row < batch.row_count; ++row) {
       RC_ASSERT(sent.emplace(LoadValue<uint64_t>(request.item_ids(), row),
@@ -72,7 +89,7 @@ RC_GTEST_FIXTURE_PROP(ImportTest, SendsOnlyTheLastRowOfEachId,
 TEST_F(ImportTest, RefusesAFileThatChangesAfterItsValidation) {
   const ImportPlan plan = PlanItems({{{1, 1}}});
   WriteRows(0, {{1, 2}});
-  EXPECT_THAT([&] { BuildWriteRequest(plan.batches[0]); },
+  EXPECT_THAT([&] { RereadBatch(plan, plan.batches[0]); },
               ThrowsMessage<Error>(HasSubstr("0.jsonl: the rows changed during the import")));
 }
 
@@ -81,29 +98,52 @@ TEST_F(ImportTest, ResumesWithTheSameTokens) {
   const std::string token = RecordRun(plan);
   resize_file(progress_file, file_size(progress_file) - 1);  // The last append was interrupted.
 
-  const ImportProgress progress(progress_file, "cluster", plan);
+  ImportProgress progress(progress_file, "cluster", plan);
   EXPECT_TRUE(progress.IsResumed());
-  EXPECT_TRUE(progress.IsAcknowledged(plan.batches[0]));
-  EXPECT_FALSE(progress.IsAcknowledged(plan.batches[1]));
+  EXPECT_TRUE(IsAcknowledged(progress, plan.batches[0]));
+  EXPECT_FALSE(IsAcknowledged(progress, plan.batches[1]));
   EXPECT_EQ(progress.GetLastPosition(), 1);
-  EXPECT_EQ(progress.GetToken(plan.batches[0]), token);
+  EXPECT_EQ(StartFirstRequest(progress, plan), token);
+}
+
+TEST_F(ImportTest, ResumesADividedBatchWithItsPendingRequest) {
+  const ImportPlan plan = PlanItems({{{1, 1}, {2, 2}, {3, 3}, {4, 4}}}, /*batch_bytes=*/1000);
+  ImportProgress progress(progress_file, "cluster", plan);
+  progress.StartRecording();
+  progress.RecordAcknowledgment(plan.batches[0], {0, 1}, 7);
+  const std::string token = progress.StartRequest(plan.batches[0], {1, 3});
+  ImportProgress(progress_file, "cluster", plan).StartRecording();  // This run is interrupted at once.
+
+  ImportProgress resumed(progress_file, "cluster", plan);
+  EXPECT_THAT(resumed.GetPendingRange(plan.batches[0]), ::testing::FieldsAre(1, 3));
+  EXPECT_EQ(resumed.StartRequest(plan.batches[0], {1, 3}), token);
+  EXPECT_EQ(resumed.GetLastPosition(), 7);
+}
+
+TEST_F(ImportTest, ReadsProgressOfVersion1) {
+  const ImportPlan plan = PlanItems({{{1, 1}, {2, 2}}});
+  directory.WriteFile("progress",
+                      fmt::format("snapknn-progress 1 cluster hash prefix\n{} 5\n", plan.batches[0].key));
+  ImportProgress progress(progress_file, "cluster", plan);
+  EXPECT_TRUE(IsAcknowledged(progress, plan.batches[0]));
+  EXPECT_FALSE(IsAcknowledged(progress, plan.batches[1]));
 }
 
 TEST_F(ImportTest, ResendsOnlyChangedBatches) {
   RecordRun(PlanItems({{{1, 1}, {2, 2}}}));
   const ImportPlan plan = PlanItems({{{1, 1}, {2, 3}}});
-  const ImportProgress progress(progress_file, "cluster", plan);
-  EXPECT_TRUE(progress.IsAcknowledged(plan.batches[0]));
-  EXPECT_FALSE(progress.IsAcknowledged(plan.batches[1]));
+  ImportProgress progress(progress_file, "cluster", plan);
+  EXPECT_TRUE(IsAcknowledged(progress, plan.batches[0]));
+  EXPECT_FALSE(IsAcknowledged(progress, plan.batches[1]));
 }
 
 TEST_F(ImportTest, ResendsABatchThatAnotherRunOverwrote) {
   const std::string first_token = RecordRun(PlanItems({{{1, 1}}}));
   RecordRun(PlanItems({{{1, 1}}, {{1, 2}}}));
   const ImportPlan plan = PlanItems({{{1, 1}}});
-  const ImportProgress progress(progress_file, "cluster", plan);
-  EXPECT_FALSE(progress.IsAcknowledged(plan.batches[0]));
-  EXPECT_NE(progress.GetToken(plan.batches[0]), first_token);
+  ImportProgress progress(progress_file, "cluster", plan);
+  EXPECT_FALSE(IsAcknowledged(progress, plan.batches[0]));
+  EXPECT_NE(StartFirstRequest(progress, plan), first_token);
 }
 
 TEST_F(ImportTest, RefusesAnotherClustersProgressAndOtherFiles) {

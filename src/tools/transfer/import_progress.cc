@@ -1,7 +1,5 @@
 #include "tools/transfer/import_progress.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include <random>
 #include <sstream>
 
@@ -12,13 +10,18 @@
 namespace snapknn::transfer {
 namespace {
 
-constexpr std::string_view kSignature = "snapknn-progress 1 ";
+constexpr std::string_view kSignature = "snapknn-progress ";
+constexpr int kFormatVersion = 2;
 
 // Does not depend on the order of the batches.
 std::string HashPlan(const ImportPlan& plan) {
   uint64_t hash = 0;
   for (const PlannedBatch& batch : plan.batches) hash += MixBits(batch.key);
   return fmt::format("{:016x}", hash);
+}
+
+std::string FormatEntry(uint64_t key, uint64_t position, uint64_t end_row) {
+  return fmt::format("{} {} {}\n", key, position, end_row);
 }
 
 std::string CreateTokenPrefix() {
@@ -40,7 +43,8 @@ ImportProgress::ImportProgress(std::filesystem::path path, const std::string& cl
 void ImportProgress::ReadFile(const ImportPlan& plan) {
   const formats::MappedFile file(path_);
   std::string_view text = file.GetBytes();
-  if (text.empty()) return;
+  was_empty_file_ = text.empty();
+  if (was_empty_file_) return;
   if (!text.starts_with(kSignature)) {
     throw Error(ErrorCode::kInvalid, "--progress-file {} exists and does not start with '{}'", path_.string(),
                 kSignature);
@@ -49,10 +53,16 @@ void ImportProgress::ReadFile(const ImportPlan& plan) {
   // An interrupted append leaves a partial last line.
   std::istringstream stream(std::string(text.substr(0, text.rfind('\n') + 1)));
 
+  int version = 0;
   std::string cluster_id;
   std::string plan_hash;
   std::string token_prefix;
-  stream >> cluster_id >> plan_hash >> token_prefix;
+  stream >> version >> cluster_id >> plan_hash >> token_prefix;
+  if (version < 1 || version > kFormatVersion) {
+    throw Error(ErrorCode::kInvalid,
+                "--progress-file {} has version {}, but this program reads versions 1 to {}", path_.string(),
+                version, kFormatVersion);
+  }
   if (cluster_id != cluster_id_) {
     throw Error(
         ErrorCode::kInvalid,
@@ -64,47 +74,67 @@ void ImportProgress::ReadFile(const ImportPlan& plan) {
   // old acknowledgment nor an old token may suppress the batch, so both are discarded here.
   is_resumed_ = plan_hash == plan_hash_;
   if (is_resumed_) token_prefix_ = token_prefix;
-  absl::flat_hash_set<uint64_t> planned_keys;
-  for (const PlannedBatch& batch : plan.batches) planned_keys.insert(batch.key);
+  absl::flat_hash_map<uint64_t, uint64_t> row_counts;
+  for (const PlannedBatch& batch : plan.batches) row_counts[batch.key] = batch.row_count;
   for (uint64_t key = 0, position = 0; stream >> key >> position;) {
-    if (planned_keys.contains(key)) positions_[key] = position;
+    uint64_t end_row = UINT64_MAX;
+    if (version > 1) stream >> end_row;
+    if (row_counts.contains(key)) AddEntry(key, position, std::min(end_row, row_counts[key]));
   }
+}
+
+void ImportProgress::AddEntry(uint64_t key, uint64_t position, uint64_t end_row) {
+  const MutexLock lock(mutex_);
+  BatchProgress& batch = batches_by_key_[key];
+  batch.pending_rows.end = end_row;
+  if (position > 0) batch = {.pending_rows = {end_row, end_row}, .last_position = position};
+  if (file_) file_->AppendBytes(FormatEntry(key, position, end_row));
 }
 
 void ImportProgress::StartRecording() {
   if (path_.empty()) return;
-  std::string text = fmt::format("{}{} {} {}\n", kSignature, cluster_id_, plan_hash_, token_prefix_);
-  for (const auto& [key, position] : positions_) text += fmt::format("{} {}\n", key, position);
+  const MutexLock lock(mutex_);
+  std::string text =
+      fmt::format("{}{} {} {} {}\n", kSignature, kFormatVersion, cluster_id_, plan_hash_, token_prefix_);
+  for (const auto& [key, batch] : batches_by_key_) {
+    text += FormatEntry(key, batch.last_position, batch.pending_rows.begin) +
+            FormatEntry(key, 0, batch.pending_rows.end);
+  }
   file_.emplace(path_).AppendBytes(text);
   file_->Commit();
 }
 
 void ImportProgress::RemoveFile() {
-  if (!path_.empty()) remove(path_);
+  if (was_empty_file_) {
+    resize_file(path_, 0);
+  } else if (!path_.empty()) {
+    remove(path_);
+  }
 }
 
-std::string ImportProgress::GetToken(const PlannedBatch& batch) const {
-  return fmt::format("{}-{:016x}", token_prefix_, batch.key);
+RowRange ImportProgress::GetPendingRange(const PlannedBatch& batch) const {
+  const MutexLock lock(mutex_);
+  const auto entry = batches_by_key_.find(batch.key);
+  return entry == batches_by_key_.end() ? RowRange() : entry->second.pending_rows;
 }
 
-bool ImportProgress::IsAcknowledged(const PlannedBatch& batch) const {
-  const std::lock_guard lock(mutex_);
-  return positions_.contains(batch.key);
+std::string ImportProgress::StartRequest(const PlannedBatch& batch, RowRange range) {
+  AddEntry(batch.key, 0, range.end);
+  const bool is_whole_batch = range.end - range.begin == batch.row_count;
+  return fmt::format("{}-{:016x}{}", token_prefix_, batch.key,
+                     is_whole_batch ? "" : fmt::format("-{}-{}", range.begin, range.end));
 }
 
-void ImportProgress::RecordAcknowledgment(const PlannedBatch& batch, uint64_t position) {
-  std::unique_lock lock(mutex_);
-  positions_[batch.key] = position;
-  if (!file_) return;
-  file_->AppendBytes(fmt::format("{} {}\n", batch.key, position));
-  lock.unlock();
-  file_->SyncContents();
+void ImportProgress::RecordAcknowledgment(const PlannedBatch& batch, RowRange range, uint64_t position) {
+  AddEntry(batch.key, position, range.end);
+  if (file_) file_->SyncContents();
 }
 
 uint64_t ImportProgress::GetLastPosition() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   uint64_t last_position = 0;
-  for (const auto& [key, position] : positions_) last_position = std::max(last_position, position);
+  for (const auto& [key, batch] : batches_by_key_)
+    last_position = std::max(last_position, batch.last_position);
   return last_position;
 }
 

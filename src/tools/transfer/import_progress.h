@@ -1,22 +1,30 @@
 // Records which batches of an import are acknowledged, so that an interrupted import can resume.
 //
-// The file is text. Its first line is "snapknn-progress 1 CLUSTER_ID PLAN_HASH TOKEN_PREFIX", where 1 is the
-// format version. Every other line is "BATCH_KEY POSITION". Batches are identified by their contents, so the
-// rows of a changed file are never skipped, whatever its size and modification time.
+// The file is text. Its first line is "snapknn-progress 2 CLUSTER_ID PLAN_HASH TOKEN_PREFIX", where 2 is the
+// format version. Every other line is "BATCH_KEY POSITION END_ROW": the batch's rows before END_ROW are
+// acknowledged, or are being sent if POSITION is 0. Version 1 has no END_ROW, and records only whole batches.
+// Batches are identified by their contents, so the rows of a changed file are never skipped, whatever its
+// size and modification time.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
 #include <filesystem>
-#include <mutex>
 #include <optional>
 #include <string>
 
+#include "base/mutex.h"
 #include "tools/formats/output_file.h"
 #include "tools/transfer/import_plan.h"
 
 namespace snapknn::transfer {
+
+// A half-open range of the rows of a batch that are not superseded.
+struct RowRange {
+  uint64_t begin = 0;
+  uint64_t end = 0;
+};
 
 class ImportProgress {
  public:
@@ -29,27 +37,38 @@ class ImportProgress {
 
   // Creates or rewrites the file. Call it before the first batch is sent.
   void StartRecording();
+  // A file that existed and was empty is emptied again instead.
   void RemoveFile();
 
-  // A resumed run uses the same tokens, so a batch whose acknowledgment was lost is not applied again.
-  std::string GetToken(const PlannedBatch& batch) const;
+  // The remaining methods are thread-safe.
 
-  // These methods are thread-safe.
-  bool IsAcknowledged(const PlannedBatch& batch) const;
-  void RecordAcknowledgment(const PlannedBatch& batch, uint64_t position);
-  uint64_t GetLastPosition() const;  // 0 if no batch is acknowledged.
+  // The rows before the range are acknowledged. Those within it were sent in one request, whose outcome is
+  // unknown.
+  RowRange GetPendingRange(const PlannedBatch& batch) const;
+  // Returns the request's token. A resumed run gets the same one, so its pending request is not applied
+  // twice.
+  std::string StartRequest(const PlannedBatch& batch, RowRange range);
+  void RecordAcknowledgment(const PlannedBatch& batch, RowRange range, uint64_t position);
+  uint64_t GetLastPosition() const;  // Returns 0 if no batch is acknowledged.
 
  private:
+  struct BatchProgress {
+    RowRange pending_rows;
+    uint64_t last_position = 0;
+  };
+
   void ReadFile(const ImportPlan& plan);
+  void AddEntry(uint64_t key, uint64_t position, uint64_t end_row);
 
   const std::filesystem::path path_;
   const std::string cluster_id_;
   const std::string plan_hash_;
   std::string token_prefix_;
   bool is_resumed_ = false;
+  bool was_empty_file_ = false;
 
-  mutable std::mutex mutex_;
-  absl::flat_hash_map<uint64_t, uint64_t> positions_;  // By batch key.
+  mutable Mutex mutex_;
+  absl::flat_hash_map<uint64_t, BatchProgress> batches_by_key_ ABSL_GUARDED_BY(mutex_);
   std::optional<formats::OutputFile> file_;
 };
 

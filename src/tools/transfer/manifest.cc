@@ -14,7 +14,6 @@ namespace {
 namespace json = boost::json;
 
 constexpr const char* kManifestFile = "manifest.json";
-constexpr int kFormatVersion = 1;
 
 template <typename ManifestType>
 void VisitFields(ManifestType& manifest, auto visit) {
@@ -22,6 +21,7 @@ void VisitFields(ManifestType& manifest, auto visit) {
   visit("k", manifest.k);
   visit("metric", manifest.metric);
   visit("window_ms", manifest.window_ms);
+  if (manifest.format_version > 1) visit("exclusion_limit", manifest.exclusion_limit);
   visit("snapshot", manifest.snapshot);
   visit("cutoff_position", manifest.cutoff_position);
   visit("cutoff_time_ms", manifest.cutoff_time_ms);
@@ -40,7 +40,7 @@ std::string ComputeChecksum(std::string_view bytes) {
 
 // Includes the checksum of the other fields.
 json::object ConvertToJson(const Manifest& manifest) {
-  json::object object = {{"format_version", kFormatVersion}};
+  json::object object = {{"format_version", manifest.format_version}};
   VisitFields(manifest, [&](const char* name, const auto& value) { object[name] = json::value_from(value); });
   object["checksum"] = ComputeChecksum(json::serialize(object));
   return object;
@@ -48,11 +48,11 @@ json::object ConvertToJson(const Manifest& manifest) {
 
 Manifest ParseManifest(std::string_view text) {
   const json::value document = json::parse(text);
-  if (const json::value& version = document.at("format_version"); version != kFormatVersion) {
-    throw Error(ErrorCode::kInvalid, "format_version is {}, but this program reads version {}",
-                json::serialize(version), kFormatVersion);
+  Manifest manifest{.format_version = json::value_to<int>(document.at("format_version"))};
+  if (manifest.format_version < 1 || manifest.format_version > kManifestVersion) {
+    throw Error(ErrorCode::kInvalid, "format_version is {}, but this program reads versions 1 to {}",
+                manifest.format_version, kManifestVersion);
   }
-  Manifest manifest;
   VisitFields(manifest,
               [&]<typename T>(const char* name, T& value) { value = json::value_to<T>(document.at(name)); });
   if (document.at("checksum") != ConvertToJson(manifest).at("checksum")) {
@@ -68,7 +68,7 @@ std::string ComputeFileChecksum(const std::filesystem::path& path) {
 }
 
 void WriteManifest(const std::filesystem::path& directory, const Manifest& manifest) {
-  formats::OutputFile file(directory / kManifestFile);
+  formats::OutputFile file(directory / kManifestFile, formats::OutputFile::Mode::kCreatePrivate);
   file.AppendBytes(json::serialize(ConvertToJson(manifest)) + '\n');
   file.Commit();
 }

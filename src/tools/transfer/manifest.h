@@ -16,12 +16,22 @@ constexpr const char* kNeighborScoresFile = "neighbor_scores.npy";
 constexpr const char* kItemIdsFile = "item_ids.npy";
 constexpr const char* kItemVectorsFile = "item_vectors.npy";
 constexpr const char* kExpireTimesFile = "expire_times.npy";
+constexpr const char* kListLengthsFile = "list_lengths.npy";
+constexpr const char* kNeighborsParquetFile = "neighbors.parquet";
+constexpr const char* kExcludedUserIdsFile = "excluded_user_ids.npy";
+constexpr const char* kExcludedItemIdsFile = "excluded_item_ids.npy";
+constexpr const char* kOffsetsFile = "offsets.txt";
+
+// Version 1 has no exclusion limit, exclusions, offsets or list lengths.
+constexpr int kManifestVersion = 2;
 
 struct Manifest {
+  int format_version = kManifestVersion;
   uint32_t dimension = 0;
   uint32_t k = 0;
   std::string metric;
   uint64_t window_ms = 0;
+  uint32_t exclusion_limit = 0;
 
   uint64_t snapshot = 0;
   uint64_t cutoff_position = 0;
@@ -29,12 +39,12 @@ struct Manifest {
   uint64_t user_count = 0;
   uint64_t item_count = 0;
 
-  // The cluster's newest values at the Unix time `export_time_ms`.
+  // The last two fields are the cluster's newest values at the Unix time `export_time_ms`.
   int64_t export_time_ms = 0;
   uint64_t last_snapshot = 0;
   uint64_t last_position = 0;
 
-  std::map<std::string, std::string> file_checksums;  // By file name.
+  std::map<std::string, std::string> file_checksums;  // The keys are file names.
 
   friend bool operator==(const Manifest&, const Manifest&) = default;
 };
@@ -44,7 +54,7 @@ std::string ComputeFileChecksum(const std::filesystem::path& path);
 
 void WriteManifest(const std::filesystem::path& directory, const Manifest& manifest);
 
-// Throws Error(kInvalid) if the manifest is missing, damaged or of another version.
+// Throws Error(kInvalid) if the manifest is missing, damaged or of a newer version.
 Manifest ReadManifest(const std::filesystem::path& directory);
 
 }  // namespace snapknn::transfer

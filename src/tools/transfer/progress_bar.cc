@@ -9,18 +9,17 @@ namespace snapknn::transfer {
 
 using namespace std::chrono_literals;
 
-ProgressBar::ProgressBar(std::string label, uint64_t total)
+ProgressBar::ProgressBar(std::string label, std::optional<uint64_t> total)
     : label_(std::move(label)), total_(total), is_terminal_(isatty(STDERR_FILENO) != 0) {}
 
 ProgressBar::~ProgressBar() {
-  const Clock::time_point now = Clock::now();
-  if (now - start_time_ < 100ms) return;
-  PrintLine(now);
+  if (print_time_ == start_time_) return;
+  PrintLine(Clock::now());
   if (is_terminal_) std::fputc('\n', stderr);
 }
 
 void ProgressBar::AddProgress(uint64_t amount) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   completed_ += amount;
   const Clock::time_point now = Clock::now();
   if (now - print_time_ >= (is_terminal_ ? 100ms : 10s)) PrintLine(now);
@@ -29,13 +28,15 @@ void ProgressBar::AddProgress(uint64_t amount) {
 void ProgressBar::PrintLine(Clock::time_point now) {
   constexpr int kWidth = 30;
   print_time_ = now;
-  const double fraction = std::min(1.0, static_cast<double>(completed_) / std::max<uint64_t>(total_, 1));
+  const double fraction =
+      std::min(1.0, static_cast<double>(completed_) / std::max<uint64_t>(total_.value_or(0), 1));
   const double seconds = std::chrono::duration<double>(now - start_time_).count();
   const std::string remaining =
       fraction > 0 && fraction < 1 ? fmt::format(", {:.0f} s left", seconds / fraction - seconds) : "";
   const std::string line =
-      fmt::format("{:<10} [{:<{}}] {:3}% {:.1f} s{}", label_, std::string(fraction * kWidth, '#'), kWidth,
-                  static_cast<int>(fraction * 100), seconds, remaining);
+      !total_ ? fmt::format("{:<10} {} rows, {:.1f} s", label_, completed_, seconds)
+              : fmt::format("{:<10} [{:<{}}] {:3}% {:.1f} s{}", label_, std::string(fraction * kWidth, '#'),
+                            kWidth, static_cast<int>(fraction * 100), seconds, remaining);
   std::fprintf(stderr, is_terminal_ ? "\r%s\x1b[K" : "%s\n", line.c_str());
 }
 

@@ -3,16 +3,18 @@
 
 #include <chrono>
 #include <cstdint>
-#include <mutex>
+#include <optional>
 #include <string>
 
+#include "base/mutex.h"
 namespace snapknn::transfer {
 
-// On a terminal, redraws one line. Otherwise prints a line every 10 seconds. An operation that ends within
-// 0.1 seconds prints nothing.
+// On a terminal, redraws one line. Otherwise prints a line every 10 seconds. An operation that ends before
+// its first line is due prints nothing.
 class ProgressBar {
  public:
-  ProgressBar(std::string label, uint64_t total);
+  // Without a `total`, the line shows the completed amount as a row count.
+  ProgressBar(std::string label, std::optional<uint64_t> total);
   ~ProgressBar();
 
   // Thread-safe.
@@ -21,15 +23,15 @@ class ProgressBar {
  private:
   using Clock = std::chrono::steady_clock;
 
-  void PrintLine(Clock::time_point now);
+  void PrintLine(Clock::time_point now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const std::string label_;
-  const uint64_t total_;
+  const std::optional<uint64_t> total_;
   const bool is_terminal_;
   const Clock::time_point start_time_ = Clock::now();
-  std::mutex mutex_;
-  uint64_t completed_ = 0;
-  Clock::time_point print_time_ = start_time_;
+  Mutex mutex_;
+  uint64_t completed_ ABSL_GUARDED_BY(mutex_) = 0;
+  Clock::time_point print_time_ ABSL_GUARDED_BY(mutex_) = start_time_;
 };
 
 }  // namespace snapknn::transfer

@@ -5,7 +5,11 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "protocol/time_limits.h"
+#include "tools/formats/field_text.h"
+#include "tools/transfer/feed_state.h"
 #include "tools/transfer/progress_bar.h"
+#include "tools/transfer/snapshot_wait.h"
 
 namespace snapknn::transfer {
 namespace {
@@ -16,10 +20,13 @@ std::string FormatSettings(uint32_t dimension, uint32_t k, const std::string& me
 }
 
 void CheckSettings(const Manifest& manifest, const pb::ClusterStatus& cluster) {
-  const std::string expected =
-      FormatSettings(manifest.dimension, manifest.k, manifest.metric, manifest.window_ms);
-  const std::string actual =
+  std::string expected = FormatSettings(manifest.dimension, manifest.k, manifest.metric, manifest.window_ms);
+  std::string actual =
       FormatSettings(cluster.dimension(), cluster.k(), cluster.metric(), cluster.window_ms());
+  if (manifest.format_version > 1 && manifest.exclusion_limit != cluster.exclusion_limit()) {
+    expected += fmt::format(" --exclusion-limit {}", manifest.exclusion_limit);
+    actual += fmt::format(" --exclusion-limit {}", cluster.exclusion_limit());
+  }
   if (actual == expected) return;
   throw Error(ErrorCode::kInvalid, "the backup has {}, but the cluster has {}{}", expected, actual,
               manifest.dimension == cluster.dimension() ? "; --allow-other-settings accepts that" : "");
@@ -34,24 +41,39 @@ void CheckClusterIsEmpty(const pb::ClusterStatus& cluster) {
               record.snapshot(), record.item_count(), record.user_count(), pending_count);
 }
 
-// Verifies the checksums of the files.
-ImportInput OpenBackup(const std::filesystem::path& directory, const Manifest& manifest) {
-  ProgressBar progress_bar("Verifying", 5);
-  const auto verify_file = [&](const char* name) {
-    const std::filesystem::path path = directory / name;
+void CheckOffsetsAreUnused(client::Client& client, const client::SourceOffsets& offsets) {
+  if (offsets.empty()) return;
+  for (const auto& [name, offset] : client.PinSnapshot().offsets) {
+    if (!offsets.contains(name)) continue;
+    throw Error(ErrorCode::kInvalid, "the cluster is not empty: the source {} has offset {}",
+                formats::QuoteText(name), offset);
+  }
+}
+
+void VerifyChecksums(const std::filesystem::path& directory, const Manifest& manifest) {
+  std::vector names = {kItemVectorsFile, kItemIdsFile, kExpireTimesFile, kUserVectorsFile, kUserIdsFile};
+  if (manifest.format_version > 1)
+    names.insert(names.end(), {kExcludedUserIdsFile, kExcludedItemIdsFile, kOffsetsFile});
+  ProgressBar progress_bar("Verifying", names.size());
+  for (const char* name : names) {
     const auto entry = manifest.file_checksums.find(name);
     if (entry == manifest.file_checksums.end()) {
       throw Error(ErrorCode::kInvalid, "{} is an export without --vectors, not a backup", directory.string());
     }
-    if (const std::string checksum = ComputeFileChecksum(path); checksum != entry->second) {
+    if (const std::string checksum = ComputeFileChecksum(directory / name); checksum != entry->second) {
       throw Error(ErrorCode::kInvalid, "{} is damaged: its checksum is {}, but the manifest has {}",
-                  path.string(), checksum, entry->second);
+                  (directory / name).string(), checksum, entry->second);
     }
     progress_bar.AddProgress(1);
-    return std::vector{path};
-  };
-  return {.items = {verify_file(kItemVectorsFile), verify_file(kItemIdsFile), verify_file(kExpireTimesFile)},
-          .users = {verify_file(kUserVectorsFile), verify_file(kUserIdsFile)}};
+  }
+}
+
+ImportInput ListRowFiles(const std::filesystem::path& directory) {
+  return {
+      .items = {{directory / kItemVectorsFile}, {directory / kItemIdsFile}, {directory / kExpireTimesFile}},
+      .users = {{directory / kUserVectorsFile}, {directory / kUserIdsFile}},
+      .table = {.has_signed_ids = true},
+      .is_restore = true};
 }
 
 }  // namespace
@@ -62,21 +84,31 @@ pb::AdminRequest::Advance ComputeAdvance(const Manifest& manifest, int64_t now_m
   pb::AdminRequest::Advance advance;
   advance.set_snapshot(manifest.last_snapshot + elapsed_ms);
   advance.set_position(manifest.last_position + elapsed_ms * 1000);
-  advance.set_cutoff_time_ms(manifest.cutoff_time_ms);
+  // A backup of version 1 may have a cutoff time in the wrong unit, which a cluster refuses.
+  advance.set_cutoff_time_ms(
+      DescribeInvalidCutoffTime(manifest.cutoff_time_ms, now_ms) ? now_ms : manifest.cutoff_time_ms);
   return advance;
 }
 
 void RunRestore(const RestoreOptions& options) {
   const Manifest manifest = ReadManifest(options.directory);
   client::Client client(options.send.client);
+  client.CheckEndpoints();
   const pb::ClusterStatus cluster = client.GetStatus();
   if (!options.allow_other_settings) CheckSettings(manifest, cluster);
-  if (!exists(options.send.progress_file)) CheckClusterIsEmpty(cluster);  // Before the slow steps.
+  if (!exists(options.send.progress_file)) CheckClusterIsEmpty(cluster);
 
+  VerifyChecksums(options.directory, manifest);
   const ImportPlan plan =
-      CheckInput(OpenBackup(options.directory, manifest), options.send.batch_bytes, cluster);
+      CheckInput({.send = options.send, .input = ListRowFiles(options.directory)}, cluster);
+  const bool has_feed_state = manifest.format_version > 1;
+  const client::SourceOffsets offsets =
+      has_feed_state ? ReadOffsetsFile(options.directory / kOffsetsFile) : client::SourceOffsets();
   ImportProgress progress(options.send.progress_file, cluster.cluster_id(), plan);
-  if (!progress.IsResumed()) CheckClusterIsEmpty(client.GetStatus());
+  if (!progress.IsResumed()) {
+    CheckClusterIsEmpty(client.GetStatus());
+    CheckOffsetsAreUnused(client, offsets);
+  }
   if (options.is_dry_run) {
     fmt::print("The backup of snapshot {} is intact. Nothing was sent (--dry-run).\n", manifest.snapshot);
     return;
@@ -87,9 +119,14 @@ void RunRestore(const RestoreOptions& options) {
   *request.mutable_advance() = ComputeAdvance(manifest, absl::ToUnixMillis(absl::Now()));
   client.RunAdminAction(request);
   SendBatches(plan, options.send, progress);
-  // A backup without rows still needs a snapshot with an advanced number.
-  const uint64_t position = plan.batches.empty() ? client.SendWrite({}) : progress.GetLastPosition();
-  WaitUntilVisible(options.send.client, position, manifest.cutoff_time_ms);
+  if (has_feed_state) {
+    SendExclusions(formats::ArrayFile(options.directory / kExcludedUserIdsFile),
+                   formats::ArrayFile(options.directory / kExcludedItemIdsFile), options.send);
+    SendOffsets(offsets, options.send);  // A consumer that sees its offset may rely on all rows before it.
+  }
+  // The empty write follows all others, and gives even a backup without rows a snapshot with an advanced
+  // number.
+  WaitUntilVisible(options.send.client, client.SendWrite({}), request.advance().cutoff_time_ms());
   progress.RemoveFile();
 }
 

@@ -1,55 +1,42 @@
-// The input files of an import, as validated batches of rows.
+// Selects a reader for each input file of an import.
 #pragma once
 
 #include <cstdint>
-#include <filesystem>
+#include <functional>
 #include <memory>
-#include <set>
 #include <string>
+#include <string_view>
 #include <vector>
 
-#include "base/space.h"
+#include "tools/formats/table.h"
+#include "tools/transfer/input_files.h"
 
 namespace snapknn::transfer {
 
 enum class RowKind : uint8_t { kItem, kUser };
 
-// The files of one kind of row. `ids` and `expire_times` are empty, or parallel to `vectors`.
+constexpr std::string_view GetKindName(RowKind kind) { return kind == RowKind::kItem ? "item" : "user"; }
+
+// The files and directories of one kind of row. `ids` and `expire_times` apply only to array files.
 struct InputFiles {
-  std::vector<std::filesystem::path> vectors;
-  std::vector<std::filesystem::path> ids;
-  std::vector<std::filesystem::path> expire_times;
+  PathList vectors;
+  PathList ids;
+  PathList expire_times;
 };
 
-// What the cluster requires of each row.
-struct RowRules {
-  Space space;
-  bool has_window = false;
+// One input file, or consecutive files that share a reader.
+struct RowSource {
+  RowKind kind = RowKind::kItem;
+  std::string name;
+  bool is_array = false;
+  bool has_ids = true;  // Otherwise the row indices are the IDs.
+  // Every reader returns the same chunks, unless the files change.
+  std::function<std::unique_ptr<formats::TableReader>()> open_reader;
 };
 
-struct RowBatch {
-  std::vector<uint64_t> ids;
-  std::vector<float> vectors;
-  std::vector<int64_t> expire_times;  // Empty, or one per row.
-  std::set<std::string> ignored_fields;
-};
-
-// One vector file, with its ID and expire time files. Methods are thread-safe.
-class RowSource {
- public:
-  virtual ~RowSource() = default;
-
-  virtual const std::filesystem::path& GetPath() const = 0;
-  virtual bool IsText() const = 0;
-  virtual size_t GetBatchCount() const = 0;
-  // Throws Error(kInvalid) naming the file and the first invalid row.
-  virtual RowBatch ReadBatch(size_t batch_index) const = 0;
-};
-
-// Returns one source per vector file. Files named *.jsonl, *.ndjson or *.json are JSON Lines. A single array
-// file without an ID file has its row indices as IDs. A batch covers about `batch_bytes` of rows. Throws
-// Error(kInvalid) if the files do not match each other or the rules.
-std::vector<std::shared_ptr<const RowSource>> OpenRowSources(RowKind kind, const InputFiles& files,
-                                                             RowRules rules, size_t batch_bytes);
+// Returns the sources in the order of their rows. Throws Error(kInvalid) if a file has an unknown format, or
+// the lists of `files` do not match each other.
+std::vector<RowSource> ListRowSources(RowKind kind, const InputFiles& files,
+                                      const formats::TableOptions& options, formats::ChunkSize chunk_size);
 
 }  // namespace snapknn::transfer

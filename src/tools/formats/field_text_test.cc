@@ -1,0 +1,64 @@
+#include "tools/formats/field_text.h"
+
+#include <gmock/gmock.h>
+
+#include "base/error.h"
+#include "protocol/time_limits.h"
+
+namespace snapknn::formats {
+namespace {
+
+auto ThrowsError(const std::string& text) { return testing::ThrowsMessage<Error>(testing::HasSubstr(text)); }
+
+std::vector<float> ReadVector(std::string_view text) {
+  std::vector<float> vector;
+  ParseVector(text, vector);
+  return vector;
+}
+
+TEST(FieldTextTest, ConvertsSignedIdsToTheSameBits) {
+  EXPECT_EQ(ParseId("-1", true), UINT64_MAX);
+  EXPECT_EQ(ParseId(" 010 ", false), 10);
+  EXPECT_EQ(FormatId(uint64_t{1} << 63, true).str(), "-9223372036854775808");
+  EXPECT_THAT([] { ParseId("-9223372036854775809", true); }, ThrowsError("up to 64 bits"));
+}
+
+TEST(FieldTextTest, ParsesEverySpellingOfOneTime) {
+  for (const char* text : {"1900000020000", "1900000020000.0", "1900000020000.9", "1.90000002e+12",
+                           "1.90000002E12", "2030-03-17T17:47:00Z", "2030-03-17 17:47:00+00",
+                           "2030-03-17T23:17:00.000999+05:30", "2030-03-17 09:47:00.000 -0800",
+                           "2030-03-17 17:47:00 UTC", "2030-03-17T17:47Z", "20300317T174700Z"}) {
+    EXPECT_EQ(ParseExpireTime(text), 1'900'000'020'000) << text;
+  }
+}
+
+TEST(FieldTextTest, KeepsTheEndOfTheYear9999ValidInEveryZone) {
+  EXPECT_EQ(ParseExpireTime("9999-12-31 23:59:59.999999Z"), kMaxExpireTimeMs);
+  EXPECT_EQ(ParseExpireTime("9999-12-31 23:59:59-08"), kMaxExpireTimeMs);
+}
+
+TEST(FieldTextTest, RefusesAmbiguousTimes) {
+  EXPECT_THAT([] { ParseExpireTime("2030-03-17T17:47:00"); }, ThrowsError("has no time zone"));
+  EXPECT_THAT([] { ParseExpireTime("2030-03-17"); }, ThrowsError("has no time zone"));
+  EXPECT_THAT([] { ParseExpireTime("1.9E+12"); }, ThrowsError("spreadsheet"));
+  for (const char* text :
+       {"01/02/2030", "2030-02-30T00:00:00Z", "1969-12-31T23:59:59.999Z", "1e30", "-0.5"}) {
+    EXPECT_THAT([&] { ParseExpireTime(text); }, ThrowsError("must be Unix milliseconds")) << text;
+  }
+}
+
+TEST(FieldTextTest, ParsesEverySpellingOfOneVector) {
+  for (const char* text : {"[1,-0.5]", "[1.0, -5e-1]", "{1,-0.5}", "(1, -.5)", "[ 1.\n -0.5 ]", "1,-0.5"}) {
+    EXPECT_THAT(ReadVector(text), testing::ElementsAre(1, -0.5)) << text;
+  }
+}
+
+TEST(FieldTextTest, RefusesAmbiguousVectors) {
+  EXPECT_THAT([] { ReadVector("[0,5 1,5]"); }, ThrowsError("both commas and spaces"));
+  EXPECT_THAT([] { ReadVector("[1,,2]"); }, ThrowsError(R"(vector[1]: "" is not a number)"));
+  EXPECT_THAT([] { ReadVector("[1. ... 2.]"); }, ThrowsError("tolist()"));
+  EXPECT_THAT([] { ReadVector("[1, 2"); }, ThrowsError(R"("[1" is not a number)"));
+}
+
+}  // namespace
+}  // namespace snapknn::formats

@@ -1,0 +1,108 @@
+#include "tools/formats/line_reader.h"
+
+#include <zstd.h>
+
+#include <algorithm>
+#include <boost/iostreams/device/array.hpp>
+#include <boost/iostreams/filter/bzip2.hpp>
+#include <boost/iostreams/filter/gzip.hpp>
+#include <boost/iostreams/filter/lzma.hpp>
+#include <boost/iostreams/filter/zstd.hpp>
+#include <boost/iostreams/filtering_stream.hpp>
+
+#include "base/error.h"
+#include "tools/formats/file_format.h"
+
+namespace snapknn::formats {
+namespace {
+
+namespace iostreams = boost::iostreams;
+
+constexpr std::streamsize kBufferBytes = 256 << 10;
+constexpr size_t kMaxLineBytes = 64 << 20;
+
+[[noreturn]] void ThrowDamaged(const MappedFile& file) {
+  throw Error(ErrorCode::kInvalid, "{}: the compressed data is damaged or truncated; copy the file again",
+              file.GetPath().string());
+}
+
+// Boost's zstd filter ends without an error in the middle of a frame.
+void CheckZstdFramesAreComplete(const MappedFile& file) {
+  for (std::string_view frames = file.GetBytes(); !frames.empty();) {
+    const size_t frame_size = ZSTD_findFrameCompressedSize(frames.data(), frames.size());
+    if (ZSTD_isError(frame_size) != 0) ThrowDamaged(file);
+    frames.remove_prefix(frame_size);
+  }
+}
+
+std::unique_ptr<std::istream> CreateDecompressor(const MappedFile& file) {
+  auto stream = std::make_unique<iostreams::filtering_istream>();
+  switch (DetectCompression(file.GetBytes())) {
+    case Compression::kNone:
+      return nullptr;
+    case Compression::kGzip:
+      stream->push(iostreams::gzip_decompressor(iostreams::gzip::default_window_bits, kBufferBytes),
+                   kBufferBytes);
+      break;
+    case Compression::kZstd:
+      CheckZstdFramesAreComplete(file);
+      stream->push(iostreams::zstd_decompressor(kBufferBytes), kBufferBytes);
+      break;
+    case Compression::kBzip2:
+      stream->push(iostreams::bzip2_decompressor(), kBufferBytes);
+      break;
+    case Compression::kXz:
+      stream->push(iostreams::lzma_decompressor(), kBufferBytes);
+      break;
+  }
+  stream->push(iostreams::array_source(file.GetBytes().data(), file.GetBytes().size()));
+  stream->exceptions(std::ios::badbit);
+  return stream;
+}
+
+}  // namespace
+
+uint64_t LineBlock::ComputeLineNumber(const char* line_start) const {
+  return origin_line_number + std::count(origin, line_start, '\n');
+}
+
+LineReader::LineReader(const std::filesystem::path& path)
+    : file_(std::make_shared<MappedFile>(path)),
+      unread_text_(file_->GetBytes()),
+      decompressor_(CreateDecompressor(*file_)) {}
+
+LineBlock LineReader::ReadBlock(size_t min_size) {
+  if (decompressor_) return DecompressBlock(min_size);
+  const size_t last_index = std::min(unread_text_.find('\n', min_size), unread_text_.size());
+  const std::string_view text = unread_text_.substr(0, last_index + 1);
+  unread_text_.remove_prefix(text.size());
+  return {.owner = file_, .text = text, .origin = file_->GetBytes().data()};
+}
+
+LineBlock LineReader::DecompressBlock(size_t min_size) {
+  const auto text = std::make_shared<std::string>();
+  text->reserve(min_size + kBufferBytes);
+  try {
+    // The text grows in steps, so that a small file does not pay for clearing a whole block.
+    while (text->size() < min_size && decompressor_->good()) {
+      const size_t old_size = text->size();
+      text->resize(std::min<size_t>(old_size + kBufferBytes, min_size));
+      text->resize(old_size + decompressor_->read(text->data() + old_size, text->size() - old_size).gcount());
+    }
+    for (char character = 0; character != '\n' && decompressor_->get(character);) {
+      text->push_back(character);
+      if (text->size() > min_size + kMaxLineBytes) {
+        throw Error(ErrorCode::kInvalid, "{}: a line is longer than {} MiB; each row must be on its own line",
+                    file_->GetPath().string(), kMaxLineBytes >> 20);
+      }
+    }
+  } catch (const std::ios::failure&) {
+    ThrowDamaged(*file_);
+  }
+  LineBlock block{
+      .owner = text, .text = *text, .origin = text->data(), .origin_line_number = next_line_number_};
+  next_line_number_ = block.ComputeLineNumber(block.text.end());
+  return block;
+}
+
+}  // namespace snapknn::formats

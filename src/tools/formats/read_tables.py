@@ -1,0 +1,404 @@
+"""Decodes Parquet and CSV files for arrow_table.cc, which embeds this script and validates the rows.
+
+The arguments are FORMAT ID_COLUMN VECTOR_COLUMN EXPIRE_COLUMN CHUNK_SIZE. The chunk size counts rows for
+Parquet and bytes for CSV. Standard input has the paths, each followed by NUL. A failure is one line on
+standard error.
+
+Standard output is a sequence of frames. A frame is the sizes of ten buffers as uint64, and then the
+buffers: the path; the index of the first row and whether the vectors are text, as uint64; and two buffers
+each for the names of the unread columns, the IDs, the expire times and the vectors. The first of such a
+pair has each value's size in bytes as int32, and the second has the concatenated values. A null has size 0.
+IDs and times are always text, so that they are parsed by the same code as those of every other format.
+"""
+
+import collections
+import concurrent.futures
+import contextlib
+import csv
+import dataclasses
+import io
+import itertools
+import os
+import queue
+import struct
+import sys
+from collections.abc import Iterable, Iterator
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+# Each decoding thread runs at most this many frames, or about 128 MiB, ahead of the output.
+QUEUE_SIZES = {"Parquet": 32, "CSV": 8}
+MAX_THREAD_COUNT = 8
+MAX_HEADER_CHARACTERS = 100_000
+PANDAS_INDEX_COLUMN = "__index_level_0__"
+
+Frame = list[bytes | pa.Buffer]
+# A section is the path of a file, and the lazily decoded frames of one row group or of a whole CSV file.
+Section = tuple[str, Iterator[Frame]]
+
+
+@dataclasses.dataclass(frozen=True)
+class Columns:
+    id: str
+    vector: str
+    expire_time: str | None
+    unread: tuple[str, ...] = ()
+    is_id_inferred: bool = False
+
+    def list_read_names(self) -> list[str]:
+        return [self.id, self.vector, *([self.expire_time] if self.expire_time else [])]
+
+
+def match_name(name: str, names: list[str]) -> str:
+    """Returns the only column that has `name` in any case, since some databases write upper case."""
+    matches = [other for other in names if other.lower() == name.lower()]
+    return matches[0] if len(matches) == 1 else name
+
+
+def select_columns(requested: Columns, names: list[str], index_name: str | None, description: str) -> Columns:
+    """Matches `requested` with a file's columns. The pandas index holds the IDs if no other column can."""
+    requested = Columns(
+        match_name(requested.id, names),
+        match_name(requested.vector, names),
+        requested.expire_time and match_name(requested.expire_time, names),
+    )
+    expire_time = requested.expire_time if requested.expire_time in names else None
+    columns = Columns(requested.id, requested.vector, expire_time)
+    if index_name is not None and set(names) - {requested.vector, expire_time} == {index_name}:
+        columns = Columns(
+            index_name, requested.vector, expire_time, is_id_inferred=index_name != requested.id
+        )
+    for name, flag in ((columns.id, "--id-column"), (columns.vector, "--vector-column")):
+        if name not in names:
+            found = ", ".join(f'"{other[:60]}"' for other in names[:30]) + (
+                ", ..." if len(names) > 30 else ""
+            )
+            raise ValueError(
+                f'{description} has no column "{name}"; add it, or pass {flag} with one of {found}'
+            )
+    for name in columns.list_read_names():
+        if names.count(name) > 1:
+            raise ValueError(f'{description} has the column "{name}" twice; rename one of them')
+    return dataclasses.replace(
+        columns, unread=tuple(name for name in names if name not in columns.list_read_names())
+    )
+
+
+def is_text(data_type: pa.DataType) -> bool:
+    return str(data_type) in ("string", "large_string", "string_view", "null")
+
+
+def get_plain_array(array: pa.Array) -> pa.Array:
+    """Removes the dictionary encoding of a categorical column, and the extension type of a tensor column."""
+    if pa.types.is_dictionary(array.type):
+        return array.dictionary_decode()
+    if isinstance(array, pa.ExtensionArray) and pa.types.is_nested(array.storage.type):
+        return array.storage
+    return array
+
+
+def get_values_buffer(array: pa.Array) -> bytes | pa.Buffer:
+    """Returns the memory of a fixed-width array without nulls."""
+    width = array.type.bit_width // 8
+    return array.buffers()[1].slice(array.offset * width, len(array) * width) if len(array) > 0 else b""
+
+
+def encode_text(array: pa.Array) -> Frame:
+    if len(array) == 0:
+        return [b"", b""]
+    text = array.cast(pa.string()).fill_null("")
+    _, offset_buffer, values = text.buffers()
+    start, end = (
+        struct.unpack_from("<i", offset_buffer, 4 * (text.offset + row))[0] for row in (0, len(text))
+    )
+    return [
+        get_values_buffer(pc.binary_length(text)),
+        values.slice(start, end - start) if end > start else b"",
+    ]
+
+
+def encode_ids(array: pa.Array, name: str) -> Frame:
+    if pa.types.is_decimal(array.type):
+        # At a scale above 0, Arrow prints 7 as 7.00, and 0 as 0.00 or 0E-10.
+        array = pc.replace_substring_regex(array.cast(pa.string()), r"^(0)E-\d+$|\.0+$", r"\1")
+    if not (pa.types.is_integer(array.type) or is_text(array.type)):
+        remedy = "map UUIDs and other keys to integers, or pass another --id-column"
+        if pa.types.is_floating(array.type):
+            remedy = "a floating-point ID may be rounded, so write the column as integers without nulls"
+        raise ValueError(f'column "{name}" has type {array.type}, but IDs must be integers; {remedy}')
+    return encode_text(array)
+
+
+def encode_times(array: pa.Array, name: str) -> Frame:
+    if pa.types.is_timestamp(array.type):
+        # Arrow stores a zoned timestamp in UTC, so formatting it needs no time zone database.
+        text = array.cast(pa.timestamp("ms"), safe=False).cast(pa.string())
+        return encode_text(pc.binary_join_element_wise(text, "Z" if array.type.tz else "", ""))
+    is_number = (
+        pa.types.is_integer(array.type) or pa.types.is_float64(array.type) or pa.types.is_decimal(array.type)
+    )
+    if not (is_number or is_text(array.type)):
+        raise ValueError(
+            f'column "{name}" has type {array.type}; '
+            "write expire times as timestamps with a time zone, or as int64 Unix milliseconds"
+        )
+    return encode_text(array)
+
+
+def convert_spark_vectors(array: pa.StructArray, name: str, first_row: int) -> pa.Array:
+    """Returns the lists of Spark's vector struct, whose `type` is 0 if it is sparse and 1 if it is dense."""
+    fields = dict(zip((field.name for field in array.type), array.flatten(), strict=True))
+    if pc.min(fields["type"]).as_py() != 0:
+        return fields["values"]
+    vectors = []
+    for row, vector in enumerate(array.to_pylist(), first_row):
+        if vector is None or vector["type"] != 0:
+            vectors.append(vector and vector["values"])
+            continue
+        size, indices, values = vector["size"] or 0, vector["indices"] or [], vector["values"] or []
+        entries = dict(zip(indices, values, strict=False))
+        if not (0 < size <= 1024 and len(indices) == len(values) == len(entries.keys() & range(size))):
+            raise ValueError(
+                f'row {row}, column "{name}": '
+                "a sparse vector needs a size of at most 1024, and one distinct index below it per value"
+            )
+        vectors.append([entries.get(index, 0.0) for index in range(size)])
+    return pa.array(vectors, pa.list_(pa.float64()))
+
+
+def encode_vectors(array: pa.Array, name: str, first_row: int) -> Frame:
+    if is_text(array.type):
+        return encode_text(array)
+    if pa.types.is_struct(array.type) and {field.name for field in array.type} == {
+        "type",
+        "size",
+        "indices",
+        "values",
+    }:
+        array = convert_spark_vectors(array, name, first_row)
+    value_type = getattr(array.type, "value_type", pa.binary())
+    if not any(
+        is_type(value_type)
+        for is_type in (pa.types.is_floating, pa.types.is_integer, pa.types.is_decimal, pa.types.is_null)
+    ):
+        raise ValueError(
+            f'column "{name}" has type {array.type}; '
+            "write vectors as lists of numbers, or pass another --vector-column"
+        )
+    values = array.flatten()
+    if pa.types.is_decimal(value_type):
+        values = values.cast(pa.string()).cast(pa.float64())  # The direct cast is not correctly rounded.
+    values = values.cast(pa.float32(), safe=False)
+    sizes = pc.multiply(pc.list_value_length(array).fill_null(0), 4).cast(pa.int32())
+    return [
+        get_values_buffer(sizes),
+        get_values_buffer(values.fill_null(float("nan")) if values.null_count else values),
+    ]
+
+
+def encode_frame(path: str, first_row: int, columns: Columns, arrays: dict[str, pa.Array]) -> Frame:
+    arrays = {name: get_plain_array(array) for name, array in arrays.items()}
+    ids, vectors = arrays[columns.id], arrays[columns.vector]
+    encoded_ids = encode_ids(ids, columns.id)
+    if columns.is_id_inferred and columns.id in ("", PANDAS_INDEX_COLUMN) and first_row == 0:
+        first_ids = ids[:1000].cast(pa.string()).to_pylist()
+        if first_ids == [str(row) for row in range(len(first_ids))]:
+            raise ValueError(
+                "no column has the IDs, and the pandas index only numbers the rows; "
+                f"add a column \"id\", or pass --id-column '{columns.id}' to use the index"
+            )
+    return [
+        os.fsencode(path),
+        struct.pack("<QQ", first_row, is_text(vectors.type)),
+        *encode_text(pa.array(columns.unread, pa.string())),
+        *encoded_ids,
+        *(
+            encode_times(arrays[columns.expire_time], columns.expire_time)
+            if columns.expire_time
+            else [b"", b""]
+        ),
+        *encode_vectors(vectors, columns.vector, first_row),
+    ]
+
+
+def split_parquet_file(path: str, requested: Columns, chunk_row_count: int) -> Iterator[Section]:
+    from pyarrow.parquet import ParquetFile
+
+    def open_file(metadata: object = None) -> ParquetFile:
+        # The default unit, nanoseconds, would silently overflow after the year 2262.
+        return ParquetFile(
+            pa.OSFile(os.fsencode(path)),
+            metadata=metadata,
+            buffer_size=1 << 20,
+            pre_buffer=False,
+            coerce_int96_timestamp_unit="ms",
+            page_checksum_verification=True,
+        )
+
+    file = open_file()
+    metadata, names = file.metadata, file.schema_arrow.names
+    int96_names = {column.path for column in file.schema if column.physical_type == "INT96"}
+    # pandas stores an index as a column, except that it describes a RangeIndex in the metadata.
+    index_levels = (file.schema_arrow.pandas_metadata or {}).get("index_columns", [])
+    index_name = index_levels[0] if len(index_levels) == 1 else None
+    index_range = None
+    if isinstance(level := index_name, dict):
+        index_name = str(level["name"] or PANDAS_INDEX_COLUMN)
+        index_range = range(level["start"], level["stop"], level["step"])
+        # Each file of a partitioned or filtered table keeps the range of the whole table.
+        if index_name in names or len(index_range) != metadata.num_rows:
+            index_name = index_range = None
+    range_names = [index_name] if index_name and index_range is not None else []
+    columns = select_columns(requested, names + range_names, index_name, "the Parquet file")
+    columns = dataclasses.replace(columns, unread=tuple(name for name in columns.unread if name in names))
+
+    def decode_row_group(group_index: int, first_row: int) -> Iterator[Frame]:
+        stored_names = [name for name in columns.list_read_names() if name in names]
+        for batch in open_file(metadata).iter_batches(
+            chunk_row_count, [group_index], stored_names, use_threads=False
+        ):
+            arrays = dict(zip(batch.schema.names, batch.columns, strict=True))
+            if columns.id not in names and index_range is not None:
+                arrays[columns.id] = pa.array(index_range[first_row : first_row + len(batch)], pa.int64())
+            for name in int96_names & arrays.keys():
+                arrays[name] = arrays[name].cast(pa.timestamp("ms", "UTC"))  # Spark writes INT96 in UTC.
+            yield encode_frame(path, first_row, columns, arrays)
+            first_row += len(batch)
+
+    first_row = 0
+    for group_index in range(metadata.num_row_groups):
+        yield path, decode_row_group(group_index, first_row)
+        first_row += metadata.row_group(group_index).num_rows
+
+
+def open_csv_file(path: str) -> pa.NativeFile:
+    codecs = {"gz": "gzip", "gzip": "gzip", "zst": "zstd", "zstd": "zstd", "bz2": "bz2"}
+    extension = path.rpartition(".")[2].lower()
+    if extension == "xz":
+        raise ValueError("cannot read CSV with xz compression; decompress it, or use gzip, zstd or bzip2")
+    return pa.input_stream(pa.OSFile(os.fsencode(path)), compression=codecs.get(extension))
+
+
+def split_csv_file(path: str, requested: Columns, chunk_bytes: int) -> Iterator[Section]:
+    from pyarrow.csv import ConvertOptions, ParseOptions, ReadOptions, open_csv
+
+    with io.TextIOWrapper(open_csv_file(path), "utf-8-sig", errors="replace") as file:
+        lines = [
+            (number, line)
+            for number, line in enumerate(file.read(MAX_HEADER_CHARACTERS).split("\n"), 1)
+            if line.strip()
+        ]
+        has_rows = len(lines) > 1 or bool(file.read(1))
+    if not lines and not has_rows:
+        return
+    header_line_number, header = lines[0] if lines else (1, "")
+    headers = {
+        separator: [
+            name.strip() for name in next(csv.reader([header], delimiter=separator, skipinitialspace=True))
+        ]
+        for separator in ",;\t|"
+    }
+    separator = max(
+        headers, key=lambda separator: (requested.vector in headers[separator], len(headers[separator]))
+    )
+    names = headers[separator]
+    columns = select_columns(requested, names, "" if names[:1] == [""] else None, "the CSV header")
+
+    def decode_file() -> Iterator[Frame]:
+        first_row = 0
+        for batch in open_csv(
+            open_csv_file(path),
+            # A block must be longer than any row.
+            ReadOptions(
+                column_names=names, skip_rows=header_line_number, block_size=max(chunk_bytes, 1 << 20)
+            ),
+            ParseOptions(
+                delimiter=separator,
+                newlines_in_values=True,
+                invalid_row_handler=lambda row: "error" if row.text.strip() else "skip",
+            ),
+            ConvertOptions(
+                column_types=dict.fromkeys(names, pa.string()),
+                include_columns=columns.list_read_names(),
+                check_utf8=False,
+            ),
+        ):
+            if len(batch) > 0:
+                yield encode_frame(
+                    path, first_row, columns, dict(zip(batch.schema.names, batch.columns, strict=True))
+                )
+            first_row += len(batch)
+
+    if has_rows:
+        yield path, decode_file()
+
+
+@contextlib.contextmanager
+def exit_on_error(path: str) -> Iterator[None]:
+    try:
+        yield
+    except Exception as error:
+        message = " ".join(
+            "".join(character if character.isprintable() else " " for character in str(error)).split()
+        )
+        if " columns, got " in message:
+            message += "; give every row the header's columns, and quote values with the separator"
+        print(f"{path}: {message or type(error).__name__}", file=sys.stderr, flush=True)
+        os._exit(1)  # A normal exit would wait for the decoding threads, which may be blocked.
+
+
+def write_sections(sections: Iterable[Section], queue_size: int) -> None:
+    """Decodes several sections at once, and writes their frames in order."""
+
+    def fill_queue(frames: Iterator[Frame], output: "queue.Queue[Frame | None]") -> None:
+        try:
+            for frame in frames:
+                output.put(frame)
+        finally:
+            output.put(None)
+
+    def start_section(
+        path: str, frames: Iterator[Frame]
+    ) -> tuple[str, "queue.Queue[Frame | None]", "concurrent.futures.Future[None]"]:
+        output: queue.Queue[Frame | None] = queue.Queue(queue_size)
+        return path, output, executor.submit(fill_queue, frames, output)
+
+    thread_count = min(len(os.sched_getaffinity(0)), MAX_THREAD_COUNT)
+    executor = concurrent.futures.ThreadPoolExecutor(thread_count)
+    remaining = itertools.starmap(start_section, sections)
+    running = collections.deque(itertools.islice(remaining, thread_count))
+    while running:
+        path, output, result = running.popleft()
+        with exit_on_error(path):
+            while frame := output.get():
+                sys.stdout.buffer.writelines([struct.pack("<10Q", *map(len, frame)), *frame])
+                sys.stdout.buffer.flush()
+            result.result()
+        running.extend(itertools.islice(remaining, 1))
+
+
+class PandasBlocker:
+    """pyarrow would import pandas if it is installed, which takes longer than reading most files."""
+
+    def find_spec(self, name: str, path: object, target: object = None) -> None:
+        if name == "pandas":
+            raise ModuleNotFoundError(name)
+
+
+def main() -> None:
+    sys.meta_path.insert(0, PandasBlocker())
+    file_format, id_column, vector_column, expire_column, chunk_size = sys.argv[1:]
+    requested = Columns(id_column, vector_column, expire_column or None)
+    split_file = split_csv_file if file_format == "CSV" else split_parquet_file
+
+    def list_sections() -> Iterator[Section]:
+        for path in map(os.fsdecode, sys.stdin.buffer.read().split(b"\0")[:-1]):
+            with exit_on_error(path):
+                yield from split_file(path, requested, int(chunk_size))
+
+    write_sections(list_sections(), QUEUE_SIZES[file_format])
+
+
+if __name__ == "__main__":
+    main()

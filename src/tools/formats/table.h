@@ -1,0 +1,54 @@
+// The form in which every input format delivers its rows.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+namespace snapknn::formats {
+
+struct TableOptions {
+  std::string id_column = "id";
+  std::string vector_column = "vector";
+  std::string expire_column = "expire_time_ms";  // If it is empty, no expire times are read.
+  bool has_signed_ids = false;
+};
+
+// Limits the size of a chunk. Binary formats count rows, and text formats count bytes.
+struct ChunkSize {
+  size_t row_count = 1;
+  size_t text_bytes = 1;
+};
+
+// The spans are valid only during the visit of the row.
+struct TableRow {
+  uint64_t id = 0;
+  std::span<const float> vector;          // Every value is finite.
+  std::optional<int64_t> expire_time_ms;  // It is at least -1, which means never.
+  bool has_expire_column = false;         // It is also true if the value is null.
+  // A format whose rows all have the same columns reports these names only with the first row of a chunk.
+  std::span<const std::string_view> unread_columns;
+};
+
+using RowVisitor = absl::FunctionRef<void(const TableRow&)>;
+
+// Parses consecutive rows of one file, and calls the visitor for each. Chunks can run concurrently and
+// outlive their reader. A chunk throws Error(kInvalid), naming the file and the row or line, if a row is
+// invalid or the visitor throws an Error.
+using TableChunk = std::function<void(RowVisitor)>;
+
+// Divides its input into chunks. It does only the work that must be sequential, such as decompression.
+class TableReader {
+ public:
+  virtual ~TableReader() = default;
+
+  // Returns an empty function at the end of the input. Throws Error(kInvalid) for an unreadable file.
+  virtual TableChunk ReadChunk() = 0;
+};
+
+}  // namespace snapknn::formats

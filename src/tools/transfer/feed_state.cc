@@ -1,0 +1,98 @@
+#include "tools/transfer/feed_state.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include "base/bytes.h"
+#include "base/error.h"
+#include "base/thread_pool.h"
+#include "tools/formats/output_file.h"
+#include "tools/transfer/job_streams.h"
+#include "tools/transfer/progress_bar.h"
+
+namespace snapknn::transfer {
+namespace {
+
+// A request stores only one offset, so many must share each sync of the log.
+constexpr size_t kOffsetConnectionCount = 64;
+
+// An export may have been written with --signed-ids.
+std::vector<uint64_t> ReadIds(const formats::ArrayFile& file, uint64_t first_row, uint64_t row_count) {
+  return file.ReadIds(first_row, row_count, /*has_signed_ids=*/true);
+}
+
+void SendOffset(client::Client& client, const std::string& name, uint64_t offset) {
+  pb::WriteRequest request;
+  request.mutable_source()->set_name(name);
+  request.mutable_source()->set_next_offset(offset);
+  try {
+    client.SendWrite(request);
+  } catch (const Error& error) {
+    if (error.GetCode() != ErrorCode::kConflict || client.GetOffset(name) != offset) throw;
+  }
+}
+
+}  // namespace
+
+void WriteOffsetsFile(const std::filesystem::path& path, const client::SourceOffsets& offsets) {
+  std::string text;
+  for (const auto& [name, offset] : offsets) text += fmt::format("{} {}\n", offset, absl::CEscape(name));
+  formats::OutputFile file(path, formats::OutputFile::Mode::kCreatePrivate);
+  file.AppendBytes(text);
+  file.Commit();
+}
+
+client::SourceOffsets ReadOffsetsFile(const std::filesystem::path& path) {
+  const std::string text(formats::MappedFile(path).GetBytes());
+  client::SourceOffsets offsets;
+  for (const absl::string_view line : absl::StrSplit(text, '\n', absl::SkipEmpty())) {
+    const std::pair<std::string, std::string> fields = absl::StrSplit(line, absl::MaxSplits(' ', 1));
+    std::string name;
+    if (!absl::CUnescape(fields.second, &name) || !absl::SimpleAtoi(fields.first, &offsets[name])) {
+      throw Error(ErrorCode::kInvalid, "{}: a line is not \"OFFSET NAME\"", path.string());
+    }
+  }
+  return offsets;
+}
+
+void SendExclusions(const formats::ArrayFile& user_ids, const formats::ArrayFile& item_ids,
+                    const SendOptions& options) {
+  const uint64_t pair_count = user_ids.GetRowCount();
+  const uint64_t batch_pair_count = options.batch_bytes / (2 * sizeof(uint64_t)) + 1;
+  std::vector<client::Client> clients = client::CreateClients(options.client, options.connection_count);
+  ProgressBar progress_bar("Excluding", pair_count);
+  uint64_t end = 0;
+  const JobStream stream = [&]() -> Job {
+    if (end == pair_count) return {};
+    const uint64_t begin = std::exchange(end, std::min(end + batch_pair_count, pair_count));
+    // Requests take effect in any order, so all pairs of a user must be in one request.
+    while (end < pair_count && ReadIds(user_ids, end, 1) == ReadIds(user_ids, end - 1, 1)) ++end;
+    return [&, begin, count = end - begin](size_t worker_index) {
+      pb::WriteRequest request;
+      request.set_excluded_user_ids(std::string(ViewBytes(ReadIds(user_ids, begin, count))));
+      request.set_excluded_item_ids(std::string(ViewBytes(ReadIds(item_ids, begin, count))));
+      clients[worker_index].SendWrite(request);
+      progress_bar.AddProgress(count);
+    };
+  };
+  ThreadPool pool(clients.size());
+  RunJobStreams({stream}, pool);
+}
+
+void SendOffsets(const client::SourceOffsets& offsets, const SendOptions& options) {
+  if (offsets.empty()) return;
+  std::vector<client::Client> clients =
+      client::CreateClients(options.client, std::min(offsets.size(), kOffsetConnectionCount));
+  auto next_entry = offsets.begin();
+  const JobStream stream = [&]() -> Job {
+    if (next_entry == offsets.end()) return {};
+    return [&, entry = next_entry++](size_t worker_index) {
+      SendOffset(clients[worker_index], entry->first, entry->second);
+    };
+  };
+  ThreadPool pool(clients.size());
+  RunJobStreams({stream}, pool);
+}
+
+}  // namespace snapknn::transfer

@@ -1,0 +1,23 @@
+// Turns the paths of a command line into the files that an import reads.
+#pragma once
+
+#include <filesystem>
+#include <string_view>
+#include <vector>
+
+namespace snapknn::transfer {
+
+using PathList = std::vector<std::filesystem::path>;
+
+// Replaces each directory with the files below it, ordered by name and by the values of the numbers in the
+// names. Leaves out marker files such as _SUCCESS. Throws Error(kInvalid) if nothing remains, or if a
+// directory is unfinished or has a transaction log, so that its files are not the rows of its table.
+PathList ExpandDirectories(const PathList& paths);
+
+// Returns `companion_files`, which `flag` named, in the order of the `vector_files` that they belong to. A
+// shell sorts 1.npy before 10.npy, but 10_ids.npy before 1_ids.npy, so the files are paired by the parts of
+// their paths that vary within each list. If the lists have unrelated names, their order pairs them. Both
+// lists have the same size. Throws Error(kInvalid) if the names are related but do not pair all files.
+PathList PairFiles(const PathList& vector_files, const PathList& companion_files, std::string_view flag);
+
+}  // namespace snapknn::transfer

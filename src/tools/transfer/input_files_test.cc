@@ -1,0 +1,50 @@
+#include "tools/transfer/input_files.h"
+
+#include <gmock/gmock.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+
+namespace snapknn::transfer {
+namespace {
+
+using testing::ElementsAre;
+
+TEST(PairFilesTest, PairsSortedGlobsByTheirNumbers) {
+  const std::vector<std::pair<const char*, const char*>> patterns = {
+      {"items/{}.npy", "ids/{}_ids.npy"},
+      {"v2/d64-{}.fvecs", "2027/ids-{:05}-of-00012.npy"},
+      {"day{0}/part{0}.npy", "day{0}_ids/{0}.npy"}};
+  for (const auto& [vector_pattern, id_pattern] : patterns) {
+    PathList vector_files;
+    PathList expected;
+    for (int shard = 0; shard < 12; ++shard) {
+      vector_files.emplace_back(fmt::format(fmt::runtime(vector_pattern), shard));
+      expected.emplace_back(fmt::format(fmt::runtime(id_pattern), shard));
+    }
+    PathList id_files = expected;
+    std::ranges::sort(id_files);
+    EXPECT_EQ(PairFiles(vector_files, id_files, "--item-ids"), expected);
+  }
+}
+
+TEST(PairFilesTest, PairsNamesWithoutNumbers) {
+  EXPECT_THAT(PairFiles({"eu.npy", "eu_east.npy"}, {"eu_east_ids.npy", "eu_ids.npy"}, "--item-ids"),
+              ElementsAre("eu_ids.npy", "eu_east_ids.npy"));
+}
+
+TEST(PairFilesTest, KeepsTheOrderOfUnrelatedNames) {
+  EXPECT_THAT(PairFiles({"old.npy", "new.npy"}, {"b.npy", "a.npy"}, "--item-ids"),
+              ElementsAre("b.npy", "a.npy"));
+  EXPECT_THAT(PairFiles({"d64.npy"}, {"2027.npy"}, "--item-ids"), ElementsAre("2027.npy"));
+}
+
+TEST(PairFilesTest, RefusesNamesThatMatchInPart) {
+  EXPECT_THROW(PairFiles({"0.npy", "1.npy"}, {"1_ids.npy", "2_ids.npy"}, "--item-ids"), Error);
+  EXPECT_THROW(PairFiles({"a.npy", "b.npy"}, {"b_ids.npy", "c_ids.npy"}, "--item-ids"), Error);
+  EXPECT_THROW(PairFiles({"a.npy", "b.npy"}, {"10.npy", "9.npy"}, "--item-ids"), Error);
+}
+
+}  // namespace
+}  // namespace snapknn::transfer

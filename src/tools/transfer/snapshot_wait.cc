@@ -1,0 +1,64 @@
+#include "tools/transfer/snapshot_wait.h"
+
+#include <future>
+
+#include "base/error.h"
+#include "tools/client/client.h"
+
+namespace snapknn::transfer {
+namespace {
+
+constexpr auto kReportPeriod = std::chrono::seconds(5);
+
+void PrintRemainingWork(client::ClientOptions options) {
+  options.request_timeout = kReportPeriod;
+  options.retry_timeout = {};
+  try {
+    const pb::ClusterStatus cluster = client::Client(options).GetStatus();
+    fmt::print(stderr, "Waiting for the snapshot: {} MiB of backlog, {} pending searches, phase {}\n",
+               cluster.backlog_bytes() >> 20, cluster.pending_search_count(), cluster.phase());
+  } catch (const Error& error) {
+    fmt::print(stderr, "Waiting for the snapshot: {}\n", error.what());
+  }
+}
+
+pb::SnapshotRecord RunWithReports(const client::ClientOptions& options,
+                                  std::function<pb::SnapshotRecord()> wait_for_record) {
+  std::future<pb::SnapshotRecord> result = std::async(std::launch::async, std::move(wait_for_record));
+  while (result.wait_for(kReportPeriod) == std::future_status::timeout) PrintRemainingWork(options);
+  return result.get();
+}
+
+}  // namespace
+
+void WaitUntilVisible(const client::ClientOptions& options, uint64_t position,
+                      std::optional<int64_t> cutoff_time_ms) {
+  const pb::SnapshotRecord record = RunWithReports(options, [&] {
+    client::Client client(options);
+    const pb::ClusterStatus cluster = client.GetStatus();
+    if (cluster.snapshot_interval_ms() == 0 && cluster.snapshot().cutoff_position() < position) {
+      pb::SnapshotRequest request;
+      request.set_keeps_replay_time(!cutoff_time_ms);
+      if (cutoff_time_ms)
+        request.set_cutoff_time_ms(std::max(*cutoff_time_ms, cluster.snapshot().cutoff_time_ms()));
+      client.TakeSnapshot(request);
+    }
+    pb::RecordRequest request;
+    request.set_position(position);
+    return client.GetRecord(request);
+  });
+  fmt::print("Snapshot {} is published, with {} items and {} users.\n", record.snapshot(),
+             record.item_count(), record.user_count());
+}
+
+void PublishAcknowledgedWrites(const client::ClientOptions& options) {
+  client::Client client(options);
+  // The coordinator answers under its lease, so no acknowledged write lies beyond last_position.
+  const pb::ClusterStatus cluster = client.GetStatus();
+  if (cluster.last_position() <= cluster.snapshot().cutoff_position()) return;
+  pb::SnapshotRequest request;
+  request.set_keeps_replay_time(true);
+  RunWithReports(options, [&] { return client.TakeSnapshot(request); });
+}
+
+}  // namespace snapknn::transfer

@@ -1,0 +1,21 @@
+// Waits for snapshots, which can take long after a bulk write. Both functions print the remaining work every
+// few seconds.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "tools/client/client_options.h"
+
+namespace snapknn::transfer {
+
+// Waits for a snapshot that contains `position`, and prints its counts. If the snapshot interval is 0, takes
+// that snapshot: at `cutoff_time_ms`, or by default without advancing the clock of a replay.
+void WaitUntilVisible(const client::ClientOptions& options, uint64_t position,
+                      std::optional<int64_t> cutoff_time_ms = std::nullopt);
+
+// Returns once the newest snapshot contains every write that was acknowledged before the call. If that needs
+// a snapshot, takes one at once, without advancing the clock of a replay.
+void PublishAcknowledgedWrites(const client::ClientOptions& options);
+
+}  // namespace snapknn::transfer

@@ -1,0 +1,123 @@
+"""The feed commands of the command line, and exclusions and offsets in export, verify, backup and restore."""
+
+import json
+
+import numpy as np
+import pytest
+
+from tests.support.cluster import run_snapknn
+from tests.support.oracle import compute_scores
+from tests.tools.rows import generate_vectors, get_error_output, run_command, save_array
+
+USERS, ITEMS = generate_vectors(3, 1), generate_vectors(8)
+USER_IDS, ITEM_IDS = [-1, 0, 1], np.arange(-4, 4)
+SETTINGS = {"node_count": 1, "flags": ["--exclusion-limit", 5]}
+OFFSETS = {b"clips/0": 7, b" \xff\n\\": 2**53 - 1}
+
+
+def rank_items(vector) -> list[int]:
+    return ITEM_IDS[np.argsort(compute_scores("l2", vector, ITEMS))].tolist()
+
+
+def run_json_command(cluster, *arguments):
+    return json.loads(run_command(cluster, *arguments, "--json", "--signed-ids").stdout)
+
+
+def get_list(cluster, user_id) -> list[int]:
+    return [int(item_id) for item_id in run_json_command(cluster, "lookup", user_id)["users"][0]["item_ids"]]
+
+
+@pytest.fixture(scope="module")
+def source(start_module_cluster, tmp_path_factory):
+    """In snapshot 2, user -1 has excluded its five best items, so its list has three."""
+    cluster, directory = start_module_cluster(**SETTINGS), tmp_path_factory.mktemp("input")
+    arrays = {"users": USERS, "user-ids": USER_IDS, "items": ITEMS, "item-ids": ITEM_IDS}
+    flags = [f"--{name}={save_array(directory / f'{name}.npy', values)}" for name, values in arrays.items()]
+    run_command(cluster, "import", *flags, "--signed-ids", "--wait")
+    run_command(cluster, "exclude", -1, *rank_items(USERS[0])[:5], "--signed-ids")
+    client = cluster.connect()
+    client.execute_pipeline([["KNN.WRITE", "SOURCE", name, 0, offset] for name, offset in OFFSETS.items()])
+    client.take_snapshot()
+    return cluster
+
+
+def test_lookup_prints_a_table(source):
+    lines = run_command(source, "lookup", -1, 9, "--signed-ids").stdout.splitlines()
+    scores = np.sort(compute_scores("l2", USERS[0], ITEMS))[5:]
+    assert lines[:2] + lines[6:] == ["snapshot 2", "user -1:", "user 9: not in this snapshot"]
+    assert [tuple(map(float, line.split())) for line in lines[3:6]] == list(
+        zip([1, 2, 3], rank_items(USERS[0])[5:], scores, strict=True)
+    )
+    assert len({len(line) for line in lines[2:6]}) == 1
+    assert "--signed-ids" in get_error_output(source, "lookup", -1)
+
+
+def test_search_by_each_subject_and_page(source):
+    def search_items(*arguments):
+        return [int(item_id) for item_id in run_json_command(source, "search", *arguments)["item_ids"]]
+
+    ranking = rank_items(USERS[0])
+    vector = f"--vector={USERS[0].tolist()}"
+    assert search_items("--user", -1) == ranking[5:]
+    assert search_items("--item", -4) == rank_items(ITEMS[0])[1:6]
+    assert search_items(vector, "--exclude", f"{ranking[0]},{ranking[1]}") == ranking[2:7]
+    page = run_json_command(source, "search", vector, "--count", 2)
+    assert search_items(vector, "--after", page["scores"][-1], page["item_ids"][-1]) == ranking[2:7]
+    assert "not in this snapshot" in run_command(source, "search", "--user", 9).stdout
+
+
+def test_changes_and_offset(source):
+    assert run_command(source, "changes", "--signed-ids").stdout == "-1\n"
+    assert sorted(run_command(source, "changes", "--snapshot", 1).stdout.split()) == [
+        "0",
+        "1",
+        str(2**64 - 1),
+    ]
+    assert run_command(source, "offset", "clips/0").stdout == "7\n"
+
+
+def test_set_changes_the_snapshot_interval(start_cluster):
+    cluster = start_cluster(node_count=1)
+    run_command(cluster, "set", "--snapshot-interval", "2m")
+    assert cluster.connect().get_status()["snapshot_interval_ms"] == 120_000
+
+
+def test_export_and_verify_handle_a_short_list(source, tmp_path):
+    assert "3 of 3 users equal brute force" in run_command(source, "verify").stdout
+    run_command(source, "export", "--directory", tmp_path, "--signed-ids")
+    order = np.load(tmp_path / "user_ids.npy").argsort()
+    assert np.load(tmp_path / "list_lengths.npy")[order].tolist() == [3, 5, 5]
+    assert np.load(tmp_path / "neighbor_ids.npy")[order].tolist() == [
+        [*rank_items(USERS[0])[5:], -1, -1],
+        *(rank_items(vector)[:5] for vector in USERS[1:]),
+    ]
+    assert np.isnan(np.load(tmp_path / "neighbor_scores.npy")[order]).sum(axis=1).tolist() == [2, 0, 0]
+
+
+def test_restore_keeps_offsets_and_the_order_of_exclusions(source, start_cluster, tmp_path):
+    run_command(source, "backup", "--directory", tmp_path)
+    assert "--exclusion-limit 5" in get_error_output(
+        start_cluster(node_count=1), "restore", "--directory", tmp_path
+    )
+    target = start_cluster(**SETTINGS)
+    run_command(target, "restore", "--directory", tmp_path, "--batch-size=16")
+    assert target.connect().execute_pipeline([["KNN.OFFSET", name] for name in OFFSETS]) == list(
+        OFFSETS.values()
+    )
+    ranking = rank_items(USERS[0])
+    assert get_list(target, -1) == ranking[5:]
+    run_command(target, "exclude", -1, 100, "--signed-ids")  # The oldest exclusion falls out.
+    target.connect().take_snapshot()
+    assert get_list(target, -1) == [ranking[0], *ranking[5:]]
+
+
+def test_password_may_have_a_byte_order_mark_and_a_newline(start_cluster, tmp_path, monkeypatch):
+    cluster = start_cluster(node_count=1, flags=["--secure"])
+    description = json.loads((cluster.directory / "cluster.json").read_text())
+    password = f"\ufeff{(cluster.directory / description['password_file']).read_text().strip()}\r\n"
+    arguments = ["lookup", 1, "--endpoint", cluster.endpoints[0], "--tls-ca-file", description["tls_ca_file"]]
+    (path := tmp_path / "password").touch(0o600)
+    path.write_text(password, "utf-8")
+    assert "snapshot 0" in run_snapknn(*arguments, "--password-file", path).stdout
+    monkeypatch.setenv("SNAPKNN_PASSWORD", password)
+    assert "snapshot 0" in run_snapknn(*arguments).stdout

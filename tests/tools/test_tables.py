@@ -1,0 +1,253 @@
+"""Parquet and CSV files in `snapknn import` and `export`. `make test-clients` installs pyarrow for them."""
+
+import csv
+import datetime
+import gzip
+import io
+import os
+import sys
+import uuid
+from decimal import Decimal
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from tests.support.cluster import BINARY, REPOSITORY_DIRECTORY
+from tests.tools.rows import (
+    assert_contents,
+    assert_exact_lists,
+    assert_items,
+    generate_vectors,
+    get_error_output,
+    run_command,
+)
+from tests.tools.test_installation import run_page
+
+pa = pytest.importorskip("pyarrow")
+parquet = pytest.importorskip("pyarrow.parquet")
+
+IDS = [7, 0, 100]
+VECTORS = generate_vectors(3) * (np.arange(8) % 3 > 0) + np.float32(0)
+LISTS = VECTORS.tolist()
+TIMES = [4_000_000_000_000, None, 4_000_000_001_000]
+EXPECTED_TIMES = [time or -1 for time in TIMES]
+TIMESTAMPS = pa.array(TIMES, pa.timestamp("ms", "UTC"))
+SPARK_VECTORS = [
+    {"type": 1, "size": None, "indices": None, "values": LISTS[0]},
+    *(
+        {"type": 0, "size": 8, "indices": np.flatnonzero(row).tolist(), "values": row[row != 0].tolist()}
+        for row in VECTORS[1:]
+    ),
+]
+
+
+@pytest.fixture(autouse=True)
+def use_this_python(monkeypatch):
+    monkeypatch.setenv("PATH", str(Path(sys.executable).parent), prepend=os.pathsep)
+
+
+def write_table(path, options=None, **changed_columns):
+    """A column whose value is None is left out."""
+    columns = {"id": IDS, "vector": LISTS, "expire_time_ms": TIMES} | changed_columns
+    table = pa.table({name: values for name, values in columns.items() if values is not None})
+    parquet.write_table(table, path, **{"row_group_size": 2} | (options or {}))
+    return path
+
+
+def format_csv(delimiter=",", lineterminator="\n", quoting=csv.QUOTE_MINIMAL, **changed_columns) -> bytes:
+    columns = {"id": IDS, "vector": LISTS, "expire_time_ms": TIMES} | changed_columns
+    writer = csv.writer(
+        text := io.StringIO(), delimiter=delimiter, lineterminator=lineterminator, quoting=quoting
+    )
+    writer.writerows([columns, *zip(*columns.values(), strict=True)])
+    return text.getvalue().encode()
+
+
+@pytest.mark.parametrize(
+    "columns",
+    [
+        {},
+        {
+            "id": pa.array(IDS, pa.int8()),
+            "vector": pa.array(LISTS, pa.list_(pa.float32(), 8)),
+            "expire_time_ms": TIMESTAMPS,
+        },
+        {
+            "id": pa.array(IDS, pa.decimal128(38, 10)),
+            "vector": pa.array(LISTS, pa.large_list(pa.float32())),
+            "expire_time_ms": TIMESTAMPS.cast(pa.timestamp("ns", "Asia/Tokyo")),
+        },
+        {
+            "id": ["007", "0", "100"],
+            "vector": SPARK_VECTORS,
+            "expire_time_ms": TIMESTAMPS.cast(pa.timestamp("s", "UTC")),
+        },
+        {
+            "id": pa.array(map(str, IDS)).dictionary_encode(),
+            "vector": list(map(str, LISTS)),
+            "expire_time_ms": np.array(TIMES, float),
+        },
+        {
+            "vector": list(VECTORS.astype("f2")),
+            "expire_time_ms": [time and time.isoformat() for time in TIMESTAMPS.to_pylist()],
+        },
+        {"vector": pa.FixedShapeTensorArray.from_numpy_ndarray(VECTORS)},
+        {"vector": [[Decimal(value) for value in row] for row in LISTS]},
+        {"vector": [SPARK_VECTORS[0] | {"values": row} for row in LISTS]},
+    ],
+)
+def test_parquet_layouts_give_the_same_rows(empty_cluster, client, tmp_path, columns):
+    run_command(empty_cluster, "import", "--items", write_table(tmp_path / "a.parquet", **columns), "--wait")
+    assert_items(client, IDS, VECTORS, EXPECTED_TIMES)
+
+
+def test_int96_in_the_year_9999(empty_cluster, client, tmp_path):
+    times = [datetime.datetime(9999, 12, 31, 23, 59, 59, 999999), None, datetime.datetime(2200, 1, 1)]
+    path = write_table(
+        tmp_path / "000000_0", {"flavor": "spark", "store_schema": False}, expire_time_ms=times
+    )
+    run_command(empty_cluster, "import", "--items", path, "--wait")
+    assert_items(client, IDS, VECTORS, [253_402_300_799_999, -1, 7_258_118_400_000])
+
+
+@pytest.mark.parametrize(
+    ("name", "contents"),
+    [
+        ("plain.csv", format_csv()),
+        ("excel.CSV", b"\xef\xbb\xbf" + format_csv(";", "\r\n") + b";;\r\n\r\n  \r\n"),
+        ("upper.csv", format_csv().upper()),
+        (
+            "quoted.tsv.gz",
+            gzip.compress(format_csv("\t", quoting=csv.QUOTE_ALL, title=['a "b"', "c\nd", "é"])),
+        ),
+        (
+            "pgvector.csv",
+            format_csv(
+                "|", expire_time_ms=["2096-10-02 07:06:40+00", "infinity", "2096-10-02 09:06:41+02"]
+            ).rstrip(),
+        ),
+    ],
+    ids=lambda value: value if isinstance(value, str) else "",
+)
+def test_csv_layouts_give_the_same_rows(empty_cluster, client, tmp_path, name, contents):
+    (tmp_path / name).write_bytes(contents)
+    run_command(empty_cluster, "import", "--items", tmp_path / name, "--wait")
+    assert_items(client, IDS, VECTORS, EXPECTED_TIMES)
+
+
+@pytest.mark.parametrize("file_format", ["parquet", "csv"])
+@pytest.mark.parametrize(
+    ("ids", "index_name"), [(IDS, "id"), (IDS, None), (range(3), "id"), (range(5, 11, 2), None)]
+)
+def test_pandas_index_holds_the_ids(empty_cluster, client, tmp_path, file_format, ids, index_name):
+    frame = pytest.importorskip("pandas").DataFrame({"vector": LISTS}, index=ids).rename_axis(index_name)
+    getattr(frame, f"to_{file_format}")(path := tmp_path / f"a.{file_format}")
+    run_command(empty_cluster, "import", "--items", path, "--wait")
+    assert_items(client, ids, VECTORS)
+    for ambiguous_frame in (frame.reset_index(drop=True), frame.rename_axis(None).assign(item_id=1)):
+        getattr(ambiguous_frame, f"to_{file_format}")(path)
+        assert "--id-column" in get_error_output(empty_cluster, "import", "--items", path)
+
+
+def test_polars_file_with_other_column_names(empty_cluster, client, tmp_path):
+    polars = pytest.importorskip("polars")
+    columns = {"clip": IDS, "embedding": VECTORS, "ends": TIMESTAMPS.to_pylist(), "title": ["a", "b", "c"]}
+    polars.DataFrame(columns).write_parquet(path := tmp_path / "a.parquet")
+    flags = ["--id-column=clip", "--vector-column=embedding", "--expire-column=ends"]
+    assert (
+        "ignored: title\n" in run_command(empty_cluster, "import", "--items", path, *flags, "--wait").stderr
+    )
+    assert_items(client, IDS, VECTORS, EXPECTED_TIMES)
+
+
+def test_every_format_rounds_like_numpy(empty_cluster, client, tmp_path):
+    """Each value is the float64 just above the midpoint of two float32 values."""
+    lower = np.abs(generate_vectors(3))
+    values = np.nextafter((lower.astype("f8") + np.nextafter(lower, np.float32("inf"))) / 2, np.inf)
+    (tmp_path / "a.csv").write_bytes(format_csv(vector=values.tolist()))
+    write_table(tmp_path / "b.parquet", id=[1, 2, 3], vector=values.tolist())
+    run_command(empty_cluster, "import", "--items", tmp_path, "--wait")
+    assert_items(client, [*IDS, 1, 2, 3], np.vstack([values, values]), EXPECTED_TIMES * 2)
+
+
+@pytest.mark.parametrize(
+    ("columns", "message"),
+    [
+        (
+            {"expire_time_ms": TIMESTAMPS.cast(pa.timestamp("us"))},
+            'row 0, column "expire_time_ms": the expire time "2096-10-02 07:06:40.000" has no time zone',
+        ),
+        ({"expire_time_ms": None, "expires_at": TIMESTAMPS}, 'pass --expire-column "expires_at"'),
+        ({"expire_time_ms": pa.array([1, 2, 3], pa.duration("s"))}, "has type duration[s]"),
+        ({"vector": [*LISTS[:2], None]}, 'row 2, column "vector": the vector of ID 100 is null'),
+        ({"vector": [SPARK_VECTORS[0], None, None]}, 'row 1, column "vector": the vector of ID 0 is null'),
+        ({"vector": [*LISTS[:2], [1.0] * 7 + [None]]}, 'row 2, column "vector": vector[7] is null'),
+        ({"vector": [*LISTS[:2], [1e39] * 8]}, "overflows float32"),
+        ({"vector": [[1.0] * 7, [1.0] * 9, LISTS[2]]}, "row 0 (ID 7): the vector has dimension 7"),
+        (
+            {"vector": None, "embedding": LISTS},
+            'pass --vector-column with one of "id", "expire_time_ms", "embedding"',
+        ),
+        ({"id": [1, 2, None]}, 'row 2, column "id": the ID is null'),
+        ({"id": [1, 2, -3]}, "pass --signed-ids"),
+        ({"id": [1.0, 2.0, 3.0]}, "may be rounded"),
+        ({"id": [Decimal("1.5")] * 3}, 'ID "1.5" is not an integer'),
+        ({"id": [str(uuid.UUID(int=1))] * 3}, "map UUIDs"),
+        ({"id": pa.array([bytes(16)] * 3, pa.binary(16))}, "map UUIDs"),
+    ],
+)
+def test_invalid_parquet_gets_one_line(module_cluster, tmp_path, columns, message):
+    path = write_table(tmp_path / "a.parquet", **columns)
+    line = get_error_output(module_cluster, "import", "--items", path).removesuffix("\n")
+    assert line.startswith(f"error: {path}: ") and message in line and "\n" not in line
+
+
+def test_damaged_files_are_named(module_cluster, tmp_path):
+    good = write_table(tmp_path / "good.parquet")
+    for name, contents, message in [
+        ("short.parquet", good.read_bytes()[:-9], "Parquet magic bytes not found"),
+        ("short.csv", format_csv()[:-30], "Expected 3 columns"),
+        ("headless.csv", b"1,2\n3,4\n", 'the CSV header has no column "id"'),
+        ("twice.csv", b"id,vector,id\n", 'the column "id" twice'),
+    ]:
+        (tmp_path / name).write_bytes(contents)
+        output = get_error_output(module_cluster, "import", "--items", good, tmp_path / name)
+        assert f"{name}: " in output and message in output
+
+
+def test_part_files_beyond_the_cache_and_parquet_export(empty_cluster, tmp_path):
+    ids, vectors = np.arange(-150, 150), generate_vectors(300)
+    (directory := tmp_path / "table").mkdir()
+    (directory / "_SUCCESS").touch()
+    for part, rows in enumerate([*np.split(np.arange(300), 12), np.arange(0)]):
+        write_table(
+            directory / f"part-{part}.snappy.parquet",
+            {"row_group_size": 10},
+            id=ids[rows],
+            vector=list(vectors[rows]),
+            expire_time_ms=None,
+        )
+    flags = ["--signed-ids", "--batch-size=200", "--cache-size=2KiB", "--wait"]
+    run_command(empty_cluster, "import", "--users", directory, "--items", directory, *flags)
+    assert_contents(empty_cluster, ids.view("u8"), vectors, ids.view("u8"), vectors)
+
+    run_command(
+        empty_cluster, "export", "--directory", tmp_path / "lists", "--format=parquet", "--signed-ids"
+    )
+    table = parquet.read_table(tmp_path / "lists/neighbors.parquet").sort_by("user")
+    users, ranks, items, scores = (
+        table[name].to_numpy().reshape(300, 5) for name in ("user", "rank", "item", "score")
+    )
+    assert (users == ids[:, None]).all() and (ranks == [1, 2, 3, 4, 5]).all()
+    assert_exact_lists(empty_cluster, items.view("u8"), scores, vectors, ids.view("u8"), vectors)
+
+
+def test_quick_start_goes_from_parquet_to_a_feed(tmp_path):
+    (bin_directory := tmp_path / "bin").mkdir()
+    (bin_directory / "snapknn").symlink_to(BINARY)
+    source_directory = REPOSITORY_DIRECTORY / "clients/python/src"
+    (python := bin_directory / "python3").touch(0o700)
+    python.write_text(f'#!/bin/sh\nPYTHONPATH="{source_directory}" exec "{sys.executable}" "$@"\n')
+    run_page("docs/quick-start.md", tmp_path, bin_directory)
+    assert parquet.read_metadata(tmp_path / "lists/neighbors.parquet").num_rows == 10_000
