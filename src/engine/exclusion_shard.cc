@@ -34,6 +34,7 @@ std::vector<uint64_t> ExclusionShard::ReadSortedIds(uint64_t user_id) const {
 }
 
 void ExclusionShard::SetVersion(uint64_t user_id, Version version) {
+  exclusion_count_ += uint64_t{version.id_count} - GetVersion(user_id).id_count;
   if (version.id_count == 0) {
     versions_.erase(user_id);
   } else {

@@ -29,6 +29,7 @@ class ExclusionShard {
   // A user keeps its newest `limit` distinct IDs.
   ExclusionShard(store::RowCache& cache, uint32_t limit) : limit_(limit), rows_(cache) {}
 
+  uint64_t GetExclusionCount() const { return exclusion_count_; }
   Version GetVersion(uint64_t user_id) const {
     if (versions_.empty()) return {};
     const auto found = versions_.find(user_id);
@@ -62,6 +63,7 @@ class ExclusionShard {
   void SetVersion(uint64_t user_id, Version version);
 
   uint32_t limit_;
+  uint64_t exclusion_count_ = 0;
   SizeClassStore rows_;
   absl::flat_hash_map<uint64_t, Version> versions_;
   // These maps have the users that changed since the last commit, and between the newest snapshot and it.

@@ -14,6 +14,10 @@ class SlotSet {
     words_[slot / 64] |= uint64_t{1} << slot % 64;
   }
 
+  bool ContainsSlot(uint32_t slot) const {
+    return slot / 64 < words_.size() && (words_[slot / 64] >> slot % 64 & 1) != 0;
+  }
+
   // The slot must be a member.
   void RemoveSlot(uint32_t slot) { words_[slot / 64] &= ~(uint64_t{1} << slot % 64); }
 

@@ -12,6 +12,16 @@ void UndoRecord::RevertEntries(ListEditor& list) const {
   list.AddEntries(entries);
 }
 
+void UndoLog::RetireRows(const UserVersion& replaced, const UserVersion& next, const UserVersion& published) {
+  const auto retire_row = [&](auto row, auto rows) {
+    if (replaced.*row == next.*row || replaced.*row == UserVersion().*row) return;
+    ((replaced.*row == published.*row ? published_rows : unpublished_rows).*rows).push_back(replaced.*row);
+  };
+  retire_row(&UserVersion::vector_row, &RetiredRows::vector_rows);
+  retire_row(&UserVersion::patch_row, &RetiredRows::patch_rows);
+  retire_row(&UserVersion::list_row, &RetiredRows::list_rows);
+}
+
 UndoLink UndoLog::AddRecord(UndoRecord record, std::span<const Neighbor> removed_entries,
                             std::span<const uint16_t> added_indices) {
   record.removed_count = removed_entries.size();

@@ -10,10 +10,13 @@
 
 namespace snapknn::engine {
 
-// A user's state and the rows that hold its vector and its list. An absent user has no vector row, and an
-// empty, unbounded list may have no list row.
+// A user's state and the rows that hold its vector and its list. An absent user has no vector row, and only
+// a ready user has a list row.
 struct UserVersion {
+  bool HasPatch() const { return patch_row != store::kNoRow; }
+
   store::RowId vector_row = store::kNoRow;
+  store::RowId patch_row = store::kNoRow;  // This ListPatch applies to the list row.
   SizedRow list_row;
   UserState state = UserState::kAbsent;
   uint16_t list_size = 0;
@@ -31,9 +34,9 @@ struct UndoLink {
   const UndoRecord* record = nullptr;
 };
 
-// Describes a user before one edit. A small edit changes the list in its row, and its record is followed by
-// the removed entries and the indices of the added ones. Any other edit writes new rows and keeps the old
-// ones, which the cache can spill. A record is therefore small, whatever the edit.
+// Describes a user before one edit. A small edit changes a resident list in its row, and its record is
+// followed by the removed entries and the indices of the added ones. Any other edit writes new rows and keeps
+// the old ones, which the cache can spill. A record is therefore small, whatever the edit.
 struct UndoRecord {
   // Reverts a small edit in `list`. Does nothing for any other edit.
   void RevertEntries(ListEditor& list) const;
@@ -48,6 +51,7 @@ struct UndoRecord {
 // The rows that edits have replaced.
 struct RetiredRows {
   std::vector<store::RowId> vector_rows;
+  std::vector<store::RowId> patch_rows;
   std::vector<SizedRow> list_rows;
 };
 
@@ -55,6 +59,9 @@ struct RetiredRows {
 struct UndoLog {
   explicit UndoLog(uint64_t round) : round(round) {}
 
+  // Retires the rows of `replaced` that `next` does not share. `published` is the user in the newest
+  // snapshot.
+  void RetireRows(const UserVersion& replaced, const UserVersion& next, const UserVersion& published);
   UndoLink AddRecord(UndoRecord record, std::span<const Neighbor> removed_entries,
                      std::span<const uint16_t> added_indices);
 

@@ -4,6 +4,7 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "engine/list_patch.h"
 #include "engine/vector_growth.h"
 
 namespace snapknn::engine {
@@ -21,6 +22,7 @@ UserShard::UserShard(store::RowCache& cache, uint32_t dimension, uint32_t k, uin
     : dimension_(dimension),
       k_(k),
       vectors_(cache, dimension * sizeof(float), store::Priority::kLow),
+      patches_(cache, ListPatch::kBytes, store::Priority::kHigh),
       lists_(cache),
       oldest_round_(oldest_round) {}
 
@@ -57,8 +59,18 @@ std::vector<float> UserShard::ReadVectors(std::span<const Slot> slots) const {
 PinnedList UserShard::ReadList(Slot slot) const {
   const SizedRow row = users_[slot].list_row;
   if (!row.IsAllocated()) return {};
+  if (users_[slot].HasPatch()) return ReadPatchedList(users_[slot]);
   store::RowReference reference = lists_.GetStore(row).ReadRow(row.id);
   return {ListView({reference.GetData(), row.GetBytes()}, users_[slot].list_size), std::move(reference)};
+}
+
+PinnedList UserShard::ReadPatchedList(const UserVersion& version) const {
+  const store::RowReference base_row = lists_.GetStore(version.list_row).ReadRow(version.list_row.id);
+  const store::RowReference patch = patches_.ReadRow(version.patch_row);
+  std::vector<std::byte> buffer;
+  const ListView list =
+      patch.GetData<ListPatch>()->ApplyEdits({base_row.GetData(), version.list_row.GetBytes()}, buffer);
+  return {list, {}, std::move(buffer)};
 }
 
 Slot UserShard::FindOrAddSlot(uint64_t id) {
@@ -97,17 +109,36 @@ void UserShard::SetVersion(Slot slot, const UserVersion& version) {
   user = version;
 }
 
-void UserShard::ApplyEdit(Slot slot, const UserEdit& edit) {
-  reverse_table_.AddEntries(slot, edit.added_entries);
+bool UserShard::ApplyEdit(Slot slot, const UserEdit& edit, bool may_read_disk) {
   const User& user = users_[slot];
   SNAPKNN_CHECK(edit.GetRemovedCount() <= user.list_size);
   const size_t list_size = user.list_size - edit.GetRemovedCount() + edit.GetAddedCount();
   SNAPKNN_CHECK(list_size <= UINT16_MAX);
+  const SizedRow row = user.list_row;
+  const bool is_spilled = row.IsAllocated() && !lists_.GetStore(row).IsResident(row.id);
   const bool is_small = edit.state == user.state && edit.bounds.empty() && edit.vector.empty() &&
                         std::max(edit.GetRemovedCount(), edit.GetAddedCount()) <= kMaxInPlaceEntryCount;
-  const bool fits_row = user.list_row.GetBytes() >= GetListBytes(list_size) &&
-                        user.list_row.GetBytes() <= GetListBytes(list_size * 9 / 8 + kMaxSpareEntryCount);
-  is_small&& fits_row ? EditInPlace(slot, edit) : EditCopy(slot, edit, list_size);
+  const bool fits_row = row.GetBytes() >= GetListBytes(list_size) &&
+                        row.GetBytes() <= GetListBytes(list_size * 9 / 8 + kMaxSpareEntryCount);
+  if (is_small && !is_spilled && fits_row && !user.HasPatch()) {
+    EditInPlace(slot, edit);
+  } else if (!(is_small && is_spilled && TryEditPatch(slot, edit, list_size))) {
+    if (is_spilled && edit.state == UserState::kReady && !may_read_disk) return false;
+    EditCopy(slot, edit, list_size);
+  }
+  reverse_table_.AddEntries(slot, edit.added_entries);
+  return true;
+}
+
+bool UserShard::TryEditPatch(Slot slot, const UserEdit& edit, uint16_t list_size) {
+  UserVersion next = users_[slot];
+  ListPatch patch =
+      next.HasPatch() ? *patches_.ReadRow(next.patch_row).GetData<ListPatch>() : ListPatch(next.list_size);
+  if (!patch.TryAddEdit(edit)) return false;
+  next.patch_row = patches_.AddRow(std::as_bytes(std::span(&patch, 1)));
+  next.list_size = list_size;
+  AddVersion(slot, next);
+  return true;
 }
 
 void UserShard::EditInPlace(Slot slot, const UserEdit& edit) {
@@ -142,9 +173,9 @@ void UserShard::EditInPlace(Slot slot, const UserEdit& edit) {
   });
 }
 
-void UserShard::EditCopy(Slot slot, const UserEdit& edit, size_t list_size) {
-  User& user = users_[slot];
-  UserVersion next{.state = edit.state, .list_size = static_cast<uint16_t>(list_size)};
+void UserShard::EditCopy(Slot slot, const UserEdit& edit, uint16_t list_size) {
+  const User& user = users_[slot];
+  UserVersion next{.state = edit.state, .list_size = list_size};
   if (edit.state != UserState::kAbsent) {
     next.vector_row =
         edit.vector.empty() ? user.vector_row : vectors_.AddRow(std::as_bytes(std::span(edit.vector)));
@@ -162,29 +193,26 @@ void UserShard::EditCopy(Slot slot, const UserEdit& edit, size_t list_size) {
     list.AddEntries(edit.added_entries);
     next.list_row = lists_.AddRow(row_buffer_);
   }
-  RetireRows(user, next);
-  edited_slots_.AddSlot(slot);
-  const std::lock_guard user_lock(GetUserMutex(user.id));
-  user.undo = GetUndoLog().AddRecord({user.undo, user}, {}, {});
-  SetVersion(slot, next);
+  AddVersion(slot, next);
 }
 
-void UserShard::RetireRows(const User& user, const UserVersion& next) {
+void UserShard::AddVersion(Slot slot, const UserVersion& next) {
+  User& user = users_[slot];
   const UserVersion* published = &user;
   for (UndoLink link = user.undo; link.round > std::max(published_round_, oldest_round_);
        link = link.record->previous)
     published = &link.record->version;
-  const auto get_rows = [&](bool is_published) -> RetiredRows& {
-    return is_published ? GetUndoLog().published_rows : GetUndoLog().unpublished_rows;
-  };
-  if (user.vector_row != next.vector_row && user.vector_row != store::kNoRow)
-    get_rows(user.vector_row == published->vector_row).vector_rows.push_back(user.vector_row);
-  if (user.list_row.IsAllocated())
-    get_rows(user.list_row == published->list_row).list_rows.push_back(user.list_row);
+  UndoLog& log = GetUndoLog();
+  log.RetireRows(user, next, *published);
+  edited_slots_.AddSlot(slot);
+  const std::lock_guard user_lock(GetUserMutex(user.id));
+  user.undo = log.AddRecord({user.undo, user}, {}, {});
+  SetVersion(slot, next);
 }
 
 void UserShard::FreeRows(RetiredRows& rows) {
   for (const store::RowId row : rows.vector_rows) vectors_.FreeRow(row);
+  for (const store::RowId row : rows.patch_rows) patches_.FreeRow(row);
   for (const SizedRow row : rows.list_rows) lists_.FreeRow(row);
   rows = {};
 }
@@ -240,12 +268,26 @@ void UserShard::ApplyDelta(std::string_view delta) {
   constexpr size_t kBatchSize = 256;
   std::vector<UserEdit> edits;
   std::array<Slot, kBatchSize> slots;
+  // The edits that need the disk, and the later edits of their users, run last with overlapping reads.
+  SlotSet postponed_set;
+  std::vector<Slot> postponed_slots;
+  std::vector<UserEdit> postponed_edits;
   for (const char* input = delta.data(); input < delta.data() + delta.size(); edits.clear()) {
     while (edits.size() < kBatchSize && input < delta.data() + delta.size())
       PrefetchSlot(edits.emplace_back(UserEdit::DecodeEdit(input, dimension_)).user_id);
     for (size_t index = 0; index < edits.size(); ++index) slots[index] = FindOrAddSlot(edits[index].user_id);
-    VisitSlots({slots.data(), edits.size()}, [&](size_t index) { ApplyEdit(slots[index], edits[index]); });
+    for (size_t index = 0; index < edits.size(); ++index) {
+      PrefetchAhead({slots.data(), edits.size()}, index, UINT32_MAX);
+      if (!postponed_set.ContainsSlot(slots[index]) &&
+          ApplyEdit(slots[index], edits[index], /*may_read_disk=*/false))
+        continue;
+      postponed_set.AddSlot(slots[index]);
+      postponed_slots.push_back(slots[index]);
+      postponed_edits.push_back(edits[index]);
+    }
   }
+  VisitSlots(postponed_slots,
+             [&](size_t index) { ApplyEdit(postponed_slots[index], postponed_edits[index]); });
 }
 
 void UserShard::AbortRound(uint64_t round) {
@@ -265,7 +307,8 @@ void UserShard::AbortRound(uint64_t round) {
         user.undo = record.previous;
         SetVersion(slots[index], record.version);
       };
-      if (aborted.list_row.IsAllocated() && aborted.list_row == record.version.list_row) {
+      if (aborted.list_row.IsAllocated() && aborted.list_row == record.version.list_row &&
+          !aborted.HasPatch()) {
         lists_.GetStore(aborted.list_row).ModifyRow(aborted.list_row.id, [&](std::byte* row) {
           ListEditor list({row, aborted.list_row.GetBytes()}, aborted.list_size);
           record.RevertEntries(list);
@@ -273,7 +316,7 @@ void UserShard::AbortRound(uint64_t round) {
         });
       } else {
         restore_version();
-        lists_.FreeRow(aborted.list_row);
+        aborted.HasPatch() ? patches_.FreeRow(aborted.patch_row) : lists_.FreeRow(aborted.list_row);
         if (aborted.vector_row != user.vector_row && aborted.vector_row != store::kNoRow)
           vectors_.FreeRow(aborted.vector_row);
       }

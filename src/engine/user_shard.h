@@ -35,6 +35,7 @@ struct UserView {
 // A list together with the reference that keeps its row readable. An edit of its user invalidates it.
 struct PinnedList : ListView {
   store::RowReference row;
+  std::vector<std::byte> patched_row;
 };
 
 enum class ReadStatus : uint8_t {
@@ -135,14 +136,20 @@ class UserShard {
   std::optional<User> CopyUser(uint64_t id, uint64_t round) const;
   // The caller is the writer or holds the user's mutex.
   void VisitVersion(const User& user, uint64_t round, absl::FunctionRef<void(const UserView&)> visit) const;
+  PinnedList ReadPatchedList(const UserVersion& version) const;
   void PrefetchSpilledLists(std::span<const Slot> slots, uint64_t round = UINT64_MAX) const;
+
+  // Starts to load the users and the resident lists that follow slots[index] into the CPU's cache.
+  void PrefetchAhead(std::span<const Slot> slots, size_t index, size_t list_bytes) const;
 
   Slot FindOrAddSlot(uint64_t id);
   void ReplaceUser(Slot slot, UserState state, const NeighborList& list, std::string_view vector);
-  void ApplyEdit(Slot slot, const UserEdit& edit);
+  // Returns false, and changes nothing, if the edit needs a spilled list but must not read the disk.
+  bool ApplyEdit(Slot slot, const UserEdit& edit, bool may_read_disk = true);
   void EditInPlace(Slot slot, const UserEdit& edit);
-  void EditCopy(Slot slot, const UserEdit& edit, size_t list_size);
-  void RetireRows(const User& user, const UserVersion& next);
+  bool TryEditPatch(Slot slot, const UserEdit& edit, uint16_t list_size);
+  void EditCopy(Slot slot, const UserEdit& edit, uint16_t list_size);
+  void AddVersion(Slot slot, const UserVersion& next);
   void FreeRows(RetiredRows& rows);
   void SetVersion(Slot slot, const UserVersion& version);
   UndoLog& GetUndoLog();
@@ -150,6 +157,7 @@ class UserShard {
   const uint32_t dimension_;
   const uint32_t k_;
   store::RowStore vectors_;
+  store::RowStore patches_;
   SizeClassStore lists_;
 
   // A user's mutex guards its fields and its rows. The table mutex guards the next three members, and nobody
@@ -177,16 +185,20 @@ class UserShard {
 template <typename Visitor>
 void UserShard::VisitSlots(std::span<const Slot> slots, Visitor visit, size_t list_bytes) const {
   constexpr size_t kDiskBatchSize = 256;
-  constexpr size_t kPrefetchDistance = 4;
   for (size_t index = 0; index < slots.size(); ++index) {
-    CountIterationAndYield();
     if (index % kDiskBatchSize == 0)
       PrefetchSpilledLists(slots.subspan(index, std::min(kDiskBatchSize, slots.size() - index)));
-    __builtin_prefetch(&users_[slots[std::min(index + 2 * kPrefetchDistance, slots.size() - 1)]]);
-    const SizedRow row = users_[slots[std::min(index + kPrefetchDistance, slots.size() - 1)]].list_row;
-    if (row.IsAllocated()) lists_.GetStore(row).PrefetchRow(row.id, 0, list_bytes);
+    PrefetchAhead(slots, index, list_bytes);
     visit(index);
   }
+}
+
+inline void UserShard::PrefetchAhead(std::span<const Slot> slots, size_t index, size_t list_bytes) const {
+  constexpr size_t kPrefetchDistance = 4;
+  CountIterationAndYield();
+  __builtin_prefetch(&users_[slots[std::min(index + 2 * kPrefetchDistance, slots.size() - 1)]]);
+  const SizedRow row = users_[slots[std::min(index + kPrefetchDistance, slots.size() - 1)]].list_row;
+  if (row.IsAllocated()) lists_.GetStore(row).PrefetchRow(row.id, 0, list_bytes);
 }
 
 }  // namespace snapknn::engine

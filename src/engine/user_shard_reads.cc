@@ -18,7 +18,7 @@ class PastVersion {
   PastVersion(const User& user, uint64_t round)
       : round_(round), version_(user), row_edits_(user.undo), row_list_size_(user.list_size) {
     for (UndoLink link = user.undo; link.round > round; link = link.record->previous) {
-      if (link.record->version.list_row != version_.list_row) {
+      if (link.record->version.list_row != version_.list_row || version_.HasPatch()) {
         row_edits_ = link.record->previous;
         row_list_size_ = link.record->version.list_size;
       }
@@ -26,9 +26,11 @@ class PastVersion {
     }
   }
 
+  const UserVersion& GetVersion() const { return version_; }
   SizedRow GetListRow() const { return version_.list_row; }
 
-  // `row` has the contents of GetListRow(). The view is valid until this thread's next call.
+  // The version must have no patch, and `row` has the contents of GetListRow(). The view is valid until this
+  // thread's next call.
   UserView CreateView(const store::RowReference& row) const {
     if (!GetListRow().IsAllocated()) return {version_.state, version_.vector_row};
     const std::span bytes(row.GetData(), GetListRow().GetBytes());
@@ -105,6 +107,8 @@ std::optional<User> UserShard::CopyUser(uint64_t id, uint64_t round) const {
 void UserShard::VisitVersion(const User& user, uint64_t round,
                              absl::FunctionRef<void(const UserView&)> visit) const {
   const PastVersion version(user, round);
+  if (const UserVersion& fields = version.GetVersion(); fields.HasPatch())
+    return visit({fields.state, fields.vector_row, ReadPatchedList(fields)});
   const SizedRow row = version.GetListRow();
   visit(version.CreateView(row.IsAllocated() ? lists_.GetStore(row).ReadRow(row.id) : store::RowReference()));
 }
@@ -189,7 +193,8 @@ void UserShard::ReadResidentUsers(std::span<const Query> queries,
   run_stage([](const UserShard& shard, const Query&, Read& read) {
     const SizedRow row = read.version.GetListRow();
     if (!row.IsAllocated()) return;
-    if (auto reference = shard.lists_.GetStore(row).ReadRowIfResident(row.id)) {
+    if (auto reference = shard.lists_.GetStore(row).ReadRowIfResident(row.id);
+        reference && !read.version.GetVersion().HasPatch()) {
       read.row = *std::move(reference);
     } else {
       read.status = ReadStatus::kWouldBlock;

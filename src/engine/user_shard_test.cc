@@ -110,6 +110,7 @@ TEST_F(UserShardTest, ReadsRecentSnapshotsThroughEditsAbortsAndReplication) {
         ASSERT_TRUE(ReadAllUsers(*shard, old_round) == history[old_round])
             << "round " << old_round << " in " << round;
     }
+    cache_.SetBudget(generator() % 40'000);
     cache_.RebalanceChunks();
   }
   EXPECT_FALSE(primary.ReadUser(0, 1, [](const UserView&) {}));
