@@ -165,7 +165,7 @@ Task<> RoundRunner::ApplyChanges(Round& round) {
   }
   *request.mutable_merge()->mutable_mode() = mode;
   request.mutable_merge()->set_search_limit(GetSearchLimit(round));
-  
+
   co_await SearchUsers(round, co_await RunStep(round, Phase::kMerge, request));
 }
 
@@ -217,10 +217,10 @@ Task<> RoundRunner::PrepareRound(Round& round) {
   }
 
   // A process outside the placement does not prepare, so it must not answer from its lease any more.
-  if (round.publishes && membership_.GetForeignLeaseEnd() > term_.GetTime()) {
+  if (round.publishes && membership_.GetEvictedNodeLeaseEnd() > term_.GetTime()) {
     CountProbe("lease_awaited");
     phases_.SetPhase(Phase::kPrepare, "the read leases of failed nodes to end");
-    co_await SleepFor(term_.GetRuntime(), membership_.GetForeignLeaseEnd() - term_.GetTime(),
+    co_await SleepFor(term_.GetRuntime(), membership_.GetEvictedNodeLeaseEnd() - term_.GetTime(),
                       steps_.GetStopToken());
   }
   request.mutable_prepare()->set_publishes(round.publishes);

@@ -30,7 +30,7 @@ void Outbox::BroadcastBatch(RawBatch batch) {
   if (batch.GetRowCount() == 0) return;
   // That member would send this many bytes if every node broadcast a batch of this size.
   const double relay_bytes = std::pow(topology_.GetLiveNodes().size(), 1.5) * batch.GetColumnBytes();
-  const rpc::NodeId relay = topology_.GetRelay(topology_.GetBlock(self_), 0);
+  const rpc::NodeId relay = topology_.GetRelay(topology_.GetRelayGroup(self_), 0);
   if (!uses_relays_ || relay == self_ || relay_bytes > kMaxSharedRelayBytes)
     return SendBatch(batch, topology_.GetLiveNodes());
   batch.is_broadcast = true;
@@ -53,11 +53,11 @@ void Outbox::SendBatch(RawBatch batch, Destinations destinations) {
   if (!uses_relays_) return AppendBatch(batch, destinations);
 
   std::map<uint32_t, std::vector<rpc::NodeId>> relay_groups;
-  for (const rpc::NodeId node : destinations) relay_groups[topology_.GetBlock(node)].push_back(node);
+  for (const rpc::NodeId node : destinations) relay_groups[topology_.GetRelayGroup(node)].push_back(node);
   std::vector<rpc::NodeId> direct_nodes;
   for (const auto& [relay_group, nodes] : relay_groups) {
-    const rpc::NodeId relay = topology_.GetRelay(relay_group, topology_.GetRankInBlock(self_));
-    const bool is_own_group = relay_group == topology_.GetBlock(self_);
+    const rpc::NodeId relay = topology_.GetRelay(relay_group, topology_.GetRankInRelayGroup(self_));
+    const bool is_own_group = relay_group == topology_.GetRelayGroup(self_);
     if (relay == self_ || (is_own_group && relay_groups.size() == 1) || nodes == std::vector{relay}) {
       direct_nodes.insert(direct_nodes.end(), nodes.begin(), nodes.end());
       continue;

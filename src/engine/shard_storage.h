@@ -1,4 +1,0 @@
-#pragma once
-
-#include "engine/pending_segment.h"
-#include "engine/step_context.h"
