@@ -43,6 +43,7 @@ Task<> Script::RunPhases() {
   BeginPhase("reading the feed");
   co_await CheckFeed();
   if (scenario_.has_erasure_phase) co_await CheckErasure();
+  if (scenario_.has_long_idle_phase) co_await CheckLogTrimming();
   co_await CheckStorageBounds();
   BeginPhase("reading every record");
   co_await ReadAllRecords();
@@ -213,6 +214,23 @@ Task<> Script::CheckErasure() {
   CountProbe("client.users_erased");
 }
 
+size_t Script::CountMetadataRows(std::string_view key_prefix) const {
+  const MetadataServer& metadata = cluster_.GetMetadata();
+  return std::ranges::count_if(metadata.GetEntries(metadata.GetVersion()),
+                               [key_prefix](const auto& entry) { return entry.key.starts_with(key_prefix); });
+}
+
+// One snapshot must free any number of log records. A limit per round would fall behind a high write rate.
+Task<> Script::CheckLogTrimming() {
+  constexpr int kWriteCount = 300;  // Their rows exceed the limit of a metadata transaction.
+  BeginPhase("trimming the log", kWriteCount * 1s);
+  pb::WriteRequest request;
+  AppendValue(*request.mutable_expired_item_ids(), ConvertIndexToId(0));
+  for (int index = 0; index < kWriteCount; ++index) co_await workload_.WriteWithRetries(request);
+  co_await PublishSnapshot();
+  co_await RetryUntil([this](size_t) -> Task<bool> { co_return CountMetadataRows("log/") == 0; });
+}
+
 // The history requires both attempts to return the same position.
 Task<> Script::RetryTokenAfter(Duration delay) {
   pb::WriteRequest request;
@@ -245,11 +263,6 @@ Task<> Script::CheckStorageBounds() {
   } else if (scenario_.has_exports) {
     co_return;
   }
-  const MetadataServer& metadata = cluster_.GetMetadata();
-  const auto count_rows = [&metadata](std::string_view prefix) -> size_t {
-    return std::ranges::count_if(metadata.GetEntries(metadata.GetVersion()),
-                                 [prefix](const auto& entry) { return entry.key.starts_with(prefix); });
-  };
   const size_t token_row_count = scenario_.has_long_idle_phase ? 0 : history_.GetWrites().size();
   co_await RetryUntil([&](size_t) -> Task<bool> {
     const uint64_t snapshot = co_await PublishSnapshot();
@@ -269,11 +282,11 @@ Task<> Script::CheckStorageBounds() {
     // A row of changes has at most one segment per node, and a row of a token run has one segment.
     const size_t change_row_count = snapshot - (scenario_.has_long_idle_phase ? last_changed_snapshot : 0);
     const size_t change_file_count =
-        scenario_.has_long_idle_phase ? 0 : count_rows("changes/") * kMaxMachineCount;
-    const size_t max_file_count = kFixedFileCount + change_file_count + count_rows("token_run/");
+        scenario_.has_long_idle_phase ? 0 : CountMetadataRows("changes/") * kMaxMachineCount;
+    const size_t max_file_count = kFixedFileCount + change_file_count + CountMetadataRows("token_run/");
     const size_t max_row_count = kFixedRowCount + snapshot + client_.GetLastStatus().shard_count() +
                                  token_row_count + change_row_count + (scenario_.has_sources ? 1 : 0);
-    const size_t row_count = count_rows("");
+    const size_t row_count = CountMetadataRows("");
     spdlog::info("a disk has {} files, limit {}; the metadata has {} rows, limit {}", file_count,
                  max_file_count, row_count, max_row_count);
     const bool are_counts_bounded = file_count <= max_file_count && row_count <= max_row_count;

@@ -27,6 +27,8 @@ class Script {
   Task<> RetryLookup(const node::LookupRequest& request, std::optional<size_t> fixed_machine = std::nullopt);
   Task<> CheckFeed();
   Task<> CheckErasure();
+  size_t CountMetadataRows(std::string_view key_prefix) const;
+  Task<> CheckLogTrimming();
   Task<> RetryTokenAfter(Duration delay);
   Task<> CheckStorageBounds();
   Task<> ReadAllRecords();

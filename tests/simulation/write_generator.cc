@@ -201,7 +201,7 @@ pb::WriteRequest WriteGenerator::DrawInvalidWrite() {
   AddItems(request, {2, 3}, 0);
   request.clear_expire_times();
   AddUsers(request, {2, 3});
-  switch (random_.DrawIndex(4)) {
+  switch (random_.DrawIndex(8)) {
     case 0:
       request.set_expired_item_ids(PackIds({3}));
       break;
@@ -211,6 +211,25 @@ pb::WriteRequest WriteGenerator::DrawInvalidWrite() {
     case 2:
       request.mutable_item_vectors()->resize(request.item_vectors().size() - sizeof(float));
       break;
+    case 3:
+      request.set_updated_item_ids(request.item_ids());
+      request.set_updated_item_vectors(request.item_vectors());
+      break;
+    case 4:
+      request.set_excluded_user_ids(PackIds({2, 3}));
+      request.set_excluded_item_ids(PackIds({2}));
+      break;
+    case 5:
+      request.mutable_source()->set_name(DrawSourceName());  // Its next offset equals the expected one.
+      break;
+    case 6: {
+      // A time in microseconds is always invalid, and one in seconds is invalid on a cluster with a schedule.
+      const bool has_schedule = scenario_.config.snapshot_interval > 0ms && !scenario_.has_interval_changes;
+      AppendValue(*request.mutable_expire_times(), kNeverExpires);
+      AppendValue<int64_t>(*request.mutable_expire_times(),
+                           has_schedule ? 1'800'000'000 : 1'800'000'000'000'000);
+      break;
+    }
     default:
       request.mutable_user_vectors()->resize(request.user_vectors().size() - sizeof(float));
       AppendValue(*request.mutable_user_vectors(), std::numeric_limits<float>::quiet_NaN());
