@@ -57,7 +57,7 @@ def search_batch(client: redis.Redis, queries: Vectors, raise_on_error: bool = T
 
 
 def draw_queries(users: Vectors, count: int, seed: int) -> Vectors:
-    return users[np.random.default_rng(seed).choice(len(users), count, replace=False)]
+    return np.random.default_rng(seed).choice(users, count, replace=False)
 
 
 def measure_snapknn(client: redis.Redis, users: Vectors, batch_size: int) -> float:

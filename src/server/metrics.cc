@@ -85,6 +85,7 @@ void AddClusterMetrics(MetricList& list, const pb::ClusterStatus& status) {
   list.AddValue("snapshot_searches", "Its searched users", record.search_count());
   list.AddValue("users", "Live users", record.user_count());
   list.AddValue("items", "Live items", record.item_count());
+  list.AddValue("exclusions", "Stored pairs of a user and an excluded item", record.exclusion_count());
   list.AddValue("hot_items", "Items that every node holds", record.hot_item_count());
   list.AddValue("item_fan_out", "Copies sent per new item",
                 DivideOrZero(record.item_delivery_count(), record.inserted_item_count()));
