@@ -49,6 +49,7 @@ class NodeBenchmark {
       PublishItems();
     });
     fmt::print("build    {:7.3f} s\n", build_seconds);
+    std::fflush(stdout);
     for (size_t snapshot = 0; snapshot < options_.snapshot_count; ++snapshot) MeasurePhases();
   }
 

@@ -30,10 +30,8 @@ void AddSubtree(size_t cluster, const CodeTree& tree, const TreeNode& node, size
 }
 
 std::vector<MatchTask> CreateTasks(std::span<const Cluster> clusters, size_t row_count, size_t thread_count) {
-  constexpr size_t kTasksPerThread = 4;
-  // Each task encodes the items again, and holds the hits of its balls until it ends.
-  const size_t max_row_count =
-      std::clamp<size_t>(row_count / (kTasksPerThread * thread_count), 1 << 14, 1 << 18);
+  // Each task encodes the items again, so a thread gets several tasks only if they are large.
+  const size_t max_row_count = std::clamp<size_t>(row_count * 2 / (3 * thread_count), 1 << 14, 3 << 17);
   std::vector<MatchTask> tasks;
   for (size_t cluster = 0; cluster < clusters.size(); ++cluster) {
     for (const auto& [key, tree] : clusters[cluster].trees)

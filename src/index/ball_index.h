@@ -13,7 +13,8 @@ class BallIndex {
  public:
   explicit BallIndex(Space space, store::RowCache& cache = store::GetUnlimitedRowCache(),
                      const kernel::FilterKernel& kernel = kernel::GetDefaultFilterKernel())
-      : table_(cache, GetStoredRowBytes(space, RowKind::kUser)), codes_(space, RowKind::kUser, kernel) {}
+      : table_(cache, GetStoredRowBytes(space, RowKind::kUser), {.erases_freed_rows = true}),
+        codes_(space, RowKind::kUser, kernel) {}
 
   size_t GetSize() const { return table_.GetIdCount(); }
   bool ContainsBall(uint64_t id) const { return table_.FindRow(id).has_value(); }

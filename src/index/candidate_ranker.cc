@@ -6,10 +6,6 @@
 namespace snapknn::index {
 namespace {
 
-constexpr auto kIsLikelyNearer = [](const auto& left, const auto& right) {
-  return left.likely_tolerance < right.likely_tolerance;
-};
-
 // Returns a number of sample rows that a query's best `limit` rows rarely include: for about 1 query in 200,
 // or 1 in 2,000 in a small batch, where a second pass over the index costs nearly as much as the first.
 uint32_t ChooseSampleRank(uint32_t limit, size_t query_count) {
@@ -96,9 +92,7 @@ void CandidateRanker::LowerTolerance(uint32_t query) {
   const bool is_speculative =
       mode_ == Mode::kSpeculative && !CoordinateTransform::IsOutlier(states_[query].terms);
   if (is_speculative && candidates.size() >= rank) {
-    SelectSmallest(std::span(candidates), rank, kIsLikelyNearer);
-    tolerance = std::min(
-        tolerance, std::ranges::max(std::span(candidates).first(rank), kIsLikelyNearer).likely_tolerance);
+    tolerance = std::min(tolerance, FindLikelyTolerance(candidates, rank));
     DropFarCandidates(query);
   }
   if (!is_speculative || candidates.size() > max_candidate_count) {
@@ -107,6 +101,12 @@ void CandidateRanker::LowerTolerance(uint32_t query) {
     tolerance = std::min(tolerance, ComputeProvenTolerance(query));
   }
   SetRank(query, rank);
+}
+
+float CandidateRanker::FindLikelyTolerance(std::span<const Candidate> candidates, size_t rank) {
+  likely_tolerances_.resize(candidates.size());
+  std::ranges::transform(candidates, likely_tolerances_.begin(), &Candidate::likely_tolerance);
+  return FindCoveringValue(likely_tolerances_, rank);
 }
 
 void CandidateRanker::DropFarCandidates(uint32_t query) {
@@ -120,14 +120,23 @@ void CandidateRanker::DropFarCandidates(uint32_t query) {
   candidates.resize(count);
 }
 
-void CandidateRanker::QueueCandidates(uint32_t query, size_t max_count) {
+void CandidateRanker::QueueCandidates(uint32_t query, size_t count) {
   DropFarCandidates(query);
   std::vector<Candidate>& candidates = lists_[query].candidates;
-  const size_t count = std::min(max_count, candidates.size());
-  SelectSmallest(std::span(candidates), count, kIsLikelyNearer);
-  for (const Candidate& candidate : std::span(candidates).first(count)) queued_rows_.push_back(candidate.row);
-  queued_queries_.resize(queued_rows_.size(), query);
-  candidates.erase(candidates.begin(), candidates.begin() + count);
+  const float max_tolerance = candidates.size() > count ? FindLikelyTolerance(candidates, count) : kInfinity;
+  size_t queued_count = queued_rows_.size();
+  size_t remaining_count = 0;
+  queued_rows_.resize(queued_count + candidates.size());
+  for (const Candidate candidate : candidates) {
+    queued_rows_[queued_count] = candidate.row;
+    candidates[remaining_count] = candidate;
+    const bool is_queued = candidate.likely_tolerance <= max_tolerance;
+    queued_count += is_queued ? 1 : 0;
+    remaining_count += is_queued ? 0 : 1;
+  }
+  queued_rows_.resize(queued_count);
+  queued_queries_.resize(queued_count, query);
+  candidates.resize(remaining_count);
 }
 
 void CandidateRanker::ScoreQueuedRows() {

@@ -66,9 +66,11 @@ class CandidateRanker : public CandidateSink {
   bool IsEligible(const CandidatePair& pair, RowId row) const;
   void SetRank(uint32_t query, uint32_t rank);
   void LowerTolerance(uint32_t query);
+  float FindLikelyTolerance(std::span<const Candidate> candidates, size_t rank);
   void DropFarCandidates(uint32_t query);
-  // Queues the query's best `max_count` candidates for ScoreQueuedRows, after dropping those out of reach.
-  void QueueCandidates(uint32_t query, size_t max_count);
+  // Queues about the best `count` of the query's candidates for ScoreQueuedRows, after dropping those out of
+  // reach.
+  void QueueCandidates(uint32_t query, size_t count);
   void ScoreQueuedRows();
   // Returns the tolerance that the query's hits prove.
   float ComputeProvenTolerance(uint32_t query);
@@ -82,6 +84,7 @@ class CandidateRanker : public CandidateSink {
   QueryPoints batch_;
   std::vector<CandidateList> lists_;
   std::vector<QueryState> states_;
+  AlignedVector<float> likely_tolerances_;
   std::vector<RowId> queued_rows_;
   std::vector<uint32_t> queued_queries_;
   uint64_t read_vector_count_ = 0;

@@ -13,8 +13,8 @@ struct LinearCost {
 };
 constexpr LinearCost kBlockQueryCost{3, 2};
 constexpr LinearCost kBlockCallCost{30, 12};
-constexpr LinearCost kStripQueryCost{2, 0.6F};
-constexpr LinearCost kEstimateQueryCost{10, 2};
+constexpr LinearCost kStripQueryCost{1, 1.15F};
+constexpr LinearCost kEstimateQueryCost{15, 3};
 constexpr LinearCost kStripCallCost{60, 5};
 
 constexpr size_t kAveragedSampleCount = 32;

@@ -112,7 +112,7 @@ kernel::BoxTest ClusterScanner::GatherColumns(size_t count, size_t depth) {
     const uint32_t query = indices[index] = block_list_[index];
     tolerances[index] = chunk_.GetTolerance(query);
     for (size_t word = 0; word < kernel::kBoxWordCount; ++word)
-      codes[word][index] = chunk_.GetCodes(query)[word];
+      codes[word][index] = chunk_.GetUnsignedWord(query, word);
   }
   return {indices.data(), tolerances.data(), {codes[0].data(), codes[1].data()},
           count,          chunk_.GetScale(), batch_.row_tolerance_factor};
@@ -129,8 +129,8 @@ void ClusterScanner::ScanNode(const TreeNode& node, kernel::BoxTest test, size_t
 }
 
 void ClusterScanner::ScanLeaf(const TreeNode& leaf, const kernel::BoxTest& test) {
-  constexpr size_t kPrefetchDistance = 2;
   leaf.wasted_pair_count.fetch_add(test.query_count * leaf.changed_row_count, std::memory_order_relaxed);
+  skipped_box_count_ = 0;
   // Few queries reach only some of the blocks, and the others should not be prefetched.
   absl::InlinedVector<const CodeBlock*, RowLocator::kMaxLeafSize / kBlockRowCount> blocks;
   for (const CodeBlock& block : leaf.blocks) {
@@ -139,23 +139,28 @@ void ClusterScanner::ScanLeaf(const TreeNode& leaf, const kernel::BoxTest& test)
         kernel_.filter_by_box(test, block.box, block_list_.data()) > 0)
       blocks.push_back(&block);
   }
-  for (size_t index = 0, prefetched_count = 0; index < blocks.size(); ++index) {
+  for (size_t index = 0; index < blocks.size(); ++index) {
     CountIterationAndYield();
-    while (prefetched_count < std::min(blocks.size(), index + kPrefetchDistance + 1))
-      PrefetchBlock(*blocks[prefetched_count++]);
-    const size_t count = kernel_.filter_by_box(test, blocks[index]->box, block_list_.data());
-    if (count > 0) ScanBlock(*blocks[index], {block_list_.data(), count});
+    if (index + 1 < blocks.size()) prefetcher_.SelectBlock(*blocks[index + 1]);
+    const QueryList list = SelectBlockQueries(*blocks[index], test);
+    if (list.size > 0) prefetcher_.RecordUse(ScanBlock(*blocks[index], list));
   }
 }
 
-void ClusterScanner::PrefetchBlock(const CodeBlock& block) const {
-  constexpr size_t kMaxWordCount = 16;
-  PrefetchFloats(block.tolerances.data(), kBlockRowCount);
-  PrefetchFloats(block.codes.data(), std::min(last_word_count_, kMaxWordCount) * kBlockRowCount);
-  if (last_word_count_ == shape_.GetWordCount()) PrefetchFloats(block.rows.data(), kBlockRowCount);
+QueryList ClusterScanner::SelectBlockQueries(const CodeBlock& block, const kernel::BoxTest& test) {
+  // If a box has rejected none of many queries, the next ones are unlikely to pay for their tests.
+  constexpr size_t kMinQueryCount = 256;
+  constexpr size_t kSkippedBoxCount = 7;
+  if (skipped_box_count_ > 0) {
+    --skipped_box_count_;
+    return {block_list_.data(), test.query_count};
+  }
+  const size_t count = kernel_.filter_by_box(test, block.box, block_list_.data());
+  if (count == test.query_count && count >= kMinQueryCount) skipped_box_count_ = kSkippedBoxCount;
+  return {block_list_.data(), count};
 }
 
-void ClusterScanner::ScanBlock(const CodeBlock& block, QueryList list) {
+size_t ClusterScanner::ScanBlock(const CodeBlock& block, QueryList list) {
   scanned_pair_count_ += list.size * std::popcount(block.visible_columns[view_]);
   const float extra_reach = chunk_.ComputeExtraReach(block.box);
   if (planner_.CountQueries(list.size)) SampleFilters(block, list, extra_reach);
@@ -165,23 +170,24 @@ void ClusterScanner::ScanBlock(const CodeBlock& block, QueryList list) {
   for (size_t strip = 0; strip < kStripCount; ++strip)
     lists[strip].indices = &strip_lists_[strip * chunk_.GetCapacity()];
 
-  for (size_t stage = 0; stage < cascade.size(); ++stage) {
-    const kernel::CodeTest test = chunk_.CreateCodeTest(block, tolerances, extra_reach, cascade[stage]);
-    last_word_count_ = test.word_count;
-    if (stage == 0) kernel_.filter_block(test, list, lists.data());
-    size_t remaining_count = 0;
+  prefetcher_.PrefetchWords(4);
+  kernel_.filter_block(chunk_.CreateBlockTest(block, tolerances, extra_reach, cascade.front()), list,
+                       lists.data());
+  for (size_t stage = 1;; ++stage) {
+    if (std::ranges::none_of(lists, &QueryList::size)) return shape_.GetWordCount(cascade[stage - 1]);
+    if (stage == cascade.size()) break;
+    const kernel::CodeTest test = chunk_.CreateStripTest(block, tolerances, extra_reach, cascade[stage]);
     for (size_t strip = 0; strip < kStripCount; ++strip) {
-      if (stage > 0 && lists[strip].size > 0) kernel_.filter_strip(test, strip, lists[strip]);
-      remaining_count += lists[strip].size;
+      prefetcher_.PrefetchWords(2);
+      if (lists[strip].size > 0) kernel_.filter_strip(test, strip, lists[strip]);
     }
-    if (remaining_count == 0) return;
   }
-  last_word_count_ = shape_.GetWordCount();
   for (size_t strip = 0; strip < kStripCount; ++strip) {
     const auto [indices, size] = lists[strip];
     for (size_t first = 0; first < size; first += kEstimatedQueryCount)
       SendCandidates(block, strip, {indices + first, std::min(kEstimatedQueryCount, size - first)});
   }
+  return shape_.GetWordCount();
 }
 
 void ClusterScanner::SampleFilters(const CodeBlock& block, QueryList list, float extra_reach) {
@@ -194,7 +200,7 @@ void ClusterScanner::SampleFilters(const CodeBlock& block, QueryList list, float
     for (size_t index = 0; index < sample_size; ++index)
       sample.indices[index] = list.indices[index * list.size / sample_size];
     for (size_t level = 0; level < shape_.level_count && sample.size > 0; ++level) {
-      kernel_.filter_strip(chunk_.CreateCodeTest(block, tolerances, extra_reach, level), strip, sample);
+      kernel_.filter_strip(chunk_.CreateStripTest(block, tolerances, extra_reach, level), strip, sample);
       pass_rates[level] += static_cast<float>(sample.size) / static_cast<float>(kStripCount * sample_size);
     }
   }
@@ -208,13 +214,16 @@ void ClusterScanner::SendCandidates(const CodeBlock& block, size_t strip, QueryL
   const float* tolerances = sink_.GetRowTolerances(block);
   // The extra reach is computed again, because it depends on tolerances that the sink may have lowered.
   const size_t pair_count = kernel_.estimate_pairs(
-      chunk_.CreateCodeTest(block, tolerances, chunk_.ComputeExtraReach(block.box), shape_.level_count - 1),
+      chunk_.CreateStripTest(block, tolerances, chunk_.ComputeExtraReach(block.box), shape_.level_count - 1),
       chunk_.GetFineCodes(), strip, list, {pairs, values});
+  const ToleranceEstimator estimator = chunk_.GetEstimator();
   size_t count = 0;
   for (size_t index = 0; index < pair_count; ++index) {
     const uint32_t query = pairs[index] / kBlockRowCount;
     const uint32_t column = pairs[index] % kBlockRowCount;
-    const ToleranceEstimate estimate = chunk_.EstimateTolerance(query, values[index], tolerances[column]);
+    const ToleranceEstimate estimate =
+        estimator.EstimateTolerance(chunk_.GetSquaredLength(query), values[index],
+                                    batch_.row_tolerance_factor * tolerances[column], block.errors[column]);
     candidates_[count] = {chunk_.GetBatchIndices()[query], column, estimate};
     count +=
         block.visible_columns[view_] >> column & (estimate.lower_bound <= chunk_.GetTolerance(query) ? 1 : 0);

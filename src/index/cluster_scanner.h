@@ -4,6 +4,7 @@
 #include <deque>
 #include <stop_token>
 
+#include "index/block_prefetcher.h"
 #include "index/cascade_planner.h"
 #include "index/code_index.h"
 #include "index/query_chunk.h"
@@ -58,8 +59,9 @@ class ClusterScanner {
   // `test` uses the columns below `depth`.
   void ScanNode(const TreeNode& node, kernel::BoxTest test, size_t depth);
   void ScanLeaf(const TreeNode& leaf, const kernel::BoxTest& test);
-  void PrefetchBlock(const CodeBlock& block) const;
-  void ScanBlock(const CodeBlock& block, kernel::QueryList list);
+  kernel::QueryList SelectBlockQueries(const CodeBlock& block, const kernel::BoxTest& test);
+  // Returns the number of words of the block's codes that were read.
+  size_t ScanBlock(const CodeBlock& block, kernel::QueryList list);
   void SampleFilters(const CodeBlock& block, kernel::QueryList list, float extra_reach);
   void SendCandidates(const CodeBlock& block, size_t strip, kernel::QueryList list);
 
@@ -72,7 +74,9 @@ class ClusterScanner {
   CascadePlanner planner_;
   QueryChunk chunk_;
   uint64_t scanned_pair_count_ = 0;
-  size_t last_word_count_ = 0;  // The filters of the last block read this many words.
+  BlockPrefetcher prefetcher_;
+  // This many more blocks of the leaf get all of its queries, which block_list_ still holds.
+  size_t skipped_box_count_ = 0;
 
   struct ScaledQuery {
     float scale;

@@ -2,12 +2,16 @@
 
 #include <numeric>
 
+#include "base/scheduling.h"
 #include "index/cell_training.h"
 #include "index/kmeans.h"
 #include "index/selection.h"
 
 namespace snapknn::index {
 namespace {
+
+// The center of a smaller group lies too near the sampled rows to reveal the group's extent.
+constexpr size_t kMinMeasuredGroupSize = 8;
 
 size_t GetMaxClusterCount(size_t row_count) {
   constexpr size_t kMinMeanClusterSize = 96;
@@ -43,6 +47,36 @@ float MeasureLength(std::span<const float> point) {
   return std::sqrt(std::inner_product(point.begin(), point.end(), point.begin(), 0.0F));
 }
 
+// A query is encoded once for each cluster whose sphere it reaches, so a group deserves a cluster only if few
+// rows of other groups lie near it.
+std::vector<ResidualSample> SelectSeparateGroups(std::vector<ResidualSample>& groups, size_t sample_size,
+                                                 const ClusterOptions& options) {
+  // The sphere's radius plus a typical query's radius is about this multiple of the median residual.
+  constexpr float kReachPerRadius = 2.5F;
+  constexpr size_t kRowsPerNearbyRow = 20;
+  std::vector<ResidualSample> separate_groups;
+  size_t separate_row_count = 0;
+  for (ResidualSample& group : groups) {
+    if (group.lengths.empty() || group.lengths.size() == sample_size) continue;
+    const float reach = kReachPerRadius * FindQuantile(group.lengths, 0.5);
+    size_t nearby_row_count = 0;
+    for (const ResidualSample& other : groups) {
+      const kernel::Residual offset{options.shape, other.center.data(), group.center.data()};
+      if (&other != &group && kernel::MeasureResidual(offset, options.limits).length < reach)
+        nearby_row_count += other.lengths.size();
+    }
+    YieldIfDue();
+    if (kRowsPerNearbyRow * nearby_row_count > sample_size - group.lengths.size()) continue;
+    separate_groups.push_back(group);
+    separate_row_count += group.lengths.size();
+  }
+  // In data that is not clustered, small groups are merely outliers.
+  if (2 * separate_row_count < sample_size)
+    std::erase_if(separate_groups,
+                  [](const ResidualSample& group) { return group.lengths.size() < kMinMeasuredGroupSize; });
+  return separate_groups;
+}
+
 Cluster CreateCluster(ResidualSample residuals, float max_distance, bool has_sample) {
   constexpr float kMaxMedianRatio = 2.5F;
   const float tolerance =
@@ -69,10 +103,7 @@ size_t GetTrainingSampleSize(size_t row_count) {
 std::vector<Cluster> TrainClusters(const RowPoints& sample, size_t row_count, const ClusterOptions& options,
                                    ParallelRunner& runner) {
   constexpr uint32_t kMaxClusterWidth = 64;
-  constexpr size_t kMinMeasuredGroupSize = 8;
   constexpr size_t kMinSampledClusterSize = 24 * kRowsPerSampleRow;
-  // A group is separate if its radius is below this fraction of its distance from the origin.
-  constexpr float kMaxRelativeRadius = 0.7F;
   const size_t width = options.shape.GetWidth();
   const std::vector<float> centers =
       TrainCoveringCentroids(width, sample.points,
@@ -101,12 +132,8 @@ std::vector<Cluster> TrainClusters(const RowPoints& sample, size_t row_count, co
   std::vector<Cluster> clusters;
   clusters.push_back(CreateCluster(MeasureAllRows(sample, std::vector<float>(width), options), kInfinity,
                                    has_sample(lengths.size())));
-  for (ResidualSample& group : groups) {
+  for (ResidualSample& group : SelectSeparateGroups(groups, lengths.size(), options)) {
     const size_t size = group.lengths.size();
-    if (size == 0 || FindQuantile(group.lengths, 0.5) >= kMaxRelativeRadius * MeasureLength(group.center))
-      continue;
-    // A center lies too near the few rows that define it, so these get the typical extent of the other
-    // groups.
     if (size < kMinMeasuredGroupSize) group.scales.assign(kMinMeasuredGroupSize, typical_scale);
     clusters.push_back(CreateCluster(std::move(group), max_distance, has_sample(size)));
   }

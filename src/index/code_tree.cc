@@ -81,6 +81,7 @@ void CodeTree::InsertRow(TreeRow row, const uint32_t* codes, const kernel::CodeL
   std::ranges::transform(max_errors_, lengths.errors, max_errors_.begin(), std::ranges::max);
   max_squared_code_length_ = std::max(max_squared_code_length_, lengths.squared_code_lengths.back());
   const RowFeatures features = GetRowFeatures(codes, row.tolerance);
+  row.error = static_cast<uint8_t>(lengths.errors.back() / GetErrorUnit() + 1);
   TreeNode* node = &root_;
   while (!node->IsLeaf()) node = node->children[features[node->split.axis] < node->split.value ? 0 : 1].get();
   AppendRow(*node, row, codes);
@@ -98,6 +99,7 @@ void CodeTree::AppendRow(TreeNode& leaf, TreeRow row, const uint32_t* codes) {
   for (size_t word = 0; word < word_count; ++word) block.codes[word * kBlockRowCount + column] = codes[word];
   block.tolerances[column] = row.tolerance;
   block.rows[column] = row.row;
+  block.errors[column] = row.error;
   block.SetViews(column, row.views);
 
   // The row's residual is within half a code of its codes, apart from rounding.
@@ -121,7 +123,7 @@ std::vector<TreeNode*> CodeTree::RefreshNodes(RebuildPolicy policy) {
 
 std::vector<std::vector<RowId>> CodeTree::RebuildNode(TreeNode& node) {
   // A typical gap between a query and a box is this fraction of the largest code.
-  constexpr float kTypicalGap = 0.18F;
+  constexpr float kTypicalGap = 0.14F;
   const size_t word_count = shape_.GetWordCount();
   std::vector<TreeRow> rows(node.row_count);
   std::vector<uint32_t> codes(node.row_count * word_count);
@@ -134,7 +136,8 @@ std::vector<std::vector<RowId>> CodeTree::RebuildNode(TreeNode& node) {
       PrefetchFloats(block.codes.data(), block.codes.size());
       for (size_t column = 0; column < kBlockRowCount; ++column) {
         if (block.rows[column] == kNoRow) continue;
-        rows[count] = {block.rows[column], block.tolerances[column], block.GetViews(column)};
+        rows[count] = {block.rows[column], block.tolerances[column], block.GetViews(column),
+                       block.errors[column]};
         CopyCodes(block, column, word_count, &codes[count * word_count]);
         features[count] = GetRowFeatures(&codes[count * word_count], block.tolerances[column]);
         ++count;

@@ -12,6 +12,7 @@ struct TreeRow {
   RowId row;
   float tolerance;
   ViewSet views;
+  uint8_t error = 0;  // InsertRow sets this entry of CodeBlock::errors.
 };
 
 class CodeTree {
@@ -33,6 +34,9 @@ class CodeTree {
   // These are upper bounds over all rows that the tree has ever had, in units of the scale.
   const kernel::LevelValues& GetMaxErrors() const { return max_errors_; }
   float GetMaxCodeLength() const { return std::sqrt(max_squared_code_length_) * 1.001F; }
+
+  // Returns the unit of CodeBlock::errors in units of the scale. No error exceeds half a code per coordinate.
+  float GetErrorUnit() const { return std::sqrt(static_cast<float>(shape_.GetWidth())) / 500; }
 
   // Appends a row to its leaf. RefreshNodes and the rebuilds that it requests must precede any other use.
   void InsertRow(TreeRow row, const uint32_t* codes, const kernel::CodeLengths& lengths);

@@ -7,7 +7,7 @@ using LevelThresholds = std::array<int32_t, kernel::kMaxLevelCount>;
 
 [[gnu::target_clones("arch=x86-64-v4", "avx2", "default")]] void ComputeLevelThresholds(
     const QueryChunk::TreeTerms& __restrict tree, const kernel::CodeLengths& __restrict lengths, float scale,
-    float query_tolerance, LevelThresholds& __restrict thresholds) {
+    float query_tolerance, int32_t row_code_offset, LevelThresholds& __restrict thresholds) {
   const float tolerance = query_tolerance + tree.reference_tolerance;
   // A hit on a row with the reference tolerance is at most this far from the query.
   const float reach = 1.001F * std::min(std::sqrt(std::max(tolerance, 0.0F)),
@@ -27,8 +27,9 @@ using LevelThresholds = std::array<int32_t, kernel::kMaxLevelCount>;
                              row_error * (2 * reach + row_error) - 2 * query_error * tree.max_code_length;
     // Three units cover the truncations of the threshold and of the bias, and the strict comparison.
     const float threshold = (std::max(by_distance, by_product) - tolerance) * inverse_scale - 3;
-    thresholds[level] = static_cast<int32_t>(
-        std::min(std::max(threshold, -2.0F * kernel::kMaxThreshold), 1.0F * kernel::kMaxThreshold));
+    thresholds[level] = static_cast<int32_t>(std::min(std::max(threshold, -2.0F * kernel::kMaxThreshold),
+                                                      1.0F * kernel::kMaxThreshold)) +
+                        row_code_offset * static_cast<int32_t>(lengths.code_sums[level]);
   }
 }
 
@@ -39,11 +40,14 @@ QueryChunk::QueryChunk(const CoordinateTransform& transform, const kernel::Filte
     : shape_(transform.GetShape()),
       batch_(batch),
       fine_scale_(kernel::GetFineScale(shape_, kernel.query_limits)),
+      row_code_offset_(kernel.has_unsigned_rows ? kernel::kCodeOffset : 0),
       // An odd number of cache lines spreads the thresholds of a query over the cache's sets.
       capacity_(RoundUp(std::min(kernel::kMaxListSize, batch.tolerances.size()), 2 * kernel::kListPadding) +
                 kernel::kListPadding),
       codes_(capacity_ * shape_.GetWordCount()),
+      transposed_codes_(codes_.size()),
       fine_codes_(codes_.size()),
+      offset_products_(2 * capacity_),
       lengths_(capacity_),
       squared_lengths_(capacity_),
       tolerances_(capacity_),
@@ -63,9 +67,11 @@ void QueryChunk::EncodeQueries(const Cluster& cluster, std::span<const uint32_t>
   float max_squared_length = 0;
   for (size_t query = 0; query < batch_indices.size(); ++query) {
     const size_t offset = query * shape_.GetWordCount();
-    lengths_[query] =
-        kernel::QuantizeQuery({shape_, &batch_.points[size_t{batch_indices[query]} * width], center}, scale,
-                              fine_scale_, &codes_[offset], &fine_codes_[offset]);
+    const int32_t fine_sum = kernel::QuantizeQuery(
+        {shape_, &batch_.points[size_t{batch_indices[query]} * width], center}, scale, fine_scale_,
+        kernel::kCodeOffset - row_code_offset_, &codes_[offset], &fine_codes_[offset], lengths_[query]);
+    offset_products_[2 * query] = row_code_offset_ * static_cast<int32_t>(lengths_[query].code_sums.back());
+    offset_products_[2 * query + 1] = row_code_offset_ * fine_sum;
     std::ranges::transform(max_errors, lengths_[query].errors, max_errors.begin(), std::ranges::max);
     const float squared_length = lengths_[query].squared_residual_lengths.back() * scale * scale;
     max_squared_length = std::max(max_squared_length, squared_length);
@@ -73,6 +79,16 @@ void QueryChunk::EncodeQueries(const Cluster& cluster, std::span<const uint32_t>
   }
   max_errors_ = max_errors;
   max_length_ = std::sqrt(max_squared_length);
+  transposed_word_count_ = 0;
+  TransposeWords(kernel::kBoxWordCount);
+}
+
+void QueryChunk::TransposeWords(size_t word_count) {
+  for (size_t query = 0; query < batch_indices_.size(); ++query) {
+    for (size_t word = transposed_word_count_; word < word_count; ++word)
+      transposed_codes_[word * capacity_ + query] = codes_[query * shape_.GetWordCount() + word];
+  }
+  transposed_word_count_ = word_count;
 }
 
 void QueryChunk::SelectTree(const CodeTree& tree) {
@@ -81,7 +97,18 @@ void QueryChunk::SelectTree(const CodeTree& tree) {
   std::ranges::transform(tree.GetMaxErrors(), tree_.errors.begin(),
                          [&](float error) { return error * tree_.scale; });
   const float fine_error = std::sqrt(static_cast<float>(shape_.GetWidth())) * fine_scale_ / 2 + 0.01F;
-  fine_margin_ = 2 * fine_error * scale_ * tree_.max_code_length;
+  const float fine_margin = 2 * fine_error * scale_ * tree_.max_code_length;
+  // Along any direction, a row's rounding error has a standard deviation of scale / sqrt(12).
+  constexpr float kLikelyErrorPerScale = 0.87F;
+  constexpr float kSlack = 1.25F;
+  estimator_ = {.fine_margin = fine_margin,
+                .error_unit = tree.GetErrorUnit() * tree_.scale,
+                .likely_error = kLikelyErrorPerScale * tree_.scale,
+                .max_error = tree_.errors.back() + std::sqrt(2 * fine_margin),
+                .constant_rounding =
+                    point_rounding_ + kSlack * (fine_margin + tree_.rounding_bound * tree_.max_code_length *
+                                                                  tree_.max_code_length),
+                .relative_rounding = kSlack * tree_.rounding_bound};
   min_tolerance_ = kInfinity;
   for (size_t query = 0; query < batch_indices_.size(); ++query) ComputeThresholds(query);
 }
@@ -90,7 +117,7 @@ void QueryChunk::ComputeThresholds(size_t query) {
   tolerances_[query] = batch_.tolerances[batch_indices_[query]];
   min_tolerance_ = std::min(min_tolerance_, tolerances_[query]);
   LevelThresholds thresholds;
-  ComputeLevelThresholds(tree_, lengths_[query], scale_, tolerances_[query], thresholds);
+  ComputeLevelThresholds(tree_, lengths_[query], scale_, tolerances_[query], row_code_offset_, thresholds);
   for (size_t level = 0; level < shape_.level_count; ++level)
     thresholds_[level * capacity_ + query] = thresholds[level];
 }

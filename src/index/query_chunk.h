@@ -15,6 +15,32 @@ struct ToleranceEstimate {
   float upper_bound;
 };
 
+// Turns the values of kernel::PairEstimates into tolerances, for one chunk and one tree.
+struct ToleranceEstimator {
+  ToleranceEstimate EstimateTolerance(float squared_query_length, float value, float row_tolerance,
+                                      float row_error) const {
+    if (row_tolerance == kInfinity) [[unlikely]]
+      return {-kInfinity, kInfinity, kInfinity};
+    const float squared_distance = std::max(squared_query_length + value - fine_margin, 0.0F);
+    const float distance = std::sqrt(squared_distance);
+    // This is slightly more than the rounding margins that the pair's tolerances and lengths include.
+    const float rounding = constant_rounding + relative_rounding * (squared_query_length + squared_distance +
+                                                                    2 * std::abs(row_tolerance));
+    const auto square = [](float length) { return length * length; };
+    return {square(std::max(distance - row_error * error_unit, 0.0F)) - row_tolerance,
+            square(distance + likely_error) - row_tolerance + rounding,
+            square(distance + max_error) - row_tolerance + 4 * rounding};
+  }
+
+  float fine_margin;  // This bounds the effect of the fine codes' errors on a squared distance.
+  float error_unit;
+  // The true distance is likely at most likely_error above the estimate, and certainly at most max_error.
+  float likely_error;
+  float max_error;
+  float constant_rounding;
+  float relative_rounding;
+};
+
 // A query's index is its position in the chunk, unless it is called an index in the batch.
 class QueryChunk {
  public:
@@ -25,7 +51,10 @@ class QueryChunk {
   size_t GetCapacity() const { return capacity_; }
   float GetScale() const { return scale_; }
   std::span<const uint32_t> GetBatchIndices() const { return batch_indices_; }
-  const uint32_t* GetCodes(size_t query) const { return &codes_[query * shape_.GetWordCount()]; }
+  // Returns a word of the query's codes with kCodeOffset, as the box test needs it.
+  uint32_t GetUnsignedWord(size_t query, size_t word) const {
+    return transposed_codes_[word * capacity_ + query] ^ row_code_offset_ * 0x01010101U;
+  }
   float GetTolerance(size_t query) const { return tolerances_[query]; }
 
   // Encodes at most kMaxListSize queries of the batch. `batch_indices` must stay valid.
@@ -39,10 +68,10 @@ class QueryChunk {
   }
   // Returns an upper bound of how much farther than at the reference tolerance the rows in `box` reach.
   float ComputeExtraReach(const kernel::BoundingBox& box) const;
-  kernel::CodeTest CreateCodeTest(const CodeBlock& block, const float* row_tolerances, float extra_reach,
-                                  size_t level) const {
+  kernel::CodeTest CreateStripTest(const CodeBlock& block, const float* row_tolerances, float extra_reach,
+                                   size_t level) const {
     return {.query_codes = codes_.data(),
-            .query_word_count = shape_.GetWordCount(),
+            .query_stride = shape_.GetWordCount(),
             .query_thresholds = &thresholds_[level * capacity_],
             .row_codes = block.codes.data(),
             .row_tolerances = row_tolerances,
@@ -53,28 +82,21 @@ class QueryChunk {
             .squared_row_scale = tree_.scale * tree_.scale * (1 - tree_.rounding_bound),
             .product_scale = 2 * scale_ * tree_.scale};
   }
-  kernel::FineCodes GetFineCodes() const { return {fine_codes_.data(), fine_scale_}; }
-
-  // `value` is the pair's entry in kernel::PairEstimates.
-  ToleranceEstimate EstimateTolerance(size_t query, float value, float row_tolerance) const {
-    // Along any direction, a row's rounding error has a standard deviation of scale / sqrt(12).
-    constexpr float kLikelyErrorPerScale = 0.87F;
-    const float tolerance = batch_.row_tolerance_factor * row_tolerance;
-    const float distance = std::sqrt(std::max(squared_lengths_[query] + value - fine_margin_, 0.0F));
-    // This is slightly more than the rounding margins that the pair's tolerances and lengths include.
-    const float rounding =
-        point_rounding_ + 1.25F * tree_.rounding_bound *
-                              (squared_lengths_[query] + tree_.max_code_length * tree_.max_code_length +
-                               distance * distance + 2 * std::abs(tolerance));
-    const auto square = [](float length) { return length * length; };
-    if (tolerance == kInfinity) [[unlikely]]
-      return {-kInfinity, kInfinity, kInfinity};
-    return {
-        square(std::max(distance - tree_.errors.back(), 0.0F)) - tolerance,
-        square(distance + kLikelyErrorPerScale * tree_.scale) - tolerance + (rounding + 1.25F * fine_margin_),
-        square(std::sqrt(distance * distance + 2 * fine_margin_) + tree_.errors.back()) - tolerance +
-            4 * rounding};
+  kernel::CodeTest CreateBlockTest(const CodeBlock& block, const float* row_tolerances, float extra_reach,
+                                   size_t level) {
+    kernel::CodeTest test = CreateStripTest(block, row_tolerances, extra_reach, level);
+    if (transposed_word_count_ < test.word_count) TransposeWords(test.word_count);
+    test.query_codes = transposed_codes_.data();
+    test.query_stride = capacity_;
+    return test;
   }
+  kernel::FineCodes GetFineCodes() const {
+    return {fine_codes_.data(), fine_scale_, offset_products_.data()};
+  }
+
+  const ToleranceEstimator& GetEstimator() const { return estimator_; }
+  // Returns a lower bound of the squared length of the query's residual.
+  float GetSquaredLength(size_t query) const { return squared_lengths_[query]; }
 
   // What the thresholds need of a tree, in absolute units.
   struct TreeTerms {
@@ -86,14 +108,19 @@ class QueryChunk {
   };
 
  private:
+  void TransposeWords(size_t word_count);
   void ComputeThresholds(size_t query);
 
   const kernel::PointShape shape_;
   const QueryPoints& batch_;
   const float fine_scale_;
+  const uint8_t row_code_offset_;
   const size_t capacity_;
   AlignedVector<uint32_t> codes_;
+  AlignedVector<uint32_t> transposed_codes_;
+  size_t transposed_word_count_ = 0;
   AlignedVector<uint32_t> fine_codes_;
+  AlignedVector<int32_t> offset_products_;
   AlignedVector<kernel::CodeLengths> lengths_;
   std::vector<float> squared_lengths_;  // These are lower bounds for the residuals.
   std::vector<float> tolerances_;
@@ -109,7 +136,7 @@ class QueryChunk {
   float min_tolerance_ = 0;
 
   TreeTerms tree_;
-  float fine_margin_ = 0;  // This bounds the effect of the fine codes' errors on a squared distance.
+  ToleranceEstimator estimator_ = {};
 };
 
 }  // namespace snapknn::index

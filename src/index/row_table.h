@@ -28,7 +28,8 @@ constexpr ViewSet GetViewBit(size_t view) { return 1 << view; }
 // it once. Const methods may run concurrently.
 class RowTable {
  public:
-  RowTable(store::RowCache& cache, size_t row_bytes) : store_(cache, row_bytes) {}
+  RowTable(store::RowCache& cache, size_t row_bytes, store::RowStoreOptions options)
+      : store_(cache, row_bytes, options) {}
 
   const store::RowStore& GetStore() const { return store_; }
 

@@ -16,6 +16,11 @@ T FindQuantile(std::vector<T>& values, double quantile) {
   return *position;
 }
 
+// Returns a limit that at least `count` of `values` do not exceed, and at most a sixteenth more unless values
+// are equal. `count` must be between 1 and the number of values, none of which may be NaN. Vectorized
+// counting makes this several times faster than a selection.
+float FindCoveringValue(std::span<const float> values, size_t count);
+
 // Moves the `count` smallest values to the front, in any order. This quickselect avoids the unpredictable
 // branches of std::nth_element.
 template <typename T, typename Less>

@@ -41,7 +41,7 @@ void CodeBlock::SetViews(size_t column, ViewSet views) {
 }
 
 void RowLocator::RegisterLeaf(TreeNode& leaf) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (free_leaf_indices_.empty()) {
     SNAPKNN_CHECK(leaves_.size() <= UINT32_MAX / kMaxLeafSize);
     free_leaf_indices_.push_back(leaves_.size());
@@ -53,7 +53,7 @@ void RowLocator::RegisterLeaf(TreeNode& leaf) {
 }
 
 void RowLocator::UnregisterLeaf(const TreeNode& leaf) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   free_leaf_indices_.push_back(leaf.leaf_index);
 }
 

@@ -3,8 +3,8 @@
 
 #include <atomic>
 #include <limits>
-#include <mutex>
 
+#include "base/mutex.h"
 #include "index/aligned_vector.h"
 #include "index/row_table.h"
 #include "kernel/filter.h"
@@ -30,6 +30,8 @@ struct CodeBlock {
   AlignedVector<uint32_t> codes;  // The layout is [word][column].
   std::array<float, kernel::kBlockRowCount> tolerances;
   std::array<RowId, kernel::kBlockRowCount> rows;
+  // These bound the distance between each row and its codes, in units of CodeTree::GetErrorUnit.
+  std::array<uint8_t, kernel::kBlockRowCount> errors = {};
 };
 
 // Rows whose feature number `axis` is below `value` belong to the first child of an inner node.
@@ -80,7 +82,9 @@ class RowLocator {
 
  private:
   std::vector<uint32_t> locations_;
-  std::mutex mutex_;
+  // This mutex orders concurrent registrations of leaves. No other method runs beside them and reads the
+  // lists.
+  Mutex mutex_;
   std::vector<TreeNode*> leaves_ = {nullptr};  // Index 0 is unused, so that no row has the location 0.
   std::vector<uint32_t> free_leaf_indices_;
 };

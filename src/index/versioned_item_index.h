@@ -23,7 +23,8 @@ class VersionedItemIndex {
  public:
   explicit VersionedItemIndex(Space space, store::RowCache& cache = store::GetUnlimitedRowCache(),
                               const kernel::FilterKernel& kernel = kernel::GetDefaultFilterKernel())
-      : table_(cache, GetStoredRowBytes(space, RowKind::kItem)), codes_(space, RowKind::kItem, kernel) {}
+      : table_(cache, GetStoredRowBytes(space, RowKind::kItem), {.erases_freed_rows = false}),
+        codes_(space, RowKind::kItem, kernel) {}
 
   // These three methods refer to the current state, which includes the open round's changes.
   size_t GetSize() const { return table_.GetIdCount(); }
@@ -59,8 +60,6 @@ class VersionedItemIndex {
                                                      ParallelRunner& runner) const;
 
  private:
-  friend class ItemIndex;
-
   RowTable table_;
   CodeIndex codes_;
 };

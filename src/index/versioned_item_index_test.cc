@@ -130,7 +130,7 @@ TEST_P(VersionedItemIndexTest, EqualsAModelOfItsStates) {
   for (const auto& [id, vector] : current) index.RemoveItems({&id, 1});
   index.CommitRound();
   index.PublishItems();
-  cache.RebalanceChunks();
+  for (size_t call = 0; call < 30; ++call) cache.RebalanceChunks();
   EXPECT_EQ(cache.GetResidentBytes() + cache.GetSpilledBytes(), 0);
 }
 

@@ -16,8 +16,10 @@ constexpr size_t kCodesPerWord = 4;
 // A bounding box covers this many leading coordinates.
 constexpr size_t kBoxWidth = 8;
 constexpr size_t kBoxWordCount = kBoxWidth / kCodesPerWord;
-// The codes of queries are stored with this offset, because one factor of the 8-bit product is unsigned.
-constexpr uint8_t kQueryCodeOffset = 128;
+// One factor of the 8-bit product is unsigned, so either the rows' or the queries' codes get this offset.
+constexpr uint8_t kCodeOffset = 128;
+constexpr uint32_t kWordOffset = kCodeOffset * 0x01010101U;
+constexpr size_t kMaxPointWidth = 1024;
 constexpr size_t kMaxListSize = 4096;
 // A kernel may read and write this many entries after the end of a list or of a column.
 constexpr size_t kListPadding = 16;
@@ -40,7 +42,7 @@ struct BoundingBox {
 // A query passes if its squared distance to the box is at most its tolerance plus tolerance_factor times the
 // box's. A query is known only to within half a code, so a slightly farther one may pass too.
 struct BoxTest {
-  // Each of these columns has `query_count` entries.
+  // Each of these columns has `query_count` entries. The codes have kCodeOffset.
   const uint32_t* query_indices;
   const float* query_tolerances;
   const uint32_t* query_codes[kBoxWordCount];
@@ -55,8 +57,10 @@ struct BoxTest {
 //   product_scale,
 // truncated to an integer between -kMaxThreshold and 2 * kMaxThreshold.
 struct CodeTest {
-  const uint32_t* query_codes;  // The layout is [query][query_word_count].
-  size_t query_word_count;
+  // A block's list has most queries, and needs the layout [word][query]. A strip's list has few of them, and
+  // needs the layout [query][word]. Either way, `query_stride` is the size of the second dimension.
+  const uint32_t* query_codes;
+  size_t query_stride;
   const int32_t* query_thresholds;
   const uint32_t* row_codes;  // The layout is [word][kBlockRowCount].
   const float* row_tolerances;
@@ -72,6 +76,8 @@ struct CodeTest {
 struct FineCodes {
   const uint32_t* codes;
   float scale;
+  // Each query has two entries: the offset products of its codes and of its fine codes.
+  const int32_t* offset_products;
 };
 
 // Each array needs kStripRowCount entries per tested query, plus kListPadding.
@@ -91,6 +97,10 @@ struct FilterKernel {
   const char* name;
   CodeLimits row_limits;
   CodeLimits query_limits;
+  // If this flag is set, the kernel adds kCodeOffset to the rows' codes. That adds a query's offset product,
+  // kCodeOffset times the sum of its codes, to each dot product, so its threshold must include this product.
+  // Otherwise the caller adds kCodeOffset to the queries' codes, and the offset products are 0.
+  bool has_unsigned_rows;
   // Writes the indices of the queries that pass, and returns their number.
   size_t (*filter_by_box)(const BoxTest& test, const BoundingBox& box, uint32_t* indices);
   // Writes to each of the kStripCount `strip_lists` the queries for which a row of that strip passes.
@@ -98,7 +108,7 @@ struct FilterKernel {
   // Keeps the queries for which a row of `strip` passes.
   void (*filter_strip)(const CodeTest& test, size_t strip, QueryList& list);
   // Writes the passing pairs of `strip`, and returns their number.
-  size_t (*estimate_pairs)(const CodeTest& test, FineCodes fine_codes, size_t strip, QueryList list,
+  size_t (*estimate_pairs)(const CodeTest& test, const FineCodes& fine_codes, size_t strip, QueryList list,
                            PairEstimates output);
 };
 

@@ -11,8 +11,8 @@ struct Avx2 : AvxVectors {
   static constexpr CodeLimits kRowLimits{64, 180.9F};
   static constexpr CodeLimits kQueryLimits{127, 180.9F};
 
-  static Ints AddProducts(Ints sums, Ints probes, Ints rows) {
-    return _mm256_add_epi16(sums, _mm256_maddubs_epi16(probes, rows));
+  static Ints AddProducts(Ints sums, Ints unsigned_codes, Ints signed_codes) {
+    return _mm256_add_epi16(sums, _mm256_maddubs_epi16(unsigned_codes, signed_codes));
   }
   static Ints StartSums(Ints zero_sums, Ints /*biases*/) { return _mm256_sub_epi16(Ints{}, zero_sums); }
   static Ints FinishSums(Ints sums, Ints biases) {

@@ -6,8 +6,8 @@ namespace snapknn::kernel {
 namespace {
 
 struct AvxVnni : WideSums, AvxVectors {
-  static Ints AddProducts(Ints sums, Ints probes, Ints rows) {
-    return _mm256_dpbusd_avx_epi32(sums, probes, rows);
+  static Ints AddProducts(Ints sums, Ints unsigned_codes, Ints signed_codes) {
+    return _mm256_dpbusd_avx_epi32(sums, unsigned_codes, signed_codes);
   }
 };
 

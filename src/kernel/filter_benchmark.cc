@@ -44,7 +44,7 @@ void MeasureFilter(benchmark::State& state) {
   // No query passes, which leaves the list as it is.
   const std::vector<int32_t> thresholds(kCapacity, kMaxThreshold);
   const CodeTest test{
-      codes, kWordCount, thresholds.data(), codes, tolerances, state.range(1) / kCodesPerWord, 1, 0, 1, 1};
+      codes, kCapacity, thresholds.data(), codes, tolerances, state.range(1) / kCodesPerWord, 1, 0, 1, 1};
   std::vector<uint32_t> indices(kCapacity);
   std::iota(indices.begin(), indices.end(), 0);
   std::vector<uint32_t> passing_indices(kCapacity);

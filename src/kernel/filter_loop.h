@@ -4,6 +4,8 @@
 
 #include <immintrin.h>
 
+#include <utility>
+
 #include "kernel/filter.h"
 
 namespace snapknn::kernel {
@@ -41,9 +43,18 @@ constexpr BitPositions kBitPositions;
 struct AvxVectors {
   using Ints [[gnu::vector_size(32)]] = int32_t;
   using Floats [[gnu::vector_size(32)]] = float;
-  static constexpr size_t kBlockTileSize = 6;
-  static constexpr size_t kBlockTileStripCount = 1;
-  static constexpr size_t kStripTileSize = 6;
+  static constexpr bool kHasUnsignedRows = false;
+  static constexpr size_t kTileSize = 6;
+  static constexpr size_t kTileColumnCount = 2;
+  static constexpr size_t kMaxBlockWordCount = 0;
+  static constexpr size_t kMaxStripWordCount = 16;
+
+  [[gnu::always_inline]] static Ints LoadQuarters(const uint32_t* values, size_t stride) {
+    const auto load_half = [&](const uint32_t* first) {
+      return _mm_unpacklo_epi64(_mm_loadu_si64(first), _mm_loadu_si64(first + stride));
+    };
+    return _mm256_set_m128i(load_half(values + 2 * stride), load_half(values));
+  }
 
   [[gnu::always_inline]] static uint32_t CompareGreater(Ints left, Ints right) {
     return _mm256_movemask_ps(Floats(left > right));
@@ -58,14 +69,16 @@ struct AvxVectors {
 };
 #endif
 
-// Isa has the members of WideSums and of AvxVectors, and the function AddProducts. A tile is a set of queries
-// whose sums fit in the registers: kBlockTileSize queries by kBlockTileStripCount strips, or kStripTileSize
-// queries by one strip. A column is the rows that share one vector.
+// Isa has the members of WideSums and of AvxVectors, and AddProducts, whose first factor is unsigned. A
+// column is the rows that share one vector. The sums of a tile of kTileSize queries and kTileColumnCount
+// columns fit in the registers. Blocks and strips have an unrolled loop for each word count up to their
+// maximum.
 template <typename Isa>
 class FilterLoops {
  public:
   static FilterKernel CreateKernel(const char* name) {
-    return {name, Isa::kRowLimits, Isa::kQueryLimits, FilterByBox, FilterBlock, FilterStrip, EstimatePairs};
+    return {name,        Isa::kRowLimits, Isa::kQueryLimits, Isa::kHasUnsignedRows,
+            FilterByBox, FilterBlock,     FilterStrip,       EstimatePairs<>};
   }
 
  private:
@@ -75,16 +88,35 @@ class FilterLoops {
   using SignedBytes [[gnu::vector_size(sizeof(Ints))]] = int8_t;
   static constexpr size_t kLaneCount = sizeof(Ints) / sizeof(int32_t);
   static constexpr size_t kStripColumnCount = kStripRowCount / kLaneCount;
-  static constexpr size_t kShortTileSize = 2;
+  static constexpr size_t kLanesPerStrip = kLaneCount / kStripCount;
+  // As a template argument, this value means that the word count is known only at run time.
+  static constexpr size_t kAnyWordCount = 0;
 
-  // What the rows of one column contribute to every query's test.
-  struct ColumnTerms {
-    Ints starts;
-    Ints biases;
-    Floats squared_lengths;
+  // The rows of a block or a strip, prepared for any number of queries.
+  template <size_t kColumnCount, size_t kWordCount>
+  struct Rows {
+    static constexpr bool kIsStrip = kColumnCount == kStripColumnCount;
+
+    Ints codes[kWordCount == kAnyWordCount ? kMaxPointWidth / kCodesPerWord : kWordCount][kColumnCount];
+    Ints starts[kColumnCount];
+    Ints biases[kColumnCount];
+    Floats squared_lengths[kColumnCount];
   };
-  // The entry for a query of a list is nonzero if a row of the strip passes.
-  using StripMasks = uint16_t[kMaxListSize + 2 * kListPadding];
+
+  template <size_t kWordCount>
+  [[gnu::always_inline]] static void VisitWords(const CodeTest& test, const auto& visit) {
+    if constexpr (kWordCount == kAnyWordCount) {
+      size_t word = 0;
+      // Unrolling this loop makes the compiler spill the sums.
+#pragma nounroll
+      do {
+        visit(word);
+      } while (++word < test.word_count);
+    } else {
+#pragma unroll
+      for (size_t word = 0; word < kWordCount; ++word) visit(word);
+    }
+  }
 
   template <typename Vector>
   static Vector LoadVector(const void* source) {
@@ -100,32 +132,21 @@ class FilterLoops {
     __builtin_memcpy(output, &selected, sizeof(selected));
   }
 
-  // Copies the entries of `input` whose bits are set. get_bits(first) returns kListPadding bits. `output` may
-  // equal `input`.
-  [[gnu::always_inline]] static size_t CompressList(const uint32_t* input, size_t count, uint32_t* output,
-                                                    const auto& get_bits) {
+  // Writes the selected ones of `count` values. select_lanes(first, values) loads one vector of them, and
+  // returns the mask of the selected lanes.
+  [[gnu::always_inline]] static size_t CompressValues(size_t count, uint32_t* output,
+                                                      const auto& select_lanes) {
     size_t size = 0;
-    const auto copy_entries = [&](size_t first, uint32_t bits) {
-#pragma unroll
-      for (size_t lane = 0; lane < kListPadding; lane += kLaneCount) {
-        const uint32_t mask = bits >> lane & ((1U << kLaneCount) - 1);
-        StoreSelectedLanes(LoadVector<Ints>(input + first + lane), mask, output + size);
-        size += __builtin_popcount(mask);
-      }
+    const auto copy_lanes = [&](size_t first, uint32_t valid_lanes) {
+      Ints values;
+      const uint32_t mask = select_lanes(first, values) & valid_lanes;
+      StoreSelectedLanes(values, mask, output + size);
+      size += __builtin_popcount(mask);
     };
     size_t first = 0;
-    for (; first + kListPadding < count; first += kListPadding) copy_entries(first, get_bits(first));
-    copy_entries(first, get_bits(first) & ((1U << (count - first)) - 1));
+    for (; first + kLaneCount <= count; first += kLaneCount) copy_lanes(first, UINT32_MAX);
+    if (first < count) copy_lanes(first, (1U << (count - first)) - 1);
     return size;
-  }
-
-  [[gnu::always_inline]] static size_t CopyPassingQueries(QueryList list, const StripMasks& masks,
-                                                          uint32_t* output) {
-    return CompressList(list.indices, list.size, output, [&](size_t first) {
-      const __m128i bytes =
-          _mm_packs_epi16(LoadVector<__m128i>(masks + first), LoadVector<__m128i>(masks + first + 8));
-      return _mm_movemask_epi8(_mm_cmpeq_epi8(bytes, __m128i{})) ^ 0xffff;
-    });
   }
 
   // Writes the query codes of one corner of a box, rounded outward. `sign` is -1 for the lower corner.
@@ -137,11 +158,11 @@ class FilterLoops {
     Coordinates values;
     __builtin_memcpy(&values, corner, sizeof(values));
     // The conversion rounds down, so this adds at least 0.51: the query's own error, and rounding.
-    values = values * (static_cast<float>(sign) / scale) + (kQueryCodeOffset + 1.51F);
+    values = values * (static_cast<float>(sign) / scale) + (kCodeOffset + 1.51F);
     values =
         __builtin_elementwise_min(__builtin_elementwise_max(values, Coordinates{} + 1), Coordinates{} + 255);
     const Codes codes = __builtin_convertvector(
-        (__builtin_convertvector(values, WideCodes) - kQueryCodeOffset) * sign + kQueryCodeOffset, Codes);
+        (__builtin_convertvector(values, WideCodes) - kCodeOffset) * sign + kCodeOffset, Codes);
     for (size_t word = 0; word < kBoxWordCount; ++word)
       words[word] = Bytes(FillLanes(static_cast<uint32_t>(__builtin_bit_cast(uint64_t, codes) >> 32 * word)));
   }
@@ -155,185 +176,218 @@ class FilterLoops {
     const float row_tolerance = test.tolerance_factor * box.max_tolerance;
     const float squared_scale = test.query_scale * test.query_scale;
     // A separate pass lists the queries, so that no vector instruction waits for a mask.
-    uint16_t masks[kMaxListSize / kListPadding];
-    for (size_t first = 0; first < test.query_count; first += kListPadding) {
-      uint32_t bits = 0;
+    uint16_t masks[kMaxListSize / kLaneCount];
+    for (size_t first = 0; first < test.query_count; first += kLaneCount) {
+      Ints sums{};
 #pragma unroll
-      for (size_t lane = 0; lane < kListPadding; lane += kLaneCount) {
-        Ints sums{};
-#pragma unroll
-        for (size_t word = 0; word < kBoxWordCount; ++word) {
-          const auto codes = LoadVector<Bytes>(test.query_codes[word] + first + lane);
-          const Bytes gaps = __builtin_elementwise_sub_sat(lower[word], codes) |
-                             __builtin_elementwise_sub_sat(codes, upper[word]);
-          // The second factor is signed. Its limit, like an overflow of 16-bit sums, only lowers the result.
-          sums = Isa::AddProducts(sums, Ints(gaps), Ints(__builtin_elementwise_min(gaps, Bytes{} + 127)));
-        }
-        const Floats distances =
-            __builtin_convertvector(Isa::FinishSums(sums, Ints{}), Floats) * squared_scale;
-        const Floats tolerances = LoadVector<Floats>(test.query_tolerances + first + lane) + row_tolerance;
-        bits |= Isa::CompareAtLeast(tolerances, distances) << lane;
+      for (size_t word = 0; word < kBoxWordCount; ++word) {
+        const auto codes = LoadVector<Bytes>(test.query_codes[word] + first);
+        const Bytes gaps = __builtin_elementwise_sub_sat(lower[word], codes) |
+                           __builtin_elementwise_sub_sat(codes, upper[word]);
+        // The second factor is signed. Its limit, like an overflow of 16-bit sums, only lowers the result.
+        sums = Isa::AddProducts(sums, Ints(gaps), Ints(__builtin_elementwise_min(gaps, Bytes{} + 127)));
       }
-      masks[first / kListPadding] = bits;
+      const Floats distances = __builtin_convertvector(Isa::FinishSums(sums, Ints{}), Floats) * squared_scale;
+      masks[first / kLaneCount] =
+          Isa::CompareAtLeast(LoadVector<Floats>(test.query_tolerances + first) + row_tolerance, distances);
     }
-    return CompressList(test.query_indices, test.query_count, indices,
-                        [&](size_t first) { return masks[first / kListPadding]; });
+    return CompressValues(test.query_count, indices, [&](size_t first, Ints& values) {
+      values = LoadVector<Ints>(test.query_indices + first);
+      return masks[first / kLaneCount];
+    });
+  }
+
+  // Returns a column of the block's rows, whose values start at `rows`. The columns of a strip are
+  // consecutive rows. The columns of a block give each strip a quarter of the lanes, so that the maximum over
+  // all columns still tells which strips pass.
+  template <size_t kColumnCount>
+  [[gnu::always_inline]] static Ints LoadColumn(const void* rows, size_t column) {
+    const auto* values = static_cast<const uint32_t*>(rows);
+    if (kColumnCount == kStripColumnCount) return LoadVector<Ints>(values + column * kLaneCount);
+    return Isa::LoadQuarters(values + column * kLanesPerStrip, kStripRowCount);
   }
 
   // Moves the rows' terms into the start values of the integer sums. The squared lengths are computed here
   // instead of being stored, which saves 4 bytes per row and prefix.
-  template <size_t kColumnCount>
-  [[gnu::always_inline]] static void PrepareColumns(const CodeTest& test, size_t first_row,
-                                                    ColumnTerms (&terms)[kColumnCount]) {
+  template <size_t kColumnCount, size_t kWordCount>
+  [[gnu::always_inline]] static void PrepareRows(const CodeTest& test, size_t first_row,
+                                                 Rows<kColumnCount, kWordCount>& rows) {
     Ints zero_sums[kColumnCount] = {};
     Ints squares[kColumnCount] = {};
-#pragma nounroll
-    for (size_t word = 0; word < test.word_count; ++word) {
+    VisitWords<kWordCount>(test, [&](size_t word) __attribute__((always_inline)) {
 #pragma unroll
       for (size_t column = 0; column < kColumnCount; ++column) {
-        const auto codes =
-            LoadVector<Ints>(test.row_codes + word * kBlockRowCount + first_row + column * kLaneCount);
+        const Ints codes =
+            LoadColumn<kColumnCount>(test.row_codes + word * kBlockRowCount + first_row, column);
         const auto magnitudes = Ints(__builtin_elementwise_abs(SignedBytes(codes)));
-        zero_sums[column] =
-            Isa::AddProducts(zero_sums[column], FillLanes(kQueryCodeOffset * 0x01010101U), codes);
         squares[column] = Isa::AddProducts(squares[column], magnitudes, magnitudes);
+        rows.codes[word][column] = Isa::kHasUnsignedRows ? codes ^ FillLanes(kWordOffset) : codes;
+        if (!Isa::kHasUnsignedRows)
+          zero_sums[column] = Isa::AddProducts(zero_sums[column], FillLanes(kWordOffset), codes);
       }
-    }
+    });
     const float inverse_scale = 1 / test.product_scale;
 #pragma unroll
     for (size_t column = 0; column < kColumnCount; ++column) {
-      auto& [starts, biases, squared_lengths] = terms[column];
-      squared_lengths =
+      rows.squared_lengths[column] =
           __builtin_convertvector(Isa::FinishSums(squares[column], Ints{}), Floats) * test.squared_row_scale;
-      const auto tolerances = LoadVector<Floats>(test.row_tolerances + first_row + column * kLaneCount);
+      const auto tolerances = Floats(LoadColumn<kColumnCount>(test.row_tolerances + first_row, column));
       Floats values =
-          (tolerances * test.tolerance_factor + test.tolerance_offset - squared_lengths) * inverse_scale;
+          (tolerances * test.tolerance_factor + test.tolerance_offset - rows.squared_lengths[column]) *
+          inverse_scale;
       values = values > -1.0F * kMaxThreshold ? values : FillLanes(-1.0F * kMaxThreshold);
       values = values < 2.0F * kMaxThreshold ? values : FillLanes(2.0F * kMaxThreshold);
-      biases = __builtin_convertvector(values, Ints);
-      starts = Isa::StartSums(zero_sums[column], biases);
+      rows.biases[column] = __builtin_convertvector(values, Ints);
+      rows.starts[column] = Isa::StartSums(zero_sums[column], rows.biases[column]);
     }
   }
 
-  // Writes the dot products plus the biases. `row_codes` points to the first word of the first column.
-  template <size_t kTileSize, size_t kColumnCount>
-  [[gnu::always_inline]] static void MultiplyTile(const uint32_t* const (&query_codes)[kTileSize],
-                                                  const uint32_t* row_codes, size_t word_count,
-                                                  const ColumnTerms* terms,
-                                                  Ints (&sums)[kTileSize][kColumnCount]) {
+  // Calls visit(query of the tile, column, dot products plus biases).
+  template <size_t kTileSize, size_t kColumnCount, size_t kWordCount>
+  [[gnu::always_inline]] static void MultiplyTile(const CodeTest& test,
+                                                  const uint32_t* const (&query_codes)[kTileSize],
+                                                  const Rows<kColumnCount, kWordCount>& rows,
+                                                  const auto& visit) {
+    constexpr size_t kStep = kColumnCount < Isa::kTileColumnCount ? kColumnCount : Isa::kTileColumnCount;
 #pragma unroll
-    for (size_t index = 0; index < kTileSize * kColumnCount; ++index)
-      sums[index / kColumnCount][index % kColumnCount] = terms[index % kColumnCount].starts;
-    size_t word = 0;
-    // Unrolling this loop makes the compiler spill the sums.
-#pragma nounroll
-    do {
-      Ints rows[kColumnCount];
+    for (size_t first = 0; first < kColumnCount; first += kStep) {
+      Ints sums[kTileSize * kStep];
 #pragma unroll
-      for (size_t column = 0; column < kColumnCount; ++column)
-        rows[column] = LoadVector<Ints>(row_codes + word * kBlockRowCount + column * kLaneCount);
+      for (size_t index = 0; index < kTileSize * kStep; ++index)
+        sums[index] = rows.starts[first + index % kStep];
+      VisitWords<kWordCount>(test, [&](size_t word) __attribute__((always_inline)) {
 #pragma unroll
-      for (size_t query = 0; query < kTileSize; ++query) {
-        const Ints codes = FillLanes(query_codes[query][word]);
+        for (size_t index = 0; index < kTileSize * kStep; ++index) {
+          const Ints query =
+              FillLanes(query_codes[index / kStep][rows.kIsStrip ? word : word * test.query_stride]);
+          const Ints row = rows.codes[word][first + index % kStep];
+          sums[index] = Isa::kHasUnsignedRows ? Isa::AddProducts(sums[index], row, query)
+                                              : Isa::AddProducts(sums[index], query, row);
+        }
+      });
 #pragma unroll
-        for (size_t column = 0; column < kColumnCount; ++column)
-          sums[query][column] = Isa::AddProducts(sums[query][column], codes, rows[column]);
+      for (size_t index = 0; index < kTileSize * kStep; ++index) {
+        const size_t column = first + index % kStep;
+        visit(index / kStep, column, Isa::FinishSums(sums[index], rows.biases[column]));
       }
-    } while (++word < word_count);
-#pragma unroll
-    for (size_t index = 0; index < kTileSize * kColumnCount; ++index) {
-      Ints& sum = sums[index / kColumnCount][index % kColumnCount];
-      sum = Isa::FinishSums(sum, terms[index % kColumnCount].biases);
     }
   }
 
-  // Tests the tile of queries at `first` in `list` against kTileStripCount strips from `first_strip` on.
-  // `terms` and `masks` start at that strip.
-  template <size_t kTileSize, size_t kTileStripCount>
-  [[gnu::always_inline]] static void TestTile(const CodeTest& test, QueryList list, size_t first,
-                                              size_t first_strip, const ColumnTerms* terms,
-                                              StripMasks* masks) {
+  // Writes for each query of a tile a mask of the lanes in which a row passes.
+  template <size_t kTileSize>
+  [[gnu::always_inline]] static void TestTile(const CodeTest& test, const uint32_t* indices, const auto& rows,
+                                              uint16_t* masks) {
     const uint32_t* query_codes[kTileSize];
 #pragma unroll
     for (size_t query = 0; query < kTileSize; ++query)
-      query_codes[query] = test.query_codes + list.indices[first + query] * test.query_word_count;
-    Ints sums[kTileSize][kTileStripCount * kStripColumnCount];
-    MultiplyTile(query_codes, test.row_codes + first_strip * kStripRowCount, test.word_count, terms, sums);
+      query_codes[query] = test.query_codes + indices[query] * (rows.kIsStrip ? test.query_stride : 1);
+    Ints maxima[kTileSize];
+    MultiplyTile(test, query_codes, rows, [&](size_t query, size_t column, Ints sums) {
+      maxima[query] = column == 0 ? sums : __builtin_elementwise_max(maxima[query], sums);
+    });
 #pragma unroll
-    for (size_t query = 0; query < kTileSize; ++query) {
-      const Ints threshold = test.query_thresholds[list.indices[first + query]] + Ints{};
-#pragma unroll
-      for (size_t strip = 0; strip < kTileStripCount; ++strip) {
-        uint32_t bits = 0;
-#pragma unroll
-        for (size_t column = 0; column < kStripColumnCount; ++column)
-          bits |= Isa::CompareGreater(sums[query][strip * kStripColumnCount + column], threshold);
-        masks[strip][first + query] = bits;
-      }
+    for (size_t query = 0; query < kTileSize; ++query)
+      masks[query] = Isa::CompareGreater(maxima[query], test.query_thresholds[indices[query]] + Ints{});
+  }
+
+  template <size_t kColumnCount, size_t kWordCount>
+  static void TestList(const CodeTest& input, size_t first_row, QueryList list, uint16_t* masks) {
+    constexpr bool kIsStrip = kColumnCount == kStripColumnCount;
+    // With a fixed word count the rows stay in registers, which leaves few for the sums.
+    constexpr size_t kTileSize = kWordCount == kAnyWordCount ? Isa::kTileSize : kIsStrip ? 4 : 1;
+    constexpr size_t kLastTileSize = kIsStrip ? kTileSize : 1;
+    const CodeTest test = input;
+    Rows<kColumnCount, kWordCount> rows;
+    PrepareRows(test, first_row, rows);
+    for (size_t index = 1; index < kLastTileSize; ++index)
+      list.indices[list.size - 1 + index] = list.indices[list.size - 1];
+    size_t first = 0;
+#pragma nounroll
+    for (; first + kTileSize < list.size + kLastTileSize; first += kTileSize)
+      TestTile<kTileSize>(test, list.indices + first, rows, masks + first);
+    for (; kLastTileSize < kTileSize && first < list.size; ++first)
+      TestTile<1>(test, list.indices + first, rows, masks + first);
+  }
+
+  // Calls the instance of TestList for the test's word count, if that is one of kWordCounts.
+  template <size_t kColumnCount, size_t... kWordCounts>
+  [[gnu::always_inline]] static void DispatchTest(const CodeTest& test, size_t first_row, QueryList list,
+                                                  uint16_t* masks,
+                                                  std::index_sequence<kWordCounts...> /*word_counts*/) {
+    static constexpr decltype(&TestList<kColumnCount, kAnyWordCount>) kInstances[] = {
+        TestList<kColumnCount, kWordCounts>...};
+    kInstances[test.word_count < sizeof...(kWordCounts) ? test.word_count : kAnyWordCount](test, first_row,
+                                                                                           list, masks);
+  }
+
+  static Ints LoadMasks(const uint16_t* masks) {
+    using Masks [[gnu::vector_size(kLaneCount * sizeof(uint16_t))]] = uint16_t;
+    return __builtin_convertvector(LoadVector<Masks>(masks), Ints);
+  }
+
+  static void FilterBlock(const CodeTest& test, QueryList list, QueryList* strip_lists) {
+    uint16_t masks[kMaxListSize + kListPadding];
+    DispatchTest<kStripCount * kStripColumnCount>(test, 0, list, masks,
+                                                  std::make_index_sequence<Isa::kMaxBlockWordCount + 1>());
+    // Few queries pass, so they are first listed once, each with its mask in the bits above its index.
+    static_assert((kMaxListSize & (kMaxListSize - 1)) == 0 && kMaxListSize << kLaneCount <= INT32_MAX);
+    constexpr int32_t kMaskUnit = kMaxListSize;
+    uint32_t entries[kMaxListSize + kListPadding];
+    const size_t entry_count = CompressValues(list.size, entries, [&](size_t first, Ints& values) {
+      const Ints lanes = LoadMasks(masks + first);
+      values = LoadVector<Ints>(list.indices + first) | lanes * kMaskUnit;
+      return Isa::CompareGreater(lanes, Ints{});
+    });
+    for (size_t strip = 0; strip < kStripCount; ++strip) {
+      const int32_t strip_bits = kMaskUnit * ((1 << kLanesPerStrip) - 1) << strip * kLanesPerStrip;
+      strip_lists[strip].size =
+          CompressValues(entry_count, strip_lists[strip].indices, [&](size_t first, Ints& values) {
+            const auto bits = LoadVector<Ints>(entries + first);
+            values = bits & (kMaskUnit - 1);
+            return Isa::CompareGreater(bits & strip_bits, Ints{});
+          });
     }
   }
 
-  // Repeats the last query, so that the last tile is full.
-  [[gnu::always_inline]] static void PadList(QueryList list, size_t count) {
-    for (size_t index = 0; index < count; ++index)
-      list.indices[list.size + index] = list.indices[list.size - 1];
+  static void FilterStrip(const CodeTest& test, size_t strip, QueryList& list) {
+    uint16_t masks[kMaxListSize + kListPadding];
+    DispatchTest<kStripColumnCount>(test, strip * kStripRowCount, list, masks,
+                                    std::make_index_sequence<Isa::kMaxStripWordCount + 1>());
+    list.size =
+        CompressValues(list.size, list.indices, [&, indices = list.indices](size_t first, Ints& values) {
+          values = LoadVector<Ints>(indices + first);
+          return Isa::CompareGreater(LoadMasks(masks + first), Ints{});
+        });
   }
 
-  static void FilterBlock(const CodeTest& input, QueryList list, QueryList* strip_lists) {
-    constexpr size_t kStep = Isa::kBlockTileStripCount;
-    const CodeTest test = input;
-    ColumnTerms terms[kStripCount * kStripColumnCount];
-    PrepareColumns(test, 0, terms);
-    PadList(list, kShortTileSize - 1);
-    StripMasks masks[kStripCount];
-    size_t first = 0;
-    const auto test_tiles = [&]<size_t kTileSize>() __attribute__((always_inline)) {
-      for (; first + kTileSize < list.size + kShortTileSize; first += kTileSize) {
-#pragma unroll
-        for (size_t strip = 0; strip < kStripCount; strip += kStep)
-          TestTile<kTileSize, kStep>(test, list, first, strip, terms + strip * kStripColumnCount,
-                                     masks + strip);
-      }
-    };
-    test_tiles.template operator()<Isa::kBlockTileSize>();
-    test_tiles.template operator()<kShortTileSize>();
-    for (size_t strip = 0; strip < kStripCount; ++strip)
-      strip_lists[strip].size = CopyPassingQueries(list, masks[strip], strip_lists[strip].indices);
-  }
-
-  static void FilterStrip(const CodeTest& input, size_t strip, QueryList& output) {
-    const CodeTest test = input;
-    const QueryList list = output;
-    ColumnTerms terms[kStripColumnCount];
-    PrepareColumns(test, strip * kStripRowCount, terms);
-    PadList(list, Isa::kStripTileSize - 1);
-    StripMasks masks;
-    for (size_t first = 0; first < list.size; first += Isa::kStripTileSize)
-      TestTile<Isa::kStripTileSize, 1>(test, list, first, strip, terms, &masks);
-    output.size = CopyPassingQueries(list, masks, list.indices);
-  }
-
-  static size_t EstimatePairs(const CodeTest& input, FineCodes fine_codes, size_t strip, QueryList list,
-                              PairEstimates output) {
+  template <size_t kWordCount = kAnyWordCount>
+  static size_t EstimatePairs(const CodeTest& input, const FineCodes& fine_input, size_t strip,
+                              QueryList list, PairEstimates output) {
+    // The default dimension has 16 words.
+    if (kWordCount == kAnyWordCount && input.word_count == 16)
+      return EstimatePairs<16>(input, fine_input, strip, list, output);
     static constexpr int32_t kRows[kStripRowCount] = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
     const CodeTest test = input;
+    const FineCodes fine_codes = fine_input;
     const size_t first_row = strip * kStripRowCount;
-    ColumnTerms terms[kStripColumnCount];
-    PrepareColumns(test, first_row, terms);
+    Rows<kStripColumnCount, kWordCount> rows;
+    PrepareRows(test, first_row, rows);
     size_t size = 0;
     for (size_t index = 0; index < list.size; ++index) {
       const uint32_t query = list.indices[index];
-      const size_t offset = query * test.query_word_count;
+      const size_t offset = query * test.query_stride;
       Ints sums[2][kStripColumnCount];
-      MultiplyTile({test.query_codes + offset, fine_codes.codes + offset}, test.row_codes + first_row,
-                   test.word_count, terms, sums);
+      MultiplyTile(test, {test.query_codes + offset, fine_codes.codes + offset}, rows,
+                   [&](size_t part, size_t column, Ints values) { sums[part][column] = values; });
 #pragma unroll
       for (size_t column = 0; column < kStripColumnCount; ++column) {
         const uint32_t mask = Isa::CompareGreater(sums[0][column], test.query_thresholds[query] + Ints{});
         const auto get_products = [&](size_t part) {
-          return __builtin_convertvector(sums[part][column] - terms[column].biases, Floats);
+          return __builtin_convertvector(
+              sums[part][column] - rows.biases[column] - fine_codes.offset_products[2 * query + part],
+              Floats);
         };
-        const Floats values = terms[column].squared_lengths -
+        const Floats values = rows.squared_lengths[column] -
                               test.product_scale * (get_products(0) + fine_codes.scale * get_products(1));
         const Ints pairs = LoadVector<Ints>(kRows + column * kLaneCount) +
                            static_cast<int32_t>(query * kBlockRowCount + first_row);

@@ -18,7 +18,7 @@ enum class Signs : uint8_t { kRandom, kPositive, kNegative };
 // Points around the origin, and their codes.
 struct EncodedPoints {
   // Only the first `active_width` coordinates of each word but the last are not 0. Without random signs they
-  // are equal, which gives the largest sums. The points are queries if `offset` is kQueryCodeOffset.
+  // are equal, which gives the largest sums.
   EncodedPoints(PointShape shape, size_t count, size_t active_width, Signs signs, CodeLimits limits,
                 uint8_t offset, std::mt19937& generator)
       : width(shape.GetWidth()),
@@ -39,12 +39,21 @@ struct EncodedPoints {
     for (size_t point = 0; point < count; ++point) {
       const Residual residual{shape, &points[point * width], center.data()};
       const size_t first = point * shape.GetWordCount();
-      lengths.push_back(offset == 0
-                            ? QuantizeRow(residual, scale, &codes[first])
-                            : QuantizeQuery(residual, scale, fine_scale, &codes[first], &fine_codes[first]));
+      const int32_t fine_sum = QuantizeQuery(residual, scale, fine_scale, offset, &codes[first],
+                                             &fine_codes[first], lengths.emplace_back());
+      offset_products.push_back((kCodeOffset - offset) *
+                                static_cast<int32_t>(lengths.back().code_sums.back()));
+      offset_products.push_back((kCodeOffset - offset) * fine_sum);
     }
   }
 
+  // Returns the codes in the layout [word][point].
+  std::vector<uint32_t> TransposeCodes() const {
+    std::vector<uint32_t> words;
+    for (size_t index = 0; index < codes.size(); ++index)
+      words.push_back(codes[index % lengths.size() * width / kCodesPerWord + index / lengths.size()]);
+    return words;
+  }
   int GetCode(size_t point, size_t axis) const {
     return static_cast<int8_t>(reinterpret_cast<const uint8_t*>(codes.data())[point * width + axis] ^
                                code_offset);
@@ -60,6 +69,7 @@ struct EncodedPoints {
   std::vector<float> points;
   std::vector<uint32_t> codes;
   std::vector<uint32_t> fine_codes;
+  std::vector<int32_t> offset_products;
   std::vector<CodeLengths> lengths;
 };
 
@@ -117,11 +127,10 @@ void CheckCodeTest(const FilterKernel& kernel, const EncodedPoints& queries, con
       if (sums[row] > thresholds[query])
         expected_pairs[row / kStripRowCount].push_back(query * kBlockRowCount + row);
     }
+    thresholds[query] += queries.offset_products[2 * query];
   }
   const size_t word_count = rows.width / kCodesPerWord;
-  std::vector<uint32_t> row_codes;
-  for (size_t index = 0; index < rows.codes.size(); ++index)
-    row_codes.push_back(rows.codes[index % kBlockRowCount * word_count + index / kBlockRowCount]);
+  const std::vector<uint32_t> row_codes = rows.TransposeCodes();
   const CodeTest test{queries.codes.data(),
                       word_count,
                       thresholds.data(),
@@ -137,7 +146,11 @@ void CheckCodeTest(const FilterKernel& kernel, const EncodedPoints& queries, con
   std::vector strip_queries(kStripCount, all_queries);
   std::vector<QueryList> strip_lists;
   for (std::vector<uint32_t>& indices : strip_queries) strip_lists.push_back({indices.data(), 0});
-  kernel.filter_block(test, {all_queries.data(), query_count}, strip_lists.data());
+  const std::vector<uint32_t> transposed_codes = queries.TransposeCodes();
+  CodeTest block_test = test;
+  block_test.query_codes = transposed_codes.data();
+  block_test.query_stride = query_count;
+  kernel.filter_block(block_test, {all_queries.data(), query_count}, strip_lists.data());
 
   for (size_t strip = 0; strip < kStripCount; ++strip) {
     std::vector<uint32_t> expected_queries;
@@ -153,8 +166,9 @@ void CheckCodeTest(const FilterKernel& kernel, const EncodedPoints& queries, con
 
     std::vector<uint32_t> pairs(query_count * kStripRowCount + kListPadding);
     std::vector<float> values(pairs.size());
-    pairs.resize(kernel.estimate_pairs(test, {queries.fine_codes.data(), queries.fine_scale}, strip,
-                                       {all_queries.data(), query_count}, {pairs.data(), values.data()}));
+    pairs.resize(kernel.estimate_pairs(
+        test, {queries.fine_codes.data(), queries.fine_scale, queries.offset_products.data()}, strip,
+        {all_queries.data(), query_count}, {pairs.data(), values.data()}));
     EXPECT_EQ(pairs, expected_pairs[strip]);
     const double fine_error = std::sqrt(rows.width) * queries.fine_scale / 2 + 0.01;
     for (size_t index = 0; index < pairs.size(); ++index) {
@@ -175,7 +189,7 @@ TEST(FilterTest, ComputesExactSumsForTheLargestCodes) {
           const PointShape shape = PointShape::FitDimension(width);
           const EncodedPoints queries(shape, 1 + generator() % 40, active_width,
                                       signs == Signs::kRandom ? signs : Signs::kPositive, kernel.query_limits,
-                                      kQueryCodeOffset, generator);
+                                      kernel.has_unsigned_rows ? 0 : kCodeOffset, generator);
           const EncodedPoints rows(shape, kBlockRowCount, active_width, signs, kernel.row_limits, 0,
                                    generator);
           CheckCodeTest(kernel, queries, rows, generator);
@@ -192,7 +206,7 @@ TEST(FilterTest, SelectsTheQueriesNearABox) {
   for (const FilterKernel& kernel : ListFilterKernels()) {
     for (const size_t query_count : {size_t{1}, size_t{17}, size_t{32}, size_t{500}, kMaxListSize}) {
       const EncodedPoints queries(shape, query_count, kCodesPerWord, Signs::kRandom, kernel.query_limits,
-                                  kQueryCodeOffset, generator);
+                                  kCodeOffset, generator);
       BoundingBox box{.max_tolerance = -1.5F};
       for (size_t axis = 0; axis < kBoxWidth; ++axis) {
         box.lower[axis] = axis == 0 ? -1e6F : -0.013F * static_cast<float>(generator() % 50);

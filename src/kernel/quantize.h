@@ -10,7 +10,6 @@
 namespace snapknn::kernel {
 
 constexpr size_t kMaxLevelCount = 16;
-constexpr size_t kMaxPointWidth = 1024;
 // This limit keeps the product of two scales normal, and exceeds any length whose square has underflowed.
 constexpr float kMinScale = 1e-17F;
 
@@ -48,6 +47,7 @@ struct CodeLengths {
   LevelValues squared_residual_lengths;
   LevelValues squared_code_lengths;
   LevelValues errors;  // These are upper bounds of the distance between the residual and its codes.
+  LevelValues code_sums;
 };
 
 // `scale` must be at least the residual's min_scale. `codes` receives shape.GetWordCount() words.
@@ -56,8 +56,9 @@ CodeLengths QuantizeRow(const Residual& residual, float scale, uint32_t* codes);
 // Returns the FineCodes::scale that keeps any fine codes within `limits`.
 float GetFineScale(PointShape shape, CodeLimits limits);
 
-// Works like QuantizeRow, but also writes the fine codes, and adds kQueryCodeOffset to all codes.
-CodeLengths QuantizeQuery(const Residual& residual, float scale, float fine_scale, uint32_t* codes,
-                          uint32_t* fine_codes);
+// Works like QuantizeRow, but also writes the fine codes and returns their sum. `code_offset` is 0 or
+// kCodeOffset, and is added to the codes that are written.
+int32_t QuantizeQuery(const Residual& residual, float scale, float fine_scale, uint8_t code_offset,
+                      uint32_t* codes, uint32_t* fine_codes, CodeLengths& lengths);
 
 }  // namespace snapknn::kernel

@@ -77,11 +77,13 @@ void Chunk::LoadRows(ScratchFile& file) {
 }
 
 void Chunk::EraseStaleRows(ScratchFile& file) {
+  std::vector<FileRange> ranges;
   for (size_t first = 0, end = 0; first < slot_count; first = ++end) {
     while (end < slot_count && stale_slots[end]) ++end;
-    if (end > first)
-      file.WriteBytes(GetSpilledRow(first).offset, std::vector<std::byte>((end - first) * row_bytes));
+    if (end > first) ranges.push_back({GetSpilledRow(first).offset, (end - first) * row_bytes});
   }
+  file.PrefetchRanges(ranges);
+  for (const FileRange& range : ranges) file.WriteBytes(range.offset, std::vector<std::byte>(range.size));
   stale_slots.reset();
   has_stale_rows = false;
 }

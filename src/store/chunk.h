@@ -37,7 +37,9 @@ class ChunkLatch {
   bool TryLock();
   void Unlock();
 
-  bool IsPinned() const { return word_.load(std::memory_order_relaxed) % kRead >= kPin; }
+  void WaitForUnlock() const;
+  bool IsLocked() const { return (word_.load(std::memory_order_relaxed) & kLock) != 0; }
+  bool IsPinnedOrLocked() const { return word_.load(std::memory_order_relaxed) % kRead != 0; }
   uint32_t GetReadCount() const { return word_.load(std::memory_order_relaxed) / kRead; }
   uint32_t TakeReadCount() {
     return GetReadCount() == 0 ? 0 : word_.fetch_and(kRead - 1, std::memory_order_relaxed) / kRead;
@@ -47,8 +49,6 @@ class ChunkLatch {
   static constexpr uint64_t kLock = 1;
   static constexpr uint64_t kPin = 2;
   static constexpr uint64_t kRead = uint64_t{1} << 32;
-
-  void WaitForUnlock() const;
 
   std::atomic<uint64_t> word_ = 0;
 };
@@ -93,6 +93,8 @@ struct alignas(64) Chunk {
   // The chunk has free slots and has recently received a row, so more rows are likely to follow.
   std::atomic<bool> is_filling = false;
   std::atomic<bool> has_stale_rows = false;
+  bool erases_freed_rows = true;
+  bool is_open = false;  // The store lists the chunk as a target for new rows.
 
   // The cache's mutex guards these two fields.
   float decayed_read_count = 0;

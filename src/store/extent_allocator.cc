@@ -5,30 +5,32 @@
 namespace snapknn::store {
 
 uint64_t ExtentAllocator::AllocateExtent(size_t size) {
-  auto& [written_offsets, discarded_offsets] = free_lists_[size];
-  if (!written_offsets.empty()) return written_offsets.extract(written_offsets.begin()).value();
-  disk_bytes_ += AlignSize(size);
-  if (discarded_offsets.empty()) return std::exchange(end_offset_, end_offset_ + AlignSize(size));
-  const uint64_t offset = discarded_offsets.back();
-  discarded_offsets.pop_back();
-  return offset;
+  for (auto& [extents, byte_count] : free_lists_) {
+    const auto extent = extents.lower_bound({size, 0});
+    if (extent == extents.end() || extent->first != size) continue;
+    byte_count -= AlignSize(size);
+    return extents.extract(extent).value().second;
+  }
+  return std::exchange(end_offset_, end_offset_ + AlignSize(size));
 }
 
-bool ExtentAllocator::DiscardFreeExtents(ScratchFile& file) {
-  for (auto& [size, list] : free_lists_) {
-    if (list.written_offsets.empty()) continue;
-    const auto first = list.written_offsets.begin();
-    auto end = first;
-    FileRange run{*first, 0};
-    for (; end != list.written_offsets.end() && *end == run.offset + run.size; ++end)
-      run.size += AlignSize(size);
-    file.DiscardRange(run);
-    disk_bytes_ -= run.size;
-    list.discarded_offsets.insert(list.discarded_offsets.end(), first, end);
-    list.written_offsets.erase(first, end);
-    return true;
-  }
-  return false;
+void ExtentAllocator::FreeExtent(FileRange extent, Contents contents) {
+  free_lists_[contents].extents.emplace(extent.size, extent.offset);
+  free_lists_[contents].byte_count += AlignSize(extent.size);
+}
+
+ExtentAllocator::ExtentRun ExtentAllocator::TakeRun(Contents contents) {
+  auto& [extents, byte_count] = free_lists_[contents];
+  const auto [size, offset] = *extents.begin();
+  FileRange range{offset, 0};
+  while (extents.erase({size, offset + range.size}) > 0) range.size += AlignSize(size);
+  byte_count -= range.size;
+  return ExtentRun{range, size};
+}
+
+void ExtentAllocator::FreeRun(ExtentRun run, Contents contents) {
+  for (size_t offset = 0; offset < run.range.size; offset += AlignSize(run.extent_size))
+    FreeExtent({run.range.offset + offset, run.extent_size}, contents);
 }
 
 }  // namespace snapknn::store

@@ -14,8 +14,11 @@ namespace {
 constexpr size_t kPageBytes = 4096;
 constexpr float kAnyScore = std::numeric_limits<float>::infinity();
 
-// A read counts half after 10 calls of RebalanceChunks.
-constexpr float kDecayFactor = 0.933F;
+// With these constants, chunks that are read all the time displace idle chunks of high priority after 6 calls
+// of RebalanceChunks, and yield to them again 11 calls after the reads end. A single scan displaces none.
+constexpr float kDecayFactor = 0.8F;
+constexpr float kMaxReadCountPerCall = 16;
+constexpr float kMinReadCount = 0.01F;
 // Every chunk is credited with this many reads, so that a few random reads do not swap chunks.
 constexpr float kPriorReadCount = 8;
 constexpr float kHighPriorityWeight = 4;
@@ -28,10 +31,23 @@ constexpr size_t kMaxLoadedChunksPerCall = 1024;
 constexpr size_t kAgedChunksPerLock = 256;
 constexpr uint64_t kBudgetRecoveryCallCount = 32;
 
+constexpr size_t kMinErasuresPerCall = 16;
+constexpr size_t kErasureCallCount = 30;
+constexpr size_t kFileBytesPerFreeByte = 4;
+
+ExtentAllocator::Contents GetContents(const Chunk& chunk) {
+  return chunk.erases_freed_rows ? ExtentAllocator::kRowsToErase : ExtentAllocator::kHarmlessRows;
+}
+
+// Converts the reads of one interval to those of a chunk of `chunk_bytes`.
+float WeighReads(const Chunk& chunk, uint32_t read_count, size_t chunk_bytes) {
+  return std::min(kMaxReadCountPerCall, static_cast<float>(read_count) * chunk_bytes / chunk.GetBytes());
+}
+
 // Returns how much a byte of `chunk` is worth in memory. Scores of Priority::kLow are below 1.
 float ComputeScore(const Chunk& chunk, size_t chunk_bytes) {
   const float read_count =
-      (chunk.decayed_read_count + chunk.latch.GetReadCount()) * chunk_bytes / chunk.GetBytes();
+      chunk.decayed_read_count + WeighReads(chunk, chunk.latch.GetReadCount(), chunk_bytes);
   const float score = read_count + kPriorReadCount;
   if (chunk.priority == Priority::kLow) return read_count / score;
   return chunk.priority == Priority::kHigh ? kHighPriorityWeight * score : score;
@@ -58,7 +74,7 @@ CacheStatistics RowCache::GetStatistics() const {
 }
 
 void RowCache::SetBudget(uint64_t budget_bytes) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   budget_bytes_ = budget_bytes;
   stable_budget_bytes_ = std::min(stable_budget_bytes_, budget_bytes);
   EvictChunks(0, budget_bytes_, kAnyScore);
@@ -66,54 +82,96 @@ void RowCache::SetBudget(uint64_t budget_bytes) {
 
 void RowCache::RebalanceChunks() {
   if (!file_) return;
-  for (const Candidate& candidate : AgeChunks()) {
-    const std::lock_guard lock(mutex_);
-    Chunk* chunk = chunks_[candidate.list_index];
-    if (chunk == nullptr || !chunk->IsSpilled()) continue;
-    const uint64_t limit_bytes = std::clamp<uint64_t>(resident_bytes_, stable_budget_bytes_, budget_bytes_);
-    const float max_score = chunk->priority == Priority::kLow ? 0 : candidate.score / kMinScoreRatio;
-    if (!EvictChunks(chunk->GetBytes(), limit_bytes, max_score)) break;
-    LoadChunk(*chunk);
-  }
-  for (bool has_discarded = true; std::exchange(has_discarded, false);) {
-    const std::lock_guard lock(mutex_);
-    EvictChunks(0, budget_bytes_, kAnyScore);
-    TryFileOperation([&] { has_discarded = extents_.DiscardFreeExtents(*file_); });
-  }
-}
-
-std::vector<RowCache::Candidate> RowCache::AgeChunks() {
-  std::vector<Candidate> candidates;
-  std::unique_lock lock(mutex_);
-  for (uint32_t index = 0; index < chunks_.size(); ++index) {
-    if (index % kAgedChunksPerLock == 0) {
-      lock.unlock();
-      lock.lock();
-    }
-    if (chunks_[index] == nullptr) continue;
-    Chunk& chunk = *chunks_[index];
-    chunk.decayed_read_count = kDecayFactor * chunk.decayed_read_count + chunk.latch.TakeReadCount();
-    if (chunk.decayed_read_count < 1 - kDecayFactor) chunk.decayed_read_count = 0;
-    chunk.is_filling.store(false, std::memory_order_relaxed);
-    if (!chunk.IsSpilled()) continue;
-    if (chunk.decayed_read_count > 0 || chunk.priority != Priority::kLow)
-      candidates.push_back({ComputeScore(chunk, chunk_bytes_), index});
-    if (!chunk.has_stale_rows || !chunk.latch.TryLock()) continue;
-    TryFileOperation([&] { chunk.EraseStaleRows(*file_); });
-    chunk.latch.Unlock();
-  }
+  const MutexLock lock(mutex_);
+  ChunkSurvey survey = AgeChunks();
+  ++rebalance_count_;
   stable_budget_bytes_ += (budget_bytes_ - stable_budget_bytes_) / kBudgetRecoveryCallCount;
   has_spill_failed_ = false;
   victims_.clear();
-  lock.unlock();
+  LoadHotChunks(std::move(survey.load_candidates));
+  EvictChunks(0, budget_bytes_, kAnyScore);
+  EraseStaleRows(survey.stale_list_indices);
+  DiscardFreeExtents();
+}
+
+RowCache::ChunkSurvey RowCache::AgeChunks() {
+  ChunkSurvey survey;
+  for (uint32_t index = 0; index < chunks_.size(); ++index) {
+    if (index % kAgedChunksPerLock == 0) {
+      mutex_.unlock();
+      mutex_.lock();
+    }
+    if (chunks_[index] == nullptr) continue;
+    Chunk& chunk = *chunks_[index];
+    chunk.decayed_read_count = kDecayFactor * chunk.decayed_read_count +
+                               WeighReads(chunk, chunk.latch.TakeReadCount(), chunk_bytes_);
+    if (chunk.decayed_read_count < kMinReadCount) chunk.decayed_read_count = 0;
+    chunk.is_filling.store(false, std::memory_order_relaxed);
+    if (resident_list_indices_[index]) continue;
+    if (chunk.decayed_read_count > 0 || chunk.priority != Priority::kLow)
+      survey.load_candidates.push_back({ComputeScore(chunk, chunk_bytes_), index});
+    if (chunk.has_stale_rows) survey.stale_list_indices.push_back(index);
+  }
+  return survey;
+}
+
+void RowCache::LoadHotChunks(std::vector<Candidate> candidates) {
   const size_t count = std::min(candidates.size(), kMaxLoadedChunksPerCall);
-  std::ranges::partial_sort(candidates, candidates.begin() + count, std::greater());
+  mutex_.unlock();
+  std::ranges::nth_element(candidates, candidates.begin() + count, std::greater());
   candidates.resize(count);
-  return candidates;
+  std::ranges::sort(candidates, std::greater());
+  mutex_.lock();
+  for (const Candidate& candidate : candidates) {
+    const Chunk* chunk = FindSpilledChunk(candidate.list_index);
+    if (chunk == nullptr) continue;
+    const uint64_t limit_bytes = std::clamp<uint64_t>(resident_bytes_, stable_budget_bytes_, budget_bytes_);
+    const float max_score = chunk->priority == Priority::kLow ? 0 : candidate.score / kMinScoreRatio;
+    // A client waits for rows of high priority, so they may also use the memory that has just become free.
+    const bool fits_budget =
+        chunk->priority == Priority::kHigh && resident_bytes_ + chunk->GetBytes() <= budget_bytes_;
+    if (!EvictChunks(chunk->GetBytes(), limit_bytes, max_score) && !fits_budget) break;
+    LoadChunk(candidate.list_index);
+  }
+}
+
+// Small writes are slow, and most free slots are soon overwritten anyway, so each chunk waits for its turn.
+void RowCache::EraseStaleRows(std::span<const uint32_t> list_indices) {
+  for (size_t position = 0; const uint32_t index : list_indices) {
+    if (position++ >= kMinErasuresPerCall && (index + rebalance_count_) % kErasureCallCount != 0) continue;
+    Chunk* chunk = FindSpilledChunk(index);
+    if (chunk == nullptr || !chunk->latch.TryLock()) continue;
+    TryFileOperation([&] { chunk->EraseStaleRows(*file_); });
+    chunk->latch.Unlock();
+  }
+}
+
+// Punching a hole blocks the file's other writes, so free extents are reused instead, where that is allowed.
+void RowCache::DiscardFreeExtents() {
+  const size_t pending_count = extents_.GetFreeCount(ExtentAllocator::kRowsToErase);
+  erased_run_quota_ = pending_count == 0 ? 0 : std::max(erased_run_quota_, pending_count / kErasureCallCount);
+  for (size_t count = 0; count < kMinErasuresPerCall + erased_run_quota_; ++count) {
+    auto contents = ExtentAllocator::kRowsToErase;
+    if (extents_.GetFreeCount(contents) == 0) {
+      contents = ExtentAllocator::kHarmlessRows;
+      if (kFileBytesPerFreeByte * extents_.GetFreeBytes(contents) <= extents_.GetDiskBytes()) break;
+    }
+    const ExtentAllocator::ExtentRun run = extents_.TakeRun(contents);
+    const bool is_discarded = TryFileOperation([&] { file_->DiscardRange(run.range); });
+    extents_.FreeRun(run, is_discarded ? ExtentAllocator::kNothing : contents);
+    spilled_bytes_ = extents_.GetDiskBytes();
+    if (!is_discarded) break;
+  }
+}
+
+void RowCache::RequestLoad(const Chunk& chunk) {
+  const MutexLock lock(mutex_);
+  EvictChunks(chunk.GetBytes(), budget_bytes_, kAnyScore);
+  LoadChunk(chunk.list_index);
 }
 
 void RowCache::AllocateChunk(Chunk& chunk) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   EvictChunks(chunk.GetBytes(), budget_bytes_, kAnyScore);
   chunk.AllocateRows();
   chunk.latch.TakeReadCount();
@@ -130,15 +188,22 @@ void RowCache::AllocateChunk(Chunk& chunk) {
 }
 
 bool RowCache::ReleaseChunk(Chunk& chunk) {
-  const std::lock_guard lock(mutex_);
-  if (!chunk.latch.TryLock()) return false;
-  if (chunk.IsResident() || chunk.IsSpilled()) UnregisterChunk(chunk);
-  chunk.latch.Unlock();
-  return true;
+  for (;; chunk.latch.WaitForUnlock()) {
+    const MutexLock lock(mutex_);
+    if (chunk.latch.IsLocked()) continue;
+    if (!chunk.latch.TryLock()) return false;
+    if (chunk.IsResident() || chunk.IsSpilled()) UnregisterChunk(chunk);
+    chunk.latch.Unlock();
+    return true;
+  }
+}
+
+Chunk* RowCache::FindSpilledChunk(uint32_t list_index) const {
+  return resident_list_indices_[list_index] ? nullptr : chunks_[list_index];
 }
 
 void RowCache::UnregisterChunk(Chunk& chunk) {
-  if (chunk.IsSpilled()) extents_.FreeExtent({chunk.file_offset, chunk.GetBytes()});
+  if (chunk.IsSpilled()) extents_.FreeExtent({chunk.file_offset, chunk.GetBytes()}, GetContents(chunk));
   chunk.checksums.reset();
   chunk.FreeRows();
   UpdateResidency(chunk);
@@ -153,14 +218,15 @@ void RowCache::UpdateResidency(const Chunk& chunk) {
 
 bool RowCache::TryFileOperation(absl::FunctionRef<void()> operation) {
   bool has_succeeded = true;
+  mutex_.unlock();
   try {
     operation();
   } catch (const Error& error) {
     // The log gets rarer as the failures go on.
-    if (std::has_single_bit(++failure_count_)) spdlog::warn("Row cache: {}", error.what());
+    if (std::has_single_bit(++failure_count_)) spdlog::warn("row cache: {}", error.what());
     has_succeeded = false;
   }
-  spilled_bytes_ = extents_.GetDiskBytes();
+  mutex_.lock();
   return has_succeeded;
 }
 
@@ -168,7 +234,7 @@ void RowCache::SelectVictims() {
   for (size_t index = resident_list_indices_.find_first(); index < chunks_.size();
        index = resident_list_indices_.find_next(index)) {
     const Chunk& chunk = *chunks_[index];
-    if (chunk.latch.IsPinned()) continue;
+    if (chunk.latch.IsPinnedOrLocked()) continue;
     victims_.push_back(
         {chunk.is_filling ? std::numeric_limits<float>::max() : ComputeScore(chunk, chunk_bytes_),
          chunk.list_index});
@@ -197,26 +263,29 @@ void RowCache::SpillChunk(Chunk& chunk) {
     UnregisterChunk(chunk);
   } else {
     const FileRange extent{extents_.AllocateExtent(chunk.GetBytes()), chunk.GetBytes()};
-    has_spill_failed_ = !TryFileOperation([&] {
-      chunk.SpillRows(*file_, extent.offset);
+    spilled_bytes_ = extents_.GetDiskBytes();
+    if (TryFileOperation([&] { chunk.SpillRows(*file_, extent.offset); })) {
       ++spilled_chunk_count_;
-    });
-    if (has_spill_failed_) extents_.FreeExtent(extent);
-    UpdateResidency(chunk);
+      UpdateResidency(chunk);
+    } else {
+      has_spill_failed_ = true;
+      // The extent may still hold the rows of its previous chunk.
+      extents_.FreeExtent(extent, ExtentAllocator::kRowsToErase);
+    }
   }
   chunk.latch.Unlock();
 }
 
-void RowCache::LoadChunk(Chunk& chunk) {
-  if (!chunk.latch.TryLock()) return;
+void RowCache::LoadChunk(uint32_t list_index) {
+  Chunk* chunk = FindSpilledChunk(list_index);
+  if (chunk == nullptr || !chunk->latch.TryLock()) return;
   // A corrupt chunk stays in the file, where the reader of a damaged row detects it.
-  TryFileOperation([&] {
-    chunk.LoadRows(*file_);
-    extents_.FreeExtent({chunk.file_offset, chunk.GetBytes()});
+  if (TryFileOperation([&] { chunk->LoadRows(*file_); })) {
     ++loaded_chunk_count_;
-  });
-  UpdateResidency(chunk);
-  chunk.latch.Unlock();
+    extents_.FreeExtent({chunk->file_offset, chunk->GetBytes()}, GetContents(*chunk));
+    UpdateResidency(*chunk);
+  }
+  chunk->latch.Unlock();
 }
 
 }  // namespace snapknn::store

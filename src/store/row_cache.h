@@ -4,9 +4,9 @@
 #include <absl/functional/function_ref.h>
 
 #include <boost/dynamic_bitset.hpp>
-#include <mutex>
 #include <vector>
 
+#include "base/mutex.h"
 #include "store/chunk.h"
 #include "store/extent_allocator.h"
 
@@ -45,7 +45,8 @@ class RowCache {
   void SetBudget(uint64_t budget_bytes);
 
   // Decays the read counts, replaces cold resident chunks with hot spilled ones, and erases freed rows from
-  // the file. Call it about once per second, on a thread that may wait for the disk.
+  // the file. Call it about once per second, on a thread that may wait for the disk. A few freed rows are
+  // erased by the next call, and any number within about 30 calls.
   void RebalanceChunks();
 
  private:
@@ -58,24 +59,39 @@ class RowCache {
     friend auto operator<=>(const Candidate&, const Candidate&) = default;
   };
 
+  struct ChunkSurvey {
+    std::vector<Candidate> load_candidates;
+    std::vector<uint32_t> stale_list_indices;
+  };
+
+  // Tries to load the spilled `chunk`, so that its free slots can be filled in memory.
+  void RequestLoad(const Chunk& chunk);
   // The caller must hold a pin of the unallocated `chunk`.
   void AllocateChunk(Chunk& chunk);
   // Frees the memory or the extent of `chunk`. Returns false if the chunk is pinned.
   bool ReleaseChunk(Chunk& chunk);
 
-  // Returns the spilled chunks that deserve memory, hottest first.
-  std::vector<Candidate> AgeChunks();
+  // These are the steps of RebalanceChunks.
+  ChunkSurvey AgeChunks() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void LoadHotChunks(std::vector<Candidate> candidates) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void EraseStaleRows(std::span<const uint32_t> list_indices) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void DiscardFreeExtents() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
-  // The methods below need `mutex_`.
-  void UnregisterChunk(Chunk& chunk);
-  void UpdateResidency(const Chunk& chunk);
-  bool TryFileOperation(absl::FunctionRef<void()> operation);
-  void SelectVictims();
+  // Returns the chunk at `list_index` if it is spilled, and otherwise null.
+  Chunk* FindSpilledChunk(uint32_t list_index) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void UnregisterChunk(Chunk& chunk) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void UpdateResidency(const Chunk& chunk) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Releases the mutex while `operation` runs, as do all the methods that call this one. Returns false if it
+  // throws.
+  bool TryFileOperation(absl::FunctionRef<void()> operation) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void SelectVictims() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Spills chunks with scores below `max_score` until `needed_bytes` more fit into `limit_bytes`. Returns
   // whether they fit.
-  bool EvictChunks(uint64_t needed_bytes, uint64_t limit_bytes, float max_score);
-  void SpillChunk(Chunk& chunk);
-  void LoadChunk(Chunk& chunk);
+  bool EvictChunks(uint64_t needed_bytes, uint64_t limit_bytes, float max_score)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // These two methods do nothing if the chunk is pinned or locked.
+  void SpillChunk(Chunk& chunk) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void LoadChunk(uint32_t list_index) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const std::unique_ptr<ScratchFile> file_;
   const size_t chunk_bytes_;
@@ -86,18 +102,21 @@ class RowCache {
   std::atomic<uint64_t> loaded_chunk_count_ = 0;
   std::atomic<uint64_t> failure_count_ = 0;
 
-  // This mutex guards the fields below. Only its holder locks chunks.
-  std::mutex mutex_;
-  uint64_t budget_bytes_ = UINT64_MAX;
+  // A chunk's latch is locked and unlocked only under this mutex. The mutex is never held during I/O.
+  Mutex mutex_;
+  uint64_t budget_bytes_ ABSL_GUARDED_BY(mutex_) = UINT64_MAX;
   // This value follows the budget down at once and up slowly. Only it is filled with loaded chunks, so that
   // the transient memory of each round does not evict the same chunks again.
-  uint64_t stable_budget_bytes_ = UINT64_MAX;
-  bool has_spill_failed_ = false;
-  ExtentAllocator extents_;
-  std::vector<Chunk*> chunks_;  // Chunk::list_index is the index. Unused entries are null.
-  std::vector<uint32_t> unused_list_indices_;
-  boost::dynamic_bitset<> resident_list_indices_;
-  std::vector<Candidate> victims_;  // The coldest chunk is last.
+  uint64_t stable_budget_bytes_ ABSL_GUARDED_BY(mutex_) = UINT64_MAX;
+  uint64_t rebalance_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  size_t erased_run_quota_ ABSL_GUARDED_BY(mutex_) = 0;  // This follows the largest backlog of erasures.
+  bool has_spill_failed_ ABSL_GUARDED_BY(mutex_) = false;
+  ExtentAllocator extents_ ABSL_GUARDED_BY(mutex_);
+  // Chunk::list_index is the index in this list. Unused entries are null.
+  std::vector<Chunk*> chunks_ ABSL_GUARDED_BY(mutex_);
+  std::vector<uint32_t> unused_list_indices_ ABSL_GUARDED_BY(mutex_);
+  boost::dynamic_bitset<> resident_list_indices_ ABSL_GUARDED_BY(mutex_);
+  std::vector<Candidate> victims_ ABSL_GUARDED_BY(mutex_);  // The coldest chunk is last.
 };
 
 // Returns a process-wide cache without a file, for stores that are small or short-lived.

@@ -8,8 +8,8 @@
 
 namespace snapknn::store {
 
-RowStore::RowStore(RowCache& cache, size_t row_bytes, Priority priority)
-    : cache_(&cache), row_bytes_(row_bytes), priority_(priority) {
+RowStore::RowStore(RowCache& cache, size_t row_bytes, RowStoreOptions options)
+    : cache_(&cache), row_bytes_(row_bytes), options_(options) {
   SNAPKNN_CHECK(row_bytes > 0 && row_bytes <= UINT32_MAX);
   slot_bit_count_ =
       std::bit_width(std::clamp<size_t>(cache.chunk_bytes_ / row_bytes, 1, Chunk::kMaxSlotCount)) - 1;
@@ -21,7 +21,7 @@ void RowStore::SegmentDeleter::operator()(Chunk* chunks) const {
 }
 
 void RowStore::SetPriority(Priority priority) {
-  priority_ = priority;
+  options_.priority = priority;
   for (size_t index = 0; index < chunk_count_; ++index) GetChunk(index).priority = priority;
 }
 
@@ -33,8 +33,32 @@ void RowStore::AppendChunk() {
   Chunk& chunk = GetChunk(index);
   chunk.row_bytes = row_bytes_;
   chunk.slot_count = GetFirstRow(index + 1) - GetFirstRow(index);
-  chunk.priority = priority_;
+  chunk.priority = options_.priority;
+  chunk.erases_freed_rows = options_.erases_freed_rows;
+  chunk.is_open = true;
   open_chunks_.push(index);
+}
+
+ChunkPin RowStore::PinOpenChunk() {
+  constexpr size_t kSlotsPerUnusedSlot = 3;
+  for (;; CloseFirstChunk()) {
+    if (open_chunks_.empty()) AppendChunk();
+    Chunk& chunk = GetChunk(open_chunks_.top());
+    ChunkPin pin = PinChunk(chunk, 0);
+    if (!chunk.IsResident() && !chunk.IsSpilled()) cache_->AllocateChunk(chunk);
+    if (chunk.IsResident() || options_.keeps_ids_dense) return pin;
+    if (kSlotsPerUnusedSlot * (chunk.slot_count - chunk.live_slots.count()) < chunk.slot_count) continue;
+    pin.reset();
+    chunk.is_filling = true;
+    cache_->RequestLoad(chunk);
+    pin = PinChunk(chunk, 0);
+    if (chunk.IsResident()) return pin;
+  }
+}
+
+void RowStore::CloseFirstChunk() {
+  GetChunk(open_chunks_.top()).is_open = false;
+  open_chunks_.pop();
 }
 
 RowId RowStore::AddRow(std::span<const std::byte> bytes) {
@@ -47,10 +71,8 @@ void RowStore::AddRows(std::span<const std::byte> bytes, std::span<RowId> rows) 
   SNAPKNN_CHECK(bytes.size() == rows.size() * row_bytes_);
   SpilledRowWriter writer(cache_->file_.get());
   for (size_t index = 0; index < rows.size();) {
-    if (open_chunks_.empty()) AppendChunk();
+    const ChunkPin chunk = PinOpenChunk();
     const size_t first_row = GetFirstRow(open_chunks_.top());
-    const ChunkPin chunk = PinChunk(GetChunk(open_chunks_.top()), 0);
-    if (!chunk->IsResident() && !chunk->IsSpilled()) cache_->AllocateChunk(*chunk);
     size_t slot = chunk->FindFreeSlot();
     for (; slot < chunk->slot_count && index < rows.size(); slot = chunk->FindFreeSlot(), ++index) {
       chunk->live_slots[slot] = true;
@@ -65,7 +87,7 @@ void RowStore::AddRows(std::span<const std::byte> bytes, std::span<RowId> rows) 
       }
     }
     chunk->is_filling.store(slot < chunk->slot_count, std::memory_order_relaxed);
-    if (slot == chunk->slot_count) open_chunks_.pop();
+    if (slot == chunk->slot_count) CloseFirstChunk();
   }
   writer.WriteQueuedRows();
 }
@@ -74,10 +96,10 @@ void RowStore::FreeRow(RowId row) {
   const auto [chunk, slot] = LocateRow(row);
   ChunkPin pin = PinChunk(chunk, 0);
   SNAPKNN_CHECK(chunk.live_slots[slot]);
-  if (chunk.FindFreeSlot() == chunk.slot_count) open_chunks_.push(GetChunkIndex(row));
+  if (!std::exchange(chunk.is_open, true)) open_chunks_.push(GetChunkIndex(row));
   chunk.live_slots[slot] = false;
   --row_count_;
-  if (chunk.IsSpilled()) {
+  if (chunk.IsSpilled() && chunk.erases_freed_rows) {
     chunk.stale_slots[slot] = true;
     chunk.has_stale_rows = true;
   }

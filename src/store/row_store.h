@@ -30,6 +30,15 @@ class RowReference {
   std::unique_ptr<std::byte[]> copy_;
 };
 
+struct RowStoreOptions {
+  Priority priority = Priority::kNormal;
+  // If this flag is set, the bytes of a freed row leave the scratch file. Users' vectors need that.
+  bool erases_freed_rows = true;
+  // If this flag is set, a new row gets the smallest free ID, even if that needs a small write to the file.
+  // Otherwise new rows go to memory, and up to a third of the IDs in spilled chunks stay unused.
+  bool keeps_ids_dense = true;
+};
+
 // One thread at a time may call the non-const methods. Const methods may run beside them on any thread,
 // provided that no row is read while it is modified or freed. Every RowId that is passed must be live.
 //
@@ -41,13 +50,14 @@ class RowStore {
   // Receives a row's index in the requested batch and its bytes, which are valid during the call.
   using RowVisitor = absl::FunctionRef<void(size_t index, const std::byte* row)>;
 
-  RowStore(RowCache& cache, size_t row_bytes, Priority priority = Priority::kNormal);
+  RowStore(RowCache& cache, size_t row_bytes, RowStoreOptions options = {});
+  RowStore(RowCache& cache, size_t row_bytes, Priority priority)
+      : RowStore(cache, row_bytes, RowStoreOptions{priority}) {}
 
   RowCache& GetCache() const { return *cache_; }
   size_t GetRowBytes() const { return row_bytes_; }
   size_t GetRowCount() const { return row_count_; }
-  // Returns a number above every RowId that was ever returned. A new row gets the smallest free ID, so arrays
-  // that are indexed by RowId stay dense.
+  // Returns a number above every RowId that was ever returned.
   size_t GetRowIdLimit() const { return row_id_limit_; }
   void SetPriority(Priority priority);
 
@@ -55,7 +65,7 @@ class RowStore {
   RowId AddRow(std::span<const std::byte> bytes);
   // Adds the consecutive rows of `bytes` and writes their IDs to `rows`.
   void AddRows(std::span<const std::byte> bytes, std::span<RowId> rows);
-  // Never reads the file and never throws. The row's bytes leave the file in a following RebalanceChunks.
+  // Never uses the file and never throws.
   void FreeRow(RowId row);
 
   // Calls modify(std::byte* row), which may change the row in place. A spilled row is read and written back.
@@ -133,6 +143,9 @@ class RowStore {
   }
 
   void AppendChunk();
+  // Returns a pin of the first open chunk, which is then allocated and has a free slot.
+  ChunkPin PinOpenChunk();
+  void CloseFirstChunk();
   // Replaces the pin of `reference` with a copy of the row.
   void CopySpilledRow(size_t slot, RowReference& reference) const;
 
@@ -141,11 +154,11 @@ class RowStore {
   size_t slot_bit_count_;
   // Segment s has 2^s chunks. Chunks therefore never move, and readers need no lock while the store grows.
   std::array<std::unique_ptr<Chunk[], SegmentDeleter>, 32> segments_;
-  Priority priority_;
+  RowStoreOptions options_;
   size_t chunk_count_ = 0;
   size_t row_count_ = 0;
   size_t row_id_limit_ = 0;
-  // These are the indices of the chunks that have a free slot.
+  // These are the indices of the chunks that new rows may go to.
   std::priority_queue<uint32_t, std::vector<uint32_t>, std::greater<>> open_chunks_;
 };
 

@@ -115,6 +115,35 @@ TEST_F(RowStoreTest, ErasesFreedRowsAndReleasesEmptyChunks) {
   EXPECT_EQ(std::ranges::count(file->contents, std::byte{0}), file->contents.size());
 }
 
+TEST_F(RowStoreTest, ErasesAnyNumberOfRowsWithin30Calls) {
+  const std::vector<RowId> rows = FillStore(store, 2000 * kChunkRowCount);
+  cache.SetBudget(0);
+  const auto is_kept = [](uint64_t value) { return value % (2 * kChunkRowCount) == 0; };
+  for (const RowId row : rows) {
+    if (!is_kept(row)) store.FreeRow(row);
+  }
+  for (size_t call = 0; call < 30; ++call) cache.RebalanceChunks();
+  for (const Row& row :
+       std::span(reinterpret_cast<const Row*>(file->contents.data()), file->contents.size() / sizeof(Row)))
+    ASSERT_TRUE(is_kept(row[0]));
+}
+
+TEST_F(RowStoreTest, WithoutDenseIdsAddsNoRowToTheFile) {
+  RowStore lists(cache, sizeof(Row), {.erases_freed_rows = false, .keeps_ids_dense = false});
+  FillStore(lists, 3 * kChunkRowCount);
+  cache.SetBudget(0);
+  file->fails_writes = true;
+  lists.FreeRow(kChunkRowCount);
+  for (RowId row = 2 * kChunkRowCount; row < 3 * kChunkRowCount; row += 2) lists.FreeRow(row);
+  cache.RebalanceChunks();
+  cache.SetBudget(UINT64_MAX);
+  const std::vector<RowId> rows = FillStore(lists, kChunkRowCount / 2 + 1);
+  EXPECT_EQ(rows.front(), 2 * kChunkRowCount);
+  EXPECT_EQ(rows.back(), 3 * kChunkRowCount);
+  EXPECT_EQ(*lists.ReadRow(rows.front() + 1).GetData<Row>(), CreateRow(rows.front() + 1));
+  EXPECT_EQ(cache.GetStatistics().failure_count, 0);
+}
+
 TEST_F(RowStoreTest, DetectsCorruptionTruncationAndLostWrites) {
   const RowId row = AddValue(store, 1);
   cache.SetBudget(0);
@@ -152,7 +181,7 @@ TEST_F(RowStoreTest, GivesMemoryToTheMostReadRowsAndThenByPriority) {
   const std::vector<RowId> rows = FillStore(low, kRowCount);
   FillStore(high, kRowCount);
   FillStore(store, kRowCount);
-  for (size_t second = 0; second < 100; ++second) {
+  for (size_t second = 0; second < 35; ++second) {
     ReadAll(low, rows);
     if (second < 20) ReadAll(store, rows);
     cache.RebalanceChunks();
