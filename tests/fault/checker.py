@@ -5,8 +5,9 @@ from collections import Counter
 from pathlib import Path
 
 from tests.fault.coverage import count_covered_snapshots
+from tests.fault.facts import Facts
 from tests.fault.history import read_history
-from tests.fault.promises import CHECKS, Facts
+from tests.fault.promises import CHECKS
 
 MAX_PRINTED_VIOLATION_COUNT = 3
 
@@ -19,9 +20,11 @@ def find_violations(facts: Facts) -> dict[str, list[str]]:
 def format_summary(facts: Facts) -> str:
     list_count = sum(len(call.reply["entries"]) for call in facts.lookups)
     error_counts = Counter(f"{call.operation} {call.error_code}" for call in facts.calls if call.error)
+    answer_counts = Counter(call.operation for call in facts.calls if not call.error)
     return (
         f"{len(facts.calls)} calls, {len(facts.applied)} acknowledged writes, {len(facts.records)} "
-        f"snapshots, {list_count} lists\nerrors: {dict(sorted(error_counts.items()))}"
+        f"snapshots, {list_count} lists\nanswers: {dict(sorted(answer_counts.items()))}\n"
+        f"errors: {dict(sorted(error_counts.items()))}"
     )
 
 

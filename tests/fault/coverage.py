@@ -4,16 +4,17 @@ import bisect
 import itertools
 from collections import Counter
 
-from tests.fault.promises import Facts
+from tests.fault.facts import Facts
 from tests.support.write import Write
 
-STORM_ITEM_COUNT = 300  # A storm's write has about 700 items, and any other write has 8.
+STORM_ITEM_COUNT = 300  # A storm's write has about 700 items, and any other write has 10.
 
 
 def _count_removals(write: Write) -> int:
     """Returns an upper bound on the items that `write` expires or replaces. Storms insert only new IDs."""
-    counts = [0 if ids is None else len(ids) for ids in (write.expired_item_ids, write.item_ids)]
-    return counts[0] + (counts[1] if counts[1] < STORM_ITEM_COUNT else 0)
+    sections = (write.expired_item_ids, write.updated_item_ids, write.item_ids)
+    expired_count, updated_count, written_count = (0 if ids is None else len(ids) for ids in sections)
+    return expired_count + updated_count + (written_count if written_count < STORM_ITEM_COUNT else 0)
 
 
 def count_covered_snapshots(facts: Facts) -> dict[str, int]:

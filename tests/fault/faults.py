@@ -194,14 +194,16 @@ def inject_low_bandwidth(_: Testbed, targets: list[Host]) -> Injection:
         host.set_send_rate(None)
 
 
-def inject_kill_and_restart(testbed: Testbed, targets: list[Host]) -> Injection:
-    """Kills all targets but the last one, and then restarts that one with its disk intact."""
-    *killed_hosts, restarted_host = targets
-    kill_together(killed_hosts)
-    testbed.wait_for_progress(killed_hosts)
+def inject_restart_beside_loss(testbed: Testbed, targets: list[Host]) -> Injection:
+    """Cuts off all targets but the last one, which restarts. The cluster must resume without the others."""
+    *lost_hosts, restarted_host = targets
+    partition = inject_partition(testbed, lost_hosts, "both")
+    next(partition)
     restarted_host.kill()
     restarted_host.start()
+    testbed.wait_for_progress(lost_hosts)
     yield
+    next(partition, None)
 
 
 def inject_slowness(_: Testbed, targets: list[Host]) -> Injection:
@@ -283,7 +285,7 @@ FAULTS = {
     "wrong_directory": Fault(inject_wrong_directory, False, duration_s=8, may_end_process=True),
     "foreign_directory": Fault(inject_foreign_directory, False, duration_s=10, may_end_process=True),
     "low_bandwidth": Fault(inject_low_bandwidth, duration_s=10),
-    "kill_and_restart": Fault(inject_kill_and_restart),
+    "restart_beside_loss": Fault(inject_restart_beside_loss, False, duration_s=0),
     "quorum_empty_disk": Fault(partial(inject_quorum_rollback, change_disk=Host.erase_disk), False, 0),
     "quorum_old_disk": Fault(partial(inject_quorum_rollback, change_disk=Host.restore_disk), False, 0, True),
 }

@@ -9,7 +9,7 @@ from typing import Any
 
 from tests.support.write import Write
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 
 # Outcomes without a reply. They take the place of an error code.
 NOT_SENT = "NOTSENT"  # The connection could not be opened.
@@ -23,6 +23,8 @@ class Settings:
     metric: str
     window_ms: int
     endpoints: list[str]
+    shard_count: int
+    exclusion_limit: int
     format_version: int = FORMAT_VERSION
 
 
@@ -38,6 +40,11 @@ class Call:
     | snapshot       | timeout_ms                                         | record                  |
     | info           | the arguments of Client.get_record                 | record                  |
     | status         |                                                    | record                  |
+    | search         | the fields of Search                               | snapshot, entries       |
+    | changes        | snapshot, shard                                    | snapshot, user_ids      |
+    | offset         | source                                             | offset                  |
+    | set_interval   | interval_ms                                        |                         |
+    | get_interval   |                                                    | [interval, cutoff time] |
 
     An entry is None, or the hexadecimal IDs and scores.
     """
@@ -58,7 +65,7 @@ class Call:
     @property
     def is_refused(self) -> bool:
         """Whether the outcome proves that this call applied nothing."""
-        return self.error_code in ("BUSY", NOT_SENT)
+        return self.error_code in ("BUSY", "CONFLICT", NOT_SENT)
 
     @property
     def snapshot(self) -> int | None:

@@ -5,6 +5,7 @@ outcome is unknown, takes a last snapshot, and reads it through every endpoint.
 """
 
 import argparse
+import dataclasses
 import itertools
 import signal
 import threading
@@ -21,6 +22,7 @@ from tests.fault.history import Call, HistoryWriter, Settings
 from tests.fault.recording_client import (
     RecordingClient,
     Request,
+    build_changes_request,
     build_lookup_request,
     build_record_request,
     build_write_request,
@@ -36,6 +38,8 @@ SNAPSHOT_CALLER_COUNT = 2
 CONNECTIONS_PER_READER = 4  # Some stay open through a pause, and carry the first requests after it.
 TOKEN_RETENTION_MS = 9 * 60_000  # The promise is 10 minutes.
 PIPELINE_LENGTH = 16
+SOURCE_NAMES = ("partition-0", "partition-1")
+SOURCE_WRITER_COUNT = 2  # They compete for the offsets of each source.
 LOAD_TIMEOUT_S, FINAL_TIMEOUT_S = 1.5, 20
 
 
@@ -78,7 +82,8 @@ class Load:
         tasks = [self._run_writer] * WRITER_COUNT + [self._run_snapshot_caller] * SNAPSHOT_CALLER_COUNT
         tasks += [self._run_storms, self._run_retries, self._run_record_reader, self._run_full_reader]
         tasks += [partial(self._run_reader, endpoint) for endpoint in self.settings.endpoints]
-        tasks += [self._run_pipelines]
+        tasks += [self._run_pipelines, self._run_consumer, self._run_searcher, self._run_change_follower]
+        tasks += [self._run_source_writer] * SOURCE_WRITER_COUNT + [self._run_interval_setter]
         with ThreadPoolExecutor(len(tasks)) as pool:
             for future in [pool.submit(task, Actor(self)) for task in tasks]:
                 future.result()
@@ -89,7 +94,10 @@ class Load:
         deadline = time.monotonic() + timeout_s
 
         def repeat_call(send_request: Callable[[], Call]) -> Call:
-            while (call := send_request()).error and time.monotonic() < deadline:
+            while (call := send_request()).error_code not in (
+                None,
+                "CONFLICT",
+            ) and time.monotonic() < deadline:
                 time.sleep(0.1)
             return call
 
@@ -99,6 +107,8 @@ class Load:
         for client in actor.clients:
             for user_ids in self._split_user_ids():
                 self._note_snapshot(repeat_call(partial(client.get_lists, user_ids=user_ids)))
+        for source_name in SOURCE_NAMES:
+            repeat_call(lambda name=source_name: actor.draw_client().get_offset(name))
         self._note_snapshot(repeat_call(lambda: actor.draw_client().get_record()))
         for snapshot in range(self._newest_snapshot + 1):
             repeat_call(lambda snapshot=snapshot: actor.draw_client().get_record(snapshot=snapshot))
@@ -131,6 +141,8 @@ class Load:
                 self._newest_position = call.reply
                 self._acknowledged.append((token, write))
                 return
+            if call.error_code == "CONFLICT":
+                return
             may_be_applied |= not call.is_refused
             if self.stop_event.wait(0.02):
                 break
@@ -153,7 +165,7 @@ class Load:
         """Retries unsettled and acknowledged writes, and reuses acknowledged tokens for other contents."""
         for _ in self._repeat_with_pauses(0.05, actor):
             for token, write in list(self._unsettled.items())[:2]:
-                if actor.draw_client().send_write(token, write).error is None:
+                if actor.draw_client().send_write(token, write).error_code in (None, "CONFLICT"):
                     del self._unsettled[token]
             if not self._acknowledged:
                 continue
@@ -230,6 +242,58 @@ class Load:
                 if call.operation == "write" and call.error and not call.is_refused:
                     self._unsettled[call.request["token"]] = writes[call.request["token"]]
 
+    def _run_consumer(self, actor: Actor) -> None:
+        """Excludes the best items of a user's list, as a feed server does after it has shown them."""
+        for _ in self._repeat_with_pauses(0.05, actor):
+            user_id = self._draw_lookup_arguments(actor)["user_ids"][0]
+            call = actor.draw_client().get_lists(
+                user_ids=[user_id], count=1 + actor.draw_index(self.settings.k)
+            )
+            if call.error is None and (entry := call.reply["entries"][0]) and entry[0]:
+                item_ids = np.frombuffer(bytes.fromhex(entry[0]), "<u8")
+                write = Write(excluded_user_ids=[user_id] * len(item_ids), excluded_item_ids=item_ids)
+                self._send_new_write(actor, write, attempt_count=3)
+
+    def _run_source_writer(self, actor: Actor) -> None:
+        for _ in self._repeat_with_pauses(0.05, actor):
+            source_name = SOURCE_NAMES[actor.draw_index(len(SOURCE_NAMES))]
+            call = actor.draw_client().get_offset(source_name)
+            self.stop_event.wait(actor.generator.uniform(0, 0.1))  # The other writer may advance the offset.
+            if call.error is None:
+                source = (source_name, call.reply, call.reply + 1 + actor.draw_index(1000))
+                write = dataclasses.replace(actor.source.create_change(), source=source)
+                self._send_new_write(actor, write, attempt_count=1 + actor.draw_index(3))
+
+    def _run_searcher(self, actor: Actor) -> None:
+        """Requests two pages for each subject."""
+        for _ in self._repeat_with_pauses(0.1, actor):
+            arguments = actor.source.draw_search_subject() | {"count": 1 + actor.draw_index(40)}
+            call = actor.draw_client().search_items(**arguments)
+            self._note_snapshot(call)
+            if call.error is None and (entry := call.reply["entries"][0]) and entry[0]:
+                ids, scores = map(bytes.fromhex, entry)
+                after = (np.frombuffer(scores, "<f8")[-1].item(), np.frombuffer(ids, "<u8")[-1].item())
+                self._note_snapshot(
+                    actor.draw_client().search_items(**arguments, after=after, min_snapshot=call.snapshot)
+                )
+
+    def _run_change_follower(self, actor: Actor) -> None:
+        """Reads every shard's changes of a recent snapshot, of an older one, or of the next one."""
+        for _ in self._repeat_with_pauses(0.5 * self._storm_period_s, actor):
+            snapshot = max(1, self._newest_snapshot + (0, 0, 1, -1, -20)[actor.draw_index(5)])
+            requests = [build_changes_request(snapshot, shard) for shard in range(self.settings.shard_count)]
+            for call in actor.draw_client().send_pipeline(requests):
+                self._note_snapshot(call)
+
+    def _run_interval_setter(self, actor: Actor) -> None:
+        """Varies the snapshot interval by up to a tenth. A cluster without a schedule gets none."""
+        initial_interval_ms = 0
+        for _ in self._repeat_with_pauses(0.3, actor):
+            if (call := actor.draw_client().get_interval()).error is None:
+                initial_interval_ms = initial_interval_ms or call.reply[0]
+            if initial_interval_ms and actor.draw_index(10) == 0:
+                actor.draw_client().set_interval(int(initial_interval_ms * actor.generator.uniform(0.9, 1.1)))
+
 
 def read_settings(endpoints: list[str], security: Security) -> Settings:
     client = security.create_client(endpoints[0], FINAL_TIMEOUT_S)
@@ -237,7 +301,15 @@ def read_settings(endpoints: list[str], security: Security) -> Settings:
     record = call_with_retries(client.get_record)
     if record["user_count"] or record["item_count"]:
         raise SystemExit(f"the cluster at {endpoints[0]} must be empty, but its newest record is {record}")
-    return Settings(status["dimension"], status["k"], status["metric"], status["window_ms"], endpoints)
+    return Settings(
+        status["dimension"],
+        status["k"],
+        status["metric"],
+        status["window_ms"],
+        endpoints,
+        status["shard_count"],
+        status["exclusion_limit"],
+    )
 
 
 def main() -> None:

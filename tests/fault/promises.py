@@ -1,16 +1,15 @@
 """One check per promise of the public interface. Each yields a message per violation in a history."""
 
-import bisect
 import itertools
 import math
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
 
-from tests.fault.history import NO_REPLY, NOT_SENT, Call, History
+from tests.fault.facts import Facts, Timeline
+from tests.fault.feed_promises import FEED_CHECKS
+from tests.fault.history import NO_REPLY, NOT_SENT, Call
 from tests.fault.recording_client import encode_entry
-from tests.support.client import Record
 from tests.support.oracle import LANE_COUNT, Oracle
 
 # A correct cutoff time may be sampled a little before the request arrives. A wrong clock is further off.
@@ -19,70 +18,18 @@ SNAPSHOTS_PER_ORACLE_BATCH = 32
 SELECTORS = {"snapshot", "min_snapshot", "position"}
 
 ALLOWED_ERRORS = {
-    "write": {"BUSY", "UNKNOWN", "TRYAGAIN"},
+    "write": {"BUSY", "UNKNOWN", "TRYAGAIN", "CONFLICT"},
     "conflict_write": {"BUSY", "UNKNOWN", "TRYAGAIN", "INVALID"},
     "lookup": {"TRYAGAIN", "GONE"},
     "snapshot": {"BUSY", "TRYAGAIN"},
     "info": {"TRYAGAIN"},
     "status": {"TRYAGAIN"},
+    "search": {"BUSY", "TRYAGAIN"},
+    "changes": {"TRYAGAIN", "GONE"},
+    "offset": {"TRYAGAIN"},
+    "set_interval": {"BUSY", "UNKNOWN", "TRYAGAIN"},
+    "get_interval": {"TRYAGAIN"},
 }
-
-
-class Timeline:
-    """Finds the call with the largest key among those that ended before a given time."""
-
-    def __init__(self, calls: Iterable[Call], get_key: Callable[[Call], float]) -> None:
-        ordered_calls = sorted(calls, key=lambda call: call.end_ms)
-        self._end_times = [call.end_ms for call in ordered_calls]
-        self._maxima = list(itertools.accumulate(ordered_calls, lambda *pair: max(pair, key=get_key)))
-
-    def find_maximum_before(self, time_ms: float) -> Call | None:
-        index = bisect.bisect_left(self._end_times, time_ms)
-        return self._maxima[index - 1] if index else None
-
-
-@dataclass
-class WriteOutcome:
-    acknowledgments: list[Call]
-    first_attempt: Call  # The first one that was not refused.
-
-    @property
-    def position(self) -> int:
-        return self.acknowledgments[0].reply
-
-
-class Facts:
-    """What a history shows, indexed for the checks.
-
-    `clock_tolerance_ms` bounds the difference between the load's clock and the nodes' correct clocks.
-    """
-
-    def __init__(self, history: History, clock_tolerance_ms: float = 0) -> None:
-        self.history, self.clock_tolerance_ms = history, clock_tolerance_ms
-        self.calls = sorted(history.calls, key=lambda call: call.start_ms)
-        self.reports = [call for call in self.calls if call.snapshot is not None]
-        self.lookups = [call for call in self.reports if call.operation == "lookup"]
-        self.record_calls = [call for call in self.reports if call.operation != "lookup"]
-        self.records: dict[int, Record] = {call.snapshot: call.reply for call in self.record_calls}
-
-        outcomes: dict[str, WriteOutcome] = {}
-        for call in self.calls:
-            if call.operation == "write" and not call.is_refused:
-                outcome = outcomes.setdefault(call.request["token"], WriteOutcome([], call))
-                if call.error is None:
-                    outcome.acknowledgments.append(call)
-        self.applied = {token: outcome for token, outcome in outcomes.items() if outcome.acknowledgments}
-        self.unsettled = [
-            outcome.first_attempt for outcome in outcomes.values() if not outcome.acknowledgments
-        ]
-        acknowledgments = (call for outcome in self.applied.values() for call in outcome.acknowledgments)
-        self.position_timeline = Timeline(acknowledgments, lambda call: call.reply)
-        self.snapshot_timeline = Timeline(self.reports, lambda call: call.snapshot)
-
-    def get_position_before(self, time_ms: float) -> int:
-        """Returns the largest position acknowledged before `time_ms`, or 0."""
-        call = self.position_timeline.find_maximum_before(time_ms)
-        return call.reply if call else 0
 
 
 def check_error_codes(facts: Facts) -> Iterator[str]:
@@ -156,7 +103,7 @@ def check_cutoffs_are_final(facts: Facts) -> Iterator[str]:
 
 
 def check_cutoff_times(facts: Facts) -> Iterator[str]:
-    """One wrong clock does not set a cutoff time."""
+    """A minority of wrong clocks does not set a cutoff time."""
     for call in facts.record_calls:
         time_ms = call.reply["cutoff_time_ms"]
         is_too_old = call.operation == "snapshot" and time_ms < call.start_ms - MAX_CUTOFF_AGE_MS
@@ -165,9 +112,9 @@ def check_cutoff_times(facts: Facts) -> Iterator[str]:
 
 
 def check_monotonic_snapshots(facts: Facts) -> Iterator[str]:
-    """A default lookup or KNN.INFO is at least as new as any snapshot reported to anyone before the call."""
+    """A default lookup, search or KNN.INFO is at least as new as any snapshot reported before the call."""
     for call in facts.reports:
-        if call.operation in ("lookup", "info") and not call.request.keys() & SELECTORS:
+        if call.operation in ("lookup", "search", "info") and not call.request.keys() & SELECTORS:
             earlier = facts.snapshot_timeline.find_maximum_before(call.start_ms)
             if earlier and earlier.snapshot > call.snapshot:
                 yield f"{call} follows {earlier}"
@@ -235,21 +182,14 @@ def check_exactness(facts: Facts) -> Iterator[str]:
     A lost, repeated, partly applied or refused but applied write shows here. The check ends before the first
     snapshot that has no record or may contain an unsettled write; check_progress reports both.
     """
-    settings = facts.history.settings
-    oracle = Oracle(settings.dimension, settings.k, settings.metric, settings.window_ms)
-    pending = sorted(((outcome.position, token) for token, outcome in facts.applied.items()), reverse=True)
-    max_position = min(
-        (facts.get_position_before(call.start_ms) for call in facts.unsettled), default=math.inf
-    )
+    oracle = facts.create_oracle()
     lookups_by_snapshot = defaultdict(list)
     for call in facts.lookups:
         lookups_by_snapshot[call.snapshot].append(call)
 
     lookups = lookups_by_snapshot[0]
-    while (record := facts.records.get(oracle.snapshot + 1)) and record["cutoff_position"] <= max_position:
-        while pending and pending[-1][0] <= record["cutoff_position"]:
-            oracle.apply_write(facts.history.writes[pending.pop()[1]])
-        expected = oracle.take_snapshot(record["cutoff_time_ms"])
+    for expected in facts.replay_snapshots(oracle):
+        record = facts.records[oracle.snapshot]
         if (actual := {name: record[name] for name in expected}) != expected:
             yield f"the record has {actual}, but the writes give {expected}"
         lookups += lookups_by_snapshot[oracle.snapshot]
@@ -313,4 +253,5 @@ CHECKS = (
     check_retention,
     check_exactness,
     check_progress,
+    *FEED_CHECKS,
 )

@@ -10,8 +10,18 @@ from typing import Any
 import redis
 
 from tests.fault.history import NO_REPLY, NOT_SENT, Call, HistoryWriter
-from tests.support.client import CONNECTION_ERRORS, Client, build_lookup_command, parse_lookup, parse_record
+from tests.support.client import (
+    CONNECTION_ERRORS,
+    Client,
+    Lookup,
+    build_lookup_command,
+    parse_changes,
+    parse_lookup,
+    parse_record,
+    parse_search,
+)
 from tests.support.oracle import Neighbors
+from tests.support.search import Search
 from tests.support.write import Argument, Write
 
 _CLOCK_OFFSET_S = time.time() - time.monotonic()
@@ -43,12 +53,21 @@ def build_write_request(token: str, write: Write, operation: str = "write") -> R
     return Request(operation, {"token": token}, write.build_command(token), int)
 
 
-def build_lookup_request(**arguments: Any) -> Request:
-    def parse_reply(reply: Any) -> dict[str, Any]:
-        lookup = parse_lookup(reply)
-        return {"snapshot": lookup.snapshot, "entries": list(map(encode_entry, lookup.entries))}
+def _encode_lookup(lookup: Lookup) -> dict[str, Any]:
+    return {"snapshot": lookup.snapshot, "entries": list(map(encode_entry, lookup.entries))}
 
-    return Request("lookup", arguments, build_lookup_command(**arguments), parse_reply)
+
+def build_lookup_request(**arguments: Any) -> Request:
+    command = build_lookup_command(**arguments)
+    return Request("lookup", arguments, command, lambda reply: _encode_lookup(parse_lookup(reply)))
+
+
+def build_changes_request(snapshot: int, shard: int) -> Request:
+    def parse_reply(reply: Any) -> dict[str, Any]:
+        return dict(zip(("snapshot", "user_ids"), parse_changes(reply), strict=True))
+
+    command = ["KNN.CHANGES", "SNAPSHOT", snapshot, "SHARD", shard]
+    return Request("changes", {"snapshot": snapshot, "shard": shard}, command, parse_reply)
 
 
 def build_record_request(operation: str, **arguments: int) -> Request:
@@ -80,6 +99,30 @@ class RecordingClient:
     def get_status(self) -> Call:
         request = Request("status", {}, ["KNN.STATUS"], lambda reply: json.loads(reply).get("snapshot"))
         return self._send_request(request)
+
+    def search_items(self, **arguments: Any) -> Call:
+        command = Search(**arguments).build_command()
+        return self._send_request(
+            Request("search", arguments, command, lambda reply: _encode_lookup(parse_search(reply)))
+        )
+
+    def get_offset(self, source_name: str) -> Call:
+        return self._send_request(
+            Request("offset", {"source": source_name}, ["KNN.OFFSET", source_name], int)
+        )
+
+    def set_interval(self, interval_ms: int) -> Call:
+        command = ["KNN.ADMIN", "SET", "SNAPSHOT-INTERVAL", interval_ms]
+        return self._send_request(
+            Request("set_interval", {"interval_ms": interval_ms}, command, lambda _: None)
+        )
+
+    def get_interval(self) -> Call:
+        def parse_reply(reply: Any) -> list[int]:
+            status = json.loads(reply)
+            return [status["snapshot_interval_ms"], status["snapshot"]["cutoff_time_ms"]]
+
+        return self._send_request(Request("get_interval", {}, ["KNN.STATUS"], parse_reply))
 
     def send_pipeline(self, requests: Sequence[Request]) -> list[Call]:
         """Sends all of `requests` before reading a reply. Their calls share one `start_ms`."""

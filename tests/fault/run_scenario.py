@@ -24,7 +24,7 @@ MAX_LOAD_DURATION_S = 1800
 def build_node_flags(seed: int, overrides: dict[str, str]) -> list[object]:
     """Six consecutive seeds cover each metric with scheduled and with requested snapshots."""
     interval, window = ("0", "0") if seed % 2 else ("400ms", "15s")
-    settings = {"dimension": 8, "k": 8, "metric": METRICS[seed % len(METRICS)]}
+    settings = {"dimension": 8, "k": 8, "exclusion-limit": 20, "metric": METRICS[seed % len(METRICS)]}
     settings |= {"snapshot-interval": interval, "window": window} | overrides
     return [f"--{name}={value}" for name, value in settings.items()]
 

@@ -96,7 +96,15 @@ _OPTION_SCENARIOS = {
     **_combine(("wrong_directory",), ("nodes", "node", "coordinator+node+node", "follower")),
     **_combine(("foreign_directory",), ("leader", "follower", "node", "coordinator+follower")),
     **_combine(("low_bandwidth",), _SINGLE_TARGETS),
-    **_combine(("kill_and_restart",), ("follower+leader", "leader+follower", "coordinator+leader+follower")),
+    "ci_metadata_majority": [
+        f"restart_beside_loss:{targets}"
+        for targets in ("coordinator+leader+follower", "follower+leader", "node+follower+follower")
+    ],
+    "ci_wrong_start": [
+        "clock_ahead_at_start:node+node",
+        "wrong_directory:nodes",
+        "foreign_directory:node+leader",
+    ],
 }
 
 # A scenario's index is its seed, so new scenarios go last.

@@ -5,14 +5,18 @@ import pytest
 
 from tests.fault.checker import find_violations
 from tests.fault.coverage import count_covered_snapshots
+from tests.fault.facts import Facts
 from tests.fault.history import NO_REPLY, Call, History, HistoryWriter, Settings, read_history
-from tests.fault.promises import CHECKS, Facts
+from tests.fault.promises import CHECKS
 from tests.support.write import Write
 
+SETTINGS = Settings(1, 2, "l2", 0, ["a:1"], shard_count=2, exclusion_limit=1)
 WRITES = {
     "first": Write(item_ids=[1, 2, 3], item_vectors=[1, -1, 3], user_ids=[7], user_vectors=[0]),
     "refused": Write(item_ids=[4], item_vectors=[0]),
     "retried": Write(item_ids=[5], item_vectors=[2], expire_times=[100_030], expired_item_ids=[1]),
+    "exclusion": Write(excluded_user_ids=[7], excluded_item_ids=[2], source=("topic", 0, 5)),
+    "redelivered": Write(expired_item_ids=[404], source=("topic", 0, 6)),
 }
 
 
@@ -54,6 +58,17 @@ def create_calls():
         "position_info": ("info", {"position": 20}, create_record(2, 25, 100_012, 3, 1, 1)),
         "snapshot_3": ("snapshot", {}, create_record(3, 26, 100_030, 2, 0, 1)),
         "lookup_3": ("lookup", user, create_reply(3, [2, 3], [1, 9])),
+        "offset_0": ("offset", {"source": "topic"}, 0),
+        "source_write": ("write", {"token": "exclusion"}, 30),
+        "redelivery": ("write", {"token": "redelivered"}, "CONFLICT 5 is the stored offset"),
+        "offset_5": ("offset", {"source": "topic"}, 5),
+        "set_interval": ("set_interval", {"interval_ms": 500}, None),
+        "snapshot_4": ("snapshot", {}, create_record(4, 30, 100_044, 2, 0, 0)),
+        "lookup_4": ("lookup", user, create_reply(4, [3], [9])),
+        "search": ("search", {"item_id": 3}, create_reply(4, [2], [16])),
+        "changes_0": ("changes", {"snapshot": 4, "shard": 0}, {"snapshot": 4, "user_ids": []}),
+        "changes_1": ("changes", {"snapshot": 4, "shard": 1}, {"snapshot": 4, "user_ids": [7]}),
+        "get_interval": ("get_interval", {}, [500, 100_044]),
     }
     calls = {}
     for index, (name, (operation, request, outcome)) in enumerate(rows.items()):
@@ -64,7 +79,7 @@ def create_calls():
 
 
 def list_failed_checks(calls, clock_tolerance_ms=0):
-    history = History(Settings(1, 2, "l2", 0, ["a:1"]), WRITES, list(calls.values()))
+    history = History(SETTINGS, WRITES, list(calls.values()))
     return set(find_violations(Facts(history, clock_tolerance_ms)))
 
 
@@ -133,7 +148,23 @@ DEFECTS = {
     "wrong_count": ("exactness", {"snapshot_3": {"reply": create_record(3, 26, 100_030, 3, 0, 0)}}),
     "unsettled_write": ("progress", {"retry": NO_ANSWER, "second_retry": NO_ANSWER}),
     "snapshot_never_published": ("progress", {"snapshot_3": NO_ANSWER}),
-    "node_never_recovers": ("progress", dict.fromkeys(["lookup_2", "min_lookup", "lookup_3"], NO_ANSWER)),
+    "node_never_recovers": ("progress", dict.fromkeys(["lookup_2", "min_lookup", "lookup_4"], NO_ANSWER)),
+    "excluded_item_listed": ("exactness", {"lookup_4": {"reply": create_reply(4, [2, 3], [1, 9])}}),
+    "stale_search": ("monotonic_snapshots", {"search": {"reply": create_reply(3, [2], [16])}}),
+    "search_lists_its_item": ("searches", {"search": {"reply": create_reply(4, [3, 2], [0, 16])}}),
+    "change_missing": ("changes", {"changes_1": {"reply": {"snapshot": 4, "user_ids": []}}}),
+    "change_in_two_shards": ("changes", {"changes_0": {"reply": {"snapshot": 4, "user_ids": [7]}}}),
+    "unchanged_user_listed": (
+        "changes",
+        {"changes_0": {"reply": {"snapshot": 4, "user_ids": [8]}}, "changes_1": NO_ANSWER},
+    ),
+    "changes_gone_too_early": ("changes", {"changes_0": {"reply": None, "error": "GONE snapshot 4"}}),
+    "redelivery_applied": ("source_writes", {"redelivery": {"reply": 31, "error": None}}),
+    "retry_conflicts": ("source_writes", {"redelivery": {"request": {"token": "exclusion"}}}),
+    "stale_offset": ("offsets", {"offset_5": {"reply": 0}}),
+    "offset_before_its_write": ("offsets", {"offset_0": {"reply": 5}}),
+    "conflict_with_unknown_offset": ("offsets", {"redelivery": {"error": "CONFLICT 6 is the stored offset"}}),
+    "interval_lost": ("snapshot_interval", {"get_interval": {"reply": [400, 100_044]}}),
 }
 
 
@@ -171,7 +202,7 @@ def test_coverage_distinguishes_a_takedown_from_a_window_edge():
         record = create_record(snapshot, snapshot, 0, hot_count, 0, removed_count) | constants
         record |= {"hot_item_count": hot_count, "round_count": 1}
         calls.append(Call("info", "a:1", 0, 2, 3, {}, record))
-    counts = count_covered_snapshots(Facts(History(Settings(1, 2, "l2", 0, ["a:1"]), writes, calls)))
+    counts = count_covered_snapshots(Facts(History(SETTINGS, writes, calls)))
     assert {name: count for name, count in counts.items() if count} == {
         "hot_burst": 1,
         "hot_takedown": 1,
@@ -180,7 +211,7 @@ def test_coverage_distinguishes_a_takedown_from_a_window_edge():
 
 
 def test_history_file_preserves_calls_and_writes(tmp_path):
-    settings, calls = Settings(1, 2, "l2", 0, ["a:1"]), list(create_calls().values())
+    settings, calls = SETTINGS, list(create_calls().values())
     write = Write(item_ids=np.array([2**64 - 1], np.uint64), item_vectors=np.array([[0.1]], np.float32))
     writer = HistoryWriter(tmp_path / "history.jsonl", settings)
     writer.append_write("token", write)

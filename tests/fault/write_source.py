@@ -1,6 +1,7 @@
 """The contents of the load's writes: a base population, steady changes and the storms."""
 
 from collections.abc import Iterator
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -42,7 +43,7 @@ class WriteSource:
 
     def create_change(self) -> Write:
         """Includes an item with a new ID, so that the loss of any write changes a record's counts."""
-        item_ids = convert_indices_to_ids(self._generator.choice(self._item_count, 7, replace=False))
+        item_ids = convert_indices_to_ids(self._generator.choice(self._item_count, 9, replace=False))
         user_indices = self._generator.choice(self._user_count, 2, replace=False)
         user_ids = convert_indices_to_ids(user_indices)
         expire_times = [NEVER] * 5 + [int(get_time_ms()) + int(self._generator.integers(2000, 20_000))]
@@ -50,10 +51,12 @@ class WriteSource:
             item_ids=np.concatenate([item_ids[:5], self._draw_new_ids(1)]),
             item_vectors=self._vectors.draw_vectors(6),
             expire_times=expire_times if self._generator.random() < 0.8 else None,
-            expired_item_ids=item_ids[5:],
+            expired_item_ids=item_ids[5:7],
             user_ids=user_ids[:1],
             user_vectors=self._draw_users(user_indices[:1]),
             deleted_user_ids=user_ids[1:] if self._generator.random() < 0.1 else None,
+            updated_item_ids=item_ids[7:],
+            updated_item_vectors=self._vectors.draw_vectors(2),
         )
 
     def create_storms(self, lifetime_ms: int) -> Iterator[Write]:
@@ -67,6 +70,16 @@ class WriteSource:
             for draw_items in (self._vectors.draw_viral_items, self._vectors.draw_vectors):
                 expire_times = np.full(count, int(get_time_ms()) + lifetime_ms)
                 yield Write(self._draw_new_ids(count), draw_items(count), expire_times)
+
+    def draw_search_subject(self) -> dict[str, Any]:
+        """Returns one of the fields `vector`, `user_id` and `item_id` of Search."""
+        row_id = convert_indices_to_ids(self._generator.zipf(1.1, 1) % self._user_count).item()
+        subjects = [
+            {"vector": self._vectors.draw_vectors(1)[0].tolist()},
+            {"user_id": row_id},
+            {"item_id": row_id},
+        ]
+        return subjects[self._generator.integers(len(subjects))]
 
     def _draw_new_ids(self, count: int) -> Ids:
         return self._generator.integers(0, MAX_ID, count, np.uint64)
