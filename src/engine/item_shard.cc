@@ -65,7 +65,7 @@ void ItemShard::RemoveItem(uint64_t id) {
   removed_published_rows_.InsertValue(id, *row, [&](store::RowId other) { return items_[other].id; });
 }
 
-void ItemShard::ApplyChanges(const ItemChanges& changes) {
+std::vector<store::RowId> ItemShard::ApplyChanges(const ItemChanges& changes) {
   for (const uint64_t id : changes.removed_ids) RemoveItem(id);
 
   std::vector<store::RowId> rows(changes.inserted.GetSize());
@@ -87,7 +87,7 @@ void ItemShard::ApplyChanges(const ItemChanges& changes) {
     if (!state.is_published) unpublished_rows_.AddSlot(rows[index]);
   }
 
-  if (!changes.window_end_ms) return;
+  if (!changes.window_end_ms) return rows;
   for (const store::RowId row : unpublished_rows_.ListSlots()) {
     Item& item = items_[row];
     if (item.expire_time_ms == kWindowNotStarted) item.expire_time_ms = *changes.window_end_ms;
@@ -95,6 +95,7 @@ void ItemShard::ApplyChanges(const ItemChanges& changes) {
     LowerBlockTime(row);
     unpublished_rows_.RemoveSlot(row);
   }
+  return rows;
 }
 
 void ItemShard::MarkPublished() {

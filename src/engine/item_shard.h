@@ -26,7 +26,8 @@ class ItemShard {
   };
 
   ItemShard(store::RowCache& cache, uint32_t dimension)
-      : vectors_(cache, dimension * sizeof(float), store::Priority::kLow) {}
+      : vectors_(cache, dimension * sizeof(float),
+                 {.priority = store::Priority::kLow, .erases_freed_rows = false}) {}
 
   size_t GetDimension() const { return vectors_.GetRowBytes() / sizeof(float); }
   size_t GetItemCount() const { return live_rows_.GetSize(); }
@@ -46,7 +47,8 @@ class ItemShard {
   // Returns row-major vectors. The row of a removed item stays readable until ReclaimVersions.
   std::vector<float> ReadVectors(std::span<const store::RowId> rows) const;
 
-  void ApplyChanges(const ItemChanges& changes);
+  // Returns the rows of the inserted items.
+  std::vector<store::RowId> ApplyChanges(const ItemChanges& changes);
   // Notes that the newest snapshot contains all applied removals.
   void MarkPublished();
   void ReclaimVersions();

@@ -9,10 +9,10 @@ namespace snapknn::engine {
 namespace {
 
 // Encodes a primary's changes, and sends them to its backup and to the owners of its balls.
-ShardDeltas FinishShard(StepContext& context, Shard& shard, const ItemChanges& item_changes,
-                        size_t delta_bytes) {
+ShardDeltas FinishShard(StepContext& context, Shard& shard, ShardChanges& shard_changes, size_t delta_bytes) {
   UserShard::Changes changes = shard.users->TakeChanges();
-  SendBallChanges(context, shard, changes);
+  shard_changes.ball_region_masks = SendBallChanges(context, shard, changes);
+  shard_changes.new_ball_slots = std::move(changes.new_ball_slots);
   const rpc::NodeId backup = context.topology.GetBackup(shard.index);
   if (backup != context.topology.GetPrimary(shard.index)) {
     for (uint64_t index = 0; index < changes.deltas.size(); ++index) {
@@ -20,6 +20,7 @@ ShardDeltas FinishShard(StepContext& context, Shard& shard, const ItemChanges& i
                                                  {.shard = static_cast<uint16_t>(shard.index)});
     }
   }
+  const ItemChanges& item_changes = shard_changes.items;
   ShardDeltas deltas{std::move(changes.deltas), item_changes.EncodeDeltas(delta_bytes),
                      item_changes.inserted.GetSize()};
   if (deltas.user_deltas.size() > 1) CountProbe("user_delta_split");
@@ -98,7 +99,7 @@ std::vector<PendingSegment> NodeRound::FinishRound(StepContext& context,
     changes.items.AddChanges(std::exchange(changes.renewed_items, {}));
     if (publishes_ && (!changes.items.inserted.IsEmpty() || shard.items->HasUnpublishedItems()))
       changes.items.window_end_ms = request.window_end_ms();
-    deltas[index] = FinishShard(context, shard, changes.items, tuning_.delta_bytes);
+    deltas[index] = FinishShard(context, shard, changes, tuning_.delta_bytes);
     if (publishes_) changed_user_ids[index] = shard.users->FindChangedUsers();
   });
 
@@ -131,7 +132,10 @@ void NodeRound::PrepareRound(StepContext& context) {
 void NodeRound::CommitRound(ParallelRunner& runner) {
   VisitShards(shards_, runner, [&](Shard& shard) {
     if (shard.IsPrimary()) {
-      shard.items->ApplyChanges(std::exchange(changes_.at(shard.index).items, {}));
+      const ShardChanges changes = std::move(changes_.at(shard.index));
+      shard.item_regions.SetMasks(changes.plan_id, shard.items->ApplyChanges(changes.items),
+                                  changes.item_region_masks);
+      shard.ball_regions.SetMasks(changes.plan_id, changes.new_ball_slots, changes.ball_region_masks);
       shard.exclusions->CommitRound();
     }
     if (publishes_) shard.MarkPublished();

@@ -18,9 +18,11 @@ void ApplySegment(const PendingSegment& segment, const Shard& shard) {
   if (segment.has_changed_users) return;
   for (const storage::Section& section : segment.sections) {
     EXPECT_LT(section.contents.size(), kDeltaBytes + kSlackBytes);
-    section.key == GetUserSection(0) ? shard.users->ApplyDelta(section.contents)
-                                     : shard.items->ApplyChanges(ItemChanges::DecodeDelta(
-                                           ParseMessage<pb::PrimaryDelta>(section.contents)));
+    if (section.key == GetUserSection(0)) {
+      shard.users->ApplyDelta(section.contents);
+    } else {
+      shard.items->ApplyChanges(ItemChanges::DecodeDelta(ParseMessage<pb::PrimaryDelta>(section.contents)));
+    }
   }
 }
 

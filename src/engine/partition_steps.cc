@@ -18,15 +18,21 @@ void SendToOwner(StepContext& context, const Shard& shard, uint32_t region,
                                 {context.topology.GetPlan(shard.index).id(), region});
 }
 
-void SendBalls(StepContext& context, const Shard& shard, std::span<const Slot> slots,
-               std::span<const uint32_t> regions) {
-  VisitChunks(slots, [&](std::span<const Slot> chunk) {
+// Returns the mask of the regions that each ball crosses.
+std::vector<uint32_t> SendBalls(StepContext& context, const Shard& shard, std::span<const Slot> slots,
+                                std::span<const uint32_t> regions) {
+  std::vector<uint32_t> masks(slots.size());
+  VisitChunks(context.runner, slots, [&](std::span<const Slot> chunk, size_t first) {
     const BallRows balls = shard.ReadBalls(chunk);
     const auto rows_by_region =
         GetRegionMap(context, shard).FindCrossingBalls(ViewBalls(balls), context.runner);
     for (const uint32_t region : regions)
       SendToOwner<Balls>(context, shard, region, balls, rows_by_region[region]);
+    for (uint32_t region = 0; region < rows_by_region.size(); ++region) {
+      for (const uint32_t row : rows_by_region[region]) masks[first + row] |= RegionHints::GetMask(region);
+    }
   });
+  return masks;
 }
 
 Rows<index::ItemVersion> ReadItems(const ItemShard& shard, std::span<const store::RowId> rows) {
@@ -36,22 +42,43 @@ Rows<index::ItemVersion> ReadItems(const ItemShard& shard, std::span<const store
   return items;
 }
 
-void SendOrdinaryItems(StepContext& context, const Shard& shard, std::span<const uint32_t> regions) {
+// Returns the mask of each item's region.
+std::vector<uint32_t> SendItems(StepContext& context, const Shard& shard, std::span<const store::RowId> rows,
+                                std::span<const uint32_t> regions) {
   const partition::RegionMap& region_map = GetRegionMap(context, shard);
-  const auto is_ordinary = [](const ItemShard::Item& item) { return !item.is_hot; };
-  VisitChunks(shard.items->FindRows(is_ordinary), [&](std::span<const store::RowId> chunk) {
+  std::vector<uint32_t> masks(rows.size());
+  VisitChunks(context.runner, rows, [&](std::span<const store::RowId> chunk, size_t first) {
     const Rows<index::ItemVersion> items = ReadItems(*shard.items, chunk);
     std::vector<std::vector<uint32_t>> rows_by_region(region_map.GetRegionCount());
-    for (uint32_t row = 0; const uint32_t region : region_map.LocateItems(items.vectors, context.runner))
+    for (uint32_t row = 0; const uint32_t region : region_map.LocateItems(items.vectors, context.runner)) {
+      masks[first + row] = RegionHints::GetMask(region);
       rows_by_region[region].push_back(row++);
+    }
     for (const uint32_t region : regions)
       SendToOwner<ResidentItems>(context, shard, region, items, rows_by_region[region]);
   });
+  return masks;
+}
+
+void SendShardPartitions(StepContext& context, Shard& shard, std::span<const uint32_t> regions) {
+  const uint64_t plan_id = context.topology.GetPlan(shard.index).id();
+  uint32_t mask = 0;
+  for (const uint32_t region : regions) mask |= RegionHints::GetMask(region);
+
+  std::vector<Slot> slots = shard.users->FindReadySlots();
+  std::erase_if(slots, [&](Slot slot) { return !shard.ball_regions.MayBeInRegions(plan_id, slot, mask); });
+  shard.ball_regions.SetMasks(plan_id, slots, SendBalls(context, shard, slots, regions));
+
+  std::vector<store::RowId> rows =
+      shard.items->FindRows([](const ItemShard::Item& item) { return !item.is_hot; });
+  std::erase_if(rows,
+                [&](store::RowId row) { return !shard.item_regions.MayBeInRegions(plan_id, row, mask); });
+  shard.item_regions.SetMasks(plan_id, rows, SendItems(context, shard, rows, regions));
 }
 
 }  // namespace
 
-void SendBallChanges(StepContext& context, const Shard& shard, UserShard::Changes& changes) {
+std::vector<uint32_t> SendBallChanges(StepContext& context, const Shard& shard, UserShard::Changes& changes) {
   std::vector<uint32_t> regions(GetRegionMap(context, shard).GetRegionCount());
   std::iota(regions.begin(), regions.end(), 0);
   if (!changes.removed_ball_ids.empty()) {
@@ -64,13 +91,13 @@ void SendBallChanges(StepContext& context, const Shard& shard, UserShard::Change
   SortAndDeduplicate(changes.new_ball_slots);
   std::erase_if(changes.new_ball_slots,
                 [&](Slot slot) { return shard.users->GetUsers()[slot].state != UserState::kReady; });
-  SendBalls(context, shard, changes.new_ball_slots, regions);
+  return SendBalls(context, shard, changes.new_ball_slots, regions);
 }
 
 void SendPartitions(StepContext& context, const pb::StepRequest::SendPartitions& request) {
   const std::vector<rpc::NodeId> hot_item_destinations(request.hot_item_destinations().begin(),
                                                        request.hot_item_destinations().end());
-  context.VisitPrimaries([&](const Shard& shard) {
+  context.VisitPrimaries([&](Shard& shard) {
     if (!hot_item_destinations.empty()) {
       const auto hot_rows = shard.items->FindRows([](const ItemShard::Item& item) { return item.is_hot; });
       context.outbox.SendRows<ResidentHotItems>(ReadItems(*shard.items, hot_rows).GetSpan(),
@@ -79,8 +106,7 @@ void SendPartitions(StepContext& context, const pb::StepRequest::SendPartitions&
     const auto partitions = std::ranges::find(request.partitions(), shard.index, &pb::Partitions::shard);
     if (partitions == request.partitions().end() || context.stop.stop_requested()) return;
     const std::span<const uint32_t> regions(partitions->regions().data(), partitions->regions().size());
-    SendBalls(context, shard, shard.users->FindReadySlots(), regions);
-    SendOrdinaryItems(context, shard, regions);
+    SendShardPartitions(context, shard, regions);
   });
 }
 

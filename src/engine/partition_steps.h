@@ -5,8 +5,9 @@
 
 namespace snapknn::engine {
 
-// Replaces the copies of the balls that the round changed.
-void SendBallChanges(StepContext& context, const Shard& shard, UserShard::Changes& changes);
+// Replaces the copies of the balls that the round changed. Reduces changes.new_ball_slots to the balls that
+// it has sent, and returns their region masks.
+std::vector<uint32_t> SendBallChanges(StepContext& context, const Shard& shard, UserShard::Changes& changes);
 
 // Sends the contents of the requested partitions to their owners.
 void SendPartitions(StepContext& context, const pb::StepRequest::SendPartitions& request);

@@ -220,6 +220,7 @@ void CountChanges(StepContext& context, const Shard& shard, const ShardChanges& 
                         shard.users->CountUsers(UserState::kReady));
   record.set_item_count(items.GetItemCount() + growth);
   record.set_hot_item_count(items.GetHotCount() - removed_hot_count);
+  record.set_exclusion_count(shard.exclusions->GetExclusionCount());
   record.set_removed_item_count(removed_published_count);
   // Removing an unpublished item cancels an insertion of an earlier round.
   record.set_inserted_item_count(growth + removed_published_count);
@@ -244,6 +245,7 @@ RoundChanges ResolveWrites(StepContext& context, const pb::StepRequest::Resolve&
   for (const Shard* shard : context.primaries) round_changes.try_emplace(shard->index);
   context.VisitPrimaries([&](Shard& shard) {
     ShardChanges& changes = round_changes.at(shard.index);
+    changes.plan_id = context.topology.GetPlan(shard.index).id();
     ResolveItems(context, request, shard, item_operations, changes);
     ResolveUsers(context, shard, user_operations, changes);
     CountChanges(context, shard, changes);

@@ -12,6 +12,12 @@ struct ShardChanges {
   ItemChanges renewed_items;
   // These entries must leave the lists, because their users have excluded them.
   std::vector<Posting> excluded_entries;
+
+  // These fields become the RegionHints of the inserted items and of the new balls.
+  uint64_t plan_id = 0;
+  std::vector<uint32_t> item_region_masks;
+  std::vector<Slot> new_ball_slots;
+  std::vector<uint32_t> ball_region_masks;
 };
 
 // The key is the index of a primary shard.

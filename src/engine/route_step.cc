@@ -7,10 +7,12 @@
 namespace snapknn::engine {
 namespace {
 
-// Sends each item to all members of its region's group, or only to the one that stores it.
+// Sends each item to all members of its region's group, or only to the one that stores it. Returns the
+// mask of each item's region under the plan of its shard.
 template <typename Type>
-void SendToRegions(StepContext& context, const ItemRows& items, bool only_to_owner) {
-  if (items.IsEmpty()) return;
+std::vector<uint32_t> SendToRegions(StepContext& context, const ItemRows& items, bool only_to_owner) {
+  if (items.IsEmpty()) return {};
+  std::vector<uint32_t> masks(items.GetSize());
   const rpc::Topology& topology = context.topology;
   for (const pb::Plan* plan : topology.GetPlans()) {
     const std::vector<uint32_t> regions =
@@ -19,7 +21,11 @@ void SendToRegions(StepContext& context, const ItemRows& items, bool only_to_own
     std::map<std::pair<uint32_t, rpc::NodeId>, std::vector<uint32_t>> batches;
     for (uint32_t row = 0; row < regions.size(); ++row) {
       const uint32_t shard = topology.GetShard(items.ids[row]);
-      if (only_to_owner && &topology.GetPlan(shard) != plan) continue;
+      if (&topology.GetPlan(shard) == plan) {
+        masks[row] = RegionHints::GetMask(regions[row]);
+      } else if (only_to_owner) {
+        continue;
+      }
       batches[{regions[row], only_to_owner ? topology.GetOwner(regions[row], shard) : rpc::kNoNode}]
           .push_back(row);
     }
@@ -31,11 +37,12 @@ void SendToRegions(StepContext& context, const ItemRows& items, bool only_to_own
           {plan->id(), region});
     }
   }
+  return masks;
 }
 
 }  // namespace
 
-void RouteChanges(StepContext& context, const RoundChanges& changes, const pb::JoinMode& mode) {
+void RouteChanges(StepContext& context, RoundChanges& changes, const pb::JoinMode& mode) {
   ItemRows removed;
   ItemRows hot_items;
   ItemRows ordinary_items;
@@ -52,8 +59,14 @@ void RouteChanges(StepContext& context, const RoundChanges& changes, const pb::J
   }
   context.outbox.BroadcastRows<RemovedItems>(removed.GetSpan());
   context.outbox.BroadcastRows<NewHotItems>(hot_items.GetSpan());
-  SendToRegions<NewItems>(context, ordinary_items, mode.is_full_recompute());
+  const std::vector<uint32_t> masks =
+      SendToRegions<NewItems>(context, ordinary_items, mode.is_full_recompute());
   if (mode.groups_match_hot_items()) SendToRegions<HotItemsToMatch>(context, hot_items, false);
+
+  for (auto mask = masks.begin(); auto& [shard, shard_changes] : changes) {
+    for (const ItemState& state : shard_changes.items.inserted.attributes)
+      shard_changes.item_region_masks.push_back(state.is_hot ? 0 : *mask++);
+  }
 }
 
 void AnswerScoreRequests(StepContext& context, const RoundChanges& changes) {

@@ -93,12 +93,15 @@ inline void VisitUsers(const index::JoinResult& result,
   }
 }
 
-// Calls `visit` with consecutive spans of `values`, which bounds the memory of a pass over a whole shard.
-template <typename Range, typename Visitor>
-void VisitChunks(const Range& values, Visitor visit) {
+// Calls `visit` with parts of `rows` and the index at which each part starts. That bounds the memory of a
+// pass over a whole shard.
+inline void VisitChunks(ParallelRunner& runner, std::span<const uint32_t> rows,
+                        absl::FunctionRef<void(std::span<const uint32_t> chunk, size_t first)> visit) {
   constexpr size_t kChunkSize = 8192;
-  for (size_t first = 0; first < values.size(); first += kChunkSize)
-    visit(std::span(values).subspan(first, std::min(kChunkSize, values.size() - first)));
+  runner.RunTasks((rows.size() + kChunkSize - 1) / kChunkSize, [&](size_t task) {
+    const size_t first = task * kChunkSize;
+    visit(rows.subspan(first, std::min(kChunkSize, rows.size() - first)), first);
+  });
 }
 
 template <typename T>

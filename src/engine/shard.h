@@ -3,6 +3,7 @@
 
 #include "engine/exclusion_shard.h"
 #include "engine/item_shard.h"
+#include "engine/region_hints.h"
 #include "engine/user_shard.h"
 #include "protocol/cluster_config.h"
 
@@ -29,6 +30,9 @@ struct Shard {
   std::shared_ptr<UserShard> users;
   std::unique_ptr<ItemShard> items;
   std::unique_ptr<ExclusionShard> exclusions;
+  // Only a primary keeps these hints. Their indices are item rows and user slots.
+  RegionHints item_regions;
+  RegionHints ball_regions;
   bool has_checkpoint_reader = false;
 };
 

@@ -127,8 +127,8 @@ void ShardMerger::ApplyLimits(std::vector<UserHit> limits, Neighbor NeighborList
 
 void ShardMerger::MatchBurst(const index::VersionedItemIndex& burst) {
   CountProbe("hot_burst");
-  VisitChunks(users_.FindReadySlots(),
-              [&](std::span<const Slot> slots) { AddHotItems(burst, slots, false); });
+  VisitChunks(serial_runner_, users_.FindReadySlots(),
+              [&](std::span<const Slot> slots, size_t) { AddHotItems(burst, slots, false); });
 }
 
 void ShardMerger::AddHotItems(const index::VersionedItemIndex& items, std::span<const Slot> slots,
@@ -166,7 +166,8 @@ std::vector<Slot> ShardMerger::RepairLists() {
     const PinnedList list = users_.ReadList(slot);
     if (!policy.IsProven(list) && list.GetHotBound() != kUnbounded) repaired_slots.push_back(slot);
   }
-  VisitChunks(repaired_slots, [&](std::span<const Slot> chunk) { AddHotItems(hot_items_, chunk, true); });
+  VisitChunks(serial_runner_, repaired_slots,
+              [&](std::span<const Slot> chunk, size_t) { AddHotItems(hot_items_, chunk, true); });
 
   std::vector<Slot> low_slots;
   uint64_t refill_count = 0;

@@ -41,7 +41,8 @@ class ShardMerger {
   const ExclusionShard& exclusions_;
   const index::VersionedItemIndex& hot_items_;
 
-  SlotSet doubtful_slots_;  // These lists may be unproven or low.
+  ParallelRunner serial_runner_;  // A shard has one writer.
+  SlotSet doubtful_slots_;        // These lists may be unproven or low.
   uint64_t shortened_list_count_ = 0;
   // These buffers describe the edit of one list.
   std::vector<uint16_t> removed_indices_;

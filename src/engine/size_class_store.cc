@@ -19,7 +19,10 @@ size_t SizeClassStore::RoundUpSize(size_t byte_count) { return ChooseSizeClass(b
 SizedRow SizeClassStore::AddRow(std::span<const std::byte> bytes) {
   SizedRow row = ChooseSizeClass(bytes.size());
   std::unique_ptr<store::RowStore>& rows = stores_.at(row.size_class);
-  if (!rows) rows = std::make_unique<store::RowStore>(cache_, bytes.size(), priority_);
+  if (!rows)
+    rows = std::make_unique<store::RowStore>(
+        cache_, bytes.size(),
+        store::RowStoreOptions{.priority = priority_, .erases_freed_rows = false, .keeps_ids_dense = false});
   row.id = rows->AddRow(bytes);
   return row;
 }

@@ -21,8 +21,10 @@ constexpr size_t kMaxSpareEntryCount = 24;
 UserShard::UserShard(store::RowCache& cache, uint32_t dimension, uint32_t k, uint64_t oldest_round)
     : dimension_(dimension),
       k_(k),
-      vectors_(cache, dimension * sizeof(float), store::Priority::kLow),
-      patches_(cache, ListPatch::kBytes, store::Priority::kHigh),
+      vectors_(cache, dimension * sizeof(float),
+               {.priority = store::Priority::kLow, .erases_freed_rows = true, .keeps_ids_dense = false}),
+      patches_(cache, ListPatch::kBytes,
+               {.priority = store::Priority::kHigh, .erases_freed_rows = false, .keeps_ids_dense = false}),
       lists_(cache),
       oldest_round_(oldest_round) {}
 

@@ -29,6 +29,7 @@ void CopyLevels(pb::SnapshotRecord& target, const pb::SnapshotRecord& source) {
   target.set_item_count(source.item_count());
   target.set_ball_copy_count(source.ball_copy_count());
   target.set_hot_item_count(source.hot_item_count());
+  target.set_exclusion_count(source.exclusion_count());
   target.set_region_count(source.region_count());
 }
 
