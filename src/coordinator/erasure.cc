@@ -122,6 +122,12 @@ Task<> Erasure::RewriteSegment(const Target& target) {
 // If the segment's row has been trimmed in the meantime, the replacement becomes an orphan.
 void Erasure::ReplaceSegment(Transaction& transaction, const Target& target,
                              const pb::StoredSegment& replacement) {
+  // A holder that has restarted may have another disk, and the old segment has the only certain copies.
+  for (const pb::Holder& holder : replacement.holders()) {
+    const pb::Member& member = state_.topology->GetMember(holder.node());
+    if (member.incarnation() != holder.incarnation())
+      throw Error(ErrorCode::kTryAgain, "{} has failed since it stored a rewritten segment", member.name());
+  }
   const auto replace_if_target = [&](pb::Segment& segment) {
     if (storage::SegmentId::FromMessage(segment.id()) != storage::SegmentId::FromMessage(target.segment.id()))
       return false;

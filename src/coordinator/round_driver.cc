@@ -93,6 +93,7 @@ Task<> RoundDriver::RunRound() {
   const uint64_t previous_snapshot = state_.head.published_snapshot();
   const double previous_bytes = engine::EstimateCheckpointBytes(term_.GetConfig(), state_.head);
   const WritePacer::RoundSample before = GetWorkTotals(previous_snapshot);
+  sequencer_.GetPacer().BeginRound();
   const uint64_t delta_bytes = co_await rounds_.RunRound();
   recovery_.RecordSuccessfulRound();
   const double added_bytes = engine::EstimateCheckpointBytes(term_.GetConfig(), state_.head) - previous_bytes;

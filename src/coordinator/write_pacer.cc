@@ -11,8 +11,8 @@ namespace {
 
 // A write is admitted if all unfinished work then stays within the budget, or that of its own kind stays
 // within the reserved share.
-constexpr double kBudgetSeconds = 2;
-constexpr double kReservedSeconds = 1;
+constexpr double kBudgetSeconds = 1.6;
+constexpr double kReservedSeconds = 0.6;
 // A round starts at this much work, so that a load that the cluster sustains never reaches the budget.
 constexpr double kRoundSeconds = 1;
 constexpr double kRequestSeconds = 0.5;
@@ -71,14 +71,32 @@ WritePacer::Work WritePacer::GetAdmittedWork() const {
   return EstimateWork(rows);
 }
 
+void WritePacer::BeginRound() {
+  round_number_ = state_.head.round().number() + 1;
+  round_start_time_ = runtime_.GetMonotonicTime();
+  round_work_ = EstimateWork(GetCommittedRows());
+}
+
+// The next round fills while this one runs, so each round gets the whole budget instead of half of it.
+WritePacer::Work WritePacer::GetRemainingWork() const {
+  Work work = GetAdmittedWork();
+  const double round_seconds = round_work_[kItems] + round_work_[kUsers];
+  if (round_number_ <= state_.head.round().number() || round_seconds == 0) return work;
+  // The round may have failed. The last bound keeps repeated failures from admitting ever more work.
+  const double finished_seconds = std::min(
+      {ConvertToSeconds(runtime_.GetMonotonicTime() - round_start_time_), round_seconds, kBudgetSeconds});
+  for (const Kind kind : {kItems, kUsers}) work[kind] -= round_work_[kind] * finished_seconds / round_seconds;
+  return work;
+}
+
 bool WritePacer::CanAdmit(Kind kind, const pb::RowCounts& rows) const {
-  if (!IsActive()) return true;
-  const Work admitted = GetAdmittedWork();
+  // A request that exceeds the budget is admitted once nothing else of its kind is unfinished.
+  if (!IsActive() || GetAdmittedWork()[kind] == 0) return true;
+  const Work remaining = GetRemainingWork();
   const Work added = EstimateWork(rows);
   const double seconds = added[kItems] + added[kUsers];
-  // A request that exceeds the budget is admitted once nothing else of its kind is unfinished.
-  return admitted[kind] == 0 || admitted[kind] + seconds <= kReservedSeconds ||
-         admitted[kItems] + admitted[kUsers] + seconds <= kBudgetSeconds;
+  return remaining[kind] + seconds <= kReservedSeconds ||
+         remaining[kItems] + remaining[kUsers] + seconds <= kBudgetSeconds;
 }
 
 Task<> WritePacer::AdmitWrites(pb::RowCounts rows) {
@@ -116,8 +134,8 @@ void WritePacer::ReleaseRows(const pb::RowCounts& rows) { SubtractRowCounts(rese
 pb::RowCounts WritePacer::GetAllowance() const {
   if (!IsActive()) return CreateRowCounts(UINT64_MAX, UINT64_MAX);
   if (HasWaiters()) return {};
-  const Work admitted = GetAdmittedWork();
-  const double free_seconds = kBudgetSeconds - admitted[kItems] - admitted[kUsers];
+  const Work remaining = GetRemainingWork();
+  const double free_seconds = kBudgetSeconds - remaining[kItems] - remaining[kUsers];
   return CountRows(std::clamp(free_seconds, 0.0, kRequestSeconds) / state_.topology->GetLiveNodes().size());
 }
 

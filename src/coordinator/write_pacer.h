@@ -25,7 +25,8 @@ class WritePacer {
     Duration total_time{};
   };
 
-  // `changed` must be notified when `state` or `backlog` changes, and when `stop` is requested.
+  // `changed` must be notified when `state` or `backlog` changes, when `stop` is requested, and several times
+  // per second.
   WritePacer(Runtime& runtime, const ClusterConfig& config, const ClusterState& state, const Backlog& backlog,
              Signal& changed, std::stop_token stop)
       : runtime_(runtime),
@@ -48,6 +49,8 @@ class WritePacer {
 
   // Returns whether a round should start now, to make room for further writes.
   bool IsRoundDue() const;
+  // Starts to count the time that passes as finished work, until the next round is committed.
+  void BeginRound();
   // Updates the costs in `head`, where the next coordinator finds them too.
   static void RecordRound(const RoundSample& sample, pb::Head& head);
 
@@ -62,6 +65,8 @@ class WritePacer {
   pb::RowCounts CountRows(double seconds) const;
   pb::RowCounts GetCommittedRows() const;
   Work GetAdmittedWork() const;
+  // Returns the admitted work, less what the running round should have finished by now.
+  Work GetRemainingWork() const;
   bool CanAdmit(Kind kind, const pb::RowCounts& rows) const;
 
   Runtime& runtime_;
@@ -74,6 +79,10 @@ class WritePacer {
   // Admitted rows that have not reached the sequencer. They expire, because their node may have failed.
   pb::RowCounts reserved_rows_;
   Duration reservation_end_{};
+  // These describe the newest round that has begun.
+  uint64_t round_number_ = 0;
+  Duration round_start_time_{};
+  Work round_work_{};
 };
 
 }  // namespace snapknn::coordinator

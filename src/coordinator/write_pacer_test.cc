@@ -10,6 +10,13 @@ namespace {
 
 using ::testing::ElementsAre;
 
+struct ManualClockRuntime : SystemRuntime {
+  using SystemRuntime::SystemRuntime;
+  Duration GetMonotonicTime() override { return time; }
+
+  Duration time{};
+};
+
 // The cluster has a schedule and serves lists. Every item and every user costs 1 ms.
 class WritePacerTest : public ::testing::Test {
  protected:
@@ -39,7 +46,7 @@ class WritePacerTest : public ::testing::Test {
   }
 
   boost::asio::io_context context_;
-  SystemRuntime runtime_{context_, 1};
+  ManualClockRuntime runtime_{context_, 1};
   ClusterConfig config_;
   ClusterState state_;
   Backlog backlog_;
@@ -49,10 +56,10 @@ class WritePacerTest : public ::testing::Test {
 };
 
 TEST_F(WritePacerTest, ItemsKeepTheirShareWhileUsersWait) {
-  StartWrite("first users", 0, 1900);
-  StartWrite("second users", 0, 1900);
-  StartWrite("first items", 400, 0);
-  StartWrite("second items", 400, 0);
+  StartWrite("first users", 0, 1500);
+  StartWrite("second users", 0, 1500);
+  StartWrite("first items", 250, 0);
+  StartWrite("second items", 250, 0);
   EXPECT_THAT(admitted_names_, ElementsAre("first users", "first items", "second items"));
   EXPECT_EQ(pacer_.GetAllowance().user_count(), 0);
 
@@ -65,6 +72,18 @@ TEST_F(WritePacerTest, ItemsKeepTheirShareWhileUsersWait) {
   state_.head.clear_pending_search_count();
   RunReadyTasks();
   EXPECT_EQ(admitted_names_.back(), "second users");
+}
+
+TEST_F(WritePacerTest, ARunningRoundMakesRoomForOneMoreBudgetAtMost) {
+  for (const char* name : {"first", "second", "third"}) StartWrite(name, 0, 1500);
+  for (int failed_round_count = 0; failed_round_count < 3; ++failed_round_count) {
+    pacer_.BeginRound();
+    runtime_.time += 5s;
+    RunReadyTasks();
+    EXPECT_THAT(admitted_names_, ElementsAre("first", "second"));
+  }
+  runtime_.time += kMaxAdmissionWait;
+  EXPECT_THAT([&] { RunReadyTasks(); }, testing::ThrowsMessage<Error>(testing::HasSubstr("3000 users")));
 }
 
 TEST_F(WritePacerTest, SmallerWritesDoNotStarveAnOversizedOne) {
