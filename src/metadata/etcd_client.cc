@@ -164,8 +164,7 @@ Task<json::object> EtcdClient::CallMethod(std::string path, json::object request
                                             {http::verb::post, path, 11, json::serialize(request)},
                                             options,
                                             asio::steady_timer(members_->executor)});
-  // A member without a leader then refuses the request at once instead of holding it.
-  call->request.set("Grpc-Metadata-hasleader", "true");
+  if (options.requires_leader) call->request.set("Grpc-Metadata-hasleader", "true");
 
   const Clock::time_point deadline = Clock::now() + options.timeout;
   const size_t member_count = members_->list.size();

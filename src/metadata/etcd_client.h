@@ -27,6 +27,8 @@ struct EtcdCallOptions {
   // The pause after each pass over the members, if the last one refused the request.
   Duration retry_delay = 100ms;
   size_t max_attempt_count = SIZE_MAX;
+  // A member without a leader then refuses the request at once instead of holding it.
+  bool requires_leader = true;
   // If this throws Error for a response, the next member is asked.
   void (*validate_response)(const boost::json::object&) = nullptr;
 };

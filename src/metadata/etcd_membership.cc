@@ -51,13 +51,17 @@ Task<json::object> ReadLinearizably(EtcdClient& cluster, EtcdCallOptions options
   return cluster.CallMethod("/v3/kv/range", {{"key", "AA=="}}, options);  // Any key will do.
 }
 
+// etcd lists the members from its local state, which the read brings up to date.
+Task<std::vector<EtcdMember>> ListCurrentMembers(EtcdClient& cluster, EtcdCallOptions options) {
+  co_await ReadLinearizably(cluster, options);
+  co_return co_await ListMembers(cluster, options);
+}
+
 }  // namespace
 
 Task<Learner> AddLearner(EtcdClient& cluster, const MemberState& self, const ClusterView& view,
                          EtcdCallOptions options) {
-  // etcd lists the members from its local state, which this read brings up to date.
-  co_await ReadLinearizably(cluster, options);
-  for (const EtcdMember& member : co_await ListMembers(cluster, options)) {
+  for (const EtcdMember& member : co_await ListCurrentMembers(cluster, options)) {
     // etcd allows one learner at a time, so one whose supervisor is gone must not keep the slot.
     const bool is_abandoned =
         std::ranges::none_of(view.states, [&](const MemberState& state) { return member.BelongsTo(state); });
@@ -79,14 +83,19 @@ Task<Learner> AddLearner(EtcdClient& cluster, const MemberState& self, const Clu
                     .catch_up_index = GetIntegerField(status, "raftIndex")};
 }
 
-Task<bool> PromoteLearner(EtcdClient& cluster, EtcdClient& own_etcd, Learner learner,
-                          EtcdCallOptions options) {
+Task<LearnerStatus> PromoteLearner(EtcdClient& cluster, EtcdClient& own_etcd, Learner learner,
+                                   EtcdCallOptions options) {
+  if (std::ranges::count(co_await ListCurrentMembers(cluster, options), learner.member_id, &EtcdMember::id) ==
+      0) {
+    co_return LearnerStatus::kRemoved;
+  }
   const json::object status = co_await own_etcd.CallMethod("/v3/maintenance/status", {}, options);
-  if (GetIntegerField(status, "raftAppliedIndex") < learner.catch_up_index) co_return false;
+  if (GetIntegerField(status, "raftAppliedIndex") < learner.catch_up_index)
+    co_return LearnerStatus::kCatchingUp;
   if (GetBooleanField(status, "isLearner")) {
     co_await CallWithMemberId(cluster, "/v3/cluster/member/promote", learner.member_id, options);
   }
-  co_return true;
+  co_return LearnerStatus::kPromoted;
 }
 
 Task<> RemoveRetiredVoters(EtcdClient& cluster, const MemberState& self, EtcdCallOptions options) {
@@ -97,6 +106,7 @@ Task<> RemoveRetiredVoters(EtcdClient& cluster, const MemberState& self, EtcdCal
 }
 
 Task<size_t> CountVoters(EtcdClient& member, EtcdCallOptions options) {
+  options.requires_leader = false;
   co_return std::ranges::count(co_await ListMembers(member, options), false, &EtcdMember::is_learner);
 }
 

@@ -19,10 +19,16 @@ struct Learner {
 Task<Learner> AddLearner(EtcdClient& cluster, const MemberState& self, const ClusterView& view,
                          EtcdCallOptions options);
 
-// Returns whether the learner is a voter now. Promotes it once its own etcd has applied catch_up_index; etcd
-// itself would settle for 90% of that index.
-Task<bool> PromoteLearner(EtcdClient& cluster, EtcdClient& own_etcd, Learner learner,
-                          EtcdCallOptions options);
+enum class LearnerStatus : uint8_t {
+  kCatchingUp,
+  kPromoted,
+  kRemoved,  // Another member could not reach the learner's supervisor, and took the only learner slot.
+};
+
+// Promotes the learner once its own etcd has applied catch_up_index. etcd itself would settle for 90% of
+// that.
+Task<LearnerStatus> PromoteLearner(EtcdClient& cluster, EtcdClient& own_etcd, Learner learner,
+                                   EtcdCallOptions options);
 
 // Removes the voters that AddLearner or a recovery has retired for `self`, which must be a voter again.
 Task<> RemoveRetiredVoters(EtcdClient& cluster, const MemberState& self, EtcdCallOptions options);

@@ -260,7 +260,7 @@ class Supervisor {
       }
       ClusterView view = co_await peers_.PollMembers(GetCallTimeout());
       RemoveForeignMembers(view, state_);
-      if (learner_ && co_await TryPromotion(SelectMembers(view, MemberState::SERVING))) continue;
+      if (learner_ && co_await TryPromotion(*learner_, SelectMembers(view, MemberState::SERVING))) continue;
       const StallCause cause = GetStallCause(view, state_, co_await GetVoterCount());
       // A single poll may miss a healthy member, so two in a row must agree.
       const bool is_confirmed = std::exchange(previous_cause, cause) == cause;
@@ -292,12 +292,15 @@ class Supervisor {
     co_return count.IsOk() ? count.GetValue() : config_.members.size();
   }
 
-  Task<bool> TryPromotion(ClusterView serving) {
+  Task<bool> TryPromotion(Learner learner, ClusterView serving) {
     if (serving.states.empty()) co_return false;
     EtcdClient cluster(runtime_.GetExecutor(), ListClientEndpoints(serving), tls_);
-    auto is_voter = co_await CatchError(PromoteLearner(cluster, own_etcd_, *learner_, GetCallOptions()));
-    if (!is_voter.IsOk() || !is_voter.GetValue()) co_return false;
-    state_.set_generation_id(learner_->generation_id);
+    auto status = co_await CatchError(PromoteLearner(cluster, own_etcd_, learner, GetCallOptions()));
+    if (!status.IsOk() || status.GetValue() == LearnerStatus::kCatchingUp) co_return false;
+    if (status.GetValue() == LearnerStatus::kRemoved) {
+      throw Error(ErrorCode::kTryAgain, "another member has removed learner {:x}", learner.member_id);
+    }
+    state_.set_generation_id(learner.generation_id);
     if (co_await CatchError(RemoveRetiredVoters(cluster, state_, GetCallOptions()))) co_return false;
     learner_.reset();
     co_return true;

@@ -83,7 +83,8 @@ HttpResponse HandleNodeRequest(const HttpRequest& request, const MemberState& st
     return CreateResponse(http::status::ok, "");
   }
   HttpResponse response =
-      CreateResponse(http::status::service_unavailable, "the member is waiting: " + state.obstacle());
+      CreateResponse(http::status::service_unavailable,
+                     "the member is waiting" + (state.obstacle().empty() ? "" : ": " + state.obstacle()));
   if (tally != nullptr) {
     response.set(kWitnessQueryHeader, absl::Base64Escape(tally->GetQuery().SerializeAsString()));
   }

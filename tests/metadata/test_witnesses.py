@@ -9,7 +9,7 @@ import pytest
 import redis
 
 from tests.integration.test_restarts import create_loaded_writer
-from tests.metadata.members import copy_directory, get_state
+from tests.metadata.members import copy_directory, get_state, send_request
 from tests.support.client import call_with_retries, wait_until
 from tests.support.write import Write
 
@@ -61,6 +61,16 @@ def test_restart_while_the_machine_of_the_coordinator_is_lost(start_cluster, res
     for index in (1, 2):
         restart_process(cluster, members[index])
         assert insert_item(client, 2**40 + index)["item_count"] == item_count + index
+
+
+def test_member_is_lost_before_it_removes_its_previous_voter(cluster):
+    client = cluster.connect()
+    insert_item(client, 1)
+    member = cluster.list_processes("metadata")[0]
+    host, port = member.endpoint.split(":")
+    send_request(host, int(port), "/v3/cluster/member/add", {"peerURLs": ["unix://retired:0"]}, 60)
+    cluster.kill([member])
+    assert insert_item(client, 2)["item_count"] == 2
 
 
 def test_old_disk_cannot_erase_a_write(start_cluster, restart_process, tmp_path):
