@@ -61,7 +61,7 @@ def measure_recovery(binary: str, lost_index: int, loses_coordinator: bool, dela
             client.take_snapshot()
             snapshot_s = time.monotonic() - start_time
         run_command("verify", f"--endpoint={endpoint}")
-        return f"write after {write_s:.1f} s, verified snapshot after {snapshot_s:.1f} s"
+    return f"write after {write_s:.1f} s, verified snapshot after {snapshot_s:.1f} s"
 
 
 def main() -> None:
