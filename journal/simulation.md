@@ -46,6 +46,23 @@ lookup right after each record, 35 of 40 failed. The node now refreshes its publ
 that it has not observed. A floor kept by each connection was the alternative; it would turn these lookups into waits or
 `TRYAGAIN`, and each front end would need it.
 
+## Faults that it did not inject
+
+Release 0.1.0 passed 10,000 seeds, yet had four faults within the simulation's reach. In each case the checks or the injected faults stopped just short.
+
+| Fault of the engine | Why no seed found it | Change | Seeds that fail on the old engine |
+|---|---|---|---|
+| Two wrong clocks of five expire every item | Only one clock was ever wrong | Any minority is wrong, with a power loss | 2 of 800 |
+| Writes are acknowledged on empty directories | At most two disks were damaged, and they never came back | All nodes start empty, and later get their directories back | 85 of 800 |
+| A deleted user's vector stays on disk | Only the deletion of all rows was checked, with further snapshots | A few users with unique vectors are deleted, and the cluster idles | 36 of 800 |
+| Trimming falls behind the writes | The check took snapshots until the rows were gone, which hid a limit per round | One snapshot must free 300 log records | Not run |
+
+Two in 800 was too few for the 300 seeds of CI, because the nodes restarted at random times and rarely in the harmful order. Now the machines with wrong
+clocks start first. With the majority of all members replaced by a majority of those heard, 3 of seeds 0 to 299 fail.
+
+The first run with the new faults also failed one seed through the simulated operator's mistake. A drained node rejoins when it restarts, and the operator
+discarded the machine between the restart and the status that showed it. The operator now drains such a node again, but only one that has restarted.
+
 ## A quarantine of the wrong node
 
 Seed 655 fails at commit b73ddea, in the phase "progress under a lasting fault". Four nodes remain, and the links from node 8 to nodes 0 and 7

@@ -138,3 +138,94 @@ block publication for 2.2 s anyway, and the wait is what lets the last coordinat
 At 7535342, the whole fault matrix passed in one run, on a machine that an initial join kept busy. The check on separate machines was repeated with the
 same faults, and both clusters passed all 13 checks. The storms on 64 nodes (`all-storms`, `all-storms-kill`, `viral`, `viral-expiry`, `edge` and
 `edge-concentrated`) were verified on 8-core machines: the worst lag was 2.7 s, and 5.7 s with a node killed.
+
+## Wrong starts
+
+Three new steps each fail on release 0.1.0: `clock_ahead_at_start:node+node` (`check_cutoff_times`), `wrong_directory:nodes` and `foreign_directory:leader`
+(both `check_progress`). The first version of the last one passed on that release. The other cluster had been started once, so its Raft term was no higher, and
+recovery did not prefer its log. It is now started four times.
+
+A step that delays packets by 300 ms was dropped, because the test kernel has no `netem`. `low_bandwidth` uses `tbf`.
+
+## The feed commands
+
+The models were written from the interface before the engine had the commands. `check_changes` does not use the shard hash: it requires that the replies of all
+shards together list each changed user once. A write with `SOURCE` that got `CONFLICT` counts as settled, which is sound only because the load never expects an
+offset above the stored one. `check_snapshot_interval` judges only a status whose newest cutoff follows the acknowledgment, since a replaced coordinator may still
+answer `KNN.STATUS`.
+
+## Results of release 0.1.0 and of commit 7535342
+
+| Run | Result |
+|---|---|
+| Fault matrix | All 66 scenarios pass in one run at commit 7535342; [another section](#runs-of-the-fault-matrix) lists the runs |
+| Simulation | Seeds 0 to 9,999 pass at commit 7535342. [simulation.md](simulation.md#runs) lists the runs |
+| Address and undefined-behavior sanitizers | No report from the C++ tests and 300 seeds at commit df3462f, nor from 113 tests with real processes in release 0.1.0 |
+| Thread sanitizer | The same, without the seeds |
+| Planted bugs | 4 of 4 detected |
+
+### Separate machines
+
+Two clusters of commit 7535342 with TLS and passwords shared 12 two-core VMs in three zones, with round trips of at least 2 ms. Their metadata
+members ran on 3 more VMs. On a 16th, for each cluster:
+
+```sh
+python3 -m tests.fault.load --endpoints HOST:PORT... --security-directory DIR --history history.jsonl --duration-s 510 LOAD_FLAGS
+python3 -m tests.fault.checker history.jsonl --clock-tolerance-ms 100
+```
+
+The faults were two-way, one-way, three-way and partial partitions; pauses of the coordinator, a machine and a zone; a killed
+coordinator; power loss on 1, 5 and all 15 machines; packet loss; and a node's and a member's machine destroyed and replaced.
+
+| | 12 nodes | 108 nodes, with relays |
+|---|---|---|
+| Settings | All defaults | `--dimension 8 --k 8 --snapshot-interval 2s --window 15s --reserve 2 --threads 1`; one failure domain per zone |
+| `LOAD_FLAGS` | `--storm-period-s 6` | `--storm-period-s 4 --user-count 3500` |
+| Writes, snapshots, lists checked | 16,263; 209; 0.75M | 11,954; 268; 1.66M |
+| Snapshots with a hot burst, a takedown, a window edge | 27; 15; 22 | 31; 13; 40 |
+| Snapshots with balls in several regions, refills, unpublished rounds | 208; 67; 17 | 263; 246; 24 |
+| Checks passed | 13 of 13 | 13 of 13 |
+| Longest time without a snapshot | 35 s: a partial, then a three-way partition | 66 s: power loss on all machines, then packet loss |
+
+### Recovery times
+
+16 nodes with 300,000 users and 2M items (`--scaled 0.001`) shared an 8-core AMD EPYC VM, with the default failure timeout of 3 s. The first two rows
+cover four kills at commit 7535342, and the last one three runs of release 0.1.0 on 4 cores.
+
+```sh
+snapknn bench --nodes 16 --threads-per-node 1 --snapshot-interval 5s --scenario kill-node,kill-coordinator --directory DIR
+```
+
+| Event | Next snapshot | Longest lookup |
+|---|---|---|
+| A node is killed | 3.0 to 3.2 s after it was due | 0.01 s |
+| The coordinator is killed | 6.1 to 6.7 s after it was due | 1.6 to 1.8 s |
+| All processes are killed, then `cluster up` | 9.9 to 11.3 s after the command | The first is answered after 7.2 to 8.8 s |
+
+A restart searches no user (`search_count` is 0). The initial join took 65 s.
+
+### Soak
+
+Two runs of 62 minutes at commit b73ddea, each alone on a VM with 4 AMD EPYC cores and `transparent_hugepage/enabled` set to `madvise`:
+
+```sh
+snapknn bench --nodes 16 --scaled 0.001 --snapshot-interval 1s --snapshots 3700 --verify-every 100 --directory DIR
+```
+
+Totals were sampled every 30 s. Ranges cover minutes 20 to 61.
+
+| | `khugepaged/scan_sleep_millisecs` 10000 (the default) | 100 |
+|---|---|---|
+| The nodes' memory at minutes 2, 20, 44 and 62 | 4,141; 4,500; 4,866; 4,854 MiB | 4,974; 5,032; 5,027; 5,046 MiB |
+| The nodes' memory | 4,500 to 4,930 MiB | 5,027 to 5,073 MiB |
+| The nodes' disks | 3,141 to 3,149 MiB | 3,141 to 3,149 MiB |
+| etcd's memory, which falls at each Raft snapshot | 192 to 233 MiB | 192 to 233 MiB |
+| The members' disks, mostly WAL files | 205 rising to 234 MiB | 205 rising to 234 MiB |
+| Lag: median, p99, worst | 39, 68, 127 ms | 40, 94, 177 ms |
+| `snapknn verify` of 1,000 users in minute 61 | Pass | Pass |
+
+The heap uses huge pages, and `khugepaged` slowly fills partly used ones. At its default rate, resident memory therefore rises by about 20% in the
+first 45 minutes, and then stays level. At 100 times the rate, it is level from minute 2.
+
+After a bulk load, disk use doubles until every shard has a checkpoint, about 1,000 rounds later. etcd keeps two WAL files, and one record per
+snapshot, up to 11,000; an hour does not reach that limit. `bench` itself verified no snapshot in these two runs.

@@ -64,6 +64,12 @@ def test_skewed_and_bulk_scenarios_are_verified():
     assert stages["viral-hourly", "full-window"]["viral_user_share"] > 0.1
 
 
+def test_consumed_lists_are_verified_beyond_the_exclusion_limit():
+    figures = run_bench(3, ["consume"], "--exclusions", 500, "--exclusion-limit", 15)["consume", "consume"]
+    assert (figures["exclusion_count"], figures["verified_user_count"]) == (500, 200)
+    assert {"core_microseconds_per_exclusion", "memory_per_exclusion"} <= figures.keys()
+
+
 def test_refresh_runs_beside_scheduled_steps():
     stages = run_bench(3, ["refresh-takedown"], "--snapshot-interval", "1s", "--user-updates", 0)
     assert stages["refresh-takedown", "refresh"]["user_writes_per_second"] > 0

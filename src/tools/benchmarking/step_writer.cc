@@ -60,7 +60,9 @@ void StepWriter::WriteOnSchedule(std::span<const Step> steps, Clock::time_point 
 Change StepWriter::CompleteSpread(const Step& step) {
   absl::flat_hash_map<uint64_t, size_t> consumed_counts;
   std::vector<uint64_t> user_ids;
-  for (uint64_t total_count = 0; total_count < step.exclusion_count;) {
+  const uint64_t exclusion_count =
+      std::min(step.exclusion_count, context_.size.user_count * context_.config.k);
+  for (uint64_t total_count = 0; total_count < exclusion_count;) {
     uint64_t user_id = DrawZipfUser(random_, context_.size.user_count, context_.options.zipf_exponent);
     if (consumed_counts[user_id] == context_.config.k) user_id = random_() % context_.size.user_count;
     if (consumed_counts[user_id] == context_.config.k) continue;
