@@ -22,7 +22,7 @@ double EstimateCheckpointBytes(const ClusterConfig& config, const pb::Head& head
   const double list_bytes = sizeof(Neighbor) * std::min<double>(GetListLength(config), totals.item_count());
   return totals.item_count() * (GetVectorBytes(config) + kItemHeaderBytes) +
          totals.user_count() * (GetVectorBytes(config) + kUserHeaderBytes) +
-         CountSearchedUsers(head) * list_bytes;
+         CountSearchedUsers(head) * list_bytes + totals.exclusion_count() * sizeof(uint64_t);
 }
 
 double EstimatePartitionBytes(const ClusterConfig& config, const pb::Head& head, uint32_t region_count) {
