@@ -22,7 +22,7 @@ constexpr int kMaxDoublingCount = 4;
 Task<> SlowNodeDetector::RunTests() {
   while (!term_.IsStopped()) {
     if (IsTestDue()) {
-      co_await CatchError(TestNodes());
+      if (!co_await TestNodes() && IsTestDue()) co_await TestNodes();
       last_test_time_ = term_.GetTime();
     }
     co_await SleepFor(term_.GetRuntime(), failure_timeout_ / 15, term_.GetStopToken());
@@ -56,8 +56,13 @@ bool SlowNodeDetector::IsTestDue() const {
 
 std::vector<std::string> SlowNodeDetector::ChooseNodes() const {
   Records records = ListRunningNodes();
-  std::ranges::stable_sort(records, std::greater(),
-                           [](const auto* record) { return record->load.round_trip_seconds(); });
+  // A saturated link also holds back the heartbeat that would report it.
+  std::ranges::stable_sort(
+      records, std::greater(),
+      [due_time = term_.GetTime() - membership_.GetHeartbeatInterval()](const auto* record) {
+        return std::max<double>(record->load.round_trip_seconds(),
+                                (due_time - record->last_heartbeat) / 1.0s);
+      });
   const std::set<rpc::NodeId>& busy_nodes = steps_.GetBusyNodes();
   std::vector<std::string> names;
   std::vector<std::string> other_names;
@@ -67,7 +72,8 @@ std::vector<std::string> SlowNodeDetector::ChooseNodes() const {
                               busy_nodes.contains(state_.topology->FindNode(record.member.name()));
     // The coordinator's heartbeats do not cross the network, so their round trip says nothing about its link.
     const bool is_candidate = rank < kMaxCandidateCount || is_straggler || record.is_slow ||
-                              IsSuspect(record) || membership_.IsCoordinator(record.member);
+                              IsSuspect(record) || membership_.IsCoordinator(record.member) ||
+                              record.member.name() == last_timing_node_name_;
     (is_candidate ? names : other_names).push_back(record.member.name());
   }
   for (size_t count = 0; count < kReferenceCount && !other_names.empty(); ++count) {
@@ -75,10 +81,15 @@ std::vector<std::string> SlowNodeDetector::ChooseNodes() const {
     names.push_back(std::move(other_names.back()));
     other_names.pop_back();
   }
+  // In a small cluster every node is a candidate, and the one with the promptest heartbeats comes last.
+  std::ranges::stable_partition(names, [&](const std::string& name) {
+    const Membership::NodeRecord& record = membership_.GetRecords().at(name);
+    return name == last_timing_node_name_ || record.is_slow || IsSuspect(record);
+  });
   return names;
 }
 
-Task<> SlowNodeDetector::TestNodes() {
+Task<bool> SlowNodeDetector::TestNodes() {
   const Duration start_time = term_.GetTime();
   const std::vector<std::string> names = ChooseNodes();
   pb::TimeSpeedTestsRequest request;
@@ -87,16 +98,22 @@ Task<> SlowNodeDetector::TestNodes() {
     request.add_addresses(record.member.peer_address());
     if (!record.is_slow && !IsSuspect(record)) series_.erase(name);
   }
-  const rpc::CallOptions options{rpc::kSpeedTestTimeout + failure_timeout_, term_.GetStopToken()};
-  const auto reply = co_await rpc_.Call<pb::TimeSpeedTestsReply>(
-      *request.addresses().rbegin(), rpc::Method::kTimeSpeedTests, request, options);
+  last_timing_node_name_ = names.back();
+  const rpc::CallOptions options{rpc::kSpeedTestTimeout + failure_timeout_ / 2, term_.GetStopToken()};
+  Result<pb::TimeSpeedTestsReply> reply = co_await CatchError(rpc_.Call<pb::TimeSpeedTestsReply>(
+      *request.addresses().rbegin(), rpc::Method::kTimeSpeedTests, request, options));
+  if (!reply.IsOk()) co_return false;
 
   std::vector<SpeedSample> samples;
   for (int index = 0; const std::string& name : names)
-    samples.push_back({std::chrono::microseconds(reply.durations_us().at(index++)),
+    samples.push_back({std::chrono::microseconds(reply.GetValue().durations_us().at(index++)),
                        membership_.GetRecords().at(name).load});
   for (size_t index = 0; const Speed speed : CompareSpeeds(samples))
     RecordSpeed(names[index++], speed, start_time);
+  samples.pop_back();
+  co_return std::ranges::any_of(samples, [](const SpeedSample& sample) {
+    return sample.test_duration > 0s && sample.test_duration <= kMaxNormalDuration;
+  });
 }
 
 void SlowNodeDetector::RecordSpeed(const std::string& name, Speed speed, Duration start_time) {

@@ -37,7 +37,8 @@ class SlowNodeDetector {
   Records ListRunningNodes() const;
   // Returns the names of the nodes to test. The last one is healthy as far as is known, and times the tests.
   std::vector<std::string> ChooseNodes() const;
-  Task<> TestNodes();
+  // Returns false if the node that timed the tests may be the slow one.
+  Task<bool> TestNodes();
   void RecordSpeed(const std::string& name, Speed speed, Duration start_time);
 
   const Term& term_;
@@ -49,6 +50,7 @@ class SlowNodeDetector {
   const Duration failure_timeout_ = term_.GetConfig().failure_timeout;
 
   Duration last_test_time_ = term_.GetTime() - failure_timeout_;
+  std::string last_timing_node_name_;
   // Both maps are indexed by node name.
   std::map<std::string, Series> series_;
   std::map<std::string, int> readmission_counts_;

@@ -6,9 +6,7 @@ namespace snapknn::coordinator {
 namespace {
 
 constexpr size_t kMinSampleCount = 3;
-// A slow node's test exceeds both limits.
 constexpr int kMaxDurationRatio = 6;
-constexpr Duration kMaxNormalDuration = 120ms;
 // A busy node exceeds the median node's use of the CPU or the network by this ratio, and the matching
 // minimum.
 constexpr double kMinBusyRatio = 1.5;

@@ -9,6 +9,9 @@
 
 namespace snapknn::coordinator {
 
+// A shorter test is never slow.
+constexpr Duration kMaxNormalDuration = 120ms;
+
 struct SpeedSample {
   Duration test_duration;  // Zero if the test failed.
   pb::NodeLoad load;
