@@ -53,7 +53,8 @@ double ParseScore(const std::string& text) {
 
 void RunLookup(client::Client& client, const Flags& flags) {
   const std::vector<uint64_t> user_ids = flags.ParseIds(flags.user_ids);
-  PrintText(FormatLookup(user_ids, client.GetLists(user_ids, flags.snapshot, flags.count), flags.style));
+  const client::NeighborLists result = client.GetLists(user_ids, flags.snapshot, flags.count);
+  std::ranges::for_each(FormatLookup(user_ids, result, flags.style), PrintText);
 }
 
 void RunSearch(client::Client& client, const Flags& flags) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/thread_pool.h"
 #include "tools/formats/field_text.h"
 
 namespace snapknn::cli {
@@ -79,24 +80,34 @@ void AppendJsonMembers(std::string& text, const std::optional<client::UserList>&
   text += "]}";
 }
 
+void AppendUser(std::string& text, uint64_t user_id, const std::optional<client::UserList>& list,
+                ListStyle style) {
+  text.append(style.is_json ? R"({"user_id":")" : "user ")
+      .append(formats::FormatId(user_id, style.has_signed_ids).c_str());
+  style.is_json ? AppendJsonMembers(text.append("\","), list, style) : AppendTable(text, list, style);
+}
+
 }  // namespace
 
-std::string FormatLookup(std::span<const uint64_t> user_ids, const client::NeighborLists& result,
-                         ListStyle style) {
-  std::string text = style.is_json ? fmt::format(R"({{"snapshot":{},"users":[)", result.snapshot)
-                                   : fmt::format("snapshot {}\n", result.snapshot);
-  for (size_t index = 0; index < user_ids.size(); ++index) {
-    const fmt::format_int user_id = formats::FormatId(user_ids[index], style.has_signed_ids);
-    if (style.is_json) {
-      text += fmt::format(R"({}{{"user_id":"{}",)", index > 0 ? "," : "", user_id.c_str());
-      AppendJsonMembers(text, result.lists[index], style);
-    } else {
-      text.append("user ").append(user_id.c_str());
-      AppendTable(text, result.lists[index], style);
+std::vector<std::string> FormatLookup(std::span<const uint64_t> user_ids, const client::NeighborLists& result,
+                                      ListStyle style) {
+  constexpr size_t kUsersPerPiece = 128;
+  constexpr size_t kMaxThreadCount = 8;
+  std::vector<std::string> pieces(user_ids.size() / kUsersPerPiece + 1);
+  pieces.front() = style.is_json ? fmt::format(R"({{"snapshot":{},"users":[)", result.snapshot)
+                                 : fmt::format("snapshot {}\n", result.snapshot);
+  ThreadPool pool(std::min<size_t>({pieces.size(), CountUsableCores(), kMaxThreadCount}));
+  pool.RunTasks(pieces.size(), [&](size_t piece_index) {
+    std::string text = std::move(pieces[piece_index]);  // Adjacent pieces share a cache line.
+    const size_t begin = piece_index * kUsersPerPiece;
+    for (size_t index = begin; index < std::min(begin + kUsersPerPiece, user_ids.size()); ++index) {
+      if (style.is_json && index > 0) text += ',';
+      AppendUser(text, user_ids[index], result.lists[index], style);
     }
-  }
-  if (style.is_json) text += "]}\n";
-  return text;
+    pieces[piece_index] = std::move(text);
+  });
+  if (style.is_json) pieces.back() += "]}\n";
+  return pieces;
 }
 
 std::string FormatSearch(const client::SearchResult& result, ListStyle style) {

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "tools/client/client.h"
 
@@ -14,8 +15,9 @@ struct ListStyle {
   bool has_signed_ids = false;
 };
 
-std::string FormatLookup(std::span<const uint64_t> user_ids, const client::NeighborLists& result,
-                         ListStyle style);
+// Returns the text in consecutive pieces, which are formatted in parallel.
+std::vector<std::string> FormatLookup(std::span<const uint64_t> user_ids, const client::NeighborLists& result,
+                                      ListStyle style);
 std::string FormatSearch(const client::SearchResult& result, ListStyle style);
 
 }  // namespace snapknn::cli

@@ -52,6 +52,12 @@ def test_lookup_prints_a_table(source):
     assert "--signed-ids" in get_error_output(source, "lookup", -1)
 
 
+def test_large_lookup_keeps_the_order_of_its_users(source):
+    users = run_json_command(source, "lookup", *range(-256, 256))["users"]
+    assert [int(user["user_id"]) for user in users] == list(range(-256, 256))
+    assert [int(user["user_id"]) for user in users if user["scores"]] == USER_IDS
+
+
 def test_search_by_each_subject_and_page(source):
     def search_items(*arguments):
         return [int(item_id) for item_id in run_json_command(source, "search", *arguments)["item_ids"]]

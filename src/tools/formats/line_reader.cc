@@ -63,7 +63,12 @@ std::unique_ptr<std::istream> CreateDecompressor(const MappedFile& file) {
 }  // namespace
 
 uint64_t LineBlock::ComputeLineNumber(const char* line_start) const {
-  return origin_line_number + std::count(origin, line_start, '\n');
+  // Lines are long, so searching for each newline is many times faster than std::count.
+  const std::string_view lines(origin, line_start);
+  uint64_t line_number = origin_line_number;
+  for (size_t index = lines.find('\n'); index != std::string_view::npos; index = lines.find('\n', index + 1))
+    ++line_number;
+  return line_number;
 }
 
 LineReader::LineReader(const std::filesystem::path& path)

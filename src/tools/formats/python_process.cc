@@ -7,6 +7,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <csignal>
 #include <utility>
@@ -18,7 +19,9 @@ namespace snapknn::formats {
 namespace {
 
 // `python3 -c` searches the working directory for modules, and that may be a directory of downloaded data.
-constexpr std::string_view kScriptPrefix = "import sys; sys.path[:] = filter(None, sys.path)\n";
+// pyarrow imports NumPy, whose BLAS library would start one spinning thread per core.
+constexpr std::string_view kScriptPrefix =
+    "import os, sys; sys.path[:] = filter(None, sys.path); os.environ['OPENBLAS_NUM_THREADS'] = '1'\n";
 
 std::string ReadLastLine(int descriptor) {
   constexpr off_t kMaxLineBytes = 16 << 10;

@@ -31,6 +31,8 @@ import pyarrow.compute as pc
 QUEUE_SIZES = {"Parquet": 32, "CSV": 8}
 MAX_THREAD_COUNT = 8
 MAX_HEADER_CHARACTERS = 100_000
+# pyarrow reads 32 blocks ahead, and needs a block to be longer than any row.
+CSV_BLOCK_BYTES = 1 << 20
 PANDAS_INDEX_COLUMN = "__index_level_0__"
 
 Frame = list[bytes | pa.Buffer]
@@ -203,7 +205,7 @@ def encode_frame(path: str, first_row: int, columns: Columns, arrays: dict[str, 
     encoded_ids = encode_ids(ids, columns.id)
     if columns.is_id_inferred and columns.id in ("", PANDAS_INDEX_COLUMN) and first_row == 0:
         first_ids = ids[:1000].cast(pa.string()).to_pylist()
-        if first_ids == [str(row) for row in range(len(first_ids))]:
+        if first_ids and first_ids == [str(row) for row in range(len(first_ids))]:
             raise ValueError(
                 "no column has the IDs, and the pandas index only numbers the rows; "
                 f"add a column \"id\", or pass --id-column '{columns.id}' to use the index"
@@ -306,13 +308,9 @@ def split_csv_file(path: str, requested: Columns, chunk_bytes: int) -> Iterator[
     columns = select_columns(requested, names, "" if names[:1] == [""] else None, "the CSV header")
 
     def decode_file() -> Iterator[Frame]:
-        first_row = 0
-        for batch in open_csv(
+        batches = open_csv(
             open_csv_file(path),
-            # A block must be longer than any row.
-            ReadOptions(
-                column_names=names, skip_rows=header_line_number, block_size=max(chunk_bytes, 1 << 20)
-            ),
+            ReadOptions(column_names=names, skip_rows=header_line_number, block_size=CSV_BLOCK_BYTES),
             ParseOptions(
                 delimiter=separator,
                 newlines_in_values=True,
@@ -323,12 +321,14 @@ def split_csv_file(path: str, requested: Columns, chunk_bytes: int) -> Iterator[
                 include_columns=columns.list_read_names(),
                 check_utf8=False,
             ),
-        ):
-            if len(batch) > 0:
-                yield encode_frame(
-                    path, first_row, columns, dict(zip(batch.schema.names, batch.columns, strict=True))
-                )
-            first_row += len(batch)
+        )
+        first_row = 0
+        while chunk := list(itertools.islice(batches, max(chunk_bytes // CSV_BLOCK_BYTES, 1))):
+            arrays = {
+                name: pa.concat_arrays([batch[name] for batch in chunk]) for name in columns.list_read_names()
+            }
+            yield encode_frame(path, first_row, columns, arrays)
+            first_row += len(arrays[columns.id])
 
     if has_rows:
         yield path, decode_file()
