@@ -134,16 +134,19 @@ INPUT_WRITERS = {
     "file.jsonl.zst": write_json_lines,
     "parts.jsonl.gz": write_json_lines,
 }
-# These scripts only decode an input, with the library that the import uses, and check no row.
-DECODER_SCRIPTS = {
-    ".parquet": "import sys, pyarrow.parquet as p; p.read_table(sys.argv[1])",
-    ".csv": "import sys, pyarrow.csv as c; "
-    "c.read_csv(sys.argv[1], None, c.ParseOptions(newlines_in_values=True))",
-    ".zst": "import sys, pyarrow; file = pyarrow.input_stream(sys.argv[1])\nwhile file.read(1 << 20): pass",
-    ".gz": "import sys, gzip, pathlib, concurrent.futures as f; "
-    "list(f.ThreadPoolExecutor().map(lambda p: len(gzip.decompress(p.read_bytes())), "
-    "pathlib.Path(sys.argv[1]).iterdir()))",
+# Each statement decodes the file `path` with the library that the import uses, and checks no row.
+DECODERS = {
+    ".parquet": "import pyarrow.parquet as p; sum(map(len, p.ParquetFile(path).iter_batches(16_384)))",
+    ".csv": "import pyarrow.csv as c; "
+    "sum(map(len, c.open_csv(path, None, c.ParseOptions(newlines_in_values=True))))",
+    ".zst": "import pyarrow; file = pyarrow.input_stream(path); all(iter(lambda: file.read(1 << 20), b''))",
+    ".gz": "import gzip; file = gzip.open(path); all(iter(lambda: file.read(1 << 20), b''))",
 }
+DECODER_SCRIPT = """
+import concurrent.futures, sys
+def decode_file(path): {}
+list(concurrent.futures.ThreadPoolExecutor().map(decode_file, sys.argv[1:]))
+"""
 
 
 def create_input(name: str, vectors: Vectors, directory: Path) -> Path:

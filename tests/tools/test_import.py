@@ -240,6 +240,8 @@ def test_directory_of_part_files(empty_cluster, client, tmp_path):
     for paths in ([tmp_path], list(tmp_path.iterdir())):
         run_command(empty_cluster, "import", "--items", *paths, "--wait")
         assert_items(client, [0, 1], USERS[[0, 2]])
+    (tmp_path / "day=1").rename(tmp_path / "expire_date=2030-01-01")
+    assert "stored only in directory names" in get_error_output(empty_cluster, "import", "--items", tmp_path)
     (tmp_path / "_delta_log").mkdir()
     assert "Delta Lake" in get_error_output(empty_cluster, "import", "--items", tmp_path)
 

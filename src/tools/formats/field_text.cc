@@ -12,6 +12,7 @@
 
 #include "base/error.h"
 #include "protocol/time_limits.h"
+#include "tools/formats/small_decimal.h"
 
 namespace snapknn::formats {
 namespace {
@@ -27,6 +28,16 @@ std::optional<Number> ParseNumber(std::string_view text) {
   Number number{};
   const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
   return error == std::errc() && end == text.end() ? std::optional(number) : std::nullopt;
+}
+
+// A decimal column with a scale prints 7 as 7.00, and 0 as 0.00 or 0E-18, whereas a floating-point column
+// prints 7.0. From 2^53 on, even such text may come from a rounded float64.
+std::optional<int64_t> ParseWholeDecimal(std::string_view text) {
+  if (text.starts_with("0E-") && ParseNumber<double>(text)) return 0;
+  const size_t point_index = text.find_last_not_of('0');
+  if (!text.ends_with("00") || point_index != text.find('.')) return std::nullopt;
+  const auto number = ParseNumber<int64_t>(text.substr(0, point_index));
+  return number && std::abs(static_cast<double>(*number)) < 0x1p53 ? number : std::nullopt;
 }
 
 std::optional<absl::Time> MatchTimeFormats(const std::string& text,
@@ -63,10 +74,9 @@ int64_t ParseIsoTime(std::string_view text) {
 // Removes the value at the front of `text`, and returns it.
 float TakeVectorValue(std::string_view& text, size_t index) {
   const auto is_separator = [](char character) { return character == ',' || absl::ascii_isspace(character); };
-  double number = 0;
-  auto [end, error] = std::from_chars(text.begin(), text.end(), number);
-  auto value = static_cast<float>(number);
-  if (error != std::errc() || !std::isfinite(value) || (end != text.end() && !is_separator(*end))) {
+  float value = 0;
+  const char* end = text.begin() + ParseSmallDecimal(text, value);
+  if (end == text.begin() || !is_separator(*end)) {
     end = std::ranges::find_if(text, is_separator);
     value = ParseVectorValue({text.begin(), end}, index);
   }
@@ -93,6 +103,7 @@ uint64_t ParseId(std::string_view text, bool has_signed_ids) {
   text = StripWhitespace(text);
   if (const auto id = ParseNumber<uint64_t>(text)) return *id;
   if (const auto id = ParseNumber<int64_t>(text)) return ConvertSignedId(*id, has_signed_ids);
+  if (const auto id = ParseWholeDecimal(text)) return ConvertSignedId(*id, has_signed_ids);
   if (text.empty() || text == "null")
     throw Error(ErrorCode::kInvalid, "the ID is null or empty; fill or drop the row");
   const bool is_float = ParseNumber<double>(text) && text.find_first_of(".eE") != std::string_view::npos;
@@ -120,6 +131,7 @@ std::optional<int64_t> ParseExpireTime(std::string_view text) {
 }
 
 float ParseVectorValue(std::string_view text, size_t index) {
+  text = StripWhitespace(text);
   double number = 0;
   const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
   if (text.empty() || end != text.end()) {

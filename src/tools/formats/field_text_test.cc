@@ -2,6 +2,10 @@
 
 #include <gmock/gmock.h>
 
+#include <bit>
+#include <cmath>
+#include <random>
+
 #include "base/error.h"
 #include "protocol/time_limits.h"
 
@@ -21,6 +25,32 @@ TEST(FieldTextTest, ConvertsSignedIdsToTheSameBits) {
   EXPECT_EQ(ParseId(" 010 ", false), 10);
   EXPECT_EQ(FormatId(uint64_t{1} << 63, true).str(), "-9223372036854775808");
   EXPECT_THAT([] { ParseId("-9223372036854775809", true); }, ThrowsError("up to 64 bits"));
+}
+
+TEST(FieldTextTest, AcceptsDecimalIdsThatCannotBeRounded) {
+  EXPECT_EQ(ParseId("300.000000000000000000", false), 300);
+  EXPECT_EQ(ParseId("0E-18", false), 0);
+  for (const char* text : {"3.0", "3.500", ".00", "9007199254740992.00"})
+    EXPECT_THROW(ParseId(text, false), Error) << text;
+}
+
+TEST(FieldTextTest, EqualsStrtodNextToTheMidpointsOfFloat32) {
+  std::mt19937_64 generator(1);
+  std::vector<std::string> numbers = {"-0.0", "0.0", "9.99999999999999999999", "1.5e3",
+                                      "0.00000000000000001"};
+  while (numbers.size() < 300'000) {
+    const float lower = std::ldexp(std::uniform_real_distribution<float>(-10, 10)(generator),
+                                   -static_cast<int>(generator() % 30));
+    const double midpoint = (double{lower} + std::nextafter(lower, INFINITY)) / 2;
+    for (const double value : {std::nextafter(midpoint, -10), midpoint, std::nextafter(midpoint, 10)}) {
+      numbers.push_back(fmt::format("{:.{}f}", value, generator() % 36));
+    }
+  }
+  const std::vector<float> vector = ReadVector(fmt::format("[{}]", fmt::join(numbers, ",")));
+  for (size_t index = 0; index < numbers.size(); ++index) {
+    const auto expected = static_cast<float>(std::strtod(numbers[index].c_str(), nullptr));
+    ASSERT_EQ(std::bit_cast<uint32_t>(vector.at(index)), std::bit_cast<uint32_t>(expected)) << numbers[index];
+  }
 }
 
 TEST(FieldTextTest, ParsesEverySpellingOfOneTime) {

@@ -3,13 +3,13 @@
 #include <simdjson.h>
 
 #include <algorithm>
-#include <cmath>
 #include <utility>
 
 #include "base/error.h"
 #include "protocol/cluster_config.h"
 #include "tools/formats/field_text.h"
 #include "tools/formats/line_reader.h"
+#include "tools/formats/small_decimal.h"
 
 namespace snapknn::formats {
 namespace {
@@ -23,13 +23,6 @@ std::string_view GetText(json::value value) {
   const std::string_view token = value.raw_json_token();
   return token.starts_with('"') ? value.get_string().value()
                                 : token.substr(0, token.find_first_of(kWhitespace));
-}
-
-// simdjson 3.0 returns a wrong value for a number below 1 that has more than 19 significant digits.
-bool HasFewDigits(std::string_view token) {
-  constexpr size_t kMaxDigitCount = 19;
-  return token.size() <= kMaxDigitCount + 2 ||
-         token.find_first_not_of("-0.") >= token.size() - kMaxDigitCount;
 }
 
 // Parses one line at a time, and reuses its buffers.
@@ -95,16 +88,15 @@ class RowParser {
 
   void ParseValues(json::array array) {
     vector_.clear();
+    const char* const line_end = padded_line_.data() + padded_line_.size();
     for (json::value element : array) {
       const std::string_view token = element.raw_json_token();
-      double number = 0;
-      if (HasFewDigits(token) && element.get_double().get(number) == simdjson::SUCCESS &&
-          std::isfinite(static_cast<float>(number))) {
-        vector_.push_back(static_cast<float>(number));
-      } else {
-        vector_.push_back(
-            ParseVectorValue(token.substr(0, token.find_first_of(kWhitespace)), vector_.size()));
+      // get_double of simdjson 3.0 returns a wrong value for a number below 1 with more than 19 digits.
+      float value = 0;
+      if (token.empty() || ParseSmallDecimal({token.data(), line_end}, value) != token.size()) {
+        value = ParseVectorValue(token, vector_.size());
       }
+      vector_.push_back(value);
     }
   }
 

@@ -342,7 +342,9 @@ def exit_on_error(path: str) -> Iterator[None]:
         message = " ".join(
             "".join(character if character.isprintable() else " " for character in str(error)).split()
         )
-        if " columns, got " in message:
+        if " columns, got " in message and '\\"' in message:
+            message += """; quotes must be escaped by doubling, in Spark with option("escape", '"')"""
+        elif " columns, got " in message:
             message += "; give every row the header's columns, and quote values with the separator"
         print(f"{path}: {message or type(error).__name__}", file=sys.stderr, flush=True)
         os._exit(1)  # A normal exit would wait for the decoding threads, which may be blocked.

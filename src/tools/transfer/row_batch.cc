@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <regex>
+#include <utility>
 
 #include "base/error.h"
 #include "protocol/time_limits.h"
@@ -39,7 +40,10 @@ class RowChecker {
 
   // Returns the time to send for the row.
   int64_t ResolveExpireTime(const formats::TableRow& row) {
-    if (!row.has_expire_column) CheckUnreadColumns(row.unread_columns);
+    if (!row.has_expire_column) {
+      CheckUnreadColumns(row.unread_columns);
+      CheckPartitionColumns();
+    }
     if (!row.expire_time_ms) {
       if (source_.kind == RowKind::kUser || !rules_.has_window) return kNeverExpires;
       throw Error(ErrorCode::kInvalid,
@@ -66,6 +70,20 @@ class RowChecker {
     }
   }
 
+  void CheckPartitionColumns() {
+    if (std::exchange(has_checked_partition_columns_, true)) return;
+    for (const std::string& column : source_.partition_columns) {
+      if (rules_.ignored_columns.contains(column) ||
+          (column != rules_.expire_column && !ResemblesExpireTime(column)))
+        continue;
+      throw Error(
+          ErrorCode::kInvalid,
+          "{0} looks like an expire time, but is stored only in directory names; write the table without "
+          "partitioning by it, or pass --ignore-column {0} to drop it",
+          formats::QuoteText(column));
+    }
+  }
+
   [[noreturn]] void ThrowUnreadExpireTime(std::string_view column) const {
     const std::string name = formats::QuoteText(column);
     if (source_.kind == RowKind::kUser) {
@@ -82,6 +100,7 @@ class RowChecker {
   const RowSource& source_;
   const RowRules& rules_;
   NameSet checked_columns_;
+  bool has_checked_partition_columns_ = false;
 };
 
 }  // namespace

@@ -9,8 +9,19 @@
 #include "tools/formats/json_lines.h"
 
 namespace snapknn::transfer {
+namespace {
 
 using formats::FileFormat;
+
+std::set<std::string> ListPartitionColumns(const std::filesystem::path& path) {
+  std::set<std::string> columns;
+  for (const std::string name : path.parent_path()) {
+    if (const size_t size = name.find('='); size != std::string::npos) columns.insert(name.substr(0, size));
+  }
+  return columns;
+}
+
+}  // namespace
 
 std::vector<RowSource> ListRowSources(RowKind kind, const InputFiles& files,
                                       const formats::TableOptions& options, formats::ChunkSize chunk_size) {
@@ -45,6 +56,7 @@ std::vector<RowSource> ListRowSources(RowKind kind, const InputFiles& files,
     const FileFormat format = file_formats[index];
     RowSource& source =
         sources.emplace_back(RowSource{.kind = kind, .name = paths[index], .is_array = is_array(format)});
+    source.partition_columns = ListPartitionColumns(paths[index]);
     if (source.is_array) {
       source.has_ids = !files.ids.empty();
       source.open_reader = std::bind_front(
@@ -55,6 +67,7 @@ std::vector<RowSource> ListRowSources(RowKind kind, const InputFiles& files,
     } else {
       PathList group = {paths[index]};
       while (index + 1 < paths.size() && file_formats[index + 1] == format) group.push_back(paths[++index]);
+      for (const auto& path : group) source.partition_columns.merge(ListPartitionColumns(path));
       if (group.size() > 1) source.name += " to " + group.back().string();
       source.open_reader = std::bind_front(formats::OpenArrowTables, format, group, options, chunk_size);
     }

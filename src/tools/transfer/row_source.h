@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -30,6 +31,8 @@ struct RowSource {
   std::string name;
   bool is_array = false;
   bool has_ids = true;  // Otherwise the row indices are the IDs.
+  // Spark and Hive store these columns in directory names such as day=1, and not in the files.
+  std::set<std::string> partition_columns;
   // Every reader returns the same chunks, unless the files change.
   std::function<std::unique_ptr<formats::TableReader>()> open_reader;
 };
