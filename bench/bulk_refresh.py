@@ -91,7 +91,7 @@ def main() -> None:
         stack.callback(cluster.close)
         cluster.start()
         client = stack.enter_context(snapknn.Client(cluster.endpoints))
-        writers = {
+        writers: dict[str, Callable[[], int]] = {
             "items": lambda: client.upsert_items(np.arange(options.items), draw_vectors(options.items)),
             "users": lambda: client.upsert_users(np.arange(options.users), draw_vectors(options.users)),
         }

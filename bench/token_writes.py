@@ -27,8 +27,9 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
 from tests.support.client import call_with_retries
 from tests.support.cluster import Cluster, Process, list_group_members
+from tests.support.write import Write
 
-NODE_COUNT, DIMENSION = 4, 64
+NODE_COUNT, DIMENSION, USER_COUNT = 4, 64, 1000
 LIVE_ITEMS_PER_WRITER = 25_000
 MAX_PIPELINE_LENGTH = 4000
 MIN_PIPELINE_PERIOD_S = 0.01
@@ -191,9 +192,8 @@ def main() -> None:
         )
         stack.callback(cluster.close)
         cluster.start()
-        user_ids = struct.pack("<1000Q", *range(1000))
-        user_vectors = struct.pack(f"<{1000 * DIMENSION}f", *random.randbytes(1000 * DIMENSION))
-        call_with_retries(lambda: cluster.connect().execute("KNN.WRITE", "USERS", user_ids, user_vectors))
+        users = Write(user_ids=range(USER_COUNT), user_vectors=list(random.randbytes(USER_COUNT * DIMENSION)))
+        call_with_retries(lambda: cluster.connect().send_write(users))
 
         reports: queue.Queue[WriterReport] = stack.enter_context(multiprocessing.Manager()).Queue()
         writers = [

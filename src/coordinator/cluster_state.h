@@ -68,22 +68,23 @@ class ClusterState {
   }
 
   pb::Head head;
-  Table<pb::Lineage> lineage{"lineage/"};        // Row 0 only.
-  Table<pb::Placement> placement{"placement/"};  // Row 0 only.
-  Table<pb::LogRecord> log{"log/"};              // By first position.
-  Table<pb::LogRecord> tokens{"tokens/"};        // The tokens of trimmed log records, by first position.
-  Table<pb::RoundRecord> rounds{"round/"};       // By round number. Rounds without deltas have no row.
+  // docs/formats.md gives each table's key and the lifetime of its rows.
+  Table<pb::Lineage> lineage{"lineage/"};
+  Table<pb::Placement> placement{"placement/"};
+  Table<pb::LogRecord> log{"log/"};
+  Table<pb::LogRecord> tokens{"tokens/"};
+  Table<pb::TokenRun> token_runs{"token_run/"};
+  Table<pb::SourcePage> sources{"source/"};
+  Table<pb::RoundRecord> rounds{"round/"};  // A round without deltas has no row.
   Table<pb::Checkpoint> checkpoints{"checkpoint/"};
   Table<pb::StoredSnapshot> snapshots{"snapshot/"};
-  Table<pb::TokenRun> token_runs{"token_run/"};  // By the last position that they cover.
-  Table<pb::SourcePage> sources{"source/"};      // By page number.
-  Table<pb::ChangeRecord> changes{"changes/"};   // By snapshot.
+  Table<pb::ChangeRecord> changes{"changes/"};
 
-  // Ahead of `head` between the commit of a transaction and its effect on this state.
+  // This sequence is ahead of `head` between the commit of a transaction and its effect on this state.
   uint64_t committed_sequence = 0;
 
-  // Derived from the tables.
-  std::shared_ptr<const rpc::Topology> topology;  // Null until the cluster is created.
+  // The members below are derived from the tables. `topology` is null until the cluster is created.
+  std::shared_ptr<const rpc::Topology> topology;
   SegmentDirectory segments;
   // Nodes that may hold other segments than `segments` says.
   std::set<rpc::NodeId> stale_inventories;

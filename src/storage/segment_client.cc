@@ -11,7 +11,7 @@ namespace {
 // whose loss would lose data, and still lets several peers serve a rebuild.
 constexpr size_t kSuccessorCount = 8;
 
-// Shared with the copies' coroutines, which may outlive the write.
+// A write shares this state with the copies' coroutines, which may outlive the write.
 struct WriteProgress {
   Signal changed;
   std::vector<rpc::NodeId> running;
