@@ -25,7 +25,7 @@ SETTINGS = {"dimension": 8, "k": 5, "metric": "cosine", "window_ms": 100_000}
 FLAGS = ["--shard-count", 6, "--region-count", 2]
 TOKEN = "unpublished"
 # The history of each archive extends that of the one before it.
-ARCHIVE_NAMES = ["0.1.0", "0.1.0-tokens"]
+ARCHIVE_NAMES = ["0.1.0", "0.1.0-tokens", "0.2.0"]
 TOKEN_REVISION, FEED_REVISION = 1, 2
 
 
