@@ -5,6 +5,8 @@
 #include <numeric>
 #include <optional>
 
+#include "index/selection.h"
+
 namespace snapknn::partition {
 namespace {
 
@@ -82,9 +84,27 @@ class RegionGrower {
 
   // The state of the growing region.
   std::vector<bool> has_ball_;
-  Eigen::ArrayXi new_ball_counts_;  // For each cell, the balls that cross it but not yet the region.
-  Eigen::ArrayXf distances_;        // Squared, from the region's first cell, scaled to at most 1.
+  Eigen::ArrayXi new_ball_counts_;  // This many balls cross each cell but not yet the region.
+  // These are the squared distances from the region's first cell, scaled to at most 1.
+  Eigen::ArrayXf distances_;
 };
+
+double MeasureExplainedVariance(const CellSet& cells, std::span<const float> items,
+                                std::span<const uint32_t> labels) {
+  const uint32_t dimension = cells.GetTransform().space.dimension;
+  std::vector<float> total_squares;
+  std::vector<float> residual_squares;
+  Eigen::VectorXf point(dimension);
+  for (size_t row = 0; row < labels.size(); ++row) {
+    cells.GetTransform().TransformRows(items.subspan(row * dimension, dimension), point.data());
+    total_squares.push_back(point.squaredNorm());
+    residual_squares.push_back(
+        (point - Eigen::VectorXf::Map(&cells.GetCentroids()[labels[row] * dimension], dimension))
+            .squaredNorm());
+  }
+  const float total = labels.empty() ? 0 : index::FindQuantile(total_squares, 0.5);
+  return total > 0 ? 1 - index::FindQuantile(residual_squares, 0.5) / total : 0;
+}
 
 }  // namespace
 
@@ -93,7 +113,8 @@ CellProfile MeasureCells(const CellSet& cells, std::span<const float> items, ind
   CellProfile profile;
   // The prior of half an item keeps the load of an unsampled cell positive.
   profile.item_shares.setConstant(cells.GetCellCount(), 0.5);
-  for (const uint32_t cell : cells.LocateRows(items, runner)) ++profile.item_shares[cell];
+  const std::vector<uint32_t> labels = cells.LocateRows(items, runner);
+  for (const uint32_t cell : labels) ++profile.item_shares[cell];
   profile.item_shares /= profile.item_shares.sum();
 
   profile.is_crossed.resize(cells.GetCellCount(), balls.bounds.size());
@@ -104,6 +125,8 @@ CellProfile MeasureCells(const CellSet& cells, std::span<const float> items, ind
   for (const auto column : profile.is_crossed.colwise()) profile.ball_counts += column.cast<int>();
 
   const Eigen::ArrayXd ball_shares = (profile.ball_counts + 1).cast<double>() / (balls.bounds.size() + 1.0);
+  profile.crossed_pair_share = (profile.item_shares * ball_shares).sum();
+  profile.explained_variance_share = MeasureExplainedVariance(cells, items, labels);
   profile.work_shares = profile.item_shares * (kFixedPairsPerItem + pairs_per_item * ball_shares);
   profile.work_shares /= profile.work_shares.sum();
   return profile;

@@ -16,6 +16,10 @@ struct CellProfile {
   Eigen::ArrayXd work_shares;  // Each item costs a fixed amount, and one pair per ball that crosses its cell.
   Eigen::Array<uint8_t, Eigen::Dynamic, Eigen::Dynamic> is_crossed;  // One row per cell, one column per ball.
   Eigen::ArrayXi ball_counts;
+  // This fraction of the pairs of an item and a ball remains after the cells' bounds.
+  double crossed_pair_share;
+  // The cells remove this fraction of the items' median squared distance from the origin.
+  double explained_variance_share;
 };
 
 // `items` should not have been used to train `cells`. Either sample may be empty. `pairs_per_item` is the

@@ -28,6 +28,11 @@ constexpr uint32_t kCoarseCellsPerRegion = 16;
 // The centroids that one item can be compared with in about 1 microsecond, in 64 dimensions.
 constexpr uint32_t kCellBudget = 1280;
 
+// A pair costs about this many multiply-adds per coordinate on data whose blocks prune.
+constexpr double kScannedCoordinateShare = 0.1;
+// Beyond this multiple of the square grid's copies, each further copy of a ball saves little time.
+constexpr double kMaxCopyFactor = 2;
+
 // A packing of one set of cells, with the expected copies of one item, one ball and one search.
 struct Candidate {
   const CellSet* cells;
@@ -45,6 +50,10 @@ uint32_t GetInitialRegionCount(const PlannerInput& input) {
   if (input.region_count > 0) return std::min(input.region_count, input.node_count);
   return std::clamp<uint32_t>(std::lround(std::sqrt(input.node_count)), 1,
                               std::max(input.node_count / kMinGroupSize, 1U));
+}
+
+double GetPairsPerItem(const PlannerInput& input) {
+  return input.user_count + kSearchesPerItem * input.item_count;
 }
 
 // Returns for each region the larger of its share of the memory and its share of the work.
@@ -76,6 +85,32 @@ std::vector<uint32_t> ComputeGroupSizes(const Eigen::ArrayXd& loads, uint32_t no
   return sizes;
 }
 
+// Returns the deliveries per new item that are worth the scan time which `region_count` regions save over the
+// square grid. More regions put more balls on each node and narrow its items, so that blocks get smaller
+// boxes. That helps as far as space can be divided at all. journal/partitioning.md has the measurements.
+double EstimateScanSaving(const PlannerInput& input, const CellProfile& profile, uint32_t region_count) {
+  constexpr double kExponentPerVarianceShare = 0.4;
+  const double scan_cost = GetPairsPerItem(input) * profile.crossed_pair_share * kScannedCoordinateShare *
+                           input.space.dimension / kMultiplyAddsPerDelivery;
+  const double region_ratio = static_cast<double>(GetInitialRegionCount(input)) / region_count;
+  return scan_cost *
+         (1 - std::pow(region_ratio, kExponentPerVarianceShare * profile.explained_variance_share));
+}
+
+// Returns the limit of the mean copies of a ball. It is the square grid's, unless spare memory saves scan
+// time.
+double GetMaxBallCopies(const PlannerInput& input, const CellProfile& profile) {
+  // Uniform data has a share below this one, and gains nothing from smaller blocks.
+  constexpr double kMinExplainedVarianceShare = 0.25;
+  const uint32_t grid_copies = GetInitialRegionCount(input);
+  if (input.ball_sample.ids.empty() || profile.explained_variance_share < kMinExplainedVarianceShare ||
+      EstimateScanSaving(input, profile, 2 * grid_copies) < grid_copies)
+    return grid_copies;
+  const double affordable_copies =
+      static_cast<double>(input.spare_memory_bytes) / GetBallCopyBytes(input.space) / (input.user_count + 1);
+  return std::min(grid_copies + affordable_copies, kMaxCopyFactor * grid_copies);
+}
+
 Candidate CreateCandidate(const PlannerInput& input, const CellSet& cells, const CellProfile& profile,
                           uint32_t region_count) {
   Candidate candidate{.cells = &cells, .regions = PackCells(cells, profile, region_count, input.node_count)};
@@ -93,10 +128,12 @@ Candidate CreateCandidate(const PlannerInput& input, const CellSet& cells, const
   candidate.cost = candidate.item_copies +
                    kSearchesPerItem * (candidate.ball_copies + candidate.search_copies) + routing_cost +
                    kSkewCost * skew;
+  if (candidate.ball_copies > GetInitialRegionCount(input))
+    candidate.cost -= EstimateScanSaving(input, profile, region_count);
   return candidate;
 }
 
-// Raises the region count from the square grid's for as long as a ball has no more copies than in that grid.
+// Raises the region count from the square grid's for as long as the copies of a ball stay within their limit.
 Candidate FindBestCandidate(const PlannerInput& input, const CellSet& cells, const CellProfile& profile) {
   const uint32_t initial_count = GetInitialRegionCount(input);
   const uint32_t max_count = std::min<size_t>(
@@ -106,7 +143,7 @@ Candidate FindBestCandidate(const PlannerInput& input, const CellSet& cells, con
   while (region_count < max_count) {
     region_count = std::min<uint32_t>(std::ceil(region_count * kRegionCountStep), max_count);
     Candidate candidate = CreateCandidate(input, cells, profile, region_count);
-    if (candidate.ball_copies > initial_count) break;
+    if (candidate.ball_copies > GetMaxBallCopies(input, profile)) break;
     if (candidate.cost < best.cost) best = std::move(candidate);
   }
   return best;
@@ -153,7 +190,8 @@ PlannerOutput CreateOutput(const Candidate& candidate) {
       centroids.insert(centroids.end(), centroid.begin(), centroid.end());
     }
   }
-  return {RegionMap(CellSet(transform, std::move(centroids)), cell_counts), candidate.group_sizes};
+  return {RegionMap(CellSet(transform, std::move(centroids)), cell_counts), candidate.group_sizes,
+          candidate.ball_copies};
 }
 
 }  // namespace
@@ -180,12 +218,11 @@ PlannerOutput CreatePlan(const PlannerInput& input, ParallelRunner& runner) {
   }
 
   const std::vector<CellSet> cell_sets = TrainCellSets(input, halves[0], runner);
-  const double pairs_per_item = input.user_count + kSearchesPerItem * input.item_count;
   std::optional<Candidate> best;
   for (const CellSet& cells : cell_sets) {
     if (best && cells.GetCellCount() < region_count) continue;
     Candidate candidate = FindBestCandidate(
-        input, cells, MeasureCells(cells, halves[1], input.ball_sample, pairs_per_item, runner));
+        input, cells, MeasureCells(cells, halves[1], input.ball_sample, GetPairsPerItem(input), runner));
     if (!best || candidate.cost < best->cost) best = std::move(candidate);
   }
   return CreateOutput(*best);

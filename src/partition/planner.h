@@ -12,13 +12,16 @@ struct PlannerInput {
   uint64_t item_count = 0;
   uint64_t user_count = 0;
   std::span<const float> item_sample;
-  index::BallSpan ball_sample;  // Empty until users have been searched.
+  index::BallSpan ball_sample;  // It is empty until users have been searched.
   uint64_t seed = 0;
+  // The memory, summed over all nodes, that may pay for more copies of the balls than a square grid has.
+  uint64_t spare_memory_bytes = 0;
 };
 
 struct PlannerOutput {
   RegionMap regions;
-  std::vector<uint32_t> group_sizes;  // One per region; the sum is node_count.
+  std::vector<uint32_t> group_sizes;  // Each region has one, and their sum is node_count.
+  double copies_per_ball = 1;         // This is the mean over the sample.
 };
 
 struct SampleSizes {
@@ -26,11 +29,14 @@ struct SampleSizes {
   size_t ball_count;
 };
 
+// Returns the memory that one copy of a ball takes while its vector is cached.
+inline size_t GetBallCopyBytes(Space space) { return 5 * size_t{space.dimension} + 60; }
+
 // Returns the sample sizes that CreatePlan can use. It accepts any smaller sample, including an empty one.
 SampleSizes GetSampleSizes(Space space, uint32_t node_count);
 
-// Deterministic for a given input. There are at most node_count regions, fewer than requested if the sample
-// has too few distinct items, and one if it has none. Without balls, there are about sqrt(node_count).
+// The result depends only on the input. There are at most node_count regions, fewer than requested if the
+// sample has too few distinct items, and one if it has none. Without balls, there are about sqrt(node_count).
 // docs/partitioning.md has the cost model.
 PlannerOutput CreatePlan(const PlannerInput& input, ParallelRunner& runner);
 

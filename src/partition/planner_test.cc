@@ -91,6 +91,27 @@ TEST(PlannerTest, UsesASquareGridOfFewCellsWhenNothingPrunes) {
   }
 }
 
+TEST(PlannerTest, SpendsSpareMemoryOnRegionsOnlyIfThatSavesScanTime) {
+  const auto count_regions = [](workload::Distribution distribution, uint64_t user_count,
+                                double spare_copies) {
+    const auto source = workload::CreateSyntheticSource({.distribution = distribution});
+    const Sample sample(*source, 0, 8000, 200, 1);
+    PlannerInput input = sample.CreateInput(16);
+    input.user_count = user_count;
+    input.item_count = 7 * user_count;
+    input.spare_memory_bytes = spare_copies * user_count * GetBallCopyBytes(kSpace);
+    const PlannerOutput plan = CreateCheckedPlan(input);
+    EXPECT_LE(plan.copies_per_ball, 4 + spare_copies);
+    return plan.group_sizes.size();
+  };
+  using enum workload::Distribution;
+  EXPECT_EQ(count_regions(kOverlapping, 3'000'000, 0), 4);
+  EXPECT_EQ(count_regions(kOverlapping, 3'000'000, 1.5), 5);
+  EXPECT_EQ(count_regions(kOverlapping, 3'000'000, 100), 8);
+  EXPECT_EQ(count_regions(kOverlapping, 30'000, 100), 4);
+  EXPECT_EQ(count_regions(kIsotropic, 3'000'000, 100), 4);
+}
+
 TEST(PlannerTest, UsesSmallGroupsForSeparatedTopics) {
   const auto source = workload::CreateSyntheticSource({.distribution = workload::Distribution::kSeparated});
   const PlannerOutput plan = CreateCheckedPlan(Sample(*source, 0, 32'768, 4096, 0.4).CreateInput(500));
