@@ -19,6 +19,7 @@ struct RunOptions {
   std::vector<std::string> phases = {"match", "search", "initial", "update"};
   size_t batch_count = 1;
   size_t snapshot_count = 1;
+  uint64_t cache_budget_bytes = UINT64_MAX;
 };
 
 // Returns CPU time, so that versions can be compared while they share one core and its noise.
@@ -34,26 +35,37 @@ class NodeBenchmark {
       : workload_(workload),
         shape_(workload.shape),
         options_(options),
-        balls_(shape_.space),
-        items_(shape_.space) {}
+        cache_(store::CreateScratchFile(std::filesystem::temp_directory_path())),
+        balls_(shape_.space, cache_),
+        items_(shape_.space, cache_) {
+    cache_.SetBudget(options.cache_budget_bytes);
+  }
 
   void RunPhases() {
     fmt::print("{} items, {} balls, {} new items, {} home queries, {} remote queries\n",
                workload_.items.ids.size(), workload_.balls.ids.size(), workload_.new_items.ids.size(),
                workload_.home_queries.ids.size(), workload_.remote_queries.ids.size());
+    const double initial_bytes = MeasureIndexBytes();
     const double build_seconds = MeasureSeconds([&] {
       const RowSet& balls = workload_.balls;
       if (HasPhase("match")) balls_.InsertBalls({balls.ids, balls.vectors, balls.bounds}, runner_);
-      if (HasPhase("search") || HasPhase("initial"))
+      if (HasPhase("search") || HasPhase("initial") || HasPhase("single"))
         items_.InsertItems({workload_.items.ids, workload_.items.vectors}, runner_);
       PublishItems();
     });
     fmt::print("build    {:7.3f} s\n", build_seconds);
     std::fflush(stdout);
     for (size_t snapshot = 0; snapshot < options_.snapshot_count; ++snapshot) MeasurePhases();
+    fmt::print("{:.1f} resident bytes per row outside the cache\n",
+               (MeasureIndexBytes() - initial_bytes) / (balls_.GetSize() + items_.GetSize()));
   }
 
  private:
+  double MeasureIndexBytes() const {
+    PurgeFreedMemory();
+    return static_cast<double>(ReadResidentBytes() - cache_.GetResidentBytes());
+  }
+
   void MeasurePhases() {
     if (HasPhase("match")) {
       MeasureJoin("match", shape_.match_pair_count, [&] {
@@ -73,6 +85,14 @@ class NodeBenchmark {
     if (HasPhase("initial")) {
       MeasureJoin("initial", workload_.items.ids.size() * workload_.initial_queries.ids.size(),
                   [&] { SearchBalls(workload_.initial_queries, 1, home_limit); });
+    }
+    if (HasPhase("single")) {
+      constexpr size_t kQueryCount = 100;
+      MeasureJoin("single", workload_.items.ids.size() * kQueryCount, [&] {
+        for (size_t query = 0; query < std::min(kQueryCount, workload_.initial_queries.ids.size()); ++query)
+          results_.push_back(items_.SearchBalls(
+              workload_.initial_queries.GetRows(query, 1, shape_.space.dimension), {home_limit, runner_}));
+      });
     }
     if (HasPhase("update")) fmt::print("update   {:7.3f} s\n", MeasureSeconds([&] { ReplaceRows(); }));
   }
@@ -141,6 +161,7 @@ class NodeBenchmark {
   const NodeWorkload::Shape& shape_;
   const RunOptions& options_;
   ParallelRunner runner_;
+  store::RowCache cache_;
   index::BallIndex balls_;
   index::VersionedItemIndex items_;
   size_t snapshot_ = 0;
@@ -166,12 +187,14 @@ int RunBenchmark(int argc, char** argv) {
   app.add_option("--length-spread", workload_options.length_spread,
                  "Deviation of log(item length), for files");
   app.add_option("--cache", cache_path, "Read the workload from this file if it exists, and else write it");
-  app.add_option("--phases", options.phases, "Phases to run")->delimiter(',');
+  app.add_option("--phases", options.phases, "Any of match, search, initial, single and update")
+      ->delimiter(',');
   app.add_option("--batches", options.batch_count, "Rounds per snapshot")->check(CLI::PositiveNumber);
   app.add_option("--snapshots", options.snapshot_count, "Runs of the phases");
+  app.add_option("--cache-budget", options.cache_budget_bytes, "Bytes of vectors that stay in memory");
   CLI11_PARSE(app, argc, argv);
   workload_options.space.metric = ParseMetric(metric);
-  SetAllocatorMode(AllocatorMode::kFast);
+  SetAllocatorMode(options.cache_budget_bytes == UINT64_MAX ? AllocatorMode::kFast : AllocatorMode::kCompact);
   const bool is_cached = std::filesystem::exists(cache_path);
   ThreadPool pool(std::thread::hardware_concurrency());
   const NodeWorkload workload =

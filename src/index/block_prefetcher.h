@@ -12,7 +12,8 @@ class BlockPrefetcher {
   // many.
   void RecordUse(size_t word_count) {
     constexpr size_t kMaxWordCount = 16;
-    expected_word_count_ = std::max(std::min(word_count, kMaxWordCount), expected_word_count_ - 1);
+    if (std::min(word_count, kMaxWordCount) > expected_word_count_) ++expected_word_count_;
+    if (word_count < expected_word_count_) --expected_word_count_;
   }
 
   // Completes the prefetch of the previous block, and starts that of `block`.

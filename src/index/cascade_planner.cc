@@ -11,11 +11,12 @@ struct LinearCost {
   float constant;
   float per_word;
 };
+// The cost of a call includes loading the rows' codes from memory.
 constexpr LinearCost kBlockQueryCost{3, 2};
-constexpr LinearCost kBlockCallCost{30, 12};
+constexpr LinearCost kBlockCallCost{30, 100};
 constexpr LinearCost kStripQueryCost{1, 1.15F};
 constexpr LinearCost kEstimateQueryCost{15, 3};
-constexpr LinearCost kStripCallCost{60, 5};
+constexpr LinearCost kStripCallCost{150, 20};
 
 constexpr size_t kAveragedSampleCount = 32;
 constexpr size_t kSampleIntervalStep = 1024;

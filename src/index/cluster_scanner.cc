@@ -129,8 +129,10 @@ void ClusterScanner::ScanNode(const TreeNode& node, kernel::BoxTest test, size_t
 }
 
 void ClusterScanner::ScanLeaf(const TreeNode& leaf, const kernel::BoxTest& test) {
+  constexpr size_t kPrefetchDistance = 2;
   leaf.wasted_pair_count.fetch_add(test.query_count * leaf.changed_row_count, std::memory_order_relaxed);
   skipped_box_count_ = 0;
+  for (const CodeBlock& block : leaf.blocks) PrefetchFloats(&block, 2 * sizeof(block.box) / sizeof(float));
   // Few queries reach only some of the blocks, and the others should not be prefetched.
   absl::InlinedVector<const CodeBlock*, RowLocator::kMaxLeafSize / kBlockRowCount> blocks;
   for (const CodeBlock& block : leaf.blocks) {
@@ -139,9 +141,10 @@ void ClusterScanner::ScanLeaf(const TreeNode& leaf, const kernel::BoxTest& test)
         kernel_.filter_by_box(test, block.box, block_list_.data()) > 0)
       blocks.push_back(&block);
   }
-  for (size_t index = 0; index < blocks.size(); ++index) {
+  for (size_t index = 0, prefetched_count = 0; index < blocks.size(); ++index) {
     CountIterationAndYield();
-    if (index + 1 < blocks.size()) prefetcher_.SelectBlock(*blocks[index + 1]);
+    while (prefetched_count < std::min(blocks.size(), index + kPrefetchDistance + 1))
+      prefetcher_.SelectBlock(*blocks[prefetched_count++]);
     const QueryList list = SelectBlockQueries(*blocks[index], test);
     if (list.size > 0) prefetcher_.RecordUse(ScanBlock(*blocks[index], list));
   }

@@ -43,6 +43,20 @@ ResidualSample MeasureAllRows(const RowPoints& sample, std::vector<float> center
   return residuals;
 }
 
+// The widest coordinates decide the scale, so their ranges are centered. Outliers may not move the center
+// far.
+std::vector<float> ChooseBackgroundCenter(const RowPoints& sample, size_t width) {
+  constexpr float kMaxOffset = 0.5F;
+  std::vector<float> center(width);
+  std::vector<float> values(sample.tolerances.size());
+  for (size_t axis = 0; axis < kernel::kBoxWidth; ++axis) {
+    for (size_t row = 0; row < values.size(); ++row) values[row] = sample.points[row * width + axis];
+    const float lower = FindQuantile(values, 0.001);
+    center[axis] = std::clamp(std::midpoint(lower, FindQuantile(values, 0.999)), -kMaxOffset, kMaxOffset);
+  }
+  return center;
+}
+
 float MeasureLength(std::span<const float> point) {
   return std::sqrt(std::inner_product(point.begin(), point.end(), point.begin(), 0.0F));
 }
@@ -83,7 +97,7 @@ Cluster CreateCluster(ResidualSample residuals, float max_distance, bool has_sam
       residuals.finite_tolerances.empty() ? 0 : FindQuantile(residuals.finite_tolerances, 0.5);
   // The fewer rows were sampled, the more the largest of all rows exceeds the largest of them.
   const float headroom = 1 + 2 / std::sqrt(static_cast<float>(residuals.scales.size()));
-  const float scale = std::min(headroom * std::ranges::max(residuals.scales),
+  const float scale = std::min(headroom * FindQuantile(residuals.scales, 0.998),
                                kMaxMedianRatio * FindQuantile(residuals.scales, 0.5));
   // Finer codes would only resolve the rounding errors of the points and of the tolerances.
   const float min_scale =
@@ -130,8 +144,8 @@ std::vector<Cluster> TrainClusters(const RowPoints& sample, size_t row_count, co
     return options.needs_sample_trees && sampled_count * row_count >= kMinSampledClusterSize * lengths.size();
   };
   std::vector<Cluster> clusters;
-  clusters.push_back(CreateCluster(MeasureAllRows(sample, std::vector<float>(width), options), kInfinity,
-                                   has_sample(lengths.size())));
+  clusters.push_back(CreateCluster(MeasureAllRows(sample, ChooseBackgroundCenter(sample, width), options),
+                                   kInfinity, has_sample(lengths.size())));
   for (ResidualSample& group : SelectSeparateGroups(groups, lengths.size(), options)) {
     const size_t size = group.lengths.size();
     if (size < kMinMeasuredGroupSize) group.scales.assign(kMinMeasuredGroupSize, typical_scale);

@@ -21,7 +21,7 @@ struct ClusterOptions {
 // Returns the number of rows that TrainClusters needs of an index with `row_count` rows.
 size_t GetTrainingSampleSize(size_t row_count);
 
-// Returns the background cluster, which is centered at the origin and accepts any row, followed by one
+// Returns the background cluster, which accepts any row, followed by one
 // cluster for each separate group of rows. Data without such groups has only the background cluster.
 std::vector<Cluster> TrainClusters(const RowPoints& sample, size_t row_count, const ClusterOptions& options,
                                    ParallelRunner& runner);

@@ -73,6 +73,13 @@ double ComputeLength(uint32_t dimension, const float* vector) {
   for (size_t index = 0; index < count; ++index) point[index] = static_cast<float>(values[index]);
 }
 
+// Returns the rank of the principal component that becomes coordinate `axis`. A kernel may limit the sum of
+// two adjacent codes, so the box's coordinates pair large components with small ones.
+size_t GetComponentRank(size_t axis) {
+  if (axis >= kernel::kBoxWidth) return axis;
+  return axis % 2 == 0 ? axis / 2 : kernel::kBoxWidth - 1 - axis / 2;
+}
+
 std::vector<double> ComputeLengths(uint32_t dimension, std::span<const float* const> vectors) {
   std::vector<double> lengths;
   for (const float* vector : vectors) lengths.push_back(ComputeLength(dimension, vector));
@@ -156,7 +163,7 @@ void CoordinateTransform::FitRotation(std::span<const double> rows) {
   for (Eigen::Index input = 0; input < dimension; ++input) {
     for (Eigen::Index output = 0; output < dimension; ++output) {
       rotation_[(output / kRotationPanelWidth * dimension + input) * kRotationPanelWidth +
-                output % kRotationPanelWidth] = components(input, dimension - 1 - output);
+                output % kRotationPanelWidth] = components(input, dimension - 1 - GetComponentRank(output));
     }
   }
 }

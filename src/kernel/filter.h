@@ -88,8 +88,9 @@ struct PairEstimates {
 };
 
 struct CodeLimits {
-  float max_code;    // No code has a larger magnitude.
-  float max_length;  // No vector of codes is longer.
+  float max_code;            // No code has a larger magnitude.
+  float max_length;          // No vector of codes is longer.
+  float max_pair_sum = 255;  // The magnitudes of codes 2i and 2i + 1 have no larger sum.
 };
 
 // No list that is passed may be empty.

@@ -6,9 +6,9 @@ namespace snapknn::kernel {
 namespace {
 
 struct Avx2 : AvxVectors {
-  // vpmaddubsw saturates above 2 * 255 * 64. Each half of a sum has 16 bits and may wrap on the way, but
+  // vpmaddubsw saturates above 255 * 128. Each half of a sum has 16 bits and may wrap on the way, but
   // ends within +-181 * 181.
-  static constexpr CodeLimits kRowLimits{64, 180.9F};
+  static constexpr CodeLimits kRowLimits{127, 180.9F, 128};
   static constexpr CodeLimits kQueryLimits{127, 180.9F};
 
   static Ints AddProducts(Ints sums, Ints unsigned_codes, Ints signed_codes) {

@@ -20,17 +20,21 @@ constexpr float kRoundingOffset = 0x1.8p23F;
   float squared_length = 0;
   // Floats that are not negative have the order of their bits.
   int32_t max_magnitude = 0;
-#pragma clang loop vectorize_width(16) interleave_count(1)
-  for (size_t axis = 0; axis < width; ++axis) {
-    const float value = residual.point[axis] - residual.center[axis];
-    squared_length += value * value;
-    max_magnitude = std::max(max_magnitude, std::bit_cast<int32_t>(value) & INT32_MAX);
+  int32_t max_pair_sum = 0;
+#pragma clang loop vectorize_width(8) interleave_count(1)
+  for (size_t axis = 0; axis < width; axis += 2) {
+    const float first = std::abs(residual.point[axis] - residual.center[axis]);
+    const float second = std::abs(residual.point[axis + 1] - residual.center[axis + 1]);
+    squared_length += first * first + second * second;
+    max_magnitude =
+        std::max(max_magnitude, std::max(std::bit_cast<int32_t>(first), std::bit_cast<int32_t>(second)));
+    max_pair_sum = std::max(max_pair_sum, std::bit_cast<int32_t>(first + second));
   }
   const float length = std::sqrt(squared_length);
   // Rounding lengthens a vector by at most half a unit per coordinate.
   const float max_length = limits.max_length - std::sqrt(static_cast<float>(width)) / 2;
-  return {length,
-          std::max({std::bit_cast<float>(max_magnitude) / limits.max_code, length / max_length, kMinScale})};
+  return {length, std::max({std::bit_cast<float>(max_magnitude) / limits.max_code, length / max_length,
+                            std::bit_cast<float>(max_pair_sum) / (limits.max_pair_sum - 1), kMinScale})};
 }
 
 using Floats [[gnu::vector_size(sizeof(LevelValues))]] = float;
