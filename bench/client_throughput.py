@@ -208,10 +208,10 @@ def compare_writes(vectors: Vectors, repeat_count: int, directory: Path) -> None
                 client.upsert_items([0], vectors[0])  # Opens the connections between the nodes.
                 times[name].append(measure_seconds(prepare_write(client, vectors, directory)))
                 assert client.take_snapshot().item_count == len(vectors)
-            if script := DECODER_SCRIPTS.get(Path(name).suffix):
-                decode_input = prepare_program(
-                    "python3", "-c", script, create_input(name, vectors, directory)
-                )
+            if decoder := DECODERS.get(Path(name).suffix):
+                path = create_input(name, vectors, directory)
+                files = list(path.iterdir()) if path.is_dir() else [path]
+                decode_input = prepare_program("python3", "-c", DECODER_SCRIPT.format(decoder), *files)
                 times[f"  decoder of {name}"].append(measure_seconds(decode_input))
     print_times("Write", len(vectors), times)
 

@@ -118,7 +118,7 @@ void AddRestoreCommand(CLI::App& app) {
   command.add_option("--directory", options->directory, "The backup")->type_name("DIR")->required();
   command.add_flag("--dry-run", options->is_dry_run, "Check the backup and the cluster, and send nothing");
   command.add_flag("--allow-other-settings", options->allow_other_settings,
-                   "Accept a cluster with another k, metric or window than the backup's");
+                   "Accept a cluster with another k, metric, window or exclusion limit than the backup's");
   AddSendFlags(command, options->send);
   command.callback([options] { transfer::RunRestore(*options); });
 }

@@ -15,7 +15,7 @@ struct ElementType {
   ElementKind kind = ElementKind::kFloat;
   uint32_t size = 4;
   bool is_big_endian = false;
-  int64_t unit_ns = 0;  // With kDatetime.
+  int64_t unit_ns = 0;  // Only kDatetime has a unit.
 };
 
 // Returns NumPy's name, such as "float32".
@@ -35,11 +35,11 @@ struct ArrayLayout {
 
 // Each parser takes the whole file, and throws Error(kInvalid) unless the array fills it exactly.
 
-// Header versions 1 to 3; one or two dimensions; float16/32/64, integers and datetime64.
+// Reads header versions 1 to 3, with one or two dimensions of floats, integers or datetime64.
 ArrayLayout ParseNpyLayout(std::string_view file);
 // Each row is its dimension as an int32, then its float32 values.
 ArrayLayout ParseFvecsLayout(std::string_view file);
-// The row count and the dimension as uint32, then float32 rows.
+// The file has the row count and the dimension as uint32, and then float32 rows.
 ArrayLayout ParseFbinLayout(std::string_view file);
 
 // Returns the version 1 header of a little-endian C-order array. Its size does not depend on the shape.

@@ -400,6 +400,7 @@ def main() -> None:
                 yield from split_file(path, requested, int(chunk_size))
 
     write_sections(list_sections(), QUEUE_SIZES[file_format])
+    os._exit(0)  # Arrow's own threads may still hold Python objects, which is unsafe during a normal exit.
 
 
 if __name__ == "__main__":

@@ -14,7 +14,7 @@ namespace snapknn::verify {
 namespace {
 
 constexpr size_t kPanelUsers = 16;
-constexpr size_t kTileItems = 6;  // 12 AVX2 accumulators.
+constexpr size_t kTileItems = 6;  // A tile needs 12 AVX2 accumulators.
 constexpr size_t kBlockItems = 128 * kTileItems;
 constexpr float kInfinity = std::numeric_limits<float>::infinity();
 
@@ -79,18 +79,18 @@ __attribute__((target_clones("avx512f", "fma", "default"))) bool ComputeTile(
 // Up to kPanelUsers consecutive users.
 struct BruteForce::Panel {
   size_t user_count = 0;
-  std::vector<PanelRow> factors;  // One row per dimension.
+  std::vector<PanelRow> factors;  // There is one row per dimension.
   std::array<double, kPanelUsers> offsets{};
 
   std::mutex mutex;
   std::array<std::priority_queue<Key>, kPanelUsers> best_keys;
-  PanelRow limits{};  // At least the k-th rank key less the user's offset.
+  PanelRow limits{};  // Each is at least the user's k-th rank key less its offset.
 };
 
 struct BruteForce::ItemBlock {
   std::span<const uint64_t> ids;
   std::span<const float> vectors;
-  std::vector<float> factors;  // Padded to whole tiles, like `offsets`.
+  std::vector<float> factors;  // It is padded to whole tiles, like `offsets`.
   std::vector<float> offsets;
 };
 
