@@ -43,7 +43,7 @@ uint64_t ParseByteSize(std::string_view text) {
 std::string FormatByteSize(double byte_count) {
   size_t exponent = 0;
   for (; std::abs(byte_count) >= 1000 && exponent + 1 < kDecimalUnits.size(); ++exponent) byte_count /= 1000;
-  const int decimal_count = exponent > 0 && std::abs(byte_count) < 100 ? 1 : 0;
+  const int decimal_count = exponent == 0 ? 0 : (std::abs(byte_count) < 100) + (std::abs(byte_count) < 10);
   return fmt::format("{:.{}f} {}", byte_count, decimal_count, kDecimalUnits[exponent]);
 }
 

@@ -11,7 +11,7 @@ namespace snapknn {
 // Error(kInvalid).
 uint64_t ParseByteSize(std::string_view text);
 
-// Rounds `byte_count` for a message, as in "850 MB" and "-1.2 GB".
+// Rounds `byte_count` for a message, as in "850 MB" and "-1.23 GB".
 std::string FormatByteSize(double byte_count);
 
 }  // namespace snapknn

@@ -22,7 +22,7 @@ TEST(ByteSizeTest, RejectsAmbiguousAndMalformedSizes) {
 
 TEST(ByteSizeTest, FormatsInTheLargestUnit) {
   EXPECT_EQ(FormatByteSize(850e6), "850 MB");
-  EXPECT_EQ(FormatByteSize(-1.23e9), "-1.2 GB");
+  EXPECT_EQ(FormatByteSize(-1.23e9), "-1.23 GB");
 }
 
 }  // namespace

@@ -12,7 +12,6 @@
 namespace snapknn {
 namespace {
 
-constexpr uint64_t kFileBytesPerReserveByte = 16;
 constexpr uint64_t kReserveStepBytes = 1 << 20;
 
 }  // namespace
@@ -53,8 +52,8 @@ void DiskQuota::RefreshCapacity() {
 
   // The reserve stays released while the disk is nearly full, which is when its space is needed.
   const uint64_t target_bytes =
-      (file_bytes_ / kFileBytesPerReserveByte / kReserveStepBytes + 1) * kReserveStepBytes;
-  if (target_bytes < reserve_bytes_ || (target_bytes > reserve_bytes_ && unused_bytes >= 4 * target_bytes))
+      (static_cast<uint64_t>(kDiskReserveShare * file_bytes_) / kReserveStepBytes + 1) * kReserveStepBytes;
+  if (target_bytes < reserve_bytes_ || (target_bytes > reserve_bytes_ && unused_bytes >= 2 * target_bytes))
     ResizeReserve(target_bytes);
 }
 

@@ -9,9 +9,11 @@
 
 namespace snapknn {
 
-// The quota also holds a reserve: an unlinked file of a sixteenth of the data's size. If another program
-// fills the file system, the reserve's space lets the cluster store removals, and the checkpoints that free
-// more. All methods are thread-safe.
+constexpr double kDiskReserveShare = 0.125;
+
+// The quota also holds a reserve: an unlinked file of kDiskReserveShare of the data's size. If another
+// program fills the file system, the reserve's space lets the cluster store removals, and the checkpoints
+// that free more. All methods are thread-safe.
 class DiskQuota {
  public:
   // `directory` must exist. Throws Error(kStorage).

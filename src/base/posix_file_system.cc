@@ -18,6 +18,8 @@ using std::filesystem::path;
 
 constexpr std::string_view kTemporaryPrefix = ".temporary-";
 constexpr int kDirectoryFlags = O_RDONLY | O_DIRECTORY;
+// The kernel may not be preemptible while it copies to or from the page cache.
+constexpr size_t kMaxTransferBytes = 256 << 10;
 
 bool IsTemporaryName(std::string_view name) {
   return name.starts_with(kTemporaryPrefix) && name.size() > kTemporaryPrefix.size() &&
@@ -57,12 +59,10 @@ void PosixFileSystem::File::Lock() const {
 }
 
 void PosixFileSystem::File::Write(std::string_view contents, DiskQuota& quota) const {
-  // The kernel may not be preemptible while it fills the page cache.
-  constexpr size_t kMaxWriteBytes = 256 << 10;
   while (!contents.empty()) {
     YieldIfDue();
     const ssize_t count =
-        TEMP_FAILURE_RETRY(write(descriptor_, contents.data(), std::min(contents.size(), kMaxWriteBytes)));
+        TEMP_FAILURE_RETRY(write(descriptor_, contents.data(), std::min(contents.size(), kMaxTransferBytes)));
     if (count >= 0) {
       contents.remove_prefix(count);
     } else if (const int code = errno; code != ENOSPC || !quota.ReleaseReserve()) {
@@ -77,8 +77,10 @@ std::string PosixFileSystem::File::Read(uint64_t offset, uint64_t size) const {
   const uint64_t file_size = status.st_size;
   std::string contents(std::min(size, file_size - std::min(offset, file_size)), '\0');
   for (size_t filled = 0; filled < contents.size();) {
+    YieldIfDue();
     const ssize_t count =
-        TEMP_FAILURE_RETRY(pread(descriptor_, &contents[filled], contents.size() - filled, offset + filled));
+        TEMP_FAILURE_RETRY(pread(descriptor_, &contents[filled],
+                                 std::min(contents.size() - filled, kMaxTransferBytes), offset + filled));
     if (count < 0) ThrowSystemError("read", path_);
     if (count == 0) contents.resize(filled);
     filled += count;

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "base/byte_size.h"
+#include "base/disk_quota.h"
 #include "base/error.h"
 #include "engine/size_estimates.h"
 
@@ -18,7 +19,7 @@ constexpr double kUsableDiskShare = 0.95;
 // Obsolete rows may always amount to this share of the live ones, which bounds the rate of checkpoints.
 constexpr double kMinGarbageShare = 0.125;
 // Compaction starts before the usable disk space is exhausted, because writes continue while it runs.
-constexpr double kCompactionStartShare = 0.85;
+constexpr double kCompactionStartShare = 0.8;
 // A heartbeat reports growth after the node's window, and after its own delay.
 constexpr Duration kReportDelay = kRequiredMemoryWindow + 1s;
 
@@ -147,8 +148,10 @@ std::optional<Capacity::Demand> Capacity::GetDiskDemand(const DataGrowth& growth
   const double scratch_bytes = std::max(0.0, rows.spillable_memory - cache_bytes);
   const double peak_bytes =
       (1 + kMinGarbageShare + GetCompactionStepShare()) * rows.checkpoints * GetCopyCount() + scratch_bytes;
-  // A round writes its deltas before it deletes the log.
-  const double measured_bytes = used_disk_bytes_ + growth.byte_count * GetCopyCount();
+  // New data must leave the reserves alone. It exists twice, since a round writes its deltas before it
+  // deletes the log.
+  const double measured_bytes =
+      (1 + kDiskReserveShare) * used_disk_bytes_ + 2 * growth.byte_count * GetCopyCount();
   return Demand{.needed_bytes = std::max(peak_bytes, measured_bytes),
                 .available_bytes = kUsableDiskShare * disk_bytes_};
 }

@@ -34,6 +34,8 @@ class Capacity {
   // Returns whether disk space is short, and obsolete rows take up a good part of it. Only checkpoints free
   // their space.
   bool IsCompactionDue() const;
+  // Returns whether little more than the nodes' reserves is free.
+  bool AreDisksFull() const { return 6 * free_disk_bytes_ < used_disk_bytes_; }
   // Returns how many more shards have room for a checkpoint beside the segments that it will replace.
   size_t CountAllowedCheckpoints() const;
 
