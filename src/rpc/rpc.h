@@ -32,6 +32,11 @@ class Rpc {
   // A handler reports a failure by throwing Error.
   void ServeInline(Method method, std::function<std::string(std::string)> handler);
   void ServeBytes(Method method, std::function<Task<std::string>(std::string)> handler);
+  // Serves a frequent method that usually replies at once. `handler` calls its callback once, and does not
+  // throw.
+  void ServeWithCallback(Method method, std::function<void(std::string, Callback<std::string>)> handler) {
+    handlers_[method] = std::move(handler);
+  }
 
   template <typename Request, typename Handler>
   void Serve(Method method, Handler handler) {
