@@ -12,6 +12,7 @@ namespace {
 
 constexpr uint64_t kRequestBytes = 4 << 20;
 // Each user costs a search, and a request with more than a few seconds of work may delay its snapshot.
+// A bulk write also follows the limit that the cluster announces, as `snapknn import` does.
 constexpr uint64_t kUsersPerRequest = 2048;
 
 pb::WriteRequest EncodeChange(const Dataset& dataset, const Change& change, bool has_window) {
@@ -72,8 +73,13 @@ void ChangeWriter::WriteChange(const Change& change, const WriteLabel& label) {
   const size_t request_count =
       1 + std::max(row_count / rows_per_request_, change.user_updates.size() / kUsersPerRequest);
   SendRequests(request_count, [&](client::Client& client, size_t index) {
-    ledger_.RecordWrite(SliceChange(change, index, request_count), label,
-                        [&](const Change& part) { return SendChange(client, part); });
+    const Change slice = SliceChange(change, index, request_count);
+    const uint64_t user_limit = label.is_bulk ? client.GetRequestLimits().user_count : UINT64_MAX;
+    const size_t part_count = 1 + slice.user_updates.size() / user_limit;
+    for (size_t part_index = 0; part_index < part_count; ++part_index) {
+      ledger_.RecordWrite(SliceChange(slice, part_index, part_count), label,
+                          [&](const Change& part) { return SendChange(client, part); });
+    }
   });
 }
 
