@@ -101,6 +101,7 @@ SearchCounts SearchItems(const RowTable& table, const CodeIndex& codes, View vie
     CandidateRanker ranker(table, codes, view, batch, mode);
     ClusterScanner scanner(codes, ranker.GetBatch(), view, ranker, stop);
     ScanClusters(codes.GetClusterSet(), ranker, scanner);
+    if (stop.stop_requested()) break;
     ranker.FinishQueries([&](size_t query, std::span<const Neighbor> hits, bool is_proven) {
       if (is_proven) return visit(indices[query], hits);
       open_indices.push_back(indices[query]);

@@ -88,7 +88,8 @@ JoinResult VersionedItemIndex::SearchBalls(BallSpan balls, const JoinOptions& op
 }
 
 std::vector<std::vector<Neighbor>> VersionedItemIndex::SearchPublished(std::span<const ItemQuery> queries,
-                                                                       ParallelRunner& runner) const {
+                                                                       ParallelRunner& runner,
+                                                                       const std::stop_token& stop) const {
   std::vector<std::vector<Neighbor>> results(queries.size());
   if (queries.empty() || codes_.IsEmpty()) return results;
   size_t limit_sum = 0;
@@ -97,7 +98,7 @@ std::vector<std::vector<Neighbor>> VersionedItemIndex::SearchPublished(std::span
   runner.RunTasks(part_count, [&](size_t part) {
     const size_t first = part * queries.size() / part_count;
     const size_t end = (part + 1) * queries.size() / part_count;
-    SearchItems(table_, codes_, kPublishedView, queries.subspan(first, end - first), {},
+    SearchItems(table_, codes_, kPublishedView, queries.subspan(first, end - first), stop,
                 [&](size_t query, std::span<const Neighbor> hits) {
                   results[first + query].assign(hits.begin(), hits.end());
                 });

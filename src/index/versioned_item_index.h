@@ -55,9 +55,11 @@ class VersionedItemIndex {
   // items count toward no limit.
   JoinResult SearchBalls(BallSpan balls, const JoinOptions& options,
                          std::span<const std::span<const uint64_t>> excluded_ids = {}) const;
-  // Returns each query's hits in the published snapshot, in ascending order.
+  // Returns each query's hits in the published snapshot, in ascending order. After a stop, the hits are
+  // incomplete.
   std::vector<std::vector<Neighbor>> SearchPublished(std::span<const ItemQuery> queries,
-                                                     ParallelRunner& runner) const;
+                                                     ParallelRunner& runner,
+                                                     const std::stop_token& stop = {}) const;
 
  private:
   RowTable table_;
