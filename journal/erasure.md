@@ -27,8 +27,9 @@ meets each deletion before the vectors that it ends. That makes one rule for tri
 A pass runs twice per timeout, and only if a user was deleted. It reads one copy of all user edits. Where every shard has a deletion, it
 rewrites about as many bytes as a checkpoint of all users. That was not measured at scale.
 
-The user's ID, list and exclusions remain until the next checkpoint of the shard. A list's scores, with the items' vectors, say much
-about the erased vector.
+The first version erased only the vector. But a list holds 82 exact scores against items with known vectors, which determine a
+vector of 64 dimensions. So the keys are now overwritten too. That breaks the list's order, but applying an edit needs only its length.
+The user's ID and exclusions remain until the next checkpoint of the shard.
 
 ## What the tests found
 

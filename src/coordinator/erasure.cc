@@ -11,6 +11,8 @@ namespace {
 
 // A call can fail because a trim has just deleted one of its segments.
 constexpr int kAttemptCount = 3;
+// This bounds the coordinator's memory after a mass deletion.
+constexpr size_t kMaxRangeCount = 1 << 20;
 
 }  // namespace
 
@@ -68,19 +70,26 @@ Task<> Erasure::EraseVectors() {
   };
   const size_t concurrency = state_.topology->GetLiveNodes().size();
   Targets targets;
-  const auto search_shard = [&](size_t shard) -> Task<> {
-    co_await run_attempts([&] { return FindTargets(shard, targets); });
-  };
-  co_await RunConcurrently(term_.GetRuntime(), state_.topology->GetShardCount(), search_shard, concurrency);
   const auto rewrite_next_segment = [&](size_t) -> Task<> {
     const auto target = targets.extract(targets.begin());
     co_await run_attempts([&] { return RewriteSegment(target.mapped()); });
   };
-  co_await RunConcurrently(term_.GetRuntime(), targets.size(), rewrite_next_segment, concurrency);
+  // Several shards share a segment, so the rewriting waits until many have been searched.
+  const size_t shard_count = state_.topology->GetShardCount();
+  for (size_t first_shard = 0, range_count = 0; first_shard < shard_count; first_shard += concurrency) {
+    const auto search_shard = [&](size_t index) -> Task<> {
+      co_await run_attempts([&] { return FindTargets(first_shard + index, targets, range_count); });
+    };
+    co_await RunConcurrently(term_.GetRuntime(), std::min(concurrency, shard_count - first_shard),
+                             search_shard);
+    if (range_count < kMaxRangeCount && first_shard + concurrency < shard_count) continue;
+    co_await RunConcurrently(term_.GetRuntime(), targets.size(), rewrite_next_segment, concurrency);
+    range_count = 0;
+  }
   if (failure) throw Error(*failure);
 }
 
-Task<> Erasure::FindTargets(uint32_t shard, Targets& targets) {
+Task<> Erasure::FindTargets(uint32_t shard, Targets& targets, size_t& range_count) {
   pb::FindErasableRequest request;
   request.set_shard(shard);
   *request.mutable_links() = retention_.ListAllSegments(shard).links();
@@ -95,6 +104,7 @@ Task<> Erasure::FindTargets(uint32_t shard, Targets& targets) {
       request, {timeout, term_.GetStopToken()});
   for (int index = 0; index < vectors.sections_size(); ++index) {
     if (vectors.sections(index).offsets().empty()) continue;
+    range_count += vectors.sections(index).offsets_size();
     const pb::Chain::Link& link = request.links(index);
     const Target target{link.location().segment(), link.round(), shard};
     targets.try_emplace(storage::SegmentId::FromMessage(target.segment.id()), target)

@@ -40,7 +40,8 @@ class Erasure {
   // Returns the snapshots that a lookup or an export can still read, oldest first.
   std::vector<const pb::StoredSnapshot*> ListReadableSnapshots() const;
   Task<> EraseVectors();
-  Task<> FindTargets(uint32_t shard, Targets& targets);
+  // Adds the erasable byte ranges of `shard` to `targets`, and their number to `range_count`.
+  Task<> FindTargets(uint32_t shard, Targets& targets, size_t& range_count);
   Task<> RewriteSegment(const Target& target);
   void ReplaceSegment(Transaction& transaction, const Target& target, const pb::StoredSegment& replacement);
 

@@ -8,6 +8,16 @@
 #include "engine/user_edit.h"
 
 namespace snapknn::engine {
+namespace {
+
+// Adds `field`, which is a part of the section's `contents`, unless it is erased already.
+void AddRange(pb::ErasableSection& section, std::string_view contents, std::string_view field) {
+  if (field.find_first_not_of('\0') == std::string_view::npos) return;
+  section.add_offsets(field.data() - contents.data());
+  section.add_sizes(field.size());
+}
+
+}  // namespace
 
 VectorEraser::VectorEraser(Runtime& runtime, rpc::Rpc& rpc, storage::SegmentClient& segments,
                            uint32_t dimension)
@@ -37,10 +47,14 @@ Task<pb::ErasableVectors> VectorEraser::FindErasableVectors(pb::FindErasableRequ
       for (const char* input = edits.data(); input < edits.data() + edits.size();) {
         const UserEdit edit = UserEdit::DecodeEdit(input, dimension_);
         if (edit.state == UserState::kAbsent) deletion_rounds[edit.user_id] = link->round();
-        if (edit.vector.find_first_not_of('\0') == std::string_view::npos) continue;
         const auto deletion = deletion_rounds.find(edit.user_id);
-        if (deletion != deletion_rounds.end() && deletion->second <= readable_round)
-          section.add_offsets(edit.vector.data() - edits.data());
+        if (deletion == deletion_rounds.end() || deletion->second > readable_round) continue;
+        AddRange(section, edits, edit.vector);
+        // The scores of a list determine the vector. Zeros break the list's order, so no readable snapshot
+        // may contain any version of it.
+        if (deletion->second > request.readable_rounds(0)) continue;
+        AddRange(section, edits, edit.bounds);
+        AddRange(section, edits, edit.added_entries);
       }
     });
   }
@@ -54,12 +68,12 @@ Task<pb::StoredSegment> VectorEraser::EraseVectors(pb::EraseVectorsRequest reque
   std::vector<storage::Section> sections;
   co_await RunJob(runtime_, Pool::kStorage, [&] {
     sections = storage::DecodeSegment(std::exchange(file, {}));
-    const size_t vector_bytes = dimension_ * sizeof(float);
     for (const pb::ErasableSection& erasable : request.sections()) {
       const auto section = std::ranges::find(sections, erasable.key(), &storage::Section::key);
-      for (const uint64_t offset : erasable.offsets()) {
-        SNAPKNN_CHECK(section != sections.end() && offset + vector_bytes <= section->contents.size());
-        section->contents.replace(offset, vector_bytes, vector_bytes, '\0');
+      for (int index = 0; index < erasable.offsets_size(); ++index) {
+        SNAPKNN_CHECK(section != sections.end() &&
+                      erasable.offsets(index) + erasable.sizes(index) <= section->contents.size());
+        std::fill_n(section->contents.data() + erasable.offsets(index), erasable.sizes(index), '\0');
       }
     }
   });

@@ -5,7 +5,7 @@ import pytest
 
 from tests.support.checked_cluster import CheckedCluster
 from tests.support.client import wait_until
-from tests.support.stored_vectors import count_files_with_vector, wait_until_erased
+from tests.support.stored_vectors import count_files_with_bytes, count_files_with_vector, wait_until_erased
 from tests.support.write import Write
 
 DIMENSION = 16
@@ -46,6 +46,19 @@ def test_every_vector_of_a_deleted_user_is_erased_once_no_snapshot_contains_it(c
     wait_until_erased(checked.cluster, VECTORS[[7, 100]])
     assert count_files_with_vector(checked.cluster.directory, VECTORS[8]) > 0
     check_lists_after_restart(checked)
+
+
+def test_scores_of_a_deleted_user_are_erased(checked):
+    scores = checked.get_client().get_lists([7]).entries[0].scores
+
+    def count_files_by_score():
+        return [count_files_with_bytes(checked.cluster.directory, (-score).tobytes()) for score in scores]
+
+    assert all(count_files_by_score())
+    checked.send_write(Write(deleted_user_ids=[7]))
+    checked.check_snapshot()
+    checked.check_snapshot()
+    wait_until(lambda: not any(count_files_by_score()), "no file holds the scores")
 
 
 def test_user_that_no_snapshot_ever_contained_is_erased(checked):

@@ -11,12 +11,16 @@ from tests.support.cluster import Cluster
 from tests.support.write import pack_vectors
 
 
-def count_files_with_vector(directory: Path, vector: ArrayLike) -> int:
+def count_files_with_bytes(directory: Path, pattern: bytes) -> int:
     file_count = 0
     for path in [*directory.glob("*.segment"), *directory.glob("*/*.segment")]:
         with contextlib.suppress(FileNotFoundError):
-            file_count += pack_vectors(vector) in path.read_bytes()
+            file_count += pattern in path.read_bytes()
     return file_count
+
+
+def count_files_with_vector(directory: Path, vector: ArrayLike) -> int:
+    return count_files_with_bytes(directory, pack_vectors(vector))
 
 
 def wait_until_erased(cluster: Cluster, vectors: Collection[ArrayLike]) -> None:
