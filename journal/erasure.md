@@ -29,7 +29,7 @@ rewrites about as many bytes as a checkpoint of all users. That was not measured
 
 The first version erased only the vector. But a list holds 82 exact scores against items with known vectors, which determine a
 vector of 64 dimensions. So the keys are now overwritten too. That breaks the list's order, but applying an edit needs only its length.
-The user's ID and exclusions remain until the next checkpoint of the shard.
+The user's ID, ball and exclusions remain until the next checkpoint of the shard.
 
 ## What the tests found
 

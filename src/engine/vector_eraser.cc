@@ -53,7 +53,6 @@ Task<pb::ErasableVectors> VectorEraser::FindErasableVectors(pb::FindErasableRequ
         // The scores of a list determine the vector. Zeros break the list's order, so no readable snapshot
         // may contain any version of it.
         if (deletion->second > request.readable_rounds(0)) continue;
-        AddRange(section, edits, edit.bounds);
         AddRange(section, edits, edit.added_entries);
       }
     });
