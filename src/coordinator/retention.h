@@ -32,6 +32,7 @@ class Retention {
 
   // Makes durable and commits the checkpoints that the primaries took of `shards` after the current round.
   Task<> StoreCheckpoints(std::vector<uint32_t> shards);
+  bool AreDisksFull() const { return capacity_.AreDisksFull(); }
   bool IsStoringCheckpoints() const { return is_storing_; }
 
   // Deletes the deltas and checkpoints that no retained snapshot needs. Returns false if some of them did not

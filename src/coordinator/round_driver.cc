@@ -6,6 +6,8 @@
 namespace snapknn::coordinator {
 
 Task<> RoundDriver::DriveRounds() {
+  // On full disks, the orphans of a failed round may be what makes the next one fail.
+  if (retention_.AreDisksFull() && IsCollectionDue()) co_await TrimMetadata();
   while (true) {
     if (steps_.HasEpochEnded()) throw Error(ErrorCode::kTryAgain, "a node has failed");
     // A round replaces log segments by deltas, which must be as durable.
@@ -126,10 +128,12 @@ Task<> RoundDriver::ApplyCommit(std::vector<uint32_t> checkpoint_shards) {
 }
 
 // The segment epoch advances only between rounds and checkpoints, so that no slow one loses its segments. An
-// orphan is deleted after two epochs, and it may hold the vector of a deleted user.
+// orphan is deleted after two epochs, and it may hold the vector of a deleted user, or take the last free
+// space.
 bool RoundDriver::IsCollectionDue() const {
-  const Duration interval = std::min<Duration>(term_.GetTuning().collection_interval,
-                                               std::max<Duration>(term_.GetConfig().erase_timeout / 8, 1s));
+  Duration interval = std::min<Duration>(term_.GetTuning().collection_interval,
+                                         std::max<Duration>(term_.GetConfig().erase_timeout / 8, 1s));
+  if (retention_.AreDisksFull()) interval = std::min<Duration>(interval, term_.GetConfig().failure_timeout);
   return term_.GetTime() - last_collection_time_ >= interval && !retention_.IsStoringCheckpoints();
 }
 
