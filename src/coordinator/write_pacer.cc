@@ -132,7 +132,9 @@ Task<> WritePacer::AdmitWrites(pb::RowCounts rows) {
 void WritePacer::ReleaseRows(const pb::RowCounts& rows) { SubtractRowCounts(reserved_rows_, rows); }
 
 pb::RowCounts WritePacer::GetAllowance() const {
-  if (!IsActive()) return CreateRowCounts(UINT64_MAX, UINT64_MAX);
+  // Pacing may become active while a node holds this allowance, so it covers only a batch of small writes.
+  constexpr uint64_t kInactiveRowCount = 4096;
+  if (!IsActive()) return CreateRowCounts(kInactiveRowCount, kInactiveRowCount);
   if (HasWaiters()) return {};
   const Work remaining = GetRemainingWork();
   const double free_seconds = kBudgetSeconds - remaining[kItems] - remaining[kUsers];
