@@ -1,0 +1,2 @@
+add_executable(compare_file_reads compare_file_reads.cc)
+target_link_libraries(compare_file_reads PRIVATE snapknn_base CLI11::CLI11 uring)
