@@ -13,9 +13,9 @@ struct LinearCost {
 };
 // The cost of a call includes loading the rows' codes from memory.
 constexpr LinearCost kBlockQueryCost{3, 2};
-constexpr LinearCost kBlockCallCost{30, 100};
-constexpr LinearCost kStripQueryCost{1, 1.15F};
-constexpr LinearCost kEstimateQueryCost{15, 3};
+constexpr LinearCost kBlockCallCost{30, 30};
+constexpr LinearCost kStripQueryCost{1, 0.75F};
+constexpr LinearCost kEstimateQueryCost{40, 3};
 constexpr LinearCost kStripCallCost{150, 20};
 
 constexpr size_t kAveragedSampleCount = 32;

@@ -37,7 +37,8 @@ ClusterScanner::ClusterScanner(const CodeIndex& index, const QueryPoints& batch,
       view_(view),
       sink_(sink),
       stop_(std::move(stop)),
-      planner_(shape_),
+      main_planner_(shape_),
+      sample_planner_(shape_),
       chunk_(index.GetTransform(), kernel_, batch),
       block_list_(chunk_.GetCapacity()),
       strip_lists_(kStripCount * chunk_.GetCapacity()),
@@ -95,7 +96,8 @@ void ClusterScanner::SortQueriesByScale(const Cluster& cluster, std::span<const 
   }
 }
 
-void ClusterScanner::ScanSubtree(const CodeTree& tree, const TreeNode& node) {
+void ClusterScanner::ScanSubtree(const CodeTree& tree, const TreeNode& node, bool is_sample) {
+  planner_ = is_sample ? &sample_planner_ : &main_planner_;
   chunk_.SelectTree(tree);
   const size_t count = chunk_.GetBatchIndices().size();
   std::iota(block_list_.begin(), block_list_.begin() + count, 0);
@@ -166,8 +168,8 @@ QueryList ClusterScanner::SelectBlockQueries(const CodeBlock& block, const kerne
 size_t ClusterScanner::ScanBlock(const CodeBlock& block, QueryList list) {
   scanned_pair_count_ += list.size * std::popcount(block.visible_columns[view_]);
   const float extra_reach = chunk_.ComputeExtraReach(block.box);
-  if (planner_.CountQueries(list.size)) SampleFilters(block, list, extra_reach);
-  const Cascade& cascade = planner_.GetCascade();
+  if (planner_->CountQueries(list.size)) SampleFilters(block, list, extra_reach);
+  const Cascade& cascade = planner_->GetCascade();
   const float* tolerances = sink_.GetRowTolerances(block);
   std::array<QueryList, kStripCount> lists;
   for (size_t strip = 0; strip < kStripCount; ++strip)
@@ -207,7 +209,7 @@ void ClusterScanner::SampleFilters(const CodeBlock& block, QueryList list, float
       pass_rates[level] += static_cast<float>(sample.size) / static_cast<float>(kStripCount * sample_size);
     }
   }
-  planner_.AddSample(pass_rates);
+  planner_->AddSample(pass_rates);
 }
 
 void ClusterScanner::SendCandidates(const CodeBlock& block, size_t strip, QueryList list) {

@@ -43,7 +43,7 @@ class ClusterScanner {
   // Encodes those of `queries` that reach the cluster's sphere, and visits each chunk of them.
   void VisitChunks(const Cluster& cluster, std::span<const uint32_t> queries, ChunkVisitor visit);
   // Scans a subtree of one of the cluster's trees for the chunk that is being visited.
-  void ScanSubtree(const CodeTree& tree, const TreeNode& node);
+  void ScanSubtree(const CodeTree& tree, const TreeNode& node, bool is_sample = false);
 
  private:
   // The queries that reach a node, in the layout of kernel::BoxTest.
@@ -71,7 +71,10 @@ class ClusterScanner {
   const View view_;
   CandidateSink& sink_;
   const std::stop_token stop_;
-  CascadePlanner planner_;
+  // Sample trees are scanned with much larger tolerances, so they have their own planner.
+  CascadePlanner main_planner_;
+  CascadePlanner sample_planner_;
+  CascadePlanner* planner_ = &main_planner_;
   QueryChunk chunk_;
   uint64_t scanned_pair_count_ = 0;
   BlockPrefetcher prefetcher_;

@@ -12,7 +12,7 @@ void ScanClusters(const ClusterSet& cluster_set, CandidateRanker& ranker, Cluste
   const std::span<const Cluster> clusters = cluster_set.GetClusters();
   const auto scan_trees = [&](const Cluster& cluster, bool is_sample) {
     for (const auto& [key, tree] : cluster.trees) {
-      if (key.is_sample == is_sample) scanner.ScanSubtree(tree, tree.GetRoot());
+      if (key.is_sample == is_sample) scanner.ScanSubtree(tree, tree.GetRoot(), is_sample);
     }
   };
   const std::vector<uint32_t> nearest_clusters = cluster_set.FindNearestClusters(ranker.GetBatch().points);

@@ -8,29 +8,55 @@ namespace {
 
 using Panel [[gnu::vector_size(LinearMap::kPanelWidth * sizeof(float)), gnu::aligned(4)]] = float;
 
-__attribute__((target_clones("avx512f", "avx2", "default"))) void MultiplyPanels(
-    const float* panels, const float* bias, size_t input_count, size_t stride, const float* inputs,
-    size_t row_count, float* outputs) {
+struct Product {
+  const float* panels;
+  const float* bias;
+  size_t input_count;
+  size_t stride;
+  const float* inputs;
+  size_t row_count;
+  float* outputs;
+};
+
+// Computes the outputs from `column` on, kPanelCount panels at a time, and returns the first column that
+// remains.
+template <size_t kPanelCount>
+[[gnu::always_inline]] inline size_t MultiplyPanels(const Product product, size_t column) {
   constexpr size_t kRowCount = 6;
-  for (size_t first_row = 0; first_row < row_count; first_row += kRowCount) {
-    size_t rows[kRowCount];
-    for (size_t row = 0; row < kRowCount; ++row) rows[row] = std::min(first_row + row, row_count - 1);
-    for (size_t column = 0; column < stride; column += LinearMap::kPanelWidth) {
-      const auto* weights = reinterpret_cast<const Panel*>(panels + column * input_count);
-      Panel sums[kRowCount];
-      for (Panel& sum : sums) sum = *reinterpret_cast<const Panel*>(bias + column);
-      for (size_t input = 0; input < input_count; ++input) {
+  constexpr size_t kWidth = kPanelCount * LinearMap::kPanelWidth;
+  for (; column + kWidth <= product.stride; column += kWidth) {
+    const auto* weights = reinterpret_cast<const Panel*>(product.panels + column * product.input_count);
+    for (size_t first_row = 0; first_row < product.row_count; first_row += kRowCount) {
+      const auto get_row = [&](size_t index) {
+        return std::min(first_row + index / kPanelCount, product.row_count - 1);
+      };
+      Panel sums[kRowCount * kPanelCount];
 #pragma unroll
-        for (size_t row = 0; row < kRowCount; ++row) {
-          sums[row] += weights[input] * inputs[rows[row] * input_count + input];
+      for (size_t index = 0; index < std::size(sums); ++index)
+        sums[index] = reinterpret_cast<const Panel*>(product.bias + column)[index % kPanelCount];
+      for (size_t input = 0; input < product.input_count; ++input) {
+#pragma unroll
+        for (size_t index = 0; index < std::size(sums); ++index) {
+          sums[index] += weights[index % kPanelCount * product.input_count + input] *
+                         product.inputs[get_row(index) * product.input_count + input];
         }
       }
 #pragma unroll
-      for (size_t row = 0; row < kRowCount; ++row) {
-        *reinterpret_cast<Panel*>(outputs + rows[row] * stride + column) = sums[row];
-      }
+      for (size_t index = 0; index < std::size(sums); ++index)
+        reinterpret_cast<Panel*>(product.outputs + get_row(index) * product.stride +
+                                 column)[index % kPanelCount] = sums[index];
     }
   }
+  return column;
+}
+
+// Only AVX-512 has the registers for several panels.
+[[gnu::target("avx512f")]] void MultiplyWithAvx512(const Product& product) {
+  MultiplyPanels<1>(product, MultiplyPanels<4>(product, 0));
+}
+
+[[gnu::target_clones("avx2", "default")]] void MultiplyWithFewRegisters(const Product& product) {
+  MultiplyPanels<1>(product, 0);
 }
 
 }  // namespace
@@ -49,7 +75,8 @@ LinearMap::LinearMap(size_t input_count, std::span<const float> weights, std::sp
 }
 
 void LinearMap::MapRows(const float* inputs, size_t row_count, float* outputs) const {
-  MultiplyPanels(panels_.data(), bias_.data(), input_count_, bias_.size(), inputs, row_count, outputs);
+  const Product product{panels_.data(), bias_.data(), input_count_, bias_.size(), inputs, row_count, outputs};
+  __builtin_cpu_supports("avx512f") ? MultiplyWithAvx512(product) : MultiplyWithFewRegisters(product);
 }
 
 }  // namespace snapknn::kernel
