@@ -18,6 +18,15 @@ pb::RoundRecord AdoptSegments(Transaction& transaction, std::span<const pb::Step
   return record;
 }
 
+// The bytes beside an entry's vectors and exclusions are taken for removed IDs, which reach every node.
+uint64_t EstimateRoundBytes(const pb::LogEntry& entry, const ClusterConfig& config, size_t node_count) {
+  const uint64_t vector_count = entry.item_count() + entry.user_count();
+  const uint64_t row_bytes =
+      std::min(entry.segment().size(), vector_count * sizeof(float) * config.space.dimension +
+                                           (vector_count + entry.exclusion_count()) * 2 * sizeof(uint64_t));
+  return row_bytes + (entry.segment().size() - row_bytes) * node_count;
+}
+
 }  // namespace
 
 bool IsBulkLoad(const ClusterState& state, const pb::SnapshotRecord& gauges) {
@@ -39,7 +48,7 @@ RoundRunner::Round RoundRunner::ChooseRange() const {
     for (const pb::LogEntry& entry : row->second.entries()) {
       SNAPKNN_CHECK(entry.first_position() == round.last_position + 1);
       round.last_position += entry.request_count();
-      byte_count += entry.segment().size();
+      byte_count += EstimateRoundBytes(entry, term_.GetConfig(), state_.topology->GetLiveNodes().size());
       round.entries.push_back(entry);
     }
   }

@@ -26,6 +26,8 @@ class Engine {
   const std::shared_ptr<const rpc::Topology>& GetTopology() const { return topology_; }
   // Returns whether this process has loaded its shards at least once.
   bool IsConfigured() const { return configured_epoch_ > 0; }
+  // The maps of a new epoch's plans may still be missing.
+  const RegionMaps& GetRegionMaps() const { return region_maps_; }
   rpc::NodeId GetSelf() const { return self_; }
   uint64_t GetBallCount() const { return ball_count_; }
   // Returns whether spilled rows were unreadable. Steps then fail until a new epoch has reloaded the state.
@@ -53,7 +55,8 @@ class Engine {
   // state.
   Task<pb::InspectReply> InspectStoredId(pb::InspectRequest request);
   Task<pb::SearchSubjectsReply> ReadSearchSubjects(pb::SearchSubjectsRequest request);
-  Task<pb::SearchItemsReply> SearchItems(pb::SearchItemsRequest request);
+  // After `stop`, the reply is incomplete.
+  Task<pb::SearchItemsReply> SearchItems(pb::SearchItemsRequest request, std::stop_token stop = {});
 
   Task<pb::ExportReply> ExportShard(pb::ExportRequest request);
 

@@ -62,13 +62,13 @@ Task<pb::SearchSubjectsReply> Engine::ReadSearchSubjects(pb::SearchSubjectsReque
   co_return reply;
 }
 
-Task<pb::SearchItemsReply> Engine::SearchItems(pb::SearchItemsRequest request) {
+Task<pb::SearchItemsReply> Engine::SearchItems(pb::SearchItemsRequest request, std::stop_token stop) {
   pb::SearchItemsReply reply;
   co_await state_lock_.RunExclusively(StateLock::Priority::kBackground, [&]() -> Task<> {
     co_await CommitObservedRound();
     CheckSearchView(request.view());
     co_await RunStateJob([&](ParallelRunner& runner) {
-      reply = member_->SearchPublishedItems(request, self_ == topology_->GetLiveNodes().back(), runner);
+      reply = member_->SearchPublishedItems(request, self_ == topology_->GetLiveNodes().back(), runner, stop);
     });
   });
   co_return reply;

@@ -201,8 +201,8 @@ void GroupMember::AbortRound() {
 }
 
 pb::SearchItemsReply GroupMember::SearchPublishedItems(const pb::SearchItemsRequest& request,
-                                                       bool includes_hot_items,
-                                                       ParallelRunner& runner) const {
+                                                       bool includes_hot_items, ParallelRunner& runner,
+                                                       const std::stop_token& stop) const {
   const size_t query_count = request.queries_size();
   std::vector<std::vector<float>> vectors(query_count);
   std::vector<std::vector<uint64_t>> excluded_ids(query_count);
@@ -214,11 +214,12 @@ pb::SearchItemsReply GroupMember::SearchPublishedItems(const pb::SearchItemsRequ
     queries[index] = {
         .vector = vectors[index].data(), .limit = query.limit(), .excluded_ids = excluded_ids[index]};
     if (!query.after().empty()) queries[index].after = LoadValue<Neighbor>(query.after());
+    if (!query.bound().empty()) queries[index].bound = LoadValue<Neighbor>(query.bound());
   }
 
   std::vector<std::vector<Neighbor>> results(query_count);
   const auto search_items = [&](const index::VersionedItemIndex& items) {
-    const std::vector<std::vector<Neighbor>> hits = items.SearchPublished(queries, runner);
+    const std::vector<std::vector<Neighbor>> hits = items.SearchPublished(queries, runner, stop);
     for (size_t index = 0; index < query_count; ++index) {
       std::vector<Neighbor>& result = results[index];
       const auto first_hit = result.insert(result.end(), hits[index].begin(), hits[index].end());

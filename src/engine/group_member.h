@@ -38,7 +38,7 @@ class GroupMember {
 
   // Searches the items of the newest snapshot. Every node has the hot items, so only one should include them.
   pb::SearchItemsReply SearchPublishedItems(const pb::SearchItemsRequest& request, bool includes_hot_items,
-                                            ParallelRunner& runner) const;
+                                            ParallelRunner& runner, const std::stop_token& stop) const;
 
  private:
   struct Region {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <numeric>
 
 #include "engine/radix_sort.h"
 
@@ -9,6 +10,7 @@ namespace snapknn::engine {
 namespace {
 
 constexpr size_t kBatchSize = 32;
+constexpr size_t kWordsPerGroup = 8;
 
 // The word index takes the hash's high bits, so the mask takes the low ones.
 uint32_t GetBitMask(uint32_t hash) {
@@ -40,17 +42,25 @@ template <typename Getter>
 
 }  // namespace
 
-IdFilter::IdFilter(std::span<const uint64_t> ids)
-    : words_(std::bit_ceil(std::max<size_t>(ids.size(), 4096))),
-      word_shift_(32 - std::countr_zero(words_.size())) {
-  members_.reserve(ids.size());
-  for (const uint64_t id : ids) members_.push_back({HashItemId(id), id});
-  SortByKey(members_, UINT32_MAX, &Member::hash);
-  for (const Member& member : members_) words_[member.hash >> word_shift_] |= GetBitMask(member.hash);
+IdFilter::IdFilter(std::vector<uint64_t> ids) : members_(std::move(ids)) {
+  SortByKey(members_, UINT32_MAX, [](uint64_t id) { return HashItemId(id); });
+  words_.resize(std::bit_ceil(std::max<size_t>(members_.size(), 4096)));
+  word_shift_ = 32 - std::countr_zero(words_.size());
+  group_offsets_.resize(words_.size() / kWordsPerGroup + 1);
+  for (auto first = members_.begin(), end = first; first != members_.end(); first = end) {
+    const uint32_t hash = HashItemId(*first);
+    end = std::find_if(first + 1, members_.end(), [&](uint64_t id) { return HashItemId(id) != hash; });
+    if (end - first > 1) std::sort(first, end);
+    words_[hash >> word_shift_] |= GetBitMask(hash);
+    group_offsets_[(hash >> word_shift_) / kWordsPerGroup + 1] += end - first;
+  }
+  std::partial_sum(group_offsets_.begin(), group_offsets_.end(), group_offsets_.begin());
 }
 
-std::span<const IdFilter::Member> IdFilter::GetMembers(uint32_t hash) const {
-  return std::ranges::equal_range(members_, hash, {}, &Member::hash);
+std::span<const uint64_t> IdFilter::GetMembers(uint32_t hash) const {
+  const uint32_t* offsets = &group_offsets_[(hash >> word_shift_) / kWordsPerGroup];
+  return std::ranges::equal_range(GetMembers().first(offsets[1]).subspan(offsets[0]), hash, {},
+                                  [](uint64_t id) { return HashItemId(id); });
 }
 
 template <typename Element, typename Index, typename Predicate>
@@ -68,11 +78,8 @@ void IdFilter::ScanElements(std::span<const Element> elements, std::vector<Index
 }
 
 void IdFilter::FindMembers(std::span<const uint64_t> ids, std::vector<uint16_t>& indices) const {
-  std::call_once(has_ids_, [&] {
-    ids_.reserve(members_.size());
-    for (const Member& member : members_) ids_.insert(member.id);
-  });
-  ScanElements(ids, indices, [&](uint64_t id) { return ids_.contains(id); });
+  ScanElements(ids, indices,
+               [&](uint64_t id) { return std::ranges::binary_search(GetMembers(HashItemId(id)), id); });
 }
 
 void IdFilter::FindHashes(std::span<const uint32_t> hashes, std::vector<uint32_t>& indices) const {

@@ -1,10 +1,7 @@
 // A set of item IDs, built for scans in which almost no ID is a member. Thread-safe.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
 #include <cstdint>
-#include <mutex>
 #include <span>
 #include <vector>
 
@@ -14,16 +11,12 @@ constexpr uint32_t HashItemId(uint64_t id) { return ((id ^ (id >> 32)) * 0x9e377
 
 class IdFilter {
  public:
-  struct Member {
-    uint32_t hash;
-    uint64_t id;
-  };
+  // The filter needs at most 17 bytes per ID, because one round may remove most of the cluster's items.
+  explicit IdFilter(std::vector<uint64_t> ids);
 
-  explicit IdFilter(std::span<const uint64_t> ids);
-
-  // In ascending order of the hash.
-  std::span<const Member> GetMembers() const { return members_; }
-  std::span<const Member> GetMembers(uint32_t hash) const;
+  // The members are in ascending order of their hashes, and then of their IDs.
+  std::span<const uint64_t> GetMembers() const { return members_; }
+  std::span<const uint64_t> GetMembers(uint32_t hash) const;
 
   // Both replace `indices` with the ascending indices of the members.
   void FindMembers(std::span<const uint64_t> ids, std::vector<uint16_t>& indices) const;
@@ -34,10 +27,9 @@ class IdFilter {
   void ScanElements(std::span<const Element> elements, std::vector<Index>& indices,
                     Predicate is_member) const;
 
-  std::vector<Member> members_;
-  // Built by the first FindMembers, which most rounds never call.
-  mutable std::once_flag has_ids_;
-  mutable absl::flat_hash_set<uint64_t> ids_;
+  std::vector<uint64_t> members_;
+  // The members whose hashes select one group of `words_` start at that group's offset.
+  std::vector<uint32_t> group_offsets_;
   // A Bloom filter that sets three bits of one word per ID. With 32 to 64 bits per ID it stays in the cache
   // and passes under 0.5% of the other IDs.
   std::vector<uint32_t> words_;

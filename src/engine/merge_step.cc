@@ -64,12 +64,11 @@ PrimarySlots ChooseSearches(StepContext& context, size_t limit, const PrimarySlo
 
 }  // namespace
 
-PrimarySlots MergeChanges(StepContext& context, const pb::StepRequest::Merge& request,
-                          const MergeInput& input) {
+PrimarySlots MergeChanges(StepContext& context, const pb::StepRequest::Merge& request, MergeInput input) {
   std::vector<std::vector<UserHit>> hits = TakeHits<Hits>(context);
   std::vector<std::vector<UserHit>> limits = TakeHits<HitLimits>(context);
   std::vector<std::vector<UserHit>> hot_limits = TakeHits<HotHitLimits>(context);
-  const IdFilter removed(input.removed_ids);
+  const IdFilter removed(std::move(input.removed_ids));
 
   const pb::JoinMode& mode = request.mode();
   const bool has_burst =

@@ -7,7 +7,7 @@ namespace snapknn::engine {
 
 struct MergeInput {
   const RoundChanges& changes;
-  std::span<const uint64_t> removed_ids;
+  std::vector<uint64_t> removed_ids;
   const ItemRows& new_hot_items;
   const index::VersionedItemIndex& hot_items;  // This index includes the new hot items.
 };
@@ -17,7 +17,6 @@ using PrimarySlots = std::vector<std::vector<Slot>>;
 
 // Afterwards every list is proven or its user is kPending. Returns the users to search in this round, at most
 // request.search_limit(): pending users first, then a few whose reserve is nearly used up.
-PrimarySlots MergeChanges(StepContext& context, const pb::StepRequest::Merge& request,
-                          const MergeInput& input);
+PrimarySlots MergeChanges(StepContext& context, const pb::StepRequest::Merge& request, MergeInput input);
 
 }  // namespace snapknn::engine

@@ -22,11 +22,11 @@ constexpr uint32_t kWindowSize = 32;
 // Returns the index of the first member from `first` on whose bucket may have a posting with its hash, or the
 // member count. The window test has no branch, so that it compiles to vector instructions.
 [[gnu::target_clones("arch=x86-64-v4", "arch=x86-64-v3", "default")]] size_t FindCandidate(
-    std::span<const IdFilter::Member> members, size_t first, const uint32_t* bucket_offsets,
-    const uint32_t* postings, int bucket_bits) {
+    std::span<const uint64_t> members, size_t first, const uint32_t* bucket_offsets, const uint32_t* postings,
+    int bucket_bits) {
   constexpr size_t kPrefetchDistance = 32;
   const auto get_bucket = [&](size_t index) {
-    return &bucket_offsets[members[std::min(index, members.size() - 1)].hash >> (32 - bucket_bits)];
+    return &bucket_offsets[HashItemId(members[std::min(index, members.size() - 1)]) >> (32 - bucket_bits)];
   };
   for (size_t index = first; index < members.size(); ++index) {
     __builtin_prefetch(get_bucket(index + 2 * kPrefetchDistance));
@@ -36,7 +36,7 @@ constexpr uint32_t kWindowSize = 32;
     __builtin_prefetch(next_window + kWindowSize - 1);
     const uint32_t* bucket = get_bucket(index);
     const uint32_t* window = postings + bucket[0];
-    const uint32_t key = members[index].hash << bucket_bits;
+    const uint32_t key = HashItemId(members[index]) << bucket_bits;
     bool has_match = false;
 #pragma clang loop vectorize(enable) unroll(disable)
     for (uint32_t offset = 0; offset < kWindowSize; ++offset)
@@ -103,13 +103,14 @@ void ReverseTable::BuildTable(uint32_t slot_count, ListScanner scan_lists) {
 
 std::optional<std::vector<Posting>> ReverseTable::SearchTable(const IdFilter& items) const {
   const size_t max_match_count = postings_.size() + log_hashes_.size();
-  const std::span<const IdFilter::Member> members = items.GetMembers();
+  const std::span<const uint64_t> members = items.GetMembers();
   std::vector<Posting> matches;
   for (size_t index = 0;; ++index) {
     CountIterationAndYield();
     index = FindCandidate(members, index, bucket_offsets_.data(), postings_.data(), bucket_bits_);
     if (index == members.size()) break;
-    const auto [hash, id] = members[index];
+    const uint64_t id = members[index];
+    const uint32_t hash = HashItemId(id);
     const uint32_t* bucket = &bucket_offsets_[hash >> (32 - bucket_bits_)];
     for (uint32_t offset = bucket[0]; offset < bucket[1]; ++offset) {
       const uint32_t slot = postings_[offset] ^ (hash << bucket_bits_);
@@ -120,8 +121,7 @@ std::optional<std::vector<Posting>> ReverseTable::SearchTable(const IdFilter& it
   std::vector<uint32_t> log_indices;
   items.FindHashes(log_hashes_, log_indices);
   for (const uint32_t index : log_indices) {
-    for (const IdFilter::Member& member : items.GetMembers(log_hashes_[index]))
-      matches.push_back({log_slots_[index], member.id});
+    for (const uint64_t id : items.GetMembers(log_hashes_[index])) matches.push_back({log_slots_[index], id});
     if (matches.size() > max_match_count) return std::nullopt;
   }
   return matches;

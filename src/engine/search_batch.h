@@ -7,6 +7,9 @@ namespace snapknn::engine {
 
 // Each query is searched first in its home region, which gives a bound, and then only in the other regions
 // that the bound crosses. No pair is scanned twice. Users with one vector and no exclusions share one query.
+// Returns how many results to ask of each member of a query's home group.
+uint16_t GetHomeLimit(uint32_t target_length, size_t member_count);
+
 class SearchBatch {
  public:
   void SendHomeQueries(StepContext& context, const PrimarySlots& slots);

@@ -7,6 +7,8 @@ namespace snapknn::engine {
 namespace {
 
 constexpr size_t kMaxBatchDeltaCount = 32;
+// Smaller batches would only add round trips.
+constexpr size_t kMinBatchBytes = 1 << 20;
 
 struct LoadedDelta {
   const pb::Chain::Link* entry;
@@ -36,7 +38,8 @@ Task<> ShardLoader::LoadShard(const pb::Chain& chain, Shard& shard) const {
   for (auto entry = chain.links().begin(); entry != chain.links().end() || !read_batch.empty();) {
     std::vector<LoadedDelta> applied_batch = std::exchange(read_batch, {});
     for (size_t byte_count = 0;
-         entry != chain.links().end() && byte_count < batch_bytes && read_batch.size() < kMaxBatchDeltaCount;
+         entry != chain.links().end() && byte_count < std::max(batch_bytes, kMinBatchBytes) &&
+         read_batch.size() < kMaxBatchDeltaCount;
          ++entry) {
       byte_count += entry->location().segment().size();
       read_batch.push_back({&*entry});

@@ -15,6 +15,8 @@ constexpr size_t kMaxInPlaceEntryCount = 8;
 // A new row has room for this many further entries, and a list leaves a row that has more than the maximum.
 constexpr size_t kMinSpareEntryCount = 2;
 constexpr size_t kMaxSpareEntryCount = 24;
+// A store with fewer holes is not compacted.
+constexpr size_t kMinHoleCount = 32;
 
 }  // namespace
 
@@ -122,7 +124,11 @@ bool UserShard::ApplyEdit(Slot slot, const UserEdit& edit, bool may_read_disk) {
                         std::max(edit.GetRemovedCount(), edit.GetAddedCount()) <= kMaxInPlaceEntryCount;
   const bool fits_row = row.GetBytes() >= GetListBytes(list_size) &&
                         row.GetBytes() <= GetListBytes(list_size * 9 / 8 + kMaxSpareEntryCount);
-  if (is_small && !is_spilled && fits_row && !user.HasPatch()) {
+  // Lists that change their size leave holes. Moving the last rows into these lets the store free its end.
+  const auto is_beyond_dense_rows = [&] {
+    return row.id > lists_.GetStore(row).GetRowCount() * 17 / 16 + kMinHoleCount;
+  };
+  if (is_small && !is_spilled && fits_row && !user.HasPatch() && !is_beyond_dense_rows()) {
     EditInPlace(slot, edit);
   } else if (!(is_small && is_spilled && TryEditPatch(slot, edit, list_size))) {
     if (is_spilled && edit.state == UserState::kReady && !may_read_disk) return false;

@@ -185,6 +185,11 @@ void UserShard::ReadResidentUsers(std::span<const Query> queries,
       }
     });
   }
+  // The first cache lines start all page walks, before the other lines fill the miss queue.
+  run_stage([](const UserShard& shard, const Query&, const Read& read) {
+    if (const SizedRow row = read.version.GetListRow(); row.IsAllocated())
+      shard.lists_.GetStore(row).PrefetchRow(row.id, kListBoundsBytes, 1);
+  });
   run_stage([](const UserShard& shard, const Query& query, const Read& read) {
     if (const SizedRow row = read.version.GetListRow(); row.IsAllocated())
       shard.lists_.GetStore(row).PrefetchRow(row.id, kListBoundsBytes,
