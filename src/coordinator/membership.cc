@@ -188,21 +188,20 @@ bool Membership::HasEnoughNodes() const {
          responsive_count >= state_.topology->GetPlacement().schema().copy_count();
 }
 
-void Membership::QuarantineUnreachableNode(rpc::NodeId node) {
-  NodeRecord& record = records_.at(state_.topology->GetMember(node).name());
-  const auto try_quarantine = [&] {
-    record.link_quarantine_end = term_.GetTime() + 10 * failure_timeout_;
-    if (HasEnoughNodes()) return true;
-    record.link_quarantine_end = {};
-    return false;
+bool Membership::QuarantineUnreachableNodes(std::span<const rpc::NodeId> nodes) {
+  const auto set_quarantine_end = [&](Duration end_time) {
+    for (const rpc::NodeId node : nodes)
+      records_.at(state_.topology->GetMember(node).name()).link_quarantine_end = end_time;
   };
-  if (!try_quarantine()) {
-    EndQuarantines();
-    if (!try_quarantine()) return;
-    CountProbe("quarantine_replaced");
+  set_quarantine_end(term_.GetTime() + 10 * failure_timeout_);
+  if (!HasEnoughNodes()) {
+    set_quarantine_end({});
+    return false;
   }
   CountProbe("node_quarantined");
-  spdlog::warn("{} sends heartbeats but fails calls; continuing without it", record.member.name());
+  spdlog::warn("calls between nodes fail; continuing without {}",
+               state_.topology->FormatNames({nodes.begin(), nodes.end()}));
+  return true;
 }
 
 void Membership::QuarantineSlowNode(const std::string& name) {

@@ -60,9 +60,9 @@ class Membership {
   bool HasFailedNode() const;
   bool HasJoiningNode() const;
 
-  // Keeps a node that cannot reach its peers out of the placement for a while. If too few nodes would remain,
-  // it replaces the nodes that are quarantined already.
-  void QuarantineUnreachableNode(rpc::NodeId node);
+  // Keeps nodes that cannot reach their peers out of the placement for a while. Returns false, and changes
+  // nothing, if too few nodes would remain.
+  bool QuarantineUnreachableNodes(std::span<const rpc::NodeId> nodes);
   // Keeps a node out of the placement until ReadmitSlowNode, unless too few nodes would remain. A slow
   // coordinator stays, and must hand over its role.
   void QuarantineSlowNode(const std::string& name);

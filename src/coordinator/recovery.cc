@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "base/probe.h"
+#include "coordinator/link_tester.h"
 #include "coordinator/placement.h"
 #include "coordinator/rebuild_batch.h"
 #include "engine/size_estimates.h"
@@ -35,7 +36,7 @@ Task<> Recovery::WaitForNodes() {
         [&] { return term_.IsStopped() || !membership_.HasFailedNode(); },
         term_.GetConfig().failure_timeout / 2);
   }
-  if (!term_.IsStopped()) QuarantineFailingNode();
+  if (!term_.IsStopped()) co_await QuarantineFailingNodes();
 }
 
 std::string Recovery::DescribeMissingNodes() const {
@@ -59,11 +60,20 @@ bool Recovery::HasRequiredSegments() const {
 }
 
 // Failed calls between nodes that all still send heartbeats point to a partial partition.
-void Recovery::QuarantineFailingNode() {
+Task<> Recovery::QuarantineFailingNodes() {
   const std::vector<FailedLink> links = steps_.TakeFailedLinks();
-  if (links.empty() || membership_.HasFailedNode()) return;
-  if (const std::optional<rpc::NodeId> node = failure_scores_.AddAttempt(links))
-    membership_.QuarantineUnreachableNode(*node);
+  if (links.empty() || membership_.HasFailedNode()) co_return;
+  if (links[0].source != links[0].destination) {
+    phases_.SetWaitingFor("a test of the links between the nodes");
+    const std::vector<rpc::NodeId> side =
+        co_await FindSmallerSide(term_.GetRuntime(), rpc_, state_.topology, links[0], term_.GetStopToken());
+    if (!side.empty() && membership_.QuarantineUnreachableNodes(side)) co_return;
+  }
+  // A link that passes pings may still fail larger calls, again and again.
+  const std::optional<rpc::NodeId> node = failure_scores_.AddAttempt(links);
+  if (!node || membership_.QuarantineUnreachableNodes({&*node, 1})) co_return;
+  membership_.EndQuarantines();
+  if (membership_.QuarantineUnreachableNodes({&*node, 1})) CountProbe("quarantine_replaced");
 }
 
 bool Recovery::IsDrained(rpc::NodeId node) const {

@@ -40,7 +40,7 @@ class Recovery {
 
  private:
   std::string DescribeMissingNodes() const;
-  void QuarantineFailingNode();
+  Task<> QuarantineFailingNodes();
   uint32_t GetMaxNewBackupCount() const;
   // Returns the number of shards that move to a new plan.
   uint32_t BuildPlacement(Transaction& transaction, Duration move_time_limit);

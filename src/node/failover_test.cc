@@ -12,6 +12,11 @@ class FailoverTest : public ClusterFixture {
     cluster_->GetConditions(machine).max_job_duration = is_slow ? 1s : 1ms;
   }
 
+  void ChangeCutCount(size_t first, size_t second, int change) {
+    cluster_->GetNetwork().ChangeCutCount(first, second, change);
+    cluster_->GetNetwork().ChangeCutCount(second, first, change);
+  }
+
   void ExpectQuarantineUntilFast(size_t slow_machine) {
     const size_t observer = GetPeer(1);
     SetSlow(slow_machine, true);
@@ -92,18 +97,24 @@ TEST_P(FailoverTest, EndsAQuarantineWhenTooFewOtherNodesRemain) {
   EXPECT_LT(MeasureTimeUntil([&] { return GetNodeState(coordinator_, GetPeer(0)) == "live"; }) / 1.0s, 6);
 }
 
+TEST_P(FailoverTest, QuarantinesOneSideOfAPartialPartitionAtOnce) {
+  for (const size_t first : {GetPeer(0), GetPeer(1)}) {
+    for (const size_t second : {GetPeer(2), GetPeer(3)}) ChangeCutCount(first, second, 1);
+  }
+  const uint64_t epoch = GetStatus(coordinator_).GetValue().epoch();
+  EXPECT_LT(MeasureVisibilitySeconds(coordinator_), 15);
+  EXPECT_EQ(GetStatus(coordinator_).GetValue().epoch(), epoch + 1);
+}
+
 TEST_P(FailoverTest, PublishesSoonAfterTheLastOfManyFaults) {
-  simulation::Network& network = cluster_->GetNetwork();
-  network.ChangeCutCount(GetPeer(0), GetPeer(1), 1);
-  network.ChangeCutCount(GetPeer(1), GetPeer(0), 1);
+  ChangeCutCount(GetPeer(0), GetPeer(1), 1);
   MeasureTimeUntil([&] {
     return MeasureVisibilitySeconds(coordinator_) > 0 &&
            !GetStatus(coordinator_).GetValue().problems().empty();
   });
   ASSERT_THAT(GetStatus(coordinator_).GetValue().problems(),
               testing::Contains(testing::HasSubstr("quarantined")));
-  network.ChangeCutCount(GetPeer(0), GetPeer(1), -1);
-  network.ChangeCutCount(GetPeer(1), GetPeer(0), -1);
+  ChangeCutCount(GetPeer(0), GetPeer(1), -1);
   cluster_->KillProcess(GetPeer(2));
   cluster_->KillProcess(GetPeer(3));
   EXPECT_LT(MeasureTimeUntil([&] { return TakeSnapshot(coordinator_).IsOk(); }) / 1.0s, 15);

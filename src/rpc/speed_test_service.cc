@@ -19,6 +19,7 @@ SpeedTestService::SpeedTestService(Runtime& runtime, Rpc& rpc, const Tuning& tun
 }
 
 Task<std::string> SpeedTestService::RunTest(std::string payload) {
+  if (payload.empty()) co_return payload;
   co_await RunJob(runtime_, Pool::kSpeedTest, [&] {
     uint64_t hash = payload.size();
     for (uint32_t index = 0; index < hash_count_; ++index) hash = MixBits(hash);
@@ -28,7 +29,7 @@ Task<std::string> SpeedTestService::RunTest(std::string payload) {
 }
 
 Task<pb::TimeSpeedTestsReply> SpeedTestService::TimeTests(pb::TimeSpeedTestsRequest request) {
-  const SharedBytes payload = ShareBytes(std::string(kPayloadBytes, '\0'));
+  const SharedBytes payload = ShareBytes(std::string(request.is_ping() ? 0 : kPayloadBytes, '\0'));
   pb::TimeSpeedTestsReply reply;
   reply.mutable_durations_us()->Resize(request.addresses_size(), 0);
   co_await RunConcurrently(runtime_, request.addresses_size(), [&](size_t task) -> Task<> {
