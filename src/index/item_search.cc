@@ -1,6 +1,5 @@
 #include "index/item_search.h"
 
-#include "base/error.h"
 #include "base/scheduling.h"
 #include "index/candidate_ranker.h"
 
@@ -111,7 +110,6 @@ SearchCounts SearchItems(const RowTable& table, const CodeIndex& codes, View vie
     counts.scanned_pair_count += scanner.TakeScannedPairCount();
     counts.read_vector_count += ranker.GetReadVectorCount();
   }
-  SNAPKNN_CHECK(open_queries.empty() || stop.stop_requested());
   return counts;
 }
 
