@@ -177,7 +177,8 @@ void CandidateRanker::FinishQueries(ResultVisitor visit) {
     ScoreQueuedRows();
     for (uint32_t query = first; query < end; ++query) {
       // Every row within the query's lowest tolerance has been scored.
-      const bool is_proven = mode_ == Mode::kExact || ComputeProvenTolerance(query) <= batch_.tolerances[query];
+      const bool is_proven =
+          mode_ == Mode::kExact || ComputeProvenTolerance(query) <= batch_.tolerances[query];
       HitCollector collector = std::move(states_[query].collector);
       visit(query, collector.SortHits(), is_proven);
     }

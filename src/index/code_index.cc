@@ -197,12 +197,14 @@ float CodeIndex::InsertBatch(const RowTable& table, std::span<const RowId> rows,
       distances[first + index] = extent.length;
     }
   });
+  const RowFeatures variance_weights = ComputeVarianceWeights(GetTransform().GetBoxVariances());
   for (size_t index = 0; index < rows.size(); ++index) {
     CountIterationAndYield();
     const auto& [cluster, key, tolerance, lengths] = encoded_rows[index];
     const float scale = std::ldexp(cluster->base_scale, key.scale_exponent);
     CodeTree& tree =
-        cluster->trees.try_emplace(key, shape, kernel_->row_limits, scale, model_->locator).first->second;
+        cluster->trees.try_emplace(key, shape, kernel_->row_limits, scale, variance_weights, model_->locator)
+            .first->second;
     tree.InsertRow({rows[index], tolerance, table.GetViews(rows[index])},
                    &codes[index * shape.GetWordCount()], lengths);
   }

@@ -68,8 +68,9 @@ struct CodeTree::RebuildState {
   std::vector<std::vector<RowId>> dense_samples;
 };
 
-CodeTree::CodeTree(kernel::PointShape shape, kernel::CodeLimits limits, float scale, RowLocator& locator)
-    : shape_(shape), limits_(limits), scale_(scale), locator_(locator) {
+CodeTree::CodeTree(kernel::PointShape shape, kernel::CodeLimits limits, float scale,
+                   const RowFeatures& variance_weights, RowLocator& locator)
+    : shape_(shape), limits_(limits), scale_(scale), variance_weights_(variance_weights), locator_(locator) {
   locator_.RegisterLeaf(root_);
 }
 
@@ -148,7 +149,8 @@ std::vector<std::vector<RowId>> CodeTree::RebuildNode(TreeNode& node) {
   node.box = CreateEmptyBox();
   node.wasted_pair_count = node.row_count = node.end_position = node.changed_row_count = 0;
   RebuildState state{std::move(rows), std::move(codes),
-                     RowSplitter(std::move(features), 2 * kTypicalGap * limits_.max_code * scale_ * scale_)};
+                     RowSplitter(std::move(features), 2 * kTypicalGap * limits_.max_code * scale_ * scale_,
+                                 variance_weights_)};
   BuildNode(node, state, 0, count);
   return std::move(state.dense_samples);
 }

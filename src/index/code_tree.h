@@ -24,7 +24,8 @@ class CodeTree {
     kChanged,   // Every leaf that has changed is rebuilt too.
   };
 
-  CodeTree(kernel::PointShape shape, kernel::CodeLimits limits, float scale, RowLocator& locator);
+  CodeTree(kernel::PointShape shape, kernel::CodeLimits limits, float scale,
+           const RowFeatures& variance_weights, RowLocator& locator);
   CodeTree(const CodeTree&) = delete;
   CodeTree& operator=(const CodeTree&) = delete;
   ~CodeTree();
@@ -63,6 +64,7 @@ class CodeTree {
   const kernel::PointShape shape_;
   const kernel::CodeLimits limits_;
   const float scale_;
+  const RowFeatures variance_weights_;
   RowLocator& locator_;
   kernel::LevelValues max_errors_ = {};
   float max_squared_code_length_ = 0;

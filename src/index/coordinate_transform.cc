@@ -112,6 +112,7 @@ CoordinateTransform::CoordinateTransform(Space space, RowKind kind, std::span<co
       shape_(kernel::PointShape::FitDimension(space.dimension)),
       rounding_bound_(0x1p-24F * (static_cast<float>(space.dimension) / 4 + 32)) {
   const size_t dimension = space.dimension;
+  box_variances_.fill(1);
   if (space.metric == Metric::kInnerProduct) {
     const double length = kind == RowKind::kItem ? EstimateBestItemLength(dimension, sample)
                                                  : EstimateEntryLength(dimension, sample, bound_distances);
@@ -153,12 +154,21 @@ CoordinateTransform::CoordinateTransform(Space space, RowKind kind, std::span<co
 void CoordinateTransform::FitRotation(std::span<const double> rows) {
   const auto dimension = static_cast<Eigen::Index>(space_.dimension);
   const Eigen::Map<const Eigen::MatrixXd> columns(rows.data(), dimension, rows.size() / dimension);
-  const Eigen::MatrixXd components =
-      Eigen::SelfAdjointEigenSolver<Eigen::MatrixXd>(columns * columns.transpose()).eigenvectors();
+  // A node's rows come from one region, and its queries from all of them. So the queries also vary along the
+  // direction of the rows' mean, although the rows do not.
+  constexpr double kMeanWeight = 0.3;
+  Eigen::VectorXd mean = scale_ * Eigen::VectorXd::Map(origin_.data(), dimension);
+  mean /= std::max(1.0, mean.norm());
+  const Eigen::SelfAdjointEigenSolver<Eigen::MatrixXd> solver(columns * columns.transpose() / columns.cols() +
+                                                              kMeanWeight * mean * mean.transpose());
+  const Eigen::MatrixXd& components = solver.eigenvectors();
   // The proof needs a matrix that lengthens no vector by more than a small part of the rounding bound.
   if (!((components.transpose() * components - Eigen::MatrixXd::Identity(dimension, dimension)).norm() <
         1e-9))
     return;
+  for (size_t axis = 0; axis < kernel::kBoxWidth; ++axis)
+    box_variances_[axis] =
+        static_cast<float>(std::max(solver.eigenvalues()[dimension - 1 - GetComponentRank(axis)], 1e-6));
   rotation_.resize(dimension * RoundUp(dimension, kRotationPanelWidth), 0);
   for (Eigen::Index input = 0; input < dimension; ++input) {
     for (Eigen::Index output = 0; output < dimension; ++output) {

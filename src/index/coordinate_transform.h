@@ -45,6 +45,8 @@ class CoordinateTransform {
 
   kernel::PointShape GetShape() const { return shape_; }
   size_t GetPointWidth() const { return shape_.GetWidth(); }
+  // Returns the queries' expected variance along each axis of a bounding box, in arbitrary units.
+  const std::array<float, kernel::kBoxWidth>& GetBoxVariances() const { return box_variances_; }
   // Bounds the relative rounding error of any squared length that is computed from points in float32.
   float GetRoundingBound() const { return rounding_bound_; }
 
@@ -105,6 +107,7 @@ class CoordinateTransform {
   double user_constant_ = 0;
   std::vector<double> origin_;
   double scale_ = 1;
+  std::array<float, kernel::kBoxWidth> box_variances_;
   // The layout is [panel of outputs][input][output]. An empty matrix stands for the identity.
   AlignedVector<double> rotation_;
 };

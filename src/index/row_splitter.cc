@@ -1,5 +1,6 @@
 #include "index/row_splitter.h"
 
+#include <cmath>
 #include <numeric>
 
 #include "base/scheduling.h"
@@ -14,8 +15,22 @@ RowFeatures GetRowFeatures(const uint32_t* codes, float tolerance) {
   return features;
 }
 
-RowSplitter::RowSplitter(std::vector<RowFeatures> features, float tolerance_per_code)
-    : features_(std::move(features)), scaled_tolerances_(features_.size()), entries_(features_.size()) {
+RowFeatures ComputeVarianceWeights(const std::array<float, kernel::kBoxWidth>& query_variances) {
+  constexpr float kExponent = 1.5F;
+  const float mean = std::reduce(query_variances.begin(), query_variances.end()) / kernel::kBoxWidth;
+  RowFeatures weights;
+  std::ranges::transform(query_variances, weights.begin(),
+                         [&](float variance) { return std::pow(variance / mean, kExponent); });
+  weights.back() = 1;
+  return weights;
+}
+
+RowSplitter::RowSplitter(std::vector<RowFeatures> features, float tolerance_per_code,
+                         const RowFeatures& variance_weights)
+    : features_(std::move(features)),
+      variance_weights_(variance_weights),
+      scaled_tolerances_(features_.size()),
+      entries_(features_.size()) {
   constexpr size_t kMedianSampleSize = 15;
   constexpr float kMaxScaledTolerance = 200;
   if (features_.empty()) return;
@@ -46,7 +61,8 @@ size_t RowSplitter::ChooseAxis(size_t first, size_t end) const {
       squares[axis] += row[axis] * row[axis];
     }
   }
-  for (size_t axis = 0; axis < sums.size(); ++axis) squares[axis] -= sums[axis] * sums[axis] / count;
+  for (size_t axis = 0; axis < sums.size(); ++axis)
+    squares[axis] = variance_weights_[axis] * (squares[axis] - sums[axis] * sums[axis] / count);
   return std::ranges::max_element(squares) - squares.begin();
 }
 
