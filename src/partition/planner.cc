@@ -89,7 +89,7 @@ std::vector<uint32_t> ComputeGroupSizes(const Eigen::ArrayXd& loads, uint32_t no
 // square grid. More regions put more balls on each node and narrow its items, so that blocks get smaller
 // boxes. That helps as far as space can be divided at all. journal/partitioning.md has the measurements.
 double EstimateScanSaving(const PlannerInput& input, const CellProfile& profile, uint32_t region_count) {
-  constexpr double kExponentPerVarianceShare = 0.4;
+  constexpr double kExponentPerVarianceShare = 0.2;
   const double scan_cost = GetPairsPerItem(input) * profile.crossed_pair_share * kScannedCoordinateShare *
                            input.space.dimension / kMultiplyAddsPerDelivery;
   const double region_ratio = static_cast<double>(GetInitialRegionCount(input)) / region_count;
