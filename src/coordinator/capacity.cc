@@ -182,6 +182,12 @@ void Capacity::DescribeHeadroom(const DataGrowth& growth, pb::ClusterStatus& sta
   }
 }
 
+double Capacity::EstimateSpareMemory() const {
+  if (!measured_memory_) return 0;
+  const RowBytes rows = EstimateFutureBytes({});
+  return measured_memory_->available_bytes / 2 - rows.required_memory - rows.spillable_memory;
+}
+
 bool Capacity::IsCompactionDue() const {
   if (disk_bytes_ == 0) return false;
   const double live_bytes = EstimateRowBytes(state_.head).checkpoints;

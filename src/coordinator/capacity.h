@@ -31,6 +31,10 @@ class Capacity {
   void RequireHeadroom(const DataGrowth& growth) const;
   void DescribeHeadroom(const DataGrowth& growth, pb::ClusterStatus& status) const;
 
+  // Returns how far all rows, spillable ones included, are below half of the memory capacity. The planner may
+  // spend this on ball copies. It may be negative, and is 0 if no node has reported a limit.
+  double EstimateSpareMemory() const;
+
   // Returns whether disk space is short, and obsolete rows take up a good part of it. Only checkpoints free
   // their space.
   bool IsCompactionDue() const;

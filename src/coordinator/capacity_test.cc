@@ -76,6 +76,14 @@ TEST_F(CapacityTest, RowsCountBeforeTheNodesReportThem) {
   EXPECT_GT(RecordAndDescribe(1min).memory_headroom_bytes(), 0);
 }
 
+TEST_F(CapacityTest, SpillableRowsUseUpSpareMemory) {
+  RecordAndDescribe();
+  EXPECT_GT(capacity_.EstimateSpareMemory(), 0);
+  state_.head.mutable_totals()->set_item_count(2'000'000);
+  EXPECT_LT(capacity_.EstimateSpareMemory(), 0);
+  EXPECT_NO_THROW(capacity_.RequireHeadroom({}));
+}
+
 TEST_F(CapacityTest, CopiesNeedDistinctDisks) {
   SetDiskLimits({100, 100, 100, 100});
   EXPECT_NEAR(RecordAndDescribe().disk_headroom_bytes(), 285 * kMegabyte, kMegabyte);
