@@ -27,12 +27,34 @@ Restoring the backup's own snapshot number is not enough for "never backward": t
 carry larger numbers in `MINSNAPSHOT`, for which they would get `TRYAGAIN` until the new cluster caught up. `restore` skips
 ahead by a bound on what the original can have used.
 
+## Wrong results without an error
+
+| Fault | Options | Choice |
+|---|---|---|
+| A backup right after an import held no items | Wait for the next scheduled snapshot; take one | Take one, unless the coordinator's last position is published. With an interval of an hour or of 0, waiting is no option. `KEEPTIME` leaves a replay's clock alone |
+| A second import without IDs overwrote the first | Read the newest record; take a snapshot first; ask the coordinator | Ask: `has_items` and `has_users` include unpublished writes. The record misses those, and a snapshot would publish a half-loaded cluster |
+| `items/N.npy` and `ids/N_ids.npy` sort differently | Sort both by number; match the varying parts of the paths | Match. Sorting would pair 0..11 with 1..12, and does nothing for `eu` and `eu_east` |
+| An endpoint list spanned two clusters | Compare IDs on each connection; also connect to all endpoints first | Both. The first alone lets one cluster receive some batches before the error |
+
+## Pacing
+
+A serving cluster states how many rows a request should hold, and that number changes within a second. Batches cannot follow it,
+because a resumed run recognizes them by their contents. So a batch keeps its bounds and is sent as several ranges. The progress
+file records each range before it is sent, so that a resumed run repeats the same range with the same token.
+
+A refresh of 100,000 users against 200,000 items, on three nodes that shared four busy cores, alternating:
+
+| Interval | `import --wait` | Requests | Largest lag |
+|---|---|---|---|
+| 1 s (paced) | 6.6, 9.8, 11.9 s | 20, 21, 15 | 1.7, 3.4, 4.3 s |
+| 0 (not paced) | 7.9, 7.8, 9.6 s | 7 | 7.6, 7.3, 9.2 s |
+
 ## JSON numbers
 
 Boost.JSON 1.81 returned another float64 than the one printed for 118,015 of 1,000,000 normal samples. None of those changed
 after rounding to float32, but 29,745 of 1,000,000 values next to a float32 midpoint did. The reader therefore takes the
 text from the event parser and, next to a midpoint, calls `std::from_chars`. simdjson would be less code, but Debian ships it only as a shared
-library, which would be a further run-time dependency.
+library, which would be a further run-time dependency. [Tables](table-import.md) later replaced this reader.
 
 ## Throughput
 

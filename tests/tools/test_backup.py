@@ -169,11 +169,25 @@ def test_only_the_owner_can_read_the_files(source, tmp_path, command):
     assert {stat.S_IMODE(path.stat().st_mode) for path in directory.iterdir()} == {0o600}
 
 
+def extract_stored_backup(format_version: int, directory: Path) -> None:
+    with tarfile.open(Path(__file__).with_name(f"backup-version-{format_version}.tar.xz")) as archive:
+        for member in archive:
+            (directory / member.name).write_bytes(archive.extractfile(member).read())
+
+
+def test_backup_of_version_2_is_restored(start_cluster, tmp_path):
+    """The archive has the items 0 to 3, of which user 1 has excluded 0 and 2."""
+    extract_stored_backup(2, tmp_path)
+    cluster = start_cluster(node_count=1)
+    run_command(cluster, "restore", "--directory", tmp_path)
+    assert run_command(cluster, "offset", "clips").stdout == "7\n"
+    with snapknn.Client(cluster.endpoints) as client:
+        assert client.get_neighbors(1).item_ids.tolist() == [1, 3]
+
+
 def test_backup_of_version_1_is_restored(start_cluster, tmp_path):
     """Release 0.1.0 wrote the archive. It accepted the expire time in microseconds that item 2 has."""
-    with tarfile.open(Path(__file__).with_name("backup-0.1.0.tar.xz")) as archive:
-        for member in archive:
-            (tmp_path / member.name).write_bytes(archive.extractfile(member).read())
+    extract_stored_backup(1, tmp_path)
     files = {path.stem: np.load(path) for path in tmp_path.glob("*.npy")}
     assert files["expire_times"].max() == 1_900_000_000_000_000
     cluster = start_cluster(node_count=1)
