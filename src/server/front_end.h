@@ -34,6 +34,14 @@ struct TrafficCounters {
 };
 
 struct FrontEnd {
+  // A write takes several times its size on its way through a node, so a small node accepts only small ones.
+  size_t GetMaxRequestBytes() const { return std::min(kMaxRequestBytes, 2 * max_buffered_bytes); }
+  // Returns the end of an error message that states that limit.
+  std::string_view ExplainRequestLimit() const {
+    return GetMaxRequestBytes() < kMaxRequestBytes ? "; this node's --memory-limit lowers the limit on bytes"
+                                                   : "";
+  }
+
   Runtime& runtime;
   node::Service& service;
   Credentials credentials;

@@ -40,14 +40,15 @@ std::string FormatHeader(const HttpReply& reply, bool keeps_alive) {
 
 // Returns a refusal if the body is too large, for any node or for this node's free memory.
 template <typename Stream>
-Task<std::optional<HttpReply>> ReadBody(Stream& stream, beast::flat_buffer& buffer, RequestParser& parser,
-                                        BufferCharge& charge) {
+Task<std::optional<HttpReply>> ReadBody(const FrontEnd& front_end, Stream& stream, beast::flat_buffer& buffer,
+                                        RequestParser& parser, BufferCharge& charge) {
   auto& request = parser.get();
   const uint64_t declared_bytes = parser.content_length().value_or(0);
-  const uint64_t max_bytes = request.method() == http::verb::post ? kMaxRequestBytes : 0;
+  const uint64_t max_bytes = request.method() == http::verb::post ? front_end.GetMaxRequestBytes() : 0;
   if (declared_bytes > max_bytes) {
-    co_return CreateErrorReply(
-        413, "INVALID", fmt::format("the body has {} bytes, but the limit is {}", declared_bytes, max_bytes));
+    co_return CreateErrorReply(413, "INVALID",
+                               fmt::format("the body has {} bytes, but the limit is {}{}", declared_bytes,
+                                           max_bytes, front_end.ExplainRequestLimit()));
   }
   if (IsKeyword(request[http::field::expect], "100-CONTINUE")) {
     co_await http::async_write(stream, http::response<http::empty_body>(http::status::continue_, 11),
@@ -76,7 +77,7 @@ Task<HttpReply> AnswerRequest(FrontEnd& front_end, HttpClientInfo client, Stream
   const std::string path(request.target().substr(0, request.target().find('?')));
   const HttpRoute* route = FindHttpRoute(path);
   std::optional<HttpReply> refusal = CheckHttpHeader(front_end.credentials, client, request, route);
-  if (!refusal) refusal = co_await ReadBody(stream, buffer, parser, charge);
+  if (!refusal) refusal = co_await ReadBody(front_end, stream, buffer, parser, charge);
   if (refusal) co_return *std::move(refusal);
   std::string argument =
       route->path.ends_with('/') ? path.substr(route->path.size()) : std::move(request.body());
@@ -85,7 +86,7 @@ Task<HttpReply> AnswerRequest(FrontEnd& front_end, HttpClientInfo client, Stream
 }
 
 // Returns the reply to a request that cannot be parsed. Rethrows `failure` if the connection is lost.
-HttpReply DescribeParseFailure(const boost::system::system_error& failure) {
+HttpReply DescribeParseFailure(const FrontEnd& front_end, const boost::system::system_error& failure) {
   const boost::system::error_code error = failure.code();
   if (error.category() != make_error_code(http::error::body_limit).category() ||
       error == http::error::end_of_stream || error == http::error::partial_message) {
@@ -93,7 +94,8 @@ HttpReply DescribeParseFailure(const boost::system::system_error& failure) {
   }
   if (error == http::error::body_limit) {
     return CreateErrorReply(413, "INVALID",
-                            fmt::format("the body exceeds the limit of {} bytes", kMaxRequestBytes));
+                            fmt::format("the body exceeds the limit of {} bytes{}",
+                                        front_end.GetMaxRequestBytes(), front_end.ExplainRequestLimit()));
   }
   return CreateErrorReply(400, "INVALID", "the request is not valid HTTP/1.1: " + error.message());
 }
@@ -110,7 +112,7 @@ Task<> ServeRequests(FrontEnd& front_end, HttpClientInfo client, Stream& stream)
     try {
       reply = co_await AnswerRequest(front_end, client, stream, buffer, parser, charge);
     } catch (const boost::system::system_error& failure) {
-      reply = DescribeParseFailure(failure);
+      reply = DescribeParseFailure(front_end, failure);
     }
     charge.SetByteCount(reply.body.size());
     if (!reply.error_code.empty()) front_end.counters.CountError(reply.error_code);

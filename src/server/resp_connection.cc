@@ -9,7 +9,8 @@ constexpr size_t kMaxPendingBytes = 64 << 20;
 constexpr size_t kMaxOutputBytes = 4 << 20;
 constexpr size_t kReadAheadBytes = 64 << 20;
 // The margins cover keywords and the token, so that Service names the exact limit.
-constexpr RespParser::Limits kLimits{kMaxLookupUsers + 64, kMaxRequestBytes + 4096};
+constexpr size_t kArgumentCountMargin = 64;
+constexpr size_t kByteCountMargin = 4096;
 constexpr RespParser::Limits kAnonymousLimits{16, 16 << 10};
 
 void RequireArgumentCount(std::string_view command, Arguments arguments, size_t minimum, size_t maximum) {
@@ -92,6 +93,8 @@ bool RespConnection::CanStart(Kind kind) const {
 
 bool RespConnection::ConsumeInput(std::string_view& input) {
   if (!input.empty()) input_time_ = front_end_.runtime.GetMonotonicTime();
+  const RespParser::Limits limits{kMaxLookupUsers + kArgumentCountMargin,
+                                  front_end_.GetMaxRequestBytes() + kByteCountMargin};
   while (!IsClosing()) {
     if (deferred_) {
       if (!CanStart(deferred_->first)) return false;
@@ -100,7 +103,7 @@ bool RespConnection::ConsumeInput(std::string_view& input) {
     }
     if (input.empty()) break;
     if (IsBufferFull()) return false;
-    switch (parser_.ParseCommand(input, role_ == Role::kNone ? kAnonymousLimits : kLimits)) {
+    switch (parser_.ParseCommand(input, role_ == Role::kNone ? kAnonymousLimits : limits)) {
       case RespParser::Status::kIncomplete:
         break;
       case RespParser::Status::kCommand:
@@ -108,8 +111,9 @@ bool RespConnection::ConsumeInput(std::string_view& input) {
         parser_.DiscardCommand();
         break;
       case RespParser::Status::kTooLarge:
-        ReplyError(role_ == Role::kNone ? "NOAUTH Authentication required."
-                                        : "INVALID " + parser_.GetProblem());
+        ReplyError(role_ == Role::kNone
+                       ? "NOAUTH Authentication required."
+                       : fmt::format("INVALID {}{}", parser_.GetProblem(), front_end_.ExplainRequestLimit()));
         break;
       case RespParser::Status::kMalformed:
         ReplyError("ERR Protocol error: " + parser_.GetProblem());
@@ -136,6 +140,16 @@ std::optional<uint64_t> RespConnection::ReserveReply(size_t byte_count) {
   return std::nullopt;
 }
 
+bool RespConnection::ExtendReservation(PendingReply& reply, size_t byte_count) {
+  if (byte_count <= reply.byte_count) return true;
+  const size_t added_bytes = byte_count - reply.byte_count;
+  if (!charge_.HasRoom(byte_count, added_bytes)) return false;
+  reply.byte_count = byte_count;
+  pending_byte_count_ += added_bytes;
+  charge_.AddByteCount(added_bytes);
+  return true;
+}
+
 void RespConnection::CompleteReply(uint64_t number, absl::FunctionRef<void(RespWriter&)> write) {
   if (IsClosed()) return;
   const size_t index = number - first_reply_number_;
@@ -143,6 +157,12 @@ void RespConnection::CompleteReply(uint64_t number, absl::FunctionRef<void(RespW
   const size_t offset = output.size();
   RespWriter writer(output, is_resp3_);
   write(writer);
+  const size_t byte_count = output.size() - offset;
+  if (byte_count > kGuaranteedBufferBytes && !ExtendReservation(replies_[index], byte_count)) {
+    output.resize(offset);
+    output.shrink_to_fit();
+    writer.WriteError(charge_.CreateShortageError());
+  }
   if (const std::string_view reply = std::string_view(output).substr(offset); reply.starts_with('-'))
     front_end_.counters.CountError(reply.substr(1, reply.find(' ') - 1));
   if (index > 0) return;

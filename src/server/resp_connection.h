@@ -65,6 +65,8 @@ class RespConnection : public net::Connection {
   uint64_t AddReply(size_t byte_count = 0);
   // Like AddReply, but replies BUSY and returns nothing if the node lacks the memory.
   std::optional<uint64_t> ReserveReply(size_t byte_count);
+  // Charges a reply that has turned out larger than expected. Returns false if the node lacks the memory.
+  bool ExtendReservation(PendingReply& reply, size_t byte_count);
   void CompleteReply(uint64_t number, absl::FunctionRef<void(RespWriter&)> write);
   void Reply(absl::FunctionRef<void(RespWriter&)> write) { CompleteReply(AddReply(), write); }
   void ReplyError(const std::string& text) {

@@ -33,7 +33,7 @@ class FakeService : public node::Service {
   void StartSearch(node::SearchRequest, Callback<node::LookupReply> callback) override {
     lookups.push_back(std::move(callback));
   }
-  Task<std::string> GetChanges(uint64_t, uint32_t) override { co_return ""; }
+  Task<std::string> GetChanges(uint64_t, uint32_t) override { co_return std::string(1 << 20, 'x'); }
   Task<uint64_t> GetOffset(std::string) override { co_return 0; }
   Task<std::vector<node::SourceOffset>> ExportOffsets(uint64_t) override {
     co_return std::vector<node::SourceOffset>();
@@ -171,15 +171,18 @@ TEST_F(RespConnectionTest, RefusesLargeRequestsAndRepliesWhileMemoryIsShort) {
   front_end.max_buffered_bytes = 1 << 20;
   BufferCharge other_connection(front_end);
   other_connection.SetByteCount(512 << 10);
-  Send(FormatEcho(4 << 20) + FormatLookup(500) + "PING\r\n");
-  EXPECT_THAT(ReceiveAll(), testing::MatchesRegex("(-BUSY [^\r]*1048576\r\n){2}\\+PONG\r\n"));
-  EXPECT_EQ(front_end.counters.error_counts["BUSY"], 2);
+  Send(FormatEcho(1 << 20) + FormatLookup(500) + "KNN.CHANGES SNAPSHOT 1 SHARD 0\r\nPING\r\n");
+  EXPECT_THAT(ReceiveAll(), testing::MatchesRegex("(-BUSY [^\r]*1048576\r\n){3}\\+PONG\r\n"));
+  EXPECT_EQ(front_end.counters.error_counts["BUSY"], 3);
 }
 
-TEST_F(RespConnectionTest, AdmitsARequestAboveTheLimitAlone) {
+TEST_F(RespConnectionTest, AdmitsALoneRequestOfUpToTwiceTheLimit) {
   front_end.max_buffered_bytes = 1 << 20;
-  Send(FormatEcho(4 << 20));
-  EXPECT_THAT(ReceiveAll(), testing::AllOf(StartsWith("$4194304"), testing::SizeIs(10 + (4 << 20) + 2)));
+  Send(FormatEcho(2 << 20) + FormatEcho(3 << 20));
+  const std::string replies = ReceiveAll();
+  EXPECT_EQ(replies.substr(0, 10), "$2097152\r\n");
+  EXPECT_THAT(replies.substr(10 + (2 << 20) + 2),
+              testing::AllOf(StartsWith("-INVALID"), HasSubstr("--memory-limit")));
 }
 
 TEST_F(RespConnectionTest, ChargesAReplyBeforeItIsComputed) {
