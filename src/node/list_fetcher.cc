@@ -39,6 +39,18 @@ ListReply TakeListReply(std::string_view& reply, bool with_scores) {
           take_bytes(with_scores ? count * sizeof(double) : 0)};
 }
 
+// Replaces each kWouldBlock list of `reply` with the next list of `blocked_reply`.
+std::string MergeReplies(std::span<const ListQuery> queries, std::string_view reply,
+                         std::string_view blocked_reply) {
+  std::string merged_reply;
+  for (const ListQuery& query : queries) {
+    ListReply list = TakeListReply(reply, query.with_scores);
+    if (list.outcome == ListOutcome::kWouldBlock) list = TakeListReply(blocked_reply, query.with_scores);
+    AppendListReply(merged_reply, list.outcome, list.ids, list.scores);
+  }
+  return merged_reply;
+}
+
 }  // namespace
 
 ListFetcher::ListFetcher(Runtime& runtime, net::Transport& transport, rpc::Rpc& rpc, engine::Engine& engine,
@@ -52,10 +64,10 @@ ListFetcher::ListFetcher(Runtime& runtime, net::Transport& transport, rpc::Rpc& 
       metric_(config.space.metric),
       k_(config.k),
       failure_timeout_(config.failure_timeout) {
-  rpc.ServeBytes(rpc::Method::kLookup, std::bind_front(&ListFetcher::AnswerQueries, this));
+  rpc.ServeWithCallback(rpc::Method::kLookup, std::bind_front(&ListFetcher::AnswerQueries, this));
 }
 
-Task<std::string> ListFetcher::AnswerQueries(std::string bytes) {
+void ListFetcher::AnswerQueries(std::string_view bytes, const Callback<std::string>& callback) {
   const std::vector<ListQuery> queries = CopyArray<ListQuery>(bytes);
   std::string reply;
   std::vector<ListQuery> blocked_queries;
@@ -66,19 +78,11 @@ Task<std::string> ListFetcher::AnswerQueries(std::string bytes) {
               ++next_query;
               AppendListReply(reply, outcome, ids, scores);
             });
-  if (blocked_queries.empty()) co_return reply;
-
-  const std::string blocked_reply =
-      co_await ReadBlockedLists(runtime_, engine_, metric_, std::move(blocked_queries));
-  std::string merged_reply;
-  std::string_view rest = reply;
-  std::string_view blocked_rest = blocked_reply;
-  for (const ListQuery& query : queries) {
-    ListReply list = TakeListReply(rest, query.with_scores);
-    if (list.outcome == ListOutcome::kWouldBlock) list = TakeListReply(blocked_rest, query.with_scores);
-    AppendListReply(merged_reply, list.outcome, list.ids, list.scores);
-  }
-  co_return merged_reply;
+  if (blocked_queries.empty()) return callback(std::move(reply));
+  SpawnTask(runtime_, [this, queries, reply = std::move(reply), blocked_queries, callback]() -> Task<> {
+    const std::string blocked_reply = co_await ReadBlockedLists(runtime_, engine_, metric_, blocked_queries);
+    callback(MergeReplies(queries, reply, blocked_reply));
+  });
 }
 
 void ListFetcher::FetchLists(const LookupRequest& request, const pb::ReadableSnapshot& snapshot,
@@ -184,10 +188,7 @@ void ListFetcher::SendBatch(const std::shared_ptr<Batch>& batch) {
   batch->number = ++sent_batch_count_;
   batch->timer =
       runtime_.StartTimer(kHedgeDelay + 2us * batch->attempts.size(), [this, batch] { HedgeBatch(batch); });
-  if (batch->node == engine_.GetSelf()) {
-    return SpawnTask(runtime_,
-                     [this, on_reply, queries]() -> Task<> { on_reply(co_await AnswerQueries(queries)); });
-  }
+  if (batch->node == engine_.GetSelf()) return AnswerQueries(queries, on_reply);
   batch->call = transport_.StartCall(engine_.GetTopology()->GetAddress(batch->node), net::Channel::kLookup,
                                      static_cast<uint8_t>(rpc::Method::kLookup),
                                      ShareBytes(std::move(queries)), on_reply);

@@ -63,8 +63,8 @@ class ListFetcher {
   void ScheduleFlush();
   void ReadQueuedLookups();
   void ForwardLookup(QueuedLookup lookup, std::span<const ListQuery> queries);
-  // Takes packed ListQuery values, and returns their lists in the wire format.
-  Task<std::string> AnswerQueries(std::string bytes);
+  // Takes packed ListQuery values, and replies with their lists in the wire format.
+  void AnswerQueries(std::string_view bytes, const Callback<std::string>& callback);
 
   // Returns the two nodes that hold the user, the preferred one first. The second may be kNoNode.
   std::pair<rpc::NodeId, rpc::NodeId> ChooseCopies(uint64_t user_id, bool is_blocked) const;
