@@ -49,7 +49,7 @@ def get_cpu_seconds(client: redis.Redis) -> float:
     return float(sum(node["cpu_seconds"] for node in get_status(client)["nodes"]))
 
 
-def search_batch(client: redis.Redis, queries: Vectors, raise_on_error: bool = True) -> list[Any]:
+def search_batch(client: redis.Redis, queries: Vectors, raise_on_error: bool = False) -> list[Any]:
     pipeline = client.pipeline(transaction=False)
     for query in queries:
         pipeline.execute_command("KNN.SEARCH", "FORMAT", "BLOB", "VECTOR", query.tobytes())
@@ -61,12 +61,12 @@ def draw_queries(users: Vectors, count: int, seed: int) -> Vectors:
 
 
 def measure_snapknn(client: redis.Redis, users: Vectors, batch_size: int) -> float:
-    """Returns the CPU seconds per query."""
-    cpu_seconds, end_time, batch_count = get_cpu_seconds(client), time.monotonic() + MEASURED_SECONDS, 0
+    """Returns the CPU seconds per answered query."""
+    cpu_seconds, end_time = get_cpu_seconds(client), time.monotonic() + MEASURED_SECONDS
+    replies: list[Any] = []
     while time.monotonic() < end_time:
-        search_batch(client, draw_queries(users, batch_size, batch_count))
-        batch_count += 1
-    return (get_cpu_seconds(client) - cpu_seconds) / (batch_count * batch_size)
+        replies += search_batch(client, draw_queries(users, batch_size, len(replies)))
+    return (get_cpu_seconds(client) - cpu_seconds) / sum(isinstance(reply, list) for reply in replies)
 
 
 def measure_faiss(items: Vectors, queries: Vectors) -> float:
@@ -84,7 +84,7 @@ def measure_faiss(items: Vectors, queries: Vectors) -> float:
 
 def check_results(client: redis.Redis, items: Vectors, queries: Vectors) -> None:
     _, candidates = faiss.knn(queries, items, 2 * K, faiss.METRIC_INNER_PRODUCT)
-    for query, ids, (_, entry) in zip(queries, candidates, search_batch(client, queries), strict=True):
+    for query, ids, (_, entry) in zip(queries, candidates, search_batch(client, queries, True), strict=True):
         scores = np.square(items[ids].astype(np.float64) - query).sum(axis=1)
         if ids[np.lexsort((ids, scores))[:K]].tobytes() != entry:
             raise SystemExit("error: a result differs from brute force")
@@ -93,7 +93,7 @@ def check_results(client: redis.Redis, items: Vectors, queries: Vectors) -> None
 def flood_node(client: redis.Redis, queries: Vectors, stop: threading.Event) -> Counter[str]:
     outcomes: Counter[str] = Counter()
     while not stop.is_set():
-        replies = search_batch(client, queries, raise_on_error=False)
+        replies = search_batch(client, queries)
         outcomes.update(str(reply).split()[0] if isinstance(reply, Exception) else "OK" for reply in replies)
     return outcomes
 
@@ -113,6 +113,7 @@ def measure_lags(client: redis.Redis, new_items: Vectors, first_id: int) -> list
 
 def compare_searches(clients: list[redis.Redis], directory: Path, arguments: argparse.Namespace) -> None:
     users, items, new_items = (np.load(directory / f"{name}.npy") for name in ("users", "items", "new_items"))
+    (directory / "items.npy").unlink()
     client = clients[0]
     while get_status(client)["phase"] != "idle":
         time.sleep(1)

@@ -1,6 +1,7 @@
 #include "node/cluster_search.h"
 
-#include "protocol/search.pb.h"
+#include "node/search_executor.h"
+#include "node/search_query.h"
 
 namespace snapknn::node {
 namespace {
@@ -15,7 +16,8 @@ pb::SearchView CreateView(const ClusterSearchContext& context) {
 }
 
 rpc::CallOptions GetCallOptions(const ClusterSearchContext& context) {
-  return {2 * context.config.failure_timeout};
+  return {SearchExecutor::kMaxQueueTime + SearchExecutor::kCallTimeBetweenRounds +
+          context.config.failure_timeout};
 }
 
 // Returns each request's vector, which is empty for an absent user or item, and a user's exclusions.
@@ -50,9 +52,9 @@ Task<std::vector<Subject>> ReadSubjects(const ClusterSearchContext& context,
   co_return subjects;
 }
 
-pb::SearchItemsRequest::Query CreateQuery(const ClusterConfig& config, const SearchRequest& request,
-                                          const Subject& subject) {
-  pb::SearchItemsRequest::Query query;
+SearchQuery::Message CreateMessage(const ClusterConfig& config, const SearchRequest& request,
+                                   const Subject& subject) {
+  SearchQuery::Message query;
   query.set_vector(subject.vector());
   query.set_limit(request.GetCount(config.k));
   query.set_excluded_ids(request.excluded_ids + subject.excluded_ids());
@@ -66,34 +68,55 @@ pb::SearchItemsRequest::Query CreateQuery(const ClusterConfig& config, const Sea
   return query;
 }
 
-// Both inputs are ascending. An item that both have counts once.
-std::vector<Neighbor> MergeNeighbors(std::span<const Neighbor> left, std::span<const Neighbor> right,
-                                     size_t limit) {
-  std::vector<Neighbor> merged;
-  merged.reserve(left.size() + right.size());
-  std::ranges::set_union(left, right, std::back_inserter(merged), std::less());
-  merged.resize(std::min(merged.size(), limit));
-  return merged;
+Task<std::vector<SearchQuery>> CreateQueries(const ClusterSearchContext& context,
+                                             std::vector<SearchQuery::Message> messages) {
+  const uint64_t plan_id = context.topology->GetPlans().front()->id();
+  const auto region_map = context.region_maps.find(plan_id);
+  if (region_map == context.region_maps.end())
+    throw Error(ErrorCode::kTryAgain, "this node has not loaded the regions of plan {} yet", plan_id);
+  std::vector<uint32_t> home_regions;
+  co_await RunJob(context.runtime, Pool::kStorage, [&] {
+    std::vector<float> vectors;
+    for (const SearchQuery::Message& message : messages) AppendArray(vectors, message.vector());
+    ParallelRunner serial_runner;
+    home_regions = region_map->second.FindHomeRegions(vectors, serial_runner);
+  });
+  std::vector<SearchQuery> queries;
+  for (size_t index = 0; index < messages.size(); ++index)
+    queries.emplace_back(std::move(messages[index]),
+                         context.topology->GetGroup(plan_id, home_regions[index]));
+  co_return queries;
 }
 
-// Returns the best items of each query.
-Task<std::vector<std::vector<Neighbor>>> SearchNodes(const ClusterSearchContext& context,
-                                                     const pb::SearchItemsRequest& request) {
-  std::vector<std::vector<Neighbor>> results(request.queries_size());
-  if (results.empty()) co_return results;
-  const SharedBytes request_bytes = ShareBytes(request.SerializeAsString());
+Task<> SearchNode(const ClusterSearchContext& context, SearchQuery::Pass pass, rpc::NodeId node,
+                  std::span<SearchQuery> queries) {
+  pb::SearchItemsRequest request;
+  *request.mutable_view() = CreateView(context);
+  std::vector<SearchQuery*> sent_queries;
+  for (SearchQuery& query : queries) {
+    std::optional<SearchQuery::Message> message = query.CreateMessage(pass, node);
+    if (!message) continue;
+    *request.add_queries() = *std::move(message);
+    sent_queries.push_back(&query);
+  }
+  if (sent_queries.empty()) co_return;
+  const auto reply = co_await context.rpc.Call<pb::SearchItemsReply>(
+      context.topology->GetAddress(node), rpc::Method::kSearchItems, request, GetCallOptions(context));
+  SNAPKNN_CHECK(reply.neighbors_size() == request.queries_size());
+  for (int index = 0; index < reply.neighbors_size(); ++index)
+    sent_queries[index]->AddAnswer(pass, node, CopyArray<Neighbor>(reply.neighbors(index)));
+}
+
+Task<std::vector<SearchQuery>> RunQueries(const ClusterSearchContext& context,
+                                          std::vector<SearchQuery::Message> messages) {
+  if (messages.empty()) co_return std::vector<SearchQuery>();
+  std::vector<SearchQuery> queries = co_await CreateQueries(context, std::move(messages));
   const std::vector<rpc::NodeId>& nodes = context.topology->GetLiveNodes();
-  co_await RunConcurrently(context.runtime, nodes.size(), [&](size_t node_index) -> Task<> {
-    const auto reply = ParseMessage<pb::SearchItemsReply>(
-        co_await context.rpc.CallBytes(context.topology->GetAddress(nodes[node_index]),
-                                       rpc::Method::kSearchItems, request_bytes, GetCallOptions(context)));
-    SNAPKNN_CHECK(reply.neighbors_size() == request.queries_size());
-    for (int index = 0; index < reply.neighbors_size(); ++index) {
-      results[index] = MergeNeighbors(results[index], CopyArray<Neighbor>(reply.neighbors(index)),
-                                      request.queries(index).limit());
-    }
-  });
-  co_return results;
+  for (const auto pass : {SearchQuery::Pass::kHomeNodes, SearchQuery::Pass::kRemainingNodes}) {
+    co_await RunConcurrently(context.runtime, nodes.size(),
+                             [&](size_t index) { return SearchNode(context, pass, nodes[index], queries); });
+  }
+  co_return queries;
 }
 
 LookupEntry CreateEntry(Metric metric, std::span<const Neighbor> neighbors, bool with_scores) {
@@ -110,22 +133,21 @@ LookupEntry CreateEntry(Metric metric, std::span<const Neighbor> neighbors, bool
 Task<std::vector<LookupReply>> SearchCluster(ClusterSearchContext context,
                                              std::span<const SearchRequest> requests) {
   const std::vector<Subject> subjects = co_await ReadSubjects(context, requests);
-  pb::SearchItemsRequest items_request;
-  *items_request.mutable_view() = CreateView(context);
+  std::vector<SearchQuery::Message> messages;
   std::vector<size_t> present_indices;
   for (size_t index = 0; index < requests.size(); ++index) {
     if (subjects[index].vector().empty()) continue;
     present_indices.push_back(index);
-    *items_request.add_queries() = CreateQuery(context.config, requests[index], subjects[index]);
+    messages.push_back(CreateMessage(context.config, requests[index], subjects[index]));
   }
-  const std::vector<std::vector<Neighbor>> results = co_await SearchNodes(context, items_request);
+  const std::vector<SearchQuery> queries = co_await RunQueries(context, std::move(messages));
 
   const LookupReply absent_reply{
       context.snapshot.snapshot(), context.snapshot.cutoff_time_ms(), {LookupEntry()}};
   std::vector<LookupReply> replies(requests.size(), absent_reply);
   for (size_t row = 0; const size_t index : present_indices)
     replies[index].entries[0] =
-        CreateEntry(context.config.space.metric, results[row++], requests[index].with_scores);
+        CreateEntry(context.config.space.metric, queries[row++].GetNeighbors(), requests[index].with_scores);
   co_return replies;
 }
 

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "node/service.h"
+#include "partition/region_map.h"
 #include "rpc/rpc.h"
 #include "rpc/topology.h"
 
@@ -14,6 +15,7 @@ struct ClusterSearchContext {
   rpc::Rpc& rpc;
   const ClusterConfig& config;
   std::shared_ptr<const rpc::Topology> topology;
+  std::map<uint64_t, partition::RegionMap> region_maps;  // The keys are plan IDs.
   pb::ReadableSnapshot snapshot;
 };
 

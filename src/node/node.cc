@@ -253,11 +253,13 @@ class ClusterNode : public Node {
   ListFetcher fetcher_{runtime_, environment_.transport, rpc_, engine_, link_, row_cache_, options_.config};
   LookupService lookups_{runtime_, options_.config.k, engine_, link_, fetcher_};
   LookupHistogram lookup_histogram_;
-  SearchExecutor search_executor_{
-      {runtime_, [this](pb::SearchItemsRequest request) { return engine_.SearchItems(std::move(request)); },
-       std::bind_front(&engine::Engine::HasOpenRound, &engine_)}};
+  SearchExecutor search_executor_{{runtime_,
+                                   [this](pb::SearchItemsRequest request, std::stop_token stop) {
+                                     return engine_.SearchItems(std::move(request), std::move(stop));
+                                   },
+                                   std::bind_front(&engine::Engine::HasOpenRound, &engine_)}};
   SearchableCluster searchable_cluster_{runtime_, options_.config, rpc_, engine_, link_};
-  SearchService searches_{runtime_, options_.config, options_.tuning.client_buffer_bytes / 16,
+  SearchService searches_{runtime_, options_.config, options_.tuning.client_buffer_bytes / 8,
                           searchable_cluster_};
 };
 

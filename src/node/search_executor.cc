@@ -1,5 +1,6 @@
 #include "node/search_executor.h"
 
+#include "base/probe.h"
 #include "protocol/records.h"
 
 namespace snapknn::node {
@@ -27,9 +28,14 @@ Task<pb::SearchItemsReply> SearchExecutor::SearchItems(pb::SearchItemsRequest re
       });
 }
 
+void SearchExecutor::ScheduleCallStop() {
+  if (call_stop_)
+    dependencies_.runtime.StartTimer(kMaxStepDelay, [stop = *call_stop_]() mutable { stop.request_stop(); });
+}
+
 Task<> SearchExecutor::RunJobs() {
   for (; !jobs_.empty(); RefuseOverdueJobs()) {
-    pb::SearchItemsRequest request = TakeQueries();
+    pb::SearchItemsRequest request = CollectQueries();
     if (request.queries().empty()) {
       co_await step_finished_.Wait(kMaxQueueTime / 10);
     } else {
@@ -51,19 +57,19 @@ void SearchExecutor::RefuseOverdueJobs() {
   }
 }
 
-pb::SearchItemsRequest SearchExecutor::TakeQueries() {
+pb::SearchItemsRequest SearchExecutor::CollectQueries() const {
   pb::SearchItemsRequest request;
   if (running_step_count_ > 0) return request;
   const bool is_in_round = dependencies_.has_open_round();
   double remaining_cost = (is_in_round ? kCallTimeInRound : kCallTimeBetweenRounds) / time_per_cost_;
   *request.mutable_view() = jobs_.front().request.view();
-  for (Job& job : jobs_) {
+  for (const Job& job : jobs_) {
     if (!IsSameView(job.request.view(), request.view())) break;
     for (int index = job.reply.neighbors_size(); index < job.request.queries_size(); ++index) {
       remaining_cost -= EstimateQueryCost(job.request.queries(index));
       // A query that is too slow by itself runs only between rounds.
       if (remaining_cost < 0 && (is_in_round || !request.queries().empty())) return request;
-      *request.add_queries() = std::move(*job.request.mutable_queries(index));
+      *request.add_queries() = job.request.queries(index);
     }
   }
   return request;
@@ -74,13 +80,23 @@ Task<> SearchExecutor::RunCall(pb::SearchItemsRequest request) {
   double cost = 0;
   for (const pb::SearchItemsRequest::Query& query : request.queries()) cost += EstimateQueryCost(query);
   const Duration start_time = dependencies_.runtime.GetMonotonicTime();
-  Result<pb::SearchItemsReply> result = co_await CatchError(dependencies_.search_items(std::move(request)));
-  const Duration end_time = dependencies_.runtime.GetMonotonicTime();
-  // The estimate falls gradually, since the next queries may prune less than these.
-  if (result.IsOk())
-    time_per_cost_ =
-        std::max<decltype(time_per_cost_)>({(end_time - start_time) / cost, time_per_cost_ / 2, 1us});
+  const std::stop_token stop = call_stop_.emplace().get_token();
+  Result<pb::SearchItemsReply> result =
+      co_await CatchError(dependencies_.search_items(std::move(request), stop));
+  call_stop_.reset();
+  const Duration elapsed_time = dependencies_.runtime.GetMonotonicTime() - start_time;
+  if (stop.stop_requested()) {
+    // The queries stay queued, and run again in smaller calls.
+    CountProbe("cancelled_search_call");
+    time_per_cost_ = std::min<Seconds>(2 * time_per_cost_, kCallTimeBetweenRounds);
+    co_return;
+  }
+  if (result.IsOk()) time_per_cost_ = std::max<Seconds>(elapsed_time / cost, 10us);
+  DeliverResults(query_count, std::move(result));
+}
 
+void SearchExecutor::DeliverResults(int query_count, Result<pb::SearchItemsReply> result) {
+  const Duration deadline = dependencies_.runtime.GetMonotonicTime() + kMaxQueueTime;
   for (int index = 0; index < query_count;) {
     Job& job = jobs_.front();
     if (!result.IsOk()) {
@@ -89,7 +105,7 @@ Task<> SearchExecutor::RunCall(pb::SearchItemsRequest request) {
       continue;
     }
     job.reply.add_neighbors(std::move(*result.GetValue().mutable_neighbors(index++)));
-    job.deadline = end_time + kMaxQueueTime;
+    job.deadline = deadline;
     if (job.reply.neighbors_size() == job.request.queries_size()) CompleteFirstJob(std::move(job.reply));
   }
 }

@@ -1,9 +1,9 @@
 // Runs the searches that nodes send to this node's partitions, in the time that rounds leave free.
 //
-// The engine cannot run a step while it searches, so a step waits for at most one call, and no call starts
-// while a step waits. Calls are sized by their measured time: short inside a round, whose dozen steps may
-// each wait for one, and longer between rounds. Requests of several nodes share a call, which then reads the
-// index once for all of them.
+// The engine cannot run a step while it searches. So no call into the engine starts while a step waits, and a
+// step cancels a call that holds it up. Calls are sized by their measured time: short inside a round, where
+// the next step is near, and long between rounds. Requests of several nodes share a call, which then reads
+// the index once for all of them.
 #pragma once
 
 #include <deque>
@@ -17,13 +17,16 @@ class SearchExecutor {
  public:
   struct Dependencies {
     Runtime& runtime;
-    std::function<Task<pb::SearchItemsReply>(pb::SearchItemsRequest)> search_items;
+    // After a stop, this function soon returns an incomplete reply.
+    std::function<Task<pb::SearchItemsReply>(pb::SearchItemsRequest, std::stop_token)> search_items;
     std::function<bool()> has_open_round;
   };
 
-  static constexpr Duration kCallTimeInRound = 25ms;
-  static constexpr Duration kCallTimeBetweenRounds = 200ms;
-  static constexpr Duration kMaxQueueTime = 1s;
+  // Each of a round's 14 or so steps waits at most this long for a call.
+  static constexpr Duration kMaxStepDelay = 30ms;
+  static constexpr Duration kCallTimeInRound = kMaxStepDelay / 2;
+  static constexpr Duration kCallTimeBetweenRounds = 1s;
+  static constexpr Duration kMaxQueueTime = 3s;
 
   explicit SearchExecutor(Dependencies dependencies)
       : dependencies_(std::move(dependencies)), step_finished_(dependencies_.runtime) {}
@@ -35,6 +38,7 @@ class SearchExecutor {
   template <typename Reply>
   Task<Reply> RunStep(Task<Reply> step) {
     ++running_step_count_;
+    ScheduleCallStop();
     Result<Reply> result = co_await CatchError(std::move(step));
     --running_step_count_;
     step_finished_.NotifyAll();
@@ -42,6 +46,8 @@ class SearchExecutor {
   }
 
  private:
+  using Seconds = std::chrono::duration<double>;
+
   struct Job {
     pb::SearchItemsRequest request;
     Duration deadline;  // The job fails unless its next query starts by this time.
@@ -49,11 +55,14 @@ class SearchExecutor {
     pb::SearchItemsReply reply;  // Holds the results of the queries that have run.
   };
 
+  void ScheduleCallStop();
   Task<> RunJobs();
   void RefuseOverdueJobs();
-  // Moves the next queries of the first jobs into a request for one call. It is empty if no call may start.
-  pb::SearchItemsRequest TakeQueries();
+  // Copies the next queries of the first jobs into a request for one call. It is empty if no call may start.
+  pb::SearchItemsRequest CollectQueries() const;
   Task<> RunCall(pb::SearchItemsRequest request);
+  // Passes the outcome of a call to the jobs whose queries it had.
+  void DeliverResults(int query_count, Result<pb::SearchItemsReply> result);
   void CompleteFirstJob(Result<pb::SearchItemsReply> result);
 
   const Dependencies dependencies_;
@@ -61,8 +70,9 @@ class SearchExecutor {
   std::deque<Job> jobs_;
   bool is_running_ = false;
   size_t running_step_count_ = 0;
-  // The last call's time, divided by the sum of EstimateQueryCost over its queries.
-  std::chrono::duration<double> time_per_cost_ = kCallTimeInRound / 2;
+  std::optional<std::stop_source> call_stop_;  // It is set while a call runs.
+  // This estimates a call's time, divided by the sum of EstimateQueryCost over its queries.
+  Seconds time_per_cost_ = kCallTimeInRound / 2;
 };
 
 }  // namespace snapknn::node

@@ -10,15 +10,16 @@ namespace {
 // The engine's model answers each query with the query's own vector, and runs no step during a call.
 class SearchExecutorTest : public testing::Test {
  protected:
-  Task<pb::SearchItemsReply> RunEngineCall(pb::SearchItemsRequest request) {
+  Task<pb::SearchItemsReply> RunEngineCall(pb::SearchItemsRequest request, std::stop_token stop) {
     if (request.view().epoch() != 0) throw Error(ErrorCode::kTryAgain, "another epoch");
     EXPECT_FALSE(std::exchange(is_engine_busy, true));
     ++call_count;
-    co_await SleepFor(runtime, time_per_call + time_per_query * request.queries_size());
+    co_await SleepFor(runtime, time_per_call + time_per_query * request.queries_size(), stop);
     is_engine_busy = false;
     engine_idle.NotifyAll();
     pb::SearchItemsReply reply;
-    for (const auto& query : request.queries()) reply.add_neighbors(query.vector());
+    for (const auto& query : request.queries())
+      reply.add_neighbors(stop.stop_requested() ? "" : query.vector());
     co_return reply;
   }
 
@@ -91,7 +92,7 @@ TEST_F(SearchExecutorTest, FloodDelaysARoundByLessThanOneSecond) {
     bool is_flooding = true;
     for (int node = 0; node < 16; ++node) {
       SpawnTask(runtime, [&]() -> Task<> {
-        while (is_flooding) co_await SendRequest(300);
+        while (is_flooding) co_await SendRequest(500);
       });
     }
     SpawnTask(runtime, [&]() -> Task<> {

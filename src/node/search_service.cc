@@ -30,6 +30,16 @@ std::optional<Error> SearchService::ValidateRequest(const SearchRequest& request
   return std::nullopt;
 }
 
+// A user's exclusions are unknown until they are read. They count once at their limit, since few users reach
+// it.
+size_t SearchService::EstimateTransferBytes(const SearchRequest& request) const {
+  const size_t bytes_per_node = config_.space.dimension * sizeof(float) + request.excluded_ids.size() +
+                                request.GetCount(config_.k) * sizeof(Neighbor);
+  const bool is_user = request.subject == SearchRequest::Subject::kUser;
+  return cluster_.CountLiveNodes() * bytes_per_node +
+         (is_user ? config_.exclusion_limit * sizeof(uint64_t) : 0);
+}
+
 void SearchService::StartSearch(SearchRequest request, Callback<LookupReply> callback) {
   if (std::optional<Error> error = ValidateRequest(request)) return callback(*std::move(error));
   queue_.push_back({std::move(request), std::move(callback), runtime_.GetMonotonicTime()});
@@ -59,11 +69,7 @@ std::vector<SearchService::QueuedSearch> SearchService::TakeBatch() {
                             kMaxQueueTime / 1ms));
       continue;
     }
-    const SearchRequest& request = search.request;
-    if (request.subject == SearchRequest::Subject::kUser)
-      byte_count += config_.exclusion_limit * sizeof(uint64_t);
-    byte_count += request.excluded_ids.size() +
-                  cluster_.CountLiveNodes() * request.GetCount(config_.k) * sizeof(Neighbor);
+    byte_count += EstimateTransferBytes(search.request);
     batch.push_back(std::move(search));
   }
   return batch;

@@ -28,9 +28,9 @@ class SearchService {
 
   static constexpr size_t kMaxBatchSize = 1024;
   // A batch is sized to take at most about this time.
-  static constexpr Duration kBatchTime = 500ms;
+  static constexpr Duration kBatchTime = 2s;
   // A search that has waited this long for its batch gets BUSY.
-  static constexpr Duration kMaxQueueTime = 3s;
+  static constexpr Duration kMaxQueueTime = 4s;
 
   // The requests and replies that a batch exchanges with all nodes have about `max_batch_bytes` at most.
   SearchService(Runtime& runtime, const ClusterConfig& config, size_t max_batch_bytes, Cluster& cluster)
@@ -46,6 +46,7 @@ class SearchService {
   };
 
   std::optional<Error> ValidateRequest(const SearchRequest& request) const;
+  size_t EstimateTransferBytes(const SearchRequest& request) const;
   Task<> RunBatches();
   std::vector<QueuedSearch> TakeBatch();
   // Fails and removes the searches that the newest known snapshot may not answer.

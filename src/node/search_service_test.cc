@@ -80,7 +80,7 @@ TEST_F(SearchServiceTest, RetriesForALimitedTime) {
 }
 
 TEST_F(SearchServiceTest, ShrinksItsBatchesAndRefusesTheExcessUnderOverload) {
-  time_per_search = 20ms;
+  time_per_search = 40ms;
   for (int index = 0; index < 1000; ++index) StartSearch();
   runtime.RunUntilIdle();
   EXPECT_EQ(outcomes.front(), "6");

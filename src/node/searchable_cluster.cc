@@ -28,7 +28,8 @@ Task<std::vector<LookupReply>> SearchableCluster::SearchKnownSnapshot(
   if (!engine_.GetTopology() || !GetKnownSnapshot())
     throw Error(ErrorCode::kTryAgain, "this node has not joined the cluster yet");
   const pb::ReadableSnapshot& snapshot = *engine_.GetPublication().snapshots().rbegin();
-  co_return co_await SearchCluster({runtime_, rpc_, config_, engine_.GetTopology(), snapshot}, requests);
+  co_return co_await SearchCluster(
+      {runtime_, rpc_, config_, engine_.GetTopology(), engine_.GetRegionMaps(), snapshot}, requests);
 }
 
 }  // namespace snapknn::node
