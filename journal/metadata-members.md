@@ -13,6 +13,11 @@ cluster ID from their WAL, which the members of one generation share. The price 
 foreign and must be emptied. Not solved: two empty members and one foreign directory become a copy of the foreign cluster, which cannot be told
 from two lost disks. Nothing is deleted in that case.
 
+The ID does not tell a cluster from its copy, such as a staging cluster made from production's disks, or a member that once ran alone with the wrong
+`--members`. A copy always begins with a recovery of all its members, though. So a member stores the term of that recovery, and the members wait if most of their
+logs predate it, or if two logs have different generations at one term. The term is stored only once etcd serves: otherwise a crash during an ordinary
+recovery would look the same. The price is that two old disks beside an intact one must now be emptied by hand.
+
 The temporary directory was `scratch/`, which users have too. It is now `replica-ID.tmp/`. Refusing every directory that is not empty
 was rejected, because of `lost+found` and because other names do no harm.
 

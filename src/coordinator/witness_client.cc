@@ -79,8 +79,7 @@ Task<bool> WitnessClient::AnnouncePlacement(const pb::Placement& current, const 
     witnesses.push_back(&current.members(node));
     surviving_count += next_incarnation == incarnation;
   }
-  // The witnesses that are not told must be fewer than a quorum. Beyond that, as many are told as for a
-  // commit.
+  // Fewer than a quorum may remain untold. If enough witnesses survive, as many are told as for a commit.
   const size_t untold_count = std::min<size_t>(witnesses.size(), current_set.quorum_size() - 1);
   const size_t required_count =
       std::max(witnesses.size() - untold_count, std::min(surviving_count, GetRecordCount(current_set)));

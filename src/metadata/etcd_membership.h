@@ -25,8 +25,7 @@ enum class LearnerStatus : uint8_t {
   kRemoved,  // Another member could not reach the learner's supervisor, and took the only learner slot.
 };
 
-// Promotes the learner once its own etcd has applied catch_up_index. etcd itself would settle for 90% of
-// that.
+// Promotes the learner once its own etcd has applied catch_up_index. etcd itself needs only 90% of that.
 Task<LearnerStatus> PromoteLearner(EtcdClient& cluster, EtcdClient& own_etcd, Learner learner,
                                    EtcdCallOptions options);
 

@@ -58,8 +58,8 @@ std::vector<std::string> CreateArguments(const SupervisorConfig& config,
       "--log-level=warn",
   };
   if (config.tls_directory.empty()) {
-    // These keep web pages out. The peer port has no whitelist, but browsers refuse its self-signed
-    // certificate.
+    // These keep web pages out. The peer port has no host whitelist, so it gets a self-signed certificate,
+    // which browsers refuse.
     arguments.push_back(fmt::format("--host-whitelist={}", kInternalHost));
     arguments.emplace_back("--peer-auto-tls");
     return arguments;

@@ -38,8 +38,7 @@ struct HttpConnection::Stream {
     buffer.reserve(kBufferBytes);
   }
 
-  // Sends `request` and reads the response into `parser`. With `renews_timeout`, each read restarts
-  // `timeout`.
+  // Sends `request` and reads the response into `parser`. With `renews_timeout`, `timeout` is per read.
   Task<> Exchange(HttpRequest request, http::basic_parser<false>& parser, Duration timeout,
                   bool renews_timeout) {
     request.set(http::field::host, tls_stream ? net::FormatAddress(address) : std::string(kInternalHost));

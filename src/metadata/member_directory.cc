@@ -97,7 +97,7 @@ void MemberDirectory::LoadFiles() {
                 "another directory",
                 path_.string(), kMemberFileName, kClusterPrefix, kReplicaPrefix);
   }
-  if (file_.version() != kFormatVersion) SetRecoveryTerm(file_.recovery_term());
+  if (file_.version() != kFormatVersion) WriteMemberFile(file_.recovery_term(), 0);
 }
 
 // The members of a cluster of format version 1 share the ID of their last generation, which becomes the
@@ -119,10 +119,11 @@ void MemberDirectory::JoinCluster(uint64_t cluster_id) {
   SyncPath(path_);
 }
 
-void MemberDirectory::SetRecoveryTerm(uint64_t term) {
+void MemberDirectory::WriteMemberFile(uint64_t recovery_term, uint64_t full_recovery_term) {
   MemberFile file;
   file.set_version(kFormatVersion);
-  file.set_recovery_term(term);
+  file.set_recovery_term(recovery_term);
+  file.set_full_recovery_term(full_recovery_term);
   std::string text;
   SNAPKNN_CHECK(google::protobuf::util::MessageToJsonString(file, &text).ok());
   const fs::path temporary_path = path_ / ".snapknn-member.tmp";
@@ -149,6 +150,7 @@ DiskSummary MemberDirectory::SummarizeReplicas() const {
       summary.set_current_term(std::max(summary.current_term(), log.current_term()));
       if (const LogPosition position = GetLastPosition(log); IsBehind(summary.position(), position)) {
         summary.set_replica_id(id);
+        summary.set_generation_id(log.generation_id());
         *summary.mutable_position() = position;
       }
     } catch (const Error& error) {

@@ -1,7 +1,7 @@
 // The data directory of one metadata member.
 //
 //   cluster-<id>       an empty file that names the cluster, once the member has joined one
-//   member.json        the format version and the recovery term
+//   member.json        the format version and the recovery terms
 //   replica-<id>/      the data directory of the etcd member with that ID. etcd runs on it once, never again.
 //   replica-<id>.tmp/  a replica that is being created or removed
 //
@@ -32,9 +32,9 @@ class MemberDirectory {
   // Returns once the directory durably belongs to the cluster. It must not belong to another one.
   void JoinCluster(uint64_t cluster_id);
 
-  uint64_t GetRecoveryTerm() const { return file_.recovery_term(); }
-  // Returns once `term` is durable.
-  void SetRecoveryTerm(uint64_t term);
+  const MemberFile& GetMemberFile() const { return file_; }
+  // Returns once both terms are durable.
+  void WriteMemberFile(uint64_t recovery_term, uint64_t full_recovery_term);
 
   std::filesystem::path GetReplicaPath(uint64_t replica_id) const;
 

@@ -19,7 +19,8 @@ Task<std::optional<RecoveryPlan>> RecoveryPlanner::TryCreatePlan(ClusterView wai
   std::optional<RecoveryPlan> plan =
       CreateRecoveryPlan(std::exchange(previous_view_, waiting), waiting, term_, generation_id);
   if (!plan || waiting.IsComplete()) co_return plan;
-  if (const std::optional<std::string> obstacle = co_await FindProofObstacle(*plan, download_timeout)) {
+  if (const std::optional<std::string> obstacle =
+          co_await FindProofObstacle(*plan, waiting, download_timeout)) {
     throw Error(ErrorCode::kTryAgain, "only {} of {} members are waiting, and {}", waiting.states.size(),
                 waiting.member_count, *obstacle);
   }
@@ -27,6 +28,7 @@ Task<std::optional<RecoveryPlan>> RecoveryPlanner::TryCreatePlan(ClusterView wai
 }
 
 Task<std::optional<std::string>> RecoveryPlanner::FindProofObstacle(const RecoveryPlan& plan,
+                                                                    const ClusterView& waiting,
                                                                     Duration download_timeout) {
   if (plan.source_replica_id() == 0) co_return "none of them has a log";
   // The query makes witnesses refuse the commits of earlier generations, so it waits for a plan, which shows
@@ -39,6 +41,10 @@ Task<std::optional<std::string>> RecoveryPlanner::FindProofObstacle(const Recove
   }
   const std::optional<CommitReceipt> last_commit = tally_->FindLastCommit();
   if (!last_commit) co_return "too few of the node processes that witnessed the last commits have answered";
+  if (plan.full_recovery_term() > last_commit->term() &&
+      CountLogsBefore(waiting, plan.full_recovery_term()) > 0) {
+    co_return "one of their data directories may belong to a copy of this cluster";
+  }
   if (source_replica_id_ != plan.source_replica_id()) {
     source_log_ = co_await peers_.DownloadLog(plan, download_timeout);
     source_replica_id_ = plan.source_replica_id();

@@ -25,7 +25,8 @@ class RecoveryPlanner {
 
  private:
   // Returns why the source of `plan` may lack an acknowledged commit, or nothing if it has them all.
-  Task<std::optional<std::string>> FindProofObstacle(const RecoveryPlan& plan, Duration download_timeout);
+  Task<std::optional<std::string>> FindProofObstacle(const RecoveryPlan& plan, const ClusterView& waiting,
+                                                     Duration download_timeout);
 
   const MemberState& self_;
   SupervisorClient& peers_;

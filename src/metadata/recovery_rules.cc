@@ -36,6 +36,32 @@ size_t CountRunningVoters(const ClusterView& view) {
   return max_count;
 }
 
+// One cluster never starts two generations at the same term, but its copy may.
+bool HaveSeparateHistories(const MemberState& left, const MemberState& right) {
+  if (left.cluster_id() == 0 || right.cluster_id() == 0) return false;
+  const uint64_t generation = left.disk().position().term() / kTermsPerGeneration;
+  return left.cluster_id() != right.cluster_id() ||
+         (generation == right.disk().position().term() / kTermsPerGeneration && generation != 0 &&
+          left.disk().generation_id() != right.disk().generation_id());
+}
+
+std::optional<std::string> FindForeignHistory(const ClusterView& waiting) {
+  for (const MemberState& state : waiting.states) {
+    for (const MemberState& other : waiting.states) {
+      if (!HaveSeparateHistories(state, other)) continue;
+      return fmt::format(
+          "the data directories of {} and {} belong to different clusters, or to a cluster and a copy of it",
+          state.address(), other.address());
+    }
+    if (waiting.IsMajority(CountLogsBefore(waiting, state.full_recovery_term()))) {
+      return fmt::format(
+          "either the data directory of {} belongs to a copy of this cluster, or most of the others are old",
+          state.address());
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::string FormatRetiredUrl(const std::string& address, uint64_t member_id) {
@@ -67,22 +93,21 @@ ClusterView SelectMembers(ClusterView view, MemberState::Phase phase) {
   return view;
 }
 
+size_t CountLogsBefore(const ClusterView& waiting, uint64_t term) {
+  return std::ranges::count_if(waiting.states, [&](const MemberState& state) {
+    return state.disk().replica_id() != 0 && state.disk().current_term() < term;
+  });
+}
+
 std::optional<std::string> FindRecoveryObstacle(const ClusterView& waiting) {
   if (!waiting.IsMajority(waiting.states.size())) {
     return fmt::format("only {} of {} members are reachable and have stopped etcd", waiting.states.size(),
                        waiting.member_count);
   }
-  const MemberState* named_state = nullptr;
+  if (std::optional<std::string> obstacle = FindForeignHistory(waiting)) return obstacle;
   size_t corrupt_count = 0;
   size_t empty_count = 0;
   for (const MemberState& state : waiting.states) {
-    if (state.cluster_id() != 0) {
-      if (named_state != nullptr && named_state->cluster_id() != state.cluster_id()) {
-        return fmt::format("the data directories of {} and {} belong to different clusters",
-                           named_state->address(), state.address());
-      }
-      named_state = &state;
-    }
     const bool is_corrupt = !state.disk().corrupt_replica_ids().empty();
     corrupt_count += is_corrupt;
     empty_count += !is_corrupt && state.disk().replica_id() == 0;
@@ -123,8 +148,10 @@ std::optional<RecoveryPlan> CreateRecoveryPlan(const ClusterView& first, const C
   for (const MemberState& state : second.states) {
     if (state.recovery_term() != term) return std::nullopt;
     if (state.cluster_id() != 0) plan.set_cluster_id(state.cluster_id());
+    plan.set_full_recovery_term(std::max(plan.full_recovery_term(), state.full_recovery_term()));
     if (IsBehind(source->disk().position(), state.disk().position())) source = &state;
   }
+  if (second.IsComplete()) plan.set_full_recovery_term(term);
   plan.set_source_address(source->address());
   plan.set_source_replica_id(source->disk().replica_id());
   AddPlanMembers(plan, second);

@@ -36,6 +36,10 @@ std::optional<std::string> RemoveForeignMembers(ClusterView& view, const MemberS
 
 ClusterView SelectMembers(ClusterView view, MemberState::Phase phase);
 
+// A copy of a cluster has the same ID, but begins with a full recovery that the original's members never saw.
+// Returns how many members have only a log from before the full recovery at `term`.
+size_t CountLogsBefore(const ClusterView& waiting, uint64_t term);
+
 // Returns what keeps the members of `waiting` from starting a generation, if anything.
 std::optional<std::string> FindRecoveryObstacle(const ClusterView& waiting);
 

@@ -107,12 +107,12 @@ class Supervisor {
     if (config_.members.size() == 1 && !state_.disk().corrupt_replica_ids().empty()) {
       throw UnusableDirectoryError(
           fmt::format("{} is corrupt, and no other member has a copy. It is unchanged: repair it, or restore "
-                      "a backup into "
-                      "a new cluster",
+                      "a backup into a new cluster",
                       directory_.GetReplicaPath(state_.disk().corrupt_replica_ids(0)).string()));
     }
     state_.set_cluster_id(directory_.GetClusterId());
-    state_.set_recovery_term(directory_.GetRecoveryTerm());
+    state_.set_recovery_term(directory_.GetMemberFile().recovery_term());
+    state_.set_full_recovery_term(directory_.GetMemberFile().full_recovery_term());
     state_.set_session_id(CreateId());
     state_.set_phase(MemberState::WAITING);
     spdlog::info("waiting for the other members; the log on this disk ends at term {}, index {}",
@@ -153,8 +153,7 @@ class Supervisor {
     if (majority_id == 0 || state_.cluster_id() == 0 || state_.cluster_id() == majority_id) return;
     throw UnusableDirectoryError(
         fmt::format("--data-directory {} belongs to cluster {:016x}, but most of --members belong to cluster "
-                    "{:016x}. It is "
-                    "unchanged: start this member with its own directory or an empty one",
+                    "{:016x}. It is unchanged: start this member with its own directory or an empty one",
                     config_.data_directory.string(), state_.cluster_id(), majority_id));
   }
 
@@ -174,6 +173,7 @@ class Supervisor {
     // etcd's own way to join takes the ID from any member's list, and a stale list has the previous, voting
     // ID. An empty WAL fixes the ID instead.
     BeginReplica(serving.states.front().cluster_id(), learner.member_id);
+    full_recovery_term_ = serving.states.front().full_recovery_term();
     directory_.CommitReplica(RaftLog(), learner.member_id, learner.generation_id);
     co_return std::nullopt;
   }
@@ -195,7 +195,7 @@ class Supervisor {
 
   void RaiseRecoveryTerm(uint64_t term) {
     if (term <= state_.recovery_term()) return;
-    directory_.SetRecoveryTerm(term);
+    directory_.WriteMemberFile(term, state_.full_recovery_term());
     state_.set_recovery_term(term);
   }
 
@@ -212,6 +212,7 @@ class Supervisor {
     const std::filesystem::path database_path = BeginReplica(plan.cluster_id(), state_.session_id());
     *state_.mutable_plan() = plan;
     state_.set_generation_id(plan.generation_id());
+    full_recovery_term_ = plan.full_recovery_term();
     RaftLog log;
     if (plan.source_replica_id() == 0) {
       spdlog::info("no member has data: creating an empty cluster");
@@ -308,6 +309,10 @@ class Supervisor {
 
   void EnterServingPhase() {
     if (state_.phase() == MemberState::SERVING) return;
+    if (state_.full_recovery_term() != full_recovery_term_) {
+      directory_.WriteMemberFile(state_.recovery_term(), full_recovery_term_);
+      state_.set_full_recovery_term(full_recovery_term_);
+    }
     spdlog::info("serving as voter {:x}", member_id_);
     failed_session_count_ = 0;
     state_.set_phase(MemberState::SERVING);
@@ -349,9 +354,10 @@ class Supervisor {
   EtcdClient own_etcd_;
   std::unique_ptr<RecoveryPlanner> planner_;  // While waiting.
   std::optional<EtcdProcess> etcd_;
-  uint64_t member_id_ = 0;          // Of etcd_.
-  std::optional<Learner> learner_;  // Until the promotion.
-  int failed_session_count_ = 0;    // Since etcd last served.
+  uint64_t member_id_ = 0;           // Of etcd_.
+  uint64_t full_recovery_term_ = 0;  // Stored once etcd_ serves.
+  std::optional<Learner> learner_;   // Until the promotion.
+  int failed_session_count_ = 0;     // Since etcd last served.
   Duration next_space_poll_time_{};
 };
 

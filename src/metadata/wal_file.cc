@@ -85,8 +85,7 @@ bool HasSyncAfter(std::string_view contents, size_t offset) {
   return false;
 }
 
-// Returns whether the invalid frame at `offset` is what an interrupted write leaves: whole sectors are
-// missing.
+// Returns whether the invalid frame at `offset` merely lacks whole sectors, as after an interrupted write.
 bool IsInterruptedWrite(std::string_view contents, size_t offset) {
   const std::string_view written = GetWrittenBytes(contents, offset);
   if (written.size() < kHeaderBytes) return true;

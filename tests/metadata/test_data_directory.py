@@ -7,10 +7,12 @@ import pytest
 from tests.metadata.members import (
     create_hosts,
     create_supervised_member,
+    get_state,
     kill_members,
     start_members,
     wait_for_phase,
 )
+from tests.support.client import wait_until
 
 
 def read_files(directory):
@@ -47,6 +49,36 @@ def test_directory_of_another_cluster_is_refused(start_member_cluster, foreign_i
     foreign.replace_disk(None)
     foreign.start()
     assert foreign.read_all() == pairs
+
+
+@pytest.mark.parametrize("copy_start_count", [1, 2])
+def test_directory_of_a_copy_of_the_cluster_is_refused(start_member_cluster, tmp_path, copy_start_count):
+    members = start_member_cluster()
+    wait_for_phase(members)
+    kill_members(members)
+    original_disks = [member.copy_disk(tmp_path / f"original-{member.host}") for member in members]
+
+    def run_and_write(prefix, count):
+        start_members(members)
+        wait_for_phase(members)
+        pairs = members[0].write_keys(prefix, count)
+        kill_members(members)
+        return pairs
+
+    for _ in range(copy_start_count):
+        run_and_write("copy", 10)
+    copy_disk = members[0].copy_disk(tmp_path / "copy")
+    for member, disk in zip(members, original_disks, strict=True):
+        member.replace_disk(disk)
+    pairs = run_and_write("key", 1)
+
+    members[0].replace_disk(copy_disk)
+    start_members(members)
+    wait_until(lambda: "a copy of" in get_state(members[1].host)["obstacle"], "the members refuse to recover")
+    members[0].kill()
+    members[0].replace_disk(None)
+    members[0].start()
+    assert members[0].read_all() == pairs
 
 
 def test_other_files_in_the_directory_are_kept(start_member_cluster):
