@@ -22,7 +22,8 @@ from numpy.typing import NDArray
 import snapknn
 
 DIMENSION = 64
-BATCH_SIZE = 250_000  # This many items are a request of nearly 64 MiB.
+BATCH_SIZE = 250_000
+ROW_BYTES = 8 + 4 * DIMENSION
 TOPIC_CENTERS = 3 * np.random.default_rng(0).standard_normal((1000, DIMENSION), np.float32)
 
 
@@ -62,12 +63,16 @@ class PhaseMeter:
         )
 
 
-def run_phases(client: snapknn.Client, meter: PhaseMeter, user_count: int, item_count: int) -> None:
+def run_phases(
+    client: snapknn.Client, meter: PhaseMeter, user_count: int, item_count: int, limit_bytes: int
+) -> None:
+    request_row_count = min(64 << 20, limit_bytes // 8) // ROW_BYTES - 10
+
     def run_command(name: str) -> None:
         subprocess.run([os.environ["SNAPKNN_BINARY"], name, "--endpoint", client.endpoints[0]], check=True)
 
     def replace_items(first_id: int) -> None:
-        ids, vectors = generate_rows(first_id, BATCH_SIZE - 1)
+        ids, vectors = generate_rows(first_id, request_row_count)
         client.write_atomically(item_ids=ids, item_vectors=vectors)
 
     with meter.measure_phase("load items"):
@@ -77,8 +82,8 @@ def run_phases(client: snapknn.Client, meter: PhaseMeter, user_count: int, item_
         client.upsert_users(*generate_rows(item_count, user_count))
     with meter.measure_phase("idle"):
         time.sleep(6)
-    with meter.measure_phase("2 x 64 MiB"), concurrent.futures.ThreadPoolExecutor() as executor:
-        list(executor.map(replace_items, (0, BATCH_SIZE)))
+    with meter.measure_phase("largest requests"), concurrent.futures.ThreadPoolExecutor() as executor:
+        list(executor.map(replace_items, (0, request_row_count)))
     with meter.measure_phase("replan"):
         run_command("replan")
     meter.nodes.pop().kill()
@@ -97,6 +102,7 @@ def main() -> None:
     parser.add_argument("--items", type=int, default=2_000_000)
     parser.add_argument("--limit-mb", type=int, default=500)
     arguments = parser.parse_args()
+    limit_bytes = arguments.limit_mb * 10**6
     with (
         tempfile.TemporaryDirectory(prefix="snapknn-") as directory,
         snapknn.start_local_cluster(
@@ -107,8 +113,8 @@ def main() -> None:
         meter = PhaseMeter(
             client, [psutil.Process(entry["pid"]) for entry in processes if entry["role"] == "node"]
         )
-        run_phases(client, meter, arguments.users, arguments.items)
-    raise SystemExit(meter.peak_bytes > arguments.limit_mb * 1e6)
+        run_phases(client, meter, arguments.users, arguments.items, limit_bytes)
+    raise SystemExit(meter.peak_bytes > limit_bytes)
 
 
 if __name__ == "__main__":
