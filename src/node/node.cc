@@ -71,6 +71,7 @@ class ClusterNode : public Node {
     request.set_snapshot(snapshot);
     request.set_shard(shard);
     const auto location = co_await CallCoordinator<pb::SegmentLocation>(rpc::Method::kLocateChanges, request);
+    co_await ObserveSnapshot(snapshot);
     if (!location.has_segment()) co_return "";
     co_return co_await TranslateErrors(segments_.ReadSegment(location, shard));
   }
@@ -201,14 +202,18 @@ class ClusterNode : public Node {
         runtime_, [this](const Callback<bool>& callback) { link_.RefreshPublication(callback); });
   }
 
-  // The record may arrive before this node observes its publication. A MINSNAPSHOT lookup that followed the
-  // reply would then read an older snapshot.
-  Task<pb::SnapshotRecord> FetchRecord(pb::RecordRequest request, Duration timeout) {
-    auto record = co_await link_.Call<pb::SnapshotRecord>(rpc::Method::kGetRecord, request, {timeout});
+  // The coordinator's reply may name a snapshot before this node observes its publication. A MINSNAPSHOT
+  // lookup that followed the reply would then read an older snapshot.
+  Task<> ObserveSnapshot(uint64_t snapshot) {
     const auto& snapshots = engine_.GetPublication().snapshots();
-    const bool is_observed = !snapshots.empty() && snapshots.rbegin()->snapshot() >= record.snapshot();
+    const bool is_observed = !snapshots.empty() && snapshots.rbegin()->snapshot() >= snapshot;
     if (!is_observed && !co_await RefreshPublication())
       throw Error(ErrorCode::kTryAgain, "{}", link_.GetLastFailure());
+  }
+
+  Task<pb::SnapshotRecord> FetchRecord(pb::RecordRequest request, Duration timeout) {
+    auto record = co_await link_.Call<pb::SnapshotRecord>(rpc::Method::kGetRecord, request, {timeout});
+    co_await ObserveSnapshot(record.snapshot());
     co_return record;
   }
 
@@ -253,10 +258,7 @@ class ClusterNode : public Node {
   ListFetcher fetcher_{runtime_, environment_.transport, rpc_, engine_, link_, row_cache_, options_.config};
   LookupService lookups_{runtime_, options_.config.k, engine_, link_, fetcher_};
   LookupHistogram lookup_histogram_;
-  SearchExecutor search_executor_{{runtime_,
-                                   [this](pb::SearchItemsRequest request, std::stop_token stop) {
-                                     return engine_.SearchItems(std::move(request), std::move(stop));
-                                   },
+  SearchExecutor search_executor_{{runtime_, std::bind_front(&engine::Engine::SearchItems, &engine_),
                                    std::bind_front(&engine::Engine::HasOpenRound, &engine_)}};
   SearchableCluster searchable_cluster_{runtime_, options_.config, rpc_, engine_, link_};
   SearchService searches_{runtime_, options_.config, options_.tuning.client_buffer_bytes / 8,

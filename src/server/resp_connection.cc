@@ -5,7 +5,7 @@ namespace {
 
 constexpr size_t kMaxPendingReplies = 8192;
 constexpr size_t kReplyOverheadBytes = 256;  // Covers a PendingReply and the text of an error.
-constexpr size_t kMaxPendingBytes = 64 << 20;
+constexpr size_t kPipelineShareDivisor = 16;
 constexpr size_t kMaxOutputBytes = 4 << 20;
 constexpr size_t kReadAheadBytes = 64 << 20;
 // The margins cover keywords and the token, so that Service names the exact limit.
@@ -65,7 +65,8 @@ void RespConnection::HandleEndOfTurn() {
 }
 
 void RespConnection::UpdateCharge() {
-  charge_.SetByteCount(GetBufferedByteCount() + parser_.GetBufferedByteCount() + pending_byte_count_);
+  const size_t command_bytes = deferred_ ? parser_.GetCommandByteCount() : parser_.GetBufferedByteCount();
+  charge_.SetByteCount(GetBufferedByteCount() + command_bytes + pending_byte_count_);
 }
 
 void RespConnection::StartStallTimer() {
@@ -82,9 +83,11 @@ void RespConnection::StartStallTimer() {
 
 bool RespConnection::IsBufferFull() {
   const bool is_restricted = charge_.IsMemoryShort() || role_ == Role::kNone;
-  return replies_.size() >= kMaxPendingReplies ||
-         pending_byte_count_ >= (is_restricted ? kSmallRequestBytes : kMaxPendingBytes) ||
-         GetOutput().GetByteCount() >= (is_restricted ? kSmallRequestBytes : kMaxOutputBytes);
+  // A long pipeline waits for its own replies well before it would make other connections get BUSY.
+  const size_t share_bytes =
+      is_restricted ? kSmallRequestBytes : front_end_.max_buffered_bytes / kPipelineShareDivisor;
+  return replies_.size() >= kMaxPendingReplies || pending_byte_count_ >= share_bytes ||
+         GetOutput().GetByteCount() >= std::min(share_bytes, kMaxOutputBytes);
 }
 
 bool RespConnection::CanStart(Kind kind) const {
@@ -178,6 +181,7 @@ void RespConnection::CompleteReply(uint64_t number, absl::FunctionRef<void(RespW
 void RespConnection::RunCommand(std::vector<std::string>& arguments) {
   using Self = RespConnection;
   static constexpr auto kCommands = std::to_array<Command>({
+      // The search is linear, so the most frequent commands come first.
       {"KNN.GET", Role::kRead, &Self::RunGet},       {"KNN.WRITE", Role::kWrite, &Self::RunWrite},
       {"KNN.SEARCH", Role::kRead, &Self::RunSearch}, {"KNN.CHANGES", Role::kRead, &Self::RunChanges},
       {"KNN.OFFSET", Role::kRead, &Self::RunOffset}, {"KNN.SNAPSHOT", Role::kWrite, &Self::RunSnapshot},

@@ -196,6 +196,18 @@ TEST_F(RespConnectionTest, ChargesAReplyBeforeItIsComputed) {
   service.lookups[1](node::LookupReply());
 }
 
+TEST_F(RespConnectionTest, ChargesAWriteThatWaitsForAnEarlierCommand) {
+  constexpr size_t kBlobBytes = 1 << 20;
+  Send(FormatLookup(1) + fmt::format("*3\r\n$9\r\nKNN.WRITE\r\n$6\r\nEXPIRE\r\n${}\r\n{}\r\n", kBlobBytes,
+                                     std::string(kBlobBytes, 'x')));
+  RunUntil([&] { return front_end.buffered_byte_count >= kBlobBytes; });
+  context.poll();
+  EXPECT_GE(front_end.buffered_byte_count, kBlobBytes);
+  service.lookups[0](node::LookupReply());
+  RunUntil([&] { return !service.writes.empty(); });
+  service.writes[0](uint64_t{1});
+}
+
 TEST_F(RespConnectionTest, ClosesAConnectionThatBuffersPastTheLimit) {
   front_end.max_buffered_bytes = 1 << 20;
   front_end.stall_timeout = 24h;

@@ -68,7 +68,8 @@ bool RespParser::ParseSmallCommand(std::string_view& input, Limits limits) {
     arguments_.emplace_back(rest.substr(0, *size));
     rest.remove_prefix(*size + 2);
   }
-  if (input.size() - rest.size() > limits.byte_count) return false;
+  byte_count_ = input.size() - rest.size();
+  if (byte_count_ > limits.byte_count) return false;
   input = rest;
   return true;
 }

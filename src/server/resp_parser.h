@@ -39,6 +39,8 @@ class RespParser {
 
   // Valid after kCommand, until the next call. The caller may move from the strings.
   std::vector<std::string>& GetArguments() { return arguments_; }
+  // Returns about the size of the last command, even after its arguments have been moved or discarded.
+  size_t GetCommandByteCount() const { return byte_count_; }
   // Describes the last kTooLarge or kMalformed.
   const std::string& GetProblem() const { return problem_; }
 
