@@ -105,7 +105,7 @@ Task<> Coordinator::RunEpochs() {
   int blocked_epoch_count = 0;
   bool has_background_work = false;
   co_await recovery_.WaitForNodes();
-  while (!term_.IsStopped()) {
+  while (!term_.IsStopped() && !session_.IsClosed()) {
     std::optional<Error> error = co_await CatchError(recovery_.StartEpoch(driver_.GetMoveTimeLimit()));
     if (state_.topology && !std::exchange(has_background_work, true)) StartBackgroundWork();
     if (!error) error = co_await CatchError(driver_.DriveRounds());
@@ -114,7 +114,10 @@ Task<> Coordinator::RunEpochs() {
         error && recovery_.IsBlockedBySegments() && !state_.topology->ListDownNodes().empty();
     blocked_epoch_count = is_blocked ? blocked_epoch_count + 1 : 0;
     if (!error || term_.IsStopped()) continue;
-    phases_.RecordFailure(error->what());
+    const std::vector<rpc::NodeId> failed_nodes = membership_.ListFailedNodes();
+    phases_.RecordFailure(failed_nodes.empty()
+                              ? error->what()
+                              : "the cluster lost " + state_.topology->FormatNames(failed_nodes));
     spdlog::warn("{}", phases_.GetFailure());
     // In a partial partition, another coordinator may reach the holders.
     if (blocked_epoch_count == kMaxBlockedEpochCount) {

@@ -78,7 +78,7 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
   SnapshotSchedule schedule_{term_, state_, membership_};
   SegmentRepair repair_{term_, state_, phases_, membership_, rpc_};
   Retention retention_{term_, state_, capacity_, rpc_, steps_};
-  Replanner replanner_{term_, state_, membership_, steps_, segment_client_};
+  Replanner replanner_{term_, state_, membership_, capacity_, steps_, segment_client_};
   Recovery recovery_{term_, state_, phases_, rpc_, membership_, steps_, repair_, replanner_};
   RoundRunner rounds_{term_, state_, phases_, membership_, steps_, sequencer_, schedule_, replanner_};
   RoundDriver driver_{term_,

@@ -165,11 +165,14 @@ bool Membership::HasHeardLiveNode() const {
       records_, [&](const auto& entry) { return entry.second.is_heard && IsLive(entry.second.member); });
 }
 
-bool Membership::HasFailedNode() const {
-  return state_.topology && std::ranges::any_of(state_.topology->GetLiveNodes(), [&](rpc::NodeId node) {
-           const NodeRecord& record = records_.at(state_.topology->GetMember(node).name());
-           return !IsResponsive(record) || !IsLive(record.member);
-         });
+std::vector<rpc::NodeId> Membership::ListFailedNodes() const {
+  std::vector<rpc::NodeId> nodes;
+  if (!state_.topology) return nodes;
+  std::ranges::copy_if(state_.topology->GetLiveNodes(), std::back_inserter(nodes), [&](rpc::NodeId node) {
+    const NodeRecord& record = records_.at(state_.topology->GetMember(node).name());
+    return !IsResponsive(record) || !IsLive(record.member);
+  });
+  return nodes;
 }
 
 bool Membership::HasJoiningNode() const {

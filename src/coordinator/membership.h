@@ -57,7 +57,9 @@ class Membership {
   bool HasAllHeartbeatsSince(Duration time) const;
   // Returns whether a process of the stored placement has sent a heartbeat.
   bool HasHeardLiveNode() const;
-  bool HasFailedNode() const;
+  // Returns the live nodes whose processes have timed out, left, been quarantined or been replaced.
+  std::vector<rpc::NodeId> ListFailedNodes() const;
+  bool HasFailedNode() const { return !ListFailedNodes().empty(); }
   bool HasJoiningNode() const;
 
   // Keeps nodes that cannot reach their peers out of the placement for a while. Returns false, and changes

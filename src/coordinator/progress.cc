@@ -19,6 +19,8 @@ void ProgressMeter::RecordWork(Duration now, uint64_t completed_count, uint64_t 
   } else if (completed_count > 0) {
     samples_.push_back({now, samples_.back().completed_count + completed_count});
     while (now - samples_[1].time > kRatePeriod) samples_.pop_front();
+    // The task may have waited long for its first round, as a join waits for the end of the load.
+    if (samples_.size() > 2 && samples_.front().completed_count == 0) samples_.pop_front();
   }
 }
 

@@ -19,7 +19,7 @@ Task<> Recovery::WaitForNodes() {
   // for new ones also spaces the attempts.
   const bool is_explained = std::exchange(has_new_placement_, false) && membership_.HasFailedNode();
   const Duration heartbeat_time =
-      term_.GetTime() - (is_explained ? 2 * membership_.GetHeartbeatInterval() : 0s);
+      term_.GetTime() - (is_explained ? 2 * membership_.GetHeartbeatInterval() : -1ns);
   phases_.SetPhase(Phase::kRecover);
   bool has_lacked_nodes = false;
   co_await term_.GetChangeSignal().WaitUntil([&] {

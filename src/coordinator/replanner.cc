@@ -79,13 +79,27 @@ bool Replanner::HasDrifted() const {
   return maximum * static_cast<double>(matched_pair_counts_.size()) > kMaxSkew * total;
 }
 
-// Wide balls have arrived since the plan was made. It is made again only if their number has grown.
+double Replanner::CountGridCopies() const {
+  return std::sqrt(state_.topology->GetLiveNodes().size()) * GetBallCount(state_.head);
+}
+
+// Either new data needs the memory that the plan spent on copies, or wide balls have arrived since it was
+// made.
 bool Replanner::HasTooManyCopies() const {
-  const pb::Head& head = state_.head;
-  const double copy_count = static_cast<double>(head.totals().ball_copy_count());
-  const double max_copies_per_ball = 1.25 * std::sqrt(state_.topology->GetLiveNodes().size());
-  return term_.GetConfig().region_count == 0 && GetBallCount(head) >= term_.GetTuning().min_replan_count &&
-         copy_count > max_copies_per_ball * GetBallCount(head) && copy_count > 1.1 * sampled_copy_count_;
+  if (term_.GetConfig().region_count != 0 || GetBallCount(state_.head) < term_.GetTuning().min_replan_count)
+    return false;
+  const double copy_count = state_.head.totals().ball_copy_count();
+  const bool is_memory_short = capacity_.EstimateSpareMemory() <= 0;
+  if (copy_count <= (is_memory_short ? 1.25 : 2.5) * CountGridCopies()) return false;
+  return copy_count > 1.1 * sampled_copy_count_ || (may_plan_use_spare_memory_ && GetSpareMemoryBytes() == 0);
+}
+
+// A new plan can also use the memory of the current plan's additional copies.
+uint64_t Replanner::GetSpareMemoryBytes() const {
+  const double additional_copy_count =
+      std::max(0.0, state_.head.totals().ball_copy_count() - CountGridCopies());
+  return std::max(0.0, capacity_.EstimateSpareMemory() +
+                           additional_copy_count * partition::GetBallCopyBytes(term_.GetConfig().space));
 }
 
 bool Replanner::IsPlanDue() const {
@@ -119,6 +133,8 @@ Task<> Replanner::ComputePlan(Sample sample) {
                                 .item_count = sample.item_count,
                                 .user_count = state_.head.totals().user_count(),
                                 .seed = state_.topology->GetEpoch()};
+  input.spare_memory_bytes = GetSpareMemoryBytes();
+  may_plan_use_spare_memory_ = input.spare_memory_bytes > 0;
   std::vector<uint32_t> group_sizes;
   std::vector<storage::Section> sections(1);
   // The job stays out of the compute pool's queue, where it would delay this node's steps.

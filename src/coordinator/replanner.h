@@ -1,6 +1,7 @@
 // Decides when the regions need a new plan, computes it in the background, and moves the shards to it.
 #pragma once
 
+#include "coordinator/capacity.h"
 #include "coordinator/membership.h"
 #include "coordinator/step_caller.h"
 #include "storage/segment_client.h"
@@ -16,9 +17,14 @@ class Replanner {
     StepResult step;
   };
 
-  Replanner(Term& term, const ClusterState& state, const Membership& membership, StepCaller& steps,
-            storage::SegmentClient& segment_client)
-      : term_(term), state_(state), membership_(membership), steps_(steps), segment_client_(segment_client) {}
+  Replanner(Term& term, const ClusterState& state, const Membership& membership, const Capacity& capacity,
+            StepCaller& steps, storage::SegmentClient& segment_client)
+      : term_(term),
+        state_(state),
+        membership_(membership),
+        capacity_(capacity),
+        steps_(steps),
+        segment_client_(segment_client) {}
 
   // Returns how many shards' partitions one node sends in one step under `plan`.
   uint32_t GetShardsPerStep(const pb::Plan& plan) const;
@@ -46,11 +52,15 @@ class Replanner {
   std::vector<rpc::NodeId> ListEligibleNodes() const;
   bool HasWrongNodes() const;
   bool HasDrifted() const;
+  // Returns the ball copies of a square grid of the live nodes, which needs no spare memory.
+  double CountGridCopies() const;
   bool HasTooManyCopies() const;
+  uint64_t GetSpareMemoryBytes() const;
 
   Term& term_;
   const ClusterState& state_;
   const Membership& membership_;
+  const Capacity& capacity_;
   StepCaller& steps_;
   storage::SegmentClient& segment_client_;
   bool is_requested_ = false;
@@ -58,6 +68,7 @@ class Replanner {
   std::optional<std::pair<pb::Plan, pb::StoredSegment>> new_plan_;
   Duration time_per_shard_ = 0s;  // In the last move to the same plan; 0 if there was none.
 
+  bool may_plan_use_spare_memory_ = true;  // This is unknown for the plan of an earlier coordinator.
   uint64_t sampled_copy_count_ = 0;
   // Since the last sample.
   uint64_t new_item_count_ = 0;

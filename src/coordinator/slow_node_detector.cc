@@ -13,7 +13,7 @@ constexpr Duration kMaxWorkDuration = 1s;
 // the cluster.
 constexpr size_t kMaxCandidateCount = 2;
 constexpr size_t kReferenceCount = 3;
-constexpr int kMinTestCount = 3;
+constexpr int kMinTestCount = 2;
 // Each readmission doubles the time for which the node must pass its tests, up to this many times.
 constexpr int kMaxDoublingCount = 4;
 
@@ -35,6 +35,11 @@ bool SlowNodeDetector::IsSuspect(const Membership::NodeRecord& record) const {
          term_.GetTime() - series->second.end_time < failure_timeout_;
 }
 
+Duration SlowNodeDetector::GetHeartbeatDelay(const Membership::NodeRecord& record) const {
+  return std::max(std::chrono::duration_cast<Duration>(record.load.round_trip_seconds() * 1s),
+                  term_.GetTime() - record.last_heartbeat - membership_.GetHeartbeatInterval());
+}
+
 SlowNodeDetector::Records SlowNodeDetector::ListRunningNodes() const {
   Records records;
   for (const auto& [name, record] : membership_.GetRecords()) {
@@ -42,27 +47,24 @@ SlowNodeDetector::Records SlowNodeDetector::ListRunningNodes() const {
         (record.is_slow || membership_.IsLive(record.member)))
       records.push_back(&record);
   }
+  std::ranges::stable_sort(records, std::greater(),
+                           [&](const auto* record) { return GetHeartbeatDelay(*record); });
   return records;
 }
 
 bool SlowNodeDetector::IsTestDue() const {
-  const Records records = ListRunningNodes();
-  if (records.size() <= state_.topology->GetPlacement().schema().copy_count()) return false;
-  if (std::ranges::any_of(records, [&](const auto* record) { return IsSuspect(*record); })) return true;
-  return term_.GetTime() - last_test_time_ >= failure_timeout_ &&
-         (phases_.GetWorkDuration() > kMaxWorkDuration ||
-          std::ranges::any_of(records, &Membership::NodeRecord::is_slow));
+  const bool is_period_over = term_.GetTime() - last_test_time_ >= failure_timeout_;
+  const auto needs_test = [&](const auto& entry) {
+    return IsSuspect(entry.second) ||
+           (is_period_over && entry.second.is_slow && membership_.IsSendingHeartbeats(entry.second));
+  };
+  const bool is_due = (is_period_over && phases_.GetWorkDuration() > kMaxWorkDuration) ||
+                      std::ranges::any_of(membership_.GetRecords(), needs_test);
+  return is_due && ListRunningNodes().size() > state_.topology->GetPlacement().schema().copy_count();
 }
 
 std::vector<std::string> SlowNodeDetector::ChooseNodes() const {
-  Records records = ListRunningNodes();
-  // A saturated link also holds back the heartbeat that would report it.
-  std::ranges::stable_sort(
-      records, std::greater(),
-      [due_time = term_.GetTime() - membership_.GetHeartbeatInterval()](const auto* record) {
-        return std::max<double>(record->load.round_trip_seconds(),
-                                (due_time - record->last_heartbeat) / 1.0s);
-      });
+  const Records records = ListRunningNodes();
   const std::set<rpc::NodeId>& busy_nodes = steps_.GetBusyNodes();
   std::vector<std::string> names;
   std::vector<std::string> other_names;
@@ -81,11 +83,19 @@ std::vector<std::string> SlowNodeDetector::ChooseNodes() const {
     names.push_back(std::move(other_names.back()));
     other_names.pop_back();
   }
-  // In a small cluster every node is a candidate, and the one with the promptest heartbeats comes last.
-  std::ranges::stable_partition(names, [&](const std::string& name) {
+  const auto must_not_time = [&](const std::string& name) {
     const Membership::NodeRecord& record = membership_.GetRecords().at(name);
     return name == last_timing_node_name_ || record.is_slow || IsSuspect(record);
-  });
+  };
+  // In a small cluster every node is a candidate, and the one with the promptest heartbeats comes last.
+  std::ranges::stable_partition(names, must_not_time);
+  // The coordinator reaches every node, so its own measurement tells a slow node from a cut link between two
+  // others.
+  if (std::ranges::any_of(records, [&](const auto* record) { return IsSuspect(*record); })) {
+    std::ranges::stable_partition(names, [&](const std::string& name) {
+      return must_not_time(name) || !membership_.IsCoordinator(membership_.GetRecords().at(name).member);
+    });
+  }
   return names;
 }
 
@@ -102,7 +112,10 @@ Task<bool> SlowNodeDetector::TestNodes() {
   const rpc::CallOptions options{rpc::kSpeedTestTimeout + failure_timeout_ / 2, term_.GetStopToken()};
   Result<pb::TimeSpeedTestsReply> reply = co_await CatchError(rpc_.Call<pb::TimeSpeedTestsReply>(
       *request.addresses().rbegin(), rpc::Method::kTimeSpeedTests, request, options));
-  if (!reply.IsOk()) co_return false;
+  if (!reply.IsOk()) {
+    RecordFailedCall(start_time);
+    co_return false;
+  }
 
   std::vector<SpeedSample> samples;
   for (int index = 0; const std::string& name : names)
@@ -114,6 +127,16 @@ Task<bool> SlowNodeDetector::TestNodes() {
   co_return std::ranges::any_of(samples, [](const SpeedSample& sample) {
     return sample.test_duration > 0s && sample.test_duration <= kMaxNormalDuration;
   });
+}
+
+// If most nodes' heartbeats are delayed too, the slow link is the coordinator's own.
+void SlowNodeDetector::RecordFailedCall(Duration start_time) {
+  const Records records = ListRunningNodes();
+  for (const Membership::NodeRecord* record : records) {
+    if (membership_.IsCoordinator(record->member) &&
+        GetHeartbeatDelay(*records[records.size() / 2]) > kMaxNormalDuration)
+      RecordSpeed(record->member.name(), Speed::kSlow, start_time);
+  }
 }
 
 void SlowNodeDetector::RecordSpeed(const std::string& name, Speed speed, Duration start_time) {

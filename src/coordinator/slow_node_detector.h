@@ -34,11 +34,15 @@ class SlowNodeDetector {
   bool IsTestDue() const;
   // Returns whether the node is not quarantined yet, although its recent tests were slow.
   bool IsSuspect(const Membership::NodeRecord& record) const;
+  // A saturated link also holds back the heartbeat that would report it, so an overdue one counts too.
+  Duration GetHeartbeatDelay(const Membership::NodeRecord& record) const;
+  // Returns the live and the slow nodes, in descending order of their heartbeat delays.
   Records ListRunningNodes() const;
   // Returns the names of the nodes to test. The last one is healthy as far as is known, and times the tests.
   std::vector<std::string> ChooseNodes() const;
   // Returns false if the node that timed the tests may be the slow one.
   Task<bool> TestNodes();
+  void RecordFailedCall(Duration start_time);
   void RecordSpeed(const std::string& name, Speed speed, Duration start_time);
 
   const Term& term_;
