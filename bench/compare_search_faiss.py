@@ -94,7 +94,7 @@ def flood_node(client: redis.Redis, queries: Vectors, stop: threading.Event) -> 
     outcomes: Counter[str] = Counter()
     while not stop.is_set():
         replies = search_batch(client, queries)
-        outcomes.update(str(reply).split()[0] if isinstance(reply, Exception) else "OK" for reply in replies)
+        outcomes.update("refused" if isinstance(reply, Exception) else "answered" for reply in replies)
     return outcomes
 
 

@@ -16,8 +16,7 @@ pb::SearchView CreateView(const ClusterSearchContext& context) {
 }
 
 rpc::CallOptions GetCallOptions(const ClusterSearchContext& context) {
-  return {SearchExecutor::kMaxQueueTime + SearchExecutor::kCallTimeBetweenRounds +
-          context.config.failure_timeout};
+  return {SearchExecutor::kMaxRequestTime + SearchExecutor::kMaxCallTime + context.config.failure_timeout};
 }
 
 // Returns each request's vector, which is empty for an absent user or item, and a user's exclusions.
@@ -81,10 +80,13 @@ Task<std::vector<SearchQuery>> CreateQueries(const ClusterSearchContext& context
     ParallelRunner serial_runner;
     home_regions = region_map->second.FindHomeRegions(vectors, serial_runner);
   });
+  // The queries of one region share their sample node, so the other members read their index only once.
+  const uint64_t member_rank = context.runtime.GetRandom();
   std::vector<SearchQuery> queries;
-  for (size_t index = 0; index < messages.size(); ++index)
-    queries.emplace_back(std::move(messages[index]),
-                         context.topology->GetGroup(plan_id, home_regions[index]));
+  for (size_t index = 0; index < messages.size(); ++index) {
+    const std::vector<rpc::NodeId>& group = context.topology->GetGroup(plan_id, home_regions[index]);
+    queries.emplace_back(std::move(messages[index]), group[member_rank % group.size()], group.size());
+  }
   co_return queries;
 }
 
@@ -104,7 +106,7 @@ Task<> SearchNode(const ClusterSearchContext& context, SearchQuery::Pass pass, r
       context.topology->GetAddress(node), rpc::Method::kSearchItems, request, GetCallOptions(context));
   SNAPKNN_CHECK(reply.neighbors_size() == request.queries_size());
   for (int index = 0; index < reply.neighbors_size(); ++index)
-    sent_queries[index]->AddAnswer(pass, node, CopyArray<Neighbor>(reply.neighbors(index)));
+    sent_queries[index]->AddAnswer(pass, CopyArray<Neighbor>(reply.neighbors(index)));
 }
 
 Task<std::vector<SearchQuery>> RunQueries(const ClusterSearchContext& context,
@@ -112,7 +114,7 @@ Task<std::vector<SearchQuery>> RunQueries(const ClusterSearchContext& context,
   if (messages.empty()) co_return std::vector<SearchQuery>();
   std::vector<SearchQuery> queries = co_await CreateQueries(context, std::move(messages));
   const std::vector<rpc::NodeId>& nodes = context.topology->GetLiveNodes();
-  for (const auto pass : {SearchQuery::Pass::kHomeNodes, SearchQuery::Pass::kRemainingNodes}) {
+  for (const auto pass : SearchQuery::kPasses) {
     co_await RunConcurrently(context.runtime, nodes.size(),
                              [&](size_t index) { return SearchNode(context, pass, nodes[index], queries); });
   }

@@ -22,8 +22,7 @@ Task<pb::SearchItemsReply> SearchExecutor::SearchItems(pb::SearchItemsRequest re
   Runtime& runtime = dependencies_.runtime;
   co_return co_await AwaitCallback<pb::SearchItemsReply>(
       runtime, [&](Callback<pb::SearchItemsReply> callback) {
-        jobs_.push_back(
-            {std::move(request), runtime.GetMonotonicTime() + kMaxQueueTime, std::move(callback)});
+        jobs_.push_back({std::move(request), runtime.GetMonotonicTime(), std::move(callback)});
         if (!std::exchange(is_running_, true)) SpawnTask(runtime, [this] { return RunJobs(); });
       });
 }
@@ -48,7 +47,7 @@ Task<> SearchExecutor::RunJobs() {
 void SearchExecutor::RefuseOverdueJobs() {
   const Duration now = dependencies_.runtime.GetMonotonicTime();
   for (Job& job : std::exchange(jobs_, {})) {
-    if (now <= job.deadline) {
+    if (now - job.arrival_time <= (job.reply.neighbors().empty() ? kMaxQueueTime : kMaxRequestTime)) {
       jobs_.push_back(std::move(job));
     } else {
       job.callback(Error(ErrorCode::kBusy, "a snapshot or other searches have kept a node busy for {} ms",
@@ -61,7 +60,7 @@ pb::SearchItemsRequest SearchExecutor::CollectQueries() const {
   pb::SearchItemsRequest request;
   if (running_step_count_ > 0) return request;
   const bool is_in_round = dependencies_.has_open_round();
-  double remaining_cost = (is_in_round ? kCallTimeInRound : kCallTimeBetweenRounds) / time_per_cost_;
+  double remaining_cost = (is_in_round ? kCallTimeInRound : call_time_between_rounds_) / time_per_cost_;
   *request.mutable_view() = jobs_.front().request.view();
   for (const Job& job : jobs_) {
     if (!IsSameView(job.request.view(), request.view())) break;
@@ -80,6 +79,7 @@ Task<> SearchExecutor::RunCall(pb::SearchItemsRequest request) {
   double cost = 0;
   for (const pb::SearchItemsRequest::Query& query : request.queries()) cost += EstimateQueryCost(query);
   const Duration start_time = dependencies_.runtime.GetMonotonicTime();
+  const bool is_in_round = dependencies_.has_open_round();
   const std::stop_token stop = call_stop_.emplace().get_token();
   Result<pb::SearchItemsReply> result =
       co_await CatchError(dependencies_.search_items(std::move(request), stop));
@@ -88,15 +88,21 @@ Task<> SearchExecutor::RunCall(pb::SearchItemsRequest request) {
   if (stop.stop_requested()) {
     // The queries stay queued, and run again in smaller calls.
     CountProbe("cancelled_search_call");
-    time_per_cost_ = std::min<Seconds>(2 * time_per_cost_, kCallTimeBetweenRounds);
+    if (is_in_round) {
+      time_per_cost_ *= 2;
+    } else {
+      call_time_between_rounds_ = std::max(call_time_between_rounds_ / 2, kCallTimeInRound);
+    }
     co_return;
   }
-  if (result.IsOk()) time_per_cost_ = std::max<Seconds>(elapsed_time / cost, 10us);
+  if (result.IsOk()) {
+    time_per_cost_ = std::max<Seconds>(elapsed_time / cost, 10us);
+    call_time_between_rounds_ = std::min(call_time_between_rounds_ + elapsed_time / 4, kMaxCallTime);
+  }
   DeliverResults(query_count, std::move(result));
 }
 
 void SearchExecutor::DeliverResults(int query_count, Result<pb::SearchItemsReply> result) {
-  const Duration deadline = dependencies_.runtime.GetMonotonicTime() + kMaxQueueTime;
   for (int index = 0; index < query_count;) {
     Job& job = jobs_.front();
     if (!result.IsOk()) {
@@ -105,7 +111,6 @@ void SearchExecutor::DeliverResults(int query_count, Result<pb::SearchItemsReply
       continue;
     }
     job.reply.add_neighbors(std::move(*result.GetValue().mutable_neighbors(index++)));
-    job.deadline = deadline;
     if (job.reply.neighbors_size() == job.request.queries_size()) CompleteFirstJob(std::move(job.reply));
   }
 }

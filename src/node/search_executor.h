@@ -25,13 +25,15 @@ class SearchExecutor {
   // Each of a round's 14 or so steps waits at most this long for a call.
   static constexpr Duration kMaxStepDelay = 30ms;
   static constexpr Duration kCallTimeInRound = kMaxStepDelay / 2;
-  static constexpr Duration kCallTimeBetweenRounds = 1s;
+  static constexpr Duration kMaxCallTime = 1s;
   static constexpr Duration kMaxQueueTime = 3s;
+  static constexpr Duration kMaxRequestTime = 2 * kMaxQueueTime;
 
   explicit SearchExecutor(Dependencies dependencies)
       : dependencies_(std::move(dependencies)), step_finished_(dependencies_.runtime) {}
 
-  // Throws Error(kBusy) if the request cannot start within kMaxQueueTime.
+  // Throws Error(kBusy) if the request cannot start within kMaxQueueTime, or its last call within
+  // kMaxRequestTime.
   Task<pb::SearchItemsReply> SearchItems(pb::SearchItemsRequest request);
 
   // Awaits `step`, and starts no call until it has ended.
@@ -50,7 +52,7 @@ class SearchExecutor {
 
   struct Job {
     pb::SearchItemsRequest request;
-    Duration deadline;  // The job fails unless its next query starts by this time.
+    Duration arrival_time;
     Callback<pb::SearchItemsReply> callback;
     pb::SearchItemsReply reply;  // Holds the results of the queries that have run.
   };
@@ -71,6 +73,8 @@ class SearchExecutor {
   bool is_running_ = false;
   size_t running_step_count_ = 0;
   std::optional<std::stop_source> call_stop_;  // It is set while a call runs.
+  // This halves when a round cancels a call, and grows slowly, so that frequent rounds waste little work.
+  Duration call_time_between_rounds_ = kMaxCallTime;
   // This estimates a call's time, divided by the sum of EstimateQueryCost over its queries.
   Seconds time_per_cost_ = kCallTimeInRound / 2;
 };

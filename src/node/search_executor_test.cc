@@ -108,5 +108,21 @@ TEST_F(SearchExecutorTest, FloodDelaysARoundByLessThanOneSecond) {
   }
 }
 
+TEST_F(SearchExecutorTest, FrequentRoundsWasteLessThanHalfOfTheFreeTime) {
+  bool is_flooding = true;
+  SpawnTask(runtime, [&]() -> Task<> {
+    while (is_flooding) co_await SendRequest(1000);
+  });
+  SpawnTask(runtime, [&]() -> Task<> {
+    for (int round = 0; round < 40; ++round) {
+      co_await SleepFor(runtime, 500ms);
+      co_await RunRound(14, 10ms);
+    }
+    is_flooding = false;
+  });
+  runtime.RunUntilIdle();
+  EXPECT_GT(outcomes["OK"], 10);  // Each request takes 1 s of the 20 s between the rounds.
+}
+
 }  // namespace
 }  // namespace snapknn::node

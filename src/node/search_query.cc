@@ -10,31 +10,27 @@ std::string PackNeighbor(const Neighbor& neighbor) { return std::string(ViewByte
 
 }  // namespace
 
-SearchQuery::SearchQuery(Message message, std::span<const rpc::NodeId> home_nodes)
+SearchQuery::SearchQuery(Message message, rpc::NodeId sample_node, size_t group_size)
     : message_(std::move(message)),
-      home_limit_(engine::GetHomeLimit(message_.limit(), std::max<size_t>(home_nodes.size(), 1))) {
-  for (const rpc::NodeId node : home_nodes) home_cursors_[node] = std::nullopt;
-}
+      sample_node_(sample_node),
+      sample_limit_(engine::GetHomeLimit(message_.limit(), group_size)) {}
 
 std::optional<SearchQuery::Message> SearchQuery::CreateMessage(Pass pass, rpc::NodeId node) const {
-  const auto home = home_cursors_.find(node);
-  const bool is_home = home != home_cursors_.end();
-  const Neighbor bound = neighbors_.size() == message_.limit() ? neighbors_.back() : kUnbounded;
-  const bool may_have_more = !is_home || (home->second && *home->second < bound);
-  if (pass == Pass::kHomeNodes ? !is_home : !may_have_more) return std::nullopt;
-
-  Message message = message_;
-  if (pass == Pass::kHomeNodes) {
-    message.set_limit(home_limit_);
-  } else {
-    message.set_bound(PackNeighbor(bound));
-    if (is_home) message.set_after(PackNeighbor(*home->second));
+  const bool is_bound_sufficient =
+      bound_ == kUnbounded || (neighbors_.size() == message_.limit() && neighbors_.back() <= bound_);
+  std::optional<Message> message;
+  if (pass == Pass::kSample && node == sample_node_) {
+    message.emplace(message_).set_limit(sample_limit_);
+  } else if (pass == Pass::kWithinBound && node != sample_node_) {
+    message.emplace(message_).set_bound(PackNeighbor(bound_));
+  } else if (pass == Pass::kBeyondBound && !is_bound_sufficient) {
+    message.emplace(message_).set_after(PackNeighbor(bound_));
   }
   return message;
 }
 
-void SearchQuery::AddAnswer(Pass pass, rpc::NodeId node, std::span<const Neighbor> neighbors) {
-  if (pass == Pass::kHomeNodes && neighbors.size() == home_limit_) home_cursors_[node] = neighbors.back();
+void SearchQuery::AddAnswer(Pass pass, std::span<const Neighbor> neighbors) {
+  if (pass == Pass::kSample && neighbors.size() == sample_limit_) bound_ = neighbors.back();
   std::vector<Neighbor> merged;
   merged.reserve(neighbors_.size() + neighbors.size());
   // An item that two nodes hold counts once.

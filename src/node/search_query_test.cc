@@ -19,7 +19,7 @@ std::vector<Neighbor> AnswerMessage(const SearchQuery::Message& message, std::sp
   return answer;
 }
 
-TEST(SearchQueryTest, IsExactForAnyHomeNodesAndSkew) {
+TEST(SearchQueryTest, IsExactForAnySampleNodeAndSkew) {
   constexpr rpc::NodeId kNodeCount = 8;
   std::mt19937 generator(1);
   for (int trial = 0; trial < 1000; ++trial) {
@@ -30,17 +30,13 @@ TEST(SearchQueryTest, IsExactForAnyHomeNodesAndSkew) {
       expected.push_back({std::floor(item_id / 7.0), item_id});
       items_by_node[generator() % used_node_count].push_back(expected.back());
     }
-    std::vector<rpc::NodeId> home_nodes;
-    for (rpc::NodeId node = 0; node < kNodeCount; ++node) {
-      if (generator() % 2 == 0) home_nodes.push_back(node);
-    }
     SearchQuery::Message message;
     message.set_limit(1 + generator() % 100);
-    SearchQuery query(message, home_nodes);
-    for (const auto pass : {SearchQuery::Pass::kHomeNodes, SearchQuery::Pass::kRemainingNodes}) {
+    SearchQuery query(message, trial % kNodeCount, 1 + generator() % kNodeCount);
+    for (const auto pass : SearchQuery::kPasses) {
       for (rpc::NodeId node = 0; node < kNodeCount; ++node) {
         if (const auto sent = query.CreateMessage(pass, node))
-          query.AddAnswer(pass, node, AnswerMessage(*sent, items_by_node[node]));
+          query.AddAnswer(pass, AnswerMessage(*sent, items_by_node[node]));
       }
     }
     expected.resize(std::min<size_t>(expected.size(), message.limit()));
