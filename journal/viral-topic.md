@@ -50,3 +50,34 @@ Only the last met the limit of 5 s both times, and none of the changes was aimed
 A profile at a quarter of that size (2.1 s on 6 cores) has no dominant function: 17% of the busy time is the first touch of new
 pages, and about 15% the heaps of the fans' searches, which start from a ball that contains the whole burst. Taking a bound from the
 nearest cell first, as unbounded searches do, was not tried; it would add a cell assignment for the other 14/15 of the users.
+
+## Topics that grow slowly
+
+Candidates used to become hot only once k of them had arrived. The first items of a slow topic were therefore ordinary and shrank the balls, and its takedown
+searched every fan. Now every candidate is hot at once. That raised two costs.
+
+**A scan of all users for a single hot item**, whose vectors may now be on the disk. A few hot items therefore also go to their region's group, which matches
+them like ordinary ones. The primaries scan only if the count times the region count exceeds 4,096.
+
+**Hubs.** Under `inner_product`, long items are in many lists without being a topic. If they do not count toward the reserve, each search extends the ball by 82
+ordinary items, those turn hot as the window turns over, and the balls grow without end. If they do count, a user that joins during a slow topic has too
+few other entries. These rules were considered by argument only:
+
+| Rule | Why not |
+|---|---|
+| Keep at least k ordinary entries | The balls still grow, only more slowly |
+| An item is hot if other items are in the same sampled balls | Hubs share their users too, when all users have a common direction |
+| **Near-identical hot items count once** | Chosen. A loose topic of fewer than 164 items per user still counts in full |
+
+Past `--hot-item-limit`, a round's candidates were all ordinary. Now only the excess is, and the default limit grows with the item count.
+
+4 nodes, 20,000 users, 100,000 items, `l2`, one run each on a loaded machine. A steady snapshot took 0.25 core-seconds and searched 0.075% of the users.
+
+| Scenario | Core-seconds | Users searched |
+|---|---|---|
+| `viral-slow`: takedown | 0.29 | 0.10% |
+| `viral-slow-burst`: takedown | 0.48 | 0.12% |
+| `viral-copies`, 30,000 items: near-identical; exact copies; their oldest 1% | 1.82; 0.70; 0.28 | 0.075% |
+| `viral-over-limit`, 30,000: at the limit; one over; twice the limit | 1.83; 1.70; 4.60 | 0.075% |
+| The same: their takedowns | 0.31; 0.34; 0.89 | 0.075%; 0.075%; 6.6% |
+| `zero-users` and `one-hot`, `inner_product` | 1.06 and 1.74 times a steady snapshot | 5% and 21%, which share a few searches |
