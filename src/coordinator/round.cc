@@ -24,7 +24,9 @@ uint64_t EstimateRoundBytes(const pb::LogEntry& entry, const ClusterConfig& conf
   const uint64_t row_bytes =
       std::min(entry.segment().size(), vector_count * sizeof(float) * config.space.dimension +
                                            (vector_count + entry.exclusion_count()) * 2 * sizeof(uint64_t));
-  return row_bytes + (entry.segment().size() - row_bytes) * node_count;
+  // An exclusion may displace an older one, whose score request carries the user's vector.
+  return row_bytes + (entry.segment().size() - row_bytes) * node_count +
+         entry.exclusion_count() * sizeof(float) * config.space.dimension;
 }
 
 }  // namespace
@@ -114,7 +116,9 @@ uint32_t RoundRunner::GetSearchLimit(const Round& round) const {
   const bool is_ahead_of_schedule = state_.GetSnapshotInterval(term_.GetConfig()) > 0s &&
                                     (!is_bulk_load || state_.ServesLists()) &&
                                     state_.FindPendingSnapshot() == nullptr;
+  // Until lists are served on a schedule, later writes of a load would only invalidate these searches.
   if (!(round.cutoff_time_ms || is_ahead_of_schedule)) return 0;
+  // Searches wait for a plan that fits the loaded items.
   if (is_bulk_load && replanner_.IsOutgrown(gauges.item_count(), 0)) return 0;
   // Where nothing prunes, each node receives the queries of all nodes. This bounds the copies in flight.
   constexpr uint64_t kMaxQueryCopies = 32 << 20;
@@ -210,6 +214,7 @@ Task<> RoundRunner::SearchUsers(Round& round, StepResult merge) {
 
 Task<> RoundRunner::PrepareRound(Round& round) {
   const pb::SnapshotRecord& gauges = round.counters.record();
+  // A bulk load publishes only under a plan that fits its balls, so that no replan delays the next snapshot.
   round.publishes =
       round.cutoff_time_ms && round.counters.pending_search_count() == 0 &&
       !(IsBulkLoad(state_, gauges) && replanner_.IsOutgrown(gauges.item_count(), gauges.user_count()));

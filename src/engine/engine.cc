@@ -208,6 +208,7 @@ Task<pb::StepReply> Engine::StoreCheckpoints(const pb::StepRequest& request, std
                              storage::Priority::kBackground};
   const uint64_t round = request.publication().round().number();
   pb::StepReply reply;
+  std::optional<Error> failure;
   for (bool is_finished = false; !is_finished;) {
     const Duration deadline = runtime.GetMonotonicTime() + kMaxRoundWait;
     while (HasOpenRound() && runtime.GetMonotonicTime() < deadline)
@@ -216,6 +217,8 @@ Task<pb::StepReply> Engine::StoreCheckpoints(const pb::StepRequest& request, std
     co_await state_lock_.RunExclusively(StateLock::Priority::kBackground, [&]() -> Task<> {
       if (request.epoch() != epoch_ || checkpoint_round_ != round || checkpoint_readers_.empty())
         throw Error(ErrorCode::kTryAgain, "{} holds no checkpoints of round {}", node_name_, round);
+      // The readers of an abandoned checkpoint must not keep old versions alive.
+      if (failure) checkpoint_readers_.clear();
       co_await RunStateJob([&](ParallelRunner&) {
         for (size_t byte_count = 0; byte_count < batch_bytes && !checkpoint_readers_.empty();) {
           PendingSegment segment = checkpoint_readers_.front().ReadSegment(segment_bytes);
@@ -228,8 +231,9 @@ Task<pb::StepReply> Engine::StoreCheckpoints(const pb::StepRequest& request, std
       is_finished = checkpoint_readers_.empty();
       if (is_finished) co_await ReclaimVersions();
     });
-    co_await writer.StoreSegments(std::move(segments), reply);
+    if (!failure) failure = co_await CatchError(writer.StoreSegments(std::move(segments), reply));
   }
+  if (failure) throw Error(*failure);
   co_return reply;
 }
 

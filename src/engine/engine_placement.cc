@@ -41,7 +41,8 @@ Task<> Engine::DropShards(bool drops_all) {
     const bool is_backup = !drops_all && topology_->GetBackup(index) == self_;
     if (!is_backup) users_by_shard_[index] = nullptr;
     dropped_shards.push_back({index, is_backup ? nullptr : std::move(shard.users), std::move(shard.items),
-                              std::move(shard.exclusions)});
+                              std::move(shard.exclusions), std::exchange(shard.item_regions, {}),
+                              std::exchange(shard.ball_regions, {})});
   }
   std::erase_if(shards_, [](const auto& entry) { return !entry.second.users; });
 

@@ -39,10 +39,13 @@ PrimarySlots ChooseSearches(StepContext& context, size_t limit, const PrimarySlo
     ready_count += shard->users->CountUsers(UserState::kReady);
   }
   // Each shard gets its share of the limit, since the shards store their new lists in parallel.
-  for (size_t seen_count = 0; const Shard* shard : context.primaries) {
+  for (size_t seen_count = 0, assigned_count = 0; const Shard* shard : context.primaries) {
     seen_count += shard->users->CountUsers(UserState::kPending);
-    const size_t share = pending_count <= limit ? limit : seen_count * limit / pending_count - required_count;
-    required_count += slots.emplace_back(shard->users->FindPendingSlots(share)).size();
+    const size_t share = seen_count * limit / std::max<size_t>(pending_count, 1) - assigned_count;
+    assigned_count += share;
+    std::vector<Slot>& shard_slots = slots.emplace_back(shard->users->FindPendingSlots(share));
+    shard_slots.resize(shard->CountSearchableSlots(shard_slots, share));
+    required_count += shard_slots.size();
   }
   const size_t early_limit = std::min(limit - required_count, 1 + ready_count / kUsersPerEarlyRefill);
   size_t early_count = 0;

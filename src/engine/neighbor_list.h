@@ -38,7 +38,7 @@ struct ListPolicy {
   uint32_t GetMaxHotLength() const { return k + (target_length - k) / 4; }
 
   // Returns whether the first k entries, or all if there are fewer, are the user's true nearest items.
-  // `List` is NeighborList or StoredList.
+  // `List` is NeighborList or ListView.
   template <typename List>
   bool IsProven(const List& list) const {
     if (list.GetSize() >= k) return list.GetEntry(k - 1) <= list.GetHotBound();

@@ -20,6 +20,14 @@ BallRows Shard::ReadBalls(std::span<const Slot> slots) const {
   return balls;
 }
 
+size_t Shard::CountSearchableSlots(std::span<const Slot> slots, size_t limit) const {
+  constexpr size_t kExclusionsPerSearch = 64;
+  size_t count = 0;
+  for (size_t weight = 0; count < slots.size() && weight < limit; ++count)
+    weight += 1 + exclusions->GetVersion(users->GetUsers()[slots[count]].id).id_count / kExclusionsPerSearch;
+  return count;
+}
+
 void Shard::MarkPublished() {
   if (users) users->MarkPublished();
   if (!IsPrimary()) return;

@@ -20,6 +20,10 @@ struct Shard {
   // Returns the IDs, the vectors and the balls of ready users.
   BallRows ReadBalls(std::span<const Slot> slots) const;
 
+  // Returns how many leading users of `slots` need about the memory of `limit` plain searches. A search also
+  // carries its user's exclusions. The count is positive unless `slots` is empty or `limit` is 0.
+  size_t CountSearchableSlots(std::span<const Slot> slots, size_t limit) const;
+
   // Notes that the newest snapshot contains every committed change.
   void MarkPublished();
   // Frees the versions that no snapshot from `oldest_round` on contains, unless a checkpoint reads them.

@@ -127,12 +127,21 @@ void ShardMerger::ApplyLimits(std::vector<UserHit> limits, Neighbor NeighborList
 
 void ShardMerger::MatchBurst(const index::VersionedItemIndex& burst) {
   CountProbe("hot_burst");
-  VisitChunks(serial_runner_, users_.FindReadySlots(),
-              [&](std::span<const Slot> slots, size_t) { AddHotItems(burst, slots, false); });
+  AddHotItems(burst, users_.FindReadySlots(), /*is_repair=*/false);
 }
 
 void ShardMerger::AddHotItems(const index::VersionedItemIndex& items, std::span<const Slot> slots,
                               bool is_repair) {
+  constexpr size_t kBatchSize = 8192;
+  while (!slots.empty() && !context_.stop.stop_requested()) {
+    const size_t count = shard_.CountSearchableSlots(slots, kBatchSize);
+    SearchHotItems(items, slots.first(count), is_repair);
+    slots = slots.subspan(count);
+  }
+}
+
+void ShardMerger::SearchHotItems(const index::VersionedItemIndex& items, std::span<const Slot> slots,
+                                 bool is_repair) {
   // A ball's ID is its index in `slots`.
   BallRows balls{.vectors = users_.ReadVectors(slots)};
   std::vector<std::vector<uint64_t>> excluded_ids(slots.size());
@@ -166,8 +175,7 @@ std::vector<Slot> ShardMerger::RepairLists() {
     const PinnedList list = users_.ReadList(slot);
     if (!policy.IsProven(list) && list.GetHotBound() != kUnbounded) repaired_slots.push_back(slot);
   }
-  VisitChunks(serial_runner_, repaired_slots,
-              [&](std::span<const Slot> chunk, size_t) { AddHotItems(hot_items_, chunk, true); });
+  AddHotItems(hot_items_, repaired_slots, /*is_repair=*/true);
 
   std::vector<Slot> low_slots;
   uint64_t refill_count = 0;

@@ -14,7 +14,11 @@ struct UserHit {
 class ShardMerger {
  public:
   ShardMerger(StepContext& context, Shard& shard, const index::VersionedItemIndex& hot_items)
-      : context_(context), users_(*shard.users), exclusions_(*shard.exclusions), hot_items_(hot_items) {}
+      : context_(context),
+        shard_(shard),
+        users_(*shard.users),
+        exclusions_(*shard.exclusions),
+        hot_items_(hot_items) {}
 
   // Makes one pass over the lists that have hits, or may hold a removed or newly excluded item.
   void ApplyRemovalsAndHits(const IdFilter& removed, std::span<const Posting> excluded_entries,
@@ -34,15 +38,16 @@ class ShardMerger {
   void FindAddedEntries(uint64_t user_id, const ListView& list, std::span<const UserHit> hits);
   // With `is_repair`, the search covers each whole ball and replaces the hot bound.
   void AddHotItems(const index::VersionedItemIndex& items, std::span<const Slot> slots, bool is_repair);
+  void SearchHotItems(const index::VersionedItemIndex& items, std::span<const Slot> slots, bool is_repair);
   void StoreList(Slot slot, NeighborList list);
 
   StepContext& context_;
+  const Shard& shard_;
   UserShard& users_;
   const ExclusionShard& exclusions_;
   const index::VersionedItemIndex& hot_items_;
 
-  ParallelRunner serial_runner_;  // A shard has one writer.
-  SlotSet doubtful_slots_;        // These lists may be unproven or low.
+  SlotSet doubtful_slots_;  // These lists may be unproven or low.
   uint64_t shortened_list_count_ = 0;
   // These buffers describe the edit of one list.
   std::vector<uint16_t> removed_indices_;

@@ -12,6 +12,12 @@ void UndoRecord::RevertEntries(ListEditor& list) const {
   list.AddEntries(entries);
 }
 
+void RetiredRows::AddRows(const RetiredRows& other) {
+  std::ranges::copy(other.vector_rows, std::back_inserter(vector_rows));
+  std::ranges::copy(other.patch_rows, std::back_inserter(patch_rows));
+  std::ranges::copy(other.list_rows, std::back_inserter(list_rows));
+}
+
 void UndoLog::RetireRows(const UserVersion& replaced, const UserVersion& next, const UserVersion& published) {
   const auto retire_row = [&](auto row, auto rows) {
     if (replaced.*row == next.*row || replaced.*row == UserVersion().*row) return;
@@ -24,6 +30,7 @@ void UndoLog::RetireRows(const UserVersion& replaced, const UserVersion& next, c
 
 UndoLink UndoLog::AddRecord(UndoRecord record, std::span<const Neighbor> removed_entries,
                             std::span<const uint16_t> added_indices) {
+  ++record_count;
   record.removed_count = removed_entries.size();
   record.added_count = added_indices.size();
   const size_t byte_count = sizeof(record) + removed_entries.size_bytes() + added_indices.size_bytes();

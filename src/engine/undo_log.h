@@ -50,6 +50,8 @@ struct UndoRecord {
 
 // The rows that edits have replaced.
 struct RetiredRows {
+  void AddRows(const RetiredRows& other);
+
   std::vector<store::RowId> vector_rows;
   std::vector<store::RowId> patch_rows;
   std::vector<SizedRow> list_rows;
@@ -66,6 +68,7 @@ struct UndoLog {
                      std::span<const uint16_t> added_indices);
 
   uint64_t round;
+  size_t record_count = 0;
   std::pmr::monotonic_buffer_resource records;
   RetiredRows published_rows;    // A published snapshot may contain these rows.
   RetiredRows unpublished_rows;  // Only an abort of the round needs these rows.

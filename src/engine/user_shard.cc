@@ -94,7 +94,7 @@ Slot UserShard::FindOrAddSlot(uint64_t id) {
 
 void UserShard::BeginRound(uint64_t round, uint64_t published_round, size_t delta_bytes) {
   round_ = round;
-  published_round_ = published_round;
+  published_round_ = std::max(published_round, oldest_round_);
   delta_bytes_ = delta_bytes;
 }
 
@@ -207,8 +207,7 @@ void UserShard::EditCopy(Slot slot, const UserEdit& edit, uint16_t list_size) {
 void UserShard::AddVersion(Slot slot, const UserVersion& next) {
   User& user = users_[slot];
   const UserVersion* published = &user;
-  for (UndoLink link = user.undo; link.round > std::max(published_round_, oldest_round_);
-       link = link.record->previous)
+  for (UndoLink link = user.undo; link.round > published_round_; link = link.record->previous)
     published = &link.record->version;
   UndoLog& log = GetUndoLog();
   log.RetireRows(user, next, *published);
@@ -296,66 +295,6 @@ void UserShard::ApplyDelta(std::string_view delta) {
   }
   VisitSlots(postponed_slots,
              [&](size_t index) { ApplyEdit(postponed_slots[index], postponed_edits[index]); });
-}
-
-void UserShard::AbortRound(uint64_t round) {
-  changes_ = {};
-  if (undo_logs_.empty() || undo_logs_.back().round != round) return;
-  std::vector<Slot> slots;
-  for (Slot slot = 0; slot < users_.size(); ++slot) {
-    if (users_[slot].undo.round == round) slots.push_back(slot);
-  }
-  VisitSlots(slots, [&](size_t index) {
-    User& user = users_[slots[index]];
-    const std::lock_guard user_lock(GetUserMutex(user.id));
-    while (user.undo.round == round) {
-      const UndoRecord& record = *user.undo.record;
-      const UserVersion aborted = user;
-      const auto restore_version = [&] {
-        user.undo = record.previous;
-        SetVersion(slots[index], record.version);
-      };
-      if (aborted.list_row.IsAllocated() && aborted.list_row == record.version.list_row &&
-          !aborted.HasPatch()) {
-        lists_.GetStore(aborted.list_row).ModifyRow(aborted.list_row.id, [&](std::byte* row) {
-          ListEditor list({row, aborted.list_row.GetBytes()}, aborted.list_size);
-          record.RevertEntries(list);
-          restore_version();
-        });
-      } else {
-        restore_version();
-        aborted.HasPatch() ? patches_.FreeRow(aborted.patch_row) : lists_.FreeRow(aborted.list_row);
-        if (aborted.vector_row != user.vector_row && aborted.vector_row != store::kNoRow)
-          vectors_.FreeRow(aborted.vector_row);
-      }
-    }
-  });
-  undo_logs_.pop_back();
-  // The reverse table may have been built during the round, without the entries that have now returned.
-  VisitSlots(slots, [&](size_t index) {
-    reverse_table_.AddEntries(slots[index], ViewBytes(ReadList(slots[index]).CopyList().entries));
-  });
-}
-
-void UserShard::ReclaimVersions(uint64_t oldest_round) {
-  {
-    const std::lock_guard table_lock(table_mutex_);
-    oldest_round_ = std::max(oldest_round_, oldest_round);
-    std::erase_if(absent_slots_, [&](Slot slot) {
-      const User& user = users_[slot];
-      if (user.state != UserState::kAbsent || FindSlot(user.id) != slot) return true;
-      if (user.undo.round > oldest_round_) return false;
-      slots_.EraseValue(user.id, slot);
-      free_slots_.push_back(slot);
-      return true;
-    });
-  }
-  for (UndoLog& log : undo_logs_) FreeRows(log.unpublished_rows);
-  if (undo_logs_.empty() || undo_logs_.front().round > oldest_round_) return;
-  // Readers that passed the check of oldest_round_ before it changed still hold their users' mutexes.
-  for (std::mutex& mutex : user_mutexes_) const std::lock_guard user_lock(mutex);
-  for (; !undo_logs_.empty() && undo_logs_.front().round <= oldest_round_; undo_logs_.pop_front())
-    FreeRows(undo_logs_.front().published_rows);
 }
 
 }  // namespace snapknn::engine

@@ -1,11 +1,12 @@
 // The users of one shard with their vectors and lists, readable as of the recent snapshots.
-// user_shard.cc has the methods that write, and user_shard_reads.cc those that read earlier rounds.
+// user_shard.cc has the edits, user_shard_reads.cc the reads of earlier rounds, and user_shard_undo.cc the
+// methods that revert and free versions.
 #pragma once
 
 #include <absl/functional/function_ref.h>
 
 #include <array>
-#include <deque>
+#include <list>
 #include <mutex>
 #include <optional>
 
@@ -75,7 +76,7 @@ class UserShard {
 
   // The remaining methods belong to the writer.
 
-  // A primary's lists take precedence in the cache, because it serves the lookups of spilled backups.
+  // A primary's lists take precedence in the cache, because lookups go there if the backup's list is spilled.
   void SetIsPrimary(bool is_primary);
 
   // The index is the slot. Unused slots are kAbsent.
@@ -125,7 +126,10 @@ class UserShard {
   // Reverts the edits of `round`, which no later round may follow.
   void AbortRound(uint64_t round);
   // Notes that the newest round has published a snapshot.
-  void MarkPublished() { edited_slots_ = {}; }
+  void MarkPublished() {
+    published_round_ = std::max(published_round_, round_);
+    edited_slots_ = {};
+  }
   // Frees everything that neither the current state nor a snapshot from `oldest_round` on needs. No round may
   // be open.
   void ReclaimVersions(uint64_t oldest_round);
@@ -150,6 +154,7 @@ class UserShard {
   bool TryEditPatch(Slot slot, const UserEdit& edit, uint16_t list_size);
   void EditCopy(Slot slot, const UserEdit& edit, uint16_t list_size);
   void AddVersion(Slot slot, const UserVersion& next);
+  void MergeUnpublishedUndoLogs();
   void FreeRows(RetiredRows& rows);
   void SetVersion(Slot slot, const UserVersion& version);
   UndoLog& GetUndoLog();
@@ -176,7 +181,7 @@ class UserShard {
   SlotSet edited_slots_;            // This set includes every user that FindChangedUsers must return.
   std::vector<Slot> absent_slots_;  // These slots are freed once no readable round contains their users.
   std::vector<Slot> free_slots_;
-  std::deque<UndoLog> undo_logs_;
+  std::list<UndoLog> undo_logs_;
   ReverseTable reverse_table_;
   Changes changes_;
   std::vector<std::byte> row_buffer_;

@@ -5,50 +5,11 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "engine/past_version.h"
 #include "engine/user_shard.h"
 
 namespace snapknn::engine {
 namespace {
-
-// A user as of some round, and the way to its list: the row of `version`, less the small edits that were made
-// in that row since.
-class PastVersion {
- public:
-  PastVersion() = default;
-  PastVersion(const User& user, uint64_t round)
-      : round_(round), version_(user), row_edits_(user.undo), row_list_size_(user.list_size) {
-    for (UndoLink link = user.undo; link.round > round; link = link.record->previous) {
-      if (link.record->version.list_row != version_.list_row || version_.HasPatch()) {
-        row_edits_ = link.record->previous;
-        row_list_size_ = link.record->version.list_size;
-      }
-      version_ = link.record->version;
-    }
-  }
-
-  const UserVersion& GetVersion() const { return version_; }
-  SizedRow GetListRow() const { return version_.list_row; }
-
-  // The version must have no patch, and `row` has the contents of GetListRow(). The view is valid until this
-  // thread's next call.
-  UserView CreateView(const store::RowReference& row) const {
-    if (!GetListRow().IsAllocated()) return {version_.state, version_.vector_row};
-    const std::span bytes(row.GetData(), GetListRow().GetBytes());
-    if (row_edits_.round <= round_) return {version_.state, version_.vector_row, {bytes, row_list_size_}};
-    thread_local std::vector<std::byte> copy;
-    copy.assign(bytes.begin(), bytes.end());
-    ListEditor list(copy, row_list_size_);
-    for (UndoLink link = row_edits_; link.round > round_; link = link.record->previous)
-      link.record->RevertEntries(list);
-    return {version_.state, version_.vector_row, list};
-  }
-
- private:
-  uint64_t round_ = 0;
-  UserVersion version_;
-  UndoLink row_edits_;          // This link leads to the newest edit that was made in the row.
-  uint16_t row_list_size_ = 0;  // The row holds this many entries after that edit.
-};
 
 // Holds the distinct mutexes of a batch of queries.
 class LockSet {
@@ -107,10 +68,9 @@ std::optional<User> UserShard::CopyUser(uint64_t id, uint64_t round) const {
 void UserShard::VisitVersion(const User& user, uint64_t round,
                              absl::FunctionRef<void(const UserView&)> visit) const {
   const PastVersion version(user, round);
-  if (const UserVersion& fields = version.GetVersion(); fields.HasPatch())
-    return visit({fields.state, fields.vector_row, ReadPatchedList(fields)});
-  const SizedRow row = version.GetListRow();
-  visit(version.CreateView(row.IsAllocated() ? lists_.GetStore(row).ReadRow(row.id) : store::RowReference()));
+  const auto& [vector_row, patch_row, row, state, list_size] = version.GetVersion();
+  visit(version.CreateView(row.IsAllocated() ? lists_.GetStore(row).ReadRow(row.id) : store::RowReference(),
+                           patch_row != store::kNoRow ? patches_.ReadRow(patch_row) : store::RowReference()));
 }
 
 bool UserShard::ReadUser(uint64_t id, uint64_t round, absl::FunctionRef<void(const UserView&)> visit) const {
@@ -151,6 +111,7 @@ void UserShard::ReadResidentUsers(std::span<const Query> queries,
     ReadStatus status;
     PastVersion version;
     store::RowReference row;
+    store::RowReference patch;
   };
   LockSet user_locks;
   absl::InlinedVector<Read, kMaxQueryCount> reads;
@@ -196,17 +157,20 @@ void UserShard::ReadResidentUsers(std::span<const Query> queries,
                                              query.prefetch_count * sizeof(uint64_t));
   });
   run_stage([](const UserShard& shard, const Query&, Read& read) {
-    const SizedRow row = read.version.GetListRow();
-    if (!row.IsAllocated()) return;
-    if (auto reference = shard.lists_.GetStore(row).ReadRowIfResident(row.id);
-        reference && !read.version.GetVersion().HasPatch()) {
-      read.row = *std::move(reference);
-    } else {
-      read.status = ReadStatus::kWouldBlock;
-    }
+    const auto read_row = [&](const store::RowStore& rows, store::RowId id, store::RowReference& reference) {
+      if (auto resident_row = rows.ReadRowIfResident(id)) {
+        reference = *std::move(resident_row);
+      } else {
+        read.status = ReadStatus::kWouldBlock;
+      }
+    };
+    const UserVersion& version = read.version.GetVersion();
+    if (version.list_row.IsAllocated())
+      read_row(shard.lists_.GetStore(version.list_row), version.list_row.id, read.row);
+    if (version.HasPatch()) read_row(shard.patches_, version.patch_row, read.patch);
   });
-  for (size_t index = 0; const auto& [status, version, row] : reads)
-    visit(index++, status, status == ReadStatus::kOk ? version.CreateView(row) : UserView());
+  for (size_t index = 0; const auto& [status, version, row, patch] : reads)
+    visit(index++, status, status == ReadStatus::kOk ? version.CreateView(row, patch) : UserView());
 }
 
 std::vector<uint64_t> UserShard::FindChangedUsers() const {

@@ -101,7 +101,8 @@ TEST_F(UserShardTest, ReadsRecentSnapshotsThroughEditsAbortsAndReplication) {
 
     const bool is_aborted = generator() % 4 == 0;
     if (!is_aborted) history.push_back(model);
-    if (!is_aborted && generator() % 2 == 0) oldest_round = std::exchange(published_round, round);
+    if (!is_aborted && generator() % (round < 150 ? 2 : 10) == 0)
+      oldest_round = std::exchange(published_round, round);
     for (UserShard* shard : {&primary, &backup}) {
       if (is_aborted) shard->AbortRound(round);
       if (published_round == round) shard->MarkPublished();
