@@ -28,9 +28,13 @@ def copy_sources(destination: Path) -> None:
         shutil.copy2(REPOSITORY_DIRECTORY / name, destination / name)
 
 
+def build_patch_command(name: str) -> list[str]:
+    return ["patch", "--silent", "--force", "--strip=1", f"--input={PATCH_DIRECTORY / name}.patch"]
+
+
 def build_with_bug(source_directory: Path, name: str, job_count: int) -> Path:
     """Returns the binary. The sources are unpatched again afterwards."""
-    patch_command = ["patch", "--silent", "--strip=1", f"--input={PATCH_DIRECTORY / name}.patch"]
+    patch_command = build_patch_command(name)
     build_command = [
         "cmake",
         "--build",
