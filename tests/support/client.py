@@ -107,6 +107,15 @@ def parse_record(reply: Any) -> Record:
     return {name.decode(): value for name, value in zip(reply[::2], reply[1::2], strict=True)}
 
 
+class _CodeKeepingParser(redis.connection.DefaultParser):
+    """Leaves the code TRYAGAIN in an error's text, from which newer releases of redis-py remove it."""
+
+    def parse_error(self, response: str) -> Exception:
+        if response.startswith("TRYAGAIN "):
+            return redis.ResponseError(response)
+        return super().parse_error(response)
+
+
 class Client:
     """An error reply raises redis.ResponseError. After a connection error the next call reconnects."""
 
@@ -116,6 +125,7 @@ class Client:
         self.endpoint = endpoint
         host, port = endpoint.rsplit(":", 1)
         options = {"host": host, "port": int(port), "socket_timeout": timeout_s, "password": password}
+        options["parser_class"] = _CodeKeepingParser
         self.connection = (
             redis.SSLConnection(ssl_ca_certs=tls_ca_file, **options)
             if tls_ca_file
