@@ -57,3 +57,14 @@ None of 24 variants of a JSON Lines file and 28 of a settings file (line ends, e
 The package was installed in a Debian 12 root under `systemd-nspawn`. The units pass `systemd-analyze verify`, start with the shipped
 settings and with TLS, restart after SIGKILL and stop cleanly. Fixed: after five failed starts, such as 10 s without the
 credentials file, systemd gave up for good; and a purge left the units' symbolic links behind.
+
+## CLI11 2.1 and TOML
+
+The 28 variants above missed that CLI11's reader is not a TOML parser: it cut a string at `#`, kept the first of two equal keys,
+and refused multi-line arrays. toml++ now reads the file. CLI11 also converts integers with base 0, so `020` was 16, and `-1`
+wrapped in a 64-bit unsigned flag. One pass over all commands' options now normalizes them, which also covers flags added later.
+
+## Kafka
+
+The example is tested against librdkafka's mock cluster. A consumer
+that was changed to resend applied messages restored 427 removed items in that test.

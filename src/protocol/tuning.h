@@ -16,8 +16,6 @@ struct Tuning {
   // The log bytes that one round consumes, and the unprocessed bytes at which writes get BUSY.
   uint64_t round_bytes_per_node = 32 << 20;
   uint64_t backlog_bytes_per_node = 128 << 20;
-  // The user-item pairs that accepted, unprocessed writes may imply before writes get BUSY.
-  double backlog_pairs_per_node = 1e12;
   // A round that adds over half as many items as exist searches every user again, if its hits and item
   // copies would exceed this.
   double min_rejoin_hit_count = 1e7;
