@@ -99,14 +99,15 @@ sanitize: build/asan/build.ninja build/tsan/build.ninja ## Run the C++ tests und
 	cmake --build build/tsan --parallel $(JOBS)
 	$(CTEST) --test-dir build/tsan --exclude-regex ^simulation  # The simulation has one thread.
 
-# A test may pass although a node has crashed, so the reports go to files.
+# A test may pass although a node has crashed, so the reports go to files. The overload test is left
+# out, because its join of 6 billion pairs on one instrumented thread outlasts the client's timeout.
 sanitize-cluster: dependencies $(SANITIZERS:%=build/%/build.ninja) ## Run cluster tests on nodes built with SANITIZERS
 	rm -f $(REPORT_PREFIX).*
 	for preset in $(SANITIZERS); do \
 	  cmake --build build/$$preset --parallel $(JOBS) --target snapknn; \
 	  env {ASAN,UBSAN,TSAN}_OPTIONS=log_path=$(REPORT_PREFIX) SNAPKNN_BINARY=build/$$preset/snapknn \
 	    $(PYTHON) -m pytest --numprocesses $(TEST_JOBS) tests/integration/test_{exactness,lookups,restarts,storms}.py \
-	    tests/tools/test_{backup,deployment,operations}.py; \
+	    tests/tools/test_{backup,deployment,operations}.py -k 'not test_overload'; \
 	done
 	! ls $(REPORT_PREFIX).* 2>/dev/null
 
