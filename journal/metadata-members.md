@@ -76,6 +76,7 @@ before the first read, and could be copied.
 No container engine or Kubernetes cluster was available. What was run:
 
 - `buildah` with chroot isolation built the recipe, on a base image made by `debootstrap` in place of `debian:13-slim`.
+- It ran the seven pods of the manifest from that image, as user 700, with their names in `/etc/hosts` and a secret of mode 644 on a read-only tmpfs. They formed a cluster.
 - A real `kube-apiserver` accepted the manifest with strict validation, and without a warning from the `restricted` pod security profile.
 - `test_kubernetes.py` runs the manifest's arguments and probes as local processes.
 
