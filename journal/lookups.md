@@ -170,7 +170,8 @@ both changes and the steps above took 24,700 to 26,400 lookups per core-second t
 - **Idle.** 16 idle nodes use 0.03 cores, and etcd 0.14 ([performance.md](performance.md)). On the 32-core machine, the whole
   cluster used 0.23 cores right after loading slice 0.005; the earlier 1.1 did not recur.
 - **Transport.** In steady snapshots on 8 nodes, main threads have under 10% of the samples. Their copies are 1.0% in the kernel and
-  0.5% in user space. Reading straight into a message could save only the latter, so nothing changed, nor did write batching.
+  0.5% in user space. Reading straight into a message could save only the latter, so nothing changed then, nor did write batching.
+  [front-end.md](front-end.md#copies-in-net) has the later change.
 - **Protocol.** We read the server against the sections of Redis's `protocol-spec.md` on RESP3 types, the handshake, pipelining and
   inline commands. No reply is malformed. `INFO` is a bulk string under RESP3, where Redis sends a verbatim one, and a `HELLO` whose
   `AUTH` succeeds authenticates even if a later option is invalid. Both stay. `PING` with two arguments named `ECHO` in its error.

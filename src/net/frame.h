@@ -31,7 +31,7 @@ static_assert(sizeof(FrameHeader) == 16);
 
 struct Frame {
   FrameHeader header;
-  std::string payload;  // Of an error: its message.
+  std::string payload;  // An error's payload is its message.
 };
 
 FrameHeader CreateHello(Channel channel);

@@ -87,7 +87,7 @@ class ListFetcher {
   const Duration failure_timeout_;
   bool is_flush_scheduled_ = false;
   std::vector<QueuedLookup> queued_lookups_;
-  std::vector<ListQuery> queued_queries_;  // Of queued_lookups_, in order.
+  std::vector<ListQuery> queued_queries_;  // These belong to queued_lookups_, in order.
   std::map<rpc::NodeId, std::vector<std::shared_ptr<Batch>>> queued_batches_;
   uint64_t sent_batch_count_ = 0;
   std::map<rpc::NodeId, Peer> peers_;

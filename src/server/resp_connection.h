@@ -130,7 +130,7 @@ class RespConnection : public net::Connection {
   Role role_ = front_end_.credentials.GetAnonymousRole();
   bool is_resp3_ = false;
   bool is_in_transaction_ = false;
-  Duration input_time_{};  // After the input that is being parsed was read.
+  Duration input_time_{};  // The input that is being parsed had been read by this time.
   // The receive times of the lookups that were answered since the last turn, each with their count.
   absl::InlinedVector<std::pair<Duration, uint64_t>, 2> answered_lookups_;
 
