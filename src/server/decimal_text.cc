@@ -81,7 +81,7 @@ std::string ParseDecimalList(std::string_view name, std::string_view text, BlobT
 
 bool ResemblesDecimalList(std::string_view bytes, BlobType type) {
   return !bytes.empty() &&
-         bytes.find_first_not_of(type == BlobType::kIds ? "0123456789," : "0123456789,.-") == bytes.npos;
+         bytes.find_first_not_of(type == BlobType::kIds ? "0123456789, " : "0123456789, .-") == bytes.npos;
 }
 
 }  // namespace snapknn::server

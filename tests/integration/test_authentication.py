@@ -34,8 +34,11 @@ def test_commands_need_a_correct_password(cluster_file):
         for command in commands:
             with pytest.raises(redis.AuthenticationError):  # redis-py's class for NOAUTH.
                 connect(cluster_file).execute_command(*command)
-    with pytest.raises(redis.ResponseError, match=r"^WRONGPASS"):
+    # Newer releases of redis-py replace the code WRONGPASS with a class.
+    with pytest.raises(redis.RedisError) as raised:
         connect(cluster_file, "x" * 48).ping()
+    assert raised.type is redis.AuthenticationError or raised.match(r"^WRONGPASS")
+    assert raised.match("invalid username-password pair")
 
 
 def test_each_role_includes_only_the_weaker_ones(cluster_file):

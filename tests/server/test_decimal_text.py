@@ -28,7 +28,7 @@ def get_item(client, item_id):
     "command",
     [
         ["KNN.WRITE", "EXPIRE", "12345678"],
-        ["KNN.WRITE", "DELUSERS", "1,2,3,45"],
+        ["KNN.WRITE", "DELUSERS", "1, 2, 34"],
         ["KNN.WRITE", "ITEMS", "87654321", bytes(8)],
         ["KNN.WRITE", "USERS", pack_ids([1]), "0.5,-0.5"],
         ["KNN.WRITE", "UPDATEITEMS", "87654321", bytes(8)],
