@@ -14,7 +14,7 @@ All figures are from a shared 32-core VM at a load average of 30 to 100, so they
 
 The coordinator needs the memory that cannot be spilled, without the buffers of a round. A node reports its minimum over 2 to 4 s.
 That lags a load, so the coordinator adds an estimate of the rows of the last 5 s. It counts some twice, which gives an early
-`BUSY` for a few seconds, but never a late one.
+`BUSY` for a few seconds.
 
 The estimate is 164 bytes per item of 64 dimensions. Four nodes of 500 MiB were full at 6.1 and 6.3 million items in two runs, which is
 163 to 168 bytes each, the empty processes included.
