@@ -120,6 +120,7 @@ bool ClusterState::ServesLists() const {
 }
 
 std::chrono::milliseconds ClusterState::GetSnapshotInterval(const ClusterConfig& config) const {
+  if (IsUnixTimeRefused()) return 0ms;
   return head.has_snapshot_interval_ms() ? std::chrono::milliseconds(head.snapshot_interval_ms())
                                          : config.snapshot_interval;
 }
@@ -130,6 +131,10 @@ int64_t ClusterState::GetMinCutoffTimeMs() const {
 
 bool ClusterState::IsOnUnixTime(const ClusterConfig& config) const {
   return snapknn::IsOnUnixTime(GetSnapshotInterval(config).count(), GetMinCutoffTimeMs());
+}
+
+bool ClusterState::IsUnixTimeRefused() const {
+  return head.has_replay_expire_times() && GetMinCutoffTimeMs() < kMinUnixTimeMs;
 }
 
 uint64_t ClusterState::GetLastDeletionPosition() const {

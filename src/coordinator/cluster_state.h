@@ -38,11 +38,14 @@ class ClusterState {
   pb::Publication GetPublication() const;
   // Returns whether the published snapshot has both users and items.
   bool ServesLists() const;
-  // Returns the stored interval if KNN.ADMIN SET has stored one, and otherwise that of `config`.
+  // Returns the stored interval if KNN.ADMIN SET has stored one, and otherwise that of `config`. Returns
+  // zero while a schedule would remove the items of a replay.
   std::chrono::milliseconds GetSnapshotInterval(const ClusterConfig& config) const;
   // Returns the time below which no further cutoff may lie.
   int64_t GetMinCutoffTimeMs() const;
   bool IsOnUnixTime(const ClusterConfig& config) const;
+  // Returns whether a cutoff at Unix time would remove items that have the expire times of a replay.
+  bool IsUnixTimeRefused() const;
   // Returns a position at or after that of the newest DELUSERS.
   uint64_t GetLastDeletionPosition() const;
 

@@ -76,6 +76,12 @@ void Sequencer::DescribeWrites(pb::ClusterStatus& status) const {
   const pb::RowCounts request_limit = pacer_.GetRequestLimit();
   status.set_paced_item_count(request_limit.item_count());
   status.set_paced_user_count(request_limit.user_count());
+  if (state_.IsUnixTimeRefused() && !state_.head.has_snapshot_interval_ms() &&
+      term_.GetConfig().snapshot_interval > 0s) {
+    status.add_problems(
+        "--snapshot-interval is suspended, because Unix time would remove the items of a replay; to "
+        "start it, take a snapshot with the current Unix time as TIME");
+  }
 }
 
 Task<pb::CommitBatchReply> Sequencer::CommitBatch(pb::CommitBatchRequest request) {

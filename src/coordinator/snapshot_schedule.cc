@@ -20,8 +20,12 @@ Task<> SnapshotSchedule::RunSchedule() {
     next_due_time_ = term_.GetTime() + GetInterval() - std::max<Duration>(elapsed, 0s);
   }
   while (!term_.IsStopped()) {
-    // Cutoffs do not pile up behind a late snapshot. The delay counts toward the next snapshot's lag.
-    if (next_due_time_ == Duration::max() || state_.FindPendingSnapshot() != nullptr) {
+    if (next_due_time_ == Duration::max()) {
+      // The schedule starts after SetInterval, or when a replay reaches Unix time.
+      co_await term_.GetChangeSignal().WaitUntil([&] { return GetInterval() > 0s || term_.IsStopped(); });
+      next_due_time_ = term_.GetTime() + GetInterval();
+    } else if (state_.FindPendingSnapshot() != nullptr) {
+      // Cutoffs do not pile up behind a late snapshot. The delay counts toward the next snapshot's lag.
       co_await schedule_changed_.Wait();
     } else if (term_.GetTime() < next_due_time_) {
       co_await schedule_changed_.Wait(next_due_time_ - term_.GetTime());
@@ -45,7 +49,7 @@ Task<> SnapshotSchedule::SetInterval(uint64_t interval_ms) {
   config.snapshot_interval = std::chrono::milliseconds(std::min<uint64_t>(interval_ms, INT64_MAX));
   ValidateConfig(config);
   co_await term_.CommitTransaction([&](Transaction& transaction) {
-    if (interval_ms > 0 && IsUnixTimeRefused()) {
+    if (interval_ms > 0 && state_.IsUnixTimeRefused()) {
       throw Error(ErrorCode::kInvalid,
                   "a schedule would remove the items whose expire times are below {}; to accept that, first "
                   "take a snapshot with the current Unix time as TIME",
@@ -63,10 +67,6 @@ Task<> SnapshotSchedule::SetInterval(uint64_t interval_ms) {
 void SnapshotSchedule::ValidateCutoffTime(int64_t cutoff_time_ms) const {
   if (const auto problem = DescribeInvalidCutoffTime(cutoff_time_ms, membership_.GetClusterTimeMs()))
     throw Error(ErrorCode::kInvalid, "{}", *problem);
-}
-
-bool SnapshotSchedule::IsUnixTimeRefused() const {
-  return state_.head.has_replay_expire_times() && !state_.IsOnUnixTime(term_.GetConfig());
 }
 
 std::optional<int64_t> SnapshotSchedule::ChooseExplicitTime(const pb::SnapshotRequest& request) const {
@@ -90,13 +90,14 @@ std::optional<int64_t> SnapshotSchedule::ChooseExplicitTime(const pb::SnapshotRe
   // Metadata of version 1 lacks is_time_explicit, but only TIME can have set so early a time.
   const bool is_early = previous.record().snapshot() > 0 && min_time_ms < kMinUnixTimeMs;
   if (request.keeps_replay_time() &&
-      (previous.is_time_explicit() || is_advanced || is_early || IsUnixTimeRefused()))
+      (previous.is_time_explicit() || is_advanced || is_early || state_.IsUnixTimeRefused()))
     return min_time_ms;
-  if (IsUnixTimeRefused()) {
+  if (state_.IsUnixTimeRefused()) {
     throw Error(
         ErrorCode::kInvalid,
         "the snapshot needs TIME, because Unix time would remove the items whose expire times are below "
-        "{}; if those are in seconds or durations, first write them again in Unix milliseconds",
+        "{}; if those are in seconds or durations, write them again in Unix milliseconds, and then pass "
+        "the current Unix time as TIME",
         kMinUnixTimeMs);
   }
   return std::nullopt;

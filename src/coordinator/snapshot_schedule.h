@@ -32,8 +32,6 @@ class SnapshotSchedule {
 
  private:
   Duration GetInterval() const { return state_.GetSnapshotInterval(term_.GetConfig()); }
-  // Returns whether a cutoff at Unix time would remove items that have the expire times of a replay.
-  bool IsUnixTimeRefused() const;
   // Returns the cutoff time that `request` sets or repeats, or nothing if it takes Unix time.
   std::optional<int64_t> ChooseExplicitTime(const pb::SnapshotRequest& request) const;
   pb::SnapshotRecord AddCutoff(Transaction& transaction, std::optional<int64_t> explicit_time_ms,

@@ -6,6 +6,7 @@ import pytest
 
 from tests.integration.errors import expect_error
 from tests.support.client import call_with_retries, parse_record, wait_until
+from tests.support.cluster import run_snapknn
 from tests.support.write import NEVER, Write
 
 MIN_UNIX_TIME_MS = 10**12
@@ -86,6 +87,17 @@ def test_items_of_a_replay_are_protected_from_unix_time(cluster):
         client.send_write(create_write(1, 5000))
     assert client.send_write(create_write(1, 5000), "replayed") == position
     assert client.take_snapshot()["cutoff_time_ms"] >= NOW_MS
+
+
+def test_schedule_from_a_restart_waits_until_a_replay_reaches_unix_time(cluster):
+    cluster.connect().send_write(create_write(1, 5000))
+    cluster.close()
+    run_snapknn("cluster", "up", "--directory", cluster.directory, "--snapshot-interval", "50ms")
+    client = cluster.connect()
+    assert any("--snapshot-interval is suspended" in problem for problem in client.get_status()["problems"])
+    assert client.take_snapshot(1000)["item_count"] == 1
+    assert client.take_snapshot(NOW_MS)["snapshot"] == 2
+    wait_until(lambda: client.get_record()["snapshot"] > 2, "the schedule runs")
 
 
 def test_keeptime_repeats_only_a_time_that_was_set_explicitly(cluster):
