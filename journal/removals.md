@@ -12,7 +12,7 @@ a scheduled interval has four rounds, 1 s snapshots have thirty, and full size h
 |---|---|
 | Match the removed items against the balls, like new ones | Not built: it doubles the matching, the largest cost |
 | Remove lazily, and filter at lookup | Not built: nothing would prove that a list still has k live entries |
-| Per item, the shards that list it, kept at the item's shard | Not built; the figures are arithmetic. It saves the broadcast of 8 bytes per ID and node, but each of an item's 12 entries must be reported to its shard, at 16 bytes. That saves 0.2 KB per removal on 50 nodes and 8 KB on 1,000, about what an insert's deliveries cost there. The shard would still have to find the lists |
+| Per item, the shards that list it, kept at the item's shard | [Built and measured later](targeted-removals.md); these figures are arithmetic. It saves the broadcast of 8 bytes per ID and node, but each of an item's 12 entries must be reported to its shard, at 16 bytes. That saves 0.2 KB per removal on 50 nodes and 8 KB on 1,000, about what an insert's deliveries cost there. The shard would still have to find the lists |
 | A hash multimap per shard, updated in place | Not built: a viral item is in 1/15 of the lists, so open addressing makes each insertion linear, and chaining doubles the memory |
 | **Per shard, a sorted table built from the lists, and a log of later additions** | Chosen |
 
