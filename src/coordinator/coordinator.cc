@@ -105,7 +105,7 @@ Task<> Coordinator::RunEpochs() {
   int blocked_epoch_count = 0;
   bool has_background_work = false;
   co_await recovery_.WaitForNodes();
-  while (!term_.IsStopped() && !session_.IsClosed()) {
+  while (!term_.IsStopped()) {
     std::optional<Error> error = co_await CatchError(recovery_.StartEpoch(driver_.GetMoveTimeLimit()));
     if (state_.topology && !std::exchange(has_background_work, true)) StartBackgroundWork();
     if (!error) error = co_await CatchError(driver_.DriveRounds());

@@ -79,7 +79,6 @@ class Membership {
   // Call this before `placement` is sent to the metadata store.
   void ProposePlacement(const pb::Placement& placement);
   Duration GetEvictedNodeLeaseEnd() const { return leases_.GetEvictedNodeLeaseEnd(); }
-  Duration GetForeignLeaseEnd() const { return GetEvictedNodeLeaseEnd(); }
 
   // Returns the Unix time that the clocks of a majority of all members have reached. Until a majority has
   // reported, it returns the newest cutoff time.

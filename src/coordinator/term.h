@@ -18,7 +18,7 @@ class Term {
   const Tuning& GetTuning() const { return tuning_; }
   Duration GetTime() const { return runtime_.GetMonotonicTime(); }
 
-  bool IsStopped() const { return stop_.stop_requested(); }
+  bool IsStopped() const { return stop_.stop_requested() || session_.IsClosed(); }
   std::stop_token GetStopToken() const { return stop_.get_token(); }
   void RequestStop() {
     stop_.request_stop();

@@ -10,7 +10,7 @@ namespace {
 
 // More nodes rebuild a lost member's partitions sooner, but each of them then receives the region's new items
 // and searches. All nodes must agree on the value, so a change needs a new kPeerProtocolVersion.
-constexpr size_t kMinRebuildNodeCount = 16;
+constexpr size_t kMinRebuildNodeCount = 32;
 
 // Rendezvous hashing: a key prefers the nodes with the largest weights, so when a node leaves, only its own
 // keys move.

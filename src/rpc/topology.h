@@ -47,7 +47,7 @@ class Topology {
   const pb::Plan& GetPlan(uint32_t shard) const;
 
   // Returns the live members of a region's group. If a member is down or joining, temporary owners from other
-  // groups follow them, up to 16 nodes in all, and all of these share its partitions.
+  // groups follow them, up to 32 nodes in all, and all of these share its partitions.
   const std::vector<NodeId>& GetGroup(uint64_t plan_id, uint32_t region) const;
   // Returns the member that holds the partition (region, shard) of the shard's plan.
   NodeId GetOwner(uint32_t region, uint32_t shard) const;
@@ -59,9 +59,6 @@ class Topology {
     return relay_groups_[relay_group][rank % relay_groups_[relay_group].size()];
   }
   uint32_t GetRankInRelayGroup(NodeId node) const { return relay_group_ranks_[node]; }
-
-  uint32_t GetBlock(NodeId node) const { return GetRelayGroup(node); }
-  uint32_t GetRankInBlock(NodeId node) const { return GetRankInRelayGroup(node); }
 
  private:
   // Returns whether `node` holds the partitions of `shard` that a plan gives it.

@@ -33,7 +33,7 @@ TEST(TopologyTest, SpreadsLostPartitionsOverTemporaryOwners) {
   std::map<NodeId, uint32_t> moved_counts;
   for (uint32_t region = 0; region < 20; ++region) {
     EXPECT_THAT(before.GetGroup(kPlanId, region), SizeIs(2));
-    EXPECT_THAT(after.GetGroup(kPlanId, region), SizeIs(region == 0 ? 16 : 2));
+    EXPECT_THAT(after.GetGroup(kPlanId, region), SizeIs(region == 0 ? 32 : 2));
     for (uint32_t shard = 0; shard < kShardCount; ++shard) {
       const NodeId owner = after.GetOwner(region, shard);
       EXPECT_TRUE(after.IsLive(owner));
@@ -45,17 +45,17 @@ TEST(TopologyTest, SpreadsLostPartitionsOverTemporaryOwners) {
       }
     }
   }
-  EXPECT_THAT(moved_counts, SizeIs(16));
-  for (const auto& [node, count] : moved_counts) EXPECT_LT(count, kShardCount / 2 / 10);
+  EXPECT_THAT(moved_counts, SizeIs(32));
+  for (const auto& [node, count] : moved_counts) EXPECT_LT(count, kShardCount / 2 / 16);
 }
 
-TEST(TopologyTest, MovesFewPartitionsWhenASubstituteIsLost) {
+TEST(TopologyTest, MovesFewPartitionsWhenATemporaryOwnerIsLost) {
   const Topology before(CreatePlacement(20, 2, {1}));
-  const NodeId substitute = before.GetGroup(kPlanId, 0).back();
-  const Topology after(CreatePlacement(20, 2, {1, static_cast<int>(substitute)}));
+  const NodeId temporary_owner = before.GetGroup(kPlanId, 0).back();
+  const Topology after(CreatePlacement(20, 2, {1, static_cast<int>(temporary_owner)}));
   const NodeId replacement = after.GetGroup(kPlanId, 0).back();
   for (uint32_t shard = 0; shard < kShardCount; ++shard) {
-    if (before.GetOwner(0, shard) == substitute) continue;
+    if (before.GetOwner(0, shard) == temporary_owner) continue;
     EXPECT_THAT(after.GetOwner(0, shard), testing::AnyOf(before.GetOwner(0, shard), replacement));
   }
 }
@@ -65,17 +65,17 @@ TEST(TopologyTest, ReturnsPartitionsToAJoiningMemberInShardOrder) {
   placement.mutable_members(1)->set_withheld_shard_count(kShardCount - 100);
   const Topology topology(placement);
   EXPECT_TRUE(topology.HasWithheldShards());
-  EXPECT_THAT(topology.GetGroup(kPlanId, 0), SizeIs(16));
+  EXPECT_THAT(topology.GetGroup(kPlanId, 0), SizeIs(32));
   uint32_t owned_count = 0;
   for (uint32_t shard = 1; shard < kShardCount; shard += 2) {
     EXPECT_TRUE(shard >= 100 || topology.GetOwner(0, shard) == 1);
     owned_count += topology.GetOwner(0, shard) == 1;
   }
-  EXPECT_LT(owned_count, 50 + kShardCount / 2 / 10);
+  EXPECT_LT(owned_count, 50 + kShardCount / 2 / 16);
 }
 
 TEST(TopologyTest, LimitsTemporaryOwnersByGroupSizeAndLiveNodeCount) {
-  EXPECT_THAT(Topology(CreatePlacement(2, 20, {1})).GetGroup(kPlanId, 0), SizeIs(19));
+  EXPECT_THAT(Topology(CreatePlacement(2, 40, {1})).GetGroup(kPlanId, 0), SizeIs(39));
   EXPECT_THAT(Topology(CreatePlacement(3, 2, {0, 1})).GetGroup(kPlanId, 0),
               testing::UnorderedElementsAre(2, 3, 4, 5));
 }
