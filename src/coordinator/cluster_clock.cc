@@ -12,8 +12,7 @@ void ClusterClock::RecordReading(const std::string& name, int64_t unix_time_ms, 
 std::optional<int64_t> ClusterClock::GetNodeTimeMs(const std::string& name, Duration now) const {
   const auto reading = readings_.find(name);
   if (reading == readings_.end()) return std::nullopt;
-  // The coordinator's monotonic clock may run up to 10% faster than the node's clock.
-  return reading->second.unix_time_ms + (now - reading->second.receive_time) * 9 / 10ms;
+  return reading->second.GetLowerBoundMs(now);
 }
 
 std::optional<int64_t> ClusterClock::GetMajorityTimeMs(std::span<const std::string> member_names,
@@ -25,7 +24,9 @@ std::optional<int64_t> ClusterClock::GetMajorityTimeMs(std::span<const std::stri
   const size_t majority_count = member_names.size() / 2 + 1;
   if (times.size() < majority_count) return std::nullopt;
   std::ranges::sort(times, std::greater());
-  return times[majority_count - 1];
+  const int64_t majority_time_ms = times[majority_count - 1];
+  if (!inherited_time_) return majority_time_ms;
+  return std::clamp(inherited_time_->GetLowerBoundMs(now), majority_time_ms, times.front());
 }
 
 }  // namespace snapknn::coordinator

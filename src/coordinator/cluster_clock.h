@@ -13,12 +13,14 @@ namespace snapknn::coordinator {
 // Each `now` is the coordinator's monotonic time.
 class ClusterClock {
  public:
+  // Records a time that an earlier coordinator has established.
+  void InheritTime(int64_t unix_time_ms, Duration now) { inherited_time_ = {unix_time_ms, now}; }
   void RecordReading(const std::string& name, int64_t unix_time_ms, Duration now);
 
   // Returns the latest time that the clocks of a majority of `member_names` have reached, or nothing if no
   // majority has reported. Members that have not reported count toward the total, so a minority cannot
-  // advance the time, whichever members are down. A time that lags can catch up, but an expiry cannot be
-  // undone.
+  // advance the time, whichever members are down. Nor can a minority stop it: the inherited time keeps
+  // running, up to the latest clock.
   std::optional<int64_t> GetMajorityTimeMs(std::span<const std::string> member_names, Duration now) const;
 
   // Returns a lower bound of the time that the node's clock shows, or nothing if the node has not reported.
@@ -28,9 +30,13 @@ class ClusterClock {
   struct Reading {
     int64_t unix_time_ms;
     Duration receive_time;
+
+    // The coordinator's monotonic clock may run up to 10% faster than the clock that was read.
+    int64_t GetLowerBoundMs(Duration now) const { return unix_time_ms + (now - receive_time) * 9 / 10ms; }
   };
 
   std::map<std::string, Reading> readings_;
+  std::optional<Reading> inherited_time_;
 };
 
 }  // namespace snapknn::coordinator

@@ -39,6 +39,15 @@ TEST(ClusterClockTest, NoMinorityAdvancesTheTimeWhicheverMembersAreHeard) {
   }
 }
 
+TEST(ClusterClockTest, KeepsTheInheritedTimeRunningBesideAClockThatIsBehind) {
+  ClusterClock clock;
+  clock.InheritTime(kTrueTimeMs, 0s);
+  clock.RecordReading("right", kTrueTimeMs + 1'000'000, 1000s);
+  clock.RecordReading("behind", kTrueTimeMs - kErrorMs, 1000s);
+  const std::vector<std::string> names{"never heard", "right", "behind"};
+  EXPECT_EQ(clock.GetMajorityTimeMs(names, 1000s), kTrueTimeMs + 900'000);
+}
+
 TEST(ClusterClockTest, KeepsCountingTheClockOfAMemberThatWentDown) {
   ClusterClock clock;
   clock.RecordReading("down", kTrueTimeMs, 0s);

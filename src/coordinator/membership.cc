@@ -19,6 +19,8 @@ Membership::Membership(Term& term, ClusterState& state, const PhaseTracker& phas
 
 void Membership::InheritMembers() {
   const pb::Placement& placement = state_.topology->GetPlacement();
+  if (!state_.snapshots.rows.rbegin()->second.is_time_explicit())
+    clock_.InheritTime(GetClusterTimeMs(), term_.GetTime());
   leases_.InheritLeases(placement, term_.GetTime());
   for (const pb::Member& member : placement.members())
     records_[member.name()] = {.member = member, .last_heartbeat = term_.GetTime() - failure_timeout_ / 4};
