@@ -44,6 +44,7 @@ RespReply ClientChannel::RunCommand(const std::vector<std::string_view>& argumen
   milliseconds backoff = kFirstBackoff;
 
   for (size_t attempt_count = 1;; ++attempt_count) {
+    const Clock::time_point start_time = Clock::now();
     bool is_sent = false;
     try {
       if (!connection_) Connect();
@@ -54,10 +55,14 @@ RespReply ClientChannel::RunCommand(const std::vector<std::string_view>& argumen
       return reply;
     } catch (const Error& error) {
       const ErrorCode code = error.GetCode();
+      // A refused connection says nothing about the earlier attempts.
+      if (code == ErrorCode::kInvalid && may_be_applied && !is_sent)
+        throw Error(ErrorCode::kUnknown, "KNN.WRITE cannot be retried: {}", error.what());
       if (code == ErrorCode::kInvalid || code == ErrorCode::kGone || code == ErrorCode::kConflict) throw;
       if (!has_connected_ && attempt_count >= options_.endpoints.size()) throw;
       may_be_applied |= is_sent && code != ErrorCode::kBusy && arguments.front() == "KNN.WRITE";
       if (!deadline) deadline = Clock::now() + options_.retry_timeout;
+      if (may_be_applied) deadline = std::min(*deadline, start_time + options_.unknown_write_retry_timeout);
       if (Clock::now() >= *deadline) {
         throw Error(may_be_applied ? ErrorCode::kUnknown : code, "{} failed after {} attempts: {}",
                     arguments.front(), attempt_count, error.what());

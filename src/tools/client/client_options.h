@@ -20,6 +20,9 @@ struct ClientOptions {
   std::chrono::milliseconds request_timeout{30'000};
   // How long after its first failure a call is still retried.
   std::chrono::milliseconds retry_timeout{120'000};
+  // How long after an attempt that may have been applied a write is still retried. The cluster remembers a
+  // request token for 600 s, so a later retry could apply the write twice.
+  std::chrono::milliseconds unknown_write_retry_timeout{500'000};
   // If set, it receives a message, at most once per call, when a call has been failing for several seconds.
   std::function<void(const std::string&)> report_retries;
 

@@ -134,6 +134,21 @@ TEST(ClientTest, ReportsUnknownIfAnyAttemptMayHaveBeenApplied) {
   EXPECT_EQ(GetWriteError({.endpoints = {server.GetEndpoint()}, .retry_timeout = 20ms}), ErrorCode::kUnknown);
 }
 
+TEST(ClientTest, DoesNotRetryAWriteWhoseTokenMayHaveExpired) {
+  ScriptedServer server({"-BUSY x\r\n", "-UNKNOWN x\r\n", ":7\r\n"});
+  EXPECT_EQ(GetWriteError({.endpoints = {server.GetEndpoint()}, .unknown_write_retry_timeout = 0ms}),
+            ErrorCode::kUnknown);
+  EXPECT_EQ(server.GetCommands().size(), 2);
+}
+
+TEST(ClientTest, ReportsUnknownIfTheRetryOfAWriteReachesAnotherCluster) {
+  ScriptedServer server({"-UNKNOWN x\r\n"});
+  ScriptedServer other_server({":7\r\n"});
+  other_server.SetClusterId("b");
+  EXPECT_EQ(GetWriteError({.endpoints = {server.GetEndpoint(), other_server.GetEndpoint()}}),
+            ErrorCode::kUnknown);
+}
+
 TEST(ClientTest, DoesNotRetryAnInvalidRequestOrAWrongPassword) {
   ScriptedServer server({"+OK\r\n", "-INVALID x\r\n", "-WRONGPASS x\r\n"});
   const ClientOptions options{.endpoints = {server.GetEndpoint()}, .password = "secret"};

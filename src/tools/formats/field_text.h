@@ -26,8 +26,7 @@ inline fmt::format_int FormatId(uint64_t id, bool has_signed_ids) {
 }
 
 // Parses Unix milliseconds or an ISO 8601 time with a zone, and drops fractions of a millisecond. Returns -1
-// for
-// "-1" and "infinity", and nullopt for the common spellings of a missing value.
+// for "-1" and "infinity", and nullopt for the common spellings of a missing value.
 std::optional<int64_t> ParseExpireTime(std::string_view text);
 
 // Returns the float32 that is nearest to the float64 that is nearest to `text`, as NumPy does. `index` is the

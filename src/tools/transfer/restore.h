@@ -14,8 +14,8 @@ struct RestoreOptions {
   SendOptions send;
   std::filesystem::path directory;
   bool is_dry_run = false;
-  bool allow_other_settings =
-      false;  // The cluster's k, metric, window and exclusion limit may differ from the backup's.
+  // The cluster's k, metric, window and exclusion limit may differ from the backup's.
+  bool allow_other_settings = false;
 };
 
 // Changes nothing unless the backup is intact and the cluster is empty. Returns once a snapshot shows every
