@@ -10,21 +10,21 @@
 namespace snapknn::partition {
 namespace {
 
-// The cost of receiving, indexing and removing an item in a group: 10 microseconds, at 0.2 ns per pair.
-constexpr double kFixedPairsPerItem = 50'000;
+// Everything but the scan costs about 80 microseconds per new item, which equals this many pairs at 0.2 ns.
+constexpr double kFixedPairsPerItem = 400'000;
 
 // Greedy hypergraph growing: a region starts at the heaviest free cell, and takes the cells that add the
-// fewest new balls.
+// fewest new balls. Each region gets its share of both the items and the work, so a popular topic, which has
+// much work per item, is packed with many small ones.
 class RegionGrower {
  public:
   RegionGrower(const CellSet& cells, const CellProfile& profile)
       : profile_(profile),
         centroids_(cells.GetCentroids().data(), cells.GetTransform().space.dimension, cells.GetCellCount()),
-        loads_(profile.item_shares.max(profile.work_shares)),
-        free_load_(loads_.sum()),
         free_cells_(cells.GetCellCount()) {
     std::iota(free_cells_.begin(), free_cells_.end(), 0);
-    std::ranges::stable_sort(free_cells_, std::greater(), [&](uint32_t cell) { return loads_[cell]; });
+    std::ranges::stable_sort(free_cells_, std::greater(),
+                             [&](uint32_t cell) { return profile.work_shares[cell]; });
   }
 
   // Takes `fraction` of the free load, but leaves at least one cell for each of `later_region_count` regions.
@@ -35,12 +35,15 @@ class RegionGrower {
     distances_ = (centroids_.colwise() - centroids_.col(free_cells_.front())).colwise().squaredNorm();
     distances_ /= distances_.maxCoeff() + std::numeric_limits<float>::min();
 
-    double capacity =
-        later_region_count == 0 ? std::numeric_limits<double>::infinity() : fraction * free_load_;
+    Load capacity{fraction * free_load_.item_share, fraction * free_load_.work_share};
+    work_slack_ = kWorkSlack * capacity.work_share;
+    light_density_ = MeasureLightDensity();
     std::optional<uint32_t> cell = free_cells_.front();
-    for (; cell && free_cells_.size() > later_region_count; cell = FindNextCell(capacity)) {
+    while (cell && free_cells_.size() > later_region_count) {
       AddCell(*cell, region);
-      capacity -= loads_[*cell];
+      capacity.item_share -= profile_.item_shares[*cell];
+      capacity.work_share -= profile_.work_shares[*cell];
+      cell = later_region_count > 0 || free_cells_.empty() ? FindNextCell(capacity) : free_cells_.front();
     }
     region.ball_share =
         has_ball_.empty() ? 1 : static_cast<double>(std::ranges::count(has_ball_, true)) / has_ball_.size();
@@ -48,9 +51,18 @@ class RegionGrower {
   }
 
  private:
+  // A region's work may miss its share by this fraction, so that similar cells are chosen by position alone.
+  static constexpr double kWorkSlack = 0.1;
+
+  struct Load {
+    double item_share;
+    double work_share;
+  };
+
   void AddCell(uint32_t cell, PackedRegion& region) {
     std::erase(free_cells_, cell);
-    free_load_ -= loads_[cell];
+    free_load_.item_share -= profile_.item_shares[cell];
+    free_load_.work_share -= profile_.work_shares[cell];
     region.cells.push_back(cell);
     region.item_share += profile_.item_shares[cell];
     region.work_share += profile_.work_shares[cell];
@@ -61,28 +73,54 @@ class RegionGrower {
     }
   }
 
-  // Returns the best cell that brings the remaining capacity closer to 0.
-  std::optional<uint32_t> FindNextCell(double capacity) const {
+  // Returns the work per item that a quarter of the free items' cells do not exceed.
+  double MeasureLightDensity() const {
+    std::vector<uint32_t> cells = free_cells_;
+    std::ranges::stable_sort(cells, {}, [&](uint32_t cell) { return GetDensity(cell); });
+    double item_share = 0;
+    return GetDensity(*std::ranges::find_if(cells, [&](uint32_t cell) {
+      return (item_share += profile_.item_shares[cell]) >= free_load_.item_share / 4;
+    }));
+  }
+  double GetDensity(uint32_t cell) const { return profile_.work_shares[cell] / profile_.item_shares[cell]; }
+
+  // Returns whether the cell brings the remaining capacity closer to 0, and leaves enough capacity for work
+  // to fill the rest of the region with light cells.
+  bool FitsCapacity(uint32_t cell, Load capacity) const {
+    const double item_share = profile_.item_shares[cell];
+    const double spare_work = capacity.work_share + work_slack_ - light_density_ * capacity.item_share;
+    return item_share < 2 * capacity.item_share &&
+           (GetDensity(cell) - light_density_) * item_share <= std::max(2 * spare_work, 0.0);
+  }
+
+  std::optional<uint32_t> FindNextCell(Load capacity) const {
+    // Above this cost, most of a cell's balls are new to the region, so any other cell would serve as well.
+    constexpr float kUnrelatedCost = 0.5F;
     std::optional<uint32_t> best_cell;
+    std::optional<uint32_t> heaviest_cell;
     float best_cost = std::numeric_limits<float>::infinity();
     for (const uint32_t cell : free_cells_) {
+      if (!FitsCapacity(cell, capacity)) continue;
+      if (!heaviest_cell) heaviest_cell = cell;
       // The distance counts as a fraction of one more ball, so it decides where the sample does not.
       const float cost = (new_ball_counts_[cell] + distances_[cell]) / (profile_.ball_counts[cell] + 1);
-      if (cost < best_cost && loads_[cell] < 2 * capacity) {
-        best_cost = cost;
-        best_cell = cell;
-      }
+      if (cost >= best_cost) continue;
+      best_cost = cost;
+      best_cell = cell;
     }
-    return best_cell;
+    const bool lacks_work = capacity.work_share - work_slack_ >
+                            capacity.item_share * free_load_.work_share / free_load_.item_share;
+    return lacks_work && best_cost > kUnrelatedCost ? heaviest_cell : best_cell;
   }
 
   const CellProfile& profile_;
   Eigen::Map<const Eigen::MatrixXf> centroids_;
-  Eigen::ArrayXd loads_;
-  double free_load_;
-  std::vector<uint32_t> free_cells_;  // Heaviest first.
+  Load free_load_{1, 1};
+  std::vector<uint32_t> free_cells_;  // The cell with the most work is first.
 
-  // The state of the growing region.
+  // These fields describe the growing region.
+  double work_slack_ = 0;
+  double light_density_ = 0;
   std::vector<bool> has_ball_;
   Eigen::ArrayXi new_ball_counts_;  // This many balls cross each cell but not yet the region.
   // These are the squared distances from the region's first cell, scaled to at most 1.

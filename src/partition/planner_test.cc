@@ -112,6 +112,28 @@ TEST(PlannerTest, SpendsSpareMemoryOnRegionsOnlyIfThatSavesScanTime) {
   EXPECT_EQ(count_regions(kIsotropic, 3'000'000, 100), 4);
 }
 
+// An item's scan is proportional to the size of its topic.
+TEST(PlannerTest, BalancesBothTheItemsAndTheScansOfSeparatedTopics) {
+  constexpr uint32_t kNodeCount = 38;
+  const auto source = workload::CreateSyntheticSource({.distribution = workload::Distribution::kSeparated});
+  const Sample sample(*source, 0, 32'768, 4096, 0.2);
+  PlannerInput input = sample.CreateInput(kNodeCount);
+  input.item_count = 2'000'000'000;
+  input.user_count = 300'000'000;
+  const PlannerOutput plan = CreateCheckedPlan(input);
+  ParallelRunner runner;
+  const std::vector<uint32_t> regions = plan.regions.LocateItems(sample.items, runner);
+  std::vector<double> topic_sizes(1000);
+  for (size_t row = 0; row < regions.size(); ++row) ++topic_sizes[source->GetItemTopic(row)];
+  std::vector<double> pair_counts(plan.group_sizes.size());
+  for (size_t row = 0; row < regions.size(); ++row)
+    pair_counts[regions[row]] += topic_sizes[source->GetItemTopic(row)];
+  const double mean_pair_count = std::accumulate(pair_counts.begin(), pair_counts.end(), 0.0) / kNodeCount;
+  for (size_t region = 0; region < pair_counts.size(); ++region)
+    EXPECT_LT(pair_counts[region] / plan.group_sizes[region], 1.5 * mean_pair_count);
+  EXPECT_LT(MeasureCopies(plan, sample).item_skew, 1.5);
+}
+
 TEST(PlannerTest, UsesSmallGroupsForSeparatedTopics) {
   const auto source = workload::CreateSyntheticSource({.distribution = workload::Distribution::kSeparated});
   const PlannerOutput plan = CreateCheckedPlan(Sample(*source, 0, 32'768, 4096, 0.4).CreateInput(500));
