@@ -32,7 +32,6 @@ constexpr size_t kAgedChunksPerLock = 256;
 constexpr uint64_t kBudgetRecoveryCallCount = 32;
 
 constexpr size_t kMinErasuresPerCall = 16;
-constexpr size_t kErasureCallCount = 30;
 constexpr size_t kFileBytesPerFreeByte = 4;
 
 ExtentAllocator::Contents GetContents(const Chunk& chunk) {
@@ -78,6 +77,11 @@ void RowCache::SetBudget(uint64_t budget_bytes) {
   budget_bytes_ = budget_bytes;
   stable_budget_bytes_ = std::min(stable_budget_bytes_, budget_bytes);
   EvictChunks(0, budget_bytes_, kAnyScore);
+}
+
+void RowCache::SetErasurePeriod(size_t call_count) {
+  const MutexLock lock(mutex_);
+  erasure_call_count_ = std::max<size_t>(call_count, 1);
 }
 
 void RowCache::RebalanceChunks() {
@@ -138,7 +142,7 @@ void RowCache::LoadHotChunks(std::vector<Candidate> candidates) {
 // Small writes are slow, and most free slots are soon overwritten anyway, so each chunk waits for its turn.
 void RowCache::EraseStaleRows(std::span<const uint32_t> list_indices) {
   for (size_t position = 0; const uint32_t index : list_indices) {
-    if (position++ >= kMinErasuresPerCall && (index + rebalance_count_) % kErasureCallCount != 0) continue;
+    if (position++ >= kMinErasuresPerCall && (index + rebalance_count_) % erasure_call_count_ != 0) continue;
     Chunk* chunk = FindSpilledChunk(index);
     if (chunk == nullptr || !chunk->latch.TryLock()) continue;
     TryFileOperation([&] { chunk->EraseStaleRows(*file_); });
@@ -149,7 +153,8 @@ void RowCache::EraseStaleRows(std::span<const uint32_t> list_indices) {
 // Punching a hole blocks the file's other writes, so free extents are reused instead, where that is allowed.
 void RowCache::DiscardFreeExtents() {
   const size_t pending_count = extents_.GetFreeCount(ExtentAllocator::kRowsToErase);
-  erased_run_quota_ = pending_count == 0 ? 0 : std::max(erased_run_quota_, pending_count / kErasureCallCount);
+  erased_run_quota_ =
+      pending_count == 0 ? 0 : std::max(erased_run_quota_, pending_count / erasure_call_count_);
   for (size_t count = 0; count < kMinErasuresPerCall + erased_run_quota_; ++count) {
     auto contents = ExtentAllocator::kRowsToErase;
     if (extents_.GetFreeCount(contents) == 0) {

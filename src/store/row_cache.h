@@ -26,6 +26,7 @@ struct CacheStatistics {
 // order of the calls. It must outlive its stores.
 class RowCache {
  public:
+  static constexpr size_t kDefaultErasureCallCount = 30;
   static constexpr size_t kDefaultChunkBytes = 64 << 10;
 
   // A cache without a file keeps every row in memory, whatever its budget.
@@ -45,9 +46,12 @@ class RowCache {
   void SetBudget(uint64_t budget_bytes);
 
   // Decays the read counts, replaces cold resident chunks with hot spilled ones, and erases freed rows from
-  // the file. Call it about once per second, on a thread that may wait for the disk. A few freed rows are
-  // erased by the next call, and any number within about 30 calls.
+  // the file. Call it about once per second, on a thread that may wait for the disk.
   void RebalanceChunks();
+  // Each RebalanceChunks erases a few freed rows, and as many more as it takes to erase any row within about
+  // `call_count` calls. The default is 30. A longer period saves writes, since most free slots are reused in
+  // time.
+  void SetErasurePeriod(size_t call_count);
 
  private:
   friend class RowStore;
@@ -108,6 +112,7 @@ class RowCache {
   // This value follows the budget down at once and up slowly. Only it is filled with loaded chunks, so that
   // the transient memory of each round does not evict the same chunks again.
   uint64_t stable_budget_bytes_ ABSL_GUARDED_BY(mutex_) = UINT64_MAX;
+  size_t erasure_call_count_ ABSL_GUARDED_BY(mutex_) = kDefaultErasureCallCount;
   uint64_t rebalance_count_ ABSL_GUARDED_BY(mutex_) = 0;
   size_t erased_run_quota_ ABSL_GUARDED_BY(mutex_) = 0;  // This follows the largest backlog of erasures.
   bool has_spill_failed_ ABSL_GUARDED_BY(mutex_) = false;

@@ -51,8 +51,6 @@ class RowStore {
   using RowVisitor = absl::FunctionRef<void(size_t index, const std::byte* row)>;
 
   RowStore(RowCache& cache, size_t row_bytes, RowStoreOptions options = {});
-  RowStore(RowCache& cache, size_t row_bytes, Priority priority)
-      : RowStore(cache, row_bytes, RowStoreOptions{priority}) {}
 
   RowCache& GetCache() const { return *cache_; }
   size_t GetRowBytes() const { return row_bytes_; }

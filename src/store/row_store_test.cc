@@ -115,14 +115,16 @@ TEST_F(RowStoreTest, ErasesFreedRowsAndReleasesEmptyChunks) {
   EXPECT_EQ(std::ranges::count(file->contents, std::byte{0}), file->contents.size());
 }
 
-TEST_F(RowStoreTest, ErasesAnyNumberOfRowsWithin30Calls) {
+TEST_F(RowStoreTest, ErasesAnyNumberOfRowsWithinThePeriod) {
+  constexpr size_t kCallCount = 7;
+  cache.SetErasurePeriod(kCallCount);
   const std::vector<RowId> rows = FillStore(store, 2000 * kChunkRowCount);
   cache.SetBudget(0);
   const auto is_kept = [](uint64_t value) { return value % (2 * kChunkRowCount) == 0; };
   for (const RowId row : rows) {
     if (!is_kept(row)) store.FreeRow(row);
   }
-  for (size_t call = 0; call < 30; ++call) cache.RebalanceChunks();
+  for (size_t call = 0; call < kCallCount; ++call) cache.RebalanceChunks();
   for (const Row& row :
        std::span(reinterpret_cast<const Row*>(file->contents.data()), file->contents.size() / sizeof(Row)))
     ASSERT_TRUE(is_kept(row[0]));
@@ -175,8 +177,8 @@ TEST_F(RowStoreTest, KeepsRowsInMemoryWhileSpillsFail) {
 
 TEST_F(RowStoreTest, GivesMemoryToTheMostReadRowsAndThenByPriority) {
   constexpr size_t kRowCount = 100 * kChunkRowCount;
-  RowStore low(cache, sizeof(Row), Priority::kLow);
-  RowStore high(cache, sizeof(Row), Priority::kHigh);
+  RowStore low(cache, sizeof(Row), {Priority::kLow});
+  RowStore high(cache, sizeof(Row), {Priority::kHigh});
   cache.SetBudget(110 * kChunkBytes);
   const std::vector<RowId> rows = FillStore(low, kRowCount);
   FillStore(high, kRowCount);
