@@ -25,7 +25,7 @@ from typing import Any
 import faiss
 import numpy as np
 
-WORKLOADS = ["isotropic", "overlapping", "separated"]
+WORKLOADS = ["isotropic", "overlapping", "separated", "uneven"]
 # Candidate (query, database) block sizes; the fastest one is used for each scan.
 BLOCK_SIZES = [(128, 512), (256, 256), (256, 512), (256, 1024), (512, 512), (4096, 1024)]
 SAMPLE_QUERY_COUNT = 4096
@@ -46,6 +46,8 @@ class Run:
 
 def build_data_flags(workload: str) -> list[str]:
     """Returns the `snapknn bench` flags for a generator's name or a data set's directory."""
+    if workload == "uneven":
+        return ["--workload=uneven", "--metric=inner_product"]
     if workload in WORKLOADS:
         return [f"--workload={workload}"]
     return [f"--{name}-file={Path(workload, name)}.npy" for name in ("users", "items")]
@@ -54,7 +56,7 @@ def build_data_flags(workload: str) -> list[str]:
 def measure_pair_rate(query_path: Path, database_path: Path, k: int) -> float:
     """Returns the pairs per CPU second of a top-k scan with the fastest of BLOCK_SIZES.
 
-    All workloads have unit vectors, for which IndexFlatIP, the fastest flat index, serves every metric.
+    IndexFlatIP, the fastest flat index, serves `uneven`, and every metric on the others' unit vectors.
     """
     queries, database = np.load(query_path), np.load(database_path)
 

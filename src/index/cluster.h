@@ -10,6 +10,7 @@ namespace snapknn::index {
 // One in this many rows of a large cluster of items goes to its sample trees. A search scans those first, and
 // guesses its bound from them.
 constexpr size_t kRowsPerSampleRow = 32;
+constexpr size_t kMinSampledClusterSize = 24 * kRowsPerSampleRow;
 
 // Identifies a tree within its cluster. The tree's scale is the cluster's base scale times 2^scale_exponent.
 struct TreeKey {

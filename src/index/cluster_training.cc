@@ -117,7 +117,6 @@ size_t GetTrainingSampleSize(size_t row_count) {
 std::vector<Cluster> TrainClusters(const RowPoints& sample, size_t row_count, const ClusterOptions& options,
                                    ParallelRunner& runner) {
   constexpr uint32_t kMaxClusterWidth = 64;
-  constexpr size_t kMinSampledClusterSize = 24 * kRowsPerSampleRow;
   const size_t width = options.shape.GetWidth();
   const std::vector<float> centers =
       TrainCoveringCentroids(width, sample.points,

@@ -4,37 +4,13 @@
 
 #include "base/hash.h"
 #include "base/scheduling.h"
+#include "index/row_inserter.h"
 #include "index/selection.h"
 
 namespace snapknn::index {
 namespace {
 
 using RebuildPolicy = CodeTree::RebuildPolicy;
-
-constexpr size_t kTaskRowCount = 256;
-
-// Copies of some stored rows.
-struct StoredRows {
-  StoredRows(const RowTable& table, std::span<const RowId> rows, Space space, RowKind kind)
-      : bytes(rows.size() * table.GetStore().GetRowBytes()) {
-    table.GetStore().ReadRows(rows, bytes);
-    for (size_t offset = 0; offset < bytes.size(); offset += table.GetStore().GetRowBytes()) {
-      vectors.push_back(GetStoredVector(&bytes[offset]));
-      bound_distances.push_back(kind == RowKind::kUser ? GetStoredBound(space, &bytes[offset]).distance : 0);
-    }
-  }
-
-  RowPoints MapRows(const CoordinateTransform& transform) const {
-    RowPoints rows{std::vector<float>(vectors.size() * transform.GetPointWidth()),
-                   std::vector<float>(vectors.size())};
-    transform.MapIndexRows(vectors, bound_distances, rows.points.data(), rows.tolerances.data());
-    return rows;
-  }
-
-  std::vector<std::byte> bytes;
-  std::vector<const float*> vectors;
-  std::vector<double> bound_distances;
-};
 
 // Drops the empty trees and recomputes the fields that summarize the others.
 void SummarizeTrees(Cluster& cluster) {
@@ -111,17 +87,15 @@ void CodeIndex::IndexNewRows(const RowTable& table, ParallelRunner& runner) {
 }
 
 bool CodeIndex::NeedsFit(size_t row_count) const {
-  // From this size on, the training sample no longer grows with the index.
+  // From this size on, the training sample no longer grows with the index, so growth alone needs no new fit.
   constexpr size_t kFullSampleRowCount = 400'000;
   constexpr size_t kMaxTurnoverCount = 8;
   constexpr size_t kRowsPerOutlier = 16;
   constexpr size_t kMinOutlierCount = 16384;
   if (!model_) return true;
   const Model& model = *model_;
-  const size_t max_growth = model.fitted_row_count < kFullSampleRowCount ? 2 : 16;
-  if (row_count >= max_growth * model.fitted_row_count ||
-      model.inserted_row_count >= kMaxTurnoverCount * row_count)
-    return true;
+  if (model.fitted_row_count < kFullSampleRowCount && row_count >= 2 * model.fitted_row_count) return true;
+  if (model.inserted_row_count >= kMaxTurnoverCount * row_count) return true;
   const double outlier_count =
       GetClusterSet().GetClusters().front().row_count - model.fitted_background_share * row_count;
   const size_t max_outlier_count = kMinOutlierCount + row_count / kRowsPerOutlier;
@@ -146,67 +120,25 @@ void CodeIndex::FitModel(const RowTable& table, std::span<const RowId> rows, Par
 }
 
 float CodeIndex::InsertRows(const RowTable& table, std::span<const RowId> rows, ParallelRunner& runner) {
+  constexpr size_t kRunRowCount = 256;
   constexpr size_t kMinBatchRowCount = 32768;
   constexpr size_t kMaxBatchCount = 256;
   // The first batch decides the upper splits of new trees, so each batch consists of random runs of the rows.
   // A run is one sequential read if the rows are spilled.
-  std::vector<size_t> runs((rows.size() + kTaskRowCount - 1) / kTaskRowCount);
+  std::vector<size_t> runs((rows.size() + kRunRowCount - 1) / kRunRowCount);
   std::iota(runs.begin(), runs.end(), 0);
   std::ranges::sort(runs, {}, MixBits);
+  RowInserter inserter(table, GetTransform(), *kernel_, model_->cluster_set, model_->locator);
   std::vector<RowId> batch;
   std::vector<float> distances;
   for (const size_t run : runs) {
-    const auto first = rows.begin() + run * kTaskRowCount;
-    batch.insert(batch.end(), first, first + std::min<size_t>(kTaskRowCount, rows.end() - first));
+    const auto first = rows.begin() + run * kRunRowCount;
+    batch.insert(batch.end(), first, first + std::min<size_t>(kRunRowCount, rows.end() - first));
     if (batch.size() < std::max(kMinBatchRowCount, rows.size() / kMaxBatchCount) && run != runs.back())
       continue;
-    distances.push_back(InsertBatch(table, batch, runner));
+    distances.push_back(inserter.InsertBatch(batch, runner));
     RebuildNodes(RebuildPolicy::kRequired, runner);
     batch.clear();
-  }
-  return FindQuantile(distances, 0.5);
-}
-
-float CodeIndex::InsertBatch(const RowTable& table, std::span<const RowId> rows, ParallelRunner& runner) {
-  struct EncodedRow {
-    Cluster* cluster;
-    TreeKey key;
-    float tolerance;
-    kernel::CodeLengths lengths;
-  };
-  const kernel::PointShape shape = GetTransform().GetShape();
-  const auto encoded_rows = std::make_unique_for_overwrite<EncodedRow[]>(rows.size());
-  const auto codes = std::make_unique_for_overwrite<uint32_t[]>(rows.size() * shape.GetWordCount());
-  std::vector<float> distances(rows.size());
-  runner.RunTasks((rows.size() + kTaskRowCount - 1) / kTaskRowCount, [&](size_t task) {
-    const size_t first = task * kTaskRowCount;
-    const std::span<const RowId> task_rows =
-        rows.subspan(first, std::min(kTaskRowCount, rows.size() - first));
-    const RowPoints points = StoredRows(table, task_rows, space_, kind_).MapRows(GetTransform());
-    const std::vector<uint32_t> labels = GetClusterSet().AssignRows(points.points);
-    for (size_t index = 0; index < labels.size(); ++index) {
-      Cluster& cluster = model_->cluster_set.GetClusters()[labels[index]];
-      const kernel::Residual residual{shape, &points.points[index * shape.GetWidth()], cluster.center.data()};
-      const kernel::ResidualExtent extent = kernel::MeasureResidual(residual, kernel_->row_limits);
-      TreeKey key{cluster.has_sample && MixBits(task_rows[index] + 1) % kRowsPerSampleRow == 0, 0};
-      float scale = cluster.base_scale;
-      for (; scale < extent.min_scale; scale *= 2) ++key.scale_exponent;
-      encoded_rows[first + index] = {
-          &cluster, key, points.tolerances[index],
-          kernel::QuantizeRow(residual, scale, &codes[(first + index) * shape.GetWordCount()])};
-      distances[first + index] = extent.length;
-    }
-  });
-  const RowFeatures variance_weights = ComputeVarianceWeights(GetTransform().GetBoxVariances());
-  for (size_t index = 0; index < rows.size(); ++index) {
-    CountIterationAndYield();
-    const auto& [cluster, key, tolerance, lengths] = encoded_rows[index];
-    const float scale = std::ldexp(cluster->base_scale, key.scale_exponent);
-    CodeTree& tree =
-        cluster->trees.try_emplace(key, shape, kernel_->row_limits, scale, variance_weights, model_->locator)
-            .first->second;
-    tree.InsertRow({rows[index], tolerance, table.GetViews(rows[index])},
-                   &codes[index * shape.GetWordCount()], lengths);
   }
   return FindQuantile(distances, 0.5);
 }
@@ -232,7 +164,11 @@ void CodeIndex::RebuildNodes(RebuildPolicy policy, ParallelRunner& runner) {
     for (std::vector<RowId>& rows : task.dense_samples)
       dense_samples_.push_back({task.cluster, task.tree->GetScale(), std::move(rows)});
   }
-  std::ranges::for_each(clusters, SummarizeTrees);
+  for (Cluster& cluster : clusters) {
+    SummarizeTrees(cluster);
+    // A sample that starts late is too small, which only makes the guesses larger.
+    cluster.has_sample |= kind_ == RowKind::kItem && cluster.row_count >= kMinSampledClusterSize;
+  }
 }
 
 std::vector<RowId> CodeIndex::CreateDenseClusters(const RowTable& table) {

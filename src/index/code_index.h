@@ -2,20 +2,9 @@
 #pragma once
 
 #include "index/cluster_set.h"
-#include "index/cluster_training.h"
+#include "index/stored_rows.h"
 
 namespace snapknn::index {
-
-// A stored row is its vector. For a user, the bound of its ball follows.
-inline size_t GetStoredRowBytes(Space space, RowKind kind) {
-  return space.dimension * sizeof(float) + (kind == RowKind::kUser ? sizeof(Neighbor) : 0);
-}
-inline const float* GetStoredVector(const std::byte* row) { return reinterpret_cast<const float*>(row); }
-inline Neighbor GetStoredBound(Space space, const std::byte* row) {
-  Neighbor bound;
-  std::memcpy(&bound, row + space.dimension * sizeof(float), sizeof(bound));
-  return bound;
-}
 
 // A vector is read when its row is indexed, and again only if the index fits a new transform and new
 // clusters, or if the row moves to a dense cluster.
@@ -61,9 +50,8 @@ class CodeIndex {
   ClusterOptions GetClusterOptions() const;
   bool NeedsFit(size_t row_count) const;
   void FitModel(const RowTable& table, std::span<const RowId> rows, ParallelRunner& runner);
-  // Both methods return the median distance between the rows and their centers.
+  // Returns the median distance between the rows and their centers.
   float InsertRows(const RowTable& table, std::span<const RowId> rows, ParallelRunner& runner);
-  float InsertBatch(const RowTable& table, std::span<const RowId> rows, ParallelRunner& runner);
   void RebuildNodes(CodeTree::RebuildPolicy policy, ParallelRunner& runner);
   // Creates clusters for the dense samples, removes the rows near them from their trees, and returns these
   // rows.

@@ -78,15 +78,21 @@ CodeTree::~CodeTree() {
   VisitLeaves(root_, SelectAll, [&](const TreeNode& leaf) { locator_.UnregisterLeaf(leaf); });
 }
 
-void CodeTree::InsertRow(TreeRow row, const uint32_t* codes, const kernel::CodeLengths& lengths) {
+bool CodeTree::CoversRow(const kernel::CodeLengths& lengths) const {
+  return lengths.squared_code_lengths.back() <= max_squared_code_length_ &&
+         std::ranges::equal(lengths.errors, max_errors_, std::less_equal());
+}
+
+void CodeTree::ExtendBounds(const kernel::CodeLengths& lengths) {
   std::ranges::transform(max_errors_, lengths.errors, max_errors_.begin(), std::ranges::max);
   max_squared_code_length_ = std::max(max_squared_code_length_, lengths.squared_code_lengths.back());
-  const RowFeatures features = GetRowFeatures(codes, row.tolerance);
-  row.error = static_cast<uint8_t>(lengths.errors.back() / GetErrorUnit() + 1);
+}
+
+TreeNode& CodeTree::FindLeaf(const uint32_t* codes, float tolerance) {
+  const RowFeatures features = GetRowFeatures(codes, tolerance);
   TreeNode* node = &root_;
   while (!node->IsLeaf()) node = node->children[features[node->split.axis] < node->split.value ? 0 : 1].get();
-  AppendRow(*node, row, codes);
-  ++node->changed_row_count;
+  return *node;
 }
 
 void CodeTree::AppendRow(TreeNode& leaf, TreeRow row, const uint32_t* codes) {

@@ -12,8 +12,13 @@ struct TreeRow {
   RowId row;
   float tolerance;
   ViewSet views;
-  uint8_t error = 0;  // InsertRow sets this entry of CodeBlock::errors.
+  uint8_t error;  // This is the row's entry in CodeBlock::errors.
 };
+
+// Returns the unit of CodeBlock::errors in units of the scale. No error exceeds half a code per coordinate.
+inline float GetErrorUnit(kernel::PointShape shape) {
+  return std::sqrt(static_cast<float>(shape.GetWidth())) / 500;
+}
 
 class CodeTree {
  public:
@@ -36,11 +41,19 @@ class CodeTree {
   const kernel::LevelValues& GetMaxErrors() const { return max_errors_; }
   float GetMaxCodeLength() const { return std::sqrt(max_squared_code_length_) * 1.001F; }
 
-  // Returns the unit of CodeBlock::errors in units of the scale. No error exceeds half a code per coordinate.
-  float GetErrorUnit() const { return std::sqrt(static_cast<float>(shape_.GetWidth())) / 500; }
+  // An insertion has three steps, so that the costly ones can run on many threads. First, the tree's bounds
+  // must cover the row.
+  bool CoversRow(const kernel::CodeLengths& lengths) const;
+  void ExtendBounds(const kernel::CodeLengths& lengths);
+  // Second, FindLeaf chooses the leaf. It changes nothing.
+  TreeNode& FindLeaf(const uint32_t* codes, float tolerance);
+  // Third, the row is appended, concurrently with rows of other leaves. RefreshNodes and the rebuilds that it
+  // requests must then precede any other use.
+  void InsertRow(TreeNode& leaf, TreeRow row, const uint32_t* codes) {
+    AppendRow(leaf, row, codes);
+    ++leaf.changed_row_count;
+  }
 
-  // Appends a row to its leaf. RefreshNodes and the rebuilds that it requests must precede any other use.
-  void InsertRow(TreeRow row, const uint32_t* codes, const kernel::CodeLengths& lengths);
   // Updates the boxes and the row counts of the inner nodes, and returns disjoint subtrees that need
   // RebuildNode.
   std::vector<TreeNode*> RefreshNodes(RebuildPolicy policy);

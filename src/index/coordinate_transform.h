@@ -43,6 +43,8 @@ class CoordinateTransform {
   CoordinateTransform(Space space, RowKind kind, std::span<const float* const> sample,
                       std::span<const double> bound_distances, size_t index_size);
 
+  Space GetSpace() const { return space_; }
+  RowKind GetRowKind() const { return kind_; }
   kernel::PointShape GetShape() const { return shape_; }
   size_t GetPointWidth() const { return shape_.GetWidth(); }
   // Returns the queries' expected variance along each axis of a bounding box, in arbitrary units.

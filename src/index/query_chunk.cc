@@ -102,7 +102,7 @@ void QueryChunk::SelectTree(const CodeTree& tree) {
   constexpr float kLikelyErrorPerScale = 0.87F;
   constexpr float kSlack = 1.25F;
   estimator_ = {.fine_margin = fine_margin,
-                .error_unit = tree.GetErrorUnit() * tree_.scale,
+                .error_unit = GetErrorUnit(shape_) * tree_.scale,
                 .likely_error = kLikelyErrorPerScale * tree_.scale,
                 .max_error = tree_.errors.back() + std::sqrt(2 * fine_margin),
                 .constant_rounding =

@@ -30,7 +30,7 @@ struct CodeBlock {
   AlignedVector<uint32_t> codes;  // The layout is [word][column].
   std::array<float, kernel::kBlockRowCount> tolerances;
   std::array<RowId, kernel::kBlockRowCount> rows;
-  // These bound the distance between each row and its codes, in units of CodeTree::GetErrorUnit.
+  // These bound the distance between each row and its codes, in units of GetErrorUnit.
   std::array<uint8_t, kernel::kBlockRowCount> errors = {};
 };
 

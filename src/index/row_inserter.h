@@ -1,0 +1,54 @@
+// Encodes stored rows and appends them to the trees of their clusters, on all threads.
+#pragma once
+
+#include "index/cluster_set.h"
+
+namespace snapknn::index {
+
+class RowInserter {
+ public:
+  RowInserter(const RowTable& table, const CoordinateTransform& transform, const kernel::FilterKernel& kernel,
+              ClusterSet& cluster_set, RowLocator& locator)
+      : table_(table),
+        transform_(transform),
+        limits_(kernel.row_limits),
+        cluster_set_(cluster_set),
+        locator_(locator) {}
+
+  // Returns the median distance between the rows and their centers. The trees then need
+  // CodeTree::RefreshNodes. Throws Error(kStorage) before it changes anything.
+  float InsertBatch(std::span<const RowId> rows, ParallelRunner& runner);
+
+ private:
+  struct EncodedRow {
+    TreeRow row;
+    CodeTree* tree;
+    TreeNode* leaf;
+  };
+  // A row whose tree does not exist yet, or whose tree's bounds do not cover it.
+  struct DeferredRow {
+    size_t index;
+    Cluster* cluster;
+    TreeKey key;
+    kernel::CodeLengths lengths;
+  };
+
+  uint32_t* GetCodes(size_t index) { return &codes_[index * transform_.GetShape().GetWordCount()]; }
+  // Encodes `rows`, which start at index `first` of the batch. Calls may run concurrently.
+  std::vector<DeferredRow> EncodeRows(std::span<const RowId> rows, size_t first);
+  void AssignDeferredRow(const DeferredRow& row);
+  void AssignLeaf(size_t index, CodeTree& tree);
+  void AppendRows(ParallelRunner& runner);
+
+  const RowTable& table_;
+  const CoordinateTransform& transform_;
+  const kernel::CodeLimits limits_;
+  ClusterSet& cluster_set_;
+  RowLocator& locator_;
+  // These arrays describe the rows of the batch.
+  std::vector<EncodedRow> encoded_rows_;
+  std::vector<float> distances_;
+  AlignedVector<uint32_t> codes_;
+};
+
+}  // namespace snapknn::index
