@@ -32,17 +32,17 @@ template <size_t kPanelCount>
       };
       Panel sums[kRowCount * kPanelCount];
 #pragma unroll
-      for (size_t index = 0; index < std::size(sums); ++index)
+      for (size_t index = 0; index < kRowCount * kPanelCount; ++index)
         sums[index] = reinterpret_cast<const Panel*>(product.bias + column)[index % kPanelCount];
       for (size_t input = 0; input < product.input_count; ++input) {
 #pragma unroll
-        for (size_t index = 0; index < std::size(sums); ++index) {
+        for (size_t index = 0; index < kRowCount * kPanelCount; ++index) {
           sums[index] += weights[index % kPanelCount * product.input_count + input] *
                          product.inputs[get_row(index) * product.input_count + input];
         }
       }
 #pragma unroll
-      for (size_t index = 0; index < std::size(sums); ++index)
+      for (size_t index = 0; index < kRowCount * kPanelCount; ++index)
         reinterpret_cast<Panel*>(product.outputs + get_row(index) * product.stride +
                                  column)[index % kPanelCount] = sums[index];
     }
