@@ -232,3 +232,79 @@ On `overlapping` data with 16 nodes, `join_benchmark --region-count G` gave, for
 
 Blocks get denser, and a search gets its bound from fewer members. But the copies of a ball double, and memory, not CPU time, sets
 the machine count at full size. The default stays.
+
+# Third design: codes for life, and a join in stages
+
+## Problem
+
+The vectors had to move to disk. The second design read about 400 of them per search, and 220 per insert, because a cell encoded its rows
+again whenever it was sorted. A row also took 147 bytes beside its vector, and a ball 179.
+
+## Design
+
+| Change | Reason |
+|---|---|
+| One center and scale per cluster, not per cell and block | Codes stay valid when a row moves, so trees are sorted, split and merged without a vector. Unclustered data has one center, so a query is encoded once |
+| Squared lengths are computed from the codes, per block and call | They were 32 of a row's bytes |
+| A ball's bound lies beside its vector; under `inner_product` one factor per batch replaces its terms | 32 more bytes |
+| Margins from the triangle inequality | They grow with the ball's radius instead of the residuals' lengths |
+| A query continues with strips of 16 rows | Only 13% of the strips pass 16 coordinates |
+| A search lowers its bound by estimates, and proves the result afterward | Proven upper bounds would add 7% to the squared radius |
+| Identical rows share one stored row | Bursts of copies, default users and one-hot vectors are scored once |
+
+`join_benchmark overlapping --cache-budget 0` gives 111 resident bytes per item and 112 per ball, with the ID table and the checksums. The
+aims were 105 and 110. An insert reads only its own vector, a match 1.6 per hit, and a search 1.8 per hit, or 1.2 on `separated`.
+
+## Each change's own gain
+
+The machine had a load average of 30 to 80 on 32 cores. Times come from variants that shared one core, and still scatter by 5%; counts
+are exact. All checksums equaled the second design's. Times are relative to the second design, on `overlapping` unless stated.
+
+| Step | Match | Search | Counts |
+|---|---|---|---|
+| The first version | 1.10, 1.16 | 0.97, 1.09 | Scanned pairs: 49.7% to 43.3%, and 34.9% to 30.1% |
+| Rows in registers, unsigned rows, strips by lane | 1.01 | 1.05 | |
+| Transposed queries for blocks, spread prefetches, selection by counting | 1.05, 0.85, 0.92 | 0.84 | |
+| An error bound per row, one byte | | | Reads: 233k to 202k, and 513k to 436k |
+| The center at the middle of the widest axes | 0.94 | 0.87 | Reads: 191k and 367k |
+| Splits weighted by the axis's variance, to the power 0.5; 1; 1.5 | | | Match: 43.0% to 40.3%; 38.2%; 37.2%. Search: 29.8% to 29.2% |
+| The region's mean direction among the principal components | | | Search: 29.2% to 27.2% |
+| All of these | 0.79 | 0.79 | 37.6% and 26.7% |
+| `avx2`: a limit on the sum of two adjacent codes instead of 64 on each, with the new center | 0.77 | 1.22 to 0.87 | Search reads: 1,519k to 453k |
+| `uneven`, `inner_product`: clusters only for groups whose spheres are separate | | 1.21 to 0.31 | 1,345 clusters to 1 |
+| `separated`: a matrix tile of 6 by 4 panels | 1.18 to 1.08 | 0.87 | |
+
+The last row but one explains the cost of `inner_product` with uneven lengths. Farthest-first traversal found the long items and cut
+overlapping topics into a thousand cells, and each query was encoded for most of them: about 70% of the search.
+
+On a whole cluster, `overlapping` at slice 0.005 on 16 nodes and an idle AVX2 machine took 56.6, 51.3 and 57.7 core-seconds per snapshot with
+`--region-count 8`, against 82.2, 77.6 and 79.7 for commit b9c0f8e in alternating runs.
+
+## Wrong guesses
+
+I counted instructions and expected 1.85 times from the filters alone. The block filter does reach 96% of the roofline, but a strip reaches
+60%, because each product needs its own load, and the rest of a match is cache misses spread over a dozen functions. The first version was
+slower than the design that it replaced.
+
+Tuning only on AVX-512 hid that AVX2's rows had half the precision. With one scale per tree, that tripled a search's reads and made the
+initial join 1.2 times slower. A run on another machine exposed it.
+
+A model test found that publishing could lose an ID whose two versions shared a row: the new version entered the set before the old one left.
+
+## What did not pay
+
+| Attempt | Result |
+|---|---|
+| A first prefix of 8 or 12 coordinates, with more strip stages | 1.19 and 1.07 times the match with 16 |
+| Chunks of 1,024 or 512 queries instead of 4,096 | 1.20 and 1.43 times the match |
+| Lowering a search's bound after 25% more candidates instead of 50% | 1.03 |
+| Guesses of 1.8 or 1 standard deviations instead of 2.5 | 0.98 and 0.99 |
+| Half the weight of the tolerance in splits | 49.0% of the pairs instead of 43.9% |
+| Prefetching by the recent maximum of the words read instead of their median | Within 2% |
+
+## What is left
+
+On `separated`, the global components say little inside a topic, so boxes and prefixes prune nothing there and a search streams all codes. A
+rotation per cluster should fix that, and would matter most at full size; it was not built. The pruned share was not measured beyond 1.4M
+rows per index. A refit is parallel but not incremental. Its serial insertion had delayed a snapshot by 15 to 20 s at 5M rows, so growth
+alone no longer causes one past 400,000 rows; that run was not repeated.

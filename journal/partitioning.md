@@ -126,3 +126,31 @@ the shard and the deltas too, which add five copies at every G.
 | GloVe | 68 / 63.7 / 1 / 56.5 | 12.9 / 62.8 / 8.0 / 27.5 | 6.0 / 62.8 / 63.9 / 33.4 | 8 |
 
 G = sqrt(P) halves the broadcast's bytes where nothing prunes, with an eighth of the ball copies of G = P.
+
+## Spending spare memory on regions
+
+A ball copy now needs 112 resident bytes, so more regions are affordable. On `overlapping` at slice 0.002 with 16 nodes, one simultaneous pair
+of runs gave these figures.
+
+| Regions | Copies per ball | Scanned pairs | Core-seconds per snapshot | Resident GiB |
+|---|---|---|---|---|
+| 4 | 3.72 | 6.00e10 | 21.9 | 8.36 |
+| 8 | 7.27 | 5.75e10 | 20.1 | 9.25 |
+
+That is half of the 15% that [the second index](kernel.md#more-regions-trade-memory-for-time) had shown. In `join_benchmark`, one node with 16
+regions was no faster than one with 8. So the planner stops at twice the grid's copies, and its exponent is fitted to this one pair.
+
+## Balancing items and work
+
+On 38 machines, the initial join on `separated` data kept 25% of the cores busy, and some groups finished a step in a fifth of the time
+of others. Cells were packed by the larger of their shares of the items and of the work. A popular topic has far more work per item than a
+small one, so its regions got twice the mean work, and the others half. A region now has two capacities, and is filled up with light cells.
+
+| 38 nodes, three seeds | By the larger share | By both |
+|---|---|---|
+| Scanned pairs of the busiest node / the mean, estimated from topic sizes | 1.90, 2.06, 1.91 | 1.42, 1.39, 1.29 |
+| Copies per ball | 1.11, 1.09, 1.11 | 1.30, 1.26, 1.34 |
+
+These come from the planner alone; the cluster was not run again. The fixed cost of an item then rose from 50,000 to 400,000 pairs, to match
+the 92 µs that a `separated` snapshot takes per new item, so small clusters still pack mostly by items. The remote searches of a split
+topic still run on its few groups while the others wait.

@@ -50,3 +50,9 @@ study's 0.5% suggested 0.75. `topic_exponent` keeps 1 available, and journal/par
   balls than the average even without a burst.
 - A sparse user has a uniform direction. On `isotropic` data that is an ordinary user.
 - Rows are reproducible with one build on one C library; `cos`, `sin` and `pow` may round differently elsewhere.
+
+## Uneven lengths
+
+`uneven` multiplies the vectors of `overlapping` by log-normal lengths with a deviation of 0.3. The length is a hash of the direction, so
+duplicates stay identical. The case to reproduce had scanned 13% of the pairs under `inner_product`. With the first value tried, the second
+index scanned 1.8% in a match and 14.3% in a search, and its search took ten times as long as its match, so the value was kept.
