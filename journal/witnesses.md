@@ -43,6 +43,10 @@ The simulated store now recovers during its faults, and drops the last transacti
 | One witness records each commit | 14 |
 | A new placement is not announced | 0, so a unit test covers it |
 
+A later run of 2,000 other seeds found one real bug. A renewal that was queued ahead of a term's first transaction was witnessed, and the transaction was not. The
+coordinator revealed the new revision under the renewal's lease, a recovery dropped it, and every node refused the metadata as rolled back. An unwitnessed first
+transaction now ends the witnessed lease.
+
 On real processes, 42 rounds of random kills, pauses and old disks under writes lost none of 2,636 acknowledged items: 22 rounds with three members on etcd 3.4,
 and 20 with five on 3.5. Writes resumed at most 7.1 s after the last restart. The runs found that a learner which another member had removed waited 15 s to notice.
 

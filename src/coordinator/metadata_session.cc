@@ -76,6 +76,9 @@ Task<> MetadataSession::SendTransaction(Transaction& transaction) {
     co_await revision_file_.PersistRevision(revision, GetTimeout() / 10);
     last_witnessed_commit_time_ = last_commit_time_;
     witnessed_lease_end_ = lease_end_;
+  } else if (starts_term) {
+    // A renewal that was witnessed just before must not let the coordinator reveal this revision.
+    witnessed_lease_end_ = {};
   }
   transaction.ApplyToState();
 }
