@@ -7,6 +7,7 @@
 #include <boost/asio/use_future.hpp>
 
 #include "base/system_runtime.h"
+#include "coordinator/metadata_session.h"
 
 namespace snapknn::coordinator {
 namespace {
@@ -118,6 +119,49 @@ TEST_F(WitnessClientTest, EvictedWitnessesCannotProveAnOldCommit) {
   ASSERT_TRUE(RecordCommit(11, next));
   for (const uint64_t id : {3, 4, 5}) EXPECT_EQ(FindLastRevision({1, 2, id}), 0);
   EXPECT_EQ(FindLastRevision({3, 4, 5}), 11);
+}
+
+class AcceptingStore : public metadata::MetadataStore {
+ public:
+  Task<std::string> ReadHead() override { co_return ""; }
+  Task<std::vector<metadata::KeyValue>> ReadAll() override { co_return std::vector<metadata::KeyValue>(); }
+  Task<std::optional<metadata::CommitReceipt>> TryCommit(metadata::MetadataTransaction) override {
+    co_return metadata::CommitReceipt();
+  }
+};
+
+class DiscardingFileSystem : public FileSystem {
+ public:
+  void WriteFile(const std::string&, std::string_view) override {}
+  std::string ReadFile(const std::string&, uint64_t, uint64_t) override { return {}; }
+  void RemoveFile(const std::string&) override {}
+  std::vector<std::string> ListFiles() override { return {}; }
+};
+
+TEST_F(WitnessClientTest, SessionNeitherRevealsNorPersistsAnUnwitnessedTermStart) {
+  AcceptingStore store;
+  DiscardingFileSystem file_system;
+  storage::RevisionFile revision_file(runtime_, file_system);
+  ClusterState state;
+  state.head.set_failure_timeout_ms(2 * kTimeout / 1ms);
+  pb::Placement placement = CreateLivePlacement({1});
+  placement.mutable_plan()->add_groups()->add_nodes(0);
+  state.topology = std::make_shared<rpc::Topology>(placement);
+  MetadataSession session(runtime_, rpc_, store, revision_file, state, "");
+
+  const auto renew_lease = [&]() -> Task<bool> {
+    co_await session.RenewLease();
+    co_return session.HasWitnessedLease();
+  };
+  const auto start_term = [&]() -> Task<bool> {
+    co_await session.CommitTransaction(
+        [](Transaction& transaction) { transaction.head.mutable_revision()->set_term_nonce(1); });
+    co_return session.HasWitnessedLease();
+  };
+  EXPECT_TRUE(RunCall(renew_lease()));
+  transport_.cut_ids = {1};
+  EXPECT_FALSE(RunCall(start_term()));
+  EXPECT_EQ(revision_file.GetRevision().sequence(), 0);
 }
 
 }  // namespace
