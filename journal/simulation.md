@@ -63,6 +63,16 @@ clocks start first. With the majority of all members replaced by a majority of t
 The first run with the new faults also failed one seed through the simulated operator's mistake. A drained node rejoins when it restarts, and the operator
 discarded the machine between the restart and the status that showed it. The operator now drains such a node again, but only one that has restarted.
 
+## Bugs that it found in the rewritten engine
+
+| Seeds | Symptom | Cause |
+|---|---|---|
+| 2 of 3,000 | A coordinator's event loop never yielded again | A commit without enough witnesses closed the metadata session, and the recovery loop retried a call that now failed at once |
+| 2 of 3,000 | Every export outlasted the client's timeout | With the lowered delta size, the loader read one delta per round trip from a chain of over 1,000. Its batches got a minimum size, and the timeout stayed |
+| 1 of 2,000 | All nodes refused the metadata as rolled back, for good | A recovery of the metadata dropped the unwitnessed first transaction of a term, after the nodes had stored its revision |
+
+None of them occurred in the first 450 seeds, so the 300 of CI are no substitute for a long run.
+
 ## A quarantine of the wrong node
 
 Seed 655 fails at commit b73ddea, in the phase "progress under a lasting fault". Four nodes remain, and the links from node 8 to nodes 0 and 7
