@@ -74,7 +74,8 @@ A lookup is *blocked* if the engine would pass it to a storage thread. The laten
 - A margin of 10 saves only 10% to 20% of the tail reads, so the smallest row that holds k entries is the right head.
 - Whole lists stayed within a p99 of 1 ms at every budget, in the median run. What they lose is CPU time and disk reads: at 1,000 bytes, 0.16 core-seconds per node and snapshot.
 - The guess had been that skewed lookups would keep the popular users' lists in memory. They saved only 38% of the reads, because the cache moves chunks of 32 unrelated lists.
-- More lookups of whole lists were blocked than read the disk. At the time of this measurement, a list with a patch was blocked even if its row was resident.
+- More lookups of whole lists were blocked than read the disk, because a list with a patch was blocked even if its row was resident. The engine now applies a resident patch at once.
+  At 1,000 bytes, that lowered the blocked share from 46% to 41%, and from 39% to 25% with Zipf's law. The tables precede this change.
 
 ## Decision
 
