@@ -35,6 +35,16 @@ of half the limit.
 One thread used to wait for a publication, then for the writes in flight, and then read the sample. With paced writes the second wait can last seconds, which would have been
 added to the next publication's time. The checks now run on another thread. They may then find their snapshot displaced, so a paced stage can have fewer samples.
 
+## The cost of an exclusion
+
+The figures per exclusion are differences from the steady stage. With 2,000 exclusions per snapshot they were noise: from -6 to 11 µs, and from -140 to 131 bytes.
+They need a rate at which exclusions dominate. One run on a loaded machine gave 10.4 µs, 46 bytes and 0.0098 refills per exclusion:
+
+```sh
+snapknn bench --nodes 3 --threads-per-node 1 --users 100000 --items 600000 --inserts 500 --exclusions 100000 --snapshots 20 \
+  --verify-every 10 --memory-limit 1500MB --scenario consume
+```
+
 ## Resuming
 
 Saving the generator's state was the alternative to `--resume-after`. It fails for a run that is interrupted within a snapshot, which is the likely reason to resume.
