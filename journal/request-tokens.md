@@ -38,6 +38,9 @@ average 25 to 103). The binary had this write path, but the engine from before t
 
 All 49,832 writes that were sent again, up to 10 minutes later, returned their original positions.
 
+A run of 16 minutes on the engine with the row cache, with one failover, held the same rate. Its peaks were 11,687 files, 3,134 MB of node
+disk and 342 MB in one node. It had no error outside the failover, which delayed writes by at most 5.1 s.
+
 ## What went wrong
 
 - Outside the failovers, 5 of the 72 million writes got `BUSY`. The likely cause is a retry whose token moved into a run between the search
