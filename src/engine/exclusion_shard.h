@@ -27,7 +27,8 @@ class ExclusionShard {
   };
 
   // A user keeps its newest `limit` distinct IDs.
-  ExclusionShard(store::RowCache& cache, uint32_t limit) : limit_(limit), rows_(cache) {}
+  ExclusionShard(store::RowCache& cache, uint32_t limit)
+      : limit_(limit), rows_(cache, /*erases_freed_rows=*/false) {}
 
   uint64_t GetExclusionCount() const { return exclusion_count_; }
   Version GetVersion(uint64_t user_id) const {

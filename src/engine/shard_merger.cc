@@ -145,26 +145,30 @@ void ShardMerger::SearchHotItems(const index::VersionedItemIndex& items, std::sp
   // A ball's ID is its index in `slots`.
   BallRows balls{.vectors = users_.ReadVectors(slots)};
   std::vector<std::vector<uint64_t>> excluded_ids(slots.size());
-  const auto add_ball = [&](size_t index) {
-    const PinnedList list = users_.ReadList(slots[index]);
-    balls.AddRow(index, {}, is_repair ? list.GetBall() : std::min(list.GetBall(), list.GetHotBound()));
-    excluded_ids[index] = exclusions_.ReadSortedIds(users_.GetUsers()[slots[index]].id);
-  };
-  users_.VisitSlots(slots, add_ball, kListBoundsBytes);
-
-  const uint32_t limit = context_.policy.GetMaxHotLength();
-  std::vector<bool> has_hits(slots.size());
-  const auto add_hits = [&](uint64_t index, std::span<const Neighbor> hits) {
-    NeighborList list = users_.ReadList(slots[index]).CopyList();
-    if (is_repair) list.hot_bound = kUnbounded;
-    AddHotEntries(list, hits, limit);
-    StoreList(slots[index], std::move(list));
-    has_hits[index] = true;
-  };
-  VisitUsers(context_.SearchItems(items, balls, limit, excluded_ids), add_hits);
-  for (size_t index = 0; is_repair && index < slots.size(); ++index) {
-    if (!has_hits[index]) add_hits(index, {});
+  for (size_t index = 0; index < slots.size(); ++index) {
+    const Slot slot = slots[index];
+    balls.AddRow(index, {}, is_repair ? users_.ReadList(slot).GetBall() : users_.EstimateHotBound(slot));
+    excluded_ids[index] = exclusions_.ReadSortedIds(users_.GetUsers()[slot].id);
   }
+  const uint32_t limit = context_.policy.GetMaxHotLength();
+  std::vector<std::vector<Neighbor>> hits(slots.size());
+  VisitUsers(context_.SearchItems(items, balls, limit, excluded_ids),
+             [&](uint64_t index, std::span<const Neighbor> entries) {
+               hits[index].assign(entries.begin(), entries.end());
+             });
+
+  std::vector<Slot> edited_slots;
+  for (size_t index = 0; index < slots.size(); ++index) {
+    if (!is_repair && hits[index].empty()) continue;
+    hits[edited_slots.size()].swap(hits[index]);
+    edited_slots.push_back(slots[index]);
+  }
+  users_.VisitSlots(edited_slots, [&](size_t index) {
+    NeighborList list = users_.ReadList(edited_slots[index]).CopyList();
+    if (is_repair) list.hot_bound = kUnbounded;
+    AddHotEntries(list, hits[index], limit);
+    StoreList(edited_slots[index], std::move(list));
+  });
 }
 
 std::vector<Slot> ShardMerger::RepairLists() {

@@ -25,7 +25,8 @@ struct [[gnu::packed]] SizedRow {
 // The rules for threads and errors are those of store::RowStore.
 class SizeClassStore {
  public:
-  explicit SizeClassStore(store::RowCache& cache) : cache_(cache) {}
+  SizeClassStore(store::RowCache& cache, bool erases_freed_rows)
+      : cache_(cache), erases_freed_rows_(erases_freed_rows) {}
 
   // Returns the size of the smallest class that holds `byte_count` bytes.
   static size_t RoundUpSize(size_t byte_count);
@@ -47,6 +48,7 @@ class SizeClassStore {
 
  private:
   store::RowCache& cache_;
+  bool erases_freed_rows_;
   store::Priority priority_ = store::Priority::kNormal;
   std::array<std::unique_ptr<store::RowStore>, 192> stores_;
 };

@@ -1,5 +1,6 @@
 #include "engine/stored_list.h"
 
+#include <algorithm>
 #include <cstring>
 #include <utility>
 
@@ -12,6 +13,12 @@ NeighborList ListView::CopyList() const {
   NeighborList list{std::vector<Neighbor>(size_), GetBall(), GetHotBound()};
   for (size_t rank = 0; rank < size_; ++rank) list.entries[rank] = GetEntry(rank);
   return list;
+}
+
+bool ListView::HasSamePrefix(const ListView& other, size_t count) const {
+  size_t rank = 0;
+  while (rank < std::min({count, size_, other.size_}) && GetEntry(rank) == other.GetEntry(rank)) ++rank;
+  return rank == std::min(count, std::max(size_, other.size_));
 }
 
 // The casts in this class are safe because its constructor takes a mutable row.

@@ -36,6 +36,8 @@ class ListView {
   Neighbor GetBall() const { return bounds_[0]; }
   Neighbor GetHotBound() const { return bounds_[1]; }
   NeighborList CopyList() const;
+  // Returns whether both lists have the same first `count` entries, or are shorter and equal.
+  bool HasSamePrefix(const ListView& other, size_t count) const;
 
  protected:
   static constexpr std::array kNoBounds{kUnbounded, kUnbounded};

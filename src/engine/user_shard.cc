@@ -1,6 +1,7 @@
 #include "engine/user_shard.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/bytes.h"
 #include "base/error.h"
@@ -26,8 +27,9 @@ UserShard::UserShard(store::RowCache& cache, uint32_t dimension, uint32_t k, uin
       vectors_(cache, dimension * sizeof(float),
                {.priority = store::Priority::kLow, .erases_freed_rows = true, .keeps_ids_dense = false}),
       patches_(cache, ListPatch::kBytes,
-               {.priority = store::Priority::kHigh, .erases_freed_rows = false, .keeps_ids_dense = false}),
-      lists_(cache),
+               {.priority = store::Priority::kHigh, .erases_freed_rows = true, .keeps_ids_dense = false}),
+      // The scores of a list determine its user's vector, so they are erased like it.
+      lists_(cache, /*erases_freed_rows=*/true),
       oldest_round_(oldest_round) {}
 
 void UserShard::SetIsPrimary(bool is_primary) {
@@ -145,7 +147,7 @@ bool UserShard::TryEditPatch(Slot slot, const UserEdit& edit, uint16_t list_size
   if (!patch.TryAddEdit(edit)) return false;
   next.patch_row = patches_.AddRow(std::as_bytes(std::span(&patch, 1)));
   next.list_size = list_size;
-  AddVersion(slot, next);
+  AddVersion(slot, next, LookupEffect::kUnknown);
   return true;
 }
 
@@ -188,6 +190,7 @@ void UserShard::EditCopy(Slot slot, const UserEdit& edit, uint16_t list_size) {
     next.vector_row =
         edit.vector.empty() ? user.vector_row : vectors_.AddRow(std::as_bytes(std::span(edit.vector)));
   }
+  LookupEffect effect = LookupEffect::kUnknown;
   if (edit.state == UserState::kReady) {
     const PinnedList old_list = ReadList(slot);
     row_buffer_.assign(SizeClassStore::RoundUpSize(GetListBytes(list_size + kMinSpareEntryCount)), {});
@@ -200,11 +203,20 @@ void UserShard::EditCopy(Slot slot, const UserEdit& edit, uint16_t list_size) {
     list.CopyEntries(old_list, edit.removed_indices);
     list.AddEntries(edit.added_entries);
     next.list_row = lists_.AddRow(row_buffer_);
+    RecordHotDistance(slot, list);
+    if (user.state == UserState::kReady)
+      effect = list.HasSamePrefix(old_list, k_) ? LookupEffect::kUnchanged : LookupEffect::kChanged;
   }
-  AddVersion(slot, next);
+  AddVersion(slot, next, effect);
 }
 
-void UserShard::AddVersion(Slot slot, const UserVersion& next) {
+void UserShard::RecordHotDistance(Slot slot, const ListView& list) {
+  const double distance = std::min(list.GetBall(), list.GetHotBound()).distance;
+  GrowVector(hot_distances_, size_t{slot} + 1);
+  hot_distances_[slot] = std::nextafter(static_cast<float>(distance), std::numeric_limits<float>::infinity());
+}
+
+void UserShard::AddVersion(Slot slot, const UserVersion& next, LookupEffect effect) {
   User& user = users_[slot];
   const UserVersion* published = &user;
   for (UndoLink link = user.undo; link.round > published_round_; link = link.record->previous)
@@ -213,7 +225,7 @@ void UserShard::AddVersion(Slot slot, const UserVersion& next) {
   log.RetireRows(user, next, *published);
   edited_slots_.AddSlot(slot);
   const std::lock_guard user_lock(GetUserMutex(user.id));
-  user.undo = log.AddRecord({user.undo, user}, {}, {});
+  user.undo = log.AddRecord({user.undo, user, effect}, {}, {});
   SetVersion(slot, next);
 }
 

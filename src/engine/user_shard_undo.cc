@@ -43,7 +43,9 @@ void UserShard::AbortRound(uint64_t round) {
   undo_logs_.pop_back();
   // The reverse table may have been built during the round, without the entries that have now returned.
   VisitSlots(slots, [&](size_t index) {
-    reverse_table_.AddEntries(slots[index], ViewBytes(ReadList(slots[index]).CopyList().entries));
+    const PinnedList list = ReadList(slots[index]);
+    reverse_table_.AddEntries(slots[index], ViewBytes(list.CopyList().entries));
+    RecordHotDistance(slots[index], list);
   });
 }
 
