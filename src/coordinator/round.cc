@@ -118,6 +118,10 @@ uint32_t RoundRunner::GetSearchLimit(const Round& round) const {
                                     state_.FindPendingSnapshot() == nullptr;
   // Until lists are served on a schedule, later writes of a load would only invalidate these searches.
   if (!(round.cutoff_time_ms || is_ahead_of_schedule)) return 0;
+  if (round.counters.expiring_shard_count() > 0) {
+    CountProbe("expiry_split");
+    return 0;
+  }
   // Searches wait for a plan that fits the loaded items.
   if (is_bulk_load && replanner_.IsOutgrown(gauges.item_count(), 0)) return 0;
   // Where nothing prunes, each node receives the queries of all nodes. This bounds the copies in flight.
@@ -148,6 +152,9 @@ Task<> RoundRunner::ApplyChanges(Round& round) {
   pb::StepRequest::Resolve& resolve = *request.mutable_resolve();
   if (round.cutoff_time_ms) resolve.set_cutoff_time_ms(*round.cutoff_time_ms);
   resolve.set_previous_cutoff_time_ms(state_.GetPublishedSnapshot().record().cutoff_time_ms());
+  // Every node receives all removed IDs, so a mass expiry takes several rounds.
+  resolve.set_expiry_limit(1 + term_.GetTuning().round_bytes_per_node / sizeof(uint64_t) /
+                                   state_.topology->GetShardCount());
   resolve.set_item_count(old_gauges.item_count());
   resolve.set_finds_hot_candidates(term_.GetConfig().hot_item_limit > 0 && old_gauges.item_count() > 0);
   const StepResult resolved = co_await RunStep(round, Phase::kResolve, request);
@@ -217,6 +224,7 @@ Task<> RoundRunner::PrepareRound(Round& round) {
   // A bulk load publishes only under a plan that fits its balls, so that no replan delays the next snapshot.
   round.publishes =
       round.cutoff_time_ms && round.counters.pending_search_count() == 0 &&
+      round.counters.expiring_shard_count() == 0 &&
       !(IsBulkLoad(state_, gauges) && replanner_.IsOutgrown(gauges.item_count(), gauges.user_count()));
   pb::StepRequest request;
   request.mutable_finish();

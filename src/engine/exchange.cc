@@ -80,7 +80,7 @@ void Outbox::AppendBatch(const RawBatch& batch, Destinations next_hops) {
     append_to(message);
     shared_message = ShareBytes(std::move(message));
   }
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (const rpc::NodeId node : next_hops) {
     Link& link = links_[node];
     shared_message ? link.messages.push_back(shared_message) : append_to(link.open_message);

@@ -2,8 +2,8 @@
 #pragma once
 
 #include <map>
-#include <mutex>
 
+#include "base/mutex.h"
 #include "engine/row_batch.h"
 #include "protocol/step.pb.h"
 #include "rpc/rpc.h"
@@ -74,7 +74,8 @@ class Outbox {
   const rpc::NodeId self_;
   const bool uses_relays_;
 
-  std::mutex mutex_;
+  // The mutex guards the fields below while the step runs. The messages are taken after it.
+  Mutex mutex_;
   std::map<rpc::NodeId, Link> links_;
   std::map<DeliveryCounter, uint64_t> delivery_counts_;
 };

@@ -32,9 +32,9 @@ void ItemShard::LowerBlockTime(store::RowId row) {
   block_time = std::min(block_time, static_cast<uint64_t>(items_[row].expire_time_ms));
 }
 
-std::vector<uint64_t> ItemShard::FindExpiredItems(int64_t cutoff_time_ms) {
+std::vector<uint64_t> ItemShard::FindExpiredItems(int64_t cutoff_time_ms, size_t limit) {
   std::vector<uint64_t> ids;
-  for (size_t block = 0; block < block_times_.size(); ++block) {
+  for (size_t block = 0; block < block_times_.size() && ids.size() < limit; ++block) {
     if (!IsExpired(static_cast<int64_t>(block_times_[block]), cutoff_time_ms)) continue;
     block_times_[block] = UINT64_MAX;
     for (size_t row = block * kBlockSize; row < std::min((block + 1) * kBlockSize, items_.size()); ++row) {
@@ -43,6 +43,8 @@ std::vector<uint64_t> ItemShard::FindExpiredItems(int64_t cutoff_time_ms) {
       if (IsExpired(items_[row].expire_time_ms, cutoff_time_ms)) ids.push_back(uint64_t{items_[row].id});
     }
   }
+  ids.resize(std::min(ids.size(), limit));
+  std::ranges::sort(ids);
   return ids;
 }
 

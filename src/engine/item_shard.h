@@ -41,7 +41,8 @@ class ItemShard {
   std::optional<store::RowId> FindPublishedRow(uint64_t id) const;
   // Returns the selected rows among those that are live or in the newest snapshot.
   std::vector<store::RowId> FindRows(absl::FunctionRef<bool(const Item&)> is_selected) const;
-  std::vector<uint64_t> FindExpiredItems(int64_t cutoff_time_ms);
+  // Returns at most `limit` IDs, in ascending order.
+  std::vector<uint64_t> FindExpiredItems(int64_t cutoff_time_ms, size_t limit = SIZE_MAX);
 
   const Item& GetItem(store::RowId row) const { return items_[row]; }
   // Returns row-major vectors. The row of a removed item stays readable until ReclaimVersions.

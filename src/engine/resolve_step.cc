@@ -87,13 +87,19 @@ void ResolveItems(StepContext& context, const pb::StepRequest::Resolve& request,
   const size_t dimension = context.space.dimension;
   const int64_t time_ms =
       request.has_cutoff_time_ms() ? request.cutoff_time_ms() : request.previous_cutoff_time_ms();
-  if (request.has_cutoff_time_ms()) changes.items.removed_ids = shard.items->FindExpiredItems(time_ms);
+  std::vector<uint64_t> expired_ids;
+  if (request.has_cutoff_time_ms()) {
+    changes.items.removed_ids = expired_ids = shard.items->FindExpiredItems(time_ms, request.expiry_limit());
+    pb::Counters counters;
+    counters.set_expiring_shard_count(expired_ids.size() == request.expiry_limit() ? 1 : 0);
+    context.AddCounters(counters);
+  }
 
   operations.VisitIds(shard, [&](uint64_t id, std::span<const Operation> item_operations) {
     const std::optional<store::RowId> row = items.FindLiveRow(id);
     int64_t expire_time_ms = row ? items.GetItem(*row).expire_time_ms : 0;
-    const bool was_live = row && !(request.has_cutoff_time_ms() && IsExpired(expire_time_ms, time_ms));
-    bool is_live = was_live;
+    const bool was_live = row && !std::ranges::binary_search(expired_ids, id);
+    bool is_live = was_live && !IsExpired(expire_time_ms, time_ms);
     const float* vector = nullptr;
     for (const Operation& operation : item_operations) {
       vector = operation.vector;
