@@ -95,7 +95,9 @@ def test_removals_free_disks_that_another_program_has_filled(tmp_path):
         "$0" cluster up --directory "$1" --threads-per-node 1 --dimension "$2" --snapshot-interval 300ms
     """
     with contextlib.closing(Cluster(tmp_path)) as cluster:
-        command = ["unshare", "--map-root-user", "--mount", "sh", "-ec", script]
+        # Root needs no user namespace, and a chroot cannot have one.
+        user_flags = ["--map-root-user"] if os.geteuid() != 0 else []
+        command = ["unshare", *user_flags, "--mount", "sh", "-ec", script]
         subprocess.run([*command, BINARY, tmp_path, str(DIMENSION)], check=True)
         disks = [
             Path(f"/proc/{node.pid}/root{node.data_directory}") for node in cluster.list_processes("node")
