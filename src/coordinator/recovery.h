@@ -42,7 +42,7 @@ class Recovery {
   std::string DescribeMissingNodes() const;
   Task<> QuarantineFailingNodes();
   uint32_t GetMaxNewBackupCount() const;
-  // Returns the number of shards that move to a new plan.
+  // Adds the next placement to `transaction`, and returns the number of shards that move to a new plan.
   uint32_t BuildPlacement(Transaction& transaction, Duration move_time_limit);
   bool IsDrained(rpc::NodeId node) const;
   Task<> RebuildPartitions(const StepResult& configuration);

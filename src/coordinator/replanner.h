@@ -39,9 +39,9 @@ class Replanner {
   bool IsBusy() const { return is_computing_ || HasShardsToMove(); }
   bool HasShardsToMove() const { return new_plan_ || state_.topology->GetPlacement().has_next_plan(); }
 
-  // Runs between rounds.
+  // Samples the items and the balls. No round may run meanwhile.
   Task<Sample> TakeSample();
-  // Runs beside the rounds.
+  // Computes and stores a plan for `sample`, while rounds continue.
   Task<> ComputePlan(Sample sample);
   // Moves as many shards to the new plan as are expected to take `time_limit`, and at least those of one
   // step. Returns their number.
@@ -66,11 +66,11 @@ class Replanner {
   bool is_requested_ = false;
   bool is_computing_ = false;
   std::optional<std::pair<pb::Plan, pb::StoredSegment>> new_plan_;
-  Duration time_per_shard_ = 0s;  // In the last move to the same plan; 0 if there was none.
+  Duration time_per_shard_ = 0s;  // The last move to the same plan took this long, if there was one.
 
   bool may_plan_use_spare_memory_ = true;  // This is unknown for the plan of an earlier coordinator.
   uint64_t sampled_copy_count_ = 0;
-  // Since the last sample.
+  // These two count the rounds since the last sample.
   uint64_t new_item_count_ = 0;
   std::map<rpc::NodeId, double> matched_pair_counts_;
 };

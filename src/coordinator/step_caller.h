@@ -9,7 +9,7 @@ namespace snapknn::coordinator {
 
 struct StepResult {
   pb::Counters counters;
-  std::vector<rpc::NodeId> recipients;  // The nodes that have parcels for the next step.
+  std::vector<rpc::NodeId> recipients;  // These nodes have received rows for the next step.
   std::map<rpc::NodeId, pb::StepReply> replies;
 };
 
@@ -32,12 +32,12 @@ class StepCaller {
   // Adds the fields that every step of the current epoch carries.
   void AddHeader(pb::StepRequest& request) const;
 
-  // The nodes that the current step waits for.
+  // Returns the nodes that the current step waits for.
   const std::set<rpc::NodeId>& GetBusyNodes() const { return busy_nodes_; }
   std::vector<FailedLink> TakeFailedLinks() { return std::exchange(failed_links_, {}); }
 
  private:
-  // The nodes that get one request.
+  // All nodes of a batch get the same request.
   struct Batch {
     SharedBytes request;
     std::vector<rpc::NodeId> nodes;

@@ -1,0 +1,22 @@
+#include "cli/status_text.h"
+
+#include <gmock/gmock.h>
+
+namespace snapknn::cli {
+namespace {
+
+TEST(StatusTextTest, ShowsProgressAndProblems) {
+  pb::ClusterStatus status;
+  pb::ClusterStatus::Progress& progress = *status.add_progress();
+  progress.set_task("join");
+  progress.set_completed_count(250);
+  progress.set_total_count(1000);
+  progress.set_remaining_ms(3'724'001);
+  status.add_problems("the clock of node-1 is wrong");
+  const std::string text = FormatStatus(status);
+  EXPECT_THAT(text, testing::HasSubstr("join 25%, 250 of 1000 users, about 1:02:05 left\n"));
+  EXPECT_THAT(text, testing::ContainsRegex("Problem: +the clock of node-1 is wrong"));
+}
+
+}  // namespace
+}  // namespace snapknn::cli
