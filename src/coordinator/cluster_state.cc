@@ -69,7 +69,7 @@ void ClusterState::DeleteRows(Table<Message>& table, uint64_t first_key, uint64_
 #define SNAPKNN_INSTANTIATE_TABLE(Message)                                        \
   template void ClusterState::PutRow(Table<pb::Message>&, uint64_t, pb::Message); \
   template void ClusterState::DeleteRows(Table<pb::Message>&, uint64_t, uint64_t)
-SNAPKNN_INSTANTIATE_TABLE(Lineage);
+SNAPKNN_INSTANTIATE_TABLE(TermHistory);
 SNAPKNN_INSTANTIATE_TABLE(Placement);
 SNAPKNN_INSTANTIATE_TABLE(LogRecord);
 SNAPKNN_INSTANTIATE_TABLE(RoundRecord);
@@ -96,9 +96,9 @@ void ClusterState::LoadValues(const std::vector<metadata::KeyValue>& values) {
       PutRow(table, number, ParseMessage<Message>(value));
       return true;
     };
-    if (!(load_row(lineage) || load_row(placement) || load_row(log) || load_row(tokens) || load_row(rounds) ||
-          load_row(checkpoints) || load_row(snapshots) || load_row(token_runs) || load_row(sources) ||
-          load_row(changes))) {
+    if (!(load_row(term_history) || load_row(placement) || load_row(log) || load_row(tokens) ||
+          load_row(rounds) || load_row(checkpoints) || load_row(snapshots) || load_row(token_runs) ||
+          load_row(sources) || load_row(changes))) {
       throw Error(ErrorCode::kStorage, "the metadata holds the unknown key '{}'", key);
     }
   }
@@ -158,7 +158,7 @@ pb::Publication ClusterState::GetPublication() const {
   pb::Publication publication;
   *publication.mutable_revision() = head.revision();
   *publication.mutable_round() = head.round();
-  publication.set_segment_epoch(head.segment_epoch());
+  publication.set_gc_generation(head.gc_generation());
   const auto newest = snapshots.rows.find(head.published_snapshot());
   for (auto row = newest == snapshots.rows.begin() ? newest : std::prev(newest); row != std::next(newest);
        ++row) {
@@ -171,7 +171,7 @@ pb::Publication ClusterState::GetPublication() const {
 }
 
 bool ClusterState::ContainsRevision(const pb::Revision& revision) const {
-  const auto& starts = lineage.rows.at(0).term_starts();
+  const auto& starts = term_history.rows.at(0).term_starts();
   if (revision.sequence() < starts[0].sequence()) return true;
   const auto next_term = std::ranges::upper_bound(starts, revision.sequence(), {}, &pb::Revision::sequence);
   return revision.sequence() <= committed_sequence &&
@@ -187,10 +187,10 @@ void Transaction::ToggleKey(std::string_view key) {
 }
 
 const pb::Segment& Transaction::AdoptSegment(const pb::StoredSegment& stored) {
-  if (!state_.IsSegmentEpochOpen(stored.segment().id().epoch())) {
+  if (!state_.IsGcGenerationOpen(stored.segment().id().epoch())) {
     CountProbe("stale_segment_refused");
-    throw Error(ErrorCode::kBusy, "the data was written in segment epoch {}, but the epoch is now {}",
-                stored.segment().id().epoch(), head.segment_epoch());
+    throw Error(ErrorCode::kBusy, "the data was written in GC generation {}, but the epoch is now {}",
+                stored.segment().id().epoch(), head.gc_generation());
   }
   adopted_segments_.push_back(stored);
   return stored.segment();

@@ -57,7 +57,7 @@ class ClusterState {
   // Returns whether `revision` is part of this metadata's history. If not, the metadata was rolled back.
   bool ContainsRevision(const pb::Revision& revision) const;
 
-  bool IsSegmentEpochOpen(uint64_t epoch) const { return epoch + 1 >= head.segment_epoch(); }
+  bool IsGcGenerationOpen(uint64_t epoch) const { return epoch + 1 >= head.gc_generation(); }
 
   // Returns the end of the rows that were written more than kRetentionPeriod ago.
   template <typename Message>
@@ -72,7 +72,7 @@ class ClusterState {
 
   pb::Head head;
   // docs/formats.md gives each table's key and the lifetime of its rows.
-  Table<pb::Lineage> lineage{"lineage/"};
+  Table<pb::TermHistory> term_history{"lineage/"};
   Table<pb::Placement> placement{"placement/"};
   Table<pb::LogRecord> log{"log/"};
   Table<pb::LogRecord> tokens{"tokens/"};

@@ -11,7 +11,7 @@
 namespace snapknn::coordinator {
 namespace {
 
-constexpr int kMaxLineageLength = 1024;
+constexpr int kMaxTermHistoryLength = 1024;
 constexpr uint64_t kMaxAdvance = uint64_t{1} << 52;  // Integer replies stay below 2^53.
 
 }  // namespace
@@ -39,11 +39,13 @@ Task<> Coordinator::LoadState() {
   if (state_.topology) CheckSchema(CreateSchema(term_.GetConfig()), state_.topology->GetPlacement().schema());
   co_await term_.CommitTransaction([&](Transaction& transaction) {
     transaction.head.mutable_revision()->set_term_nonce(term_.GetRuntime().GetRandom());
-    pb::Lineage lineage = state_.lineage.rows.empty() ? pb::Lineage() : state_.lineage.rows.at(0);
-    if (lineage.term_starts_size() >= kMaxLineageLength) lineage.mutable_term_starts()->DeleteSubrange(0, 1);
-    *lineage.add_term_starts() = transaction.head.revision();
-    lineage.mutable_term_starts()->rbegin()->set_sequence(state_.head.revision().sequence() + 1);
-    transaction.PutRow(state_.lineage, 0, std::move(lineage));
+    pb::TermHistory term_history =
+        state_.term_history.rows.empty() ? pb::TermHistory() : state_.term_history.rows.at(0);
+    if (term_history.term_starts_size() >= kMaxTermHistoryLength)
+      term_history.mutable_term_starts()->DeleteSubrange(0, 1);
+    *term_history.add_term_starts() = transaction.head.revision();
+    term_history.mutable_term_starts()->rbegin()->set_sequence(state_.head.revision().sequence() + 1);
+    transaction.PutRow(state_.term_history, 0, std::move(term_history));
     if (state_.snapshots.rows.empty()) transaction.PutRow(state_.snapshots, 0, pb::StoredSnapshot());
   });
   co_await sequencer_.LoadLog();
@@ -266,9 +268,9 @@ Task<pb::SegmentLocation> Coordinator::LocateChanges(pb::ChangesRequest request)
   co_return ChangeLog(state_).LocateChanges(request);
 }
 
-Task<pb::Chain> Coordinator::GetChain(pb::ChainRequest request) {
+Task<pb::RecoveryManifest> Coordinator::GetManifest(pb::ManifestRequest request) {
   RequireAuthority();
-  co_return co_await retention_.GetChain(std::move(request));
+  co_return co_await retention_.GetManifest(std::move(request));
 }
 
 Task<pb::SnapshotRecord> Coordinator::TakeCutoff(pb::SnapshotRequest request) {

@@ -42,7 +42,7 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
   Task<pb::Empty> AdmitWrites(pb::RowCounts rows);
   Task<pb::Offsets> GetOffsets(pb::OffsetsRequest request);
   Task<pb::SegmentLocation> LocateChanges(pb::ChangesRequest request);
-  Task<pb::Chain> GetChain(pb::ChainRequest request);
+  Task<pb::RecoveryManifest> GetManifest(pb::ManifestRequest request);
   Task<pb::SnapshotRecord> TakeCutoff(pb::SnapshotRequest request);
   Task<pb::SnapshotRecord> GetRecord(pb::RecordRequest request);
   Task<pb::ClusterStatus> GetStatus(pb::Empty request);

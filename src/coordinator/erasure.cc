@@ -92,12 +92,13 @@ Task<> Erasure::EraseVectors() {
 Task<> Erasure::FindTargets(uint32_t shard, Targets& targets, size_t& range_count) {
   pb::FindErasableRequest request;
   request.set_shard(shard);
-  *request.mutable_links() = retention_.ListAllSegments(shard).links();
+  *request.mutable_entries() = retention_.ListAllSegments(shard).entries();
   for (const pb::StoredSnapshot* snapshot : ListReadableSnapshots())
     request.add_readable_rounds(snapshot->round().number());
   uint64_t byte_count = 0;
-  for (const pb::Chain::Link& link : request.links()) byte_count += link.location().segment().size();
-  const Duration timeout = 4 * rpc_.GetTransferTimeout(byte_count) + request.links_size() * 100ms;
+  for (const pb::RecoveryManifest::Entry& link : request.entries())
+    byte_count += link.location().segment().size();
+  const Duration timeout = 4 * rpc_.GetTransferTimeout(byte_count) + request.entries_size() * 100ms;
 
   const auto vectors = co_await rpc_.Call<pb::ErasableVectors>(
       state_.topology->GetAddress(state_.topology->GetPrimary(shard)), rpc::Method::kFindErasableVectors,
@@ -105,7 +106,7 @@ Task<> Erasure::FindTargets(uint32_t shard, Targets& targets, size_t& range_coun
   for (int index = 0; index < vectors.sections_size(); ++index) {
     if (vectors.sections(index).offsets().empty()) continue;
     range_count += vectors.sections(index).offsets_size();
-    const pb::Chain::Link& link = request.links(index);
+    const pb::RecoveryManifest::Entry& link = request.entries(index);
     const Target target{link.location().segment(), link.round(), shard};
     targets.try_emplace(storage::SegmentId::FromMessage(target.segment.id()), target)
         .first->second.sections.push_back(vectors.sections(index));
@@ -117,7 +118,7 @@ Task<> Erasure::RewriteSegment(const Target& target) {
   pb::EraseVectorsRequest request;
   *request.mutable_location() = state_.segments.LocateSegment(target.segment);
   request.mutable_sections()->Assign(target.sections.begin(), target.sections.end());
-  request.set_segment_epoch(state_.head.segment_epoch());
+  request.set_gc_generation(state_.head.gc_generation());
   const auto replacement = co_await rpc_.Call<pb::StoredSegment>(
       state_.topology->GetAddress(state_.topology->GetPrimary(target.shard)), rpc::Method::kEraseVectors,
       request, {4 * rpc_.GetTransferTimeout(target.segment.size()), term_.GetStopToken()});

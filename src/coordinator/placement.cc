@@ -13,13 +13,14 @@ namespace {
 
 constexpr uint32_t kMaxCopyCount = 3;
 
-// The nodes that can take one kind of copy, ordered by how many they have. Withheld copies count too.
+// The nodes that can take one kind of copy, ordered by how many they have. Copies with a pending transfer
+// count too.
 class LoadOrder {
  public:
   LoadOrder(const pb::Placement& placement, std::span<const rpc::NodeId> nodes,
             std::span<const rpc::NodeId> holders) {
     for (const rpc::NodeId node : nodes)
-      loads_[node] = placement.members(static_cast<int>(node)).withheld_shard_count() / std::ssize(nodes);
+      loads_[node] = placement.members(static_cast<int>(node)).pending_transfer_count() / std::ssize(nodes);
     for (const rpc::NodeId holder : holders) {
       if (loads_.contains(holder)) ++loads_[holder];
     }
@@ -56,10 +57,10 @@ class LoadOrder {
   std::set<std::pair<int64_t, rpc::NodeId>> order_;
 };
 
-void WithholdShards(const pb::Placement& previous, uint32_t shards_per_epoch, pb::Placement& placement) {
-  const auto set_withheld_count = [&](int node, uint32_t old_count) {
-    placement.mutable_members(node)->set_withheld_shard_count(old_count -
-                                                              std::min(old_count, shards_per_epoch));
+void DeferTransfers(const pb::Placement& previous, uint32_t shards_per_epoch, pb::Placement& placement) {
+  const auto set_pending_count = [&](int node, uint32_t old_count) {
+    placement.mutable_members(node)->set_pending_transfer_count(old_count -
+                                                                std::min(old_count, shards_per_epoch));
   };
   std::vector<int> joining_nodes;
   size_t live_count = 0;
@@ -69,17 +70,17 @@ void WithholdShards(const pb::Placement& previous, uint32_t shards_per_epoch, pb
     if (incarnation == 0) continue;
     ++live_count;
     if (node < previous.members_size() && previous.members(node).incarnation() == incarnation) {
-      complete_count += previous.members(node).withheld_shard_count() == 0;
-      set_withheld_count(node, previous.members(node).withheld_shard_count());
+      complete_count += previous.members(node).pending_transfer_count() == 0;
+      set_pending_count(node, previous.members(node).pending_transfer_count());
     } else {
       joining_nodes.push_back(node);
     }
   }
-  // The limit bounds the additional memory of the nodes that hold the withheld data.
+  // The limit bounds the additional memory of the nodes that hold the data until its transfer.
   if (4 * complete_count < 3 * live_count || shards_per_epoch >= placement.schema().shard_count()) return;
   for (const int node : joining_nodes) {
-    CountProbe("shards_withheld");
-    set_withheld_count(node, placement.schema().shard_count());
+    CountProbe("transfers_deferred");
+    set_pending_count(node, placement.schema().shard_count());
     // A process that restarted within the failure timeout is still listed for the copies that it has lost.
     std::ranges::replace(*placement.mutable_primaries(), static_cast<rpc::NodeId>(node), rpc::kNoNode);
     std::ranges::replace(*placement.mutable_backups(), static_cast<rpc::NodeId>(node), rpc::kNoNode);
@@ -129,7 +130,7 @@ void SetLiveMembers(pb::Placement& placement, std::span<const pb::Member> respon
   std::map<std::string, pb::Member*> members;
   for (pb::Member& member : *placement.mutable_members()) {
     member.clear_incarnation();
-    member.clear_withheld_shard_count();
+    member.clear_pending_transfer_count();
     members[member.name()] = &member;
   }
   for (const pb::Member& process : responsive) {
@@ -140,7 +141,7 @@ void SetLiveMembers(pb::Placement& placement, std::span<const pb::Member> respon
     member.set_is_draining(is_draining);
     member.set_last_incarnation(process.incarnation());
   }
-  WithholdShards(previous, shards_per_epoch, placement);
+  DeferTransfers(previous, shards_per_epoch, placement);
   const auto member_count =
       static_cast<uint32_t>(std::ranges::count(placement.members(), false, &pb::Member::is_draining));
   placement.mutable_schema()->set_copy_count(

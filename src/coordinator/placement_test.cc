@@ -111,32 +111,32 @@ TEST(PlacementTest, GivesARestartedNodeItsShardsOverSeveralEpochs) {
   std::vector<pb::Member> members = CreateMembers(16, 16);
   pb::Placement placement = CreatePlacement({.node_count = 16});
   SetLiveMembers(placement, members, 16);
-  EXPECT_FALSE(rpc::Topology(placement).HasWithheldShards());
+  EXPECT_FALSE(rpc::Topology(placement).HasPendingTransfers());
   SettleShards(placement);
 
   members[3].set_incarnation(2);
   int64_t copy_count = 0;
   for (int epoch = 0; epoch < placement.primaries_size() / 16; ++epoch) {
-    EXPECT_EQ(rpc::Topology(placement).HasWithheldShards(), epoch > 0);
+    EXPECT_EQ(rpc::Topology(placement).HasPendingTransfers(), epoch > 0);
     SetLiveMembers(placement, members, 16);
     AssignShards(placement);
     const int64_t old_count = std::exchange(copy_count, std::ranges::count(placement.primaries(), 3) +
                                                             std::ranges::count(placement.backups(), 3));
     EXPECT_LE(copy_count, old_count + 6);
   }
-  EXPECT_FALSE(rpc::Topology(placement).HasWithheldShards());
+  EXPECT_FALSE(rpc::Topology(placement).HasPendingTransfers());
   SettleShards(placement);
   ExpectBalancedAndSeparate(placement, 16);
 }
 
-TEST(PlacementTest, WithholdsNothingIfOverAQuarterOfTheNodesRestart) {
+TEST(PlacementTest, DefersNothingIfOverAQuarterOfTheNodesRestart) {
   std::vector<pb::Member> members = CreateMembers(16, 16);
   pb::Placement placement = CreatePlacement({.node_count = 16});
   SetLiveMembers(placement, members, 16);
   SettleShards(placement);
   for (int node = 0; node < 5; ++node) members[node].set_incarnation(2);
   SetLiveMembers(placement, members, 16);
-  EXPECT_FALSE(rpc::Topology(placement).HasWithheldShards());
+  EXPECT_FALSE(rpc::Topology(placement).HasPendingTransfers());
   EXPECT_FALSE(AssignShards(placement));
 }
 

@@ -92,7 +92,7 @@ bool Recovery::IsDrained(rpc::NodeId node) const {
 
 bool Recovery::IsPlacementOutdated() {
   if (are_shards_unbalanced_ || replanner_.HasShardsToMove() || membership_.HasJoiningNode() ||
-      state_.topology->HasWithheldShards()) {
+      state_.topology->HasPendingTransfers()) {
     return true;
   }
   for (rpc::NodeId node = 0; node < static_cast<rpc::NodeId>(state_.topology->GetPlacement().members_size());

@@ -62,7 +62,7 @@ bool Replanner::HasWrongNodes() const {
       if (topology.GetMember(node).is_draining() || membership_.IsLongDown(node)) return true;
     }
   }
-  return !unused_nodes.empty() && !topology.HasWithheldShards();
+  return !unused_nodes.empty() && !topology.HasPendingTransfers();
 }
 
 // Drift shows as uneven work. Half a turnover between replans bounds their cost if the skew is inherent.
@@ -169,7 +169,7 @@ Task<> Replanner::ComputePlan(Sample sample) {
   Result<pb::StoredSegment> stored = pb::StoredSegment();
   if (group_sizes.size() > 1) {
     stored = co_await CatchError(
-        segment_client_.WriteSegment(state_.head.segment_epoch(), std::move(sections), term_.GetStopToken()));
+        segment_client_.WriteSegment(state_.head.gc_generation(), std::move(sections), term_.GetStopToken()));
   }
   if (stored.IsOk()) {
     spdlog::info("planned {} regions on {} nodes for {} items and {} balls", group_sizes.size(),

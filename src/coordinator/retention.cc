@@ -54,47 +54,47 @@ Task<> Retention::PinSnapshot(uint64_t snapshot) {
   });
 }
 
-void Retention::AddLink(pb::Chain& chain, uint64_t round, const pb::Segment& segment) const {
-  pb::Chain::Link* link = chain.add_links();
-  link->set_round(round);
-  *link->mutable_location() = state_.segments.LocateSegment(segment);
+void Retention::AddLink(pb::RecoveryManifest& manifest, uint64_t round, const pb::Segment& segment) const {
+  pb::RecoveryManifest::Entry* entry = manifest.add_entries();
+  entry->set_round(round);
+  *entry->mutable_location() = state_.segments.LocateSegment(segment);
 }
 
-void Retention::AddDeltas(pb::Chain& chain, uint32_t shard, uint64_t previous_round) const {
-  const auto end = state_.rounds.rows.upper_bound(chain.last_round());
+void Retention::AddDeltas(pb::RecoveryManifest& manifest, uint32_t shard, uint64_t previous_round) const {
+  const auto end = state_.rounds.rows.upper_bound(manifest.last_round());
   for (auto row = state_.rounds.rows.upper_bound(previous_round); row != end; ++row) {
     for (const pb::RoundRecord::Deltas& deltas : row->second.deltas()) {
-      if (std::ranges::binary_search(deltas.shards(), shard)) AddLink(chain, row->first, deltas.segment());
+      if (std::ranges::binary_search(deltas.shards(), shard)) AddLink(manifest, row->first, deltas.segment());
     }
   }
 }
 
-Task<pb::Chain> Retention::GetChain(pb::ChainRequest request) {
+Task<pb::RecoveryManifest> Retention::GetManifest(pb::ManifestRequest request) {
   state_.RequireShard(request.shard());
   if (request.has_snapshot()) co_await PinSnapshot(request.snapshot());
   const uint64_t oldest_round = request.has_snapshot() ? GetSnapshotRound(request.snapshot())
                                                        : state_.GetOldestReadableSnapshot().round().number();
-  pb::Chain chain;
-  chain.set_last_round(request.has_snapshot() ? oldest_round : state_.head.round().number());
+  pb::RecoveryManifest manifest;
+  manifest.set_last_round(request.has_snapshot() ? oldest_round : state_.head.round().number());
   if (const pb::Checkpoint* checkpoint = FindCheckpoint(request.shard(), oldest_round)) {
-    for (const pb::Segment& segment : checkpoint->segments()) AddLink(chain, checkpoint->round(), segment);
+    for (const pb::Segment& segment : checkpoint->segments()) AddLink(manifest, checkpoint->round(), segment);
   }
-  AddDeltas(chain, request.shard(), GetCheckpointRound(request.shard(), oldest_round));
-  co_return chain;
+  AddDeltas(manifest, request.shard(), GetCheckpointRound(request.shard(), oldest_round));
+  co_return manifest;
 }
 
-pb::Chain Retention::ListAllSegments(uint32_t shard) const {
-  pb::Chain chain;
-  chain.set_last_round(state_.head.round().number());
-  AddDeltas(chain, shard, 0);
+pb::RecoveryManifest Retention::ListAllSegments(uint32_t shard) const {
+  pb::RecoveryManifest manifest;
+  manifest.set_last_round(state_.head.round().number());
+  AddDeltas(manifest, shard, 0);
   const auto& rows = state_.checkpoints.rows;
   const auto end = rows.lower_bound(GetCheckpointKey(shard + 1, 0));
   for (auto row = rows.lower_bound(GetCheckpointKey(shard, 0)); row != end; ++row) {
-    for (const pb::Segment& segment : row->second.segments()) AddLink(chain, row->second.round(), segment);
+    for (const pb::Segment& segment : row->second.segments()) AddLink(manifest, row->second.round(), segment);
   }
-  std::stable_sort(chain.mutable_links()->pointer_begin(), chain.mutable_links()->pointer_end(),
+  std::stable_sort(manifest.mutable_entries()->pointer_begin(), manifest.mutable_entries()->pointer_end(),
                    [](const auto* left, const auto* right) { return left->round() < right->round(); });
-  return chain;
+  return manifest;
 }
 
 void Retention::RecordRound(double garbage_bytes) {
@@ -190,7 +190,7 @@ bool Retention::IsObsolete(uint64_t round, const pb::RoundRecord::Deltas& deltas
       deltas.shards(), [&](uint32_t shard) { return GetCheckpointRound(shard, retained_round) >= round; });
 }
 
-bool Retention::TrimChains(Transaction& transaction) {
+bool Retention::TrimDeltas(Transaction& transaction) {
   AdvanceRetainedRound(transaction.head);
   // A shard's segments are deleted oldest first, because Erasure finds a user's vectors through the later
   // delta that deletes the user.

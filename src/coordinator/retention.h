@@ -13,9 +13,9 @@ class Retention {
       : term_(term), state_(state), capacity_(capacity), rpc_(rpc), steps_(steps) {}
 
   // Returns the segments that rebuild a shard. For an export, it also pins the snapshot.
-  Task<pb::Chain> GetChain(pb::ChainRequest request);
+  Task<pb::RecoveryManifest> GetManifest(pb::ManifestRequest request);
   // Returns every referenced segment that holds data of `shard`, obsolete ones included, by ascending round.
-  pb::Chain ListAllSegments(uint32_t shard) const;
+  pb::RecoveryManifest ListAllSegments(uint32_t shard) const;
 
   // Keeps `snapshot` loadable for another 10 minutes. Throws Error(kGone) if it no longer is.
   Task<> PinSnapshot(uint64_t snapshot);
@@ -37,14 +37,14 @@ class Retention {
 
   // Deletes the deltas and checkpoints that no retained snapshot needs. Returns false if some of them did not
   // fit into the transaction.
-  bool TrimChains(Transaction& transaction);
+  bool TrimDeltas(Transaction& transaction);
 
  private:
   // Throws Error(kTryAgain) for an unpublished snapshot, and Error(kGone) for one that is not loadable.
   uint64_t GetSnapshotRound(uint64_t snapshot) const;
-  void AddLink(pb::Chain& chain, uint64_t round, const pb::Segment& segment) const;
-  // Adds the deltas of `shard` in the rounds after `previous_round`, up to chain.last_round().
-  void AddDeltas(pb::Chain& chain, uint32_t shard, uint64_t previous_round) const;
+  void AddLink(pb::RecoveryManifest& manifest, uint64_t round, const pb::Segment& segment) const;
+  // Adds the deltas of `shard` in the rounds after `previous_round`, up to manifest.last_round().
+  void AddDeltas(pb::RecoveryManifest& manifest, uint32_t shard, uint64_t previous_round) const;
   void AdvanceRetainedRound(pb::Head& head);
   bool IsObsolete(uint64_t round, const pb::RoundRecord::Deltas& deltas, uint64_t retained_round) const;
   // These two return false if the transaction is full.

@@ -260,7 +260,7 @@ Task<> RoundRunner::CommitRound(Round& round) {
     head.set_processed_position(round.last_position);
     head.set_pending_search_count(round.counters.pending_search_count());
     AddRecord(*head.mutable_totals(), round.counters.record());
-    CopyLevels(*head.mutable_totals(), round.counters.record());
+    CopyGauges(*head.mutable_totals(), round.counters.record());
     if (!round.deltas.empty())
       transaction.PutRow(state_.rounds, head.round().number(), AdoptSegments(transaction, round.deltas));
     if (round.publishes) {

@@ -100,7 +100,7 @@ Task<> RoundDriver::RunRound() {
   recovery_.RecordSuccessfulRound();
   const double added_bytes = engine::EstimateCheckpointBytes(term_.GetConfig(), state_.head) - previous_bytes;
   retention_.RecordRound(static_cast<double>(delta_bytes) - added_bytes);
-  // A running checkpoint holds back the segment epoch, so the epoch gets its turn first.
+  // A running checkpoint holds back the GC generation, so the epoch gets its turn first.
   if (IsCollectionDue()) co_await TrimMetadata();
 
   // The longest gap between rounds follows a publication, so a checkpoint that starts there delays no cutoff.
@@ -127,7 +127,7 @@ Task<> RoundDriver::ApplyCommit(std::vector<uint32_t> checkpoint_shards) {
     spawn_work_([this, checkpoint_shards] { return retention_.StoreCheckpoints(checkpoint_shards); });
 }
 
-// The segment epoch advances only between rounds and checkpoints, so that no slow one loses its segments. An
+// The GC generation advances only between rounds and checkpoints, so that no slow one loses its segments. An
 // orphan is deleted after two epochs, and it may hold the vector of a deleted user, or take the last free
 // space.
 bool RoundDriver::IsCollectionDue() const {
@@ -142,10 +142,10 @@ Task<> RoundDriver::TrimMetadata() {
     co_await term_.CommitTransaction([&](Transaction& transaction) {
       if (round_sample_)
         WritePacer::RecordRound(*std::exchange(round_sample_, std::nullopt), transaction.head);
-      is_complete = retention_.TrimChains(transaction);
+      is_complete = retention_.TrimDeltas(transaction);
       ChangeLog(state_).TrimChanges(transaction);
       if (!IsCollectionDue()) return;
-      transaction.head.set_segment_epoch(transaction.head.segment_epoch() + 1);
+      transaction.head.set_gc_generation(transaction.head.gc_generation() + 1);
       last_collection_time_ = term_.GetTime();
     });
   }

@@ -31,7 +31,7 @@ Task<> SegmentRepair::FetchInventory(rpc::NodeId node, std::stop_token stop) {
                 inventory.IsOk() ? "it has restarted" : inventory.GetError().what());
   }
   const auto collect_orphan = [&](storage::SegmentId id) {
-    if (state.segments.GetEntries().contains(id) || state.IsSegmentEpochOpen(id.epoch)) return;
+    if (state.segments.GetEntries().contains(id) || state.IsGcGenerationOpen(id.epoch)) return;
     CountProbe("orphan_collected");
     state.segments.AddGarbage(id, node);
   };
@@ -192,10 +192,10 @@ Task<> SegmentRepair::CopySegments() {
 }
 
 Task<> SegmentRepair::RunRepairs() {
-  uint64_t compared_epoch = state_.head.segment_epoch();
+  uint64_t compared_epoch = state_.head.gc_generation();
   while (!term_.IsStopped()) {
-    // A new segment epoch turns the unreferenced files of an old one into orphans.
-    if (std::exchange(compared_epoch, state_.head.segment_epoch()) != state_.head.segment_epoch()) {
+    // A new GC generation turns the unreferenced files of an old one into orphans.
+    if (std::exchange(compared_epoch, state_.head.gc_generation()) != state_.head.gc_generation()) {
       const std::vector<rpc::NodeId>& nodes = state_.topology->GetLiveNodes();
       state_.stale_inventories.insert(nodes.begin(), nodes.end());
     }

@@ -171,7 +171,7 @@ pb::CommitBatchReply Sequencer::AppendBatch(OpenRecord& open, const PendingBatch
       CountRows(entry, request.writes(index));
       reply.set_is_segment_used(true);
     } else {
-      entry.add_duplicate_indices(index);
+      entry.add_skipped_indices(index);
     }
   }
   if (!reply.is_segment_used()) return reply;

@@ -136,7 +136,7 @@ void SnapshotSchedule::PublishSnapshot(Transaction& transaction) {
   pb::SnapshotRecord& record = *stored.mutable_record();
   const pb::SnapshotRecord totals = std::exchange(*transaction.head.mutable_totals(), {});
   AddRecord(record, totals);
-  CopyLevels(*transaction.head.mutable_totals(), totals);
+  CopyGauges(*transaction.head.mutable_totals(), totals);
   record.set_lag_ms(std::max<int64_t>(0, membership_.GetClusterTimeMs() - stored.due_time_ms()));
   *stored.mutable_round() = transaction.head.round();
   transaction.head.set_published_snapshot(record.snapshot());

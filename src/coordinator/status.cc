@@ -9,7 +9,7 @@ namespace {
 constexpr int64_t kMaxClockOffsetMs = 5000;
 
 const char* GetNodeState(const pb::Member& process, const pb::Member& placed) {
-  if (placed.incarnation() != process.incarnation() || placed.withheld_shard_count() > 0) return "joining";
+  if (placed.incarnation() != process.incarnation() || placed.pending_transfer_count() > 0) return "joining";
   return placed.is_draining() ? "draining" : "live";
 }
 

@@ -128,7 +128,7 @@ Task<> TokenStore::StoreFrozenTokens(uint64_t last_position) {
     slots = sections.front().contents;
   });
   const pb::StoredSegment stored =
-      co_await segments_.WriteSegment(state_.head.segment_epoch(), std::move(sections), term_.GetStopToken());
+      co_await segments_.WriteSegment(state_.head.gc_generation(), std::move(sections), term_.GetStopToken());
   co_await term_.CommitTransaction([&](Transaction& transaction) {
     pb::TokenRun run;
     *run.mutable_segment() = transaction.AdoptSegment(stored);

@@ -155,7 +155,7 @@ Task<pb::StepReply> Engine::RunComputeStep(const pb::StepRequest& request, std::
   });
   if (stop.stop_requested()) co_return reply;
 
-  const SegmentWriter writer{runtime, dependencies_.segments, request.publication().segment_epoch(), stop};
+  const SegmentWriter writer{runtime, dependencies_.segments, request.publication().gc_generation(), stop};
   co_await RunConcurrently(runtime, segments.empty() ? 1 : 2, [&](size_t index) {
     return index == 0 ? outbox.DeliverMessages(runtime, dependencies_.rpc, stop, reply)
                       : writer.StoreSegments(std::move(segments), reply);
@@ -204,7 +204,7 @@ Task<pb::StepReply> Engine::StoreCheckpoints(const pb::StepRequest& request, std
   // A batch waits this long for the end of a round, and then delays the round instead of starving.
   constexpr Duration kMaxRoundWait = 500ms;
   Runtime& runtime = dependencies_.runtime;
-  const SegmentWriter writer{runtime, dependencies_.segments, request.publication().segment_epoch(), stop,
+  const SegmentWriter writer{runtime, dependencies_.segments, request.publication().gc_generation(), stop,
                              storage::Priority::kBackground};
   const uint64_t round = request.publication().round().number();
   pb::StepReply reply;

@@ -16,7 +16,7 @@ class Engine {
     net::Transport& transport;
     rpc::Rpc& rpc;
     storage::SegmentClient& segments;
-    std::function<Task<pb::Chain>(pb::ChainRequest, std::stop_token)> fetch_chain;
+    std::function<Task<pb::RecoveryManifest>(pb::ManifestRequest, std::stop_token)> fetch_manifest;
     store::RowCache& row_cache;
   };
 

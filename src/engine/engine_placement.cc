@@ -85,12 +85,12 @@ Task<> Engine::LoadShards(std::stop_token stop) {
                            oldest_round,          published_round_,       tuning_.delta_bytes};
   const auto load_shard = [&](Shard& loaded) -> Task<> {
     if (committed_round_.number() > 0) {
-      pb::ChainRequest request;
+      pb::ManifestRequest request;
       request.set_shard(loaded.index);
-      const pb::Chain chain = co_await dependencies_.fetch_chain(request, stop);
-      if (chain.last_round() != committed_round_.number())
-        throw Error(ErrorCode::kTryAgain, "round {} was committed during the load", chain.last_round());
-      co_await loader.LoadShard(chain, loaded);
+      const pb::RecoveryManifest manifest = co_await dependencies_.fetch_manifest(request, stop);
+      if (manifest.last_round() != committed_round_.number())
+        throw Error(ErrorCode::kTryAgain, "round {} was committed during the load", manifest.last_round());
+      co_await loader.LoadShard(manifest, loaded);
       CountProbe("shard_loaded");
     }
     Shard& shard = shards_[loaded.index];

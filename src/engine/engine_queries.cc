@@ -75,11 +75,11 @@ Task<pb::SearchItemsReply> Engine::SearchItems(pb::SearchItemsRequest request, s
 }
 
 Task<pb::ExportReply> Engine::ExportShard(pb::ExportRequest request) {
-  pb::ChainRequest chain_request;
-  chain_request.set_shard(request.shard());
-  chain_request.set_snapshot(request.snapshot());
-  const pb::Chain chain = co_await dependencies_.fetch_chain(chain_request, {});
-  const uint64_t round = chain.last_round();
+  pb::ManifestRequest manifest_request;
+  manifest_request.set_shard(request.shard());
+  manifest_request.set_snapshot(request.snapshot());
+  const pb::RecoveryManifest manifest = co_await dependencies_.fetch_manifest(manifest_request, {});
+  const uint64_t round = manifest.last_round();
 
   Shard shard{request.shard()};
   if (request.with_users() || request.with_lists())
@@ -88,7 +88,7 @@ Task<pb::ExportReply> Engine::ExportShard(pb::ExportRequest request) {
     shard.CreatePrimaryState(dependencies_.row_cache, config_);
   const ShardLoader loader{dependencies_.runtime, dependencies_.segments, {}, round, round,
                            tuning_.delta_bytes};
-  co_await loader.LoadShard(chain, shard);
+  co_await loader.LoadShard(manifest, shard);
   pb::ExportReply reply;
   co_await RunJob(dependencies_.runtime, Pool::kCompute,
                   [&] { reply = ExportLoadedShard(std::exchange(shard, {}), request, config_); });

@@ -35,7 +35,7 @@ Task<> SegmentWriter::StoreSegments(std::vector<PendingSegment> segments, pb::St
   }
   const auto store_segment = [&](size_t index) -> Task<> {
     const pb::StoredSegment stored =
-        co_await client.WriteSegment(segment_epoch, std::move(segments[index].sections), stop, priority);
+        co_await client.WriteSegment(gc_generation, std::move(segments[index].sections), stop, priority);
     *entries[index]->mutable_stored() = stored;
     if (segments[index].has_changed_users) co_return;
     pb::Counters counters;

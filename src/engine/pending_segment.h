@@ -42,7 +42,7 @@ struct SegmentWriter {
 
   Runtime& runtime;
   storage::SegmentClient& client;
-  uint64_t segment_epoch;
+  uint64_t gc_generation;
   std::stop_token stop;
   storage::Priority priority = storage::Priority::kForeground;
 };

@@ -67,7 +67,7 @@ void ScatterWrites(StepContext& context, const pb::StepRequest::Scatter& request
       const auto batch = ParseMessage<pb::WriteBatch>(std::exchange(write_batches[input], {}));
       SNAPKNN_CHECK(static_cast<uint64_t>(batch.requests_size()) == entry.request_count());
       for (int index = 0; index < batch.requests_size(); ++index) {
-        if (!std::ranges::binary_search(entry.duplicate_indices(), static_cast<uint32_t>(index)))
+        if (!std::ranges::binary_search(entry.skipped_indices(), static_cast<uint32_t>(index)))
           scatterer.AddRequest(batch.requests(index), entry.first_position() + index);
       }
     }

@@ -11,7 +11,7 @@ constexpr size_t kMaxBatchDeltaCount = 32;
 constexpr size_t kMinBatchBytes = 1 << 20;
 
 struct LoadedDelta {
-  const pb::Chain::Link* entry;
+  const pb::RecoveryManifest::Entry* entry;
   std::string user_section;
   std::string primary_section;
 };
@@ -33,12 +33,12 @@ void ApplyDelta(const ShardLoader& loader, LoadedDelta delta, Shard& shard) {
 
 }  // namespace
 
-Task<> ShardLoader::LoadShard(const pb::Chain& chain, Shard& shard) const {
+Task<> ShardLoader::LoadShard(const pb::RecoveryManifest& manifest, Shard& shard) const {
   std::vector<LoadedDelta> read_batch;
-  for (auto entry = chain.links().begin(); entry != chain.links().end() || !read_batch.empty();) {
+  for (auto entry = manifest.entries().begin(); entry != manifest.entries().end() || !read_batch.empty();) {
     std::vector<LoadedDelta> applied_batch = std::exchange(read_batch, {});
     for (size_t byte_count = 0;
-         entry != chain.links().end() && byte_count < std::max(batch_bytes, kMinBatchBytes) &&
+         entry != manifest.entries().end() && byte_count < std::max(batch_bytes, kMinBatchBytes) &&
          read_batch.size() < kMaxBatchDeltaCount;
          ++entry) {
       byte_count += entry->location().segment().size();

@@ -7,8 +7,8 @@
 namespace snapknn::engine {
 
 struct ShardLoader {
-  // Applies `chain` to those parts of `shard` that exist, which must be empty.
-  Task<> LoadShard(const pb::Chain& chain, Shard& shard) const;
+  // Applies `manifest` to those parts of `shard` that exist, which must be empty.
+  Task<> LoadShard(const pb::RecoveryManifest& manifest, Shard& shard) const;
 
   Runtime& runtime;
   storage::SegmentClient& client;

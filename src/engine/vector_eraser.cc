@@ -35,7 +35,7 @@ Task<pb::ErasableVectors> VectorEraser::FindErasableVectors(pb::FindErasableRequ
   pb::ErasableVectors vectors;
   // The links are read newest first, so this maps each user to its next deletion.
   absl::flat_hash_map<uint64_t, uint64_t> deletion_rounds;
-  for (auto link = request.links().rbegin(); link != request.links().rend(); ++link) {
+  for (auto link = request.entries().rbegin(); link != request.entries().rend(); ++link) {
     const std::string edits =
         co_await segments_.ReadSegment(link->location(), section_key, {}, storage::Priority::kBackground);
     const auto next_readable = std::ranges::lower_bound(request.readable_rounds(), link->round());
@@ -76,7 +76,7 @@ Task<pb::StoredSegment> VectorEraser::EraseVectors(pb::EraseVectorsRequest reque
       }
     }
   });
-  co_return co_await segments_.WriteSegment(request.segment_epoch(), std::move(sections), {},
+  co_return co_await segments_.WriteSegment(request.gc_generation(), std::move(sections), {},
                                             storage::Priority::kBackground);
 }
 

@@ -28,7 +28,7 @@ Election::Election(coordinator::CoordinatorDependencies dependencies, Coordinato
   ServeMethod(rpc::Method::kAdmitWrites, &coordinator::Coordinator::AdmitWrites);
   ServeMethod(rpc::Method::kGetOffsets, &coordinator::Coordinator::GetOffsets);
   ServeMethod(rpc::Method::kLocateChanges, &coordinator::Coordinator::LocateChanges);
-  ServeMethod(rpc::Method::kGetChain, &coordinator::Coordinator::GetChain);
+  ServeMethod(rpc::Method::kGetManifest, &coordinator::Coordinator::GetManifest);
   ServeMethod(rpc::Method::kTakeSnapshot, &coordinator::Coordinator::TakeCutoff);
   ServeMethod(rpc::Method::kGetRecord, &coordinator::Coordinator::GetRecord);
   ServeMethod(rpc::Method::kGetStatus, &coordinator::Coordinator::GetStatus);

@@ -240,15 +240,16 @@ class ClusterNode : public Node {
   storage::SegmentClient segments_{runtime_, rpc_, store_, failure_timeout_};
   engine::VectorEraser eraser_{runtime_, rpc_, segments_, options_.config.space.dimension};
   storage::RevisionFile revision_file_{runtime_, directory_};
-  engine::Engine engine_{{runtime_, environment_.transport, rpc_, segments_,
-                          [this](pb::ChainRequest request, std::stop_token stop) -> Task<pb::Chain> {
-                            co_return co_await link_.Call<pb::Chain>(rpc::Method::kGetChain, request,
-                                                                     {3 * failure_timeout_, stop});
-                          },
-                          row_cache_},
-                         options_.name,
-                         options_.config,
-                         options_.tuning};
+  engine::Engine engine_{
+      {runtime_, environment_.transport, rpc_, segments_,
+       [this](pb::ManifestRequest request, std::stop_token stop) -> Task<pb::RecoveryManifest> {
+         co_return co_await link_.Call<pb::RecoveryManifest>(rpc::Method::kGetManifest, request,
+                                                             {3 * failure_timeout_, stop});
+       },
+       row_cache_},
+      options_.name,
+      options_.config,
+      options_.tuning};
   CoordinatorLink link_{options_, environment_, rpc_, engine_, store_, revision_file_};
   Election election_{
       {runtime_, rpc_, segments_, environment_.metadata, options_.config, options_.tuning, revision_file_},

@@ -117,7 +117,7 @@ Task<pb::StoredSegment> WriteBatcher::StoreBatch(std::string batch) {
   }
   std::vector<storage::Section> sections(1);
   sections[0].contents = std::move(batch);
-  co_return co_await segments_.WriteSegment(engine_.GetPublication().segment_epoch(), std::move(sections));
+  co_return co_await segments_.WriteSegment(engine_.GetPublication().gc_generation(), std::move(sections));
 }
 
 Task<pb::CommitBatchReply> WriteBatcher::CommitBatch(pb::CommitBatchRequest commit) {

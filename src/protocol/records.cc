@@ -24,7 +24,7 @@ void AddRecord(pb::SnapshotRecord& total, const pb::SnapshotRecord& part) {
   AddFields(total, part, pb::SnapshotRecord::kUserCountFieldNumber);
 }
 
-void CopyLevels(pb::SnapshotRecord& target, const pb::SnapshotRecord& source) {
+void CopyGauges(pb::SnapshotRecord& target, const pb::SnapshotRecord& source) {
   target.set_user_count(source.user_count());
   target.set_item_count(source.item_count());
   target.set_ball_copy_count(source.ball_copy_count());

@@ -13,10 +13,10 @@ inline bool operator==(const RoundId& left, const RoundId& right) {
 
 }  // namespace pb
 
-// Adds every count and level of `part` to `total`. The snapshot number, the cutoffs and the lag are kept.
+// Adds every count and gauge of `part` to `total`. The snapshot number, the cutoffs and the lag are kept.
 void AddRecord(pb::SnapshotRecord& total, const pb::SnapshotRecord& part);
-// Copies the fields that are levels rather than counts per snapshot.
-void CopyLevels(pb::SnapshotRecord& target, const pb::SnapshotRecord& source);
+// Copies the fields that are gauges rather than counts per snapshot.
+void CopyGauges(pb::SnapshotRecord& target, const pb::SnapshotRecord& source);
 void AddCounters(pb::Counters& total, const pb::Counters& part);
 
 // Throws Error(kStorage) if `bytes` is malformed.

@@ -32,7 +32,7 @@ struct Tuning {
   uint32_t max_checkpoint_age = 1024;
   // An item is a candidate for the hot set if it is inside this many times more balls than an average item.
   double hot_item_factor = 16;
-  // The period of segment epochs, and of each node's inventory comparison.
+  // The period of GC generations, and of each node's inventory comparison.
   std::chrono::milliseconds collection_interval{60'000};
   // How long a node may be down before its segments are copied and the groups are resized without it.
   std::chrono::milliseconds repair_delay{30'000};

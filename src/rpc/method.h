@@ -9,7 +9,7 @@ enum class Method : uint8_t {
   // Served by the coordinator.
   kHeartbeat = 1,       // HeartbeatRequest -> HeartbeatReply
   kCommitWrites = 2,    // CommitBatchRequest -> CommitBatchReply
-  kGetChain = 3,        // ChainRequest -> Chain
+  kGetManifest = 3,     // ManifestRequest -> RecoveryManifest
   kTakeSnapshot = 4,    // SnapshotRequest -> SnapshotRecord
   kGetRecord = 5,       // RecordRequest -> SnapshotRecord
   kGetStatus = 6,       // Empty -> ClusterStatus

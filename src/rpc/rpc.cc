@@ -10,7 +10,7 @@ net::Channel GetChannel(Method method) {
     case Method::kReadSearchSubjects:
     case Method::kSearchItems:
       return net::Channel::kLookup;
-    case Method::kGetChain:
+    case Method::kGetManifest:
     case Method::kDeliverRows:
     case Method::kWriteSegment:
     case Method::kReadSegment:

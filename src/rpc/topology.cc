@@ -110,12 +110,12 @@ std::vector<NodeId> Topology::ListDownNodes() const {
   return nodes;
 }
 
-bool Topology::HasWithheldShards() const {
-  return std::ranges::any_of(placement_.members(), &pb::Member::withheld_shard_count);
+bool Topology::HasPendingTransfers() const {
+  return std::ranges::any_of(placement_.members(), &pb::Member::pending_transfer_count);
 }
 
 bool Topology::HoldsPartitions(NodeId node, uint32_t shard) const {
-  return IsLive(node) && shard + GetMember(node).withheld_shard_count() < GetShardCount();
+  return IsLive(node) && shard + GetMember(node).pending_transfer_count() < GetShardCount();
 }
 
 const pb::Plan& Topology::GetPlan(uint32_t shard) const {

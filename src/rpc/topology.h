@@ -35,7 +35,7 @@ class Topology {
   // Returns the members that are not live, apart from those that a drain has removed.
   std::vector<NodeId> ListDownNodes() const;
   // Returns whether a joining node still lacks a part of its share.
-  bool HasWithheldShards() const;
+  bool HasPendingTransfers() const;
 
   uint32_t GetShardCount() const { return placement_.schema().shard_count(); }
   uint32_t GetShard(uint64_t id) const { return GetShardIndex(id, GetShardCount()); }

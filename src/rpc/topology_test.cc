@@ -62,9 +62,9 @@ TEST(TopologyTest, MovesFewPartitionsWhenATemporaryOwnerIsLost) {
 
 TEST(TopologyTest, ReturnsPartitionsToAJoiningMemberInShardOrder) {
   pb::Placement placement = CreatePlacement(20, 2, {});
-  placement.mutable_members(1)->set_withheld_shard_count(kShardCount - 100);
+  placement.mutable_members(1)->set_pending_transfer_count(kShardCount - 100);
   const Topology topology(placement);
-  EXPECT_TRUE(topology.HasWithheldShards());
+  EXPECT_TRUE(topology.HasPendingTransfers());
   EXPECT_THAT(topology.GetGroup(kPlanId, 0), SizeIs(32));
   uint32_t owned_count = 0;
   for (uint32_t shard = 1; shard < kShardCount; shard += 2) {

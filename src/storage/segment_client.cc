@@ -81,10 +81,10 @@ Task<> SegmentClient::WriteCopy(std::string address, SharedBytes bytes, std::sto
                           {timeout, std::move(stop)});
 }
 
-Task<pb::StoredSegment> SegmentClient::WriteSegment(uint64_t segment_epoch, std::vector<Section> sections,
+Task<pb::StoredSegment> SegmentClient::WriteSegment(uint64_t gc_generation, std::vector<Section> sections,
                                                     std::stop_token stop, Priority priority) {
   if (!topology_) throw Error(ErrorCode::kBusy, "this node has not joined the cluster yet");
-  const SegmentId id{segment_epoch, runtime_.GetRandom()};
+  const SegmentId id{gc_generation, runtime_.GetRandom()};
   SharedBytes bytes;
   co_await RunJob(runtime_, Pool::kStorage,
                   [&] { bytes = ShareBytes(EncodeSegment(id, std::exchange(sections, {}))); });

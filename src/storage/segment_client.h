@@ -15,7 +15,7 @@ class SegmentClient {
 
   // Returns once enough nodes, in distinct failure domains where possible, have synced the segment.
   // Throws Error(kBusy) if too few do.
-  Task<pb::StoredSegment> WriteSegment(uint64_t segment_epoch, std::vector<Section> sections,
+  Task<pb::StoredSegment> WriteSegment(uint64_t gc_generation, std::vector<Section> sections,
                                        std::stop_token stop = {}, Priority priority = Priority::kForeground);
 
   uint32_t CountRemoteCopies(const pb::StoredSegment& stored) const;

@@ -252,7 +252,7 @@ Task<> Script::RetryTokenAfter(Duration delay) {
 Task<> Script::CheckStorageBounds() {
   constexpr Duration kRetentionTime = 12min;  // This outlasts tokens, changes and exports.
   constexpr size_t kFixedFileCount = 4;       // The cluster marker, the revision and two region maps.
-  constexpr size_t kFixedRowCount = 3;        // The placement, the lineage and snapshot 0.
+  constexpr size_t kFixedRowCount = 3;        // The placement, the term history and snapshot 0.
   BeginPhase("freeing the disks and the metadata", scenario_.has_long_idle_phase ? kRetentionTime : 0s);
   co_await workload_.WriteWithRetries(workload_.GetGenerator().CreateFullDeletion());
   const uint64_t last_changed_snapshot = co_await PublishSnapshot();

@@ -10,7 +10,7 @@
 
 namespace snapknn::alternatives {
 
-// An item's values lie in a chain of small blocks, newest first. The largest `Value` is reserved.
+// An item's values lie in a manifest of small blocks, newest first. The largest `Value` is reserved.
 template <typename Value>
 class ItemDirectory {
  public:
