@@ -108,3 +108,59 @@ machines. The bandwidth of the first two sets was not measured.
 **Memory.** Before the first loss, no machine had less than 4.7 GiB of its 16 available, sampled every 2 s. In the replan after the third loss,
 two had 1.6 GiB. The planner's sample is at most 65,536 items and 8,192 balls, or 19 MB, so it cannot explain the coordinator that vanished in an
 earlier run. That run had `overlapping` data, which was not repeated.
+
+## A lost machine in under 10 s
+
+The same 38 machines and scaled 0.1, with the engine on the row cache: 8.3 to 8.7 GB resident per machine. Machines were destroyed with their disks, each after
+the previous replan had ended. Samples of 1,000 users equalled brute force before the first loss and after the second, third and fourth.
+
+| Seconds | Before | Deferred backups and region hints | And 32 receivers instead of 16 |
+|---|---|---|---|
+| Detection | 3.0 to 3.1 | 3.1 | 2.8, 2.7, 3.0 |
+| Loading shards | 3.0 to 3.7 | 2.2 | 2.1, 2.7, 2.1 |
+| Rebuilding partitions | 5.6 to 6.9 | 4.2 | 3.2, 2.3, 3.8 |
+| Lag | 13.3 to 14.2 | 10.0, from the failure | 8.9, 8.5, 9.6 |
+
+Each change affects one row. A round needs no backup, so the epoch after a failure loads only the item shards, and backups follow in two later epochs of 2 to 3 s.
+A primary that remembers each row's region reads only the rows that the lost member held. Twice the receivers each index half as many rows; they cost more copies of that
+region's new items until the replan, which was not measured.
+
+**The replan then became the longest delay.** Most of its 33 epochs took 3 s, but the last ones took 15 s or more, and snapshots were up to 19 s late. A profile
+showed a few nodes refitting indexes of about 5 million rows on one or two threads. Growth no longer refits a large index, and rows are inserted in parallel; that change has not been measured at this size.
+
+**Checkpoints no longer delay the route step**, since they have their own connection. Over 148 back-to-back snapshots the lag had a median of 0.48 s and a maximum of
+0.71 s, at 9.7 core-seconds each (7.6 before, on other machines). The median snapshot's lookups had a p99 of 11 ms through the tunnel (7.2 ms before).
+
+**The initial join** took 441 s after the last write, and 16,900 core-seconds, which is 25% of the cores. Sampling every node's CPU time four times per second showed
+where a round of 622,000 users spends its 7.7 s:
+
+| Seconds | Step | Use of the cores |
+|---|---|---|
+| 3.7 | Home search | 10 nodes finish in 0.6 s. The others use four cores for 2 s, and one or two for another second |
+| 1.3 to 2 | Search of the remote regions | Two to five nodes work |
+| 1.3 | Finish and prepare | At most one core per node |
+| 1.2 | Publish, commit and merge | Nearly idle |
+
+The planner has balanced regions by both items and work since then; that is also unmeasured at this size.
+
+## Repair beside lookups
+
+Repair ran 32 copies at a time. It now sends one segment at a time to each target, to a quarter of the nodes at once, on the background connection, and waits for
+a running round unless a segment is down to one copy. Eight nodes shared each of three 8-core machines, with 100,000 lookups per second:
+
+```sh
+snapknn bench --nodes 8 --threads-per-node 1 --slice 0.001 --inserts 25000 --user-updates 3750 --snapshot-interval 30s \
+  --warmup-snapshots 0 --lookup-rate 100000 --scenario kill-node
+```
+
+| Lookup p99 in the interval with the repair and the replan, in ms | Machine 1 | Machine 2 | Machine 3 |
+|---|---|---|---|
+| b9c0f8e | 7.2 | 8.6 | 9.5 |
+| Now | 4.2 | 4.0 | 11.3 |
+
+The third machine had a p99 of 8.6 to 13 ms in the intervals without repair too, with both versions.
+
+## A viral burst on 1,000 nodes
+
+On 100 machines of two cores, a snapshot with all three storms was 6.7, 6.8 and 8.2 s late, and one with the burst alone 8.8 s. All lists were verified. The 50,000 hot items
+still go to every node: 13.4 GB in a route step of 3.4 to 5.2 s, and then 2.2 to 2.8 s in the match step, where each node indexes them. All other steps take under 1 s together.
