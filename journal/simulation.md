@@ -97,3 +97,4 @@ partition, and a pass of seed 655 would show nothing.
 | Correct a figure of the soak | 0 to 9,999 | All passed: 892 million events, 676,619 simulated seconds |
 | Record the second run at scaled 0.1 on separate machines (b73ddea) | 0 to 9,999 | Seed 655 failed, as described above; 984 million events, 676,704 simulated seconds |
 | Document the quarantine of further suspects (7535342) | 0 to 9,999 | All passed, after [the fix](coordination.md#which-node-to-leave-out) |
+| Use clearer names, and number the release 0.2.0 (d9fc28c) | 0 to 9,999 | 1,378 million events. Seed 8241 failed through the simulated operator: a drained node rejoined one phase later than the operator looked for it. It passes since the operator looks there too |

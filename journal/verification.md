@@ -154,6 +154,10 @@ shards together list each changed user once. A write with `SOURCE` that got `CON
 offset above the stored one. `check_snapshot_interval` judges only a status whose newest cutoff follows the acknowledgment, since a replaced coordinator may still
 answer `KNN.STATUS`.
 
+## Results of commit d9fc28c
+
+All 72 scenarios passed in one run of 17 minutes, five at a time on a loaded machine. All four planted bugs were detected.
+
 ## Results of release 0.1.0 and of commit 7535342
 
 | Run | Result |

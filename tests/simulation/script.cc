@@ -277,6 +277,7 @@ Task<> Script::CheckStorageBounds() {
         byte_count += name.ends_with(".segment") ? contents->size() : 0;
     }
     co_await client_.GetStatus(cluster_.DrawMachine());
+    co_await faults_.DrainRejoinedNodes();
     uint64_t reported_bytes = 0;
     for (const pb::NodeStatus& node : client_.GetLastStatus().nodes()) reported_bytes += node.disk_bytes();
     // A row of changes has at most one segment per node, and a row of a token run has one segment.
