@@ -13,7 +13,7 @@ std::string ParseStream(std::string_view stream, size_t chunk_size) {
   try {
     for (size_t offset = 0; offset < stream.size(); offset += chunk_size) {
       for (std::string_view chunk = stream.substr(offset, chunk_size); !chunk.empty();) {
-        if (const std::optional<index::Frame> frame = parser.Parse(chunk)) {
+        if (const std::optional<net::Frame> frame = parser.Parse(chunk)) {
           AppendValue(encoding, frame->header);
           encoding += frame->payload;
         }
