@@ -1,0 +1,48 @@
+# 3 million users and 20 million items under a real memory limit
+
+## Question
+
+The row cache was designed to run this load in 13.6 GB instead of 39 GB. On a machine with spare memory, the page cache would hide every read of a spilled row, so
+the test needs a limit that counts it.
+
+## Method
+
+Each of three sets had four virtual machines of 8 AMD EPYC cores, and a client machine that also ran the metadata members. A machine ran four nodes with
+`--threads 2 --memory-limit 850MB`, together in a memory cgroup of 3.4 GB. Commit b9c0f8e ran on the same machines without a limit; its run on set 2 was stopped before its join had ended.
+
+```sh
+snapknn bench --endpoint HOST:PORT --scaled 0.01 --workload overlapping --snapshots 40 --verify-every 20 --retry-timeout 60s \
+  --scenario steady,viral,edge,steady
+```
+
+One node was killed during the second steady scenario. Every sample of 1,000 users equalled brute force, and the kernel killed no process for memory.
+
+## Results
+
+Each cell lists the sets in order. Snapshots ran back to back.
+
+| | b9c0f8e, sets 1 and 3 | Limited, first version | Limited, with the change below |
+|---|---|---|---|
+| Resident after the join, GB | 38.7, 39.6 | 11.2, 11.3, 11.3 | 11.1, 11.2, 11.2 |
+| Initial join, s | 325, 275 | 350, 327, 295 | 352, 341, 293 |
+| Initial join, core-seconds | 4,999, 4,727 | 4,477, 4,499, 4,345 | 4,374, 4,317, 4,182 |
+| Steady lag, median, s | 0.27, 0.18 | 0.49, 0.40, 0.40 | 0.48, 0.45, 0.44 |
+| Steady lag, largest, s | 0.53, 0.32 | 0.84, 0.56, 0.71 | 0.67, 0.67, 0.61 |
+| Core-seconds per steady snapshot | 2.2, 1.9 | 4.8, 4.4, 4.6 | 4.9, 4.3, 4.5 |
+| Viral burst, lag in s | | 6.4, 9.0, 5.0 | 5.9, 7.0, 4.7 |
+| Its takedown | | 1.7, 1.6, 1.2 | 1.5, 1.5, 1.5 |
+| Window edge | | 2.4, 2.8, 2.7 | 2.6, 3.4, 2.3 |
+| A killed node | | 11.1, 11.1, 8.5 | 9.3, 11.8, 8.1 |
+| Lookup p99 from the client machine, median snapshot, ms | 15.6, 7.8 | 15.5, 9.2, 10.6 | 16.3, 11.9, 12.6 |
+
+In the storms and after the kill, a write's first attempt was visible at most 0.7 s later than the lag.
+
+## What remains slow
+
+- **The burst.** Its merge step took 2.9 to 3.6 s and its finish step up to 3.5 s. The engine then stopped scanning all lists in the former and reading lists again in the latter, which left
+  2.5 to 2.6 s and up to 2.7 s. Two of the three runs still exceed 5 s.
+- **A lost node.** The rebuild takes 3.5 to 5.4 s for a node of 0.7 GB, which is more than for a node of 8.5 GB with ample memory ([recovery](recovery.md)). One of three runs exceeds 10 s.
+- **Steady CPU time** more than doubles. While 200,000 users were searched, 16% to 36% of the profile's samples were in kernel spinlocks, probably those of the page cache.
+- **A lookup p99 of 2 ms is not shown.** The network alone exceeds it. To avoid the network, a Python client on one of the machines sent 1,000 default lookups per second
+  with scores, open loop and Zipf distributed, for users whose primary was there. Its medians were 0.6, 1.0 and 0.6 ms, and its p99 146, 479 and 180 ms. That client had one request in flight, was
+  probably near its own limit, and shared the cores with the nodes, so each stall also delayed its queue. Whether spilled lists, the wait for a prepared snapshot or the client causes the tail was not separated.
