@@ -135,7 +135,7 @@ void UserShard::ReadResidentUsers(std::span<const Query> queries,
     run_stage([](const UserShard& shard, const Query& query, Read&) {
       if (const auto slot = shard.slots_.FindValueIf(query.id, [](Slot) { return true; })) {
         __builtin_prefetch(&shard.users_[*slot]);
-        __builtin_prefetch(&shard.users_[*slot].undo.record);
+        __builtin_prefetch(reinterpret_cast<const char*>(&shard.users_[*slot] + 1) - 1);
       }
     });
     run_stage([](const UserShard& shard, const Query& query, Read& read) {
