@@ -26,3 +26,13 @@ answer at different points of a round. So each index keeps its own published vie
 
 Comparing every edited list with its published version would read it twice. An undo record therefore says whether its edit touched the first k entries, and only users with
 several such edits, or with a replaced row, are compared.
+
+This is the only feed work that a cluster does unasked, apart from the indexes' published view. A build without it ran at the same time as the full one, three times, on `separated`
+data with three nodes on a loaded machine. Resident memory differed by at most 3% in either direction.
+
+| Users per node | Core-seconds per snapshot, without and with | Overhead |
+|---|---|---|
+| 187,500, a node's share of slice 0.01 | 2.773 and 2.815; 2.716 and 2.826; 2.629 and 2.672 | 1.5%, 4.1%, 1.6% |
+| 33,000 | 0.522 and 0.536; 0.554 and 0.594; 0.481 and 0.497 | 2.5%, 7.3%, 3.3% |
+
+The larger share at the small size is probably the fixed cost of one more segment per node.

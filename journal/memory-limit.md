@@ -46,3 +46,21 @@ In the storms and after the kill, a write's first attempt was visible at most 0.
 - **A lookup p99 of 2 ms is not shown.** The network alone exceeds it. To avoid the network, a Python client on one of the machines sent 1,000 default lookups per second
   with scores, open loop and Zipf distributed, for users whose primary was there. Its medians were 0.6, 1.0 and 0.6 ms, and its p99 146, 479 and 180 ms. That client had one request in flight, was
   probably near its own limit, and shared the cores with the nodes, so each stall also delayed its queue. Whether spilled lists, the wait for a prepared snapshot or the client causes the tail was not separated.
+
+## Lookups on one idle machine
+
+To take the network and the Python client out, half of the load ran on 8 local nodes with `--memory-limit 850MB`, in one cgroup of 6.8 GB that also held etcd and `bench`. Each node
+had the same share as above. The lookups were 2,000 per second, without scores; scores lie in the same row as the IDs.
+
+```sh
+snapknn bench --nodes 8 --threads-per-node 4 --region-count 4 --scaled 0.005 --memory-limit 850MB --disk-limit 20GB \
+  --snapshot-interval 15s --snapshots 2 --warmup-snapshots 0 --scenario steady,steady
+```
+
+| One run each | Median, ms | p99, ms | p99.9, ms | Largest lag, s |
+|---|---|---|---|---|
+| Idle machine, right after the join | 0.32 | 0.99 | 25 | 0.10 |
+| Idle machine, second pass | 0.34 | 0.94 | 1.2 | 0.10 |
+| Machine at a load of 33 to 37, with 3 threads per node: both passes | 0.78, 0.44 | 13.9, 7.8 | 29, 16 | 0.86, 0.13 |
+
+The largest node peaked at 745 MB. The slow lookups of the first pass are probably those of lists that the join had evicted.
