@@ -277,8 +277,32 @@ are exact. All checksums equaled the second design's. Times are relative to the 
 The last row but one explains the cost of `inner_product` with uneven lengths. Farthest-first traversal found the long items and cut
 overlapping topics into a thousand cells, and each query was encoded for most of them: about 70% of the search.
 
-On a whole cluster, `overlapping` at slice 0.005 on 16 nodes and an idle AVX2 machine took 56.6, 51.3 and 57.7 core-seconds per snapshot with
-`--region-count 8`, against 82.2, 77.6 and 79.7 for commit b9c0f8e in alternating runs.
+## Result against commit b9c0f8e
+
+One node's join, as the time relative to the second design in three pairs that shared a core:
+
+| Data | Match and search, `avx512_vnni` | The same, `avx2` |
+|---|---|---|
+| `overlapping` | 0.73 and 0.74 | 0.76 and 0.88 |
+| `uneven`, `inner_product` | 0.48 and 0.22 | 0.65 and 0.35 |
+| `separated` | 1.29 and 0.88 | 1.09 and 0.76 |
+| `isotropic` | 1.00 and 0.97 | 1.00 and 1.00 |
+
+Building both indexes takes about 1.2 times as long, except on `uneven`. Whole clusters of 16 nodes ran alternately on idle AVX2 machines.
+Slice 0.01 took too long there on all data but `separated`. The entries are core-seconds per snapshot.
+
+| Data and slice | b9c0f8e | Now | Gain of the medians | Aim at slice 0.01 |
+|---|---|---|---|---|
+| `overlapping`, 0.005, now with `--region-count 8` | 82.2, 77.6, 79.7 | 56.6, 51.3, 57.7 | 1.41 | 1.4 |
+| `uneven`, `inner_product`, 0.003 | 39.5, 37.1, 32.5 | 21.3, 21.6, 21.9 | 1.72 | 1.5 |
+| `separated`, 0.01 | 13.5, 14.2, 14.4 | 14.7, 15.3, 15.1 | 0.94 | 2: missed |
+| `isotropic`, 0.001 | 63.8, 64.6, 62.0 | 62.4, 56.4, 61.4 | 1.04 | 1 |
+
+The first row overstates the default. With slice 0.01 on one machine of 125 GiB, the planner found no spare memory and kept 4 regions; that run
+was stopped before its snapshots. Eight regions [gain about 8%](partitioning.md#spending-spare-memory-on-regions), so the default should gain about 1.3.
+
+`separated` cannot be halved in the join, which was only 42% of its snapshot. A profile of a quarter of the slice is flat: reading vectors,
+comparing points with centers, and estimating pairs take 5% each, and the operating system 28%.
 
 ## Wrong guesses
 
