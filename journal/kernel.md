@@ -294,12 +294,14 @@ Slice 0.01 took too long there on all data but `separated`. The entries are core
 | Data and slice | b9c0f8e | Now | Gain of the medians | Aim at slice 0.01 |
 |---|---|---|---|---|
 | `overlapping`, 0.005, now with `--region-count 8` | 82.2, 77.6, 79.7 | 56.6, 51.3, 57.7 | 1.41 | 1.4 |
+| `overlapping`, 0.002, default plan, on a VNNI machine with files in memory | 20.8, 22.1, 22.8 | 20.5, 19.0, 19.8 | 1.12 | 1.4 |
 | `uneven`, `inner_product`, 0.003 | 39.5, 37.1, 32.5 | 21.3, 21.6, 21.9 | 1.72 | 1.5 |
 | `separated`, 0.01 | 13.5, 14.2, 14.4 | 14.7, 15.3, 15.1 | 0.94 | 2: missed |
 | `isotropic`, 0.001 | 63.8, 64.6, 62.0 | 62.4, 56.4, 61.4 | 1.04 | 1 |
 
 The first row overstates the default. With slice 0.01 on one machine of 125 GiB, the planner found no spare memory and kept 4 regions; that run
-was stopped before its snapshots. Eight regions [gain about 8%](partitioning.md#spending-spare-memory-on-regions), so the default should gain about 1.3.
+was stopped before its snapshots. Eight regions [gain about 8%](partitioning.md#spending-spare-memory-on-regions). In the second row the
+indexes are small, and the filters are only a third of the time. So the aim is not shown for the default plan.
 
 `separated` cannot be halved in the join, which was only 42% of its snapshot. A profile of a quarter of the slice is flat: reading vectors,
 comparing points with centers, and estimating pairs take 5% each, and the operating system 28%.
