@@ -4,27 +4,107 @@ import contextlib
 import json
 import os
 import random
+import runpy
+import sqlite3
 import subprocess
 import sys
 import time
 
 import confluent_kafka
+import pytest
 
 import snapknn
 from tests.support.client import wait_until
 from tests.support.cluster import REPOSITORY_DIRECTORY
 
 PARTITION_COUNT = 4  # The mock cluster creates a topic with this many.
+LARGE_MESSAGE = ("item:999", {"type": "takedown", "id": 999, "padding": "x" * 900_000})
 COMMAND = [sys.executable, REPOSITORY_DIRECTORY / "examples/kafka_feed.py"]
 ENVIRONMENT = os.environ | {"PYTHONPATH": str(REPOSITORY_DIRECTORY / "clients/python/src")}
 
 
-def test_killed_consumers_apply_each_message_once(start_cluster):
+class Topic:
+    """The topic `events` on a broker of its own. A second instance stands for the recreated topic."""
+
+    def __init__(self):
+        self.producer = confluent_kafka.Producer({"test.mock.num.brokers": 1})
+        (broker,) = self.producer.list_topics("events", timeout=60).brokers.values()
+        self.address = f"{broker.host}:{broker.port}"
+
+    def produce_messages(self, messages, partition=0, **options):
+        for key, value in messages:
+            encoded_value = json.dumps(value) if isinstance(value, dict) else value
+            self.producer.produce("events", encoded_value, key, partition=partition, **options)
+        assert self.producer.flush(60) == 0
+
+    def produce_items(self, item_ids, **options):
+        self.produce_messages([create_upsert("item", item_id) for item_id in item_ids], **options)
+
+    def exceed_retention(self):
+        """Appends 8 takedowns of 900 KB each. The mock broker retains only the last 5 MiB."""
+        for _ in range(8):
+            self.produce_messages([LARGE_MESSAGE])
+
+
+class Feed:
+    """Runs consumers for one cluster, in `directory`."""
+
+    def __init__(self, endpoint, directory):
+        self.endpoint = endpoint
+        self.directory = directory
+        self.client = snapknn.Client(endpoint)
+
+    def build_arguments(self, topic, *flags):
+        return [self.endpoint, "consume", topic.address, "events", *flags]
+
+    @contextlib.contextmanager
+    def run_consumer(self, topic, *flags):
+        command = [*COMMAND, *self.build_arguments(topic, *flags)]
+        with subprocess.Popen(command, env=ENVIRONMENT, cwd=self.directory) as consumer:
+            try:
+                yield
+                assert consumer.poll() is None
+            finally:
+                consumer.kill()
+
+    def consume_until(self, topic, offset, *flags, source_name="events/0"):
+        with self.run_consumer(topic, *flags):
+            wait_until(lambda: self.client.get_offset(source_name) == offset, f"the offset is {offset}")
+
+    def consume_until_error(self, topic, *flags):
+        command = [*COMMAND, *self.build_arguments(topic, *flags)]
+        result = subprocess.run(
+            command, env=ENVIRONMENT, cwd=self.directory, capture_output=True, text=True, timeout=120
+        )
+        assert result.returncode == 1
+        return result.stderr
+
+    def list_items(self):
+        self.client.take_snapshot()
+        return [item_id for item_id in range(100) if self.client.get_item(item_id)]
+
+    def read_invalid_messages(self):
+        with contextlib.closing(sqlite3.connect(self.directory / "invalid-messages.sqlite")) as database:
+            return database.execute("SELECT offset, key, value FROM invalid_messages ORDER BY 1").fetchall()
+
+
+@pytest.fixture
+def feed(start_cluster, tmp_path):
+    (endpoint,) = start_cluster(node_count=1, dimension=1, k=1, metric="cosine").endpoints
+    return Feed(endpoint, tmp_path)
+
+
+def create_upsert(entity_type, entity_id):
+    return f"{entity_type}:{entity_id}", {"type": entity_type, "id": entity_id, "vector": [1]}
+
+
+def test_killed_consumers_apply_each_message_once(start_cluster, tmp_path):
     """Items are removed as soon as their messages are applied, so a second application would restore them."""
     (endpoint,) = start_cluster(node_count=1, dimension=1, k=1).endpoints
-    client, generator = snapknn.Client(endpoint), random.Random(0)
-    producer = confluent_kafka.Producer({"test.mock.num.brokers": 1})
-    (broker,) = producer.list_topics("events", timeout=60).brokers.values()
+    feed = Feed(endpoint, tmp_path)
+    client, generator = feed.client, random.Random(0)
+    topic = Topic()
+    producer = topic.producer
     logs = [[] for _ in range(PARTITION_COUNT)]  # By offset: the ID of an item that stays live, or None.
     removed_ids = set()
 
@@ -50,30 +130,158 @@ def test_killed_consumers_apply_each_message_once(start_cluster):
         client.expire_items(new_ids)
         removed_ids.update(new_ids)
 
-    @contextlib.contextmanager
-    def run_consumer():
-        command = [*COMMAND, endpoint, "consume", f"{broker.host}:{broker.port}", "events"]
-        with subprocess.Popen(command, env=ENVIRONMENT) as consumer:
-            try:
-                yield
-                assert consumer.poll() is None
-            finally:
-                consumer.kill()
-
     for first_id in range(0, 800, 100):
         produce_items(range(first_id, first_id + 100))
         old_offsets = get_offsets()
-        with run_consumer(), run_consumer():
+        with feed.run_consumer(topic), feed.run_consumer(topic):
             deadline = time.monotonic() + 120
             while get_offsets() == old_offsets:
                 assert time.monotonic() < deadline
             time.sleep(generator.uniform(0, 0.02))
         remove_applied_items()
-    with run_consumer():
+    with feed.run_consumer(topic):
         wait_until(lambda: get_offsets() == list(map(len, logs)), "every message is applied")
     remove_applied_items()
     record = client.take_snapshot()
     assert (record.item_count, record.user_count) == (0, len(removed_ids))
+
+
+def test_invalid_messages_are_stored_and_skipped(feed):
+    invalid_messages = [
+        (b"5", None),
+        (None, None),
+        (b"item:x", None),
+        (b"\xff", None),
+        (b"item:1", b""),
+        (b"item:1", b"\xff{"),
+        (b"item:1", b"[]"),
+        (b"item:1", b"[" * 100_000),
+        (b"item:1", b'{"type": ["item"], "id": 1}'),
+        (b"item:1", b'{"type": "takedown"}'),
+        *[
+            (b"item:1", b'{"type": "takedown", "id": %s}' % item_id)
+            for item_id in (b"-1", b"1.0", b"true", b"[1]", b'"\\ud800"', b"18446744073709551616")
+        ],
+        *[
+            (b"item:1", b'{"type": "item", "id": 1, "vector": %s}' % vector)
+            for vector in (b"null", b"[]", b"[1, 2]", b'["1"]', b"[[1], 2]", b"[NaN]", b"[1e39]", b"[1e-60]")
+        ],
+    ]
+    topic = Topic()
+    topic.produce_items([1, 3, 5])
+    topic.produce_messages([*invalid_messages, ("3", {"type": "takedown", "id": "3"})])
+    end_offset = 4 + len(invalid_messages)
+    feed.consume_until(topic, end_offset)
+    assert feed.list_items() == [1, 5]
+    expected_rows = [(3 + index, *message) for index, message in enumerate(invalid_messages)]
+    assert feed.read_invalid_messages() == expected_rows
+
+    topic.produce_messages([(b"5", None)])  # This batch has no valid message.
+    feed.consume_until(topic, end_offset + 1)
+    assert feed.read_invalid_messages() == [*expected_rows, (end_offset, b"5", None)]
+
+
+def test_invalid_message_is_not_skipped_until_it_is_stored(feed):
+    topic = Topic()
+    topic.produce_messages([(b"5", None)])
+    error = feed.consume_until_error(topic, "--invalid-message-database", "missing/invalid.sqlite")
+    assert "events/0: offset 0 is invalid, and cannot be stored" in error
+    assert feed.client.get_offset("events/0") == 0
+
+
+def test_tombstone_removes_only_the_entity_of_its_key(feed):
+    topic = Topic()
+    topic.produce_messages(
+        [create_upsert(kind, entity_id) for kind in ("user", "item") for entity_id in (7, 8)]
+    )
+    feed.consume_until(topic, 4)
+    topic.produce_messages([("user:7", None), ("item:8", None)])
+    feed.consume_until(topic, 6)
+    assert feed.list_items() == [7]
+    assert [feed.client.get_user_vector(user_id) is None for user_id in (7, 8)] == [True, False]
+
+
+@pytest.mark.parametrize("new_count", [5, 10, 15])
+def test_recreated_topic_is_refused(feed, new_count):
+    """Both topics have the same timestamps, as after a replay."""
+    old_topic, new_topic = Topic(), Topic()
+    old_topic.produce_items(range(10), timestamp=1000)
+    feed.consume_until(old_topic, 10)
+    new_topic.produce_items(range(10, 10 + new_count), timestamp=1000)
+    assert "the topic has been recreated" in feed.consume_until_error(new_topic)
+    assert feed.list_items() == list(range(10))
+    feed.consume_until(new_topic, new_count, "--source-prefix", "second", source_name="second/0")
+    assert feed.list_items() == list(range(10 + new_count))
+
+
+def test_recreated_topic_is_refused_after_retention(feed):
+    old_topic, new_topic = Topic(), Topic()
+    old_topic.produce_items(range(10))
+    feed.consume_until(old_topic, 10)
+    new_topic.exceed_retention()
+    new_topic.produce_items(range(10, 20))
+    error = feed.consume_until_error(new_topic)
+    assert "the topic has been recreated" in error and "message at offset 0" not in error
+
+
+def test_retention_stops_the_consumer_only_if_it_deletes_unapplied_messages(feed):
+    topic = Topic()
+    topic.produce_items([1])
+    feed.consume_until(topic, 1)
+    with feed.run_consumer(topic):
+        for offset in range(2, 10):
+            topic.produce_messages([LARGE_MESSAGE])
+            wait_until(lambda offset=offset: feed.client.get_offset("events/0") == offset, "it is applied")
+    topic.produce_items([2])
+    feed.consume_until(topic, 10)
+    topic.exceed_retention()
+    assert "cannot read partition 0 of events" in feed.consume_until_error(topic)
+    assert feed.list_items() == [1, 2]
+
+
+def test_offset_without_fingerprint_stays_valid(feed):
+    """An earlier version of the example stored only the offset."""
+    feed.client.write_atomically(source=("events/0", 0, 10))
+    short_topic, topic = Topic(), Topic()
+    short_topic.produce_items(range(5))
+    assert "the partition ends at offset 5" in feed.consume_until_error(short_topic)
+    topic.produce_items(range(15))
+    feed.consume_until(topic, 15)
+    assert feed.list_items() == list(range(10, 15))
+
+
+def test_running_consumer_finds_new_partition_and_recreated_topic(feed, monkeypatch, capsys):
+    """The mock broker cannot change a topic, so a proxy of the consumer hides and replaces partitions."""
+    old_topic, new_topic = Topic(), Topic()
+    old_topic.produce_items([1])
+    old_topic.produce_items([2], partition=1)
+    new_topic.produce_items([3, 4, 5])
+    create_consumer = confluent_kafka.Consumer
+    deadline = time.monotonic() + 120
+
+    class ConsumerProxy:
+        def __init__(self, settings):
+            self.consumer = create_consumer(settings)
+            self.new_consumer = create_consumer(settings | {"bootstrap.servers": new_topic.address})
+
+        def __getattr__(self, name):
+            assert time.monotonic() < deadline
+            return getattr(self.consumer, name)
+
+        def list_topics(self, topic, timeout):
+            if feed.client.get_offset("events/1") == 1:
+                self.consumer = self.new_consumer
+            metadata = self.consumer.list_topics(topic, timeout=timeout)
+            if feed.client.get_offset("events/0") == 0:
+                del metadata.topics[topic].partitions[1]
+            return metadata
+
+    monkeypatch.setattr(confluent_kafka, "Consumer", ConsumerProxy)
+    monkeypatch.setattr(sys, "argv", ["", *feed.build_arguments(old_topic, "--refresh-interval", "3")])
+    with pytest.raises(SystemExit):
+        runpy.run_path(str(COMMAND[1]), run_name="__main__")
+    assert "the topic has been recreated" in capsys.readouterr().err
+    assert feed.list_items() == [1, 2]
 
 
 def test_feed_has_no_repeats(start_cluster):
