@@ -101,7 +101,7 @@ Task<> Erasure::FindTargets(uint32_t shard, Targets& targets, size_t& range_coun
   const Duration timeout = 4 * rpc_.GetTransferTimeout(byte_count) + request.entries_size() * 100ms;
 
   const auto vectors = co_await rpc_.Call<pb::ErasableVectors>(
-      state_.topology->GetAddress(state_.topology->GetPrimary(shard)), rpc::Method::kFindErasableVectors,
+      state_.topology->GetDestination(state_.topology->GetPrimary(shard)), rpc::Method::kFindErasableVectors,
       request, {timeout, term_.GetStopToken()});
   for (int index = 0; index < vectors.sections_size(); ++index) {
     if (vectors.sections(index).offsets().empty()) continue;
@@ -120,7 +120,7 @@ Task<> Erasure::RewriteSegment(const Target& target) {
   request.mutable_sections()->Assign(target.sections.begin(), target.sections.end());
   request.set_gc_generation(state_.head.gc_generation());
   const auto replacement = co_await rpc_.Call<pb::StoredSegment>(
-      state_.topology->GetAddress(state_.topology->GetPrimary(target.shard)), rpc::Method::kEraseVectors,
+      state_.topology->GetDestination(state_.topology->GetPrimary(target.shard)), rpc::Method::kEraseVectors,
       request, {4 * rpc_.GetTransferTimeout(target.segment.size()), term_.GetStopToken()});
   // The deletion of the old segment would make a shard's load fail, and restart the recovery.
   co_await term_.GetChangeSignal().WaitUntil(

@@ -12,7 +12,8 @@ Task<std::vector<rpc::NodeId>> FindSmallerSide(Runtime& runtime, rpc::Rpc& rpc,
                                                std::stop_token stop) {
   pb::TimeSpeedTestsRequest request;
   request.set_is_ping(true);
-  for (const rpc::NodeId node : topology->GetLiveNodes()) request.add_addresses(topology->GetAddress(node));
+  for (const rpc::NodeId node : topology->GetLiveNodes())
+    *request.add_destinations() = rpc::EncodeDestination(topology->GetDestination(node));
   // The choice between sides of equal size is random, so that a choice that did not help is not repeated
   // forever.
   std::array ends{link.source, link.destination};
@@ -20,7 +21,7 @@ Task<std::vector<rpc::NodeId>> FindSmallerSide(Runtime& runtime, rpc::Rpc& rpc,
 
   std::array<std::vector<rpc::NodeId>, 2> unreachable_nodes;
   co_await CatchError(RunConcurrently(runtime, ends.size(), [&](size_t end) -> Task<> {
-    const auto reply = co_await rpc.Call<pb::TimeSpeedTestsReply>(topology->GetAddress(ends[end]),
+    const auto reply = co_await rpc.Call<pb::TimeSpeedTestsReply>(topology->GetDestination(ends[end]),
                                                                   rpc::Method::kTimeSpeedTests, request,
                                                                   {2 * rpc::kSpeedTestTimeout, stop});
     for (int index = 0; const rpc::NodeId node : topology->GetLiveNodes()) {

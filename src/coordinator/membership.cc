@@ -14,8 +14,8 @@ Membership::Membership(Term& term, ClusterState& state, const PhaseTracker& phas
       state_(state),
       phases_(phases),
       leases_(GetLeaseDuration(failure_timeout_), previous),
-      failed_coordinator_address_(
-          previous.last_head.has_resigned() ? "" : previous.last_head.coordinator_address()) {}
+      failed_coordinator_name_(previous.last_head.has_resigned() ? ""
+                                                                 : previous.last_head.coordinator_name()) {}
 
 void Membership::InheritMembers() {
   const pb::Placement& placement = state_.topology->GetPlacement();
@@ -37,8 +37,31 @@ Membership::NodeRecord& Membership::RegisterProcess(const pb::Member& process) {
   return record = {.member = process, .last_heartbeat = now - failure_timeout_};
 }
 
+// An address is free once its previous user has timed out, left or been quarantined. So a new pod or machine
+// can reuse it, and a process that no call reaches cannot keep it from the one that listens there.
+void Membership::RequireUnusedAddress(NodeRecord& record) {
+  record.address_conflict.clear();
+  if (IsResponsive(record)) return;
+  for (const auto& [name, other] : records_) {
+    if (other.member.peer_address() != record.member.peer_address() || !IsResponsive(other)) continue;
+    CountProbe("duplicate_address_refused");
+    record.address_conflict = fmt::format(
+        "node '{}' cannot join, because member '{}' has its peer address {}: change its --advertise-host or "
+        "--peer-listen",
+        record.member.name(), name, other.member.peer_address());
+    record.address_conflict_time = term_.GetTime();
+    throw Error(ErrorCode::kConflict, "{}", record.address_conflict);
+  }
+}
+
+bool Membership::HasAddressConflict(const NodeRecord& record) const {
+  return !record.address_conflict.empty() &&
+         term_.GetTime() - record.address_conflict_time < failure_timeout_;
+}
+
 void Membership::RecordHeartbeat(const pb::HeartbeatRequest& request) {
   NodeRecord& record = RegisterProcess(request.member());
+  RequireUnusedAddress(record);
   // A node that gets no replies cannot take part in rounds. It is answered, but does not count as heard.
   if (request.is_missing_replies()) return;
   const bool has_changed = !record.is_heard || !IsSendingHeartbeats(record) || request.is_leaving() ||
@@ -55,7 +78,7 @@ void Membership::RecordHeartbeat(const pb::HeartbeatRequest& request) {
       request.corrupt_segment_count();
   if (IsLive(record.member)) {
     if (has_new_corruption) state_.stale_inventories.insert(state_.topology->FindNode(record.member.name()));
-    if (!failed_coordinator_address_.empty()) ShortenPreviousCoordinatorTimeout();
+    if (!failed_coordinator_name_.empty()) ShortenPreviousCoordinatorTimeout();
   }
   // Each wakeup scans all records, so a large cluster relies on the periodic one.
   if (has_changed && (records_.size() <= 64 || request.is_leaving())) term_.GetChangeSignal().NotifyAll();
@@ -64,12 +87,10 @@ void Membership::RecordHeartbeat(const pb::HeartbeatRequest& request) {
 // That node was already silent for a whole lease before the election, so it gets only one more heartbeat
 // interval. After a restart of all nodes no live process is heard, and it keeps the usual timeout.
 void Membership::ShortenPreviousCoordinatorTimeout() {
-  const std::string address = std::exchange(failed_coordinator_address_, {});
-  for (auto& [name, record] : records_) {
-    if (record.is_heard || record.member.peer_address() != address) continue;
-    record.last_heartbeat =
-        std::min(record.last_heartbeat, term_.GetTime() + GetHeartbeatInterval() - failure_timeout_);
-  }
+  const auto entry = records_.find(std::exchange(failed_coordinator_name_, {}));
+  if (entry == records_.end() || entry->second.is_heard) return;
+  Duration& last_heartbeat = entry->second.last_heartbeat;
+  last_heartbeat = std::min(last_heartbeat, term_.GetTime() + GetHeartbeatInterval() - failure_timeout_);
 }
 
 Duration Membership::GetHeartbeatInterval() const {

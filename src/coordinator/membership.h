@@ -20,6 +20,9 @@ class Membership {
     Duration last_heartbeat{};
     Duration link_quarantine_end{};
     bool is_slow = false;
+    // Why the last heartbeat was refused, if another node has the peer address, and when.
+    std::string address_conflict;
+    Duration address_conflict_time{};
     uint64_t corrupt_segment_count = 0;
     pb::NodeStatus usage;
     pb::NodeLoad load;
@@ -29,16 +32,19 @@ class Membership {
 
   // Creates the records of the stored placement's members.
   void InheritMembers();
-  // Throws Error(kTryAgain) while another process with the same name is responsive.
+  // Throws Error(kTryAgain) while another process with the same name is responsive, and Error(kConflict)
+  // while one with the same peer address is.
   void RecordHeartbeat(const pb::HeartbeatRequest& request);
   Duration GetHeartbeatInterval() const;
 
   const std::map<std::string, NodeRecord>& GetRecords() const { return records_; }
   bool IsSendingHeartbeats(const NodeRecord& record) const;
   bool IsQuarantined(const NodeRecord& record) const;
+  // Returns whether the process keeps trying to join with the peer address of another node.
+  bool HasAddressConflict(const NodeRecord& record) const;
   bool IsLive(const pb::Member& process) const;
   bool IsCoordinator(const pb::Member& process) const {
-    return process.peer_address() == state_.head.coordinator_address();
+    return process.incarnation() == state_.head.coordinator_incarnation();
   }
   // Returns whether a drain has removed `process`. A new process with its name joins again.
   bool IsRetired(const pb::Member& process) const;
@@ -89,6 +95,7 @@ class Membership {
  private:
   // Returns the record of `process`, and replaces that of an earlier process with its name.
   NodeRecord& RegisterProcess(const pb::Member& process);
+  void RequireUnusedAddress(NodeRecord& record);
   void ShortenPreviousCoordinatorTimeout();
   bool IsResponsive(const NodeRecord& record) const;
   bool IsMember(const pb::Member& process) const;
@@ -103,7 +110,7 @@ class Membership {
   ReadLeases leases_;
   std::map<std::string, NodeRecord> records_;
   std::map<rpc::NodeId, Duration> eviction_times_;
-  std::string failed_coordinator_address_;  // Cleared once its timeout has been shortened.
+  std::string failed_coordinator_name_;  // Cleared once its timeout has been shortened.
 };
 
 }  // namespace snapknn::coordinator

@@ -23,7 +23,7 @@ ReadLeases::ReadLeases(Duration lease_duration, const PreviousTerm& previous)
 void ReadLeases::InheritLeases(const pb::Placement& placement, Duration now) {
   for (const pb::Member& member : placement.members()) {
     if (member.incarnation() == 0) continue;
-    const bool was_coordinator = member.peer_address() == previous_.last_head.coordinator_address();
+    const bool was_coordinator = member.incarnation() == previous_.last_head.coordinator_incarnation();
     lease_ends_[member.incarnation()] =
         (was_coordinator ? previous_.head_time : now) + AddClockMargin(previous_lease_duration_);
   }

@@ -5,13 +5,11 @@
 namespace snapknn::coordinator {
 namespace {
 
-// The process with incarnation i has the address "i".
 pb::Placement CreatePlacementOf(std::initializer_list<uint64_t> incarnations) {
   pb::Placement placement;
   for (const uint64_t incarnation : incarnations) {
     pb::Member& member = *placement.add_members();
     member.set_incarnation(incarnation);
-    member.set_peer_address(std::to_string(incarnation));
   }
   return placement;
 }
@@ -20,7 +18,7 @@ pb::Placement CreatePlacementOf(std::initializer_list<uint64_t> incarnations) {
 ReadLeases InheritFromFirstProcess(bool has_resigned) {
   PreviousTerm previous{.head_time = 100s};
   previous.last_head.mutable_revision()->set_sequence(9);
-  previous.last_head.set_coordinator_address("1");
+  previous.last_head.set_coordinator_incarnation(1);
   previous.last_head.set_failure_timeout_ms(2000);
   previous.last_head.set_has_resigned(has_resigned);
   ReadLeases leases(2s, previous);

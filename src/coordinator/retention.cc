@@ -137,23 +137,23 @@ std::vector<uint32_t> Retention::ChooseCheckpoints() {
 Task<> Retention::StoreCheckpoints(std::vector<uint32_t> shards) {
   is_storing_ = true;
   std::map<uint32_t, pb::Checkpoint> checkpoints;
-  std::vector<std::string> addresses;
+  std::vector<net::Destination> primaries;
   for (const uint32_t shard : shards) {
     checkpoints[shard].set_shard(shard);
     checkpoints[shard].set_round(state_.head.round().number());
-    const std::string& address = state_.topology->GetAddress(state_.topology->GetPrimary(shard));
-    if (std::ranges::count(addresses, address) == 0) addresses.push_back(address);
+    const net::Destination& primary = state_.topology->GetDestination(state_.topology->GetPrimary(shard));
+    if (std::ranges::count(primaries, primary) == 0) primaries.push_back(primary);
   }
   pb::StepRequest request;
   request.mutable_store_checkpoints();
   steps_.AddHeader(request);
   const rpc::CallOptions options{.stop = steps_.GetStopToken()};
 
-  std::vector<pb::StepReply> replies(addresses.size());
+  std::vector<pb::StepReply> replies(primaries.size());
   std::optional<Error> error =
-      co_await CatchError(RunConcurrently(term_.GetRuntime(), addresses.size(), [&](size_t index) -> Task<> {
+      co_await CatchError(RunConcurrently(term_.GetRuntime(), primaries.size(), [&](size_t index) -> Task<> {
         replies[index] =
-            co_await rpc_.Call<pb::StepReply>(addresses[index], rpc::Method::kRunStep, request, options);
+            co_await rpc_.Call<pb::StepReply>(primaries[index], rpc::Method::kRunStep, request, options);
       }));
   if (!error) {
     error = co_await CatchError(term_.CommitTransaction([&](Transaction& transaction) {

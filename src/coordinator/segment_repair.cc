@@ -23,7 +23,7 @@ Task<> SegmentRepair::FetchInventory(rpc::NodeId node, std::stop_token stop) {
   std::set<storage::SegmentId> unlisted_ids = state.segments.GetHeldSegments(node);
   state.stale_inventories.erase(node);
   Result<pb::Inventory> inventory = co_await CatchError(
-      rpc_.Call<pb::Inventory>(member.peer_address(), rpc::Method::kListSegments, pb::Empty(),
+      rpc_.Call<pb::Inventory>(rpc::GetDestination(member), rpc::Method::kListSegments, pb::Empty(),
                                {20 * term_.GetConfig().failure_timeout, stop}));
   if (!inventory.IsOk() || state_.topology->GetMember(node).incarnation() != member.incarnation()) {
     state.stale_inventories.insert(node);
@@ -159,7 +159,7 @@ std::vector<SegmentRepair::Copy> SegmentRepair::PlanCopies() const {
 Task<> SegmentRepair::CopySegment(const Copy& copy) {
   const pb::Member target = state_.topology->GetMember(copy.target);
   const rpc::CallOptions options{2 * rpc_.GetTransferTimeout(copy.segment.size()), term_.GetStopToken()};
-  co_await rpc_.Call<pb::Empty>(target.peer_address(), rpc::Method::kCopySegment,
+  co_await rpc_.Call<pb::Empty>(rpc::GetDestination(target), rpc::Method::kCopySegment,
                                 state_.segments.LocateSegment(copy.segment), options);
   if (state_.topology->GetMember(copy.target).incarnation() != target.incarnation()) co_return;
   CountProbe("segment_repaired");

@@ -105,13 +105,14 @@ Task<bool> SlowNodeDetector::TestNodes() {
   pb::TimeSpeedTestsRequest request;
   for (const std::string& name : names) {
     const Membership::NodeRecord& record = membership_.GetRecords().at(name);
-    request.add_addresses(record.member.peer_address());
+    *request.add_destinations() = rpc::EncodeDestination(rpc::GetDestination(record.member));
     if (!record.is_slow && !IsSuspect(record)) series_.erase(name);
   }
   last_timing_node_name_ = names.back();
   const rpc::CallOptions options{rpc::kSpeedTestTimeout + failure_timeout_ / 2, term_.GetStopToken()};
-  Result<pb::TimeSpeedTestsReply> reply = co_await CatchError(rpc_.Call<pb::TimeSpeedTestsReply>(
-      *request.addresses().rbegin(), rpc::Method::kTimeSpeedTests, request, options));
+  Result<pb::TimeSpeedTestsReply> reply = co_await CatchError(
+      rpc_.Call<pb::TimeSpeedTestsReply>(rpc::DecodeDestination(*request.destinations().rbegin()),
+                                         rpc::Method::kTimeSpeedTests, request, options));
   if (!reply.IsOk()) {
     RecordFailedCall(start_time);
     co_return false;

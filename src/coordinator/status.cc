@@ -106,6 +106,7 @@ void StatusReporter::DescribeNodes(pb::ClusterStatus& status) const {
     const pb::Member& placed =
         node != rpc::kNoNode ? topology->GetMember(node) : pb::Member::default_instance();
     const bool is_running = record.is_heard && membership_.IsSendingHeartbeats(record);
+    if (membership_.HasAddressConflict(record)) status.add_problems(record.address_conflict);
     if (membership_.IsRetired(record.member)) {
       status.add_drained_nodes(name);
       continue;

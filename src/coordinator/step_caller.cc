@@ -51,7 +51,7 @@ void StepCaller::FailStep(rpc::NodeId node, std::string_view message) {
 
 Task<std::string> StepCaller::CallNode(rpc::NodeId node, rpc::Method method, SharedBytes request) {
   Result<std::string> bytes = co_await CatchError(rpc_.CallBytes(
-      state_.topology->GetAddress(node), method, std::move(request), {.stop = GetStopToken()}));
+      state_.topology->GetDestination(node), method, std::move(request), {.stop = GetStopToken()}));
   if (bytes.IsOk()) co_return std::move(bytes.GetValue());
   if (bytes.GetError().GetCode() == ErrorCode::kUnreachable && !HasEpochEnded())
     failed_links_.push_back({node, node});
@@ -71,7 +71,8 @@ Task<std::vector<std::string>> StepCaller::CallBatch(Batch batch) {
   pb::ForwardStepRequest request;
   request.set_epoch(topology->GetEpoch());
   request.set_step(*batch.request);
-  for (const rpc::NodeId node : batch.nodes) request.add_addresses(topology->GetAddress(node));
+  for (const rpc::NodeId node : batch.nodes)
+    *request.add_destinations() = rpc::EncodeDestination(topology->GetDestination(node));
   auto reply = ParseMessage<pb::ForwardStepReply>(
       co_await CallNode(forwarder, rpc::Method::kForwardStep, ShareBytes(request.SerializeAsString())));
   if (reply.has_failure()) {

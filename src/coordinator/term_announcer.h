@@ -18,7 +18,7 @@ class TermAnnouncer {
   Task<bool> NominateSuccessor();
 
  private:
-  Task<bool> SendAnnouncement(std::string address, pb::TermAnnouncement::Event event);
+  Task<bool> SendAnnouncement(net::Destination destination, pb::TermAnnouncement::Event event);
 
   Runtime& runtime_;
   const ClusterState& state_;

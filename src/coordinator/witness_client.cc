@@ -90,8 +90,9 @@ Task<bool> WitnessClient::SendRecord(std::vector<const pb::Member*> witnesses, s
                                      Duration timeout) {
   std::ranges::stable_partition(
       witnesses, [&](const pb::Member* member) { return preferred_ids_.contains(member->incarnation()); });
-  std::ranges::stable_partition(
-      witnesses, [&](const pb::Member* member) { return member->peer_address() == rpc_.GetOwnAddress(); });
+  std::ranges::stable_partition(witnesses, [&](const pb::Member* member) {
+    return member->incarnation() == rpc_.GetSelf().incarnation;
+  });
 
   const auto replies = std::make_shared<Replies>(Replies{Signal(runtime_)});
   metadata::RecordCommitRequest request;
@@ -100,11 +101,11 @@ Task<bool> WitnessClient::SendRecord(std::vector<const pb::Member*> witnesses, s
     request.set_witness_id(witness.incarnation());
     SpawnTask(
         runtime_,
-        [&rpc = rpc_, replies, timeout, id = witness.incarnation(), address = witness.peer_address(),
+        [&rpc = rpc_, replies, timeout, destination = rpc::GetDestination(witness),
          bytes = ShareBytes(request.SerializeAsString())]() -> Task<> {
-          if ((co_await CatchError(rpc.CallBytes(address, rpc::Method::kRecordCommit, bytes, {timeout})))
+          if ((co_await CatchError(rpc.CallBytes(destination, rpc::Method::kRecordCommit, bytes, {timeout})))
                   .IsOk()) {
-            replies->recorded_ids.insert(id);
+            replies->recorded_ids.insert(destination.incarnation);
           } else {
             ++replies->failure_count;
           }

@@ -29,14 +29,14 @@ TEST(WitnessSetTest, QuorumsOverlapAndEveryMajorityOfTheNodesCanCommit) {
   }
 }
 
-// Delivers each call to the witness whose ID is the address. A witness that is cut off never answers.
+// Delivers each call to the witness whose ID is the incarnation. A witness that is cut off never answers.
 class WitnessTransport : public net::Transport {
  public:
   explicit WitnessTransport(Runtime& runtime) : runtime_(runtime) {}
 
-  CallId StartCall(const std::string& address, net::Channel, uint8_t, SharedBytes request,
+  CallId StartCall(const net::Destination& destination, net::Channel, uint8_t, SharedBytes request,
                    Callback<std::string> callback) override {
-    if (const uint64_t id = std::stoull(address); !cut_ids.contains(id)) {
+    if (const uint64_t id = destination.incarnation; !cut_ids.contains(id)) {
       GetWitness(id).RecordCommit(ParseMessage<metadata::RecordCommitRequest>(*request));
       boost::asio::post(runtime_.GetExecutor(), [callback] { callback(std::string()); });
     }
@@ -44,7 +44,7 @@ class WitnessTransport : public net::Transport {
   }
   void SetHandler(Handler) override {}
   void CancelCall(CallId) override {}
-  void CloseIdleConnections(const std::string&) override {}
+  void CloseIdleConnections(const net::Destination&) override {}
   uint64_t GetSentByteCount() const override { return 0; }
 
   metadata::CommitWitness& GetWitness(uint64_t id) {
@@ -99,7 +99,7 @@ class WitnessClientTest : public testing::Test {
   boost::asio::io_context context_;
   SystemRuntime runtime_{context_, 1};
   WitnessTransport transport_{runtime_};
-  rpc::Rpc rpc_{runtime_, transport_, "coordinator", kTimeout};
+  rpc::Rpc rpc_{runtime_, transport_, {"coordinator"}, kTimeout};
   WitnessClient client_{runtime_, rpc_};
 };
 

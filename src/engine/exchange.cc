@@ -117,7 +117,7 @@ Task<> Outbox::DeliverMessages(Runtime& runtime, rpc::Rpc& rpc, std::stop_token 
     const rpc::NodeId node = nodes[node_index];
     std::vector<SharedBytes>& messages = links_[node].messages;
     const auto send_message = [&](size_t index) -> Task<> {
-      co_await rpc.CallBytes(topology_.GetAddress(node), rpc::Method::kDeliverRows,
+      co_await rpc.CallBytes(topology_.GetDestination(node), rpc::Method::kDeliverRows,
                              std::move(messages[index]), options);
     };
     if (co_await CatchError(RunConcurrently(runtime, messages.size(), send_message, kMessagesPerLink)))

@@ -7,8 +7,12 @@ constexpr uint64_t kHelloMagic = 0x006e6e6b70616e73;
 
 }  // namespace
 
-FrameHeader CreateHello(Channel channel) {
-  return {.call_id = kHelloMagic, .code = static_cast<uint8_t>(channel)};
+Frame CreateHello(Channel channel, const Identity& identity) {
+  std::string payload = EncodeIdentity(identity);
+  const FrameHeader header{.call_id = kHelloMagic,
+                           .payload_size = static_cast<uint32_t>(payload.size()),
+                           .code = static_cast<uint8_t>(channel)};
+  return {header, std::move(payload)};
 }
 
 std::optional<Frame> FrameParser::Parse(std::string_view& input) {
@@ -37,8 +41,7 @@ void FrameParser::ValidateHeader() const {
     throw Error(ErrorCode::kInvalid, "peer protocol version is {}, but this node requires {}", header.version,
                 kPeerProtocolVersion);
   }
-  const bool is_valid_hello =
-      header.type == FrameType::kHello && header.payload_size == 0 && header.code < kChannelCount;
+  const bool is_valid_hello = header.type == FrameType::kHello && header.code < kChannelCount;
   const bool is_valid_error = header.type == FrameType::kError &&
                               header.code >= static_cast<uint8_t>(ErrorCode::kInvalid) &&
                               header.code <= static_cast<uint8_t>(ErrorCode::kStorage);

@@ -1,7 +1,9 @@
 // The peer protocol's wire format: a sequence of frames, each a little-endian header and a payload.
 //
-// The first frame in each direction is a hello. The connecting side then sends requests without waiting, and
-// the accepting side sends replies and errors in any order.
+// The first frame in each direction is a hello. Its payload is an Identity: the connecting side sends that of
+// the process that it expects, and the accepting side its own. Each side compares the two before it takes
+// another frame. The connecting side sends requests without waiting, and the accepting side sends replies and
+// errors in any order.
 #pragma once
 
 #include <cstdint>
@@ -16,7 +18,7 @@ namespace snapknn::net {
 
 // Nodes communicate only if their versions are equal. Raise it for an incompatible change to the frames or to
 // the messages that they carry.
-constexpr uint16_t kPeerProtocolVersion = 3;
+constexpr uint16_t kPeerProtocolVersion = 4;
 
 enum class FrameType : uint8_t { kHello = 0, kRequest = 1, kReply = 2, kError = 3 };
 
@@ -34,7 +36,7 @@ struct Frame {
   std::string payload;  // An error's payload is its message.
 };
 
-FrameHeader CreateHello(Channel channel);
+Frame CreateHello(Channel channel, const Identity& identity);
 
 class FrameParser {
  public:

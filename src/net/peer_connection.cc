@@ -18,16 +18,17 @@ constexpr std::chrono::seconds kIdleKeepAlive{300};
 PeerConnection::PeerConnection(Owner& owner, TlsContext* tls, std::chrono::milliseconds silence_timeout)
     : owner_(owner), tls_(tls), silence_timeout_(silence_timeout) {}
 
-void PeerConnection::Connect(const boost::asio::any_io_executor& executor, const std::string& address,
-                             Channel channel) {
-  address_ = address;
+void PeerConnection::Connect(const boost::asio::any_io_executor& executor, const Identity& own_identity,
+                             const Destination& destination, Channel channel) {
+  destination_ = destination;
+  server_identity_ = GetExpectedIdentity(own_identity, destination);
   channel_ = channel;
   is_outgoing_ = true;
-  SendFrame(CreateHello(channel), std::string());
+  SendHello();
 
   Address target;
   try {
-    target = ParseAddress(address);
+    target = ParseAddress(destination.address);
   } catch (const Error& error) {
     return boost::asio::post(executor, [self = shared_from_this(), error] { self->Close(error.what()); });
   }
@@ -64,15 +65,35 @@ void PeerConnection::ConnectTo(const boost::asio::any_io_executor& executor,
   });
 }
 
-void PeerConnection::Accept(TcpSocket socket) {
+void PeerConnection::Accept(TcpSocket socket, const Identity& own_identity) {
+  server_identity_ = own_identity;
   error_code ignored;
   const tcp::endpoint source = socket.remote_endpoint(ignored);
-  address_ = FormatAddress({source.address().to_string(), source.port()});
+  destination_.address = FormatAddress({source.address().to_string(), source.port()});
   SetSilenceTimeout(socket, silence_timeout_);
   SetKeepAlive(socket, kIdleKeepAlive);
   // Sent at once, so that a peer of another version can report both versions.
-  SendFrame(CreateHello(Channel::kControl), std::string());
+  SendHello();
   Start(std::move(socket), tls_, Socket::Side::kServer);
+}
+
+void PeerConnection::SendHello() {
+  Frame hello = CreateHello(channel_, server_identity_);
+  SendFrame(hello.header, std::move(hello.payload));
+}
+
+void PeerConnection::HandleHello(const Frame& hello) {
+  const Identity identity = DecodeIdentity(hello.payload);
+  if (is_outgoing_) {
+    if (const auto mismatch = FindIdentityMismatch(server_identity_, identity)) return Close(*mismatch);
+  } else {
+    // This follows every restart, so it is not logged. The caller reports it once it has read this side's
+    // hello.
+    if (FindIdentityMismatch(identity, server_identity_)) return CloseAfterReplies();
+    channel_ = static_cast<Channel>(hello.header.code);
+  }
+  has_received_hello_ = true;
+  if (channel_ == Channel::kBackground) LimitSendBuffer(GetTcpSocket());
 }
 
 void PeerConnection::SetAwaitingReply(bool is_awaiting) {
@@ -81,25 +102,25 @@ void PeerConnection::SetAwaitingReply(bool is_awaiting) {
 }
 
 bool PeerConnection::ConsumeInput(std::string_view& input) {
-  while (!input.empty() && !IsClosed()) {
+  while (!input.empty() && !IsClosed() && !IsClosing()) {
     std::optional<Frame> frame;
     try {
       frame = parser_.Parse(input);
+      if (frame && frame->header.type == FrameType::kHello) {
+        HandleHello(*frame);
+        continue;
+      }
     } catch (const Error& error) {
       if (is_outgoing_ || has_received_hello_) {
         Close(error.what());
       } else {
-        spdlog::warn("refused the peer connection from {}: {}", address_, error.what());
+        spdlog::warn("refused the peer connection from {}: {}", destination_.address, error.what());
         CloseAfterReplies();
       }
       break;
     }
     if (!frame) break;
-    if (frame->header.type == FrameType::kHello) {
-      has_received_hello_ = true;
-      if (!is_outgoing_) channel_ = static_cast<Channel>(frame->header.code);
-      if (channel_ == Channel::kBackground) LimitSendBuffer(GetTcpSocket());
-    } else if ((frame->header.type == FrameType::kRequest) == is_outgoing_) {
+    if ((frame->header.type == FrameType::kRequest) == is_outgoing_) {
       Close("received a frame of the opposite direction");
     } else {
       owner_.HandleFrame(*this, std::move(*frame));

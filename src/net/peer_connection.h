@@ -16,7 +16,7 @@ class PeerConnection : public Connection {
   class Owner {
    public:
     virtual ~Owner() = default;
-    // Receives every frame after the hello.
+    // Receives every frame after a hello that has passed the identity check.
     virtual void HandleFrame(PeerConnection& connection, Frame frame) = 0;
     virtual void HandleClose(PeerConnection& connection, std::string_view reason) = 0;
   };
@@ -25,8 +25,9 @@ class PeerConnection : public Connection {
   PeerConnection(Owner& owner, TlsContext* tls, std::chrono::milliseconds silence_timeout);
 
   // Call one of these two, once. Connect never calls the owner inside the call.
-  void Connect(const boost::asio::any_io_executor& executor, const std::string& address, Channel channel);
-  void Accept(TcpSocket socket);
+  void Connect(const boost::asio::any_io_executor& executor, const Identity& own_identity,
+               const Destination& destination, Channel channel);
+  void Accept(TcpSocket socket, const Identity& own_identity);
 
   // `payload` is a std::string or SharedBytes of header.payload_size bytes.
   template <typename Payload>
@@ -40,8 +41,8 @@ class PeerConnection : public Connection {
   // Otherwise probes are rare, since a cluster has very many idle connections.
   void SetAwaitingReply(bool is_awaiting);
 
-  // The peer's listen address if this side connected, and otherwise its source address.
-  const std::string& GetAddress() const { return address_; }
+  // If the peer connected, this has only its source address.
+  const Destination& GetDestination() const { return destination_; }
   Channel GetChannel() const { return channel_; }
   bool IsOutgoing() const { return is_outgoing_; }
   bool HasReceivedHello() const { return has_received_hello_; }
@@ -50,6 +51,9 @@ class PeerConnection : public Connection {
   bool ConsumeInput(std::string_view& input) override;
   std::span<char> GetPayloadSpace() override { return parser_.GetPayloadSpace(); }
   void HandleClose(std::string_view reason) override { owner_.HandleClose(*this, reason); }
+  void SendHello();
+  // Throws Error(kInvalid) for a malformed hello.
+  void HandleHello(const Frame& hello);
   // Tries `endpoints` from first to last.
   void ConnectTo(const boost::asio::any_io_executor& executor,
                  std::list<boost::asio::ip::tcp::endpoint> endpoints);
@@ -57,7 +61,8 @@ class PeerConnection : public Connection {
   Owner& owner_;
   TlsContext* tls_;
   std::chrono::milliseconds silence_timeout_;
-  std::string address_;
+  Destination destination_;
+  Identity server_identity_;  // Of the accepting side, as this side sends it in its hello.
   FrameParser parser_;
   Channel channel_ = Channel::kControl;
   bool is_outgoing_ = false;

@@ -18,7 +18,7 @@ TcpTransport::TcpTransport(Runtime& runtime, TcpTransportOptions options)
     : runtime_(runtime),
       options_(std::move(options)),
       listener_(runtime.GetExecutor(), options_.listen_address, [this](TcpSocket socket) {
-        std::shared_ptr(AddPeer().connection)->Accept(std::move(socket));
+        std::shared_ptr(AddPeer().connection)->Accept(std::move(socket), GetIdentity());
       }) {
   SweepConnections();
 }
@@ -28,7 +28,7 @@ TcpTransport::~TcpTransport() {
   for (const auto& [key, peer] : peers_) peer.connection->CloseSilently();
 }
 
-Transport::CallId TcpTransport::StartCall(const std::string& address, Channel channel, uint8_t method,
+Transport::CallId TcpTransport::StartCall(const Destination& destination, Channel channel, uint8_t method,
                                           SharedBytes request, Callback<std::string> callback) {
   const CallId call = ++last_call_;
   const size_t size = request->size();
@@ -39,10 +39,10 @@ Transport::CallId TcpTransport::StartCall(const std::string& address, Channel ch
     });
     return call;
   }
-  Peer*& peer = outgoing_peers_[static_cast<size_t>(channel)][address];
+  Peer*& peer = outgoing_peers_[static_cast<size_t>(channel)][destination];
   if (peer == nullptr) {
     peer = &AddPeer();
-    peer->connection->Connect(runtime_.GetExecutor(), address, channel);
+    peer->connection->Connect(runtime_.GetExecutor(), GetIdentity(), destination, channel);
   }
   ++peer->pending_call_count;
   peer->idle_time = 0s;
@@ -56,9 +56,9 @@ Transport::CallId TcpTransport::StartCall(const std::string& address, Channel ch
   return call;
 }
 
-void TcpTransport::CloseIdleConnections(const std::string& address) {
+void TcpTransport::CloseIdleConnections(const Destination& destination) {
   for (const auto& peers : outgoing_peers_) {
-    const auto entry = peers.find(address);
+    const auto entry = peers.find(destination);
     if (entry != peers.end() && entry->second->pending_call_count == 0)
       entry->second->connection->Close("idle");
   }
@@ -101,10 +101,11 @@ void TcpTransport::HandleClose(PeerConnection& connection, std::string_view reas
   closed_byte_count_ += connection.GetTransferredByteCount();
   if (!connection.IsOutgoing()) return;
   // Erased first, so that a callback that retries opens a new connection.
-  outgoing_peers_[static_cast<size_t>(connection.GetChannel())].erase(connection.GetAddress());
+  outgoing_peers_[static_cast<size_t>(connection.GetChannel())].erase(connection.GetDestination());
   if (node.mapped().pending_call_count == 0) return;
 
-  const Error error(ErrorCode::kUnreachable, "connection to {} failed: {}", connection.GetAddress(), reason);
+  const Error error(ErrorCode::kUnreachable, "connection to {} failed: {}",
+                    connection.GetDestination().address, reason);
   spdlog::debug("{}", error.what());
   std::vector<CallId> failed_calls;
   for (auto& [call, pending] : calls_) {

@@ -1,4 +1,4 @@
-// The Transport of a real process: one lazily opened TCP connection per peer address and channel.
+// The Transport of a real process: one lazily opened TCP connection per destination and channel.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -35,10 +35,10 @@ class TcpTransport : public Transport, private PeerConnection::Owner {
   ~TcpTransport() override;
 
   void SetHandler(Handler handler) override { handler_ = std::move(handler); }
-  CallId StartCall(const std::string& address, Channel channel, uint8_t method, SharedBytes request,
+  CallId StartCall(const Destination& destination, Channel channel, uint8_t method, SharedBytes request,
                    Callback<std::string> callback) override;
   void CancelCall(CallId call) override { TakeCallback(call); }
-  void CloseIdleConnections(const std::string& address) override;
+  void CloseIdleConnections(const Destination& destination) override;
   uint64_t GetSentByteCount() const override { return sent_byte_count_; }
   uint64_t GetTransferredByteCount() const override;
 
@@ -71,7 +71,7 @@ class TcpTransport : public Transport, private PeerConnection::Owner {
   Listener listener_;
   Handler handler_;
   absl::node_hash_map<const PeerConnection*, Peer> peers_;
-  std::array<absl::flat_hash_map<std::string, Peer*>, kChannelCount> outgoing_peers_;  // Keyed by address.
+  std::array<absl::flat_hash_map<Destination, Peer*>, kChannelCount> outgoing_peers_;
   absl::flat_hash_map<CallId, PendingCall> calls_;
   CallId last_call_ = 0;
   uint64_t sent_byte_count_ = 0;

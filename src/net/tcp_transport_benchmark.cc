@@ -14,11 +14,11 @@ void SendRequests(benchmark::State& state) {
   TcpTransport receiver(runtime, {.listen_address = {"127.0.0.1", 0}});
   receiver.SetHandler(
       [](uint8_t, const std::string&, const Callback<std::string>& reply) { reply(std::string()); });
-  const std::string address = FormatAddress({"127.0.0.1", receiver.GetPort()});
+  const Destination destination{FormatAddress({"127.0.0.1", receiver.GetPort()})};
   const SharedBytes request = ShareBytes(std::string(state.range(0), 'x'));
   for (auto _ : state) {
     bool is_answered = false;
-    sender.StartCall(address, Channel::kBulk, 0, request, [&](Result<std::string> reply) {
+    sender.StartCall(destination, Channel::kBulk, 0, request, [&](Result<std::string> reply) {
       SNAPKNN_CHECK(reply.IsOk());
       is_answered = true;
     });

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <boost/asio/write.hpp>
 #include <cstdlib>
 
 #include "base/system_runtime.h"
@@ -44,6 +45,7 @@ class TcpTransportTest : public testing::TestWithParam<bool> {
     options.sweep_interval = 5ms;
     if (options.tls == nullptr && GetParam()) options.tls = &tls;
     auto transport = std::make_unique<TcpTransport>(runtime, options);
+    transport->SetIdentity({.cluster_id = 1, .name = "node", .incarnation = 7});
     transport->SetHandler([this](uint8_t method, std::string request, Callback<std::string> reply) {
       ++request_count;
       if (method == kEcho) return reply(std::move(request));
@@ -57,7 +59,7 @@ class TcpTransportTest : public testing::TestWithParam<bool> {
     while (!predicate()) context.run_one();
   }
 
-  Result<std::string> Call(const std::string& target, uint8_t method, std::string request,
+  Result<std::string> Call(const Destination& target, uint8_t method, std::string request,
                            Channel channel = Channel::kBulk) {
     std::optional<Result<std::string>> result;
     client->StartCall(target, channel, method, ShareBytes(std::move(request)),
@@ -67,7 +69,7 @@ class TcpTransportTest : public testing::TestWithParam<bool> {
     return std::move(*result);
   }
 
-  static std::string GetAddress(uint16_t port) { return FormatAddress({"127.0.0.1", port}); }
+  static Destination GetDestination(uint16_t port) { return {FormatAddress({"127.0.0.1", port}), "node", 7}; }
 
   TlsContext tls = CreateTestTlsContext();
   asio::io_context context;
@@ -76,7 +78,7 @@ class TcpTransportTest : public testing::TestWithParam<bool> {
   std::vector<Callback<std::string>> deferred_replies;
   std::unique_ptr<TcpTransport> client = CreateTransport();
   std::unique_ptr<TcpTransport> server = CreateTransport();
-  const std::string address = GetAddress(server->GetPort());
+  const Destination destination = GetDestination(server->GetPort());
 };
 
 TEST_P(TcpTransportTest, EchoesConcurrentCallsOfMixedSizes) {
@@ -84,7 +86,7 @@ TEST_P(TcpTransportTest, EchoesConcurrentCallsOfMixedSizes) {
   size_t pending_count = 0;
   for (size_t index = 0; index < 2000; ++index, ++pending_count) {
     const SharedBytes request = ShareBytes(CreatePayload(index < sizes.size() ? sizes[index] : index * 7));
-    client->StartCall(address, Channel::kBulk, kEcho, request, [&, request](Result<std::string> reply) {
+    client->StartCall(destination, Channel::kBulk, kEcho, request, [&, request](Result<std::string> reply) {
       EXPECT_TRUE(reply.GetValue() == *request) << request->size();
       --pending_count;
     });
@@ -94,68 +96,94 @@ TEST_P(TcpTransportTest, EchoesConcurrentCallsOfMixedSizes) {
 }
 
 TEST_P(TcpTransportTest, DeliversErrors) {
-  const Result<std::string> result = Call(address, kFail, "text with {braces}");
+  const Result<std::string> result = Call(destination, kFail, "text with {braces}");
   EXPECT_EQ(result.GetError().GetCode(), ErrorCode::kGone);
   EXPECT_STREQ(result.GetError().what(), "text with {braces}");
 }
 
 TEST_P(TcpTransportTest, CountsBytesExceptLookups) {
-  Call(address, kEcho, "12345", Channel::kControl);
-  Call(address, kEcho, "12345", Channel::kLookup);
+  Call(destination, kEcho, "12345", Channel::kControl);
+  Call(destination, kEcho, "12345", Channel::kLookup);
   EXPECT_EQ(client->GetSentByteCount(), sizeof(FrameHeader) + 5);
   EXPECT_EQ(server->GetSentByteCount(), sizeof(FrameHeader) + 5);
   EXPECT_EQ(client->GetConnectionCount(), 2);
 }
 
 TEST_P(TcpTransportTest, CancelledCallHasNoCallback) {
-  client->CancelCall(client->StartCall(address, Channel::kBulk, kEcho, ShareBytes(""),
+  client->CancelCall(client->StartCall(destination, Channel::kBulk, kEcho, ShareBytes(""),
                                        [](const Result<std::string>&) { ADD_FAILURE(); }));
-  EXPECT_EQ(Call(address, kEcho, "next").GetValue(), "next");
+  EXPECT_EQ(Call(destination, kEcho, "next").GetValue(), "next");
 }
 
 TEST_P(TcpTransportTest, FailsPendingCallsAndReconnectsAfterARestart) {
   std::optional<ErrorCode> code;
-  client->StartCall(address, Channel::kBulk, kDefer, ShareBytes(""),
+  client->StartCall(destination, Channel::kBulk, kDefer, ShareBytes(""),
                     [&](const Result<std::string>& result) { code = result.GetError().GetCode(); });
   RunUntil([&] { return !deferred_replies.empty(); });
   server.reset();
   deferred_replies[0](std::string("after the close"));
   RunUntil([&] { return code.has_value(); });
   EXPECT_EQ(code, ErrorCode::kUnreachable);
-  EXPECT_THAT(Call(address, kEcho, "").GetError().what(), HasSubstr("refused"));
+  EXPECT_THAT(Call(destination, kEcho, "").GetError().what(), HasSubstr("refused"));
 
-  server = CreateTransport({.listen_address = ParseAddress(address)});
-  EXPECT_EQ(Call(address, kEcho, "again").GetValue(), "again");
+  server = CreateTransport({.listen_address = ParseAddress(destination.address)});
+  EXPECT_EQ(Call(destination, kEcho, "again").GetValue(), "again");
+}
+
+TEST_P(TcpTransportTest, DeliversNoRequestToAnotherProcess) {
+  const std::vector<std::pair<Identity, std::string>> cases{
+      {{2, "node", 7}, "node 'node' of cluster 0000000000000002 answers there"},
+      {{0, "node", 7}, "has not read the metadata yet"},
+      {{1, "other", 7}, "node 'other' answers there, not node 'node'"},
+      {{1, "node", 8}, "another process of node 'node'"}};
+  for (const auto& [identity, message] : cases) {
+    server->SetIdentity(identity);
+    for (const size_t size : {0, 4 << 20}) {
+      const Result<std::string> result = Call(destination, kEcho, CreatePayload(size));
+      ASSERT_FALSE(result.IsOk());
+      EXPECT_EQ(result.GetError().GetCode(), ErrorCode::kUnreachable);
+      EXPECT_THAT(result.GetError().what(), HasSubstr(message));
+    }
+  }
+  RunUntil([&] { return server->GetConnectionCount() == 0; });
+  EXPECT_EQ(request_count, 0);
+}
+
+TEST_P(TcpTransportTest, SharesNoConnectionBetweenTwoDestinationsWithOneAddress) {
+  EXPECT_TRUE(Call(destination, kEcho, "").IsOk());
+  EXPECT_FALSE(Call({destination.address, "other", 9}, kEcho, "").IsOk());
+  EXPECT_TRUE(Call(destination, kEcho, "").IsOk());
+  EXPECT_EQ(request_count, 2);
 }
 
 TEST_P(TcpTransportTest, ResolvesNamesAndReportsBadAddresses) {
-  EXPECT_EQ(Call(FormatAddress({"localhost", server->GetPort()}), kEcho, "a").GetValue(), "a");
-  EXPECT_EQ(Call("no port", kEcho, "").GetError().GetCode(), ErrorCode::kUnreachable);
+  EXPECT_EQ(Call({FormatAddress({"localhost", server->GetPort()}), "node", 7}, kEcho, "a").GetValue(), "a");
+  EXPECT_EQ(Call({"no port"}, kEcho, "").GetError().GetCode(), ErrorCode::kUnreachable);
 }
 
 TEST_P(TcpTransportTest, ClosesOnlyIdleConnections) {
   client = CreateTransport({.idle_timeout = 10ms});
-  client->StartCall(address, Channel::kControl, kDefer, ShareBytes(""),
+  client->StartCall(destination, Channel::kControl, kDefer, ShareBytes(""),
                     [](const Result<std::string>&) { ADD_FAILURE(); });
-  Call(address, kEcho, "");
+  Call(destination, kEcho, "");
   RunUntil([&] { return client->GetConnectionCount() == 1 && server->GetConnectionCount() == 1; });
-  EXPECT_EQ(Call(address, kEcho, "again").GetValue(), "again");
+  EXPECT_EQ(Call(destination, kEcho, "again").GetValue(), "again");
 }
 
 TEST_P(TcpTransportTest, CloseIdleConnectionsKeepsPendingCalls) {
-  client->StartCall(address, Channel::kControl, kDefer, ShareBytes(""),
+  client->StartCall(destination, Channel::kControl, kDefer, ShareBytes(""),
                     [](const Result<std::string>&) { ADD_FAILURE(); });
-  Call(address, kEcho, "");
-  Call(address, kEcho, "", Channel::kLookup);
-  client->CloseIdleConnections(address);
+  Call(destination, kEcho, "");
+  Call(destination, kEcho, "", Channel::kLookup);
+  client->CloseIdleConnections(destination);
   EXPECT_EQ(client->GetConnectionCount(), 1);
-  EXPECT_EQ(Call(address, kEcho, "again").GetValue(), "again");
+  EXPECT_EQ(Call(destination, kEcho, "again").GetValue(), "again");
 }
 
 TEST_P(TcpTransportTest, TimesOutOnAPeerThatNeverAnswers) {
   client = CreateTransport({.handshake_timeout = 20ms});
   const asio::ip::tcp::acceptor silent(context, {asio::ip::address_v4::loopback(), 0});
-  EXPECT_THAT(Call(GetAddress(silent.local_endpoint().port()), kEcho, "").GetError().what(),
+  EXPECT_THAT(Call(GetDestination(silent.local_endpoint().port()), kEcho, "").GetError().what(),
               HasSubstr("handshake timed out"));
 }
 
@@ -163,7 +191,7 @@ TEST_P(TcpTransportTest, RefusesACertificateOfAnotherAuthority) {
   TlsContext other_tls = CreateTestTlsContext();
   SSL_CTX_set_verify(other_tls.native_handle(), SSL_VERIFY_NONE, nullptr);
   client = CreateTransport({.tls = &other_tls});
-  EXPECT_EQ(Call(address, kEcho, "").GetError().GetCode(), ErrorCode::kUnreachable);
+  EXPECT_EQ(Call(destination, kEcho, "").GetError().GetCode(), ErrorCode::kUnreachable);
   EXPECT_EQ(request_count, 0);
   client.reset();
 }
@@ -181,8 +209,28 @@ std::string GetParseError(const std::vector<FrameHeader>& headers) {
   return "";
 }
 
+// A request that arrives together with the hello must not reach the handler, whatever the caller does next.
+using PlaintextTransportTest = TcpTransportTest;
+
+TEST_P(PlaintextTransportTest, IgnoresTheRequestsBehindAHelloForAnotherProcess) {
+  const Frame hello = CreateHello(Channel::kBulk, {1, "node", 8});
+  std::string bytes;
+  AppendValue(bytes, hello.header);
+  bytes += hello.payload;
+  AppendValue(bytes, FrameHeader{.call_id = 1, .type = FrameType::kRequest, .code = kEcho});
+  TcpSocket socket(context);
+  socket.connect({asio::ip::address_v4::loopback(), server->GetPort()});
+  asio::write(socket, asio::buffer(bytes));
+  socket.shutdown(TcpSocket::shutdown_send);
+  RunUntil([&] { return server->GetTransferredByteCount() > 0 && server->GetConnectionCount() == 0; });
+  EXPECT_EQ(request_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Plaintext, PlaintextTransportTest, testing::Values(false));
+
 TEST(FrameParserTest, RefusesBadHeaders) {
-  const FrameHeader hello = CreateHello(Channel::kBulk);
+  FrameHeader hello = CreateHello(Channel::kBulk, {}).header;
+  hello.payload_size = 0;
   FrameHeader newer_hello = hello;
   newer_hello.version = 999;
   EXPECT_EQ(GetParseError({hello, {.type = FrameType::kRequest}}), "");

@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "base/result.h"
+#include "net/identity.h"
 
 namespace snapknn::net {
 
@@ -28,21 +29,29 @@ class Transport {
 
   virtual void SetHandler(Handler handler) = 0;
 
-  // Delivers `request` at most once to the handler at `address` ("host:port", never this node's own). Calls
-  // may be reordered. The callback gets Error(kUnreachable) if the connection fails. There is no timeout.
-  virtual CallId StartCall(const std::string& address, Channel channel, uint8_t method, SharedBytes request,
-                           Callback<std::string> callback) = 0;
+  // The handler receives only the calls that are meant for `identity`.
+  void SetIdentity(Identity identity) { identity_ = std::move(identity); }
+  const Identity& GetIdentity() const { return identity_; }
+
+  // Delivers `request` at most once to the handler of `destination`, and to no other. Calls may be reordered.
+  // The callback gets Error(kUnreachable) if the connection fails or leads to another process. There is no
+  // timeout.
+  virtual CallId StartCall(const Destination& destination, Channel channel, uint8_t method,
+                           SharedBytes request, Callback<std::string> callback) = 0;
 
   // After this call the callback does not run. Ignores a completed call.
   virtual void CancelCall(CallId call) = 0;
 
-  // Closes the connections to `address` that have no pending call.
-  virtual void CloseIdleConnections(const std::string& address) = 0;
+  // Closes the connections to `destination` that have no pending call.
+  virtual void CloseIdleConnections(const Destination& destination) = 0;
 
   // Returns the bytes of requests and replies sent so far, framing included and Channel::kLookup excluded.
   virtual uint64_t GetSentByteCount() const = 0;
   // Returns the bytes that have passed this node's sockets so far, in both directions and on all channels.
   virtual uint64_t GetTransferredByteCount() const { return GetSentByteCount(); }
+
+ private:
+  Identity identity_;
 };
 
 }  // namespace snapknn::net

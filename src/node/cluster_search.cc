@@ -43,7 +43,7 @@ Task<std::vector<Subject>> ReadSubjects(const ClusterSearchContext& context,
       subject.set_is_item(requests[index].subject == SearchRequest::Subject::kItem);
     }
     auto reply = co_await context.rpc.Call<pb::SearchSubjectsReply>(
-        topology.GetAddress(primary), rpc::Method::kReadSearchSubjects, request, GetCallOptions(context));
+        topology.GetDestination(primary), rpc::Method::kReadSearchSubjects, request, GetCallOptions(context));
     SNAPKNN_CHECK(reply.subjects_size() == std::ssize(indices));
     for (int row = 0; row < reply.subjects_size(); ++row)
       subjects[indices[row]] = std::move(*reply.mutable_subjects(row));
@@ -103,7 +103,7 @@ Task<> SearchNode(const ClusterSearchContext& context, SearchQuery::Pass pass, r
   }
   if (sent_queries.empty()) co_return;
   const auto reply = co_await context.rpc.Call<pb::SearchItemsReply>(
-      context.topology->GetAddress(node), rpc::Method::kSearchItems, request, GetCallOptions(context));
+      context.topology->GetDestination(node), rpc::Method::kSearchItems, request, GetCallOptions(context));
   SNAPKNN_CHECK(reply.neighbors_size() == request.queries_size());
   for (int index = 0; index < reply.neighbors_size(); ++index)
     sent_queries[index]->AddAnswer(pass, CopyArray<Neighbor>(reply.neighbors(index)));

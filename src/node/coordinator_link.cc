@@ -29,23 +29,23 @@ CoordinatorLink::CoordinatorLink(const NodeOptions& options, NodeEnvironment env
   member.set_endpoint(options.endpoint);
   member.set_http_endpoint(options.http_endpoint);
   member.set_failure_domain(options.failure_domain);
-  member.set_incarnation(runtime_.GetRandom() | 1);
+  member.set_incarnation(rpc_.GetSelf().incarnation);
   coordinator::ServeWitness(rpc_, environment.metadata.GetWitness(), member.incarnation());
   *heartbeat_.mutable_schema() = coordinator::CreateSchema(options.config);
 }
 
-void CoordinatorLink::ConnectTo(const std::string& address) {
-  if (std::exchange(address_, address) != address) {
+void CoordinatorLink::ConnectTo(const net::Destination& coordinator) {
+  if (std::exchange(coordinator_, coordinator) != coordinator) {
     last_reply_time_ = runtime_.GetMonotonicTime();
-    std::exchange(address_stop_, {}).request_stop();
+    std::exchange(coordinator_stop_, {}).request_stop();
   }
   is_heartbeat_requested_ = true;
   heartbeat_due_.NotifyAll();
 }
 
-void CoordinatorLink::BeginHandover(const std::string& address) {
-  if (address != address_) return;
-  resigning_address_ = address;
+void CoordinatorLink::BeginHandover(const net::Destination& coordinator) {
+  if (coordinator != coordinator_) return;
+  resigning_coordinator_ = coordinator;
   handover_end_ = runtime_.GetMonotonicTime() + failure_timeout_ / 3;
   changed_.NotifyAll();
 }
@@ -81,12 +81,12 @@ Task<std::string> CoordinatorLink::CallBytes(rpc::Method method, const google::p
 
 Task<std::string> CoordinatorLink::SendCall(rpc::Method method, SharedBytes request,
                                             rpc::CallOptions options) {
-  if (address_.empty()) throw Error(ErrorCode::kTryAgain, "{}", GetLastFailure());
+  if (coordinator_.address.empty()) throw Error(ErrorCode::kTryAgain, "{}", GetLastFailure());
   std::stop_source stop;
-  const std::stop_callback on_address_change(address_stop_.get_token(), [&] { stop.request_stop(); });
+  const std::stop_callback on_coordinator_change(coordinator_stop_.get_token(), [&] { stop.request_stop(); });
   const std::stop_callback on_caller_stop(options.stop, [&] { stop.request_stop(); });
   Result<std::string> reply = co_await CatchError(
-      rpc_.CallBytes(address_, method, std::move(request), {options.timeout, stop.get_token()}));
+      rpc_.CallBytes(coordinator_, method, std::move(request), {options.timeout, stop.get_token()}));
   if (!reply.IsOk() && !election_failure_.empty())
     throw Error(reply.GetError().GetCode(), "{}", election_failure_);
   co_return std::move(reply.GetValue());
@@ -146,7 +146,7 @@ Task<> CoordinatorLink::SendHeartbeat() {
 }
 
 Task<bool> CoordinatorLink::RunHeartbeat() {
-  const std::string address = address_;
+  const net::Destination coordinator = coordinator_;
   const size_t refresh_count = refresh_callbacks_.size();
   const Runtime::TimerId timer = runtime_.StartTimer(interval_ / 2, [this] {
     is_heartbeat_late_ = true;
@@ -157,13 +157,15 @@ Task<bool> CoordinatorLink::RunHeartbeat() {
   is_heartbeat_late_ = false;
   if (error && error->GetCode() == ErrorCode::kInvalid) throw Error(*error);
   if (!error || error->GetCode() != ErrorCode::kUnreachable) last_reply_time_ = runtime_.GetMonotonicTime();
+  if (!error || error->GetCode() == ErrorCode::kConflict) has_address_conflict_ = error.has_value();
   if (IsInHandover()) {
     if (error) co_return false;
-    if (address != resigning_address_) handover_end_ = {};
+    if (coordinator != resigning_coordinator_) handover_end_ = {};
     changed_.NotifyAll();
   }
   if (error && std::exchange(heartbeat_failure_, error->what()) != error->what())
-    spdlog::info("no coordinator: {}", error->what());
+    spdlog::log(has_address_conflict_ ? spdlog::level::warn : spdlog::level::info, "no coordinator: {}",
+                error->what());
   if (std::exchange(is_connected_, !error) != !error) changed_.NotifyAll();
 
   // A reply serves only the refreshes from before its request. A failure fails all of them, since later ones

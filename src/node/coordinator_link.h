@@ -19,12 +19,12 @@ class CoordinatorLink {
   // Gives up the lease and asks the coordinator to continue without this node.
   Task<> LeaveCluster();
 
-  const std::string& GetAddress() const { return address_; }
-  // Cancels the calls to any other address, and sends a heartbeat at once.
-  void ConnectTo(const std::string& address);
-  // Holds new calls and refreshes until a coordinator other than `address` answers, or a short timeout
+  const net::Destination& GetCoordinator() const { return coordinator_; }
+  // Cancels the calls to any other process, and sends a heartbeat at once.
+  void ConnectTo(const net::Destination& coordinator);
+  // Holds new calls and refreshes until another process than `coordinator` answers, or a short timeout
   // passes.
-  void BeginHandover(const std::string& address);
+  void BeginHandover(const net::Destination& coordinator);
   bool IsInHandover() const { return runtime_.GetMonotonicTime() < handover_end_; }
 
   // Returns whether the last heartbeat was answered.
@@ -34,6 +34,8 @@ class CoordinatorLink {
   bool IsCoordinatorInDoubt() const { return !is_connected_ || is_heartbeat_late_ || IsInHandover(); }
   // Returns whether the coordinator has found this node to be far slower than its peers.
   bool IsSlow() const { return heartbeat_.is_slow(); }
+  // Returns whether the last answer of a coordinator was that another node has this peer address.
+  bool HasAddressConflict() const { return has_address_conflict_; }
   // The signal is notified when IsConnected changes, or IsCoordinatorInDoubt becomes true.
   Signal& GetChangeSignal() { return changed_; }
   // Returns why this node has no coordinator.
@@ -95,12 +97,13 @@ class CoordinatorLink {
   LoadMeter load_meter_;
   std::function<void(pb::NodeStatus&)> usage_reporter_;
 
-  std::string address_;
-  std::stop_source address_stop_;  // Cancels the calls to a former coordinator.
+  net::Destination coordinator_;
+  std::stop_source coordinator_stop_;  // Cancels the calls to a former coordinator.
   bool is_connected_ = false;
+  bool has_address_conflict_ = false;
   bool is_heartbeat_late_ = false;
   bool is_heartbeat_requested_ = false;
-  std::string resigning_address_;
+  net::Destination resigning_coordinator_;
   Duration handover_end_{};
   std::string heartbeat_failure_ = "no coordinator is known yet";
   std::string election_failure_;

@@ -37,7 +37,7 @@ Election::Election(coordinator::CoordinatorDependencies dependencies, Coordinato
 
 std::shared_ptr<coordinator::Coordinator> Election::GetCoordinator() const {
   if (!coordinator_)
-    throw Error(ErrorCode::kTryAgain, "{} is not the coordinator", dependencies_.rpc.GetOwnAddress());
+    throw Error(ErrorCode::kTryAgain, "{} is not the coordinator", dependencies_.rpc.GetSelf().address);
   return coordinator_;
 }
 
@@ -47,9 +47,9 @@ void Election::HandleAnnouncement(const pb::TermAnnouncement& announcement) {
   // A coordinator does not watch the head, so nothing would correct a delayed announcement of its
   // predecessor.
   if (announcement.renewal_count() < own_term_renewal_count_) return;
-  if (announcement.event() == pb::TermAnnouncement::ELECTED)
-    return link_.ConnectTo(announcement.coordinator_address());
-  link_.BeginHandover(announcement.coordinator_address());
+  const net::Destination coordinator = rpc::DecodeDestination(announcement.coordinator());
+  if (announcement.event() == pb::TermAnnouncement::ELECTED) return link_.ConnectTo(coordinator);
+  link_.BeginHandover(coordinator);
   if (announcement.event() != pb::TermAnnouncement::RESIGNED) return;
   if (is_stopped_) throw Error(ErrorCode::kTryAgain, "the node is shutting down");
   is_nominated_ = true;
@@ -77,12 +77,13 @@ void Election::BindToCluster(const pb::Head& head) {
                 head.format_version(), coordinator::kMetadataFormatVersion);
   }
   directory_.BindToCluster(head.revision().cluster_id(), dependencies_.revision_file.GetRevision());
+  dependencies_.rpc.SetClusterId(head.revision().cluster_id());
 }
 
 Task<> Election::WatchHead() {
   Runtime& runtime = dependencies_.runtime;
   const uint64_t seen_sequence = dependencies_.revision_file.GetRevision().sequence();
-  const std::string old_address = link_.GetAddress();
+  const net::Destination old_coordinator = link_.GetCoordinator();
   std::string bytes = co_await dependencies_.metadata.ReadHead();
   const auto head = ParseMessage<pb::Head>(bytes);
   if (!bytes.empty()) BindToCluster(head);
@@ -90,11 +91,12 @@ Task<> Election::WatchHead() {
     head_bytes_ = std::move(bytes);
     head_time_ = runtime.GetMonotonicTime();
   }
-  // An address that was announced during the read may be newer than the head.
-  const bool is_new_address =
-      !head_bytes_->empty() && head.coordinator_address() != old_address && link_.GetAddress() == old_address;
-  if (is_new_address && (!link_.IsConnected() || link_.IsInHandover()))
-    link_.ConnectTo(head.coordinator_address());
+  // A coordinator that was announced during the read may be newer than the head.
+  const bool is_new_coordinator = !head_bytes_->empty() &&
+                                  rpc::GetCoordinatorDestination(head) != old_coordinator &&
+                                  link_.GetCoordinator() == old_coordinator;
+  if (is_new_coordinator && (!link_.IsConnected() || link_.IsInHandover()))
+    link_.ConnectTo(rpc::GetCoordinatorDestination(head));
 
   if (head.revision().sequence() < seen_sequence || (head_bytes_->empty() && directory_.IsInUse())) {
     CountProbe("rolled_back_head_refused");
@@ -113,7 +115,7 @@ Task<> Election::WatchHead() {
 bool Election::IsCandidacyDue(const pb::Head& head) const {
   Duration due_time = head_time_;
   if (!head.has_resigned()) due_time += std::chrono::milliseconds(head.failure_timeout_ms());
-  if (link_.IsSlow()) due_time += dependencies_.config.failure_timeout;
+  if (link_.IsSlow() || link_.HasAddressConflict()) due_time += dependencies_.config.failure_timeout;
   return !is_stopped_ &&
          dependencies_.runtime.GetMonotonicTime() >= std::max(due_time, earliest_candidacy_time_);
 }
@@ -125,7 +127,10 @@ Task<> Election::BecomeCoordinator(pb::Head head) {
   if (head_bytes_->empty()) head.mutable_revision()->set_cluster_id(runtime.GetRandom());
   head.set_format_version(coordinator::kMetadataFormatVersion);
   head.set_renewal_count(head.renewal_count() + 1);
-  head.set_coordinator_address(dependencies_.rpc.GetOwnAddress());
+  const net::Destination& self = dependencies_.rpc.GetSelf();
+  head.set_coordinator_address(self.address);
+  head.set_coordinator_name(self.name);
+  head.set_coordinator_incarnation(self.incarnation);
   head.set_failure_timeout_ms(
       std::chrono::ceil<std::chrono::milliseconds>(coordinator::GetLeaseDuration(failure_timeout)).count());
   head.set_has_resigned(false);
@@ -136,7 +141,7 @@ Task<> Election::BecomeCoordinator(pb::Head head) {
 
   const auto coordinator = coordinator_ =
       std::make_shared<coordinator::Coordinator>(dependencies_, transaction.new_head, previous);
-  link_.ConnectTo(head.coordinator_address());
+  link_.ConnectTo(rpc::GetCoordinatorDestination(head));
   co_await (is_stopped_ ? coordinator->ResignTerm() : coordinator->RunTerm());
   coordinator_.reset();
   spdlog::info("no longer the coordinator");

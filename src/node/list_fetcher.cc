@@ -189,8 +189,8 @@ void ListFetcher::SendBatch(const std::shared_ptr<Batch>& batch) {
   batch->timer =
       runtime_.StartTimer(kHedgeDelay + 2us * batch->attempts.size(), [this, batch] { HedgeBatch(batch); });
   if (batch->node == engine_.GetSelf()) return AnswerQueries(queries, on_reply);
-  batch->call = transport_.StartCall(engine_.GetTopology()->GetAddress(batch->node), net::Channel::kLookup,
-                                     static_cast<uint8_t>(rpc::Method::kLookup),
+  batch->call = transport_.StartCall(engine_.GetTopology()->GetDestination(batch->node),
+                                     net::Channel::kLookup, static_cast<uint8_t>(rpc::Method::kLookup),
                                      ShareBytes(std::move(queries)), on_reply);
 }
 

@@ -142,7 +142,7 @@ class ClusterNode : public Node {
       if (!topology) throw Error(ErrorCode::kTryAgain, "this node has not joined the cluster yet");
       const rpc::NodeId primary =
           topology->GetPrimary(topology->GetShard(request.item_id() | request.user_id()));
-      co_return co_await rpc_.Call<pb::InspectReply>(topology->GetAddress(primary), rpc::Method::kInspect,
+      co_return co_await rpc_.Call<pb::InspectReply>(topology->GetDestination(primary), rpc::Method::kInspect,
                                                      request, {failure_timeout_});
     };
     // The primary must have applied every round that was committed before this call.
@@ -233,7 +233,10 @@ class ClusterNode : public Node {
   const Duration failure_timeout_ = options_.config.failure_timeout;
 
   store::RowCache& row_cache_ = *environment_.row_cache;
-  rpc::Rpc rpc_{runtime_, environment_.transport, options_.peer_address, failure_timeout_};
+  rpc::Rpc rpc_{runtime_,
+                environment_.transport,
+                {options_.peer_address, options_.name, runtime_.GetRandom() | 1},
+                failure_timeout_};
   rpc::StepForwarder step_forwarder_{runtime_, rpc_};
   DataDirectory directory_{environment_.file_system};
   storage::SegmentStore store_{runtime_, directory_, rpc_};

@@ -29,14 +29,16 @@ net::Channel GetChannel(Method method) {
 
 }  // namespace
 
-Rpc::Rpc(Runtime& runtime, net::Transport& transport, std::string own_address, Duration failure_timeout)
-    : runtime_(runtime),
-      transport_(transport),
-      own_address_(std::move(own_address)),
-      failure_timeout_(failure_timeout) {
+Rpc::Rpc(Runtime& runtime, net::Transport& transport, net::Destination self, Duration failure_timeout)
+    : runtime_(runtime), transport_(transport), self_(std::move(self)), failure_timeout_(failure_timeout) {
+  SetClusterId(0);
   transport_.SetHandler([this](uint8_t method, std::string request, Callback<std::string> reply) {
     DispatchRequest(static_cast<Method>(method), std::move(request), std::move(reply));
   });
+}
+
+void Rpc::SetClusterId(uint64_t cluster_id) {
+  transport_.SetIdentity({cluster_id, self_.name, self_.incarnation});
 }
 
 Duration Rpc::GetTransferTimeout(uint64_t byte_count) const {
@@ -46,8 +48,12 @@ Duration Rpc::GetTransferTimeout(uint64_t byte_count) const {
 
 void Rpc::ObservePlacement(const pb::Placement& placement) {
   for (const pb::Member& member : placement.members()) {
-    if (std::exchange(incarnations_[member.peer_address()], member.incarnation()) != member.incarnation())
-      transport_.CloseIdleConnections(member.peer_address());
+    const net::Destination current = GetDestination(member);
+    const net::Destination previous = std::exchange(members_[member.name()], current);
+    if (previous == current) continue;
+    for (const net::Destination* destination : {&previous, &current}) {
+      if (destination->incarnation != 0) transport_.CloseIdleConnections(*destination);
+    }
   }
 }
 
@@ -55,7 +61,7 @@ void Rpc::DispatchRequest(Method method, std::string request, Callback<std::stri
   const auto handler = handlers_.find(method);
   if (handler == handlers_.end()) {
     return reply(
-        Error(ErrorCode::kTryAgain, "{} does not serve method {}", own_address_, static_cast<int>(method)));
+        Error(ErrorCode::kTryAgain, "{} does not serve method {}", self_.address, static_cast<int>(method)));
   }
   handler->second(std::move(request), std::move(reply));
 }
@@ -83,7 +89,7 @@ void Rpc::ServeBytes(Method method, std::function<Task<std::string>(std::string)
   };
 }
 
-Task<std::string> Rpc::CallBytes(std::string address, Method method, SharedBytes request,
+Task<std::string> Rpc::CallBytes(net::Destination destination, Method method, SharedBytes request,
                                  CallOptions options) {
   struct State {
     Signal changed;
@@ -95,20 +101,20 @@ Task<std::string> Rpc::CallBytes(std::string address, Method method, SharedBytes
     state->changed.NotifyAll();
   };
   if (options.stop.stop_requested())
-    throw Error(ErrorCode::kUnreachable, "the call to {} was cancelled", address);
+    throw Error(ErrorCode::kUnreachable, "the call to {} was cancelled", destination.address);
   std::optional<net::Transport::CallId> call;
-  if (address == own_address_) {
+  if (destination == self_) {
     DispatchRequest(method, *request, std::move(callback));
   } else {
-    call = transport_.StartCall(address, GetChannel(method), static_cast<uint8_t>(method), std::move(request),
-                                std::move(callback));
+    call = transport_.StartCall(destination, GetChannel(method), static_cast<uint8_t>(method),
+                                std::move(request), std::move(callback));
   }
   const std::stop_callback on_stop(options.stop, [&] { state->changed.NotifyAll(); });
   co_await state->changed.WaitUntil([&] { return state->result || options.stop.stop_requested(); },
                                     options.timeout);
   if (state->result) co_return std::move(state->result->GetValue());
   if (call) transport_.CancelCall(*call);
-  throw Error(ErrorCode::kUnreachable, "the call to {} {}", address,
+  throw Error(ErrorCode::kUnreachable, "the call to {} {}", destination.address,
               options.stop.stop_requested() ? "was cancelled" : "timed out");
 }
 

@@ -1,4 +1,4 @@
-// Typed calls between nodes, with timeouts and cancellation. A call to the node's own address stays local.
+// Typed calls between nodes, with timeouts and cancellation. A call to this process stays local.
 #pragma once
 
 #include <map>
@@ -7,6 +7,7 @@
 #include "base/async.h"
 #include "net/transport.h"
 #include "protocol/records.h"
+#include "rpc/destination.h"
 #include "rpc/method.h"
 
 namespace snapknn::rpc {
@@ -18,9 +19,12 @@ struct CallOptions {
 
 class Rpc {
  public:
-  Rpc(Runtime& runtime, net::Transport& transport, std::string own_address, Duration failure_timeout);
+  Rpc(Runtime& runtime, net::Transport& transport, net::Destination self, Duration failure_timeout);
 
-  const std::string& GetOwnAddress() const { return own_address_; }
+  // Returns how other nodes call this process.
+  const net::Destination& GetSelf() const { return self_; }
+  // From now on, this process exchanges calls with the nodes of `cluster_id`, and with no others.
+  void SetClusterId(uint64_t cluster_id);
 
   // Returns a timeout that a healthy peer meets for a call that moves `byte_count` bytes.
   Duration GetTransferTimeout(uint64_t byte_count) const;
@@ -46,13 +50,14 @@ class Rpc {
   }
 
   // Throws the handler's Error, or Error(kUnreachable).
-  Task<std::string> CallBytes(std::string address, Method method, SharedBytes request, CallOptions options);
+  Task<std::string> CallBytes(net::Destination destination, Method method, SharedBytes request,
+                              CallOptions options);
 
   template <typename Reply>
-  Task<Reply> Call(std::string address, Method method, const google::protobuf::MessageLite& request,
+  Task<Reply> Call(net::Destination destination, Method method, const google::protobuf::MessageLite& request,
                    CallOptions options) {
-    return ParseReply<Reply>(
-        CallBytes(std::move(address), method, ShareBytes(request.SerializeAsString()), std::move(options)));
+    return ParseReply<Reply>(CallBytes(std::move(destination), method,
+                                       ShareBytes(request.SerializeAsString()), std::move(options)));
   }
 
  private:
@@ -65,9 +70,9 @@ class Rpc {
 
   Runtime& runtime_;
   net::Transport& transport_;
-  std::string own_address_;
+  const net::Destination self_;
   Duration failure_timeout_;
-  std::map<std::string, uint64_t> incarnations_;  // By address.
+  std::map<std::string, net::Destination> members_;  // As last observed, by name.
   std::map<Method, std::function<void(std::string, Callback<std::string>)>> handlers_;
 };
 

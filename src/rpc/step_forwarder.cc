@@ -20,12 +20,12 @@ Task<pb::ForwardStepReply> StepForwarder::ForwardStep(pb::ForwardStepRequest req
   const std::stop_callback on_epoch_end(epoch_stop_.get_token(), [&] { stop.request_stop(); });
   const SharedBytes step = ShareBytes(std::move(*request.mutable_step()));
   pb::ForwardStepReply reply;
-  for (int index = 0; index < request.addresses_size(); ++index) reply.add_step_replies();
+  for (int index = 0; index < request.destinations_size(); ++index) reply.add_step_replies();
 
-  co_await RunConcurrently(runtime_, request.addresses_size(), [&](size_t task) -> Task<> {
+  co_await RunConcurrently(runtime_, request.destinations_size(), [&](size_t task) -> Task<> {
     const auto index = static_cast<int>(task);
-    Result<std::string> result = co_await CatchError(
-        rpc_.CallBytes(request.addresses(index), Method::kRunStep, step, {.stop = stop.get_token()}));
+    Result<std::string> result = co_await CatchError(rpc_.CallBytes(
+        DecodeDestination(request.destinations(index)), Method::kRunStep, step, {.stop = stop.get_token()}));
     if (result.IsOk()) {
       reply.set_step_replies(index, std::move(result.GetValue()));
     } else if (!reply.has_failure()) {

@@ -23,6 +23,7 @@ auto GetWeightFunction(uint64_t key) {
 Topology::Topology(pb::Placement placement) : placement_(std::move(placement)) {
   for (NodeId node = 0; node < static_cast<NodeId>(placement_.members_size()); ++node) {
     nodes_by_name_.emplace(GetMember(node).name(), node);
+    destinations_.push_back(rpc::GetDestination(GetMember(node)));
     if (IsLive(node)) live_nodes_.push_back(node);
   }
   if (live_nodes_.empty()) return;

@@ -9,6 +9,7 @@
 
 #include "base/hash.h"
 #include "protocol/metadata.pb.h"
+#include "rpc/destination.h"
 
 namespace snapknn::rpc {
 
@@ -26,7 +27,7 @@ class Topology {
   uint64_t GetEpoch() const { return placement_.epoch(); }
 
   const pb::Member& GetMember(NodeId node) const { return placement_.members(static_cast<int>(node)); }
-  const std::string& GetAddress(NodeId node) const { return GetMember(node).peer_address(); }
+  const net::Destination& GetDestination(NodeId node) const { return destinations_[node]; }
   NodeId FindNode(std::string_view name) const;
   // Returns the names of the first few of `nodes` and the count of the others, for a message.
   std::string FormatNames(const std::vector<NodeId>& nodes) const;
@@ -69,6 +70,7 @@ class Topology {
 
   pb::Placement placement_;
   std::unordered_map<std::string_view, NodeId> nodes_by_name_;
+  std::vector<net::Destination> destinations_;
   std::vector<NodeId> live_nodes_;
   std::vector<const pb::Plan*> plans_;
   std::vector<std::vector<NodeId>> groups_;

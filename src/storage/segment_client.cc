@@ -73,11 +73,11 @@ std::vector<rpc::NodeId> SegmentClient::ListCandidates() {
   return nodes;
 }
 
-Task<> SegmentClient::WriteCopy(std::string address, SharedBytes bytes, std::stop_token stop,
+Task<> SegmentClient::WriteCopy(net::Destination destination, SharedBytes bytes, std::stop_token stop,
                                 Priority priority) {
-  if (address == rpc_.GetOwnAddress()) co_return co_await store_.WriteSegment(std::move(bytes), priority);
+  if (destination == rpc_.GetSelf()) co_return co_await store_.WriteSegment(std::move(bytes), priority);
   const Duration timeout = rpc_.GetTransferTimeout(bytes->size());
-  co_await rpc_.CallBytes(std::move(address), GetWriteMethod(priority), std::move(bytes),
+  co_await rpc_.CallBytes(std::move(destination), GetWriteMethod(priority), std::move(bytes),
                           {timeout, std::move(stop)});
 }
 
@@ -96,19 +96,20 @@ Task<pb::StoredSegment> SegmentClient::WriteSegment(uint64_t gc_generation, std:
   const auto start_copy = [&] {
     const rpc::NodeId node = TakeCandidate(*topology, *progress, candidates);
     progress->running.push_back(node);
-    SpawnTask(
-        runtime_,
-        [this, progress, node, address = topology->GetAddress(node), bytes, stop, priority]() -> Task<> {
-          const std::optional<Error> error = co_await CatchError(WriteCopy(address, bytes, stop, priority));
-          std::erase(progress->running, node);
-          if (!error) {
-            progress->synced.push_back(node);
-          } else if (!stop.stop_requested()) {
-            progress->last_failure = error->what();
-            avoid_until_[node] = runtime_.GetMonotonicTime() + failure_timeout_;
-          }
-          progress->changed.NotifyAll();
-        });
+    SpawnTask(runtime_,
+              [this, progress, node, destination = topology->GetDestination(node), bytes, stop,
+               priority]() -> Task<> {
+                const std::optional<Error> error =
+                    co_await CatchError(WriteCopy(destination, bytes, stop, priority));
+                std::erase(progress->running, node);
+                if (!error) {
+                  progress->synced.push_back(node);
+                } else if (!stop.stop_requested()) {
+                  progress->last_failure = error->what();
+                  avoid_until_[node] = runtime_.GetMonotonicTime() + failure_timeout_;
+                }
+                progress->changed.NotifyAll();
+              });
   };
 
   const Duration hedge_delay = failure_timeout_ / 4 + 100ns * bytes->size();
@@ -147,9 +148,9 @@ void SegmentClient::DiscardSegment(const pb::StoredSegment& stored) {
   pb::SegmentIds request;
   *request.add_ids() = stored.segment().id();
   for (const pb::Holder& holder : stored.holders()) {
-    SpawnTask(runtime_, [this, request, address = topology_->GetAddress(holder.node())]() -> Task<> {
+    SpawnTask(runtime_, [this, request, destination = topology_->GetDestination(holder.node())]() -> Task<> {
       co_await CatchError(
-          rpc_.Call<pb::Empty>(address, rpc::Method::kRemoveSegments, request, {failure_timeout_}));
+          rpc_.Call<pb::Empty>(destination, rpc::Method::kRemoveSegments, request, {failure_timeout_}));
     });
   }
 }
@@ -175,7 +176,7 @@ Task<std::string> SegmentClient::ReadSegment(pb::SegmentLocation location, std::
   for (const rpc::NodeId node : nodes) {
     result = co_await CatchError(node == self_
                                      ? store_.ReadSegment(id, section, priority)
-                                     : rpc_.CallBytes(topology->GetAddress(node), GetReadMethod(priority),
+                                     : rpc_.CallBytes(topology->GetDestination(node), GetReadMethod(priority),
                                                       ShareBytes(request.SerializeAsString()), options));
     if (result.IsOk() || stop.stop_requested()) break;
     avoid_until_[node] = runtime_.GetMonotonicTime() + failure_timeout_;

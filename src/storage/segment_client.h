@@ -29,7 +29,7 @@ class SegmentClient {
 
  private:
   std::vector<rpc::NodeId> ListCandidates();
-  Task<> WriteCopy(std::string address, SharedBytes bytes, std::stop_token stop, Priority priority);
+  Task<> WriteCopy(net::Destination destination, SharedBytes bytes, std::stop_token stop, Priority priority);
 
   Runtime& runtime_;
   rpc::Rpc& rpc_;

@@ -29,7 +29,7 @@ void Cluster::AddMachine() {
   const size_t machine = machines_.size();
   const MachineConditions conditions{.clock_rate = scheduler_.GetRandom().DrawOneOf({0.995, 1.0, 1.005}),
                                      .max_job_duration = scenario_.max_job_duration};
-  machines_.push_back({conditions, Disk(scheduler_, machine), nullptr});
+  machines_.push_back({conditions, Disk(scheduler_, machine), nullptr, machine});
   active_machines_.insert(machine);
   StartProcess(machine);
 }
@@ -61,7 +61,7 @@ void Cluster::StartProcess(size_t machine) {
   if (scenario_.max_cache_bytes != UINT64_MAX) MaintainCache(incarnation);
   const node::NodeOptions options{
       .name = GetNodeName(machine),
-      .peer_address = GetMachineAddress(machine),
+      .peer_address = GetMachineAddress(machines_[machine].address_owner),
       .endpoint = fmt::format("endpoint:{}", machine),
       .failure_domain = fmt::format("domain-{}", machine % scenario_.failure_domain_count),
       .config = scenario_.config,

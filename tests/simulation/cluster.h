@@ -53,6 +53,8 @@ class Cluster {
   bool HasRestarted(size_t machine) const { return machines_[machine].start_count > 1; }
 
   void AddMachine();
+  // The later processes of `machine` advertise the peer address of `owner`.
+  void SetAdvertisedAddress(size_t machine, size_t owner) { machines_[machine].address_owner = owner; }
   void RetireMachine(size_t machine);
   // These two ignore a machine that is already in the requested state.
   void StartProcess(size_t machine);
@@ -94,6 +96,7 @@ class Cluster {
     MachineConditions conditions;
     Disk disk;
     std::unique_ptr<Incarnation> incarnation;
+    size_t address_owner = 0;
     size_t start_count = 0;
   };
 

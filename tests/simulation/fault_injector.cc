@@ -115,6 +115,12 @@ Task<> FaultInjector::InjectFault(Fault fault) {
       co_await ChangeCondition(is_first_variant ? network.reset_probability : network.straggler_probability,
                                random_.DrawOneOf({0.002, 0.02, 0.2}));
       break;
+    case Fault::kRedirectedAddress:
+      co_await RedirectAddress(target);
+      break;
+    case Fault::kDuplicateAddress:
+      co_await StartWithDuplicateAddress(target);
+      break;
     case Fault::kCorruptFiles:
       if (!ReserveDiskLoss(target)) break;
       for (int count = random_.DrawOneOf({1, 3, 30}); count > 0; --count)
@@ -317,6 +323,36 @@ Task<> FaultInjector::CutLinks(Fault fault, size_t target) {
   change_cuts(1);
   co_await WaitFaultDuration();
   change_cuts(-1);
+}
+
+// For some or all callers, the address of `machine` leads to another machine, which may be the caller itself.
+Task<> FaultInjector::RedirectAddress(size_t machine) {
+  const size_t other_machine = cluster_.DrawMachine();
+  const double source_probability = random_.DrawOneOf({0.5, 1.0});
+  std::vector<size_t> sources;
+  std::ranges::copy_if(cluster_.GetMachines(), std::back_inserter(sources),
+                       [&](size_t) { return random_.DrawBool(source_probability); });
+  spdlog::info("the calls of machines {} to {} reach {}", sources, GetNodeName(machine),
+               GetNodeName(other_machine));
+  for (const size_t source : sources) cluster_.GetNetwork().RedirectAddress(source, machine, other_machine);
+  co_await WaitFaultDuration();
+  for (const size_t source : sources) cluster_.GetNetwork().RestoreAddress(source, machine);
+}
+
+// The node runs with a configuration that was copied from another machine, until an operator corrects it.
+Task<> FaultInjector::StartWithDuplicateAddress(size_t machine) {
+  if (!cluster_.IsRunning(machine) || !stopped_machines_.insert(machine).second) co_return;
+  const auto restart_process = [&](size_t address_owner) {
+    cluster_.KillProcess(machine);
+    spdlog::info("{} advertises the address of {}", GetNodeName(machine), GetNodeName(address_owner));
+    cluster_.SetAdvertisedAddress(machine, address_owner);
+    cluster_.StartProcess(machine);
+  };
+  restart_process(cluster_.DrawMachine());
+  co_await WaitFaultDuration();
+  restart_process(machine);
+  if (damaged_machines_.contains(machine)) last_damage_time_ = cluster_.GetScheduler().GetTime();
+  stopped_machines_.erase(machine);
 }
 
 // As an operator would: request the drain, wait until the status omits the node, then discard the machine.

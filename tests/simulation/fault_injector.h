@@ -38,6 +38,8 @@ class FaultInjector {
   Task<> StartOnEmptyDirectories();
   Task<> SetWrongClocks(size_t target);
   Task<> CutLinks(Fault fault, size_t target);
+  Task<> RedirectAddress(size_t machine);
+  Task<> StartWithDuplicateAddress(size_t machine);
   Task<> DrainNode(size_t machine);
   // Sets `condition` to `value` for the duration of a fault, unless another fault has changed it.
   template <typename T>

@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 
+#include "base/probe.h"
 #include "simulation/violation.h"
 
 namespace snapknn::simulation {
@@ -74,36 +75,48 @@ SimulatedTransport::SimulatedTransport(Network& network, size_t machine, Process
   network_.transports_[machine] = this;
 }
 
-net::Transport::CallId SimulatedTransport::StartCall(const std::string& address, net::Channel channel,
-                                                     uint8_t method, SharedBytes request,
-                                                     Callback<std::string> callback) {
-  const size_t callee = ParseMachineAddress(address);
-  RequireThat(callee != machine_, "machine {} calls its own address with method {}", machine_, method);
+net::Transport::CallId SimulatedTransport::StartCall(const net::Destination& destination,
+                                                     net::Channel channel, uint8_t method,
+                                                     SharedBytes request, Callback<std::string> callback) {
+  RequireThat(destination.incarnation != GetIdentity().incarnation,
+              "machine {} calls itself over the network with method {}", machine_, method);
+  size_t callee = ParseMachineAddress(destination.address);
+  if (const auto entry = network_.redirections_.find({machine_, callee});
+      entry != network_.redirections_.end())
+    callee = entry->second;
+  const net::Identity identity = net::GetExpectedIdentity(GetIdentity(), destination);
   const CallId call = ++network_.last_id_;
   callbacks_.emplace(call, std::move(callback));
   network_.calls_.emplace(call, Network::Call{machine_, callee, channel});
   if (channel != net::Channel::kLookup) sent_byte_count_ += request->size();
   network_.scheduler_.TraceBytes(*request);
   network_.TransmitMessage(machine_, callee, call,
-                           [&network = network_, callee, channel, call, method, request] {
+                           [&network = network_, callee, channel, call, identity, method, request] {
                              const auto server = network.transports_.find(callee);
                              if (server == network.transports_.end())
                                return network.FailCall(call, network.DrawFailureDelay());
-                             server->second->ServeRequest(call, method, request);
+                             server->second->ServeRequest(call, identity, method, request);
                              if (channel == net::Channel::kBulk) network.scheduler_.PassFaultPoint(callee);
                            });
   return call;
 }
 
-void SimulatedTransport::ServeRequest(CallId call, uint8_t method, SharedBytes request) {
+void SimulatedTransport::ServeRequest(CallId call, net::Identity expected_identity, uint8_t method,
+                                      SharedBytes request) {
   if (const auto entry = network_.calls_.find(call); entry != network_.calls_.end()) {
     entry->second.serving_incarnation = incarnation_;
   }
-  process_.PostCallback([this, call, method, request = std::move(request)] {
-    if (!handler_) return network_.FailCall(call, 0ns);
-    handler_(method, *request,
-             [this, call](Result<std::string> result) { SendReply(call, std::move(result)); });
-  });
+  process_.PostCallback(
+      [this, call, expected_identity = std::move(expected_identity), method, request = std::move(request)] {
+        if (!handler_) return network_.FailCall(call, 0ns);
+        if (const auto mismatch = net::FindIdentityMismatch(expected_identity, GetIdentity())) {
+          CountProbe(expected_identity.name == GetIdentity().name ? "call_to_restarted_node_refused"
+                                                                  : "call_to_other_node_refused");
+          return SendReply(call, Error(ErrorCode::kUnreachable, "connection failed: {}", *mismatch));
+        }
+        handler_(method, *request,
+                 [this, call](Result<std::string> result) { SendReply(call, std::move(result)); });
+      });
 }
 
 void SimulatedTransport::SendReply(CallId call, Result<std::string> result) {

@@ -28,6 +28,13 @@ class Network {
   // Adds `change` to the number of partitions that block messages from `source` to `destination`.
   void ChangeCutCount(size_t source, size_t destination, int change);
 
+  // Makes the calls of `source` to the address of `machine` reach `other_machine`, as a stale DNS record or a
+  // reused IP address does. The transport's identity check must keep that from doing harm.
+  void RedirectAddress(size_t source, size_t machine, size_t other_machine) {
+    redirections_[{source, machine}] = other_machine;
+  }
+  void RestoreAddress(size_t source, size_t machine) { redirections_.erase({source, machine}); }
+
  private:
   friend class SimulatedTransport;
 
@@ -49,6 +56,7 @@ class Network {
   Scheduler& scheduler_;
   NetworkConditions conditions_;
   std::map<std::pair<size_t, size_t>, int> cut_counts_;
+  std::map<std::pair<size_t, size_t>, size_t> redirections_;
   std::map<size_t, SimulatedTransport*> transports_;  // By machine.
   std::map<net::Transport::CallId, Call> calls_;
   uint64_t last_id_ = 0;
@@ -60,10 +68,11 @@ class SimulatedTransport : public net::Transport {
   SimulatedTransport(Network& network, size_t machine, Process& process);
 
   void SetHandler(Handler handler) override { handler_ = std::move(handler); }
-  CallId StartCall(const std::string& address, net::Channel channel, uint8_t method, SharedBytes request,
-                   Callback<std::string> callback) override;
+  CallId StartCall(const net::Destination& destination, net::Channel channel, uint8_t method,
+                   SharedBytes request, Callback<std::string> callback) override;
   void CancelCall(CallId call) override { callbacks_.erase(call); }
-  void CloseIdleConnections(const std::string& /*address*/) override {}  // Calls share no connection.
+  void CloseIdleConnections(const net::Destination& /*destination*/) override {
+  }  // Calls share no connection.
   uint64_t GetSentByteCount() const override { return sent_byte_count_; }
 
   // Drops the handler and the callbacks, and fails the calls that this process is serving.
@@ -72,7 +81,7 @@ class SimulatedTransport : public net::Transport {
  private:
   friend class Network;
 
-  void ServeRequest(CallId call, uint8_t method, SharedBytes request);
+  void ServeRequest(CallId call, net::Identity expected_identity, uint8_t method, SharedBytes request);
   void SendReply(CallId call, Result<std::string> result);
 
   Network& network_;

@@ -32,6 +32,8 @@ enum class Fault : uint8_t {
   kOneWayPartition,
   kCutLinks,
   kFlakyNetwork,
+  kRedirectedAddress,
+  kDuplicateAddress,
   kEmptyDisk,
   kOldDisk,
   kCorruptFiles,

@@ -28,11 +28,11 @@ pb::Placement CreatePlacement(uint32_t node_count) {
 LocalExchange::LocalExchange(uint32_t node_count)
     : topology_(CreatePlacement(node_count)), inboxes_(node_count) {}
 
-net::Transport::CallId LocalExchange::StartCall(const std::string& address, net::Channel /*channel*/,
+net::Transport::CallId LocalExchange::StartCall(const net::Destination& destination, net::Channel /*channel*/,
                                                 uint8_t /*method*/, SharedBytes request,
                                                 Callback<std::string> callback) {
   byte_count_ += request->size();
-  inboxes_[std::stoul(address)].AddMessages(std::array{ShareBytes(std::string(*request))});
+  inboxes_[std::stoul(destination.address)].AddMessages(std::array{ShareBytes(std::string(*request))});
   boost::asio::post(io_context_, [callback = std::move(callback)] { callback(std::string()); });
   return ++message_count_;
 }

@@ -33,17 +33,17 @@ class LocalExchange : private net::Transport {
 
   void RunStep(rpc::NodeId node, NodeStep step);
 
-  CallId StartCall(const std::string& address, net::Channel channel, uint8_t method, SharedBytes request,
-                   Callback<std::string> callback) override;
+  CallId StartCall(const net::Destination& destination, net::Channel channel, uint8_t method,
+                   SharedBytes request, Callback<std::string> callback) override;
   void SetHandler(Handler /*handler*/) override {}
   void CancelCall(CallId /*call*/) override {}
-  void CloseIdleConnections(const std::string& /*address*/) override {}
+  void CloseIdleConnections(const net::Destination& /*destination*/) override {}
 
   const rpc::Topology topology_;
   std::vector<engine::Inbox> inboxes_;
   boost::asio::io_context io_context_;
   RuntimeWithoutTimers runtime_{io_context_, 1};
-  rpc::Rpc rpc_{runtime_, *this, "sender", 1h};
+  rpc::Rpc rpc_{runtime_, *this, {"sender"}, 1h};
   uint64_t byte_count_ = 0;
   uint64_t message_count_ = 0;
 };
