@@ -83,22 +83,31 @@ std::string FormatSummary(const pb::ClusterStatus& status) {
 }
 
 std::string FormatNodes(const pb::ClusterStatus& status) {
-  TableRows rows{{"NODE", "STATE", "ENDPOINT", "DOMAIN", "SHARDS", "BALLS", "CPU", "MEMORY", "DISK", "SENT"}};
+  TableRows rows{{"NODE", "STATE", "ENDPOINT", "DOMAIN", "VERSION", "SHARDS", "BALLS", "CPU", "MEMORY",
+                  "DISK", "SPILLED", "SENT"}};
   for (const pb::NodeStatus& node : status.nodes()) {
-    rows.push_back({node.name(), node.state(), node.endpoint(), node.failure_domain(),
+    rows.push_back({node.name(), node.state(), node.endpoint(), node.failure_domain(), node.version(),
                     std::to_string(node.primary_shard_count()), std::to_string(node.ball_copy_count()),
                     FormatNumber(node.cpu_seconds()) + " s",
                     FormatUsage(node.resident_bytes(), node.memory_limit_bytes()),
                     FormatUsage(node.disk_bytes(), node.disk_limit_bytes()),
+                    FormatByteCount(static_cast<double>(node.spilled_bytes())),
                     FormatByteCount(static_cast<double>(node.network_bytes()))});
   }
-  return FormatTable(rows, 4);
+  return FormatTable(rows, 5);
+}
+
+std::string FormatMetadataMembers(const pb::ClusterStatus& status) {
+  TableRows rows{{"METADATA MEMBER", "STATE"}};
+  for (const pb::MetadataMemberStatus& member : status.metadata_members())
+    rows.push_back({member.endpoint(), member.state()});
+  return FormatTable(rows, 2);
 }
 
 }  // namespace
 
 std::string FormatStatus(const pb::ClusterStatus& status) {
-  return FormatSummary(status) + '\n' + FormatNodes(status);
+  return FormatSummary(status) + '\n' + FormatNodes(status) + '\n' + FormatMetadataMembers(status);
 }
 
 }  // namespace snapknn::cli

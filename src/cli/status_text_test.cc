@@ -18,5 +18,18 @@ TEST(StatusTextTest, ShowsProgressAndProblems) {
   EXPECT_THAT(text, testing::ContainsRegex("Problem: +the clock of node-1 is wrong"));
 }
 
+TEST(StatusTextTest, ShowsVersionsSpilledBytesAndMetadataMembers) {
+  pb::ClusterStatus status;
+  pb::NodeStatus& node = *status.add_nodes();
+  node.set_version("1.2.3");
+  node.set_spilled_bytes(777);
+  pb::MetadataMemberStatus& member = *status.add_metadata_members();
+  member.set_endpoint("host-a:7379");
+  member.set_state("down");
+  const std::string text = FormatStatus(status);
+  EXPECT_THAT(text, testing::ContainsRegex("1\\.2\\.3 .* 777 B"));
+  EXPECT_THAT(text, testing::ContainsRegex("host-a:7379 +down"));
+}
+
 }  // namespace
 }  // namespace snapknn::cli

@@ -22,6 +22,8 @@ constexpr double kMinGarbageShare = 0.125;
 constexpr double kCompactionStartShare = 0.8;
 // A heartbeat reports growth after the node's window, and after its own delay.
 constexpr Duration kReportDelay = kRequiredMemoryWindow + 1s;
+// A refused write may need more than the headroom that remains, so a refusal alone marks the cluster as full.
+constexpr Duration kShortageReportTime = 30s;
 
 // Returns how many bytes of segments, all copies included, fit on disks of the ascending `sizes`. A segment
 // goes to any nodes that have space, so the sizes add up. But its copies need distinct nodes: if the largest
@@ -41,6 +43,8 @@ double ComputeStorableBytes(const std::vector<double>& sizes, size_t copy_count)
 
 void Capacity::RecordUsage(Duration now, std::vector<pb::NodeStatus> live_nodes) {
   if (!state_.topology) return;
+  usage_time_ = now;
+  if (now - last_shortage_time_ > kShortageReportTime) last_shortage_.clear();
   required_memory_history_.emplace_back(now, EstimateRowBytes(state_.head).required_memory);
   while (now - required_memory_history_.front().first > kReportDelay) required_memory_history_.pop_front();
 
@@ -156,19 +160,38 @@ std::optional<Capacity::Demand> Capacity::GetDiskDemand(const DataGrowth& growth
                 .available_bytes = kUsableDiskShare * disk_bytes_};
 }
 
-void Capacity::RequireHeadroom(const DataGrowth& growth) const {
-  const auto require = [](const std::optional<Demand>& demand, const auto& describe_resource,
-                          std::string_view flag) {
-    if (!demand || demand->needed_bytes < demand->available_bytes) return;
-    throw Error(
-        ErrorCode::kBusy,
-        "not enough {}: with this write the data needs {}, but {} is usable if the cluster is to survive "
-        "the loss of a node. Remove items or users, add nodes, or raise {}",
-        describe_resource(), FormatByteSize(demand->needed_bytes), FormatByteSize(demand->available_bytes),
-        flag);
+std::string Capacity::DescribeShortage(const DataGrowth& growth) const {
+  const auto is_short = [](const std::optional<Demand>& demand) {
+    return demand && demand->needed_bytes >= demand->available_bytes;
   };
-  require(GetMemoryDemand(growth), [&] { return "memory on " + fullest_node_name_; }, "--memory-limit");
-  require(GetDiskDemand(growth), [] { return "disk space"; }, "--disk-limit");
+  const auto describe_demand = [](const Demand& demand, std::string_view resource, std::string_view flag) {
+    return fmt::format(
+        "not enough {}: the data needs {}, but {} is usable if the cluster is to survive the loss of a node. "
+        "Remove items or users, add nodes, or raise {}",
+        resource, FormatByteSize(demand.needed_bytes), FormatByteSize(demand.available_bytes), flag);
+  };
+  if (const std::optional<Demand> memory = GetMemoryDemand(growth); is_short(memory))
+    return describe_demand(*memory, "memory on " + fullest_node_name_, "--memory-limit");
+  const std::optional<Demand> disk = GetDiskDemand(growth);
+  return is_short(disk) ? describe_demand(*disk, "disk space", "--disk-limit") : "";
+}
+
+void Capacity::RequireHeadroom(const DataGrowth& growth) {
+  last_shortage_ = DescribeShortage(growth);
+  last_shortage_time_ = usage_time_;
+  if (!last_shortage_.empty()) throw Error(ErrorCode::kBusy, "{}", last_shortage_);
+}
+
+std::string Capacity::DescribeBlockedReclamation() const {
+  if (!IsCompactionDue()) return "";
+  const pb::Head& head = state_.head;
+  if (head.has_export_round() && head.export_round() < state_.GetOldestReadableSnapshot().round().number())
+    return "an export, a backup or a verification keeps the segments of an old snapshot";
+  if (free_disk_bytes_ < 2 * EstimateShardDiskBytes())
+    return "the disks have no room for a checkpoint. Free disk space, add nodes, or raise --disk-limit";
+  if (state_.GetSnapshotInterval(config_) == 0s)
+    return "obsolete segments are deleted two snapshots later, and the interval is 0. Request snapshots";
+  return "";
 }
 
 void Capacity::DescribeHeadroom(const DataGrowth& growth, pb::ClusterStatus& status) const {
@@ -180,6 +203,10 @@ void Capacity::DescribeHeadroom(const DataGrowth& growth, pb::ClusterStatus& sta
     status.set_disk_headroom_bytes(static_cast<int64_t>(disk->available_bytes - disk->needed_bytes));
     status.set_disk_capacity_used(disk->needed_bytes / disk->available_bytes);
   }
+  const std::string shortage = last_shortage_.empty() ? DescribeShortage(growth) : last_shortage_;
+  if (!shortage.empty()) status.add_problems("the cluster is full, and has " + shortage);
+  if (const std::string cause = DescribeBlockedReclamation(); !cause.empty())
+    status.add_problems("the reclamation of disk space is blocked, because " + cause);
 }
 
 double Capacity::EstimateSpareMemory() const {
@@ -203,11 +230,15 @@ bool Capacity::IsCompactionDue() const {
   return stored_bytes > (1 + kMinGarbageShare) * live_bytes && !state_.rounds.rows.empty();
 }
 
+double Capacity::EstimateShardDiskBytes() const {
+  return std::max(
+      1.0, EstimateRowBytes(state_.head).checkpoints * GetCopyCount() / state_.topology->GetShardCount());
+}
+
 size_t Capacity::CountAllowedCheckpoints() const {
   const double shard_count = state_.topology->GetShardCount();
   if (disk_bytes_ == 0) return shard_count;
-  const double shard_bytes =
-      std::max(1.0, EstimateRowBytes(state_.head).checkpoints * GetCopyCount() / shard_count);
+  const double shard_bytes = EstimateShardDiskBytes();
   // A checkpoint replaces nothing while an older snapshot is readable.
   const double pending_count = std::ranges::count_if(state_.checkpoints.rows, [&](const auto& row) {
     return row.second.round() > state_.head.retained_round();

@@ -28,7 +28,8 @@ class Capacity {
   void RecordUsage(Duration now, std::vector<pb::NodeStatus> live_nodes);
 
   // Throws Error(kBusy), naming the resource, if the cluster has no room for `growth`. Takes constant time.
-  void RequireHeadroom(const DataGrowth& growth) const;
+  void RequireHeadroom(const DataGrowth& growth);
+  // Also adds the problems of a full cluster, and of disk space that cannot be reclaimed.
   void DescribeHeadroom(const DataGrowth& growth, pb::ClusterStatus& status) const;
 
   // Returns how far all rows, spillable ones included, are below half of the memory capacity. The planner may
@@ -64,12 +65,19 @@ class Capacity {
   void RecordDiskUsage(const std::vector<pb::NodeStatus>& nodes);
 
   RowBytes EstimateRowBytes(const pb::Head& head) const;
+  // Returns the size of all copies of one shard's checkpoint.
+  double EstimateShardDiskBytes() const;
   // Assumes that `growth` has only new IDs, and that every user has been searched and has a full list.
   RowBytes EstimateFutureBytes(const DataGrowth& growth) const;
 
   // These return nothing if no node has reported a limit.
   std::optional<Demand> GetMemoryDemand(const DataGrowth& growth) const;
   std::optional<Demand> GetDiskDemand(const DataGrowth& growth) const;
+
+  // Names the resource that has no room for `growth`, and the remedy. The result is empty if all have room.
+  std::string DescribeShortage(const DataGrowth& growth) const;
+  // Returns why a compaction that is due frees no space, or an empty string.
+  std::string DescribeBlockedReclamation() const;
 
   const ClusterConfig& config_;
   const ClusterState& state_;
@@ -82,6 +90,10 @@ class Capacity {
   double disk_bytes_ = 0;  // What the disks can hold after the loss of a node.
   double free_disk_bytes_ = 0;
   double used_disk_bytes_ = 0;
+  Duration usage_time_{};  // Of the last RecordUsage.
+  // Why the last write that adds data was refused. It is empty if that write was accepted, or is long past.
+  std::string last_shortage_;
+  Duration last_shortage_time_{};
 };
 
 }  // namespace snapknn::coordinator

@@ -7,7 +7,11 @@
 namespace snapknn::coordinator {
 namespace {
 
+using testing::AllOf;
+using testing::Contains;
+using testing::ElementsAre;
 using testing::HasSubstr;
+using testing::IsEmpty;
 using testing::ThrowsMessage;
 
 constexpr uint64_t kMegabyte = 1'000'000;
@@ -110,6 +114,43 @@ TEST_F(CapacityTest, CompactionNeedsBothGarbageAndShortSpace) {
   EXPECT_TRUE(capacity_.IsCompactionDue());
   segment->set_size(300'000);
   EXPECT_FALSE(capacity_.IsCompactionDue());
+}
+
+TEST_F(CapacityTest, FullClusterIsAProblem) {
+  EXPECT_THAT(RecordAndDescribe().problems(), IsEmpty());
+  nodes_[2].set_required_memory_bytes(500 * kMegabyte);
+  EXPECT_THAT(RecordAndDescribe().problems(), ElementsAre(AllOf(HasSubstr("full"), HasSubstr("node-2"))));
+}
+
+TEST_F(CapacityTest, RefusalIsAProblemUntilAWriteFitsOrTimePasses) {
+  RecordAndDescribe(1min);
+  EXPECT_THROW(capacity_.RequireHeadroom({.item_count = 20'000'000}), Error);
+  EXPECT_THAT(RecordAndDescribe(70s).problems(), ElementsAre(HasSubstr("--memory-limit")));
+  capacity_.RequireHeadroom({.item_count = 1});
+  EXPECT_THAT(RecordAndDescribe(70s).problems(), IsEmpty());
+  EXPECT_THROW(capacity_.RequireHeadroom({.item_count = 20'000'000}), Error);
+  EXPECT_THAT(RecordAndDescribe(2min).problems(), IsEmpty());
+}
+
+TEST_F(CapacityTest, BlockedReclamationNamesItsCause) {
+  const auto fill_disks = [&](uint64_t megabytes) {
+    for (pb::NodeStatus& node : nodes_) node.set_disk_bytes(megabytes * kMegabyte);
+  };
+  state_.head.mutable_totals()->set_item_count(1000);
+  state_.rounds.rows[1].add_deltas()->mutable_segment()->set_size(10 * kMegabyte);
+  state_.snapshots.rows[0].mutable_round()->set_number(5);
+  state_.head.set_snapshot_interval_ms(0);
+  EXPECT_THAT(RecordAndDescribe().problems(), IsEmpty());
+  fill_disks(62'000);
+  EXPECT_THAT(RecordAndDescribe().problems(), ElementsAre(HasSubstr("Request snapshots")));
+  state_.head.set_snapshot_interval_ms(1000);
+  state_.head.set_export_round(5);
+  EXPECT_THAT(RecordAndDescribe().problems(), IsEmpty());
+  state_.head.set_export_round(4);
+  EXPECT_THAT(RecordAndDescribe().problems(), ElementsAre(HasSubstr("an export")));
+  state_.head.clear_export_round();
+  fill_disks(100'000);
+  EXPECT_THAT(RecordAndDescribe().problems(), Contains(HasSubstr("no room for a checkpoint")));
 }
 
 TEST_F(CapacityTest, CheckpointsWaitForSpace) {

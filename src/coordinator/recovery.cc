@@ -54,6 +54,11 @@ void Recovery::RecordSuccessfulRound() {
   phases_.ClearFailure();
 }
 
+bool Recovery::HoldsShare(const pb::Member& process) const {
+  const rpc::NodeId node = HasSettled() ? settled_topology_->FindNode(process.name()) : rpc::kNoNode;
+  return node != rpc::kNoNode && settled_topology_->GetMember(node).incarnation() == process.incarnation();
+}
+
 bool Recovery::HasRequiredSegments() const {
   const SegmentRepair::Availability& availability = repair_.GetAvailability();
   return availability.unavailable_count == 0 || (are_shards_loaded_ && !availability.has_unavailable_writes);
@@ -196,6 +201,7 @@ Task<> Recovery::StartEpoch(Duration move_time_limit) {
   are_shards_loaded_ = true;
   phases_.SetPhase(is_planned ? Phase::kReplan : Phase::kRebuild, "partitions to be built");
   co_await RebuildPartitions(configuration);
+  if (!are_shards_unbalanced_ && !topology->HasPendingTransfers()) settled_topology_ = topology;
   if (moved_count > 0) replanner_.RecordMove(moved_count, term_.GetTime() - start_time);
 }
 

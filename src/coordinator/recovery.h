@@ -30,6 +30,12 @@ class Recovery {
   Task<> DrainNode(std::string name);
   void RecordSuccessfulRound();
 
+  // Returns whether an epoch of this term has loaded the whole share of `process`, and left no shard to copy
+  // or move. Every shard then had both copies in memory, so another node can stop without failing a lookup.
+  bool HoldsShare(const pb::Member& process) const;
+  // Returns whether there was such an epoch for any process.
+  bool HasSettled() const { return settled_topology_ != nullptr; }
+
   // Returns whether live nodes are known to hold every segment that the next rounds need. Until then a new
   // write might never be published. A segment whose shard is in memory is not needed.
   bool HasRequiredSegments() const;
@@ -58,6 +64,7 @@ class Recovery {
   bool has_new_placement_ = false;  // One was committed after the last call of WaitForNodes.
   bool are_shards_loaded_ = false;
   bool are_shards_unbalanced_ = false;
+  std::shared_ptr<const rpc::Topology> settled_topology_;  // Of the newest epoch that HoldsShare describes.
   FailureScores failure_scores_;
 };
 

@@ -12,7 +12,7 @@ namespace snapknn::coordinator {
 
 class Sequencer {
  public:
-  Sequencer(Term& term, ClusterState& state, const Capacity& capacity, storage::SegmentClient& segments)
+  Sequencer(Term& term, ClusterState& state, Capacity& capacity, storage::SegmentClient& segments)
       : term_(term), state_(state), capacity_(capacity), tokens_(term, state, segments) {}
 
   // Derives the tokens, the offsets and the backlog from the loaded metadata.
@@ -68,7 +68,7 @@ class Sequencer {
 
   Term& term_;
   ClusterState& state_;
-  const Capacity& capacity_;
+  Capacity& capacity_;
   Backlog backlog_;
   TokenStore tokens_;
   SourceOffsets offsets_{state_};

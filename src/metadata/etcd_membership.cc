@@ -29,8 +29,8 @@ struct EtcdMember {
   bool BelongsTo(const MemberState& state) const {
     return name == state.address() || peer_url == state.peer_url();
   }
-  bool IsRetiredVoterOf(const MemberState& state) const {
-    return peer_url == FormatRetiredUrl(state.address(), id);
+  bool IsRetiredVoterOf(const std::string& address) const {
+    return peer_url == FormatRetiredUrl(address, id);
   }
 };
 
@@ -67,7 +67,7 @@ Task<Learner> AddLearner(EtcdClient& cluster, const MemberState& self, const Clu
         std::ranges::none_of(view.states, [&](const MemberState& state) { return member.BelongsTo(state); });
     if (member.is_learner && (is_abandoned || member.BelongsTo(self))) {
       co_await CallWithMemberId(cluster, "/v3/cluster/member/remove", member.id, options);
-    } else if (member.BelongsTo(self) && !member.IsRetiredVoterOf(self)) {
+    } else if (member.BelongsTo(self) && !member.IsRetiredVoterOf(self.address())) {
       // etcd refuses two members with one URL.
       json::object request{{"ID", std::to_string(member.id)},
                            {"peerURLs", json::array{FormatRetiredUrl(self.address(), member.id)}}};
@@ -100,7 +100,7 @@ Task<LearnerStatus> PromoteLearner(EtcdClient& cluster, EtcdClient& own_etcd, Le
 
 Task<> RemoveRetiredVoters(EtcdClient& cluster, const MemberState& self, EtcdCallOptions options) {
   for (const EtcdMember& member : co_await ListMembers(cluster, options)) {
-    if (!member.IsRetiredVoterOf(self)) continue;
+    if (!member.IsRetiredVoterOf(self.address())) continue;
     co_await CallWithMemberId(cluster, "/v3/cluster/member/remove", member.id, options);
   }
 }
@@ -113,6 +113,26 @@ Task<size_t> CountVoters(EtcdClient& member, EtcdCallOptions options) {
 Task<bool> HasQuorum(EtcdClient& member, EtcdCallOptions options) {
   options.max_attempt_count = 2;  // The first may find its idle connection closed.
   co_return (co_await CatchError(ReadLinearizably(member, options))).IsOk();
+}
+
+Task<MemberHealth> ProbeHealth(EtcdClient& member, EtcdCallOptions options) {
+  EtcdCallOptions local_options = options;
+  local_options.requires_leader = false;
+  Result<json::object> status =
+      co_await CatchError(member.CallMethod("/v3/maintenance/status", {}, local_options));
+  if (!status.IsOk()) co_return MemberHealth::kDown;
+  if (GetBooleanField(status.GetValue(), "isLearner")) co_return MemberHealth::kJoining;
+  Result<std::vector<EtcdMember>> result = co_await CatchError(ListCurrentMembers(member, options));
+  if (!result.IsOk()) co_return MemberHealth::kStalled;
+  const std::vector<EtcdMember>& members = result.GetValue();
+  const uint64_t id = GetIntegerField(GetMessageField(status.GetValue(), "header"), "member_id");
+  const auto self = std::ranges::find(members, id, &EtcdMember::id);
+  // Until its retired voter is removed, the quorum is one larger, and cannot spare another member.
+  const bool has_joined =
+      self != members.end() && std::ranges::none_of(members, [&](const EtcdMember& other) {
+        return other.IsRetiredVoterOf(self->name);
+      });
+  co_return has_joined ? MemberHealth::kLive : MemberHealth::kJoining;
 }
 
 Task<> ReclaimSpace(EtcdClient& member, EtcdCallOptions options) {

@@ -5,6 +5,7 @@
 #pragma once
 
 #include "metadata/etcd_client.h"
+#include "metadata/metadata_store.h"
 #include "metadata/recovery_rules.h"
 
 namespace snapknn::metadata {
@@ -37,6 +38,9 @@ Task<size_t> CountVoters(EtcdClient& member, EtcdCallOptions options);
 
 // Returns whether `member` answers a linearizable read, which needs a quorum.
 Task<bool> HasQuorum(EtcdClient& member, EtcdCallOptions options);
+
+// Tests the one etcd that `member` calls. This function throws nothing.
+Task<MemberHealth> ProbeHealth(EtcdClient& member, EtcdCallOptions options);
 
 // Once a database has reached its quota, etcd refuses all writes until the alarm is cleared, also after a
 // restart. If that alarm is set or the database of `member` is near the quota, discards the history, shrinks

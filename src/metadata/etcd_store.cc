@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/bytes.h"
+#include "metadata/etcd_membership.h"
 #include "metadata/page_cursor.h"
 #include "metadata/recovery_rules.h"
 
@@ -75,6 +76,8 @@ constexpr EtcdCallOptions kReadHeadOptions{
     .timeout = 2s, .retry_delay = 500ms, .validate_response = VerifyChecksums};
 
 constexpr EtcdCallOptions kPageOptions{.hedge_delay = 1s, .validate_response = VerifyChecksums};
+// The first attempt may find its idle connection closed.
+constexpr EtcdCallOptions kProbeOptions{.timeout = 1s, .retry_delay = 0s, .max_attempt_count = 2};
 
 uint64_t GetRevision(const json::object& response) {
   return GetIntegerField(GetMessageField(response, "header"), "revision");
@@ -122,12 +125,20 @@ json::object EtcdStore::CreateTransactionRequest(const MetadataTransaction& tran
   return request;
 }
 
-EtcdStore::EtcdStore(boost::asio::any_io_executor executor, std::vector<std::string> endpoints,
+EtcdStore::EtcdStore(const boost::asio::any_io_executor& executor, std::vector<std::string> endpoints,
                      boost::asio::ssl::context* tls, std::string_view key_prefix)
     : has_key_prefix_(!key_prefix.empty()),
       head_key_(NormalizeKeyPrefix(key_prefix) + kHeadSuffix),
       data_prefix_(NormalizeKeyPrefix(key_prefix) + kDataSuffix),
-      client_(std::move(executor), endpoints, tls, &GetWitness()) {}
+      endpoints_(std::move(endpoints)),
+      client_(executor, endpoints_, tls, &GetWitness()) {
+  for (const std::string& endpoint : endpoints_)
+    member_clients_.emplace_back(executor, std::vector{endpoint}, tls);
+}
+
+Task<MemberHealth> EtcdStore::ProbeMember(size_t index) {
+  return ProbeHealth(member_clients_[index], kProbeOptions);
+}
 
 // Only a supervisor raises etcd's term to kTermsPerGeneration. A member that has just loaded a snapshot
 // reports term 0.

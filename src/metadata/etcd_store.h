@@ -17,12 +17,14 @@ class EtcdStore : public MetadataStore {
   // is null for plain connections, and otherwise must outlive the executor. `key_prefix` is required for an
   // etcd that the operator runs, and must be empty for the members of `snapknn metadata`; ReadHead throws
   // Error(kInvalid) otherwise. The constructor throws it for a malformed argument.
-  EtcdStore(boost::asio::any_io_executor executor, std::vector<std::string> endpoints,
+  EtcdStore(const boost::asio::any_io_executor& executor, std::vector<std::string> endpoints,
             boost::asio::ssl::context* tls, std::string_view key_prefix = "");
 
   Task<std::string> ReadHead() override;
   Task<std::optional<CommitReceipt>> TryCommit(MetadataTransaction transaction) override;
   Task<std::vector<KeyValue>> ReadAll() override;
+  std::vector<std::string> ListMemberEndpoints() const override { return endpoints_; }
+  Task<MemberHealth> ProbeMember(size_t index) override;
 
  private:
   boost::json::object CreateTransactionRequest(const MetadataTransaction& transaction) const;
@@ -31,7 +33,9 @@ class EtcdStore : public MetadataStore {
   const bool has_key_prefix_;
   const std::string head_key_;
   const std::string data_prefix_;
+  const std::vector<std::string> endpoints_;
   EtcdClient client_;
+  std::vector<EtcdClient> member_clients_;  // Each calls one of endpoints_.
   uint64_t last_commit_revision_ = 0;
   bool is_last_read_unused_ = false;  // No key has been put since the last ReadAll.
 };

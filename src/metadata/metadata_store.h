@@ -27,6 +27,13 @@ struct MetadataTransaction {
   std::vector<std::pair<std::string, std::string>> deleted_ranges;  // [first key, end key)
 };
 
+enum class MemberHealth : uint8_t {
+  kLive,     // The member is a voter in a quorum, so it counts when another one is to be stopped.
+  kJoining,  // It is still replacing its previous identity.
+  kStalled,  // Its etcd runs, but reaches no quorum.
+  kDown,     // Its etcd does not answer.
+};
+
 // Methods run on the event loop and may overlap. They throw Error(kUnreachable) within a few seconds if the
 // store does not answer; a transaction may then still be applied, at any later time.
 class MetadataStore {
@@ -43,6 +50,11 @@ class MetadataStore {
   // Returns every key except the head, ascending, from one state that is at least as new as the result of
   // this client's last TryCommit.
   virtual Task<std::vector<KeyValue>> ReadAll() = 0;
+
+  // Returns the addresses of the store's members. A store that is not replicated has none.
+  virtual std::vector<std::string> ListMemberEndpoints() const { return {}; }
+  // Asks the member with that index alone. It throws nothing, and returns within a few seconds.
+  virtual Task<MemberHealth> ProbeMember(size_t) { co_return MemberHealth::kDown; }
 
   // Returns this process's witness. A store that is recovering queries it during the calls above.
   CommitWitness& GetWitness() { return witness_; }
