@@ -1,5 +1,6 @@
 #include "cli/transfer_commands.h"
 
+#include <map>
 #include <memory>
 
 #include "cli/connection_flags.h"
@@ -30,6 +31,18 @@ void AddSendFlags(CLI::App& command, transfer::SendOptions& options) {
       ->type_name("FILE");
 }
 
+void AddQuotingFlag(CLI::App& command, formats::TableOptions& options) {
+  using enum formats::CsvQuoting;
+  static const std::map<std::string, formats::CsvQuoting> kQuotings = {
+      {"rfc4180", kRfc4180}, {"backslash", kBackslash}, {"none", kNone}};
+  command
+      .add_option_function<std::string>(
+          "--quoting", [&options](const std::string& name) { options.quoting = kQuotings.at(name); },
+          "How CSV files escape quotes (default: rfc4180, but ambiguous rows are refused)")
+      ->check(CLI::IsMember(kQuotings))
+      ->group("Tables");
+}
+
 void AddImportCommand(CLI::App& app) {
   const auto options = std::make_shared<transfer::ImportOptions>();
   CLI::App& command = *app.add_subcommand(
@@ -53,13 +66,21 @@ void AddImportCommand(CLI::App& app) {
   const auto add_column = [&](const char* flag, auto& name, const char* description) {
     return command.add_option(flag, name, description)->type_name("NAME")->group("Tables");
   };
-  add_column("--id-column", input.table.id_column, "The column of IDs")->capture_default_str();
-  add_column("--vector-column", input.table.vector_column, "The column of vectors")->capture_default_str();
+  CLI::Option* const id_column =
+      add_column("--id-column", input.table.id_column, "The column of IDs")->capture_default_str();
+  CLI::Option* const vector_column =
+      add_column("--vector-column", input.table.vector_column, "The column of vectors")
+          ->capture_default_str();
   CLI::Option* const expire_column =
       add_column("--expire-column", input.table.expire_column, "The column of the items' expire times")
           ->capture_default_str();
   add_column("--ignore-column", input.ignored_columns,
              "Do not read this column, even if it looks like expire times");
+  command
+      .add_flag("!--no-header", input.table.has_header,
+                "CSV files have no header, and the column flags take positions (default: ID 1, vector 2)")
+      ->group("Tables");
+  AddQuotingFlag(command, input.table);
   AddSignedIdsFlag(command, input.table.has_signed_ids);
   command.add_flag("--replace", options->may_replace_rows,
                    "Let row indices overwrite the IDs of a cluster that already has such rows");
@@ -75,6 +96,10 @@ void AddImportCommand(CLI::App& app) {
   command.callback([=] {
     if (!*users && !*items) throw CLI::RequiredError("--users or --items");
     options->input.requires_expire_column = expire_column->count() > 0;
+    if (formats::TableOptions& table = options->input.table; !table.has_header) {
+      if (!*id_column) table.id_column = "1";
+      if (!*vector_column) table.vector_column = "2";
+    }
     transfer::RunImport(*options);
   });
 }

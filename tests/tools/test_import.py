@@ -111,7 +111,7 @@ def test_window_needs_expire_times_and_wait_follows_the_schedule(start_cluster, 
         ]
 
 
-def test_resumed_import_keeps_newer_writes_and_sends_changed_rows(empty_cluster, client, tmp_path):
+def test_resumed_import_never_sends_acknowledged_rows(empty_cluster, client, tmp_path):
     items = generate_vectors(4000)
     items_file, progress_file = save_array(tmp_path / "i.npy", items), tmp_path / "progress"
     arguments = [
@@ -129,7 +129,14 @@ def test_resumed_import_keeps_newer_writes_and_sends_changed_rows(empty_cluster,
         process.kill()
     assert progress_file.exists(), "the import ended before it was killed"
 
-    items[10] = USERS[1]  # The second batch changes in the file.
+    client.write_atomically(expired_item_ids=[11])
+    other_arguments = [argument for argument in arguments if argument != "--batch-size=480"]
+    assert "pass --batch-size 480" in get_error_output(empty_cluster, "import", *other_arguments)
+    for changed_items in (np.vstack([items[:10], USERS[1:2], items[11:]]), items[1:]):
+        save_array(items_file, changed_items)
+        assert "cannot resume" in get_error_output(empty_cluster, "import", *arguments)
+
+    items[-1] = USERS[1]  # A batch that was not sent may change.
     save_array(items_file, items)
     items[0] = USERS[0]  # A newer write replaces a row of the first batch.
     client.upsert_items([0], items[0])
@@ -137,7 +144,7 @@ def test_resumed_import_keeps_newer_writes_and_sends_changed_rows(empty_cluster,
 
     assert "Resuming" in run_command(empty_cluster, "import", *arguments, "--wait").stdout
     assert not progress_file.exists()
-    assert_contents(empty_cluster, range(20), USERS, range(4000), items)
+    assert_contents(empty_cluster, range(20), USERS, np.delete(range(4000), 11), np.delete(items, 11, axis=0))
 
 
 def test_row_indices_overwrite_rows_only_with_replace(empty_cluster, client, tmp_path):
@@ -290,3 +297,38 @@ def test_requests_fit_the_pacing_of_a_serving_cluster(start_cluster, tmp_path):
     run_command(cluster, "backup", "--directory", tmp_path / "backup")
     order = np.load(tmp_path / "backup/user_ids.npy").argsort()
     assert np.array_equal(np.load(tmp_path / "backup/user_vectors.npy")[order], users)
+
+
+def test_part_without_the_expire_column_is_refused(empty_cluster, client, tmp_path):
+    (first := tmp_path / "0.jsonl").write_bytes(
+        format_json_lines([0], USERS[:1]) + format_json_lines([1], USERS[1:2], end_time=2**42)
+    )
+    (second := tmp_path / "1.jsonl").write_bytes(format_json_lines([2], USERS[2:3], end_ts=2**42))
+    arguments = [empty_cluster, "import", "--batch-size=1", "--wait", "--items"]
+    assert f'{second}: no row has the column "end_time", but {first} has it' in get_error_output(
+        *arguments, tmp_path, "--expire-column=end_time"
+    )
+    run_command(*arguments, first, "--expire-column=end_time")
+    run_command(*arguments, second, "--expire-column=end_ts")
+    assert_items(client, range(3), USERS[:3], [snapknn.NEVER, 2**42, 2**42])
+
+
+def test_nested_expire_time_is_not_dropped(empty_cluster, client, tmp_path):
+    payload = {"score": np.nan, "rights": {"expires_at": 2**42}}
+    (path := tmp_path / "i.jsonl").write_bytes(format_json_lines([1], USERS[:1], payload=payload))
+    arguments = [empty_cluster, "import", "--items", path, "--wait"]
+    assert 'pass --expire-column "payload.rights.expires_at"' in get_error_output(*arguments)
+    run_command(*arguments, "--ignore-column=payload")
+    assert_items(client, [1], USERS[:1])
+    run_command(*arguments, "--expire-column=payload.rights.expires_at")
+    assert_items(client, [1], USERS[:1], [2**42])
+
+
+def test_quotes_that_would_merge_rows_are_refused(empty_cluster, client, tmp_path):
+    titles = {3: '"Night train', 12: 'Single 7"'}
+    lines = [f"{row}\t{titles.get(row, 'plain')}\t{vector}\n" for row, vector in enumerate(USERS.tolist())]
+    (path := tmp_path / "i.tsv").write_text("id\ttitle\tvector\n" + "".join(lines))
+    arguments = [empty_cluster, "import", "--items", path, "--wait"]
+    assert "line 5: a quoted value continues to line 14" in get_error_output(*arguments)
+    run_command(*arguments, "--quoting=none")
+    assert_items(client, range(20), USERS)

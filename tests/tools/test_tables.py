@@ -207,7 +207,7 @@ def test_damaged_files_are_named(module_cluster, tmp_path):
     good = write_table(tmp_path / "good.parquet")
     for name, contents, message in [
         ("short.parquet", good.read_bytes()[:-9], "Parquet magic bytes not found"),
-        ("short.csv", format_csv()[:-30], "Expected 3 columns"),
+        ("short.csv", format_csv()[:-30], "line 4: a quote is not closed"),
         ("headless.csv", b"1,2\n3,4\n", 'the CSV header has no column "id"'),
         ("twice.csv", b"id,vector,id\n", 'the column "id" twice'),
     ]:
@@ -251,3 +251,20 @@ def test_quick_start_goes_from_parquet_to_a_feed(tmp_path):
     python.write_text(f'#!/bin/sh\nPYTHONPATH="{source_directory}" exec "{sys.executable}" "$@"\n')
     run_page("docs/quick-start.md", tmp_path, bin_directory)
     assert parquet.read_metadata(tmp_path / "lists/neighbors.parquet").num_rows == 10_000
+
+
+def test_part_without_the_expire_column_is_refused(module_cluster, tmp_path):
+    first = write_table(tmp_path / "0.parquet")
+    second = write_table(tmp_path / "1.parquet", expire_time_ms=None)
+    assert f'{second}: no row has the column "expire_time_ms", but {first} has it' in get_error_output(
+        module_cluster, "import", "--items", tmp_path
+    )
+
+
+def test_expire_time_in_a_struct_is_not_dropped(empty_cluster, client, tmp_path):
+    meta = [time and {"title": "a", "rights": {"expires_at": time}} for time in TIMESTAMPS.to_pylist()]
+    path = write_table(tmp_path / "a.parquet", {"flavor": "spark"}, expire_time_ms=None, meta=meta)
+    arguments = [empty_cluster, "import", "--items", path, "--wait"]
+    assert 'pass --expire-column "meta.rights.expires_at"' in get_error_output(*arguments)
+    assert "ignored: meta.title\n" in run_command(*arguments, "--expire-column=meta.rights.expires_at").stderr
+    assert_items(client, IDS, VECTORS, EXPECTED_TIMES)

@@ -31,7 +31,8 @@ class ArrayTable {
         expire_times_ ? expire_times_->ReadTimes(first_row, row_count) : std::vector<int64_t>();
     const uint64_t dimension = vectors_.GetColumnCount();
     for (uint64_t index = 0; index < row_count; ++index) {
-      TableRow row{.id = ids[index],
+      TableRow row{.path = vectors_.GetPath().native(),
+                   .id = ids[index],
                    .vector = std::span(vectors).subspan(index * dimension, dimension),
                    .has_expire_column = expire_times_.has_value()};
       if (expire_times_) row.expire_time_ms = expire_times[index];

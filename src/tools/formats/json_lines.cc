@@ -3,6 +3,7 @@
 #include <simdjson.h>
 
 #include <algorithm>
+#include <deque>
 #include <utility>
 
 #include "base/error.h"
@@ -49,32 +50,41 @@ class RowParser {
 
  private:
   TableRow ParseObject(json::object object) {
-    TableRow row;
-    bool has_id = false;
-    bool has_vector = false;
+    row_ = {};
+    has_id_ = has_vector_ = false;
     unread_fields_.clear();
+    nested_names_.clear();
+    ParseFields(object, /*parent=*/{}, /*depth=*/0);
+    if (!has_id_) ThrowMissingField(options_.id_column, "--id-column");
+    if (!has_vector_) ThrowMissingField(options_.vector_column, "--vector-column");
+    row_.vector = vector_;
+    row_.unread_columns = unread_fields_;
+    return row_;
+  }
+
+  // NOLINTNEXTLINE(misc-no-recursion): kMaxDepth bounds the recursion.
+  void ParseFields(json::object object, std::string_view parent, size_t depth) {
+    constexpr size_t kMaxDepth = 16;
     for (json::field field : object) {
-      const std::string_view name = field.unescaped_key();
+      std::string_view name = field.unescaped_key();
+      if (depth > 0) name = nested_names_.emplace_back(fmt::format("{}.{}", parent, name));
       const auto match_name = [name](std::string_view column, bool& has_column) {
         if (column.empty() || name != column) return false;
         if (!std::exchange(has_column, true)) return true;
         throw Error(ErrorCode::kInvalid, "the field {} occurs twice", QuoteText(name));
       };
-      if (match_name(options_.id_column, has_id)) {
-        row.id = ParseId(GetText(field.value()), options_.has_signed_ids);
-      } else if (match_name(options_.vector_column, has_vector)) {
+      if (match_name(options_.id_column, has_id_)) {
+        row_.id = ParseId(GetText(field.value()), options_.has_signed_ids);
+      } else if (match_name(options_.vector_column, has_vector_)) {
         ParseVectorField(field.value());
-      } else if (match_name(options_.expire_column, row.has_expire_column)) {
-        row.expire_time_ms = ParseExpireTime(GetText(field.value()));
+      } else if (match_name(options_.expire_column, row_.has_expire_column)) {
+        row_.expire_time_ms = ParseExpireTime(GetText(field.value()));
+      } else if (depth < kMaxDepth && field.value().raw_json_token().starts_with('{')) {
+        ParseFields(field.value().get_object(), name, depth + 1);
       } else {
         unread_fields_.push_back(name);
       }
     }
-    if (!has_id) ThrowMissingField(options_.id_column, "--id-column");
-    if (!has_vector) ThrowMissingField(options_.vector_column, "--vector-column");
-    row.vector = vector_;
-    row.unread_columns = unread_fields_;
-    return row;
   }
 
   void ParseVectorField(json::value value) {
@@ -138,7 +148,11 @@ class RowParser {
   const TableOptions& options_;
   json::parser parser_;
   std::string padded_line_;
+  TableRow row_;
+  bool has_id_ = false;
+  bool has_vector_ = false;
   std::vector<float> vector_;
+  std::deque<std::string> nested_names_;
   std::vector<std::string_view> unread_fields_;
 };
 
@@ -152,7 +166,9 @@ void VisitLines(const std::filesystem::path& path, const TableOptions& options, 
     if (line.starts_with(kByteOrderMark)) line.remove_prefix(kByteOrderMark.size());
     if (line.find_first_not_of(kWhitespace) == std::string_view::npos) continue;
     try {
-      visit(parser.ParseLine(line));
+      TableRow row = parser.ParseLine(line);
+      row.path = path.native();
+      visit(row);
     } catch (const Error& error) {
       throw Error(ErrorCode::kInvalid, "{}: line {}: {}", path.string(), block.ComputeLineNumber(line.data()),
                   error.what());

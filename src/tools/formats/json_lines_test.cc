@@ -46,9 +46,10 @@ TEST(JsonLinesTest, AcceptsByteOrderMarkCrlfAndBlankLinesAtAnyChunkSize) {
       "\xef\xbb\xbf{\"id\": 18446744073709551615, \"vector\": [1, -2.5e0], \"expire_time_ms\": 9}\r\n \r\n\n"
       R"({"tags": {"id": [null, {}]}, "expire_time_ms": null, "vector": [1e-999], "id": "9007199254740993"})";
   for (size_t chunk_bytes = 0; chunk_bytes <= contents.size(); ++chunk_bytes) {
-    EXPECT_THAT(ReadRows(contents, chunk_bytes),
-                ElementsAre(FieldsAre(UINT64_MAX, ElementsAre(1, -2.5), 9, IsEmpty()),
-                            FieldsAre(9007199254740993, ElementsAre(0), std::nullopt, ElementsAre("tags"))));
+    EXPECT_THAT(
+        ReadRows(contents, chunk_bytes),
+        ElementsAre(FieldsAre(UINT64_MAX, ElementsAre(1, -2.5), 9, IsEmpty()),
+                    FieldsAre(9007199254740993, ElementsAre(0), std::nullopt, ElementsAre("tags.id"))));
   }
 }
 

@@ -19,7 +19,6 @@ namespace {
 namespace iostreams = boost::iostreams;
 
 constexpr std::streamsize kBufferBytes = 256 << 10;
-constexpr size_t kMaxLineBytes = 64 << 20;
 
 [[noreturn]] void ThrowDamaged(const MappedFile& file) {
   throw Error(ErrorCode::kInvalid, "{}: the compressed data is damaged or truncated; copy the file again",

@@ -11,6 +11,9 @@
 
 namespace snapknn::formats {
 
+// Bounds the text that is buffered while searching for the end of a row.
+constexpr size_t kMaxLineBytes = 64 << 20;
+
 struct LineBlock {
   // Returns the one-based number of the line of `text` that starts at `line_start`.
   uint64_t ComputeLineNumber(const char* line_start) const;

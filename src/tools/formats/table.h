@@ -12,11 +12,21 @@
 
 namespace snapknn::formats {
 
+// How a CSV file writes a value that contains a double quote.
+enum class CsvQuoting : uint8_t {
+  kRfc4180,    // The value is enclosed in quotes, and its own quotes are doubled.
+  kBackslash,  // The value is enclosed in quotes, and a backslash precedes its own quotes.
+  kNone,       // A quote is an ordinary character.
+};
+
+// The name of a nested column is its path, such as "meta.expires_at".
 struct TableOptions {
   std::string id_column = "id";
   std::string vector_column = "vector";
   std::string expire_column = "expire_time_ms";  // If it is empty, no expire times are read.
   bool has_signed_ids = false;
+  bool has_header = true;             // Without one, the names of CSV columns are their positions from 1.
+  std::optional<CsvQuoting> quoting;  // If it is unset, kRfc4180 is assumed and ambiguous rows are refused.
 };
 
 // Limits the size of a chunk. Binary formats count rows, and text formats count bytes.
@@ -27,6 +37,7 @@ struct ChunkSize {
 
 // The spans are valid only during the visit of the row.
 struct TableRow {
+  std::string_view path;
   uint64_t id = 0;
   std::span<const float> vector;          // Every value is finite.
   std::optional<int64_t> expire_time_ms;  // It is at least -1, which means never.

@@ -93,7 +93,7 @@ class SourceValidator {
 
     const MutexLock lock(mutex_);
     plan_.expired_row_count += expired_row_count;
-    plan_.has_expire_column |= rows.has_expire_column && source.kind == RowKind::kItem;
+    if (source.kind == RowKind::kItem) plan_.has_expire_column_by_path[rows.path] |= rows.has_expire_column;
     if (plan_.unread_columns.size() < kMaxUnreadColumnCount) plan_.unread_columns.merge(rows.unread_columns);
     if (!source.is_array && byte_count <= free_cache_bytes_) {
       free_cache_bytes_ -= byte_count;
@@ -111,6 +111,25 @@ class SourceValidator {
   size_t free_cache_bytes_ ABSL_GUARDED_BY(mutex_);
   std::map<std::pair<size_t, size_t>, ValidatedChunk> results_;
 };
+
+// The items of a file without the column would never expire, although the column may only have been renamed.
+void CheckEveryFileHasExpireColumn(const ImportPlan& plan, bool is_required) {
+  const auto& files = plan.has_expire_column_by_path;
+  const auto has_column = [](const auto& entry) { return entry.second; };
+  const auto file_without = std::ranges::find_if_not(files, has_column);
+  if (file_without == files.end()) return;
+  const std::string column = formats::QuoteText(plan.rules.expire_column);
+  if (const auto file_with = std::ranges::find_if(files, has_column); file_with != files.end()) {
+    throw Error(ErrorCode::kInvalid,
+                "{}: no row has the column {}, but {} has it; add it (-1: never), or import the files "
+                "without it in a separate command",
+                file_without->first, column, file_with->first);
+  }
+  if (is_required) {
+    throw Error(ErrorCode::kInvalid, "{}: no row has the column {}; correct or omit --expire-column",
+                file_without->first, column);
+  }
+}
 
 bool AreIdsIncreasing(std::span<const IdBatch> batches) {
   std::optional<uint64_t> previous_id;
@@ -162,7 +181,8 @@ ImportPlan PlanImport(const ImportInput& input, size_t batch_bytes, size_t cache
                             .is_on_unix_time = IsOnUnixTime(cluster.snapshot_interval_ms(), cutoff_time_ms),
                             .is_restore = input.is_restore,
                             .expire_column = input.table.expire_column,
-                            .ignored_columns = input.ignored_columns}};
+                            .ignored_columns = input.ignored_columns},
+                  .batch_bytes = batch_bytes};
   formats::TableOptions table = input.table;
   if (input.ignored_columns.contains(table.expire_column)) table.expire_column.clear();
   const formats::ChunkSize chunk_size{
@@ -185,10 +205,7 @@ ImportPlan PlanImport(const ImportInput& input, size_t batch_bytes, size_t cache
   const size_t item_batch_count =
       std::ranges::lower_bound(plan.batches, item_source_count, {}, &PlannedBatch::source_index) -
       plan.batches.begin();
-  if (input.requires_expire_column && item_batch_count > 0 && !plan.has_expire_column) {
-    throw Error(ErrorCode::kInvalid, "{}: no row has the column {}; correct or omit --expire-column",
-                plan.sources[0].name, formats::QuoteText(input.table.expire_column));
-  }
+  CheckEveryFileHasExpireColumn(plan, input.requires_expire_column);
 
   MarkSupersededRows(std::span(plan.batches).first(item_batch_count), std::span(ids).first(item_batch_count));
   MarkSupersededRows(std::span(plan.batches).subspan(item_batch_count),

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -36,14 +37,15 @@ struct PlannedBatch {
 // Every ID occurs in one batch, so the batches give the same result in any order.
 struct ImportPlan {
   RowRules rules;
+  size_t batch_bytes = 0;
   // Items precede users, so that each user is searched once, against all items.
   std::vector<RowSource> sources;
   std::vector<PlannedBatch> batches;  // They are ordered by source and chunk.
   uint64_t item_count = 0;
   uint64_t user_count = 0;
   uint64_t superseded_row_count = 0;
-  uint64_t expired_row_count = 0;  // The next snapshot removes these items.
-  bool has_expire_column = false;
+  uint64_t expired_row_count = 0;                         // The next snapshot removes these items.
+  std::map<std::string, bool> has_expire_column_by_path;  // It has an entry for each file with items.
   NameSet unread_columns;
   std::vector<std::string> empty_sources;
 };

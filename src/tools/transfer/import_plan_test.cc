@@ -120,30 +120,45 @@ TEST_F(ImportTest, ResumesADividedBatchWithItsPendingRequest) {
   EXPECT_EQ(resumed.GetLastPosition(), 7);
 }
 
-TEST_F(ImportTest, ReadsProgressOfVersion1) {
+TEST_F(ImportTest, ReadsProgressOfVersions1And2) {
   const ImportPlan plan = PlanItems({{{1, 1}, {2, 2}}});
-  directory.WriteFile("progress",
-                      fmt::format("snapknn-progress 1 cluster hash prefix\n{} 5\n", plan.batches[0].key));
-  ImportProgress progress(progress_file, "cluster", plan);
-  EXPECT_TRUE(IsAcknowledged(progress, plan.batches[0]));
-  EXPECT_FALSE(IsAcknowledged(progress, plan.batches[1]));
+  for (const auto& [version, end_row] : {std::pair(1, ""), std::pair(2, " 1")}) {
+    directory.WriteFile("progress", fmt::format("snapknn-progress {} cluster hash prefix\n{} 5{}\n", version,
+                                                plan.batches[0].key, end_row));
+    const ImportProgress progress(progress_file, "cluster", plan);
+    EXPECT_TRUE(IsAcknowledged(progress, plan.batches[0]));
+    EXPECT_FALSE(IsAcknowledged(progress, plan.batches[1]));
+  }
 }
 
-TEST_F(ImportTest, ResendsOnlyChangedBatches) {
-  RecordRun(PlanItems({{{1, 1}, {2, 2}}}));
+TEST_F(ImportTest, ResumesIfOnlyUnsentRowsChanged) {
+  const std::string token = RecordRun(PlanItems({{{1, 1}}}));
   const ImportPlan plan = PlanItems({{{1, 1}, {2, 3}}});
   ImportProgress progress(progress_file, "cluster", plan);
   EXPECT_TRUE(IsAcknowledged(progress, plan.batches[0]));
   EXPECT_FALSE(IsAcknowledged(progress, plan.batches[1]));
+  EXPECT_EQ(StartFirstRequest(progress, plan), token);
 }
 
-TEST_F(ImportTest, ResendsABatchThatAnotherRunOverwrote) {
-  const std::string first_token = RecordRun(PlanItems({{{1, 1}}}));
-  RecordRun(PlanItems({{{1, 1}}, {{1, 2}}}));
-  const ImportPlan plan = PlanItems({{{1, 1}}});
-  ImportProgress progress(progress_file, "cluster", plan);
-  EXPECT_FALSE(IsAcknowledged(progress, plan.batches[0]));
-  EXPECT_NE(StartFirstRequest(progress, plan), first_token);
+TEST_F(ImportTest, RefusesToResumeWithoutAnAcknowledgedBatch) {
+  RecordRun(PlanItems({{{1, 1}, {2, 2}}}, /*batch_bytes=*/1000));
+  for (const Rows& rows : {Rows{{1, 1}, {2, 3}}, Rows{{0, 0}, {1, 1}, {2, 2}}, Rows{{1, 1}}}) {
+    EXPECT_THAT([&] { ImportProgress(progress_file, "cluster", PlanItems({rows}, /*batch_bytes=*/1000)); },
+                ThrowsMessage<Error>(HasSubstr("no longer has the batches that were acknowledged")));
+  }
+  EXPECT_THAT([&] { ImportProgress(progress_file, "cluster", PlanItems({{{1, 1}, {2, 2}}})); },
+              ThrowsMessage<Error>(HasSubstr("pass --batch-size 1000")));
+}
+
+TEST_F(ImportTest, ChangesTheTokenOfARequestThatAnotherRunMayHaveOverwritten) {
+  std::vector<std::string> tokens;
+  for (const int16_t value : {1, 2, 1}) {
+    const ImportPlan plan = PlanItems({{{1, value}}});
+    ImportProgress progress(progress_file, "cluster", plan);
+    progress.StartRecording();
+    tokens.push_back(StartFirstRequest(progress, plan));
+  }
+  EXPECT_NE(tokens[0], tokens[2]);
 }
 
 TEST_F(ImportTest, RefusesAnotherClustersProgressAndOtherFiles) {

@@ -11,7 +11,7 @@ namespace snapknn::transfer {
 namespace {
 
 constexpr std::string_view kSignature = "snapknn-progress ";
-constexpr int kFormatVersion = 2;
+constexpr int kFormatVersion = 3;
 
 // Does not depend on the order of the batches.
 std::string HashPlan(const ImportPlan& plan) {
@@ -36,6 +36,7 @@ ImportProgress::ImportProgress(std::filesystem::path path, const std::string& cl
     : path_(std::move(path)),
       cluster_id_(cluster_id),
       plan_hash_(HashPlan(plan)),
+      batch_bytes_(plan.batch_bytes),
       token_prefix_(CreateTokenPrefix()) {
   if (exists(path_)) ReadFile(plan);
 }
@@ -58,6 +59,8 @@ void ImportProgress::ReadFile(const ImportPlan& plan) {
   std::string plan_hash;
   std::string token_prefix;
   stream >> version >> cluster_id >> plan_hash >> token_prefix;
+  size_t batch_bytes = 0;
+  if (version > 2) stream >> batch_bytes;
   if (version < 1 || version > kFormatVersion) {
     throw Error(ErrorCode::kInvalid,
                 "--progress-file {} has version {}, but this program reads versions 1 to {}", path_.string(),
@@ -70,17 +73,37 @@ void ImportProgress::ReadFile(const ImportPlan& plan) {
         path_.string(), cluster_id, cluster_id_);
   }
 
-  // The batches of another plan may overwrite those of this one. If the input later changes back, neither an
-  // old acknowledgment nor an old token may suppress the batch, so both are discarded here.
   is_resumed_ = plan_hash == plan_hash_;
-  if (is_resumed_) token_prefix_ = token_prefix;
+  bool has_dropped_request = false;
   absl::flat_hash_map<uint64_t, uint64_t> row_counts;
   for (const PlannedBatch& batch : plan.batches) row_counts[batch.key] = batch.row_count;
   for (uint64_t key = 0, position = 0; stream >> key >> position;) {
     uint64_t end_row = UINT64_MAX;
     if (version > 1) stream >> end_row;
-    if (row_counts.contains(key)) AddEntry(key, position, std::min(end_row, row_counts[key]));
+    if (row_counts.contains(key)) {
+      AddEntry(key, position, std::min(end_row, row_counts[key]));
+    } else if (position > 0) {
+      ThrowChangedBatches(batch_bytes);
+    } else {
+      has_dropped_request = true;
+    }
   }
+  // This plan may overwrite the rows of a dropped request. If the input later changes back, that request's
+  // token must not suppress them.
+  if (!has_dropped_request) token_prefix_ = token_prefix;
+}
+
+void ImportProgress::ThrowChangedBatches(size_t recorded_batch_bytes) const {
+  const bool has_other_size = recorded_batch_bytes != 0 && recorded_batch_bytes != batch_bytes_;
+  throw Error(
+      ErrorCode::kInvalid,
+      "cannot resume from --progress-file {}: {}. Deleting the file instead sends every row again, "
+      "which undoes the removals and updates since the first run",
+      path_.string(),
+      has_other_size
+          ? fmt::format("it was written with another batch size; pass --batch-size {}", recorded_batch_bytes)
+          : "the input no longer has the batches that were acknowledged; finish with the files and flags "
+            "of the first run, and then import only the changed rows");
 }
 
 void ImportProgress::AddEntry(uint64_t key, uint64_t position, uint64_t end_row) {
@@ -94,8 +117,8 @@ void ImportProgress::AddEntry(uint64_t key, uint64_t position, uint64_t end_row)
 void ImportProgress::StartRecording() {
   if (path_.empty()) return;
   const MutexLock lock(mutex_);
-  std::string text =
-      fmt::format("{}{} {} {} {}\n", kSignature, kFormatVersion, cluster_id_, plan_hash_, token_prefix_);
+  std::string text = fmt::format("{}{} {} {} {} {}\n", kSignature, kFormatVersion, cluster_id_, plan_hash_,
+                                 token_prefix_, batch_bytes_);
   for (const auto& [key, batch] : batches_by_key_) {
     text += FormatEntry(key, batch.last_position, batch.pending_rows.begin) +
             FormatEntry(key, 0, batch.pending_rows.end);

@@ -1,10 +1,10 @@
 // Records which batches of an import are acknowledged, so that an interrupted import can resume.
 //
-// The file is text. Its first line is "snapknn-progress 2 CLUSTER_ID PLAN_HASH TOKEN_PREFIX", where 2 is the
-// format version. Every other line is "BATCH_KEY POSITION END_ROW": the batch's rows before END_ROW are
-// acknowledged, or are being sent if POSITION is 0. Version 1 has no END_ROW, and records only whole batches.
-// Batches are identified by their contents, so the rows of a changed file are never skipped, whatever its
-// size and modification time.
+// The file is text. Its first line is "snapknn-progress 3 CLUSTER_ID PLAN_HASH TOKEN_PREFIX BATCH_BYTES",
+// where 3 is the format version. Every other line is "BATCH_KEY POSITION END_ROW": the batch's rows before
+// END_ROW are acknowledged, or are being sent if POSITION is 0. Version 2 has no BATCH_BYTES. Version 1 also
+// has no END_ROW, and records only whole batches. Batches are identified by their contents, so a changed file
+// is noticed whatever its size and modification time.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -29,7 +29,8 @@ struct RowRange {
 class ImportProgress {
  public:
   // Reads `path` if it exists. With an empty `path`, nothing is stored. Throws Error(kInvalid) if the file is
-  // not a progress file of this cluster.
+  // not a progress file of this cluster, or if `plan` lacks an acknowledged batch, whose rows it might send
+  // again.
   ImportProgress(std::filesystem::path path, const std::string& cluster_id, const ImportPlan& plan);
 
   // Returns whether an earlier run started to send exactly this plan.
@@ -58,11 +59,13 @@ class ImportProgress {
   };
 
   void ReadFile(const ImportPlan& plan);
+  [[noreturn]] void ThrowChangedBatches(size_t recorded_batch_bytes) const;
   void AddEntry(uint64_t key, uint64_t position, uint64_t end_row);
 
   const std::filesystem::path path_;
   const std::string cluster_id_;
   const std::string plan_hash_;
+  const size_t batch_bytes_;
   std::string token_prefix_;
   bool is_resumed_ = false;
   bool was_empty_file_ = false;

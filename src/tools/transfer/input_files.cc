@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "tools/transfer/transaction_logs.h"
 
 namespace snapknn::transfer {
 namespace {
@@ -43,30 +44,12 @@ bool IsMarkerFile(const fs::path& path) {
          name.ends_with("_$folder$");
 }
 
-void CheckIsPartFile(const fs::path& path) {
-  const std::string name = path.filename();
-  if (name == "_delta_log" || name == ".hoodie" || name == "_spark_metadata" ||
-      name.ends_with(".metadata.json")) {
-    throw Error(
-        ErrorCode::kInvalid,
-        "{} is a transaction log of Delta Lake, Hudi, Iceberg or Spark streaming, so the part files may "
-        "hold deleted or uncommitted rows; write the table as plain Parquet first",
-        path.string());
-  }
-  if (name == "_temporary" && !exists(path.parent_path() / "_SUCCESS")) {
-    throw Error(ErrorCode::kInvalid,
-                "{} exists without _SUCCESS, so part files may be missing; let the job finish first",
-                path.string());
-  }
-}
-
 PathList ListPartFiles(const fs::path& directory) {
   std::set<std::pair<NameKey, fs::path>> sorted_files;
   for (fs::recursive_directory_iterator entry(directory, fs::directory_options::follow_directory_symlink),
        end;
        entry != end; ++entry) {
     const fs::path& path = entry->path();
-    CheckIsPartFile(path);
     // Spark hides the same names. A name with "=" is the directory of a partition.
     const std::string name = path.filename();
     if (name.starts_with('.') || (name.starts_with('_') && name.find('=') == std::string::npos) ||
@@ -120,7 +103,6 @@ PathList MatchKeys(const std::vector<NameKey>& vector_keys, const std::vector<Na
 PathList ExpandDirectories(const PathList& paths) {
   PathList files;
   for (const fs::path& path : paths) {
-    CheckIsPartFile(path);
     if (is_directory(path)) {
       std::ranges::move(ListPartFiles(path), std::back_inserter(files));
     } else if (!IsMarkerFile(path)) {
@@ -129,6 +111,7 @@ PathList ExpandDirectories(const PathList& paths) {
   }
   if (files.empty() && !paths.empty())
     throw Error(ErrorCode::kInvalid, "{} is a marker file without rows", paths[0].string());
+  CheckFilesAreCommitted(files);
   return files;
 }
 

@@ -11,7 +11,7 @@ using PathList = std::vector<std::filesystem::path>;
 
 // Replaces each directory with the files below it, ordered by name and by the values of the numbers in the
 // names. Leaves out marker files such as _SUCCESS. Throws Error(kInvalid) if nothing remains, or if a
-// directory is unfinished or has a transaction log, so that its files are not the rows of its table.
+// file may hold deleted or uncommitted rows.
 PathList ExpandDirectories(const PathList& paths);
 
 // Returns `companion_files`, which `flag` named, in the order of the `vector_files` that they belong to. A

@@ -17,10 +17,17 @@ bool ResemblesExpireTime(std::string_view column) {
   static const std::regex kPattern(
       "expir|deadline|time.?to.?live|not.?after|(valid|available|visible|live).?(until|till|to|thru|through)("
       "[^a-z]|$)|"
-      "(^|[^a-z])ttl([^a-z]|$)|^exp([^a-z]?(at|date|time|ts|ms)([^a-z]|$)|$)",
+      "(^|[^a-z])ttl([^a-z]|$)|(^|[.])exp([^a-z]?(at|date|time|ts|ms)([^a-z]|$)|$)",
       std::regex::icase);
   return std::regex_search(
       std::regex_replace(std::string(column.substr(0, kMaxMatchedBytes)), kCaseChange, "$1_$2"), kPattern);
+}
+
+// Ignoring a column also ignores the columns that are nested in it.
+bool IsIgnored(std::string_view column, const RowRules& rules) {
+  return std::ranges::any_of(rules.ignored_columns, [&](const std::string& ignored) {
+    return column.starts_with(ignored) && (column.size() == ignored.size() || column[ignored.size()] == '.');
+  });
 }
 
 class RowChecker {
@@ -64,8 +71,7 @@ class RowChecker {
   void CheckUnreadColumns(std::span<const std::string_view> columns) {
     for (const std::string_view column : columns) {
       if (checked_columns_.contains(column)) continue;
-      if (!rules_.ignored_columns.contains(column) && ResemblesExpireTime(column))
-        ThrowUnreadExpireTime(column);
+      if (!IsIgnored(column, rules_) && ResemblesExpireTime(column)) ThrowUnreadExpireTime(column);
       checked_columns_.emplace(column);
     }
   }
@@ -113,6 +119,7 @@ RowBatch ReadRowBatch(const RowSource& source, const formats::TableChunk& chunk,
   chunk([&](const formats::TableRow& row) {
     checker.CheckVector(row.vector);
     const int64_t expire_time_ms = checker.ResolveExpireTime(row);
+    if (batch.ids.empty()) batch.path = row.path;
     batch.ids.push_back(row.id);
     batch.vectors.insert(batch.vectors.end(), row.vector.begin(), row.vector.end());
     if (source.is_array ? row.has_expire_column : source.kind == RowKind::kItem)
@@ -120,7 +127,7 @@ RowBatch ReadRowBatch(const RowSource& source, const formats::TableChunk& chunk,
     batch.has_expire_column |= row.has_expire_column;
     for (const std::string_view column : row.unread_columns) {
       if (batch.unread_columns.size() < kMaxUnreadColumnCount && !batch.unread_columns.contains(column) &&
-          !rules.ignored_columns.contains(column)) {
+          !IsIgnored(column, rules)) {
         batch.unread_columns.emplace(column);
       }
     }

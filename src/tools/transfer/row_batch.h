@@ -35,6 +35,7 @@ struct RowBatch {
   std::vector<uint64_t> ids;
   std::vector<float> vectors;
   std::vector<int64_t> expire_times;  // It is empty, or has one time per row.
+  std::string path;                   // It names the file of the rows.
   bool has_expire_column = false;
   NameSet unread_columns;  // It omits RowRules::ignored_columns.
 };

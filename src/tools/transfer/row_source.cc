@@ -4,9 +4,10 @@
 
 #include "base/error.h"
 #include "tools/formats/array_table.h"
-#include "tools/formats/arrow_table.h"
+#include "tools/formats/csv_table.h"
 #include "tools/formats/file_format.h"
 #include "tools/formats/json_lines.h"
+#include "tools/formats/parquet_table.h"
 
 namespace snapknn::transfer {
 namespace {
@@ -64,12 +65,14 @@ std::vector<RowSource> ListRowSources(RowKind kind, const InputFiles& files,
           options, chunk_size);
     } else if (format == FileFormat::kJsonLines) {
       source.open_reader = std::bind_front(formats::OpenJsonLines, paths[index], options, chunk_size);
+    } else if (format == FileFormat::kCsv) {
+      source.open_reader = std::bind_front(formats::OpenCsvTable, paths[index], options, chunk_size);
     } else {
       PathList group = {paths[index]};
       while (index + 1 < paths.size() && file_formats[index + 1] == format) group.push_back(paths[++index]);
       for (const auto& path : group) source.partition_columns.merge(ListPartitionColumns(path));
       if (group.size() > 1) source.name += " to " + group.back().string();
-      source.open_reader = std::bind_front(formats::OpenArrowTables, format, group, options, chunk_size);
+      source.open_reader = std::bind_front(formats::OpenParquetTables, group, options, chunk_size);
     }
   }
   return sources;

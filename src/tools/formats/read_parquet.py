@@ -1,8 +1,7 @@
-"""Decodes Parquet and CSV files for arrow_table.cc, which embeds this script and validates the rows.
+"""Decodes Parquet files for parquet_table.cc, which embeds this script and validates the rows.
 
-The arguments are FORMAT ID_COLUMN VECTOR_COLUMN EXPIRE_COLUMN CHUNK_SIZE. The chunk size counts rows for
-Parquet and bytes for CSV. Standard input has the paths, each followed by NUL. A failure is one line on
-standard error.
+The arguments are ID_COLUMN VECTOR_COLUMN EXPIRE_COLUMN CHUNK_ROW_COUNT. Standard input has the paths, each
+followed by NUL. A failure is one line on standard error.
 
 Standard output is a sequence of frames. A frame is the sizes of ten buffers as uint64, and then the
 buffers: the path; the index of the first row and whether the vectors are text, as uint64; and two buffers
@@ -14,9 +13,7 @@ IDs and times are always text, so that they are parsed by the same code as those
 import collections
 import concurrent.futures
 import contextlib
-import csv
 import dataclasses
-import io
 import itertools
 import os
 import queue
@@ -28,15 +25,12 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 # Each decoding thread runs at most this many frames, or about 128 MiB, ahead of the output.
-QUEUE_SIZES = {"Parquet": 32, "CSV": 8}
+QUEUE_SIZE = 32
 MAX_THREAD_COUNT = 8
-MAX_HEADER_CHARACTERS = 100_000
-# pyarrow reads 32 blocks ahead, and needs a block to be longer than any row.
-CSV_BLOCK_BYTES = 1 << 20
 PANDAS_INDEX_COLUMN = "__index_level_0__"
 
 Frame = list[bytes | pa.Buffer]
-# A section is the path of a file, and the lazily decoded frames of one row group or of a whole CSV file.
+# A section is the path of a file, and the lazily decoded frames of one row group.
 Section = tuple[str, Iterator[Frame]]
 
 
@@ -58,7 +52,7 @@ def match_name(name: str, names: list[str]) -> str:
     return matches[0] if len(matches) == 1 else name
 
 
-def select_columns(requested: Columns, names: list[str], index_name: str | None, description: str) -> Columns:
+def select_columns(requested: Columns, names: list[str], index_name: str | None) -> Columns:
     """Matches `requested` with a file's columns. The pandas index holds the IDs if no other column can."""
     requested = Columns(
         match_name(requested.id, names),
@@ -77,14 +71,30 @@ def select_columns(requested: Columns, names: list[str], index_name: str | None,
                 ", ..." if len(names) > 30 else ""
             )
             raise ValueError(
-                f'{description} has no column "{name}"; add it, or pass {flag} with one of {found}'
+                f'the Parquet file has no column "{name}"; add it, or pass {flag} with one of {found}'
             )
     for name in columns.list_read_names():
         if names.count(name) > 1:
-            raise ValueError(f'{description} has the column "{name}" twice; rename one of them')
+            raise ValueError(f'the Parquet file has the column "{name}" twice; rename one of them')
     return dataclasses.replace(
         columns, unread=tuple(name for name in names if name not in columns.list_read_names())
     )
+
+
+def list_column_paths(
+    fields: Iterable[pa.Field], read_names: set[str], parent: tuple[str, ...] = ()
+) -> Iterator[tuple[str, ...]]:
+    """Replaces each struct with its fields, unless the lower-case `read_names` select it as a whole."""
+    for field in fields:
+        path = (*parent, field.name)
+        if pa.types.is_struct(field.type) and ".".join(path).lower() not in read_names:
+            yield from list_column_paths(field.type, read_names, path)
+        else:
+            yield path
+
+
+def get_column(batch: pa.RecordBatch, path: tuple[str, ...]) -> pa.Array:
+    return pc.struct_field(batch[path[0]], list(path[1:])) if len(path) > 1 else batch[path[0]]
 
 
 def is_text(data_type: pa.DataType) -> bool:
@@ -203,7 +213,7 @@ def encode_frame(path: str, first_row: int, columns: Columns, arrays: dict[str, 
     arrays = {name: get_plain_array(array) for name, array in arrays.items()}
     ids, vectors = arrays[columns.id], arrays[columns.vector]
     encoded_ids = encode_ids(ids, columns.id)
-    if columns.is_id_inferred and columns.id in ("", PANDAS_INDEX_COLUMN) and first_row == 0:
+    if columns.is_id_inferred and columns.id == PANDAS_INDEX_COLUMN and first_row == 0:
         first_ids = ids[:1000].cast(pa.string()).to_pylist()
         if first_ids and first_ids == [str(row) for row in range(len(first_ids))]:
             raise ValueError(
@@ -239,7 +249,9 @@ def split_parquet_file(path: str, requested: Columns, chunk_row_count: int) -> I
         )
 
     file = open_file()
-    metadata, names = file.metadata, file.schema_arrow.names
+    read_names = {name.lower() for name in requested.list_read_names()}
+    column_paths = list(list_column_paths(file.schema_arrow, read_names))
+    metadata, names = file.metadata, [".".join(column_path) for column_path in column_paths]
     int96_names = {column.path for column in file.schema if column.physical_type == "INT96"}
     # pandas stores an index as a column, except that it describes a RangeIndex in the metadata.
     index_levels = (file.schema_arrow.pandas_metadata or {}).get("index_columns", [])
@@ -252,7 +264,7 @@ def split_parquet_file(path: str, requested: Columns, chunk_row_count: int) -> I
         if index_name in names or len(index_range) != metadata.num_rows:
             index_name = index_range = None
     range_names = [index_name] if index_name and index_range is not None else []
-    columns = select_columns(requested, names + range_names, index_name, "the Parquet file")
+    columns = select_columns(requested, names + range_names, index_name)
     columns = dataclasses.replace(columns, unread=tuple(name for name in columns.unread if name in names))
 
     def decode_row_group(group_index: int, first_row: int) -> Iterator[Frame]:
@@ -260,7 +272,7 @@ def split_parquet_file(path: str, requested: Columns, chunk_row_count: int) -> I
         for batch in open_file(metadata).iter_batches(
             chunk_row_count, [group_index], stored_names, use_threads=False
         ):
-            arrays = dict(zip(batch.schema.names, batch.columns, strict=True))
+            arrays = {name: get_column(batch, column_paths[names.index(name)]) for name in stored_names}
             if columns.id not in names and index_range is not None:
                 arrays[columns.id] = pa.array(index_range[first_row : first_row + len(batch)], pa.int64())
             for name in int96_names & arrays.keys():
@@ -274,66 +286,6 @@ def split_parquet_file(path: str, requested: Columns, chunk_row_count: int) -> I
         first_row += metadata.row_group(group_index).num_rows
 
 
-def open_csv_file(path: str) -> pa.NativeFile:
-    codecs = {"gz": "gzip", "gzip": "gzip", "zst": "zstd", "zstd": "zstd", "bz2": "bz2"}
-    extension = path.rpartition(".")[2].lower()
-    if extension == "xz":
-        raise ValueError("cannot read CSV with xz compression; decompress it, or use gzip, zstd or bzip2")
-    return pa.input_stream(pa.OSFile(os.fsencode(path)), compression=codecs.get(extension))
-
-
-def split_csv_file(path: str, requested: Columns, chunk_bytes: int) -> Iterator[Section]:
-    from pyarrow.csv import ConvertOptions, ParseOptions, ReadOptions, open_csv
-
-    with io.TextIOWrapper(open_csv_file(path), "utf-8-sig", errors="replace") as file:
-        lines = [
-            (number, line)
-            for number, line in enumerate(file.read(MAX_HEADER_CHARACTERS).split("\n"), 1)
-            if line.strip()
-        ]
-        has_rows = len(lines) > 1 or bool(file.read(1))
-    if not lines and not has_rows:
-        return
-    header_line_number, header = lines[0] if lines else (1, "")
-    headers = {
-        separator: [
-            name.strip() for name in next(csv.reader([header], delimiter=separator, skipinitialspace=True))
-        ]
-        for separator in ",;\t|"
-    }
-    separator = max(
-        headers, key=lambda separator: (requested.vector in headers[separator], len(headers[separator]))
-    )
-    names = headers[separator]
-    columns = select_columns(requested, names, "" if names[:1] == [""] else None, "the CSV header")
-
-    def decode_file() -> Iterator[Frame]:
-        batches = open_csv(
-            open_csv_file(path),
-            ReadOptions(column_names=names, skip_rows=header_line_number, block_size=CSV_BLOCK_BYTES),
-            ParseOptions(
-                delimiter=separator,
-                newlines_in_values=True,
-                invalid_row_handler=lambda row: "error" if row.text.strip() else "skip",
-            ),
-            ConvertOptions(
-                column_types=dict.fromkeys(names, pa.string()),
-                include_columns=columns.list_read_names(),
-                check_utf8=False,
-            ),
-        )
-        first_row = 0
-        while chunk := list(itertools.islice(batches, max(chunk_bytes // CSV_BLOCK_BYTES, 1))):
-            arrays = {
-                name: pa.concat_arrays([batch[name] for batch in chunk]) for name in columns.list_read_names()
-            }
-            yield encode_frame(path, first_row, columns, arrays)
-            first_row += len(arrays[columns.id])
-
-    if has_rows:
-        yield path, decode_file()
-
-
 @contextlib.contextmanager
 def exit_on_error(path: str) -> Iterator[None]:
     try:
@@ -342,15 +294,11 @@ def exit_on_error(path: str) -> Iterator[None]:
         message = " ".join(
             "".join(character if character.isprintable() else " " for character in str(error)).split()
         )
-        if " columns, got " in message and '\\"' in message:
-            message += """; quotes must be escaped by doubling, in Spark with option("escape", '"')"""
-        elif " columns, got " in message:
-            message += "; give every row the header's columns, and quote values with the separator"
         print(f"{path}: {message or type(error).__name__}", file=sys.stderr, flush=True)
         os._exit(1)  # A normal exit would wait for the decoding threads, which may be blocked.
 
 
-def write_sections(sections: Iterable[Section], queue_size: int) -> None:
+def write_sections(sections: Iterable[Section]) -> None:
     """Decodes several sections at once, and writes their frames in order."""
 
     def fill_queue(frames: Iterator[Frame], output: "queue.Queue[Frame | None]") -> None:
@@ -363,7 +311,7 @@ def write_sections(sections: Iterable[Section], queue_size: int) -> None:
     def start_section(
         path: str, frames: Iterator[Frame]
     ) -> tuple[str, "queue.Queue[Frame | None]", "concurrent.futures.Future[None]"]:
-        output: queue.Queue[Frame | None] = queue.Queue(queue_size)
+        output: queue.Queue[Frame | None] = queue.Queue(QUEUE_SIZE)
         return path, output, executor.submit(fill_queue, frames, output)
 
     thread_count = min(len(os.sched_getaffinity(0)), MAX_THREAD_COUNT)
@@ -390,16 +338,15 @@ class PandasBlocker:
 
 def main() -> None:
     sys.meta_path.insert(0, PandasBlocker())
-    file_format, id_column, vector_column, expire_column, chunk_size = sys.argv[1:]
+    id_column, vector_column, expire_column, chunk_row_count = sys.argv[1:]
     requested = Columns(id_column, vector_column, expire_column or None)
-    split_file = split_csv_file if file_format == "CSV" else split_parquet_file
 
     def list_sections() -> Iterator[Section]:
         for path in map(os.fsdecode, sys.stdin.buffer.read().split(b"\0")[:-1]):
             with exit_on_error(path):
-                yield from split_file(path, requested, int(chunk_size))
+                yield from split_parquet_file(path, requested, int(chunk_row_count))
 
-    write_sections(list_sections(), QUEUE_SIZES[file_format])
+    write_sections(list_sections())
     os._exit(0)  # Arrow's own threads may still hold Python objects, which is unsafe during a normal exit.
 
 

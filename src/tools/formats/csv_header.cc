@@ -1,0 +1,142 @@
+#include "tools/formats/csv_header.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/error.h"
+#include "tools/formats/field_text.h"
+
+namespace snapknn::formats {
+namespace {
+
+using Names = std::vector<std::string>;
+
+constexpr std::string_view kSeparators = ",;\t|";
+
+// Some databases write upper case, so a name matches in any case unless it also matches exactly.
+std::optional<size_t> FindColumn(const Names& names, const std::string& name) {
+  const auto matches_any_case = [&](const std::string& other) { return absl::EqualsIgnoreCase(other, name); };
+  const auto match = std::ranges::count_if(names, matches_any_case) == 1
+                         ? std::ranges::find_if(names, matches_any_case)
+                         : std::ranges::find(names, name);
+  return match == names.end() ? std::nullopt : std::optional<size_t>(match - names.begin());
+}
+
+CsvRecord SplitFirstLine(std::string_view text, const CsvDialect& dialect) {
+  std::string_view line = text.substr(0, text.find(dialect.terminator));
+  CsvRecord record;
+  TakeCsvRecord(line, dialect, record);
+  return record;
+}
+
+Names ListNames(const CsvRecord& record, bool has_header) {
+  Names names;
+  for (const std::string_view field : record.fields) {
+    std::string name = has_header ? absl::StrReplaceAll(std::string(field), {{"\"\"", "\""}})
+                                  : std::to_string(names.size() + 1);
+    absl::StripAsciiWhitespace(&name);
+    names.push_back(std::move(name));
+  }
+  return names;
+}
+
+// Prefers a separator that yields the vector column, and then the one that yields the most columns.
+CsvDialect DetectDialect(std::string_view text, const TableOptions& options) {
+  const size_t break_index = text.find_first_of("\r\n");
+  const size_t next_index = text.find_first_not_of('\r', break_index);
+  const bool has_only_cr = break_index != std::string_view::npos &&
+                           (next_index == std::string_view::npos || text[next_index] != '\n');
+  const auto create_dialect = [&](char separator) {
+    return CsvDialect{separator, has_only_cr ? '\r' : '\n', options.quoting.value_or(CsvQuoting::kRfc4180)};
+  };
+  const auto compute_rank = [&](char separator) {
+    const CsvRecord record = SplitFirstLine(text, create_dialect(separator));
+    const Names names = ListNames(record, options.has_header);
+    const auto id_index = FindColumn(names, options.id_column);
+    const auto vector_index = FindColumn(names, options.vector_column);
+    const bool has_columns =
+        vector_index && (options.has_header || (id_index && ResemblesId(record.fields[*id_index]) &&
+                                                CountVectorValues(record.fields[*vector_index]) > 1));
+    return std::pair(has_columns, names.size());
+  };
+  return create_dialect(std::ranges::max(kSeparators, {}, compute_rank));
+}
+
+void CheckFirstLineIsNoRow(std::string_view text, CsvDialect dialect) {
+  const auto is_vector = [](std::string_view field) { return CountVectorValues(field) > 1; };
+  for (const char separator : kSeparators) {
+    dialect.separator = separator;
+    const CsvRecord record = SplitFirstLine(text, dialect);
+    if (std::ranges::none_of(record.fields, ResemblesId) || std::ranges::none_of(record.fields, is_vector))
+      continue;
+    throw Error(
+        ErrorCode::kInvalid,
+        "the first line is a row, so the file has no header; pass --no-header, and the positions from "
+        "1 to --id-column, --vector-column and --expire-column");
+  }
+}
+
+[[noreturn]] void ThrowMissingColumn(const Names& names, const std::string& name, std::string_view flag,
+                                     bool has_header) {
+  constexpr size_t kMaxListedNameCount = 30;
+  if (!has_header) {
+    throw Error(ErrorCode::kInvalid, "{} is {}, but with --no-header it must be a position from 1 to {}",
+                flag, QuoteText(name), names.size());
+  }
+  Names listed_names(std::min(names.size(), kMaxListedNameCount));
+  std::transform(names.begin(), names.begin() + std::ssize(listed_names), listed_names.begin(), QuoteText);
+  throw Error(ErrorCode::kInvalid, "the CSV header has no column {}; add it, or pass {} with one of {}{}",
+              QuoteText(name), flag, fmt::join(listed_names, ", "),
+              names.size() > listed_names.size() ? ", ..." : "");
+}
+
+}  // namespace
+
+CsvHeader ParseCsvHeader(std::string_view text, const TableOptions& options) {
+  CsvHeader header{.dialect = DetectDialect(text, options)};
+  header.names = ListNames(SplitFirstLine(text, header.dialect), options.has_header);
+  const Names& names = header.names;
+  const auto find_unique_column = [&](const std::string& name) {
+    const std::optional<size_t> index = FindColumn(names, name);
+    if (index && std::ranges::count(names, names[*index]) > 1) {
+      throw Error(ErrorCode::kInvalid, "the CSV header has the column {} twice; rename one of them",
+                  QuoteText(name));
+    }
+    return index;
+  };
+  std::optional<size_t> id_index = find_unique_column(options.id_column);
+  const std::optional<size_t> vector_index = find_unique_column(options.vector_column);
+  if (!options.expire_column.empty()) header.expire_index = find_unique_column(options.expire_column);
+  // The index of a pandas table holds the IDs if no other column can.
+  header.has_inferred_ids = !id_index && names[0].empty() && names.size() == (header.expire_index ? 3 : 2);
+  if (header.has_inferred_ids) id_index = 0;
+  if (options.has_header && !(id_index && vector_index)) CheckFirstLineIsNoRow(text, header.dialect);
+  if (!id_index) ThrowMissingColumn(names, options.id_column, "--id-column", options.has_header);
+  if (!vector_index) ThrowMissingColumn(names, options.vector_column, "--vector-column", options.has_header);
+  header.id_index = *id_index;
+  header.vector_index = *vector_index;
+  return header;
+}
+
+size_t CountVectorValues(std::string_view field) {
+  // Most text is rejected here, without the cost of an exception.
+  if (field.find_first_not_of("0123456789+-.eE,[]{}() \t\r\n") != std::string_view::npos) return 0;
+  try {
+    std::vector<float> vector;
+    ParseVector(field, vector);
+    return vector.size();
+  } catch (const Error&) {
+    return 0;
+  }
+}
+
+bool ResemblesId(std::string_view field) {
+  return std::ranges::any_of(field, absl::ascii_isdigit) &&
+         field.find_first_not_of("0123456789-. ") == std::string_view::npos;
+}
+
+}  // namespace snapknn::formats

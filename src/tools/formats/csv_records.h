@@ -1,0 +1,59 @@
+// Divides CSV text into records and fields. Unlike a general parser, it keeps the text of each record and
+// reports irregular quotes, so that csv_table.cc can tell a quoted line break from a quote that merges rows.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string_view>
+#include <vector>
+
+#include "tools/formats/line_reader.h"
+#include "tools/formats/table.h"
+
+namespace snapknn::formats {
+
+struct CsvDialect {
+  char separator = ',';
+  char terminator = '\n';  // It is CR only for a file whose lines end without LF.
+  CsvQuoting quoting = CsvQuoting::kRfc4180;
+};
+
+struct CsvRecord {
+  std::string_view text;  // It omits the final line break.
+  // The enclosing quotes are removed. Escapes remain, since no ID, time or vector contains one.
+  std::vector<std::string_view> fields;
+  uint64_t line_count = 0;
+  bool has_open_quote = false;        // The text ends within a quoted value.
+  bool has_text_after_quote = false;  // A closing quote does not end its field.
+};
+
+// Removes the first record from `text`, and stores it in `record`, whose memory is reused.
+void TakeCsvRecord(std::string_view& text, const CsvDialect& dialect, CsvRecord& record);
+
+struct CsvBlock {
+  std::shared_ptr<const void> owner;  // It keeps `text` valid.
+  std::string_view text;
+  uint64_t first_line_number = 1;
+};
+
+// Divides a file, which may be compressed, into blocks of whole records.
+class CsvBlockReader {
+ public:
+  explicit CsvBlockReader(const std::filesystem::path& path);
+
+  // Skips the byte order mark and blank lines at the start of the file, and returns the text that follows,
+  // without consuming it. It includes at least the first line, and is empty if the file has none.
+  const CsvBlock& PeekFirstLine();
+  void SkipRecord(const CsvDialect& dialect);
+
+  // Returns an empty block at the end of the file. A record whose quote is never closed ends its block.
+  CsvBlock ReadBlock(const CsvDialect& dialect, size_t min_size);
+
+ private:
+  bool ExtendUnreadText(size_t min_size);
+
+  LineReader lines_;
+  CsvBlock unread_;
+};
+
+}  // namespace snapknn::formats

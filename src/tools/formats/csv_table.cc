@@ -1,0 +1,220 @@
+#include "tools/formats/csv_table.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/error.h"
+#include "tools/formats/csv_header.h"
+#include "tools/formats/csv_records.h"
+#include "tools/formats/field_text.h"
+#include "tools/formats/row_decoder.h"
+
+namespace snapknn::formats {
+namespace {
+
+constexpr std::string_view kQuotingRemedy =
+    R"(pass --quoting none if quotes are ordinary characters, as in PostgreSQL's text format, or --quoting )"
+    R"(backslash if they are escaped as \", as Spark does)";
+
+struct CsvFile {
+  std::string path;
+  TableOptions options;
+  CsvHeader header;
+};
+
+template <typename... Arguments>
+[[noreturn]] void ThrowAtLine(const CsvFile& file, uint64_t line_number,
+                              fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  throw Error(ErrorCode::kInvalid, "{}: line {}: {}", file.path, line_number,
+              fmt::format(format, std::forward<Arguments>(arguments)...));
+}
+
+bool HasBackslashQuote(const CsvRecord& record) { return record.text.find("\\\"") != std::string_view::npos; }
+
+bool IsBlank(std::string_view text) { return std::ranges::all_of(text, absl::ascii_isspace); }
+
+// A writer that does not quote, or that escapes with backslashes, can produce valid RFC 4180 text by chance:
+// one title starts with a quote, and a later one ends with a quote. Returns whether the text of `record`
+// has several rows when it is read with `quoting`.
+bool HasSeveralRows(const CsvRecord& record, const CsvHeader& header, CsvQuoting quoting) {
+  CsvDialect dialect = header.dialect;
+  dialect.quoting = quoting;
+  std::vector<RowFields> rows;
+  CsvRecord other;
+  for (std::string_view text = record.text; !text.empty();) {
+    TakeCsvRecord(text, dialect, other);
+    if (other.fields.size() != header.names.size()) continue;
+    rows.push_back({.id = other.fields[header.id_index], .vector = other.fields[header.vector_index]});
+  }
+  if (rows.size() < 2) return false;
+  const size_t dimension = CountVectorValues(record.fields[header.vector_index]);
+  const auto has_vector = [&](const RowFields& row) {
+    return dimension > 0 && CountVectorValues(row.vector) == dimension;
+  };
+  // A row whose vector is null must not get the vector of the next row.
+  const auto has_id = [&](const RowFields& row) {
+    return ResemblesId(row.id) && (row.vector.empty() || row.vector == "\\N" || has_vector(row));
+  };
+  return std::ranges::count_if(rows, has_vector) > 1 || std::ranges::count_if(rows, has_id) > 1;
+}
+
+// Text after a closing quote is harmless in a value such as "Night" train or "a \"b\" c". Returns whether it
+// may have moved the end of the record or the columns that are read.
+bool MayHaveShiftedFields(const CsvRecord& record, const CsvHeader& header) {
+  if (record.line_count > 1) return true;
+  CsvDialect dialect = header.dialect;
+  dialect.quoting = CsvQuoting::kBackslash;
+  std::string_view text = record.text;
+  CsvRecord other;
+  TakeCsvRecord(text, dialect, other);
+  const auto is_different = [&](size_t index) { return other.fields[index] != record.fields[index]; };
+  return other.has_open_quote || other.fields.size() != record.fields.size() ||
+         is_different(header.id_index) || is_different(header.vector_index) ||
+         (header.expire_index && is_different(*header.expire_index));
+}
+
+void CheckRecord(const CsvFile& file, const CsvRecord& record, uint64_t line_number) {
+  const uint64_t last_line_number = line_number + record.line_count - 1;
+  if (record.has_open_quote) {
+    ThrowAtLine(file, line_number, "a quote is not closed{}; unless the file is truncated, {}",
+                record.text.size() > kMaxLineBytes ? fmt::format(" within {} MiB", kMaxLineBytes >> 20) : "",
+                kQuotingRemedy);
+  }
+  if (record.fields.size() != file.header.names.size()) {
+    const bool has_quote =
+        file.header.dialect.quoting != CsvQuoting::kNone && record.text.find('"') != std::string_view::npos;
+    ThrowAtLine(file, line_number,
+                "expected {} columns, found {} in {}; give every row the same columns and quote values that "
+                "contain the separator{}",
+                file.header.names.size(), record.fields.size(), QuoteText(record.text),
+                has_quote ? fmt::format(", or {}", kQuotingRemedy) : "");
+  }
+  if (record.has_text_after_quote && MayHaveShiftedFields(record, file.header)) {
+    ThrowAtLine(
+        file, line_number,
+        "text follows a closing quote in the row that ends on line {}, so its values may be merged; {}",
+        last_line_number, kQuotingRemedy);
+  }
+  if (record.line_count > 1 && !file.options.quoting &&
+      (HasSeveralRows(record, file.header, CsvQuoting::kNone) ||
+       (HasBackslashQuote(record) && HasSeveralRows(record, file.header, CsvQuoting::kBackslash)))) {
+    ThrowAtLine(
+        file, line_number,
+        "a quoted value continues to line {}, but these lines are also rows; {}, or --quoting rfc4180 "
+        "if they are one row",
+        last_line_number, kQuotingRemedy);
+  }
+}
+
+// Appending to a file, or concatenating files, repeats the header.
+bool IsRepeatedHeader(const CsvFile& file, const CsvRecord& record, uint64_t line_number) {
+  const CsvHeader& header = file.header;
+  if (!file.options.has_header ||
+      (header.id_index < record.fields.size() && ResemblesId(record.fields[header.id_index])))
+    return false;
+  std::vector<std::string> names(record.fields.begin(), record.fields.end());
+  for (std::string& name : names) absl::StripAsciiWhitespace(&name);
+  if (names == header.names) return true;
+  if (std::ranges::count(names, header.names[header.vector_index]) == 0) return false;
+  ThrowAtLine(file, line_number, "this header has other columns than the first; start a new file with it");
+}
+
+void VisitRecords(const std::shared_ptr<const CsvFile>& file, const CsvBlock& block, RowVisitor visit) {
+  const CsvHeader& header = file->header;
+  std::vector<std::string_view> unread_columns;
+  for (size_t index = 0; index < header.names.size(); ++index) {
+    if (index != header.id_index && index != header.vector_index && index != header.expire_index)
+      unread_columns.push_back(header.names[index]);
+  }
+  RowDecoder decoder(file->options,
+                     {.path = file->path,
+                      .has_expire_column = header.expire_index.has_value(),
+                      .unread_columns = unread_columns},
+                     "line");
+  CsvRecord record;
+  uint64_t line_number = block.first_line_number;
+  for (std::string_view text = block.text; !text.empty(); line_number += record.line_count) {
+    if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
+    TakeCsvRecord(text, header.dialect, record);
+    if (std::ranges::all_of(record.fields, IsBlank) ||
+        (record.line_count == 1 && IsRepeatedHeader(*file, record, line_number)))
+      continue;
+    CheckRecord(*file, record, line_number);
+    const RowFields fields{.id = record.fields[header.id_index],
+                           .expire_time = header.expire_index ? record.fields[*header.expire_index] : "",
+                           .vector = record.fields[header.vector_index]};
+    const auto may_have_other_quoting = [&] {
+      return !file->options.quoting && (record.line_count > 1 || HasBackslashQuote(record));
+    };
+    // A spreadsheet may keep a formula or a note in a row without data.
+    if (fields.id.empty() && fields.expire_time.empty() && fields.vector.empty() && !may_have_other_quoting())
+      continue;
+    try {
+      decoder.VisitRow(fields, line_number, visit);
+    } catch (const Error& error) {
+      if (!may_have_other_quoting()) throw;
+      throw Error(ErrorCode::kInvalid, "{}. If the row's values are merged, {}", error.what(),
+                  kQuotingRemedy);
+    }
+  }
+}
+
+// Throws if the IDs of the first rows are 0, 1, 2 and so on.
+void CheckIndexHasIds(const CsvFile& file) {
+  constexpr size_t kCheckedRowCount = 1000;
+  CsvBlockReader blocks(file.path);
+  blocks.PeekFirstLine();
+  blocks.SkipRecord(file.header.dialect);
+  CsvRecord record;
+  size_t row_count = 0;
+  while (row_count < kCheckedRowCount) {
+    CsvBlock block = blocks.ReadBlock(file.header.dialect, /*min_size=*/0);
+    if (block.text.empty()) break;
+    TakeCsvRecord(block.text, file.header.dialect, record);
+    if (!IsBlank(record.text) && record.fields[0] != std::to_string(row_count++)) return;
+  }
+  if (row_count == 0) return;
+  throw Error(
+      ErrorCode::kInvalid,
+      "{}: no column has the IDs, and the pandas index only numbers the rows; add a column \"id\", or "
+      "pass --id-column '' to use the index",
+      file.path);
+}
+
+class CsvTableReader : public TableReader {
+ public:
+  CsvTableReader(const std::filesystem::path& path, const TableOptions& options, ChunkSize chunk_size)
+      : file_(std::make_shared<CsvFile>(path, options)), chunk_size_(chunk_size), blocks_(path) {
+    const CsvBlock& start = blocks_.PeekFirstLine();
+    if (start.text.empty()) return;
+    try {
+      file_->header = ParseCsvHeader(start.text, options);
+    } catch (const Error& error) {
+      ThrowAtLine(*file_, start.first_line_number, "{}", error.what());
+    }
+    if (options.has_header) blocks_.SkipRecord(file_->header.dialect);
+    if (file_->header.has_inferred_ids) CheckIndexHasIds(*file_);
+  }
+
+  TableChunk ReadChunk() override {
+    const CsvBlock block = blocks_.ReadBlock(file_->header.dialect, chunk_size_.text_bytes);
+    if (block.text.empty()) return {};
+    return std::bind_front(VisitRecords, file_, block);
+  }
+
+ private:
+  std::shared_ptr<CsvFile> file_;
+  ChunkSize chunk_size_;
+  CsvBlockReader blocks_;
+};
+
+}  // namespace
+
+std::unique_ptr<TableReader> OpenCsvTable(const std::filesystem::path& path, const TableOptions& options,
+                                          ChunkSize chunk_size) {
+  return std::make_unique<CsvTableReader>(path, options, chunk_size);
+}
+
+}  // namespace snapknn::formats

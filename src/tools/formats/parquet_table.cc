@@ -1,0 +1,119 @@
+#include "tools/formats/parquet_table.h"
+
+#include <array>
+
+#include "base/bytes.h"
+#include "base/error.h"
+#include "tools/formats/python_process.h"
+#include "tools/formats/row_decoder.h"
+
+namespace snapknn::formats {
+namespace {
+
+constexpr std::string_view kScript =
+#include "read_parquet.py.inc"
+    ;
+
+// The buffers of one frame, in the order of their transmission. read_parquet.py describes them.
+enum BufferIndex : uint8_t {
+  kPath,
+  kHeader,
+  kNameSizes,
+  kNames,
+  kIdSizes,
+  kIds,
+  kTimeSizes,
+  kTimes,
+  kVectorSizes,
+  kVectors,
+  kBufferCount
+};
+using TableFrame = std::array<std::string, kBufferCount>;
+
+struct FrameHeader {
+  uint64_t first_row;
+  uint64_t has_text_vectors;
+};
+
+// Iterates over concatenated values, whose sizes in bytes are a separate array of int32.
+class ValueCursor {
+ public:
+  ValueCursor(std::string_view sizes, std::string_view values) : sizes_(sizes), values_(values) {}
+
+  bool HasValue() const { return sizes_.size() >= sizeof(int32_t); }
+
+  // Returns an empty value after the last one.
+  std::string_view TakeValue() {
+    if (!HasValue()) return {};
+    const std::string_view value = values_.substr(0, LoadValue<int32_t>(sizes_));
+    sizes_.remove_prefix(sizeof(int32_t));
+    values_.remove_prefix(value.size());
+    return value;
+  }
+
+ private:
+  std::string_view sizes_;
+  std::string_view values_;
+};
+
+void VisitFrame(const std::shared_ptr<const TableFrame>& frame_owner, const TableOptions& options,
+                RowVisitor visit) {
+  const TableFrame& frame = *frame_owner;
+  const auto header = LoadValue<FrameHeader>(frame[kHeader]);
+  std::vector<std::string_view> unread_columns;
+  for (ValueCursor names(frame[kNameSizes], frame[kNames]); names.HasValue();)
+    unread_columns.push_back(names.TakeValue());
+  ValueCursor ids(frame[kIdSizes], frame[kIds]);
+  ValueCursor times(frame[kTimeSizes], frame[kTimes]);
+  ValueCursor vectors(frame[kVectorSizes], frame[kVectors]);
+
+  RowDecoder decoder(
+      options,
+      {.path = frame[kPath], .has_expire_column = times.HasValue(), .unread_columns = unread_columns}, "row");
+  for (uint64_t row_index = header.first_row; ids.HasValue(); ++row_index) {
+    decoder.VisitRow({ids.TakeValue(), times.TakeValue(), vectors.TakeValue(), header.has_text_vectors != 0},
+                     row_index, visit);
+  }
+}
+
+class ParquetTableReader : public TableReader {
+ public:
+  ParquetTableReader(const std::vector<std::filesystem::path>& paths, const TableOptions& options,
+                     ChunkSize chunk_size)
+      : options_(options),
+        process_("reading the Parquet file " + paths.front().string(), kScript,
+                 {options.id_column, options.vector_column, options.expire_column,
+                  std::to_string(chunk_size.row_count)}) {
+    // A directory can have more paths than a command line may hold. Each path is sent with its final NUL.
+    for (const std::filesystem::path& path : paths)
+      process_.WriteInput({path.c_str(), path.native().size() + 1});
+    process_.CloseInput();
+  }
+
+  TableChunk ReadChunk() override {
+    const auto frame = std::make_shared<TableFrame>();
+    std::array<uint64_t, kBufferCount> sizes{};
+    if (!process_.ReadOutput({reinterpret_cast<char*>(sizes.data()), sizeof(sizes)})) return {};
+    bool is_valid = sizes[kHeader] == sizeof(FrameHeader);
+    for (size_t index = 0; is_valid && index < kBufferCount; ++index) {
+      (*frame)[index].resize(sizes[index]);
+      is_valid = process_.ReadOutput((*frame)[index]);
+    }
+    if (!is_valid)
+      throw Error(ErrorCode::kInvalid, "the first python3 on PATH writes other text to its standard output");
+    return std::bind_front(VisitFrame, frame, options_);
+  }
+
+ private:
+  TableOptions options_;
+  PythonProcess process_;
+};
+
+}  // namespace
+
+std::unique_ptr<TableReader> OpenParquetTables(const std::vector<std::filesystem::path>& paths,
+                                               const TableOptions& options, ChunkSize chunk_size) {
+  return std::make_unique<ParquetTableReader>(paths, options, chunk_size);
+}
+
+}  // namespace snapknn::formats
