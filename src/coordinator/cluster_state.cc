@@ -48,6 +48,23 @@ std::vector<pb::Segment> ListSegments(const pb::ChangeRecord& record) {
   return ListSegments(record.segments());
 }
 
+// Versions 1 and 2 lack window_start_ms and time_source. Only version 2 has is_time_explicit, but both have
+// the due time, which the clocks gave just before the cutoff.
+void UpgradeSnapshot(const pb::Head& head, pb::StoredSnapshot& stored) {
+  constexpr int64_t kMaxCutoffDelayMs = 1000;
+  pb::SnapshotRecord& record = *stored.mutable_record();
+  if (record.window_start_ms() != 0 || record.time_source() != kUnixTime) return;
+  const int64_t time_ms = record.cutoff_time_ms();
+  record.set_window_start_ms(time_ms);
+  if (stored.is_time_explicit() || time_ms < stored.due_time_ms()) {
+    // `restore` passed the backup's time as TIME, whether or not the original was a replay.
+    const bool is_restored = time_ms == head.min_cutoff_time_ms() && time_ms >= kMinUnixTimeMs;
+    record.set_time_source(is_restored ? kUnknownTime : kReplayTime);
+  } else if (time_ms > stored.due_time_ms() + kMaxCutoffDelayMs) {
+    record.set_time_source(kUnknownTime);
+  }
+}
+
 }  // namespace
 
 template <typename Message>
@@ -102,6 +119,7 @@ void ClusterState::LoadValues(const std::vector<metadata::KeyValue>& values) {
       throw Error(ErrorCode::kStorage, "the metadata holds the unknown key '{}'", key);
     }
   }
+  for (auto& [snapshot, stored] : snapshots.rows) UpgradeSnapshot(head, stored);
 }
 
 const pb::StoredSnapshot* ClusterState::FindPendingSnapshot() const {

@@ -10,7 +10,7 @@
 
 namespace snapknn::coordinator {
 
-constexpr uint32_t kMetadataFormatVersion = 2;
+constexpr uint32_t kMetadataFormatVersion = 3;
 // Tokens and changes are kept for the promised 10 minutes, plus a margin for clock rates.
 constexpr Duration kRetentionPeriod = 11min;
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "protocol/time_limits.h"
 
 namespace snapknn::coordinator {
 
@@ -19,7 +20,7 @@ Membership::Membership(Term& term, ClusterState& state, const PhaseTracker& phas
 
 void Membership::InheritMembers() {
   const pb::Placement& placement = state_.topology->GetPlacement();
-  if (!state_.snapshots.rows.rbegin()->second.is_time_explicit())
+  if (state_.snapshots.rows.rbegin()->second.record().time_source() == kUnixTime)
     clock_.InheritTime(GetClusterTimeMs(), term_.GetTime());
   leases_.InheritLeases(placement, term_.GetTime());
   for (const pb::Member& member : placement.members())
@@ -281,13 +282,21 @@ void Membership::ProposePlacement(const pb::Placement& placement) {
   }
 }
 
-std::optional<int64_t> Membership::GetMajorityTimeMs() const {
-  if (!state_.topology) return std::nullopt;
+std::vector<std::string> Membership::ListMemberNames() const {
+  if (!state_.topology) return {};
   std::vector<std::string> names;
   for (const pb::Member& member : state_.topology->GetPlacement().members()) {
     if (!member.is_retired()) names.push_back(member.name());
   }
-  return clock_.GetMajorityTimeMs(names, term_.GetTime());
+  return names;
+}
+
+std::optional<int64_t> Membership::GetMajorityTimeMs() const {
+  return clock_.GetMajorityTimeMs(ListMemberNames(), term_.GetTime());
+}
+
+std::optional<int64_t> Membership::GetLatestTimeMs() const {
+  return clock_.GetLatestTimeMs(ListMemberNames(), term_.GetTime());
 }
 
 int64_t Membership::GetClusterTimeMs() const {

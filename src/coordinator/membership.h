@@ -89,6 +89,8 @@ class Membership {
   // Returns the Unix time that the clocks of a majority of all members have reached. Until a majority has
   // reported, it returns the newest cutoff time.
   int64_t GetClusterTimeMs() const;
+  // Returns the latest Unix time that a right clock may show, or nothing unless a majority is reporting.
+  std::optional<int64_t> GetLatestTimeMs() const;
   // Returns the clock of each node that has reported minus that time, by name, or nothing without a majority.
   std::map<std::string, int64_t> GetClockOffsetsMs() const;
 
@@ -100,13 +102,14 @@ class Membership {
   bool IsResponsive(const NodeRecord& record) const;
   bool IsMember(const pb::Member& process) const;
   const pb::Member* FindPlacedMember(const std::string& name) const;
+  std::vector<std::string> ListMemberNames() const;
   std::optional<int64_t> GetMajorityTimeMs() const;
 
   Term& term_;
   ClusterState& state_;
   const PhaseTracker& phases_;
   const Duration failure_timeout_ = term_.GetConfig().failure_timeout;
-  ClusterClock clock_;
+  ClusterClock clock_{failure_timeout_};
   ReadLeases leases_;
   std::map<std::string, NodeRecord> records_;
   std::map<rpc::NodeId, Duration> eviction_times_;

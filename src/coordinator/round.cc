@@ -230,8 +230,8 @@ Task<> RoundRunner::PrepareRound(Round& round) {
   request.mutable_finish();
   if (round.publishes) {
     const int64_t window_ms = term_.GetConfig().window.count();
-    request.mutable_finish()->set_window_end_ms(std::min(*round.cutoff_time_ms, INT64_MAX - window_ms) +
-                                                window_ms);
+    const int64_t start_ms = state_.FindPendingSnapshot()->record().window_start_ms();
+    request.mutable_finish()->set_window_end_ms(std::min(start_ms, INT64_MAX - window_ms) + window_ms);
   }
   for (const auto& [node, reply] : (co_await RunStep(round, Phase::kFinish, request)).replies) {
     round.deltas.insert(round.deltas.end(), reply.deltas().begin(), reply.deltas().end());

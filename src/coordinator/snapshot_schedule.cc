@@ -2,13 +2,15 @@
 
 #include <algorithm>
 
-#include "protocol/time_limits.h"
+#include "base/probe.h"
 
 namespace snapknn::coordinator {
 namespace {
 
 constexpr size_t kRetainedRecordCount = 10'000;
 constexpr uint64_t kMaxPendingCount = 1'000;
+// Right clocks and their readings differ by less, so their windows start exactly at the cutoff time.
+constexpr int64_t kWindowToleranceMs = 500;
 
 }  // namespace
 
@@ -33,7 +35,7 @@ Task<> SnapshotSchedule::RunSchedule() {
       const auto add_due_cutoff = [&](Transaction& transaction) {
         // SetInterval may have committed while this transaction waited for its turn.
         if (term_.GetTime() < next_due_time_) return;
-        AddCutoff(transaction, std::nullopt, next_due_time_);
+        AddCutoff(transaction, {}, next_due_time_);
         transaction.RunAfterCommit([this] {
           next_due_time_ += ((term_.GetTime() - next_due_time_) / GetInterval() + 1) * GetInterval();
         });
@@ -69,7 +71,7 @@ void SnapshotSchedule::ValidateCutoffTime(int64_t cutoff_time_ms) const {
     throw Error(ErrorCode::kInvalid, "{}", *problem);
 }
 
-std::optional<int64_t> SnapshotSchedule::ChooseExplicitTime(const pb::SnapshotRequest& request) const {
+SnapshotSchedule::CutoffTime SnapshotSchedule::ChooseCutoffTime(const pb::SnapshotRequest& request) const {
   const int64_t min_time_ms = state_.GetMinCutoffTimeMs();
   if (request.has_cutoff_time_ms()) {
     if (GetInterval() > 0s) {
@@ -81,17 +83,17 @@ std::optional<int64_t> SnapshotSchedule::ChooseExplicitTime(const pb::SnapshotRe
                   request.cutoff_time_ms(), min_time_ms);
     }
     ValidateCutoffTime(request.cutoff_time_ms());
-    return request.cutoff_time_ms();
+    return {request.is_unix_time() ? kUnixTime : kReplayTime, request.cutoff_time_ms()};
   }
-  if (GetInterval() > 0s) return std::nullopt;
+  if (GetInterval() > 0s) return {};
 
-  const pb::StoredSnapshot& previous = state_.snapshots.rows.rbegin()->second;
-  const bool is_advanced = min_time_ms > previous.record().cutoff_time_ms();
-  // Metadata of version 1 lacks is_time_explicit, but only TIME can have set so early a time.
-  const bool is_early = previous.record().snapshot() > 0 && min_time_ms < kMinUnixTimeMs;
-  if (request.keeps_replay_time() &&
-      (previous.is_time_explicit() || is_advanced || is_early || state_.IsUnixTimeRefused()))
-    return min_time_ms;
+  if (request.keeps_replay_time()) {
+    const pb::SnapshotRecord& previous = state_.snapshots.rows.rbegin()->second.record();
+    if (previous.time_source() == kReplayTime || state_.IsUnixTimeRefused())
+      return {kReplayTime, min_time_ms};
+    if (previous.time_source() == kUnknownTime || min_time_ms > previous.cutoff_time_ms())
+      return {kUnknownTime, min_time_ms};
+  }
   if (state_.IsUnixTimeRefused()) {
     throw Error(
         ErrorCode::kInvalid,
@@ -100,20 +102,32 @@ std::optional<int64_t> SnapshotSchedule::ChooseExplicitTime(const pb::SnapshotRe
         "the current Unix time as TIME",
         kMinUnixTimeMs);
   }
-  return std::nullopt;
+  return {};
+}
+
+// The cutoff time errs early, so that no item expires early. For the same reason, a window's start errs late.
+int64_t SnapshotSchedule::ChooseWindowStartMs(const pb::SnapshotRecord& record) const {
+  if (record.time_source() == kReplayTime) return record.cutoff_time_ms();
+  const std::optional<int64_t> latest_time_ms = membership_.GetLatestTimeMs();
+  if (!latest_time_ms && term_.GetConfig().window > 0s)
+    throw Error(ErrorCode::kTryAgain, "the cutoff is waiting for the clocks of a majority of the nodes");
+  const int64_t start_ms = latest_time_ms ? *latest_time_ms : membership_.GetClusterTimeMs();
+  if (start_ms <= record.cutoff_time_ms() + kWindowToleranceMs) return record.cutoff_time_ms();
+  CountProbe("window_started_after_cutoff_time");
+  return start_ms;
 }
 
 Task<pb::SnapshotRecord> SnapshotSchedule::TakeCutoff(pb::SnapshotRequest request) {
   const Duration due_time = term_.GetTime();
   pb::SnapshotRecord record;
   co_await term_.CommitTransaction([&](Transaction& transaction) {
-    record = AddCutoff(transaction, ChooseExplicitTime(request), due_time);
+    record = AddCutoff(transaction, ChooseCutoffTime(request), due_time);
   });
   co_return record;
 }
 
-pb::SnapshotRecord SnapshotSchedule::AddCutoff(Transaction& transaction,
-                                               std::optional<int64_t> explicit_time_ms, Duration due_time) {
+pb::SnapshotRecord SnapshotSchedule::AddCutoff(Transaction& transaction, const CutoffTime& time,
+                                               Duration due_time) {
   const auto& rows = state_.snapshots.rows;
   if (std::distance(rows.find(state_.head.published_snapshot()), rows.end()) >
       static_cast<ptrdiff_t>(kMaxPendingCount)) {
@@ -122,11 +136,12 @@ pb::SnapshotRecord SnapshotSchedule::AddCutoff(Transaction& transaction,
   const int64_t now_ms = membership_.GetClusterTimeMs();
   pb::StoredSnapshot stored;
   stored.set_due_time_ms(now_ms - (term_.GetTime() - due_time) / 1ms);
-  stored.set_is_time_explicit(explicit_time_ms.has_value());
   pb::SnapshotRecord& record = *stored.mutable_record();
   record.set_snapshot(std::max(rows.rbegin()->first + 1, state_.head.min_snapshot()));
   record.set_cutoff_position(state_.head.last_position());
-  record.set_cutoff_time_ms(explicit_time_ms.value_or(std::max(state_.GetMinCutoffTimeMs(), now_ms)));
+  record.set_cutoff_time_ms(time.explicit_time_ms.value_or(std::max(state_.GetMinCutoffTimeMs(), now_ms)));
+  record.set_time_source(time.source);
+  record.set_window_start_ms(ChooseWindowStartMs(record));
   transaction.PutRow(state_.snapshots, record.snapshot(), stored);
   return record;
 }

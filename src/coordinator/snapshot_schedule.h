@@ -2,6 +2,7 @@
 #pragma once
 
 #include "coordinator/membership.h"
+#include "protocol/time_limits.h"
 
 namespace snapknn::coordinator {
 
@@ -31,11 +32,17 @@ class SnapshotSchedule {
   void NotifyWaiters() { schedule_changed_.NotifyAll(); }
 
  private:
+  struct CutoffTime {
+    TimeSource source = kUnixTime;
+    std::optional<int64_t> explicit_time_ms;  // If it is unset, the clocks give the time.
+  };
+
   Duration GetInterval() const { return state_.GetSnapshotInterval(term_.GetConfig()); }
-  // Returns the cutoff time that `request` sets or repeats, or nothing if it takes Unix time.
-  std::optional<int64_t> ChooseExplicitTime(const pb::SnapshotRequest& request) const;
-  pb::SnapshotRecord AddCutoff(Transaction& transaction, std::optional<int64_t> explicit_time_ms,
-                               Duration due_time);
+  CutoffTime ChooseCutoffTime(const pb::SnapshotRequest& request) const;
+  // Returns the time at which the snapshot of `record` starts the windows of its new items. Throws
+  // Error(kTryAgain) if the cluster has a window and too few clocks have reported.
+  int64_t ChooseWindowStartMs(const pb::SnapshotRecord& record) const;
+  pb::SnapshotRecord AddCutoff(Transaction& transaction, const CutoffTime& time, Duration due_time);
 
   Term& term_;
   ClusterState& state_;

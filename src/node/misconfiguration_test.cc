@@ -24,6 +24,30 @@ TEST_P(MisconfigurationTest, ExpiresNothingWhenTheWrongClocksStartFirst) {
                                    ContainsRegex("clock of node-1 .* ahead")));
 }
 
+// The cutoff time is the last one before the outage, or that of the wrong clocks, until the others start.
+TEST_P(MisconfigurationTest, KeepsNewItemsForTheWholeWindowWhileTheCutoffTimeIsBehind) {
+  for (const Duration error : {30 * 24h, 8 * 24h}) {
+    KillAllNodes();
+    // A slow monotonic clock would start below zero after so long an outage.
+    for (size_t machine = 0; machine < kNodeCount; ++machine) cluster_->GetConditions(machine).clock_rate = 1;
+    AdvanceTime(10 * 24h);
+    for (const size_t machine : {0, 1}) cluster_->GetConditions(machine).wall_clock_error_ms = -error / 1ms;
+    for (const size_t machine : {0, 1, 2}) cluster_->StartProcess(machine);
+    const int64_t write_time_ms = scheduler_.GetUnixTimeMs();
+    ASSERT_LT(MeasureVisibilitySeconds(0), 60);
+    const pb::SnapshotRecord early = TakeSnapshot(0).GetValue();
+    ASSERT_LT(early.cutoff_time_ms(), write_time_ms - 7 * 24h / 1ms);
+    EXPECT_NEAR(early.window_start_ms(), scheduler_.GetUnixTimeMs(), 1000);
+
+    StartAllNodes();
+    AdvanceTime(5s);
+    const pb::SnapshotRecord record = TakeSnapshot(0).GetValue();
+    EXPECT_GE(record.cutoff_time_ms(), write_time_ms);
+    EXPECT_EQ(record.window_start_ms(), record.cutoff_time_ms());
+    EXPECT_EQ(record.item_count(), 1);  // The older items have left their window during the outage.
+  }
+}
+
 TEST_P(MisconfigurationTest, RefusesWritesOnEmptyDirectoriesUntilTheRightOnesReturn) {
   const uint64_t item_count = last_id_;
   KillAllNodes();

@@ -240,6 +240,7 @@ pb::SnapshotRequest ParseSnapshot(Arguments arguments) {
   for (OptionReader reader(arguments); reader.HasMore();) {
     if (reader.Accept("TIME")) {
       request.set_cutoff_time_ms(static_cast<int64_t>(reader.TakeNumber(0, kMaxReplyInteger)));
+      request.set_is_unix_time(reader.Accept("NOREPLAY"));
     } else if (reader.Accept("KEEPTIME")) {
       request.set_keeps_replay_time(true);
     } else if (reader.Accept("TIMEOUT")) {

@@ -6,13 +6,22 @@ from pathlib import Path
 
 import pytest
 
-from tests.compatibility.stored_data import ARCHIVE_NAMES
+from tests.compatibility import stored_clocks, stored_data
 from tests.fault.network import UNSHARE_COMMAND
 from tests.support.cluster import REPOSITORY_DIRECTORY
 
 
-@pytest.mark.parametrize("name", ARCHIVE_NAMES)
-def test_stored_data_opens_whole(name):
+def check_archive(module, name):
     path = Path(__file__).with_name(f"{name}.tar.xz")
-    command = [*UNSHARE_COMMAND, sys.executable, "-m", "tests.compatibility.stored_data", "check", path]
+    command = [*UNSHARE_COMMAND, sys.executable, "-m", module.__name__, "check", path]
     subprocess.run(command, cwd=REPOSITORY_DIRECTORY, check=True)
+
+
+@pytest.mark.parametrize("name", stored_data.ARCHIVE_NAMES)
+def test_stored_data_opens_whole(name):
+    check_archive(stored_data, name)
+
+
+@pytest.mark.parametrize("name", stored_clocks.ARCHIVE_NAMES)
+def test_upgrade_keeps_the_clock_of_a_replay_and_the_windows_of_other_clusters(name):
+    check_archive(stored_clocks, name)

@@ -93,4 +93,4 @@ class Facts:
         while (record := self.records.get(oracle.snapshot + 1)) and record["cutoff_position"] <= max_position:
             while pending and pending[-1][0] <= record["cutoff_position"]:
                 oracle.apply_write(self.history.writes[pending.pop()[1]])
-            yield oracle.take_snapshot(record["cutoff_time_ms"])
+            yield oracle.take_snapshot(record["cutoff_time_ms"], record["window_start_ms"])

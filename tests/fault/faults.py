@@ -138,10 +138,13 @@ def inject_with_shim(_: Testbed, targets: list[Host], field: str, value: int) ->
         raise RuntimeError(f"setting {field} to {value} affected no call of {targets}")
 
 
-def inject_wrong_clocks_at_start(testbed: Testbed, targets: list[Host]) -> Injection:
-    """Restarts all nodes. The targets' clocks are 8 days ahead, and they outnumber the others at first."""
+def inject_wrong_clocks_at_start(
+    testbed: Testbed, targets: list[Host], offset_s: int, outage_s: float = 0
+) -> Injection:
+    """Restarts all nodes. The targets' clocks are off by `offset_s`, and outnumber the others at first."""
     kill_together(testbed.nodes)
-    wrong_clocks = inject_with_shim(testbed, targets, "clock_offset_s", 8 * 86_400)
+    time.sleep(outage_s)
+    wrong_clocks = inject_with_shim(testbed, targets, "clock_offset_s", offset_s)
     next(wrong_clocks)
     for node in [*targets, next(node for node in testbed.nodes if node not in targets)]:
         node.start()
@@ -281,7 +284,8 @@ FAULTS = {
     "slow_disk": Fault(partial(inject_with_shim, field="sync_delay_ms", value=300)),
     "clock_ahead": Fault(partial(inject_with_shim, field="clock_offset_s", value=86_400)),
     "clock_behind": Fault(partial(inject_with_shim, field="clock_offset_s", value=-86_400)),
-    "clock_ahead_at_start": Fault(inject_wrong_clocks_at_start),
+    "clock_ahead_at_start": Fault(partial(inject_wrong_clocks_at_start, offset_s=8 * 86_400)),
+    "clock_behind_at_start": Fault(partial(inject_wrong_clocks_at_start, offset_s=-8 * 86_400, outage_s=5)),
     "wrong_directory": Fault(inject_wrong_directory, False, duration_s=8, may_end_process=True),
     "foreign_directory": Fault(inject_foreign_directory, False, duration_s=10, may_end_process=True),
     "low_bandwidth": Fault(inject_low_bandwidth, duration_s=10),

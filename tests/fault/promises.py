@@ -1,5 +1,6 @@
 """One check per promise of the public interface. Each yields a message per violation in a history."""
 
+import bisect
 import itertools
 import math
 from collections import defaultdict
@@ -14,6 +15,8 @@ from tests.support.oracle import LANE_COUNT, Oracle
 
 # A correct cutoff time may be sampled a little before the request arrives. A wrong clock is further off.
 MAX_CUTOFF_AGE_MS = 60_000
+# A window may start 500 ms, plus the delay of a heartbeat, before its write was sent.
+WINDOW_TOLERANCE_MS = 1000
 SNAPSHOTS_PER_ORACLE_BATCH = 32
 SELECTORS = {"snapshot", "min_snapshot", "position"}
 
@@ -109,6 +112,25 @@ def check_cutoff_times(facts: Facts) -> Iterator[str]:
         is_too_old = call.operation == "snapshot" and time_ms < call.start_ms - MAX_CUTOFF_AGE_MS
         if is_too_old or time_ms > call.end_ms + facts.clock_tolerance_ms:
             yield f"cutoff_time_ms is {time_ms} in {call}"
+
+
+def check_windows(facts: Facts) -> Iterator[str]:
+    """An item without EXPIREAT stays for the whole window after its write was sent.
+
+    check_exactness proves that it stays for the window after the window_start_ms of its first snapshot.
+    """
+    records = [record for _, record in sorted(facts.records.items())]
+    for record in records:
+        if record["window_start_ms"] < record["cutoff_time_ms"]:
+            yield f"windows start before the cutoff time in {record}"
+    for token, outcome in facts.applied.items():
+        write = facts.history.writes[token]
+        if not facts.history.settings.window_ms or write.item_ids is None or write.expire_times is not None:
+            continue
+        index = bisect.bisect_left(records, outcome.position, key=lambda record: record["cutoff_position"])
+        min_start_ms = outcome.first_attempt.start_ms - WINDOW_TOLERANCE_MS - facts.clock_tolerance_ms
+        if index < len(records) and records[index]["window_start_ms"] < min_start_ms:
+            yield f"the window of {outcome.first_attempt} starts before that call, in {records[index]}"
 
 
 def check_monotonic_snapshots(facts: Facts) -> Iterator[str]:
@@ -247,6 +269,7 @@ CHECKS = (
     check_acknowledged_writes_precede_cutoffs,
     check_cutoffs_are_final,
     check_cutoff_times,
+    check_windows,
     check_monotonic_snapshots,
     check_snapshot_selectors,
     check_pipelines,

@@ -105,6 +105,10 @@ _OPTION_SCENARIOS = {
         "wrong_directory:nodes",
         "foreign_directory:node+leader",
     ],
+    "clock_behind_at_start": [
+        "--setting=window=15s",
+        *(f"clock_behind_at_start:{targets}" for targets in ("node+node", "coordinator+node")),
+    ],
 }
 
 # A scenario's index is its seed, so new scenarios go last.

@@ -10,7 +10,7 @@ from tests.fault.history import NO_REPLY, Call, History, HistoryWriter, Settings
 from tests.fault.promises import CHECKS
 from tests.support.write import Write
 
-SETTINGS = Settings(1, 2, "l2", 0, ["a:1"], shard_count=2, exclusion_limit=1)
+SETTINGS = Settings(1, 2, "l2", 3_600_000, ["a:1"], shard_count=2, exclusion_limit=1)
 WRITES = {
     "first": Write(item_ids=[1, 2, 3], item_vectors=[1, -1, 3], user_ids=[7], user_vectors=[0]),
     "refused": Write(item_ids=[4], item_vectors=[0]),
@@ -25,6 +25,7 @@ def create_record(snapshot, position, time_ms, item_count, inserted_count, remov
         "snapshot": snapshot,
         "cutoff_position": position,
         "cutoff_time_ms": time_ms,
+        "window_start_ms": time_ms,
         "user_count": min(snapshot, 1),
         "item_count": item_count,
         "inserted_item_count": inserted_count,
@@ -112,6 +113,11 @@ DEFECTS = {
     "write_inside_published_cutoff": ("cutoffs_are_final", {"retry": {"reply": 12}}),
     "future_cutoff": ("cutoff_times", {"snapshot_3": {"reply": create_record(3, 26, 100_040, 2, 0, 1)}}),
     "old_cutoff": ("cutoff_times", {"snapshot_1": {"reply": create_record(1, 15, 4, 3, 3, 0)}}),
+    "window_before_its_write": ("windows", {"snapshot_1": {"reply": create_record(1, 15, 98_000, 3, 3, 0)}}),
+    "window_before_its_cutoff": (
+        "windows",
+        {"snapshot_3": {"reply": create_record(3, 26, 100_030, 2, 0, 1) | {"window_start_ms": 100_029}}},
+    ),
     "stale_lookup": ("monotonic_snapshots", {"lookup_2": {"reply": STALE_REPLY, "connection": 1}}),
     "stale_record": ("monotonic_snapshots", {"record_0": {"request": {}, "start_ms": 100_006}}),
     "backward_on_connection": ("snapshot_selectors", {"min_lookup": {"reply": STALE_REPLY}}),
@@ -190,7 +196,8 @@ def test_permitted_anomalies_pass():
     calls["lookup_1"].end_ms = 100_040  # A slow reply may be older than replies that overtook it.
     calls["lookup_1"].connection = 1
     vars(calls["min_lookup"]).update(connection=2, reply=STALE_REPLY)
-    calls["snapshot_3"].reply["cutoff_time_ms"] += 5
+    calls["snapshot_3"].reply |= {"cutoff_time_ms": 100_035, "window_start_ms": 100_035}
+    calls["snapshot_1"].reply["cutoff_time_ms"] -= 30_000  # A window may start after a cutoff time that lags.
     assert list_failed_checks(calls, clock_tolerance_ms=5) == set()
 
 

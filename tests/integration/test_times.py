@@ -7,6 +7,7 @@ import pytest
 from tests.integration.errors import expect_error
 from tests.support.client import call_with_retries, parse_record, wait_until
 from tests.support.cluster import run_snapknn
+from tests.support.windows import UNKNOWN_TIME, check_window_starts_now
 from tests.support.write import NEVER, Write
 
 MIN_UNIX_TIME_MS = 10**12
@@ -109,6 +110,15 @@ def test_keeptime_repeats_only_a_time_that_was_set_explicitly(cluster):
     unix_time_ms = client.take_snapshot()["cutoff_time_ms"]
     time.sleep(0.002)
     assert take_snapshot_keeping_time(client)["cutoff_time_ms"] > unix_time_ms >= NOW_MS
+
+
+def test_time_from_advance_is_kept_but_starts_no_window(start_cluster):
+    cluster = start_cluster(node_count=1, window_ms=3_600_000)
+    cluster.connect().execute("KNN.ADMIN", "ADVANCE", "TIME", NOW_MS - YEAR_MS)
+    for _ in range(2):
+        record = check_window_starts_now(cluster)
+        assert (record["time_source"], record["cutoff_time_ms"]) == (UNKNOWN_TIME, NOW_MS - YEAR_MS)
+    assert cluster.connect().take_snapshot()["item_count"] == 1
 
 
 def test_cutoff_time_is_at_most_ten_years_ahead(cluster):

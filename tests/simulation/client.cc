@@ -74,7 +74,11 @@ Task<std::optional<pb::SnapshotRecord>> Client::TakeSnapshot(size_t machine) {
   const Knowledge before = history_.GetKnowledge();
   pb::SnapshotRequest request;
   request.set_timeout_ms(kRequestTimeoutMs);
-  if (cluster_.GetScenario().has_explicit_cutoff_times) request.set_cutoff_time_ms(GetCutoffClockMs());
+  if (cluster_.GetScenario().has_explicit_cutoff_times) {
+    request.set_cutoff_time_ms(GetCutoffClockMs());
+  } else {
+    request.set_keeps_replay_time(before.snapshot % 2 == 1);  // KEEPTIME has no effect outside a replay.
+  }
   const Reply<pb::SnapshotRecord> reply = co_await cluster_.CallNode<pb::SnapshotRecord>(
       machine, [request](node::Node& node) { return node.TakeSnapshot(request, {}); });
   const std::optional<pb::SnapshotRecord> record = UnwrapReply("snapshot", machine, reply);

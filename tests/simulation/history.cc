@@ -11,6 +11,10 @@ namespace {
 
 using Mode = node::LookupRequest::Mode;
 
+// docs/guarantees.md allows a window to start 500 ms, plus the delay of a heartbeat, before its write was
+// sent.
+constexpr int64_t kWindowToleranceMs = 1000;
+
 void RequireEqual(std::string_view name, uint64_t actual, uint64_t expected) {
   RequireThat(actual == expected, "{} is {}, expected {}", name, actual, expected);
 }
@@ -47,6 +51,12 @@ void CheckExportedExclusions(const Reference& reference, const pb::ExportReply& 
 
 }  // namespace
 
+Knowledge History::GetKnowledge() const {
+  Knowledge knowledge = knowledge_;
+  knowledge.unix_time_ms = scheduler_.GetUnixTimeMs();
+  return knowledge;
+}
+
 void History::RecordWrite(const pb::WriteRequest& request, uint64_t position, const Knowledge& before,
                           const CallOrder* order) {
   if (request.has_token()) {
@@ -61,6 +71,7 @@ void History::RecordWrite(const pb::WriteRequest& request, uint64_t position, co
   RequireThat(position < uint64_t{1} << 53, "position {} is not below 2^53", position);
   RequireThat(writes_.emplace(position, request).second, "two writes have position {}", position);
   if (request.has_source()) offsets_.RecordAcknowledgment(request.source());
+  send_times_[position] = before.unix_time_ms;
   acknowledgment_times_[position] = scheduler_.GetUnixTimeMs();
   knowledge_.acknowledged_position = std::max(knowledge_.acknowledged_position, position);
   if (!order) return;
@@ -84,6 +95,14 @@ void History::RecordSnapshot(const pb::SnapshotRecord& record) {
   RequireThat(record.cutoff_time_ms() <= scheduler_.GetUnixTimeMs(),
               "snapshot {} has a cutoff {} ms in the future", record.snapshot(),
               record.cutoff_time_ms() - scheduler_.GetUnixTimeMs());
+  // Only a wrong clock can start a window in the future.
+  const int64_t max_start_ms = scenario_.has_explicit_cutoff_times ? record.cutoff_time_ms()
+                               : scenario_.faults.contains(Fault::kWrongWallClock)
+                                   ? INT64_MAX
+                                   : scheduler_.GetUnixTimeMs();
+  RequireThat(record.window_start_ms() >= record.cutoff_time_ms() && record.window_start_ms() <= max_start_ms,
+              "snapshot {} has window_start_ms {}, expected {} to {}", record.snapshot(),
+              record.window_start_ms(), record.cutoff_time_ms(), max_start_ms);
   knowledge_.snapshot = std::max(knowledge_.snapshot, record.snapshot());
   knowledge_.cutoff_position = std::max(knowledge_.cutoff_position, record.cutoff_position());
 }
@@ -326,6 +345,17 @@ void History::CheckExport(const Reference& reference, const pb::ExportRequest& r
   }
 }
 
+void History::CheckWindow(uint64_t position, const pb::SnapshotRecord& record) const {
+  const pb::WriteRequest& write = writes_.at(position);
+  if (scenario_.config.window == 0ms || scenario_.has_explicit_cutoff_times || write.item_ids().empty() ||
+      write.has_expire_times())
+    return;
+  const int64_t lead_ms = send_times_.at(position) - record.window_start_ms();
+  RequireThat(lead_ms <= kWindowToleranceMs,
+              "snapshot {} starts the window of position {} at {} ms before that write was sent",
+              record.snapshot(), position, lead_ms);
+}
+
 void History::CheckRecord(const Reference& reference, const Reference::ItemChanges& changes,
                           const pb::SnapshotRecord& record) const {
   RequireEqual("item_count", record.item_count(), reference.GetItems().size());
@@ -360,10 +390,12 @@ void History::CheckContents() const {
   for (const auto& [snapshot, record] : records_) {
     for (; next_write != writes_.end() && next_write->first <= record.cutoff_position(); ++next_write) {
       reference.ApplyWrite(next_write->second);
+      CheckWindow(next_write->first, record);
     }
     std::string subject = "the record";
     try {
-      CheckRecord(reference, reference.ApplyCutoff(record.cutoff_time_ms()), record);
+      CheckRecord(reference, reference.ApplyCutoff(record.cutoff_time_ms(), record.window_start_ms()),
+                  record);
       for (auto [entry, end] = observations_.equal_range(snapshot); entry != end; ++entry) {
         subject = fmt::format("the reply at {:.6f} s", ConvertToSeconds(entry->second.time));
         entry->second.check(reference, record);

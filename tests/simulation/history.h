@@ -18,6 +18,7 @@ struct Knowledge {
   uint64_t snapshot = 0;  // The newest that any node has reported.
   uint64_t acknowledged_position = 0;
   uint64_t cutoff_position = 0;
+  int64_t unix_time_ms = 0;
 };
 
 class History {
@@ -25,7 +26,7 @@ class History {
   History(const Scheduler& scheduler, const Scenario& scenario)
       : scheduler_(scheduler), scenario_(scenario) {}
 
-  const Knowledge& GetKnowledge() const { return knowledge_; }
+  Knowledge GetKnowledge() const;
   bool HasRecord(uint64_t snapshot) const { return records_.contains(snapshot); }
   const std::map<uint64_t, pb::WriteRequest>& GetWrites() const { return writes_; }
   OffsetHistory& GetOffsets() { return offsets_; }
@@ -76,6 +77,8 @@ class History {
                    const node::LookupEntry& entry) const;
   void CheckExport(const Reference& reference, const pb::ExportRequest& request, uint32_t shard_count,
                    const pb::ExportReply& reply) const;
+  // `record` is of the first recorded snapshot that contains the write at `position`.
+  void CheckWindow(uint64_t position, const pb::SnapshotRecord& record) const;
   void CheckRecord(const Reference& reference, const Reference::ItemChanges& changes,
                    const pb::SnapshotRecord& record) const;
 
@@ -85,6 +88,7 @@ class History {
   OffsetHistory offsets_;
   std::map<uint64_t, pb::WriteRequest> writes_;       // By position.
   std::map<uint64_t, int64_t> acknowledgment_times_;  // Unix milliseconds by position.
+  std::map<uint64_t, int64_t> send_times_;            // Likewise.
   std::map<std::string, uint64_t> token_positions_;
   std::map<uint64_t, std::map<uint64_t, uint64_t>> ordered_positions_;  // By incarnation and start_index.
   std::map<uint64_t, std::vector<OrderedLookup>> ordered_lookups_;      // By incarnation.

@@ -118,6 +118,23 @@ TEST_F(HistoryTest, RejectsAnOffsetThatNoWriteStored) {
   EXPECT_THROW(history_.CheckContents(), Violation);
 }
 
+TEST_F(HistoryTest, RejectsAWindowThatStartsBeforeItsWriteWasSent) {
+  scenario_.config.window = 1h;
+  write_.set_token("second");
+  history_.RecordWrite(write_, 11, history_.GetKnowledge(), nullptr);
+  record_.set_snapshot(2);
+  record_.set_cutoff_position(11);
+  record_.set_inserted_item_count(3);
+  record_.set_removed_item_count(3);
+  History late_history = history_;
+  history_.RecordSnapshot(record_);
+  EXPECT_THROW(history_.CheckContents(), Violation);
+
+  record_.set_window_start_ms(scheduler_.GetUnixTimeMs());
+  late_history.RecordSnapshot(record_);
+  EXPECT_NO_THROW(late_history.CheckContents());
+}
+
 TEST_F(HistoryTest, RejectsALostExpiry) {
   pb::WriteRequest expiry;
   expiry.set_expired_item_ids(PackValues<uint64_t>({1}));

@@ -64,11 +64,11 @@ void Reference::ExcludeItem(uint64_t user_id, uint64_t item_id) {
   if (excluded_ids.size() > config_.exclusion_limit) excluded_ids.erase(excluded_ids.begin());
 }
 
-Reference::ItemChanges Reference::ApplyCutoff(int64_t cutoff_time_ms) {
+Reference::ItemChanges Reference::ApplyCutoff(int64_t cutoff_time_ms, int64_t window_start_ms) {
   ItemChanges changes;
   for (auto entry = items_.begin(); entry != items_.end();) {
     Item& item = entry->second;
-    if (!item.expire_time_ms) item.expire_time_ms = cutoff_time_ms + config_.window.count();
+    if (!item.expire_time_ms) item.expire_time_ms = window_start_ms + config_.window.count();
     if (item.expire_time_ms != kNeverExpires && item.expire_time_ms <= cutoff_time_ms) {
       entry = items_.erase(entry);
       continue;

@@ -48,7 +48,7 @@ class Reference {
 
   void ApplyWrite(const pb::WriteRequest& request);
   // Returns the net changes since the previous call.
-  ItemChanges ApplyCutoff(int64_t cutoff_time_ms);
+  ItemChanges ApplyCutoff(int64_t cutoff_time_ms, int64_t window_start_ms);
 
   const std::map<uint64_t, Item>& GetItems() const { return items_; }
   const std::map<uint64_t, User>& GetUsers() const { return users_; }

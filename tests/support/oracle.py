@@ -163,12 +163,17 @@ class Oracle:
             name, _, next_offset = write.source
             self.offsets[name] = next_offset
 
-    def take_snapshot(self, cutoff_time_ms: int) -> dict[str, int]:
-        """Ends the next snapshot, and returns the fields of its record that the data model determines."""
+    def take_snapshot(self, cutoff_time_ms: int, window_start_ms: int | None = None) -> dict[str, int]:
+        """Ends the next snapshot, and returns the fields of its record that the data model determines.
+
+        The windows of new items start at `window_start_ms`, or by default at the cutoff time.
+        """
+        if window_start_ms is None:
+            window_start_ms = cutoff_time_ms
         expired_ids = []
         for item in self._live_items.values():
             if item.expire_time_ms is None:
-                item.expire_time_ms = cutoff_time_ms + self.window_ms if self.window_ms else _INFINITY
+                item.expire_time_ms = window_start_ms + self.window_ms if self.window_ms else _INFINITY
             if item.expire_time_ms <= cutoff_time_ms:
                 expired_ids.append(item.id)
         self._end_lifetimes(self._live_items, expired_ids)

@@ -5,6 +5,7 @@ import shutil
 import stat
 import subprocess
 import tarfile
+import time
 from pathlib import Path
 
 import numpy as np
@@ -13,6 +14,7 @@ import pytest
 import snapknn
 from tests.support.client import wait_until
 from tests.support.cluster import BINARY
+from tests.support.windows import REPLAY_TIME, UNIX_TIME, check_window_starts_now, publish_new_item
 from tests.tools.rows import (
     assert_contents,
     assert_exact_lists,
@@ -106,7 +108,7 @@ def test_restore_refuses_bad_backups_and_settings(source, backup, start_cluster,
     assert "user_vectors.npy is damaged" in restore_copy("user_vectors.npy", lambda data: data[:-1] + b"\1")
     assert "item_ids.npy is damaged" in restore_copy("item_ids.npy", lambda data: data[:-8])
     assert "do not match the checksum" in restore_copy("manifest.json", set_field("cutoff_time_ms", 0))
-    assert "format_version is 3" in restore_copy("manifest.json", set_field("format_version", 3))
+    assert "format_version is 4" in restore_copy("manifest.json", set_field("format_version", 4))
     assert "offsets.txt is damaged" in restore_copy("offsets.txt", lambda data: b"1 a\n")
     assert "not a complete backup" in get_error_output(target, "restore", "--directory", tmp_path)
     run_command(target, "restore", "--directory", backup, "--allow-other-settings", "--dry-run")
@@ -160,6 +162,31 @@ def test_backup_and_import_keep_the_clock_of_a_replay(start_cluster, tmp_path):
         record = client.get_snapshot_record()
     assert (record.cutoff_time_ms, record.item_count, record.user_count) == (replay_time_ms, 600, 200)
     assert len(np.load(tmp_path / "backup/item_ids.npy")) == 600
+
+
+@pytest.mark.parametrize("has_snapshot", [False, True])
+def test_restored_cluster_on_unix_time_is_no_replay(start_cluster, tmp_path, has_snapshot):
+    original, restored = (start_cluster(node_count=1, window_ms=3_600_000) for _ in range(2))
+    record = original.connect().take_snapshot() if has_snapshot else original.connect().get_record()
+    run_command(original, "backup", "--directory", tmp_path)
+    time.sleep(2)  # The backup's cutoff time is then older than the tolerance of a window.
+    run_command(restored, "restore", "--directory", tmp_path)
+    assert restored.connect().get_record()["cutoff_time_ms"] == record["cutoff_time_ms"]
+    restored.close()
+    restored.start()
+    newest = check_window_starts_now(restored)
+    assert newest["time_source"] == UNIX_TIME and newest["cutoff_time_ms"] > record["cutoff_time_ms"]
+
+
+def test_restored_replay_keeps_its_clock(start_cluster, tmp_path):
+    replay_time_ms = 1_500_000_000_000
+    original, restored = (start_cluster(node_count=1, **SETTINGS) for _ in range(2))
+    original.connect().take_snapshot(replay_time_ms)
+    run_command(original, "backup", "--directory", tmp_path)
+    run_command(restored, "restore", "--directory", tmp_path)
+    record, expire_time_ms = publish_new_item(restored)
+    assert (record["time_source"], record["cutoff_time_ms"]) == (REPLAY_TIME, replay_time_ms)
+    assert expire_time_ms == replay_time_ms + SETTINGS["window_ms"]
 
 
 @pytest.mark.parametrize("command", ["backup", "export"])

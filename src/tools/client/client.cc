@@ -166,6 +166,7 @@ uint64_t Client::GetOffset(std::string_view source_name) {
 pb::SnapshotRecord Client::TakeSnapshot(const pb::SnapshotRequest& request) {
   Command command("KNN.SNAPSHOT");
   if (request.has_cutoff_time_ms()) command.AddArguments("TIME", request.cutoff_time_ms());
+  if (request.is_unix_time()) command.AddArguments("NOREPLAY");
   if (request.keeps_replay_time()) command.AddArguments("KEEPTIME");
   command.AddArguments("TIMEOUT", request.timeout_ms());
   return ConvertRecord<pb::SnapshotRecord>(

@@ -26,6 +26,7 @@ Manifest CreateManifest(const pb::ClusterStatus& cluster, const pb::SnapshotReco
           .snapshot = record.snapshot(),
           .cutoff_position = record.cutoff_position(),
           .cutoff_time_ms = record.cutoff_time_ms(),
+          .time_source = record.time_source(),
           .user_count = record.user_count(),
           .item_count = record.item_count(),
           .export_time_ms = absl::ToUnixMillis(absl::Now()),

@@ -5,6 +5,7 @@
 #include <boost/json.hpp>
 
 #include "base/error.h"
+#include "protocol/time_limits.h"
 #include "tools/formats/mapped_file.h"
 #include "tools/formats/output_file.h"
 
@@ -25,6 +26,7 @@ void VisitFields(ManifestType& manifest, auto visit) {
   visit("snapshot", manifest.snapshot);
   visit("cutoff_position", manifest.cutoff_position);
   visit("cutoff_time_ms", manifest.cutoff_time_ms);
+  if (manifest.format_version > 2) visit("time_source", manifest.time_source);
   visit("user_count", manifest.user_count);
   visit("item_count", manifest.item_count);
   visit("export_time_ms", manifest.export_time_ms);
@@ -58,6 +60,9 @@ Manifest ParseManifest(std::string_view text) {
   if (document.at("checksum") != ConvertToJson(manifest).at("checksum")) {
     throw Error(ErrorCode::kInvalid, "the fields do not match the checksum");
   }
+  // Snapshot 0 has no cutoff, and only a replay can have a later one before kMinUnixTimeMs.
+  if (manifest.format_version < 3 && manifest.snapshot > 0)
+    manifest.time_source = manifest.cutoff_time_ms < kMinUnixTimeMs ? kReplayTime : kUnknownTime;
   return manifest;
 }
 

@@ -22,8 +22,8 @@ constexpr const char* kExcludedUserIdsFile = "excluded_user_ids.npy";
 constexpr const char* kExcludedItemIdsFile = "excluded_item_ids.npy";
 constexpr const char* kOffsetsFile = "offsets.txt";
 
-// Version 1 has no exclusion limit, exclusions, offsets or list lengths.
-constexpr int kManifestVersion = 2;
+// Version 1 has no exclusion limit, exclusions, offsets or list lengths. Version 2 has no time source.
+constexpr int kManifestVersion = 3;
 
 struct Manifest {
   int format_version = kManifestVersion;
@@ -36,6 +36,7 @@ struct Manifest {
   uint64_t snapshot = 0;
   uint64_t cutoff_position = 0;
   int64_t cutoff_time_ms = 0;
+  uint64_t time_source = 0;  // A TimeSource.
   uint64_t user_count = 0;
   uint64_t item_count = 0;
 

@@ -76,6 +76,16 @@ ImportInput ListRowFiles(const std::filesystem::path& directory) {
       .is_restore = true};
 }
 
+// Returns the request for a snapshot at `cutoff_time_ms` that has the time source of the backup's snapshot.
+pb::SnapshotRequest CreateSnapshotRequest(const Manifest& manifest, int64_t cutoff_time_ms) {
+  pb::SnapshotRequest request;
+  if (manifest.time_source == kUnknownTime)
+    return request;  // KEEPTIME repeats the time that ADVANCE has set.
+  request.set_cutoff_time_ms(cutoff_time_ms);
+  request.set_is_unix_time(manifest.time_source == kUnixTime);
+  return request;
+}
+
 }  // namespace
 
 pb::AdminRequest::Advance ComputeAdvance(const Manifest& manifest, int64_t now_ms) {
@@ -126,7 +136,8 @@ void RunRestore(const RestoreOptions& options) {
   }
   // The empty write follows all others, and gives even a backup without rows a snapshot with an advanced
   // number.
-  WaitUntilVisible(options.send.client, client.SendWrite({}), request.advance().cutoff_time_ms());
+  WaitUntilVisible(options.send.client, client.SendWrite({}),
+                   CreateSnapshotRequest(manifest, request.advance().cutoff_time_ms()));
   progress.RemoveFile();
 }
 

@@ -31,21 +31,19 @@ pb::SnapshotRecord RunWithReports(const client::ClientOptions& options,
 
 }  // namespace
 
-void WaitUntilVisible(const client::ClientOptions& options, uint64_t position,
-                      std::optional<int64_t> cutoff_time_ms) {
+void WaitUntilVisible(const client::ClientOptions& options, uint64_t position, pb::SnapshotRequest request) {
   const pb::SnapshotRecord record = RunWithReports(options, [&] {
     client::Client client(options);
     const pb::ClusterStatus cluster = client.GetStatus();
     if (cluster.snapshot_interval_ms() == 0 && cluster.snapshot().cutoff_position() < position) {
-      pb::SnapshotRequest request;
-      request.set_keeps_replay_time(!cutoff_time_ms);
-      if (cutoff_time_ms)
-        request.set_cutoff_time_ms(std::max(*cutoff_time_ms, cluster.snapshot().cutoff_time_ms()));
+      request.set_keeps_replay_time(!request.has_cutoff_time_ms());
+      if (request.has_cutoff_time_ms())
+        request.set_cutoff_time_ms(std::max(request.cutoff_time_ms(), cluster.snapshot().cutoff_time_ms()));
       client.TakeSnapshot(request);
     }
-    pb::RecordRequest request;
-    request.set_position(position);
-    return client.GetRecord(request);
+    pb::RecordRequest record_request;
+    record_request.set_position(position);
+    return client.GetRecord(record_request);
   });
   fmt::print("Snapshot {} is published, with {} items and {} users.\n", record.snapshot(),
              record.item_count(), record.user_count());

@@ -3,16 +3,16 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 
+#include "protocol/api.pb.h"
 #include "tools/client/client_options.h"
 
 namespace snapknn::transfer {
 
 // Waits for a snapshot that contains `position`, and prints its counts. If the snapshot interval is 0, takes
-// that snapshot: at `cutoff_time_ms`, or by default without advancing the clock of a replay.
+// that snapshot: at the time of `request`, or by default without advancing the clock of a replay.
 void WaitUntilVisible(const client::ClientOptions& options, uint64_t position,
-                      std::optional<int64_t> cutoff_time_ms = std::nullopt);
+                      pb::SnapshotRequest request = {});
 
 // Returns once the newest snapshot contains every write that was acknowledged before the call. If that needs
 // a snapshot, takes one at once, without advancing the clock of a replay.
