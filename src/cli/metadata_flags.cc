@@ -4,6 +4,7 @@
 #include <boost/asio/ssl/host_name_verification.hpp>
 
 #include "net/address.h"
+#include "net/resolver.h"
 #include "net/tls.h"
 
 namespace snapknn::cli {
@@ -44,6 +45,10 @@ void AddMetadataFlags(CLI::App& app, MetadataFlags& flags) {
 MetadataConnection::MetadataConnection(const boost::asio::any_io_executor& executor,
                                        const MetadataFlags& flags, ssl::context* peer_tls)
     : own_tls_(CreateEtcdTlsContext(flags)),
-      store_(executor, flags.endpoints, own_tls_ ? &*own_tls_ : peer_tls, flags.key_prefix) {}
+      store_(executor, flags.endpoints, own_tls_ ? &*own_tls_ : peer_tls, flags.key_prefix) {
+  // A node may first call a member during a failover.
+  for (const std::string& endpoint : flags.endpoints)
+    net::Resolver::GetInstance(executor).PrefetchHost(net::ParseAddress(endpoint).host);
+}
 
 }  // namespace snapknn::cli

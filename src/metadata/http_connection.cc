@@ -9,6 +9,9 @@
 #include <boost/beast/http/write.hpp>
 #include <optional>
 
+#include "net/connector.h"
+#include "net/tls.h"
+
 namespace snapknn::metadata {
 
 namespace asio = boost::asio;
@@ -21,18 +24,9 @@ struct HttpConnection::Stream {
   // Beast reads no more than the buffer's capacity at a time.
   static constexpr size_t kBufferBytes = 64 << 10;
 
-  Task<> Connect() {
-    boost::system::error_code error;
-    const asio::ip::address ip_address = asio::ip::make_address(address.host, error);
-    if (!error) {
-      co_await socket.async_connect(tcp::endpoint(ip_address, address.port), use_awaitable);
-    } else {  // The resolver starts a thread, so it is only used for names.
-      tcp::resolver resolver(socket.get_executor());
-      const auto endpoints =
-          co_await resolver.async_resolve(address.host, std::to_string(address.port), use_awaitable);
-      if (is_closed) throw boost::system::system_error(asio::error::operation_aborted);
-      co_await socket.async_connect(endpoints, use_awaitable);
-    }
+  Task<> Connect(Duration timeout) {
+    const net::ConnectOptions options{.timeout = timeout, .stop = closed.get_token()};
+    socket.socket() = co_await net::ConnectSocket(address, options);
     socket.socket().set_option(tcp::no_delay(true));
     if (tls_stream) co_await tls_stream->async_handshake(asio::ssl::stream_base::client, use_awaitable);
     buffer.reserve(kBufferBytes);
@@ -47,7 +41,7 @@ struct HttpConnection::Stream {
     parser.eager(true);
     try {
       socket.expires_after(timeout);
-      if (!socket.socket().is_open()) co_await Connect();
+      if (!socket.socket().is_open()) co_await Connect(timeout);
       co_await (tls_stream ? http::async_write(*tls_stream, request, use_awaitable)
                            : http::async_write(socket, request, use_awaitable));
       while (!parser.is_done()) {
@@ -56,7 +50,12 @@ struct HttpConnection::Stream {
                              : http::async_read_some(socket, buffer, parser, use_awaitable));
       }
     } catch (const boost::system::system_error& error) {
-      throw Error(ErrorCode::kUnreachable, "{}: {}", net::FormatAddress(address), error.code().message());
+      const bool is_tls_error = error.code().category() == asio::error::get_ssl_category();
+      throw Error(ErrorCode::kUnreachable, "{}: {}", net::FormatAddress(address),
+                  is_tls_error ? net::DescribeTlsFailure(tls_stream->native_handle(), error.code().value())
+                               : error.code().message());
+    } catch (const Error& error) {
+      throw Error(ErrorCode::kUnreachable, "{}: {}", net::FormatAddress(address), error.what());
     }
   }
 
@@ -64,7 +63,7 @@ struct HttpConnection::Stream {
   beast::tcp_stream socket;
   std::optional<asio::ssl::stream<beast::tcp_stream&>> tls_stream;
   beast::flat_buffer buffer;
-  bool is_closed = false;
+  std::stop_source closed;
 };
 
 HttpConnection::HttpConnection(const asio::any_io_executor& executor, net::Address address,
@@ -94,7 +93,7 @@ Task<> HttpConnection::DownloadFile(std::string target, std::filesystem::path pa
 }
 
 void HttpConnection::Close() {
-  stream_->is_closed = true;
+  stream_->closed.request_stop();
   stream_->socket.close();
 }
 

@@ -2,22 +2,17 @@
 
 #include <absl/strings/match.h>
 
-#include <boost/asio/ip/address.hpp>
 #include <charconv>
-#include <optional>
 
 #include "base/error.h"
 
 namespace snapknn::net {
-namespace {
 
 std::optional<boost::asio::ip::address> ParseIpAddress(std::string_view host) {
   boost::system::error_code error;
   const auto address = boost::asio::ip::make_address(host, error);
   return error ? std::nullopt : std::optional(address);
 }
-
-}  // namespace
 
 Address ParseAddress(std::string_view text) {
   if (const size_t colon = text.rfind(':'); colon != std::string_view::npos) {

@@ -1,7 +1,9 @@
 // Network addresses of the form HOST:PORT.
 #pragma once
 
+#include <boost/asio/ip/address.hpp>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -15,6 +17,9 @@ struct Address {
 // Parses "name:7001", "10.0.0.1:7001" or "[::1]:7001". Throws Error(kInvalid).
 Address ParseAddress(std::string_view text);
 std::string FormatAddress(const Address& address);
+
+// Returns nothing if `host` is a name.
+std::optional<boost::asio::ip::address> ParseIpAddress(std::string_view host);
 
 // Returns whether `host` is "localhost" or a loopback IP address. Does not resolve names.
 bool IsLoopbackHost(std::string_view host);

@@ -2,7 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include <boost/asio/co_spawn.hpp>
 #include <boost/asio/post.hpp>
+
+#include "net/connector.h"
 
 namespace snapknn::net {
 namespace {
@@ -26,43 +29,28 @@ void PeerConnection::Connect(const boost::asio::any_io_executor& executor, const
   is_outgoing_ = true;
   SendHello();
 
-  Address target;
-  try {
-    target = ParseAddress(destination.address);
-  } catch (const Error& error) {
-    return boost::asio::post(executor, [self = shared_from_this(), error] { self->Close(error.what()); });
-  }
-  error_code parse_error;
-  const auto ip_address = boost::asio::ip::make_address(target.host, parse_error);
-  if (!parse_error) return ConnectTo(executor, {{ip_address, target.port}});
-
-  // Asio resolves names on a thread of its own, which it starts on first use.
-  const auto resolver = std::make_shared<tcp::resolver>(executor);
-  resolver->async_resolve(target.host, std::to_string(target.port), tcp::resolver::numeric_service,
-                          [this, self = shared_from_this(), resolver](
-                              error_code error, const tcp::resolver::results_type& results) {
-                            if (error) return Close(error.message());
-                            ConnectTo(resolver->get_executor(), {results.begin(), results.end()});
-                          });
+  // Posted, because a malformed address closes the connection at once.
+  boost::asio::post(executor, [this, self = shared_from_this(), executor] {
+    boost::asio::co_spawn(executor, OpenSocket(), [self](const std::exception_ptr& error) {
+      if (error) std::rethrow_exception(error);
+    });
+  });
 }
 
-void PeerConnection::ConnectTo(const boost::asio::any_io_executor& executor,
-                               std::list<tcp::endpoint> endpoints) {
-  const tcp::endpoint endpoint = endpoints.front();
-  endpoints.pop_front();
-  const auto socket = std::make_shared<TcpSocket>(executor);
-  // If this fails, async_connect repeats it and reports the error.
-  error_code open_error;
-  if (!socket->open(endpoint.protocol(), open_error)) {
-    SetSilenceTimeout(*socket, silence_timeout_);
+Task<> PeerConnection::OpenSocket() {
+  const ConnectOptions options{.configure_socket = [timeout = silence_timeout_](TcpSocket& socket) {
+    SetSilenceTimeout(socket, timeout);
     // Lets a restarting node bind its listen port even if the kernel chose it as this socket's source port.
-    std::ignore = socket->set_option(TcpSocket::reuse_address(true), open_error);
+    error_code ignored;
+    std::ignore = socket.set_option(TcpSocket::reuse_address(true), ignored);
+  }};
+  try {
+    const Address address = ParseAddress(destination_.address);
+    TcpSocket socket = co_await ConnectSocket(address, options);
+    if (!IsClosed()) Start(std::move(socket), tls_, Socket::Side::kClient);
+  } catch (const Error& error) {
+    Close(error.what());
   }
-  socket->async_connect(endpoint, [this, self = shared_from_this(), socket, endpoints](error_code error) {
-    if (IsClosed()) return;
-    if (!error) return Start(std::move(*socket), tls_, Socket::Side::kClient);
-    endpoints.empty() ? Close(error.message()) : ConnectTo(socket->get_executor(), endpoints);
-  });
 }
 
 void PeerConnection::Accept(TcpSocket socket, const Identity& own_identity) {

@@ -5,6 +5,7 @@
 #include <chrono>
 #include <memory>
 
+#include "base/async.h"
 #include "net/address.h"
 #include "net/connection.h"
 #include "net/frame.h"
@@ -54,9 +55,7 @@ class PeerConnection : public Connection {
   void SendHello();
   // Throws Error(kInvalid) for a malformed hello.
   void HandleHello(const Frame& hello);
-  // Tries `endpoints` from first to last.
-  void ConnectTo(const boost::asio::any_io_executor& executor,
-                 std::list<boost::asio::ip::tcp::endpoint> endpoints);
+  Task<> OpenSocket();
 
   Owner& owner_;
   TlsContext* tls_;

@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "base/error.h"
+#include "net/tls.h"
 
 namespace snapknn::net {
 namespace {
@@ -104,8 +105,7 @@ Socket::Status Socket::ClassifyTlsError(int return_value) {
     case SSL_ERROR_SYSCALL:
       return ClassifySystemError(Status::kFailed);
     default:
-      const char* reason = ERR_reason_error_string(ERR_get_error());
-      failure_ = fmt::format("TLS: {}", reason != nullptr ? reason : "unknown error");
+      failure_ = DescribeTlsFailure(tls_.get(), ERR_get_error());
       return Status::kFailed;
   }
 }

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <vector>
 
+#include "net/resolver.h"
+
 namespace snapknn::net {
 namespace {
 
@@ -54,6 +56,14 @@ Transport::CallId TcpTransport::StartCall(const Destination& destination, Channe
                                .code = method},
                               std::move(request));
   return call;
+}
+
+void TcpTransport::PrefetchAddress(const Destination& destination) {
+  try {
+    Resolver::GetInstance(runtime_.GetExecutor()).PrefetchHost(ParseAddress(destination.address).host);
+  } catch (const Error& error) {
+    spdlog::debug("{}", error.what());  // Every call to a malformed address fails with the same message.
+  }
 }
 
 void TcpTransport::CloseIdleConnections(const Destination& destination) {

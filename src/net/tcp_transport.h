@@ -38,6 +38,7 @@ class TcpTransport : public Transport, private PeerConnection::Owner {
   CallId StartCall(const Destination& destination, Channel channel, uint8_t method, SharedBytes request,
                    Callback<std::string> callback) override;
   void CancelCall(CallId call) override { TakeCallback(call); }
+  void PrefetchAddress(const Destination& destination) override;
   void CloseIdleConnections(const Destination& destination) override;
   uint64_t GetSentByteCount() const override { return sent_byte_count_; }
   uint64_t GetTransferredByteCount() const override;

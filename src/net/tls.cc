@@ -1,5 +1,6 @@
 #include "net/tls.h"
 
+#include <fmt/chrono.h>
 #include <linux/magic.h>
 #include <sys/statfs.h>
 #include <sys/statvfs.h>
@@ -45,6 +46,19 @@ void LoadAuthority(ssl::context& context, const path& file) {
   context.set_verify_mode(ssl::verify_peer | ssl::verify_fail_if_no_peer_cert);
 }
 
+// OpenSSL answers a certificate that is not yet valid with the alert bad_certificate, which hides the cause
+// from the peer. RFC 8446 defines certificate_expired as "has expired or is not currently valid".
+bool ReportValidityAsExpiry(bool is_valid, ssl::verify_context& certificate) {
+  if (X509_STORE_CTX_get_error(certificate.native_handle()) == X509_V_ERR_CERT_NOT_YET_VALID)
+    X509_STORE_CTX_set_error(certificate.native_handle(), X509_V_ERR_CERT_HAS_EXPIRED);
+  return is_valid;
+}
+
+bool IsValidNow(const X509* certificate) {
+  return X509_cmp_current_time(X509_get0_notBefore(certificate)) < 0 &&
+         X509_cmp_current_time(X509_get0_notAfter(certificate)) > 0;
+}
+
 int64_t ReadExpiryTime(const path& file) {
   const std::string text = ReadWholeFile(file);
   const std::unique_ptr<BIO, decltype(&BIO_free)> input(BIO_new_mem_buf(text.data(), text.size()), BIO_free);
@@ -69,6 +83,7 @@ bool IsOnReadOnlyTmpfs(const path& file) {
 ssl::context CreateMutualTlsContext(const path& tls_directory) {
   ssl::context context = CreateServerTlsContext(tls_directory);
   LoadAuthority(context, tls_directory / kAuthorityFileName);
+  context.set_verify_callback(ReportValidityAsExpiry);
   return context;
 }
 
@@ -88,6 +103,34 @@ ssl::context CreateClientTlsContext(const path& authority_file) {
   ssl::context context = CreateContext();
   LoadAuthority(context, authority_file);
   return context;
+}
+
+std::string DescribeTlsFailure(const SSL* session, uint64_t error_code) {
+  const X509* own_certificate = SSL_get_certificate(session);
+  const bool is_own_valid = own_certificate == nullptr || IsValidNow(own_certificate);
+  // The date suffices to recognize a wrong clock, and keeps the text constant, so that it is logged once.
+  const std::string date = fmt::format("{:%F}", fmt::gmtime(std::time(nullptr)));
+  const int64_t result = SSL_get_verify_result(session);
+  if (result == X509_V_ERR_CERT_HAS_EXPIRED || result == X509_V_ERR_CERT_NOT_YET_VALID) {
+    if (is_own_valid)
+      return fmt::format("TLS: its certificate is not valid on {}: renew it, or correct the caller's clock",
+                         date);
+    return fmt::format(
+        "TLS: neither its certificate nor the caller's is valid on {}: correct the caller's clock, or renew "
+        "both",
+        date);
+  }
+  if (result != X509_V_OK)
+    return fmt::format("TLS: its certificate is not trusted: {}", X509_verify_cert_error_string(result));
+  if (ERR_GET_REASON(error_code) == SSL_R_SSLV3_ALERT_CERTIFICATE_EXPIRED) {
+    if (is_own_valid)
+      return fmt::format(
+          "TLS: its clock is wrong: it rejects a certificate that is valid on {} as expired or not yet valid",
+          date);
+    return fmt::format("TLS: the caller's certificate is not valid on {}: renew it", date);
+  }
+  const char* reason = ERR_reason_error_string(error_code);
+  return fmt::format("TLS: {}", reason != nullptr ? reason : "unknown error");
 }
 
 std::map<std::string, int64_t> ReadCertificateExpiryTimes(const path& tls_directory) {

@@ -26,6 +26,10 @@ boost::asio::ssl::context CreateServerTlsContext(const std::filesystem::path& tl
 // For clients of those listeners. Set boost::asio::ssl::host_name_verification on each stream.
 boost::asio::ssl::context CreateClientTlsContext(const std::filesystem::path& authority_file);
 
+// Explains the OpenSSL error `error_code` of `session`. If a certificate was outside its validity period, the
+// text says whose clock to check.
+std::string DescribeTlsFailure(const SSL* session, uint64_t error_code);
+
 // Returns for ca.pem and node.pem the Unix time in seconds at which the first of the file's certificates
 // expires.
 std::map<std::string, int64_t> ReadCertificateExpiryTimes(const std::filesystem::path& tls_directory);

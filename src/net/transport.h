@@ -42,6 +42,10 @@ class Transport {
   // After this call the callback does not run. Ignores a completed call.
   virtual void CancelCall(CallId call) = 0;
 
+  // Resolves the host name of `destination` in advance, so that a later call does not wait for the DNS
+  // server.
+  virtual void PrefetchAddress(const Destination& /*destination*/) {}
+
   // Closes the connections to `destination` that have no pending call.
   virtual void CloseIdleConnections(const Destination& destination) = 0;
 

@@ -51,6 +51,8 @@ void Rpc::ObservePlacement(const pb::Placement& placement) {
     const net::Destination current = GetDestination(member);
     const net::Destination previous = std::exchange(members_[member.name()], current);
     if (previous == current) continue;
+    // Any member may become the coordinator, or take over shards, while the DNS server is down.
+    if (current.incarnation != 0) transport_.PrefetchAddress(current);
     for (const net::Destination* destination : {&previous, &current}) {
       if (destination->incarnation != 0) transport_.CloseIdleConnections(*destination);
     }
