@@ -4,11 +4,13 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include "base/error.h"
+#include <cstdlib>
 
 namespace snapknn {
 
 using std::filesystem::path;
+
+constexpr std::string_view kUnlinkedPrefix = ".snapknn-unlinked-";
 
 dev_t GetDevice(const path& directory) {
   struct stat status{};
@@ -17,8 +19,10 @@ dev_t GetDevice(const path& directory) {
 }
 
 void ThrowSystemError(std::string_view operation, const path& path, int code) {
-  throw Error(ErrorCode::kStorage, "cannot {} {}: {}", operation, path.string(),
-              std::system_category().message(code));
+  const std::string message =
+      fmt::format("cannot {} {}: {}", operation, path.string(), std::system_category().message(code));
+  if (code == ENOSPC || code == EDQUOT) throw NoSpaceError(ErrorCode::kStorage, "{}", message);
+  throw Error(ErrorCode::kStorage, "{}", message);
 }
 
 void SyncPath(const path& path) {
@@ -41,6 +45,22 @@ void CreateDurableDirectory(const path& directory, std::filesystem::perms permis
     if (access(prefix.c_str(), R_OK) == 0) SyncPath(prefix);
     if (!prefix.has_relative_path()) break;
   }
+}
+
+int CreateUnlinkedFile(const path& directory) {
+  std::string name = directory / fmt::format("{}XXXXXX", kUnlinkedPrefix);
+  const int descriptor = mkostemp(name.data(), O_NOATIME | O_CLOEXEC);
+  if (descriptor < 0) ThrowSystemError("create a file in", directory);
+  if (unlink(name.c_str()) != 0) {
+    const int code = errno;
+    close(descriptor);
+    ThrowSystemError("remove", name, code);
+  }
+  return descriptor;
+}
+
+bool IsOrphanedUnlinkedFile(const path& file) {
+  return file.filename().string().starts_with(kUnlinkedPrefix);
 }
 
 }  // namespace snapknn

@@ -7,9 +7,18 @@
 #include <filesystem>
 #include <string_view>
 
+#include "base/error.h"
+
 namespace snapknn {
 
-// Throws Error(kStorage) with the message "cannot OPERATION PATH: " and the description of `code`.
+// The file system, or the user's quota on it, is full. The code is kStorage.
+class NoSpaceError : public Error {
+ public:
+  using Error::Error;
+};
+
+// Throws Error(kStorage) with the message "cannot OPERATION PATH: " and the description of `code`. For ENOSPC
+// and EDQUOT, the error is a NoSpaceError.
 [[noreturn]] void ThrowSystemError(std::string_view operation, const std::filesystem::path& path,
                                    int code = errno);
 
@@ -24,5 +33,12 @@ void SyncPath(const std::filesystem::path& path);
 // Throws Error(kStorage).
 void CreateDurableDirectory(const std::filesystem::path& directory,
                             std::filesystem::perms permissions = std::filesystem::perms::owner_all);
+
+// Creates a file in `directory`, unlinks it, and returns its descriptor for reading and writing. Unlike
+// O_TMPFILE, this works on every file system. Throws Error(kStorage).
+int CreateUnlinkedFile(const std::filesystem::path& directory);
+
+// Returns whether `file` is the empty file that a crash inside CreateUnlinkedFile leaves behind.
+bool IsOrphanedUnlinkedFile(const std::filesystem::path& file);
 
 }  // namespace snapknn

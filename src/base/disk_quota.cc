@@ -19,9 +19,7 @@ constexpr uint64_t kReserveStepBytes = 1 << 20;
 DiskQuota::DiskQuota(std::filesystem::path directory, uint64_t limit_bytes)
     : directory_(std::move(directory)),
       limit_bytes_(limit_bytes),
-      reserve_descriptor_(open(directory_.c_str(), O_TMPFILE | O_EXCL | O_WRONLY | O_CLOEXEC, S_IWUSR)) {
-  if (reserve_descriptor_ < 0) ThrowSystemError("create an unlinked file in", directory_);
-}
+      reserve_descriptor_(CreateUnlinkedFile(directory_)) {}
 
 DiskQuota::~DiskQuota() { close(reserve_descriptor_); }
 
@@ -51,24 +49,34 @@ void DiskQuota::RefreshCapacity() {
   capacity_bytes_ = std::max<uint64_t>(used_bytes + unused_bytes, 1);
 
   // The reserve stays released while the disk is nearly full, which is when its space is needed.
-  const uint64_t target_bytes =
-      (static_cast<uint64_t>(kDiskReserveShare * file_bytes_) / kReserveStepBytes + 1) * kReserveStepBytes;
+  const uint64_t target_bytes = GetTargetReserveBytes();
   if (target_bytes < reserve_bytes_ || (target_bytes > reserve_bytes_ && unused_bytes >= 2 * target_bytes))
     ResizeReserve(target_bytes);
 }
 
-bool DiskQuota::ReleaseReserve() {
+// Half of the reserve is freed at once, for the scratch file and a metadata member on the same file system.
+// The rest is freed only as needed, because the program that has filled the file system may still be writing.
+bool DiskQuota::ReleaseReserve(uint64_t byte_count) {
   const MutexLock lock(mutex_);
-  if (reserve_bytes_ == 0) return false;
-  ResizeReserve(0);
-  return true;
+  const uint64_t remaining_bytes =
+      std::min(GetTargetReserveBytes() / 2, reserve_bytes_ - std::min(byte_count, reserve_bytes_));
+  ResizeReserve(remaining_bytes);
+  return remaining_bytes > 0 && reserve_bytes_ == remaining_bytes;
+}
+
+uint64_t DiskQuota::GetTargetReserveBytes() const {
+  return (static_cast<uint64_t>(kDiskReserveShare * file_bytes_) / kReserveStepBytes + 1) * kReserveStepBytes;
 }
 
 void DiskQuota::ResizeReserve(uint64_t byte_count) {
-  const int result = byte_count > reserve_bytes_
-                         ? fallocate(reserve_descriptor_, 0, reserve_bytes_, byte_count - reserve_bytes_)
-                         : ftruncate(reserve_descriptor_, byte_count);
-  if (result == 0) reserve_bytes_ = byte_count;
+  if (byte_count > reserve_bytes_) {
+    if (fallocate(reserve_descriptor_, 0, reserve_bytes_, byte_count - reserve_bytes_) == 0) {
+      reserve_bytes_ = byte_count;
+      return;
+    }
+    byte_count = reserve_bytes_;  // A failed fallocate may keep the blocks that it has allocated.
+  }
+  if (ftruncate(reserve_descriptor_, byte_count) == 0) reserve_bytes_ = byte_count;
 }
 
 }  // namespace snapknn

@@ -33,11 +33,13 @@ class DiskQuota {
 
   // Measures the file system's free space, and resizes the reserve. Call it about once per second.
   void RefreshCapacity();
-  // Frees the reserve's space. Returns false if it had none.
-  bool ReleaseReserve();
+  // Frees at least `byte_count` bytes of the reserve, or all of it. Returns whether another call can free
+  // more.
+  bool ReleaseReserve(uint64_t byte_count);
 
  private:
   uint64_t GetUsedBytes() const { return file_bytes_ + scratch_bytes_; }
+  uint64_t GetTargetReserveBytes() const;
   void ResizeReserve(uint64_t byte_count) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const std::filesystem::path directory_;

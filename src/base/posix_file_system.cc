@@ -1,7 +1,6 @@
 #include "base/posix_file_system.h"
 
 #include <fcntl.h>
-#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -43,6 +42,21 @@ std::vector<std::string> ListRegularFiles(const path& directory) {
   return names;
 }
 
+// Any system call can be the one that finds the file system full: XFS refuses the open, and ext4 the write.
+// `operation` writes `byte_count` bytes. It is repeated even if the reserve was empty, since another thread
+// may have just released it.
+void RunWithReserve(DiskQuota& quota, uint64_t byte_count, const auto& operation) {
+  constexpr uint64_t kMetadataBytes = 64 << 10;  // For the inode and the directory entry.
+  for (bool has_reserve = true; has_reserve;) {
+    try {
+      return operation();
+    } catch (const NoSpaceError&) {
+      has_reserve = quota.ReleaseReserve(RoundUpToBlocks(byte_count) + kMetadataBytes);
+    }
+  }
+  operation();
+}
+
 }  // namespace
 
 PosixFileSystem::File::File(path path, int flags)
@@ -52,22 +66,13 @@ PosixFileSystem::File::File(path path, int flags)
 
 PosixFileSystem::File::~File() { close(descriptor_); }
 
-void PosixFileSystem::File::Lock() const {
-  if (flock(descriptor_, LOCK_EX | LOCK_NB) == 0) return;
-  if (errno != EWOULDBLOCK) ThrowSystemError("lock", path_);
-  throw Error(ErrorCode::kStorage, "data directory {} is in use by another process", path_.string());
-}
-
-void PosixFileSystem::File::Write(std::string_view contents, DiskQuota& quota) const {
+void PosixFileSystem::File::Write(std::string_view contents) const {
   while (!contents.empty()) {
     YieldIfDue();
     const ssize_t count =
         TEMP_FAILURE_RETRY(write(descriptor_, contents.data(), std::min(contents.size(), kMaxTransferBytes)));
-    if (count >= 0) {
-      contents.remove_prefix(count);
-    } else if (const int code = errno; code != ENOSPC || !quota.ReleaseReserve()) {
-      ThrowSystemError("write", path_, code);
-    }
+    if (count < 0) ThrowSystemError("write", path_);
+    contents.remove_prefix(count);
   }
 }
 
@@ -99,26 +104,29 @@ void PosixFileSystem::File::DropCache() const { posix_fadvise(descriptor_, 0, 0,
 
 PosixFileSystem::PosixFileSystem(const path& directory, uint64_t limit_bytes)
     : directory_(CreateDirectory(directory)),
-      lock_(directory_, kDirectoryFlags),
-      quota_(directory_, limit_bytes) {
-  lock_.Lock();
+      lock_(directory_),
+      quota_(RemoveTemporaryFiles(directory_), limit_bytes) {
   for (const std::string& name : ListRegularFiles(directory_)) {
-    if (IsTemporaryName(name)) {
-      unlink((directory_ / name).c_str());
-      continue;
-    }
     const uint64_t byte_count = RoundUpToBlocks(file_size(directory_ / name));
     quota_.AddExistingFile(byte_count);
     SetChargedBytes(name, byte_count);
   }
   quota_.RefreshCapacity();
   // A process that was killed between a rename and its sync left a name that is visible but not durable.
-  lock_.Sync();
+  SyncPath(directory_);
 }
 
 path PosixFileSystem::CreateDirectory(const path& directory) {
   CreateDurableDirectory(directory);
   return absolute(directory);
+}
+
+// This precedes the creation of the quota's reserve, which may need the space.
+path PosixFileSystem::RemoveTemporaryFiles(const path& directory) {
+  for (const std::string& name : ListRegularFiles(directory)) {
+    if (IsTemporaryName(name) || IsOrphanedUnlinkedFile(name)) unlink((directory / name).c_str());
+  }
+  return directory;
 }
 
 path PosixFileSystem::GetPath(const std::string& name) const {
@@ -136,6 +144,10 @@ void PosixFileSystem::SetChargedBytes(const std::string& name, uint64_t byte_cou
 }
 
 void PosixFileSystem::WriteFile(const std::string& name, std::string_view contents) {
+  RunWithReserve(quota_, contents.size(), [&] { ReplaceFile(name, contents); });
+}
+
+void PosixFileSystem::ReplaceFile(const std::string& name, std::string_view contents) {
   const path target = GetPath(name);
   const bool is_new_name = access(target.c_str(), F_OK) != 0;
   const path temporary = directory_ / fmt::format("{}{}", kTemporaryPrefix, ++temporary_file_count_);
@@ -145,7 +157,7 @@ void PosixFileSystem::WriteFile(const std::string& name, std::string_view conten
   quota_.ChargeFile(byte_count);
   try {
     const File file(temporary, O_WRONLY | O_CREAT | O_TRUNC);
-    file.Write(contents, quota_);
+    file.Write(contents);
     file.Sync();
     file.DropCache();
     if (rename(temporary.c_str(), target.c_str()) != 0) ThrowSystemError("replace", target);
@@ -170,7 +182,9 @@ std::string PosixFileSystem::ReadFile(const std::string& name, uint64_t offset, 
 
 void PosixFileSystem::RemoveFile(const std::string& name) {
   const path file = GetPath(name);
-  if (unlink(file.c_str()) != 0 && errno != ENOENT) ThrowSystemError("remove", file);
+  RunWithReserve(quota_, 0, [&] {
+    if (unlink(file.c_str()) != 0 && errno != ENOENT) ThrowSystemError("remove", file);
+  });
   SetChargedBytes(name, 0);
 }
 

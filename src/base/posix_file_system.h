@@ -6,6 +6,7 @@
 #include <atomic>
 #include <filesystem>
 
+#include "base/directory_lock.h"
 #include "base/disk_quota.h"
 #include "base/file_system.h"
 
@@ -14,7 +15,7 @@ namespace snapknn {
 // Names that start with '.' are reserved. ListFiles omits them, and subdirectories such as lost+found.
 class PosixFileSystem : public FileSystem {
  public:
-  // Creates `directory` if it is missing, locks it against other instances and processes, and removes the
+  // Creates `directory` if it is missing, waits for its DirectoryLock, and removes the
   // temporary files of interrupted writes. Throws Error(kStorage).
   explicit PosixFileSystem(const std::filesystem::path& directory, uint64_t limit_bytes = UINT64_MAX);
 
@@ -37,9 +38,7 @@ class PosixFileSystem : public FileSystem {
     File& operator=(const File&) = delete;
     ~File();
 
-    void Lock() const;
-    // Releases the reserve of `quota` if the file system is full.
-    void Write(std::string_view contents, DiskQuota& quota) const;
+    void Write(std::string_view contents) const;
     std::string Read(uint64_t offset, uint64_t size) const;
     void Sync() const;
     void DropCache() const;
@@ -50,12 +49,15 @@ class PosixFileSystem : public FileSystem {
   };
 
   static std::filesystem::path CreateDirectory(const std::filesystem::path& directory);
+  // Returns `directory`.
+  static std::filesystem::path RemoveTemporaryFiles(const std::filesystem::path& directory);
   std::filesystem::path GetPath(const std::string& name) const;
+  void ReplaceFile(const std::string& name, std::string_view contents);
   // Records the bytes that the quota counts for `name`, and releases those that it counted before.
   void SetChargedBytes(const std::string& name, uint64_t byte_count);
 
   const std::filesystem::path directory_;
-  const File lock_;
+  const DirectoryLock lock_;
   std::atomic<uint64_t> temporary_file_count_ = 0;
   DiskQuota quota_;
   Mutex mutex_;

@@ -1,5 +1,6 @@
 #include "base/posix_file_system.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
@@ -7,6 +8,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <cstdarg>
 #include <fstream>
 
 #include "base/error.h"
@@ -14,10 +16,45 @@
 namespace {
 bool fails_directory_syncs = false;
 std::vector<std::filesystem::path>* synced_paths = nullptr;
+
+// The system call `failing_call` fails with `code` until a file is truncated to a smaller size.
+struct FullDisk {
+  std::string_view failing_call;
+  int code = 0;
+} full_disk;
+
+bool InjectFailure(std::string_view call) {
+  if (call != full_disk.failing_call) return false;
+  errno = full_disk.code;
+  return true;
+}
 }  // namespace
 
-// NOLINTNEXTLINE(readability-identifier-naming,readability-inconsistent-declaration-parameter-name)
+// NOLINTBEGIN(readability-identifier-naming,readability-inconsistent-declaration-parameter-name)
+extern "C" int open(const char* path, int flags, ...) {
+  if ((flags & O_CREAT) == 0) return openat(AT_FDCWD, path, flags);
+  va_list arguments;
+  va_start(arguments, flags);
+  const mode_t mode = va_arg(arguments, mode_t);
+  va_end(arguments);
+  return InjectFailure("open") ? -1 : openat(AT_FDCWD, path, flags, mode);
+}
+
+extern "C" int rename(const char* source, const char* target) noexcept {
+  return InjectFailure("rename") ? -1 : renameat(AT_FDCWD, source, AT_FDCWD, target);
+}
+
+extern "C" int unlink(const char* path) noexcept {
+  return InjectFailure("unlink") ? -1 : unlinkat(AT_FDCWD, path, 0);
+}
+
+extern "C" int ftruncate(int descriptor, off_t size) noexcept {
+  if (struct stat status{}; fstat(descriptor, &status) == 0 && size < status.st_size) full_disk = {};
+  return static_cast<int>(syscall(SYS_ftruncate, descriptor, size));
+}
+
 extern "C" int fsync(int descriptor) {
+  if (InjectFailure("fsync")) return -1;
   if (struct stat status{};
       fails_directory_syncs && fstat(descriptor, &status) == 0 && S_ISDIR(status.st_mode)) {
     errno = EIO;
@@ -27,6 +64,7 @@ extern "C" int fsync(int descriptor) {
     synced_paths->push_back(std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", descriptor)));
   return static_cast<int>(syscall(SYS_fsync, descriptor));
 }
+// NOLINTEND(readability-identifier-naming,readability-inconsistent-declaration-parameter-name)
 
 namespace snapknn {
 namespace {
@@ -73,14 +111,44 @@ TEST_F(PosixFileSystemTest, SyncsAncestorsThatAnotherProgramHasCreated) {
 TEST_F(PosixFileSystemTest, LocksTheDirectory) {
   {
     const PosixFileSystem first(directory);
-    EXPECT_THAT([&] { PosixFileSystem second(directory); }, ThrowsMessage<Error>(HasSubstr("in use")));
+    EXPECT_THAT([&] { DirectoryLock second(directory, {}); }, ThrowsMessage<Error>(HasSubstr("in use")));
   }
   EXPECT_NO_THROW(PosixFileSystem{directory});
+}
+
+TEST_F(PosixFileSystemTest, EveryCallThatFindsNoSpaceReleasesTheReserve) {
+  for (const int code : {ENOSPC, EDQUOT}) {
+    for (const std::string_view call : {"open", "fsync", "rename", "unlink"}) {
+      SCOPED_TRACE(call);
+      PosixFileSystem file_system(directory);
+      file_system.WriteFile("removed", "contents");
+      full_disk = {call, code};
+      EXPECT_NO_THROW(file_system.WriteFile("written", call));
+      EXPECT_NO_THROW(file_system.RemoveFile("removed"));
+      EXPECT_EQ(std::exchange(full_disk, {}).failing_call, "");
+      EXPECT_EQ(file_system.ReadFile("written", 0, 100), call);
+      EXPECT_EQ(CountEntries(), 1);
+      EXPECT_EQ(file_system.GetDiskUsage().used_bytes, 4096);
+    }
+  }
+}
+
+TEST_F(PosixFileSystemTest, ReserveServesSeveralWritesWhileAnotherProgramTakesTheFreeSpace) {
+  PosixFileSystem file_system(directory);
+  const auto write_to_full_disk = [&] {
+    full_disk = {"open", ENOSPC};
+    file_system.WriteFile("a", "contents");
+  };
+  // The reserve has 1 MiB. The first write frees half of it, and each later one frees 68 KiB.
+  for (int index = 0; index < 9; ++index) EXPECT_NO_THROW(write_to_full_disk());
+  EXPECT_THAT(write_to_full_disk, ThrowsMessage<Error>(HasSubstr("No space left")));
+  full_disk = {};
 }
 
 TEST_F(PosixFileSystemTest, RemovesTemporaryFilesAndOmitsSubdirectories) {
   std::filesystem::create_directories(directory / "lost+found");
   std::ofstream(directory / ".temporary-7") << "partial";
+  std::ofstream(directory / ".snapknn-unlinked-a1B2c3").close();
   PosixFileSystem file_system(directory);
   EXPECT_THAT(file_system.ListFiles(), ElementsAre());
   EXPECT_EQ(CountEntries(), 1);

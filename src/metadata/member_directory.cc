@@ -1,18 +1,13 @@
 #include "metadata/member_directory.h"
 
-#include <fcntl.h>
 #include <google/protobuf/util/json_util.h>
 #include <spdlog/spdlog.h>
-#include <sys/file.h>
-#include <unistd.h>
 
 #include <charconv>
 #include <fstream>
-#include <thread>
 
 #include "base/directories.h"
 #include "base/error.h"
-#include "base/runtime.h"
 #include "metadata/raft_log.h"
 
 namespace snapknn::metadata {
@@ -25,23 +20,6 @@ constexpr std::string_view kMemberFileName = "member.json";
 constexpr std::string_view kReplicaPrefix = "replica-";
 constexpr std::string_view kClusterPrefix = "cluster-";
 constexpr std::string_view kTemporarySuffix = ".tmp";
-
-// The etcd of a killed supervisor holds the lock until the kernel has ended it too.
-constexpr Duration kLockTimeout = 5s;
-constexpr Duration kLockRetryDelay = 10ms;
-
-int LockDirectory(const fs::path& path) {
-  const int descriptor = open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-  if (descriptor < 0) ThrowSystemError("open", path);
-  for (Duration waited{}; flock(descriptor, LOCK_EX | LOCK_NB) != 0; waited += kLockRetryDelay) {
-    if (waited >= kLockTimeout) {
-      close(descriptor);
-      throw Error(ErrorCode::kInvalid, "--data-directory {} is in use by another process", path.string());
-    }
-    std::this_thread::sleep_for(kLockRetryDelay);
-  }
-  return descriptor;
-}
 
 std::string FormatName(std::string_view prefix, uint64_t id, std::string_view suffix = "") {
   return fmt::format("{}{:016x}{}", prefix, id, suffix);
@@ -66,13 +44,8 @@ MemberFile ReadMemberFile(const fs::path& path) {
 
 MemberDirectory::MemberDirectory(fs::path path) : path_(std::move(path)) {
   CreateDurableDirectory(path_);
-  lock_descriptor_ = LockDirectory(path_);
-  try {
-    LoadFiles();
-  } catch (...) {
-    close(lock_descriptor_);
-    throw;
-  }
+  lock_.emplace(path_);
+  LoadFiles();
 }
 
 void MemberDirectory::LoadFiles() {
@@ -106,8 +79,6 @@ uint64_t MemberDirectory::DeriveClusterId() const {
   const uint64_t replica_id = SummarizeReplicas().replica_id();
   return replica_id == 0 ? 0 : ReadRaftLog(GetReplicaPath(replica_id)).generation_id();
 }
-
-MemberDirectory::~MemberDirectory() { close(lock_descriptor_); }
 
 void MemberDirectory::JoinCluster(uint64_t cluster_id) {
   if (cluster_id == cluster_id_) return;

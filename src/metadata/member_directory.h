@@ -9,7 +9,9 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 
+#include "base/directory_lock.h"
 #include "metadata/supervisor.pb.h"
 
 namespace snapknn::metadata {
@@ -20,12 +22,9 @@ class MemberDirectory {
   // Creates the directory if it is missing, and locks it. Throws Error(kInvalid) if another program's
   // files have the names above.
   explicit MemberDirectory(std::filesystem::path path);
-  MemberDirectory(const MemberDirectory&) = delete;
-  MemberDirectory& operator=(const MemberDirectory&) = delete;
-  ~MemberDirectory();
 
   // etcd inherits this descriptor, so that the lock outlasts both processes.
-  int GetLockDescriptor() const { return lock_descriptor_; }
+  int GetLockDescriptor() const { return lock_->GetDescriptor(); }
 
   // Returns 0 if the directory belongs to no cluster yet.
   uint64_t GetClusterId() const { return cluster_id_; }
@@ -57,7 +56,7 @@ class MemberDirectory {
   void RemoveReplica(uint64_t replica_id);
 
   std::filesystem::path path_;
-  int lock_descriptor_ = -1;
+  std::optional<DirectoryLock> lock_;
   uint64_t cluster_id_ = 0;
   MemberFile file_;
 };

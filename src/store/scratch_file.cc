@@ -5,6 +5,7 @@
 
 #include <system_error>
 
+#include "base/directories.h"
 #include "base/error.h"
 
 namespace snapknn::store {
@@ -13,9 +14,7 @@ namespace {
 class PosixScratchFile : public ScratchFile {
  public:
   explicit PosixScratchFile(const std::filesystem::path& directory)
-      : directory_(directory),
-        descriptor_(open(directory.c_str(), O_TMPFILE | O_EXCL | O_RDWR | O_NOATIME | O_CLOEXEC, 0600)) {
-    if (descriptor_ < 0) ThrowSystemError("create");
+      : directory_(directory), descriptor_(CreateUnlinkedFile(directory)) {
     // Readahead would fill the page cache with rows that nobody has requested.
     posix_fadvise(descriptor_, 0, 0, POSIX_FADV_RANDOM);
   }

@@ -9,6 +9,7 @@
 #include <csignal>
 #include <thread>
 
+#include "base/directory_lock.h"
 #include "base/error.h"
 #include "net/tls.h"
 #include "tools/launcher/certificates.h"
@@ -25,7 +26,7 @@ using Clock = std::chrono::steady_clock;
 constexpr Duration kPollInterval = 20ms;
 constexpr Duration kPollIntervalPerProcess = 250us;
 constexpr Duration kProgressInterval = 10s;
-constexpr Duration kPortReleaseTimeout = 5s;  // A killed process holds its ports until it has exited.
+constexpr Duration kPortReleaseTimeout = 5s;
 constexpr Duration kStopGracePeriod = 10s;
 
 // Serializes the commands on one directory until the result is destroyed.
@@ -49,6 +50,8 @@ auto DeferInterrupts() {
 }
 
 void WaitForFreePorts(const ProcessEntry& entry) {
+  // A killed process may take minutes to exit, and releases its ports at about the same time as its lock.
+  if (fs::exists(entry.data_directory)) const DirectoryLock lock(entry.data_directory);
   const Clock::time_point deadline = Clock::now() + kPortReleaseTimeout;
   for (const std::string& endpoint : {entry.endpoint, entry.peer_endpoint, entry.http_endpoint}) {
     for (; !IsEndpointFree(endpoint); std::this_thread::sleep_for(kPollInterval)) {
