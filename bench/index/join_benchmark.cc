@@ -1,8 +1,9 @@
-// Times one node's share of a snapshot and of the initial join, on one core. docs/kernel.md has the results.
+// Times one node's share of a snapshot and of the initial join. docs/kernel.md has the results.
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
 #include <ctime>
+#include <filesystem>
 #include <thread>
 
 #include "base/allocator.h"
@@ -16,85 +17,96 @@ namespace snapknn {
 namespace {
 
 struct RunOptions {
-  std::vector<std::string> phases = {"match", "search", "initial", "update"};
-  size_t batch_count = 1;
+  std::vector<std::string> phases = {"match", "home", "remote", "update"};
+  std::vector<size_t> thread_counts = {1};
+  std::vector<size_t> batch_counts = {1};
   size_t snapshot_count = 1;
   uint64_t cache_budget_bytes = UINT64_MAX;
 };
 
-// Returns CPU time, so that versions can be compared while they share one core and its noise.
-double MeasureSeconds(absl::FunctionRef<void()> run) {
-  const std::clock_t start = std::clock();
+// Returns the CPU time of all threads and the elapsed time, as the start of a line.
+std::string MeasureTimes(std::string_view name, absl::FunctionRef<void()> run) {
+  const std::clock_t cpu_start = std::clock();
+  const auto start = std::chrono::steady_clock::now();
   run();
-  return static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC;
+  return fmt::format("{:8} {:8.3f} core-s {:7.3f} s", name,
+                     static_cast<double>(std::clock() - cpu_start) / CLOCKS_PER_SEC,
+                     std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count());
 }
 
 class NodeBenchmark {
  public:
   NodeBenchmark(const NodeWorkload& workload, const RunOptions& options)
       : workload_(workload),
-        shape_(workload.shape),
         options_(options),
+        new_items_(workload.ReadNewItems()),
+        bounded_home_queries_(workload.ReadHomeQueries()),
+        home_queries_(bounded_home_queries_),
+        remote_queries_(workload.ReadRemoteQueries()),
+        initial_queries_(workload.ReadInitialQueries()),
         cache_(store::CreateScratchFile(std::filesystem::temp_directory_path())),
-        balls_(shape_.space, cache_),
-        items_(shape_.space, cache_) {
+        balls_(workload.GetSpace(), cache_),
+        items_(workload.GetSpace(), cache_) {
+    std::ranges::fill(home_queries_.bounds, kUnbounded);
     cache_.SetBudget(options.cache_budget_bytes);
   }
 
-  void RunPhases() {
-    fmt::print("{} items, {} balls, {} new items, {} home queries, {} remote queries\n",
-               workload_.items.ids.size(), workload_.balls.ids.size(), workload_.new_items.ids.size(),
-               workload_.home_queries.ids.size(), workload_.remote_queries.ids.size());
+  // Builds the indexes that the phases need. The times include the generation of the rows.
+  void BuildIndexes(ParallelRunner& runner) {
     const double initial_bytes = MeasureIndexBytes();
-    const double build_seconds = MeasureSeconds([&] {
-      const RowSet& balls = workload_.balls;
-      if (HasPhase("match")) balls_.InsertBalls({balls.ids, balls.vectors, balls.bounds}, runner_);
-      if (HasPhase("search") || HasPhase("initial") || HasPhase("single"))
-        items_.InsertItems({workload_.items.ids, workload_.items.vectors}, runner_);
-      PublishItems();
+    const std::string times = MeasureTimes("build", [&] {
+      if (HasPhase("match"))
+        workload_.VisitBalls([&](const RowSet& rows) { balls_.InsertBalls(GetBatch(rows), runner); });
+      if (std::ranges::all_of(options_.phases,
+                              [](auto& phase) { return phase == "match" || phase == "update"; }))
+        return;
+      workload_.VisitItems([&](const RowSet& rows) {
+        items_.InsertItems({rows.ids, rows.vectors}, runner);
+        PublishItems();
+      });
     });
-    fmt::print("build    {:7.3f} s\n", build_seconds);
-    std::fflush(stdout);
-    for (size_t snapshot = 0; snapshot < options_.snapshot_count; ++snapshot) MeasurePhases();
-    fmt::print("{:.1f} resident bytes per row outside the cache\n",
+    fmt::print("{}, {:.1f} resident bytes per row outside the cache\n", times,
                (MeasureIndexBytes() - initial_bytes) / (balls_.GetSize() + items_.GetSize()));
+    fmt::print("{} items, {} balls, {} new items, {} home queries, {} remote queries\n", items_.GetSize(),
+               balls_.GetSize(), new_items_.ids.size(), home_queries_.ids.size(), remote_queries_.ids.size());
+  }
+
+  void MeasurePhases(ParallelRunner& runner, size_t batch_count) {
+    const auto match_items = [&](index::BallSpan items) {
+      return balls_.MatchItems({items.ids, items.vectors}, {2 * kBallItemCount, runner});
+    };
+    const auto create_search = [&](uint32_t limit) {
+      return [&, limit](index::BallSpan balls) { return items_.SearchBalls(balls, {limit, runner}); };
+    };
+    // This is about what a member returns for a home query.
+    const auto search_home =
+        create_search(std::min(kBallItemCount, kBallItemCount / workload_.GetGroupSize() + 17));
+    const double item_count = items_.GetSize();
+    const double search_pair_count = workload_.GetSearchPairCount();
+    const index::BallSpan single_queries =
+        initial_queries_.GetRows(0, std::min<size_t>(100, initial_queries_.ids.size()));
+    MeasureJoin("match", workload_.GetMatchPairCount(), GetBatch(new_items_), batch_count, match_items);
+    MeasureJoin("home", search_pair_count, GetBatch(home_queries_), batch_count, search_home);
+    MeasureJoin("bounded", search_pair_count, GetBatch(bounded_home_queries_), batch_count, search_home);
+    MeasureJoin("remote", search_pair_count, GetBatch(remote_queries_), batch_count,
+                create_search(kBallItemCount));
+    MeasureJoin("initial", item_count * initial_queries_.ids.size(), GetBatch(initial_queries_), 1,
+                search_home);
+    MeasureJoin("single", item_count * single_queries.ids.size(), single_queries, single_queries.ids.size(),
+                search_home);
+    if (HasPhase("update")) fmt::print("{}\n", MeasureTimes("update", [&] { ReplaceRows(runner); }));
   }
 
  private:
+  using Join = absl::FunctionRef<index::JoinResult(index::BallSpan)>;
+
+  static index::BallSpan GetBatch(const RowSet& rows) { return rows.GetRows(0, rows.ids.size()); }
+
+  bool HasPhase(std::string_view phase) const { return std::ranges::count(options_.phases, phase) > 0; }
+
   double MeasureIndexBytes() const {
     PurgeFreedMemory();
     return static_cast<double>(ReadResidentBytes() - cache_.GetResidentBytes());
-  }
-
-  void MeasurePhases() {
-    if (HasPhase("match")) {
-      MeasureJoin("match", shape_.match_pair_count, [&] {
-        RunBatches(workload_.new_items, options_.batch_count, [&](index::BallSpan items) {
-          return balls_.MatchItems({items.ids, items.vectors}, {2 * kBallItemCount, runner_});
-        });
-      });
-    }
-    // About what a member returns for a home query.
-    const uint32_t home_limit = std::min(kBallItemCount, kBallItemCount / shape_.group_size + 17);
-    if (HasPhase("search")) {
-      MeasureJoin("search", shape_.search_pair_count, [&] {
-        SearchBalls(workload_.home_queries, options_.batch_count, home_limit);
-        SearchBalls(workload_.remote_queries, options_.batch_count, kBallItemCount);
-      });
-    }
-    if (HasPhase("initial")) {
-      MeasureJoin("initial", workload_.items.ids.size() * workload_.initial_queries.ids.size(),
-                  [&] { SearchBalls(workload_.initial_queries, 1, home_limit); });
-    }
-    if (HasPhase("single")) {
-      constexpr size_t kQueryCount = 100;
-      MeasureJoin("single", workload_.items.ids.size() * kQueryCount, [&] {
-        for (size_t query = 0; query < std::min(kQueryCount, workload_.initial_queries.ids.size()); ++query)
-          results_.push_back(items_.SearchBalls(
-              workload_.initial_queries.GetRows(query, 1, shape_.space.dimension), {home_limit, runner_}));
-      });
-    }
-    if (HasPhase("update")) fmt::print("update   {:7.3f} s\n", MeasureSeconds([&] { ReplaceRows(); }));
   }
 
   void PublishItems() {
@@ -102,105 +114,116 @@ class NodeBenchmark {
     items_.PublishItems();
   }
 
-  bool HasPhase(std::string_view phase) const { return std::ranges::count(options_.phases, phase) > 0; }
-
-  // Removes one snapshot's share of the rows, and inserts those that the previous call removed.
-  void ReplaceRows() {
-    constexpr size_t kWindowSnapshotCount = 200;
-    const auto get_share = [&](const RowSet& rows, size_t snapshot) {
-      const size_t count = snapshot == 0 ? 0 : rows.ids.size() / kWindowSnapshotCount;
-      return rows.GetRows(snapshot % kWindowSnapshotCount * count, count, shape_.space.dimension);
+  // Replaces as many rows as one snapshot does. Each call takes the next IDs, and gives them the vectors of
+  // the node's share of the changes.
+  void ReplaceRows(ParallelRunner& runner) {
+    const auto take_share = [&](const RowSet& rows, size_t row_count, std::vector<uint64_t>& ids) {
+      ids.resize(std::min(row_count, rows.ids.size() / workload_.GetGroupSize()));
+      for (size_t index = 0; index < ids.size(); ++index)
+        ids[index] = (update_count_ * ids.size() + index) % row_count;
+      index::BallSpan share = rows.GetRows(0, ids.size());
+      share.ids = ids;
+      return share;
     };
-    ++snapshot_;
-    if (balls_.GetSize() > 0) {
-      balls_.RemoveBalls(get_share(workload_.balls, snapshot_).ids);
-      balls_.InsertBalls(get_share(workload_.balls, snapshot_ - 1), runner_);
-    }
-    if (items_.GetSize() > 0) {
-      items_.RemoveItems(get_share(workload_.items, snapshot_).ids);
-      const index::BallSpan items = get_share(workload_.items, snapshot_ - 1);
-      items_.InsertItems({items.ids, items.vectors}, runner_);
-      PublishItems();
-    }
+    std::vector<uint64_t> ids;
+    const index::BallSpan balls = take_share(bounded_home_queries_, balls_.GetSize(), ids);
+    balls_.RemoveBalls(ids);
+    balls_.InsertBalls(balls, runner);
+    const index::BallSpan items = take_share(new_items_, items_.GetSize(), ids);
+    items_.RemoveItems(ids);
+    items_.InsertItems({ids, items.vectors}, runner);
+    PublishItems();
+    ++update_count_;
   }
 
-  void RunBatches(const RowSet& rows, size_t batch_count,
-                  absl::FunctionRef<index::JoinResult(index::BallSpan)> join) {
-    for (size_t batch = 0; batch < batch_count; ++batch) {
-      const size_t first = batch * rows.ids.size() / batch_count;
-      const size_t end = (batch + 1) * rows.ids.size() / batch_count;
-      results_.push_back(join(rows.GetRows(first, end - first, shape_.space.dimension)));
-    }
-  }
-
-  void SearchBalls(const RowSet& queries, size_t batch_count, uint32_t limit) {
-    RunBatches(queries, batch_count,
-               [&](index::BallSpan balls) { return items_.SearchBalls(balls, {limit, runner_}); });
-  }
-
-  // The checksum covers every hit, so it is equal for all kernels and for all exact implementations.
-  void MeasureJoin(std::string_view name, double pair_count, absl::FunctionRef<void()> run) {
-    const double seconds = MeasureSeconds(run);
+  // Joins `rows` in `batch_count` batches. The checksum covers every hit, so it is equal for all kernels and
+  // for all exact implementations.
+  void MeasureJoin(std::string_view phase, double pair_count, index::BallSpan rows, size_t batch_count,
+                   Join join) {
+    if (!HasPhase(phase) || rows.ids.empty()) return;
+    const size_t dimension = workload_.GetSpace().dimension;
+    std::vector<index::JoinResult> results;
+    const std::string times = MeasureTimes(phase, [&] {
+      for (size_t batch = 0; batch < batch_count; ++batch) {
+        const size_t first = batch * rows.ids.size() / batch_count;
+        const size_t count = (batch + 1) * rows.ids.size() / batch_count - first;
+        results.push_back(
+            join({rows.ids.subspan(first, count), rows.vectors.subspan(first * dimension, count * dimension),
+                  rows.bounds.subspan(first, count)}));
+      }
+    });
     uint64_t scanned_pair_count = 0;
     uint64_t read_vector_count = 0;
     uint64_t hit_count = 0;
     uint64_t checksum = 0;
-    for (const index::JoinResult& result : std::exchange(results_, {})) {
+    for (const index::JoinResult& result : results) {
       scanned_pair_count += result.scanned_pair_count;
       read_vector_count += result.read_vector_count;
       hit_count += result.hits.size();
       for (const index::Hit& hit : result.hits)
         checksum += MixBits(MixBits(hit.user_id) + hit.neighbor.item_id);
     }
-    fmt::print("{:8} {:7.3f} s, {:7.2f} G pairs/s, {:6.2f}% scanned, {} reads, {} hits, checksum {:08x}\n",
-               name, seconds, pair_count / seconds / 1e9, 100 * scanned_pair_count / pair_count,
-               read_vector_count, hit_count, checksum >> 32);
+    fmt::print("{}, {:6.2f}% of {:.2e} pairs scanned, {} reads, {} hits, checksum {:08x}\n", times,
+               100 * scanned_pair_count / pair_count, pair_count, read_vector_count, hit_count,
+               checksum >> 32);
   }
 
   const NodeWorkload& workload_;
-  const NodeWorkload::Shape& shape_;
   const RunOptions& options_;
-  ParallelRunner runner_;
+  const RowSet new_items_;
+  const RowSet bounded_home_queries_;
+  RowSet home_queries_;
+  const RowSet remote_queries_;
+  const RowSet initial_queries_;
   store::RowCache cache_;
   index::BallIndex balls_;
   index::VersionedItemIndex items_;
-  size_t snapshot_ = 0;
-  std::vector<index::JoinResult> results_;
+  size_t update_count_ = 0;
 };
 
 int RunBenchmark(int argc, char** argv) {
   NodeWorkloadOptions workload_options;
   RunOptions options;
   std::string metric = "l2";
-  std::string cache_path;
-  CLI::App app("Times one node's joins on one core");
+  CLI::App app("Times one node's joins");
   app.option_defaults()->always_capture_default();
-  app.add_option("data", workload_options.data,
-                 "separated, overlapping, isotropic, uneven, or a directory of .npy files")
+  app.add_option("data", workload_options.data, "A workload of `snapknn bench`, or a directory of .npy files")
       ->required();
   app.add_option("--metric", metric, "l2, inner_product or cosine");
   app.add_option("--dimension", workload_options.space.dimension, "Of generated vectors");
-  app.add_option("--slice", workload_options.slice, "Share of the full load")->check(CLI::Range(1e-4, 0.1));
+  app.add_option("--slice", workload_options.slice, "Share of the full load")->check(CLI::Range(1e-4, 1.0));
   app.add_option("--nodes", workload_options.node_count, "Nodes of the cluster")->check(CLI::Range(1, 1000));
   app.add_option("--region-count", workload_options.region_count, "Regions of the plan (0: automatic)");
   app.add_option("--region", workload_options.region, "The node's region");
   app.add_option("--length-spread", workload_options.length_spread,
                  "Deviation of log(item length), for files");
-  app.add_option("--cache", cache_path, "Read the workload from this file if it exists, and else write it");
-  app.add_option("--phases", options.phases, "Any of match, search, initial, single and update")
+  app.add_option("--phases", options.phases, "The phases to time")
+      ->check(CLI::IsMember({"match", "home", "bounded", "remote", "initial", "single", "update"}))
       ->delimiter(',');
-  app.add_option("--batches", options.batch_count, "Rounds per snapshot")->check(CLI::PositiveNumber);
+  app.add_option("--threads", options.thread_counts, "Threads of the node; each value gets its own runs")
+      ->check(CLI::PositiveNumber)
+      ->delimiter(',');
+  app.add_option("--batches", options.batch_counts, "Rounds per snapshot; each value gets its own runs")
+      ->check(CLI::PositiveNumber)
+      ->delimiter(',');
   app.add_option("--snapshots", options.snapshot_count, "Runs of the phases");
   app.add_option("--cache-budget", options.cache_budget_bytes, "Bytes of vectors that stay in memory");
   CLI11_PARSE(app, argc, argv);
   workload_options.space.metric = ParseMetric(metric);
   SetAllocatorMode(options.cache_budget_bytes == UINT64_MAX ? AllocatorMode::kFast : AllocatorMode::kCompact);
-  const bool is_cached = std::filesystem::exists(cache_path);
-  ThreadPool pool(std::thread::hardware_concurrency());
-  const NodeWorkload workload =
-      is_cached ? ReadNodeWorkload(cache_path) : CreateNodeWorkload(workload_options, pool);
-  if (!is_cached && !cache_path.empty()) WriteNodeWorkload(workload, cache_path);
-  NodeBenchmark(workload, options).RunPhases();
+  std::setvbuf(stdout, nullptr, _IOLBF, 0);
+  ThreadPool build_pool(std::thread::hardware_concurrency());
+  const NodeWorkload workload(workload_options, build_pool);
+  NodeBenchmark benchmark(workload, options);
+  benchmark.BuildIndexes(build_pool);
+  for (const size_t thread_count : options.thread_counts) {
+    ThreadPool pool(thread_count);
+    for (const size_t batch_count : options.batch_counts) {
+      fmt::print("{} threads, {} batches\n", thread_count, batch_count);
+      for (size_t snapshot = 0; snapshot < options.snapshot_count; ++snapshot)
+        benchmark.MeasurePhases(pool, batch_count);
+    }
+  }
   return 0;
 }
 

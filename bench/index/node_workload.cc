@@ -1,9 +1,11 @@
 #include "node_workload.h"
 
 #include <cmath>
-#include <fstream>
 #include <numeric>
 
+#include "base/mutex.h"
+#include "index/ball_index.h"
+#include "index/selection.h"
 #include "index/versioned_item_index.h"
 #include "partition/planner.h"
 #include "tools/formats/array_file.h"
@@ -13,13 +15,27 @@
 namespace snapknn {
 namespace {
 
-constexpr size_t kBatchRowCount = 1 << 16;
-constexpr size_t kItemStride = 4;  // Reference searches use one item in this many.
-constexpr size_t kRadiusSampleSize = 200'000;
-constexpr size_t kInitialUserCount = 1 << 17;
+constexpr size_t kBatchRowCount = 1 << 20;
+
+// Returns the rows at `indices`, with IDs from `first_id`.
+RowSet SelectRows(const RowSet& input, std::span<const uint32_t> indices, uint64_t first_id) {
+  RowSet output{input.dimension};
+  output.vectors.reserve(indices.size() * input.dimension);
+  for (const uint32_t index : indices) {
+    const index::BallSpan row = input.GetRows(index, 1);
+    output.ids.push_back(first_id + output.ids.size());
+    output.vectors.insert(output.vectors.end(), row.vectors.begin(), row.vectors.end());
+    output.bounds.push_back(row.bounds.front());
+  }
+  return output;
+}
+
+index::BallSpan GetAllRows(const RowSet& rows) { return rows.GetRows(0, rows.ids.size()); }
+
+}  // namespace
 
 // Users and items by row index. The new items follow the resident ones.
-class Data {
+class NodeWorkload::Data {
  public:
   Data(const NodeWorkloadOptions& options, ParallelRunner& runner)
       : length_spread_(options.length_spread), runner_(runner) {
@@ -37,25 +53,26 @@ class Data {
     } else {
       user_count = 3e8 * options.slice;
       item_count = 2e9 * options.slice;
-      new_item_count = item_count / 200;
-      query_count = user_count / 200;
+      new_item_count = 100'000;
+      query_count = std::min<size_t>(15'000, user_count);
       source_ = workload::CreateSyntheticSource({.distribution = workload::ParseDistribution(options.data),
                                                  .dimension = space.dimension,
                                                  .window_item_count = item_count});
     }
   }
 
-  // These return the rows first, first + stride, and so on, that are below `end`.
-  std::vector<float> ReadUsers(size_t first, size_t end, size_t stride = 1) const {
+  // These return the rows first, first + stride, and so on, that are below `end`, with IDs from 0.
+  RowSet ReadUsers(size_t first, size_t end, size_t stride = 1) const {
     return ReadRows(first, end, stride, [&](size_t row, std::span<float> vector) {
       if (source_) return source_->ReadUser(row, 0, vector);
       std::ranges::copy(users_->ReadVectors(row, 1), vector.begin());
     });
   }
-  std::vector<float> ReadItems(size_t first, size_t end, size_t stride = 1) const {
+  RowSet ReadItems(size_t first, size_t end, size_t stride = 1) const {
     return ReadRows(first, end, stride, [&](size_t row, std::span<float> vector) {
       if (source_) source_->ReadItem(row, vector);
       if (items_) std::ranges::copy(items_->ReadVectors(row, 1), vector.begin());
+      if (length_spread_ == 0) return;
       float normal = 0;
       workload::RandomStream(0, workload::StreamKind::kItem, row).DrawNormals({&normal, 1});
       workload::MapVector(vector) *= std::exp(length_spread_ * normal);
@@ -70,8 +87,8 @@ class Data {
   size_t query_count;
 
  private:
-  std::vector<float> ReadRows(size_t first, size_t end, size_t stride,
-                              absl::FunctionRef<void(size_t, std::span<float>)> read_row) const {
+  RowSet ReadRows(size_t first, size_t end, size_t stride,
+                  absl::FunctionRef<void(size_t, std::span<float>)> read_row) const {
     constexpr size_t kTaskCount = 64;
     const size_t count = (end - first + stride - 1) / stride;
     std::vector<float> vectors(count * space.dimension);
@@ -79,7 +96,10 @@ class Data {
       for (size_t index = task * count / kTaskCount; index < (task + 1) * count / kTaskCount; ++index)
         read_row(first + index * stride, {&vectors[index * space.dimension], space.dimension});
     });
-    return vectors;
+    RowSet rows{space.dimension, std::vector<uint64_t>(count), std::move(vectors),
+                std::vector(count, kUnbounded)};
+    std::iota(rows.ids.begin(), rows.ids.end(), 0);
+    return rows;
   }
 
   float length_spread_;
@@ -89,173 +109,165 @@ class Data {
   std::optional<formats::ArrayFile> items_;
 };
 
-RowSet CreateRows(Space space, std::vector<float> vectors) {
-  const size_t count = vectors.size() / space.dimension;
-  RowSet rows{std::vector<uint64_t>(count), std::move(vectors), std::vector(count, kUnbounded)};
-  std::iota(rows.ids.begin(), rows.ids.end(), 0);
-  return rows;
-}
-
-void CopyRow(Space space, const RowSet& input, size_t row, RowSet& output) {
-  const index::BallSpan copied = input.GetRows(row, 1, space.dimension);
-  output.ids.push_back(output.ids.size());
-  output.vectors.insert(output.vectors.end(), copied.vectors.begin(), copied.vectors.end());
-  output.bounds.push_back(copied.bounds.front());
-}
-
-void CopyLabeledRows(Space space, const RowSet& input, std::span<const uint32_t> labels, uint32_t label,
-                     RowSet& output) {
-  for (size_t row = 0; row < labels.size(); ++row) {
-    if (labels[row] == label) CopyRow(space, input, row, output);
-  }
-}
-
-index::VersionedItemIndex IndexItems(Space space, const RowSet& items, ParallelRunner& runner) {
-  index::VersionedItemIndex index(space);
-  index.InsertItems({items.ids, items.vectors}, runner);
-  return index;
-}
-
-void SetBounds(const index::VersionedItemIndex& index, uint32_t rank, RowSet& users, ParallelRunner& runner) {
-  for (const index::Hit& hit :
-       index.SearchBalls({users.ids, users.vectors, users.bounds}, {rank, runner}).hits)
-    users.bounds[hit.user_id] = hit.neighbor;
-}
-
 // Searching all items for every ball would be the initial join. Instead, a radius from a sample of the items
 // is scaled by the median factor that gives kBallItemCount items of all.
-class RadiusEstimator {
+class NodeWorkload::RadiusEstimator {
  public:
-  RadiusEstimator(const Data& data, const RowSet& reference_items, ParallelRunner& runner)
-      : origin_(data.space.metric == Metric::kL2 || data.has_uneven_scores ? 0 : -1),
-        stride_(std::max<size_t>(1, data.item_count / kRadiusSampleSize)),
-        index_(IndexItems(data.space, CreateRows(data.space, data.ReadItems(0, data.item_count, stride_)),
-                          runner)) {
-    if (stride_ == 1) return;
-    RowSet exact = CreateRows(data.space, data.ReadUsers(0, 1024));
-    RowSet estimated = exact;
-    SetBounds(IndexItems(data.space, reference_items, runner), kBallItemCount / kItemStride, exact, runner);
-    EstimateBounds(estimated, runner);
+  RadiusEstimator(const Data& data, ParallelRunner& runner)
+      : runner_(runner),
+        origin_(data.space.metric == Metric::kL2 || data.has_uneven_scores ? 0 : -1),
+        stride_(std::max<size_t>(1, data.item_count / kSampleSize)),
+        index_(data.space) {
+    const RowSet sample = data.ReadItems(0, data.item_count, stride_);
+    index_.InsertItems({sample.ids, sample.vectors}, runner);
+    RowSet users = data.ReadUsers(0, std::min<size_t>(data.user_count, 1024));
+    EstimateBounds(users);
     std::vector<double> factors;
-    for (const uint64_t row : exact.ids)
-      factors.push_back((exact.bounds[row].distance - origin_) / (estimated.bounds[row].distance - origin_));
-    std::ranges::sort(factors);
-    factor_ = factors[factors.size() / 2];
+    for (size_t row = 0; std::vector<double> & distances : FindReferenceDistances(data, users)) {
+      const double estimate = users.bounds[row++].distance;
+      if (distances.size() < kReferenceRank) continue;
+      std::ranges::sort(distances);
+      factors.push_back((distances[kReferenceRank - 1] - origin_) / (estimate - origin_));
+    }
+    factor_ = index::FindQuantile(factors, 0.5);
   }
 
-  void EstimateBounds(RowSet& users, ParallelRunner& runner) const {
-    SetBounds(index_, stride_ == 1 ? kBallItemCount : 10, users, runner);
-    for (Neighbor& bound : users.bounds) bound.distance = origin_ + factor_ * (bound.distance - origin_);
+  void EstimateBounds(RowSet& users) const {
+    for (const index::Hit& hit : index_.SearchBalls(GetAllRows(users), {GetSampleRank(), runner_}).hits)
+      users.bounds[hit.user_id] = {origin_ + factor_ * (hit.neighbor.distance - origin_),
+                                   hit.neighbor.item_id};
   }
 
  private:
+  static constexpr size_t kSampleSize = 1 << 16;
+  // The factor is measured on one item in this many.
+  static constexpr size_t kReferenceStride = 10;
+  static constexpr uint32_t kReferenceRank = kBallItemCount / kReferenceStride;
+
+  // The sample's bound is larger than the true one, so that it can limit the reference search.
+  uint32_t GetSampleRank() const { return std::max<uint32_t>(10, 2 * kBallItemCount / stride_); }
+
+  // Returns for each user at least the best kReferenceRank distances inside its bound.
+  std::vector<std::vector<double>> FindReferenceDistances(const Data& data, const RowSet& users) const {
+    constexpr size_t kTaskRowCount = kSampleSize * kReferenceStride;
+    ParallelRunner serial_runner;
+    index::BallIndex balls(data.space);
+    balls.InsertBalls(GetAllRows(users), serial_runner);
+    std::vector<std::vector<double>> distances(users.ids.size());
+    Mutex mutex;
+    runner_.RunTasks((data.item_count - 1) / kTaskRowCount + 1, [&](size_t task) {
+      const RowSet items = data.ReadItems(
+          task * kTaskRowCount, std::min(data.item_count, (task + 1) * kTaskRowCount), kReferenceStride);
+      const index::JoinResult result =
+          balls.MatchItems({items.ids, items.vectors}, {kReferenceRank, serial_runner});
+      const MutexLock lock(mutex);
+      for (const index::Hit& hit : result.hits) distances[hit.user_id].push_back(hit.neighbor.distance);
+    });
+    return distances;
+  }
+
+  ParallelRunner& runner_;
   double origin_;
   size_t stride_;
   index::VersionedItemIndex index_;
   double factor_ = 1;
 };
 
-void VisitArrays(auto& workload, const auto& visit) {
-  for (auto* rows : {&workload.items, &workload.balls, &workload.new_items, &workload.home_queries,
-                     &workload.remote_queries, &workload.initial_queries}) {
-    visit(rows->ids);
-    visit(rows->vectors);
-    visit(rows->bounds);
-  }
-}
-
-}  // namespace
-
-index::BallSpan RowSet::GetRows(size_t first, size_t count, uint32_t dimension) const {
+index::BallSpan RowSet::GetRows(size_t first, size_t count) const {
   return {std::span(ids).subspan(first, count),
           std::span(vectors).subspan(first * dimension, count * dimension),
           std::span(bounds).subspan(first, count)};
 }
 
-NodeWorkload CreateNodeWorkload(const NodeWorkloadOptions& options, ParallelRunner& runner) {
-  const Data data(options, runner);
-  const Space space = data.space;
-  const RowSet reference_items = CreateRows(space, data.ReadItems(0, data.item_count, kItemStride));
-  const RadiusEstimator estimator(data, reference_items, runner);
-
-  const partition::SampleSizes sizes = partition::GetSampleSizes(space, options.node_count);
-  RowSet ball_sample = CreateRows(space, data.ReadUsers(0, std::min(data.user_count, sizes.ball_count)));
-  estimator.EstimateBounds(ball_sample, runner);
-  const partition::PlannerOutput plan = partition::CreatePlan(
-      {.space = space,
-       .node_count = options.node_count,
+NodeWorkload::NodeWorkload(const NodeWorkloadOptions& options, ParallelRunner& runner)
+    : runner_(runner),
+      node_count_(options.node_count),
+      data_(std::make_unique<Data>(options, runner)),
+      estimator_(std::make_unique<RadiusEstimator>(*data_, runner)) {
+  const Data& data = *data_;
+  const partition::SampleSizes sizes = partition::GetSampleSizes(data.space, node_count_);
+  RowSet ball_sample = data.ReadUsers(0, std::min(data.user_count, sizes.ball_count));
+  estimator_->EstimateBounds(ball_sample);
+  partition::PlannerOutput plan = partition::CreatePlan(
+      {.space = data.space,
+       .node_count = node_count_,
        .region_count = options.region_count,
        .item_count = data.item_count,
        .user_count = data.user_count,
-       .item_sample = data.ReadItems(0, data.item_count, data.item_count / (sizes.item_count + 1) + 1),
-       .ball_sample = {ball_sample.ids, ball_sample.vectors, ball_sample.bounds}},
+       .item_sample =
+           data.ReadItems(0, data.item_count, data.item_count / (sizes.item_count + 1) + 1).vectors,
+       .ball_sample = GetAllRows(ball_sample)},
       runner);
-  const uint32_t region = options.region % plan.group_sizes.size();
-  const uint32_t group_size = plan.group_sizes[region];
-  const double item_share = static_cast<double>(data.item_count) / options.node_count;
-  NodeWorkload workload{
-      .shape = {space, group_size,
-                static_cast<double>(data.new_item_count * data.user_count) / options.node_count,
-                data.query_count * item_share}};
+  region_ = options.region % plan.group_sizes.size();
+  group_size_ = plan.group_sizes[region_];
+  regions_.emplace(std::move(plan.regions));
+}
 
-  const auto add_items = [&](size_t first, size_t end, size_t stride, RowSet& output) {
-    const RowSet items = CreateRows(space, data.ReadItems(first, end, stride));
-    CopyLabeledRows(space, items, plan.regions.LocateItems(items.vectors, runner), region, output);
-  };
-  for (size_t first = 0; first < data.item_count; first += kBatchRowCount * group_size)
-    add_items(first, std::min(data.item_count, first + kBatchRowCount * group_size), group_size,
-              workload.items);
-  add_items(data.item_count, data.item_count + data.new_item_count, 1, workload.new_items);
+NodeWorkload::~NodeWorkload() = default;
 
-  RowSet balls = CreateRows(space, data.ReadUsers(0, data.user_count, group_size));
-  estimator.EstimateBounds(balls, runner);
-  const auto crossing_balls =
-      plan.regions.FindCrossingBalls({balls.ids, balls.vectors, balls.bounds}, runner);
-  for (const uint32_t row : crossing_balls[region]) CopyRow(space, balls, row, workload.balls);
+Space NodeWorkload::GetSpace() const { return data_->space; }
 
-  const RowSet users = CreateRows(space, data.ReadUsers(0, std::min(data.user_count, kInitialUserCount)));
-  const std::vector<uint32_t> home_regions = plan.regions.FindHomeRegions(users.vectors, runner);
-  const auto query_regions = std::span(home_regions).first(std::min(home_regions.size(), data.query_count));
-  CopyLabeledRows(space, users, home_regions, region, workload.initial_queries);
-  CopyLabeledRows(space, users, query_regions, region, workload.home_queries);
-  const std::vector<uint32_t> item_regions = plan.regions.LocateItems(reference_items.vectors, runner);
-  for (uint32_t home = 0; home < plan.group_sizes.size(); ++home) {
-    if (home == region) continue;
-    RowSet items;
-    RowSet queries;
-    CopyLabeledRows(space, reference_items, item_regions, home, items);
-    CopyLabeledRows(space, users, query_regions, home, queries);
-    SetBounds(IndexItems(space, items, runner), kBallItemCount / kItemStride, queries, runner);
-    const auto crossing =
-        plan.regions.FindCrossingBalls({queries.ids, queries.vectors, queries.bounds}, runner);
-    for (const uint32_t row : crossing[region]) CopyRow(space, queries, row, workload.remote_queries);
+double NodeWorkload::GetMatchPairCount() const {
+  return static_cast<double>(data_->new_item_count * data_->user_count) / node_count_;
+}
+
+double NodeWorkload::GetSearchPairCount() const {
+  return static_cast<double>(data_->query_count * data_->item_count) / node_count_;
+}
+
+RowSet NodeWorkload::ReadRegionItems(size_t first, size_t end, size_t stride, uint64_t first_id) const {
+  const RowSet items = data_->ReadItems(first, end, stride);
+  std::vector<uint32_t> indices;
+  for (uint32_t index = 0; const uint32_t region : regions_->LocateItems(items.vectors, runner_)) {
+    if (region == region_) indices.push_back(index);
+    ++index;
   }
-  return workload;
+  return SelectRows(items, indices, first_id);
 }
 
-void WriteNodeWorkload(const NodeWorkload& workload, const std::filesystem::path& path) {
-  std::ofstream file(path, std::ios::binary);
-  file.exceptions(std::ios::failbit | std::ios::badbit);
-  file.write(reinterpret_cast<const char*>(&workload.shape), sizeof(workload.shape));
-  VisitArrays(workload, [&](const auto& values) {
-    const size_t count = values.size();
-    file.write(reinterpret_cast<const char*>(&count), sizeof(count));
-    file.write(reinterpret_cast<const char*>(values.data()), std::span(values).size_bytes());
-  });
+void NodeWorkload::VisitItems(BatchVisitor visit) const {
+  const size_t step = kBatchRowCount * group_size_;
+  for (size_t first = 0, next_id = 0; first < data_->item_count; first += step) {
+    const RowSet items =
+        ReadRegionItems(first, std::min(data_->item_count, first + step), group_size_, next_id);
+    next_id += items.ids.size();
+    visit(items);
+  }
 }
 
-NodeWorkload ReadNodeWorkload(const std::filesystem::path& path) {
-  std::ifstream file(path, std::ios::binary);
-  file.exceptions(std::ios::failbit | std::ios::badbit);
-  NodeWorkload workload;
-  file.read(reinterpret_cast<char*>(&workload.shape), sizeof(workload.shape));
-  VisitArrays(workload, [&](auto& values) {
-    size_t count = 0;
-    file.read(reinterpret_cast<char*>(&count), sizeof(count));
-    values.resize(count);
-    file.read(reinterpret_cast<char*>(values.data()), std::span(values).size_bytes());
-  });
-  return workload;
+void NodeWorkload::VisitBalls(BatchVisitor visit) const {
+  const size_t step = kBatchRowCount * group_size_;
+  for (size_t first = 0, next_id = 0; first < data_->user_count; first += step) {
+    RowSet users = data_->ReadUsers(first, std::min(data_->user_count, first + step), group_size_);
+    estimator_->EstimateBounds(users);
+    const RowSet balls =
+        SelectRows(users, regions_->FindCrossingBalls(GetAllRows(users), runner_)[region_], next_id);
+    next_id += balls.ids.size();
+    visit(balls);
+  }
+}
+
+RowSet NodeWorkload::ReadNewItems() const {
+  return ReadRegionItems(data_->item_count, data_->item_count + data_->new_item_count, 1, data_->item_count);
+}
+
+RowSet NodeWorkload::ReadQueries(size_t count, bool is_home) const {
+  RowSet users = data_->ReadUsers(0, count);
+  estimator_->EstimateBounds(users);
+  const std::vector<uint32_t> home_regions = regions_->FindHomeRegions(users.vectors, runner_);
+  std::vector<uint32_t> indices = regions_->FindCrossingBalls(GetAllRows(users), runner_)[region_];
+  std::erase_if(indices, [&](uint32_t index) { return (home_regions[index] == region_) != is_home; });
+  return SelectRows(users, indices, 0);
+}
+
+RowSet NodeWorkload::ReadHomeQueries() const { return ReadQueries(data_->query_count, true); }
+
+RowSet NodeWorkload::ReadRemoteQueries() const { return ReadQueries(data_->query_count, false); }
+
+RowSet NodeWorkload::ReadInitialQueries() const {
+  RowSet queries = ReadQueries(std::min<size_t>(data_->user_count, 1 << 16), true);
+  std::ranges::fill(queries.bounds, kUnbounded);
+  return queries;
 }
 
 }  // namespace snapknn

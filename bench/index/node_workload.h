@@ -1,19 +1,21 @@
 // What one node of a cluster holds, and what it receives in one snapshot, under the planner's regions.
 #pragma once
 
-#include <filesystem>
+#include <memory>
 #include <string>
 
 #include "index/join.h"
+#include "partition/region_map.h"
 
 namespace snapknn {
 
 constexpr uint32_t kBallItemCount = 100;
 
-// Row i has the ID i. Items have no bounds.
+// The IDs are consecutive. Items have no bounds.
 struct RowSet {
-  index::BallSpan GetRows(size_t first, size_t count, uint32_t dimension) const;
+  index::BallSpan GetRows(size_t first, size_t count) const;
 
+  uint32_t dimension = 0;
   std::vector<uint64_t> ids;
   std::vector<float> vectors;
   std::vector<Neighbor> bounds;
@@ -29,28 +31,47 @@ struct NodeWorkloadOptions {
   double length_spread = 0;  // The standard deviation of the logarithm of an item's length.
 };
 
-struct NodeWorkload {
-  struct Shape {
-    Space space;
-    uint32_t group_size;
-    // The node's equal share of the cluster's unpruned pairs.
-    double match_pair_count;
-    double search_pair_count;
-  };
+// The resident rows are generated in batches, so that only the indexes hold all of them.
+class NodeWorkload {
+ public:
+  using BatchVisitor = absl::FunctionRef<void(const RowSet&)>;
 
-  Shape shape;
-  RowSet items;
-  RowSet balls;
-  RowSet new_items;
-  RowSet home_queries;     // Unbounded.
-  RowSet remote_queries;   // Bounded by their home regions.
-  RowSet initial_queries;  // More home queries.
+  NodeWorkload(const NodeWorkloadOptions& options, ParallelRunner& runner);
+  ~NodeWorkload();
+
+  Space GetSpace() const;
+  uint32_t GetGroupSize() const { return group_size_; }
+  // These two methods return the node's equal share of the cluster's unpruned pairs.
+  double GetMatchPairCount() const;
+  double GetSearchPairCount() const;
+
+  // The IDs of both kinds of rows start at 0.
+  void VisitItems(BatchVisitor visit) const;
+  void VisitBalls(BatchVisitor visit) const;
+
+  RowSet ReadNewItems() const;
+  // Returns the changed users of one snapshot whose home is the node's region, with the bounds that their
+  // searches will end with.
+  RowSet ReadHomeQueries() const;
+  // Returns the other changed users whose balls cross the node's region.
+  RowSet ReadRemoteQueries() const;
+  // Returns as many unbounded home queries as several rounds of the initial join have.
+  RowSet ReadInitialQueries() const;
+
+ private:
+  class Data;
+  class RadiusEstimator;
+
+  RowSet ReadRegionItems(size_t first, size_t end, size_t stride, uint64_t first_id) const;
+  RowSet ReadQueries(size_t count, bool is_home) const;
+
+  ParallelRunner& runner_;
+  const uint32_t node_count_;
+  std::unique_ptr<const Data> data_;
+  std::unique_ptr<const RadiusEstimator> estimator_;
+  std::optional<partition::RegionMap> regions_;
+  uint32_t region_;
+  uint32_t group_size_;
 };
-
-NodeWorkload CreateNodeWorkload(const NodeWorkloadOptions& options, ParallelRunner& runner);
-
-// The file is a cache for one build; it has no version.
-void WriteNodeWorkload(const NodeWorkload& workload, const std::filesystem::path& path);
-NodeWorkload ReadNodeWorkload(const std::filesystem::path& path);
 
 }  // namespace snapknn
