@@ -120,8 +120,6 @@ std::string DescribeTlsFailure(const SSL* session, uint64_t error_code) {
         "both",
         date);
   }
-  if (result != X509_V_OK)
-    return fmt::format("TLS: its certificate is not trusted: {}", X509_verify_cert_error_string(result));
   if (ERR_GET_REASON(error_code) == SSL_R_SSLV3_ALERT_CERTIFICATE_EXPIRED) {
     if (is_own_valid)
       return fmt::format(
