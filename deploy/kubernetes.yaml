@@ -118,9 +118,8 @@ spec:
   serviceName: snapknn-node
   # More nodes join by themselves. Before you lower this number, run `snapknn drain` for the last pods.
   replicas: 4
+  # The default policy would wait for the first pod to be ready, which needs the other pods.
   podManagementPolicy: Parallel
-  # In a rolling update, this gives a restarted node time to take back its shards.
-  minReadySeconds: 30
   selector:
     matchLabels: {app: snapknn-node}
   template:
@@ -168,6 +167,8 @@ spec:
             - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: NAMESPACE, valueFrom: {fieldRef: {fieldPath: metadata.namespace}}}
             - {name: MACHINE_NAME, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
+          # A new pod is ready once it holds its shards, so a rolling update or an eviction waits for that. It then
+          # stays in the Service while it answers MINSNAPSHOT lookups, also without a metadata quorum.
           readinessProbe:
             httpGet: {scheme: HTTPS, port: 8001, path: /readyz}
             periodSeconds: 5
@@ -176,6 +177,10 @@ spec:
             httpGet: {scheme: HTTPS, port: 8001, path: /livez}
             timeoutSeconds: 5
             failureThreshold: 6
+          # Kubernetes removes a pod from the Service while it stops the pod, so new connections still arrive.
+          lifecycle:
+            preStop:
+              exec: {command: [sleep, "5"]}
           # A node takes its thread count and its memory limit from these.
           resources:
             limits: {cpu: "4", memory: 16Gi}
