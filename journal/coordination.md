@@ -98,3 +98,4 @@ The cutoff time was the median of the clocks that a coordinator had heard. After
 node that had started, and every item expired. The time is now the latest that a majority of all members has reached (`coordinator/cluster_clock.h`).
 That alone lets one clock that is behind stop the time while another node is down, and new items would start their windows early. Waiting for
 agreement would stop snapshots instead. So the last cutoff time keeps running on the coordinator's monotonic clock, less the 10% margin for its rate.
+That was not enough after an outage, so windows now have [their own start time](window-start.md).

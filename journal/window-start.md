@@ -45,4 +45,5 @@ Format 1 lacks the flag, but stores the time at which each cutoff was due. A cut
 
 A backup of format 1 or 2, and a cluster that was restored from one, do not show what the original was. Both guesses lose items: a replay that is taken
 for Unix time loses them at the next `backup`, and in the other direction windows start in the past. So there is a third source, "unknown", in which `KEEPTIME` repeats the time and
-windows start on Unix time. The next snapshot without `KEEPTIME` settles it.
+windows start on Unix time. The next snapshot without `KEEPTIME` settles it. The same source fits the documented way out of a replay, a `TIME` of the present: taken for
+a replay, it made every later `KEEPTIME` start its windows at that moment.

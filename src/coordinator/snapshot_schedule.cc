@@ -83,7 +83,13 @@ SnapshotSchedule::CutoffTime SnapshotSchedule::ChooseCutoffTime(const pb::Snapsh
                   request.cutoff_time_ms(), min_time_ms);
     }
     ValidateCutoffTime(request.cutoff_time_ms());
-    return {request.is_unix_time() ? kUnixTime : kReplayTime, request.cutoff_time_ms()};
+    if (request.is_unix_time()) return {kUnixTime, request.cutoff_time_ms()};
+    // The errors tell a user whom Unix time is refused to pass the current time, which need not start a
+    // replay.
+    const bool may_end_replay =
+        state_.IsUnixTimeRefused() &&
+        std::abs(request.cutoff_time_ms() - membership_.GetClusterTimeMs()) < 1h / 1ms;
+    return {may_end_replay ? kUnknownTime : kReplayTime, request.cutoff_time_ms()};
   }
   if (GetInterval() > 0s) return {};
 

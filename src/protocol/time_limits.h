@@ -19,8 +19,9 @@ constexpr int64_t kMaxCutoffLeadMs = int64_t{3653} * 24 * 3'600'000;
 enum TimeSource : uint8_t {
   kUnixTime = 0,
   kReplayTime = 1,  // TIME set the cutoff time, in this snapshot or in one whose time it repeats.
-  // The cutoff time may be either: ADVANCE set it, or an earlier release did not record its source. KEEPTIME
-  // repeats it as for a replay, but windows start on Unix time, so no item is removed early in either case.
+  // The cutoff time may be either: ADVANCE set it, TIME set it to the present to end a replay, or an earlier
+  // release did not record its source. KEEPTIME repeats it as for a replay, but windows start on Unix time,
+  // so no item is removed early in either case.
   kUnknownTime = 2,
 };
 

@@ -9,7 +9,7 @@ from typing import Any
 
 from tests.support.write import Write
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 
 # Outcomes without a reply. They take the place of an error code.
 NOT_SENT = "NOTSENT"  # The connection could not be opened.

@@ -121,6 +121,13 @@ def test_time_from_advance_is_kept_but_starts_no_window(start_cluster):
     assert cluster.connect().take_snapshot()["item_count"] == 1
 
 
+def test_windows_start_on_unix_time_after_the_current_time_has_ended_a_replay(start_cluster):
+    cluster = start_cluster(node_count=1, dimension=1, window_ms=3_600_000)
+    cluster.connect().send_write(create_write(1, 5000))
+    cluster.connect().take_snapshot(time.time_ns() // 1_000_000 - 10_000)
+    assert check_window_starts_now(cluster)["time_source"] == UNKNOWN_TIME
+
+
 def test_cutoff_time_is_at_most_ten_years_ahead(cluster):
     client = cluster.connect()
     client.send_write(create_write(1, NOW_MS + 10 * YEAR_MS))
