@@ -19,6 +19,15 @@ inline void CollectRow(const RowTable& table, View view, RowId row, double dista
   });
 }
 
+// A query with its point, which CoordinateTransform::MapUserQueries has computed.
+struct MappedQuery {
+  ItemQuery query;
+  const float* point;
+  ToleranceTerms terms;
+};
+
+// The threads that scan different subtrees share one ranker, so each of them prunes with the candidates of
+// all. AddCandidates is thread-safe, and the other methods may run concurrently for different queries.
 class CandidateRanker : public CandidateSink {
  public:
   enum class Mode : uint8_t {
@@ -31,19 +40,20 @@ class CandidateRanker : public CandidateSink {
   using ResultVisitor = absl::FunctionRef<void(size_t query, std::span<const Neighbor> hits, bool is_proven)>;
 
   CandidateRanker(const RowTable& table, const CodeIndex& codes, View view,
-                  std::span<const ItemQuery> queries, Mode mode);
+                  std::span<const MappedQuery> queries, Mode mode);
 
   const QueryPoints& GetBatch() const { return batch_; }
   uint64_t GetReadVectorCount() const { return read_vector_count_; }
 
   void AddCandidates(const CodeBlock& block, std::span<const CandidatePair> pairs) override;
-  // Calls `scan_sample`, which must scan sample trees only, and then lowers the tolerances of `queries` to
-  // values within which all trees very likely hold enough items. The queries must have no candidates yet.
-  void GuessTolerances(std::span<const uint32_t> queries, absl::FunctionRef<void()> scan_sample);
-  // Lowers the tolerances as far as the present candidates allow. AddCandidates does so only now and then.
-  void LowerTolerances(std::span<const uint32_t> queries);
-  // Scores the remaining candidates and visits each query's result.
-  void FinishQueries(ResultVisitor visit);
+  // Until the next LowerTolerance, only sample trees may give the query candidates, and its tolerance falls
+  // to a value within which all trees very likely hold enough items. The query must have no candidates yet.
+  void StartGuess(uint32_t query);
+  // Lowers the tolerance as far as the present candidates allow. AddCandidates does so only now and then.
+  void LowerTolerance(uint32_t query);
+  // Scores the remaining candidates of the queries from `first` to `end`, whose reads overlap, and visits
+  // each one's result.
+  void FinishQueries(uint32_t first, uint32_t end, ResultVisitor visit);
 
  private:
   struct Candidate {
@@ -51,43 +61,47 @@ class CandidateRanker : public CandidateSink {
     float min_tolerance;
     RowId row;
   };
+  // During a scan, the mutex also guards the query's state and the writes of its tolerance.
   struct CandidateList {
+    Mutex mutex;
     std::vector<Candidate> candidates;
     uint32_t rank;       // The tolerance follows the candidate of this rank.
     uint32_t full_size;  // The tolerance is lowered when there are this many candidates.
   };
   struct QueryState {
     HitCollector collector;
-    ToleranceTerms terms;
     // A row that needs less tolerance than this precedes the query's `after` key.
     float after_tolerance;
   };
+  // The pairs whose vectors are read together.
+  struct ScoreQueue {
+    std::vector<RowId> rows;
+    std::vector<uint32_t> queries;
+  };
 
+  void AddCandidate(const CandidatePair& pair, RowId row);
   bool IsEligible(const CandidatePair& pair, RowId row) const;
   void SetRank(uint32_t query, uint32_t rank);
-  void LowerTolerance(uint32_t query);
-  float FindLikelyTolerance(std::span<const Candidate> candidates, size_t rank);
+  void CompactCandidates(uint32_t query);
+  static float FindLikelyTolerance(std::span<const Candidate> candidates, size_t rank);
   void DropFarCandidates(uint32_t query);
-  // Queues about the best `count` of the query's candidates for ScoreQueuedRows, after dropping those out of
-  // reach.
-  void QueueCandidates(uint32_t query, size_t count);
-  void ScoreQueuedRows();
+  // Queues about the best `count` of the query's candidates, after dropping those out of reach.
+  void QueueCandidates(uint32_t query, size_t count, ScoreQueue& queue);
+  // Empties `queue`.
+  void ScoreRows(ScoreQueue& queue);
   // Returns the tolerance that the query's hits prove.
   float ComputeProvenTolerance(uint32_t query);
 
   const RowTable& table_;
   const CodeIndex& codes_;
   const View view_;
-  const std::span<const ItemQuery> queries_;
+  const std::span<const MappedQuery> queries_;
   const Mode mode_;
   bool has_filters_ = false;  // Some query has excluded IDs or an `after` key.
   QueryPoints batch_;
   std::vector<CandidateList> lists_;
   std::vector<QueryState> states_;
-  AlignedVector<float> likely_tolerances_;
-  std::vector<RowId> queued_rows_;
-  std::vector<uint32_t> queued_queries_;
-  uint64_t read_vector_count_ = 0;
+  std::atomic<uint64_t> read_vector_count_ = 0;
 };
 
 }  // namespace snapknn::index

@@ -44,8 +44,8 @@ ClusterScanner::ClusterScanner(const CodeIndex& index, const QueryPoints& batch,
       strip_lists_(kStripCount * chunk_.GetCapacity()),
       candidates_(kMaxPairCount) {}
 
-void ClusterScanner::VisitChunks(const Cluster& cluster, std::span<const uint32_t> queries,
-                                 ChunkVisitor visit) {
+void ClusterScanner::ScanSubtrees(const Cluster& cluster, std::span<const uint32_t> queries,
+                                  std::span<const Subtree> subtrees) {
   while (!queries.empty() && !stop_.stop_requested()) {
     const size_t count = DivideEvenly(queries.size(), kSortedQueryCount);
     SortQueriesByScale(cluster, queries.first(count));
@@ -56,7 +56,7 @@ void ClusterScanner::VisitChunks(const Cluster& cluster, std::span<const uint32_
       for (; end < max_end && sorted_scales_[end] <= kMaxScaleRatio * sorted_scales_[first]; ++end)
         scale = std::max(scale, sorted_scales_[end]);
       chunk_.EncodeQueries(cluster, std::span(sorted_queries_).subspan(first, end - first), scale);
-      visit(chunk_.GetBatchIndices());
+      ScanChunk(subtrees);
     }
   }
 }
@@ -75,7 +75,8 @@ void ClusterScanner::SortQueriesByScale(const Cluster& cluster, std::span<const 
     const uint32_t query = queries[index];
     const kernel::ResidualExtent extent = kernel::MeasureResidual(
         {shape_, &batch_.points[query * width], cluster.center.data()}, kernel_.query_limits);
-    const float reach = cluster.radius + std::sqrt(std::max(batch_.tolerances[query] + row_tolerance, 0.0F));
+    const float reach =
+        cluster.radius + std::sqrt(std::max(batch_.LoadTolerance(query) + row_tolerance, 0.0F));
     if (extent.length > 1.001F * reach) continue;
     // Codes much finer than the rows' gain nothing.
     const float scale = std::max(extent.min_scale, cluster.base_scale / 2);
@@ -96,12 +97,17 @@ void ClusterScanner::SortQueriesByScale(const Cluster& cluster, std::span<const 
   }
 }
 
-void ClusterScanner::ScanSubtree(const CodeTree& tree, const TreeNode& node, bool is_sample) {
-  planner_ = is_sample ? &sample_planner_ : &main_planner_;
-  chunk_.SelectTree(tree);
+void ClusterScanner::ScanChunk(std::span<const Subtree> subtrees) {
   const size_t count = chunk_.GetBatchIndices().size();
-  std::iota(block_list_.begin(), block_list_.begin() + count, 0);
-  ScanNode(node, GatherColumns(count, 0), 1);
+  const CodeTree* selected_tree = nullptr;
+  for (const auto& [tree, node, is_sample] : subtrees) {
+    planner_ = is_sample ? &sample_planner_ : &main_planner_;
+    if (std::exchange(selected_tree, tree) != tree) chunk_.SelectTree(*tree);
+    // Other threads may have lowered the tolerances.
+    for (size_t query = 0; query < count; ++query) chunk_.RefreshTolerance(query);
+    std::iota(block_list_.begin(), block_list_.begin() + count, 0);
+    ScanNode(*node, GatherColumns(count, 0), 1);
+  }
 }
 
 kernel::BoxTest ClusterScanner::GatherColumns(size_t count, size_t depth) {

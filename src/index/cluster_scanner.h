@@ -8,6 +8,7 @@
 #include "index/cascade_planner.h"
 #include "index/code_index.h"
 #include "index/query_chunk.h"
+#include "index/subtree_scan.h"
 
 namespace snapknn::index {
 
@@ -32,18 +33,15 @@ class CandidateSink {
 // Passes chunks of queries down a cluster's trees, and through the filters of each block that they reach.
 class ClusterScanner {
  public:
-  using ChunkVisitor = absl::FunctionRef<void(std::span<const uint32_t> queries)>;
-
   // Only the rows of `view` become candidates.
   ClusterScanner(const CodeIndex& index, const QueryPoints& batch, View view, CandidateSink& sink,
                  std::stop_token stop);
 
   uint64_t TakeScannedPairCount() { return std::exchange(scanned_pair_count_, 0); }
 
-  // Encodes those of `queries` that reach the cluster's sphere, and visits each chunk of them.
-  void VisitChunks(const Cluster& cluster, std::span<const uint32_t> queries, ChunkVisitor visit);
-  // Scans a subtree of one of the cluster's trees for the chunk that is being visited.
-  void ScanSubtree(const CodeTree& tree, const TreeNode& node, bool is_sample = false);
+  // Scans subtrees of the cluster's trees for those of `queries` that reach its sphere.
+  void ScanSubtrees(const Cluster& cluster, std::span<const uint32_t> queries,
+                    std::span<const Subtree> subtrees);
 
  private:
   // The queries that reach a node, in the layout of kernel::BoxTest.
@@ -54,6 +52,7 @@ class ClusterScanner {
   };
 
   void SortQueriesByScale(const Cluster& cluster, std::span<const uint32_t> queries);
+  void ScanChunk(std::span<const Subtree> subtrees);
   // Copies the first `count` queries of block_list_ to columns_[depth].
   kernel::BoxTest GatherColumns(size_t count, size_t depth);
   // `test` uses the columns below `depth`.

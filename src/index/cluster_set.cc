@@ -145,6 +145,13 @@ ClusterSelection ClusterSet::SelectQueries(const QueryPoints& queries, ParallelR
   return selection;
 }
 
+size_t ClusterSelection::CountQueries(size_t cluster) const {
+  size_t count = 0;
+  for (const uint64_t word : std::span(words_).subspan(cluster * words_per_cluster_, words_per_cluster_))
+    count += word == 0 ? 0 : std::popcount(word);
+  return count;
+}
+
 std::vector<uint32_t> ClusterSelection::ListQueries(size_t cluster) const {
   std::vector<uint32_t> queries;
   for (size_t word = 0; word < words_per_cluster_; ++word) {

@@ -20,6 +20,11 @@ class ClusterSelection {
   void AddPair(size_t query, size_t cluster) {
     words_[cluster * words_per_cluster_ + query / kQueriesPerWord] |= uint64_t{1} << query % kQueriesPerWord;
   }
+  void RemovePair(size_t query, size_t cluster) {
+    words_[cluster * words_per_cluster_ + query / kQueriesPerWord] &=
+        ~(uint64_t{1} << query % kQueriesPerWord);
+  }
+  size_t CountQueries(size_t cluster) const;
   std::vector<uint32_t> ListQueries(size_t cluster) const;
 
  private:

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 #include <cmath>
 #include <span>
 #include <vector>
@@ -25,6 +26,16 @@ struct ToleranceTerms {
 
 // The queries of a join, as points.
 struct QueryPoints {
+  // One thread may lower a query's tolerance while others scan for it. A stale value is larger, and so only
+  // lets more pairs pass.
+  float LoadTolerance(size_t query) const {
+    return std::atomic_ref(const_cast<float&>(tolerances[query])).load(std::memory_order_relaxed);
+  }
+  void LowerTolerance(size_t query, float tolerance) {
+    if (tolerance < LoadTolerance(query))
+      std::atomic_ref(tolerances[query]).store(tolerance, std::memory_order_relaxed);
+  }
+
   AlignedVector<float> points;
   std::vector<float> tolerances;
   // The rows' tolerances are multiplied by this positive factor.

@@ -1,42 +1,163 @@
 #include "index/item_search.h"
 
+#include <numeric>
+
 #include "base/scheduling.h"
 #include "index/candidate_ranker.h"
 
 namespace snapknn::index {
 namespace {
 
-// Scans each query's nearest cluster first, so that the other clusters are selected with a small tolerance.
-void ScanClusters(const ClusterSet& cluster_set, CandidateRanker& ranker, ClusterScanner& scanner) {
-  const std::span<const Cluster> clusters = cluster_set.GetClusters();
-  const auto scan_trees = [&](const Cluster& cluster, bool is_sample) {
-    for (const auto& [key, tree] : cluster.trees) {
-      if (key.is_sample == is_sample) scanner.ScanSubtree(tree, tree.GetRoot(), is_sample);
-    }
-  };
-  const std::vector<uint32_t> nearest_clusters = cluster_set.FindNearestClusters(ranker.GetBatch().points);
-  std::vector<std::vector<uint32_t>> nearest_queries(clusters.size());
-  for (uint32_t query = 0; query < nearest_clusters.size(); ++query)
-    nearest_queries[nearest_clusters[query]].push_back(query);
-  for (size_t index = 0; index < clusters.size(); ++index) {
-    scanner.VisitChunks(clusters[index], nearest_queries[index], [&](std::span<const uint32_t> queries) {
-      if (clusters[index].has_sample)
-        ranker.GuessTolerances(queries, [&] { scan_trees(clusters[index], true); });
-      scan_trees(clusters[index], false);
-      ranker.LowerTolerances(queries);
-    });
-  }
-  if (clusters.size() == 1) return;
+// The arguments of SearchItems that all of its batches share.
+struct SearchContext {
+  const RowTable& table;
+  const CodeIndex& codes;
+  View view;
+  ParallelRunner& runner;
+  std::stop_token stop;
+};
 
-  ParallelRunner serial_runner;
-  const ClusterSelection selection = cluster_set.SelectQueries(ranker.GetBatch(), serial_runner);
-  for (size_t index = 0; index < clusters.size(); ++index) {
-    std::vector<uint32_t> queries = selection.ListQueries(index);
-    std::erase_if(queries, [&](uint32_t query) { return nearest_clusters[query] == index; });
-    scanner.VisitChunks(clusters[index], queries, [&](std::span<const uint32_t>) {
-      for (const bool is_sample : {true, false}) scan_trees(clusters[index], is_sample);
+// Calls visit(first, end) for consecutive ranges of at most `range_size` of `count` indices, in parallel.
+void VisitRanges(ParallelRunner& runner, size_t count, size_t range_size,
+                 absl::FunctionRef<void(size_t first, size_t end)> visit) {
+  runner.RunTasks((count + range_size - 1) / range_size,
+                  [&](size_t task) { visit(task * range_size, std::min(count, (task + 1) * range_size)); });
+}
+
+// Searches at most one chunk of queries on several threads.
+class BatchSearch {
+ public:
+  BatchSearch(const SearchContext& context, std::span<const MappedQuery> queries, CandidateRanker::Mode mode,
+              size_t thread_count)
+      : context_(context),
+        clusters_(context.codes.GetClusterSet().GetClusters()),
+        query_count_(queries.size()),
+        ranker_(context.table, context.codes, context.view, queries, mode),
+        scanners_(thread_count) {}
+
+  // Scans each query's nearest cluster first, so that the other clusters are selected with a small tolerance.
+  void ScanClusters(std::span<const uint32_t> nearest_clusters) {
+    ClusterSelection nearest(query_count_, clusters_.size());
+    for (uint32_t query = 0; query < query_count_; ++query) {
+      nearest.AddPair(query, nearest_clusters[query]);
+      if (clusters_[nearest_clusters[query]].has_sample) ranker_.StartGuess(query);
+    }
+    for (const TreeSelection trees : {TreeSelection::kSampleTrees, TreeSelection::kMainTrees}) {
+      ScanTrees(nearest, trees);
+      VisitRanges(context_.runner, query_count_, 512, [&](size_t first, size_t end) {
+        for (size_t query = first; query < end; ++query) ranker_.LowerTolerance(query);
+      });
+    }
+    if (clusters_.size() == 1) return;
+    ClusterSelection others =
+        context_.codes.GetClusterSet().SelectQueries(ranker_.GetBatch(), context_.runner);
+    for (uint32_t query = 0; query < query_count_; ++query) others.RemovePair(query, nearest_clusters[query]);
+    ScanTrees(others, TreeSelection::kAllTrees);
+  }
+
+  // `visit` is called concurrently.
+  void FinishQueries(CandidateRanker::ResultVisitor visit) {
+    VisitRanges(context_.runner, query_count_, 32,
+                [&](size_t first, size_t end) { ranker_.FinishQueries(first, end, visit); });
+  }
+
+  uint64_t GetScannedPairCount() const { return scanned_pair_count_; }
+  uint64_t GetReadVectorCount() const { return ranker_.GetReadVectorCount(); }
+
+ private:
+  void ScanTrees(const ClusterSelection& selection, TreeSelection trees) {
+    const ScanPlan plan = PlanScan(clusters_, selection, trees, scanners_.size());
+    std::atomic<size_t> next_task = 0;
+    context_.runner.RunTasks(plan.worker_count, [&](size_t worker) {
+      std::unique_ptr<ClusterScanner>& scanner = scanners_[worker];
+      for (size_t index = 0; (index = next_task++) < plan.tasks.size();) {
+        if (!scanner)
+          scanner = std::make_unique<ClusterScanner>(context_.codes, ranker_.GetBatch(), context_.view,
+                                                     ranker_, context_.stop);
+        const auto& [cluster, subtrees] = plan.tasks[index];
+        scanner->ScanSubtrees(clusters_[cluster], selection.ListQueries(cluster), subtrees);
+      }
+      if (scanner) scanned_pair_count_ += scanner->TakeScannedPairCount();
     });
   }
+
+  const SearchContext& context_;
+  const std::span<const Cluster> clusters_;
+  const size_t query_count_;
+  CandidateRanker ranker_;
+  std::vector<std::unique_ptr<ClusterScanner>> scanners_;
+  std::atomic<uint64_t> scanned_pair_count_ = 0;
+};
+
+// A batch reads the codes that it needs once, so batches are as large as a chunk and the memory allow. They
+// are smaller only if the index is too small to occupy the threads.
+size_t GetBatchCount(std::span<const MappedQuery> queries, size_t row_count, size_t thread_count) {
+  constexpr size_t kMinBatchSize = 48;
+  constexpr size_t kMaxLimitSum = 1 << 19;
+  size_t limit_sum = 0;
+  for (const MappedQuery& mapped : queries) limit_sum += mapped.query.limit;
+  const size_t min_count =
+      std::max((queries.size() - 1) / kernel::kMaxListSize, limit_sum / kMaxLimitSum) + 1;
+  const size_t concurrent_count = (thread_count - 1) / GetMaxTaskCount(row_count) + 1;
+  return std::clamp<size_t>(queries.size() / kMinBatchSize, 1, RoundUp(min_count, concurrent_count));
+}
+
+// Searches the queries at `indices`, and returns those whose hits are not proven.
+std::vector<uint32_t> SearchBatches(const SearchContext& context, std::span<const ItemQuery> queries,
+                                    std::vector<uint32_t> indices, CandidateRanker::Mode mode,
+                                    SearchResult& result) {
+  const CoordinateTransform& transform = context.codes.GetTransform();
+  const size_t width = transform.GetPointWidth();
+  AlignedVector<float> points(indices.size() * width);
+  std::vector<ToleranceTerms> terms(indices.size());
+  std::vector<uint32_t> nearest_clusters(indices.size());
+  VisitRanges(context.runner, indices.size(), 256, [&](size_t first, size_t end) {
+    std::vector<const float*> vectors;
+    for (size_t position = first; position < end; ++position)
+      vectors.push_back(queries[indices[position]].vector);
+    transform.MapUserQueries(vectors, &points[first * width], &terms[first]);
+    std::ranges::copy(context.codes.GetClusterSet().FindNearestClusters(
+                          std::span(points).subspan(first * width, vectors.size() * width)),
+                      &nearest_clusters[first]);
+  });
+
+  // The queries of one cluster share a batch.
+  std::vector<uint32_t> positions(indices.size());
+  std::iota(positions.begin(), positions.end(), 0);
+  std::ranges::stable_sort(positions, {}, [&](uint32_t position) { return nearest_clusters[position]; });
+  std::ranges::sort(nearest_clusters);
+  std::vector<MappedQuery> mapped_queries;
+  for (const uint32_t position : positions) {
+    const std::vector<Neighbor>& hits = result.hits[indices[position]];
+    ItemQuery& query =
+        mapped_queries
+            .emplace_back(MappedQuery{queries[indices[position]], &points[position * width], terms[position]})
+            .query;
+    if (hits.size() == query.limit) query.bound = hits.back();
+  }
+
+  const size_t thread_count = context.runner.GetThreadCount();
+  const size_t batch_count =
+      GetBatchCount(mapped_queries, context.table.GetStore().GetRowCount(), thread_count);
+  std::vector<uint8_t> are_proven(queries.size());
+  Mutex mutex;
+  context.runner.RunTasks(batch_count, [&](size_t batch) {
+    const size_t first = batch * indices.size() / batch_count;
+    const size_t count = (batch + 1) * indices.size() / batch_count - first;
+    BatchSearch search(context, std::span(mapped_queries).subspan(first, count), mode, thread_count);
+    search.ScanClusters(std::span(nearest_clusters).subspan(first, count));
+    if (context.stop.stop_requested()) return;
+    search.FinishQueries([&](size_t query, std::span<const Neighbor> hits, bool is_proven) {
+      const uint32_t index = indices[positions[first + query]];
+      result.hits[index].assign(hits.begin(), hits.end());
+      are_proven[index] = is_proven;
+    });
+    const MutexLock lock(mutex);
+    result.scanned_pair_count += search.GetScannedPairCount();
+    result.read_vector_count += search.GetReadVectorCount();
+  });
+  std::erase_if(indices, [&](uint32_t index) { return are_proven[index]; });
+  return indices;
 }
 
 // Under kInnerProduct, a zero vector has the same score with every item, so only the IDs decide the order.
@@ -49,7 +170,7 @@ bool TiesWithAllItems(Space space, const ItemQuery& query) {
 // Answers the queries at `indices`, which tie with all items, with one pass over the IDs per distinct `after`
 // key.
 void SearchByIds(const RowTable& table, Space space, View view, std::span<const ItemQuery> queries,
-                 std::span<const uint32_t> indices, HitVisitor visit) {
+                 std::span<const uint32_t> indices, SearchResult& result) {
   std::map<std::optional<Neighbor>, std::vector<uint32_t>> indices_by_key;
   for (const uint32_t index : indices) indices_by_key[queries[index].after].push_back(index);
   for (const auto& [after, key_indices] : indices_by_key) {
@@ -67,50 +188,34 @@ void SearchByIds(const RowTable& table, Space space, View view, std::span<const 
     const std::span<const Neighbor> first_items = collector.SortHits();
     for (const uint32_t index : key_indices) {
       const ItemQuery& query = queries[index];
-      std::vector<Neighbor> hits;
+      std::vector<Neighbor>& hits = result.hits[index];
       for (const Neighbor& hit : first_items) {
         if (hits.size() == query.limit || hit > query.bound) break;
         if (!query.ExcludesItem(hit.item_id)) hits.push_back(hit);
       }
-      visit(index, hits);
     }
   }
 }
 
 }  // namespace
 
-SearchCounts SearchItems(const RowTable& table, const CodeIndex& codes, View view,
-                         std::span<const ItemQuery> queries, const std::stop_token& stop, HitVisitor visit) {
+SearchResult SearchItems(const RowTable& table, const CodeIndex& codes, View view,
+                         std::span<const ItemQuery> queries, ParallelRunner& runner,
+                         const std::stop_token& stop) {
+  SearchResult result{std::vector<std::vector<Neighbor>>(queries.size())};
   std::vector<uint32_t> tied_indices;
   std::vector<uint32_t> open_indices;
-  std::vector<ItemQuery> open_queries;
-  for (uint32_t index = 0; index < queries.size(); ++index) {
-    const bool is_tied = TiesWithAllItems(codes.GetSpace(), queries[index]);
-    (is_tied ? tied_indices : open_indices).push_back(index);
-    if (!is_tied) open_queries.push_back(queries[index]);
-  }
-  SearchByIds(table, codes.GetSpace(), view, queries, tied_indices, visit);
+  for (uint32_t index = 0; index < queries.size(); ++index)
+    (TiesWithAllItems(codes.GetSpace(), queries[index]) ? tied_indices : open_indices).push_back(index);
+  SearchByIds(table, codes.GetSpace(), view, queries, tied_indices, result);
 
   // The few queries whose estimates were too low are searched again, within the bounds that their hits prove.
-  SearchCounts counts;
+  const SearchContext context{table, codes, view, runner, stop};
   for (const auto mode : {CandidateRanker::Mode::kSpeculative, CandidateRanker::Mode::kExact}) {
-    if (open_queries.empty() || stop.stop_requested()) break;
-    const std::vector<ItemQuery> batch = std::exchange(open_queries, {});
-    const std::vector<uint32_t> indices = std::exchange(open_indices, {});
-    CandidateRanker ranker(table, codes, view, batch, mode);
-    ClusterScanner scanner(codes, ranker.GetBatch(), view, ranker, stop);
-    ScanClusters(codes.GetClusterSet(), ranker, scanner);
-    if (stop.stop_requested()) break;
-    ranker.FinishQueries([&](size_t query, std::span<const Neighbor> hits, bool is_proven) {
-      if (is_proven) return visit(indices[query], hits);
-      open_indices.push_back(indices[query]);
-      open_queries.push_back(batch[query]);
-      if (hits.size() == batch[query].limit) open_queries.back().bound = hits.back();
-    });
-    counts.scanned_pair_count += scanner.TakeScannedPairCount();
-    counts.read_vector_count += ranker.GetReadVectorCount();
+    if (open_indices.empty() || stop.stop_requested()) break;
+    open_indices = SearchBatches(context, queries, std::move(open_indices), mode, result);
   }
-  return counts;
+  return result;
 }
 
 }  // namespace snapknn::index

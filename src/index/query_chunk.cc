@@ -114,7 +114,7 @@ void QueryChunk::SelectTree(const CodeTree& tree) {
 }
 
 void QueryChunk::ComputeThresholds(size_t query) {
-  tolerances_[query] = batch_.tolerances[batch_indices_[query]];
+  tolerances_[query] = batch_.LoadTolerance(batch_indices_[query]);
   min_tolerance_ = std::min(min_tolerance_, tolerances_[query]);
   LevelThresholds thresholds;
   ComputeLevelThresholds(tree_, lengths_[query], scale_, tolerances_[query], row_code_offset_, thresholds);

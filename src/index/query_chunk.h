@@ -64,7 +64,7 @@ class QueryChunk {
 
   // Adopts the query's tolerance in the batch, which may have fallen.
   void RefreshTolerance(size_t query) {
-    if (batch_.tolerances[batch_indices_[query]] != tolerances_[query]) ComputeThresholds(query);
+    if (batch_.LoadTolerance(batch_indices_[query]) != tolerances_[query]) ComputeThresholds(query);
   }
   // Returns an upper bound of how much farther than at the reference tolerance the rows in `box` reach.
   float ComputeExtraReach(const kernel::BoundingBox& box) const;
