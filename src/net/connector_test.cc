@@ -4,7 +4,7 @@
 
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/io_context.hpp>
-#include <boost/asio/use_future.hpp>
+#include <boost/asio/detached.hpp>
 #include <future>
 
 #include "net/resolver.h"
@@ -45,7 +45,7 @@ class ConnectorTest : public testing::Test {
         result = error.what();
       }
     };
-    std::future<void> task = asio::co_spawn(context_, connect, asio::use_future);
+    asio::co_spawn(context_, connect, asio::detached);
     RunUntil([&] { return result.has_value(); });
     return *result;
   }
