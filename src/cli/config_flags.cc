@@ -97,7 +97,7 @@ void AddConfigFlags(CLI::App& app, ClusterConfig& config) {
            AddDurationFlag(app, "--failure-timeout", config.failure_timeout,
                            "Silence after which a node is replaced"),
            AddDurationFlag(app, "--erase-timeout", config.erase_timeout,
-                           "Time within which a deleted user's vector leaves every file"),
+                           "Time within which a deleted user's data leaves every file"),
            add_integer("--shard-count", config.shard_count, "Hash shards; 0: derived from the node count"),
            add_integer("--region-count", config.region_count, "Spatial regions; 0: chosen by the planner"),
            AddParsedFlag(app, "--hot-item-limit", config.hot_item_limit, ParseHotItemLimit,

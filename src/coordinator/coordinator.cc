@@ -134,7 +134,6 @@ void Coordinator::StartBackgroundWork() {
   SpawnWork([this] { return schedule_.RunSchedule(); });
   SpawnWork([this] { return repair_.RunRepairs(); });
   SpawnWork([this] { return sequencer_.RunTrimming(); });
-  SpawnWork([this] { return erasure_.RunPasses(); });
   SpawnWork([this] { return slow_nodes_.RunTests(); });
 }
 

@@ -12,6 +12,8 @@ namespace {
 
 constexpr Duration kExportLifetime = 10min;
 constexpr size_t kMaxRowsPerTransaction = 64;
+// An erasure pass makes hours of deltas obsolete at once. This bounds the event loop's time per transaction.
+constexpr size_t kMaxSegmentsPerTrim = 4096;
 // What a checkpoint costs beyond its bytes, in syncs and metadata.
 constexpr double kCheckpointOverheadBytes = 256 << 10;
 // A recovery reads a delta of a few bytes in about the time of this many bytes of a checkpoint.
@@ -28,9 +30,9 @@ const pb::Checkpoint* Retention::FindCheckpoint(uint32_t shard, uint64_t round) 
                                                                           : nullptr;
 }
 
-uint64_t Retention::GetCheckpointRound(uint32_t shard, uint64_t round) const {
+uint64_t Retention::GetCoveredRound(uint32_t shard, uint64_t round) const {
   const pb::Checkpoint* checkpoint = FindCheckpoint(shard, round);
-  return checkpoint == nullptr ? 0 : checkpoint->round();
+  return checkpoint == nullptr ? 0 : std::max(checkpoint->round(), checkpoint->last_round());
 }
 
 void Retention::InheritExports() {
@@ -60,13 +62,26 @@ void Retention::AddLink(pb::RecoveryManifest& manifest, uint64_t round, const pb
   *entry->mutable_location() = state_.segments.LocateSegment(segment);
 }
 
-void Retention::AddDeltas(pb::RecoveryManifest& manifest, uint32_t shard, uint64_t previous_round) const {
-  const auto end = state_.rounds.rows.upper_bound(manifest.last_round());
-  for (auto row = state_.rounds.rows.upper_bound(previous_round); row != end; ++row) {
+pb::RecoveryManifest Retention::BuildManifest(uint32_t shard, uint64_t first_round,
+                                              uint64_t last_round) const {
+  pb::RecoveryManifest manifest;
+  manifest.set_last_round(last_round);
+  if (const pb::Checkpoint* checkpoint = FindCheckpoint(shard, first_round)) {
+    const int base_count = checkpoint->segments_size() - checkpoint->delta_rounds_size();
+    for (int index = 0; index < checkpoint->segments_size(); ++index) {
+      const uint64_t round =
+          index < base_count ? checkpoint->round() : checkpoint->delta_rounds(index - base_count);
+      if (round <= last_round) AddLink(manifest, round, checkpoint->segments(index));
+    }
+  }
+  const auto& rows = state_.rounds.rows;
+  for (auto row = rows.upper_bound(GetCoveredRound(shard, first_round));
+       row != rows.end() && row->first <= last_round; ++row) {
     for (const pb::RoundRecord::Deltas& deltas : row->second.deltas()) {
       if (std::ranges::binary_search(deltas.shards(), shard)) AddLink(manifest, row->first, deltas.segment());
     }
   }
+  return manifest;
 }
 
 Task<pb::RecoveryManifest> Retention::GetManifest(pb::ManifestRequest request) {
@@ -74,27 +89,8 @@ Task<pb::RecoveryManifest> Retention::GetManifest(pb::ManifestRequest request) {
   if (request.has_snapshot()) co_await PinSnapshot(request.snapshot());
   const uint64_t oldest_round = request.has_snapshot() ? GetSnapshotRound(request.snapshot())
                                                        : state_.GetOldestReadableSnapshot().round().number();
-  pb::RecoveryManifest manifest;
-  manifest.set_last_round(request.has_snapshot() ? oldest_round : state_.head.round().number());
-  if (const pb::Checkpoint* checkpoint = FindCheckpoint(request.shard(), oldest_round)) {
-    for (const pb::Segment& segment : checkpoint->segments()) AddLink(manifest, checkpoint->round(), segment);
-  }
-  AddDeltas(manifest, request.shard(), GetCheckpointRound(request.shard(), oldest_round));
-  co_return manifest;
-}
-
-pb::RecoveryManifest Retention::ListAllSegments(uint32_t shard) const {
-  pb::RecoveryManifest manifest;
-  manifest.set_last_round(state_.head.round().number());
-  AddDeltas(manifest, shard, 0);
-  const auto& rows = state_.checkpoints.rows;
-  const auto end = rows.lower_bound(GetCheckpointKey(shard + 1, 0));
-  for (auto row = rows.lower_bound(GetCheckpointKey(shard, 0)); row != end; ++row) {
-    for (const pb::Segment& segment : row->second.segments()) AddLink(manifest, row->second.round(), segment);
-  }
-  std::stable_sort(manifest.mutable_entries()->pointer_begin(), manifest.mutable_entries()->pointer_end(),
-                   [](const auto* left, const auto* right) { return left->round() < right->round(); });
-  return manifest;
+  co_return BuildManifest(request.shard(), oldest_round,
+                          request.has_snapshot() ? oldest_round : state_.head.round().number());
 }
 
 void Retention::RecordRound(double garbage_bytes) {
@@ -123,7 +119,7 @@ std::vector<uint32_t> Retention::ChooseCheckpoints() {
        ++row) {
     for (const pb::RoundRecord::Deltas& deltas : row->second.deltas()) {
       for (const uint32_t shard : deltas.shards()) {
-        const uint64_t last_round = GetCheckpointRound(shard, state_.head.round().number());
+        const uint64_t last_round = GetCoveredRound(shard, state_.head.round().number());
         const bool is_useful = last_round < row->first && last_round <= state_.head.retained_round();
         if (is_useful && shards.size() < limit && std::ranges::count(shards, shard) == 0)
           shards.push_back(shard);
@@ -173,6 +169,89 @@ Task<> Retention::StoreCheckpoints(std::vector<uint32_t> shards) {
   term_.GetChangeSignal().NotifyAll();
 }
 
+std::vector<uint32_t> Retention::ListUncompactedShards() const {
+  const pb::ErasurePass& pass = state_.head.erasure_pass();
+  const uint64_t retained_round = state_.head.retained_round();
+  std::vector<uint32_t> shards;
+  for (uint32_t shard = 0; shard < state_.topology->GetShardCount(); ++shard) {
+    const pb::Checkpoint* checkpoint = FindCheckpoint(shard, retained_round);
+    if ((checkpoint == nullptr ? 0 : checkpoint->round()) < pass.first_round() ||
+        GetCoveredRound(shard, retained_round) < pass.last_round()) {
+      shards.push_back(shard);
+    }
+  }
+  return shards;
+}
+
+// If snapshots are published regularly, the oldest readable one soon follows the pass's last round, and the
+// request has no interval.
+pb::CompactShardRequest Retention::BuildCompactionRequest(uint32_t shard) const {
+  const uint64_t base_round = state_.head.retained_round();
+  const uint64_t last_round = std::max(base_round, state_.head.erasure_pass().last_round());
+  std::set<uint64_t> readable_rounds = {base_round, last_round};
+  const auto& snapshots = state_.snapshots.rows;
+  for (auto row = std::make_reverse_iterator(snapshots.upper_bound(state_.head.published_snapshot()));
+       row != snapshots.rend() && row->second.round().number() > base_round; ++row) {
+    readable_rounds.insert(std::min(row->second.round().number(), last_round));
+  }
+
+  pb::CompactShardRequest request;
+  request.set_shard(shard);
+  request.set_gc_generation(state_.head.gc_generation());
+  const pb::RecoveryManifest manifest = BuildManifest(shard, base_round, last_round);
+  auto entry = manifest.entries().begin();
+  for (const uint64_t round : readable_rounds) {
+    pb::RecoveryManifest& part = round == base_round ? *request.mutable_base() : *request.add_intervals();
+    part.set_last_round(round);
+    while (entry != manifest.entries().end() && entry->round() <= round) *part.add_entries() = *entry++;
+  }
+  return request;
+}
+
+Task<> Retention::CompactShard(uint32_t shard, std::stop_token stop) {
+  const pb::CompactShardRequest request = BuildCompactionRequest(shard);
+  const auto reply = co_await rpc_.Call<pb::CompactShardReply>(
+      state_.topology->GetDestination(state_.topology->GetPrimary(shard)), rpc::Method::kCompactShard,
+      request, {.stop = stop});
+  co_await term_.CommitTransaction([&](Transaction& transaction) {
+    // The next epoch may be loading the old segments, and a holder of the new ones may have failed.
+    if (stop.stop_requested()) throw Error(ErrorCode::kTryAgain, "the epoch has ended");
+    pb::Checkpoint checkpoint;
+    checkpoint.set_shard(shard);
+    checkpoint.set_round(request.base().last_round());
+    checkpoint.set_last_round(
+        (request.intervals().empty() ? request.base() : *request.intervals().rbegin()).last_round());
+    for (const pb::CompactShardReply::Entry& entry : reply.entries()) {
+      *checkpoint.add_segments() = transaction.AdoptSegment(entry.stored());
+      if (entry.round() > checkpoint.round()) checkpoint.add_delta_rounds(entry.round());
+    }
+    // A checkpoint of a later round that is not readable may hold a user that was deleted since.
+    const uint64_t key = GetCheckpointKey(shard, checkpoint.round());
+    transaction.DeleteRows(state_.checkpoints, GetCheckpointKey(shard, 0), key);
+    transaction.DeleteRows(state_.checkpoints, key + 1, GetCheckpointKey(shard, checkpoint.last_round() + 1));
+    transaction.PutRow(state_.checkpoints, key, std::move(checkpoint));
+  });
+  CountProbe("shard_compacted");
+}
+
+// A node compacts one shard at a time, which bounds its memory.
+Task<> Retention::CompactShards(std::vector<uint32_t> shards) {
+  shards.resize(std::min(
+      {shards.size(), kMaxRowsPerTransaction, std::max<size_t>(capacity_.CountAllowedCheckpoints(), 1)}));
+  std::map<rpc::NodeId, std::vector<uint32_t>> shards_by_primary;
+  for (const uint32_t shard : shards) shards_by_primary[state_.topology->GetPrimary(shard)].push_back(shard);
+  const std::stop_token stop = steps_.GetStopToken();
+  is_storing_ = true;
+  const std::optional<Error> error = co_await CatchError(
+      RunConcurrently(term_.GetRuntime(), shards_by_primary.size(), [&](size_t index) -> Task<> {
+        for (const uint32_t shard :
+             std::next(shards_by_primary.begin(), static_cast<ptrdiff_t>(index))->second)
+          co_await CompactShard(shard, stop);
+      }));
+  is_storing_ = false;
+  if (error) throw Error(*error);
+}
+
 void Retention::AdvanceRetainedRound(pb::Head& head) {
   std::erase_if(export_deadlines_, [&](const auto& entry) { return entry.second < term_.GetTime(); });
   uint64_t retained_round = state_.GetOldestReadableSnapshot().round().number();
@@ -186,24 +265,26 @@ void Retention::AdvanceRetainedRound(pb::Head& head) {
 
 bool Retention::IsObsolete(uint64_t round, const pb::RoundRecord::Deltas& deltas,
                            uint64_t retained_round) const {
-  return std::ranges::all_of(
-      deltas.shards(), [&](uint32_t shard) { return GetCheckpointRound(shard, retained_round) >= round; });
+  return std::ranges::all_of(deltas.shards(),
+                             [&](uint32_t shard) { return GetCoveredRound(shard, retained_round) >= round; });
 }
 
 bool Retention::TrimDeltas(Transaction& transaction) {
   AdvanceRetainedRound(transaction.head);
-  // A shard's segments are deleted oldest first, because Erasure finds a user's vectors through the later
-  // delta that deletes the user.
   if (!DeleteOldCheckpoints(transaction)) return false;
   uint64_t obsolete_end = 0;
+  size_t segment_count = 0;
   for (const auto& [round, record] : state_.rounds.rows) {
     const auto is_obsolete = [&](const pb::RoundRecord::Deltas& deltas) {
       return IsObsolete(round, deltas, transaction.head.retained_round());
     };
     if (!std::ranges::all_of(record.deltas(), is_obsolete)) break;
     obsolete_end = round + 1;
+    segment_count += record.deltas_size();
+    if (segment_count >= kMaxSegmentsPerTrim) break;
   }
   transaction.DeleteRows(state_.rounds, 0, obsolete_end);
+  if (segment_count >= kMaxSegmentsPerTrim) return false;
   return !capacity_.IsCompactionDue() || DeleteSingleDeltas(transaction, obsolete_end);
 }
 
@@ -224,19 +305,13 @@ bool Retention::DeleteOldCheckpoints(Transaction& transaction) const {
 // that. Rewriting the rounds' rows frees a primary's deltas as soon as its own shards have checkpoints.
 bool Retention::DeleteSingleDeltas(Transaction& transaction, uint64_t first_round) const {
   constexpr size_t kMaxBytesPerTransaction = 256 << 10;
-  std::vector<bool> has_older_delta(state_.topology->GetShardCount());
   size_t byte_count = 0;
   for (auto row = state_.rounds.rows.lower_bound(first_round); row != state_.rounds.rows.end(); ++row) {
     if (transaction.GetOperationCount() >= kMaxRowsPerTransaction || byte_count >= kMaxBytesPerTransaction)
       return false;
     std::vector<const pb::RoundRecord::Deltas*> kept_deltas;
     for (const pb::RoundRecord::Deltas& deltas : row->second.deltas()) {
-      if (std::ranges::none_of(deltas.shards(), [&](uint32_t shard) { return has_older_delta[shard]; }) &&
-          IsObsolete(row->first, deltas, transaction.head.retained_round())) {
-        continue;
-      }
-      kept_deltas.push_back(&deltas);
-      for (const uint32_t shard : deltas.shards()) has_older_delta[shard] = true;
+      if (!IsObsolete(row->first, deltas, transaction.head.retained_round())) kept_deltas.push_back(&deltas);
     }
     if (std::ssize(kept_deltas) == row->second.deltas_size()) continue;
     pb::RoundRecord record;

@@ -4,6 +4,7 @@
 
 #include "coordinator/capacity.h"
 #include "coordinator/step_caller.h"
+#include "protocol/write.pb.h"
 
 namespace snapknn::coordinator {
 
@@ -14,8 +15,6 @@ class Retention {
 
   // Returns the segments that rebuild a shard. For an export, it also pins the snapshot.
   Task<pb::RecoveryManifest> GetManifest(pb::ManifestRequest request);
-  // Returns every referenced segment that holds data of `shard`, obsolete ones included, by ascending round.
-  pb::RecoveryManifest ListAllSegments(uint32_t shard) const;
 
   // Keeps `snapshot` loadable for another 10 minutes. Throws Error(kGone) if it no longer is.
   Task<> PinSnapshot(uint64_t snapshot);
@@ -32,6 +31,10 @@ class Retention {
 
   // Makes durable and commits the checkpoints that the primaries took of `shards` after the current round.
   Task<> StoreCheckpoints(std::vector<uint32_t> shards);
+  // Returns the ascending shards that the erasure pass in the head has yet to compact.
+  std::vector<uint32_t> ListUncompactedShards() const;
+  // Compacts as many of the first `shards` as the disks allow, and at least one. Throws the first Error.
+  Task<> CompactShards(std::vector<uint32_t> shards);
   bool AreDisksFull() const { return capacity_.AreDisksFull(); }
   bool IsStoringCheckpoints() const { return is_storing_; }
 
@@ -43,8 +46,10 @@ class Retention {
   // Throws Error(kTryAgain) for an unpublished snapshot, and Error(kGone) for one that is not loadable.
   uint64_t GetSnapshotRound(uint64_t snapshot) const;
   void AddLink(pb::RecoveryManifest& manifest, uint64_t round, const pb::Segment& segment) const;
-  // Adds the deltas of `shard` in the rounds after `previous_round`, up to manifest.last_round().
-  void AddDeltas(pb::RecoveryManifest& manifest, uint32_t shard, uint64_t previous_round) const;
+  // Returns the segments that rebuild `shard` as of any readable round from `first_round` to `last_round`.
+  pb::RecoveryManifest BuildManifest(uint32_t shard, uint64_t first_round, uint64_t last_round) const;
+  pb::CompactShardRequest BuildCompactionRequest(uint32_t shard) const;
+  Task<> CompactShard(uint32_t shard, std::stop_token stop);
   void AdvanceRetainedRound(pb::Head& head);
   bool IsObsolete(uint64_t round, const pb::RoundRecord::Deltas& deltas, uint64_t retained_round) const;
   // These two return false if the transaction is full.
@@ -52,7 +57,8 @@ class Retention {
   bool DeleteSingleDeltas(Transaction& transaction, uint64_t first_round) const;
   // Returns the newest checkpoint of `shard` at or before `round`, or null.
   const pb::Checkpoint* FindCheckpoint(uint32_t shard, uint64_t round) const;
-  uint64_t GetCheckpointRound(uint32_t shard, uint64_t round) const;
+  // Returns the last round whose deltas that checkpoint replaces, or 0.
+  uint64_t GetCoveredRound(uint32_t shard, uint64_t round) const;
 
   Term& term_;
   ClusterState& state_;

@@ -29,6 +29,10 @@ Task<> RoundDriver::DriveRounds() {
     const bool trims = runs_round || IsCollectionDue();
     if (trims) co_await TrimMetadata();
     if (recovery_.IsPlacementOutdated() && !steps_.HasEpochEnded()) co_return;
+    // A compaction holds back the GC generation like a checkpoint, so it follows the trim.
+    const Duration erasure_time =
+        can_store && !retention_.IsStoringCheckpoints() ? erasure_.GetNextCheckTime() : Duration::max();
+    if (erasure_time <= term_.GetTime()) spawn_work_([this] { return erasure_.ContinuePass(); });
     if (trims) continue;
     if (awaits_nodes) {
       phases_.SetPhase(Phase::kRecover, fmt::format("{} live nodes, to store the next round", copy_count));
@@ -37,7 +41,8 @@ Task<> RoundDriver::DriveRounds() {
     } else {
       phases_.SetPhase(Phase::kIdle);
     }
-    co_await term_.GetChangeSignal().Wait(std::min<Duration>(round_time - term_.GetTime(), 1s));
+    co_await term_.GetChangeSignal().Wait(
+        std::min<Duration>(std::min(round_time, erasure_time) - term_.GetTime(), 1s));
   }
 }
 
@@ -58,7 +63,7 @@ Duration RoundDriver::GetNextRoundTime() const {
   // If the last round deferred the pending searches, another one would do nothing.
   if (sequencer_.GetPacer().IsRoundDue() && (has_writes || did_last_round_search_)) return term_.GetTime();
   if (!has_writes) return Duration::max();
-  // A vector can be erased only after a round has processed its user's deletion.
+  // A user can be erased only after a round has processed its deletion.
   const Duration erasure_time = state_.GetLastDeletionPosition() > state_.head.processed_position()
                                     ? last_round_time_ + term_.GetConfig().erase_timeout / 8
                                     : Duration::max();
@@ -128,7 +133,7 @@ Task<> RoundDriver::ApplyCommit(std::vector<uint32_t> checkpoint_shards) {
 }
 
 // The GC generation advances only between rounds and checkpoints, so that no slow one loses its segments. An
-// orphan is deleted after two epochs, and it may hold the vector of a deleted user, or take the last free
+// orphan is deleted after two epochs, and it may hold the data of a deleted user, or take the last free
 // space.
 bool RoundDriver::IsCollectionDue() const {
   Duration interval = std::min<Duration>(term_.GetTuning().collection_interval,

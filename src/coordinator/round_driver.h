@@ -1,6 +1,7 @@
-// Decides when rounds, replans, checkpoints and trims run within an epoch.
+// Decides when rounds, replans, checkpoints, erasure and trims run within an epoch.
 #pragma once
 
+#include "coordinator/erasure.h"
 #include "coordinator/recovery.h"
 #include "coordinator/retention.h"
 #include "coordinator/round.h"
@@ -13,7 +14,7 @@ class RoundDriver {
   using WorkSpawner = std::function<void(std::function<Task<>()> work)>;
 
   RoundDriver(Term& term, ClusterState& state, PhaseTracker& phases, StepCaller& steps, Sequencer& sequencer,
-              const SnapshotSchedule& schedule, Retention& retention, Replanner& replanner,
+              const SnapshotSchedule& schedule, Retention& retention, Erasure& erasure, Replanner& replanner,
               Recovery& recovery, RoundRunner& rounds, WorkSpawner spawn_work)
       : term_(term),
         state_(state),
@@ -22,6 +23,7 @@ class RoundDriver {
         sequencer_(sequencer),
         schedule_(schedule),
         retention_(retention),
+        erasure_(erasure),
         replanner_(replanner),
         recovery_(recovery),
         rounds_(rounds),
@@ -51,6 +53,7 @@ class RoundDriver {
   Sequencer& sequencer_;
   const SnapshotSchedule& schedule_;
   Retention& retention_;
+  Erasure& erasure_;
   Replanner& replanner_;
   Recovery& recovery_;
   RoundRunner& rounds_;

@@ -3,8 +3,13 @@
 
 #include "engine/pending_segment.h"
 #include "engine/shard.h"
+#include "protocol/tuning.h"
 
 namespace snapknn::engine {
+
+inline size_t GetCheckpointSegmentBytes(const Tuning& tuning) {
+  return std::min<size_t>(tuning.delta_bytes, 8 << 20);
+}
 
 // The shard keeps its old versions for as long as the reader exists. Every method, including the constructor
 // and the destructor, needs exclusive access to the shard.

@@ -199,7 +199,7 @@ Task<> Engine::ReclaimVersions() {
 
 // This step runs beside the following rounds. It holds the state lock only while it encodes a few megabytes.
 Task<pb::StepReply> Engine::StoreCheckpoints(const pb::StepRequest& request, std::stop_token stop) {
-  const size_t segment_bytes = std::min<size_t>(tuning_.delta_bytes, 8 << 20);
+  const size_t segment_bytes = GetCheckpointSegmentBytes(tuning_);
   const size_t batch_bytes = std::min<size_t>(16 * segment_bytes, 4 << 20);
   // A batch waits this long for the end of a round, and then delays the round instead of starving.
   constexpr Duration kMaxRoundWait = 500ms;

@@ -27,8 +27,7 @@ class ExclusionShard {
   };
 
   // A user keeps its newest `limit` distinct IDs.
-  ExclusionShard(store::RowCache& cache, uint32_t limit)
-      : limit_(limit), rows_(cache, /*erases_freed_rows=*/false) {}
+  ExclusionShard(store::RowCache& cache, uint32_t limit) : limit_(limit), rows_(cache) {}
 
   uint64_t GetExclusionCount() const { return exclusion_count_; }
   Version GetVersion(uint64_t user_id) const {

@@ -1,5 +1,7 @@
 #include "engine/item_changes.h"
 
+#include <absl/container/btree_set.h>
+
 #include <utility>
 
 #include "base/bytes.h"
@@ -15,6 +17,22 @@ constexpr char kIsPublished = 2;
 void ItemChanges::AddChanges(const ItemChanges& other) {
   removed_ids.insert(removed_ids.end(), other.removed_ids.begin(), other.removed_ids.end());
   inserted.CopyRows(other.inserted.GetSpan());
+}
+
+ItemChanges ItemChanges::MergeChanges(std::span<const ItemChanges> sequence) {
+  ItemChanges merged;
+  // The changes are visited newest first, so that a removal cancels the insertion before it.
+  absl::btree_set<uint64_t> removed_ids;
+  for (auto changes = sequence.rbegin(); changes != sequence.rend(); ++changes) {
+    for (size_t row = 0; row < changes->inserted.GetSize(); ++row) {
+      if (removed_ids.erase(changes->inserted.ids[row]) == 0)
+        merged.inserted.CopyRow(changes->inserted.GetSpan(), row);
+    }
+    removed_ids.insert(changes->removed_ids.begin(), changes->removed_ids.end());
+    if (changes->window_end_ms) merged.window_end_ms = changes->window_end_ms;
+  }
+  merged.removed_ids.assign(removed_ids.begin(), removed_ids.end());
+  return merged;
 }
 
 // Removals precede insertions and the window starts last, as within one delta.

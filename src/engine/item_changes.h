@@ -30,6 +30,8 @@ struct ItemState {
 // A replaced item is both removed and inserted.
 struct ItemChanges {
   void AddChanges(const ItemChanges& other);
+  // Returns the net effect of consecutive changes, of which only the last may have a window_end_ms.
+  static ItemChanges MergeChanges(std::span<const ItemChanges> sequence);
 
   // Returns serialized pb::PrimaryDelta messages of about `delta_bytes` at most, which must be applied in
   // order. There is none if nothing changed.

@@ -10,12 +10,6 @@ constexpr size_t kMaxBatchDeltaCount = 32;
 // Smaller batches would only add round trips.
 constexpr size_t kMinBatchBytes = 1 << 20;
 
-struct LoadedDelta {
-  const pb::RecoveryManifest::Entry* entry;
-  std::string user_section;
-  std::string primary_section;
-};
-
 void ApplyDelta(const ShardLoader& loader, LoadedDelta delta, Shard& shard) {
   if (shard.users) {
     shard.users->BeginRound(delta.entry->round(), loader.published_round);
@@ -34,6 +28,15 @@ void ApplyDelta(const ShardLoader& loader, LoadedDelta delta, Shard& shard) {
 }  // namespace
 
 Task<> ShardLoader::LoadShard(const pb::RecoveryManifest& manifest, Shard& shard) const {
+  co_await ReadDeltas(manifest, shard, [&](std::span<LoadedDelta> batch) -> Task<> {
+    co_await RunJob(runtime, pool, [&] {
+      for (LoadedDelta& delta : batch) ApplyDelta(*this, std::move(delta), shard);
+    });
+  });
+}
+
+Task<> ShardLoader::ReadDeltas(const pb::RecoveryManifest& manifest, const Shard& shard,
+                               BatchHandler handle_batch) const {
   std::vector<LoadedDelta> read_batch;
   for (auto entry = manifest.entries().begin(); entry != manifest.entries().end() || !read_batch.empty();) {
     std::vector<LoadedDelta> applied_batch = std::exchange(read_batch, {});
@@ -47,18 +50,15 @@ Task<> ShardLoader::LoadShard(const pb::RecoveryManifest& manifest, Shard& shard
     // Each delta has two reads. The last task applies the previous batch meanwhile.
     co_await RunConcurrently(
         runtime, 2 * read_batch.size() + !applied_batch.empty(), [&](size_t task) -> Task<> {
-          if (task == 2 * read_batch.size()) {
-            co_return co_await RunJob(runtime, Pool::kCompute, [&] {
-              for (LoadedDelta& delta : applied_batch) ApplyDelta(*this, std::move(delta), shard);
-            });
-          }
+          if (task == 2 * read_batch.size()) co_return co_await handle_batch(applied_batch);
           LoadedDelta& delta = read_batch[task / 2];
           const pb::SegmentLocation& location = delta.entry->location();
           if (task % 2 == 0 && shard.users)
-            delta.user_section = co_await client.ReadSegment(location, GetUserSection(shard.index), stop);
+            delta.user_section =
+                co_await client.ReadSegment(location, GetUserSection(shard.index), stop, priority);
           if (task % 2 == 1 && shard.IsPrimary())
             delta.primary_section =
-                co_await client.ReadSegment(location, GetPrimarySection(shard.index), stop);
+                co_await client.ReadSegment(location, GetPrimarySection(shard.index), stop, priority);
         });
   }
 }

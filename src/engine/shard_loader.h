@@ -6,9 +6,21 @@
 
 namespace snapknn::engine {
 
+// The sections of one shard in one segment.
+struct LoadedDelta {
+  const pb::RecoveryManifest::Entry* entry;
+  std::string user_section;
+  std::string primary_section;
+};
+
 struct ShardLoader {
+  using BatchHandler = std::function<Task<>(std::span<LoadedDelta> batch)>;
+
   // Applies `manifest` to those parts of `shard` that exist, which must be empty.
   Task<> LoadShard(const pb::RecoveryManifest& manifest, Shard& shard) const;
+  // Reads the sections of those parts of `shard` that exist, and passes them to `handle_batch` in order.
+  Task<> ReadDeltas(const pb::RecoveryManifest& manifest, const Shard& shard,
+                    BatchHandler handle_batch) const;
 
   Runtime& runtime;
   storage::SegmentClient& client;
@@ -18,6 +30,8 @@ struct ShardLoader {
   uint64_t published_round;
   // The loader reads about this many bytes while it applies as many others.
   size_t batch_bytes;
+  Pool pool = Pool::kCompute;
+  storage::Priority priority = storage::Priority::kForeground;
 };
 
 }  // namespace snapknn::engine

@@ -22,8 +22,7 @@ SizedRow SizeClassStore::AddRow(std::span<const std::byte> bytes) {
   if (!rows)
     rows = std::make_unique<store::RowStore>(
         cache_, bytes.size(),
-        store::RowStoreOptions{
-            .priority = priority_, .erases_freed_rows = erases_freed_rows_, .keeps_ids_dense = false});
+        store::RowStoreOptions{.priority = priority_, .erases_freed_rows = true, .keeps_ids_dense = false});
   row.id = rows->AddRow(bytes);
   return row;
 }

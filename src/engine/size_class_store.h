@@ -22,11 +22,11 @@ struct [[gnu::packed]] SizedRow {
   uint8_t size_class = 0;
 };
 
-// The rules for threads and errors are those of store::RowStore.
+// The rows belong to users, so freed ones are erased from the scratch file. The rules for threads and errors
+// are those of store::RowStore.
 class SizeClassStore {
  public:
-  SizeClassStore(store::RowCache& cache, bool erases_freed_rows)
-      : cache_(cache), erases_freed_rows_(erases_freed_rows) {}
+  explicit SizeClassStore(store::RowCache& cache) : cache_(cache) {}
 
   // Returns the size of the smallest class that holds `byte_count` bytes.
   static size_t RoundUpSize(size_t byte_count);
@@ -48,7 +48,6 @@ class SizeClassStore {
 
  private:
   store::RowCache& cache_;
-  bool erases_freed_rows_;
   store::Priority priority_ = store::Priority::kNormal;
   std::array<std::unique_ptr<store::RowStore>, 192> stores_;
 };

@@ -28,8 +28,7 @@ UserShard::UserShard(store::RowCache& cache, uint32_t dimension, uint32_t k, uin
                {.priority = store::Priority::kLow, .erases_freed_rows = true, .keeps_ids_dense = false}),
       patches_(cache, ListPatch::kBytes,
                {.priority = store::Priority::kHigh, .erases_freed_rows = true, .keeps_ids_dense = false}),
-      // The scores of a list determine its user's vector, so they are erased like it.
-      lists_(cache, /*erases_freed_rows=*/true),
+      lists_(cache),
       oldest_round_(oldest_round) {}
 
 void UserShard::SetIsPrimary(bool is_primary) {

@@ -1,6 +1,6 @@
 #include "node/node.h"
 
-#include "engine/vector_eraser.h"
+#include "engine/shard_compactor.h"
 #include "node/election.h"
 #include "node/lookup_service.h"
 #include "node/search_executor.h"
@@ -241,7 +241,7 @@ class ClusterNode : public Node {
   DataDirectory directory_{environment_.file_system};
   storage::SegmentStore store_{runtime_, directory_, rpc_};
   storage::SegmentClient segments_{runtime_, rpc_, store_, failure_timeout_};
-  engine::VectorEraser eraser_{runtime_, rpc_, segments_, options_.config.space.dimension};
+  engine::ShardCompactor compactor_{runtime_, rpc_, segments_, row_cache_, options_.config, options_.tuning};
   storage::RevisionFile revision_file_{runtime_, directory_};
   engine::Engine engine_{
       {runtime_, environment_.transport, rpc_, segments_,

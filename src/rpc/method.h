@@ -36,8 +36,7 @@ enum class Method : uint8_t {
   kRecordCommit = 32,            // metadata::RecordCommitRequest -> nothing
   kWriteBackgroundSegment = 40,  // Like kWriteSegment, but yields to it
   kReadBackgroundSegment = 41,   // Like kReadSegment, but yields to it
-  kFindErasableVectors = 42,     // FindErasableRequest -> ErasableVectors
-  kEraseVectors = 43,            // EraseVectorsRequest -> StoredSegment
+  kCompactShard = 42,            // CompactShardRequest -> CompactShardReply
 };
 
 }  // namespace snapknn::rpc

@@ -19,8 +19,7 @@ net::Channel GetChannel(Method method) {
       return net::Channel::kBulk;
     case Method::kWriteBackgroundSegment:
     case Method::kReadBackgroundSegment:
-    case Method::kFindErasableVectors:
-    case Method::kEraseVectors:
+    case Method::kCompactShard:
       return net::Channel::kBackground;
     default:
       return net::Channel::kControl;

@@ -6,6 +6,7 @@ Add an archive with each release that changes a format. Never rewrite one, and n
 """
 
 import shutil
+import struct
 import sys
 import tarfile
 import tempfile
@@ -18,7 +19,7 @@ from tests.fault.network import run_command
 from tests.support.checked_cluster import CheckedCluster
 from tests.support.client import Client, call_with_retries, wait_until
 from tests.support.cluster import Cluster, run_snapknn
-from tests.support.stored_vectors import wait_until_erased
+from tests.support.stored_vectors import count_files_with_bytes, wait_until_erased
 from tests.support.write import NEVER, Write
 
 SETTINGS = {"dimension": 8, "k": 5, "metric": "cosine", "window_ms": 100_000}
@@ -111,6 +112,9 @@ def check_archive(path, directory):
     revision = get_revision(path)
     history, last_write = create_history(revision)
     deleted_vector = history[0].user_vectors[105]
+    # This is the header of the edit that gave user 105 its first list, of 21 entries (docs/formats.md).
+    deleted_user_edit = struct.pack("<QBHH", 105, 6, 0, 21)
+    assert count_files_with_bytes(directory / "cluster", deleted_user_edit) > 0
     with closing(Cluster(directory / "cluster", **SETTINGS)) as cluster:
         cluster.start()
         checked = CheckedCluster(cluster)
@@ -128,9 +132,12 @@ def check_archive(path, directory):
         if revision >= FEED_REVISION:
             assert list_offsets(checked.get_client()) == [2, 2]
             assert checked.check_changes(len(history))
-        else:
-            # Version 1 never erased a deleted user, so the first pass is due at once.
-            wait_until_erased(cluster, [deleted_vector])
+        # Versions 1 and 2 kept the IDs of deleted users, so the first erasure pass is due at once.
+        wait_until_erased(cluster, [deleted_vector])
+        wait_until(
+            lambda: not count_files_with_bytes(cluster.directory, deleted_user_edit),
+            "no delta holds the deleted user's ID",
+        )
 
         checked.oracle.apply_write(last_write)
         position = call_with_retries(lambda: checked.get_client().send_write(last_write, TOKEN))

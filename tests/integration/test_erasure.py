@@ -1,4 +1,4 @@
-"""The vectors of deleted users leave every file, although the cluster takes no further snapshot."""
+"""The data of deleted users leaves every file, although the cluster takes no further snapshot."""
 
 import numpy as np
 import pytest
@@ -6,9 +6,12 @@ import pytest
 from tests.support.checked_cluster import CheckedCluster
 from tests.support.client import wait_until
 from tests.support.stored_vectors import count_files_with_bytes, count_files_with_vector, wait_until_erased
-from tests.support.write import Write
+from tests.support.write import Write, pack_ids, pack_vectors
 
 DIMENSION = 16
+# The bytes of these IDs do not occur by chance.
+USER_ID = 0x1122334455667788
+EXCLUDED_ITEM_IDS = [0x2A3B4C5D6E7F8091 + 977 * index for index in range(4)]
 VECTORS = np.random.default_rng(0).standard_normal((400, DIMENSION))
 
 
@@ -67,6 +70,43 @@ def test_user_that_no_snapshot_ever_contained_is_erased(checked):
     assert count_files_with_vector(checked.cluster.directory, VECTORS[100]) >= 3
     checked.send_write(Write(deleted_user_ids=[100]))
     wait_until_erased(checked.cluster, VECTORS[[100]])
+    check_lists_after_restart(checked)
+
+
+@pytest.mark.parametrize("is_published", [True, False])
+def test_id_and_exclusions_of_a_deleted_user_are_erased(checked, is_published):
+    directory = checked.cluster.directory
+    # User 7 stays, and its exclusions share deltas with those of the deleted user.
+    checked.send_write(
+        Write(
+            user_ids=[USER_ID],
+            user_vectors=VECTORS[100],
+            excluded_user_ids=[USER_ID] * 4 + [7] * 100,
+            excluded_item_ids=[*EXCLUDED_ITEM_IDS, *range(150, 250)],
+        )
+    )
+    if is_published:
+        checked.check_snapshot()
+    wait_until(lambda: checked.get_client().get_status()["backlog_bytes"] == 0, "a round has stored the user")
+    patterns = [pack_vectors(VECTORS[100]), *map(pack_ids, EXCLUDED_ITEM_IDS)]
+    assert all(count_files_with_bytes(directory, pattern) >= 3 for pattern in [*patterns, pack_ids(USER_ID)])
+    checked.send_write(Write(deleted_user_ids=[USER_ID]))
+    if is_published:
+        checked.check_snapshot()
+        checked.check_snapshot()
+    checked.cluster.close()
+    checked.cluster.start()
+
+    # Three copies of the changes of two snapshots have the bare ID: one added the user, and one deleted it.
+    change_file_count = 6 if is_published else 0
+    wait_until(
+        lambda: (
+            not any(count_files_with_bytes(directory, pattern) for pattern in patterns)
+            and count_files_with_bytes(directory, pack_ids(USER_ID)) == change_file_count
+        ),
+        "only the change feed holds anything about the user",
+    )
+    assert count_files_with_bytes(directory, str(USER_ID).encode()) == 0
     check_lists_after_restart(checked)
 
 

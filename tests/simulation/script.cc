@@ -181,36 +181,63 @@ Task<> Script::CheckFeed() {
   });
 }
 
-// Every vector that a deleted user has had must leave all files, although the cluster gets no request.
-Task<> Script::CheckErasure() {
-  BeginPhase("erasing deleted users", scenario_.config.erase_timeout);
-  const size_t vector_bytes = scenario_.config.space.dimension * sizeof(float);
-  std::string vectors;
+Task<> Script::WriteAndDeleteUsers(bool may_publish, UserTraces& traces) {
+  std::vector<uint64_t> user_ids(4);
+  for (uint64_t& user_id : user_ids) user_id = random_.DrawBits();
   pb::WriteRequest deletion;
+  deletion.mutable_deleted_user_ids()->assign(ViewBytes(user_ids));
   for (int version = 0; version < 2; ++version) {
-    const pb::WriteRequest request = workload_.GetGenerator().DrawUniqueUsers(4);
+    if (version > 0 && random_.DrawBool()) co_await workload_.WriteWithRetries(deletion);
+    const pb::WriteRequest request = workload_.GetGenerator().DrawUniqueUsers(user_ids);
     co_await workload_.WriteWithRetries(request);
-    if (random_.DrawBool()) co_await PublishSnapshot();
-    RequireThat(!cluster_.FindBytes(request.user_vectors().substr(0, vector_bytes)).empty(),
-                "no file contains the vector of a live user");
-    vectors += request.user_vectors();
-    deletion.set_deleted_user_ids(request.user_ids());
+    traces.AddUsers(request);
+    RequireThat(!traces.FindTraces(cluster_).empty(), "no file contains the data of a live user");
+    if (!may_publish) {
+      co_await WaitForStatus([](const pb::ClusterStatus& status) { return status.backlog_bytes() == 0; });
+    } else if (random_.DrawBool()) {
+      co_await PublishSnapshot();
+    }
   }
   co_await workload_.WriteWithRetries(deletion);
+}
+
+// Everything about a deleted user must leave all files, although the cluster gets no request, and however
+// often it restarts.
+Task<> Script::CheckErasure() {
+  const Duration timeout = scenario_.config.erase_timeout;
+  BeginPhase("erasing deleted users", 2 * timeout);
+  UserTraces traces;
+  co_await WriteAndDeleteUsers(/*may_publish=*/true, traces);
   // The two newest snapshots are readable.
   for (int index = 0; index < 2; ++index) co_await PublishSnapshot();
+  if (scenario_.config.snapshot_interval == 0ms && !scenario_.has_interval_changes)
+    co_await WriteAndDeleteUsers(/*may_publish=*/false, traces);
 
-  const Duration restart_delay = random_.DrawDuration(1ms, scenario_.config.erase_timeout / 4);
-  co_await SleepFor(cluster_.GetClient(), restart_delay);
-  if (random_.DrawBool()) {
-    for (const size_t machine : cluster_.GetMachines()) cluster_.KillProcess(machine);
-    for (const size_t machine : cluster_.GetMachines()) cluster_.StartProcess(machine);
+  const std::vector<size_t> machines(cluster_.GetMachines().begin(), cluster_.GetMachines().end());
+  // A compaction needs three live nodes, and an intact copy of each segment among them.
+  std::optional<size_t> down_machine;
+  if (machines.size() > 3 && random_.DrawBool(0.3) && std::ranges::none_of(machines, [&](size_t machine) {
+        return cluster_.GetDisk(machine).HasCorruptFiles();
+      })) {
+    down_machine = random_.DrawElement(machines);
+    cluster_.KillProcess(*down_machine);
   }
-  co_await SleepFor(cluster_.GetClient(), scenario_.config.erase_timeout - restart_delay);
-  for (size_t offset = 0; offset < vectors.size(); offset += vector_bytes) {
-    const std::vector<std::string> paths = cluster_.FindBytes(vectors.substr(offset, vector_bytes));
-    RequireThat(paths.empty(), "the vector of a deleted user is in {} after the erase timeout", paths);
+  Duration remaining_time = timeout;
+  for (int count = down_machine ? 0 : random_.DrawOneOf({0, 1, 3}); count > 0; --count) {
+    const Duration restart_delay = random_.DrawDuration(1ms, timeout / 4);
+    co_await SleepFor(cluster_.GetClient(), restart_delay);
+    remaining_time -= restart_delay;
+    for (const size_t machine : machines) cluster_.KillProcess(machine);
+    for (const size_t machine : machines) cluster_.StartProcess(machine);
   }
+  co_await SleepFor(cluster_.GetClient(), remaining_time);
+  if (down_machine) {
+    cluster_.StartProcess(*down_machine);
+    co_await SleepFor(cluster_.GetClient(), timeout / 2);
+    CountProbe("client.users_erased_after_downtime");
+  }
+  const std::vector<std::string> findings = traces.FindTraces(cluster_);
+  RequireThat(findings.empty(), "deleted users are stored after the erase timeout: {}", findings);
   CountProbe("client.users_erased");
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "simulation/fault_injector.h"
+#include "simulation/user_traces.h"
 #include "simulation/workload.h"
 
 namespace snapknn::simulation {
@@ -26,6 +27,8 @@ class Script {
   Task<> ReadWholeSnapshot();
   Task<> RetryLookup(const node::LookupRequest& request, std::optional<size_t> fixed_machine = std::nullopt);
   Task<> CheckFeed();
+  // Adds the bytes that must then be erased to `traces`.
+  Task<> WriteAndDeleteUsers(bool may_publish, UserTraces& traces);
   Task<> CheckErasure();
   size_t CountMetadataRows(std::string_view key_prefix) const;
   Task<> CheckLogTrimming();

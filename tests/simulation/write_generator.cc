@@ -187,12 +187,15 @@ pb::WriteRequest WriteGenerator::DrawNewUser() {
   return request;
 }
 
-pb::WriteRequest WriteGenerator::DrawUniqueUsers(size_t count) {
+pb::WriteRequest WriteGenerator::DrawUniqueUsers(std::span<const uint64_t> user_ids) {
   pb::WriteRequest request;
-  for (size_t index = 0; index < count; ++index)
-    AppendValue(*request.mutable_user_ids(), ConvertIndexToId(index));
-  for (size_t index = 0; index < count * scenario_.config.space.dimension; ++index)
-    AppendValue<float>(*request.mutable_user_vectors(), random_.DrawNoise());
+  for (const uint64_t user_id : user_ids) {
+    AppendValue(*request.mutable_user_ids(), user_id);
+    for (size_t index = 0; index < scenario_.config.space.dimension; ++index)
+      AppendValue<float>(*request.mutable_user_vectors(), random_.DrawNoise());
+    AppendValue(*request.mutable_excluded_user_ids(), user_id);
+    AppendValue<uint64_t>(*request.mutable_excluded_item_ids(), random_.DrawBits());
+  }
   return request;
 }
 

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <set>
+#include <span>
 #include <vector>
 
 #include "protocol/api.pb.h"
@@ -22,8 +23,8 @@ class WriteGenerator {
   pb::WriteRequest DrawWrite(int64_t time_ms);
   // Returns a write of one user whose ID no other write has.
   pb::WriteRequest DrawNewUser();
-  // Returns a write of the first `count` users, with vectors whose bytes occur in no other write.
-  pb::WriteRequest DrawUniqueUsers(size_t count);
+  // Gives each user a vector and an excluded item ID whose bytes occur in no other write.
+  pb::WriteRequest DrawUniqueUsers(std::span<const uint64_t> user_ids);
   // Returns a request that is invalid in one row, and would change some lists if its other rows were applied.
   pb::WriteRequest DrawInvalidWrite();
   // Returns a write that removes every user and item so far.

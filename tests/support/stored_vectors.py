@@ -1,6 +1,7 @@
-"""Finds a vector's bytes in the segment files of a cluster."""
+"""Finds bytes in all files of a cluster, its logs and its metadata included."""
 
 import contextlib
+import os
 from collections.abc import Collection
 from pathlib import Path
 
@@ -13,7 +14,7 @@ from tests.support.write import pack_vectors
 
 def count_files_with_bytes(directory: Path, pattern: bytes) -> int:
     file_count = 0
-    for path in [*directory.glob("*.segment"), *directory.glob("*/*.segment")]:
+    for path in [Path(parent, name) for parent, _, names in os.walk(directory) for name in names]:
         with contextlib.suppress(FileNotFoundError):
             file_count += pattern in path.read_bytes()
     return file_count

@@ -1,0 +1,32 @@
+// Rewrites the stored form of a shard without the data that no readable snapshot needs.
+#pragma once
+
+#include "engine/pending_segment.h"
+#include "engine/shard.h"
+#include "protocol/tuning.h"
+#include "protocol/write.pb.h"
+
+namespace snapknn::engine {
+
+// Serves kCompactShard. It loads a private copy of the shard from its segments, so it neither waits for a
+// round nor takes the engine's state lock. A new request cancels the running one, which the coordinator has
+// then abandoned.
+class ShardCompactor {
+ public:
+  ShardCompactor(Runtime& runtime, rpc::Rpc& rpc, storage::SegmentClient& segments,
+                 store::RowCache& row_cache, const ClusterConfig& config, const Tuning& tuning);
+
+ private:
+  Task<pb::CompactShardReply> CompactShard(pb::CompactShardRequest request);
+  Task<pb::CompactShardReply> RewriteSegments(const pb::CompactShardRequest& request, Shard& shard,
+                                              std::stop_token stop);
+
+  Runtime& runtime_;
+  storage::SegmentClient& segments_;
+  store::RowCache& row_cache_;
+  const ClusterConfig config_;
+  const size_t segment_bytes_;
+  std::stop_source running_request_stop_;
+};
+
+}  // namespace snapknn::engine

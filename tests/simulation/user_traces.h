@@ -1,0 +1,21 @@
+// Searches everything that the cluster stores for the data of certain users.
+#pragma once
+
+#include "simulation/cluster.h"
+
+namespace snapknn::simulation {
+
+class UserTraces {
+ public:
+  // Adds the user IDs, the vectors and the excluded item IDs of `request`. Their bytes must be unique.
+  void AddUsers(const pb::WriteRequest& request);
+
+  // Describes each occurrence in a file, a scratch file or the metadata. The segments of the change feed may
+  // hold the user IDs.
+  std::vector<std::string> FindTraces(Cluster& cluster) const;
+
+ private:
+  std::map<std::string, std::string_view> kinds_by_pattern_;
+};
+
+}  // namespace snapknn::simulation
