@@ -46,7 +46,7 @@ void AddQuotingFlag(CLI::App& command, formats::TableOptions& options) {
 void AddImportCommand(CLI::App& app) {
   const auto options = std::make_shared<transfer::ImportOptions>();
   CLI::App& command = *app.add_subcommand(
-      "import", "Load users and items from Parquet, CSV, JSON Lines, .npy, .fvecs or .fbin files");
+      "import", "Load users and items from Parquet, CSV, JSON, .npy, .fvecs or .fbin files");
   const auto add_files = [&](const char* flag, std::vector<std::filesystem::path>& paths,
                              const char* description) {
     return command.add_option(flag, paths, description)->type_name("PATH");
@@ -71,6 +71,12 @@ void AddImportCommand(CLI::App& app) {
   CLI::Option* const vector_column =
       add_column("--vector-column", input.table.vector_column, "The column of vectors")
           ->capture_default_str();
+  add_column("--user-id-column", input.users.id_column, "Replaces --id-column for --users")->needs(users);
+  add_column("--item-id-column", input.items.id_column, "Replaces --id-column for --items")->needs(items);
+  add_column("--user-vector-column", input.users.vector_column, "Replaces --vector-column for --users")
+      ->needs(users);
+  add_column("--item-vector-column", input.items.vector_column, "Replaces --vector-column for --items")
+      ->needs(items);
   CLI::Option* const expire_column =
       add_column("--expire-column", input.table.expire_column, "The column of the items' expire times")
           ->capture_default_str();

@@ -332,3 +332,45 @@ def test_quotes_that_would_merge_rows_are_refused(empty_cluster, client, tmp_pat
     assert "line 5: a quoted value continues to line 14" in get_error_output(*arguments)
     run_command(*arguments, "--quoting=none")
     assert_items(client, range(20), USERS)
+
+
+def test_csv_without_a_header(empty_cluster, client, tmp_path):
+    (path := tmp_path / "i.csv").write_text(
+        "".join(f'{row},"{vector}",{2**42 + row}\n' for row, vector in enumerate(USERS.tolist()))
+    )
+    arguments = [empty_cluster, "import", "--items", path, "--wait"]
+    assert "has no header; pass --no-header" in get_error_output(*arguments)
+    assert "a position from 1 to 3" in get_error_output(*arguments, "--no-header", "--id-column=0")
+    run_command(*arguments, "--no-header", "--expire-column=3")
+    assert_items(client, range(20), USERS, [2**42 + row for row in range(20)])
+    path.write_text("id,vector\n")
+    assert "omit --no-header" in get_error_output(*arguments, "--no-header")
+    path.write_text("1,0.5,0.25\n")
+    assert "one column per component" in get_error_output(*arguments, "--no-header")
+
+
+def test_users_and_items_with_other_columns_in_json_arrays(empty_cluster, tmp_path):
+    items = generate_vectors(30)
+    user_rows = [{"user_id": row, "vector": vector} for row, vector in enumerate(USERS.tolist())]
+    item_rows = [
+        {"id": row, "user_id": 7, "vector": {"image": vector}} for row, vector in enumerate(items.tolist())
+    ]
+    (users_file := tmp_path / "u.json").write_text(json.dumps(user_rows, indent=2))
+    (items_file := tmp_path / "i.json.gz").write_bytes(gzip.compress(json.dumps(item_rows).encode()))
+    arguments = [empty_cluster, "import", "--users", users_file, "--items", items_file, "--batch-size=100"]
+    assert 'pass --item-vector-column with one of "vector.image"' in get_error_output(*arguments)
+    arguments.append("--item-vector-column=vector.image")
+    assert 'pass --user-id-column with one of "user_id"' in get_error_output(*arguments)
+    run_command(*arguments, "--user-id-column=user_id", "--cache-size=400", "--wait")
+    assert_contents(empty_cluster, range(20), USERS, range(30), items)
+
+
+def test_description_files_are_skipped_unless_they_have_rows(empty_cluster, client, tmp_path):
+    (tmp_path / "README.md").write_text("# Clips\n")
+    assert "cannot read a .md file" in get_error_output(empty_cluster, "import", "--items", tmp_path)
+    (tmp_path / "manifest.json").write_text(json.dumps({"entries": [{"url": "part-0.json"}]}, indent=2))
+    (tmp_path / "part-0.json").write_bytes(format_json_lines([0], USERS[:1]))
+    (tmp_path / "metadata.json").write_bytes(format_json_lines([1], USERS[1:2]))
+    result = run_command(empty_cluster, "import", "--items", tmp_path, "--wait")
+    assert "README.md is skipped" in result.stderr and "manifest.json is skipped" in result.stderr
+    assert_items(client, range(2), USERS[:2])

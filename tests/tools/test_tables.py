@@ -92,6 +92,13 @@ def format_csv(delimiter=",", lineterminator="\n", quoting=csv.QUOTE_MINIMAL, **
             "vector": list(VECTORS.astype("f2")),
             "expire_time_ms": [time and time.isoformat() for time in TIMESTAMPS.to_pylist()],
         },
+        {"vector": pa.array(map(str, LISTS), pa.json_())},
+        {"vector": [{"list": [{"element": value} for value in row]} for row in LISTS]},
+        {
+            "expire_time_ms": pa.array(
+                [1000 * time if time else 2**63 - 1 for time in TIMES], pa.timestamp("us", "UTC")
+            )
+        },
         {"vector": pa.FixedShapeTensorArray.from_numpy_ndarray(VECTORS)},
         {"vector": [[Decimal(value) for value in row] for row in LISTS]},
         {"vector": [SPARK_VECTORS[0] | {"values": row} for row in LISTS]},
@@ -116,6 +123,7 @@ def test_int96_in_the_year_9999(empty_cluster, client, tmp_path):
     [
         ("plain.csv", format_csv()),
         ("excel.CSV", b"\xef\xbb\xbf" + format_csv(";", "\r\n") + b";;\r\n\r\n  \r\n"),
+        ("compressed.csv", gzip.compress(format_csv())),
         ("upper.csv", format_csv().upper()),
         (
             "quoted.tsv.gz",
@@ -189,6 +197,11 @@ def test_every_format_rounds_like_numpy(empty_cluster, client, tmp_path):
             {"vector": None, "embedding": LISTS},
             'pass --vector-column with one of "id", "expire_time_ms", "embedding"',
         ),
+        ({"vector": [{"image": row} for row in LISTS]}, 'pass --vector-column with one of "vector.image"'),
+        (
+            {"vector": None, **{f"v{index}": VECTORS[:, index] for index in range(8)}},
+            '"v0" to "v7" look like one column per component',
+        ),
         ({"id": [1, 2, None]}, 'row 2, column "id": the ID is null'),
         ({"id": [1, 2, -3]}, "pass --signed-ids"),
         ({"id": [1.0, 2.0, 3.0]}, "may be rounded"),
@@ -209,6 +222,7 @@ def test_damaged_files_are_named(module_cluster, tmp_path):
         ("short.parquet", good.read_bytes()[:-9], "Parquet magic bytes not found"),
         ("short.csv", format_csv()[:-30], "line 4: a quote is not closed"),
         ("headless.csv", b"1,2\n3,4\n", 'the CSV header has no column "id"'),
+        ("compressed.parquet", gzip.compress(good.read_bytes()), "compressed with gzip; decompress it"),
         ("twice.csv", b"id,vector,id\n", 'the column "id" twice'),
     ]:
         (tmp_path / name).write_bytes(contents)
@@ -267,4 +281,20 @@ def test_expire_time_in_a_struct_is_not_dropped(empty_cluster, client, tmp_path)
     arguments = [empty_cluster, "import", "--items", path, "--wait"]
     assert 'pass --expire-column "meta.rights.expires_at"' in get_error_output(*arguments)
     assert "ignored: meta.title\n" in run_command(*arguments, "--expire-column=meta.rights.expires_at").stderr
+    assert_items(client, IDS, VECTORS, EXPECTED_TIMES)
+
+
+def test_expire_time_in_a_map_is_not_dropped(empty_cluster, client, tmp_path):
+    entries = [{"genre": "a"} | ({"expires_at": str(time)} if time else {}) for time in TIMES]
+    tags = pa.array(entries, pa.map_(pa.string(), pa.string()))
+    path = write_table(tmp_path / "a.parquet", expire_time_ms=None, tags=tags)
+    arguments = [empty_cluster, "import", "--items", path, "--wait"]
+    assert 'pass --expire-column "tags.expires_at"' in get_error_output(*arguments)
+    run_command(*arguments, "--expire-column=tags.expires_at")
+    assert_items(client, IDS, VECTORS, EXPECTED_TIMES)
+
+
+def test_flag_selects_a_named_vector(empty_cluster, client, tmp_path):
+    path = write_table(tmp_path / "a.parquet", vector=[{"text": [1.0], "image": row} for row in LISTS])
+    run_command(empty_cluster, "import", "--items", path, "--vector-column=vector.image", "--wait")
     assert_items(client, IDS, VECTORS, EXPECTED_TIMES)

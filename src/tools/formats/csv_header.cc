@@ -5,9 +5,11 @@
 #include <absl/strings/str_replace.h>
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "base/error.h"
+#include "tools/formats/column_errors.h"
 #include "tools/formats/field_text.h"
 
 namespace snapknn::formats {
@@ -26,10 +28,9 @@ std::optional<size_t> FindColumn(const Names& names, const std::string& name) {
   return match == names.end() ? std::nullopt : std::optional<size_t>(match - names.begin());
 }
 
-CsvRecord SplitFirstLine(std::string_view text, const CsvDialect& dialect) {
-  std::string_view line = text.substr(0, text.find(dialect.terminator));
+CsvRecord SplitFirstRecord(std::string_view text, const CsvDialect& dialect) {
   CsvRecord record;
-  TakeCsvRecord(line, dialect, record);
+  TakeCsvRecord(text, dialect, record);
   return record;
 }
 
@@ -44,7 +45,7 @@ Names ListNames(const CsvRecord& record, bool has_header) {
   return names;
 }
 
-// Prefers a separator that yields the vector column, and then the one that yields the most columns.
+// Prefers a separator that yields the vector column, then the ID column, and then the most columns.
 CsvDialect DetectDialect(std::string_view text, const TableOptions& options) {
   const size_t break_index = text.find_first_of("\r\n");
   const size_t next_index = text.find_first_not_of('\r', break_index);
@@ -54,23 +55,26 @@ CsvDialect DetectDialect(std::string_view text, const TableOptions& options) {
     return CsvDialect{separator, has_only_cr ? '\r' : '\n', options.quoting.value_or(CsvQuoting::kRfc4180)};
   };
   const auto compute_rank = [&](char separator) {
-    const CsvRecord record = SplitFirstLine(text, create_dialect(separator));
+    const CsvRecord record = SplitFirstRecord(text, create_dialect(separator));
     const Names names = ListNames(record, options.has_header);
     const auto id_index = FindColumn(names, options.id_column);
     const auto vector_index = FindColumn(names, options.vector_column);
-    const bool has_columns =
-        vector_index && (options.has_header || (id_index && ResemblesId(record.fields[*id_index]) &&
-                                                CountVectorValues(record.fields[*vector_index]) > 1));
-    return std::pair(has_columns, names.size());
+    const bool has_vector =
+        vector_index && (options.has_header || CountVectorValues(record.fields[*vector_index]) > 1);
+    const bool has_id = id_index && (options.has_header || ResemblesId(record.fields[*id_index]));
+    return std::tuple(has_vector, has_id, names.size());
   };
   return create_dialect(std::ranges::max(kSeparators, {}, compute_rank));
 }
 
 void CheckFirstLineIsNoRow(std::string_view text, CsvDialect dialect) {
-  const auto is_vector = [](std::string_view field) { return CountVectorValues(field) > 1; };
+  // A name may be a whole number, but not a vector or a fraction.
+  const auto is_vector = [](std::string_view field) {
+    return CountVectorValues(field) > (field.find('.') == std::string_view::npos ? 1 : 0);
+  };
   for (const char separator : kSeparators) {
     dialect.separator = separator;
-    const CsvRecord record = SplitFirstLine(text, dialect);
+    const CsvRecord record = SplitFirstRecord(text, dialect);
     if (std::ranges::none_of(record.fields, ResemblesId) || std::ranges::none_of(record.fields, is_vector))
       continue;
     throw Error(
@@ -80,25 +84,35 @@ void CheckFirstLineIsNoRow(std::string_view text, CsvDialect dialect) {
   }
 }
 
-[[noreturn]] void ThrowMissingColumn(const Names& names, const std::string& name, std::string_view flag,
-                                     bool has_header) {
-  constexpr size_t kMaxListedNameCount = 30;
-  if (!has_header) {
-    throw Error(ErrorCode::kInvalid, "{} is {}, but with --no-header it must be a position from 1 to {}",
-                flag, QuoteText(name), names.size());
+void CheckFirstLineIsNoHeader(const CsvRecord& record) {
+  if (std::ranges::any_of(record.fields, ResemblesId)) return;
+  throw Error(ErrorCode::kInvalid, "{} has no integer ID; if it is a header, omit --no-header",
+              QuoteText(record.text));
+}
+
+size_t RequireColumn(std::optional<size_t> index, const Names& names, const TableOptions& options,
+                     ColumnRole role) {
+  if (index) return *index;
+  if (options.has_header) {
+    ThrowMissingColumn("the CSV header has no column", options, role,
+                       std::vector<std::string_view>(names.begin(), names.end()));
   }
-  Names listed_names(std::min(names.size(), kMaxListedNameCount));
-  std::transform(names.begin(), names.begin() + std::ssize(listed_names), listed_names.begin(), QuoteText);
-  throw Error(ErrorCode::kInvalid, "the CSV header has no column {}; add it, or pass {} with one of {}{}",
-              QuoteText(name), flag, fmt::join(listed_names, ", "),
-              names.size() > listed_names.size() ? ", ..." : "");
+  throw Error(ErrorCode::kInvalid, "{} is {}, but with --no-header it must be a position from 1 to {}",
+              GetColumnFlag(options, role), QuoteText(GetColumnName(options, role)), names.size());
 }
 
 }  // namespace
 
 CsvHeader ParseCsvHeader(std::string_view text, const TableOptions& options) {
   CsvHeader header{.dialect = DetectDialect(text, options)};
-  header.names = ListNames(SplitFirstLine(text, header.dialect), options.has_header);
+  const CsvRecord record = SplitFirstRecord(text, header.dialect);
+  if (record.has_open_quote || (options.has_header && record.line_count > 1)) {
+    throw Error(
+        ErrorCode::kInvalid, "a quote is not closed; {}, or {}",
+        options.has_header ? "write the header on one line, pass --no-header if there is none" : "close it",
+        kQuotingRemedy);
+  }
+  header.names = ListNames(record, options.has_header);
   const Names& names = header.names;
   const auto find_unique_column = [&](const std::string& name) {
     const std::optional<size_t> index = FindColumn(names, name);
@@ -114,11 +128,10 @@ CsvHeader ParseCsvHeader(std::string_view text, const TableOptions& options) {
   // The index of a pandas table holds the IDs if no other column can.
   header.has_inferred_ids = !id_index && names[0].empty() && names.size() == (header.expire_index ? 3 : 2);
   if (header.has_inferred_ids) id_index = 0;
+  if (!options.has_header && id_index && vector_index) CheckFirstLineIsNoHeader(record);
   if (options.has_header && !(id_index && vector_index)) CheckFirstLineIsNoRow(text, header.dialect);
-  if (!id_index) ThrowMissingColumn(names, options.id_column, "--id-column", options.has_header);
-  if (!vector_index) ThrowMissingColumn(names, options.vector_column, "--vector-column", options.has_header);
-  header.id_index = *id_index;
-  header.vector_index = *vector_index;
+  header.id_index = RequireColumn(id_index, names, options, ColumnRole::kId);
+  header.vector_index = RequireColumn(vector_index, names, options, ColumnRole::kVector);
   return header;
 }
 
@@ -132,11 +145,6 @@ size_t CountVectorValues(std::string_view field) {
   } catch (const Error&) {
     return 0;
   }
-}
-
-bool ResemblesId(std::string_view field) {
-  return std::ranges::any_of(field, absl::ascii_isdigit) &&
-         field.find_first_not_of("0123456789-. ") == std::string_view::npos;
 }
 
 }  // namespace snapknn::formats

@@ -26,7 +26,4 @@ CsvHeader ParseCsvHeader(std::string_view text, const TableOptions& options);
 // Returns the dimension of the vector in `field`, or 0 if it has none.
 size_t CountVectorValues(std::string_view field);
 
-// Returns whether `field` is a number that could be an ID.
-bool ResemblesId(std::string_view field);
-
 }  // namespace snapknn::formats

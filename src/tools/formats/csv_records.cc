@@ -3,7 +3,6 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
-#include <string>
 
 #include "tools/formats/field_text.h"
 
@@ -66,13 +65,14 @@ void TakeCsvRecord(std::string_view& text, const CsvDialect& dialect, CsvRecord&
 
 CsvBlockReader::CsvBlockReader(const std::filesystem::path& path) : lines_(path) {}
 
-const CsvBlock& CsvBlockReader::PeekFirstLine() {
+const CsvBlock& CsvBlockReader::PeekStart(size_t min_size) {
   while (!unread_.text.empty() || ExtendUnreadText(0)) {
     if (unread_.text.starts_with(kByteOrderMark)) unread_.text.remove_prefix(kByteOrderMark.size());
     if (!std::ranges::all_of(unread_.text, absl::ascii_isspace)) break;
     unread_.text = {};
     ++unread_.first_line_number;
   }
+  if (unread_.text.size() < min_size) ExtendUnreadText(min_size);
   return unread_;
 }
 
@@ -98,25 +98,10 @@ CsvBlock CsvBlockReader::ReadBlock(const CsvDialect& dialect, size_t min_size) {
     size = unread_.text.size() - rest.size();
     line_count += record.line_count;
   }
-  CsvBlock block{unread_.owner, unread_.text.substr(0, size), unread_.first_line_number};
+  CsvBlock block{{unread_.owner, unread_.text.substr(0, size)}, unread_.first_line_number};
   unread_.text.remove_prefix(size);
   unread_.first_line_number += line_count;
   return block;
-}
-
-// Returns false at the end of the file.
-bool CsvBlockReader::ExtendUnreadText(size_t min_size) {
-  const LineBlock block = lines_.ReadBlock(min_size);
-  if (block.text.empty()) return false;
-  if (unread_.text.empty()) {
-    unread_.owner = block.owner;
-    unread_.text = block.text;
-  } else {
-    const auto text = std::make_shared<std::string>(unread_.text);
-    unread_.text = text->append(block.text);
-    unread_.owner = text;
-  }
-  return true;
 }
 
 }  // namespace snapknn::formats

@@ -12,6 +12,10 @@
 
 namespace snapknn::formats {
 
+constexpr std::string_view kQuotingRemedy =
+    R"(pass --quoting none if quotes are ordinary characters, as in PostgreSQL's text format, or --quoting )"
+    R"(backslash if they are escaped as \", as Spark does)";
+
 struct CsvDialect {
   char separator = ',';
   char terminator = '\n';  // It is CR only for a file whose lines end without LF.
@@ -30,9 +34,7 @@ struct CsvRecord {
 // Removes the first record from `text`, and stores it in `record`, whose memory is reused.
 void TakeCsvRecord(std::string_view& text, const CsvDialect& dialect, CsvRecord& record);
 
-struct CsvBlock {
-  std::shared_ptr<const void> owner;  // It keeps `text` valid.
-  std::string_view text;
+struct CsvBlock : TextBuffer {
   uint64_t first_line_number = 1;
 };
 
@@ -42,15 +44,15 @@ class CsvBlockReader {
   explicit CsvBlockReader(const std::filesystem::path& path);
 
   // Skips the byte order mark and blank lines at the start of the file, and returns the text that follows,
-  // without consuming it. It includes at least the first line, and is empty if the file has none.
-  const CsvBlock& PeekFirstLine();
+  // without consuming it. It has whole lines, and at least `min_size` bytes unless the file ends earlier.
+  const CsvBlock& PeekStart(size_t min_size);
   void SkipRecord(const CsvDialect& dialect);
 
   // Returns an empty block at the end of the file. A record whose quote is never closed ends its block.
   CsvBlock ReadBlock(const CsvDialect& dialect, size_t min_size);
 
  private:
-  bool ExtendUnreadText(size_t min_size);
+  bool ExtendUnreadText(size_t min_size) { return unread_.AppendBlock(lines_.ReadBlock(min_size)); }
 
   LineReader lines_;
   CsvBlock unread_;

@@ -14,10 +14,6 @@
 namespace snapknn::formats {
 namespace {
 
-constexpr std::string_view kQuotingRemedy =
-    R"(pass --quoting none if quotes are ordinary characters, as in PostgreSQL's text format, or --quoting )"
-    R"(backslash if they are escaped as \", as Spark does)";
-
 struct CsvFile {
   std::string path;
   TableOptions options;
@@ -165,7 +161,7 @@ void VisitRecords(const std::shared_ptr<const CsvFile>& file, const CsvBlock& bl
 void CheckIndexHasIds(const CsvFile& file) {
   constexpr size_t kCheckedRowCount = 1000;
   CsvBlockReader blocks(file.path);
-  blocks.PeekFirstLine();
+  blocks.PeekStart(/*min_size=*/0);
   blocks.SkipRecord(file.header.dialect);
   CsvRecord record;
   size_t row_count = 0;
@@ -187,7 +183,9 @@ class CsvTableReader : public TableReader {
  public:
   CsvTableReader(const std::filesystem::path& path, const TableOptions& options, ChunkSize chunk_size)
       : file_(std::make_shared<CsvFile>(path, options)), chunk_size_(chunk_size), blocks_(path) {
-    const CsvBlock& start = blocks_.PeekFirstLine();
+    // A header is one line, but the first row may have several.
+    constexpr size_t kMaxFirstRowBytes = 8 << 20;
+    const CsvBlock& start = blocks_.PeekStart(options.has_header ? 0 : kMaxFirstRowBytes);
     if (start.text.empty()) return;
     try {
       file_->header = ParseCsvHeader(start.text, options);

@@ -115,6 +115,11 @@ TEST(CsvTableTest, DoesNotGiveARowWithoutAVectorThatOfTheNextRow) {
               ThrowsMessage<Error>(HasSubstr("line 2: a quoted value continues to line 3")));
 }
 
+TEST(CsvTableTest, DoesNotMergeRowsIntoTheHeader) {
+  EXPECT_THAT([] { ReadRows("id\tvector\t\"title\n0\t[0,0.5]\t7\"\n"); },
+              ThrowsMessage<Error>(HasSubstr("line 1: a quote is not closed")));
+}
+
 TEST(CsvTableTest, ReadsQuotedRowsAsTextOnRequest) {
   EXPECT_EQ(
       ReadRows("id\tvector\ttitle\n0\t[0,0.5]\t\"a\n1\t[1,0.5]\tb\"\n", {.quoting = CsvQuoting::kRfc4180}),
@@ -144,10 +149,14 @@ TEST(CsvTableTest, ReadsARowOfSeveralMegabytes) {
 
 TEST(CsvTableTest, FindsTheSeparatorWithoutAHeader) {
   const TableOptions options{.id_column = "2", .vector_column = "3", .has_header = false};
-  for (const char* text : {"a,b,c,d\t0\t[0,0.5]\ne\t1\t[1,0.5]\n", "a;b;c;d,0,\"[0,0.5]\"\ne,1,1 0.5\n"}) {
+  for (const char* text : {"\"a\nb\",0,0 0.5\ne,1,1 0.5\n", "a,b,c,d\t0\t[0,0.5]\ne\t1\t[1,0.5]\n",
+                           "a;b;c;d,0,\"[0,0.5]\"\ne,1,1 0.5\n"}) {
     EXPECT_EQ(ReadRows(text, options), CreateRows(2));
-    EXPECT_THAT([&] { ReadRows(text); }, ThrowsMessage<Error>(HasSubstr("pass --no-header")));
+    EXPECT_THAT([&] { ReadRows(text); }, ThrowsMessage<Error>(HasSubstr("--no-header")));
   }
+  EXPECT_THAT(
+      [] { ReadRows("0\t\"a\t{0,1,2}\n", {.id_column = "1", .vector_column = "2", .has_header = false}); },
+      ThrowsMessage<Error>(HasSubstr("line 1: a quote is not closed")));
 }
 
 TEST(CsvTableTest, NamesTheLineAndTheProblem) {

@@ -112,6 +112,11 @@ uint64_t ParseId(std::string_view text, bool has_signed_ids) {
                        : "map UUIDs and other keys to integers, or pass another --id-column");
 }
 
+bool ResemblesId(std::string_view text) {
+  return std::ranges::any_of(text, absl::ascii_isdigit) &&
+         text.find_first_not_of("0123456789-. ") == std::string_view::npos;
+}
+
 std::optional<int64_t> ParseExpireTime(std::string_view text) {
   constexpr auto kMissingValues =
       std::to_array<std::string_view>({"", "null", "NULL", "\\N", "NA", "nan", "NaN", "NaT"});

@@ -20,6 +20,8 @@ std::string QuoteText(std::string_view text);
 // Returns the unsigned ID with the same bits. A negative `id` needs `has_signed_ids`.
 uint64_t ConvertSignedId(int64_t id, bool has_signed_ids);
 uint64_t ParseId(std::string_view text, bool has_signed_ids);
+// Returns whether `text` is a number that could be an ID, without the cost of an exception.
+bool ResemblesId(std::string_view text);
 
 inline fmt::format_int FormatId(uint64_t id, bool has_signed_ids) {
   return has_signed_ids ? fmt::format_int(static_cast<int64_t>(id)) : fmt::format_int(id);

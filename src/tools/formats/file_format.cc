@@ -1,5 +1,6 @@
 #include "tools/formats/file_format.h"
 
+#include <array>
 #include <map>
 #include <set>
 #include <string>
@@ -36,7 +37,7 @@ constexpr UnsupportedFormat kUnsupportedFormats[] = {
     {"", ".pickle", "a Python pickle"},
     {"SQLite format", "", "an SQLite database"},
     {"PGCOPY\n", "", "PostgreSQL's binary COPY format"},
-    {"", ".lz4", "text with LZ4 compression"},
+    {"\x04\x22\x4d\x18", ".lz4", "text with LZ4 compression"},
     {"", ".snappy", "text with Snappy compression"},
     {"", ".deflate", "text with Hadoop's deflate compression"}};
 
@@ -80,6 +81,14 @@ FileFormat DetectFormat(const std::filesystem::path& path) {
     }
   }
   if (const auto entry = kTextFormats.find(extension); entry != kTextFormats.end()) return entry->second;
+  if (const Compression compression = DetectCompression(contents);
+      !is_compressed && compression != Compression::kNone) {
+    constexpr auto kNames = std::to_array<std::string_view>({"", "gzip", "zstd", "bzip2", "xz"});
+    throw Error(ErrorCode::kInvalid,
+                "{}: the file is compressed with {}; decompress it, or name it *.csv or *.jsonl if it holds "
+                "such text",
+                path.string(), kNames[static_cast<size_t>(compression)]);
+  }
   // The readers of these two formats describe a damaged file.
   if (!is_compressed && extension == ".npy") return kArray;
   if (!is_compressed && extension == ".parquet") return kParquet;

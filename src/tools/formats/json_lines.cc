@@ -8,7 +8,9 @@
 
 #include "base/error.h"
 #include "protocol/cluster_config.h"
+#include "tools/formats/column_errors.h"
 #include "tools/formats/field_text.h"
+#include "tools/formats/json_array.h"
 #include "tools/formats/line_reader.h"
 #include "tools/formats/small_decimal.h"
 
@@ -26,16 +28,16 @@ std::string_view GetText(json::value value) {
                                 : token.substr(0, token.find_first_of(kWhitespace));
 }
 
-// Parses one line at a time, and reuses its buffers.
+// Parses one object at a time, and reuses its buffers.
 class RowParser {
  public:
-  explicit RowParser(const TableOptions& options) : options_(options) {}
+  RowParser(std::string_view path, const TableOptions& options) : path_(path), options_(options) {}
 
   // The row is valid until the next call.
-  TableRow ParseLine(std::string_view line) {
-    padded_line_.assign(line).append(simdjson::SIMDJSON_PADDING, ' ');
+  TableRow ParseRow(std::string_view text) {
+    padded_text_.assign(text).append(simdjson::SIMDJSON_PADDING, ' ');
     try {
-      json::document document = parser_.iterate(padded_line_.data(), line.size(), padded_line_.size());
+      json::document document = parser_.iterate(padded_text_.data(), text.size(), padded_text_.size());
       const TableRow row = ParseObject(document.get_object());
       if (document.current_location().error() != simdjson::OUT_OF_BOUNDS) {
         throw Error(ErrorCode::kInvalid,
@@ -43,20 +45,22 @@ class RowParser {
       }
       return row;
     } catch (const simdjson::simdjson_error& error) {
-      throw Error(ErrorCode::kInvalid, "invalid JSON in {}; each line must be one JSON object ({})",
-                  QuoteText(line), error.what());
+      throw Error(ErrorCode::kInvalid,
+                  "invalid JSON in {}; each line must be one JSON object, or the file one array of them ({})",
+                  QuoteText(text), error.what());
     }
   }
 
  private:
   TableRow ParseObject(json::object object) {
-    row_ = {};
+    row_ = {.path = path_};
     has_id_ = has_vector_ = false;
     unread_fields_.clear();
-    nested_names_.clear();
+    nested_name_count_ = 0;
     ParseFields(object, /*parent=*/{}, /*depth=*/0);
-    if (!has_id_) ThrowMissingField(options_.id_column, "--id-column");
-    if (!has_vector_) ThrowMissingField(options_.vector_column, "--vector-column");
+    constexpr std::string_view kSubject = "the object has no field";
+    if (!has_id_) ThrowMissingColumn(kSubject, options_, ColumnRole::kId, unread_fields_);
+    if (!has_vector_) ThrowMissingColumn(kSubject, options_, ColumnRole::kVector, unread_fields_);
     row_.vector = vector_;
     row_.unread_columns = unread_fields_;
     return row_;
@@ -67,18 +71,18 @@ class RowParser {
     constexpr size_t kMaxDepth = 16;
     for (json::field field : object) {
       std::string_view name = field.unescaped_key();
-      if (depth > 0) name = nested_names_.emplace_back(fmt::format("{}.{}", parent, name));
+      if (depth > 0) name = JoinNames(parent, name);
       const auto match_name = [name](std::string_view column, bool& has_column) {
         if (column.empty() || name != column) return false;
         if (!std::exchange(has_column, true)) return true;
         throw Error(ErrorCode::kInvalid, "the field {} occurs twice", QuoteText(name));
       };
       if (match_name(options_.id_column, has_id_)) {
-        row_.id = ParseId(GetText(field.value()), options_.has_signed_ids);
+        row_.id = ParseId(GetScalarText(field.value(), ColumnRole::kId), options_.has_signed_ids);
       } else if (match_name(options_.vector_column, has_vector_)) {
         ParseVectorField(field.value());
       } else if (match_name(options_.expire_column, row_.has_expire_column)) {
-        row_.expire_time_ms = ParseExpireTime(GetText(field.value()));
+        row_.expire_time_ms = ParseExpireTime(GetScalarText(field.value(), ColumnRole::kExpireTime));
       } else if (depth < kMaxDepth && field.value().raw_json_token().starts_with('{')) {
         ParseFields(field.value().get_object(), name, depth + 1);
       } else {
@@ -87,10 +91,23 @@ class RowParser {
     }
   }
 
+  // The result is valid until the next row.
+  std::string_view JoinNames(std::string_view parent, std::string_view name) {
+    if (nested_name_count_ == nested_names_.size()) nested_names_.emplace_back();
+    return nested_names_[nested_name_count_++].assign(parent).append(1, '.').append(name);
+  }
+
+  std::string_view GetScalarText(json::value value, ColumnRole role) const {
+    if (!value.raw_json_token().starts_with('{')) return GetText(value);
+    std::vector<std::string_view> names;
+    for (json::field field : value.get_object()) names.push_back(field.unescaped_key());
+    ThrowNestedColumn(options_, role, names);
+  }
+
   void ParseVectorField(json::value value) {
     const std::string_view token = value.raw_json_token();
     if (token.starts_with('[')) return ParseValues(value.get_array());
-    if (token.starts_with('{')) return ParseSparkVector(value.get_object());
+    if (token.starts_with('{')) return ParseVectorObject(value.get_object());
     if (token.starts_with('"')) return ParseVector(value.get_string(), vector_);
     throw Error(ErrorCode::kInvalid, "{} is {}, but must be an array of numbers; fill or drop the row",
                 QuoteText(options_.vector_column), QuoteText(GetText(value)));
@@ -98,25 +115,26 @@ class RowParser {
 
   void ParseValues(json::array array) {
     vector_.clear();
-    const char* const line_end = padded_line_.data() + padded_line_.size();
+    const char* const text_end = padded_text_.data() + padded_text_.size();
     for (json::value element : array) {
       const std::string_view token = element.raw_json_token();
       // get_double of simdjson 3.0 returns a wrong value for a number below 1 with more than 19 digits.
       float value = 0;
-      if (token.empty() || ParseSmallDecimal({token.data(), line_end}, value) != token.size()) {
+      if (token.empty() || ParseSmallDecimal({token.data(), text_end}, value) != token.size()) {
         value = ParseVectorValue(token, vector_.size());
       }
       vector_.push_back(value);
     }
   }
 
-  // A dense vector has only `values`. A sparse one also has `size` and `indices`.
-  void ParseSparkVector(json::object object) {
+  // Spark's dense vector has only `values`. A sparse one also has `size` and `indices`.
+  void ParseVectorObject(json::object object) {
     std::optional<uint64_t> size;
     std::vector<uint64_t> indices;
+    std::vector<std::string_view> names;
     vector_.clear();
     for (json::field field : object) {
-      const std::string_view name = field.unescaped_key();
+      const std::string_view name = names.emplace_back(field.unescaped_key());
       if (field.value().is_null()) continue;
       if (name == "values") ParseValues(field.value().get_array());
       if (name == "size") size = field.value().get_uint64().value();
@@ -124,6 +142,7 @@ class RowParser {
         for (const uint64_t index : field.value().get_array()) indices.push_back(index);
       }
     }
+    if (std::ranges::count(names, "values") == 0) ThrowNestedColumn(options_, ColumnRole::kVector, names);
     if (!size && indices.empty()) return;
     if (!size || *size > kMaxDimension || indices.size() != vector_.size() ||
         std::ranges::adjacent_find(indices, std::greater_equal()) != indices.end() ||
@@ -136,29 +155,22 @@ class RowParser {
     for (size_t entry = 0; entry < values.size(); ++entry) vector_[indices[entry]] = values[entry];
   }
 
-  [[noreturn]] void ThrowMissingField(std::string_view name, std::string_view flag) const {
-    std::vector<std::string> names(unread_fields_.size());
-    std::ranges::transform(unread_fields_, names.begin(), QuoteText);
-    throw Error(ErrorCode::kInvalid, "the object has no field {}; {}", QuoteText(name),
-                names.empty()
-                    ? "fill or drop the row"
-                    : fmt::format("add it, or pass {} with one of {}", flag, fmt::join(names, ", ")));
-  }
-
+  std::string_view path_;
   const TableOptions& options_;
   json::parser parser_;
-  std::string padded_line_;
+  std::string padded_text_;
   TableRow row_;
   bool has_id_ = false;
   bool has_vector_ = false;
   std::vector<float> vector_;
   std::deque<std::string> nested_names_;
+  size_t nested_name_count_ = 0;
   std::vector<std::string_view> unread_fields_;
 };
 
 void VisitLines(const std::filesystem::path& path, const TableOptions& options, const LineBlock& block,
                 RowVisitor visit) {
-  RowParser parser(options);
+  RowParser parser(path.native(), options);
   for (std::string_view text = block.text; !text.empty();) {
     std::string_view line = text.substr(0, text.find('\n'));
     text.remove_prefix(std::min(line.size() + 1, text.size()));
@@ -166,9 +178,7 @@ void VisitLines(const std::filesystem::path& path, const TableOptions& options, 
     if (line.starts_with(kByteOrderMark)) line.remove_prefix(kByteOrderMark.size());
     if (line.find_first_not_of(kWhitespace) == std::string_view::npos) continue;
     try {
-      TableRow row = parser.ParseLine(line);
-      row.path = path.native();
-      visit(row);
+      visit(parser.ParseRow(line));
     } catch (const Error& error) {
       throw Error(ErrorCode::kInvalid, "{}: line {}: {}", path.string(), block.ComputeLineNumber(line.data()),
                   error.what());
@@ -176,12 +186,32 @@ void VisitLines(const std::filesystem::path& path, const TableOptions& options, 
   }
 }
 
-class JsonLinesReader : public TableReader {
+void VisitObjects(const std::filesystem::path& path, const TableOptions& options, const JsonObjects& block,
+                  RowVisitor visit) {
+  RowParser parser(path.native(), options);
+  for (size_t index = 0; index < block.objects.size(); ++index) {
+    try {
+      visit(parser.ParseRow(block.objects[index]));
+    } catch (const Error& error) {
+      throw Error(ErrorCode::kInvalid, "{}: row {}: {}", path.string(), block.first_row + index,
+                  error.what());
+    }
+  }
+}
+
+class JsonReader : public TableReader {
  public:
-  JsonLinesReader(const std::filesystem::path& path, TableOptions options, ChunkSize chunk_size)
-      : path_(path), options_(std::move(options)), chunk_size_(chunk_size), lines_(path) {}
+  JsonReader(const std::filesystem::path& path, TableOptions options, ChunkSize chunk_size)
+      : path_(path), options_(std::move(options)), chunk_size_(chunk_size), lines_(path) {
+    if (IsJsonArray(path)) array_.emplace(path);
+  }
 
   TableChunk ReadChunk() override {
+    if (array_) {
+      JsonObjects block = array_->ReadObjects(chunk_size_.text_bytes);
+      if (block.objects.empty()) return {};
+      return std::bind_front(VisitObjects, path_, options_, std::move(block));
+    }
     const LineBlock block = lines_.ReadBlock(chunk_size_.text_bytes);
     if (block.text.empty()) return {};
     return std::bind_front(VisitLines, path_, options_, block);
@@ -192,13 +222,14 @@ class JsonLinesReader : public TableReader {
   TableOptions options_;
   ChunkSize chunk_size_;
   LineReader lines_;
+  std::optional<JsonArrayReader> array_;
 };
 
 }  // namespace
 
 std::unique_ptr<TableReader> OpenJsonLines(const std::filesystem::path& path, const TableOptions& options,
                                            ChunkSize chunk_size) {
-  return std::make_unique<JsonLinesReader>(path, options, chunk_size);
+  return std::make_unique<JsonReader>(path, options, chunk_size);
 }
 
 }  // namespace snapknn::formats

@@ -53,6 +53,33 @@ TEST(JsonLinesTest, AcceptsByteOrderMarkCrlfAndBlankLinesAtAnyChunkSize) {
   }
 }
 
+TEST(JsonLinesTest, ReadsAnArrayOfObjectsAtAnyChunkSize) {
+  const std::string contents =
+      "\xef\xbb\xbf\n[\r\n"
+      R"({"id": 1, "a": {"b": "}\"\\"},)"
+      "\n"
+      R"("vector": [2]} , {"id": 3, "vector": [4]}] [] [{"id": 5, "vector": [6]}])";
+  for (size_t chunk_bytes = 0; chunk_bytes <= contents.size(); ++chunk_bytes) {
+    EXPECT_THAT(ReadRows(contents, chunk_bytes),
+                ElementsAre(FieldsAre(1, ElementsAre(2), std::nullopt, ElementsAre("a.b")),
+                            FieldsAre(3, ElementsAre(4), std::nullopt, IsEmpty()),
+                            FieldsAre(5, ElementsAre(6), std::nullopt, IsEmpty())));
+  }
+}
+
+TEST(JsonLinesTest, NamesTheRowOfAnInvalidArray) {
+  const std::vector<std::pair<std::string, std::string>> cases = {
+      {"", "invalid JSON array: the file ends within the array"},
+      {R"(, {"id": 1)", "invalid JSON array: the file ends within the array"},
+      {R"( {"id": 1}])", R"(invalid JSON array: expected one of ",]")"},
+      {", [1]]", R"(invalid JSON array: expected one of "{]")"},
+      {R"(, {"id": 1}])", R"(the object has no field "vector")"}};
+  for (const auto& [text, message] : cases) {
+    EXPECT_THAT([&] { ReadRows(R"([{"id": 0, "vector": [1]})" + text); },
+                ThrowsMessage<Error>(HasSubstr("a.jsonl: row 1: " + message)));
+  }
+}
+
 TEST(JsonLinesTest, AcceptsAnExpireTimeFromAFloatingPointColumn) {
   EXPECT_EQ(ReadRows(R"({"id": 0, "vector": [], "expire_time_ms": 1900000000000.0})")[0].expire_time_ms,
             1'900'000'000'000);
@@ -119,6 +146,12 @@ TEST(JsonLinesTest, NamesTheLineAndTheProblem) {
       {R"({"id": 1, "vector": [1)", "invalid JSON"},
       {R"({"id": 1, "vector": [1 2]})", "invalid JSON"},
       {R"({"id": 1, "vector": [1], "a": {"id": 2, "vector": [1]})", "invalid JSON"},
+      {R"({"vector": {"image": [1]}})",
+       R"("vector" is an object; pass --vector-column with one of "vector.image")"},
+      {R"({"id": {"0": 7, "1": 8}})",
+       R"("id" is an object whose keys are numbers; write one object per row)"},
+      {R"({"id": 1, "v0": 1, "v1": 2, "v2": 3})",
+       R"(the object has no field "vector"; "v0" to "v2" look like one column per component)"},
       {"[1]", R"(invalid JSON in "[1]"; each line must be one JSON object)"}};
   for (const auto& [line, message] : cases) {
     EXPECT_THAT([&] { ReadRows("{\"id\": 0, \"vector\": []}\n\n" + line); },

@@ -70,20 +70,35 @@ uint64_t LineBlock::ComputeLineNumber(const char* line_start) const {
   return line_number;
 }
 
+bool TextBuffer::AppendBlock(const LineBlock& block) {
+  if (block.text.empty()) return false;
+  if (text.empty()) {
+    *this = {block.owner, block.text};
+  } else {
+    const auto joined_text = std::make_shared<std::string>(text);
+    *this = {joined_text, joined_text->append(block.text)};
+  }
+  return true;
+}
+
 LineReader::LineReader(const std::filesystem::path& path)
     : file_(std::make_shared<MappedFile>(path)),
       unread_text_(file_->GetBytes()),
       decompressor_(CreateDecompressor(*file_)) {}
 
 LineBlock LineReader::ReadBlock(size_t min_size) {
-  if (decompressor_) return DecompressBlock(min_size);
-  const size_t last_index = std::min(unread_text_.find('\n', min_size), unread_text_.size());
-  const std::string_view text = unread_text_.substr(0, last_index + 1);
+  if (decompressor_) return DecompressBlock(min_size, /*ends_with_line=*/true);
+  return ReadBytes(std::min(unread_text_.find('\n', min_size), unread_text_.size()) + 1);
+}
+
+LineBlock LineReader::ReadBytes(size_t size) {
+  if (decompressor_) return DecompressBlock(size, /*ends_with_line=*/false);
+  const std::string_view text = unread_text_.substr(0, size);
   unread_text_.remove_prefix(text.size());
   return {.owner = file_, .text = text, .origin = file_->GetBytes().data()};
 }
 
-LineBlock LineReader::DecompressBlock(size_t min_size) {
+LineBlock LineReader::DecompressBlock(size_t min_size, bool ends_with_line) {
   const auto text = std::make_shared<std::string>();
   text->reserve(min_size + kBufferBytes);
   try {
@@ -93,7 +108,7 @@ LineBlock LineReader::DecompressBlock(size_t min_size) {
       text->resize(std::min<size_t>(old_size + kBufferBytes, min_size));
       text->resize(old_size + decompressor_->read(text->data() + old_size, text->size() - old_size).gcount());
     }
-    for (char character = 0; character != '\n' && decompressor_->get(character);) {
+    for (char character = 0; ends_with_line && character != '\n' && decompressor_->get(character);) {
       text->push_back(character);
       if (text->size() > min_size + kMaxLineBytes) {
         throw Error(ErrorCode::kInvalid, "{}: a line is longer than {} MiB; each row must be on its own line",

@@ -24,6 +24,15 @@ struct LineBlock {
   uint64_t origin_line_number = 1;
 };
 
+// Text that a parser has not consumed yet, since a row may continue in the next block.
+struct TextBuffer {
+  // Returns false if `block` is empty. It copies the block only if `text` is not empty.
+  bool AppendBlock(const LineBlock& block);
+
+  std::shared_ptr<const void> owner;  // It keeps `text` valid.
+  std::string_view text;
+};
+
 // The methods throw Error(kInvalid), naming the file, if it is unreadable, damaged or truncated.
 class LineReader {
  public:
@@ -31,9 +40,11 @@ class LineReader {
 
   // The block ends with the first newline at or after byte `min_size`. It is empty at the end of the file.
   LineBlock ReadBlock(size_t min_size);
+  // The block may end within a line. It has `size` bytes, except at the end of the file.
+  LineBlock ReadBytes(size_t size);
 
  private:
-  LineBlock DecompressBlock(size_t min_size);
+  LineBlock DecompressBlock(size_t min_size, bool ends_with_line);
 
   std::shared_ptr<const MappedFile> file_;
   std::string_view unread_text_;

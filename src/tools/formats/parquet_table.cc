@@ -4,6 +4,7 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "tools/formats/column_errors.h"
 #include "tools/formats/python_process.h"
 #include "tools/formats/row_decoder.h"
 
@@ -30,9 +31,12 @@ enum BufferIndex : uint8_t {
 };
 using TableFrame = std::array<std::string, kBufferCount>;
 
+// read_parquet.py describes these values.
+enum class FrameKind : uint8_t { kFloatVectors, kTextVectors, kMissingId, kMissingVector, kNamedVectors };
+
 struct FrameHeader {
   uint64_t first_row;
-  uint64_t has_text_vectors;
+  FrameKind kind;
 };
 
 // Iterates over concatenated values, whose sizes in bytes are a separate array of int32.
@@ -63,6 +67,17 @@ void VisitFrame(const std::shared_ptr<const TableFrame>& frame_owner, const Tabl
   std::vector<std::string_view> unread_columns;
   for (ValueCursor names(frame[kNameSizes], frame[kNames]); names.HasValue();)
     unread_columns.push_back(names.TakeValue());
+  try {
+    if (header.kind == FrameKind::kNamedVectors)
+      ThrowNestedColumn(options, ColumnRole::kVector, unread_columns);
+    if (header.kind == FrameKind::kMissingId || header.kind == FrameKind::kMissingVector) {
+      ThrowMissingColumn("the Parquet file has no column", options,
+                         header.kind == FrameKind::kMissingId ? ColumnRole::kId : ColumnRole::kVector,
+                         unread_columns);
+    }
+  } catch (const Error& error) {
+    throw Error(ErrorCode::kInvalid, "{}: {}", frame[kPath], error.what());
+  }
   ValueCursor ids(frame[kIdSizes], frame[kIds]);
   ValueCursor times(frame[kTimeSizes], frame[kTimes]);
   ValueCursor vectors(frame[kVectorSizes], frame[kVectors]);
@@ -71,8 +86,9 @@ void VisitFrame(const std::shared_ptr<const TableFrame>& frame_owner, const Tabl
       options,
       {.path = frame[kPath], .has_expire_column = times.HasValue(), .unread_columns = unread_columns}, "row");
   for (uint64_t row_index = header.first_row; ids.HasValue(); ++row_index) {
-    decoder.VisitRow({ids.TakeValue(), times.TakeValue(), vectors.TakeValue(), header.has_text_vectors != 0},
-                     row_index, visit);
+    decoder.VisitRow(
+        {ids.TakeValue(), times.TakeValue(), vectors.TakeValue(), header.kind == FrameKind::kTextVectors},
+        row_index, visit);
   }
 }
 

@@ -4,7 +4,7 @@ The arguments are ID_COLUMN VECTOR_COLUMN EXPIRE_COLUMN CHUNK_ROW_COUNT. Standar
 followed by NUL. A failure is one line on standard error.
 
 Standard output is a sequence of frames. A frame is the sizes of ten buffers as uint64, and then the
-buffers: the path; the index of the first row and whether the vectors are text, as uint64; and two buffers
+buffers: the path; the index of the first row and the FrameKind, as uint64; and two buffers
 each for the names of the unread columns, the IDs, the expire times and the vectors. The first of such a
 pair has each value's size in bytes as int32, and the second has the concatenated values. A null has size 0.
 IDs and times are always text, so that they are parsed by the same code as those of every other format.
@@ -14,6 +14,7 @@ import collections
 import concurrent.futures
 import contextlib
 import dataclasses
+import enum
 import itertools
 import os
 import queue
@@ -32,6 +33,16 @@ PANDAS_INDEX_COLUMN = "__index_level_0__"
 Frame = list[bytes | pa.Buffer]
 # A section is the path of a file, and the lazily decoded frames of one row group.
 Section = tuple[str, Iterator[Frame]]
+
+
+class FrameKind(enum.IntEnum):
+    """The last three kinds have no rows. They carry the names that the error message offers instead."""
+
+    FLOAT_VECTORS = 0
+    TEXT_VECTORS = 1
+    MISSING_ID = 2
+    MISSING_VECTOR = 3
+    NAMED_VECTORS = 4
 
 
 @dataclasses.dataclass(frozen=True)
@@ -65,14 +76,6 @@ def select_columns(requested: Columns, names: list[str], index_name: str | None)
         columns = Columns(
             index_name, requested.vector, expire_time, is_id_inferred=index_name != requested.id
         )
-    for name, flag in ((columns.id, "--id-column"), (columns.vector, "--vector-column")):
-        if name not in names:
-            found = ", ".join(f'"{other[:60]}"' for other in names[:30]) + (
-                ", ..." if len(names) > 30 else ""
-            )
-            raise ValueError(
-                f'the Parquet file has no column "{name}"; add it, or pass {flag} with one of {found}'
-            )
     for name in columns.list_read_names():
         if names.count(name) > 1:
             raise ValueError(f'the Parquet file has the column "{name}" twice; rename one of them')
@@ -81,16 +84,29 @@ def select_columns(requested: Columns, names: list[str], index_name: str | None)
     )
 
 
-def list_column_paths(
+def list_leaf_columns(
     fields: Iterable[pa.Field], read_names: set[str], parent: tuple[str, ...] = ()
-) -> Iterator[tuple[str, ...]]:
+) -> Iterator[tuple[tuple[str, ...], pa.DataType]]:
     """Replaces each struct with its fields, unless the lower-case `read_names` select it as a whole."""
     for field in fields:
         path = (*parent, field.name)
         if pa.types.is_struct(field.type) and ".".join(path).lower() not in read_names:
-            yield from list_column_paths(field.type, read_names, path)
+            yield from list_leaf_columns(field.type, read_names, path)
         else:
-            yield path
+            yield path, field.type
+
+
+def expand_map(
+    name: str, expire_column: str | None, columns: Columns, arrays: dict[str, pa.Array]
+) -> Columns:
+    """Treats the keys of the map `name` as nested columns. Adds `expire_column` to `arrays` if it is one."""
+    array = arrays[name]
+    keys = {f"{name}.{key}": key for key in pc.unique(array.keys).to_pylist() if isinstance(key, str)}
+    if expire_column is not None and expire_column in keys:
+        arrays[expire_column] = pc.map_lookup(array, keys.pop(expire_column), "last")
+        columns = dataclasses.replace(columns, expire_time=expire_column)
+    unread = [other for other in columns.unread if other != name or not keys]
+    return dataclasses.replace(columns, unread=(*unread, *keys))
 
 
 def get_column(batch: pa.RecordBatch, path: tuple[str, ...]) -> pa.Array:
@@ -102,11 +118,15 @@ def is_text(data_type: pa.DataType) -> bool:
 
 
 def get_plain_array(array: pa.Array) -> pa.Array:
-    """Removes the dictionary encoding of a categorical column, and the extension type of a tensor column."""
+    """Removes a dictionary encoding, the extension type of a tensor or of JSON, and BigQuery's list struct."""
     if pa.types.is_dictionary(array.type):
         return array.dictionary_decode()
-    if isinstance(array, pa.ExtensionArray) and pa.types.is_nested(array.storage.type):
+    if isinstance(array, pa.ExtensionArray) and (
+        pa.types.is_nested(array.storage.type) or is_text(array.storage.type)
+    ):
         return array.storage
+    if pa.types.is_struct(array.type) and [field.name for field in array.type] == ["list"]:
+        return array.flatten()[0]
     return array
 
 
@@ -145,8 +165,11 @@ def encode_ids(array: pa.Array, name: str) -> Frame:
 def encode_times(array: pa.Array, name: str) -> Frame:
     if pa.types.is_timestamp(array.type):
         # Arrow stores a zoned timestamp in UTC, so formatting it needs no time zone database.
-        text = array.cast(pa.timestamp("ms"), safe=False).cast(pa.string())
-        return encode_text(pc.binary_join_element_wise(text, "Z" if array.type.tz else "", ""))
+        # DuckDB writes its infinite timestamp as the largest int64.
+        is_infinite = pc.equal(array.cast(pa.int64()), 2**63 - 1)
+        text = pc.if_else(is_infinite, None, array).cast(pa.timestamp("ms"), safe=False).cast(pa.string())
+        text = pc.binary_join_element_wise(text, "Z" if array.type.tz else "", "")
+        return encode_text(pc.if_else(is_infinite, "infinity", text))
     is_number = (
         pa.types.is_integer(array.type) or pa.types.is_float64(array.type) or pa.types.is_decimal(array.type)
     )
@@ -156,6 +179,11 @@ def encode_times(array: pa.Array, name: str) -> Frame:
             "write expire times as timestamps with a time zone, or as int64 Unix milliseconds"
         )
     return encode_text(array)
+
+
+def is_spark_vector(data_type: pa.DataType) -> bool:
+    names = {field.name for field in data_type} if pa.types.is_struct(data_type) else set()
+    return names == {"type", "size", "indices", "values"}
 
 
 def convert_spark_vectors(array: pa.StructArray, name: str, first_row: int) -> pa.Array:
@@ -182,14 +210,12 @@ def convert_spark_vectors(array: pa.StructArray, name: str, first_row: int) -> p
 def encode_vectors(array: pa.Array, name: str, first_row: int) -> Frame:
     if is_text(array.type):
         return encode_text(array)
-    if pa.types.is_struct(array.type) and {field.name for field in array.type} == {
-        "type",
-        "size",
-        "indices",
-        "values",
-    }:
+    if is_spark_vector(array.type):
         array = convert_spark_vectors(array, name, first_row)
     value_type = getattr(array.type, "value_type", pa.binary())
+    has_element_structs = pa.types.is_struct(value_type) and value_type.num_fields == 1
+    if has_element_structs:  # BigQuery wraps each value in a struct whose field is named "element" or "item".
+        value_type = value_type[0].type
     if not any(
         is_type(value_type)
         for is_type in (pa.types.is_floating, pa.types.is_integer, pa.types.is_decimal, pa.types.is_null)
@@ -198,7 +224,7 @@ def encode_vectors(array: pa.Array, name: str, first_row: int) -> Frame:
             f'column "{name}" has type {array.type}; '
             "write vectors as lists of numbers, or pass another --vector-column"
         )
-    values = array.flatten()
+    values = array.flatten().flatten()[0] if has_element_structs else array.flatten()
     if pa.types.is_decimal(value_type):
         values = values.cast(pa.string()).cast(pa.float64())  # The direct cast is not correctly rounded.
     values = values.cast(pa.float32(), safe=False)
@@ -209,9 +235,23 @@ def encode_vectors(array: pa.Array, name: str, first_row: int) -> Frame:
     ]
 
 
+def encode_frame_start(path: str, first_row: int, kind: FrameKind, names: Iterable[str]) -> Frame:
+    return [
+        os.fsencode(path),
+        struct.pack("<QQ", first_row, kind),
+        *encode_text(pa.array(names, pa.string())),
+    ]
+
+
+def encode_error_frame(path: str, kind: FrameKind, names: Iterable[str]) -> Frame:
+    return [*encode_frame_start(path, 0, kind, names), *[b""] * 6]
+
+
 def encode_frame(path: str, first_row: int, columns: Columns, arrays: dict[str, pa.Array]) -> Frame:
     arrays = {name: get_plain_array(array) for name, array in arrays.items()}
     ids, vectors = arrays[columns.id], arrays[columns.vector]
+    if pa.types.is_struct(vectors.type) and not is_spark_vector(vectors.type):
+        return encode_error_frame(path, FrameKind.NAMED_VECTORS, [field.name for field in vectors.type])
     encoded_ids = encode_ids(ids, columns.id)
     if columns.is_id_inferred and columns.id == PANDAS_INDEX_COLUMN and first_row == 0:
         first_ids = ids[:1000].cast(pa.string()).to_pylist()
@@ -220,10 +260,9 @@ def encode_frame(path: str, first_row: int, columns: Columns, arrays: dict[str, 
                 "no column has the IDs, and the pandas index only numbers the rows; "
                 f"add a column \"id\", or pass --id-column '{columns.id}' to use the index"
             )
+    kind = FrameKind.TEXT_VECTORS if is_text(vectors.type) else FrameKind.FLOAT_VECTORS
     return [
-        os.fsencode(path),
-        struct.pack("<QQ", first_row, is_text(vectors.type)),
-        *encode_text(pa.array(columns.unread, pa.string())),
+        *encode_frame_start(path, first_row, kind, columns.unread),
         *encoded_ids,
         *(
             encode_times(arrays[columns.expire_time], columns.expire_time)
@@ -250,9 +289,15 @@ def split_parquet_file(path: str, requested: Columns, chunk_row_count: int) -> I
 
     file = open_file()
     read_names = {name.lower() for name in requested.list_read_names()}
-    column_paths = list(list_column_paths(file.schema_arrow, read_names))
+    leaves = list(list_leaf_columns(file.schema_arrow, read_names))
+    column_paths = [column_path for column_path, _ in leaves]
     metadata, names = file.metadata, [".".join(column_path) for column_path in column_paths]
-    int96_names = {column.path for column in file.schema if column.physical_type == "INT96"}
+    map_names = [".".join(column_path) for column_path, data_type in leaves if pa.types.is_map(data_type)]
+    # Spark writes INT96 in UTC. Older versions of pyarrow read JSON as binary.
+    casts = {
+        column.path: pa.timestamp("ms", "UTC") for column in file.schema if column.physical_type == "INT96"
+    }
+    casts |= {column.path: pa.string() for column in file.schema if column.logical_type.type == "JSON"}
     # pandas stores an index as a column, except that it describes a RangeIndex in the metadata.
     index_levels = (file.schema_arrow.pandas_metadata or {}).get("index_columns", [])
     index_name = index_levels[0] if len(index_levels) == 1 else None
@@ -265,19 +310,29 @@ def split_parquet_file(path: str, requested: Columns, chunk_row_count: int) -> I
             index_name = index_range = None
     range_names = [index_name] if index_name and index_range is not None else []
     columns = select_columns(requested, names + range_names, index_name)
+    for name, kind in ((columns.id, FrameKind.MISSING_ID), (columns.vector, FrameKind.MISSING_VECTOR)):
+        if name not in names + range_names:
+            yield path, iter([encode_error_frame(path, kind, names + range_names)])
+            return
     columns = dataclasses.replace(columns, unread=tuple(name for name in columns.unread if name in names))
 
     def decode_row_group(group_index: int, first_row: int) -> Iterator[Frame]:
         stored_names = [name for name in columns.list_read_names() if name in names]
+        # The keys of a map are not in the schema, and one of them may hold the expire times.
+        searched_names = [] if columns.expire_time else map_names
+        stored_names += searched_names
         for batch in open_file(metadata).iter_batches(
             chunk_row_count, [group_index], stored_names, use_threads=False
         ):
             arrays = {name: get_column(batch, column_paths[names.index(name)]) for name in stored_names}
             if columns.id not in names and index_range is not None:
                 arrays[columns.id] = pa.array(index_range[first_row : first_row + len(batch)], pa.int64())
-            for name in int96_names & arrays.keys():
-                arrays[name] = arrays[name].cast(pa.timestamp("ms", "UTC"))  # Spark writes INT96 in UTC.
-            yield encode_frame(path, first_row, columns, arrays)
+            for name in casts.keys() & arrays.keys():
+                arrays[name] = get_plain_array(arrays[name]).cast(casts[name])
+            batch_columns = columns
+            for name in searched_names:
+                batch_columns = expand_map(name, requested.expire_time, batch_columns, arrays)
+            yield encode_frame(path, first_row, batch_columns, arrays)
             first_row += len(batch)
 
     first_row = 0

@@ -29,10 +29,11 @@ void RowDecoder::VisitRow(const RowFields& fields, uint64_t number, RowVisitor v
     column = &options_.expire_column;
     if (row_.has_expire_column) row_.expire_time_ms = ParseExpireTime(fields.expire_time);
     column = &options_.vector_column;
-    if (fields.vector.empty())
+    fields.is_vector_text ? ParseVector(fields.vector, values_) : CopyFiniteValues(fields.vector, values_);
+    if (values_.empty()) {
       throw Error(ErrorCode::kInvalid, "the vector of ID {} is null or empty; fill or drop the row",
                   fields.id);
-    fields.is_vector_text ? ParseVector(fields.vector, values_) : CopyFiniteValues(fields.vector, values_);
+    }
     row_.vector = values_;
     column = nullptr;
     visit(row_);

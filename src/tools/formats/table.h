@@ -24,6 +24,7 @@ struct TableOptions {
   std::string id_column = "id";
   std::string vector_column = "vector";
   std::string expire_column = "expire_time_ms";  // If it is empty, no expire times are read.
+  std::string flag_prefix = "--";                // Errors put it before "id-column" and "vector-column".
   bool has_signed_ids = false;
   bool has_header = true;             // Without one, the names of CSV columns are their positions from 1.
   std::optional<CsvQuoting> quoting;  // If it is unset, kRfc4180 is assumed and ambiguous rows are refused.

@@ -71,6 +71,8 @@ ImportPlan CheckInput(const ImportOptions& options, const pb::ClusterStatus& clu
                    : "");
   }
   for (const std::string& name : plan.empty_sources) fmt::print(stderr, "warning: {} has no rows\n", name);
+  for (const std::filesystem::path& path : plan.skipped_files)
+    fmt::print(stderr, "warning: {} is skipped, because it is no table of rows\n", path.string());
   return plan;
 }
 

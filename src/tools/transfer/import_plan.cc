@@ -40,6 +40,16 @@ uint64_t HashRows(RowKind kind, const RowBatch& rows) {
   return hash;
 }
 
+formats::TableOptions SelectTableOptions(const ImportInput& input, RowKind kind, const InputFiles& files) {
+  formats::TableOptions table = input.table;
+  table.id_column = files.id_column.value_or(table.id_column);
+  table.vector_column = files.vector_column.value_or(table.vector_column);
+  if (input.ignored_columns.contains(table.expire_column)) table.expire_column.clear();
+  if (!input.items.vectors.empty() && !input.users.vectors.empty())
+    table.flag_prefix = fmt::format("--{}-", GetKindName(kind));
+  return table;
+}
+
 // Reads every chunk of a plan's sources, and appends a batch for each to the plan.
 class SourceValidator {
  public:
@@ -183,15 +193,16 @@ ImportPlan PlanImport(const ImportInput& input, size_t batch_bytes, size_t cache
                             .expire_column = input.table.expire_column,
                             .ignored_columns = input.ignored_columns},
                   .batch_bytes = batch_bytes};
-  formats::TableOptions table = input.table;
-  if (input.ignored_columns.contains(table.expire_column)) table.expire_column.clear();
   const formats::ChunkSize chunk_size{
       .row_count = std::max<size_t>(batch_bytes / ComputeRowBytes(cluster.dimension()), 1),
       .text_bytes = std::clamp<size_t>(kTextBytesPerByte * batch_bytes, 1, kMaxTextBytes)};
-  plan.sources = ListRowSources(RowKind::kItem, input.items, table, chunk_size);
+  const auto list_sources = [&](RowKind kind, const InputFiles& files) {
+    return ListRowSources(kind, files, SelectTableOptions(input, kind, files), chunk_size,
+                          plan.skipped_files);
+  };
+  plan.sources = list_sources(RowKind::kItem, input.items);
   const size_t item_source_count = plan.sources.size();
-  std::ranges::move(ListRowSources(RowKind::kUser, input.users, table, chunk_size),
-                    std::back_inserter(plan.sources));
+  std::ranges::move(list_sources(RowKind::kUser, input.users), std::back_inserter(plan.sources));
 
   // Without a schedule, the cluster may be a replay, whose clock is its cutoff time.
   const int64_t now_ms =

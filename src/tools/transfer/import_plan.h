@@ -48,6 +48,7 @@ struct ImportPlan {
   std::map<std::string, bool> has_expire_column_by_path;  // It has an entry for each file with items.
   NameSet unread_columns;
   std::vector<std::string> empty_sources;
+  PathList skipped_files;  // They describe a data set, and have no rows.
 };
 
 // Of several rows with one ID, the last one is kept, in the order of the files and then of the rows. Needs 8

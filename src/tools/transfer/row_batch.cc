@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "protocol/time_limits.h"
+#include "tools/formats/column_errors.h"
 #include "tools/formats/field_text.h"
 
 namespace snapknn::transfer {
@@ -36,8 +37,11 @@ class RowChecker {
 
   void CheckVector(std::span<const float> vector) const {
     if (vector.size() != rules_.space.dimension) {
-      throw Error(ErrorCode::kInvalid, "the vector has dimension {}, but the cluster has dimension {}",
-                  vector.size(), rules_.space.dimension);
+      throw Error(ErrorCode::kInvalid, "the vector has dimension {}, but the cluster has dimension {}{}",
+                  vector.size(), rules_.space.dimension,
+                  vector.size() == 1 && !source_.is_array
+                      ? fmt::format("; if there is one column per component, {}", formats::kComponentRemedy)
+                      : "");
     }
     if (rules_.space.metric == Metric::kCosine &&
         std::ranges::all_of(vector, [](float value) { return value == 0; })) {

@@ -1,6 +1,7 @@
 #include "tools/transfer/row_source.h"
 
 #include <algorithm>
+#include <regex>
 
 #include "base/error.h"
 #include "tools/formats/array_table.h"
@@ -22,11 +23,44 @@ std::set<std::string> ListPartitionColumns(const std::filesystem::path& path) {
   return columns;
 }
 
+// A file with such a name is still read if it starts with a valid row.
+bool IsDescriptionFile(const std::filesystem::path& path, const formats::TableOptions& options) {
+  static const std::regex kPattern(
+      R"((readme|licen[cs]e|notice)([.]txt)?|.*[.](md|rst|ya?ml|metadata)|.*manifest([.](json|csv|txt))?|)"
+      R"((dataset_(infos?|dict)|metadata|schema|state)[.]json)",
+      std::regex::icase);
+  if (!std::regex_match(path.filename().native(), kPattern) || !is_regular_file(path)) return false;
+  bool has_row = false;
+  try {
+    const FileFormat format = formats::DetectFormat(path);
+    if (format == FileFormat::kArray || format == FileFormat::kParquet) return false;
+    const auto open_table = format == FileFormat::kCsv ? formats::OpenCsvTable : formats::OpenJsonLines;
+    if (const formats::TableChunk chunk = open_table(path, options, {.text_bytes = 4096})->ReadChunk())
+      chunk([&](const formats::TableRow&) { has_row = true; });
+  } catch (const Error&) {
+    return !has_row;
+  }
+  return !has_row;
+}
+
+PathList ListDataFiles(const PathList& arguments, const formats::TableOptions& options,
+                       PathList& skipped_files) {
+  const PathList paths = ExpandDirectories(arguments);
+  PathList data_files;
+  PathList description_files;
+  for (const auto& path : paths)
+    (IsDescriptionFile(path, options) ? description_files : data_files).push_back(path);
+  if (data_files.empty()) return paths;  // Their readers say why these files have no rows.
+  std::ranges::move(description_files, std::back_inserter(skipped_files));
+  return data_files;
+}
+
 }  // namespace
 
 std::vector<RowSource> ListRowSources(RowKind kind, const InputFiles& files,
-                                      const formats::TableOptions& options, formats::ChunkSize chunk_size) {
-  const PathList paths = ExpandDirectories(files.vectors);
+                                      const formats::TableOptions& options, formats::ChunkSize chunk_size,
+                                      PathList& skipped_files) {
+  const PathList paths = ListDataFiles(files.vectors, options, skipped_files);
   std::vector<FileFormat> file_formats(paths.size());
   std::ranges::transform(paths, file_formats.begin(), formats::DetectFormat);
 
@@ -37,7 +71,7 @@ std::vector<RowSource> ListRowSources(RowKind kind, const InputFiles& files,
       throw Error(ErrorCode::kInvalid, "{} does not apply to {}: a table has its own columns", flag,
                   paths[table - file_formats.begin()].string());
     }
-    const PathList companions = ExpandDirectories(arguments);
+    const PathList companions = ListDataFiles(arguments, options, skipped_files);
     if (companions.size() != paths.size()) {
       throw Error(ErrorCode::kInvalid, "{} names {} files, but --{}s names {}", flag, companions.size(),
                   GetKindName(kind), paths.size());

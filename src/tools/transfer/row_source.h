@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <string_view>
@@ -23,6 +24,9 @@ struct InputFiles {
   PathList vectors;
   PathList ids;
   PathList expire_times;
+  // These replace the columns of TableOptions for this kind of row.
+  std::optional<std::string> id_column;
+  std::optional<std::string> vector_column;
 };
 
 // One input file, or consecutive files that share a reader.
@@ -38,8 +42,10 @@ struct RowSource {
 };
 
 // Returns the sources in the order of their rows. Throws Error(kInvalid) if a file has an unknown format, or
-// the lists of `files` do not match each other.
+// the lists of `files` do not match each other. Appends the files that only describe a data set, such as
+// README.md, to `skipped_files`.
 std::vector<RowSource> ListRowSources(RowKind kind, const InputFiles& files,
-                                      const formats::TableOptions& options, formats::ChunkSize chunk_size);
+                                      const formats::TableOptions& options, formats::ChunkSize chunk_size,
+                                      PathList& skipped_files);
 
 }  // namespace snapknn::transfer
