@@ -137,8 +137,6 @@ INPUT_WRITERS = {
 # Each statement decodes the file `path` with the library that the import uses, and checks no row.
 DECODERS = {
     ".parquet": "import pyarrow.parquet as p; sum(map(len, p.ParquetFile(path).iter_batches(16_384)))",
-    ".csv": "import pyarrow.csv as c; "
-    "sum(map(len, c.open_csv(path, None, c.ParseOptions(newlines_in_values=True))))",
     ".zst": "import pyarrow; file = pyarrow.input_stream(path); all(iter(lambda: file.read(1 << 20), b''))",
     ".gz": "import gzip; file = gzip.open(path); all(iter(lambda: file.read(1 << 20), b''))",
 }

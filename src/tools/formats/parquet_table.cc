@@ -11,7 +11,13 @@
 namespace snapknn::formats {
 namespace {
 
+constexpr std::string_view kModule =
+#include "encode_columns.py.inc"
+    ;
+
+// The script's first line defines the module that it imports, whose source is the last argument.
 constexpr std::string_view kScript =
+    "exec(sys.argv.pop(), vars(sys.modules.setdefault('encode_columns', type(sys)('encode_columns'))))\n"
 #include "read_parquet.py.inc"
     ;
 
@@ -99,7 +105,7 @@ class ParquetTableReader : public TableReader {
       : options_(options),
         process_("reading the Parquet file " + paths.front().string(), kScript,
                  {options.id_column, options.vector_column, options.expire_column,
-                  std::to_string(chunk_size.row_count)}) {
+                  std::to_string(chunk_size.row_count), std::string(kModule)}) {
     // A directory can have more paths than a command line may hold. Each path is sent with its final NUL.
     for (const std::filesystem::path& path : paths)
       process_.WriteInput({path.c_str(), path.native().size() + 1});
