@@ -34,7 +34,31 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} does not answer lookups."
+          summary: "{{ $labels.instance }} is not ready. Its /readyz names the cause."
+      - alert: SnapknnDefaultLookupsFail
+        expr: snapknn_default_lookups_ready == 0 and snapknn_ready == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} answers only MINSNAPSHOT lookups. It reaches no coordinator."
+      - alert: SnapknnMetadataMemberDown
+        expr: max by (job, member) (snapknn_metadata_member_live) == 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: The metadata member {{ $labels.member }} is in no quorum. Start it before you stop another one.
+      - alert: SnapknnProblemPersists
+        expr: max by (job) (snapknn_problems) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "`snapknn status` lists {{ $value }} problems, such as a full cluster or a blocked reclamation."
+      - alert: SnapknnVersionsDiffer
+        expr: count by (job) (count by (job, version) (snapknn_version_info)) > 1
+        for: 1d
+        labels: {severity: ticket}
+        annotations:
+          summary: The nodes run {{ $value }} releases. Finish the rolling restart.
       - alert: SnapknnErrorsHigh
         expr: sum by (job, code) (rate(snapknn_errors_total{code=~"TRYAGAIN|UNKNOWN"}[5m])) > 1
         for: 10m

@@ -3,7 +3,6 @@ add_module(cli snapknn_benchmarking snapknn_verify snapknn_launcher snapknn_meta
            tomlplusplus::tomlplusplus)
 
 add_executable(snapknn main.cc)
-target_compile_definitions(snapknn PRIVATE SNAPKNN_VERSION="${PROJECT_VERSION}")
 target_link_libraries(snapknn PRIVATE snapknn_cli)
 if(NOT SNAPKNN_SANITIZERS)
   target_link_libraries(snapknn PRIVATE jemalloc)

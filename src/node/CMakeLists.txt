@@ -1,2 +1,3 @@
 add_module(node snapknn_coordinator)
+target_compile_definitions(snapknn_node PUBLIC SNAPKNN_VERSION="${PROJECT_VERSION}")
 target_link_libraries(node_test PRIVATE snapknn_simulation)

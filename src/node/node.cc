@@ -3,6 +3,8 @@
 #include "engine/shard_compactor.h"
 #include "node/election.h"
 #include "node/lookup_service.h"
+#include "node/metadata_monitor.h"
+#include "node/readiness_checker.h"
 #include "node/search_executor.h"
 #include "node/searchable_cluster.h"
 #include "node/write_batcher.h"
@@ -35,6 +37,8 @@ class ClusterNode : public Node {
                                        std::bind_front(&SearchExecutor::SearchItems, &search_executor_));
     link_.SetUsageReporter([this](pb::NodeStatus& usage) {
       usage.mutable_lookup_counts()->Assign(lookup_histogram_.counts.begin(), lookup_histogram_.counts.end());
+      usage.set_version(SNAPKNN_VERSION);
+      usage.set_spilled_bytes(row_cache_.GetSpilledBytes());
     });
     SpawnTask(runtime_, [this]() -> Task<> {
       co_await revision_file_.LoadRevision();
@@ -50,7 +54,7 @@ class ClusterNode : public Node {
     const uint64_t stored_id = revision_file_.GetRevision().cluster_id();
     return stored_id != 0 ? stored_id : engine_.GetPublication().revision().cluster_id();
   }
-  bool IsReady() const override { return link_.HasLease() && engine_.IsConfigured(); }
+  Task<Readiness> GetReadiness() override { return readiness_.GetReadiness(); }
 
   void StartWrite(pb::WriteRequest request, Callback<uint64_t> callback, uint64_t connection_id) override {
     writes_.StartWrite(std::move(request), std::move(callback), connection_id);
@@ -115,7 +119,9 @@ class ClusterNode : public Node {
   }
 
   Task<pb::ClusterStatus> GetStatus() override {
-    co_return co_await CallCoordinator<pb::ClusterStatus>(rpc::Method::kGetStatus, pb::Empty());
+    auto status = co_await CallCoordinator<pb::ClusterStatus>(rpc::Method::kGetStatus, pb::Empty());
+    co_await metadata_monitor_.DescribeMembers(status);
+    co_return status;
   }
 
   pb::RoutingTable GetRoutingTable() const override {
@@ -161,6 +167,7 @@ class ClusterNode : public Node {
   }
 
   Task<> StopGracefully() override {
+    readiness_.RecordShutdown();
     co_await writes_.DrainWrites(failure_timeout_);
     co_await election_.LeaveCluster();
   }
@@ -262,6 +269,8 @@ class ClusterNode : public Node {
   ListFetcher fetcher_{runtime_, environment_.transport, rpc_, engine_, link_, row_cache_, options_.config};
   LookupService lookups_{runtime_, options_.config.k, engine_, link_, fetcher_};
   LookupHistogram lookup_histogram_;
+  ReadinessChecker readiness_{runtime_, link_, lookups_};
+  MetadataMonitor metadata_monitor_{runtime_, environment_.metadata};
   SearchExecutor search_executor_{{runtime_, std::bind_front(&engine::Engine::SearchItems, &engine_),
                                    std::bind_front(&engine::Engine::HasOpenRound, &engine_)}};
   SearchableCluster searchable_cluster_{runtime_, options_.config, rpc_, engine_, link_};

@@ -78,6 +78,14 @@ struct SourceOffset {
   uint64_t offset = 0;
 };
 
+// Says whether a load balancer should send requests to the node. ReadinessChecker has the rules.
+struct Readiness {
+  bool is_ready = false;
+  bool answers_default_lookups = false;  // This implies is_ready.
+  // Says why either is false. It is a string literal, which reveals nothing to an unauthenticated client.
+  std::string_view cause;
+};
+
 // Methods are called on the event loop and validate their requests. A callback runs exactly once, inside the
 // call or later. Errors have one of the public codes.
 class Service {
@@ -90,8 +98,8 @@ class Service {
   // Returns the ID of the cluster that the node's data belongs to, or 0 before it has joined one.
   virtual uint64_t GetClusterId() const = 0;
 
-  // Returns whether the node is a member of the cluster and can answer default lookups.
-  virtual bool IsReady() const = 0;
+  // Returns within a failure timeout.
+  virtual Task<Readiness> GetReadiness() = 0;
 
   // Returns the write's position once it is durable. Writes with the same nonzero `connection_id` take effect
   // in the order of these calls.

@@ -1,5 +1,7 @@
 #include "server/http_routes.h"
 
+#include <absl/strings/str_split.h>
+
 #include <boost/json/serialize.hpp>
 #include <charconv>
 
@@ -198,15 +200,32 @@ Task<HttpReply> GetStatus(HttpCall call) {
 
 Task<HttpReply> GetMetrics(HttpCall call) {
   Result<pb::ClusterStatus> status = co_await CatchError(call.front_end.service.GetStatus());
+  const node::Readiness readiness = co_await call.front_end.service.GetReadiness();
   co_return HttpReply{200, "text/plain; version=0.0.4",
-                      FormatMetrics(call.front_end, status.IsOk() ? &status.GetValue() : nullptr)};
+                      FormatMetrics(call.front_end, readiness, status.IsOk() ? &status.GetValue() : nullptr)};
 }
 
 Task<HttpReply> GetLiveness(HttpCall) { co_return HttpReply{200, "text/plain", "ok\n"}; }
 
+// Other parameters are ignored, as on every path.
+bool RequiresDefaultLookups(const std::string& query) {
+  for (const auto& parameter : absl::StrSplit(query, '&')) {
+    const std::pair<std::string, std::string> name_and_value =
+        absl::StrSplit(parameter, absl::MaxSplits('=', 1));
+    const auto& [name, value] = name_and_value;
+    if (name != "default_lookups") continue;
+    if (value == "0" || value == "1") return value == "1";
+    throw Error(ErrorCode::kInvalid, "default_lookups is '{}', but must be 0 or 1", value);
+  }
+  return false;
+}
+
 Task<HttpReply> GetReadiness(HttpCall call) {
-  co_return call.front_end.service.IsReady() ? HttpReply{200, "text/plain", "ok\n"}
-                                             : HttpReply{503, "text/plain", "not ready\n"};
+  const bool requires_default_lookups = RequiresDefaultLookups(call.query);
+  const node::Readiness readiness = co_await call.front_end.service.GetReadiness();
+  if (requires_default_lookups ? readiness.answers_default_lookups : readiness.is_ready)
+    co_return HttpReply{200, "text/plain", "ok\n"};
+  co_return HttpReply{503, "text/plain", fmt::format("not ready: {}\n", readiness.cause)};
 }
 
 Task<HttpReply> GetDashboard(HttpCall) {

@@ -17,6 +17,7 @@ struct HttpCall {
   BufferCharge& charge;
   // The rest of the path if the route's path ends with '/', and otherwise the body.
   std::string argument;
+  std::string query;  // What follows '?' in the target.
 };
 
 struct HttpRoute {

@@ -74,14 +74,17 @@ Task<HttpReply> AnswerRequest(FrontEnd& front_end, HttpClientInfo client, Stream
   parser.body_limit(UINT64_MAX);
   co_await http::async_read_header(stream, buffer, parser, use_awaitable);
   auto& request = parser.get();
-  const std::string path(request.target().substr(0, request.target().find('?')));
+  const std::string target(request.target());
+  const std::string path = target.substr(0, target.find('?'));
+  std::string query = target.substr(std::min(path.size() + 1, target.size()));
   const HttpRoute* route = FindHttpRoute(path);
   std::optional<HttpReply> refusal = CheckHttpHeader(front_end.credentials, client, request, route);
   if (!refusal) refusal = co_await ReadBody(front_end, stream, buffer, parser, charge);
   if (refusal) co_return *std::move(refusal);
   std::string argument =
       route->path.ends_with('/') ? path.substr(route->path.size()) : std::move(request.body());
-  Result<HttpReply> reply = co_await CatchError(route->run({front_end, charge, std::move(argument)}));
+  Result<HttpReply> reply =
+      co_await CatchError(route->run({front_end, charge, std::move(argument), std::move(query)}));
   co_return reply.IsOk() ? std::move(reply.GetValue()) : CreateErrorReply(reply.GetError());
 }
 

@@ -38,9 +38,11 @@ class MetricList {
   std::vector<prometheus::MetricFamily> families_;
 };
 
-void AddNodeMetrics(MetricList& list, const FrontEnd& front_end) {
+void AddNodeMetrics(MetricList& list, const FrontEnd& front_end, const node::Readiness& readiness) {
   const ResourceUsage usage = front_end.runtime.GetResourceUsage();
-  list.AddValue("ready", "Whether this node can answer default lookups", front_end.service.IsReady());
+  list.AddValue("ready", "Whether /readyz passes", readiness.is_ready);
+  list.AddValue("default_lookups_ready", "Whether /readyz?default_lookups=1 passes",
+                readiness.answers_default_lookups);
   list.AddValue("cpu_seconds_total", "CPU time of this node", usage.cpu_seconds, MetricType::Counter);
   list.AddValue("resident_bytes", "Memory of this node", usage.resident_bytes);
   list.AddValue("connections", "Client connections of this node", front_end.connection_count);
@@ -101,6 +103,8 @@ void AddClusterMetrics(MetricList& list, const pb::ClusterStatus& status) {
                 std::ranges::count(status.nodes(), "quarantined", &pb::NodeStatus::state));
   list.AddValue("down_nodes", "Members that do not respond",
                 std::ranges::count(status.nodes(), "down", &pb::NodeStatus::state));
+  list.AddValue("problems", "Entries of the status that need an operator's attention",
+                status.problems_size());
   double max_ball_count = 0;
   double total_ball_count = 0;
   for (const pb::NodeStatus& node : status.nodes()) {
@@ -135,6 +139,14 @@ void AddProgressMetrics(MetricList& list, const pb::ClusterStatus& status) {
   list.AddValues("progress_remaining_seconds", "Its estimated remaining time", "task", remaining_seconds);
 }
 
+void AddMetadataMetrics(MetricList& list, const pb::ClusterStatus& status) {
+  std::map<std::string, double> live_flags;
+  for (const pb::MetadataMemberStatus& member : status.metadata_members())
+    live_flags[member.endpoint()] = member.state() == "live";
+  list.AddValues("metadata_member_live", "Whether this node finds the member in a quorum", "member",
+                 live_flags);
+}
+
 // Each node exports only its own entry of the status, so the series grow with the node count, not its square.
 void AddMemberMetrics(MetricList& list, const pb::NodeStatus& node) {
   list.AddValue("clock_offset_seconds", "This node's clock minus the cluster's time",
@@ -142,19 +154,24 @@ void AddMemberMetrics(MetricList& list, const pb::NodeStatus& node) {
   list.AddValue("memory_limit_bytes", "This node's memory limit", node.memory_limit_bytes());
   list.AddValue("required_memory_bytes", "Its memory that cannot be spilled", node.required_memory_bytes());
   list.AddValue("disk_bytes", "The size of this node's files", node.disk_bytes());
+  list.AddValue("spilled_bytes", "The part of them that holds spilled rows", node.spilled_bytes());
+  list.AddValues("version_info", "Always 1, with the release of this node's binary", "version",
+                 std::map<std::string, double>{{node.version(), 1}});
   list.AddValue("disk_limit_bytes", "This node's disk limit", node.disk_limit_bytes());
 }
 
 }  // namespace
 
-std::string FormatMetrics(const FrontEnd& front_end, const pb::ClusterStatus* status) {
+std::string FormatMetrics(const FrontEnd& front_end, const node::Readiness& readiness,
+                          const pb::ClusterStatus* status) {
   MetricList list;
-  AddNodeMetrics(list, front_end);
+  AddNodeMetrics(list, front_end, readiness);
   AddTrafficMetrics(list, front_end);
   if (status == nullptr) return list.Serialize();
   AddClusterMetrics(list, *status);
   AddCapacityMetrics(list, *status);
   AddProgressMetrics(list, *status);
+  AddMetadataMetrics(list, *status);
   const auto member = std::ranges::find(status->nodes(), front_end.service.GetName(), &pb::NodeStatus::name);
   if (member != status->nodes().end()) AddMemberMetrics(list, *member);
   return list.Serialize();

@@ -6,6 +6,7 @@
 namespace snapknn::server {
 
 // `status` is null if the coordinator does not answer; only the node's own metrics remain.
-std::string FormatMetrics(const FrontEnd& front_end, const pb::ClusterStatus* status);
+std::string FormatMetrics(const FrontEnd& front_end, const node::Readiness& readiness,
+                          const pb::ClusterStatus* status);
 
 }  // namespace snapknn::server

@@ -22,7 +22,7 @@ class FakeService : public node::Service {
   const std::string& GetName() const override { return name; }
   const ClusterConfig& GetConfig() const override { return config; }
   uint64_t GetClusterId() const override { return 1; }
-  bool IsReady() const override { return true; }
+  Task<node::Readiness> GetReadiness() override { co_return node::Readiness(); }
   void StartWrite(pb::WriteRequest, Callback<uint64_t> callback, uint64_t) override {
     writes.push_back(std::move(callback));
   }

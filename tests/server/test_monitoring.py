@@ -1,16 +1,18 @@
 """Health checks, metrics, the example alerts and the dashboard."""
 
+import functools
 import os
 import re
 import shutil
+import signal
 import subprocess
 
 import numpy as np
 import pytest
 
 from tests.server.http_client import connect_http
-from tests.support.client import wait_until
-from tests.support.cluster import REPOSITORY_DIRECTORY
+from tests.support.client import call_with_retries, wait_until
+from tests.support.cluster import REPOSITORY_DIRECTORY, run_snapknn
 from tests.support.write import Write
 
 
@@ -28,7 +30,7 @@ def loaded_cluster(start_module_cluster):
 def test_metrics_describe_the_node_and_the_cluster(loaded_cluster):
     with connect_http(loaded_cluster, 1) as client:
         metrics = client.get_metrics()
-    expected = {"snapshot": 12, "users": 1200, "items": 1200, "ready": 1}
+    expected = {"snapshot": 12, "users": 1200, "items": 1200, "ready": 1, "default_lookups_ready": 1}
     assert {name: metrics[f"snapknn_{name}"] for name in expected} == expected
     assert metrics["snapknn_ball_skew"] >= 1
 
@@ -70,9 +72,73 @@ def test_alerts_and_documentation_name_real_metrics(loaded_cluster):
     assert find_names("docs/monitoring.md") == families
 
 
+def test_status_has_the_version_of_each_node(loaded_cluster):
+    version = run_snapknn("--version").stdout.strip()
+    assert [node["version"] for node in loaded_cluster.connect().get_status()["nodes"]] == [version] * 4
+
+
+def test_status_has_the_bytes_that_a_node_has_spilled(start_cluster):
+    cluster = start_cluster(node_count=1, dimension=256, flags=["--memory-limit", "150MB"])
+    client, generator = cluster.connect(), np.random.default_rng(0)
+
+    def get_spilled_bytes():
+        return client.get_status()["nodes"][0]["spilled_bytes"]
+
+    assert get_spilled_bytes() == 0
+    for step in range(40):
+        write = Write(np.arange(2000) + 2000 * step, generator.normal(size=(2000, cluster.dimension)))
+        call_with_retries(functools.partial(client.send_write, write))
+    client.take_snapshot()
+    wait_until(get_spilled_bytes, "rows are spilled")
+
+
+def test_readiness_refuses_a_malformed_parameter(loaded_cluster):
+    with connect_http(loaded_cluster) as client:
+        error = client.send_request("GET", "/readyz?verbose&default_lookups=yes").get_error()
+    assert error == "400 INVALID default_lookups is 'yes', but must be 0 or 1"
+
+
+def test_node_without_a_metadata_quorum_is_ready_except_for_default_lookups(cluster):
+    with connect_http(cluster) as client:
+        path = "/readyz?default_lookups=1"
+        wait_until(lambda: client.send_request("GET", path).status == 200, f"{path} passes")
+        cluster.kill(cluster.list_processes("metadata")[1:])
+        wait_until(lambda: client.send_request("GET", path).status == 503, f"{path} fails")
+        assert cluster.connect().execute("KNN.GET", "MINSNAPSHOT", 0, "USERS", *range(200))[0] == 0
+        assert client.send_request("GET", "/readyz").status == 200
+        metrics = client.get_metrics()
+        assert (metrics["snapknn_ready"], metrics["snapknn_default_lookups_ready"]) == (1, 0)
+
+
+def wait_for_member_states(cluster, expected_states):
+    client = cluster.connect()
+
+    def find_status():
+        status = call_with_retries(client.get_status)
+        return [member["state"] for member in status["metadata_members"]] == expected_states and status
+
+    return wait_until(find_status, f"the members are {expected_states}")
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
+def test_lost_metadata_member_shows_in_the_status_and_the_metrics(cluster, signal_number):
+    member = cluster.list_processes("metadata")[1]
+    member.send_signal(signal_number)
+    status = wait_for_member_states(cluster, ["live", "down", "live"])
+    assert any(f"metadata member {member.endpoint} is down" in problem for problem in status["problems"])
+    text = run_snapknn("status", "--endpoint", cluster.endpoints[0]).stdout
+    assert re.search(rf"^{member.endpoint} +down", text, re.MULTILINE)
+    with connect_http(cluster) as client:
+        metrics = wait_until(
+            lambda: "snapknn_snapshot" in (values := client.get_metrics()) and values, "a coordinator answers"
+        )
+    assert metrics[f'snapknn_metadata_member_live{{member="{member.endpoint}"}}'] == 0
+    assert metrics["snapknn_problems"] >= 1
+
+
 def test_node_without_a_quorum_is_live_but_not_ready(cluster):
     with connect_http(cluster) as client:
-        assert client.send_request("GET", "/readyz").status == 200
+        wait_until(lambda: client.send_request("GET", "/readyz").status == 200, "/readyz passes")
         cluster.kill(cluster.list_processes("node")[1:] + cluster.list_processes("metadata"))
         wait_until(lambda: client.send_request("GET", "/readyz").status == 503, "/readyz fails")
         assert [client.send_request("GET", path).status for path in ("/healthz", "/livez")] == [200, 200]
@@ -94,4 +160,5 @@ def test_dashboard_plots_snapshots_and_nodes(loaded_cluster, tmp_path):
     assert len(re.findall(r'<i title="Snapshot \d+', page)) == 4 * 12
     assert "Lookups per second, at most" in page and "NaN" not in page.partition("<script>")[0]
     assert page.count('<tr class="live">') == 4
+    assert page.count(" is live.</span>") == 3
     assert 'role="alert"></span>' in page
