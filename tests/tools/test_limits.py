@@ -50,6 +50,7 @@ def test_full_cluster_survives_a_lost_node_and_frees_space(start_cluster, resour
         client.upsert_users(range(len(USERS)), USERS)
         item_count = fill_cluster(cluster, flag)
         assert item_count > 2 * BATCH_SIZE
+        assert any("is full" in problem and flag in problem for problem in client.get_status()["problems"])
 
         cluster.kill(cluster.list_processes("node")[-1:])
         assert client.take_snapshot().item_count == item_count
@@ -67,6 +68,24 @@ def test_full_cluster_survives_a_lost_node_and_frees_space(start_cluster, resour
         client.wait_until_visible(write_batch(client, 1))
     items = np.concatenate([generate_vectors(BATCH_SIZE, batch_index, DIMENSION) for batch_index in (0, 1)])
     assert_contents(cluster, range(len(USERS)), USERS, range(len(items)), items)
+
+
+def test_status_names_a_reclamation_that_waits_for_snapshots(start_cluster):
+    cluster = start_cluster(dimension=DIMENSION, flags=["--disk-limit", "40MB"])
+    with snapknn.Client(cluster.endpoints, retry_timeout=0) as client:
+
+        def is_blocked():
+            return any("Request snapshots" in problem for problem in client.get_status()["problems"])
+
+        def replace_items_until_blocked():
+            with contextlib.suppress(snapknn.UnavailableError):
+                vectors = np.random.default_rng().normal(size=(BATCH_SIZE, DIMENSION))
+                client.write_atomically(item_ids=np.arange(BATCH_SIZE), item_vectors=vectors)
+                wait_until(lambda: client.get_status()["backlog_bytes"] == 0, "a round processes the write")
+            return is_blocked()
+
+        wait_until(replace_items_until_blocked, "obsolete rows fill the disks")
+        wait_until(lambda: client.take_snapshot() and not is_blocked(), "snapshots free the space")
 
 
 def test_local_nodes_share_the_machine_and_remember_given_limits(start_cluster):
