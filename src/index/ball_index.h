@@ -12,9 +12,10 @@ namespace snapknn::index {
 class BallIndex {
  public:
   explicit BallIndex(Space space, store::RowCache& cache = store::GetUnlimitedRowCache(),
-                     const kernel::FilterKernel& kernel = kernel::GetDefaultFilterKernel())
+                     const kernel::FilterKernel& kernel = kernel::GetDefaultFilterKernel(),
+                     const IndexTuning& tuning = {})
       : table_(cache, GetStoredRowBytes(space, RowKind::kUser), {.erases_freed_rows = true}),
-        codes_(space, RowKind::kUser, kernel) {}
+        codes_(space, RowKind::kUser, kernel, tuning) {}
 
   size_t GetSize() const { return table_.GetIdCount(); }
   bool ContainsBall(uint64_t id) const { return table_.FindRow(id).has_value(); }

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "index/cluster_rotation.h"
 #include "index/code_tree.h"
 
 namespace snapknn::index {
@@ -23,9 +24,20 @@ struct TreeKey {
   uint8_t scale_exponent;
 };
 
+using ResidualBuffer = std::array<float, kernel::kMaxPointWidth>;
+
 // Nearly all rows fit the base scale. The others go to coarser trees, so that they cost the rest no
 // precision.
 struct Cluster {
+  // Returns the residual of `point` in the coordinates of the cluster's codes. It may refer to `buffer`.
+  kernel::Residual ComputeResidual(kernel::PointShape shape, const float* point,
+                                   ResidualBuffer& buffer) const {
+    static constexpr ResidualBuffer kOrigin = {};
+    if (!rotation) return {shape, point, center.data()};
+    rotation->RotateResidual(point, center.data(), buffer.data());
+    return {shape, buffer.data(), kOrigin.data()};
+  }
+
   std::vector<float> center;
   // The cluster accepts only rows within this distance of its center.
   float max_distance;
@@ -33,6 +45,9 @@ struct Cluster {
   // This typical tolerance of the rows is moved to the queries' side of the test, to keep its integers small.
   float reference_tolerance;
   bool has_sample;
+  // A cluster is tested once, when it has become large, for whether its own principal components pay.
+  bool is_rotation_tested = false;
+  std::optional<ClusterRotation> rotation;
 
   std::map<TreeKey, CodeTree> trees;
   // No row is farther from the center than `radius`, and none has a larger tolerance than `max_tolerance`.

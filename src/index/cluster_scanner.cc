@@ -68,13 +68,14 @@ void ClusterScanner::SortQueriesByScale(const Cluster& cluster, std::span<const 
   uint32_t min_class = UINT32_MAX;
   uint32_t max_class = 0;
   unsorted_queries_.clear();
+  ResidualBuffer buffer;
   for (size_t index = 0; index < queries.size(); ++index) {
     CountIterationAndYield();
     PrefetchFloats(&batch_.points[queries[std::min(index + kPrefetchDistance, queries.size() - 1)] * width],
                    width);
     const uint32_t query = queries[index];
     const kernel::ResidualExtent extent = kernel::MeasureResidual(
-        {shape_, &batch_.points[query * width], cluster.center.data()}, kernel_.query_limits);
+        cluster.ComputeResidual(shape_, &batch_.points[query * width], buffer), kernel_.query_limits);
     const float reach =
         cluster.radius + std::sqrt(std::max(batch_.LoadTolerance(query) + row_tolerance, 0.0F));
     if (extent.length > 1.001F * reach) continue;

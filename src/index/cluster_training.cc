@@ -12,6 +12,8 @@ namespace {
 
 // The center of a smaller group lies too near the sampled rows to reveal the group's extent.
 constexpr size_t kMinMeasuredGroupSize = 8;
+// A sphere's radius plus a typical query's radius is about this multiple of the median residual.
+constexpr float kReachPerRadius = 2.5F;
 
 size_t GetMaxClusterCount(size_t row_count) {
   constexpr size_t kMinMeanClusterSize = 96;
@@ -61,12 +63,68 @@ float MeasureLength(std::span<const float> point) {
   return std::sqrt(std::inner_product(point.begin(), point.end(), point.begin(), 0.0F));
 }
 
+// Assigns each row of the sample to the nearest of the row-major `centers`.
+std::vector<ResidualSample> GroupRows(const RowPoints& sample, std::span<const float> centers,
+                                      const ClusterOptions& options, ParallelRunner& runner) {
+  const size_t width = options.shape.GetWidth();
+  std::vector<ResidualSample> groups;
+  for (auto center = centers.begin(); center != centers.end(); center += width)
+    groups.push_back({{center, center + width}});
+  for (size_t row = 0; const uint32_t group : CentroidSet(width, centers).AssignRows(sample.points, runner))
+    groups[group].AddRow(sample, row++, options);
+  return groups;
+}
+
+// Returns a quantile of one field over the rows of all groups.
+float FindOverallQuantile(std::span<const ResidualSample> groups, std::vector<float> ResidualSample::* field,
+                          double quantile) {
+  std::vector<float> values;
+  for (const ResidualSample& group : groups) std::ranges::copy(group.*field, std::back_inserter(values));
+  return FindQuantile(values, quantile);
+}
+
+float MeasureCenterDistance(const ResidualSample& left, const ResidualSample& right,
+                            const ClusterOptions& options) {
+  return kernel::MeasureResidual({options.shape, left.center.data(), right.center.data()}, options.limits)
+      .length;
+}
+
+// Farthest-first traversal cuts a large group into fragments, all of which its queries reach. Returns the
+// centers after merging each connected set of groups that is not much wider than a typical group. A wider set
+// has few dimensions, so that its groups' spheres prune well.
+std::vector<float> MergeFragments(std::vector<ResidualSample> groups, const ClusterOptions& options) {
+  const float reach = kReachPerRadius * FindOverallQuantile(groups, &ResidualSample::lengths, 0.5);
+  std::erase_if(groups, [](const ResidualSample& group) { return group.lengths.empty(); });
+  std::vector<float> centers;
+  for (auto first = groups.begin(), end = first; first != groups.end(); first = end) {
+    // A breadth-first search moves the connected set to the positions from `first` to `end`.
+    ++end;
+    ResidualSample merged{std::vector<float>(first->center.size())};
+    float row_count = 0;
+    for (auto group = first; group != end; ++group) {
+      YieldIfDue();
+      end = std::partition(end, groups.end(), [&](const ResidualSample& other) {
+        return MeasureCenterDistance(*group, other, options) < reach;
+      });
+      row_count += group->lengths.size();
+      const float weight = group->lengths.size() / row_count;
+      std::ranges::transform(merged.center, group->center, merged.center.begin(),
+                             [&](float mean, float value) { return std::lerp(mean, value, weight); });
+    }
+    for (const ResidualSample& group : std::span(first, end))
+      merged.lengths.insert(merged.lengths.end(), group.lengths.size(),
+                            MeasureCenterDistance(group, merged, options));
+    const bool is_compact = FindQuantile(merged.lengths, 0.9) < reach * 2 / 3;
+    for (const ResidualSample& group : is_compact ? std::span(&merged, 1) : std::span(first, end))
+      centers.insert(centers.end(), group.center.begin(), group.center.end());
+  }
+  return centers;
+}
+
 // A query is encoded once for each cluster whose sphere it reaches, so a group deserves a cluster only if few
 // rows of other groups lie near it.
 std::vector<ResidualSample> SelectSeparateGroups(std::vector<ResidualSample>& groups, size_t sample_size,
                                                  const ClusterOptions& options) {
-  // The sphere's radius plus a typical query's radius is about this multiple of the median residual.
-  constexpr float kReachPerRadius = 2.5F;
   constexpr size_t kRowsPerNearbyRow = 20;
   std::vector<ResidualSample> separate_groups;
   size_t separate_row_count = 0;
@@ -75,8 +133,7 @@ std::vector<ResidualSample> SelectSeparateGroups(std::vector<ResidualSample>& gr
     const float reach = kReachPerRadius * FindQuantile(group.lengths, 0.5);
     size_t nearby_row_count = 0;
     for (const ResidualSample& other : groups) {
-      const kernel::Residual offset{options.shape, other.center.data(), group.center.data()};
-      if (&other != &group && kernel::MeasureResidual(offset, options.limits).length < reach)
+      if (&other != &group && MeasureCenterDistance(other, group, options) < reach)
         nearby_row_count += other.lengths.size();
     }
     YieldIfDue();
@@ -125,27 +182,20 @@ std::vector<Cluster> TrainClusters(const RowPoints& sample, size_t row_count, co
                               .limits_clusters = true,
                               .max_cluster_width = kMaxClusterWidth},
                              runner);
-  std::vector<ResidualSample> groups;
-  for (auto center = centers.begin(); center != centers.end(); center += width)
-    groups.push_back({{center, center + width}});
-  std::vector<float> lengths;
-  std::vector<float> scales;
-  for (const uint32_t group : CentroidSet(width, centers).AssignRows(sample.points, runner)) {
-    groups[group].AddRow(sample, lengths.size(), options);
-    lengths.push_back(groups[group].lengths.back());
-    scales.push_back(groups[group].scales.back());
-  }
-  const float typical_scale = FindQuantile(scales, 0.9);
+  std::vector<ResidualSample> groups = GroupRows(
+      sample, MergeFragments(GroupRows(sample, centers, options, runner), options), options, runner);
+  const float typical_scale = FindOverallQuantile(groups, &ResidualSample::scales, 0.9);
   // Outliers go to the background cluster, so that they widen no bounding sphere.
-  const float max_distance = 1.4F * FindQuantile(lengths, 0.995);
+  const float max_distance = 1.4F * FindOverallQuantile(groups, &ResidualSample::lengths, 0.995);
 
+  const size_t sample_size = sample.tolerances.size();
   const auto has_sample = [&](size_t sampled_count) {
-    return options.needs_sample_trees && sampled_count * row_count >= kMinSampledClusterSize * lengths.size();
+    return options.needs_sample_trees && sampled_count * row_count >= kMinSampledClusterSize * sample_size;
   };
   std::vector<Cluster> clusters;
   clusters.push_back(CreateCluster(MeasureAllRows(sample, ChooseBackgroundCenter(sample, width), options),
-                                   kInfinity, has_sample(lengths.size())));
-  for (ResidualSample& group : SelectSeparateGroups(groups, lengths.size(), options)) {
+                                   kInfinity, has_sample(sample_size)));
+  for (ResidualSample& group : SelectSeparateGroups(groups, sample_size, options)) {
     const size_t size = group.lengths.size();
     if (size < kMinMeasuredGroupSize) group.scales.assign(kMinMeasuredGroupSize, typical_scale);
     clusters.push_back(CreateCluster(std::move(group), max_distance, has_sample(size)));
@@ -161,6 +211,22 @@ Cluster CreateDenseCluster(const RowPoints& sample, const ClusterOptions& option
   Cluster cluster = CreateCluster(std::move(residuals), max_distance, options.needs_sample_trees);
   cluster.max_distance = std::max(max_distance, cluster.base_scale * options.limits.max_code);
   return cluster;
+}
+
+std::optional<Cluster> CreateRotatedCluster(const Cluster& cluster, RowPoints sample,
+                                            const ClusterOptions& options) {
+  const size_t width = cluster.center.size();
+  std::optional<ClusterRotation> rotation = ClusterRotation::FitPoints(sample.points, cluster.center);
+  if (!rotation) return std::nullopt;
+  const std::vector<float> points = sample.points;
+  for (size_t offset = 0; offset < points.size(); offset += width)
+    rotation->RotateResidual(&points[offset], cluster.center.data(), &sample.points[offset]);
+  ResidualSample residuals = MeasureAllRows(sample, std::vector<float>(width), options);
+  residuals.center = cluster.center;
+  Cluster rotated = CreateCluster(std::move(residuals), cluster.max_distance, cluster.has_sample);
+  rotated.is_rotation_tested = true;
+  rotated.rotation = std::move(rotation);
+  return rotated;
 }
 
 }  // namespace snapknn::index

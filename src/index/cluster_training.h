@@ -29,4 +29,9 @@ std::vector<Cluster> TrainClusters(const RowPoints& sample, size_t row_count, co
 // Returns a cluster around the majority of `sample`, such as a burst of nearly identical items.
 Cluster CreateDenseCluster(const RowPoints& sample, const ClusterOptions& options);
 
+// Returns an empty replacement for `cluster` that has the same center and the principal components of
+// `sample`, or nothing if they would not pay.
+std::optional<Cluster> CreateRotatedCluster(const Cluster& cluster, RowPoints sample,
+                                            const ClusterOptions& options);
+
 }  // namespace snapknn::index

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "base/hash.h"
+#include "base/probe.h"
 #include "base/scheduling.h"
 #include "index/row_inserter.h"
 #include "index/selection.h"
@@ -123,6 +124,7 @@ float CodeIndex::InsertRows(const RowTable& table, std::span<const RowId> rows, 
   constexpr size_t kRunRowCount = 256;
   constexpr size_t kMinBatchRowCount = 32768;
   constexpr size_t kMaxBatchCount = 256;
+  constexpr size_t kRotatedRowsPerInsertedRow = 4;
   // The first batch decides the upper splits of new trees, so each batch consists of random runs of the rows.
   // A run is one sequential read if the rows are spilled.
   std::vector<size_t> runs((rows.size() + kRunRowCount - 1) / kRunRowCount);
@@ -138,9 +140,49 @@ float CodeIndex::InsertRows(const RowTable& table, std::span<const RowId> rows, 
       continue;
     distances.push_back(inserter.InsertBatch(batch, runner));
     RebuildNodes(RebuildPolicy::kRequired, runner);
+    // The budget spreads the work if many clusters become large at once.
+    batch = RotateClusters(table, kRotatedRowsPerInsertedRow * batch.size(), runner);
+    if (batch.empty()) continue;
+    inserter.InsertBatch(batch, runner);
+    RebuildNodes(RebuildPolicy::kRequired, runner);
     batch.clear();
   }
   return FindQuantile(distances, 0.5);
+}
+
+std::vector<RowId> CodeIndex::RotateClusters(const RowTable& table, size_t row_budget,
+                                             ParallelRunner& runner) {
+  const size_t min_row_count =
+      tuning_.min_rows_per_component * ClusterRotation::GetComponentCount(GetTransform().GetPointWidth());
+  std::vector<Cluster*> clusters;
+  size_t row_count = 0;
+  // The background cluster gets the queries of all clusters, which the global components suit best.
+  for (Cluster& cluster : model_->cluster_set.GetClusters().subspan(1)) {
+    if (cluster.is_rotation_tested || cluster.row_count < min_row_count || row_count >= row_budget) continue;
+    cluster.is_rotation_tested = true;
+    clusters.push_back(&cluster);
+    row_count += cluster.row_count;
+  }
+  std::vector<std::vector<RowId>> cluster_rows(clusters.size());
+  std::vector<std::optional<Cluster>> replacements(clusters.size());
+  runner.RunTasks(clusters.size(), [&](size_t index) {
+    for (const auto& [key, tree] : clusters[index]->trees) tree.ListRows(cluster_rows[index]);
+    std::vector<RowId> sample = cluster_rows[index];
+    const auto end = sample.begin() + std::min(sample.size(), ClusterRotation::kSampleSize);
+    std::ranges::partial_sort(sample, end, {}, MixBits);
+    replacements[index] = CreateRotatedCluster(
+        *clusters[index], StoredRows(table, {sample.begin(), end}, space_, kind_).MapRows(GetTransform()),
+        GetClusterOptions());
+  });
+  std::vector<RowId> rows;
+  for (size_t index = 0; index < clusters.size(); ++index) {
+    if (!replacements[index]) continue;
+    CountProbe("cluster_rotated");
+    rows.insert(rows.end(), cluster_rows[index].begin(), cluster_rows[index].end());
+    *clusters[index] = std::move(*replacements[index]);
+  }
+  std::ranges::sort(rows);
+  return rows;
 }
 
 void CodeIndex::RebuildNodes(RebuildPolicy policy, ParallelRunner& runner) {
@@ -194,8 +236,8 @@ std::vector<RowId> CodeIndex::CreateDenseClusters(const RowTable& table) {
     if (kMinScaleRatio * cluster.base_scale > sample.scale || cluster.max_distance >= source.max_distance ||
         std::ranges::any_of(new_clusters, contains_center))
       continue;
-    std::vector<float> residual(cluster.center.size());
-    std::ranges::transform(cluster.center, source.center, residual.begin(), std::minus());
+    ResidualBuffer buffer;
+    const kernel::Residual residual = source.ComputeResidual(options.shape, cluster.center.data(), buffer);
     const size_t first = rows.size();
     for (const auto& [key, tree] : source.trees) tree.ListRowsNear(residual, cluster.max_distance, rows);
     for (const RowId row : std::span(rows).subspan(first)) model_->locator.RemoveRow(row);

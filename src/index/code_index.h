@@ -2,16 +2,17 @@
 #pragma once
 
 #include "index/cluster_set.h"
+#include "index/index_tuning.h"
 #include "index/stored_rows.h"
 
 namespace snapknn::index {
 
 // A vector is read when its row is indexed, and again only if the index fits a new transform and new
-// clusters, or if the row moves to a dense cluster.
+// clusters, if its cluster gets a rotation, or if the row moves to a dense cluster.
 class CodeIndex {
  public:
-  CodeIndex(Space space, RowKind kind, const kernel::FilterKernel& kernel)
-      : space_(space), kind_(kind), kernel_(&kernel) {}
+  CodeIndex(Space space, RowKind kind, const kernel::FilterKernel& kernel, const IndexTuning& tuning)
+      : space_(space), kind_(kind), kernel_(&kernel), tuning_(tuning) {}
 
   Space GetSpace() const { return space_; }
   const kernel::FilterKernel& GetKernel() const { return *kernel_; }
@@ -52,6 +53,9 @@ class CodeIndex {
   void FitModel(const RowTable& table, std::span<const RowId> rows, ParallelRunner& runner);
   // Returns the median distance between the rows and their centers.
   float InsertRows(const RowTable& table, std::span<const RowId> rows, ParallelRunner& runner);
+  // Tests large clusters for a rotation until they total `row_budget` rows. Empties those that get one, and
+  // returns their rows.
+  std::vector<RowId> RotateClusters(const RowTable& table, size_t row_budget, ParallelRunner& runner);
   void RebuildNodes(CodeTree::RebuildPolicy policy, ParallelRunner& runner);
   // Creates clusters for the dense samples, removes the rows near them from their trees, and returns these
   // rows.
@@ -60,6 +64,7 @@ class CodeIndex {
   Space space_;
   RowKind kind_;
   const kernel::FilterKernel* kernel_;
+  IndexTuning tuning_;
   std::unique_ptr<Model> model_;
   std::vector<RowId> new_rows_;
   std::vector<DenseSample> dense_samples_;

@@ -216,15 +216,24 @@ void CodeTree::DecodeRow(const CodeBlock& block, size_t column, float* residual)
     residual[axis] = scale_ * reinterpret_cast<const int8_t*>(words)[axis];
 }
 
-void CodeTree::ListRowsNear(std::span<const float> residual, float radius, std::vector<RowId>& rows) const {
+void CodeTree::ListRows(std::vector<RowId>& rows) const {
+  VisitLeaves(root_, SelectAll, [&](const TreeNode& leaf) {
+    for (const CodeBlock& block : leaf.blocks)
+      std::ranges::remove_copy(block.rows, std::back_inserter(rows), kNoRow);
+  });
+}
+
+void CodeTree::ListRowsNear(const kernel::Residual& residual, float radius, std::vector<RowId>& rows) const {
+  std::vector<float> offset(shape_.GetWidth());
+  std::transform(residual.point, residual.point + offset.size(), residual.center, offset.begin(),
+                 std::minus());
   const auto is_near = [&](const kernel::BoundingBox& box) {
     for (size_t axis = 0; axis < kernel::kBoxWidth; ++axis) {
-      if (residual[axis] + radius < box.lower[axis] || residual[axis] - radius > box.upper[axis])
-        return false;
+      if (offset[axis] + radius < box.lower[axis] || offset[axis] - radius > box.upper[axis]) return false;
     }
     return true;
   };
-  std::vector<float> decoded(residual.size());
+  std::vector<float> decoded(offset.size());
   VisitLeaves(root_, is_near, [&](const TreeNode& leaf) {
     YieldIfDue();
     for (const CodeBlock& block : leaf.blocks) {
@@ -233,7 +242,7 @@ void CodeTree::ListRowsNear(std::span<const float> residual, float radius, std::
         if (block.rows[column] == kNoRow) continue;
         DecodeRow(block, column, decoded.data());
         const float distance =
-            kernel::MeasureResidual({shape_, decoded.data(), residual.data()}, limits_).length;
+            kernel::MeasureResidual({shape_, decoded.data(), offset.data()}, limits_).length;
         if (distance <= radius + max_errors_.back() * scale_) rows.push_back(block.rows[column]);
       }
     }

@@ -62,8 +62,10 @@ class CodeTree {
   // differ.
   std::vector<std::vector<RowId>> RebuildNode(TreeNode& node);
 
+  // Appends all rows.
+  void ListRows(std::vector<RowId>& rows) const;
   // Appends the rows that may be within `radius` of the point whose residual is `residual`.
-  void ListRowsNear(std::span<const float> residual, float radius, std::vector<RowId>& rows) const;
+  void ListRowsNear(const kernel::Residual& residual, float radius, std::vector<RowId>& rows) const;
 
  private:
   struct RebuildState;

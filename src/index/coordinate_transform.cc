@@ -4,6 +4,7 @@
 #include <array>
 
 #include "base/scheduling.h"
+#include "index/cluster_rotation.h"
 #include "index/selection.h"
 
 namespace snapknn::index {
@@ -71,13 +72,6 @@ double ComputeLength(uint32_t dimension, const float* vector) {
 [[gnu::target_clones("avx512f", "avx2", "default")]] void NarrowRow(const double* values, size_t count,
                                                                     float* __restrict point) {
   for (size_t index = 0; index < count; ++index) point[index] = static_cast<float>(values[index]);
-}
-
-// Returns the rank of the principal component that becomes coordinate `axis`. A kernel may limit the sum of
-// two adjacent codes, so the box's coordinates pair large components with small ones.
-size_t GetComponentRank(size_t axis) {
-  if (axis >= kernel::kBoxWidth) return axis;
-  return axis % 2 == 0 ? axis / 2 : kernel::kBoxWidth - 1 - axis / 2;
 }
 
 std::vector<double> ComputeLengths(uint32_t dimension, std::span<const float* const> vectors) {

@@ -4,6 +4,7 @@
 #include <map>
 #include <random>
 
+#include "base/probe.h"
 #include "base/thread_pool.h"
 #include "index/ball_index.h"
 #include "index/test_vectors.h"
@@ -43,7 +44,8 @@ void FillIndex(size_t row_count, Insert insert, Remove remove) {
   insert(0, row_count / 3);
 }
 
-void CheckJoin(Space space, Shape shape, size_t user_count, size_t item_count, uint64_t seed) {
+void CheckJoin(Space space, Shape shape, size_t user_count, size_t item_count, uint64_t seed,
+               const IndexTuning& tuning = {}) {
   constexpr uint32_t kLimit = 12;
   const size_t dimension = space.dimension;
   VectorGenerator generator(shape, dimension, seed);
@@ -71,7 +73,7 @@ void CheckJoin(Space space, Shape shape, size_t user_count, size_t item_count, u
   static ThreadPool pool(2);
   for (const kernel::FilterKernel& kernel : kernel::ListFilterKernels()) {
     SCOPED_TRACE(kernel.name);
-    VersionedItemIndex item_index(space, store::GetUnlimitedRowCache(), kernel);
+    VersionedItemIndex item_index(space, store::GetUnlimitedRowCache(), kernel, tuning);
     FillIndex(
         item_count,
         [&](size_t first, size_t count) {
@@ -82,7 +84,7 @@ void CheckJoin(Space space, Shape shape, size_t user_count, size_t item_count, u
         [&](size_t count) { EraseItems(item_index, std::span(item_ids).first(count)); });
     ASSERT_TRUE(GroupHits(item_index.SearchBalls({user_ids, users, bounds}, {kLimit, pool})) == expected);
 
-    BallIndex ball_index(space, store::GetUnlimitedRowCache(), kernel);
+    BallIndex ball_index(space, store::GetUnlimitedRowCache(), kernel, tuning);
     FillIndex(
         user_count,
         [&](size_t first, size_t count) {
@@ -110,6 +112,21 @@ TEST_P(JoinTest, EqualsBruteForce) {
   // Large enough for many cells and a rotation.
   CheckJoin({37, metric}, static_cast<Shape>(shape), 80, 9500, ++seed);
   CheckJoin({37, metric}, static_cast<Shape>(shape), 9500, 100, ++seed);
+}
+
+TEST_P(JoinTest, EqualsBruteForceInRotatedClusters) {
+  const auto [metric, shape] = GetParam();
+  const uint64_t initial_count = GetProbeCounts()["cluster_rotated"];
+  uint64_t seed = shape;
+  for (const uint32_t dimension : {17, 130}) {
+    SCOPED_TRACE(dimension);
+    const IndexTuning tuning{.min_rows_per_component = 4};
+    CheckJoin({dimension, metric}, static_cast<Shape>(shape), 100, 9500, ++seed, tuning);
+    CheckJoin({dimension, metric}, static_cast<Shape>(shape), 9500, 100, ++seed, tuning);
+  }
+  // Lengths that span many magnitudes leave no separate groups.
+  if (shape == kUnevenNorms && metric != Metric::kCosine) return;
+  EXPECT_GT(GetProbeCounts()["cluster_rotated"], initial_count);
 }
 
 // Rows of one kind that change in small steps, so that cells have holes, unsorted rows and sorts.
@@ -258,6 +275,52 @@ TEST(JoinPruningTest, SkipsMostClustersDespiteAnOffsetAndOutliers) {
     EXPECT_EQ(result.hits.size(), 1000);
     EXPECT_LT(result.scanned_pair_count, 100 * 40'000 / 5);
   }
+}
+
+// Each topic spans 8 directions of its own. The last fit sees 1,000 rows per topic, too few for a rotation.
+TEST(JoinPruningTest, PrunesInsideClustersThatHaveGrownSinceTheFit) {
+  constexpr uint32_t kDimension = 64;
+  constexpr size_t kTopicCount = 32;
+  constexpr size_t kAxisCount = 8;
+  constexpr size_t kGrowthCount = 20'000;
+  constexpr size_t kQueryCount = 100;
+  std::mt19937_64 generator(1);
+  const auto draw_normal = [&] { return std::normal_distribution<float>()(generator); };
+  std::vector<float> directions(kTopicCount * (kAxisCount + 1) * kDimension);
+  std::ranges::generate(directions, draw_normal);
+  const auto draw_vectors = [&](size_t count, size_t topic_count) {
+    std::vector<float> vectors(count * kDimension);
+    for (size_t row = 0; row < count; ++row) {
+      for (size_t axis = 0; axis <= kAxisCount; ++axis) {
+        const float weight = axis == 0 ? 10 : draw_normal();
+        const float* direction = &directions[(row % topic_count * (kAxisCount + 1) + axis) * kDimension];
+        for (size_t index = 0; index < kDimension; ++index)
+          vectors[row * kDimension + index] += weight * direction[index];
+      }
+    }
+    return vectors;
+  };
+  const std::vector<uint64_t> ids = CreateIds(kTopicCount * 1000 + kGrowthCount);
+  const std::vector<float> first_items = draw_vectors(kTopicCount * 1000, kTopicCount);
+  const std::vector<float> later_items = draw_vectors(kGrowthCount, 1);
+  const std::vector<float> users = draw_vectors(kQueryCount, 1);
+  const auto search_items = [&](const IndexTuning& tuning) {
+    ParallelRunner runner;
+    VersionedItemIndex index({kDimension, Metric::kL2}, store::GetUnlimitedRowCache(),
+                             kernel::GetDefaultFilterKernel(), tuning);
+    index.InsertItems({std::span(ids).subspan(kGrowthCount), first_items}, runner);
+    for (size_t first = 0; first < kGrowthCount; first += 1000) {
+      index.InsertItems({std::span(ids).subspan(first, 1000),
+                         std::span(later_items).subspan(first * kDimension, 1000 * kDimension)},
+                        runner);
+    }
+    return index.SearchBalls({CreateIds(kQueryCount), users, std::vector(kQueryCount, kUnbounded)},
+                             {10, runner});
+  };
+  const JoinResult rotated = search_items({.min_rows_per_component = 512});
+  const JoinResult unrotated = search_items({.min_rows_per_component = ids.size()});
+  EXPECT_EQ(GroupHits(rotated), GroupHits(unrotated));
+  EXPECT_LT(2 * rotated.scanned_pair_count, unrotated.scanned_pair_count);
 }
 
 }  // namespace

@@ -65,11 +65,13 @@ void QueryChunk::EncodeQueries(const Cluster& cluster, std::span<const uint32_t>
                                             CoordinateTransform::kMinTolerance));
   kernel::LevelValues max_errors = {};
   float max_squared_length = 0;
+  ResidualBuffer buffer;
   for (size_t query = 0; query < batch_indices.size(); ++query) {
     const size_t offset = query * shape_.GetWordCount();
     const int32_t fine_sum = kernel::QuantizeQuery(
-        {shape_, &batch_.points[size_t{batch_indices[query]} * width], center}, scale, fine_scale_,
-        kernel::kCodeOffset - row_code_offset_, &codes_[offset], &fine_codes_[offset], lengths_[query]);
+        cluster.ComputeResidual(shape_, &batch_.points[size_t{batch_indices[query]} * width], buffer), scale,
+        fine_scale_, kernel::kCodeOffset - row_code_offset_, &codes_[offset], &fine_codes_[offset],
+        lengths_[query]);
     offset_products_[2 * query] = row_code_offset_ * static_cast<int32_t>(lengths_[query].code_sums.back());
     offset_products_[2 * query + 1] = row_code_offset_ * fine_sum;
     std::ranges::transform(max_errors, lengths_[query].errors, max_errors.begin(), std::ranges::max);

@@ -32,10 +32,12 @@ std::vector<RowInserter::DeferredRow> RowInserter::EncodeRows(std::span<const Ro
       StoredRows(table_, rows, transform_.GetSpace(), transform_.GetRowKind()).MapRows(transform_);
   const std::vector<uint32_t> labels = cluster_set_.AssignRows(points.points);
   std::vector<DeferredRow> deferred_rows;
+  ResidualBuffer buffer;
   for (size_t offset = 0, index = first; offset < rows.size(); ++offset, ++index) {
     const RowId row = rows[offset];
     Cluster& cluster = cluster_set_.GetClusters()[labels[offset]];
-    const kernel::Residual residual{shape, &points.points[offset * shape.GetWidth()], cluster.center.data()};
+    const kernel::Residual residual =
+        cluster.ComputeResidual(shape, &points.points[offset * shape.GetWidth()], buffer);
     const kernel::ResidualExtent extent = kernel::MeasureResidual(residual, limits_);
     TreeKey key{cluster.has_sample && MixBits(row + 1) % kRowsPerSampleRow == 0, 0};
     float scale = cluster.base_scale;
@@ -57,9 +59,11 @@ std::vector<RowInserter::DeferredRow> RowInserter::EncodeRows(std::span<const Ro
 void RowInserter::AssignDeferredRow(const DeferredRow& row) {
   std::map<TreeKey, CodeTree>& trees = row.cluster->trees;
   if (!trees.contains(row.key)) {
-    trees.try_emplace(row.key, transform_.GetShape(), limits_,
-                      std::ldexp(row.cluster->base_scale, row.key.scale_exponent),
-                      ComputeVarianceWeights(transform_.GetBoxVariances()), locator_);
+    const std::optional<ClusterRotation>& rotation = row.cluster->rotation;
+    trees.try_emplace(
+        row.key, transform_.GetShape(), limits_, std::ldexp(row.cluster->base_scale, row.key.scale_exponent),
+        ComputeVarianceWeights(rotation ? rotation->GetBoxVariances() : transform_.GetBoxVariances()),
+        locator_);
   }
   CodeTree& tree = trees.at(row.key);
   tree.ExtendBounds(row.lengths);

@@ -22,9 +22,10 @@ enum class ItemVersion : ViewSet {
 class VersionedItemIndex {
  public:
   explicit VersionedItemIndex(Space space, store::RowCache& cache = store::GetUnlimitedRowCache(),
-                              const kernel::FilterKernel& kernel = kernel::GetDefaultFilterKernel())
+                              const kernel::FilterKernel& kernel = kernel::GetDefaultFilterKernel(),
+                              const IndexTuning& tuning = {})
       : table_(cache, GetStoredRowBytes(space, RowKind::kItem), {.erases_freed_rows = false}),
-        codes_(space, RowKind::kItem, kernel) {}
+        codes_(space, RowKind::kItem, kernel, tuning) {}
 
   // These three methods refer to the current state, which includes the open round's changes.
   size_t GetSize() const { return table_.GetIdCount(); }
