@@ -29,6 +29,9 @@ struct ResourceUsage {
   uint64_t resident_bytes = 0;
   uint64_t memory_limit_bytes = 0;     // 0: none.
   uint64_t required_memory_bytes = 0;  // The part of resident_bytes that cannot be spilled to the disk.
+  double compute_cpu_seconds = 0;      // The part of cpu_seconds that the compute pool has used.
+  size_t compute_job_count = 0;        // The jobs of that pool that are queued or running.
+  uint64_t disk_transfer_bytes = 0;    // All writes to files, and the reads that missed the page cache.
 };
 
 // Methods are called on the event loop, and callbacks run on it, never inside the call that took them.

@@ -1,5 +1,7 @@
 #include "base/system_runtime.h"
 
+#include <sys/resource.h>
+
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/post.hpp>
 #include <ctime>
@@ -50,10 +52,16 @@ Duration SystemRuntime::GetMonotonicTime() { return ReadClock(CLOCK_BOOTTIME); }
 int64_t SystemRuntime::GetUnixTimeMs() { return ReadClock(CLOCK_REALTIME) / 1ms; }
 
 ResourceUsage SystemRuntime::GetResourceUsage() {
+  constexpr uint64_t kBlockBytes = 512;
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
   return {.cpu_seconds = std::chrono::duration<double>(ReadClock(CLOCK_PROCESS_CPUTIME_ID)).count(),
           .resident_bytes = ReadResidentBytes(),
           .memory_limit_bytes = memory_limit_bytes_,
-          .required_memory_bytes = get_required_bytes_()};
+          .required_memory_bytes = get_required_bytes_(),
+          .compute_cpu_seconds = compute_pool_.GetCpuSeconds(),
+          .compute_job_count = compute_job_count_,
+          .disk_transfer_bytes = kBlockBytes * (usage.ru_inblock + usage.ru_oublock)};
 }
 
 Runtime::TimerId SystemRuntime::StartTimer(Duration delay, std::function<void()> callback) {
@@ -67,9 +75,11 @@ Runtime::TimerId SystemRuntime::StartTimer(Duration delay, std::function<void()>
 }
 
 void SystemRuntime::StartJob(Pool pool, std::function<void()> job, std::function<void()> callback) {
-  GetPool(pool).PostJob([work = boost::asio::make_work_guard(context_), job = std::move(job),
+  if (pool == Pool::kCompute) ++compute_job_count_;
+  GetPool(pool).PostJob([this, pool, work = boost::asio::make_work_guard(context_), job = std::move(job),
                          callback = std::move(callback)]() mutable {
     job();
+    if (pool == Pool::kCompute) --compute_job_count_;
     boost::asio::post(work.get_executor(), std::move(callback));
   });
 }

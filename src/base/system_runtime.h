@@ -1,6 +1,7 @@
 // The Runtime of a real process.
 #pragma once
 
+#include <atomic>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <random>
@@ -38,6 +39,7 @@ class SystemRuntime : public Runtime {
   std::unordered_map<TimerId, boost::asio::steady_timer> timers_;
   uint64_t memory_limit_bytes_ = 0;
   std::function<uint64_t()> get_required_bytes_ = [] { return 0; };
+  std::atomic<size_t> compute_job_count_ = 0;
   ThreadPool compute_pool_;
   ThreadPool storage_pool_;
   ThreadPool speed_test_pool_;

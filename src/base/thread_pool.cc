@@ -1,7 +1,10 @@
 #include "base/thread_pool.h"
 
+#include <pthread.h>
+
 #include <algorithm>
 #include <atomic>
+#include <ctime>
 #include <exception>
 #include <latch>
 #include <memory>
@@ -35,6 +38,18 @@ void ThreadPool::PostJob(std::function<void()> job) {
     jobs_.push_back(std::move(job));
   }
   job_posted_.notify_one();
+}
+
+double ThreadPool::GetCpuSeconds() {
+  double seconds = 0;
+  for (std::jthread& thread : threads_) {
+    clockid_t clock{};
+    timespec time{};
+    pthread_getcpuclockid(thread.native_handle(), &clock);
+    clock_gettime(clock, &time);
+    seconds += static_cast<double>(time.tv_sec) + 1e-9 * static_cast<double>(time.tv_nsec);
+  }
+  return seconds;
 }
 
 void ThreadPool::RunTasks(size_t task_count, absl::FunctionRef<void(size_t)> task) {

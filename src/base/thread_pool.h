@@ -25,6 +25,9 @@ class ThreadPool : public ParallelRunner {
   // `job` must not throw. Jobs that have not started when the pool is destroyed never run.
   void PostJob(std::function<void()> job);
 
+  // Returns the CPU time that the threads have used together.
+  double GetCpuSeconds();
+
  private:
   // Waits for a job. Returns an empty function once `stop` is requested.
   std::function<void()> TakeJob(const std::stop_token& stop);

@@ -78,6 +78,7 @@ Task<> Coordinator::RunTerm() {
   }
   is_loaded_ = true;
   SpawnWork([this] { return RunEpochs(); });
+  SpawnWork([this] { return health_.RunTests(); });
   SpawnWork([this] { return announcer_.AnnounceToAll(pb::TermAnnouncement::ELECTED); });
   co_await MonitorNodes();
 }
@@ -90,11 +91,17 @@ Task<> Coordinator::MonitorNodes() {
     if (state_.topology) capacity_.RecordUsage(term_.GetTime(), membership_.ListLiveUsage());
     status_.RecordProgress(sequencer_.GetBacklog().byte_count);
     term_.GetChangeSignal().NotifyAll();
+    health_.JudgeDisks();
     if (!membership_.HasEnoughNodes() || recovery_.IsBlockedBySegments()) membership_.EndQuarantines();
     if (membership_.HasFailedNode()) steps_.EndEpoch();
     if (!state_.topology || membership_.HasQuorum()) quorum_time = term_.GetTime();
-    // A node on the other side of a partition may reach more nodes.
-    if (term_.GetTime() - quorum_time > 2 * term_.GetConfig().failure_timeout) {
+    // A node on the other side of a partition may reach more nodes. If the witnesses still answer, it is this
+    // node that cannot be reached, and waiting would only prolong the outage.
+    const Duration failure_timeout = term_.GetConfig().failure_timeout;
+    const Duration outage = term_.GetTime() - quorum_time;
+    is_unreachable_ =
+        is_confirmed_ && outage > failure_timeout / 3 && session_.GetLastWitnessedCommitTime() > quorum_time;
+    if (is_unreachable_ || outage > 2 * failure_timeout) {
       spdlog::warn("resigning, because no majority of the nodes responds");
       co_await ResignTerm();
     }
@@ -134,7 +141,6 @@ void Coordinator::StartBackgroundWork() {
   SpawnWork([this] { return schedule_.RunSchedule(); });
   SpawnWork([this] { return repair_.RunRepairs(); });
   SpawnWork([this] { return sequencer_.RunTrimming(); });
-  SpawnWork([this] { return slow_nodes_.RunTests(); });
 }
 
 void Coordinator::StopWork() {
@@ -217,14 +223,20 @@ pb::HeartbeatReply Coordinator::HandleHeartbeat(const pb::HeartbeatRequest& requ
         membership_.HasQuorum() && (membership_.HasHeardLiveNode() || membership_.HasAllHeartbeatsSince({}));
   RequireAuthority();
 
-  if (request.lost_state_epoch() == state_.topology->GetEpoch()) steps_.EndEpoch();
-  const bool is_slow = membership_.GetRecords().at(request.member().name()).is_slow;
-  // Once its own node knows that it is slow, that node will tell the next coordinator.
-  if (is_slow && request.is_slow() && membership_.IsCoordinator(request.member()) && !is_handing_over_)
+  // Its peers replace a node faster than it reloads all of its shards, and its disk is likely to fail again.
+  if (request.lost_state_epoch() == state_.topology->GetEpoch()) {
+    membership_.QuarantineNodes({request.member().name()},
+                                "its disk did not return rows of its scratch file");
+    steps_.EndEpoch();
+  }
+  const Membership::NodeRecord& record = membership_.GetRecords().at(request.member().name());
+  // Once its own node knows of its quarantine, that node will tell the next coordinator.
+  if (record.quarantine && !request.quarantine_cause().empty() && membership_.IsCoordinator(record.member) &&
+      !is_handing_over_)
     SpawnWork([this]() -> Task<> { co_await HandOverTerm(); });
 
   pb::HeartbeatReply reply;
-  reply.set_is_slow(is_slow);
+  if (record.quarantine) reply.set_quarantine_cause(record.fault);
   *reply.mutable_publication() = state_.GetPublication();
   reply.set_lease_ms(membership_.GrantLease(request.member(), session_.GetLastWitnessedCommitTime()) / 1ms);
   reply.set_interval_ms(membership_.GetHeartbeatInterval() / 1ms);

@@ -6,7 +6,6 @@
 #include "coordinator/recovery.h"
 #include "coordinator/retention.h"
 #include "coordinator/round_driver.h"
-#include "coordinator/slow_node_detector.h"
 #include "coordinator/status.h"
 #include "coordinator/term_announcer.h"
 
@@ -35,6 +34,9 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
   // Resigns while the nodes hold their calls for the next coordinator. Returns whether a node will succeed
   // it.
   Task<bool> HandOverTerm();
+  // Returns whether the term has ended because heartbeats stopped arriving, although the nodes still
+  // answered.
+  bool IsUnreachable() const { return is_unreachable_; }
 
   // The methods below serve the calls of rpc/method.h. Error(kTryAgain) means that nothing was changed.
   pb::HeartbeatReply HandleHeartbeat(const pb::HeartbeatRequest& request);
@@ -80,17 +82,18 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
   Retention retention_{term_, state_, capacity_, rpc_, steps_};
   Erasure erasure_{term_, state_, membership_, retention_};
   Replanner replanner_{term_, state_, membership_, capacity_, steps_, segment_client_};
-  Recovery recovery_{term_, state_, phases_, rpc_, membership_, steps_, repair_, replanner_};
+  HealthMonitor health_{term_, state_, phases_, steps_, membership_, rpc_};
+  Recovery recovery_{term_, state_, phases_, rpc_, membership_, steps_, repair_, replanner_, health_};
   RoundRunner rounds_{term_, state_, phases_, membership_, steps_, sequencer_, schedule_, replanner_};
   RoundDriver driver_{term_,      state_,    phases_,    steps_,
                       sequencer_, schedule_, retention_, erasure_,
                       replanner_, recovery_, rounds_,    std::bind_front(&Coordinator::SpawnWork, this)};
   StatusReporter status_{term_, state_, phases_, membership_, steps_, repair_, recovery_};
-  SlowNodeDetector slow_nodes_{term_, state_, phases_, steps_, membership_, rpc_};
   TermAnnouncer announcer_{term_.GetRuntime(), state_, membership_, rpc_};
 
   bool is_loaded_ = false;
   bool is_handing_over_ = false;
+  bool is_unreachable_ = false;
   // A majority of the nodes has found the metadata consistent with what it saw before.
   bool is_confirmed_ = false;
   std::string rollback_report_;

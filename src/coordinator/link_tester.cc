@@ -7,27 +7,53 @@
 
 namespace snapknn::coordinator {
 
-Task<std::vector<rpc::NodeId>> FindSmallerSide(Runtime& runtime, rpc::Rpc& rpc,
-                                               std::shared_ptr<const rpc::Topology> topology, FailedLink link,
-                                               std::stop_token stop) {
+Task<std::vector<std::string>> LinkTester::RunPings(const pb::Member& source,
+                                                    std::span<const pb::Member> destinations) {
   pb::TimeSpeedTestsRequest request;
   request.set_is_ping(true);
-  for (const rpc::NodeId node : topology->GetLiveNodes())
-    *request.add_destinations() = rpc::EncodeDestination(topology->GetDestination(node));
+  for (const pb::Member& member : destinations)
+    *request.add_destinations() = rpc::EncodeDestination(rpc::GetDestination(member));
+  const auto reply =
+      co_await rpc_.Call<pb::TimeSpeedTestsReply>(rpc::GetDestination(source), rpc::Method::kTimeSpeedTests,
+                                                  request, {2 * rpc::kSpeedTestTimeout, stop_});
+  std::vector<std::string> errors;
+  for (const pb::TimeSpeedTestsReply::Test& test : reply.tests()) errors.push_back(test.error());
+  co_return errors;
+}
+
+Task<std::string> LinkTester::FindLinkFault(pb::Member process, std::vector<pb::Member> peers) {
+  Result<std::vector<std::string>> outbound = co_await CatchError(RunPings(process, peers));
+  if (!outbound.IsOk())
+    co_return fmt::format("the coordinator cannot reach it: {}", outbound.GetError().what());
+  for (size_t index = 0; index < peers.size(); ++index) {
+    if (const std::string& error = outbound.GetValue().at(index); !error.empty())
+      co_return fmt::format("it cannot reach {}: {}", peers[index].name(), error);
+  }
+  std::string fault;
+  co_await RunConcurrently(runtime_, peers.size(), [&](size_t index) -> Task<> {
+    // A peer that does not answer the coordinator says nothing about `process`.
+    Result<std::vector<std::string>> inbound = co_await CatchError(RunPings(peers[index], {&process, 1}));
+    if (inbound.IsOk() && !inbound.GetValue().at(0).empty())
+      fault = fmt::format("{} cannot reach it: {}", peers[index].name(), inbound.GetValue()[0]);
+  });
+  co_return fault;
+}
+
+Task<std::vector<rpc::NodeId>> LinkTester::FindSmallerSide(const rpc::Topology& topology, FailedLink link) {
+  const std::vector<rpc::NodeId>& nodes = topology.GetLiveNodes();
+  std::vector<pb::Member> members;
+  for (const rpc::NodeId node : nodes) members.push_back(topology.GetMember(node));
   // The choice between sides of equal size is random, so that a choice that did not help is not repeated
   // forever.
   std::array ends{link.source, link.destination};
-  if (runtime.GetRandom() % 2 == 0) std::ranges::reverse(ends);
+  if (runtime_.GetRandom() % 2 == 0) std::ranges::reverse(ends);
 
   std::array<std::vector<rpc::NodeId>, 2> unreachable_nodes;
-  co_await CatchError(RunConcurrently(runtime, ends.size(), [&](size_t end) -> Task<> {
-    const auto reply = co_await rpc.Call<pb::TimeSpeedTestsReply>(topology->GetDestination(ends[end]),
-                                                                  rpc::Method::kTimeSpeedTests, request,
-                                                                  {2 * rpc::kSpeedTestTimeout, stop});
-    for (int index = 0; const rpc::NodeId node : topology->GetLiveNodes()) {
-      const std::chrono::microseconds duration(reply.durations_us().at(index++));
-      if (node != ends[end] && (duration == 0s || duration == rpc::kSpeedTestTimeout))
-        unreachable_nodes[end].push_back(node);
+  co_await CatchError(RunConcurrently(runtime_, ends.size(), [&](size_t end) -> Task<> {
+    const std::vector<std::string> errors = co_await RunPings(topology.GetMember(ends[end]), members);
+    for (size_t index = 0; index < nodes.size(); ++index) {
+      if (nodes[index] != ends[end] && !errors.at(index).empty())
+        unreachable_nodes[end].push_back(nodes[index]);
     }
   }));
   const bool is_cut = std::ranges::count(unreachable_nodes[0], ends[1]) > 0 &&

@@ -1,15 +1,32 @@
-// Finds the extent of a partial partition, in which all nodes reach the coordinator but not each other.
+// Has nodes ping each other, to find those that reach the coordinator but not all of their peers.
 #pragma once
 
 #include "coordinator/failure_scores.h"
+#include "protocol/control.pb.h"
 #include "rpc/rpc.h"
 
 namespace snapknn::coordinator {
 
-// Has both ends of `link` ping every live node. Each end then names one side of the partition, and the result
-// is the smaller side. It is empty unless both ends confirm that the link is cut.
-Task<std::vector<rpc::NodeId>> FindSmallerSide(Runtime& runtime, rpc::Rpc& rpc,
-                                               std::shared_ptr<const rpc::Topology> topology, FailedLink link,
-                                               std::stop_token stop);
+class LinkTester {
+ public:
+  LinkTester(Runtime& runtime, rpc::Rpc& rpc, std::stop_token stop)
+      : runtime_(runtime), rpc_(rpc), stop_(std::move(stop)) {}
+
+  // Tests both directions between `process` and each of `peers`. Describes a failure, or returns an empty
+  // string.
+  Task<std::string> FindLinkFault(pb::Member process, std::vector<pb::Member> peers);
+
+  // Has both ends of `link` ping every live node. Each end then names one side of the partition, and the
+  // result is the smaller side. It is empty unless both ends confirm that the link is cut.
+  Task<std::vector<rpc::NodeId>> FindSmallerSide(const rpc::Topology& topology, FailedLink link);
+
+ private:
+  // Returns the error of each ping, which is empty after a success. Throws if `source` does not answer.
+  Task<std::vector<std::string>> RunPings(const pb::Member& source, std::span<const pb::Member> destinations);
+
+  Runtime& runtime_;
+  rpc::Rpc& rpc_;
+  std::stop_token stop_;
+};
 
 }  // namespace snapknn::coordinator

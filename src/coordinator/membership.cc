@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "coordinator/speed_comparison.h"
 #include "protocol/time_limits.h"
 
 namespace snapknn::coordinator {
@@ -67,8 +68,10 @@ void Membership::RecordHeartbeat(const pb::HeartbeatRequest& request) {
   if (request.is_missing_replies()) return;
   const bool has_changed = !record.is_heard || !IsSendingHeartbeats(record) || request.is_leaving() ||
                            phases_.GetPhase() == Phase::kRecover;
-  if (!std::exchange(record.is_heard, true)) record.is_slow = request.is_slow();
+  const bool was_sending = IsSendingHeartbeats(record);
+  const bool was_heard = std::exchange(record.is_heard, true);
   record.last_heartbeat = term_.GetTime();
+  if (!was_heard || !was_sending) ScreenProcess(record, was_heard ? "" : request.quarantine_cause());
   record.usage = request.usage();
   record.load = request.load();
   record.is_leaving |= request.is_leaving();
@@ -83,6 +86,20 @@ void Membership::RecordHeartbeat(const pb::HeartbeatRequest& request) {
   }
   // Each wakeup scans all records, so a large cluster relies on the periodic one.
   if (has_changed && (records_.size() <= 64 || request.is_leaving())) term_.GetChangeSignal().NotifyAll();
+}
+
+void Membership::ScreenProcess(NodeRecord& record, const std::string& previous_fault) {
+  if (!state_.topology || record.quarantine || IsRetired(record.member)) return;
+  if (!previous_fault.empty()) {
+    QuarantineNodes({record.member.name()}, previous_fault);
+    return;
+  }
+  // A process that has restarted within the failure timeout replaces its predecessor in a single epoch.
+  const pb::Member* placed = FindPlacedMember(record.member.name());
+  if ((placed != nullptr && placed->incarnation() != 0) || IsCoordinator(record.member)) return;
+  record.quarantine = {term_.GetTime(), 0s};
+  record.fault.clear();
+  if (IsMember(record.member) && !HasEnoughNodes()) record.quarantine.reset();
 }
 
 // That node was already silent for a whole lease before the election, so it gets only one more heartbeat
@@ -124,8 +141,8 @@ bool Membership::IsSendingHeartbeats(const NodeRecord& record) const {
          term_.GetTime() - record.last_heartbeat < failure_timeout_;
 }
 
-bool Membership::IsQuarantined(const NodeRecord& record) const {
-  return term_.GetTime() < record.link_quarantine_end || (record.is_slow && !IsCoordinator(record.member));
+std::string Membership::GetFault(const NodeRecord& record) const {
+  return record.quarantine || term_.GetTime() - record.fault_time < 2 * failure_timeout_ ? record.fault : "";
 }
 
 bool Membership::IsResponsive(const NodeRecord& record) const {
@@ -135,10 +152,10 @@ bool Membership::IsResponsive(const NodeRecord& record) const {
 bool Membership::IsLongDown(rpc::NodeId node) const {
   if (state_.topology->IsLive(node)) return false;
   const NodeRecord& record = records_.at(state_.topology->GetMember(node).name());
-  // A slow node keeps sending heartbeats, and may stay slow for good.
+  // A quarantined node keeps sending heartbeats, and may stay faulty for good.
   const auto eviction = eviction_times_.find(node);
   const Duration down_time =
-      record.is_slow && eviction != eviction_times_.end() ? eviction->second : record.last_heartbeat;
+      record.quarantine && eviction != eviction_times_.end() ? eviction->second : record.last_heartbeat;
   return term_.GetTime() - down_time > term_.GetTuning().repair_delay;
 }
 
@@ -209,58 +226,72 @@ bool Membership::HasEnoughNodes() const {
   for (const auto& [name, record] : records_) {
     if (!IsMember(record.member)) continue;
     ++member_count;
-    responsive_count += IsResponsive(record);
+    responsive_count += IsSendingHeartbeats(record) && !record.quarantine;
   }
   return 2 * responsive_count > member_count &&
          responsive_count >= state_.topology->GetPlacement().schema().copy_count();
 }
 
-bool Membership::QuarantineUnreachableNodes(std::span<const rpc::NodeId> nodes) {
-  const auto set_quarantine_end = [&](Duration end_time) {
-    for (const rpc::NodeId node : nodes)
-      records_.at(state_.topology->GetMember(node).name()).link_quarantine_end = end_time;
+// The remaining nodes must hold the data and do the work of the quarantined ones.
+bool Membership::CanSpareSlowNode() const {
+  const auto is_slow = [&](const auto& entry) {
+    const NodeRecord& record = entry.second;
+    return record.quarantine && record.fault.starts_with(kSlowNodeFault) && IsMember(record.member) &&
+           IsSendingHeartbeats(record);
   };
-  set_quarantine_end(term_.GetTime() + 10 * failure_timeout_);
-  if (!HasEnoughNodes()) {
-    set_quarantine_end({});
+  return std::ranges::count_if(records_, is_slow) < std::max<ptrdiff_t>(1, std::ssize(records_) / 10);
+}
+
+bool Membership::QuarantineNodes(const std::vector<std::string>& names, const std::string& fault) {
+  // These are multiples of the failure timeout. A fault that the tests miss recurs soon after each admission,
+  // and then doubles the probation.
+  constexpr int kMinProbation = 3;
+  constexpr int kMaxProbation = kMinProbation << 8;
+  constexpr int kRecurrenceWindow = 20;
+  const Duration now = term_.GetTime();
+  const bool is_allowed = !fault.starts_with(kSlowNodeFault) || CanSpareSlowNode();
+  std::vector<NodeRecord*> added_records;
+  for (const std::string& name : names) {
+    NodeRecord& record = records_.at(name);
+    if (record.quarantine && record.fault.empty()) spdlog::warn("{} cannot join, because {}", name, fault);
+    record.fault = fault;
+    record.fault_time = now;
+    if (record.quarantine) continue;
+    const bool has_recurred = now - record.probation_end_time < kRecurrenceWindow * failure_timeout_;
+    record.quarantine = {now, std::clamp(has_recurred ? 2 * record.passed_probation : 0s,
+                                         kMinProbation * failure_timeout_, kMaxProbation * failure_timeout_)};
+    added_records.push_back(&record);
+  }
+  const auto is_member = [&](const NodeRecord* record) { return IsMember(record->member); };
+  if (std::ranges::any_of(added_records, is_member) && !(is_allowed && HasEnoughNodes())) {
+    for (NodeRecord* record : added_records) record->quarantine.reset();
     return false;
   }
-  CountProbe("node_quarantined");
-  spdlog::warn("calls between nodes fail; continuing without {}",
-               state_.topology->FormatNames({nodes.begin(), nodes.end()}));
+  for (const NodeRecord* record : added_records) {
+    CountProbe("node_quarantined");
+    spdlog::warn("continuing without {}, because {}", record->member.name(), fault);
+  }
   return true;
 }
 
-void Membership::QuarantineSlowNode(const std::string& name) {
-  // The remaining nodes must hold the data and do the work of the quarantined ones.
-  const ptrdiff_t max_slow_count = std::max<ptrdiff_t>(1, std::ssize(records_) / 10);
-  if (std::ranges::count_if(records_, [&](const auto& entry) {
-        return entry.second.is_slow && IsSendingHeartbeats(entry.second);
-      }) >= max_slow_count)
-    return;
+void Membership::AdmitNode(const std::string& name) {
   NodeRecord& record = records_.at(name);
-  record.is_slow = true;
-  if (!HasEnoughNodes()) {
-    record.is_slow = false;
-    return;
+  const Duration probation = std::exchange(record.quarantine, std::nullopt).value().probation;
+  CountProbe(probation > 0s ? "node_readmitted" : "node_admitted");
+  if (!std::exchange(record.fault, {}).empty()) spdlog::info("{} passes its tests again", name);
+  if (probation > 0s) {
+    record.passed_probation = probation;
+    record.probation_end_time = term_.GetTime();
   }
-  CountProbe("slow_node_quarantined");
-  spdlog::warn("{} is far slower than its peers; continuing without it", name);
-}
-
-void Membership::ReadmitSlowNode(const std::string& name) {
-  CountProbe("slow_node_readmitted");
-  spdlog::info("{} is as fast as its peers again", name);
-  records_.at(name).is_slow = false;
+  term_.GetChangeSignal().NotifyAll();
 }
 
 void Membership::EndQuarantines() {
   for (auto& [name, record] : records_) {
-    if (!IsSendingHeartbeats(record)) continue;
-    if (IsQuarantined(record))
+    if (!record.quarantine || !IsSendingHeartbeats(record) || !IsMember(record.member)) continue;
+    if (!record.fault.empty())
       spdlog::warn("ending the quarantine of {}, because the cluster needs it", name);
-    record.link_quarantine_end = {};
-    record.is_slow = false;
+    record.quarantine.reset();
   }
 }
 

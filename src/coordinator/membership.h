@@ -12,14 +12,25 @@ namespace snapknn::coordinator {
 // quarantined.
 class Membership {
  public:
+  // Keeps a process out of the placement until it has passed its tests for the duration `probation`.
+  struct Quarantine {
+    Duration start_time;
+    Duration probation;  // Zero for a process that has merely arrived or returned.
+  };
+
   // Describes the newest process that has used a node name.
   struct NodeRecord {
     pb::Member member;
     bool is_heard = false;  // If not, the record comes from the stored placement.
     bool is_leaving = false;
     Duration last_heartbeat{};
-    Duration link_quarantine_end{};
-    bool is_slow = false;
+    std::optional<Quarantine> quarantine;
+    // The newest fault, and when it was last seen. GetFault says whether it is current.
+    std::string fault;
+    Duration fault_time{};
+    // The last probation that the process has passed, and when.
+    Duration passed_probation{};
+    Duration probation_end_time{};
     // Why the last heartbeat was refused, if another node has the peer address, and when.
     std::string address_conflict;
     Duration address_conflict_time{};
@@ -39,7 +50,12 @@ class Membership {
 
   const std::map<std::string, NodeRecord>& GetRecords() const { return records_; }
   bool IsSendingHeartbeats(const NodeRecord& record) const;
-  bool IsQuarantined(const NodeRecord& record) const;
+  // A quarantined coordinator stays in the placement until it has handed over its role.
+  bool IsQuarantined(const NodeRecord& record) const {
+    return record.quarantine && !IsCoordinator(record.member);
+  }
+  // Returns the cause of the quarantine, a recent fault that could not lead to one, or an empty string.
+  std::string GetFault(const NodeRecord& record) const;
   // Returns whether the process keeps trying to join with the peer address of another node.
   bool HasAddressConflict(const NodeRecord& record) const;
   bool IsLive(const pb::Member& process) const;
@@ -68,16 +84,14 @@ class Membership {
   bool HasFailedNode() const { return !ListFailedNodes().empty(); }
   bool HasJoiningNode() const;
 
-  // Keeps nodes that cannot reach their peers out of the placement for a while. Returns false, and changes
-  // nothing, if too few nodes would remain.
-  bool QuarantineUnreachableNodes(std::span<const rpc::NodeId> nodes);
-  // Keeps a node out of the placement until ReadmitSlowNode, unless too few nodes would remain. A slow
-  // coordinator stays, and must hand over its role.
-  void QuarantineSlowNode(const std::string& name);
-  void ReadmitSlowNode(const std::string& name);
+  // Records `fault`, which completes the sentence "The node is quarantined, because ...", and keeps the nodes
+  // out of the placement until AdmitNode. Returns false, and quarantines none, if too few nodes would remain.
+  bool QuarantineNodes(const std::vector<std::string>& names, const std::string& fault);
+  void AdmitNode(const std::string& name);
   // Returns whether rounds can run without the quarantined nodes, if the unheard nodes prove to be
   // responsive.
   bool HasEnoughNodes() const;
+  // Ends the quarantines of all members.
   void EndQuarantines();
 
   // Returns the duration of a new read lease, or zero. `last_commit_time` is when the last commit started.
@@ -98,6 +112,10 @@ class Membership {
   // Returns the record of `process`, and replaces that of an earlier process with its name.
   NodeRecord& RegisterProcess(const pb::Member& process);
   void RequireUnusedAddress(NodeRecord& record);
+  // Decides whether a process that is heard for the first time, or again, must pass the tests first.
+  void ScreenProcess(NodeRecord& record, const std::string& previous_fault);
+  // Returns whether one more node may be quarantined only for being slower than the others.
+  bool CanSpareSlowNode() const;
   void ShortenPreviousCoordinatorTimeout();
   bool IsResponsive(const NodeRecord& record) const;
   bool IsMember(const pb::Member& process) const;

@@ -6,7 +6,6 @@
 #include <numeric>
 
 #include "base/probe.h"
-#include "coordinator/link_tester.h"
 #include "coordinator/placement.h"
 #include "coordinator/rebuild_batch.h"
 #include "engine/size_estimates.h"
@@ -36,7 +35,12 @@ Task<> Recovery::WaitForNodes() {
         [&] { return term_.IsStopped() || !membership_.HasFailedNode(); },
         term_.GetConfig().failure_timeout / 2);
   }
-  if (!term_.IsStopped()) co_await QuarantineFailingNodes();
+  const FailedCalls calls = steps_.TakeFailedCalls();
+  // A failed node or a missing segment explains the failed calls of every other node.
+  if (term_.IsStopped() || calls.links.empty() || membership_.HasFailedNode() || IsBlockedBySegments())
+    co_return;
+  phases_.SetWaitingFor("a test of the links between the nodes");
+  co_await health_.AttributeFailedCalls(calls);
 }
 
 std::string Recovery::DescribeMissingNodes() const {
@@ -50,7 +54,7 @@ std::string Recovery::DescribeMissingNodes() const {
 }
 
 void Recovery::RecordSuccessfulRound() {
-  failure_scores_.RecordRound(state_.topology->GetLiveNodes());
+  health_.RecordSuccessfulRound();
   phases_.ClearFailure();
 }
 
@@ -62,23 +66,6 @@ bool Recovery::HoldsShare(const pb::Member& process) const {
 bool Recovery::HasRequiredSegments() const {
   const SegmentRepair::Availability& availability = repair_.GetAvailability();
   return availability.unavailable_count == 0 || (are_shards_loaded_ && !availability.has_unavailable_writes);
-}
-
-// Failed calls between nodes that all still send heartbeats point to a partial partition.
-Task<> Recovery::QuarantineFailingNodes() {
-  const std::vector<FailedLink> links = steps_.TakeFailedLinks();
-  if (links.empty() || membership_.HasFailedNode()) co_return;
-  if (links[0].source != links[0].destination) {
-    phases_.SetWaitingFor("a test of the links between the nodes");
-    const std::vector<rpc::NodeId> side =
-        co_await FindSmallerSide(term_.GetRuntime(), rpc_, state_.topology, links[0], term_.GetStopToken());
-    if (!side.empty() && membership_.QuarantineUnreachableNodes(side)) co_return;
-  }
-  // A link that passes pings may still fail larger calls, again and again.
-  const std::optional<rpc::NodeId> node = failure_scores_.AddAttempt(links);
-  if (!node || membership_.QuarantineUnreachableNodes({&*node, 1})) co_return;
-  membership_.EndQuarantines();
-  if (membership_.QuarantineUnreachableNodes({&*node, 1})) CountProbe("quarantine_replaced");
 }
 
 bool Recovery::IsDrained(rpc::NodeId node) const {
@@ -190,7 +177,9 @@ Task<> Recovery::StartEpoch(Duration move_time_limit) {
 
   rpc_.ObservePlacement(topology->GetPlacement());
   phases_.SetWaitingFor("the nodes' segment inventories");
-  co_await repair_.FetchNewInventories(steps_.GetStopToken());
+  co_await repair_.FetchNewInventories(steps_.GetStopToken(), [this](rpc::NodeId node, const Error& error) {
+    steps_.RecordFailure({{node, node}}, error);
+  });
   phases_.SetWaitingFor("shards to load");
   pb::StepRequest request;
   *request.mutable_configure()->mutable_placement() = topology->GetPlacement();

@@ -1,6 +1,7 @@
 // Starts an epoch: commits a placement, and brings every live node to the newest committed round under it.
 #pragma once
 
+#include "coordinator/health_monitor.h"
 #include "coordinator/replanner.h"
 #include "coordinator/segment_repair.h"
 
@@ -9,7 +10,7 @@ namespace snapknn::coordinator {
 class Recovery {
  public:
   Recovery(Term& term, ClusterState& state, PhaseTracker& phases, rpc::Rpc& rpc, Membership& membership,
-           StepCaller& steps, SegmentRepair& repair, Replanner& replanner)
+           StepCaller& steps, SegmentRepair& repair, Replanner& replanner, HealthMonitor& health)
       : term_(term),
         state_(state),
         phases_(phases),
@@ -17,7 +18,8 @@ class Recovery {
         membership_(membership),
         steps_(steps),
         repair_(repair),
-        replanner_(replanner) {}
+        replanner_(replanner),
+        health_(health) {}
 
   // Waits until it is known which nodes survived whatever ended the last epoch, and until they are a quorum.
   Task<> WaitForNodes();
@@ -46,7 +48,6 @@ class Recovery {
 
  private:
   std::string DescribeMissingNodes() const;
-  Task<> QuarantineFailingNodes();
   uint32_t GetMaxNewBackupCount() const;
   // Adds the next placement to `transaction`, and returns the number of shards that move to a new plan.
   uint32_t BuildPlacement(Transaction& transaction, Duration move_time_limit);
@@ -61,11 +62,11 @@ class Recovery {
   StepCaller& steps_;
   SegmentRepair& repair_;
   Replanner& replanner_;
+  HealthMonitor& health_;
   bool has_new_placement_ = false;  // One was committed after the last call of WaitForNodes.
   bool are_shards_loaded_ = false;
   bool are_shards_unbalanced_ = false;
   std::shared_ptr<const rpc::Topology> settled_topology_;  // Of the newest epoch that HoldsShare describes.
-  FailureScores failure_scores_;
 };
 
 }  // namespace snapknn::coordinator

@@ -40,18 +40,30 @@ Task<> SegmentRepair::FetchInventory(rpc::NodeId node, std::stop_token stop) {
     unlisted_ids.erase(id);
     if (!state.segments.AddCopy(id, node)) collect_orphan(id);
   }
-  for (const pb::SegmentId& message : inventory.GetValue().corrupt_ids())
-    collect_orphan(storage::SegmentId::FromMessage(message));
+  unreadable_holders_.erase(node);
+  for (const pb::SegmentId& message : inventory.GetValue().corrupt_ids()) {
+    const storage::SegmentId id = storage::SegmentId::FromMessage(message);
+    if (state.segments.GetEntries().contains(id)) unreadable_holders_.insert(node);
+    collect_orphan(id);
+  }
   for (const storage::SegmentId id : unlisted_ids) state.segments.RemoveCopy(id, node);
   inventory_incarnations_[node] = member.incarnation();
 }
 
-Task<> SegmentRepair::FetchNewInventories(std::stop_token stop) {
+Task<> SegmentRepair::FetchNewInventories(std::stop_token stop, FailureHandler on_failure) {
   std::vector<rpc::NodeId> nodes;
   std::ranges::copy_if(state_.topology->GetLiveNodes(), std::back_inserter(nodes),
                        [&](rpc::NodeId node) { return !IsInventoryCurrent(node); });
-  const std::optional<Error> error = co_await CatchError(RunConcurrently(
-      term_.GetRuntime(), nodes.size(), [&](size_t index) { return FetchInventory(nodes[index], stop); }));
+  const auto fetch_inventory = [&](size_t index) -> Task<> {
+    ++running_fetch_count_;
+    const std::optional<Error> error = co_await CatchError(FetchInventory(nodes[index], stop));
+    --running_fetch_count_;
+    if (!error) co_return;
+    if (on_failure) on_failure(nodes[index], *error);
+    throw Error(*error);
+  };
+  const std::optional<Error> error =
+      co_await CatchError(RunConcurrently(term_.GetRuntime(), nodes.size(), fetch_inventory));
   if (!nodes.empty() || availability_.unavailable_count > 0) UpdateAvailability();
   if (error) throw Error(*error);
 }
@@ -87,7 +99,7 @@ void SegmentRepair::UpdateAvailability() {
   std::vector<bool> has_inventory(state_.topology->GetPlacement().members_size());
   for (rpc::NodeId node = 0; node < has_inventory.size(); ++node) has_inventory[node] = HasInventory(node);
   const auto is_counted = [&](rpc::NodeId node) -> bool { return has_inventory[node]; };
-  availability_ = {.has_all_inventories = std::ranges::all_of(state_.topology->GetLiveNodes(), is_counted)};
+  availability_ = {.has_all_inventories = AreInventoriesCurrent() && running_fetch_count_ == 0};
   for (const auto& [id, entry] : state_.segments.GetEntries())
     availability_.unavailable_count += std::ranges::none_of(entry.nodes, is_counted);
   for (auto row = state_.log.rows.upper_bound(state_.head.processed_position()); row != state_.log.rows.end();
@@ -102,12 +114,19 @@ void SegmentRepair::UpdateAvailability() {
 }
 
 std::string SegmentRepair::DescribeUnavailableSegments() const {
-  const std::vector<rpc::NodeId> down_nodes = state_.topology->ListDownNodes();
-  return fmt::format(
-      "{} committed segments that no live node holds: start {} with the original data directories, or "
-      "restore a backup",
-      availability_.unavailable_count,
-      down_nodes.empty() ? "the nodes" : state_.topology->FormatNames(down_nodes));
+  const rpc::Topology& topology = *state_.topology;
+  std::vector<rpc::NodeId> unreadable_nodes;
+  std::ranges::copy_if(unreadable_holders_, std::back_inserter(unreadable_nodes),
+                       [&](rpc::NodeId node) { return topology.IsLive(node); });
+  std::string remedy = "start the nodes with the original data directories, or restore a backup";
+  if (const std::vector<rpc::NodeId> down_nodes = topology.ListDownNodes(); !down_nodes.empty()) {
+    remedy = fmt::format("start {} with the original data directories", topology.FormatNames(down_nodes));
+  } else if (!unreadable_nodes.empty()) {
+    remedy = fmt::format("repair the disks of {}, which have unreadable copies",
+                         topology.FormatNames(unreadable_nodes));
+  }
+  return fmt::format("{} committed segments that no live node holds: {}", availability_.unavailable_count,
+                     remedy);
 }
 
 rpc::NodeId SegmentRepair::ChooseTarget(const SegmentDirectory::Entry& entry,

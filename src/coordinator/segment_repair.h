@@ -12,15 +12,16 @@ class SegmentRepair {
   struct Availability {
     uint64_t unavailable_count = 0;
     bool has_unavailable_writes = false;  // Some of them contain writes that no round has processed.
-    bool has_all_inventories = false;     // If not, a live process may still report them.
+    bool has_all_inventories = false;     // If not, a missing or outdated one may still list them.
   };
 
   SegmentRepair(Term& term, ClusterState& state, const PhaseTracker& phases, const Membership& membership,
                 rpc::Rpc& rpc)
       : term_(term), state_(state), phases_(phases), membership_(membership), rpc_(rpc) {}
 
+  using FailureHandler = std::function<void(rpc::NodeId, const Error&)>;
   // Fetches the inventory of each live process that has not given one. Throws the first Error.
-  Task<> FetchNewInventories(std::stop_token stop);
+  Task<> FetchNewInventories(std::stop_token stop, FailureHandler on_failure = {});
 
   // Compares inventories and copies segments until the term ends.
   Task<> RunRepairs();
@@ -31,7 +32,8 @@ class SegmentRepair {
   // Scans all segments. Call it after each change of the placement. A new inventory calls it too.
   void UpdateAvailability();
   const Availability& GetAvailability() const { return availability_; }
-  // Completes the sentence "The cluster is waiting for ...", and names the remedy.
+  // Completes the sentence "The cluster is waiting for ...", and names the remedy. That is a backup only
+  // if every member is live, and can read all of its copies, so that none can have the segments.
   std::string DescribeUnavailableSegments() const;
 
  private:
@@ -61,6 +63,8 @@ class SegmentRepair {
   const Membership& membership_;
   rpc::Rpc& rpc_;
   Availability availability_;
+  size_t running_fetch_count_ = 0;
+  std::set<rpc::NodeId> unreadable_holders_;  // Their last inventories list copies that they cannot read.
   std::map<rpc::NodeId, uint64_t> inventory_incarnations_;
 };
 

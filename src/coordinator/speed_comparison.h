@@ -1,7 +1,8 @@
-// Decides from one set of simultaneous speed tests which nodes are slow.
+// Decides from simultaneous tests which nodes are faulty, and which are only busy.
 #pragma once
 
 #include <span>
+#include <string>
 #include <vector>
 
 #include "base/runtime.h"
@@ -11,20 +12,34 @@ namespace snapknn::coordinator {
 
 // A shorter test is never slow.
 constexpr Duration kMaxNormalDuration = 120ms;
+// A shorter disk test is never slow.
+constexpr double kMaxNormalDiskSeconds = 1;
+// Every description of Speed::kSlow starts with this.
+constexpr std::string_view kSlowNodeFault = "its CPU or network is far slower than its peers'";
 
 struct SpeedSample {
-  Duration test_duration;  // Zero if the test failed.
+  Duration test_duration;  // Zero if the test failed before its timeout.
   pb::NodeLoad load;
+  std::string error;  // Set if the test failed or timed out.
 };
 
 enum class Speed : uint8_t {
   kNormal,
   kSlow,
-  kUnknown,  // The test failed, or the node's own work explains its duration.
+  kUnreachable,  // The test failed, although that of another remote node did not.
+  kBlocked,      // The node gets CPU time when it asks, but its compute jobs use none.
+  kUnknown,      // Too few tests completed, or the node's own work explains the duration.
 };
 
 // A node is slow if its test took several times as long as the median one, unless it is also doing much more
-// work than the median node. If all nodes are overloaded alike, none is slow.
-std::vector<Speed> CompareSpeeds(std::span<const SpeedSample> samples);
+// work than the median node. If all nodes are overloaded alike, none is slow, and if the median disk test
+// takes long, none is blocked.
+std::vector<Speed> CompareSpeeds(std::span<const SpeedSample> samples, double median_disk_seconds);
+
+// These two complete the sentence "The node is quarantined, because ...", or return an empty string.
+std::string DescribeFault(Speed speed, const SpeedSample& sample);
+// A disk is faulty if it fails reads, or if its test is several times as slow as the median one although the
+// node transfers little.
+std::string FindDiskFault(const pb::NodeLoad& load, double median_disk_seconds);
 
 }  // namespace snapknn::coordinator

@@ -12,8 +12,8 @@ SpeedSample CreateSample(Duration duration, double cpu_share = 0, double bytes_p
   return sample;
 }
 
-Speed CompareWithPeers(const SpeedSample& node, const SpeedSample& peer) {
-  return CompareSpeeds(std::array{node, peer, peer, peer})[0];
+Speed CompareWithPeers(const SpeedSample& node, const SpeedSample& peer, double median_disk_seconds = 0.01) {
+  return CompareSpeeds(std::array{node, peer, peer, peer}, median_disk_seconds)[0];
 }
 
 TEST(SpeedComparisonTest, FindsANodeThatIsFarSlowerThanItsPeers) {
@@ -34,8 +34,34 @@ TEST(SpeedComparisonTest, DoesNotJudgeANodeThatHasMostOfTheWork) {
 }
 
 TEST(SpeedComparisonTest, DoesNotJudgeWithoutEnoughCompletedTests) {
-  EXPECT_EQ(CompareWithPeers(CreateSample(0s), CreateSample(20ms)), Speed::kUnknown);
+  EXPECT_EQ(CompareWithPeers(CreateSample(0s), CreateSample(0s)), Speed::kUnknown);
   EXPECT_EQ(CompareWithPeers(CreateSample(1s), CreateSample(0s)), Speed::kUnknown);
+}
+
+TEST(SpeedComparisonTest, FindsANodeThatAloneIsUnreachable) {
+  EXPECT_EQ(CompareWithPeers(CreateSample(0s), CreateSample(20ms)), Speed::kUnreachable);
+}
+
+TEST(SpeedComparisonTest, FindsBlockedJobsUnlessTheMachineOrAllDisksAreOverloaded) {
+  SpeedSample node = CreateSample(20ms);
+  node.load.set_blocked_seconds(2);
+  EXPECT_EQ(CompareWithPeers(node, CreateSample(20ms)), Speed::kBlocked);
+  EXPECT_EQ(CompareWithPeers(node, CreateSample(20ms), 0.5), Speed::kNormal);
+  node.test_duration = 500ms;
+  EXPECT_EQ(CompareWithPeers(node, CreateSample(400ms)), Speed::kNormal);
+}
+
+TEST(SpeedComparisonTest, FindsASlowDiskUnlessItIsBusyOrAllAreSlow) {
+  pb::NodeLoad load;
+  load.mutable_disk_test()->set_seconds(0.9);
+  EXPECT_EQ(FindDiskFault(load, 0.001), "");
+  load.mutable_disk_test()->set_seconds(2);
+  EXPECT_TRUE(FindDiskFault(load, 0.001).starts_with("its disk is hung or slow"));
+  EXPECT_EQ(FindDiskFault(load, 0.5), "");
+  load.set_disk_bytes_per_second(100e6);
+  EXPECT_EQ(FindDiskFault(load, 0.001), "");
+  load.mutable_disk_test()->set_error("I/O error");
+  EXPECT_EQ(FindDiskFault(load, 0.5), "its disk fails reads: I/O error");
 }
 
 }  // namespace

@@ -121,11 +121,11 @@ void StatusReporter::DescribeNodes(pb::ClusterStatus& status) const {
     entry.set_primary_shard_count(shard_counts[node]);
     entry.set_state(is_running ? GetNodeState(record.member, placed) : "down");
     if (!is_running) continue;
-    if (membership_.IsQuarantined(record)) {
-      entry.set_state("quarantined");
-      status.add_problems(fmt::format("{} is quarantined, because {}", name,
-                                      record.is_slow ? "its CPU or network is far slower than its peers'"
-                                                     : "calls between it and its peers fail"));
+    if (const std::string fault = membership_.GetFault(record); !fault.empty()) {
+      if (record.quarantine) entry.set_state("quarantined");
+      status.add_problems(fmt::format("{} {}, because {}", name,
+                                      record.quarantine ? "is quarantined" : "is faulty but cannot be spared",
+                                      fault));
     }
     const int64_t offset_ms = clock_offsets_ms[name];
     entry.set_clock_offset_ms(offset_ms);

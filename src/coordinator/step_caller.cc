@@ -44,18 +44,21 @@ std::vector<StepCaller::Batch> StepCaller::SplitBatches(const std::vector<Batch>
   return parts;
 }
 
-void StepCaller::FailStep(rpc::NodeId node, std::string_view message) {
+void StepCaller::RecordFailure(std::vector<FailedLink> links, const Error& error) {
+  if (!HasEpochEnded()) failed_calls_ = {std::move(links), error.what(), error.GetCode() == ErrorCode::kBusy};
   EndEpoch();
-  throw Error(ErrorCode::kTryAgain, "{}: {}", state_.topology->GetMember(node).name(), message);
+}
+
+void StepCaller::FailStep(rpc::NodeId node, std::vector<FailedLink> links, const Error& error) {
+  RecordFailure(std::move(links), error);
+  throw Error(ErrorCode::kTryAgain, "{}: {}", state_.topology->GetMember(node).name(), error.what());
 }
 
 Task<std::string> StepCaller::CallNode(rpc::NodeId node, rpc::Method method, SharedBytes request) {
   Result<std::string> bytes = co_await CatchError(rpc_.CallBytes(
       state_.topology->GetDestination(node), method, std::move(request), {.stop = GetStopToken()}));
   if (bytes.IsOk()) co_return std::move(bytes.GetValue());
-  if (bytes.GetError().GetCode() == ErrorCode::kUnreachable && !HasEpochEnded())
-    failed_links_.push_back({node, node});
-  FailStep(node, bytes.GetError().what());
+  FailStep(node, {{node, node}}, bytes.GetError());
 }
 
 Task<std::vector<std::string>> StepCaller::CallBatch(Batch batch) {
@@ -77,8 +80,9 @@ Task<std::vector<std::string>> StepCaller::CallBatch(Batch batch) {
       co_await CallNode(forwarder, rpc::Method::kForwardStep, ShareBytes(request.SerializeAsString())));
   if (reply.has_failure()) {
     const rpc::NodeId node = batch.nodes.at(reply.failure().index());
-    if (reply.failure().is_unreachable()) failed_links_.push_back({forwarder, node});
-    FailStep(node, reply.failure().message());
+    const auto code = static_cast<ErrorCode>(reply.failure().error_code());
+    FailStep(node, {{code == ErrorCode::kUnreachable ? forwarder : node, node}},
+             Error(code, "{}", reply.failure().message()));
   }
   std::ranges::move(*reply.mutable_step_replies(), std::back_inserter(replies));
   co_return replies;
@@ -87,8 +91,11 @@ Task<std::vector<std::string>> StepCaller::CallBatch(Batch batch) {
 pb::StepReply StepCaller::ParseReply(rpc::NodeId node, std::string_view bytes) {
   auto reply = ParseMessage<pb::StepReply>(bytes);
   if (reply.unreachable_nodes().empty()) return reply;
-  for (const rpc::NodeId peer : reply.unreachable_nodes()) failed_links_.push_back({node, peer});
-  FailStep(node, "cannot reach " + state_.topology->GetMember(reply.unreachable_nodes(0)).name());
+  std::vector<FailedLink> links;
+  for (const rpc::NodeId peer : reply.unreachable_nodes()) links.push_back({node, peer});
+  FailStep(node, std::move(links),
+           Error(ErrorCode::kUnreachable, "cannot reach {}",
+                 state_.topology->GetMember(reply.unreachable_nodes(0)).name()));
 }
 
 Task<StepResult> StepCaller::CallNodes(std::vector<Batch> batches) {

@@ -13,6 +13,13 @@ struct StepResult {
   std::map<rpc::NodeId, pb::StepReply> replies;
 };
 
+// Describes the failure that ended an epoch.
+struct FailedCalls {
+  std::vector<FailedLink> links;
+  std::string first_error;
+  bool is_backpressure = false;  // The node has answered with Error(kBusy).
+};
+
 class StepCaller {
  public:
   StepCaller(Term& term, const ClusterState& state, rpc::Rpc& rpc) : term_(term), state_(state), rpc_(rpc) {}
@@ -34,7 +41,9 @@ class StepCaller {
 
   // Returns the nodes that the current step waits for.
   const std::set<rpc::NodeId>& GetBusyNodes() const { return busy_nodes_; }
-  std::vector<FailedLink> TakeFailedLinks() { return std::exchange(failed_links_, {}); }
+  // Ends the epoch. Unless it had ended already, `links` become the evidence against a node.
+  void RecordFailure(std::vector<FailedLink> links, const Error& error);
+  FailedCalls TakeFailedCalls() { return std::exchange(failed_calls_, {}); }
 
  private:
   // All nodes of a batch get the same request.
@@ -50,15 +59,15 @@ class StepCaller {
   Task<std::vector<std::string>> CallBatch(Batch batch);
   Task<std::string> CallNode(rpc::NodeId node, rpc::Method method, SharedBytes request);
   pb::StepReply ParseReply(rpc::NodeId node, std::string_view bytes);
-  // Ends the epoch, and throws Error(kTryAgain).
-  [[noreturn]] void FailStep(rpc::NodeId node, std::string_view message);
+  // Records the failure, and throws Error(kTryAgain).
+  [[noreturn]] void FailStep(rpc::NodeId node, std::vector<FailedLink> links, const Error& error);
 
   Term& term_;
   const ClusterState& state_;
   rpc::Rpc& rpc_;
   std::stop_source epoch_stop_;
   std::set<rpc::NodeId> busy_nodes_;
-  std::vector<FailedLink> failed_links_;
+  FailedCalls failed_calls_;
 };
 
 }  // namespace snapknn::coordinator

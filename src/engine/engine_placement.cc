@@ -87,7 +87,11 @@ Task<> Engine::LoadShards(std::stop_token stop) {
     if (committed_round_.number() > 0) {
       pb::ManifestRequest request;
       request.set_shard(loaded.index);
-      const pb::RecoveryManifest manifest = co_await dependencies_.fetch_manifest(request, stop);
+      Result<pb::RecoveryManifest> reply = co_await CatchError(dependencies_.fetch_manifest(request, stop));
+      // With this code, a busy coordinator does not count against this node.
+      if (!reply.IsOk())
+        throw Error(ErrorCode::kBusy, "no manifest of shard {}: {}", loaded.index, reply.GetError().what());
+      const pb::RecoveryManifest& manifest = reply.GetValue();
       if (manifest.last_round() != committed_round_.number())
         throw Error(ErrorCode::kTryAgain, "round {} was committed during the load", manifest.last_round());
       co_await loader.LoadShard(manifest, loaded);

@@ -3,13 +3,14 @@
 #include <spdlog/spdlog.h>
 
 #include "coordinator/placement.h"
+#include "coordinator/speed_comparison.h"
 #include "coordinator/witness_client.h"
 
 namespace snapknn::node {
 
 CoordinatorLink::CoordinatorLink(const NodeOptions& options, NodeEnvironment environment, rpc::Rpc& rpc,
                                  engine::Engine& engine, storage::SegmentStore& store,
-                                 storage::RevisionFile& revision_file)
+                                 storage::RevisionFile& revision_file, const DiskTester& disk_tester)
     : runtime_(environment.runtime),
       transport_(environment.transport),
       file_system_(environment.file_system),
@@ -17,6 +18,7 @@ CoordinatorLink::CoordinatorLink(const NodeOptions& options, NodeEnvironment env
       engine_(engine),
       store_(store),
       revision_file_(revision_file),
+      disk_tester_(disk_tester),
       speed_tests_(runtime_, rpc, options.tuning),
       failure_timeout_(options.config.failure_timeout),
       last_reply_time_(runtime_.GetMonotonicTime()),
@@ -58,6 +60,11 @@ void CoordinatorLink::SetElectionFailure(std::string message) {
   if (is_connected_ || message == election_failure_) return;
   election_failure_ = std::move(message);
   if (!election_failure_.empty()) spdlog::warn("{}", election_failure_);
+}
+
+std::string CoordinatorLink::GetDiskQuarantineCause() const {
+  const bool is_disk_slow = heartbeat_.load().disk_test().seconds() > coordinator::kMaxNormalDiskSeconds;
+  return is_disk_slow ? heartbeat_.quarantine_cause() : "";
 }
 
 void CoordinatorLink::RefreshPublication(std::function<void(bool)> callback) {
@@ -106,10 +113,9 @@ void CoordinatorLink::MeasureUsage() {
   usage.set_disk_limit_bytes(disk.limit_bytes);
   usage.set_ball_copy_count(engine_.GetBallCount());
   if (usage_reporter_) usage_reporter_(usage);
-  load_meter_.RecordCounters(usage_time_,
-                             resources.cpu_seconds / runtime_.GetParallelRunner().GetThreadCount(),
-                             transport_.GetTransferredByteCount());
+  load_meter_.RecordCounters(usage_time_, resources, transport_.GetTransferredByteCount());
   *heartbeat_.mutable_load() = load_meter_.GetLoad();
+  *heartbeat_.mutable_load()->mutable_disk_test() = disk_tester_.GetResult();
 }
 
 pb::HeartbeatRequest CoordinatorLink::CreateHeartbeat() {
@@ -134,7 +140,7 @@ Task<> CoordinatorLink::SendHeartbeat() {
   engine_.ObservePublication(reply.publication());
   election_failure_.clear();
   missing_data_ = reply.missing_data();
-  heartbeat_.set_is_slow(reply.is_slow());
+  heartbeat_.set_quarantine_cause(reply.quarantine_cause());
   interval_ = std::chrono::milliseconds(reply.interval_ms());
   if (reply.lease_ms() > 0 && !heartbeat_.is_leaving())
     lease_end_ = send_time + std::chrono::milliseconds(reply.lease_ms());
@@ -155,6 +161,7 @@ Task<bool> CoordinatorLink::RunHeartbeat() {
   const std::optional<Error> error = co_await CatchError(SendHeartbeat());
   runtime_.CancelTimer(timer);
   is_heartbeat_late_ = false;
+  if (error) missing_data_.clear();
   if (error && error->GetCode() == ErrorCode::kInvalid) throw Error(*error);
   if (!error || error->GetCode() != ErrorCode::kUnreachable) last_reply_time_ = runtime_.GetMonotonicTime();
   if (!error || error->GetCode() == ErrorCode::kConflict) has_address_conflict_ = error.has_value();

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "engine/engine.h"
+#include "node/disk_tester.h"
 #include "node/load_meter.h"
 #include "node/node.h"
 #include "rpc/speed_test_service.h"
@@ -12,7 +13,8 @@ namespace snapknn::node {
 class CoordinatorLink {
  public:
   CoordinatorLink(const NodeOptions& options, NodeEnvironment environment, rpc::Rpc& rpc,
-                  engine::Engine& engine, storage::SegmentStore& store, storage::RevisionFile& revision_file);
+                  engine::Engine& engine, storage::SegmentStore& store, storage::RevisionFile& revision_file,
+                  const DiskTester& disk_tester);
 
   // Never returns. Throws Error(kInvalid) if the coordinator rejects this node for good.
   Task<> RunHeartbeats();
@@ -32,8 +34,15 @@ class CoordinatorLink {
   // Returns whether the cluster may need an election. That includes a heartbeat that is late but has not
   // failed.
   bool IsCoordinatorInDoubt() const { return !is_connected_ || is_heartbeat_late_ || IsInHandover(); }
-  // Returns whether the coordinator has found this node to be far slower than its peers.
-  bool IsSlow() const { return heartbeat_.is_slow(); }
+  // Returns whether this node is quarantined for a fault, or its disk hangs.
+  bool IsImpaired() const {
+    return !heartbeat_.quarantine_cause().empty() ||
+           disk_tester_.GetResult().seconds() > failure_timeout_ / 1.0s;
+  }
+  // Asks the next coordinator to quarantine this node.
+  void SetQuarantineCause(std::string cause) { heartbeat_.set_quarantine_cause(std::move(cause)); }
+  // Returns the cause of this node's quarantine if its disk is slow too, or else an empty string.
+  std::string GetDiskQuarantineCause() const;
   // Returns whether the last answer of a coordinator was that another node has this peer address.
   bool HasAddressConflict() const { return has_address_conflict_; }
   // The signal is notified when IsConnected changes, or IsCoordinatorInDoubt becomes true.
@@ -90,11 +99,12 @@ class CoordinatorLink {
   engine::Engine& engine_;
   storage::SegmentStore& store_;
   storage::RevisionFile& revision_file_;
+  const DiskTester& disk_tester_;
   rpc::SpeedTestService speed_tests_;
   const Duration failure_timeout_;
   pb::HeartbeatRequest heartbeat_;
   Duration usage_time_ = -1h;
-  LoadMeter load_meter_;
+  LoadMeter load_meter_{runtime_.GetParallelRunner().GetThreadCount()};
   std::function<void(pb::NodeStatus&)> usage_reporter_;
 
   net::Destination coordinator_;

@@ -1,6 +1,7 @@
 #include "node/data_directory.h"
 
 #include <absl/strings/numbers.h>
+#include <spdlog/spdlog.h>
 
 #include "base/error.h"
 #include "storage/segment_format.h"
@@ -60,6 +61,18 @@ void DataDirectory::BindToCluster(uint64_t cluster_id, const pb::Revision& store
 void DataDirectory::RequireCluster() const {
   if (!is_bound_)
     throw Error(ErrorCode::kStorage, "the node has not yet matched its data directory with the metadata");
+}
+
+void DataDirectory::TestDisk() {
+  if (!is_bound_) return;
+  if (const MutexLock lock(marker_mutex_); !is_marker_durable_ && stored_cluster_ids_.empty()) return;
+  const std::string name = FormatMarkerName(cluster_id_);
+  try {
+    files_.WriteFile(name, kMarkerContents);
+  } catch (const Error& error) {
+    spdlog::debug("the disk test continues after a failed write: {}", error.what());
+  }
+  files_.ReadFile(name, 0, kMarkerContents.size());
 }
 
 void DataDirectory::WriteFile(const std::string& name, std::string_view contents) {

@@ -24,6 +24,10 @@ class DataDirectory : public FileSystem {
   // loop.
   void BindToCluster(uint64_t cluster_id, const pb::Revision& stored_revision);
 
+  // Rewrites the marker and reads it, if it exists. Only a failed read throws Error(kStorage): a node that
+  // cannot write still does its part, because other nodes take its copies.
+  void TestDisk();
+
   void WriteFile(const std::string& name, std::string_view contents) override;
   std::string ReadFile(const std::string& name, uint64_t offset, uint64_t size) override {
     return files_.ReadFile(name, offset, size);

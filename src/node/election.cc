@@ -99,6 +99,13 @@ Task<> Election::WatchHead() {
     link_.ConnectTo(rpc::GetCoordinatorDestination(head));
 
   if (head.revision().sequence() < seen_sequence || (head_bytes_->empty() && directory_.IsInUse())) {
+    if (!co_await IsHeadCurrent()) {
+      CountProbe("stale_head_ignored");
+      throw Error(
+          ErrorCode::kTryAgain,
+          "the metadata store has answered with transaction {}, but this node has seen transaction {}",
+          head.revision().sequence(), std::max<uint64_t>(seen_sequence, 1));
+    }
     CountProbe("rolled_back_head_refused");
     throw Error(
         ErrorCode::kStorage,
@@ -111,11 +118,20 @@ Task<> Election::WatchHead() {
   if (IsCandidacyDue(head)) co_await BecomeCoordinator(head);
 }
 
+// A transaction that expects an impossible head changes nothing, and its result is never stale. It cannot
+// confirm a missing head, which therefore must persist.
+Task<bool> Election::IsHeadCurrent() {
+  if (head_bytes_->empty())
+    co_return dependencies_.runtime.GetMonotonicTime() - head_time_ >= dependencies_.config.failure_timeout;
+  const metadata::MetadataTransaction transaction{"no head has this value", *head_bytes_};
+  co_return (co_await dependencies_.metadata.TryCommit(transaction)).has_value();
+}
+
 // The read may be stale, but the election's transaction succeeds only if `head` was current all along.
 bool Election::IsCandidacyDue(const pb::Head& head) const {
   Duration due_time = head_time_;
   if (!head.has_resigned()) due_time += std::chrono::milliseconds(head.failure_timeout_ms());
-  if (link_.IsSlow() || link_.HasAddressConflict()) due_time += dependencies_.config.failure_timeout;
+  if (link_.IsImpaired() || link_.HasAddressConflict()) due_time += dependencies_.config.failure_timeout;
   return !is_stopped_ &&
          dependencies_.runtime.GetMonotonicTime() >= std::max(due_time, earliest_candidacy_time_);
 }
@@ -143,6 +159,8 @@ Task<> Election::BecomeCoordinator(pb::Head head) {
       std::make_shared<coordinator::Coordinator>(dependencies_, transaction.new_head, previous);
   link_.ConnectTo(rpc::GetCoordinatorDestination(head));
   co_await (is_stopped_ ? coordinator->ResignTerm() : coordinator->RunTerm());
+  if (coordinator->IsUnreachable())
+    link_.SetQuarantineCause("its peers could not reach it as their coordinator");
   coordinator_.reset();
   spdlog::info("no longer the coordinator");
   // Another node gets the first chance.

@@ -27,6 +27,8 @@ class Election {
   // Reads the head once, connects to the coordinator that it names, and runs for election if the role is
   // vacant.
   Task<> WatchHead();
+  // Returns whether the last head that was read is known not to be a stale answer.
+  Task<bool> IsHeadCurrent();
   bool IsCandidacyDue(const pb::Head& head) const;
   // Throws Error(kInvalid) unless this node can work with the cluster that `head` belongs to.
   void BindToCluster(const pb::Head& head);

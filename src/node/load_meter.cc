@@ -3,17 +3,36 @@
 #include <cmath>
 
 namespace snapknn::node {
+namespace {
 
-void LoadMeter::RecordCounters(Duration now, double cpu_seconds_per_thread, uint64_t transferred_bytes) {
+// A compute job that uses a smaller share of one core is blocked. A few dozen disk reads per second exceed
+// it.
+constexpr double kMinProgressCpuShare = 0.001;
+
+}  // namespace
+
+void LoadMeter::RecordCounters(Duration now, const ResourceUsage& usage, uint64_t network_bytes) {
   if (counters_ && now > counters_->time) {
+    const ResourceUsage& previous = counters_->usage;
     const double seconds = (now - counters_->time) / 1.0s;
-    const double weight = 1 - std::exp(-seconds);
-    const double cpu_share = (cpu_seconds_per_thread - counters_->cpu_seconds_per_thread) / seconds;
-    const double byte_rate = static_cast<double>(transferred_bytes - counters_->transferred_bytes) / seconds;
-    load_.set_cpu_share(std::lerp(load_.cpu_share(), cpu_share, weight));
-    load_.set_bytes_per_second(std::lerp(load_.bytes_per_second(), byte_rate, weight));
+    const auto average_rate = [&](double average, auto increase, double window_seconds) {
+      return std::lerp(average, static_cast<double>(increase) / seconds,
+                       1 - std::exp(-seconds / window_seconds));
+    };
+    const double cpu_seconds = usage.cpu_seconds - previous.cpu_seconds;
+    load_.set_cpu_share(average_rate(load_.cpu_share(), cpu_seconds / compute_thread_count_, 1));
+    load_.set_bytes_per_second(
+        average_rate(load_.bytes_per_second(), network_bytes - counters_->network_bytes, 1));
+    // The window is short, because a disk that hangs at full speed counts as busy until this average falls.
+    load_.set_disk_bytes_per_second(average_rate(
+        load_.disk_bytes_per_second(), usage.disk_transfer_bytes - previous.disk_transfer_bytes, 0.5));
+
+    const bool is_blocked =
+        previous.compute_job_count > 0 && usage.compute_job_count > 0 &&
+        usage.compute_cpu_seconds - previous.compute_cpu_seconds < kMinProgressCpuShare * seconds;
+    load_.set_blocked_seconds(is_blocked ? load_.blocked_seconds() + seconds : 0);
   }
-  counters_ = {now, cpu_seconds_per_thread, transferred_bytes};
+  counters_ = {now, usage, network_bytes};
 }
 
 void LoadMeter::RecordRoundTrip(Duration duration) {

@@ -1,4 +1,4 @@
-// Measures how busy a node is, for its heartbeats.
+// Measures how busy a node is, and whether its jobs make progress, for its heartbeats.
 #pragma once
 
 #include <optional>
@@ -10,20 +10,23 @@ namespace snapknn::node {
 
 class LoadMeter {
  public:
-  // Both counters are totals since the process started.
-  void RecordCounters(Duration now, double cpu_seconds_per_thread, uint64_t transferred_bytes);
+  explicit LoadMeter(size_t compute_thread_count) : compute_thread_count_(compute_thread_count) {}
+
+  // `network_bytes` is a total since the process started.
+  void RecordCounters(Duration now, const ResourceUsage& usage, uint64_t network_bytes);
   void RecordRoundTrip(Duration duration);
 
-  // Each value is a moving average over about the last second.
+  // Each rate is a moving average over about the last second.
   const pb::NodeLoad& GetLoad() const { return load_; }
 
  private:
   struct Counters {
     Duration time;
-    double cpu_seconds_per_thread;
-    uint64_t transferred_bytes;
+    ResourceUsage usage;
+    uint64_t network_bytes;
   };
 
+  const size_t compute_thread_count_;
   std::optional<Counters> counters_;
   pb::NodeLoad load_;
 };

@@ -43,6 +43,7 @@ class ClusterNode : public Node {
     SpawnTask(runtime_, [this]() -> Task<> {
       co_await revision_file_.LoadRevision();
       SpawnTask(runtime_, [this] { return election_.RunElections(); });
+      SpawnTask(runtime_, [this] { return disk_tester_.RunTests(); });
       SpawnTask(runtime_, [this] { return store_.RunScrubber(options_.tuning); });
       co_await link_.RunHeartbeats();
     });
@@ -260,7 +261,8 @@ class ClusterNode : public Node {
       options_.name,
       options_.config,
       options_.tuning};
-  CoordinatorLink link_{options_, environment_, rpc_, engine_, store_, revision_file_};
+  DiskTester disk_tester_{runtime_, directory_};
+  CoordinatorLink link_{options_, environment_, rpc_, engine_, store_, revision_file_, disk_tester_};
   Election election_{
       {runtime_, rpc_, segments_, environment_.metadata, options_.config, options_.tuning, revision_file_},
       link_,

@@ -50,6 +50,9 @@ WriteBatcher::WriteBatcher(Runtime& runtime, const ClusterConfig& config, storag
 
 void WriteBatcher::StartWrite(pb::WriteRequest request, Callback<uint64_t> callback, uint64_t connection_id) {
   if (is_closed_) return callback(Error(ErrorCode::kBusy, "the node is shutting down"));
+  // The write would wait behind the disk's jobs in the storage pool, while another node could take it.
+  if (const std::string cause = link_.GetDiskQuarantineCause(); !cause.empty())
+    return callback(Error(ErrorCode::kBusy, "this node is quarantined, because {}", cause));
   const size_t byte_count = GetPayloadBytes(request) + kRequestOverheadBytes;
   // Bulk writes that wait for their admission leave room for small writes.
   const size_t max_bytes = byte_count > kSmallWriteBytes ? kMaxAcceptedBytes / 2 : kMaxAcceptedBytes;

@@ -31,14 +31,16 @@ Task<std::string> SpeedTestService::RunTest(std::string payload) {
 Task<pb::TimeSpeedTestsReply> SpeedTestService::TimeTests(pb::TimeSpeedTestsRequest request) {
   const SharedBytes payload = ShareBytes(std::string(request.is_ping() ? 0 : kPayloadBytes, '\0'));
   pb::TimeSpeedTestsReply reply;
-  reply.mutable_durations_us()->Resize(request.destinations_size(), 0);
+  for (int index = 0; index < request.destinations_size(); ++index) reply.add_tests();
   co_await RunConcurrently(runtime_, request.destinations_size(), [&](size_t task) -> Task<> {
     const auto index = static_cast<int>(task);
     const Duration start_time = runtime_.GetMonotonicTime();
     const Result<std::string> result = co_await CatchError(rpc_.CallBytes(
         DecodeDestination(request.destinations(index)), Method::kRunSpeedTest, payload, {kSpeedTestTimeout}));
     const Duration duration = std::min(runtime_.GetMonotonicTime() - start_time, kSpeedTestTimeout);
-    if (result.IsOk() || duration == kSpeedTestTimeout) reply.set_durations_us(index, duration / 1us);
+    pb::TimeSpeedTestsReply::Test& test = *reply.mutable_tests(index);
+    if (result.IsOk() || duration == kSpeedTestTimeout) test.set_duration_us(duration / 1us);
+    if (!result.IsOk()) test.set_error(result.GetError().what());
   });
   co_return reply;
 }

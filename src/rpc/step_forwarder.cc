@@ -31,8 +31,7 @@ Task<pb::ForwardStepReply> StepForwarder::ForwardStep(pb::ForwardStepRequest req
     } else if (!reply.has_failure()) {
       CountProbe("forwarded_step_failed");
       reply.mutable_failure()->set_index(index);
-      reply.mutable_failure()->set_is_unreachable(result.GetError().GetCode() == ErrorCode::kUnreachable &&
-                                                  !stop.stop_requested());
+      reply.mutable_failure()->set_error_code(static_cast<uint32_t>(result.GetError().GetCode()));
       reply.mutable_failure()->set_message(result.GetError().what());
       stop.request_stop();
     }

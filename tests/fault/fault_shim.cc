@@ -1,5 +1,6 @@
-// An LD_PRELOAD library that shifts the wall clock, delays or fails syncs, and logs which data is durable.
-// tests/fault/shim.py owns the two files in $FAULT_SHIM_DIRECTORY, and uses the log to emulate a power loss.
+// An LD_PRELOAD library that shifts the wall clock, delays or fails syncs and reads, and logs which data
+// is durable. tests/fault/shim.py owns the two files in $FAULT_SHIM_DIRECTORY, and uses the log to emulate a
+// power loss.
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/mman.h>
@@ -22,6 +23,8 @@ struct Control {
   std::atomic<int64_t> clock_offset_s;
   std::atomic<int64_t> sync_delay_ms;
   std::atomic<int64_t> sync_errno;
+  std::atomic<int64_t> read_errno;
+  std::atomic<int64_t> is_disk_hung;
   std::atomic<int64_t> affected_call_count;
 };
 
@@ -50,7 +53,13 @@ int sync_log = -1;
   read_clock = FindOriginal<int(clockid_t, timespec*)>("clock_gettime");
 }
 
+void WaitForDisk() {
+  if (control->is_disk_hung != 0) ++control->affected_call_count;
+  while (control->is_disk_hung != 0) usleep(10'000);
+}
+
 int SyncFile(int descriptor, int (*original)(int)) {
+  WaitForDisk();
   const int64_t delay_ms = control->sync_delay_ms;
   const int64_t error_code = control->sync_errno;
   if (delay_ms != 0 || error_code != 0) ++control->affected_call_count;
@@ -74,6 +83,17 @@ extern "C" {
 int fsync(int descriptor) { return SyncFile(descriptor, FindOriginal<int(int)>("fsync")); }
 
 int fdatasync(int descriptor) { return SyncFile(descriptor, FindOriginal<int(int)>("fdatasync")); }
+
+ssize_t pread(int descriptor, void* buffer, size_t size, off_t offset) {
+  if (control == nullptr) return syscall(SYS_pread64, descriptor, buffer, size, offset);
+  WaitForDisk();
+  if (const int64_t error_code = control->read_errno) {
+    ++control->affected_call_count;
+    errno = static_cast<int>(error_code);
+    return -1;
+  }
+  return syscall(SYS_pread64, descriptor, buffer, size, offset);
+}
 
 int rename(const char* source, const char* target) noexcept {
   const bool is_new_name = access(target, F_OK) != 0;

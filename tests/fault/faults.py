@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from functools import partial
 
 from tests.fault.host import Host
-from tests.fault.testbed import FAILURE_TIMEOUT_S, Testbed
+from tests.fault.testbed import FAILURE_TIMEOUT_S, PEER_PORT, Testbed
 
 Injection = Iterator[None]
 
@@ -87,6 +87,20 @@ def inject_partition(testbed: Testbed, targets: list[Host], direction: str, kind
     testbed.network.impair_links(
         ((source.address, destination.address) for source, destination in links), kind
     )
+    yield
+    testbed.network.heal_links()
+
+
+def inject_unreachable_port(
+    testbed: Testbed, targets: list[Host], kind: str, rejoins: bool = False
+) -> Injection:
+    """No peer can call the targets, but their own calls succeed. With `rejoins`, they first time out."""
+    if rejoins:
+        kill_together(targets)
+        testbed.wait_for_progress(targets)
+    for host in targets:
+        testbed.network.close_port(host.address, PEER_PORT, kind)
+        host.start()
     yield
     testbed.network.heal_links()
 
@@ -250,6 +264,8 @@ class Fault:
     duration_s: float = 2 * FAILURE_TIMEOUT_S
     needs_disk_copy: bool = False
     may_end_process: bool = False
+    # If set, the status must report each target as quarantined, with a cause that contains this pattern.
+    quarantine_cause: str = ""
 
 
 FAULTS = {
@@ -282,6 +298,20 @@ FAULTS = {
         partial(inject_with_shim, field="sync_errno", value=errno.EIO), may_end_process=True
     ),
     "slow_disk": Fault(partial(inject_with_shim, field="sync_delay_ms", value=300)),
+    "very_slow_disk": Fault(
+        partial(inject_with_shim, field="sync_delay_ms", value=2000), quarantine_cause="disk is hung or slow"
+    ),
+    "hung_disk": Fault(
+        partial(inject_with_shim, field="is_disk_hung", value=1), quarantine_cause="disk is hung or slow"
+    ),
+    "unreadable_disk": Fault(
+        partial(inject_with_shim, field="read_errno", value=errno.EIO), quarantine_cause="disk fails reads"
+    ),
+    "blocked_port": Fault(partial(inject_unreachable_port, kind="blocked"), quarantine_cause="reach it"),
+    "refused_port": Fault(partial(inject_unreachable_port, kind="refused"), quarantine_cause="reach it"),
+    "unreachable_joiner": Fault(
+        partial(inject_unreachable_port, kind="blocked", rejoins=True), quarantine_cause="reach it"
+    ),
     "clock_ahead": Fault(partial(inject_with_shim, field="clock_offset_s", value=86_400)),
     "clock_behind": Fault(partial(inject_with_shim, field="clock_offset_s", value=-86_400)),
     "clock_ahead_at_start": Fault(partial(inject_wrong_clocks_at_start, offset_s=8 * 86_400)),

@@ -15,10 +15,14 @@ _RULES = """
 table ip faults {
   set cut { type ipv4_addr . ipv4_addr; }
   set lossy { type ipv4_addr . ipv4_addr; }
+  set blocked { type ipv4_addr . inet_service; }
+  set refused { type ipv4_addr . inet_service; }
   chain forward {
     type filter hook forward priority 0;
     ip saddr . ip daddr @cut drop
     ip saddr . ip daddr @lossy numgen random mod 100 < 20 drop
+    ip daddr . tcp dport @blocked drop
+    ip daddr . tcp dport @refused reject with tcp reset
   }
 }
 """
@@ -63,5 +67,10 @@ class Network:
         elements = ", ".join(f"{source} . {destination}" for source, destination in links)
         run_command("nft", f"add element ip faults {kind} {{ {elements} }}")
 
+    def close_port(self, address: str, port: int, kind: str) -> None:
+        """Drops (`kind` "blocked") or resets ("refused") the other hosts' connections to one listener."""
+        run_command("nft", f"add element ip faults {kind} {{ {address} . {port} }}")
+
     def heal_links(self) -> None:
-        run_command("nft", "flush set ip faults cut; flush set ip faults lossy")
+        kinds = ("cut", "lossy", "blocked", "refused")
+        run_command("nft", "; ".join(f"flush set ip faults {kind}" for kind in kinds))

@@ -40,6 +40,14 @@ _PAIRS = ("coordinator+node", "node+node", "coordinator+leader", "node+follower"
 _MAJORITIES = ("coordinator+node+node", "leader+follower", "nodes", "members", "nodes+members")
 _PARTITIONS = ("partition", "outbound_partition", "inbound_partition")
 _LOST_DISKS = ("empty_disk", "old_disk", "quick_empty_disk", "quick_old_disk")
+_STALLS = (
+    "hung_disk",
+    "very_slow_disk",
+    "unreadable_disk",
+    "blocked_port",
+    "refused_port",
+    "unreachable_joiner",
+)
 _PHASED_FAULTS = ("kill", "pause", *_PARTITIONS, "empty_disk", "old_disk", "power_loss")
 
 
@@ -109,6 +117,19 @@ _OPTION_SCENARIOS = {
         "--setting=window=15s",
         *(f"clock_behind_at_start:{targets}" for targets in ("node+node", "coordinator+node")),
     ],
+    "ci_stalls": [
+        "hung_disk:coordinator",
+        "unreadable_disk:node",
+        "refused_port:node",
+        "unreachable_joiner:node",
+    ],
+    **_combine(_STALLS, ("coordinator", "node", "node+node")),
+    **{
+        f"{fault}_node_by_phase": [
+            f"{fault}:node@{phase}" for phase in ("scatter", "finish", "replan", "rebuild")
+        ]
+        for fault in ("hung_disk", "unreadable_disk", "blocked_port")
+    },
 }
 
 # A scenario's index is its seed, so new scenarios go last.

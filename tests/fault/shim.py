@@ -8,7 +8,14 @@ import numpy as np
 from tests.support.cluster import BINARY
 
 LIBRARY = BINARY.with_name("libfault_shim.so")
-_CONTROL_FIELDS = ("clock_offset_s", "sync_delay_ms", "sync_errno", "affected_call_count")
+_CONTROL_FIELDS = (
+    "clock_offset_s",
+    "sync_delay_ms",
+    "sync_errno",
+    "read_errno",
+    "is_disk_hung",
+    "affected_call_count",
+)
 
 
 class Shim:

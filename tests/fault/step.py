@@ -1,10 +1,13 @@
 """One step of a scenario: choose the targets, wait for a phase, inject a fault, heal it, demand progress."""
 
 import contextlib
+import re
 import signal
 import time
 from collections.abc import Iterator
 from dataclasses import dataclass
+from functools import partial
+from typing import Any
 
 from tests.fault.faults import FAULTS, send_signal
 from tests.fault.host import Host
@@ -101,6 +104,10 @@ def hold_phase(testbed: Testbed, phase: str, coordinator: Host, hosts: list[Host
     raise TimeoutError(f"the phase '{phase}' was not seen within {PROGRESS_TIMEOUT_S} s")
 
 
+def has_problem(pattern: str, status: dict[str, Any]) -> bool:
+    return any(re.match(pattern, problem) for problem in status["problems"])
+
+
 def run_step(testbed: Testbed, step: Step) -> str:
     """Returns a line for the log. Raises an exception if the cluster does not heal or a process crashes."""
     fault = FAULTS[step.fault]
@@ -119,6 +126,9 @@ def run_step(testbed: Testbed, step: Step) -> str:
     is_minority &= sum(host.role == "metadata" for host in hosts) <= MEMBER_HOST_COUNT // 2
     if fault.requires_progress and is_minority:
         testbed.wait_for_progress(hosts)
+    for host in hosts if fault.quarantine_cause else ():
+        pattern = f"{host} is quarantined, because .*{fault.quarantine_cause}"
+        testbed.wait_for_status(partial(has_problem, pattern), f"the status reports '{pattern}'")
     time.sleep(max(0, start_time + fault.duration_s - time.monotonic()))
     testbed.check_processes(hosts if fault.may_end_process else ())
 

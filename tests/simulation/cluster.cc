@@ -129,15 +129,25 @@ void Cluster::DeliverCall(size_t machine,
   incarnation.process->PostCallback([this, machine, &incarnation, start = std::move(start)] {
     const uint64_t start_index = ++incarnation.last_call_index;
     incarnation.open_calls.emplace(start_index, scheduler_.GetTime());
-    start(incarnation, [machine, &incarnation, start_index](const Error* error) {
+    start(incarnation, [this, machine, &incarnation, start_index](const Error* error) {
       RequireThat(incarnation.open_calls.erase(start_index) == 1, "{} answers a call twice",
                   GetNodeName(machine));
       if (error)
         RequireThat(error->GetCode() < ErrorCode::kUnreachable, "{} returns an internal error: {}",
                     GetNodeName(machine), error->what());
+      if (error) CheckAdvice(machine, error->what());
       return CallOrder{incarnation.id, start_index, ++incarnation.last_call_index};
     });
   });
+}
+
+void Cluster::CheckAdvice(size_t machine, std::string_view message) const {
+  if (message.find("restore a backup") == std::string_view::npos || metadata_.WasRolledBack()) return;
+  // A node repeats the last coordinator's advice until its next heartbeat has succeeded or failed.
+  const Duration time = scheduler_.GetTime() - scenario_.config.failure_timeout;
+  RequireThat(
+      std::ranges::any_of(machines_, [&](const Machine& other) { return other.disk.WasDetachedSince(time); }),
+      "no data is lost, but {} answers: {}", GetNodeName(machine), message);
 }
 
 void Cluster::CheckCallsAnswered(Duration max_age) const {

@@ -103,6 +103,8 @@ class Cluster {
   // Stands for the memory monitor: it changes the cache's budget now and about once per second.
   void MaintainCache(Incarnation& incarnation);
   void HandleFatalError(size_t machine, const Error& error);
+  // Throws if the error `message` advises a backup although the cluster has all of its data.
+  void CheckAdvice(size_t machine, std::string_view message) const;
   // Calls `start` on the node's event loop with a function that ends the call.
   void DeliverCall(size_t machine,
                    std::function<void(Incarnation&, std::function<CallOrder(const Error*)>)> start);

@@ -23,7 +23,8 @@ std::string Disk::ReadFile(const std::string& name, uint64_t offset, uint64_t si
   const auto file = directory_.files.find(name);
   if (file == directory_.files.end())
     throw Error(ErrorCode::kStorage, "cannot read '{}': no such file", name);
-  if (DrawFailure()) throw Error(ErrorCode::kStorage, "cannot read '{}': I/O error", name);
+  if (conditions_.is_unreadable || DrawFailure())
+    throw Error(ErrorCode::kStorage, "cannot read '{}': I/O error", name);
   return file->second->substr(std::min(offset, file->second->size()), size);
 }
 
@@ -45,7 +46,10 @@ void Disk::DetachDirectory(Image replacement) {
   detached_directory_ = std::exchange(directory_, {.files = std::move(replacement)});
 }
 
-void Disk::ReattachDirectory() { directory_ = std::exchange(detached_directory_, std::nullopt).value(); }
+void Disk::ReattachDirectory() {
+  directory_ = std::exchange(detached_directory_, std::nullopt).value();
+  reattachment_time_ = scheduler_.GetTime();
+}
 
 void Disk::LosePower() {
   Random& random = scheduler_.GetRandom();

@@ -13,6 +13,7 @@ namespace snapknn::simulation {
 
 struct DiskConditions {
   bool is_full = false;
+  bool is_unreadable = false;      // Every read of a data file or of the scratch file fails.
   double failure_probability = 0;  // Each write, read and removal of a data file fails with this probability.
   double scratch_failure_probability = 0;
 };
@@ -37,6 +38,7 @@ class Disk : public FileSystem {
   // Discards the replacement, and shows the machine's own files again.
   void ReattachDirectory();
   bool IsDetached() const { return detached_directory_.has_value(); }
+  bool WasDetachedSince(Duration time) const { return IsDetached() || reattachment_time_ >= time; }
   // Undoes a random subset of the removals and of the writes that reported a failure.
   void LosePower();
   // Flips a bit of a random file, or truncates it. Returns the file's name, or "" if there is no file.
@@ -62,6 +64,7 @@ class Disk : public FileSystem {
   DiskConditions conditions_;
   Directory directory_;
   std::optional<Directory> detached_directory_;
+  Duration reattachment_time_ = Duration::min();
 };
 
 }  // namespace snapknn::simulation

@@ -8,6 +8,9 @@
 namespace snapknn::simulation {
 namespace {
 
+constexpr std::array kStallingFaults{Fault::kHungDisk, Fault::kSlowDisk, Fault::kUnreadableDisk,
+                                     Fault::kUnreachableNode};
+
 size_t GetCopyCount(const Scenario& scenario) { return std::min(3U, scenario.config.node_count); }
 
 }  // namespace
@@ -22,18 +25,33 @@ FaultInjector::FaultInjector(Cluster& cluster, const History& history, Client& c
 
 void FaultInjector::StartFaults() {
   if (scenario_.faults.empty()) return;
-  tasks_.StartPeriodicTask(scenario_.mean_fault_gap,
-                           [this] { return InjectFault(random_.DrawElement(scenario_.faults)); });
+  tasks_.StartPeriodicTask(scenario_.mean_fault_gap, [this] {
+    const Fault fault = random_.DrawElement(scenario_.faults);
+    return InjectFault(fault, DrawTarget());
+  });
   tasks_.StartPeriodicTask(2s, [this] { return TrackRepairs(); });
 }
 
 void FaultInjector::StartLastingFault() {
+  const Fault fault = random_.DrawOneOf(
+      {Fault::kKill, Fault::kPause, Fault::kPartition, Fault::kOneWayPartition, Fault::kCutLinks,
+       Fault::kFullDisk, Fault::kMetadataOutage, Fault::kSteadilySlowMachine,
+       random_.DrawElement(kStallingFaults), random_.DrawElement(kStallingFaults)});
+  StartLastingFault(fault, DrawTarget());
+}
+
+size_t FaultInjector::StartStallingFault() {
+  const size_t target = DrawTarget();
+  StartLastingFault(random_.DrawElement(kStallingFaults), target);
+  return target;
+}
+
+void FaultInjector::StartLastingFault(Fault fault, size_t target) {
   is_fault_lasting_ = true;
+  CountProbe(fmt::format("fault.lasting_{}", GetFaultName(fault)));
   cluster_.GetScheduler().ArmFaultPoint(0, nullptr);
-  tasks_.StartTask([this]() -> Task<> {
-    co_await InjectFault(random_.DrawOneOf({Fault::kKill, Fault::kPause, Fault::kPartition,
-                                            Fault::kOneWayPartition, Fault::kCutLinks, Fault::kFullDisk,
-                                            Fault::kMetadataOutage, Fault::kSteadilySlowMachine}));
+  tasks_.StartTask([this, fault, target]() -> Task<> {
+    co_await InjectFault(fault, target);
     is_fault_lasting_ = false;
   });
 }
@@ -69,8 +87,7 @@ Task<> FaultInjector::ChangeCondition(T& condition, T value) {
   changed_conditions_.erase(&condition);
 }
 
-Task<> FaultInjector::InjectFault(Fault fault) {
-  const size_t target = DrawTarget();
+Task<> FaultInjector::InjectFault(Fault fault, size_t target) {
   MachineConditions& machine = cluster_.GetConditions(target);
   DiskConditions& disk = cluster_.GetDisk(target).GetConditions();
   NetworkConditions& network = cluster_.GetNetwork().GetConditions();
@@ -134,6 +151,19 @@ Task<> FaultInjector::InjectFault(Fault fault) {
       break;
     case Fault::kFailingScratchFile:
       co_await ChangeCondition(disk.scratch_failure_probability, random_.DrawOneOf({0.001, 0.03, 0.5}));
+      break;
+    case Fault::kHungDisk:
+      co_await ChangeCondition(is_first_variant ? machine.storage_job_delay : machine.compute_job_delay,
+                               Duration::max());
+      break;
+    case Fault::kSlowDisk:
+      co_await ChangeCondition(machine.storage_job_delay, random_.DrawDuration(1500ms, 8s));
+      break;
+    case Fault::kUnreadableDisk:
+      co_await ChangeCondition(disk.is_unreadable, true);
+      break;
+    case Fault::kUnreachableNode:
+      co_await BlockCalls(target);
       break;
     case Fault::kForeignDirectory:
       co_await StartOnForeignDirectory(target);
@@ -353,6 +383,16 @@ Task<> FaultInjector::StartWithDuplicateAddress(size_t machine) {
   restart_process(machine);
   if (damaged_machines_.contains(machine)) last_damage_time_ = cluster_.GetScheduler().GetTime();
   stopped_machines_.erase(machine);
+}
+
+// The process may restart, so that it joins while no other node can reach it.
+Task<> FaultInjector::BlockCalls(size_t machine) {
+  const Duration failure_delay = random_.DrawOneOf<Duration>({1ms, 3s, 30s});
+  spdlog::info("calls to {} fail after {} ms", GetNodeName(machine), failure_delay / 1ms);
+  cluster_.GetNetwork().BlockCalls(machine, failure_delay);
+  if (random_.DrawBool(0.3)) co_await StopProcess(machine, Fault::kKill, random_.DrawDuration(1ms, 5s));
+  co_await WaitFaultDuration();
+  cluster_.GetNetwork().UnblockCalls(machine);
 }
 
 // As an operator would: request the drain, wait until the status omits the node, then discard the machine.

@@ -15,6 +15,8 @@ class FaultInjector {
   void StartFaults();
   // Starts one fault of one machine that lasts until HealFaults.
   void StartLastingFault();
+  // Like StartLastingFault, but the fault leaves the node's heartbeats intact. Returns the machine.
+  size_t StartStallingFault();
   // Undoes every fault. Returns once all machines run and the drained ones are retired.
   Task<> HealFaults() { return tasks_.StopTasks(); }
 
@@ -26,7 +28,8 @@ class FaultInjector {
   bool IsHealthy(const pb::ClusterStatus& status) const;
 
  private:
-  Task<> InjectFault(Fault fault);
+  void StartLastingFault(Fault fault, size_t target);
+  Task<> InjectFault(Fault fault, size_t target);
   Task<> WaitFaultDuration();
   // Returns the coordinator in a third of the calls.
   size_t DrawTarget();
@@ -40,6 +43,7 @@ class FaultInjector {
   Task<> CutLinks(Fault fault, size_t target);
   Task<> RedirectAddress(size_t machine);
   Task<> StartWithDuplicateAddress(size_t machine);
+  Task<> BlockCalls(size_t machine);
   Task<> DrainNode(size_t machine);
   // Sets `condition` to `value` for the duration of a fault, unless another fault has changed it.
   template <typename T>

@@ -84,7 +84,7 @@ void MetadataServer::RecoverFromMajority() {
                                                                      : version >= last_commit->revision());
   if (is_proved) {
     CountProbe("unwitnessed_commit_lost");
-    RollBackTo(version);
+    transactions_.resize(version);
   }
   term_ = query.term();
   term_start_version_ = GetVersion();

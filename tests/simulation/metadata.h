@@ -29,7 +29,11 @@ class MetadataServer {
   size_t GetVersion() const { return transactions_.size(); }
   std::vector<metadata::KeyValue> GetEntries(size_t version) const;
   // Erases the transactions after `version`, as etcd can when a member with an old disk votes.
-  void RollBackTo(size_t version) { transactions_.resize(version); }
+  void RollBackTo(size_t version) {
+    transactions_.resize(version);
+    was_rolled_back_ = true;
+  }
+  bool WasRolledBack() const { return was_rolled_back_; }
 
  private:
   friend class SimulatedMetadataStore;
@@ -47,6 +51,7 @@ class MetadataServer {
 
   Scheduler& scheduler_;
   MetadataConditions conditions_;
+  bool was_rolled_back_ = false;
   std::vector<metadata::MetadataTransaction> transactions_;
   uint64_t term_ = 1;
   size_t term_start_version_ = 0;

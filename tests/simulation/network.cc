@@ -90,6 +90,10 @@ net::Transport::CallId SimulatedTransport::StartCall(const net::Destination& des
   network_.calls_.emplace(call, Network::Call{machine_, callee, channel});
   if (channel != net::Channel::kLookup) sent_byte_count_ += request->size();
   network_.scheduler_.TraceBytes(*request);
+  if (const auto entry = network_.blocked_callees_.find(callee); entry != network_.blocked_callees_.end()) {
+    network_.FailCall(call, entry->second);
+    return call;
+  }
   network_.TransmitMessage(machine_, callee, call,
                            [&network = network_, callee, channel, call, identity, method, request] {
                              const auto server = network.transports_.find(callee);

@@ -34,6 +34,10 @@ class Network {
     redirections_[{source, machine}] = other_machine;
   }
   void RestoreAddress(size_t source, size_t machine) { redirections_.erase({source, machine}); }
+  // Fails each call to `machine` after `failure_delay`, as a missing DNS record or a firewall does. The
+  // machine's own calls still get their replies.
+  void BlockCalls(size_t machine, Duration failure_delay) { blocked_callees_[machine] = failure_delay; }
+  void UnblockCalls(size_t machine) { blocked_callees_.erase(machine); }
 
  private:
   friend class SimulatedTransport;
@@ -57,6 +61,7 @@ class Network {
   NetworkConditions conditions_;
   std::map<std::pair<size_t, size_t>, int> cut_counts_;
   std::map<std::pair<size_t, size_t>, size_t> redirections_;
+  std::map<size_t, Duration> blocked_callees_;
   std::map<size_t, SimulatedTransport*> transports_;  // By machine.
   std::map<net::Transport::CallId, Call> calls_;
   uint64_t last_id_ = 0;

@@ -38,6 +38,15 @@ Duration Process::GetMonotonicTime() {
   return clock_origin_ + std::chrono::duration_cast<Duration>(time * conditions_.clock_rate);
 }
 
+ResourceUsage Process::GetResourceUsage() {
+  const double seconds = (scheduler_.GetTime() - std::exchange(usage_time_, scheduler_.GetTime())) / 1.0s;
+  usage_.cpu_seconds += seconds * conditions_.cpu_share * static_cast<double>(runner_.GetThreadCount());
+  if (usage_.compute_job_count > 0 && conditions_.compute_job_delay == 0s)
+    usage_.compute_cpu_seconds += seconds;
+  usage_.disk_transfer_bytes += static_cast<uint64_t>(seconds * conditions_.disk_bytes_per_second);
+  return usage_;
+}
+
 Runtime::TimerId Process::StartTimer(Duration delay, std::function<void()> callback) {
   const TimerId timer = ++last_id_;
   if (is_halted_) return timer;
@@ -53,16 +62,33 @@ Runtime::TimerId Process::StartTimer(Duration delay, std::function<void()> callb
 
 // The job runs atomically, at a random moment between its start and its callback.
 void Process::StartJob(Pool pool, std::function<void()> job, std::function<void()> callback) {
-  const auto draw_delay = [this] {
-    return scheduler_.GetRandom().DrawDuration(
-        conditions_.min_job_duration, std::max(conditions_.min_job_duration, conditions_.max_job_duration));
+  const auto draw_delay = [this, pool] {
+    const Duration min_duration = std::max(conditions_.min_job_duration,
+                                           pool == Pool::kStorage ? 0s : conditions_.min_busy_job_duration);
+    return scheduler_.GetRandom().DrawDuration(min_duration,
+                                               std::max(min_duration, conditions_.max_job_duration));
   };
   const TimerId job_id = ++last_id_;
   if (pool == Pool::kStorage) storage_jobs_.emplace(job_id, job);
-  StartTimer(draw_delay(), [this, draw_delay, job_id, job = std::move(job), callback = std::move(callback)] {
+  if (pool == Pool::kCompute) ++usage_.compute_job_count;
+  auto run_job = [this, pool, draw_delay, job_id, job = std::move(job), callback = std::move(callback)] {
     storage_jobs_.erase(job_id);
     job();
+    if (pool == Pool::kCompute) --usage_.compute_job_count;
     StartTimer(draw_delay(), callback);
+  };
+  StartTimer(draw_delay(), [this, pool, run_job = std::move(run_job)]() mutable {
+    if (pool == Pool::kSpeedTest) return run_job();
+    WaitForDisk(pool == Pool::kStorage ? conditions_.storage_job_delay : conditions_.compute_job_delay,
+                scheduler_.GetTime(), std::move(run_job));
+  });
+}
+
+void Process::WaitForDisk(const Duration& delay, Duration start_time, std::function<void()> resume) {
+  constexpr Duration kPollPeriod = 100ms;
+  if (scheduler_.GetTime() - start_time >= delay) return resume();
+  StartTimer(kPollPeriod, [this, &delay, start_time, resume = std::move(resume)]() mutable {
+    WaitForDisk(delay, start_time, std::move(resume));
   });
 }
 

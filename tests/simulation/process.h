@@ -21,6 +21,14 @@ struct MachineConditions {
   Duration min_job_duration = 1us;
   Duration max_job_duration = 1ms;
   bool is_paused = false;
+  // A slow disk adds these delays to the jobs that wait for it, without any use of the CPU. The compute jobs
+  // wait for the scratch file. A hung disk has Duration::max().
+  Duration storage_job_delay{};
+  Duration compute_job_delay{};
+  // The load that the process reports. A busy machine has both long jobs and a high load.
+  Duration min_busy_job_duration{};  // Applies to the pools that share the CPU, and not to the storage pool.
+  double cpu_share = 0;
+  double disk_bytes_per_second = 0;
 };
 
 // Runs the tasks in a random order.
@@ -51,7 +59,7 @@ class Process : public Runtime, public std::enable_shared_from_this<Process> {
   Duration GetMonotonicTime() override;
   int64_t GetUnixTimeMs() override { return scheduler_.GetUnixTimeMs() + conditions_.wall_clock_error_ms; }
   uint64_t GetRandom() override { return scheduler_.GetRandom().DrawBits(); }
-  ResourceUsage GetResourceUsage() override { return {}; }
+  ResourceUsage GetResourceUsage() override;
   TimerId StartTimer(Duration delay, std::function<void()> callback) override;
   void CancelTimer(TimerId timer) override { callbacks_.erase(timer); }
   void StartJob(Pool pool, std::function<void()> job, std::function<void()> callback) override;
@@ -67,6 +75,8 @@ class Process : public Runtime, public std::enable_shared_from_this<Process> {
   void HaltProcess();
 
  private:
+  // Runs `resume` once `delay`, which may change meanwhile, has passed since `start_time`.
+  void WaitForDisk(const Duration& delay, Duration start_time, std::function<void()> resume);
   void MarkReady(TimerId callback);
   void SchedulePoll();
   void PollEventLoop();
@@ -83,6 +93,8 @@ class Process : public Runtime, public std::enable_shared_from_this<Process> {
   std::map<TimerId, std::function<void()>> callbacks_;
   std::map<TimerId, std::function<void()>> storage_jobs_;
   std::vector<TimerId> ready_callbacks_;
+  ResourceUsage usage_;
+  Duration usage_time_ = scheduler_.GetTime();
   bool is_poll_scheduled_ = false;
   bool is_halted_ = false;
 };

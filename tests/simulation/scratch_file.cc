@@ -15,6 +15,7 @@ void SimulatedScratchFile::WriteBytes(uint64_t offset, std::span<const std::byte
 
 void SimulatedScratchFile::ReadRanges(std::span<const store::FileRange> ranges, std::byte* output) {
   CountProbe("scratch_file_read");
+  if (conditions_.is_unreadable) throw Error(ErrorCode::kStorage, "cannot read the scratch file: I/O error");
   MemoryScratchFile::ReadRanges(ranges, output);
   size_t size = 0;
   for (const store::FileRange& range : ranges) size += range.size;

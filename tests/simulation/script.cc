@@ -13,6 +13,11 @@ constexpr Duration kProgressTimeout = 120s;
 // Longer than every timeout in the client's requests.
 constexpr Duration kMaxCallDuration = 90s;
 
+bool HasCorruptFiles(Cluster& cluster) {
+  return std::ranges::any_of(cluster.GetMachines(),
+                             [&](size_t machine) { return cluster.GetDisk(machine).HasCorruptFiles(); });
+}
+
 }  // namespace
 
 Script::Script(Cluster& cluster)
@@ -38,6 +43,7 @@ Task<> Script::RunPhases() {
   co_await WaitUntilRepaired();
   // Writes need three live nodes.
   if (cluster_.GetMachines().size() > 3 && random_.DrawBool(0.3)) co_await SurviveLastingFault();
+  if (cluster_.GetMachines().size() > 3 && random_.DrawBool(0.3)) co_await CheckStallBound();
   BeginPhase("reading a whole snapshot");
   co_await ReadWholeSnapshot();
   BeginPhase("reading the feed");
@@ -113,9 +119,7 @@ Task<> Script::WaitUntilRepaired() {
 // Writes, snapshots and lookups must resume although the fault is never healed.
 Task<> Script::SurviveLastingFault() {
   // The status omits corruption that no read has found. With it, this fault could exceed the limit of two.
-  for (const size_t machine : cluster_.GetMachines()) {
-    if (cluster_.GetDisk(machine).HasCorruptFiles()) co_return;
-  }
+  if (HasCorruptFiles(cluster_)) co_return;
   // Each call to a paused node costs the client a timeout.
   BeginPhase("progress under a lasting fault", 120s);
   workload_.StartTraffic(true);
@@ -128,6 +132,73 @@ Task<> Script::SurviveLastingFault() {
   co_await RetryLookup(request);
   co_await CheckFeed();
   CountProbe("client.progress_under_lasting_fault");
+  co_await faults_.HealFaults();
+  co_await WaitUntilRepaired();
+}
+
+Task<Duration> Script::MeasureVisibilityDelay(size_t machine) {
+  const Duration start_time = cluster_.GetScheduler().GetTime();
+  pb::WriteRequest request = workload_.GetGenerator().DrawNewUser();
+  request.set_token(fmt::format("visibility-{}", start_time.count()));
+  const Knowledge before = history_.GetKnowledge();
+  co_await RetryUntil([&](size_t) -> Task<bool> {
+    co_return co_await client_.SendWrite(machine, request, before, false) == WriteOutcome::kAcknowledged;
+  });
+  co_await RetryUntil(
+      [&](size_t) -> Task<bool> { co_return (co_await client_.TakeSnapshot(machine)).has_value(); });
+  co_return cluster_.GetScheduler().GetTime() - start_time;
+}
+
+// A node that sends heartbeats but cannot do its part may delay snapshots once, and the status must name it.
+Task<> Script::CheckStallBound() {
+  constexpr Duration kMaxDelay = 10s;
+  constexpr Duration kFaultDuration = 45s;  // This outlasts several probations.
+  if (HasCorruptFiles(cluster_)) co_return;
+  BeginPhase("bounded delay under a stalling fault", kFaultDuration);
+  Duration usual_delay{};
+  for (int index = 0; index < 3; ++index)
+    usual_delay = co_await MeasureVisibilityDelay(cluster_.DrawMachine());
+  const size_t target = faults_.StartStallingFault();
+  size_t observer = target;
+  while (observer == target) observer = cluster_.DrawMachine();
+
+  const std::string name = GetNodeName(target);
+  const auto is_quarantined = [&](const pb::ClusterStatus& status) {
+    return std::ranges::any_of(status.problems(), [&](const std::string& problem) {
+      return problem.starts_with(name + " is quarantined, because ");
+    });
+  };
+  // Lowered thresholds split the transfer of a few shards into hundreds of steps, as on a far larger node.
+  const auto get_transfer_duration = [&] {
+    Duration duration{};
+    for (const auto& [phase, seconds] : client_.GetLastStatus().phase_seconds()) {
+      if (phase == "rebuild" || phase == "replan")
+        duration += std::chrono::duration_cast<Duration>(seconds * 1s);
+    }
+    return duration;
+  };
+  const Duration start_time = cluster_.GetScheduler().GetTime();
+  bool was_quarantined = false;
+  while (cluster_.GetScheduler().GetTime() < start_time + kFaultDuration) {
+    const std::string coordinator = client_.GetLastStatus().coordinator();
+    const Duration previous_transfer_duration = get_transfer_duration();
+    const Duration delay = co_await MeasureVisibilityDelay(observer);
+    co_await RetryUntil(
+        [&](size_t) -> Task<bool> { co_return (co_await client_.GetStatus(observer)).has_value(); });
+    const pb::ClusterStatus& status = client_.GetLastStatus();
+    const Duration transfer_duration =
+        get_transfer_duration() - (status.coordinator() == coordinator ? previous_transfer_duration : 0s);
+    spdlog::info("visibility delay {:.3f} s, usual {:.3f} s, transfers {:.3f} s", ConvertToSeconds(delay),
+                 ConvertToSeconds(usual_delay), ConvertToSeconds(transfer_duration));
+    RequireThat(delay <= usual_delay + transfer_duration + kMaxDelay, "{} delays a snapshot by {:.3f} s",
+                name, ConvertToSeconds(delay - usual_delay - transfer_duration));
+    RequireThat(is_quarantined(status) || !was_quarantined,
+                "{} has left its quarantine, although its fault lasts", name);
+    was_quarantined = is_quarantined(status);
+    co_await SleepFor(cluster_.GetClient(), 1s);
+  }
+  RequireThat(was_quarantined, "the status does not name the faulty {}", name);
+  CountProbe("client.stall_bounded");
   co_await faults_.HealFaults();
   co_await WaitUntilRepaired();
 }

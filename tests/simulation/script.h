@@ -24,6 +24,9 @@ class Script {
   Task<uint64_t> PublishSnapshot();
   Task<> WaitUntilRepaired();
   Task<> SurviveLastingFault();
+  // Returns the time from the first attempt of a write on `machine` until a snapshot contains it.
+  Task<Duration> MeasureVisibilityDelay(size_t machine);
+  Task<> CheckStallBound();
   Task<> ReadWholeSnapshot();
   Task<> RetryLookup(const node::LookupRequest& request, std::optional<size_t> fixed_machine = std::nullopt);
   Task<> CheckFeed();

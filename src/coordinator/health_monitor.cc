@@ -1,0 +1,264 @@
+#include "coordinator/health_monitor.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/probe.h"
+#include "rpc/speed_test_service.h"
+
+namespace snapknn::coordinator {
+namespace {
+
+// A round or a recovery that takes longer than this is late.
+constexpr Duration kMaxWorkDuration = 1s;
+// A set of tests includes at most this many nodes for each kind of suspicion, so its cost does not grow with
+// the cluster.
+constexpr size_t kMaxCandidateCount = 2;
+constexpr size_t kReferenceCount = 3;
+constexpr int kMinTestCount = 2;
+// The nodes of one set of tests check about this many links together, and each at least kReferenceCount.
+constexpr size_t kMaxLinkCount = 512;
+
+}  // namespace
+
+void HealthMonitor::JudgeDisks() {
+  const Records records = ListRunningNodes();
+  if (records.empty()) return;
+  std::vector<double> seconds;
+  for (const Membership::NodeRecord* record : records) seconds.push_back(record->load.disk_test().seconds());
+  const auto median = seconds.begin() + (std::ssize(seconds) - 1) / 2;
+  std::ranges::nth_element(seconds, median);
+  median_disk_seconds_ = *median;
+
+  const std::map<std::string, Duration> previous_times = std::exchange(disk_fault_times_, {});
+  for (const Membership::NodeRecord* record : records) {
+    const std::string fault = FindDiskFault(record->load, median_disk_seconds_);
+    if (fault.empty()) continue;
+    const std::string& name = record->member.name();
+    // A test that has just become slow has been waiting for a while already. A longer one was excused so far.
+    const bool is_newly_slow = std::floor(record->load.disk_test().seconds() / kMaxNormalDiskSeconds) == 1;
+    const Duration first_time = record->last_heartbeat - (is_newly_slow ? min_fault_duration_ / 2 : 0s);
+    const Duration start_time = disk_fault_times_[name] =
+        previous_times.contains(name) ? previous_times.at(name) : first_time;
+    if (record->last_heartbeat - start_time >= min_fault_duration_)
+      membership_.QuarantineNodes({name}, fault);
+  }
+}
+
+Task<> HealthMonitor::AttributeFailedCalls(const FailedCalls& calls) {
+  const std::shared_ptr<const rpc::Topology> topology = state_.topology;
+  const auto [source, destination] = calls.links[0];
+  std::string fault = "calls to it or from it fail: " + calls.first_error;
+  if (calls.is_backpressure) {
+    // The node has waited for the disks of others or for the coordinator, unless it cannot reach them.
+    const pb::Member& process = topology->GetMember(source);
+    fault = co_await links_.FindLinkFault(process, ChoosePeers(process, kMaxLinkCount));
+    if (fault.empty()) co_return;
+  } else if (source != destination) {
+    std::vector<std::string> names;
+    for (const rpc::NodeId node : co_await links_.FindSmallerSide(*topology, calls.links[0]))
+      names.push_back(topology->GetMember(node).name());
+    if (!names.empty() && membership_.QuarantineNodes(names, "calls between it and its peers fail"))
+      co_return;
+  }
+  // A node or a link that passes every test may still fail its steps, again and again.
+  const std::optional<rpc::NodeId> node = failure_scores_.AddAttempt(calls.links);
+  if (!node || membership_.HasFailedNode()) co_return;
+  const std::string name = topology->GetMember(*node).name();
+  if (membership_.QuarantineNodes({name}, fault)) co_return;
+  // An earlier choice may have been the wrong end of a link.
+  membership_.EndQuarantines();
+  if (membership_.QuarantineNodes({name}, fault)) CountProbe("quarantine_replaced");
+}
+
+Task<> HealthMonitor::RunTests() {
+  while (!term_.IsStopped()) {
+    if (IsTestDue()) {
+      last_test_time_ = term_.GetTime();
+      if (!co_await TestNodes() && ListRunningNodes().size() > 1) co_await TestNodes();
+    }
+    co_await SleepFor(term_.GetRuntime(), failure_timeout_ / 30, term_.GetStopToken());
+  }
+}
+
+bool HealthMonitor::IsSuspect(const Membership::NodeRecord& record) const {
+  const auto series = series_.find(record.member.name());
+  return !record.quarantine && series != series_.end() && !series->second.has_passed &&
+         term_.GetTime() - series->second.end_time < failure_timeout_;
+}
+
+Duration HealthMonitor::GetHeartbeatDelay(const Membership::NodeRecord& record) const {
+  return std::max(std::chrono::duration_cast<Duration>(record.load.round_trip_seconds() * 1s),
+                  term_.GetTime() - record.last_heartbeat - membership_.GetHeartbeatInterval());
+}
+
+HealthMonitor::Records HealthMonitor::ListRunningNodes() const {
+  Records records;
+  for (const auto& [name, record] : membership_.GetRecords()) {
+    if (record.is_heard && membership_.IsSendingHeartbeats(record) &&
+        (record.quarantine || membership_.IsLive(record.member)))
+      records.push_back(&record);
+  }
+  std::ranges::stable_sort(records, std::greater(),
+                           [&](const auto* record) { return GetHeartbeatDelay(*record); });
+  return records;
+}
+
+bool HealthMonitor::IsTestDue() const {
+  const Duration now = term_.GetTime();
+  const Duration idle_duration = now - last_test_time_;
+  const bool is_late = phases_.GetWorkDuration() > kMaxWorkDuration || !phases_.GetFailure().empty();
+  const auto needs_test = [&](const auto& entry) {
+    const Membership::NodeRecord& record = entry.second;
+    if (!record.quarantine) return IsSuspect(record) && idle_duration >= failure_timeout_ / 15;
+    // A node that has just arrived is tested at once, and then less and less often.
+    return membership_.IsSendingHeartbeats(record) &&
+           idle_duration >= std::min((now - record.quarantine->start_time) / 4, failure_timeout_);
+  };
+  const bool is_due = (is_late && idle_duration >= failure_timeout_) ||
+                      std::ranges::any_of(membership_.GetRecords(), needs_test);
+  return is_due && ListRunningNodes().size() > 1;
+}
+
+std::vector<pb::Member> HealthMonitor::ChooseNodes() const {
+  const Records records = ListRunningNodes();
+  const std::set<rpc::NodeId>& busy_nodes = steps_.GetBusyNodes();
+  Records chosen;
+  Records others;
+  for (size_t rank = 0, blocked_count = 0; rank < records.size(); ++rank) {
+    const Membership::NodeRecord& record = *records[rank];
+    const bool is_straggler = busy_nodes.size() <= kMaxCandidateCount &&
+                              busy_nodes.contains(state_.topology->FindNode(record.member.name()));
+    const bool is_blocked = record.load.blocked_seconds() > 0 && ++blocked_count <= kMaxCandidateCount;
+    // The coordinator's heartbeats do not cross the network, so their round trip says nothing about its link.
+    const bool is_candidate = rank < kMaxCandidateCount || is_straggler || is_blocked || record.quarantine ||
+                              IsSuspect(record) || membership_.IsCoordinator(record.member) ||
+                              record.member.name() == last_timing_node_name_;
+    (is_candidate ? chosen : others).push_back(&record);
+  }
+  for (size_t count = 0; count < kReferenceCount && !others.empty(); ++count) {
+    std::swap(others[term_.GetRuntime().GetRandom() % others.size()], others.back());
+    chosen.push_back(others.back());
+    others.pop_back();
+  }
+  // The node with the highest rank times the tests. The coordinator hears every node, so its own measurement
+  // tells a faulty node from a cut link between two others.
+  const bool has_suspect =
+      std::ranges::any_of(records, [&](const auto* record) { return IsSuspect(*record); });
+  const auto get_timing_rank = [&](const Membership::NodeRecord* record) {
+    if (record->quarantine) return 0;
+    if (record->member.name() == last_timing_node_name_ || IsSuspect(*record)) return 1;
+    return has_suspect && membership_.IsCoordinator(record->member) ? 3 : 2;
+  };
+  // In a small cluster every node is a candidate, and the one with the promptest heartbeats comes last.
+  std::ranges::stable_sort(chosen, {}, get_timing_rank);
+  std::vector<pb::Member> processes;
+  for (const Membership::NodeRecord* record : chosen) processes.push_back(record->member);
+  return processes;
+}
+
+Task<bool> HealthMonitor::TestNodes() {
+  const Duration start_time = term_.GetTime();
+  const std::vector<pb::Member> processes = ChooseNodes();
+  const auto get_record = [&](size_t index) -> const Membership::NodeRecord& {
+    return membership_.GetRecords().at(processes[index].name());
+  };
+  pb::TimeSpeedTestsRequest request;
+  for (size_t index = 0; index < processes.size(); ++index) {
+    *request.add_destinations() = rpc::EncodeDestination(rpc::GetDestination(processes[index]));
+    if (!get_record(index).quarantine && !IsSuspect(get_record(index)))
+      series_.erase(processes[index].name());
+  }
+  last_timing_node_name_ = processes.back().name();
+  const rpc::CallOptions options{rpc::kSpeedTestTimeout + failure_timeout_ / 3, term_.GetStopToken()};
+  Result<pb::TimeSpeedTestsReply> reply = co_await CatchError(rpc_.Call<pb::TimeSpeedTestsReply>(
+      rpc::GetDestination(processes.back()), rpc::Method::kTimeSpeedTests, request, options));
+  if (!reply.IsOk()) {
+    RecordFailedCall(start_time);
+    co_return false;
+  }
+
+  std::vector<SpeedSample> samples;
+  for (size_t index = 0; const pb::TimeSpeedTestsReply::Test& test : reply.GetValue().tests())
+    samples.push_back(
+        {std::chrono::microseconds(test.duration_us()), get_record(index++).load, test.error()});
+  const std::vector<Speed> speeds = CompareSpeeds(samples, median_disk_seconds_);
+  std::vector<size_t> quarantined_indices;
+  for (size_t index = 0; index < speeds.size(); ++index) {
+    if (get_record(index).quarantine) {
+      quarantined_indices.push_back(index);
+    } else if (speeds[index] != Speed::kUnknown) {
+      RecordResult(processes[index], DescribeFault(speeds[index], samples[index]), start_time);
+    }
+  }
+  co_await RunConcurrently(term_.GetRuntime(), quarantined_indices.size(), [&](size_t task) {
+    const size_t index = quarantined_indices[task];
+    return TestAdmission(processes[index], speeds[index], samples[index],
+                         std::max(kReferenceCount, kMaxLinkCount / quarantined_indices.size()), start_time);
+  });
+  samples.pop_back();
+  co_return std::ranges::any_of(samples, [](const SpeedSample& sample) {
+    return sample.test_duration > 0s && sample.test_duration <= kMaxNormalDuration;
+  });
+}
+
+// If most nodes' heartbeats are delayed too, the slow link is the coordinator's own.
+void HealthMonitor::RecordFailedCall(Duration start_time) {
+  const Records records = ListRunningNodes();
+  for (const Membership::NodeRecord* record : records) {
+    if (membership_.IsCoordinator(record->member) &&
+        GetHeartbeatDelay(*records[records.size() / 2]) > kMaxNormalDuration)
+      RecordResult(record->member, std::string(kSlowNodeFault), start_time);
+  }
+}
+
+Task<> HealthMonitor::TestAdmission(const pb::Member& process, Speed speed, const SpeedSample& sample,
+                                    size_t max_peer_count, Duration start_time) {
+  const Membership::NodeRecord& record = membership_.GetRecords().at(process.name());
+  std::string fault = FindDiskFault(record.load, median_disk_seconds_);
+  // If the speed test has failed, the pings name the link.
+  if (fault.empty() && sample.error.empty()) fault = DescribeFault(speed, sample);
+  if (fault.empty()) fault = co_await links_.FindLinkFault(process, ChoosePeers(process, max_peer_count));
+  if (fault.empty()) fault = DescribeFault(speed, sample);
+  // A cluster of one or two nodes cannot compare speeds, and must still admit a new node.
+  const bool needs_speed = record.quarantine && record.quarantine->probation > 0s;
+  if (!fault.empty() || speed == Speed::kNormal || !needs_speed) RecordResult(process, fault, start_time);
+}
+
+std::vector<pb::Member> HealthMonitor::ChoosePeers(const pb::Member& process, size_t max_count) const {
+  std::vector<pb::Member> peers;
+  for (const Membership::NodeRecord* record : ListRunningNodes()) {
+    if (!record->quarantine && membership_.GetFault(*record).empty() &&
+        record->member.name() != process.name())
+      peers.push_back(record->member);
+  }
+  for (; peers.size() > max_count; peers.pop_back())
+    std::swap(peers[term_.GetRuntime().GetRandom() % peers.size()], peers.back());
+  return peers;
+}
+
+void HealthMonitor::RecordResult(const pb::Member& process, const std::string& fault, Duration start_time) {
+  const Membership::NodeRecord& record = membership_.GetRecords().at(process.name());
+  const std::optional<Membership::Quarantine>& quarantine = record.quarantine;
+  if (record.member.incarnation() != process.incarnation() ||
+      (quarantine && quarantine->start_time > start_time))
+    return;
+  Series& series = series_[process.name()];
+  if (series.test_count == 0 || series.has_passed != fault.empty() ||
+      (quarantine && quarantine->start_time > series.start_time))
+    series = {fault.empty(), start_time};
+  series.end_time = term_.GetTime();
+  ++series.test_count;
+
+  const Duration duration = series.end_time - series.start_time;
+  if (series.has_passed) {
+    if (quarantine && duration >= quarantine->probation) membership_.AdmitNode(process.name());
+    return;
+  }
+  // A node that has stopped altogether is left to the failure timeout.
+  if (series.test_count >= kMinTestCount && duration >= min_fault_duration_ &&
+      record.last_heartbeat >= series.start_time)
+    membership_.QuarantineNodes({process.name()}, fault);
+}
+
+}  // namespace snapknn::coordinator

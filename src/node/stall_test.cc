@@ -1,0 +1,189 @@
+// Checks that a node which sends heartbeats but cannot do its part delays snapshots once, that a node which
+// is only busy stays, and that errors advise a backup only after a loss.
+#include "base/probe.h"
+#include "node/cluster_fixture_test.h"
+
+namespace snapknn::node {
+namespace {
+
+using testing::ContainsRegex;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::Not;
+
+class StallTest : public ClusterFixture {
+ protected:
+  // Even seeds choose the coordinator.
+  size_t GetTarget() const { return GetParam() % 2 == 0 ? coordinator_ : GetPeer(0); }
+  simulation::MachineConditions& GetTargetConditions() { return cluster_->GetConditions(GetTarget()); }
+  pb::ClusterStatus GetObservedStatus() { return GetStatus(GetPeer(1)).GetValue(); }
+
+  // Expects one short delay, then none for longer than several probations, and an admission after `heal`.
+  void ExpectOneDelay(size_t machine, const std::string& cause_pattern, const std::function<void()>& heal) {
+    const size_t observer = GetPeer(1);
+    double delay_seconds = 0;
+    for (const Duration end_time = scheduler_.GetTime() + 10s; scheduler_.GetTime() < end_time;
+         AdvanceTime(200ms)) {
+      if (const double seconds = MeasureVisibilitySeconds(observer); seconds > 0.5) delay_seconds += seconds;
+    }
+    EXPECT_LT(delay_seconds, 10);
+    for (int second = 0; second < 120; ++second, AdvanceTime(1s)) {
+      ASSERT_LT(MeasureVisibilitySeconds(observer), 0.5);
+      ASSERT_THAT(GetObservedStatus().problems(),
+                  ElementsAre(ContainsRegex(
+                      fmt::format("^node-{} is quarantined, because {}", machine, cause_pattern))));
+    }
+    heal();
+    EXPECT_LT(MeasureTimeUntil([&] { return GetNodeState(observer, machine) == "live"; }) / 1.0s, 20);
+  }
+
+  // Expects that rounds are late for a long time without any quarantine.
+  void ExpectNoQuarantine() {
+    const uint64_t epoch = GetObservedStatus().epoch();
+    double longest_seconds = 0;
+    for (const Duration end_time = scheduler_.GetTime() + 1min; scheduler_.GetTime() < end_time;)
+      longest_seconds = std::max(longest_seconds, MeasureVisibilitySeconds(GetPeer(1)));
+    EXPECT_GT(longest_seconds, 6);
+    EXPECT_EQ(GetObservedStatus().epoch(), epoch);
+    EXPECT_THAT(GetObservedStatus().problems(), testing::IsEmpty());
+  }
+};
+
+TEST_P(StallTest, QuarantinesANodeWithAHungDisk) {
+  GetTargetConditions().storage_job_delay = Duration::max();
+  ExpectOneDelay(GetTarget(), "its disk is hung or slow", [&] {
+    EXPECT_THAT(DescribeResult(WriteRows(GetTarget())), ContainsRegex("^BUSY .*its disk is hung"));
+    GetTargetConditions().storage_job_delay = 0s;
+  });
+}
+
+TEST_P(StallTest, QuarantinesANodeWithASlowDisk) {
+  GetTargetConditions().storage_job_delay = 1500ms;
+  ExpectOneDelay(GetTarget(), "its disk is hung or slow",
+                 [&] { GetTargetConditions().storage_job_delay = 0s; });
+}
+
+TEST_P(StallTest, QuarantinesANodeWhoseComputeJobIsBlocked) {
+  GetTargetConditions().compute_job_delay = Duration::max();
+  ExpectOneDelay(GetTarget(), "its compute threads are blocked",
+                 [&] { GetTargetConditions().compute_job_delay = 0s; });
+}
+
+TEST_P(StallTest, QuarantinesANodeThatRefusesConnections) {
+  cluster_->GetNetwork().BlockCalls(GetTarget(), 1ms);
+  ExpectOneDelay(GetTarget(), ".*reach it", [&] { cluster_->GetNetwork().UnblockCalls(GetTarget()); });
+}
+
+TEST_P(StallTest, QuarantinesANodeWhoseCallsHang) {
+  cluster_->GetNetwork().BlockCalls(GetTarget(), 1h);
+  ExpectOneDelay(GetTarget(), ".*reach it", [&] { cluster_->GetNetwork().UnblockCalls(GetTarget()); });
+}
+
+TEST_P(StallTest, QuarantinesANodeThatIsUnreachableAfterAQuickRestart) {
+  cluster_->GetNetwork().BlockCalls(GetTarget(), 1h);
+  cluster_->KillProcess(GetTarget());
+  cluster_->StartProcess(GetTarget());
+  ExpectOneDelay(GetTarget(), ".*reach it", [&] { cluster_->GetNetwork().UnblockCalls(GetTarget()); });
+}
+
+TEST_P(StallTest, QuarantinesOneEndOfACutLinkUntilItIsRepaired) {
+  const auto change_cut_count = [&](int change) {
+    cluster_->GetNetwork().ChangeCutCount(GetPeer(2), GetPeer(3), change);
+    cluster_->GetNetwork().ChangeCutCount(GetPeer(3), GetPeer(2), change);
+  };
+  change_cut_count(1);
+  MeasureTimeUntil(
+      [&] { return MeasureVisibilitySeconds(coordinator_) > 0 && !GetObservedStatus().problems().empty(); });
+  const size_t machine = GetNodeState(coordinator_, GetPeer(2)) == "quarantined" ? GetPeer(2) : GetPeer(3);
+  ExpectOneDelay(machine, "(it cannot reach node-|calls)", [&] { change_cut_count(-1); });
+}
+
+TEST_P(StallTest, KeepsAnUnreachableNewNodeOutWithoutANewEpoch) {
+  const uint64_t epoch = GetObservedStatus().epoch();
+  cluster_->GetNetwork().BlockCalls(kNodeCount, GetParam() % 2 == 0 ? 1ms : 1h);
+  cluster_->AddMachine();
+  ExpectOneDelay(kNodeCount, ".*cannot reach it", [&] {
+    EXPECT_EQ(GetObservedStatus().epoch(), epoch);
+    cluster_->GetNetwork().UnblockCalls(kNodeCount);
+  });
+}
+
+TEST_P(StallTest, NamesAHungDiskThatTheClusterCannotSpare) {
+  cluster_->KillProcess(GetPeer(2));
+  cluster_->KillProcess(GetPeer(3));
+  AdvanceTime(5s);
+  GetTargetConditions().storage_job_delay = Duration::max();
+  AdvanceTime(6s);
+  EXPECT_THAT(GetObservedStatus().problems(),
+              testing::Contains(HasSubstr(simulation::GetNodeName(GetTarget()) +
+                                          " is faulty but cannot be spared, because its disk is hung")));
+}
+
+TEST_P(StallTest, KeepsANodeThatComputesOnAllCores) {
+  GetTargetConditions().cpu_share = 1;
+  GetTargetConditions().min_busy_job_duration = 2s;
+  ExpectNoQuarantine();
+}
+
+TEST_P(StallTest, KeepsANodeThatSaturatesItsDisk) {
+  GetTargetConditions().disk_bytes_per_second = 100e6;
+  GetTargetConditions().storage_job_delay = 6s;
+  ExpectNoQuarantine();
+}
+
+TEST_P(StallTest, KeepsAllNodesIfAllDisksAreEquallySlow) {
+  for (size_t machine = 0; machine < kNodeCount; ++machine)
+    cluster_->GetConditions(machine).storage_job_delay = 3s;
+  ExpectNoQuarantine();
+}
+
+TEST_P(StallTest, AdvisesNoBackupAfterAStaleReadOfTheMetadata) {
+  cluster_->GetMetadata().GetConditions().stale_read_probability = 0.9;
+  cluster_->SetPaused(coordinator_, true);
+  const uint64_t stale_count = GetProbeCounts()["stale_head_ignored"];
+  for (int attempt = 0; attempt < 10; ++attempt, AdvanceTime(50ms))
+    ASSERT_THAT(DescribeResult(WriteRows(GetPeer(0))), Not(HasSubstr("backup")));
+  EXPECT_GT(GetProbeCounts()["stale_head_ignored"], stale_count);
+}
+
+TEST_P(StallTest, AdvisesABackupOnlyOnceNoNodeCanHaveTheSegments) {
+  const auto get_advice = [&] {
+    AdvanceTime(15s);
+    return DescribeResult(WriteRows(0));
+  };
+  KillAllNodes();
+  for (size_t machine = 0; machine < kNodeCount; ++machine) cluster_->GetDisk(machine).DetachDirectory({});
+  for (size_t machine = 0; machine + 1 < kNodeCount; ++machine) cluster_->StartProcess(machine);
+  EXPECT_THAT(get_advice(), testing::EndsWith("start node-4 with the original data directories"));
+  StartAllNodes();
+  EXPECT_THAT(get_advice(), HasSubstr("restore a backup"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, StallTest, testing::Range(0, 6));
+
+class SpilledStallTest : public StallTest {
+ protected:
+  SpilledStallTest() { scenario_.max_cache_bytes = 0; }
+};
+
+TEST_P(SpilledStallTest, QuarantinesANodeWhoseDiskFailsEveryRead) {
+  simulation::DiskConditions& disk = cluster_->GetDisk(GetTarget()).GetConditions();
+  disk.is_unreadable = true;
+  ExpectOneDelay(GetTarget(), "its disk fails reads: .*I/O error", [&] { disk.is_unreadable = false; });
+}
+
+// The disk test passes, so only the failed steps show this fault.
+TEST_P(SpilledStallTest, DoublesTheProbationOfANodeWhoseScratchFileKeepsFailing) {
+  cluster_->GetDisk(GetTarget()).GetConditions().scratch_failure_probability = 0.5;
+  const uint64_t previous_count = GetProbeCounts()["node_quarantined"];
+  for (const Duration end_time = scheduler_.GetTime() + 5min; scheduler_.GetTime() < end_time;
+       AdvanceTime(1s))
+    ASSERT_LT(MeasureVisibilitySeconds(GetPeer(1)), 10);
+  EXPECT_THAT(GetProbeCounts()["node_quarantined"] - previous_count,
+              testing::AllOf(testing::Ge(2), testing::Le(7)));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SpilledStallTest, testing::Range(0, 6));
+
+}  // namespace
+}  // namespace snapknn::node
