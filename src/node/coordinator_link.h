@@ -31,6 +31,7 @@ class CoordinatorLink {
 
   // Returns whether the last heartbeat was answered.
   bool IsConnected() const { return is_connected_; }
+  bool WasEverConnected() const { return engine_.GetPublication().has_revision(); }
   // Returns whether the cluster may need an election. That includes a heartbeat that is late but has not
   // failed.
   bool IsCoordinatorInDoubt() const { return !is_connected_ || is_heartbeat_late_ || IsInHandover(); }

@@ -131,6 +131,9 @@ Task<bool> Election::IsHeadCurrent() {
 bool Election::IsCandidacyDue(const pb::Head& head) const {
   Duration due_time = head_time_;
   if (!head.has_resigned()) due_time += std::chrono::milliseconds(head.failure_timeout_ms());
+  // No peer is known to reach a new process, so the members that have survived the coordinator go first.
+  if (!head.has_resigned() && !head_bytes_->empty() && !link_.WasEverConnected())
+    due_time += dependencies_.config.failure_timeout / 3;
   if (link_.IsImpaired() || link_.HasAddressConflict()) due_time += dependencies_.config.failure_timeout;
   return !is_stopped_ &&
          dependencies_.runtime.GetMonotonicTime() >= std::max(due_time, earliest_candidacy_time_);
