@@ -157,6 +157,10 @@ Task<> RoundRunner::ApplyChanges(Round& round) {
                                    state_.topology->GetShardCount());
   resolve.set_item_count(old_gauges.item_count());
   resolve.set_finds_hot_candidates(term_.GetConfig().hot_item_limit > 0 && old_gauges.item_count() > 0);
+  if (scanned_pairs_per_search_ >= term_.GetTuning().min_seeded_pair_count) {
+    resolve.set_seed_limit(1 + uint64_t{term_.GetTuning().searches_per_round} *
+                                   state_.topology->GetLiveNodes().size() / state_.topology->GetShardCount());
+  }
   const StepResult resolved = co_await RunStep(round, Phase::kResolve, request);
 
   pb::SnapshotRecord& gauges = *round.counters.mutable_record();
@@ -213,10 +217,14 @@ Task<> RoundRunner::SearchUsers(Round& round, StepResult merge) {
   for (const auto& [node, reply] : merge.replies) {
     if (reply.counters().started_search_count() > 0) searching_nodes.push_back(node);
   }
+  const uint64_t earlier_pair_count = round.counters.record().scanned_pair_count();
   co_await RunStep(round, Phase::kSearch, search, merge.recipients);
   const StepResult sent =
       co_await RunStep(round, Phase::kSearchRemoteRegions, search_remote_regions, searching_nodes);
   co_await RunStep(round, Phase::kSearch, search, sent.recipients);
+  if (const uint64_t search_count = merge.counters.started_search_count(); search_count > 0)
+    scanned_pairs_per_search_ =
+        (round.counters.record().scanned_pair_count() - earlier_pair_count) / search_count;
 }
 
 Task<> RoundRunner::PrepareRound(Round& round) {

@@ -62,6 +62,7 @@ class RoundRunner {
   Sequencer& sequencer_;
   SnapshotSchedule& schedule_;
   Replanner& replanner_;
+  uint64_t scanned_pairs_per_search_ = 0;  // This is the mean of the last round that searched.
 };
 
 }  // namespace snapknn::coordinator

@@ -71,6 +71,15 @@ using UserDelta = BatchType<18, char>;
 using ResidentItems = BatchType<19, index::ItemVersion>;
 using ResidentHotItems = BatchType<20, index::ItemVersion>;
 
-constexpr size_t kBatchKindCount = 21;
+// A user's primary asks how much a new vector changes the distances to some items of the old list
+// (bound_seeds.h). A request has the item's ID and the new vector, and a reply has the user's ID.
+struct OldEntry {
+  uint64_t user_id;
+  double distance;
+};
+using RescoreRequests = BatchType<21, OldEntry>;
+using DistanceChanges = BatchType<22, double>;
+
+constexpr size_t kBatchKindCount = 23;
 
 }  // namespace snapknn::engine

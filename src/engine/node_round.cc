@@ -57,10 +57,7 @@ std::vector<PendingSegment> NodeRound::RunStep(StepContext& context, const pb::S
       member_.MatchItems(context, removed_item_ids_, new_hot_items_, request.match());
       break;
     case pb::StepRequest::kMerge:
-      searches_.SendHomeQueries(context,
-                                MergeChanges(context, request.merge(),
-                                             {changes_, std::exchange(removed_item_ids_, {}),
-                                              std::exchange(new_hot_items_, {}), member_.GetHotItems()}));
+      MergeAndStartSearches(context, request.merge());
       break;
     case pb::StepRequest::kSearch:
       member_.AnswerQueries(context);
@@ -82,9 +79,20 @@ std::vector<PendingSegment> NodeRound::RunStep(StepContext& context, const pb::S
 void NodeRound::ResolveChanges(StepContext& context, const pb::StepRequest::Resolve& request) {
   for (auto& [index, shard] : shards_)
     shard.users->BeginRound(id_.number(), published_round_, tuning_.delta_bytes);
-  changes_ = ResolveWrites(context, request);
+  changes_ =
+      ResolveWrites(context, request, [&](uint64_t id) { return member_.GetHotItems().ContainsItem(id); });
   if (request.finds_hot_candidates())
     FindHotCandidates(context, changes_, request.item_count(), tuning_.hot_item_factor);
+}
+
+void NodeRound::MergeAndStartSearches(StepContext& context, const pb::StepRequest::Merge& request) {
+  const PrimarySlots slots = MergeChanges(context, request,
+                                          {changes_, std::exchange(removed_item_ids_, {}),
+                                           std::exchange(new_hot_items_, {}), member_.GetHotItems()});
+  std::vector<BallProfile> old_balls;
+  for (const auto& [shard, changes] : changes_)
+    std::ranges::copy(changes.old_balls, std::back_inserter(old_balls));
+  searches_.SendHomeQueries(context, slots, ComputeBoundSeeds(context, old_balls));
 }
 
 std::vector<PendingSegment> NodeRound::FinishRound(StepContext& context,

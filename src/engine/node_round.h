@@ -36,6 +36,7 @@ class NodeRound {
 
  private:
   void ResolveChanges(StepContext& context, const pb::StepRequest::Resolve& request);
+  void MergeAndStartSearches(StepContext& context, const pb::StepRequest::Merge& request);
   std::vector<PendingSegment> FinishRound(StepContext& context, const pb::StepRequest::Finish& request);
   void PrepareRound(StepContext& context);
 

@@ -184,7 +184,8 @@ void ResolveExclusions(StepContext& context, Shard& shard, std::span<const UserC
   sender.SendRows();
 }
 
-void ResolveUsers(StepContext& context, Shard& shard, OperationTable& operations, ShardChanges& changes) {
+void ResolveUsers(StepContext& context, const pb::StepRequest::Resolve& request, HotPredicate is_hot,
+                  Shard& shard, OperationTable& operations, ShardChanges& changes) {
   UserShard& users = *shard.users;
   std::vector<UserChange> user_changes;
   std::vector<Slot> rewritten_slots;
@@ -195,13 +196,19 @@ void ResolveUsers(StepContext& context, Shard& shard, OperationTable& operations
 
   // A user that is written again with the same vector keeps its list.
   const std::vector<float> old_vectors = users.ReadVectors(rewritten_slots);
-  size_t rewritten_count = 0;
-  for (const UserChange& change : user_changes) {
-    if (change.vector == nullptr) {
-      if (change.old_slot && !change.is_present) users.ResetUser(*change.old_slot, UserState::kAbsent);
-    } else if (!change.old_slot || !IsSameVector(context, change.vector, old_vectors, rewritten_count++)) {
-      users.PutUser(change.id, {change.vector, context.space.dimension});
+  std::vector<MovedUser> seeded_users;
+  for (size_t rewritten_count = 0; UserChange & change : user_changes) {
+    if (change.vector == nullptr || !change.old_slot) continue;
+    if (IsSameVector(context, change.vector, old_vectors, rewritten_count++)) {
+      change.vector = nullptr;
+    } else if (seeded_users.size() < request.seed_limit()) {
+      seeded_users.push_back({*change.old_slot, {change.vector, context.space.dimension}});
     }
+  }
+  changes.old_balls = RequestDistanceChanges(context, users, seeded_users, is_hot);
+  for (const UserChange& change : user_changes) {
+    if (change.vector != nullptr) users.PutUser(change.id, {change.vector, context.space.dimension});
+    if (change.old_slot && !change.is_present) users.ResetUser(*change.old_slot, UserState::kAbsent);
   }
   ResolveExclusions(context, shard, user_changes, changes);
 }
@@ -237,7 +244,8 @@ void CountChanges(StepContext& context, const Shard& shard, const ShardChanges& 
 
 }  // namespace
 
-RoundChanges ResolveWrites(StepContext& context, const pb::StepRequest::Resolve& request) {
+RoundChanges ResolveWrites(StepContext& context, const pb::StepRequest::Resolve& request,
+                           HotPredicate is_hot) {
   OperationTable item_operations(context);
   item_operations.TakeOperations<ItemInserts>(Operation::Kind::kPut);
   item_operations.TakeOperations<ItemUpdates>(Operation::Kind::kUpdate);
@@ -253,7 +261,7 @@ RoundChanges ResolveWrites(StepContext& context, const pb::StepRequest::Resolve&
     ShardChanges& changes = round_changes.at(shard.index);
     changes.plan_id = context.topology.GetPlan(shard.index).id();
     ResolveItems(context, request, shard, item_operations, changes);
-    ResolveUsers(context, shard, user_operations, changes);
+    ResolveUsers(context, request, is_hot, shard, user_operations, changes);
     CountChanges(context, shard, changes);
   });
   return round_changes;

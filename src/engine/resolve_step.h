@@ -1,7 +1,7 @@
 // The step that reduces a round's operations to net changes.
 #pragma once
 
-#include "engine/step_context.h"
+#include "engine/bound_seeds.h"
 
 namespace snapknn::engine {
 
@@ -12,6 +12,8 @@ struct ShardChanges {
   ItemChanges renewed_items;
   // These entries must leave the lists, because their users have excluded them.
   std::vector<Posting> excluded_entries;
+  // These users have a new vector, and may get a seed for its search.
+  std::vector<BallProfile> old_balls;
 
   // These fields become the RegionHints of the inserted items and of the new balls.
   uint64_t plan_id = 0;
@@ -25,6 +27,7 @@ using RoundChanges = std::map<uint32_t, ShardChanges>;
 
 // Applies the operations of each ID in position order. Edits the users and their exclusions, and returns the
 // other changes.
-RoundChanges ResolveWrites(StepContext& context, const pb::StepRequest::Resolve& request);
+RoundChanges ResolveWrites(StepContext& context, const pb::StepRequest::Resolve& request,
+                           HotPredicate is_hot);
 
 }  // namespace snapknn::engine

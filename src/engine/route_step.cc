@@ -40,6 +40,52 @@ std::vector<uint32_t> SendToRegions(StepContext& context, const ItemRows& items,
   return masks;
 }
 
+// Scores each requested item that is live and that the round does not replace, against the request's vector.
+// send_reply(sender, the request's attribute, the item's key) answers the user's primary.
+template <typename Request, typename Reply>
+void AnswerRequests(StepContext& context, const RoundChanges& changes, std::string_view probe,
+                    const auto& send_reply) {
+  const auto batches = context.inbox.TakeBatches<Request>();
+  if (batches.empty()) return;
+  struct RequestRow {
+    uint64_t item_id;
+    const float* vector;
+    typename Request::Attribute attribute;
+  };
+  std::vector<std::vector<RequestRow>> requests_by_shard(context.topology.GetShardCount());
+  for (const auto& batch : batches) {
+    for (size_t row = 0; row < batch.GetSize(); ++row) {
+      requests_by_shard[context.topology.GetShard(batch.ids[row])].push_back(
+          {batch.ids[row], batch.GetVector(row).data(), batch.attributes[row]});
+    }
+  }
+
+  context.VisitPrimaries([&](const Shard& shard) {
+    std::vector<RequestRow>& requests = requests_by_shard[shard.index];
+    if (requests.empty()) return;
+    const std::vector<uint64_t>& removed_ids = changes.at(shard.index).items.removed_ids;
+    const absl::flat_hash_set<uint64_t> removed(removed_ids.begin(), removed_ids.end());
+    std::vector<store::RowId> rows;
+    for (const RequestRow& request : requests) {
+      CountIterationAndYield();
+      const std::optional<store::RowId> row = shard.items->FindLiveRow(request.item_id);
+      if (!row || removed.contains(request.item_id)) continue;
+      requests[rows.size()] = request;
+      rows.push_back(*row);
+    }
+    const std::vector<float> vectors = shard.items->ReadVectors(rows);
+    PrimarySender<Reply> sender(context);
+    for (size_t index = 0; index < rows.size(); ++index) {
+      const auto& [item_id, vector, attribute] = requests[index];
+      const double distance =
+          ComputeDistance(context.space, vector, &vectors[index * context.space.dimension]);
+      send_reply(sender, attribute, Neighbor{distance, item_id});
+    }
+    sender.SendRows();
+    if (!rows.empty()) CountProbe(probe);
+  });
+}
+
 }  // namespace
 
 void RouteChanges(StepContext& context, RoundChanges& changes, const pb::JoinMode& mode) {
@@ -70,36 +116,13 @@ void RouteChanges(StepContext& context, RoundChanges& changes, const pb::JoinMod
 }
 
 void AnswerScoreRequests(StepContext& context, const RoundChanges& changes) {
-  const Rows<uint64_t> requests = context.inbox.TakeRows<ScoreRequests>();
-  if (requests.IsEmpty()) return;
-  std::vector<std::vector<uint32_t>> requests_by_shard(context.topology.GetShardCount());
-  for (uint32_t request = 0; request < requests.GetSize(); ++request)
-    requests_by_shard[context.topology.GetShard(requests.ids[request])].push_back(request);
-
-  context.VisitPrimaries([&](const Shard& shard) {
-    std::vector<uint32_t>& live_requests = requests_by_shard[shard.index];
-    if (live_requests.empty()) return;
-    const std::vector<uint64_t>& removed_ids = changes.at(shard.index).items.removed_ids;
-    const absl::flat_hash_set<uint64_t> removed(removed_ids.begin(), removed_ids.end());
-    std::erase_if(live_requests, [&](uint32_t request) {
-      return !shard.items->FindLiveRow(requests.ids[request]) || removed.contains(requests.ids[request]);
-    });
-    std::vector<store::RowId> rows;
-    for (const uint32_t request : live_requests)
-      rows.push_back(*shard.items->FindLiveRow(requests.ids[request]));
-    const std::vector<float> vectors = shard.items->ReadVectors(rows);
-
-    PrimarySender<Hits> hits(context);
-    for (size_t index = 0; index < rows.size(); ++index) {
-      const uint32_t request = live_requests[index];
-      const uint64_t user_id = requests.attributes[request];
-      const double distance = ComputeDistance(context.space, requests.GetVector(request).data(),
-                                              &vectors[index * context.space.dimension]);
-      hits.GetRows(user_id).AddRow(user_id, {}, {distance, requests.ids[request]});
-    }
-    hits.SendRows();
-    if (!rows.empty()) CountProbe("dropped_exclusion_scored");
-  });
+  AnswerRequests<ScoreRequests, Hits>(
+      context, changes, "dropped_exclusion_scored",
+      [](auto& sender, uint64_t user_id, Neighbor key) { sender.GetRows(user_id).AddRow(user_id, {}, key); });
+  AnswerRequests<RescoreRequests, DistanceChanges>(
+      context, changes, "old_entry_rescored", [](auto& sender, OldEntry entry, Neighbor key) {
+        sender.GetRows(entry.user_id).AddRow(entry.user_id, {}, key.distance - entry.distance);
+      });
 }
 
 }  // namespace snapknn::engine

@@ -8,7 +8,8 @@ namespace snapknn::engine {
 // Sends each new item to its region's group, or to all nodes if it is hot, and the removed IDs to all nodes.
 void RouteChanges(StepContext& context, RoundChanges& changes, const pb::JoinMode& mode);
 
-// Sends a hit for each requested item that is live and that the match step will not see.
+// Answers the ScoreRequests and the RescoreRequests for the items that are live and that the match step will
+// not see.
 void AnswerScoreRequests(StepContext& context, const RoundChanges& changes);
 
 }  // namespace snapknn::engine

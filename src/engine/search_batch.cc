@@ -9,6 +9,7 @@ namespace snapknn::engine {
 namespace {
 
 constexpr uint32_t kNoRegion = UINT32_MAX;
+constexpr uint32_t kAllRegions = UINT32_MAX - 1;
 
 }  // namespace
 
@@ -45,33 +46,69 @@ void SearchBatch::CreateQueries(StepContext& context) {
   candidates_.resize(queries_.GetSize());
 }
 
-void SearchBatch::SendQueries(StepContext& context, std::span<const uint32_t> rows,
-                              BatchTarget target) const {
-  const std::vector<rpc::NodeId>& group = context.topology.GetGroup(target.plan, target.region);
-  context.outbox.SendRows<Queries>(SelectRows(queries_.GetSpan(), rows).GetSpan(), group, target);
-  Rows<uint64_t> exclusions;
-  for (const uint32_t row : rows) {
-    for (const uint64_t item_id : excluded_ids_[row]) exclusions.AddRow(queries_.ids[row], {}, item_id);
-  }
-  context.outbox.SendRows<QueryExclusions>(exclusions.GetSpan(), group, target);
+void SearchBatch::SendQueries(StepContext& context, const RowsByRegion& rows_by_region,
+                              absl::FunctionRef<uint16_t(BatchTarget)> get_limit) const {
+  std::vector<const RowsByRegion::value_type*> entries;
+  for (const auto& entry : rows_by_region) entries.push_back(&entry);
+  context.runner.RunTasks(entries.size(), [&](size_t index) {
+    const auto& [region, rows] = *entries[index];
+    const BatchTarget target{.plan = region.plan, .region = region.region, .limit = get_limit(region)};
+    const std::vector<rpc::NodeId>& group = context.topology.GetGroup(target.plan, target.region);
+    context.outbox.SendRows<Queries>(SelectRows(queries_.GetSpan(), rows).GetSpan(), group, target);
+    Rows<uint64_t> exclusions;
+    for (const uint32_t row : rows) {
+      for (const uint64_t item_id : excluded_ids_[row]) exclusions.AddRow(queries_.ids[row], {}, item_id);
+    }
+    context.outbox.SendRows<QueryExclusions>(exclusions.GetSpan(), group, target);
+  });
 }
 
-void SearchBatch::SendHomeQueries(StepContext& context, const PrimarySlots& slots) {
+SearchBatch::RowsByRegion SearchBatch::FindUnsearchedRegions(StepContext& context,
+                                                             std::span<const uint32_t> rows) const {
+  const BallRows balls = SelectRows(queries_.GetSpan(), rows);
+  RowsByRegion rows_by_region;
+  for (const pb::Plan* plan : context.topology.GetPlans()) {
+    const bool is_home_plan = plan == context.topology.GetPlans().front();
+    const auto crossing_balls =
+        context.region_maps.at(plan->id()).FindCrossingBalls(ViewBalls(balls), context.runner);
+    for (uint32_t region = 0; region < crossing_balls.size(); ++region) {
+      std::vector<uint32_t> region_rows;
+      for (const uint32_t ball : crossing_balls[region]) {
+        if (!is_home_plan || searched_regions_[rows[ball]] != region) region_rows.push_back(rows[ball]);
+      }
+      if (!region_rows.empty()) rows_by_region[{plan->id(), region}] = std::move(region_rows);
+    }
+  }
+  return rows_by_region;
+}
+
+void SearchBatch::SendHomeQueries(StepContext& context, const PrimarySlots& slots, const BoundSeeds& seeds) {
   slots_ = slots;
   CreateQueries(context);
-  const pb::Plan& plan = *context.topology.GetPlans().front();
-  home_regions_ = context.region_maps.at(plan.id()).FindHomeRegions(queries_.vectors, context.runner);
-  std::map<uint32_t, std::vector<uint32_t>> rows_by_region;
-  for (uint32_t row = 0; row < queries_.GetSize(); ++row) rows_by_region[home_regions_[row]].push_back(row);
-  for (const auto& [region, rows] : rows_by_region) {
-    // Temporary owners share only the partitions of lost members, so they do not reduce the largest share.
-    const size_t member_count = std::min<size_t>(context.topology.GetGroup(plan.id(), region).size(),
-                                                 plan.groups(static_cast<int>(region)).nodes_size());
-    SendQueries(context, rows,
-                {.plan = plan.id(),
-                 .region = region,
-                 .limit = GetHomeLimit(context.policy.target_length, member_count)});
+  const rpc::Topology& topology = context.topology;
+  const uint64_t home_plan_id = topology.GetPlans().front()->id();
+  searched_regions_ = context.region_maps.at(home_plan_id).FindHomeRegions(queries_.vectors, context.runner);
+  std::vector<uint32_t> seeded_rows;
+  for (uint32_t row = 0; row < queries_.GetSize(); ++row) {
+    const auto seed = seeds.find(queries_.ids[row]);
+    if (seed == seeds.end()) continue;
+    seeded_rows.push_back(row);
+    queries_.attributes[row] = seed->second;
+    searched_regions_[row] = kAllRegions;
   }
+  if (!seeded_rows.empty()) CountProbe("seeded_search");
+  RowsByRegion rows_by_region = FindUnsearchedRegions(context, seeded_rows);
+  for (uint32_t row = 0; row < queries_.GetSize(); ++row) {
+    if (searched_regions_[row] != kAllRegions)
+      rows_by_region[{home_plan_id, searched_regions_[row]}].push_back(row);
+  }
+  SendQueries(context, rows_by_region, [&](BatchTarget target) {
+    const pb::Plan* plan = *std::ranges::find(topology.GetPlans(), target.plan, &pb::Plan::id);
+    // Temporary owners share only the partitions of lost members, so they do not reduce the largest share.
+    const size_t member_count = std::min<size_t>(topology.GetGroup(target.plan, target.region).size(),
+                                                 plan->groups(static_cast<int>(target.region)).nodes_size());
+    return GetHomeLimit(context.policy.target_length, member_count);
+  });
 }
 
 void SearchBatch::CollectHits(StepContext& context) {
@@ -114,25 +151,23 @@ void SearchBatch::CollectHits(StepContext& context) {
 
 void SearchBatch::SendRemoteQueries(StepContext& context) {
   CollectHits(context);
-  for (size_t row = 0; row < queries_.GetSize(); ++row) {
-    if (candidates_[row].size() >= context.policy.k || queries_.attributes[row] == kUnbounded) continue;
-    // One member held so many of the best items that its limit cut the list short of k.
-    CountProbe("home_search_repeated");
-    candidates_[row].clear();
-    queries_.attributes[row] = kUnbounded;
-    home_regions_[row] = kNoRegion;
+  const ListPolicy& policy = context.policy;
+  std::vector<uint32_t> rows;
+  for (uint32_t row = 0; row < queries_.GetSize(); ++row) {
+    // A seed may be too small, and one member may hold so many of the best items that its limit cuts the list
+    // short. A seeded list that has little reserve would soon need another search.
+    const bool is_seeded = searched_regions_[row] == kAllRegions;
+    const size_t min_length = is_seeded ? (policy.k + policy.target_length) / 2 : policy.k;
+    if (candidates_[row].size() < min_length && queries_.attributes[row] != kUnbounded) {
+      CountProbe(is_seeded ? "seeded_search_repeated" : "home_search_repeated");
+      candidates_[row].clear();
+      queries_.attributes[row] = kUnbounded;
+      searched_regions_[row] = kNoRegion;
+    }
+    if (searched_regions_[row] != kAllRegions) rows.push_back(row);
   }
-  const auto limit = static_cast<uint16_t>(context.policy.target_length);
-  for (const pb::Plan* plan : context.topology.GetPlans()) {
-    const bool is_home_plan = plan == context.topology.GetPlans().front();
-    auto crossing_rows =
-        context.region_maps.at(plan->id()).FindCrossingBalls(ViewBalls(queries_), context.runner);
-    context.runner.RunTasks(crossing_rows.size(), [&](uint32_t region) {
-      std::erase_if(crossing_rows[region],
-                    [&](uint32_t row) { return is_home_plan && home_regions_[row] == region; });
-      SendQueries(context, crossing_rows[region], {.plan = plan->id(), .region = region, .limit = limit});
-    });
-  }
+  SendQueries(context, FindUnsearchedRegions(context, rows),
+              [&](BatchTarget) { return policy.target_length; });
 }
 
 void SearchBatch::AddHotItems(StepContext& context, const index::VersionedItemIndex& hot_items,

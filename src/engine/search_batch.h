@@ -5,21 +5,29 @@
 
 namespace snapknn::engine {
 
-// Each query is searched first in its home region, which gives a bound, and then only in the other regions
-// that the bound crosses. No pair is scanned twice. Users with one vector and no exclusions share one query.
-// Returns how many results to ask of each member of a query's home group.
+// Returns how many results to ask of each member of a group for the best `target_length` items of its region.
 uint16_t GetHomeLimit(uint32_t target_length, size_t member_count);
 
+// A query is searched first in its home region, which gives a bound, and then only in the other regions that
+// the bound crosses. No pair is scanned twice. A query that has a seed goes to all regions that the seed
+// crosses at once. Users with one vector and no exclusions share one query.
 class SearchBatch {
  public:
-  void SendHomeQueries(StepContext& context, const PrimarySlots& slots);
+  void SendHomeQueries(StepContext& context, const PrimarySlots& slots, const BoundSeeds& seeds);
   void SendRemoteQueries(StepContext& context);
   // Adds the hot items and stores the new lists.
   void StoreLists(StepContext& context, const index::VersionedItemIndex& hot_items);
 
  private:
+  // A key has only a plan and a region.
+  using RowsByRegion = std::map<BatchTarget, std::vector<uint32_t>>;
+
   void CreateQueries(StepContext& context);
-  void SendQueries(StepContext& context, std::span<const uint32_t> rows, BatchTarget target) const;
+  void SendQueries(StepContext& context, const RowsByRegion& rows_by_region,
+                   absl::FunctionRef<uint16_t(BatchTarget)> get_limit) const;
+  // Returns the queries at `rows` whose bounds cross each region of each plan, apart from the regions that
+  // they have searched.
+  RowsByRegion FindUnsearchedRegions(StepContext& context, std::span<const uint32_t> rows) const;
   // Merges the hits that have arrived, and lowers each bound to where the candidates are known to be
   // complete.
   void CollectHits(StepContext& context);
@@ -33,7 +41,7 @@ class SearchBatch {
   BallRows queries_;
   absl::flat_hash_map<uint64_t, uint32_t> rows_by_id_;
   std::vector<std::vector<uint64_t>> excluded_ids_;
-  std::vector<uint32_t> home_regions_;
+  std::vector<uint32_t> searched_regions_;  // An element may also be kNoRegion or kAllRegions.
   std::vector<std::vector<Neighbor>> candidates_;
 };
 

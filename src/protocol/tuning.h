@@ -21,6 +21,9 @@ struct Tuning {
   double min_rejoin_hit_count = 1e7;
   // The users that one node searches in one round.
   uint32_t searches_per_round = 16'384;
+  // A changed user's search gets a seed (engine/bound_seeds.h) if searches scan at least this many pairs.
+  // Smaller searches save less than the seed costs.
+  uint64_t min_seeded_pair_count = 1'000'000;
   // The shard bytes that one node sends in one step of a rebuild, or moves to a new plan between rounds.
   uint64_t rebuild_bytes_per_node = 128 << 20;
   // A shard's changes in one round, and its checkpoints, are split into deltas of about this size, and small

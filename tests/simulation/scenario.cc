@@ -73,6 +73,7 @@ Tuning DrawTuning(Random& random) {
   lower_value(tuning.min_replan_count, {16, 128});
   lower_value(tuning.hot_item_factor, {1.5, 4});
   lower_value(tuning.min_rejoin_hit_count, {0, 1000});
+  lower_value(tuning.min_seeded_pair_count, {0});
   lower_value(tuning.token_run_size, {4, 32});
   tuning.speed_test_hash_count = 1;
   tuning.max_checkpoint_age = random.DrawOneOf({3, 8, 24});
