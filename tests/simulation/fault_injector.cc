@@ -414,7 +414,8 @@ Task<> FaultInjector::DrainNode(size_t machine) {
     if (!is_accepted) is_accepted = co_await client_.RunAdminAction(cluster_.DrawMachine(), request);
     co_await SleepFor(cluster_.GetClient(), 500ms);
     const std::optional<pb::ClusterStatus> status = co_await client_.GetStatus(cluster_.DrawMachine());
-    if (status && !is_listed(*status)) break;
+    // Before the first epoch, a status lists only the nodes that its coordinator has heard.
+    if (status && status->epoch() > 0 && !is_listed(*status)) break;
     // A drained name joins again if it returns with an empty disk, as a replacement machine does.
     const auto has_rejoined = [&](const pb::NodeStatus& node) {
       return node.name() == GetNodeName(machine) && node.state() == "live";
