@@ -239,6 +239,8 @@ pb::HeartbeatReply Coordinator::HandleHeartbeat(const pb::HeartbeatRequest& requ
   if (record.quarantine) reply.set_quarantine_cause(record.fault);
   *reply.mutable_publication() = state_.GetPublication();
   reply.set_lease_ms(membership_.GrantLease(request.member(), session_.GetLastWitnessedCommitTime()) / 1ms);
+  reply.set_is_excluded(!membership_.IsLive(request.member()));
+  reply.set_holds_share(recovery_.HoldsShare(request.member()));
   reply.set_interval_ms(membership_.GetHeartbeatInterval() / 1ms);
   if (recovery_.IsBlockedBySegments()) reply.set_missing_data(repair_.DescribeUnavailableSegments());
   for (const storage::SegmentId id :

@@ -59,7 +59,7 @@ void Recovery::RecordSuccessfulRound() {
 }
 
 bool Recovery::HoldsShare(const pb::Member& process) const {
-  const rpc::NodeId node = HasSettled() ? settled_topology_->FindNode(process.name()) : rpc::kNoNode;
+  const rpc::NodeId node = settled_topology_ ? settled_topology_->FindNode(process.name()) : rpc::kNoNode;
   return node != rpc::kNoNode && settled_topology_->GetMember(node).incarnation() == process.incarnation();
 }
 

@@ -35,8 +35,6 @@ class Recovery {
   // Returns whether an epoch of this term has loaded the whole share of `process`, and left no shard to copy
   // or move. Every shard then had both copies in memory, so another node can stop without failing a lookup.
   bool HoldsShare(const pb::Member& process) const;
-  // Returns whether there was such an epoch for any process.
-  bool HasSettled() const { return settled_topology_ != nullptr; }
 
   // Returns whether live nodes are known to hold every segment that the next rounds need. Until then a new
   // write might never be published. A segment whose shard is in memory is not needed.

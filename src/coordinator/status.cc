@@ -99,6 +99,7 @@ void StatusReporter::DescribeNodes(pb::ClusterStatus& status) const {
   for (uint32_t shard = 0; topology != nullptr && shard < topology->GetShardCount(); ++shard)
     ++shard_counts[topology->GetPrimary(shard)];
   std::map<std::string, int64_t> clock_offsets_ms = membership_.GetClockOffsetsMs();
+  std::vector<rpc::NodeId> down_nodes;
 
   for (const auto& [name, record] : membership_.GetRecords()) {
     if (record.is_heard && membership_.IsCoordinator(record.member)) status.set_coordinator(name);
@@ -120,7 +121,10 @@ void StatusReporter::DescribeNodes(pb::ClusterStatus& status) const {
     entry.set_failure_domain(record.member.failure_domain());
     entry.set_primary_shard_count(shard_counts[node]);
     entry.set_state(is_running ? GetNodeState(record.member, placed) : "down");
-    if (!is_running) continue;
+    if (!is_running) {
+      down_nodes.push_back(node);
+      continue;
+    }
     if (const std::string fault = membership_.GetFault(record); !fault.empty()) {
       if (record.quarantine) entry.set_state("quarantined");
       status.add_problems(fmt::format("{} {}, because {}", name,
@@ -134,6 +138,9 @@ void StatusReporter::DescribeNodes(pb::ClusterStatus& status) const {
                                       std::abs(offset_ms) / 1000, offset_ms > 0 ? "ahead of" : "behind"));
     }
   }
+  if (down_nodes.empty()) return;
+  status.add_problems(
+      fmt::format("{} {} down", topology->FormatNames(down_nodes), down_nodes.size() == 1 ? "is" : "are"));
 }
 
 }  // namespace snapknn::coordinator

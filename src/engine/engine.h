@@ -24,8 +24,6 @@ class Engine {
 
   // The topology is null until the first kConfigure step.
   const std::shared_ptr<const rpc::Topology>& GetTopology() const { return topology_; }
-  // Returns whether this process has loaded its shards at least once.
-  bool IsConfigured() const { return configured_epoch_ > 0; }
   // The maps of a new epoch's plans may still be missing.
   const RegionMaps& GetRegionMaps() const { return region_maps_; }
   rpc::NodeId GetSelf() const { return self_; }

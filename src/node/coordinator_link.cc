@@ -140,6 +140,8 @@ Task<> CoordinatorLink::SendHeartbeat() {
   engine_.ObservePublication(reply.publication());
   election_failure_.clear();
   missing_data_ = reply.missing_data();
+  is_excluded_ = reply.is_excluded();
+  has_held_share_ |= reply.holds_share();
   heartbeat_.set_quarantine_cause(reply.quarantine_cause());
   interval_ = std::chrono::milliseconds(reply.interval_ms());
   if (reply.lease_ms() > 0 && !heartbeat_.is_leaving())

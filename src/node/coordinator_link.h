@@ -46,6 +46,10 @@ class CoordinatorLink {
   std::string GetDiskQuarantineCause() const;
   // Returns whether the last answer of a coordinator was that another node has this peer address.
   bool HasAddressConflict() const { return has_address_conflict_; }
+  // Returns whether the last reply said that the placement does not list this process.
+  bool IsExcluded() const { return is_excluded_; }
+  // Returns whether any reply has said that this process holds its share of the shards.
+  bool HasHeldShare() const { return has_held_share_; }
   // The signal is notified when IsConnected changes, or IsCoordinatorInDoubt becomes true.
   Signal& GetChangeSignal() { return changed_; }
   // Returns why this node has no coordinator.
@@ -111,6 +115,8 @@ class CoordinatorLink {
   net::Destination coordinator_;
   std::stop_source coordinator_stop_;  // Cancels the calls to a former coordinator.
   bool is_connected_ = false;
+  bool is_excluded_ = false;
+  bool has_held_share_ = false;
   bool has_address_conflict_ = false;
   bool is_heartbeat_late_ = false;
   bool is_heartbeat_requested_ = false;

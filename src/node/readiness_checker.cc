@@ -13,7 +13,16 @@ constexpr Duration kProbeLifetime = 500ms;
 }  // namespace
 
 Task<Readiness> ReadinessChecker::GetReadiness() {
+  // The coordinator may know more than its last reply said.
+  if (!link_.HasHeldShare()) {
+    co_await AwaitCallback<bool>(
+        runtime_, [this](const Callback<bool>& callback) { link_.RefreshPublication(callback); });
+  }
   if (is_shutting_down_) co_return Readiness{.cause = "the node is shutting down"};
+  if (!link_.HasHeldShare())
+    co_return Readiness{.cause = "the node does not hold its share of the shards yet"};
+  // Such a node is not told where the shards move.
+  if (link_.IsExcluded()) co_return Readiness{.cause = "the cluster continues without this node"};
   if (link_.HasLease()) co_return Readiness{.is_ready = true, .answers_default_lookups = true};
   if (co_await ProbeLookups())
     co_return Readiness{.is_ready = true, .cause = "the node has no read lease from a coordinator"};
