@@ -23,6 +23,8 @@ all part files, several row groups at a time.
 Every format is now a sequential reader of chunks that can be parsed in parallel. A worker takes the next chunk of the first
 reader that is free, so one compressed file and a thousand part files use the same code.
 
+CSV was first read by the same script. [A later entry](import-loses-no-rows.md) says why it moved to C++.
+
 ## Speed
 
 The check pass over 1,000,000 rows of 64 values, in user CPU seconds of three alternating runs. The machine had a load of 40 to 60

@@ -141,16 +141,14 @@ void VisitRecords(const std::shared_ptr<const CsvFile>& file, const CsvBlock& bl
     const RowFields fields{.id = record.fields[header.id_index],
                            .expire_time = header.expire_index ? record.fields[*header.expire_index] : "",
                            .vector = record.fields[header.vector_index]};
-    const auto may_have_other_quoting = [&] {
-      return !file->options.quoting && (record.line_count > 1 || HasBackslashQuote(record));
-    };
-    // A spreadsheet may keep a formula or a note in a row without data.
-    if (fields.id.empty() && fields.expire_time.empty() && fields.vector.empty() && !may_have_other_quoting())
+    // A spreadsheet may keep a note in a row without data. With a quote, it may be the end of a merged row.
+    if (fields.id.empty() && fields.expire_time.empty() && fields.vector.empty() &&
+        (file->options.quoting || record.text.find('"') == std::string_view::npos))
       continue;
     try {
       decoder.VisitRow(fields, line_number, visit);
     } catch (const Error& error) {
-      if (!may_have_other_quoting()) throw;
+      if (file->options.quoting || (record.line_count == 1 && !HasBackslashQuote(record))) throw;
       throw Error(ErrorCode::kInvalid, "{}. If the row's values are merged, {}", error.what(),
                   kQuotingRemedy);
     }

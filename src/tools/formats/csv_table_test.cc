@@ -115,6 +115,12 @@ TEST(CsvTableTest, DoesNotGiveARowWithoutAVectorThatOfTheNextRow) {
               ThrowsMessage<Error>(HasSubstr("line 2: a quoted value continues to line 3")));
 }
 
+TEST(CsvTableTest, DoesNotSkipTheEndOfAMergedRow) {
+  const std::string text = "id|vector|author|title\n0|0 0.5||\"\\\"\"\n1|1 0.5|\"\n||a\"|\n";
+  EXPECT_THAT([&] { ReadRows(text); }, ThrowsMessage<Error>(HasSubstr("line 4")));
+  EXPECT_EQ(ReadRows(text, {.quoting = CsvQuoting::kBackslash}), CreateRows(2));
+}
+
 TEST(CsvTableTest, DoesNotMergeRowsIntoTheHeader) {
   EXPECT_THAT([] { ReadRows("id\tvector\t\"title\n0\t[0,0.5]\t7\"\n"); },
               ThrowsMessage<Error>(HasSubstr("line 1: a quote is not closed")));
