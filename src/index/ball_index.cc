@@ -9,6 +9,30 @@ namespace {
 constexpr ViewSet kAllViews =
     GetViewBit(kCurrentView) | GetViewBit(kCommittedView) | GetViewBit(kPublishedView);
 
+// Returns the hits of each task.
+std::vector<JoinResult> MatchGeneration(const RowTable& table, const CodeGeneration& codes,
+                                        const DistinctItems& items, const JoinOptions& options) {
+  const QueryPoints queries = codes.GetTransform().MapItemQueries(items.GetVectors(), options.runner);
+  const ClusterSelection selection = codes.GetClusterSet().SelectQueries(queries, options.runner);
+  const std::span<const Cluster> clusters = codes.GetClusterSet().GetClusters();
+  const ScanPlan plan =
+      PlanScan(clusters, selection, TreeSelection::kAllTrees, options.runner.GetThreadCount());
+
+  std::vector<JoinResult> results(plan.tasks.size());
+  std::atomic<size_t> next_task = 0;
+  options.runner.RunTasks(plan.worker_count, [&](size_t) {
+    BallMatcher matcher(table, codes, items, options.limit);
+    ClusterScanner scanner(codes, queries, kCurrentView, matcher, options.stop);
+    for (size_t index = 0; (index = next_task++) < plan.tasks.size();) {
+      const auto& [cluster, subtrees] = plan.tasks[index];
+      scanner.ScanSubtrees(clusters[cluster], selection.ListQueries(cluster), subtrees);
+      results[index] = matcher.TakeResult();
+      results[index].scanned_pair_count = scanner.TakeScannedPairCount();
+    }
+  });
+  return results;
+}
+
 }  // namespace
 
 void BallIndex::AppendBalls(BallSpan balls) {
@@ -40,27 +64,12 @@ void BallIndex::RemoveBallsIf(absl::FunctionRef<bool(uint64_t)> predicate) {
 }
 
 JoinResult BallIndex::MatchItems(ItemSpan items, const JoinOptions& options) const {
-  if (items.ids.empty() || codes_.IsEmpty()) return {};
+  if (items.ids.empty() || GetSize() == 0) return {};
   const DistinctItems distinct_items(items);
-  const QueryPoints queries =
-      codes_.GetTransform().MapItemQueries(distinct_items.GetVectors(), options.runner);
-  const ClusterSelection selection = codes_.GetClusterSet().SelectQueries(queries, options.runner);
-  const std::span<const Cluster> clusters = codes_.GetClusterSet().GetClusters();
-  const ScanPlan plan =
-      PlanScan(clusters, selection, TreeSelection::kAllTrees, options.runner.GetThreadCount());
-
-  std::vector<JoinResult> results(plan.tasks.size());
-  std::atomic<size_t> next_task = 0;
-  options.runner.RunTasks(plan.worker_count, [&](size_t) {
-    BallMatcher matcher(table_, codes_, distinct_items, options.limit);
-    ClusterScanner scanner(codes_, queries, kCurrentView, matcher, options.stop);
-    for (size_t index = 0; (index = next_task++) < plan.tasks.size();) {
-      const auto& [cluster, subtrees] = plan.tasks[index];
-      scanner.ScanSubtrees(clusters[cluster], selection.ListQueries(cluster), subtrees);
-      results[index] = matcher.TakeResult();
-      results[index].scanned_pair_count = scanner.TakeScannedPairCount();
-    }
-  });
+  std::vector<JoinResult> results;
+  for (const CodeGeneration* generation : codes_.ListGenerations())
+    std::ranges::move(MatchGeneration(table_, *generation, distinct_items, options),
+                      std::back_inserter(results));
   return CombineResults(std::move(results));
 }
 

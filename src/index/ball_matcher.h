@@ -27,7 +27,7 @@ class DistinctItems {
 
 class BallMatcher : public CandidateSink {
  public:
-  BallMatcher(const RowTable& table, const CodeIndex& codes, const DistinctItems& items, uint32_t limit)
+  BallMatcher(const RowTable& table, const CodeGeneration& codes, const DistinctItems& items, uint32_t limit)
       : table_(table), codes_(codes), items_(items), limit_(limit) {}
 
   const float* GetRowTolerances(const CodeBlock& block) override;
@@ -58,7 +58,7 @@ class BallMatcher : public CandidateSink {
   void ScoreBall(BallState& ball, const std::byte* row);
 
   const RowTable& table_;
-  const CodeIndex& codes_;
+  const CodeGeneration& codes_;
   const DistinctItems& items_;
   const uint32_t limit_;
   absl::flat_hash_map<const CodeBlock*, uint32_t> block_indices_;

@@ -17,7 +17,7 @@ uint32_t ChooseSampleRank(uint32_t limit, size_t query_count) {
 
 }  // namespace
 
-CandidateRanker::CandidateRanker(const RowTable& table, const CodeIndex& codes, View view,
+CandidateRanker::CandidateRanker(const RowTable& table, const CodeGeneration& codes, View view,
                                  std::span<const MappedQuery> queries, Mode mode)
     : table_(table), codes_(codes), view_(view), queries_(queries), mode_(mode), lists_(queries.size()) {
   const CoordinateTransform& transform = codes.GetTransform();

@@ -39,7 +39,7 @@ class CandidateRanker : public CandidateSink {
   // The hits are the query's answer if `is_proven`. Otherwise better items may exist.
   using ResultVisitor = absl::FunctionRef<void(size_t query, std::span<const Neighbor> hits, bool is_proven)>;
 
-  CandidateRanker(const RowTable& table, const CodeIndex& codes, View view,
+  CandidateRanker(const RowTable& table, const CodeGeneration& codes, View view,
                   std::span<const MappedQuery> queries, Mode mode);
 
   const QueryPoints& GetBatch() const { return batch_; }
@@ -93,7 +93,7 @@ class CandidateRanker : public CandidateSink {
   float ComputeProvenTolerance(uint32_t query);
 
   const RowTable& table_;
-  const CodeIndex& codes_;
+  const CodeGeneration& codes_;
   const View view_;
   const std::span<const MappedQuery> queries_;
   const Mode mode_;

@@ -29,17 +29,17 @@ size_t DivideEvenly(size_t count, size_t max_part_size) {
 
 }  // namespace
 
-ClusterScanner::ClusterScanner(const CodeIndex& index, const QueryPoints& batch, View view,
+ClusterScanner::ClusterScanner(const CodeGeneration& codes, const QueryPoints& batch, View view,
                                CandidateSink& sink, std::stop_token stop)
-    : kernel_(index.GetKernel()),
-      shape_(index.GetTransform().GetShape()),
+    : kernel_(codes.GetKernel()),
+      shape_(codes.GetTransform().GetShape()),
       batch_(batch),
       view_(view),
       sink_(sink),
       stop_(std::move(stop)),
       main_planner_(shape_),
       sample_planner_(shape_),
-      chunk_(index.GetTransform(), kernel_, batch),
+      chunk_(codes.GetTransform(), kernel_, batch),
       block_list_(chunk_.GetCapacity()),
       strip_lists_(kStripCount * chunk_.GetCapacity()),
       candidates_(kMaxPairCount) {}
@@ -139,7 +139,7 @@ void ClusterScanner::ScanNode(const TreeNode& node, kernel::BoxTest test, size_t
 
 void ClusterScanner::ScanLeaf(const TreeNode& leaf, const kernel::BoxTest& test) {
   constexpr size_t kPrefetchDistance = 2;
-  leaf.wasted_pair_count.fetch_add(test.query_count * leaf.changed_row_count, std::memory_order_relaxed);
+  leaf.RecordScan(test.query_count);
   skipped_box_count_ = 0;
   for (const CodeBlock& block : leaf.blocks) PrefetchFloats(&block, 2 * sizeof(block.box) / sizeof(float));
   // Few queries reach only some of the blocks, and the others should not be prefetched.

@@ -6,7 +6,7 @@
 
 #include "index/block_prefetcher.h"
 #include "index/cascade_planner.h"
-#include "index/code_index.h"
+#include "index/code_generation.h"
 #include "index/query_chunk.h"
 #include "index/subtree_scan.h"
 
@@ -34,7 +34,7 @@ class CandidateSink {
 class ClusterScanner {
  public:
   // Only the rows of `view` become candidates.
-  ClusterScanner(const CodeIndex& index, const QueryPoints& batch, View view, CandidateSink& sink,
+  ClusterScanner(const CodeGeneration& codes, const QueryPoints& batch, View view, CandidateSink& sink,
                  std::stop_token stop);
 
   uint64_t TakeScannedPairCount() { return std::exchange(scanned_pair_count_, 0); }

@@ -1,73 +1,56 @@
-// The resident part of an index: the codes of its rows, in clusters and trees that follow the row table.
+// The resident part of an index: the codes of its rows, which follow the row table.
 #pragma once
 
-#include "index/cluster_set.h"
-#include "index/index_tuning.h"
-#include "index/stored_rows.h"
+#include "index/code_generation.h"
+#include "index/row_permutation.h"
 
 namespace snapknn::index {
 
-// A vector is read when its row is indexed, and again only if the index fits a new transform and new
-// clusters, if its cluster gets a rotation, or if the row moves to a dense cluster.
+// Every indexed row is in exactly one generation. A refit starts a new generation, and each call of
+// IndexNewRows then moves a bounded number of rows to it, until the old one is empty.
 class CodeIndex {
  public:
   CodeIndex(Space space, RowKind kind, const kernel::FilterKernel& kernel, const IndexTuning& tuning)
-      : space_(space), kind_(kind), kernel_(&kernel), tuning_(tuning) {}
+      : options_{space, kind, &kernel, tuning} {}
 
-  Space GetSpace() const { return space_; }
-  const kernel::FilterKernel& GetKernel() const { return *kernel_; }
-  bool IsEmpty() const { return model_ == nullptr; }
-  // These two methods need an index that is not empty.
-  const CoordinateTransform& GetTransform() const { return model_->transform; }
-  const ClusterSet& GetClusterSet() const { return model_->cluster_set; }
+  Space GetSpace() const { return options_.space; }
+  // Returns at most two generations, the one with more rows first.
+  std::vector<const CodeGeneration*> ListGenerations() const;
 
   // Applies the changes of `table`; call it after each modification. New rows are invisible until
   // IndexNewRows.
   void ApplyChanges(RowTable& table);
-  // Throws Error(kStorage).
+  // Also advances a refit and sorts some leaves, even if no row is new. Throws Error(kStorage).
   void IndexNewRows(const RowTable& table, ParallelRunner& runner);
 
  private:
-  struct Model {
-    CoordinateTransform transform;
-    // The trees refer to the locator, so it must be destroyed after them.
-    RowLocator locator;
-    ClusterSet cluster_set;
-    // These fields describe the index right after the fit.
+  // What decides the next refit of the newest generation.
+  struct FitStatistics {
     size_t fitted_row_count = 0;
-    double fitted_background_share = 0;
-    float fitted_distance = 0;  // This is the median distance between a row and its center.
+    double background_share = 0;  // The background cluster had this share of the rows after the migration.
+    // This is the median distance between a row and its center in the first insertion.
+    std::optional<float> center_distance;
     // These fields count the rows that were inserted since the fit: all, and those in batches farther from
     // the centers.
     size_t inserted_row_count = 0;
     size_t drifted_row_count = 0;
   };
-  struct DenseSample {
-    size_t cluster;
-    float scale;
-    std::vector<RowId> rows;
+  struct Migration {
+    std::unique_ptr<CodeGeneration> source;
+    RowPermutation remaining_rows;
   };
 
-  ClusterOptions GetClusterOptions() const;
   bool NeedsFit(size_t row_count) const;
-  void FitModel(const RowTable& table, std::span<const RowId> rows, ParallelRunner& runner);
-  // Returns the median distance between the rows and their centers.
-  float InsertRows(const RowTable& table, std::span<const RowId> rows, ParallelRunner& runner);
-  // Tests large clusters for a rotation until they total `row_budget` rows. Empties those that get one, and
-  // returns their rows.
-  std::vector<RowId> RotateClusters(const RowTable& table, size_t row_budget, ParallelRunner& runner);
-  void RebuildNodes(CodeTree::RebuildPolicy policy, ParallelRunner& runner);
-  // Creates clusters for the dense samples, removes the rows near them from their trees, and returns these
-  // rows.
-  std::vector<RowId> CreateDenseClusters(const RowTable& table);
+  void StartGeneration(const RowTable& table, ParallelRunner& runner);
+  // Removes the indexed ones among the next `row_id_count` row IDs of the migration, and returns them.
+  std::vector<RowId> TakeMigratedRows(size_t row_id_count, ParallelRunner& runner);
 
-  Space space_;
-  RowKind kind_;
-  const kernel::FilterKernel* kernel_;
-  IndexTuning tuning_;
-  std::unique_ptr<Model> model_;
+  GenerationOptions options_;
+  std::shared_ptr<RowLocator> locator_ = std::make_shared<RowLocator>();
+  std::unique_ptr<CodeGeneration> generation_;
+  std::optional<Migration> migration_;
+  FitStatistics statistics_;
   std::vector<RowId> new_rows_;
-  std::vector<DenseSample> dense_samples_;
 };
 
 }  // namespace snapknn::index

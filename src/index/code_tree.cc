@@ -1,5 +1,7 @@
 #include "index/code_tree.h"
 
+#include <ranges>
+
 #include "base/scheduling.h"
 #include "index/kmeans.h"
 #include "index/selection.h"
@@ -8,7 +10,6 @@ namespace snapknn::index {
 namespace {
 
 using kernel::kBlockRowCount;
-using RebuildPolicy = CodeTree::RebuildPolicy;
 
 constexpr size_t kMaxLeafSize = 2048;
 static_assert(kMaxLeafSize <= RowLocator::kMaxLeafSize);
@@ -17,32 +18,46 @@ constexpr size_t kMaxNewLeafSize = kMaxLeafSize - 2 * kBlockRowCount;
 // A rebuild copies its rows, so a larger subtree stays unbalanced until the index is fitted again.
 constexpr size_t kMaxRebalancedRowCount = 1 << 16;
 
-bool NeedsRebuild(const TreeNode& node, RebuildPolicy policy) {
-  // Scanning this many pairs takes as long as sorting one row.
-  constexpr uint64_t kPairsPerSortedRow = 2000;
-  constexpr size_t kRowsPerChangedRow = 6;
-  if (!node.IsLeaf()) {
-    const size_t smaller_count = std::min(node.children[0]->row_count, node.children[1]->row_count);
-    return node.row_count <= kMaxLeafSize * 3 / 4 ||
-           (node.row_count <= kMaxRebalancedRowCount && 5 * smaller_count < node.row_count);
-  }
-  if (node.end_position > std::min(kMaxLeafSize, 2 * node.row_count + kBlockRowCount)) return true;
-  if (policy == RebuildPolicy::kRequired || node.changed_row_count == 0) return false;
-  return policy == RebuildPolicy::kChanged || node.wasted_pair_count > kPairsPerSortedRow * node.row_count ||
-         kRowsPerChangedRow * node.changed_row_count > node.row_count + kBlockRowCount;
+bool NeedsRebuild(const TreeNode& node) {
+  if (node.IsLeaf()) return node.end_position > std::min(kMaxLeafSize, 2 * node.row_count + kBlockRowCount);
+  const size_t smaller_count = std::min(node.children[0]->row_count, node.children[1]->row_count);
+  return node.row_count <= kMaxLeafSize * 3 / 4 ||
+         (node.row_count <= kMaxRebalancedRowCount && 5 * smaller_count < node.row_count);
 }
 
-void RefreshSubtree(TreeNode& node, RebuildPolicy policy, std::vector<TreeNode*>& rebuilt_nodes) {
+void RefreshSubtree(TreeNode& node, ParallelRunner& runner, std::vector<TreeNode*>& rebuilt_nodes) {
+  constexpr size_t kMaxSerialRowCount = 1 << 20;
+  if (!node.is_stale) return;
+  node.is_stale.store(false, std::memory_order_relaxed);
   const size_t old_size = rebuilt_nodes.size();
   if (!node.IsLeaf()) {
-    for (const auto& child : node.children) RefreshSubtree(*child, policy, rebuilt_nodes);
+    if (node.row_count > kMaxSerialRowCount) {
+      std::vector<TreeNode*> child_nodes[2];
+      runner.RunTasks(2,
+                      [&](size_t side) { RefreshSubtree(*node.children[side], runner, child_nodes[side]); });
+      std::ranges::copy(child_nodes | std::views::join, std::back_inserter(rebuilt_nodes));
+    } else {
+      for (const auto& child : node.children) RefreshSubtree(*child, runner, rebuilt_nodes);
+    }
     node.row_count = node.children[0]->row_count + node.children[1]->row_count;
     node.box = node.children[0]->box;
     ExtendBox(node.box, node.children[1]->box);
   }
-  if (!NeedsRebuild(node, policy)) return;
+  if (!NeedsRebuild(node)) return;
   rebuilt_nodes.resize(old_size);
   rebuilt_nodes.push_back(&node);
+}
+
+void TakeUnsortedLeavesBelow(TreeNode& node, size_t& row_budget, std::vector<TreeNode*>& leaves) {
+  if (row_budget == 0 || !node.has_unsorted_leaf) return;
+  if (node.IsLeaf()) {
+    leaves.push_back(&node);
+    row_budget -= std::min(row_budget, node.row_count);
+    node.has_unsorted_leaf = false;
+    return;
+  }
+  for (const auto& child : node.children) TakeUnsortedLeavesBelow(*child, row_budget, leaves);
+  node.has_unsorted_leaf = node.children[0]->has_unsorted_leaf || node.children[1]->has_unsorted_leaf;
 }
 
 // Calls visit(leaf) for each leaf below `node`, and skips the subtrees for whose box is_selected returns
@@ -122,10 +137,22 @@ void CodeTree::AppendRow(TreeNode& leaf, TreeRow row, const uint32_t* codes) {
   ++leaf.row_count;
 }
 
-std::vector<TreeNode*> CodeTree::RefreshNodes(RebuildPolicy policy) {
+std::vector<TreeNode*> CodeTree::RefreshNodes(ParallelRunner& runner) {
   std::vector<TreeNode*> rebuilt_nodes;
-  RefreshSubtree(root_, policy, rebuilt_nodes);
+  RefreshSubtree(root_, runner, rebuilt_nodes);
   return rebuilt_nodes;
+}
+
+std::vector<TreeNode*> CodeTree::TakeUnsortedLeaves(size_t& row_budget) {
+  std::vector<TreeNode*> leaves;
+  TakeUnsortedLeavesBelow(root_, row_budget, leaves);
+  return leaves;
+}
+
+void CodeTree::MarkChangedLeavesUnsorted() {
+  VisitLeaves(root_, SelectAll, [](const TreeNode& leaf) {
+    if (leaf.changed_row_count > 0) leaf.MarkUnsorted();
+  });
 }
 
 std::vector<std::vector<RowId>> CodeTree::RebuildNode(TreeNode& node) {
@@ -154,6 +181,9 @@ std::vector<std::vector<RowId>> CodeTree::RebuildNode(TreeNode& node) {
   node.children = {};
   node.box = CreateEmptyBox();
   node.wasted_pair_count = node.row_count = node.end_position = node.changed_row_count = 0;
+  node.has_unsorted_leaf = false;
+  // The ancestors' boxes stay valid, and shrink with the next refresh.
+  if (node.parent != nullptr) node.parent->MarkStale();
   RebuildState state{std::move(rows), std::move(codes),
                      RowSplitter(std::move(features), 2 * kTypicalGap * limits_.max_code * scale_ * scale_,
                                  variance_weights_)};
@@ -169,6 +199,7 @@ void CodeTree::BuildNode(TreeNode& node, RebuildState& state, size_t first, size
     node.row_count = end - first;
     for (size_t side = 0; side < 2; ++side) {
       node.children[side] = std::make_unique<TreeNode>();
+      node.children[side]->parent = &node;
       BuildNode(*node.children[side], state, bounds[side], bounds[side + 1]);
       ExtendBox(node.box, node.children[side]->box);
     }

@@ -22,13 +22,6 @@ inline float GetErrorUnit(kernel::PointShape shape) {
 
 class CodeTree {
  public:
-  // Says which nodes RefreshNodes selects for a rebuild.
-  enum class RebuildPolicy : uint8_t {
-    kRequired,  // Only the nodes that are too large, too sparse or unbalanced are rebuilt.
-    kUseful,    // Leaves whose changes have cost enough scan time or memory are rebuilt too.
-    kChanged,   // Every leaf that has changed is rebuilt too.
-  };
-
   CodeTree(kernel::PointShape shape, kernel::CodeLimits limits, float scale,
            const RowFeatures& variance_weights, RowLocator& locator);
   CodeTree(const CodeTree&) = delete;
@@ -51,12 +44,15 @@ class CodeTree {
   // requests must then precede any other use.
   void InsertRow(TreeNode& leaf, TreeRow row, const uint32_t* codes) {
     AppendRow(leaf, row, codes);
-    ++leaf.changed_row_count;
+    leaf.RecordChange();
   }
 
-  // Updates the boxes and the row counts of the inner nodes, and returns disjoint subtrees that need
-  // RebuildNode.
-  std::vector<TreeNode*> RefreshNodes(RebuildPolicy policy);
+  // Updates the boxes and the row counts of the stale nodes. Returns disjoint subtrees that need RebuildNode,
+  // because they are too large, too sparse or unbalanced.
+  std::vector<TreeNode*> RefreshNodes(ParallelRunner& runner);
+  // Returns unsorted leaves for RebuildNode until their rows have used up `row_budget`, which it lowers.
+  std::vector<TreeNode*> TakeUnsortedLeaves(size_t& row_budget);
+  void MarkChangedLeavesUnsorted();
   // Sorts the rows of a subtree into new leaves and blocks. Calls for disjoint subtrees may run concurrently.
   // Returns a sample of the rows of each new leaf whose rows are so close together that their codes barely
   // differ.

@@ -8,10 +8,10 @@
 namespace snapknn::index {
 namespace {
 
-// The arguments of SearchItems that all of its batches share.
+// What all batches of the search of one generation share.
 struct SearchContext {
   const RowTable& table;
-  const CodeIndex& codes;
+  const CodeGeneration& codes;
   View view;
   ParallelRunner& runner;
   std::stop_token stop;
@@ -160,6 +160,32 @@ std::vector<uint32_t> SearchBatches(const SearchContext& context, std::span<cons
   return indices;
 }
 
+// Searches the queries at `indices` in one generation, and merges the hits with those that `result` has.
+void SearchGeneration(const SearchContext& context, std::span<const ItemQuery> queries,
+                      const std::vector<uint32_t>& indices, SearchResult& result) {
+  std::vector<ItemQuery> bounded_queries(queries.begin(), queries.end());
+  std::vector<std::vector<Neighbor>> earlier_hits(queries.size());
+  for (const uint32_t index : indices) {
+    std::swap(earlier_hits[index], result.hits[index]);
+    if (earlier_hits[index].size() == queries[index].limit)
+      bounded_queries[index].bound = earlier_hits[index].back();
+  }
+  // The few queries whose estimates were too low are searched again, within the bounds that their hits prove.
+  std::vector<uint32_t> open_indices = indices;
+  for (const auto mode : {CandidateRanker::Mode::kSpeculative, CandidateRanker::Mode::kExact}) {
+    if (open_indices.empty() || context.stop.stop_requested()) break;
+    open_indices = SearchBatches(context, bounded_queries, std::move(open_indices), mode, result);
+  }
+  for (const uint32_t index : indices) {
+    CountIterationAndYield();
+    if (earlier_hits[index].empty()) continue;
+    std::vector<Neighbor> hits;
+    std::ranges::merge(earlier_hits[index], result.hits[index], std::back_inserter(hits));
+    hits.resize(std::min<size_t>(hits.size(), queries[index].limit));
+    result.hits[index] = std::move(hits);
+  }
+}
+
 // Under kInnerProduct, a zero vector has the same score with every item, so only the IDs decide the order.
 bool TiesWithAllItems(Space space, const ItemQuery& query) {
   return space.metric == Metric::kInnerProduct &&
@@ -208,13 +234,8 @@ SearchResult SearchItems(const RowTable& table, const CodeIndex& codes, View vie
   for (uint32_t index = 0; index < queries.size(); ++index)
     (TiesWithAllItems(codes.GetSpace(), queries[index]) ? tied_indices : open_indices).push_back(index);
   SearchByIds(table, codes.GetSpace(), view, queries, tied_indices, result);
-
-  // The few queries whose estimates were too low are searched again, within the bounds that their hits prove.
-  const SearchContext context{table, codes, view, runner, stop};
-  for (const auto mode : {CandidateRanker::Mode::kSpeculative, CandidateRanker::Mode::kExact}) {
-    if (open_indices.empty() || stop.stop_requested()) break;
-    open_indices = SearchBatches(context, queries, std::move(open_indices), mode, result);
-  }
+  for (const CodeGeneration* generation : codes.ListGenerations())
+    SearchGeneration({table, *generation, view, runner, stop}, queries, open_indices, result);
   return result;
 }
 

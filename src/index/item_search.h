@@ -12,7 +12,7 @@ struct SearchResult {
   uint64_t read_vector_count = 0;
 };
 
-// After a stop, the hits are incomplete. `codes` must not be empty. Throws Error(kStorage).
+// After a stop, the hits are incomplete. Throws Error(kStorage).
 SearchResult SearchItems(const RowTable& table, const CodeIndex& codes, View view,
                          std::span<const ItemQuery> queries, ParallelRunner& runner,
                          const std::stop_token& stop);

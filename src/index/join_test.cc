@@ -163,17 +163,16 @@ class ChangingRows {
   uint64_t next_id_ = 0;
 };
 
-TEST_P(JoinTest, EqualsBruteForceWhileRowsChange) {
+void CheckJoinWhileRowsChange(Metric metric, int shape, const IndexTuning& tuning) {
   constexpr uint32_t kLimit = 5;
   constexpr size_t kProbeCount = 20;
-  const auto [metric, shape] = GetParam();
   const Space space{20, metric};
   VectorGenerator generator(static_cast<Shape>(shape), space.dimension, shape);
   const kernel::FilterKernel& kernel =
       kernel::ListFilterKernels()[shape % kernel::ListFilterKernels().size()];
   ParallelRunner runner;
-  VersionedItemIndex items(space, store::GetUnlimitedRowCache(), kernel);
-  BallIndex balls(space, store::GetUnlimitedRowCache(), kernel);
+  VersionedItemIndex items(space, store::GetUnlimitedRowCache(), kernel, tuning);
+  BallIndex balls(space, store::GetUnlimitedRowCache(), kernel, tuning);
   ChangingRows rows(space, generator);
   const std::vector<uint64_t> probe_ids = CreateIds(kProbeCount);
   const std::vector<float> probes = generator.DrawVectors(kProbeCount);
@@ -213,6 +212,18 @@ TEST_P(JoinTest, EqualsBruteForceWhileRowsChange) {
     ASSERT_TRUE(GroupHits(items.SearchBalls({probe_ids, probes, no_bounds}, {kLimit, runner})) == searched);
     ASSERT_TRUE(GroupHits(balls.MatchItems({probe_ids, probes}, {kLimit, runner})) == matched);
   }
+}
+
+TEST_P(JoinTest, EqualsBruteForceWhileRowsChange) {
+  CheckJoinWhileRowsChange(std::get<0>(GetParam()), std::get<1>(GetParam()), {});
+}
+
+TEST_P(JoinTest, EqualsBruteForceDuringRefits) {
+  const uint64_t initial_count = GetProbeCounts()["join_during_refit"];
+  CheckJoinWhileRowsChange(
+      std::get<0>(GetParam()), std::get<1>(GetParam()),
+      {.min_rows_per_component = 4, .max_turnover = 0.01, .migrated_rows_per_thread = 400});
+  EXPECT_GT(GetProbeCounts()["join_during_refit"], initial_count + 10);
 }
 
 INSTANTIATE_TEST_SUITE_P(AllShapes, JoinTest,

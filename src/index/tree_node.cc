@@ -40,6 +40,28 @@ void CodeBlock::SetViews(size_t column, ViewSet views) {
     visible_columns[view] ^= (changed_views >> view & 1) << column;
 }
 
+void TreeNode::MarkStale() {
+  for (TreeNode* node = this; node != nullptr && !node->is_stale; node = node->parent) node->is_stale = true;
+}
+
+void TreeNode::MarkUnsorted() const {
+  for (const TreeNode* node = this; node != nullptr && !node->has_unsorted_leaf; node = node->parent)
+    node->has_unsorted_leaf = true;
+}
+
+void TreeNode::RecordChange() {
+  constexpr size_t kRowsPerChangedRow = 6;
+  MarkStale();
+  if (kRowsPerChangedRow * ++changed_row_count > row_count + kBlockRowCount) MarkUnsorted();
+}
+
+void TreeNode::RecordScan(size_t query_count) const {
+  // Scanning this many pairs takes as long as sorting one row.
+  constexpr uint64_t kPairsPerSortedRow = 2000;
+  const uint64_t pair_count = query_count * changed_row_count;
+  if (pair_count > 0 && (wasted_pair_count += pair_count) > kPairsPerSortedRow * row_count) MarkUnsorted();
+}
+
 void RowLocator::RegisterLeaf(TreeNode& leaf) {
   const MutexLock lock(mutex_);
   if (free_leaf_indices_.empty()) {
@@ -72,7 +94,17 @@ void RowLocator::RemoveRow(RowId row) {
   block.tolerances[column] = -kInfinity;
   block.rows[column] = kNoRow;
   --leaf.row_count;
-  ++leaf.changed_row_count;
+  leaf.RecordChange();
+}
+
+void RowLocator::RemoveRows(std::span<const RowId> rows, ParallelRunner& runner) {
+  constexpr size_t kTaskRowCount = 2048;
+  // Each leaf belongs to one task.
+  std::vector<std::vector<RowId>> tasks(rows.size() / kTaskRowCount + 1);
+  for (const RowId row : rows) tasks[locations_[row] / kMaxLeafSize % tasks.size()].push_back(row);
+  runner.RunTasks(tasks.size(), [&](size_t task) {
+    for (const RowId row : tasks[task]) RemoveRow(row);
+  });
 }
 
 }  // namespace snapknn::index

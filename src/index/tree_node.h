@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "base/mutex.h"
+#include "base/parallel.h"
 #include "index/aligned_vector.h"
 #include "index/row_table.h"
 #include "kernel/filter.h"
@@ -43,9 +44,22 @@ struct Split {
 // A removal from a leaf leaves a hole and an insertion appends, until the leaf is built again.
 struct TreeNode {
   bool IsLeaf() const { return children[0] == nullptr; }
+  // These methods set a flag of the node and of its ancestors. Calls may run concurrently.
+  void MarkStale();
+  void MarkUnsorted() const;
+  // Accounts for an insertion into a leaf or a removal from it, after row_count has changed.
+  void RecordChange();
+  // Accounts for a scan of a leaf. Calls may run concurrently.
+  void RecordScan(size_t query_count) const;
 
   kernel::BoundingBox box = CreateEmptyBox();
   size_t row_count = 0;
+  TreeNode* parent = nullptr;
+  // These flags lead from the root to the leaves that need work, so that no step walks the whole tree. A
+  // stale node's subtree has changed since CodeTree::RefreshNodes. An unsorted leaf's changes have cost as
+  // much scan time or memory as a rebuild is worth.
+  std::atomic<bool> is_stale = false;
+  mutable std::atomic<bool> has_unsorted_leaf = false;
 
   // These fields belong to an inner node.
   Split split = {};
@@ -67,7 +81,7 @@ class RowLocator {
   static constexpr size_t kMaxLeafSize = 4096;
 
   void SetRowIdLimit(size_t limit) { ResizeTightly(locations_, limit); }
-  bool IsIndexed(RowId row) const { return locations_[row] != 0; }
+  bool IsIndexed(RowId row) const { return row < locations_.size() && locations_[row] != 0; }
 
   // These three methods may run concurrently for different leaves.
   void RegisterLeaf(TreeNode& leaf);
@@ -79,6 +93,7 @@ class RowLocator {
   // These methods need an indexed row. After a removal, the row's tree needs CodeTree::RefreshNodes.
   void SetViews(RowId row, ViewSet views);
   void RemoveRow(RowId row);
+  void RemoveRows(std::span<const RowId> rows, ParallelRunner& runner);
 
  private:
   std::vector<uint32_t> locations_;

@@ -51,7 +51,7 @@ void VersionedItemIndex::RemoveItemsIf(absl::FunctionRef<bool(uint64_t)> predica
 JoinResult VersionedItemIndex::SearchBalls(BallSpan balls, const JoinOptions& options,
                                            std::span<const std::span<const uint64_t>> excluded_ids) const {
   const size_t ball_count = balls.ids.size();
-  if (ball_count == 0 || GetSize() == 0 || codes_.IsEmpty()) return {};
+  if (ball_count == 0 || GetSize() == 0) return {};
   std::vector<ItemQuery> queries(ball_count);
   for (size_t ball = 0; ball < ball_count; ++ball) {
     queries[ball] = {&balls.vectors[ball * codes_.GetSpace().dimension], options.limit, balls.bounds[ball]};
@@ -73,7 +73,6 @@ JoinResult VersionedItemIndex::SearchBalls(BallSpan balls, const JoinOptions& op
 std::vector<std::vector<Neighbor>> VersionedItemIndex::SearchPublished(std::span<const ItemQuery> queries,
                                                                        ParallelRunner& runner,
                                                                        const std::stop_token& stop) const {
-  if (codes_.IsEmpty()) return std::vector<std::vector<Neighbor>>(queries.size());
   return SearchItems(table_, codes_, kPublishedView, queries, runner, stop).hits;
 }
 

@@ -49,8 +49,15 @@ class VersionedItemIndexTest : public testing::TestWithParam<std::tuple<Metric, 
     index.InsertItems({ids, vectors}, runner);
   }
 
+  // Every other shape is refitted all the time, so that most searches span two generations.
+  VersionedItemIndex CreateIndex() {
+    const IndexTuning refit_tuning{.max_turnover = 0.1, .migrated_rows_per_thread = 20};
+    return VersionedItemIndex(space, cache, kernel::GetDefaultFilterKernel(),
+                              shape % 2 == 0 ? refit_tuning : IndexTuning{});
+  }
+
   void RebuildIndex() {
-    index = VersionedItemIndex(space, cache);
+    index = CreateIndex();
     for (const auto& [id, vector] : published) {
       const bool is_live = committed.contains(id) && committed[id] == vector;
       index.AppendItems({{&id, 1}, vector},
@@ -95,7 +102,7 @@ class VersionedItemIndexTest : public testing::TestWithParam<std::tuple<Metric, 
   VectorGenerator generator{shape, space.dimension, 0};
   ParallelRunner runner;
   store::RowCache cache{std::make_unique<store::MemoryScratchFile>(), 512};
-  VersionedItemIndex index{space, cache};
+  VersionedItemIndex index = CreateIndex();
   Items current;
   Items committed;
   Items published;

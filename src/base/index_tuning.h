@@ -3,12 +3,17 @@
 
 #include <cstddef>
 
-namespace snapknn::index {
+namespace snapknn {
 
 struct IndexTuning {
   // A cluster may get its own principal components once it has this many rows per component. A smaller
   // cluster gains less from the pruning than it loses by coarser codes (journal/cluster-rotation.md).
   size_t min_rows_per_component = 4096;
+  // The index is fitted again once the insertions since its last fit reach this multiple of its rows.
+  double max_turnover = 8;
+  // Each indexing step of a refit migrates this many rows per thread, which takes about 50 ms, plus one row
+  // per new row.
+  size_t migrated_rows_per_thread = 16'384;
 };
 
-}  // namespace snapknn::index
+}  // namespace snapknn

@@ -1,0 +1,222 @@
+#include "index/code_generation.h"
+
+#include <numeric>
+
+#include "base/hash.h"
+#include "base/probe.h"
+#include "index/row_inserter.h"
+#include "index/selection.h"
+
+namespace snapknn::index {
+namespace {
+
+// Drops the empty trees and recomputes the fields that summarize the others.
+void SummarizeTrees(Cluster& cluster) {
+  std::erase_if(cluster.trees, [](const auto& entry) { return entry.second.GetRoot().row_count == 0; });
+  cluster.radius = 0;
+  cluster.max_tolerance = -kInfinity;
+  cluster.row_count = 0;
+  for (const auto& [key, tree] : cluster.trees) {
+    cluster.radius =
+        std::max(cluster.radius, (tree.GetMaxCodeLength() + tree.GetMaxErrors().back()) * tree.GetScale());
+    cluster.max_tolerance = std::max(cluster.max_tolerance, tree.GetRoot().box.max_tolerance);
+    cluster.row_count += tree.GetRoot().row_count;
+  }
+}
+
+ClusterOptions GetClusterOptions(const GenerationOptions& options) {
+  return {kernel::PointShape::FitDimension(options.space.dimension), options.kernel->row_limits,
+          options.kind == RowKind::kItem};
+}
+
+}  // namespace
+
+std::unique_ptr<CodeGeneration> CodeGeneration::FitSample(const GenerationOptions& options,
+                                                          const RowTable& table,
+                                                          std::span<const RowId> sampled_rows,
+                                                          std::shared_ptr<RowLocator> locator,
+                                                          ParallelRunner& runner) {
+  const size_t row_count = table.GetStore().GetRowCount();
+  std::optional<StoredRows> sample(std::in_place, table, sampled_rows, options.space, options.kind);
+  CoordinateTransform transform(options.space, options.kind, sample->vectors, sample->bound_distances,
+                                row_count);
+  const RowPoints points = std::exchange(sample, std::nullopt)->MapRows(transform);
+  return std::make_unique<CodeGeneration>(
+      options, std::move(transform), TrainClusters(points, row_count, GetClusterOptions(options), runner),
+      std::move(locator));
+}
+
+size_t CodeGeneration::CountRows() const {
+  size_t row_count = 0;
+  for (const Cluster& cluster : cluster_set_.GetClusters()) row_count += cluster.row_count;
+  return row_count;
+}
+
+float CodeGeneration::InsertRows(const RowTable& table, std::span<const RowId> rows, ParallelRunner& runner) {
+  constexpr size_t kMinBatchRowCount = 32768;
+  constexpr size_t kMaxBatchCount = 256;
+  constexpr size_t kRotatedRowsPerInsertedRow = 4;
+  // The first batch decides the upper splits of new trees, so each batch consists of random runs of the rows.
+  std::vector<size_t> runs((rows.size() + kRunRowCount - 1) / kRunRowCount);
+  std::iota(runs.begin(), runs.end(), 0);
+  std::ranges::sort(runs, {}, MixBits);
+  RowInserter inserter(table, transform_, GetKernel(), cluster_set_, *locator_);
+  std::vector<RowId> batch;
+  std::vector<float> distances;
+  for (const size_t run : runs) {
+    const auto first = rows.begin() + run * kRunRowCount;
+    batch.insert(batch.end(), first, first + std::min<size_t>(kRunRowCount, rows.end() - first));
+    if (batch.size() < std::max(kMinBatchRowCount, rows.size() / kMaxBatchCount) && run != runs.back())
+      continue;
+    distances.push_back(inserter.InsertBatch(batch, runner));
+    RebuildStaleNodes(runner);
+    // The budget spreads the work if many clusters become large at once.
+    batch = RotateClusters(table, kRotatedRowsPerInsertedRow * batch.size(), runner);
+    if (batch.empty()) continue;
+    inserter.InsertBatch(batch, runner);
+    RebuildStaleNodes(runner);
+    batch.clear();
+  }
+  return FindQuantile(distances, 0.5);
+}
+
+std::vector<RowId> CodeGeneration::RotateClusters(const RowTable& table, size_t row_budget,
+                                                  ParallelRunner& runner) {
+  const size_t min_row_count =
+      options_.tuning.min_rows_per_component * ClusterRotation::GetComponentCount(transform_.GetPointWidth());
+  std::vector<Cluster*> clusters;
+  size_t row_count = 0;
+  // The background cluster gets the queries of all clusters, which the global components suit best.
+  for (Cluster& cluster : cluster_set_.GetClusters().subspan(1)) {
+    if (cluster.is_rotation_tested || cluster.row_count < min_row_count || row_count >= row_budget) continue;
+    cluster.is_rotation_tested = true;
+    clusters.push_back(&cluster);
+    row_count += cluster.row_count;
+  }
+  std::vector<std::vector<RowId>> cluster_rows(clusters.size());
+  std::vector<std::optional<Cluster>> replacements(clusters.size());
+  runner.RunTasks(clusters.size(), [&](size_t index) {
+    for (const auto& [key, tree] : clusters[index]->trees) tree.ListRows(cluster_rows[index]);
+    std::vector<RowId> sample = cluster_rows[index];
+    const auto end = sample.begin() + std::min(sample.size(), ClusterRotation::kSampleSize);
+    std::ranges::partial_sort(sample, end, {}, MixBits);
+    replacements[index] = CreateRotatedCluster(*clusters[index], ReadPoints(table, {sample.begin(), end}),
+                                               GetClusterOptions(options_));
+  });
+  std::vector<RowId> rows;
+  for (size_t index = 0; index < clusters.size(); ++index) {
+    if (!replacements[index]) continue;
+    CountProbe("cluster_rotated");
+    rows.insert(rows.end(), cluster_rows[index].begin(), cluster_rows[index].end());
+    *clusters[index] = std::move(*replacements[index]);
+  }
+  std::ranges::sort(rows);
+  return rows;
+}
+
+void CodeGeneration::RefreshTrees(size_t sorted_row_budget, ParallelRunner& runner) {
+  RebuildStaleNodes(runner);
+  SortLeaves(sorted_row_budget, runner);
+  dense_samples_.clear();
+}
+
+void CodeGeneration::ImproveLayout(const RowTable& table, size_t sorted_row_budget, ParallelRunner& runner) {
+  constexpr size_t kMaxDenseNestingDepth = 4;
+  for (size_t depth = 0; depth <= kMaxDenseNestingDepth; ++depth) {
+    SortLeaves(sorted_row_budget, runner);
+    if (depth == kMaxDenseNestingDepth) break;
+    const std::vector<RowId> rows = CreateDenseClusters(table);
+    if (rows.empty()) break;
+    InsertRows(table, rows, runner);
+  }
+  dense_samples_.clear();
+}
+
+void CodeGeneration::MarkChangedLeavesUnsorted() {
+  for (Cluster& cluster : cluster_set_.GetClusters()) {
+    for (auto& [key, tree] : cluster.trees) tree.MarkChangedLeavesUnsorted();
+  }
+}
+
+void CodeGeneration::RebuildStaleNodes(ParallelRunner& runner) {
+  const std::span<Cluster> clusters = cluster_set_.GetClusters();
+  std::vector<TreeNodes> trees;
+  for (size_t cluster = 0; cluster < clusters.size(); ++cluster) {
+    for (auto& [key, tree] : clusters[cluster].trees) {
+      if (tree.GetRoot().is_stale) trees.push_back({cluster, &tree});
+    }
+  }
+  runner.RunTasks(trees.size(),
+                  [&](size_t index) { trees[index].nodes = trees[index].tree->RefreshNodes(runner); });
+  RebuildNodes(trees, runner);
+  for (const TreeNodes& entry : trees) {
+    Cluster& cluster = clusters[entry.cluster];
+    SummarizeTrees(cluster);
+    // A sample that starts late is too small, which only makes the guesses larger.
+    cluster.has_sample |= options_.kind == RowKind::kItem && cluster.row_count >= kMinSampledClusterSize;
+  }
+}
+
+void CodeGeneration::SortLeaves(size_t row_budget, ParallelRunner& runner) {
+  const std::span<Cluster> clusters = cluster_set_.GetClusters();
+  std::vector<TreeNodes> trees;
+  for (size_t cluster = 0; cluster < clusters.size() && row_budget > 0; ++cluster) {
+    for (auto& [key, tree] : clusters[cluster].trees) {
+      if (tree.GetRoot().has_unsorted_leaf)
+        trees.push_back({cluster, &tree, tree.TakeUnsortedLeaves(row_budget)});
+    }
+  }
+  RebuildNodes(trees, runner);
+}
+
+void CodeGeneration::RebuildNodes(std::span<const TreeNodes> trees, ParallelRunner& runner) {
+  std::vector<std::pair<const TreeNodes*, TreeNode*>> tasks;
+  for (const TreeNodes& entry : trees) {
+    for (TreeNode* node : entry.nodes) tasks.emplace_back(&entry, node);
+  }
+  std::vector<std::vector<std::vector<RowId>>> samples(tasks.size());
+  runner.RunTasks(tasks.size(), [&](size_t index) {
+    samples[index] = tasks[index].first->tree->RebuildNode(*tasks[index].second);
+  });
+  for (size_t index = 0; index < tasks.size(); ++index) {
+    const TreeNodes& entry = *tasks[index].first;
+    for (std::vector<RowId>& rows : samples[index])
+      dense_samples_.push_back({entry.cluster, entry.tree->GetScale(), std::move(rows)});
+  }
+}
+
+std::vector<RowId> CodeGeneration::CreateDenseClusters(const RowTable& table) {
+  // Every query is compared with every center, so their number is limited.
+  constexpr size_t kMaxClusterCount = 4096;
+  constexpr float kMinScaleRatio = 4;
+  const ClusterOptions options = GetClusterOptions(options_);
+  const std::span<const Cluster> clusters = cluster_set_.GetClusters();
+  const size_t used_count =
+      std::ranges::count_if(clusters, [](const Cluster& cluster) { return cluster.row_count > 0; });
+  std::vector<Cluster> new_clusters;
+  std::vector<RowId> rows;
+  for (const DenseSample& sample : std::exchange(dense_samples_, {})) {
+    if (used_count + new_clusters.size() >= kMaxClusterCount) break;
+    const Cluster& source = clusters[sample.cluster];
+    Cluster cluster = CreateDenseCluster(ReadPoints(table, sample.rows), options);
+    const auto contains_center = [&](const Cluster& other) {
+      return kernel::MeasureResidual({options.shape, cluster.center.data(), other.center.data()},
+                                     options.limits)
+                 .length <= other.max_distance;
+    };
+    if (kMinScaleRatio * cluster.base_scale > sample.scale || cluster.max_distance >= source.max_distance ||
+        std::ranges::any_of(new_clusters, contains_center))
+      continue;
+    ResidualBuffer buffer;
+    const kernel::Residual residual = source.ComputeResidual(options.shape, cluster.center.data(), buffer);
+    const size_t first = rows.size();
+    for (const auto& [key, tree] : source.trees) tree.ListRowsNear(residual, cluster.max_distance, rows);
+    for (const RowId row : std::span(rows).subspan(first)) locator_->RemoveRow(row);
+    new_clusters.push_back(std::move(cluster));
+  }
+  if (!new_clusters.empty()) cluster_set_.AddClusters(std::move(new_clusters));
+  std::ranges::sort(rows);
+  return rows;
+}
+
+}  // namespace snapknn::index

@@ -1,0 +1,110 @@
+// The maintenance of an index follows its changes and a budget, not its size.
+#include "index/code_index.h"
+
+#include <gtest/gtest.h>
+
+#include "index/test_vectors.h"
+
+namespace snapknn::index {
+namespace {
+
+constexpr Space kSpace{16, Metric::kL2};
+constexpr size_t kRowCount = 100'000;
+constexpr ViewSet kViews = GetViewBit(kCurrentView);
+
+class CodeIndexTest : public testing::Test {
+ protected:
+  void CreateIndex(const IndexTuning& tuning) {
+    codes_.emplace(kSpace, RowKind::kItem, kernel::GetDefaultFilterKernel(), tuning);
+    InsertRows(kRowCount);
+  }
+
+  void InsertRows(size_t count) {
+    std::vector<uint64_t> ids(count);
+    std::iota(ids.begin(), ids.end(), std::exchange(next_id_, next_id_ + count));
+    const std::vector<float> vectors = generator_.DrawVectors(count);
+    table_.ReserveEntries(count);
+    table_.AddEntries(ids, std::as_bytes(std::span(vectors)), kViews);
+    codes_->ApplyChanges(table_);
+    codes_->IndexNewRows(table_, runner_);
+  }
+
+  std::vector<const TreeNode*> ListLeaves() const {
+    std::vector<const TreeNode*> nodes;
+    for (const CodeGeneration* generation : codes_->ListGenerations()) {
+      for (const Cluster& cluster : generation->GetClusterSet().GetClusters()) {
+        for (const auto& [key, tree] : cluster.trees) nodes.push_back(&tree.GetRoot());
+      }
+    }
+    for (size_t index = 0; index < nodes.size(); ++index) {
+      if (nodes[index]->IsLeaf()) continue;
+      for (const auto& child : nodes[index]->children) nodes.push_back(child.get());
+    }
+    std::erase_if(nodes, [](const TreeNode* node) { return !node->IsLeaf(); });
+    return nodes;
+  }
+
+  size_t CountRowsOfChangedLeaves() const {
+    size_t row_count = 0;
+    for (const TreeNode* leaf : ListLeaves()) row_count += leaf->changed_row_count > 0 ? leaf->row_count : 0;
+    return row_count;
+  }
+
+  VectorGenerator generator_{kClusters, kSpace.dimension, 1};
+  ParallelRunner runner_;
+  RowTable table_{store::GetUnlimitedRowCache(), GetStoredRowBytes(kSpace, RowKind::kItem), {}};
+  std::optional<CodeIndex> codes_;
+  uint64_t next_id_ = 0;
+};
+
+TEST_F(CodeIndexTest, MigratesABoundedNumberOfRowsPerCall) {
+  constexpr size_t kBudget = 5000;
+  constexpr size_t kNewRowCount = 200;
+  CreateIndex({.max_turnover = 0.001, .migrated_rows_per_thread = kBudget});
+  const CodeGeneration* old_generation = codes_->ListGenerations().front();
+  InsertRows(kNewRowCount);
+  EXPECT_GE(old_generation->CountRows(), kRowCount - kBudget - kNewRowCount);
+  size_t call_count = 1;
+  for (size_t old_count = 0; codes_->ListGenerations().size() == 2; ++call_count) {
+    const std::vector<const CodeGeneration*> generations = codes_->ListGenerations();
+    ASSERT_EQ(generations[0]->CountRows() + generations[1]->CountRows(), next_id_);
+    ASSERT_LE(old_count, old_generation->CountRows() + kBudget);
+    old_count = old_generation->CountRows();
+    // The old generation's holes are freed as the migration goes.
+    size_t position_count = 0;
+    for (const TreeNode* leaf : ListLeaves()) position_count += leaf->end_position;
+    ASSERT_LT(position_count, kRowCount * 6 / 5);
+    InsertRows(0);
+  }
+  EXPECT_NEAR(call_count, kRowCount / kBudget, 1);
+  EXPECT_EQ(codes_->ListGenerations().front()->CountRows(), next_id_);
+}
+
+TEST_F(CodeIndexTest, DropsBothGenerationsWithTheLastRow) {
+  CreateIndex({.max_turnover = 0.001, .migrated_rows_per_thread = 1000});
+  InsertRows(200);
+  ASSERT_EQ(codes_->ListGenerations().size(), 2);
+  table_.EraseIdsIf([](uint64_t) { return true; });
+  codes_->ApplyChanges(table_);
+  EXPECT_TRUE(codes_->ListGenerations().empty());
+  InsertRows(10);
+  ASSERT_EQ(codes_->ListGenerations().size(), 1);
+  EXPECT_EQ(codes_->ListGenerations().front()->CountRows(), 10);
+}
+
+TEST_F(CodeIndexTest, SortsTheLeavesThatSlowTheScansWithinABudget) {
+  CreateIndex({.migrated_rows_per_thread = 1000});
+  ASSERT_EQ(CountRowsOfChangedLeaves(), 0);
+  InsertRows(2000);
+  const size_t changed_count = CountRowsOfChangedLeaves();
+  ASSERT_GT(changed_count, kRowCount / 2);
+  for (const TreeNode* leaf : ListLeaves()) leaf->RecordScan(10'000'000);
+  InsertRows(0);
+  EXPECT_LT(CountRowsOfChangedLeaves(), changed_count);
+  EXPECT_GT(CountRowsOfChangedLeaves(), changed_count - kRowCount / 8);
+  for (size_t call = 0; call < 15; ++call) InsertRows(0);
+  EXPECT_EQ(CountRowsOfChangedLeaves(), 0);
+}
+
+}  // namespace
+}  // namespace snapknn::index
