@@ -28,7 +28,8 @@ Process::Process(Scheduler& scheduler, std::string name, const MachineConditions
       name_(std::move(name)),
       conditions_(conditions),
       on_fatal_error_(std::move(on_fatal_error)),
-      clock_origin_(scheduler.GetRandom().DrawDuration(1ms, 1000h) - scheduler.GetTime()),
+      clock_origin_(scheduler.GetRandom().DrawDuration(1ms, 1000h) -
+                    std::chrono::duration_cast<Duration>(scheduler.GetTime() * conditions.clock_rate)),
       runner_(scheduler.GetRandom()) {}
 
 std::string_view Process::GetRunningName() { return running_name; }
