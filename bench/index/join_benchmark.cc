@@ -22,6 +22,7 @@ struct RunOptions {
   std::vector<size_t> batch_counts = {1};
   size_t snapshot_count = 1;
   uint64_t cache_budget_bytes = UINT64_MAX;
+  IndexTuning tuning;
 };
 
 // Returns the CPU time of all threads and the elapsed time, as the start of a line.
@@ -45,15 +46,15 @@ class NodeBenchmark {
         remote_queries_(workload.ReadRemoteQueries()),
         initial_queries_(workload.ReadInitialQueries()),
         cache_(store::CreateScratchFile(std::filesystem::temp_directory_path())),
-        balls_(workload.GetSpace(), cache_),
-        items_(workload.GetSpace(), cache_) {
+        balls_(workload.GetSpace(), cache_, kernel::GetDefaultFilterKernel(), options.tuning),
+        items_(workload.GetSpace(), cache_, kernel::GetDefaultFilterKernel(), options.tuning) {
     std::ranges::fill(home_queries_.bounds, kUnbounded);
     cache_.SetBudget(options.cache_budget_bytes);
   }
 
   // Builds the indexes that the phases need. The times include the generation of the rows.
   void BuildIndexes(ParallelRunner& runner) {
-    const double initial_bytes = MeasureIndexBytes();
+    initial_bytes_ = MeasureIndexBytes();
     const std::string times = MeasureTimes("build", [&] {
       if (HasPhase("match"))
         workload_.VisitBalls([&](const RowSet& rows) { balls_.InsertBalls(GetBatch(rows), runner); });
@@ -65,8 +66,7 @@ class NodeBenchmark {
         PublishItems();
       });
     });
-    fmt::print("{}, {:.1f} resident bytes per row outside the cache\n", times,
-               (MeasureIndexBytes() - initial_bytes) / (balls_.GetSize() + items_.GetSize()));
+    fmt::print("{}, {:.1f} resident bytes per row outside the cache\n", times, MeasureBytesPerRow());
     fmt::print("{} items, {} balls, {} new items, {} home queries, {} remote queries\n", items_.GetSize(),
                balls_.GetSize(), new_items_.ids.size(), home_queries_.ids.size(), remote_queries_.ids.size());
   }
@@ -94,7 +94,9 @@ class NodeBenchmark {
                 search_home);
     MeasureJoin("single", item_count * single_queries.ids.size(), single_queries, single_queries.ids.size(),
                 search_home);
-    if (HasPhase("update")) fmt::print("{}\n", MeasureTimes("update", [&] { ReplaceRows(runner); }));
+    if (!HasPhase("update")) return;
+    const std::string times = MeasureTimes("update", [&] { ReplaceRows(runner); });
+    fmt::print("{}, {:.1f} resident bytes per row outside the cache\n", times, MeasureBytesPerRow());
   }
 
  private:
@@ -107,6 +109,10 @@ class NodeBenchmark {
   double MeasureIndexBytes() const {
     PurgeFreedMemory();
     return static_cast<double>(ReadResidentBytes() - cache_.GetResidentBytes());
+  }
+
+  double MeasureBytesPerRow() const {
+    return (MeasureIndexBytes() - initial_bytes_) / (balls_.GetSize() + items_.GetSize());
   }
 
   void PublishItems() {
@@ -178,6 +184,7 @@ class NodeBenchmark {
   store::RowCache cache_;
   index::BallIndex balls_;
   index::VersionedItemIndex items_;
+  double initial_bytes_ = 0;
   size_t update_count_ = 0;
 };
 
@@ -208,6 +215,10 @@ int RunBenchmark(int argc, char** argv) {
       ->delimiter(',');
   app.add_option("--snapshots", options.snapshot_count, "Runs of the phases");
   app.add_option("--cache-budget", options.cache_budget_bytes, "Bytes of vectors that stay in memory");
+  app.add_option("--refit-turnover", options.tuning.max_turnover,
+                 "Insertions per row after which an index is refitted");
+  app.add_option("--rows-per-component", options.tuning.min_rows_per_component,
+                 "Rows per principal component from which a cluster is rotated");
   CLI11_PARSE(app, argc, argv);
   workload_options.space.metric = ParseMetric(metric);
   SetAllocatorMode(options.cache_budget_bytes == UINT64_MAX ? AllocatorMode::kFast : AllocatorMode::kCompact);
