@@ -11,6 +11,7 @@ struct Backlog {
     entry_count += sign;
     byte_count += sign * entry.segment().size();
     item_count += sign * entry.item_count();
+    removal_count += sign * entry.removal_count();
     user_count += sign * entry.user_count();
     exclusion_count += sign * entry.exclusion_count();
   }
@@ -18,6 +19,7 @@ struct Backlog {
   uint64_t entry_count = 0;
   uint64_t byte_count = 0;
   uint64_t item_count = 0;
+  uint64_t removal_count = 0;
   uint64_t user_count = 0;
   uint64_t exclusion_count = 0;
 };

@@ -76,8 +76,8 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
   Membership membership_;
   StepCaller steps_{term_, state_, rpc_};
   Capacity capacity_{term_.GetConfig(), state_};
-  Sequencer sequencer_{term_, state_, capacity_, segment_client_};
   SnapshotSchedule schedule_{term_, state_, membership_};
+  Sequencer sequencer_{term_, state_, capacity_, schedule_, segment_client_};
   SegmentRepair repair_{term_, state_, phases_, membership_, rpc_};
   Retention retention_{term_, state_, capacity_, rpc_, steps_};
   Erasure erasure_{term_, state_, membership_, retention_};

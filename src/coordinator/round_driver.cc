@@ -21,8 +21,9 @@ Task<> RoundDriver::DriveRounds() {
     }
     // At most one round runs between two placements, so that neither starves the other.
     const bool awaits_plan = replanner_.IsBusy() && IsBulkLoad(state_, state_.head.totals());
-    const bool awaits_nodes =
-        !can_store && (sequencer_.GetBacklog().entry_count > 0 || sequencer_.GetPacer().IsRoundDue());
+    const bool awaits_nodes = !can_store && (sequencer_.GetBacklog().entry_count > 0 ||
+                                             sequencer_.GetPacer().GetRoundTime() != Duration::max());
+    if (sequencer_.GetBacklog().entry_count == 0) backlog_start_time_ = term_.GetTime();
     const Duration round_time = awaits_plan || awaits_nodes ? Duration::max() : GetNextRoundTime();
     const bool runs_round = round_time <= term_.GetTime();
     if (runs_round) co_await RunRound();
@@ -57,49 +58,24 @@ Duration RoundDriver::GetMoveTimeLimit() const {
 
 Duration RoundDriver::GetNextRoundTime() const {
   constexpr Duration kDrainDelay = 1s;
-  constexpr Duration kMaxRoundGap = 30s;
+  constexpr Duration kMaxBacklogAge = 1min;
   if (state_.FindPendingSnapshot() != nullptr || sequencer_.GetBacklogShare() >= 0.25) return term_.GetTime();
-  const bool has_writes = sequencer_.GetBacklog().entry_count > 0;
-  // If the last round deferred the pending searches, another one would do nothing.
-  if (sequencer_.GetPacer().IsRoundDue() && (has_writes || did_last_round_search_)) return term_.GetTime();
-  if (!has_writes) return Duration::max();
+  const Duration paced_time = sequencer_.GetPacer().GetRoundTime();
+  if (sequencer_.GetBacklog().entry_count == 0) return paced_time;
   // A user can be erased only after a round has processed its deletion.
-  const Duration erasure_time = state_.GetLastDeletionPosition() > state_.head.processed_position()
-                                    ? last_round_time_ + term_.GetConfig().erase_timeout / 8
-                                    : Duration::max();
-  const Duration interval = state_.GetSnapshotInterval(term_.GetConfig());
-  if (interval == 0s) return std::min(sequencer_.GetLastWriteTime() + kDrainDelay, erasure_time);
-  // Each round costs a pass over the lists, so a few rounds that close in on the cutoff leave it the least
-  // work.
-  for (const double remaining_share : {0.5, 0.15, 0.04}) {
-    const auto lead_time = std::chrono::duration_cast<Duration>(interval * remaining_share);
-    const Duration time = schedule_.GetNextDueTime() - lead_time;
-    if (time > last_round_time_ && lead_time >= 1s)
-      return std::min({time, last_round_time_ + kMaxRoundGap, erasure_time});
-  }
-  return erasure_time;
-}
-
-WritePacer::RoundSample RoundDriver::GetWorkTotals(uint64_t published_snapshot) const {
-  WritePacer::RoundSample totals{.item_count = sequencer_.GetProcessedItemCount(),
-                                 .search_count = state_.head.totals().search_count(),
-                                 .total_time = term_.GetTime()};
-  // A publication moves the counts from the head into the snapshot's record.
-  if (state_.head.published_snapshot() > published_snapshot)
-    totals.search_count += state_.GetPublishedSnapshot().record().search_count();
-  for (const auto& [phase, duration] : phases_.GetPhaseDurations()) {
-    if (phase == Phase::kRoute || phase == Phase::kMatch || phase == Phase::kMerge)
-      totals.match_time += duration;
-    if (phase == Phase::kSearch || phase == Phase::kSearchRemoteRegions) totals.search_time += duration;
-  }
-  return totals;
+  const Duration deadline =
+      backlog_start_time_ + std::min<Duration>(kMaxBacklogAge, term_.GetConfig().erase_timeout / 8);
+  const bool has_cutoff = schedule_.GetNextDueTime() != Duration::max();
+  return std::min(deadline, has_cutoff ? paced_time : sequencer_.GetLastWriteTime() + kDrainDelay);
 }
 
 Task<> RoundDriver::RunRound() {
-  last_round_time_ = term_.GetTime();
+  backlog_start_time_ = term_.GetTime();
+  const pb::SnapshotRecord old_totals = state_.head.totals();
+  const std::map<Phase, Duration> old_durations = phases_.GetPhaseDurations();
+  const uint64_t old_item_count = sequencer_.GetProcessedItemCount();
   const uint64_t previous_snapshot = state_.head.published_snapshot();
   const double previous_bytes = engine::EstimateCheckpointBytes(term_.GetConfig(), state_.head);
-  const WritePacer::RoundSample before = GetWorkTotals(previous_snapshot);
   sequencer_.GetPacer().BeginRound();
   const uint64_t delta_bytes = co_await rounds_.RunRound();
   recovery_.RecordSuccessfulRound();
@@ -114,11 +90,28 @@ Task<> RoundDriver::RunRound() {
       (state_.head.published_snapshot() > previous_snapshot || schedule_.GetNextDueTime() == Duration::max());
   co_await ApplyCommit(is_gap_ahead || retention_.AreCheckpointsOverdue() ? retention_.ChooseCheckpoints()
                                                                           : std::vector<uint32_t>());
-  const WritePacer::RoundSample after = GetWorkTotals(previous_snapshot);
-  round_sample_ = {after.item_count - before.item_count, after.search_count - before.search_count,
-                   after.match_time - before.match_time, after.search_time - before.search_time,
-                   after.total_time - before.total_time};
-  did_last_round_search_ = round_sample_->search_count > 0;
+
+  // A publication moves the counts from the head into the snapshot's record.
+  const pb::SnapshotRecord& totals = state_.head.published_snapshot() > previous_snapshot
+                                         ? state_.GetPublishedSnapshot().record()
+                                         : state_.head.totals();
+  const auto create_step = [&](uint64_t row_count, uint64_t joined_row_count, std::vector<Phase> phases) {
+    RoundSample::Step step{row_count, row_count, joined_row_count};
+    for (const auto& [phase, duration] : phases_.GetPhaseDurations()) {
+      if (std::ranges::count(phases, phase) == 0) continue;
+      step.duration += duration - (old_durations.contains(phase) ? old_durations.at(phase) : 0s);
+    }
+    return step;
+  };
+  const uint64_t item_count = sequencer_.GetProcessedItemCount() - old_item_count;
+  round_sample_ = {
+      .match = create_step(item_count, old_totals.user_count(), {Phase::kRoute, Phase::kMatch}),
+      .merge = create_step(item_count + totals.removed_item_count() - old_totals.removed_item_count(),
+                           old_totals.user_count(), {Phase::kMerge}),
+      .search = create_step(totals.search_count() - old_totals.search_count(), totals.item_count(),
+                            {Phase::kSearch, Phase::kSearchRemoteRegions}),
+      .refill_count = totals.refill_count() - old_totals.refill_count(),
+      .duration = term_.GetTime() - backlog_start_time_};
 }
 
 Task<> RoundDriver::ApplyCommit(std::vector<uint32_t> checkpoint_shards) {
@@ -146,7 +139,7 @@ Task<> RoundDriver::TrimMetadata() {
   for (bool is_complete = false; !is_complete;) {
     co_await term_.CommitTransaction([&](Transaction& transaction) {
       if (round_sample_)
-        WritePacer::RecordRound(*std::exchange(round_sample_, std::nullopt), transaction.head);
+        cost_estimator_.RecordRound(*std::exchange(round_sample_, std::nullopt), transaction.head);
       is_complete = retention_.TrimDeltas(transaction);
       ChangeLog(state_).TrimChanges(transaction);
       if (!IsCollectionDue()) return;

@@ -39,8 +39,6 @@ class RoundDriver {
   // Returns when the next round should start, or Duration::max() if there is nothing to do.
   Duration GetNextRoundTime() const;
   Task<> RunRound();
-  // Returns running totals, whose difference over one round describes that round.
-  WritePacer::RoundSample GetWorkTotals(uint64_t published_snapshot) const;
   // Tells the nodes of the commit, and has the primaries of `checkpoint_shards` take checkpoints.
   Task<> ApplyCommit(std::vector<uint32_t> checkpoint_shards);
   bool IsCollectionDue() const;
@@ -58,10 +56,10 @@ class RoundDriver {
   Recovery& recovery_;
   RoundRunner& rounds_;
   const WorkSpawner spawn_work_;
-  Duration last_round_time_{};
-  bool did_last_round_search_ = true;
+  Duration backlog_start_time_{};  // When the last round started, or the backlog was last seen empty.
   Duration last_collection_time_ = term_.GetTime();
-  std::optional<WritePacer::RoundSample> round_sample_;  // Of the last round, until TrimMetadata stores it.
+  CostEstimator cost_estimator_;
+  std::optional<RoundSample> round_sample_;  // Of the last round, until TrimMetadata stores it.
 };
 
 }  // namespace snapknn::coordinator

@@ -6,14 +6,20 @@
 
 #include "coordinator/capacity.h"
 #include "coordinator/log_trimmer.h"
+#include "coordinator/snapshot_schedule.h"
 #include "coordinator/write_pacer.h"
 
 namespace snapknn::coordinator {
 
 class Sequencer {
  public:
-  Sequencer(Term& term, ClusterState& state, Capacity& capacity, storage::SegmentClient& segments)
-      : term_(term), state_(state), capacity_(capacity), tokens_(term, state, segments) {}
+  Sequencer(Term& term, ClusterState& state, Capacity& capacity, SnapshotSchedule& schedule,
+            storage::SegmentClient& segments)
+      : term_(term),
+        state_(state),
+        capacity_(capacity),
+        schedule_(schedule),
+        tokens_(term, state, segments) {}
 
   // Derives the tokens, the offsets and the backlog from the loaded metadata.
   Task<> LoadLog();
@@ -69,12 +75,18 @@ class Sequencer {
   Term& term_;
   ClusterState& state_;
   Capacity& capacity_;
+  SnapshotSchedule& schedule_;
   Backlog backlog_;
   TokenStore tokens_;
   SourceOffsets offsets_{state_};
   LogTrimmer trimmer_{term_, state_, tokens_, offsets_};
-  WritePacer pacer_{term_.GetRuntime(), term_.GetConfig(),       state_,
-                    backlog_,           term_.GetChangeSignal(), term_.GetStopToken()};
+  WritePacer pacer_{term_.GetRuntime(),
+                    term_.GetConfig(),
+                    state_,
+                    backlog_,
+                    [this] { return state_.ServesLists() ? schedule_.GetNextDueTime() : Duration::max(); },
+                    term_.GetChangeSignal(),
+                    term_.GetStopToken()};
   std::deque<std::shared_ptr<PendingBatch>> queue_;
   std::map<uint64_t, uint64_t> last_batch_numbers_;  // By writer.
   Duration last_write_time_{};

@@ -9,55 +9,48 @@
 namespace snapknn::coordinator {
 namespace {
 
-// A write is admitted if all unfinished work then stays within the budget, or that of its own kind stays
-// within the reserved share.
-constexpr double kBudgetSeconds = 1.6;
-constexpr double kReservedSeconds = 0.6;
-// A round starts at this much work, so that a load that the cluster sustains never reaches the budget.
-constexpr double kRoundSeconds = 1;
-constexpr double kRequestSeconds = 0.5;
-
-double ConvertToSeconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
-
-// A row costs at most proportionally more if the other side of the join has grown since the measurement.
-double EstimateRowSeconds(const pb::RowCost& cost, uint64_t joined_row_count) {
-  constexpr double kUnmeasuredSeconds = 1e-3;
-  if (cost.seconds() == 0) return kUnmeasuredSeconds;
-  return cost.seconds() * std::max(1.0, (joined_row_count + 1.0) / (cost.joined_row_count() + 1.0));
-}
-
-void UpdateCost(pb::RowCost& cost, uint64_t row_count, double seconds, uint64_t joined_row_count) {
-  constexpr double kMinRowSeconds = 1e-9;
-  if (row_count == 0) return;
-  const double estimate = EstimateRowSeconds(cost, joined_row_count);
-  const double sample = std::max(kMinRowSeconds, seconds / row_count);
-  // A sample includes the fixed cost of its round, so it is an upper bound. It can always lower the estimate,
-  // but a small round hardly raises it.
-  const double round_share = std::min(1.0, row_count * estimate / kRoundSeconds);
-  const double weight = sample < estimate ? 1 : round_share * round_share;
-  cost.set_seconds(std::lerp(estimate, sample, weight));
-  cost.set_joined_row_count(joined_row_count);
-}
+// Work that is due at the cutoff must fit into the time until then, even if it takes this many times as long
+// as predicted.
+constexpr double kSafetyFactor = 2;
+// The work that may accumulate without a round. It bounds the effect of a wrong estimate, and the lag of a
+// requested snapshot.
+constexpr double kMaxDeferredSeconds = 5;
+// The work that may be unfinished at a cutoff, unless the fixed cost of a round calls for more.
+constexpr double kMinBudgetSeconds = 1.6;
+// The share of the budget that is reserved for each kind of write.
+constexpr double kReservedShare = 1.0 / 3;
+constexpr double kRequestSeconds = kReservedShare * kMinBudgetSeconds;
+// A round runs ahead of the cutoff only if it shortens the lag by this much.
+constexpr double kMinSavedSeconds = 0.4;
 
 }  // namespace
 
-// Without a schedule no snapshot can be late, and before the first list is served only throughput matters.
-bool WritePacer::IsActive() const { return state_.GetSnapshotInterval(config_) > 0s && state_.ServesLists(); }
+double WritePacer::GetSecondsToCutoff() const {
+  return ConvertToSeconds(get_cutoff_time_() - runtime_.GetMonotonicTime());
+}
 
-WritePacer::Work WritePacer::GetSecondsPerRow() const {
-  const pb::Head& head = state_.head;
-  return {EstimateRowSeconds(head.item_cost(), head.totals().user_count()),
-          EstimateRowSeconds(head.search_cost(), head.totals().item_count())};
+double WritePacer::GetDeferrableSeconds() const {
+  return std::min(GetSecondsToCutoff() / kSafetyFactor - GetCosts().per_round, kMaxDeferredSeconds);
+}
+
+// With a large fixed cost, rounds must be large too. One interval's work suffices for every load that the
+// cluster can carry.
+double WritePacer::GetBudgetSeconds() const {
+  constexpr double kMinRowTimeRatio = 4;
+  const double fixed_seconds = GetCosts().per_round;
+  const double interval_seconds = ConvertToSeconds(state_.GetSnapshotInterval(config_));
+  return std::max({kMinBudgetSeconds, GetDeferrableSeconds(),
+                   std::min(kMinRowTimeRatio * fixed_seconds, interval_seconds)});
 }
 
 WritePacer::Work WritePacer::EstimateWork(const pb::RowCounts& rows) const {
-  const Work row_seconds = GetSecondsPerRow();
-  return {rows.item_count() * row_seconds[kItems], rows.user_count() * row_seconds[kUsers]};
+  const RoundCosts costs = GetCosts();
+  return {rows.item_count() * costs.per_item, rows.user_count() * costs.per_search};
 }
 
 pb::RowCounts WritePacer::CountRows(double seconds) const {
-  const Work row_seconds = GetSecondsPerRow();
-  return CreateRowCounts(std::ceil(seconds / row_seconds[kItems]), std::ceil(seconds / row_seconds[kUsers]));
+  const RoundCosts costs = GetCosts();
+  return CreateRowCounts(std::ceil(seconds / costs.per_item), std::ceil(seconds / costs.per_search));
 }
 
 pb::RowCounts WritePacer::GetCommittedRows() const {
@@ -75,6 +68,7 @@ void WritePacer::BeginRound() {
   round_number_ = state_.head.round().number() + 1;
   round_start_time_ = runtime_.GetMonotonicTime();
   round_work_ = EstimateWork(GetCommittedRows());
+  round_budget_seconds_ = GetBudgetSeconds();
 }
 
 // The next round fills while this one runs, so each round gets the whole budget instead of half of it.
@@ -82,9 +76,11 @@ WritePacer::Work WritePacer::GetRemainingWork() const {
   Work work = GetAdmittedWork();
   const double round_seconds = round_work_[kItems] + round_work_[kUsers];
   if (round_number_ <= state_.head.round().number() || round_seconds == 0) return work;
-  // The round may have failed. The last bound keeps repeated failures from admitting ever more work.
-  const double finished_seconds = std::min(
-      {ConvertToSeconds(runtime_.GetMonotonicTime() - round_start_time_), round_seconds, kBudgetSeconds});
+  const double finished_share = ConvertToSeconds(runtime_.GetMonotonicTime() - round_start_time_) /
+                                (GetCosts().per_round + round_seconds);
+  // The round may be slower than predicted, or have failed. The last bound limits what that admits.
+  const double finished_seconds =
+      std::min({finished_share * round_seconds, round_seconds, round_budget_seconds_});
   for (const Kind kind : {kItems, kUsers}) work[kind] -= round_work_[kind] * finished_seconds / round_seconds;
   return work;
 }
@@ -95,8 +91,8 @@ bool WritePacer::CanAdmit(Kind kind, const pb::RowCounts& rows) const {
   const Work remaining = GetRemainingWork();
   const Work added = EstimateWork(rows);
   const double seconds = added[kItems] + added[kUsers];
-  return remaining[kind] + seconds <= kReservedSeconds ||
-         remaining[kItems] + remaining[kUsers] + seconds <= kBudgetSeconds;
+  return remaining[kind] + seconds <= kReservedShare * GetBudgetSeconds() ||
+         remaining[kItems] + remaining[kUsers] + seconds <= GetBudgetSeconds();
 }
 
 Task<> WritePacer::AdmitWrites(pb::RowCounts rows) {
@@ -137,28 +133,26 @@ pb::RowCounts WritePacer::GetAllowance() const {
   if (!IsActive()) return CreateRowCounts(kInactiveRowCount, kInactiveRowCount);
   if (HasWaiters()) return {};
   const Work remaining = GetRemainingWork();
-  const double free_seconds = kBudgetSeconds - remaining[kItems] - remaining[kUsers];
+  const double free_seconds = GetBudgetSeconds() - remaining[kItems] - remaining[kUsers];
   return CountRows(std::clamp(free_seconds, 0.0, kRequestSeconds) / state_.topology->GetLiveNodes().size());
 }
 
 pb::RowCounts WritePacer::GetRequestLimit() const { return CountRows(IsActive() ? kRequestSeconds : 0); }
 
-bool WritePacer::IsRoundDue() const {
-  if (!IsActive()) return false;
-  const Work committed = EstimateWork(GetCommittedRows());
-  const double seconds = committed[kItems] + committed[kUsers];
-  return seconds >= kRoundSeconds || (seconds > 0 && HasWaiters());
-}
-
-void WritePacer::RecordRound(const RoundSample& sample, pb::Head& head) {
-  // The other steps are attributed in proportion to the two joins.
-  const double match_weight = sample.item_count == 0 ? 0 : ConvertToSeconds(sample.match_time + 1ns);
-  const double search_weight = sample.search_count == 0 ? 0 : ConvertToSeconds(sample.search_time + 1ns);
-  if (match_weight + search_weight == 0) return;
-  const double scale = ConvertToSeconds(sample.total_time) / (match_weight + search_weight);
-  UpdateCost(*head.mutable_item_cost(), sample.item_count, scale * match_weight, head.totals().user_count());
-  UpdateCost(*head.mutable_search_cost(), sample.search_count, scale * search_weight,
-             head.totals().item_count());
+Duration WritePacer::GetRoundTime() const {
+  const RoundCosts costs = GetCosts();
+  const Work work = EstimateWork(GetCommittedRows());
+  const uint64_t removal_count =
+      backlog_.removal_count - std::min(backlog_.removal_count, backlog_.item_count);
+  const double seconds = work[kItems] + work[kUsers] + removal_count * costs.per_removal;
+  if (!IsActive() || seconds == 0) return Duration::max();
+  const Duration now = runtime_.GetMonotonicTime();
+  if (HasWaiters()) return now;
+  if (std::min(seconds, GetSecondsToCutoff() - costs.per_round) < kMinSavedSeconds) return Duration::max();
+  // Writes keep arriving, so only the share of the time that they leave idle reduces the backlog.
+  const double idle_share = 1 - seconds / ConvertToSeconds(now - round_start_time_ + 1ns);
+  if (idle_share <= 0 || seconds >= idle_share * GetDeferrableSeconds()) return now;
+  return get_cutoff_time_() - ConvertToDuration(kSafetyFactor * (costs.per_round + seconds / idle_share));
 }
 
 }  // namespace snapknn::coordinator

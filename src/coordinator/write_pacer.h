@@ -1,38 +1,34 @@
-// Admits writes no faster than rounds finish them, so that a bulk write cannot delay the snapshots.
+// Decides when writes are admitted and when rounds start, so that every snapshot is on time in few rounds.
 //
-// The pacer converts rows to seconds of round time at measured rates, and keeps the unfinished work to a few
-// seconds. Item writes and user writes wait in separate queues, and each kind has a reserved share. Removals
-// never wait (journal/pacing.md).
+// The pacer converts rows to seconds of round time with the cost model. Work may accumulate as long as it can
+// safely finish before the next cutoff, and then a round starts. Writes are admitted up to the same limit,
+// which is never below a few seconds. Item writes and user writes wait in separate queues, and each kind has
+// a reserved share. Removals never wait (journal/pacing.md).
 #pragma once
 
 #include <array>
+#include <functional>
 #include <list>
 
 #include "coordinator/backlog.h"
 #include "coordinator/cluster_state.h"
+#include "coordinator/cost_model.h"
 #include "protocol/write.pb.h"
 
 namespace snapknn::coordinator {
 
 class WritePacer {
  public:
-  // The rows that one round processed, and the time that each kind took.
-  struct RoundSample {
-    uint64_t item_count = 0;
-    uint64_t search_count = 0;
-    Duration match_time{};
-    Duration search_time{};
-    Duration total_time{};
-  };
-
-  // `changed` must be notified when `state` or `backlog` changes, when `stop` is requested, and several times
-  // per second.
+  // `get_cutoff_time` returns when the next scheduled cutoff is due. While it returns Duration::max(),
+  // nothing is paced. `changed` must be notified when `state` or `backlog` changes, when `stop` is requested,
+  // and several times per second.
   WritePacer(Runtime& runtime, const ClusterConfig& config, const ClusterState& state, const Backlog& backlog,
-             Signal& changed, std::stop_token stop)
+             std::function<Duration()> get_cutoff_time, Signal& changed, std::stop_token stop)
       : runtime_(runtime),
         config_(config),
         state_(state),
         backlog_(backlog),
+        get_cutoff_time_(std::move(get_cutoff_time)),
         changed_(changed),
         stop_(std::move(stop)) {}
 
@@ -47,20 +43,23 @@ class WritePacer {
   // Returns the rows that one request should hold at most, or zeros if writes are not paced.
   pb::RowCounts GetRequestLimit() const;
 
-  // Returns whether a round should start now, to make room for further writes.
-  bool IsRoundDue() const;
+  // Returns when a round should start ahead of the cutoff, or Duration::max() if none is useful.
+  Duration GetRoundTime() const;
   // Starts to count the time that passes as finished work, until the next round is committed.
   void BeginRound();
-  // Updates the costs in `head`, where the next coordinator finds them too.
-  static void RecordRound(const RoundSample& sample, pb::Head& head);
 
  private:
   enum Kind : uint8_t { kItems, kUsers };
   using Work = std::array<double, 2>;  // Seconds, by Kind.
 
-  bool IsActive() const;
+  bool IsActive() const { return get_cutoff_time_() != Duration::max(); }
   bool HasWaiters() const { return !queues_[kItems].empty() || !queues_[kUsers].empty(); }
-  Work GetSecondsPerRow() const;
+  RoundCosts GetCosts() const { return EstimateRoundCosts(state_.head); }
+  double GetSecondsToCutoff() const;
+  // Returns the seconds of work that a round which starts now would safely finish before the cutoff.
+  double GetDeferrableSeconds() const;
+  // Returns the seconds of work that may be unfinished now.
+  double GetBudgetSeconds() const;
   Work EstimateWork(const pb::RowCounts& rows) const;
   pb::RowCounts CountRows(double seconds) const;
   pb::RowCounts GetCommittedRows() const;
@@ -73,6 +72,7 @@ class WritePacer {
   const ClusterConfig& config_;
   const ClusterState& state_;
   const Backlog& backlog_;
+  const std::function<Duration()> get_cutoff_time_;
   Signal& changed_;
   const std::stop_token stop_;
   std::array<std::list<Signal>, 2> queues_;  // By Kind. A signal is notified when it becomes the first.
@@ -83,6 +83,7 @@ class WritePacer {
   uint64_t round_number_ = 0;
   Duration round_start_time_{};
   Work round_work_{};
+  double round_budget_seconds_ = 0;
 };
 
 }  // namespace snapknn::coordinator

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "base/system_runtime.h"
+#include "coordinator/manual_clock_runtime.h"
 #include "protocol/row_counts.h"
 
 namespace snapknn::coordinator {
@@ -10,21 +10,13 @@ namespace {
 
 using ::testing::ElementsAre;
 
-struct ManualClockRuntime : SystemRuntime {
-  using SystemRuntime::SystemRuntime;
-  Duration GetMonotonicTime() override { return time; }
-
-  Duration time{};
-};
-
-// The cluster has a schedule and serves lists. Every item and every user costs 1 ms.
+// A cutoff is due now. Every item and every user costs 1 ms.
 class WritePacerTest : public ::testing::Test {
  protected:
   WritePacerTest() {
-    pb::SnapshotRecord& record = *state_.snapshots.rows[0].mutable_record();
-    record.set_user_count(1);
-    record.set_item_count(1);
-    WritePacer::RecordRound({1000, 1000, 1s, 1s, 2s}, state_.head);
+    state_.head.mutable_item_cost()->set_seconds(0.5e-3);
+    state_.head.mutable_merge_cost()->set_seconds(0.25e-3);
+    state_.head.mutable_search_cost()->set_seconds(1e-3);
   }
 
   // Once the write is admitted, it is committed and `name` is appended to admitted_names_.
@@ -51,7 +43,8 @@ class WritePacerTest : public ::testing::Test {
   ClusterState state_;
   Backlog backlog_;
   Signal changed_{runtime_};
-  WritePacer pacer_{runtime_, config_, state_, backlog_, changed_, {}};
+  Duration cutoff_time_{};
+  WritePacer pacer_{runtime_, config_, state_, backlog_, [this] { return cutoff_time_; }, changed_, {}};
   std::vector<std::string> admitted_names_;
 };
 
@@ -68,7 +61,7 @@ TEST_F(WritePacerTest, ItemsKeepTheirShareWhileUsersWait) {
   state_.head.set_pending_search_count(200);
   RunReadyTasks();
   EXPECT_EQ(admitted_names_.size(), 3);
-  EXPECT_TRUE(pacer_.IsRoundDue());
+  EXPECT_EQ(pacer_.GetRoundTime(), runtime_.time);
   state_.head.clear_pending_search_count();
   RunReadyTasks();
   EXPECT_EQ(admitted_names_.back(), "second users");
@@ -98,28 +91,24 @@ TEST_F(WritePacerTest, SmallerWritesDoNotStarveAnOversizedOne) {
   }
 }
 
-TEST_F(WritePacerTest, PacesNothingWithoutAScheduleOrBeforeListsAreServed) {
-  state_.head.set_snapshot_interval_ms(0);
+TEST_F(WritePacerTest, PacesNothingWithoutAScheduledCutoff) {
+  cutoff_time_ = Duration::max();
   StartWrite("first", 0, 100'000);
   StartWrite("second", 0, 100'000);
-  state_.head.clear_snapshot_interval_ms();
-  state_.snapshots.rows[0].mutable_record()->clear_user_count();
-  StartWrite("third", 0, 100'000);
-  EXPECT_EQ(admitted_names_.size(), 3);
+  EXPECT_EQ(admitted_names_.size(), 2);
   EXPECT_EQ(pacer_.GetRequestLimit().user_count(), 0);
+  EXPECT_EQ(pacer_.GetRoundTime(), Duration::max());
 }
 
-TEST_F(WritePacerTest, CostsFollowLargeRoundsAndTheGrowthOfTheJoin) {
-  const auto record_searches = [&](uint64_t search_count, Duration time) {
-    WritePacer::RecordRound({.search_count = search_count, .search_time = time, .total_time = time},
-                            state_.head);
-    return pacer_.GetRequestLimit().user_count();
-  };
-  EXPECT_NEAR(record_searches(1, 500ms), 500, 1);
-  EXPECT_NEAR(record_searches(1000, 5s), 100, 1);
-  EXPECT_NEAR(record_searches(100, 10ms), 5000, 1);
-  state_.head.mutable_totals()->set_item_count(9);
-  EXPECT_NEAR(pacer_.GetRequestLimit().user_count(), 500, 1);
+TEST_F(WritePacerTest, RemovalsBeyondTheWrittenItemsStartARoundBeforeTheCutoff) {
+  runtime_.time = 10s;
+  cutoff_time_ = 30s;
+  backlog_.item_count = backlog_.removal_count = 300;
+  EXPECT_EQ(pacer_.GetRoundTime(), Duration::max());
+  backlog_.removal_count += 2800;
+  EXPECT_NEAR(ConvertToSeconds(pacer_.GetRoundTime()), 30 - 2 * 1 / 0.9, 1e-3);
+  backlog_.removal_count = 100'000;
+  EXPECT_EQ(pacer_.GetRoundTime(), runtime_.time);
 }
 
 }  // namespace

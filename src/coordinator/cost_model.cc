@@ -1,0 +1,104 @@
+#include "coordinator/cost_model.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace snapknn::coordinator {
+namespace {
+
+constexpr double kUnmeasuredRowSeconds = 1e-3;
+constexpr double kMinRowSeconds = 1e-9;
+// Rows that take less than this beyond the fixed cost are measured mostly as noise.
+constexpr double kNoiseSeconds = 0.3;
+
+// A row costs at most proportionally more if the other side of the join has grown since the measurement.
+// After a large growth, the cost counts as unmeasured.
+double EstimateRowSeconds(const pb::RowCost& cost, uint64_t joined_row_count) {
+  if (cost.seconds() == 0) return kUnmeasuredRowSeconds;
+  const double growth = (joined_row_count + 1.0) / (cost.joined_row_count() + 1.0);
+  return std::clamp(cost.seconds() * growth, cost.seconds(), std::max(cost.seconds(), kUnmeasuredRowSeconds));
+}
+
+double PredictSeconds(const pb::RowCost& cost, const RoundSample::Step& step) {
+  return step.computed_row_count * EstimateRowSeconds(cost, step.joined_row_count);
+}
+
+double PredictItemSeconds(const pb::Head& head, const RoundSample& sample) {
+  return PredictSeconds(head.item_cost(), sample.match) + PredictSeconds(head.merge_cost(), sample.merge);
+}
+
+double PredictRowSeconds(const pb::Head& head, const RoundSample& sample) {
+  return PredictItemSeconds(head, sample) + PredictSeconds(head.search_cost(), sample.search);
+}
+
+// The rows of `step` took `seconds`. `signal_ratio` is their predicted time divided by the round's noise.
+void UpdateRowCost(pb::RowCost& cost, const RoundSample::Step& step, double seconds, double signal_ratio) {
+  if (step.computed_row_count == 0) return;
+  const double estimate = EstimateRowSeconds(cost, step.joined_row_count);
+  // The rows that caused no work took an unknown part of the time, so the sample only bounds the cost.
+  const double sample = std::clamp(estimate, seconds / std::max(step.row_count, step.computed_row_count),
+                                   seconds / step.computed_row_count);
+  const double seconds_per_row = std::lerp(estimate, sample, std::min(1.0, signal_ratio * signal_ratio));
+  // An estimate that is too low delays a snapshot, so it falls only halfway to each sample.
+  cost.set_seconds(std::max({seconds_per_row, (cost.seconds() + seconds_per_row) / 2, kMinRowSeconds}));
+  cost.set_joined_row_count(step.joined_row_count);
+}
+
+}  // namespace
+
+RoundCosts EstimateRoundCosts(const pb::Head& head) {
+  const uint64_t user_count = head.totals().user_count();
+  const double merge_seconds = EstimateRowSeconds(head.merge_cost(), user_count);
+  const uint64_t item_count = head.totals().item_count();
+  const double search_seconds = EstimateRowSeconds(head.search_cost(), item_count);
+  // In a refresh of all items, most lists exhaust their reserves within the same tenth of the items. The
+  // further those refills would exceed a second, the smaller a round must be to measure their onset in time.
+  const double min_item_seconds =
+      10 * std::sqrt(std::max(0.0, search_seconds * user_count - 1)) / (item_count + 1);
+  return {.per_round = head.fixed_round_seconds(),
+          .per_item = std::max(EstimateRowSeconds(head.item_cost(), user_count) + 2 * merge_seconds,
+                               std::min(min_item_seconds, kUnmeasuredRowSeconds)),
+          .per_removal = merge_seconds,
+          .per_search = search_seconds};
+}
+
+// The fixed cost is the intercept of the line through two consecutive rounds. The more their sizes differ,
+// the less noise it has.
+void CostEstimator::UpdateFixedCost(const RoundSample& sample, pb::Head& head) {
+  const RoundSample previous = std::exchange(previous_sample_, sample).value_or(sample);
+  const auto get_point = [&](const RoundSample& round) {
+    return std::pair(PredictRowSeconds(head, round), ConvertToSeconds(round.duration));
+  };
+  const auto [small, large] = std::minmax({get_point(previous), get_point(sample)});
+  const double ratio = small.first / large.first;
+  double seconds = head.fixed_round_seconds();
+  if (ratio < 1) {
+    const double intercept = (small.second - ratio * large.second) / (1 - ratio);
+    seconds = std::lerp(seconds, intercept, (1 - ratio) * (1 - ratio) / 3);
+  }
+  head.set_fixed_round_seconds(std::clamp(seconds, 0.0, std::min(small.second, large.second)));
+}
+
+void CostEstimator::RecordRound(const RoundSample& sample, pb::Head& head) {
+  if (PredictRowSeconds(head, sample) == 0) return;
+  UpdateFixedCost(sample, head);
+
+  // The time of the other steps is attributed in proportion to these three.
+  const auto get_weight = [](const RoundSample::Step& step) {
+    return step.computed_row_count == 0 ? 0 : ConvertToSeconds(step.duration + 1ns);
+  };
+  const double scale = (ConvertToSeconds(sample.duration) - head.fixed_round_seconds()) /
+                       (get_weight(sample.match) + get_weight(sample.merge) + get_weight(sample.search));
+  const double noise_seconds = head.fixed_round_seconds() + kNoiseSeconds;
+  const double item_ratio = PredictItemSeconds(head, sample) / noise_seconds;
+  const double search_ratio = PredictSeconds(head.search_cost(), sample.search) / noise_seconds;
+  UpdateRowCost(*head.mutable_search_cost(), sample.search, scale * get_weight(sample.search), search_ratio);
+  UpdateRowCost(*head.mutable_item_cost(), sample.match, scale * get_weight(sample.match), item_ratio);
+  const double refill_seconds =
+      sample.refill_count * EstimateRowSeconds(head.search_cost(), sample.search.joined_row_count);
+  UpdateRowCost(*head.mutable_merge_cost(), sample.merge, scale * get_weight(sample.merge) + refill_seconds,
+                item_ratio);
+}
+
+}  // namespace snapknn::coordinator
