@@ -8,7 +8,7 @@ namespace {
 // Costs are in units of one pair of a query and a row, which takes about 0.05 ns on data that prunes.
 constexpr double kEncodingCost = 4000;  // A task pays this for each of its queries.
 constexpr double kRowReadCost = 64;     // A chunk of queries pays this for each row.
-constexpr double kMinWorkerCost = 4e6;  // Waking a thread costs a tenth of this.
+constexpr double kMinWorkerCost = 2e7;  // Starting a thread on a scan costs about a twentieth of this.
 // A task's encoding may be this share of its scan if threads would otherwise be idle, and the smaller share
 // if more tasks only improve the balance.
 constexpr double kMaxEncodingShare = 0.25;
