@@ -75,6 +75,7 @@ Task<> HealthMonitor::RunTests() {
   while (!term_.IsStopped()) {
     if (IsTestDue()) {
       last_test_time_ = term_.GetTime();
+      last_test_epoch_ = state_.topology->GetEpoch();
       if (!co_await TestNodes() && ListRunningNodes().size() > 1) co_await TestNodes();
     }
     co_await SleepFor(term_.GetRuntime(), failure_timeout_ / 30, term_.GetStopToken());
@@ -105,6 +106,7 @@ HealthMonitor::Records HealthMonitor::ListRunningNodes() const {
 }
 
 bool HealthMonitor::IsTestDue() const {
+  if (!state_.topology) return false;
   const Duration now = term_.GetTime();
   const Duration idle_duration = now - last_test_time_;
   const bool is_late = phases_.GetWorkDuration() > kMaxWorkDuration || !phases_.GetFailure().empty();
@@ -115,7 +117,10 @@ bool HealthMonitor::IsTestDue() const {
     return membership_.IsSendingHeartbeats(record) &&
            idle_duration >= std::min((now - record.quarantine->start_time) / 4, failure_timeout_);
   };
-  const bool is_due = (is_late && idle_duration >= failure_timeout_) ||
+  // The last test has not covered a restarted process that a newer placement has admitted.
+  const Duration test_interval =
+      state_.topology->GetEpoch() == last_test_epoch_ ? failure_timeout_ : failure_timeout_ / 6;
+  const bool is_due = (is_late && idle_duration >= test_interval) ||
                       std::ranges::any_of(membership_.GetRecords(), needs_test);
   return is_due && ListRunningNodes().size() > 1;
 }

@@ -76,6 +76,7 @@ class HealthMonitor {
   FailureScores failure_scores_;
 
   Duration last_test_time_ = term_.GetTime() - failure_timeout_;
+  uint64_t last_test_epoch_ = 0;
   std::string last_timing_node_name_;
   double median_disk_seconds_ = 0;
   // Both maps are indexed by node name. The second has the start of each current disk fault.
