@@ -140,6 +140,7 @@ Task<> Coordinator::RunEpochs() {
 void Coordinator::StartBackgroundWork() {
   SpawnWork([this] { return schedule_.RunSchedule(); });
   SpawnWork([this] { return repair_.RunRepairs(); });
+  SpawnWork([this] { return down_nodes_.RunProbes(); });
   SpawnWork([this] { return sequencer_.RunTrimming(); });
 }
 
@@ -307,6 +308,7 @@ Task<pb::ClusterStatus> Coordinator::GetStatus(pb::Empty) {
   pb::ClusterStatus status = status_.DescribeCluster();
   const auto& backlog = sequencer_.GetBacklog();
   sequencer_.DescribeWrites(status);
+  down_nodes_.DescribeDownNodes(status);
   if (state_.topology)
     capacity_.DescribeHeadroom({backlog.byte_count, backlog.item_count, backlog.user_count}, status);
   co_return status;

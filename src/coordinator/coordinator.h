@@ -2,6 +2,7 @@
 #pragma once
 
 #include "coordinator/capacity.h"
+#include "coordinator/down_node_prober.h"
 #include "coordinator/erasure.h"
 #include "coordinator/recovery.h"
 #include "coordinator/retention.h"
@@ -89,6 +90,7 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
                       sequencer_, schedule_, retention_, erasure_,
                       replanner_, recovery_, rounds_,    std::bind_front(&Coordinator::SpawnWork, this)};
   StatusReporter status_{term_, state_, phases_, membership_, steps_, repair_, recovery_};
+  DownNodeProber down_nodes_{term_, state_, membership_, rpc_};
   TermAnnouncer announcer_{term_.GetRuntime(), state_, membership_, rpc_};
 
   bool is_loaded_ = false;

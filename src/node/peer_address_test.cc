@@ -75,6 +75,32 @@ TEST_P(PeerAddressTest, AdmitsANodeAtTheAddressOfADeadMember) {
   EXPECT_EQ(GetNodeState(coordinator_, GetPeer(1)), "down");
 }
 
+TEST_P(PeerAddressTest, ReturnsAnAddressToTheMemberThatListensThere) {
+  cluster_->KillProcess(GetPeer(1));
+  RestartWithAddressOf(GetPeer(0), GetPeer(1));
+  AdvanceTime(scheduler_.GetRandom().DrawDuration(5s, 40s));
+  cluster_->StartProcess(GetPeer(1));
+  EXPECT_LT(MeasureTimeUntilLive(GetPeer(1)), 10s);
+  AdvanceTime(1min);
+  EXPECT_EQ(GetNodeState(coordinator_, GetPeer(1)), "live");
+  EXPECT_EQ(GetNodeState(coordinator_, GetPeer(0)), "down");
+}
+
+TEST_P(PeerAddressTest, StatusNamesTheNodeThatAnswersForAMemberThatIsDown) {
+  cluster_->KillProcess(GetPeer(0));
+  cluster_->GetNetwork().RedirectAddress(coordinator_, GetPeer(0), GetPeer(1));
+  AdvanceTime(4 * scenario_.config.failure_timeout);
+  const auto has_cause =
+      testing::Contains(testing::AllOf(HasSubstr(GetNodeName(GetPeer(0)) + " is down"),
+                                       HasSubstr(GetNodeName(GetPeer(1)) + "' answers there")));
+  EXPECT_THAT(GetStatus(coordinator_).GetValue().problems(), has_cause);
+
+  cluster_->GetNetwork().RestoreAddress(coordinator_, GetPeer(0));
+  cluster_->StartProcess(GetPeer(0));
+  EXPECT_LT(MeasureTimeUntilLive(GetPeer(0)), 5s);
+  EXPECT_THAT(GetStatus(coordinator_).GetValue().problems(), testing::Not(has_cause));
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, PeerAddressTest, testing::Range(0, 3));
 
 }  // namespace

@@ -112,5 +112,13 @@ int clock_gettime(clockid_t clock, timespec* time) noexcept {
   return 0;
 }
 
+// OpenSSL checks certificates against this clock, which the C library does not derive from clock_gettime.
+time_t time(time_t* result) noexcept {
+  timespec now{};
+  clock_gettime(CLOCK_REALTIME_COARSE, &now);
+  if (result != nullptr) *result = now.tv_sec;
+  return now.tv_sec;
+}
+
 }  // extern "C"
 // NOLINTEND(readability-identifier-naming,readability-inconsistent-declaration-parameter-name)

@@ -1,0 +1,30 @@
+// Finds out why a member is down. A node that cannot open connections, for example because its wrong clock
+// fails every certificate, cannot report that itself, so the coordinator calls it.
+#pragma once
+
+#include "coordinator/membership.h"
+#include "rpc/rpc.h"
+
+namespace snapknn::coordinator {
+
+class DownNodeProber {
+ public:
+  DownNodeProber(const Term& term, const ClusterState& state, const Membership& membership, rpc::Rpc& rpc)
+      : term_(term), state_(state), membership_(membership), rpc_(rpc) {}
+
+  // Calls each member that is down about once per failure timeout, until the term ends.
+  Task<> RunProbes();
+  // Adds a problem with the outcome of the last call for each member that is still down.
+  void DescribeDownNodes(pb::ClusterStatus& status) const;
+
+ private:
+  bool IsDown(const pb::Member& member) const;
+
+  const Term& term_;
+  const ClusterState& state_;
+  const Membership& membership_;
+  rpc::Rpc& rpc_;
+  std::map<std::string, std::string> causes_;  // By node name.
+};
+
+}  // namespace snapknn::coordinator
