@@ -120,12 +120,15 @@ void CodeGeneration::RefreshTrees(size_t sorted_row_budget, ParallelRunner& runn
   dense_samples_.clear();
 }
 
-void CodeGeneration::ImproveLayout(const RowTable& table, size_t sorted_row_budget, ParallelRunner& runner) {
+void CodeGeneration::ImproveLayout(const RowTable& table, size_t sorted_row_budget, size_t inserted_row_count,
+                                   ParallelRunner& runner) {
   constexpr size_t kMaxDenseNestingDepth = 4;
+  // A dense group is noticed once it fills a leaf. A sphere with more old rows covers ordinary ones.
+  constexpr size_t kMaxOldDenseRowCount = 32768;
   for (size_t depth = 0; depth <= kMaxDenseNestingDepth; ++depth) {
     SortLeaves(sorted_row_budget, runner);
     if (depth == kMaxDenseNestingDepth) break;
-    const std::vector<RowId> rows = CreateDenseClusters(table);
+    const std::vector<RowId> rows = CreateDenseClusters(table, inserted_row_count + kMaxOldDenseRowCount);
     if (rows.empty()) break;
     InsertRows(table, rows, runner);
   }
@@ -185,7 +188,7 @@ void CodeGeneration::RebuildNodes(std::span<const TreeNodes> trees, ParallelRunn
   }
 }
 
-std::vector<RowId> CodeGeneration::CreateDenseClusters(const RowTable& table) {
+std::vector<RowId> CodeGeneration::CreateDenseClusters(const RowTable& table, size_t max_row_count) {
   // Every query is compared with every center, so their number is limited.
   constexpr size_t kMaxClusterCount = 4096;
   constexpr float kMinScaleRatio = 4;
@@ -210,7 +213,12 @@ std::vector<RowId> CodeGeneration::CreateDenseClusters(const RowTable& table) {
     ResidualBuffer buffer;
     const kernel::Residual residual = source.ComputeResidual(options.shape, cluster.center.data(), buffer);
     const size_t first = rows.size();
-    for (const auto& [key, tree] : source.trees) tree.ListRowsNear(residual, cluster.max_distance, rows);
+    for (const auto& [key, tree] : source.trees)
+      tree.ListRowsNear(residual, cluster.max_distance, max_row_count, rows);
+    if (rows.size() > max_row_count) {
+      rows.resize(first);
+      continue;
+    }
     for (const RowId row : std::span(rows).subspan(first)) locator_->RemoveRow(row);
     new_clusters.push_back(std::move(cluster));
   }

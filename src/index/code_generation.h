@@ -45,7 +45,9 @@ class CodeGeneration {
   // `sorted_row_budget` rows.
   void RefreshTrees(size_t sorted_row_budget, ParallelRunner& runner);
   // Sorts leaves as RefreshTrees does, and gives the dense groups among the rows clusters of their own.
-  void ImproveLayout(const RowTable& table, size_t sorted_row_budget, ParallelRunner& runner);
+  // `inserted_row_count` is the number of insertions since the last call.
+  void ImproveLayout(const RowTable& table, size_t sorted_row_budget, size_t inserted_row_count,
+                     ParallelRunner& runner);
   // This method visits every leaf.
   void MarkChangedLeavesUnsorted();
 
@@ -72,8 +74,8 @@ class CodeGeneration {
   void SortLeaves(size_t row_budget, ParallelRunner& runner);
   void RebuildNodes(std::span<const TreeNodes> trees, ParallelRunner& runner);
   // Creates clusters for the dense samples, removes the rows near them from their trees, and returns these
-  // rows.
-  std::vector<RowId> CreateDenseClusters(const RowTable& table);
+  // rows. Omits any cluster with which they would exceed `max_row_count`.
+  std::vector<RowId> CreateDenseClusters(const RowTable& table, size_t max_row_count);
 
   const GenerationOptions options_;
   const CoordinateTransform transform_;

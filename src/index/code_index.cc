@@ -80,7 +80,7 @@ void CodeIndex::IndexNewRows(const RowTable& table, ParallelRunner& runner) {
         static_cast<double>(CountBackgroundRows(*generation_)) / table.GetStore().GetRowCount();
   }
   if (needs_fit) generation_->MarkChangedLeavesUnsorted();
-  generation_->ImproveLayout(table, kSortedRowsPerChangedRow * row_budget, runner);
+  generation_->ImproveLayout(table, kSortedRowsPerChangedRow * row_budget, rows.size(), runner);
 }
 
 bool CodeIndex::NeedsFit(size_t row_count) const {

@@ -50,18 +50,22 @@ class CodeIndexTest : public testing::Test {
     return row_count;
   }
 
-  // Returns the number of a subtree's rows that lie in their cluster's sphere and in all of their boxes, or 0 if
-  // a node's row_count differs from it.
-  size_t CountBoundedRows(const CodeGeneration& generation, const Cluster& cluster, const TreeNode& node) const {
+  // Returns the number of a subtree's rows that lie in their cluster's sphere and in all of their boxes, or 0
+  // if a node's row_count differs from it.
+  size_t CountBoundedRows(const CodeGeneration& generation, const Cluster& cluster,
+                          const TreeNode& node) const {
     size_t row_count = 0;
-    for (const auto& child : node.children) row_count += child ? CountBoundedRows(generation, cluster, *child) : 0;
+    for (const auto& child : node.children)
+      row_count += child ? CountBoundedRows(generation, cluster, *child) : 0;
     for (const CodeBlock& block : node.blocks) {
       for (size_t column = 0; column < kernel::kBlockRowCount; ++column) {
         if (block.rows[column] == kNoRow) continue;
         const CoordinateTransform& transform = generation.GetTransform();
-        const RowPoints point = StoredRows(table_, {&block.rows[column], 1}, kSpace, RowKind::kItem).MapRows(transform);
+        const RowPoints point =
+            StoredRows(table_, {&block.rows[column], 1}, kSpace, RowKind::kItem).MapRows(transform);
         ResidualBuffer buffer;
-        const kernel::Residual residual = cluster.ComputeResidual(transform.GetShape(), point.points.data(), buffer);
+        const kernel::Residual residual =
+            cluster.ComputeResidual(transform.GetShape(), point.points.data(), buffer);
         const auto contains_row = [&](const kernel::BoundingBox& box) {
           for (size_t axis = 0; axis < kernel::kBoxWidth; ++axis) {
             const float value = residual.point[axis] - residual.center[axis];
@@ -69,7 +73,9 @@ class CodeIndexTest : public testing::Test {
           }
           return true;
         };
-        bool is_bounded = contains_row(block.box) && kernel::MeasureResidual(residual, generation.GetKernel().row_limits).length <= cluster.radius;
+        bool is_bounded =
+            contains_row(block.box) &&
+            kernel::MeasureResidual(residual, generation.GetKernel().row_limits).length <= cluster.radius;
         for (const TreeNode* ancestor = &node; ancestor != nullptr; ancestor = ancestor->parent)
           is_bounded &= contains_row(ancestor->box);
         row_count += is_bounded ? 1 : 0;
@@ -115,9 +121,11 @@ TEST_F(CodeIndexTest, BoundsEveryRowOfRotatedClustersDuringARefit) {
   size_t row_count = 0;
   for (const CodeGeneration* generation : codes_->ListGenerations()) {
     const std::span<const Cluster> clusters = generation->GetClusterSet().GetClusters();
-    EXPECT_TRUE(std::ranges::any_of(clusters, [](const Cluster& cluster) { return cluster.rotation.has_value(); }));
+    EXPECT_TRUE(
+        std::ranges::any_of(clusters, [](const Cluster& cluster) { return cluster.rotation.has_value(); }));
     for (const Cluster& cluster : clusters) {
-      for (const auto& [key, tree] : cluster.trees) row_count += CountBoundedRows(*generation, cluster, tree.GetRoot());
+      for (const auto& [key, tree] : cluster.trees)
+        row_count += CountBoundedRows(*generation, cluster, tree.GetRoot());
     }
   }
   EXPECT_EQ(row_count, next_id_);

@@ -254,7 +254,8 @@ void CodeTree::ListRows(std::vector<RowId>& rows) const {
   });
 }
 
-void CodeTree::ListRowsNear(const kernel::Residual& residual, float radius, std::vector<RowId>& rows) const {
+void CodeTree::ListRowsNear(const kernel::Residual& residual, float radius, size_t max_row_count,
+                            std::vector<RowId>& rows) const {
   std::vector<float> offset(shape_.GetWidth());
   std::transform(residual.point, residual.point + offset.size(), residual.center, offset.begin(),
                  std::minus());
@@ -262,7 +263,7 @@ void CodeTree::ListRowsNear(const kernel::Residual& residual, float radius, std:
     for (size_t axis = 0; axis < kernel::kBoxWidth; ++axis) {
       if (offset[axis] + radius < box.lower[axis] || offset[axis] - radius > box.upper[axis]) return false;
     }
-    return true;
+    return rows.size() <= max_row_count;
   };
   std::vector<float> decoded(offset.size());
   VisitLeaves(root_, is_near, [&](const TreeNode& leaf) {

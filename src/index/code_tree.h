@@ -60,8 +60,10 @@ class CodeTree {
 
   // Appends all rows.
   void ListRows(std::vector<RowId>& rows) const;
-  // Appends the rows that may be within `radius` of the point whose residual is `residual`.
-  void ListRowsNear(const kernel::Residual& residual, float radius, std::vector<RowId>& rows) const;
+  // Appends the rows that may be within `radius` of the point whose residual is `residual`. Returns soon
+  // after `rows` has exceeded `max_row_count`.
+  void ListRowsNear(const kernel::Residual& residual, float radius, size_t max_row_count,
+                    std::vector<RowId>& rows) const;
 
  private:
   struct RebuildState;
