@@ -63,7 +63,7 @@ class NodeBenchmark {
         return;
       workload_.VisitItems([&](const RowSet& rows) {
         items_.InsertItems({rows.ids, rows.vectors}, runner);
-        PublishItems();
+        PublishItems(runner);
       });
     });
     fmt::print("{}, {:.1f} resident bytes per row outside the cache\n", times, MeasureBytesPerRow());
@@ -115,9 +115,9 @@ class NodeBenchmark {
     return (MeasureIndexBytes() - initial_bytes_) / (balls_.GetSize() + items_.GetSize());
   }
 
-  void PublishItems() {
+  void PublishItems(ParallelRunner& runner) {
     items_.CommitRound();
-    items_.PublishItems();
+    items_.PublishItems(runner);
   }
 
   // Replaces as many rows as one snapshot does. Each call takes the next IDs, and gives them the vectors of
@@ -138,7 +138,7 @@ class NodeBenchmark {
     const index::BallSpan items = take_share(new_items_, items_.GetSize(), ids);
     items_.RemoveItems(ids);
     items_.InsertItems({ids, items.vectors}, runner);
-    PublishItems();
+    PublishItems(runner);
     ++update_count_;
   }
 

@@ -3,6 +3,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <algorithm>
 #include <cstddef>
 
 namespace snapknn {
@@ -18,6 +19,12 @@ class ParallelRunner {
   // takes part, so calls may nest. If tasks throw, one of the exceptions is rethrown.
   virtual void RunTasks(size_t task_count, absl::FunctionRef<void(size_t)> task) {
     for (size_t index = 0; index < task_count; ++index) task(index);
+  }
+
+  // Runs visit(first, end) as one task for each consecutive range of at most `range_size` of `count` indices.
+  void VisitRanges(size_t count, size_t range_size, absl::FunctionRef<void(size_t first, size_t end)> visit) {
+    RunTasks((count + range_size - 1) / range_size,
+             [&](size_t task) { visit(task * range_size, std::min(count, (task + 1) * range_size)); });
   }
 };
 

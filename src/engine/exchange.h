@@ -100,19 +100,9 @@ class Inbox {
     return batches;
   }
 
-  // Concatenates the batches of each target.
   template <typename Type>
   std::map<BatchTarget, Rows<typename Type::Attribute>> TakeRowsByTarget() {
-    auto batches = TakeBatches<Type>();
-    std::map<BatchTarget, size_t> value_counts;
-    for (const auto& batch : batches) value_counts[batch.target] += batch.vectors.size();
-    std::map<BatchTarget, Rows<typename Type::Attribute>> rows;
-    for (const auto& [target, value_count] : value_counts) rows[target].vectors.reserve(value_count);
-    for (auto& batch : batches) {
-      rows[batch.target].CopyRows(batch);
-      batch.message.reset();
-    }
-    return rows;
+    return ConcatenateBatches(TakeBatches<Type>());
   }
   // Concatenates the batches of a kind that has no targets.
   template <typename Type>

@@ -37,15 +37,17 @@ void SendHits(StepContext& context, const index::JoinResult& result, uint32_t li
   });
 }
 
-// Appends each run of rows that have the same version.
-void AppendItems(index::VersionedItemIndex& items, RowSpan<index::ItemVersion> rows) {
-  const size_t dimension = rows.GetVector(0).size();
-  for (size_t first = 0, end = 0; first < rows.GetSize(); first = end) {
-    while (end < rows.GetSize() && rows.attributes[end] == rows.attributes[first]) ++end;
-    items.AppendItems({rows.ids.subspan(first, end - first),
-                       rows.vectors.subspan(first * dimension, (end - first) * dimension)},
-                      rows.attributes[first]);
+// Calls `append_items` once for each target of `batches`.
+void VisitItemEntries(std::span<const RowBatch<index::ItemVersion>> batches,
+                      absl::FunctionRef<void(BatchTarget, std::span<const index::NewEntry>)> append_items) {
+  std::map<BatchTarget, std::vector<index::NewEntry>> entries_by_target;
+  for (const auto& batch : batches) {
+    std::vector<index::NewEntry>& entries = entries_by_target[batch.target];
+    for (size_t row = 0; row < batch.GetSize(); ++row)
+      entries.push_back(
+          index::CreateItemEntry(batch.ids[row], batch.GetVector(row).data(), batch.attributes[row]));
   }
+  for (const auto& [target, entries] : entries_by_target) append_items(target, entries);
 }
 
 }  // namespace
@@ -100,12 +102,19 @@ void GroupMember::ApplyTopology(const rpc::Topology& topology, rpc::NodeId self,
   is_complete_ = has_hot_items_ && reply.missing_partitions().empty();
 }
 
+void GroupMember::AppendBalls(std::span<const RowBatch<Neighbor>> batches, ParallelRunner& runner) {
+  std::map<BatchTarget, std::vector<index::BallSpan>> balls_by_region;
+  for (const RowBatch<Neighbor>& batch : batches) balls_by_region[batch.target].push_back(ViewBalls(batch));
+  for (const auto& [key, balls] : balls_by_region) regions_.at(key).balls.AppendBalls(balls, runner);
+}
+
 void GroupMember::InstallPartitions(StepContext& context, const pb::StepRequest::InstallPartitions& request) {
-  for (const auto& batch : context.inbox.TakeBatches<ResidentItems>())
-    AppendItems(regions_.at(batch.target).items, batch);
-  for (const auto& batch : context.inbox.TakeBatches<ResidentHotItems>()) AppendItems(hot_items_, batch);
-  for (const auto& batch : context.inbox.TakeBatches<Balls>())
-    regions_.at(batch.target).balls.AppendBalls(ViewBalls(batch));
+  VisitItemEntries(context.inbox.TakeBatches<ResidentItems>(), [&](BatchTarget target, auto entries) {
+    regions_.at(target).items.AppendItems(entries, context.runner);
+  });
+  VisitItemEntries(context.inbox.TakeBatches<ResidentHotItems>(),
+                   [&](BatchTarget, auto entries) { hot_items_.AppendItems(entries, context.runner); });
+  AppendBalls(context.inbox.TakeBatches<Balls>(), context.runner);
   for (auto& [key, region] : regions_) {
     for (const uint32_t shard : request.shards()) region.is_installed[shard] = region.is_owned[shard];
   }
@@ -120,33 +129,37 @@ void GroupMember::MatchItems(StepContext& context, std::span<const uint64_t> rem
   if (hot_items_.GetSize() > 0) hot_items_.RemoveItems(removed_ids);
   hot_items_.InsertItems(ViewItems(new_hot_items), context.runner);
 
-  std::map<BatchTarget, ItemRows> new_items = context.inbox.TakeRowsByTarget<NewItems>();
-  std::map<BatchTarget, ItemRows> hot_items = context.inbox.TakeRowsByTarget<HotItemsToMatch>();
+  std::vector<RowBatch<NoAttribute>> batches = context.inbox.TakeBatches<NewItems>();
   for (auto& [key, region] : regions_) {
     const auto is_owned = [&](uint64_t id) -> bool { return region.is_owned[context.topology.GetShard(id)]; };
     std::vector<uint64_t> owned_ids;
     std::ranges::copy_if(removed_ids, std::back_inserter(owned_ids), is_owned);
     region.items.RemoveItems(owned_ids);
 
-    const ItemRows& items = new_items[key];
-    if (mode.is_full_recompute()) {
-      // Each item was sent only to its owner.
-      region.items.InsertItems(ViewItems(items), context.runner);
-      continue;
+    std::vector<index::NewEntry> entries;
+    for (const auto& batch : batches) {
+      for (size_t row = 0; batch.target == key && row < batch.GetSize(); ++row) {
+        if (!is_owned(batch.ids[row])) continue;
+        entries.push_back(
+            index::CreateItemEntry(batch.ids[row], batch.GetVector(row).data(), index::ItemVersion::kStaged));
+      }
     }
-    std::vector<uint32_t> owned_rows;
-    for (uint32_t row = 0; row < items.GetSize(); ++row) {
-      if (is_owned(items.ids[row])) owned_rows.push_back(row);
-    }
-    region.items.InsertItems(ViewItems(SelectRows(items.GetSpan(), owned_rows)), context.runner);
+    region.items.AppendItems(entries, context.runner);
+    region.items.IndexItems(context.runner);
+  }
+  // Each item was then sent only to its owner, and no hot item to a group.
+  if (mode.is_full_recompute()) return;
 
+  std::map<BatchTarget, ItemRows> new_items = ConcatenateBatches(std::move(batches));
+  std::map<BatchTarget, ItemRows> hot_items = context.inbox.TakeRowsByTarget<HotItemsToMatch>();
+  for (auto& [key, region] : regions_) {
     const auto match_items = [&](const ItemRows& rows, uint32_t limit) {
       return context.CountPairs(region.balls.MatchItems(ViewItems(rows), context.GetJoinOptions(limit)));
     };
     // A user with this many hits gets a smaller ball, or a smaller hot bound, anyway.
     const uint32_t limit = context.policy.GetMaxLength() + 1;
     const uint32_t hot_limit = context.policy.GetMaxHotLength();
-    SendHits<HitLimits>(context, match_items(items, limit), limit);
+    SendHits<HitLimits>(context, match_items(new_items[key], limit), limit);
     SendHits<HotHitLimits>(context, match_items(hot_items[key], hot_limit), hot_limit);
   }
 }
@@ -183,15 +196,14 @@ uint64_t GroupMember::CountBallsAfter(const BallChanges& changes) const {
 void GroupMember::CommitRound(BallChanges changes, bool publishes, ParallelRunner& runner) {
   const auto commit_items = [&](index::VersionedItemIndex& items) {
     items.CommitRound();
-    if (publishes) items.PublishItems();
+    if (publishes) items.PublishItems(runner);
   };
   commit_items(hot_items_);
   for (auto& [key, region] : regions_) {
     commit_items(region.items);
     region.balls.RemoveBalls(changes.removed_ids);
   }
-  for (const RowBatch<Neighbor>& balls : std::exchange(changes.new_balls, {}))
-    regions_.at(balls.target).balls.AppendBalls(ViewBalls(balls));
+  AppendBalls(std::exchange(changes.new_balls, {}), runner);
   for (auto& [key, region] : regions_) region.balls.IndexBalls(runner);
 }
 

@@ -51,6 +51,7 @@ class GroupMember {
     std::vector<bool> is_installed;
   };
 
+  void AppendBalls(std::span<const RowBatch<Neighbor>> batches, ParallelRunner& runner);
   void IndexPartitions(ParallelRunner& runner);
 
   Space space_;

@@ -43,50 +43,47 @@ void FindHotCandidates(StepContext& context, RoundChanges& changes, uint64_t ite
   // This limit bounds the memory for hits if many items are inside many balls.
   constexpr size_t kBatchItemCount = 4096;
 
-  // A row's ID is its index in `states`.
-  ItemRows undecided;
-  std::vector<ItemState*> states;
-  for (auto& [shard, shard_changes] : changes) {
-    Rows<ItemState>& inserted = shard_changes.items.inserted;
-    for (size_t row = 0; row < inserted.GetSize(); ++row) {
-      undecided.AddRow(states.size(), inserted.GetVector(row));
-      states.push_back(&inserted.attributes[row]);
-    }
-  }
-  if (states.empty()) return;
+  struct Candidate {
+    std::span<const float> vector;
+    ItemState* state;
+    uint32_t hit_count = 0;
+  };
+  if (std::ranges::all_of(changes, [](const auto& entry) { return entry.second.items.inserted.IsEmpty(); }))
+    return;
   const BallRows sample = SampleBoundedBalls(context, kSampleSize);
   const double expected_hit_count =
       static_cast<double>(sample.GetSize()) * context.policy.target_length / item_count;
   const double min_hit_count = std::max(kMinHitCount, hot_item_factor * expected_hit_count);
   if (min_hit_count > static_cast<double>(sample.GetSize())) return;
 
-  std::vector<uint32_t> hit_counts(states.size());
+  std::vector<Candidate> undecided;
+  for (auto& [shard, shard_changes] : changes) {
+    Rows<ItemState>& inserted = shard_changes.items.inserted;
+    for (size_t row = 0; row < inserted.GetSize(); ++row)
+      undecided.push_back({inserted.GetVector(row), &inserted.attributes[row]});
+  }
+  size_t hot_count = 0;
   size_t sample_row = 0;
   for (const size_t end_row : {std::min(kFirstPassSize, sample.GetSize()), sample.GetSize()}) {
-    if (sample_row == end_row || undecided.IsEmpty()) break;
+    if (sample_row == end_row || undecided.empty()) break;
     BallRows balls;
     while (sample_row < end_row) balls.CopyRow(sample.GetSpan(), sample_row++);
     index::BallIndex index(context.space);
     index.InsertBalls(ViewBalls(balls), context.runner);
-    const size_t dimension = context.space.dimension;
-    context.runner.RunTasks((undecided.GetSize() + kBatchItemCount - 1) / kBatchItemCount, [&](size_t task) {
-      const size_t first = task * kBatchItemCount;
-      const size_t count = std::min(kBatchItemCount, undecided.GetSize() - first);
-      const index::ItemSpan batch{std::span(undecided.ids).subspan(first, count),
-                                  std::span(undecided.vectors).subspan(first * dimension, count * dimension)};
+    context.runner.VisitRanges(undecided.size(), kBatchItemCount, [&](size_t first, size_t end) {
+      ItemRows batch;  // A row's ID is its index in `undecided`.
+      batch.vectors.reserve((end - first) * context.space.dimension);
+      for (size_t row = first; row < end; ++row) batch.AddRow(row, undecided[row].vector);
       const index::JoinResult result =
-          context.CountPairs(index.MatchItems(batch, context.GetJoinOptions(count)));
-      for (const index::Hit& hit : result.hits)
-        states[hit.neighbor.item_id]->is_hot = ++hit_counts[hit.neighbor.item_id] >= min_hit_count;
+          context.CountPairs(index.MatchItems(ViewItems(batch), context.GetJoinOptions(end - first)));
+      for (const index::Hit& hit : result.hits) {
+        Candidate& candidate = undecided[hit.neighbor.item_id];
+        candidate.state->is_hot = ++candidate.hit_count >= min_hit_count;
+      }
     });
-    if (std::ranges::none_of(undecided.ids, [&](uint64_t id) { return states[id]->is_hot; })) continue;
-    ItemRows remaining;
-    for (size_t row = 0; row < undecided.GetSize(); ++row) {
-      if (!states[undecided.ids[row]]->is_hot) remaining.CopyRow(undecided.GetSpan(), row);
-    }
-    undecided = std::move(remaining);
+    hot_count += std::erase_if(undecided, [](const Candidate& candidate) { return candidate.state->is_hot; });
   }
-  context.reply.mutable_counters()->set_hot_candidate_count(states.size() - undecided.GetSize());
+  context.reply.mutable_counters()->set_hot_candidate_count(hot_count);
 }
 
 void LimitHotCandidates(RoundChanges& changes, uint64_t quota) {

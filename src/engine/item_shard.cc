@@ -7,6 +7,7 @@ namespace snapknn::engine {
 namespace {
 
 constexpr size_t kBlockSize = 64;
+constexpr size_t kPrefetchDistance = 8;
 
 }  // namespace
 
@@ -18,7 +19,7 @@ std::optional<store::RowId> ItemShard::FindPublishedRow(uint64_t id) const {
 
 std::vector<store::RowId> ItemShard::FindRows(absl::FunctionRef<bool(const Item&)> is_selected) const {
   std::vector<store::RowId> rows;
-  for (store::RowId row = 0; row < items_.size(); ++row) {
+  for (store::RowId row = 0; row < items_.GetSize(); ++row) {
     const Item& item = items_[row];
     if ((item.is_live || item.version == index::ItemVersion::kRemovedButPublished) && is_selected(item))
       rows.push_back(row);
@@ -37,7 +38,7 @@ std::vector<uint64_t> ItemShard::FindExpiredItems(int64_t cutoff_time_ms, size_t
   for (size_t block = 0; block < block_times_.size() && ids.size() < limit; ++block) {
     if (!IsExpired(static_cast<int64_t>(block_times_[block]), cutoff_time_ms)) continue;
     block_times_[block] = UINT64_MAX;
-    for (size_t row = block * kBlockSize; row < std::min((block + 1) * kBlockSize, items_.size()); ++row) {
+    for (size_t row = block * kBlockSize; row < std::min((block + 1) * kBlockSize, items_.GetSize()); ++row) {
       if (!items_[row].is_live) continue;
       LowerBlockTime(row);
       if (IsExpired(items_[row].expire_time_ms, cutoff_time_ms)) ids.push_back(uint64_t{items_[row].id});
@@ -58,7 +59,8 @@ void ItemShard::RemoveItem(uint64_t id) {
   const std::optional<store::RowId> row = FindLiveRow(id);
   SNAPKNN_CHECK(row.has_value());
   Item& item = items_[*row];
-  live_rows_.EraseValue(id, *row);
+  live_rows_.GetStripe(id).EraseValue(id, *row);
+  --item_count_;
   removed_rows_.push_back(*row);
   item.is_live = false;
   hot_count_ -= item.is_hot;
@@ -72,10 +74,11 @@ std::vector<store::RowId> ItemShard::ApplyChanges(const ItemChanges& changes) {
 
   std::vector<store::RowId> rows(changes.inserted.GetSize());
   vectors_.AddRows(std::as_bytes(std::span(changes.inserted.vectors)), rows);
-  GrowVector(items_, vectors_.GetRowIdLimit());
-  GrowVector(block_times_, (items_.size() + kBlockSize - 1) / kBlockSize, UINT64_MAX);
+  items_.GrowToSize(vectors_.GetRowIdLimit());
+  GrowVector(block_times_, (items_.GetSize() + kBlockSize - 1) / kBlockSize, UINT64_MAX);
   for (size_t index = 0; index < rows.size(); ++index) {
     CountIterationAndYield();
+    live_rows_.PrefetchId(changes.inserted.ids[std::min(index + kPrefetchDistance, rows.size() - 1)]);
     const uint64_t id = changes.inserted.ids[index];
     const ItemState& state = changes.inserted.attributes[index];
     SNAPKNN_CHECK(!FindLiveRow(id));
@@ -83,7 +86,9 @@ std::vector<store::RowId> ItemShard::ApplyChanges(const ItemChanges& changes) {
         id, state.expire_time_ms,
         state.is_published ? index::ItemVersion::kPublished : index::ItemVersion::kUnpublished, state.is_hot,
         true};
-    live_rows_.InsertValue(id, rows[index], [&](store::RowId other) { return items_[other].id; });
+    live_rows_.GetStripe(id).InsertValue(id, rows[index],
+                                         [&](store::RowId other) { return items_[other].id; });
+    ++item_count_;
     LowerBlockTime(rows[index]);
     hot_count_ += state.is_hot;
     if (!state.is_published) unpublished_rows_.AddSlot(rows[index]);

@@ -5,6 +5,7 @@
 #include "engine/slot_set.h"
 #include "index/versioned_item_index.h"
 #include "store/id_table.h"
+#include "store/paged_vector.h"
 #include "store/row_store.h"
 
 namespace snapknn::engine {
@@ -30,12 +31,12 @@ class ItemShard {
                  {.priority = store::Priority::kLow, .erases_freed_rows = false}) {}
 
   size_t GetDimension() const { return vectors_.GetRowBytes() / sizeof(float); }
-  size_t GetItemCount() const { return live_rows_.GetSize(); }
+  size_t GetItemCount() const { return item_count_; }
   size_t GetHotCount() const { return hot_count_; }
   bool HasUnpublishedItems() const { return !unpublished_rows_.ListSlots(1).empty(); }
 
   std::optional<store::RowId> FindLiveRow(uint64_t id) const {
-    return live_rows_.FindValue(id, [&](store::RowId row) { return items_[row].id; });
+    return live_rows_.GetStripe(id).FindValue(id, [&](store::RowId row) { return items_[row].id; });
   }
   // Returns the row of the item in the newest snapshot.
   std::optional<store::RowId> FindPublishedRow(uint64_t id) const;
@@ -59,13 +60,14 @@ class ItemShard {
   void LowerBlockTime(store::RowId row);
 
   store::RowStore vectors_;
-  std::vector<Item> items_;  // The index is the row of the item's vector.
-  store::IdTable live_rows_;
+  store::PagedVector<Item> items_;  // The index is the row of the item's vector.
+  store::StripedIdTable<16> live_rows_;
   SlotSet unpublished_rows_;
   store::IdTable removed_published_rows_;
   std::vector<store::RowId> removed_rows_;
   // No live item of a block of rows expires before that block's time.
   std::vector<uint64_t> block_times_;
+  size_t item_count_ = 0;
   size_t hot_count_ = 0;
 };
 

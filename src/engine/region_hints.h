@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <span>
 
-#include "engine/vector_growth.h"
+#include "store/paged_vector.h"
 
 namespace snapknn::engine {
 
@@ -17,22 +17,22 @@ class RegionHints {
 
   // A row without a hint for `plan_id` may be in any region.
   bool MayBeInRegions(uint64_t plan_id, uint32_t row, uint32_t mask) const {
-    return plan_id != plan_id_ || row >= masks_.size() || (masks_[row] & mask) != 0;
+    return plan_id != plan_id_ || row >= masks_.GetSize() || (masks_[row] & mask) != 0;
   }
 
   // The rows beyond the end of `masks` lose their hints.
   void SetMasks(uint64_t plan_id, std::span<const uint32_t> rows, std::span<const uint32_t> masks) {
-    if (plan_id != plan_id_) masks_.clear();
+    if (plan_id != plan_id_) masks_ = {};
     plan_id_ = plan_id;
     for (size_t index = 0; index < rows.size(); ++index) {
-      GrowVector(masks_, size_t{rows[index]} + 1, UINT32_MAX);
+      masks_.GrowToSize(size_t{rows[index]} + 1, UINT32_MAX);
       masks_[rows[index]] = index < masks.size() ? masks[index] : UINT32_MAX;
     }
   }
 
  private:
   uint64_t plan_id_ = 0;
-  std::vector<uint32_t> masks_;
+  store::PagedVector<uint32_t> masks_;
 };
 
 }  // namespace snapknn::engine

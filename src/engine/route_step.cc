@@ -91,28 +91,34 @@ void AnswerRequests(StepContext& context, const RoundChanges& changes, std::stri
 void RouteChanges(StepContext& context, RoundChanges& changes, const pb::JoinMode& mode) {
   ItemRows removed;
   ItemRows hot_items;
-  ItemRows ordinary_items;
-  size_t value_count = 0;
-  for (const auto& [shard, shard_changes] : changes)
-    value_count += shard_changes.items.inserted.vectors.size();
-  ordinary_items.vectors.reserve(value_count);
-  for (const auto& [shard, shard_changes] : changes) {
+  std::vector<std::pair<ShardChanges*, size_t>> ordinary_rows;
+  for (auto& [shard, shard_changes] : changes) {
     const Rows<ItemState>& inserted = shard_changes.items.inserted;
     removed.CopyRows({shard_changes.items.removed_ids});
-    for (size_t row = 0; row < inserted.GetSize(); ++row)
-      (inserted.attributes[row].is_hot ? hot_items : ordinary_items)
-          .AddRow(inserted.ids[row], inserted.GetVector(row));
+    shard_changes.item_region_masks.resize(inserted.GetSize());
+    for (size_t row = 0; row < inserted.GetSize(); ++row) {
+      if (inserted.attributes[row].is_hot) {
+        hot_items.AddRow(inserted.ids[row], inserted.GetVector(row));
+      } else {
+        ordinary_rows.emplace_back(&shard_changes, row);
+      }
+    }
   }
   context.outbox.BroadcastRows<RemovedItems>(removed.GetSpan());
   context.outbox.BroadcastRows<NewHotItems>(hot_items.GetSpan());
-  const std::vector<uint32_t> masks =
-      SendToRegions<NewItems>(context, ordinary_items, mode.is_full_recompute());
   if (mode.groups_match_hot_items()) SendToRegions<HotItemsToMatch>(context, hot_items, false);
 
-  for (auto mask = masks.begin(); auto& [shard, shard_changes] : changes) {
-    for (const ItemState& state : shard_changes.items.inserted.attributes)
-      shard_changes.item_region_masks.push_back(state.is_hot ? 0 : *mask++);
-  }
+  constexpr size_t kTaskItemCount = 8192;
+  context.runner.VisitRanges(ordinary_rows.size(), kTaskItemCount, [&](size_t first, size_t end) {
+    const std::span rows = std::span(ordinary_rows).subspan(first, end - first);
+    ItemRows items;
+    items.vectors.reserve(rows.size() * context.space.dimension);
+    for (const auto& [source, row] : rows)
+      items.AddRow(source->items.inserted.ids[row], source->items.inserted.GetVector(row));
+    const std::vector<uint32_t> masks = SendToRegions<NewItems>(context, items, mode.is_full_recompute());
+    for (auto mask = masks.begin(); const auto& [source, row] : rows)
+      source->item_region_masks[row] = *mask++;
+  });
 }
 
 void AnswerScoreRequests(StepContext& context, const RoundChanges& changes) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 
 #include "base/bytes.h"
 #include "engine/batch_types.h"
@@ -46,6 +47,20 @@ struct RowBatch : RowSpan<Attribute> {
   BatchTarget target;
   SharedBytes message;
 };
+
+// Concatenates the batches of each target.
+template <typename Attribute>
+std::map<BatchTarget, Rows<Attribute>> ConcatenateBatches(std::vector<RowBatch<Attribute>> batches) {
+  std::map<BatchTarget, size_t> value_counts;
+  for (const auto& batch : batches) value_counts[batch.target] += batch.vectors.size();
+  std::map<BatchTarget, Rows<Attribute>> rows;
+  for (const auto& [target, value_count] : value_counts) rows[target].vectors.reserve(value_count);
+  for (auto& batch : batches) {
+    rows[batch.target].CopyRows(batch);
+    batch.message.reset();
+  }
+  return rows;
+}
 
 // `bytes` must be aligned for T.
 template <typename T>

@@ -1,5 +1,7 @@
 #include "index/ball_index.h"
 
+#include <cstring>
+
 #include "index/ball_matcher.h"
 
 namespace snapknn::index {
@@ -35,20 +37,28 @@ std::vector<JoinResult> MatchGeneration(const RowTable& table, const CodeGenerat
 
 }  // namespace
 
-void BallIndex::AppendBalls(BallSpan balls) {
-  constexpr size_t kBatchSize = 256;
-  const size_t dimension = codes_.GetSpace().dimension;
-  table_.ReserveEntries(balls.ids.size());
-  std::vector<std::byte> rows;
-  for (size_t first = 0; first < balls.ids.size(); first += kBatchSize) {
-    const size_t count = std::min(kBatchSize, balls.ids.size() - first);
-    rows.clear();
-    for (size_t index = first; index < first + count; ++index) {
-      for (const auto bytes : {std::as_bytes(balls.vectors.subspan(index * dimension, dimension)),
-                               std::as_bytes(balls.bounds.subspan(index, 1))})
-        rows.insert(rows.end(), bytes.begin(), bytes.end());
-    }
-    table_.AddEntries(balls.ids.subspan(first, count), rows, kAllViews);
+void BallIndex::AppendBalls(std::span<const BallSpan> batches, ParallelRunner& runner) {
+  const size_t row_bytes = table_.GetStore().GetRowBytes();
+  const size_t vector_bytes = row_bytes - sizeof(Neighbor);
+  std::vector<std::pair<const BallSpan*, size_t>> balls;
+  for (const BallSpan& batch : batches) {
+    for (size_t row = 0; row < batch.ids.size(); ++row) balls.emplace_back(&batch, row);
+  }
+  // A stored row is the vector followed by the bound, so the rows are assembled in a buffer.
+  const size_t buffer_size = std::min(balls.size(), table_.GetBatchSize(runner));
+  AlignedVector<std::byte> rows(buffer_size * row_bytes);
+  for (size_t offset = 0; offset < balls.size(); offset += buffer_size) {
+    std::vector<NewEntry> entries(std::min(buffer_size, balls.size() - offset));
+    runner.VisitRanges(entries.size(), 4096, [&](size_t first, size_t end) {
+      for (size_t index = first; index < end; ++index) {
+        const auto [batch, row] = balls[offset + index];
+        std::byte* bytes = &rows[index * row_bytes];
+        std::memcpy(bytes, &std::as_bytes(batch->vectors)[row * vector_bytes], vector_bytes);
+        std::memcpy(bytes + vector_bytes, &batch->bounds[row], sizeof(Neighbor));
+        entries[index] = {batch->ids[row], bytes, kAllViews};
+      }
+    });
+    table_.AddEntries(entries, runner);
   }
   codes_.ApplyChanges(table_);
 }

@@ -22,12 +22,12 @@ class BallIndex {
 
   // No ID may be present already.
   void InsertBalls(BallSpan balls, ParallelRunner& runner) {
-    AppendBalls(balls);
+    AppendBalls({&balls, 1}, runner);
     IndexBalls(runner);
   }
   // These are the two halves of InsertBalls. Indexing several batches at once is faster, but no match may
   // come in between.
-  void AppendBalls(BallSpan balls);
+  void AppendBalls(std::span<const BallSpan> batches, ParallelRunner& runner);
   void IndexBalls(ParallelRunner& runner) { codes_.IndexNewRows(table_, runner); }
   // Ignores absent IDs.
   void RemoveBalls(std::span<const uint64_t> ids);

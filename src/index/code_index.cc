@@ -1,5 +1,7 @@
 #include "index/code_index.h"
 
+#include <boost/sort/spinsort/spinsort.hpp>
+
 #include "base/error.h"
 #include "base/probe.h"
 #include "base/scheduling.h"
@@ -49,10 +51,17 @@ void CodeIndex::ApplyChanges(RowTable& table) {
   generation_.reset();
 }
 
+void CodeIndex::UpdateViews(const RowTable& table, std::span<const RowId> rows) {
+  for (const RowId row : rows) {
+    if (locator_->IsIndexed(row)) locator_->SetViews(row, table.GetViews(row));
+  }
+}
+
 void CodeIndex::IndexNewRows(const RowTable& table, ParallelRunner& runner) {
   constexpr float kMaxDistanceGrowth = 1.12F;
   std::vector<RowId> rows = std::exchange(new_rows_, {});
-  if (!std::ranges::is_sorted(rows)) std::ranges::sort(rows);
+  // Only the shared rows are out of order, and this algorithm is linear for nearly sorted input.
+  boost::sort::spinsort(rows.begin(), rows.end());
   rows.erase(std::unique(rows.begin(), rows.end()), rows.end());
   std::erase_if(rows, [&](RowId row) { return !table.IsLive(row); });
   if (rows.empty() && !generation_) return;

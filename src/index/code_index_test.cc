@@ -23,8 +23,11 @@ class CodeIndexTest : public testing::Test {
     std::vector<uint64_t> ids(count);
     std::iota(ids.begin(), ids.end(), std::exchange(next_id_, next_id_ + count));
     const std::vector<float> vectors = generator_.DrawVectors(count);
-    table_.ReserveEntries(count);
-    table_.AddEntries(ids, std::as_bytes(std::span(vectors)), kViews);
+    std::vector<NewEntry> entries;
+    for (size_t row = 0; row < count; ++row)
+      entries.push_back(
+          {ids[row], reinterpret_cast<const std::byte*>(&vectors[row * kSpace.dimension]), kViews});
+    table_.AddEntries(entries, runner_);
     codes_->ApplyChanges(table_);
     codes_->IndexNewRows(table_, runner_);
   }

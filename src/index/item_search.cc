@@ -17,13 +17,6 @@ struct SearchContext {
   std::stop_token stop;
 };
 
-// Calls visit(first, end) for consecutive ranges of at most `range_size` of `count` indices, in parallel.
-void VisitRanges(ParallelRunner& runner, size_t count, size_t range_size,
-                 absl::FunctionRef<void(size_t first, size_t end)> visit) {
-  runner.RunTasks((count + range_size - 1) / range_size,
-                  [&](size_t task) { visit(task * range_size, std::min(count, (task + 1) * range_size)); });
-}
-
 // Searches at most one chunk of queries on several threads.
 class BatchSearch {
  public:
@@ -44,7 +37,7 @@ class BatchSearch {
     }
     for (const TreeSelection trees : {TreeSelection::kSampleTrees, TreeSelection::kMainTrees}) {
       ScanTrees(nearest, trees);
-      VisitRanges(context_.runner, query_count_, 512, [&](size_t first, size_t end) {
+      context_.runner.VisitRanges(query_count_, 512, [&](size_t first, size_t end) {
         for (size_t query = first; query < end; ++query) ranker_.LowerTolerance(query);
       });
     }
@@ -57,8 +50,8 @@ class BatchSearch {
 
   // `visit` is called concurrently.
   void FinishQueries(CandidateRanker::ResultVisitor visit) {
-    VisitRanges(context_.runner, query_count_, 32,
-                [&](size_t first, size_t end) { ranker_.FinishQueries(first, end, visit); });
+    context_.runner.VisitRanges(query_count_, 32,
+                                [&](size_t first, size_t end) { ranker_.FinishQueries(first, end, visit); });
   }
 
   uint64_t GetScannedPairCount() const { return scanned_pair_count_; }
@@ -111,7 +104,7 @@ std::vector<uint32_t> SearchBatches(const SearchContext& context, std::span<cons
   AlignedVector<float> points(indices.size() * width);
   std::vector<ToleranceTerms> terms(indices.size());
   std::vector<uint32_t> nearest_clusters(indices.size());
-  VisitRanges(context.runner, indices.size(), 256, [&](size_t first, size_t end) {
+  context.runner.VisitRanges(indices.size(), 256, [&](size_t first, size_t end) {
     std::vector<const float*> vectors;
     for (size_t position = first; position < end; ++position)
       vectors.push_back(queries[indices[position]].vector);
@@ -193,8 +186,8 @@ bool TiesWithAllItems(Space space, const ItemQuery& query) {
                              [](float value) { return value == 0; });
 }
 
-// Answers the queries at `indices`, which tie with all items, with one pass over the IDs per distinct `after`
-// key.
+// Answers the queries at `indices`, which tie with all items, with one search for the smallest IDs per
+// distinct `after` key.
 void SearchByIds(const RowTable& table, Space space, View view, std::span<const ItemQuery> queries,
                  std::span<const uint32_t> indices, SearchResult& result) {
   std::map<std::optional<Neighbor>, std::vector<uint32_t>> indices_by_key;
@@ -206,11 +199,15 @@ void SearchByIds(const RowTable& table, Space space, View view, std::span<const 
     for (const uint32_t index : key_indices)
       limit = std::max(limit, queries[index].limit + queries[index].excluded_ids.size());
     HitCollector collector(kUnbounded, limit);
-    for (RowId row = 0; row < table.GetStore().GetRowIdLimit(); ++row) {
-      CountIterationAndYield();
-      if ((table.GetViews(row) & GetViewBit(view)) != 0)
-        CollectRow(table, view, row, distance, {.after = after}, collector);
-    }
+    table.VisitRowsByMinId([&](RowId first_row, RowId end_row, uint64_t min_id) {
+      if (Neighbor{distance, min_id} > collector.GetBound()) return false;
+      YieldIfDue();
+      for (RowId row = first_row; row < end_row; ++row) {
+        if ((table.GetViews(row) & GetViewBit(view)) != 0)
+          CollectRow(table, view, row, distance, {.after = after}, collector);
+      }
+      return true;
+    });
     const std::span<const Neighbor> first_items = collector.SortHits();
     for (const uint32_t index : key_indices) {
       const ItemQuery& query = queries[index];

@@ -32,7 +32,8 @@ void KeepBestHits(Lists& lists, size_t limit) {
 void EraseItems(VersionedItemIndex& index, std::span<const uint64_t> ids) {
   index.RemoveItems(ids);
   index.CommitRound();
-  index.PublishItems();
+  ParallelRunner runner;
+  index.PublishItems(runner);
 }
 
 // Inserts rows in uneven batches, and a third of them twice with a removal in between.

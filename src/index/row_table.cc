@@ -2,24 +2,30 @@
 
 #include <xxhash.h>
 
+#include <atomic>
 #include <cstring>
+#include <queue>
 
 #include "base/error.h"
 #include "base/scheduling.h"
-#include "index/aligned_vector.h"
 
 namespace snapknn::index {
 namespace {
 
 constexpr size_t kPrefetchDistance = 8;
+constexpr size_t kTaskEntryCount = 2048;
 constexpr ViewSet kSearchableViews = GetViewBit(kSearchableViewCount) - 1;
 
 bool HasView(ViewSet views, size_t view) { return (views & GetViewBit(view)) != 0; }
 
+ViewSet CopyViewBit(ViewSet views, View source, View target) {
+  return HasView(views, source) ? views | GetViewBit(target) : views & ~GetViewBit(target);
+}
+
 }  // namespace
 
 std::optional<RowTable::EntryIndex> RowTable::FindEntry(uint64_t id, ViewSet views) const {
-  return id_table_.FindValueIf(
+  return id_table_.GetStripe(id).FindValueIf(
       id, [&](EntryIndex index) { return GetEntry(index).id == id && (GetEntry(index).views & views) != 0; });
 }
 
@@ -36,91 +42,142 @@ ViewSet RowTable::GetViews(RowId row) const {
   return views;
 }
 
-void RowTable::ReserveEntries(size_t count) {
+void RowTable::VisitRowsByMinId(absl::FunctionRef<bool(RowId, RowId, uint64_t)> visit) const {
+  std::vector<std::pair<uint64_t, RowId>> ranges;
+  for (size_t range = 0; range < min_ids_.size(); ++range)
+    ranges.emplace_back(min_ids_[range], range * kRangeRowCount);
+  for (std::priority_queue queue(std::greater<>(), std::move(ranges)); !queue.empty(); queue.pop()) {
+    const auto [min_id, first_row] = queue.top();
+    if (!visit(first_row, std::min(first_row + kRangeRowCount, row_entries_.GetSize()), min_id)) return;
+  }
+}
+
+void RowTable::AddEntries(std::span<const NewEntry> entries, ParallelRunner& runner) {
   constexpr size_t kRowsPerRecentRow = 8;
   constexpr size_t kMaxRecentRowCount = 1 << 16;
-  const size_t entry_count = id_table_.GetSize() + count;
-  id_table_.FitCapacity(entry_count, GetIdGetter());
+  const size_t row_count = store_.GetRowCount() + entries.size();
   recent_rows_.resize(
-      std::bit_ceil(std::clamp<size_t>(entry_count / kRowsPerRecentRow, 64, kMaxRecentRowCount)));
+      std::bit_ceil(std::clamp<size_t>(row_count / kRowsPerRecentRow, 64, kMaxRecentRowCount)));
+  const size_t batch_size = GetBatchSize(runner);
+  for (size_t first = 0; first < entries.size(); first += batch_size)
+    AddEntryBatch(entries.subspan(first, std::min(batch_size, entries.size() - first)), runner);
 }
 
-void RowTable::AddEntries(std::span<const uint64_t> ids, std::span<const std::byte> rows, ViewSet views) {
-  const size_t row_bytes = store_.GetRowBytes();
-  SNAPKNN_CHECK(rows.size() == ids.size() * row_bytes);
-  // The rows that have no likely copy are added in runs, which lets the store batch its writes.
-  std::vector<uint64_t> run_hashes;
-  const auto add_run = [&](size_t end) {
-    const size_t first = end - run_hashes.size();
-    AddUnsharedEntries(ids.subspan(first, end - first), run_hashes,
-                       rows.subspan(first * row_bytes, (end - first) * row_bytes), views);
-    run_hashes.clear();
-  };
-  for (size_t index = 0; index < ids.size(); ++index) {
-    constexpr size_t kMaxRunSize = 256;
+void RowTable::AddEntryBatch(std::span<const NewEntry> entries, ParallelRunner& runner) {
+  std::vector<uint64_t> hashes(entries.size());
+  std::vector<uint8_t> have_shared_row(entries.size());
+  runner.VisitRanges(entries.size(), kTaskEntryCount, [&](size_t first, size_t end) {
+    for (size_t index = first; index < end; ++index) {
+      hashes[index] = XXH3_64bits(entries[index].row_bytes, store_.GetRowBytes());
+      have_shared_row[index] = GetSharedRows(hashes[index]).contains(hashes[index]);
+    }
+  });
+
+  // A copy is an entry whose bytes are probably those of an existing row or of an earlier entry. Until the
+  // other entries have their rows, this bit and a position in `originals` stand for a RowId.
+  constexpr RowId kPendingRow = kFirstSharedEntry;
+  std::vector<uint32_t> originals;
+  std::vector<uint32_t> copies;
+  absl::flat_hash_map<uint64_t, RowId> copied_rows;  // The key is the hash.
+  for (uint32_t index = 0; index < entries.size(); ++index) {
     CountIterationAndYield();
-    const std::span<const std::byte> bytes = rows.subspan(index * row_bytes, row_bytes);
-    const uint64_t hash = XXH3_64bits(bytes.data(), row_bytes);
-    const auto hash_bits = static_cast<uint32_t>(hash);
-    const bool has_likely_copy =
-        std::exchange(GetRecentRow(hash).hash_bits, hash_bits) == hash_bits || shared_rows_.contains(hash);
-    if (has_likely_copy || run_hashes.size() == kMaxRunSize) add_run(index);
-    if (const std::optional<RowId> row = has_likely_copy ? ShareIdenticalRow(hash, bytes) : std::nullopt) {
-      InitializeEntry(AllocateSharedEntry(*row), ids[index], views);
+    const uint64_t hash = hashes[index];
+    RecentRow& recent = GetRecentRow(hash);
+    if (have_shared_row[index] || recent.hash_bits == static_cast<uint32_t>(hash) ||
+        copied_rows.contains(hash)) {
+      copied_rows.try_emplace(hash, recent.row);
+      copies.push_back(index);
     } else {
-      id_table_.PrefetchId(ids[index]);
-      run_hashes.push_back(hash);
+      recent = {static_cast<uint32_t>(hash), kPendingRow + static_cast<RowId>(originals.size())};
+      originals.push_back(index);
     }
   }
-  add_run(ids.size());
+  const std::vector<RowId> rows = AddUnsharedEntries(entries, originals, runner);
+  for (size_t position = 0; position < rows.size(); ++position)
+    GetRecentRow(hashes[originals[position]]).row = rows[position];
+
+  for (const uint32_t index : copies) {
+    CountIterationAndYield();
+    RowId& row = copied_rows.at(hashes[index]);
+    if (row >= kPendingRow && row != kNoRow) row = rows[row - kPendingRow];
+    if (AddSharedEntry(entries[index], hashes[index], row)) continue;
+    row = GetRecentRow(hashes[index]).row = AddUnsharedEntries(entries, {&index, 1}, runner).front();
+  }
 }
 
-void RowTable::AddUnsharedEntries(std::span<const uint64_t> ids, std::span<const uint64_t> hashes,
-                                  std::span<const std::byte> rows, ViewSet views) {
-  if (ids.empty()) return;
-  std::vector<RowId> new_rows(ids.size());
-  store_.AddRows(rows, new_rows);
+std::vector<RowId> RowTable::AddUnsharedEntries(std::span<const NewEntry> entries,
+                                                std::span<const uint32_t> indices, ParallelRunner& runner) {
+  std::vector<const std::byte*> sources;
+  sources.reserve(indices.size());
+  for (const uint32_t index : indices) sources.push_back(entries[index].row_bytes);
+  std::vector<RowId> rows(indices.size());
+  store_.AddRows(sources, rows, runner);
   SNAPKNN_CHECK(store_.GetRowIdLimit() <= kFirstSharedEntry);
-  ResizeTightly(row_entries_, store_.GetRowIdLimit());
-  for (size_t index = 0; index < ids.size(); ++index) {
-    GetRecentRow(hashes[index]).row = new_rows[index];
-    InitializeEntry(new_rows[index], ids[index], views);
+  row_entries_.GrowToSize(store_.GetRowIdLimit());
+  min_ids_.resize((row_entries_.GetSize() + kRangeRowCount - 1) / kRangeRowCount, UINT64_MAX);
+
+  // Each task inserts into adjacent stripes of the ID table.
+  std::vector<std::vector<RowId>> tasks(std::min(kStripeCount, rows.size() / kTaskEntryCount + 1));
+  for (size_t position = 0; position < rows.size(); ++position) {
+    CountIterationAndYield();
+    const NewEntry& entry = entries[indices[position]];
+    row_entries_[rows[position]] = {entry.id, 0};
+    SetViews(rows[position], entry.views);
+    tasks[id_table_.GetStripeIndex(entry.id) * tasks.size() / kStripeCount].push_back(rows[position]);
   }
+  runner.RunTasks(tasks.size(), [&](size_t task) {
+    const std::vector<RowId>& task_rows = tasks[task];
+    for (size_t position = 0; position < task_rows.size(); ++position) {
+      if (position + kPrefetchDistance < task_rows.size())
+        id_table_.PrefetchId(row_entries_[task_rows[position + kPrefetchDistance]].id);
+      InsertIntoIdTable(task_rows[position]);
+    }
+  });
+  return rows;
 }
 
-std::optional<RowId> RowTable::ShareIdenticalRow(uint64_t hash, std::span<const std::byte> bytes) {
-  const auto shared_row = shared_rows_.find(hash);
-  const RowId row = shared_row == shared_rows_.end() ? GetRecentRow(hash).row : shared_row->second.row;
+bool RowTable::AddSharedEntry(const NewEntry& entry, uint64_t hash, RowId candidate) {
+  SharedRows& shared_rows = GetSharedRows(hash);
+  auto shared_row = shared_rows.find(hash);
+  const RowId row = shared_row == shared_rows.end() ? candidate : shared_row->second.row;
   if (row == kNoRow || !IsLive(row) ||
-      std::memcmp(store_.ReadRow(row).GetData(), bytes.data(), bytes.size()) != 0)
-    return std::nullopt;
-  if (shared_row == shared_rows_.end()) {
+      std::memcmp(store_.ReadRow(row).GetData(), entry.row_bytes, store_.GetRowBytes()) != 0)
+    return false;
+  if (shared_row == shared_rows.end()) {
     const Entry first_entry = std::exchange(row_entries_[row], {hash, kSharedRow});
-    shared_rows_.emplace(hash, SharedRow{row});
-    id_table_.EraseValue(first_entry.id, row);
+    shared_row = shared_rows.emplace(hash, SharedRow{row}).first;
+    id_table_.GetStripe(first_entry.id).EraseValue(first_entry.id, row);
     id_count_ -= HasView(first_entry.views, kCurrentView) ? 1 : 0;
-    InitializeEntry(AllocateSharedEntry(row), first_entry.id, first_entry.views);
+    CreateSharedEntry(shared_row->second, first_entry);
   }
-  return row;
+  CreateSharedEntry(shared_row->second, {entry.id, entry.views});
+  return true;
 }
 
-RowTable::EntryIndex RowTable::AllocateSharedEntry(RowId row) {
+void RowTable::CreateSharedEntry(SharedRow& shared_row, Entry entry) {
   if (free_shared_entries_.empty()) {
-    free_shared_entries_.push_back(kFirstSharedEntry + shared_entries_.size());
-    ResizeTightly(shared_entries_, shared_entries_.size() + 1);
+    free_shared_entries_.push_back(kFirstSharedEntry + shared_entries_.GetSize());
+    shared_entries_.AppendValue({});
   }
   const EntryIndex index = free_shared_entries_.back();
   free_shared_entries_.pop_back();
-  shared_entries_[index - kFirstSharedEntry].row = row;
-  ++shared_rows_.at(uint64_t{row_entries_[row].id}).entry_count;
-  return index;
+  shared_entries_[index - kFirstSharedEntry] = {{entry.id, 0}, shared_row.row};
+  ++shared_row.entry_count;
+  SetViews(index, entry.views);
+  InsertIntoIdTable(index);
 }
 
-void RowTable::InitializeEntry(EntryIndex index, uint64_t id, ViewSet views) {
-  SNAPKNN_CHECK(!FindEntry(id, views));
-  GetEntry(index) = {id, 0};
-  id_table_.InsertValue(id, index, GetIdGetter());
-  SetViews(index, views);
+void RowTable::InsertIntoIdTable(EntryIndex index) {
+  const Entry entry = GetEntry(index);
+  SNAPKNN_CHECK(!FindEntry(entry.id, entry.views));
+  id_table_.GetStripe(entry.id).InsertValue(entry.id, index, GetIdGetter());
+}
+
+void RowTable::EraseFromIdTable(EntryIndex index) {
+  const uint64_t id = GetEntry(index).id;
+  store::IdTable& stripe = id_table_.GetStripe(id);
+  stripe.EraseValue(id, index);
+  stripe.FitCapacity(0, GetIdGetter());
 }
 
 void RowTable::SetViews(EntryIndex index, ViewSet views) {
@@ -131,13 +188,18 @@ void RowTable::SetViews(EntryIndex index, ViewSet views) {
   const ViewSet changed_views = views ^ old_views;
   if (HasView(changed_views, kCurrentView)) id_count_ += HasView(views, kCurrentView) ? 1 : -1;
   if (HasView(views, kCurrentView) != HasView(views, kCommittedView)) staged_entries_.push_back(index);
-  if (HasView(views, kPublishedView) != HasView(views, kCommittedView)) unpublished_entries_.push_back(index);
-  if (views == 0) id_table_.EraseValue(id, index);
+  if (HasView(views, kPublishedView) != HasView(views, kCommittedView))
+    unpublished_entries_.AppendValue(index);
+  if (views == 0) EraseFromIdTable(index);
 
   const RowId row = GetRow(index);
+  uint64_t& min_id = min_ids_[row / kRangeRowCount];
+  min_id = std::min(min_id, id);
+  if (views == 0 && id == min_id) stale_ranges_.push_back(row / kRangeRowCount);
   bool is_row_free = views == 0;
   if (index >= kFirstSharedEntry) {
-    const auto shared_row = shared_rows_.find(uint64_t{row_entries_[row].id});
+    const uint64_t hash = row_entries_[row].id;
+    const auto shared_row = GetSharedRows(hash).find(hash);
     for (size_t view = 0; view < kSearchableViewCount; ++view) {
       absl::btree_multiset<uint64_t>& ids = shared_row->second.ids[view];
       if (HasView(changed_views & views, view)) ids.insert(id);
@@ -145,7 +207,7 @@ void RowTable::SetViews(EntryIndex index, ViewSet views) {
     }
     if (views == 0) free_shared_entries_.push_back(index);
     is_row_free = views == 0 && --shared_row->second.entry_count == 0;
-    if (is_row_free) shared_rows_.erase(shared_row);
+    if (is_row_free) GetSharedRows(hash).erase(shared_row);
   }
   if (is_row_free) {
     row_entries_[row].views = 0;
@@ -161,6 +223,7 @@ void RowTable::RemoveIds(std::span<const uint64_t> ids, ViewSet views) {
     if (const std::optional<EntryIndex> index = FindEntry(ids[position], GetViewBit(kCurrentView)))
       SetViews(*index, GetEntry(*index).views & ~views);
   }
+  RecomputeMinIds();
 }
 
 void RowTable::EraseIdsIf(absl::FunctionRef<bool(uint64_t)> predicate) {
@@ -171,20 +234,75 @@ void RowTable::EraseIdsIf(absl::FunctionRef<bool(uint64_t)> predicate) {
       if (entry.views != 0 && entry.views != kSharedRow && predicate(uint64_t{entry.id})) SetViews(index, 0);
     }
   };
-  erase_entries(0, row_entries_.size());
-  erase_entries(kFirstSharedEntry, shared_entries_.size());
-  id_table_.FitCapacity(0, GetIdGetter());
+  erase_entries(0, row_entries_.GetSize());
+  erase_entries(kFirstSharedEntry, shared_entries_.GetSize());
+  RecomputeMinIds();
 }
 
 // A listed entry may have been erased or reused since. Copying its view is then harmless.
-void RowTable::CopyView(View source, View target, std::vector<EntryIndex>& differing_entries) {
-  const std::vector<EntryIndex> indices = std::exchange(differing_entries, {});
+void RowTable::CopyView(View source, View target, std::span<const EntryIndex> indices) {
   for (size_t position = 0; position < indices.size(); ++position) {
     CountIterationAndYield();
     __builtin_prefetch(&GetEntry(indices[std::min(position + kPrefetchDistance, indices.size() - 1)]));
-    const ViewSet views = GetEntry(indices[position]).views;
-    SetViews(indices[position],
-             HasView(views, source) ? views | GetViewBit(target) : views & ~GetViewBit(target));
+    SetViews(indices[position], CopyViewBit(GetEntry(indices[position]).views, source, target));
+  }
+}
+
+void RowTable::CommitRound() {
+  CopyView(kCurrentView, kCommittedView, std::exchange(staged_entries_, {}));
+  RecomputeMinIds();
+}
+
+void RowTable::AbortRound() {
+  CopyView(kCommittedView, kCurrentView, std::exchange(staged_entries_, {}));
+  RecomputeMinIds();
+}
+
+void RowTable::PublishCommittedView(ParallelRunner& runner,
+                                    absl::FunctionRef<void(std::span<const RowId>)> visit_changed_rows) {
+  const store::PagedVector<EntryIndex> indices = std::exchange(unpublished_entries_, {});
+  // The change of a shared or an erased entry affects other entries, so the tasks leave it to this thread.
+  std::vector<std::vector<EntryIndex>> deferred_indices(indices.GetSize() / kTaskEntryCount + 1);
+  runner.VisitRanges(indices.GetSize(), kTaskEntryCount, [&](size_t first, size_t end) {
+    std::vector<RowId> changed_rows;
+    for (size_t position = first; position < end; ++position) {
+      __builtin_prefetch(&GetEntry(indices[std::min(position + kPrefetchDistance, end - 1)]));
+      const EntryIndex index = indices[position];
+      // Another task may have the same entry.
+      const std::atomic_ref views(GetEntry(index).views);
+      ViewSet old_views = views.load(std::memory_order_relaxed);
+      const ViewSet new_views = CopyViewBit(old_views, kCommittedView, kPublishedView);
+      if (index >= kFirstSharedEntry || new_views == 0) {
+        deferred_indices[first / kTaskEntryCount].push_back(index);
+      } else if (new_views != old_views && views.compare_exchange_strong(old_views, new_views)) {
+        changed_rows.push_back(index);
+      }
+    }
+    visit_changed_rows(changed_rows);
+  });
+  for (const std::vector<EntryIndex>& task_indices : deferred_indices)
+    CopyView(kCommittedView, kPublishedView, task_indices);
+  RecomputeMinIds();
+}
+
+void RowTable::RecomputeMinIds() {
+  std::ranges::sort(stale_ranges_);
+  stale_ranges_.erase(std::ranges::unique(stale_ranges_).begin(), stale_ranges_.end());
+  for (const size_t range : std::exchange(stale_ranges_, {})) {
+    uint64_t min_id = UINT64_MAX;
+    const size_t end_row = std::min((range + 1) * kRangeRowCount, row_entries_.GetSize());
+    for (RowId row = range * kRangeRowCount; row < end_row; ++row) {
+      CountIterationAndYield();
+      const Entry entry = row_entries_[row];
+      if (entry.views != kSharedRow) {
+        if (entry.views != 0) min_id = std::min(min_id, uint64_t{entry.id});
+        continue;
+      }
+      for (const absl::btree_multiset<uint64_t>& ids : GetSharedRow(row).ids) {
+        if (!ids.empty()) min_id = std::min(min_id, *ids.begin());
+      }
+    }
+    min_ids_[range] = min_id;
   }
 }
 

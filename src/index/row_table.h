@@ -5,6 +5,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "store/id_table.h"
+#include "store/paged_vector.h"
 #include "store/row_store.h"
 
 namespace snapknn::index {
@@ -23,6 +24,12 @@ constexpr size_t kSearchableViewCount = 2;
 // A bit for each View.
 using ViewSet = uint8_t;
 constexpr ViewSet GetViewBit(size_t view) { return 1 << view; }
+
+struct NewEntry {
+  uint64_t id;
+  const std::byte* row_bytes;
+  ViewSet views;  // None of these views may have the ID already.
+};
 
 // An entry is one version of an ID. Entries with identical bytes usually share one row, so that a join scores
 // it once. Const methods may run concurrently.
@@ -55,18 +62,27 @@ class RowTable {
     }
   }
 
-  // Prepares for `count` more entries. Call it before AddEntries.
-  void ReserveEntries(size_t count);
-  // Adds one entry per ID to `views`, none of which may have that ID already. Throws Error(kStorage).
-  void AddEntries(std::span<const uint64_t> ids, std::span<const std::byte> rows, ViewSet views);
+  // Calls visit(first_row, end_row, min_id) for ranges that cover all rows, until it returns false. No ID in
+  // a searchable view of a range is below its `min_id`, and the ranges ascend by that value.
+  void VisitRowsByMinId(absl::FunctionRef<bool(RowId, RowId, uint64_t)> visit) const;
+
+  // AddEntries works in batches of this size, which occupy the threads and bound the pinned rows.
+  size_t GetBatchSize(const ParallelRunner& runner) const {
+    return runner.GetThreadCount() * ((2 << 20) / store_.GetRowBytes());
+  }
+  // Throws Error(kStorage).
+  void AddEntries(std::span<const NewEntry> entries, ParallelRunner& runner);
   // Removes the current entries of the IDs from `views`. Ignores IDs that are not in the current view.
   void RemoveIds(std::span<const uint64_t> ids, ViewSet views);
   // Removes the matching IDs from all views.
   void EraseIdsIf(absl::FunctionRef<bool(uint64_t id)> predicate);
-  // These methods make one view equal to another.
-  void CommitRound() { CopyView(kCurrentView, kCommittedView, staged_entries_); }
-  void AbortRound() { CopyView(kCommittedView, kCurrentView, staged_entries_); }
-  void PublishCommittedView() { CopyView(kCommittedView, kPublishedView, unpublished_entries_); }
+  // These three methods make one view equal to another.
+  void CommitRound();
+  void AbortRound();
+  // After a bulk load, this method changes every row. The rows that only join or leave the published view
+  // therefore go to concurrent calls of `visit_changed_rows`, instead of TakeChangedRows.
+  void PublishCommittedView(ParallelRunner& runner,
+                            absl::FunctionRef<void(std::span<const RowId>)> visit_changed_rows);
 
   // Returns the rows that were added or freed, or whose views have changed, since the last call. A row may
   // repeat.
@@ -79,6 +95,8 @@ class RowTable {
   static constexpr EntryIndex kFirstSharedEntry = 1U << 31;
   // This value of `views` in row_entries_ marks a shared row, whose `id` is then its key in shared_rows_.
   static constexpr ViewSet kSharedRow = 0x80;
+  static constexpr size_t kStripeCount = 256;
+  static constexpr size_t kRangeRowCount = 1024;
 
   struct [[gnu::packed]] Entry {
     uint64_t id;
@@ -94,6 +112,8 @@ class RowTable {
     // While one view is copied to another, two versions of an ID can be in the same view for a moment.
     std::array<absl::btree_multiset<uint64_t>, kSearchableViewCount> ids;
   };
+  // The key is the hash of the row's bytes.
+  using SharedRows = absl::flat_hash_map<uint64_t, SharedRow>;
   struct RecentRow {
     uint32_t hash_bits = 0;
     RowId row = kNoRow;
@@ -106,38 +126,52 @@ class RowTable {
   RowId GetRow(EntryIndex index) const {
     return index < kFirstSharedEntry ? index : shared_entries_[index - kFirstSharedEntry].row;
   }
-  const SharedRow& GetSharedRow(RowId row) const { return shared_rows_.at(uint64_t{row_entries_[row].id}); }
+  const SharedRows& GetSharedRows(uint64_t hash) const { return shared_rows_[hash >> 58]; }
+  SharedRows& GetSharedRows(uint64_t hash) { return shared_rows_[hash >> 58]; }
+  const SharedRow& GetSharedRow(RowId row) const {
+    const uint64_t hash = row_entries_[row].id;
+    return GetSharedRows(hash).at(hash);
+  }
   auto GetIdGetter() const {
     return [this](EntryIndex index) -> uint64_t { return GetEntry(index).id; };
   }
   RecentRow& GetRecentRow(uint64_t hash) { return recent_rows_[hash >> 32 & (recent_rows_.size() - 1)]; }
   std::optional<EntryIndex> FindEntry(uint64_t id, ViewSet views) const;
 
-  void AddUnsharedEntries(std::span<const uint64_t> ids, std::span<const uint64_t> hashes,
-                          std::span<const std::byte> rows, ViewSet views);
-  // Returns a row that has `bytes` and is now shared, or nothing if none is known.
-  std::optional<RowId> ShareIdenticalRow(uint64_t hash, std::span<const std::byte> bytes);
-  EntryIndex AllocateSharedEntry(RowId row);
-  void InitializeEntry(EntryIndex index, uint64_t id, ViewSet views);
+  void AddEntryBatch(std::span<const NewEntry> entries, ParallelRunner& runner);
+  // Gives each entry at `indices` its own row, and returns these rows.
+  std::vector<RowId> AddUnsharedEntries(std::span<const NewEntry> entries, std::span<const uint32_t> indices,
+                                        ParallelRunner& runner);
+  // Adds `entry` to the shared row with `hash`, or else to `candidate`. Returns false if the bytes differ.
+  bool AddSharedEntry(const NewEntry& entry, uint64_t hash, RowId candidate);
+  void CreateSharedEntry(SharedRow& shared_row, Entry entry);
+  // This method may run concurrently for different stripes.
+  void InsertIntoIdTable(EntryIndex index);
+  void EraseFromIdTable(EntryIndex index);
   // Erases the entry if `views` is empty.
   void SetViews(EntryIndex index, ViewSet views);
-  void CopyView(View source, View target, std::vector<EntryIndex>& differing_entries);
+  void CopyView(View source, View target, std::span<const EntryIndex> indices);
+  void RecomputeMinIds();
 
   store::RowStore store_;
-  store::IdTable id_table_;
+  store::StripedIdTable<kStripeCount> id_table_;
   size_t id_count_ = 0;
-  std::vector<Entry> row_entries_;  // The index is the RowId.
-  std::vector<SharedEntry> shared_entries_;
+  store::PagedVector<Entry> row_entries_;  // The index is the RowId.
+  store::PagedVector<SharedEntry> shared_entries_;
   std::vector<EntryIndex> free_shared_entries_;
-  absl::flat_hash_map<uint64_t, SharedRow> shared_rows_;  // The key is the hash of the row's bytes.
+  std::array<SharedRows, 64> shared_rows_;  // The index is the top 6 bits of the hash, which bounds a rehash.
   // This direct-mapped cache finds the second copy of a row. A table of all hashes would cost 12 bytes per
   // row, and bytes that recur too rarely to be found here have too few copies to slow a join.
   std::vector<RecentRow> recent_rows_;
   // These lists include every entry whose current and committed views differ, and whose committed and
   // published views differ.
   std::vector<EntryIndex> staged_entries_;
-  std::vector<EntryIndex> unpublished_entries_;
+  store::PagedVector<EntryIndex> unpublished_entries_;
   std::vector<RowId> changed_rows_;
+  // These are lower bounds of the IDs in each range of kRangeRowCount rows, and the ranges whose smallest ID
+  // has been erased since their bound was computed.
+  std::vector<uint64_t> min_ids_;
+  std::vector<uint32_t> stale_ranges_;
 };
 
 }  // namespace snapknn::index

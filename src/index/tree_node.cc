@@ -81,8 +81,13 @@ void RowLocator::UnregisterLeaf(const TreeNode& leaf) {
 
 void RowLocator::SetViews(RowId row, ViewSet views) {
   const uint32_t location = locations_[row];
-  leaves_[location / kMaxLeafSize]->blocks[location % kMaxLeafSize / kBlockRowCount].SetViews(
-      location % kBlockRowCount, views);
+  CodeBlock& block = leaves_[location / kMaxLeafSize]->blocks[location % kMaxLeafSize / kBlockRowCount];
+  const size_t column = location % kBlockRowCount;
+  for (size_t view = 0; view < kSearchableViewCount; ++view) {
+    const std::atomic_ref columns(block.visible_columns[view]);
+    if ((columns.load(std::memory_order_relaxed) >> column & 1) != (views >> view & 1))
+      columns.fetch_xor(uint64_t{1} << column, std::memory_order_relaxed);
+  }
 }
 
 void RowLocator::RemoveRow(RowId row) {

@@ -80,8 +80,8 @@ class RowLocator {
   // A leaf may be larger for a moment, but its rows cannot be located until it is built again.
   static constexpr size_t kMaxLeafSize = 4096;
 
-  void SetRowIdLimit(size_t limit) { ResizeTightly(locations_, limit); }
-  bool IsIndexed(RowId row) const { return row < locations_.size() && locations_[row] != 0; }
+  void SetRowIdLimit(size_t limit) { locations_.GrowToSize(limit); }
+  bool IsIndexed(RowId row) const { return row < locations_.GetSize() && locations_[row] != 0; }
 
   // These three methods may run concurrently for different leaves.
   void RegisterLeaf(TreeNode& leaf);
@@ -90,13 +90,14 @@ class RowLocator {
     locations_[row] = leaf.leaf_index * kMaxLeafSize + position % kMaxLeafSize;
   }
 
-  // These methods need an indexed row. After a removal, the row's tree needs CodeTree::RefreshNodes.
+  // These methods need an indexed row, and SetViews may run concurrently. After a removal, the row's tree
+  // needs CodeTree::RefreshNodes.
   void SetViews(RowId row, ViewSet views);
   void RemoveRow(RowId row);
   void RemoveRows(std::span<const RowId> rows, ParallelRunner& runner);
 
  private:
-  std::vector<uint32_t> locations_;
+  store::PagedVector<uint32_t> locations_;
   // This mutex orders concurrent registrations of leaves. No other method runs beside them and reads the
   // lists.
   Mutex mutex_;

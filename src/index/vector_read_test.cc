@@ -23,10 +23,10 @@ std::vector<float> RepeatVector(std::span<const float> vector, size_t count) {
 class VectorReadTest : public testing::TestWithParam<Metric> {
  protected:
   VectorReadTest() {
+    index.InsertItems({std::span(ids).first(kItemCount), generator.DrawVectors(kItemCount)}, runner);
+    index.CommitRound();
+    index.PublishItems(runner);
     cache.SetBudget(0);
-    index.AppendItems({std::span(ids).first(kItemCount), generator.DrawVectors(kItemCount)},
-                      ItemVersion::kPublished);
-    index.IndexItems(runner);
   }
 
   std::vector<float> DrawVectorsNear(std::span<const float> center, float deviation, size_t count) {
@@ -59,7 +59,7 @@ TEST_P(VectorReadTest, UpdatesReadNoOldVector) {
         {std::span(ids).subspan(kItemCount + first, kChangeCount), generator.DrawVectors(kChangeCount)},
         runner);
     index.CommitRound();
-    index.PublishItems();
+    index.PublishItems(runner);
   }
   EXPECT_LE(cache.GetStatistics().file_read_row_count - initial_count, kItemCount);
 }
@@ -92,7 +92,7 @@ TEST_P(VectorReadTest, ADamagedFileFailsASearchButNoRemoval) {
   std::ranges::fill(file->contents, std::byte{1});
   index.RemoveItems(std::span(ids).first(kItemCount * 3 / 4));
   index.CommitRound();
-  index.PublishItems();
+  index.PublishItems(runner);
   if (space.metric == Metric::kInnerProduct)
     EXPECT_EQ(SearchUsers(std::vector<float>(kUserCount * kDimension)).hits.size(), kUserCount * kLimit);
   EXPECT_THROW(SearchUsers(generator.DrawVectors(kUserCount)), Error);

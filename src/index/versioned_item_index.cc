@@ -32,14 +32,22 @@ void VersionedItemIndex::AbortRound() {
   codes_.ApplyChanges(table_);
 }
 
-void VersionedItemIndex::PublishItems() {
-  table_.PublishCommittedView();
+void VersionedItemIndex::PublishItems(ParallelRunner& runner) {
+  table_.PublishCommittedView(runner, [&](std::span<const RowId> rows) { codes_.UpdateViews(table_, rows); });
   codes_.ApplyChanges(table_);
 }
 
-void VersionedItemIndex::AppendItems(ItemSpan items, ItemVersion version) {
-  table_.ReserveEntries(items.ids.size());
-  table_.AddEntries(items.ids, std::as_bytes(items.vectors), static_cast<ViewSet>(version));
+void VersionedItemIndex::InsertItems(ItemSpan items, ParallelRunner& runner) {
+  const size_t dimension = codes_.GetSpace().dimension;
+  std::vector<NewEntry> entries(items.ids.size());
+  for (size_t row = 0; row < entries.size(); ++row)
+    entries[row] = CreateItemEntry(items.ids[row], &items.vectors[row * dimension], ItemVersion::kStaged);
+  AppendItems(entries, runner);
+  IndexItems(runner);
+}
+
+void VersionedItemIndex::AppendItems(std::span<const NewEntry> items, ParallelRunner& runner) {
+  table_.AddEntries(items, runner);
   codes_.ApplyChanges(table_);
 }
 

@@ -16,6 +16,10 @@ enum class ItemVersion : ViewSet {
   kRemovedButPublished = GetViewBit(kPublishedView),
 };
 
+inline NewEntry CreateItemEntry(uint64_t id, const float* vector, ItemVersion version) {
+  return {id, reinterpret_cast<const std::byte*>(vector), static_cast<ViewSet>(version)};
+}
+
 // The codes are resident, and the vectors are rows of the cache. Insertions, searches and ReadVectors throw
 // Error(kStorage) if the cache's file fails; the index must then be destroyed. The other methods never use
 // the file. Const methods may run concurrently.
@@ -36,18 +40,15 @@ class VersionedItemIndex {
   // Stages the removal of the IDs that are present.
   void RemoveItems(std::span<const uint64_t> ids);
   // Stages an insertion. No ID may be present.
-  void InsertItems(ItemSpan items, ParallelRunner& runner) {
-    AppendItems(items, ItemVersion::kStaged);
-    IndexItems(runner);
-  }
+  void InsertItems(ItemSpan items, ParallelRunner& runner);
   void CommitRound();
   void AbortRound();
   // Makes the committed state the published snapshot.
-  void PublishItems();
+  void PublishItems(ParallelRunner& runner);
 
   // These are the two halves of an insertion. Indexing several batches at once is faster, but no search may
   // come in between.
-  void AppendItems(ItemSpan items, ItemVersion version);
+  void AppendItems(std::span<const NewEntry> items, ParallelRunner& runner);
   void IndexItems(ParallelRunner& runner) { codes_.IndexNewRows(table_, runner); }
   // Removes all versions of the matching IDs at once.
   void RemoveItemsIf(absl::FunctionRef<bool(uint64_t id)> predicate);

@@ -58,14 +58,17 @@ class VersionedItemIndexTest : public testing::TestWithParam<std::tuple<Metric, 
 
   void RebuildIndex() {
     index = CreateIndex();
+    std::vector<NewEntry> entries;
     for (const auto& [id, vector] : published) {
       const bool is_live = committed.contains(id) && committed[id] == vector;
-      index.AppendItems({{&id, 1}, vector},
-                        is_live ? ItemVersion::kPublished : ItemVersion::kRemovedButPublished);
+      entries.push_back(CreateItemEntry(
+          id, vector.data(), is_live ? ItemVersion::kPublished : ItemVersion::kRemovedButPublished));
     }
     for (const auto& [id, vector] : committed) {
-      if (!index.ContainsItem(id)) index.AppendItems({{&id, 1}, vector}, ItemVersion::kUnpublished);
+      if (!published.contains(id) || published[id] != vector)
+        entries.push_back(CreateItemEntry(id, vector.data(), ItemVersion::kUnpublished));
     }
+    index.AppendItems(entries, runner);
     index.IndexItems(runner);
   }
 
@@ -124,7 +127,7 @@ TEST_P(VersionedItemIndexTest, EqualsAModelOfItsStates) {
       committed = current;
     }
     if (random() % 3 == 0) {
-      index.PublishItems();
+      index.PublishItems(runner);
       published = committed;
     }
     if (round % 11 == 10) RebuildIndex();
@@ -136,7 +139,7 @@ TEST_P(VersionedItemIndexTest, EqualsAModelOfItsStates) {
   EXPECT_GT(cache.GetStatistics().file_read_row_count, 0);
   for (const auto& [id, vector] : current) index.RemoveItems({&id, 1});
   index.CommitRound();
-  index.PublishItems();
+  index.PublishItems(runner);
   for (size_t call = 0; call < 30; ++call) cache.RebalanceChunks();
   EXPECT_EQ(cache.GetResidentBytes() + cache.GetSpilledBytes(), 0);
 }

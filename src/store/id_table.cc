@@ -1,5 +1,6 @@
 #include "store/id_table.h"
 
+#include <cmath>
 #include <utility>
 
 #include "base/error.h"
@@ -27,10 +28,11 @@ void IdTable::ReplaceValue(uint64_t id, uint32_t old_value, uint32_t new_value) 
 
 void IdTable::FitCapacity(size_t size, IdGetter get_id) {
   constexpr size_t kMinMeanBucketSize = 3;
-  constexpr size_t kInitialMeanBucketSize = 7;
   size = std::max(size, size_);
   if (size <= buckets_.size() * kMaxMeanBucketSize && size >= buckets_.size() * kMinMeanBucketSize) return;
-  const size_t bucket_count = (size + kInitialMeanBucketSize - 1) / kInitialMeanBucketSize;
+  const auto bucket_count =
+      static_cast<size_t>(std::ceil(static_cast<double>(size) / initial_mean_bucket_size_));
+  if (bucket_count == buckets_.size()) return;
   // Buckets are in the order of their hashes, so only the reads of the IDs are random, and those overlap.
   for (const Bucket& bucket : std::exchange(buckets_, std::vector<Bucket>(bucket_count))) {
     uint64_t ids[kBucketSize];

@@ -4,6 +4,7 @@
 #include <absl/functional/function_ref.h>
 #include <emmintrin.h>
 
+#include <array>
 #include <bit>
 #include <cstdint>
 #include <optional>
@@ -18,6 +19,14 @@ namespace snapknn::store {
 class IdTable {
  public:
   using IdGetter = absl::FunctionRef<uint64_t(uint32_t value)>;
+
+  IdTable() = default;
+  // A resized table has about `initial_mean_bucket_size` entries per bucket. The default is 7 of at most 10.
+  explicit IdTable(float initial_mean_bucket_size) : initial_mean_bucket_size_(initial_mean_bucket_size) {}
+
+  // The IDs of one shard share the high bits of MixBits(id), so the table needs an independent hash. It uses
+  // the lowest 8 and the highest 32 bits.
+  static uint64_t ComputeHash(uint64_t id) { return MixBits(id + 0x9e3779b97f4a7c15); }
 
   size_t GetSize() const { return size_; }
   size_t GetMemoryBytes() const { return buckets_.capacity() * sizeof(Bucket); }
@@ -71,8 +80,7 @@ class IdTable {
   };
 
   Hash HashId(uint64_t id) const {
-    // The IDs of one shard share the high bits of MixBits(id), so the table needs an independent hash.
-    const uint64_t hash = MixBits(id + 0x9e3779b97f4a7c15);
+    const uint64_t hash = ComputeHash(id);
     return {(hash >> 32) * buckets_.size() >> 32, std::max<uint8_t>(hash, 1)};
   }
   size_t GetNextBucket(size_t bucket) const { return bucket + 1 == buckets_.size() ? 0 : bucket + 1; }
@@ -94,6 +102,27 @@ class IdTable {
 
   std::vector<Bucket> buckets_;
   size_t size_ = 0;
+  float initial_mean_bucket_size_ = 7;
+};
+
+// Divides a large table by hash into stripes. Different threads may modify different stripes, and an
+// insertion rehashes at most one. The stripes grow by different factors, so their rehashes are spread over
+// time.
+template <size_t kStripeCount>
+class StripedIdTable {
+ public:
+  StripedIdTable() {
+    for (size_t index = 0; index < kStripeCount; ++index)
+      stripes_[index] = IdTable(7 + static_cast<float>(index) / kStripeCount);
+  }
+
+  static size_t GetStripeIndex(uint64_t id) { return (IdTable::ComputeHash(id) >> 8) % kStripeCount; }
+  IdTable& GetStripe(uint64_t id) { return stripes_[GetStripeIndex(id)]; }
+  const IdTable& GetStripe(uint64_t id) const { return stripes_[GetStripeIndex(id)]; }
+  void PrefetchId(uint64_t id) const { GetStripe(id).PrefetchId(id); }
+
+ private:
+  std::array<IdTable, kStripeCount> stripes_;
 };
 
 }  // namespace snapknn::store

@@ -47,5 +47,21 @@ TEST(IdTableTest, FindsEveryValueOfARepeatedId) {
   }
 }
 
+TEST(IdTableTest, StripesSpreadTheirRehashesOverTheGrowth) {
+  constexpr uint32_t kBatchSize = 10'000;
+  StripedIdTable<64> table;
+  size_t rehashed_count = 0;
+  const auto get_id = [&](uint32_t value) {
+    ++rehashed_count;
+    return uint64_t{value};
+  };
+  for (uint32_t size = 0; size < 100 * kBatchSize; size += kBatchSize) {
+    rehashed_count = 0;
+    for (uint32_t id = size; id < size + kBatchSize; ++id) table.GetStripe(id).InsertValue(id, id, get_id);
+    if (size >= 50 * kBatchSize) ASSERT_LT(rehashed_count, size / 4);
+  }
+  for (uint32_t id = 0; id < 100 * kBatchSize; ++id) ASSERT_EQ(table.GetStripe(id).FindValue(id, get_id), id);
+}
+
 }  // namespace
 }  // namespace snapknn::store

@@ -67,11 +67,11 @@ RowId RowStore::AddRow(std::span<const std::byte> bytes) {
   return row;
 }
 
-void RowStore::AddRows(std::span<const std::byte> bytes, std::span<RowId> rows) {
-  SNAPKNN_CHECK(bytes.size() == rows.size() * row_bytes_);
-  SpilledRowWriter writer(cache_->file_.get());
+void RowStore::AllocateRows(std::span<RowId> rows,
+                            absl::FunctionRef<void(ChunkPin, size_t, size_t)> write_rows) {
   for (size_t index = 0; index < rows.size();) {
-    const ChunkPin chunk = PinOpenChunk();
+    ChunkPin chunk = PinOpenChunk();
+    const size_t first_index = index;
     const size_t first_row = GetFirstRow(open_chunks_.top());
     size_t slot = chunk->FindFreeSlot();
     for (; slot < chunk->slot_count && index < rows.size(); slot = chunk->FindFreeSlot(), ++index) {
@@ -80,16 +80,44 @@ void RowStore::AddRows(std::span<const std::byte> bytes, std::span<RowId> rows) 
       rows[index] = first_row + slot;
       row_id_limit_ = std::max(row_id_limit_, first_row + slot + 1);
       ++row_count_;
-      if (chunk->IsResident()) {
-        std::memcpy(chunk->GetResidentRow(slot), &bytes[index * row_bytes_], row_bytes_);
-      } else {
-        writer.AddRow(*chunk, slot, &bytes[index * row_bytes_]);
-      }
     }
     chunk->is_filling.store(slot < chunk->slot_count, std::memory_order_relaxed);
     if (slot == chunk->slot_count) CloseFirstChunk();
+    write_rows(std::move(chunk), first_index, index);
   }
+}
+
+void RowStore::WriteNewRow(RowId row, const std::byte* source, SpilledRowWriter& writer) const {
+  const auto [chunk, slot] = LocateRow(row);
+  if (chunk.IsResident()) {
+    std::memcpy(chunk.GetResidentRow(slot), source, row_bytes_);
+  } else {
+    writer.AddRow(chunk, slot, source);
+  }
+}
+
+void RowStore::AddRows(std::span<const std::byte> bytes, std::span<RowId> rows) {
+  SNAPKNN_CHECK(bytes.size() == rows.size() * row_bytes_);
+  SpilledRowWriter writer(cache_->file_.get());
+  AllocateRows(rows, [&](const ChunkPin&, size_t first, size_t end) {
+    for (size_t index = first; index < end; ++index)
+      WriteNewRow(rows[index], &bytes[index * row_bytes_], writer);
+  });
   writer.WriteQueuedRows();
+}
+
+void RowStore::AddRows(std::span<const std::byte* const> sources, std::span<RowId> rows,
+                       ParallelRunner& runner) {
+  // Tasks that fault on the same huge page would each clear one.
+  constexpr size_t kTaskBytes = 2 << 20;
+  SNAPKNN_CHECK(sources.size() == rows.size());
+  std::vector<ChunkPin> pins;
+  AllocateRows(rows, [&](ChunkPin pin, size_t, size_t) { pins.push_back(std::move(pin)); });
+  runner.VisitRanges(rows.size(), kTaskBytes / row_bytes_ + 1, [&](size_t first, size_t end) {
+    SpilledRowWriter writer(cache_->file_.get());
+    for (size_t index = first; index < end; ++index) WriteNewRow(rows[index], sources[index], writer);
+    writer.WriteQueuedRows();
+  });
 }
 
 void RowStore::FreeRow(RowId row) {

@@ -6,9 +6,12 @@
 #include <optional>
 #include <queue>
 
+#include "base/parallel.h"
 #include "store/row_cache.h"
 
 namespace snapknn::store {
+
+class SpilledRowWriter;
 
 using RowId = uint32_t;
 constexpr RowId kNoRow = UINT32_MAX;
@@ -63,6 +66,9 @@ class RowStore {
   RowId AddRow(std::span<const std::byte> bytes);
   // Adds the consecutive rows of `bytes` and writes their IDs to `rows`.
   void AddRows(std::span<const std::byte> bytes, std::span<RowId> rows);
+  // Adds the row that each of `sources` points to. The tasks of `runner` copy them, and take the page faults
+  // of the new memory. No new row can be spilled during the call.
+  void AddRows(std::span<const std::byte* const> sources, std::span<RowId> rows, ParallelRunner& runner);
   // Never uses the file and never throws.
   void FreeRow(RowId row);
 
@@ -144,6 +150,11 @@ class RowStore {
   // Returns a pin of the first open chunk, which is then allocated and has a free slot.
   ChunkPin PinOpenChunk();
   void CloseFirstChunk();
+  // Fills `rows` with the IDs of new rows. Calls write_rows(ChunkPin, first, end) for each range of them that
+  // lies in one chunk.
+  void AllocateRows(std::span<RowId> rows, absl::FunctionRef<void(ChunkPin, size_t, size_t)> write_rows);
+  // The chunk of `row` must be pinned.
+  void WriteNewRow(RowId row, const std::byte* source, SpilledRowWriter& writer) const;
   // Replaces the pin of `reference` with a copy of the row.
   void CopySpilledRow(size_t slot, RowReference& reference) const;
 

@@ -122,7 +122,10 @@ class Benchmark {
     report["item_write_seconds"] = GetSecondsSince(start_time);
     PublishWrites(context_, generator_.GetTime());
     report["item_load_seconds"] = GetSecondsSince(start_time);
-    report["item_load_core_seconds"] = meter_.TakeUsage(WaitUntilIdle(client_, kSettleTimeout)).core_seconds;
+    const Usage item_usage = meter_.TakeUsage(WaitUntilIdle(client_, kSettleTimeout));
+    report["item_load_core_seconds"] = item_usage.core_seconds;
+    for (const auto& [phase, seconds] : item_usage.phase_seconds)
+      report[fmt::format("item_load_{}_seconds", phase)] = seconds;
 
     start_time = Clock::now();
     WritePart({.has_users = true});
