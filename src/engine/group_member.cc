@@ -79,7 +79,7 @@ void GroupMember::ApplyTopology(const rpc::Topology& topology, rpc::NodeId self,
   IndexPartitions(runner);
 
   for (auto& [key, is_owned] : owned_shards) {
-    Region& region = regions_.try_emplace(key, space_, cache_).first->second;
+    Region& region = regions_.try_emplace(key, space_, cache_, tuning_).first->second;
     region.is_owned = std::move(is_owned);
     region.is_installed.resize(shard_count);
     bool has_lost_shard = false;

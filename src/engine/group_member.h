@@ -16,7 +16,11 @@ struct BallChanges {
 
 class GroupMember {
  public:
-  GroupMember(Space space, store::RowCache& cache) : space_(space), cache_(cache), hot_items_(space, cache) {}
+  GroupMember(Space space, store::RowCache& cache, const IndexTuning& tuning = {})
+      : space_(space),
+        cache_(cache),
+        tuning_(tuning),
+        hot_items_(space, cache, kernel::GetDefaultFilterKernel(), tuning) {}
 
   const index::VersionedItemIndex& GetHotItems() const { return hot_items_; }
   // Returns whether the hot items and all partitions of the placement are installed and indexed.
@@ -42,7 +46,9 @@ class GroupMember {
 
  private:
   struct Region {
-    Region(Space space, store::RowCache& cache) : items(space, cache), balls(space, cache) {}
+    Region(Space space, store::RowCache& cache, const IndexTuning& tuning)
+        : items(space, cache, kernel::GetDefaultFilterKernel(), tuning),
+          balls(space, cache, kernel::GetDefaultFilterKernel(), tuning) {}
 
     index::VersionedItemIndex items;
     index::BallIndex balls;
@@ -56,6 +62,7 @@ class GroupMember {
 
   Space space_;
   store::RowCache& cache_;
+  IndexTuning tuning_;
   std::map<BatchTarget, Region> regions_;  // A key has only a plan and a region.
   index::VersionedItemIndex hot_items_;
   bool has_hot_items_ = false;
