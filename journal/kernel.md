@@ -333,4 +333,5 @@ A model test found that publishing could lose an ID whose two versions shared a 
 On `separated`, the global components say little inside a topic, so boxes and prefixes prune nothing there and a search streams all codes. A
 rotation per cluster should fix that, and would matter most at full size; it was not built. The pruned share was not measured beyond 1.4M
 rows per index. A refit is parallel but not incremental. Its serial insertion had delayed a snapshot by 15 to 20 s at 5M rows, so growth
-alone no longer causes one past 400,000 rows; that run was not repeated.
+alone no longer causes one past 400,000 rows; that run was not repeated. Both were built later: see [cluster-rotation.md](cluster-rotation.md)
+and [incremental-refit.md](incremental-refit.md).
