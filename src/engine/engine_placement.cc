@@ -109,8 +109,27 @@ Task<> Engine::LoadShards(std::stop_token stop) {
   };
   const size_t concurrency =
       std::clamp<size_t>(dependencies_.runtime.GetParallelRunner().GetThreadCount(), 4, 16);
-  co_await RunConcurrently(dependencies_.runtime, missing_parts.size(), try_shard, concurrency);
+  // A promoted backup builds its reverse table while its items load, and any other primary afterwards. So no
+  // round has to build one.
+  const auto find_primary_users = [&] {
+    std::vector<std::shared_ptr<UserShard>> users;
+    for (const auto& [index, shard] : shards_) {
+      if (topology_->GetPrimary(index) == self_) users.push_back(shard.users);
+    }
+    return users;
+  };
+  const auto build_tables = [&](std::vector<std::shared_ptr<UserShard>> users) -> Task<> {
+    co_await RunStateJob([&](ParallelRunner& runner) {
+      runner.RunTasks(users.size(), [&](size_t index) { users[index]->BuildReverseTable(); });
+    });
+  };
+  const std::vector<std::shared_ptr<UserShard>> resident_users = find_primary_users();
+  co_await RunConcurrently(dependencies_.runtime, 2, [&](size_t index) -> Task<> {
+    if (index == 0) co_return co_await build_tables(resident_users);
+    co_await RunConcurrently(dependencies_.runtime, missing_parts.size(), try_shard, concurrency);
+  });
   if (failure) throw Error(*failure);
+  co_await build_tables(find_primary_users());
 }
 
 Task<> Engine::LoadRegionMaps(const pb::StepRequest::Configure& request, std::stop_token stop) {

@@ -1,13 +1,9 @@
 #include "engine/merge_step.h"
 
-#include "base/probe.h"
 #include "engine/shard_merger.h"
 
 namespace snapknn::engine {
 namespace {
-
-// At most one user in this many gets an early refill in one round.
-constexpr size_t kUsersPerEarlyRefill = 4096;
 
 // Returns the rows that have arrived, indexed by shard. Each message is freed as soon as it is read.
 template <typename Type>
@@ -29,15 +25,11 @@ std::vector<std::vector<UserHit>> TakeHits(StepContext& context) {
   return hits;
 }
 
-PrimarySlots ChooseSearches(StepContext& context, size_t limit, const PrimarySlots& low_slots) {
+PrimarySlots ChooseSearches(StepContext& context, size_t limit) {
   PrimarySlots slots;
-  size_t required_count = 0;
+  size_t search_count = 0;
   size_t pending_count = 0;
-  size_t ready_count = 0;
-  for (const Shard* shard : context.primaries) {
-    pending_count += shard->users->CountUsers(UserState::kPending);
-    ready_count += shard->users->CountUsers(UserState::kReady);
-  }
+  for (const Shard* shard : context.primaries) pending_count += shard->users->CountUsers(UserState::kPending);
   // Each shard gets its share of the limit, since the shards store their new lists in parallel.
   for (size_t seen_count = 0, assigned_count = 0; const Shard* shard : context.primaries) {
     seen_count += shard->users->CountUsers(UserState::kPending);
@@ -45,22 +37,13 @@ PrimarySlots ChooseSearches(StepContext& context, size_t limit, const PrimarySlo
     assigned_count += share;
     std::vector<Slot>& shard_slots = slots.emplace_back(shard->users->FindPendingSlots(share));
     shard_slots.resize(shard->CountSearchableSlots(shard_slots, share));
-    required_count += shard_slots.size();
+    search_count += shard_slots.size();
   }
-  const size_t early_limit = std::min(limit - required_count, 1 + ready_count / kUsersPerEarlyRefill);
-  size_t early_count = 0;
-  for (size_t index = 0; index < slots.size(); ++index) {
-    const size_t count = std::min(low_slots[index].size(), early_limit - early_count);
-    slots[index].insert(slots[index].end(), low_slots[index].begin(), low_slots[index].begin() + count);
-    early_count += count;
-  }
-  if (early_count > 0) CountProbe("early_refill");
 
   pb::Counters counters;
-  counters.set_pending_search_count(pending_count - required_count);
-  counters.set_started_search_count(required_count + early_count);
-  counters.mutable_record()->set_search_count(required_count + early_count);
-  counters.mutable_record()->set_refill_count(early_count);
+  counters.set_pending_search_count(pending_count - search_count);
+  counters.set_started_search_count(search_count);
+  counters.mutable_record()->set_search_count(search_count);
   context.AddCounters(counters);
   return slots;
 }
@@ -81,9 +64,7 @@ PrimarySlots MergeChanges(StepContext& context, const pb::StepRequest::Merge& re
   index::VersionedItemIndex burst(context.space);
   if (has_burst && !are_all_new) burst.InsertItems(ViewItems(input.new_hot_items), context.runner);
 
-  PrimarySlots low_slots(context.primaries.size());
-  context.runner.RunTasks(context.primaries.size(), [&](size_t index) {
-    Shard& shard = *context.primaries[index];
+  context.VisitPrimaries([&](Shard& shard) {
     if (context.stop.stop_requested()) return;
     if (mode.is_full_recompute()) {
       for (const Slot slot : shard.users->FindReadySlots()) shard.users->ResetUser(slot, UserState::kPending);
@@ -95,9 +76,9 @@ PrimarySlots MergeChanges(StepContext& context, const pb::StepRequest::Merge& re
     merger.ApplyLimits(std::move(limits[shard.index]), &NeighborList::ball);
     merger.ApplyLimits(std::move(hot_limits[shard.index]), &NeighborList::hot_bound);
     if (has_burst) merger.MatchBurst(are_all_new ? input.hot_items : burst);
-    low_slots[index] = merger.RepairLists();
+    merger.RepairLists();
   });
-  return ChooseSearches(context, request.search_limit(), low_slots);
+  return ChooseSearches(context, request.search_limit());
 }
 
 }  // namespace snapknn::engine

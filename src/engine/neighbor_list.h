@@ -33,8 +33,6 @@ struct ListPolicy {
 
   // Above this many ordinary entries, the ball shrinks to target_length.
   uint32_t GetMaxLength() const { return target_length + (target_length - k); }
-  // Below this many entries, the list is worth a search before it needs one.
-  uint32_t GetLowLength() const { return k + (target_length - k) / 10; }
   uint32_t GetMaxHotLength() const { return k + (target_length - k) / 4; }
 
   // Returns whether the first k entries, or all if there are fewer, are the user's true nearest items.

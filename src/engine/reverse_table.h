@@ -3,49 +3,53 @@
 
 #include <absl/functional/function_ref.h>
 
-#include <optional>
-#include <string_view>
-
-#include "base/space.h"
-#include "engine/id_filter.h"
+#include "engine/posting_stripe.h"
 
 namespace snapknn::engine {
 
-// A list that may hold an item.
-struct Posting {
-  uint32_t slot;
-  uint64_t item_id;
-};
-
-// A superset of the shard's (item hash, slot) pairs: a table of 4.5 bytes per entry that is built from the
-// lists, and a log of the entries added since. Removals are not recorded. When the log is full the table is
-// discarded, and the next use builds it again, so a shard that is never asked (a backup) pays nothing.
+// The multiset of a shard's (item hash, slot) pairs, at about 4.5 bytes each. It is built from the lists
+// once, and then told of every entry that joins or leaves a list. A table that was never built (a backup's)
+// ignores those calls and takes no memory.
+//
+// The pairs are divided by hash into stripes, which log their changes. Each logged change and each scan of a
+// log earns credit, for which the stripes are compacted in turn. So no call does work in proportion to the
+// table (journal/removals.md).
 class ReverseTable {
  public:
   using ListVisitor = absl::FunctionRef<void(uint32_t slot, std::span<const uint64_t> item_ids)>;
   // Calls its argument for each list, in ascending order of the slot.
   using ListScanner = absl::FunctionRef<void(ListVisitor)>;
 
-  // `entries` is a packed array of Neighbor values.
-  void AddEntries(uint32_t slot, std::string_view entries);
+  bool IsBuilt() const { return !stripes_.empty(); }
+  // Does nothing if the table is built.
+  void BuildTable(ListScanner scan_lists);
+
+  void AddEntry(uint32_t slot, uint64_t item_id) { LogChange(slot, item_id, /*is_removal=*/false); }
+  // The list must have held the item.
+  void RemoveEntry(uint32_t slot, uint64_t item_id) { LogChange(slot, item_id, /*is_removal=*/true); }
 
   // Returns, in ascending order of the slot, pairs that include every list entry that is a member of `items`.
-  // Pairs may repeat. The slots are below `slot_count`.
+  // Pairs may repeat. The slots are below `slot_count`. Builds the table if necessary.
   std::vector<Posting> FindPostings(const IdFilter& items, uint32_t slot_count, ListScanner scan_lists);
 
  private:
-  void BuildTable(uint32_t slot_count, ListScanner scan_lists);
-  // Returns nothing if colliding hashes yield more pairs than a scan could.
-  std::optional<std::vector<Posting>> SearchTable(const IdFilter& items) const;
+  // The unit of credit is the copy of one posting. With this much per change, the logs together hold at
+  // most an eighth as many changes as there are postings.
+  static constexpr int64_t kCreditPerChange = 8;
 
-  // A hash's high bits select a bucket. A posting holds its other bits, followed by the slot.
-  int bucket_bits_ = 0;
-  std::vector<uint32_t> bucket_offsets_;  // Empty until the table is built.
-  std::vector<uint32_t> postings_;        // Followed by padding.
+  void LogChange(uint32_t slot, uint64_t item_id, bool is_removal) {
+    if (!IsBuilt()) return;
+    const uint32_t hash = HashItemId(item_id);
+    stripes_[PostingStripe::GetStripeIndex(hash)].LogChange(hash, slot, is_removal);
+    credit_ += kCreditPerChange;
+    if (credit_ > 0) CompactStripes();
+  }
+  // Compacts stripes until credit_ is used up.
+  void CompactStripes();
 
-  size_t log_capacity_ = 0;
-  std::vector<uint32_t> log_hashes_;
-  std::vector<uint32_t> log_slots_;
+  std::vector<PostingStripe> stripes_;
+  size_t next_stripe_ = 0;
+  int64_t credit_ = 0;
 };
 
 }  // namespace snapknn::engine

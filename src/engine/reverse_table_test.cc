@@ -3,10 +3,10 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <numeric>
 #include <random>
 #include <set>
-
-#include "base/bytes.h"
+#include <utility>
 
 namespace snapknn::engine {
 namespace {
@@ -18,22 +18,24 @@ TEST(ReverseTableTest, FindsEveryListThatHoldsAnItemAndFewOthers) {
   std::vector<std::vector<uint64_t>> lists;
   size_t holder_count = 0;
   size_t found_count = 0;
+  size_t scan_count = 0;
   for (int round = 0; round < 300; ++round) {
-    lists.resize(lists.size() + 3);
+    lists.resize(lists.size() + (round == 0 ? 10 : 3));
     for (int edit = 0; edit < 20; ++edit) {
       const uint32_t slot = generator() % lists.size();
-      if (generator() % 10 == 0) lists[slot].clear();
-      // Item 0 is in most lists, as a viral item would be.
-      std::vector<Neighbor> added{{1, 0}};
-      for (int count = 0; count < 10; ++count) added.push_back({1, generator() % kItemCount});
-      for (const Neighbor& entry : added) lists[slot].push_back(entry.item_id);
-      table.AddEntries(slot, ViewBytes(added));
+      if (generator() % 10 == 0) {
+        for (const uint64_t id : std::exchange(lists[slot], {})) table.RemoveEntry(slot, id);
+      }
+      // Item 0 is in most lists, as a viral item would be. It repeats in a list, as colliding hashes would.
+      for (int count = 0; count < 11; ++count)
+        table.AddEntry(slot, lists[slot].emplace_back(count == 0 ? 0 : generator() % kItemCount));
     }
     std::vector<uint64_t> ids(generator() % 200);
     for (uint64_t& id : ids) id = generator() % kItemCount;
     if (round % 50 == 0) ids.push_back(0);
     const std::vector<Posting> matches =
         table.FindPostings(IdFilter(ids), lists.size(), [&](ReverseTable::ListVisitor visit) {
+          ++scan_count;
           for (uint32_t slot = 0; slot < lists.size(); ++slot) visit(slot, lists[slot]);
         });
     ASSERT_TRUE(std::ranges::is_sorted(matches, {}, &Posting::slot));
@@ -50,7 +52,29 @@ TEST(ReverseTableTest, FindsEveryListThatHoldsAnItemAndFewOthers) {
     }
   }
   EXPECT_GT(holder_count, 1000);
-  EXPECT_LT(found_count, holder_count * 5 / 4);
+  EXPECT_LT(found_count, holder_count * 21 / 20);
+  EXPECT_EQ(scan_count, 1);
+}
+
+TEST(ReverseTableTest, DropsRemovedEntriesOfALargeTableWithoutReadingTheLists) {
+  constexpr uint32_t kSlotCount = 100'000;
+  constexpr uint64_t kListLength = 100;
+  ReverseTable table;
+  table.BuildTable([](ReverseTable::ListVisitor) {});
+  // Item i is in the lists 2i and 2i + 1, modulo kSlotCount.
+  constexpr uint64_t kEntryCount = kSlotCount * kListLength;
+  for (uint64_t entry = 0; entry < kEntryCount; ++entry) table.AddEntry(entry % kSlotCount, entry / 2);
+  for (uint64_t entry = 0; entry < kEntryCount / 2; ++entry) table.RemoveEntry(entry % kSlotCount, entry / 2);
+  const auto count_true_postings = [&](uint64_t first_id) {
+    std::vector<uint64_t> ids(1000);
+    std::iota(ids.begin(), ids.end(), first_id);
+    return std::ranges::count_if(
+        table.FindPostings(IdFilter(ids), kSlotCount, [](ReverseTable::ListVisitor) { FAIL(); }),
+        [](const Posting& posting) { return posting.slot / 2 == posting.item_id % (kSlotCount / 2); });
+  };
+  EXPECT_EQ(count_true_postings(0), 0);
+  EXPECT_EQ(count_true_postings(kEntryCount / 4), 2000);
+  EXPECT_EQ(count_true_postings(kEntryCount / 2 - 1000), 2000);
 }
 
 TEST(ReverseTableTest, ReturnsNoMorePairsThanEntriesIfAllHashesCollide) {

@@ -96,8 +96,7 @@ void ShardMerger::EditList(Slot slot, std::span<const Posting> postings, std::sp
 
   const size_t size = list.GetSize() - removed_indices_.size() + added_entries_.size();
   shortened_list_count_ += !removed_indices_.empty();
-  if (size < context_.policy.GetLowLength() || list.GetHotBound() != kUnbounded)
-    doubtful_slots_.AddSlot(slot);
+  if (size < context_.policy.k || list.GetHotBound() != kUnbounded) unverified_slots_.AddSlot(slot);
   if (size <= context_.policy.GetMaxLength() || added_entries_.empty()) {
     return users_.EditUser(slot, {.user_id = user.id,
                                   .removed_indices = ViewBytes(removed_indices_),
@@ -121,7 +120,7 @@ void ShardMerger::ApplyLimits(std::vector<UserHit> limits, Neighbor NeighborList
     list.*bound = limit;
     StoreList(slot, std::move(list));
     // The user may have excluded the hits up to the limit.
-    doubtful_slots_.AddSlot(slot);
+    unverified_slots_.AddSlot(slot);
   }
 }
 
@@ -171,9 +170,9 @@ void ShardMerger::SearchHotItems(const index::VersionedItemIndex& items, std::sp
   });
 }
 
-std::vector<Slot> ShardMerger::RepairLists() {
+void ShardMerger::RepairLists() {
   const ListPolicy& policy = context_.policy;
-  const std::vector<Slot> slots = doubtful_slots_.ListSlots();
+  const std::vector<Slot> slots = unverified_slots_.ListSlots();
   std::vector<Slot> repaired_slots;
   for (const Slot slot : slots) {
     const PinnedList list = users_.ReadList(slot);
@@ -181,16 +180,11 @@ std::vector<Slot> ShardMerger::RepairLists() {
   }
   AddHotItems(hot_items_, repaired_slots, /*is_repair=*/true);
 
-  std::vector<Slot> low_slots;
   uint64_t refill_count = 0;
   for (const Slot slot : slots) {
-    const PinnedList list = users_.ReadList(slot);
-    if (!policy.IsProven(list)) {
-      users_.ResetUser(slot, UserState::kPending);
-      ++refill_count;
-    } else if (list.GetSize() < policy.GetLowLength() && list.GetBall() != kUnbounded) {
-      low_slots.push_back(slot);
-    }
+    if (policy.IsProven(users_.ReadList(slot))) continue;
+    users_.ResetUser(slot, UserState::kPending);
+    ++refill_count;
   }
   pb::Counters counters;
   counters.mutable_record()->set_repair_count(repaired_slots.size());
@@ -199,7 +193,6 @@ std::vector<Slot> ShardMerger::RepairLists() {
   context_.AddCounters(counters);
   if (!repaired_slots.empty()) CountProbe("hot_repair");
   if (refill_count > 0) CountProbe("refill");
-  return low_slots;
 }
 
 void ShardMerger::StoreList(Slot slot, NeighborList list) {

@@ -28,8 +28,7 @@ class ShardMerger {
   // Matches every user of the shard with new hot items that no group has matched.
   void MatchBurst(const index::VersionedItemIndex& burst);
   // Completes unproven lists from the hot items where that is enough, and marks the other users as pending.
-  // Returns the slots of the proven lists whose reserve is low.
-  std::vector<Slot> RepairLists();
+  void RepairLists();
 
  private:
   void SortHits(std::vector<UserHit>& hits) const;
@@ -47,7 +46,7 @@ class ShardMerger {
   const ExclusionShard& exclusions_;
   const index::VersionedItemIndex& hot_items_;
 
-  SlotSet doubtful_slots_;  // These lists may be unproven or low.
+  SlotSet unverified_slots_;  // These lists may be unproven.
   uint64_t shortened_list_count_ = 0;
   // These buffers describe the edit of one list.
   std::vector<uint16_t> removed_indices_;

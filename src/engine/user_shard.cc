@@ -45,12 +45,19 @@ std::vector<Slot> UserShard::FindReadySlots() const {
   return slots;
 }
 
+void UserShard::ScanLists(ReverseTable::ListVisitor visit) const {
+  const std::vector<Slot> slots = FindReadySlots();
+  VisitSlots(
+      slots, [&](size_t index) { visit(slots[index], ReadList(slots[index]).GetIds()); }, GetListBytes(k_));
+}
+
+void UserShard::BuildReverseTable() {
+  reverse_table_.BuildTable([&](ReverseTable::ListVisitor visit) { ScanLists(visit); });
+}
+
 std::vector<Posting> UserShard::FindPostings(const IdFilter& items) {
-  return reverse_table_.FindPostings(items, users_.size(), [&](ReverseTable::ListVisitor visit) {
-    const std::vector<Slot> slots = FindReadySlots();
-    VisitSlots(
-        slots, [&](size_t index) { visit(slots[index], ReadList(slots[index]).GetIds()); }, GetListBytes(k_));
-  });
+  return reverse_table_.FindPostings(items, users_.size(),
+                                     [&](ReverseTable::ListVisitor visit) { ScanLists(visit); });
 }
 
 std::vector<float> UserShard::ReadVectors(std::span<const Slot> slots) const {
@@ -78,12 +85,26 @@ PinnedList UserShard::ReadPatchedList(const UserVersion& version) const {
   return {list, {}, std::move(buffer)};
 }
 
+// Lookups wait for the table mutex on the event loop, so it is held only to swap in the copies. Only the
+// writer changes the originals.
+void UserShard::GrowTables() {
+  std::vector<User> users;
+  users.reserve(users_.size() + users_.size() / 8 + 1);
+  users.assign(users_.begin(), users_.end());
+  store::IdTable slots = slots_;
+  slots.FitCapacity(users.capacity(), [&](Slot slot) { return users_[slot].id; });
+  const std::lock_guard table_lock(table_mutex_);
+  users_.swap(users);
+  std::swap(slots_, slots);
+}
+
 Slot UserShard::FindOrAddSlot(uint64_t id) {
   if (const std::optional<Slot> slot = FindSlot(id)) return *slot;
+  if (free_slots_.empty() && users_.size() == users_.capacity()) GrowTables();
   const std::lock_guard table_lock(table_mutex_);
   if (free_slots_.empty()) {
     free_slots_.push_back(users_.size());
-    GrowVector(users_, users_.size() + 1);
+    users_.emplace_back();
     ++state_counts_[static_cast<size_t>(UserState::kAbsent)];
   }
   const Slot slot = free_slots_.back();
@@ -135,7 +156,6 @@ bool UserShard::ApplyEdit(Slot slot, const UserEdit& edit, bool may_read_disk) {
     if (is_spilled && edit.state == UserState::kReady && !may_read_disk) return false;
     EditCopy(slot, edit, list_size);
   }
-  reverse_table_.AddEntries(slot, edit.added_entries);
   return true;
 }
 
@@ -237,12 +257,19 @@ void UserShard::FreeRows(RetiredRows& rows) {
 
 void UserShard::EditUser(Slot slot, const UserEdit& edit) {
   edit.AppendTo(changes_.deltas, delta_bytes_);
+  if (reverse_table_.IsBuilt() && edit.GetRemovedCount() > 0) {
+    const PinnedList list = ReadList(slot);
+    for (size_t index = 0; index < edit.GetRemovedCount(); ++index)
+      reverse_table_.RemoveEntry(slot, list.GetIds()[LoadValue<uint16_t>(edit.removed_indices, index)]);
+  }
   ApplyEdit(slot, edit);
+  for (size_t index = 0; index < edit.GetAddedCount(); ++index)
+    reverse_table_.AddEntry(slot, LoadValue<Neighbor>(edit.added_entries, index).item_id);
 }
 
 void UserShard::ReplaceUser(Slot slot, UserState state, const NeighborList& list, std::string_view vector) {
   const User& user = users_[slot];
-  // Unless the user stays ready, the whole list is replaced, and its row need not be read.
+  // Unless the user stays ready, the whole list is replaced, and its entries need not be compared.
   const bool stays_ready = user.state == UserState::kReady && state == UserState::kReady;
   const PinnedList old_list = stays_ready ? ReadList(slot) : PinnedList();
   std::vector<uint16_t> removed_indices;
@@ -282,6 +309,8 @@ void UserShard::PutUser(uint64_t id, std::span<const float> vector) {
 }
 
 void UserShard::ApplyDelta(std::string_view delta) {
+  // A delta names removed entries by their indices, and looking those up would read spilled lists.
+  reverse_table_ = {};
   // Each pass over a batch prefetches for the next one, so that the cache misses of several users overlap.
   constexpr size_t kBatchSize = 256;
   std::vector<UserEdit> edits;

@@ -89,6 +89,9 @@ class UserShard {
   // Returns the first `limit` slots of kPending users.
   std::vector<Slot> FindPendingSlots(size_t limit) const { return pending_slots_.ListSlots(limit); }
   std::vector<Slot> FindReadySlots() const;
+  // Reads all lists, unless the reverse table exists. From then on the edits of a primary keep it current,
+  // until ApplyDelta or SetIsPrimary(false) discards it.
+  void BuildReverseTable();
   // See ReverseTable::FindPostings.
   std::vector<Posting> FindPostings(const IdFilter& items);
 
@@ -148,6 +151,9 @@ class UserShard {
   // Starts to load the users and the resident lists that follow slots[index] into the CPU's cache.
   void PrefetchAhead(std::span<const Slot> slots, size_t index, size_t list_bytes) const;
 
+  void ScanLists(ReverseTable::ListVisitor visit) const;
+  // Makes room for further users in users_ and slots_.
+  void GrowTables();
   Slot FindOrAddSlot(uint64_t id);
   void ReplaceUser(Slot slot, UserState state, const NeighborList& list, std::string_view vector);
   // Returns false, and changes nothing, if the edit needs a spilled list but must not read the disk.

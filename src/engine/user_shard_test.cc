@@ -74,6 +74,16 @@ std::vector<uint64_t> FindChangedUsers(Model before, Model after) {
   return ids;
 }
 
+// Expects that the reverse table reports every list entry.
+void ExpectPostings(UserShard& shard, const Model& model) {
+  std::set<std::pair<uint64_t, uint64_t>> pairs;
+  for (const Posting& posting : shard.FindPostings(IdFilter({0, 1, 2, 3, 4, 5, 6, 7, 8})))
+    pairs.emplace(shard.GetUsers()[posting.slot].id, posting.item_id);
+  for (const auto& [id, user] : model) {
+    for (const Neighbor& entry : user.list.entries) EXPECT_TRUE(pairs.contains({id, entry.item_id}));
+  }
+}
+
 // The cache is so small that most rows are spilled.
 class UserShardTest : public testing::Test {
  protected:
@@ -111,6 +121,8 @@ TEST_F(UserShardTest, ReadsRecentSnapshotsThroughEditsAbortsAndReplication) {
         ASSERT_TRUE(ReadAllUsers(*shard, old_round) == history[old_round])
             << "round " << old_round << " in " << round;
     }
+    ExpectPostings(primary, history.back());
+    if (round % 50 == 0) ExpectPostings(backup, history.back());
     cache_.SetBudget(generator() % 40'000);
     cache_.RebalanceChunks();
   }

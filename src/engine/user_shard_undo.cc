@@ -1,7 +1,6 @@
 // The methods of UserShard that revert, merge and free undo records.
 #include <algorithm>
 
-#include "base/bytes.h"
 #include "base/probe.h"
 #include "engine/past_version.h"
 #include "engine/user_shard.h"
@@ -17,6 +16,10 @@ void UserShard::AbortRound(uint64_t round) {
   }
   VisitSlots(slots, [&](size_t index) {
     User& user = users_[slots[index]];
+    if (reverse_table_.IsBuilt()) {
+      const PinnedList list = ReadList(slots[index]);
+      for (const uint64_t id : list.GetIds()) reverse_table_.RemoveEntry(slots[index], id);
+    }
     const std::lock_guard user_lock(GetUserMutex(user.id));
     while (user.undo.round == round) {
       const UndoRecord& record = *user.undo.record;
@@ -41,10 +44,9 @@ void UserShard::AbortRound(uint64_t round) {
     }
   });
   undo_logs_.pop_back();
-  // The reverse table may have been built during the round, without the entries that have now returned.
   VisitSlots(slots, [&](size_t index) {
     const PinnedList list = ReadList(slots[index]);
-    reverse_table_.AddEntries(slots[index], ViewBytes(list.CopyList().entries));
+    for (const uint64_t id : list.GetIds()) reverse_table_.AddEntry(slots[index], id);
     RecordHotDistance(slots[index], list);
   });
 }
@@ -93,15 +95,17 @@ void UserShard::ReclaimVersions(uint64_t oldest_round) {
   {
     const std::lock_guard table_lock(table_mutex_);
     oldest_round_ = std::max(oldest_round_, oldest_round);
-    std::erase_if(absent_slots_, [&](Slot slot) {
-      const User& user = users_[slot];
-      if (user.state != UserState::kAbsent || FindSlot(user.id) != slot) return true;
-      if (user.undo.round > oldest_round_) return false;
-      slots_.EraseValue(user.id, slot);
-      free_slots_.push_back(slot);
-      return true;
-    });
   }
+  std::erase_if(absent_slots_, [&](Slot slot) {
+    CountIterationAndYield();
+    const User& user = users_[slot];
+    if (user.state != UserState::kAbsent || FindSlot(user.id) != slot) return true;
+    if (user.undo.round > oldest_round_) return false;
+    free_slots_.push_back(slot);
+    const std::lock_guard table_lock(table_mutex_);
+    slots_.EraseValue(user.id, slot);
+    return true;
+  });
   published_round_ = std::max(published_round_, oldest_round_);
   MergeUnpublishedUndoLogs();
   for (UndoLog& log : undo_logs_) FreeRows(log.unpublished_rows);

@@ -1,5 +1,7 @@
 #include "removal_designs.h"
 
+#include <set>
+
 #include "item_directory.h"
 
 namespace snapknn::alternatives {
@@ -20,21 +22,28 @@ class ReverseTables {
 
   void AddEntries(const ByShard<Posting>& entries) {
     for (size_t shard = 0; shard < entries.size(); ++shard) {
-      for (const auto& [slot, item_id] : entries[shard])
-        tables_[shard].AddEntries(slot, ViewBytes(std::array{Neighbor{0, item_id}}));
+      for (const auto& [slot, item_id] : entries[shard]) tables_[shard].AddEntry(slot, item_id);
     }
   }
 
   std::vector<Posting> FindPostings(uint32_t shard, const engine::IdFilter& removed) {
     const auto& lists = cluster_.lists[shard];
-    return tables_[shard].FindPostings(removed, lists.size(), [&](engine::ReverseTable::ListVisitor visit) {
+    const auto scan_lists = [&](engine::ReverseTable::ListVisitor visit) {
       for (uint32_t slot = 0; slot < lists.size(); ++slot) {
         // The engine also prefetches the list that is four slots ahead.
         const std::vector<uint64_t>& next_list = lists[std::min<size_t>(slot + 4, lists.size() - 1)];
         for (size_t rank = 0; rank < next_list.size(); rank += 8) __builtin_prefetch(&next_list[rank]);
         visit(slot, lists[slot]);
       }
-    });
+    };
+    std::vector<Posting> postings = tables_[shard].FindPostings(removed, lists.size(), scan_lists);
+    // The caller removes these entries from the lists. A pair may repeat, or belong to no entry.
+    std::set<std::pair<uint32_t, uint64_t>> entries;
+    for (const auto& [slot, id] : postings) {
+      if (std::ranges::count(lists[slot], id) > 0 && entries.emplace(slot, id).second)
+        tables_[shard].RemoveEntry(slot, id);
+    }
+    return postings;
   }
 
  private:
