@@ -25,7 +25,7 @@ from typing import Any
 import faiss
 import numpy as np
 
-WORKLOADS = ["isotropic", "overlapping", "separated", "uneven"]
+WORKLOADS = ["flat", "isotropic", "overlapping", "separated", "uneven"]
 # Candidate (query, database) block sizes; the fastest one is used for each scan.
 BLOCK_SIZES = [(128, 512), (256, 256), (256, 512), (256, 1024), (512, 512), (4096, 1024)]
 SAMPLE_QUERY_COUNT = 4096

@@ -56,3 +56,30 @@ study's 0.5% suggested 0.75. `topic_exponent` keeps 1 available, and journal/par
 `uneven` multiplies the vectors of `overlapping` by log-normal lengths with a deviation of 0.3. The length is a hash of the direction, so
 duplicates stay identical. The case to reproduce had scanned 13% of the pairs under `inner_product`. With the first value tried, the second
 index scanned 1.8% in a match and 14.3% in a search, and its search took ten times as long as its match, so the value was kept.
+
+## A flat spectrum
+
+`overlapping` has about 65% of its variance in 8 of 64 principal components, and the indexes were tuned on that. Trained recommender embeddings have 17% to 20%,
+and GloVe has 29%. `flat` is the model of `overlapping` with two other constants: the exponent of the spectrum, and the radius of a topic. They were
+chosen with a NumPy copy of the generator, at GloVe's size of 297,000 items, with 300 users and balls of 80 items.
+
+| Exponent, radius | Variance in 8 components | Median squared radius of a ball | Intrinsic dimension (maximum likelihood) | Pairs left by 16 and 32 components |
+|---|---|---|---|---|
+| GloVe | 29% | 0.91 | 25.4 | 55%, 12.5% |
+| 0.6, 0.8 (`overlapping`) | 65% | 0.51 | 19.0 | 2.5%, 0.3% |
+| 0.1, 0.6 | 27% | 0.57 | 25.3 | 28%, 2.4% |
+| 0.1, 1.2 | 22% | 1.06 | 31.1 | 83%, 28% |
+| 0.05, 0.8 | 23% | 0.79 | 26.1 | 56%, 8.7% |
+| **0.05, 0.9 (`flat`)** | 22% | 0.88 | 26.4 | 67%, 14.4% |
+| 0.05, 1.0 | 21% | 0.95 | 27.4 | 75%, 21% |
+
+The share in 8 components does not fall much below 22%, because the largest topics are principal components themselves. A larger radius reaches 21%, but
+loses GloVe's ball size. The real generator agrees with GloVe in the tools too:
+
+| At equal sizes | GloVe | `flat` | `overlapping` |
+|---|---|---|---|
+| `calibrate_workload`: cells crossed of 500; pairs left by 4,096 cells; by 32 components | 497; 99.4%; 14.2% | 500; 99.98%; 14.0% | |
+| `join_benchmark --nodes 1`, 268,000 items: pairs scanned by a search; by a match | 98.5%; 99.6% | 97.3%; 96.7% | 52%; 65% |
+
+The calibration holds at this size only. No real set of billions of vectors was available, so the cost of `flat` at full size follows from its model: inside a
+topic it is isotropic in all dimensions.

@@ -132,8 +132,7 @@ int RunTool(CLI::App& app, int argc, char** argv, DataSetOptions options,
             const std::function<void(const DataSet&, ParallelRunner&)>& tool) {
   size_t thread_count = 7;
   app.option_defaults()->always_capture_default();
-  app.add_option("data", options.name,
-                 "separated, overlapping, isotropic, uneven, or a directory of .npy files")
+  app.add_option("data", options.name, "A workload of `snapknn bench`, or a directory of .npy files")
       ->required();
   app.add_option("--items", options.synthetic.window_item_count, "Synthetic items")
       ->check(CLI::Range(1, 100'000'000));

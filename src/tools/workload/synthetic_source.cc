@@ -1,5 +1,7 @@
 #include "tools/workload/synthetic_source.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <array>
 #include <bit>
@@ -14,8 +16,8 @@
 namespace snapknn::workload {
 namespace {
 
-constexpr std::array<std::string_view, 4> kDistributionNames = {"separated", "overlapping", "isotropic",
-                                                                "uneven"};
+constexpr std::array<std::string_view, 5> kDistributionNames = {"separated", "overlapping", "isotropic",
+                                                                "uneven", "flat"};
 constexpr uint32_t kTopicCount = 1000;
 // The distance of an updated user from its version 0, as a multiple of the topic's radius.
 constexpr float kUpdateDistance = 0.2F;
@@ -159,14 +161,23 @@ class SeparatedSource : public VectorSource {
   Eigen::MatrixXf axes_;
 };
 
+struct TopicShape {
+  float radius;             // A member's distance from its topic's center, which is a unit vector.
+  float spectrum_exponent;  // Component i is multiplied by (i + 1)^-spectrum_exponent.
+};
+
+constexpr TopicShape kOverlappingShape{.radius = 0.8F, .spectrum_exponent = 0.6F};
+constexpr TopicShape kFlatShape{.radius = 0.9F, .spectrum_exponent = 0.05F};
+
 class OverlappingSource : public VectorSource {
  public:
-  OverlappingSource(const SyntheticOptions& options, RandomStream random)
+  OverlappingSource(const SyntheticOptions& options, RandomStream random, TopicShape shape)
       : options_(options),
-        topics_(options, random, kRadius * options.drift.value_or(0.2)),
+        radius_(shape.radius),
+        topics_(options, random, radius_ * options.drift.value_or(0.2)),
         rotation_(random, options.dimension),
-        spectrum_(
-            Eigen::ArrayXf::LinSpaced(options.dimension, 1, options.dimension).pow(-kSpectrumExponent)) {}
+        spectrum_(Eigen::ArrayXf::LinSpaced(options.dimension, 1, options.dimension)
+                      .pow(-shape.spectrum_exponent)) {}
 
   uint32_t GetDimension() const override { return options_.dimension; }
 
@@ -177,7 +188,7 @@ class OverlappingSource : public VectorSource {
     MapVector(vector) = topics_.GetCenter(topic);
     topics_.AddDrift(topic, row, vector);
     // In many dimensions, an item near its topic's center is a neighbor of many users.
-    random.AddNoise(random.DrawUniform() < kHubShare ? kHubRadius : kRadius, vector);
+    random.AddNoise(random.DrawUniform() < kHubShare ? kHubRadiusRatio * radius_ : radius_, vector);
     ApplySpectrum(vector);
   }
 
@@ -190,8 +201,8 @@ class OverlappingSource : public VectorSource {
       MapVector(vector) += weight * topics_.GetCenter(topics_.DrawTopic(random));
     }
     ScaleToLength(1, vector);
-    random.AddNoise(kRadius, vector);
-    ApplyUserUpdate(options_.seed, row, version, kRadius, vector);
+    random.AddNoise(radius_, vector);
+    ApplyUserUpdate(options_.seed, row, version, radius_, vector);
     ApplySpectrum(vector);
   }
 
@@ -201,10 +212,8 @@ class OverlappingSource : public VectorSource {
   }
 
  private:
-  static constexpr float kRadius = 0.8F;
-  static constexpr float kSpectrumExponent = 0.6F;  // Of the standard deviations.
   static constexpr double kHubShare = 0.001;
-  static constexpr float kHubRadius = 0.5F * kRadius;
+  static constexpr float kHubRadiusRatio = 0.5F;
   static constexpr double kDuplicateShare = 0.02;
   static constexpr uint64_t kMaxDuplicateAge = 1000;  // In rows.
   static constexpr double kNewUserShare = 0.01;
@@ -225,6 +234,7 @@ class OverlappingSource : public VectorSource {
   }
 
   SyntheticOptions options_;
+  float radius_;
   Topics topics_;
   Rotation rotation_;
   Eigen::ArrayXf spectrum_;
@@ -234,7 +244,7 @@ class OverlappingSource : public VectorSource {
 class UnevenSource : public OverlappingSource {
  public:
   UnevenSource(const SyntheticOptions& options, RandomStream random)
-      : OverlappingSource(options, random), seed_(options.seed) {}
+      : OverlappingSource(options, random, kOverlappingShape), seed_(options.seed) {}
 
   void ReadItem(uint64_t row, std::span<float> vector) const override {
     OverlappingSource::ReadItem(row, vector);
@@ -271,8 +281,8 @@ std::string_view GetDistributionName(Distribution distribution) {
 Distribution ParseDistribution(std::string_view name) {
   const auto* found = std::ranges::find(kDistributionNames, name);
   if (found == kDistributionNames.end()) {
-    throw Error(ErrorCode::kInvalid,
-                "distribution '{}' is not one of separated, overlapping, isotropic, uneven", name);
+    throw Error(ErrorCode::kInvalid, "distribution '{}' is not one of {}", name,
+                fmt::join(kDistributionNames, ", "));
   }
   return static_cast<Distribution>(found - kDistributionNames.begin());
 }
@@ -287,7 +297,9 @@ std::unique_ptr<VectorSource> CreateSyntheticSource(const SyntheticOptions& opti
     case Distribution::kSeparated:
       return std::make_unique<SeparatedSource>(options, random);
     case Distribution::kOverlapping:
-      return std::make_unique<OverlappingSource>(options, random);
+      return std::make_unique<OverlappingSource>(options, random, kOverlappingShape);
+    case Distribution::kFlat:
+      return std::make_unique<OverlappingSource>(options, random, kFlatShape);
     case Distribution::kUneven:
       return std::make_unique<UnevenSource>(options, random);
     case Distribution::kIsotropic:

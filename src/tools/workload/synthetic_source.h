@@ -20,6 +20,9 @@ enum class Distribution : uint8_t {
   // The directions of kOverlapping with log-normal lengths, as in a recommender that ranks by inner product.
   // The long items are hubs: each is among the best items of many users.
   kUneven,
+  // The model of kOverlapping with the nearly flat spectrum of trained embeddings, and with the intrinsic
+  // dimension of GloVe.
+  kFlat,
 };
 
 std::string_view GetDistributionName(Distribution distribution);
@@ -33,7 +36,7 @@ struct SyntheticOptions {
   // The live item count. An item's time, in windows, is its row divided by this.
   uint64_t window_item_count = 2'000'000;
   // The items of a topic circle its users once in four windows, at this multiple of the topic's radius.
-  // The default is 0.2 for kOverlapping and 0 for kSeparated; 1 is strong drift. kIsotropic ignores it.
+  // The default is 0 for kSeparated and otherwise 0.2; 1 is strong drift. kIsotropic ignores it.
   std::optional<double> drift;
   // Topic t has a share proportional to 1 / (t + 1)^topic_exponent of the users and of the items.
   double topic_exponent = 0.75;

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <Eigen/Eigenvalues>
 #include <map>
 #include <set>
 
@@ -37,7 +38,7 @@ float MeasureDistance(Vector left, Vector right) { return (MapVector(left) - Map
 class DistributionTest : public testing::TestWithParam<Distribution> {};
 INSTANTIATE_TEST_SUITE_P(All, DistributionTest,
                          testing::Values(Distribution::kSeparated, Distribution::kOverlapping,
-                                         Distribution::kIsotropic));
+                                         Distribution::kIsotropic, Distribution::kFlat));
 
 TEST_P(DistributionTest, RowsHaveUnitLengthAndDoNotDependOnAlignment) {
   for (const uint32_t dimension : {1, 2, 3, 13, 64, 1023}) {
@@ -98,6 +99,23 @@ TEST(SyntheticSourceTest, OverlappingHasDuplicateItemsAndIdenticalNewUsers) {
   }
   EXPECT_NEAR(items.size(), 19'600, 80);
   EXPECT_NEAR(users.size(), 19'800, 60);
+}
+
+// Returns the share of the items' variance in the first 8 principal components.
+float MeasureLeadingVarianceShare(std::string_view distribution) {
+  const auto source = CreateSyntheticSource({.distribution = ParseDistribution(distribution)});
+  Eigen::MatrixXf items(source->GetDimension(), 20'000);
+  for (Eigen::Index row = 0; row < items.cols(); ++row)
+    source->ReadItem(row, {items.col(row).data(), source->GetDimension()});
+  const Eigen::MatrixXf centered = items.colwise() - items.rowwise().mean().eval();
+  const Eigen::VectorXf variances =
+      Eigen::SelfAdjointEigenSolver<Eigen::MatrixXf>(centered * centered.transpose()).eigenvalues();
+  return variances.tail(8).sum() / variances.sum();
+}
+
+TEST(SyntheticSourceTest, FlatHasTheSpectrumOfTrainedEmbeddings) {
+  EXPECT_NEAR(MeasureLeadingVarianceShare("flat"), 0.22, 0.02);
+  EXPECT_GT(MeasureLeadingVarianceShare("overlapping"), 0.6);
 }
 
 TEST(SyntheticSourceTest, UnevenScalesTheOverlappingVectors) {
