@@ -42,3 +42,74 @@ lease ends.
 - **A fault that was none.** 32 busy processes beside a node, started from another session, did not raise its lag above 0.4 s in either version, so stop and continue signals starve it instead.
 
 A node whose link carries over 8 MB/s while its peers wait is excused as busy, so a link of 100 Mbit/s is not detected. Nor is a slow disk.
+
+# Any node that cannot do its part
+
+This later design replaced the quarantine rules above, and closed the gap for disks.
+
+## Problem
+
+The speed test did not touch the disk, and only a step that failed as unreachable counted against a node. Three faults therefore stopped all snapshots
+for as long as they lasted, with every node shown as live:
+
+| Fault | Why nothing caught it |
+|---|---|
+| `fsync` hangs | Heartbeats and speed tests passed, and a step has no timeout |
+| Every read fails | The node lost its scratch rows, reloaded its shards and lost them again. That error was not "unreachable" |
+| The name of a new node does not resolve | The call that failed was the inventory, which is no step. A failed speed test counted as inconclusive |
+
+There were also two kinds of quarantine. The one for links ended after 10 timeouts without a test, so a lasting cut delayed snapshots every 30 s.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A timeout on each step | Not built. A join step may run for minutes, and the step of a healthy node waits for the faulty one too |
+| Add a disk write to the speed test | Not built. On a shared disk the noise of `fsync` would raise the median and hide a slow CPU. The test also samples only eight nodes, and a hung disk makes all its readers look like stragglers |
+| Wrap every file and scratch operation in a meter | Not built. It would sit on the row cache's hot path, and still miss an idle node's disk. `getrusage` gives the transferred bytes in one call |
+| Each node tests its own disk, and reports whether its compute jobs use CPU time | Chosen. It covers every node at no cost to the coordinator, which only compares each report with the median |
+| Ping the joiners before each placement | Not built. A hanging name would hold up that placement for 2 s. Admission runs beside the rounds and costs them nothing |
+
+`HealthMonitor` now turns all evidence into one quarantine with a cause, and the only way into the placement is to pass the tests. A new or returning
+process starts in a quarantine without probation, which also removes the second delay of a slow node that had been evicted as dead.
+
+- **The test file is the cluster marker.** It has constant contents, so the directory gets no new file, and it can be read when the disk is full.
+- **A failed write is no fault.** Other nodes take the copies. Evicting a node with a full disk would only fill the others.
+- **Every failed call is charged to its node**, unless a failed node or a missing segment explains it. A node that answers `kBusy` has waited for other disks or for
+  the coordinator's manifests, and is charged only if its pings fail too.
+- **The limit on quarantines applies only to the speed comparison.** Two hung disks are both evicted.
+
+## What the simulation found
+
+- The speed tests started only after a term's first epoch. A node that restarted unreachable during a failover delayed a snapshot by 11.0 s, through two inventory timeouts.
+- A restarted coordinator that nobody could reach won its own succession, and took 13 to 15 s to be replaced. A process that has never had a heartbeat answered now
+  waits a third of a timeout longer before it runs. A coordinator whose heartbeats stop arriving while its witnesses answer resigns after a third of a timeout instead of two, and
+  asks for its own quarantine.
+
+## Measurements
+
+Five nodes on one loaded 32-core machine, a few thousand to 90,000 rows, the default failure timeout and a snapshot every second. Each figure is the longest time
+without a snapshot in seconds; a healthy cluster has 1.1. Before this change, the first three faults stopped the snapshots for good.
+
+| Fault | Another node | The coordinator |
+|---|---|---|
+| `fsync` hangs | 4.5, 4.2, 3.9 | 4.7, 4.5, 4.2 |
+| Every `pread` fails, and rows are spilled | 2.6, 2.2, 3.1 | 3.1, 3.1, 2.8 |
+| A new node's name does not resolve (requested snapshots) | 0.7, 0.3, 0.2 | |
+| Runs for 50 ms of every 2 s (time to visibility, seven nodes) | 8.3, 8.4, 8.3, 6.2; before 8.2, 8.2, 8.2 | |
+
+Nodes of 9 GB were not measured. A hung disk is found after 2 to 3.3 s, no later than a dead machine, whose replacement took 8.5 to 9.6 s in all at that size.
+A live node whose calls hang is found after 3 to 4 s, so that case may exceed 10 s there.
+
+The limits that remain: a disk or a link that moves 8 MB/s is excused as busy; a disk whose small writes take under 1 s is left to the hedged writes; a fault that
+passes every test returns after each probation, which doubles; and a process that keeps crashing is a new process each time.
+
+## Advice to restore a backup
+
+Writes once got that advice for a second although nothing was lost. Two paths could give it, and the run that showed it was not reproduced:
+
+- `ReadHead` may be stale, and any old head was reported as a rollback. The simulation reached this in 32 of 300 seeds. A transaction that cannot apply now confirms the head first.
+- Segments counted as unavailable while an inventory was outdated or still being fetched, as after a write by a quarantined node with an old placement. The advice also
+  appeared while members that might hold the segments were merely down.
+
+The simulation now fails a seed in which any error gives the advice without a rollback or a wrong directory.

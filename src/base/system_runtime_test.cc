@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 
 #include <array>
+#include <ctime>
+#include <latch>
 #include <thread>
 
 namespace snapknn {
@@ -61,6 +63,30 @@ TEST_F(SystemRuntimeTest, ReportsResourceUsage) {
   const ResourceUsage usage = runtime_.GetResourceUsage();
   EXPECT_GT(usage.cpu_seconds, 0);
   EXPECT_GT(usage.resident_bytes, 0);
+}
+
+TEST_F(SystemRuntimeTest, CountsOnlyTheComputePoolsJobsAndCpuTime) {
+  const auto burn_cpu_time = [] {
+    for (timespec time{}; time.tv_sec == 0 && time.tv_nsec < 50'000'000;)
+      clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  };
+  std::latch release(1);
+  runtime_.StartJob(
+      Pool::kCompute,
+      [&] {
+        release.wait();
+        burn_cpu_time();
+      },
+      [] {});
+  runtime_.StartJob(Pool::kStorage, burn_cpu_time, [&] {
+    const ResourceUsage usage = runtime_.GetResourceUsage();
+    EXPECT_EQ(usage.compute_job_count, 1);
+    EXPECT_LT(usage.compute_cpu_seconds, 0.04);
+    release.count_down();
+  });
+  context_.run();
+  EXPECT_EQ(runtime_.GetResourceUsage().compute_job_count, 0);
+  EXPECT_GT(runtime_.GetResourceUsage().compute_cpu_seconds, 0.049);
 }
 
 }  // namespace

@@ -99,7 +99,7 @@ void AddClusterMetrics(MetricList& list, const pb::ClusterStatus& status) {
                 status.under_replicated_segment_count());
   list.AddValue("unavailable_segments", "Segments that no live node holds",
                 status.unavailable_segment_count());
-  list.AddValue("quarantined_nodes", "Members that respond, but are too slow to take part",
+  list.AddValue("quarantined_nodes", "Nodes that respond, but are slow or faulty",
                 std::ranges::count(status.nodes(), "quarantined", &pb::NodeStatus::state));
   list.AddValue("down_nodes", "Members that do not respond",
                 std::ranges::count(status.nodes(), "down", &pb::NodeStatus::state));
