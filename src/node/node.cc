@@ -120,8 +120,21 @@ class ClusterNode : public Node {
   }
 
   Task<pb::ClusterStatus> GetStatus() override {
-    auto status = co_await CallCoordinator<pb::ClusterStatus>(rpc::Method::kGetStatus, pb::Empty());
-    co_await metadata_monitor_.DescribeMembers(status);
+    // The coordinator is asked after the probes, so that its part is current, unless a member hangs.
+    constexpr Duration kMaxProbeWait = 50ms;
+    pb::ClusterStatus status;
+    pb::ClusterStatus members;
+    std::stop_source probes_finished;
+    co_await RunConcurrently(runtime_, 2, [&](size_t task) -> Task<> {
+      if (task == 0) {
+        co_await metadata_monitor_.DescribeMembers(members);
+        probes_finished.request_stop();
+      } else {
+        co_await SleepFor(runtime_, kMaxProbeWait, probes_finished.get_token());
+        status = co_await CallCoordinator<pb::ClusterStatus>(rpc::Method::kGetStatus, pb::Empty());
+      }
+    });
+    status.MergeFrom(members);
     co_return status;
   }
 
