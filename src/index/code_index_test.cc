@@ -113,7 +113,7 @@ TEST_F(CodeIndexTest, MigratesABoundedNumberOfRowsPerCall) {
     ASSERT_LT(position_count, kRowCount * 6 / 5);
     InsertRows(0);
   }
-  EXPECT_NEAR(call_count, kRowCount / kBudget, 1);
+  EXPECT_NEAR(call_count * kBudget, kRowCount, kBudget);
   EXPECT_EQ(codes_->ListGenerations().front()->CountRows(), next_id_);
 }
 
