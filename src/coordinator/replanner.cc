@@ -16,11 +16,11 @@ constexpr uint64_t kItemGrowthFactor = 4;
 constexpr uint64_t kBallGrowthFactor = 16;
 constexpr double kMaxSkew = 2;
 
+}  // namespace
+
 uint64_t GetBallCount(const pb::Head& head) {
   return head.totals().user_count() - head.pending_search_count();
 }
-
-}  // namespace
 
 uint32_t Replanner::GetShardsPerStep(const pb::Plan& plan) const {
   const double shard_count = state_.topology->GetShardCount();
@@ -44,12 +44,17 @@ std::vector<rpc::NodeId> Replanner::ListEligibleNodes() const {
   return nodes.empty() ? topology.GetLiveNodes() : nodes;
 }
 
-bool Replanner::IsOutgrown(uint64_t item_count, uint64_t ball_count) const {
+uint64_t Replanner::GetBallSampleSize() const {
+  return partition::GetSampleSizes(term_.GetConfig().space, ListEligibleNodes().size()).ball_count;
+}
+
+// Without users, no item is matched and no ball is copied, so every plan is as good as any other.
+bool Replanner::IsOutgrown(const pb::SnapshotRecord& gauges) const {
   const pb::Plan& plan = state_.topology->GetPlacement().plan();
   const uint64_t min_count = term_.GetTuning().min_replan_count;
-  return item_count >= min_count &&
-         (item_count >= kItemGrowthFactor * plan.item_count() ||
-          (ball_count >= min_count && ball_count >= kBallGrowthFactor * plan.ball_count()));
+  return gauges.item_count() >= min_count && gauges.user_count() > 0 &&
+         (gauges.item_count() >= kItemGrowthFactor * plan.item_count() ||
+          gauges.user_count() >= std::max(min_count, kBallGrowthFactor * plan.ball_count()));
 }
 
 bool Replanner::HasWrongNodes() const {
@@ -104,8 +109,10 @@ uint64_t Replanner::GetSpareMemoryBytes() const {
 
 bool Replanner::IsPlanDue() const {
   const pb::Head& head = state_.head;
-  return !IsBusy() && (is_requested_ || IsOutgrown(head.totals().item_count(), GetBallCount(head)) ||
-                       HasWrongNodes() || HasDrifted() || HasTooManyCopies());
+  const bool has_ball_sample =
+      GetBallCount(head) >= std::min(head.totals().user_count(), GetBallSampleSize());
+  return !IsBusy() && (is_requested_ || (IsOutgrown(head.totals()) && has_ball_sample) || HasWrongNodes() ||
+                       HasDrifted() || HasTooManyCopies());
 }
 
 Task<Replanner::Sample> Replanner::TakeSample() {

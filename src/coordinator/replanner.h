@@ -8,6 +8,9 @@
 
 namespace snapknn::coordinator {
 
+// Returns the number of users that do not await a search.
+uint64_t GetBallCount(const pb::Head& head);
+
 class Replanner {
  public:
   struct Sample {
@@ -32,8 +35,13 @@ class Replanner {
   void RequestPlan() { is_requested_ = true; }
   void RecordRound(const StepResult& match, uint64_t new_item_count);
 
-  // Returns whether the data has outgrown the sample that the plan was made from.
-  bool IsOutgrown(uint64_t item_count, uint64_t ball_count) const;
+  // Returns whether the first lists wait for a plan that fits the data of `gauges`. Until then, rounds search
+  // only the users whose balls the planner samples. The plan then takes effect in one step, so that the
+  // initial join runs under it and no replan delays the snapshots that follow.
+  bool NeedsInitialPlan(const pb::SnapshotRecord& gauges) const {
+    return !state_.ServesLists() && IsOutgrown(gauges);
+  }
+  uint64_t GetBallSampleSize() const;
   bool IsPlanDue() const;
   // Returns whether a plan is being computed or moved to.
   bool IsBusy() const { return is_computing_ || HasShardsToMove(); }
@@ -50,6 +58,8 @@ class Replanner {
 
  private:
   std::vector<rpc::NodeId> ListEligibleNodes() const;
+  // Returns whether the data has outgrown the sample that the plan was made from.
+  bool IsOutgrown(const pb::SnapshotRecord& gauges) const;
   bool HasWrongNodes() const;
   bool HasDrifted() const;
   // Returns the ball copies of a square grid of the live nodes, which needs no spare memory.

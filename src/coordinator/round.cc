@@ -31,11 +31,6 @@ uint64_t EstimateRoundBytes(const pb::LogEntry& entry, const ClusterConfig& conf
 
 }  // namespace
 
-bool IsBulkLoad(const ClusterState& state, const pb::SnapshotRecord& gauges) {
-  const pb::SnapshotRecord& published = state.GetPublishedSnapshot().record();
-  return gauges.item_count() > 2 * published.item_count() || gauges.user_count() > 2 * published.user_count();
-}
-
 RoundRunner::Round RoundRunner::ChooseRange() const {
   const ClusterState& state = state_;
   const pb::StoredSnapshot* pending = state.FindPendingSnapshot();
@@ -51,6 +46,7 @@ RoundRunner::Round RoundRunner::ChooseRange() const {
       SNAPKNN_CHECK(entry.first_position() == round.last_position + 1);
       round.last_position += entry.request_count();
       byte_count += EstimateRoundBytes(entry, term_.GetConfig(), state_.topology->GetLiveNodes().size());
+      round.sample.match.row_count += entry.item_count();
       round.entries.push_back(entry);
     }
   }
@@ -73,13 +69,13 @@ Task<> RoundRunner::RunStep(Round& round, Phase phase, std::map<rpc::NodeId, pb:
   AddCounters(round.counters, (co_await steps_.RunStep(std::move(requests))).counters);
 }
 
-Task<uint64_t> RoundRunner::RunRound() {
+Task<RoundRunner::Outcome> RoundRunner::RunRound() {
   Round round = ChooseRange();
   co_await ScatterLog(round);
   co_await ApplyChanges(round);
   co_await PrepareRound(round);
   co_await CommitRound(round);
-  co_return round.counters.delta_bytes();
+  co_return Outcome{round.counters.delta_bytes(), round.sample};
 }
 
 // Each segment is read by the least loaded of its live holders.
@@ -111,24 +107,21 @@ Task<> RoundRunner::ScatterLog(Round& round) {
 }
 
 uint32_t RoundRunner::GetSearchLimit(const Round& round) const {
-  const pb::SnapshotRecord& gauges = round.counters.record();
-  const bool is_bulk_load = IsBulkLoad(state_, gauges);
-  const bool is_ahead_of_schedule = state_.GetSnapshotInterval(term_.GetConfig()) > 0s &&
-                                    (!is_bulk_load || state_.ServesLists()) &&
-                                    state_.FindPendingSnapshot() == nullptr;
-  // Until lists are served on a schedule, later writes of a load would only invalidate these searches.
+  const bool is_ahead_of_schedule =
+      schedule_.GetNextDueTime() != Duration::max() && state_.FindPendingSnapshot() == nullptr;
+  // No snapshot needs these searches yet, and later writes might invalidate them.
   if (!(round.cutoff_time_ms || is_ahead_of_schedule)) return 0;
   if (round.counters.expiring_shard_count() > 0) {
     CountProbe("expiry_split");
     return 0;
   }
-  // Searches wait for a plan that fits the loaded items.
-  if (is_bulk_load && replanner_.IsOutgrown(gauges.item_count(), 0)) return 0;
   // Where nothing prunes, each node receives the queries of all nodes. This bounds the copies in flight.
   constexpr uint64_t kMaxQueryCopies = 32 << 20;
   const uint64_t node_count = state_.topology->GetLiveNodes().size();
-  return std::clamp<uint64_t>(kMaxQueryCopies / (node_count * node_count), 1,
-                              term_.GetTuning().searches_per_round);
+  const uint64_t limit = std::clamp<uint64_t>(kMaxQueryCopies / (node_count * node_count), 1,
+                                              term_.GetTuning().searches_per_round);
+  if (!replanner_.NeedsInitialPlan(round.counters.record())) return limit;
+  return std::min(limit, 1 + replanner_.GetBallSampleSize() / node_count);
 }
 
 // If the new items would replace much of every list, one search per user costs less than their hits and their
@@ -182,6 +175,7 @@ Task<> RoundRunner::ApplyChanges(Round& round) {
                                   hot_count * state_.topology->GetPlans().front()->groups_size() <=
                                       std::min(kItemsPerUserScan, gauges.item_count() / 16));
 
+  const Duration route_time = term_.GetTime();
   co_await RouteChanges(round, resolved, mode, hot_count);
   if (resolved.counters.item_change_count() > 0) {
     *request.mutable_match() = mode;
@@ -189,8 +183,19 @@ Task<> RoundRunner::ApplyChanges(Round& round) {
   }
   *request.mutable_merge()->mutable_mode() = mode;
   request.mutable_merge()->set_search_limit(GetSearchLimit(round));
+  const Duration merge_time = term_.GetTime();
+  StepResult merge = co_await RunStep(round, Phase::kMerge, request);
+  const Duration search_time = term_.GetTime();
+  co_await SearchUsers(round, std::move(merge));
 
-  co_await SearchUsers(round, co_await RunStep(round, Phase::kMerge, request));
+  const pb::Counters& counters = round.counters;
+  const uint64_t item_count = round.sample.match.row_count;
+  const uint64_t ball_count = mode.is_full_recompute() ? 0 : GetBallCount(state_.head);
+  round.sample = {.match = {item_count, counters.new_item_count(), ball_count, merge_time - route_time},
+                  .merge = {item_count, counters.item_change_count(), ball_count, search_time - merge_time},
+                  .search = {counters.started_search_count(), counters.distinct_search_count(),
+                             gauges.item_count(), term_.GetTime() - search_time},
+                  .refill_count = gauges.refill_count()};
 }
 
 Task<> RoundRunner::RouteChanges(Round& round, const StepResult& resolved, const pb::JoinMode& mode,
@@ -228,12 +233,9 @@ Task<> RoundRunner::SearchUsers(Round& round, StepResult merge) {
 }
 
 Task<> RoundRunner::PrepareRound(Round& round) {
-  const pb::SnapshotRecord& gauges = round.counters.record();
-  // A bulk load publishes only under a plan that fits its balls, so that no replan delays the next snapshot.
-  round.publishes =
-      round.cutoff_time_ms && round.counters.pending_search_count() == 0 &&
-      round.counters.expiring_shard_count() == 0 &&
-      !(IsBulkLoad(state_, gauges) && replanner_.IsOutgrown(gauges.item_count(), gauges.user_count()));
+  round.publishes = round.cutoff_time_ms && round.counters.pending_search_count() == 0 &&
+                    round.counters.expiring_shard_count() == 0 &&
+                    !replanner_.NeedsInitialPlan(round.counters.record());
   pb::StepRequest request;
   request.mutable_finish();
   if (round.publishes) {

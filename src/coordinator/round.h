@@ -8,10 +8,6 @@
 
 namespace snapknn::coordinator {
 
-// Returns whether the users or the items have doubled since the published snapshot. Searches then wait for
-// the cutoff, and rounds wait for a plan that fits the new data.
-bool IsBulkLoad(const ClusterState& state, const pb::SnapshotRecord& gauges);
-
 class RoundRunner {
  public:
   RoundRunner(Term& term, ClusterState& state, PhaseTracker& phases, const Membership& membership,
@@ -25,8 +21,13 @@ class RoundRunner {
         schedule_(schedule),
         replanner_(replanner) {}
 
-  // Returns once the round is committed, with the size of its deltas. After an Error the epoch must end.
-  Task<uint64_t> RunRound();
+  struct Outcome {
+    uint64_t delta_bytes = 0;
+    RoundSample sample;  // Its total duration is left to the caller, which applies the commit.
+  };
+
+  // Returns once the round is committed. After an Error the epoch must end.
+  Task<Outcome> RunRound();
 
  private:
   struct Round {
@@ -34,6 +35,7 @@ class RoundRunner {
     uint64_t last_position = 0;
     std::optional<int64_t> cutoff_time_ms;  // Set if the round reaches the pending cutoff.
     pb::Counters counters;
+    RoundSample sample;
     bool publishes = false;
     std::vector<pb::StepReply::Deltas> deltas;
     std::vector<pb::StepReply::Deltas> changed_users;

@@ -20,7 +20,7 @@ Task<> RoundDriver::DriveRounds() {
       });
     }
     // At most one round runs between two placements, so that neither starves the other.
-    const bool awaits_plan = replanner_.IsBusy() && IsBulkLoad(state_, state_.head.totals());
+    const bool awaits_plan = replanner_.IsBusy() && replanner_.NeedsInitialPlan(state_.head.totals());
     const bool awaits_nodes = !can_store && (sequencer_.GetBacklog().entry_count > 0 ||
                                              sequencer_.GetPacer().GetRoundTime() != Duration::max());
     if (sequencer_.GetBacklog().entry_count == 0) backlog_start_time_ = term_.GetTime();
@@ -47,11 +47,11 @@ Task<> RoundDriver::DriveRounds() {
   }
 }
 
-// A bulk load waits for the whole move anyway. Otherwise a move may take half of the time until the next
+// The initial join waits for the whole move anyway. Otherwise a move may take half of the time until the next
 // scheduled cutoff.
 Duration RoundDriver::GetMoveTimeLimit() const {
   if (!state_.topology) return 0s;
-  if (IsBulkLoad(state_, state_.head.totals())) return Duration::max();
+  if (replanner_.NeedsInitialPlan(state_.head.totals())) return Duration::max();
   if (schedule_.GetNextDueTime() == Duration::max() || state_.FindPendingSnapshot() != nullptr) return 0s;
   return std::max<Duration>(0s, schedule_.GetNextDueTime() - term_.GetTime()) / 2;
 }
@@ -71,16 +71,13 @@ Duration RoundDriver::GetNextRoundTime() const {
 
 Task<> RoundDriver::RunRound() {
   backlog_start_time_ = term_.GetTime();
-  const pb::SnapshotRecord old_totals = state_.head.totals();
-  const std::map<Phase, Duration> old_durations = phases_.GetPhaseDurations();
-  const uint64_t old_item_count = sequencer_.GetProcessedItemCount();
   const uint64_t previous_snapshot = state_.head.published_snapshot();
   const double previous_bytes = engine::EstimateCheckpointBytes(term_.GetConfig(), state_.head);
   sequencer_.GetPacer().BeginRound();
-  const uint64_t delta_bytes = co_await rounds_.RunRound();
+  const RoundRunner::Outcome round = co_await rounds_.RunRound();
   recovery_.RecordSuccessfulRound();
   const double added_bytes = engine::EstimateCheckpointBytes(term_.GetConfig(), state_.head) - previous_bytes;
-  retention_.RecordRound(static_cast<double>(delta_bytes) - added_bytes);
+  retention_.RecordRound(static_cast<double>(round.delta_bytes) - added_bytes);
   // A running checkpoint holds back the GC generation, so the epoch gets its turn first.
   if (IsCollectionDue()) co_await TrimMetadata();
 
@@ -90,28 +87,8 @@ Task<> RoundDriver::RunRound() {
       (state_.head.published_snapshot() > previous_snapshot || schedule_.GetNextDueTime() == Duration::max());
   co_await ApplyCommit(is_gap_ahead || retention_.AreCheckpointsOverdue() ? retention_.ChooseCheckpoints()
                                                                           : std::vector<uint32_t>());
-
-  // A publication moves the counts from the head into the snapshot's record.
-  const pb::SnapshotRecord& totals = state_.head.published_snapshot() > previous_snapshot
-                                         ? state_.GetPublishedSnapshot().record()
-                                         : state_.head.totals();
-  const auto create_step = [&](uint64_t row_count, uint64_t joined_row_count, std::vector<Phase> phases) {
-    RoundSample::Step step{row_count, row_count, joined_row_count};
-    for (const auto& [phase, duration] : phases_.GetPhaseDurations()) {
-      if (std::ranges::count(phases, phase) == 0) continue;
-      step.duration += duration - (old_durations.contains(phase) ? old_durations.at(phase) : 0s);
-    }
-    return step;
-  };
-  const uint64_t item_count = sequencer_.GetProcessedItemCount() - old_item_count;
-  round_sample_ = {
-      .match = create_step(item_count, old_totals.user_count(), {Phase::kRoute, Phase::kMatch}),
-      .merge = create_step(item_count + totals.removed_item_count() - old_totals.removed_item_count(),
-                           old_totals.user_count(), {Phase::kMerge}),
-      .search = create_step(totals.search_count() - old_totals.search_count(), totals.item_count(),
-                            {Phase::kSearch, Phase::kSearchRemoteRegions}),
-      .refill_count = totals.refill_count() - old_totals.refill_count(),
-      .duration = term_.GetTime() - backlog_start_time_};
+  round_sample_ = round.sample;
+  round_sample_->duration = term_.GetTime() - backlog_start_time_;
 }
 
 Task<> RoundDriver::ApplyCommit(std::vector<uint32_t> checkpoint_shards) {

@@ -57,11 +57,6 @@ void Sequencer::PutRecord(Transaction& transaction, pb::LogRecord record) {
   transaction.RunAfterCommit([this, first_position] { IndexRecord(state_.log.rows.at(first_position)); });
 }
 
-void Sequencer::RemoveFromBacklog(const pb::LogEntry& entry) {
-  backlog_.CountEntry(entry, -1);
-  processed_item_count_ += entry.item_count();
-}
-
 double Sequencer::GetBacklogShare() const {
   const auto node_count = static_cast<double>(state_.topology->GetLiveNodes().size());
   return std::max(backlog_.byte_count / (node_count * term_.GetTuning().backlog_bytes_per_node),
@@ -86,6 +81,9 @@ void Sequencer::DescribeWrites(pb::ClusterStatus& status) const {
 }
 
 Task<pb::CommitBatchReply> Sequencer::CommitBatch(pb::CommitBatchRequest request) {
+  for (const pb::WriteSummary& write : request.writes()) {
+    if (write.is_initial_load()) schedule_.ExtendInitialLoad(write.item_count() > 0, write.user_count() > 0);
+  }
   const pb::LogEntry totals = SummarizeBatch(request);
   Result<pb::CommitBatchReply> reply = co_await CatchError(SequenceBatch(std::move(request)));
   pacer_.ReleaseRows(CreateRowCounts(totals.item_count(), totals.user_count(), totals.exclusion_count()));

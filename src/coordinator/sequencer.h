@@ -40,9 +40,7 @@ class Sequencer {
   // Returns the backlog as a share of the limit at which writes are refused.
   double GetBacklogShare() const;
   Duration GetLastWriteTime() const { return last_write_time_; }
-  void RemoveFromBacklog(const pb::LogEntry& entry);
-  // Returns the number of written items that rounds have processed in this term.
-  uint64_t GetProcessedItemCount() const { return processed_item_count_; }
+  void RemoveFromBacklog(const pb::LogEntry& entry) { backlog_.CountEntry(entry, -1); }
 
  private:
   struct PendingBatch {
@@ -84,13 +82,12 @@ class Sequencer {
                     term_.GetConfig(),
                     state_,
                     backlog_,
-                    [this] { return state_.ServesLists() ? schedule_.GetNextDueTime() : Duration::max(); },
+                    [this] { return schedule_.GetNextDueTime(); },
                     term_.GetChangeSignal(),
                     term_.GetStopToken()};
   std::deque<std::shared_ptr<PendingBatch>> queue_;
   std::map<uint64_t, uint64_t> last_batch_numbers_;  // By writer.
   Duration last_write_time_{};
-  uint64_t processed_item_count_ = 0;
 };
 
 }  // namespace snapknn::coordinator

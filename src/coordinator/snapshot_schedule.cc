@@ -11,6 +11,8 @@ constexpr size_t kRetainedRecordCount = 10'000;
 constexpr uint64_t kMaxPendingCount = 1'000;
 // Right clocks and their readings differ by less, so their windows start exactly at the cutoff time.
 constexpr int64_t kWindowToleranceMs = 500;
+// An initial load ends this long after its last write. It outlasts the failure of a node.
+constexpr Duration kInitialLoadTimeout = 10s;
 
 }  // namespace
 
@@ -44,6 +46,18 @@ Task<> SnapshotSchedule::RunSchedule() {
         co_await SleepFor(term_.GetRuntime(), 100ms, term_.GetStopToken());
     }
   }
+}
+
+Duration SnapshotSchedule::GetNextDueTime() const {
+  return term_.GetTime() < load_end_time_ && !state_.ServesLists() ? Duration::max() : next_due_time_;
+}
+
+void SnapshotSchedule::ExtendInitialLoad(bool has_items, bool has_users) {
+  const pb::SnapshotRecord& published = state_.GetPublishedSnapshot().record();
+  if (!(has_items && published.item_count() == 0) && !(has_users && published.user_count() == 0)) return;
+  CountProbe("initial_load");
+  load_end_time_ = term_.GetTime() + kInitialLoadTimeout;
+  next_due_time_ = std::max(next_due_time_, load_end_time_);
 }
 
 Task<> SnapshotSchedule::SetInterval(uint64_t interval_ms) {
@@ -165,7 +179,12 @@ void SnapshotSchedule::PublishSnapshot(Transaction& transaction) {
   if (state_.snapshots.rows.size() > kRetainedRecordCount + kMaxPendingCount + 1) {
     transaction.DeleteRows(state_.snapshots, 0, state_.snapshots.rows.begin()->first + 1);
   }
-  transaction.RunAfterCommit([this] { NotifyWaiters(); });
+  transaction.RunAfterCommit([this, served_lists = state_.ServesLists()] {
+    // The initial join may take hours, which are no part of the next snapshot's lag.
+    if (!served_lists && state_.ServesLists() && GetInterval() > 0s)
+      next_due_time_ = std::clamp<Duration>(next_due_time_, term_.GetTime(), term_.GetTime() + GetInterval());
+    NotifyWaiters();
+  });
 }
 
 Task<pb::SnapshotRecord> SnapshotSchedule::GetRecord(pb::RecordRequest request) {

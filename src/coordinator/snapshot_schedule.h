@@ -13,8 +13,12 @@ class SnapshotSchedule {
 
   // Takes a cutoff every snapshot interval until the term ends.
   Task<> RunSchedule();
-  // Returns the time at which the next scheduled cutoff is due.
-  Duration GetNextDueTime() const { return next_due_time_; }
+  // Returns the time at which the next scheduled cutoff is due, or Duration::max() without a schedule and
+  // during an initial load.
+  Duration GetNextDueTime() const;
+  // Handles a write with INITIALLOAD. If the published snapshot lacks a kind of row that the write has, the
+  // schedule pauses for a few seconds.
+  void ExtendInitialLoad(bool has_items, bool has_users);
 
   // Stores a new interval, which then overrides config.snapshot_interval.
   Task<> SetInterval(uint64_t interval_ms);
@@ -49,6 +53,7 @@ class SnapshotSchedule {
   const Membership& membership_;
   Signal schedule_changed_;  // Notified after a publication, a change of the interval, or a stop.
   Duration next_due_time_ = Duration::max();
+  Duration load_end_time_ = Duration::min();
 };
 
 }  // namespace snapknn::coordinator

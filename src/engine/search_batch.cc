@@ -85,6 +85,9 @@ SearchBatch::RowsByRegion SearchBatch::FindUnsearchedRegions(StepContext& contex
 void SearchBatch::SendHomeQueries(StepContext& context, const PrimarySlots& slots, const BoundSeeds& seeds) {
   slots_ = slots;
   CreateQueries(context);
+  pb::Counters counters;
+  counters.set_distinct_search_count(queries_.GetSize());
+  context.AddCounters(counters);
   const rpc::Topology& topology = context.topology;
   const uint64_t home_plan_id = topology.GetPlans().front()->id();
   searched_regions_ = context.region_maps.at(home_plan_id).FindHomeRegions(queries_.vectors, context.runner);

@@ -30,6 +30,7 @@ pb::WriteSummary SummarizeWrite(const pb::WriteRequest& request) {
   if (request.has_token()) AppendValue(*summary.mutable_token(), CreateTokenRecord(request, 0));
   if (request.has_source()) *summary.mutable_source() = request.source();
   summary.set_removal_count(request.expired_item_ids().size() / sizeof(uint64_t));
+  summary.set_is_initial_load(request.is_initial_load());
   summary.set_deletes_users(!request.deleted_user_ids().empty());
   if (auto error = FindInvalidExpireTime(request, /*is_on_unix_time=*/true))
     summary.set_unix_time_error(*std::move(error));

@@ -136,9 +136,12 @@ pb::WriteRequest ParseWrite(Arguments arguments) {
       request.mutable_source()->set_name(reader.TakeValue());
       request.mutable_source()->set_expected_offset(reader.TakeNumber(0, kMaxReplyInteger));
       request.mutable_source()->set_next_offset(reader.TakeNumber(0, kMaxReplyInteger));
+    } else if (reader.Accept("INITIALLOAD")) {
+      request.set_is_initial_load(true);
     } else if (!blobs.AcceptFormat()) {
       reader.RejectNext(
-          "REQUEST, FORMAT, ITEMS, EXPIREAT, UPDATEITEMS, EXPIRE, USERS, DELUSERS, EXCLUDE or SOURCE");
+          "REQUEST, FORMAT, ITEMS, EXPIREAT, UPDATEITEMS, EXPIRE, USERS, DELUSERS, EXCLUDE, SOURCE or "
+          "INITIALLOAD");
     }
   }
   blobs.DecodeBlobs();

@@ -123,6 +123,15 @@ Scenario DrawScenario(Random& random) {
   scenario.has_long_idle_phase =
       scenario.config.snapshot_interval == 0ms && scenario.config.node_count <= 4 && random.DrawBool(0.2);
   scenario.has_metadata_rollback = random.DrawBool(0.1);
+  scenario.has_slow_rounds_phase =
+      scenario.config.snapshot_interval == 3s && !scenario.has_interval_changes && random.DrawBool();
+  if (scenario.has_slow_rounds_phase) {
+    // A snapshot must fit into one round, and replans must be rare, or no schedule could carry the load.
+    scenario.tuning.min_replan_count = Tuning().min_replan_count;
+    scenario.tuning.round_bytes_per_node = Tuning().round_bytes_per_node;
+    scenario.tuning.backlog_bytes_per_node = Tuning().backlog_bytes_per_node;
+    scenario.tuning.searches_per_round = Tuning().searches_per_round;
+  }
   return scenario;
 }
 

@@ -88,6 +88,7 @@ struct Scenario {
   bool has_erasure_phase;
   bool has_long_idle_phase;  // Outlasts the request tokens and the exported snapshots.
   bool has_metadata_rollback;
+  bool has_slow_rounds_phase;  // A steady load meets rounds with a large fixed cost.
 };
 
 Scenario DrawScenario(Random& random);

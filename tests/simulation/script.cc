@@ -44,6 +44,7 @@ Task<> Script::RunPhases() {
   // Writes need three live nodes.
   if (cluster_.GetMachines().size() > 3 && random_.DrawBool(0.3)) co_await SurviveLastingFault();
   if (cluster_.GetMachines().size() > 3 && random_.DrawBool(0.3)) co_await CheckStallBound();
+  if (scenario_.has_slow_rounds_phase) co_await CheckPacingWithSlowRounds();
   BeginPhase("reading a whole snapshot");
   co_await ReadWholeSnapshot();
   BeginPhase("reading the feed");
@@ -201,6 +202,32 @@ Task<> Script::CheckStallBound() {
   CountProbe("client.stall_bounded");
   co_await faults_.HealFaults();
   co_await WaitUntilRepaired();
+}
+
+// Rows take no simulated time, so the cluster can carry any steady load, and must not pace it.
+Task<> Script::CheckPacingWithSlowRounds() {
+  constexpr Duration kWritePeriod = 250ms;
+  BeginPhase("a steady load with slow rounds", 2min);
+  const auto set_job_duration = [this](Duration duration) {
+    for (const size_t machine : cluster_.GetMachines())
+      cluster_.GetConditions(machine).min_busy_job_duration = duration;
+  };
+  set_job_duration(random_.DrawDuration(30ms, 80ms));
+  uint64_t paced_count = 0;
+  // The first stage lets the coordinator measure the rounds.
+  for (const Duration stage_duration : {90s, 30s}) {
+    paced_count = GetProbeCounts()["write_paced"];
+    co_await RunConcurrently(cluster_.GetClient(), stage_duration / kWritePeriod,
+                             [&](size_t index) -> Task<> {
+                               co_await SleepFor(cluster_.GetClient(), index * kWritePeriod);
+                               co_await workload_.WriteWithRetries(
+                                   workload_.GetGenerator().DrawItems(client_.GetCutoffClockMs(), 10));
+                             });
+  }
+  paced_count = GetProbeCounts()["write_paced"] - paced_count;
+  RequireThat(paced_count == 0, "{} writes of a steady load were paced", paced_count);
+  set_job_duration(0s);
+  CountProbe("client.steady_load_with_slow_rounds");
 }
 
 Task<> Script::ReadWholeSnapshot() {

@@ -32,6 +32,7 @@ class Script {
   Task<> CheckFeed();
   // Adds the bytes that must then be erased to `traces`.
   Task<> WriteAndDeleteUsers(bool may_publish, UserTraces& traces);
+  Task<> CheckPacingWithSlowRounds();
   Task<> CheckErasure();
   size_t CountMetadataRows(std::string_view key_prefix) const;
   Task<> CheckLogTrimming();

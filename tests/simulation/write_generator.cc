@@ -172,13 +172,23 @@ void WriteGenerator::ScheduleBurst(int64_t time_ms) {
 pb::WriteRequest WriteGenerator::DrawWrite(int64_t time_ms) {
   if (remaining_load_count_ > 0) {
     --remaining_load_count_;
-    return DrawMixedWrite(time_ms, scenario_.item_id_count / 3, scenario_.user_id_count / 2);
+    pb::WriteRequest request =
+        DrawMixedWrite(time_ms, scenario_.item_id_count / 3, scenario_.user_id_count / 2);
+    request.set_is_initial_load(random_.DrawBool(0.1));
+    return request;
   }
   if (scenario_.has_bursts && scheduled_writes_.empty() && random_.DrawBool(0.1)) ScheduleBurst(time_ms);
   if (!scheduled_writes_.empty() && scheduled_writes_.begin()->first <= time_ms) {
     return std::move(scheduled_writes_.extract(scheduled_writes_.begin()).mapped());
   }
   return DrawMixedWrite(time_ms, random_.DrawOneOf({0, 1, 5, 40}), random_.DrawOneOf({0, 0, 1, 8}));
+}
+
+pb::WriteRequest WriteGenerator::DrawItems(int64_t time_ms, size_t item_count) {
+  pb::WriteRequest request;
+  std::set<uint64_t> used_ids;
+  AddItems(request, DrawIds(item_count, scenario_.item_id_count, used_ids), time_ms);
+  return request;
 }
 
 pb::WriteRequest WriteGenerator::DrawNewUser() {

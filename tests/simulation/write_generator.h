@@ -21,6 +21,8 @@ class WriteGenerator {
 
   // Returns a share of the initial users and items, an ordinary mix of changes, or a part of a storm.
   pb::WriteRequest DrawWrite(int64_t time_ms);
+  // Returns a write that only inserts or replaces up to `item_count` items.
+  pb::WriteRequest DrawItems(int64_t time_ms, size_t item_count);
   // Returns a write of one user whose ID no other write has.
   pb::WriteRequest DrawNewUser();
   // Gives each user a vector and an excluded item ID whose bytes occur in no other write.

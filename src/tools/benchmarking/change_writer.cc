@@ -6,6 +6,7 @@
 #include <atomic>
 
 #include "base/bytes.h"
+#include "tools/transfer/progress_bar.h"
 
 namespace snapknn::benchmarking {
 namespace {
@@ -56,13 +57,18 @@ ChangeWriter::ChangeWriter(const Dataset& dataset, WriteLedger& ledger,
 }
 
 void ChangeWriter::LoadRows(IdRange rows, const std::function<void(uint64_t, Change&)>& add_row) {
-  const size_t request_count = (rows.second - rows.first + rows_per_request_ - 1) / rows_per_request_;
+  const uint64_t row_count = rows.second - rows.first;
+  transfer::ProgressBar progress_bar("Loading", row_count);
+  const size_t request_count = (row_count + rows_per_request_ - 1) / rows_per_request_;
   SendRequests(request_count, [&](client::Client& client, size_t index) {
     Change change;
     const uint64_t first_row = rows.first + index * rows_per_request_;
     const uint64_t end_row = std::min(rows.second, first_row + rows_per_request_);
     for (uint64_t row = first_row; row < end_row; ++row) add_row(row, change);
-    ledger_.RecordPosition(SendChange(client, change).value());
+    pb::WriteRequest request = EncodeChange(dataset_, change, has_window_);
+    request.set_is_initial_load(row_count >= client::kMinInitialLoadRowCount);
+    ledger_.RecordPosition(client.SendWrite(request));
+    progress_bar.AddProgress(end_row - first_row);
   });
 }
 

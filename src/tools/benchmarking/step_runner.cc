@@ -7,6 +7,7 @@
 #include <future>
 
 #include "tools/benchmarking/step_writer.h"
+#include "tools/transfer/snapshot_wait.h"
 
 namespace snapknn::benchmarking {
 namespace {
@@ -204,10 +205,10 @@ class StepRunner {
 
 pb::SnapshotRecord PublishWrites(const BenchContext& context, int64_t cutoff_time_ms) {
   if (context.config.snapshot_interval > 0ms)
-    return WaitForPosition(context.client, context.ledger.GetLastPosition());
+    return transfer::WaitForPosition(context.connection, context.ledger.GetLastPosition());
   pb::SnapshotRequest request;
   request.set_cutoff_time_ms(cutoff_time_ms);
-  return context.client.TakeSnapshot(request);
+  return transfer::RunWithReports(context.connection, [&] { return context.client.TakeSnapshot(request); });
 }
 
 pb::ClusterStatus WaitUntilIdle(client::Client& client, Duration timeout) {

@@ -81,6 +81,30 @@ std::optional<UserList> ConvertEntry(RespReply& entry) {
   return UserList{CopyArray<uint64_t>(blobs[0].GetString()), CopyArray<double>(blobs[1].GetString())};
 }
 
+pb::ClusterStatus ParseStatus(const std::string& json) {
+  google::protobuf::util::JsonParseOptions options;
+  options.ignore_unknown_fields = true;
+  pb::ClusterStatus status;
+  const auto result = google::protobuf::util::JsonStringToMessage(json, &status, options);
+  if (!result.ok()) throw Error(ErrorCode::kInvalid, "cannot parse KNN.STATUS: {}", result.ToString());
+  return status;
+}
+
+// Returns a number that changes while a join or a replan advances, or 0 if none runs or no node answers.
+uint64_t CountCompletedWork(ClientChannel& channel) {
+  uint64_t completed_count = 0;
+  try {
+    const pb::ClusterStatus status = ParseStatus(channel.RunCommand({"KNN.STATUS"}, 1ms).GetString());
+    for (const pb::ClusterStatus::Progress& progress : status.progress()) {
+      // A cluster that is full still processes the removals of other clients.
+      if (progress.task() != "load") completed_count += progress.completed_count();
+    }
+  } catch (const Error&) {
+    return 0;
+  }
+  return completed_count;
+}
+
 }  // namespace
 
 Client::Client(ClientOptions options) : channel_(std::make_unique<ClientChannel>(std::move(options))) {}
@@ -110,7 +134,16 @@ uint64_t Client::SendWrite(const pb::WriteRequest& request) {
     const pb::WriteRequest::Source& source = request.source();
     command.AddArguments("SOURCE", source.name(), source.expected_offset(), source.next_offset());
   }
-  return channel_->RunCommand(command.GetArguments()).GetInteger();
+  if (request.is_initial_load()) command.AddArguments("INITIALLOAD");
+  for (uint64_t completed_count = 0;;) {
+    try {
+      return channel_->RunCommand(command.GetArguments()).GetInteger();
+    } catch (const Error& error) {
+      if (error.GetCode() != ErrorCode::kBusy) throw;
+      const uint64_t previous_count = std::exchange(completed_count, CountCompletedWork(*channel_));
+      if (completed_count == 0 || completed_count == previous_count) throw;
+    }
+  }
 }
 
 RequestLimits Client::GetRequestLimits() {
@@ -186,14 +219,7 @@ pb::SnapshotRecord Client::GetRecord(const pb::RecordRequest& request) {
 
 std::string Client::GetStatusJson() { return std::move(channel_->RunCommand({"KNN.STATUS"}).GetString()); }
 
-pb::ClusterStatus Client::GetStatus() {
-  google::protobuf::util::JsonParseOptions options;
-  options.ignore_unknown_fields = true;
-  pb::ClusterStatus status;
-  const auto result = google::protobuf::util::JsonStringToMessage(GetStatusJson(), &status, options);
-  if (!result.ok()) throw Error(ErrorCode::kInvalid, "cannot parse KNN.STATUS: {}", result.ToString());
-  return status;
-}
+pb::ClusterStatus Client::GetStatus() { return ParseStatus(GetStatusJson()); }
 
 pb::RoutingTable Client::GetRoutingTable() {
   RespReply reply = channel_->RunCommand({"KNN.NODES"});

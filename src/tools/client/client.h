@@ -63,6 +63,10 @@ struct RequestLimits {
   uint64_t user_count = UINT64_MAX;
 };
 
+// A bulk write of at least this many rows sets is_initial_load. A smaller one is not worth delaying a
+// snapshot.
+constexpr uint64_t kMinInitialLoadRowCount = 100'000;
+
 // Holds one connection, opened on first use. Not thread-safe: use one client per thread. Every method retries
 // and fails over as ClientChannel::RunCommand describes, and throws Error.
 class Client {
@@ -74,7 +78,8 @@ class Client {
   // Finds an endpoint of another cluster before any command is sent. See ClientChannel::CheckEndpoints.
   void CheckEndpoints();
 
-  // Returns the write's position. A request without a token gets a random one, so it is applied once.
+  // Returns the write's position. A request without a token gets a random one, so it is applied once. BUSY
+  // is retried beyond the retry timeout for as long as the cluster advances in a join or a replan.
   uint64_t SendWrite(const pb::WriteRequest& request);
 
   // The limits change with the cluster's load. Call this before each request; it asks at most twice per

@@ -106,6 +106,22 @@ std::optional<ErrorCode> GetWriteError(const ClientOptions& options) {
   }
 }
 
+TEST(ClientTest, RetriesBusyBeyondTheTimeoutOnlyWhileAJoinAdvances) {
+  const auto get_error = [](std::string_view task, int first_count, int second_count) {
+    const auto format_status = [task](int completed_count) {
+      const std::string json =
+          fmt::format(R"({{"progress":[{{"task":"{}","completed_count":{}}}]}})", task, completed_count);
+      return fmt::format("${}\r\n{}\r\n", json.size(), json);
+    };
+    ScriptedServer server(
+        {"-BUSY x\r\n", format_status(first_count), "-BUSY x\r\n", format_status(second_count), ":7\r\n"});
+    return GetWriteError({.endpoints = {server.GetEndpoint()}, .retry_timeout = 0ms});
+  };
+  EXPECT_EQ(get_error("join", 5, 6), std::nullopt);
+  EXPECT_EQ(get_error("join", 5, 5), ErrorCode::kBusy);
+  EXPECT_EQ(get_error("load", 5, 6), ErrorCode::kBusy);
+}
+
 TEST(ClientTest, RetriesAWriteWithTheSameToken) {
   ScriptedServer server({"-BUSY x\r\n", "-UNKNOWN x\r\n", kDisconnect, "-TRYAGAIN x\r\n", ":7\r\n"});
   Client client({.endpoints = {server.GetEndpoint()}});

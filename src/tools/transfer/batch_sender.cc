@@ -103,6 +103,7 @@ class BatchSender {
       const bool is_whole_batch = range.end - range.begin == batch.row_count;
       if (!is_whole_batch) slice = SliceRequest(all_rows, batch.row_count, range);
       pb::WriteRequest& request = is_whole_batch ? all_rows : slice;
+      request.set_is_initial_load(plan_.item_count + plan_.user_count >= client::kMinInitialLoadRowCount);
       request.set_token(progress_.StartRequest(batch, range));
       progress_.RecordAcknowledgment(batch, range, client.SendWrite(request));
       progress_bar_.AddProgress(range.end - range.begin);

@@ -15,12 +15,21 @@ void PrintRemainingWork(client::ClientOptions options) {
   options.retry_timeout = {};
   try {
     const pb::ClusterStatus cluster = client::Client(options).GetStatus();
-    fmt::print(stderr, "Waiting for the snapshot: {} MiB of backlog, {} pending searches, phase {}\n",
-               cluster.backlog_bytes() >> 20, cluster.pending_search_count(), cluster.phase());
+    std::string estimate;
+    for (const pb::ClusterStatus::Progress& progress : cluster.progress()) {
+      if (!progress.has_remaining_ms()) continue;
+      estimate += fmt::format(", {} {}% with {} s left", progress.task(),
+                              100 * progress.completed_count() / progress.total_count(),
+                              progress.remaining_ms() / 1000);
+    }
+    fmt::print(stderr, "Waiting for the snapshot: {} MiB of backlog, {} pending searches, phase {}{}\n",
+               cluster.backlog_bytes() >> 20, cluster.pending_search_count(), cluster.phase(), estimate);
   } catch (const Error& error) {
     fmt::print(stderr, "Waiting for the snapshot: {}\n", error.what());
   }
 }
+
+}  // namespace
 
 pb::SnapshotRecord RunWithReports(const client::ClientOptions& options,
                                   std::function<pb::SnapshotRecord()> wait_for_record) {
@@ -29,13 +38,14 @@ pb::SnapshotRecord RunWithReports(const client::ClientOptions& options,
   return result.get();
 }
 
-}  // namespace
-
-void WaitUntilVisible(const client::ClientOptions& options, uint64_t position, pb::SnapshotRequest request) {
-  const pb::SnapshotRecord record = RunWithReports(options, [&] {
+pb::SnapshotRecord WaitForPosition(const client::ClientOptions& options, uint64_t position,
+                                   pb::SnapshotRequest request) {
+  return RunWithReports(options, [&] {
     client::Client client(options);
     const pb::ClusterStatus cluster = client.GetStatus();
-    if (cluster.snapshot_interval_ms() == 0 && cluster.snapshot().cutoff_position() < position) {
+    // Writes are paced exactly while a cutoff is scheduled.
+    if (cluster.paced_item_count() == 0 && cluster.snapshot().cutoff_position() < position) {
+      if (cluster.snapshot_interval_ms() > 0) request.Clear();
       request.set_keeps_replay_time(!request.has_cutoff_time_ms());
       if (request.has_cutoff_time_ms())
         request.set_cutoff_time_ms(std::max(request.cutoff_time_ms(), cluster.snapshot().cutoff_time_ms()));
@@ -45,6 +55,10 @@ void WaitUntilVisible(const client::ClientOptions& options, uint64_t position, p
     record_request.set_position(position);
     return client.GetRecord(record_request);
   });
+}
+
+void WaitUntilVisible(const client::ClientOptions& options, uint64_t position, pb::SnapshotRequest request) {
+  const pb::SnapshotRecord record = WaitForPosition(options, position, std::move(request));
   fmt::print("Snapshot {} is published, with {} items and {} users.\n", record.snapshot(),
              record.item_count(), record.user_count());
 }

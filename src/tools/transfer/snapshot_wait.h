@@ -1,4 +1,4 @@
-// Waits for snapshots, which can take long after a bulk write. Both functions print the remaining work every
+// Waits for snapshots, which can take long after a bulk write. These functions print the remaining work every
 // few seconds.
 #pragma once
 
@@ -9,8 +9,15 @@
 
 namespace snapknn::transfer {
 
-// Waits for a snapshot that contains `position`, and prints its counts. If the snapshot interval is 0, takes
-// that snapshot: at the time of `request`, or by default without advancing the clock of a replay.
+// Returns the result of `wait_for_record`, which runs on another thread.
+pb::SnapshotRecord RunWithReports(const client::ClientOptions& options,
+                                  std::function<pb::SnapshotRecord()> wait_for_record);
+
+// Waits for a snapshot that contains `position`. If the snapshot interval is 0, takes that snapshot: at the
+// time of `request`, or by default without advancing the clock of a replay. It also ends an initial load.
+pb::SnapshotRecord WaitForPosition(const client::ClientOptions& options, uint64_t position,
+                                   pb::SnapshotRequest request = {});
+// Calls WaitForPosition, and prints the snapshot's counts.
 void WaitUntilVisible(const client::ClientOptions& options, uint64_t position,
                       pb::SnapshotRequest request = {});
 

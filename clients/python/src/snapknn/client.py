@@ -40,6 +40,8 @@ _PACED_ROW_COUNT_FIELDS = {
 _STATUS_LIFETIME = 0.5
 # A call with at most this many rows is one request, and needs no status.
 _MAX_UNSPLIT_ROW_COUNT = 256
+# A call with at least this many rows pauses the schedule of a cluster that has no such rows yet.
+_MIN_INITIAL_LOAD_ROW_COUNT = 100_000
 
 
 class Client:
@@ -421,7 +423,10 @@ class Client:
                 return 0
             return int(self._get_recent_status()[field])
 
-        return send_batches(section, self._send_write, get_paced_row_count, on_progress)
+        flags: list[Argument] = ["INITIALLOAD"] if len(section.ids) >= _MIN_INITIAL_LOAD_ROW_COUNT else []
+        return send_batches(
+            section, lambda arguments: self._send_write(flags + arguments), get_paced_row_count, on_progress
+        )
 
     def _request_snapshot(self, time_arguments: list[Argument], timeout: float) -> SnapshotRecord:
         command: list[Argument] = ["KNN.SNAPSHOT", "TIMEOUT", max(int(timeout * 1000), 1), *time_arguments]
