@@ -48,6 +48,9 @@ A periodic probe by the coordinator was the first idea. Its result may predate a
 checks the status would see the old process as live. The node that answers the client therefore probes each member after the request.
 Only failures are cached, for 3 s, so that a frozen member delays one request by a second rather than every request.
 
+The probes made every status several milliseconds slower, and the project's clients read one for each connection and twice per second while they write. The fault tests,
+which poll it to catch a short phase, timed out in at least 5 of 83 scenarios. These callers now send `KNN.STATUS NOPROBE`.
+
 A linearizable read is not enough for `live`. A member that rejoins is promoted before its previous voter is removed, and in between
 three members need three of four votes. So the probe also checks that the member has no retired voter.
 

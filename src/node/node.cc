@@ -119,6 +119,10 @@ class ClusterNode : public Node {
     co_return co_await TranslateErrors(FetchRecord(request, failure_timeout_));
   }
 
+  Task<pb::ClusterStatus> GetCoordinatorStatus() override {
+    co_return co_await CallCoordinator<pb::ClusterStatus>(rpc::Method::kGetStatus, pb::Empty());
+  }
+
   Task<pb::ClusterStatus> GetStatus() override {
     // The coordinator is asked after the probes, so that its part is current, unless a member hangs.
     constexpr Duration kMaxProbeWait = 50ms;
@@ -131,7 +135,7 @@ class ClusterNode : public Node {
         probes_finished.request_stop();
       } else {
         co_await SleepFor(runtime_, kMaxProbeWait, probes_finished.get_token());
-        status = co_await CallCoordinator<pb::ClusterStatus>(rpc::Method::kGetStatus, pb::Empty());
+        status = co_await GetCoordinatorStatus();
       }
     });
     status.MergeFrom(members);

@@ -158,11 +158,15 @@ void RespConnection::RunExport(Arguments arguments) {
                  : RunCall(Kind::kExclusive, kExpectedExportBytes, export_shard, WriteRecord);
 }
 
-void RespConnection::RunStatus(Arguments) {
-  RunExclusively([](node::Service& service) { return service.GetStatus(); },
-                 [](RespWriter& writer, const pb::ClusterStatus& status) {
-                   writer.WriteBulk(boost::json::serialize(ConvertToJson(status)));
-                 });
+void RespConnection::RunStatus(Arguments arguments) {
+  const bool skips_probes = !arguments.empty() && IsKeyword(arguments[0], "NOPROBE");
+  RunExclusively(
+      [skips_probes](node::Service& service) {
+        return skips_probes ? service.GetCoordinatorStatus() : service.GetStatus();
+      },
+      [](RespWriter& writer, const pb::ClusterStatus& status) {
+        writer.WriteBulk(boost::json::serialize(ConvertToJson(status)));
+      });
 }
 
 void RespConnection::RunNodes(Arguments) {

@@ -45,6 +45,7 @@ class FakeService : public node::Service {
     co_return pb::SnapshotRecord();
   }
   Task<pb::ClusterStatus> GetStatus() override { co_return pb::ClusterStatus(); }
+  Task<pb::ClusterStatus> GetCoordinatorStatus() override { return GetStatus(); }
   pb::RoutingTable GetRoutingTable() const override { return {}; }
   Task<pb::InspectReply> InspectId(pb::InspectRequest) override { co_return pb::InspectReply(); }
   Task<pb::ExportReply> ExportShard(pb::ExportRequest) override { co_return pb::ExportReply(); }

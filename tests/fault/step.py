@@ -79,7 +79,7 @@ def hold_phase(testbed: Testbed, phase: str, coordinator: Host, hosts: list[Host
     blockers = members if phase in ("publish", "recover") else other_nodes[:1]
 
     def get_phase() -> str | None:
-        status = testbed.call_node(coordinator, Client.get_status)
+        status = testbed.call_node(coordinator, Client.get_status, "NOPROBE")
         return status and status["phase"]
 
     deadline, trigger_time = time.monotonic() + PROGRESS_TIMEOUT_S, 0.0

@@ -126,6 +126,7 @@ def test_lost_metadata_member_shows_in_the_status_and_the_metrics(cluster, signa
     member.send_signal(signal_number)
     status = wait_for_member_states(cluster, ["live", "down", "live"])
     assert any(f"metadata member {member.endpoint} is down" in problem for problem in status["problems"])
+    assert not call_with_retries(lambda: cluster.connect().get_status("NOPROBE"))["metadata_members"]
     text = run_snapknn("status", "--endpoint", cluster.endpoints[0]).stdout
     assert re.search(rf"^{member.endpoint} +down", text, re.MULTILINE)
     with connect_http(cluster) as client:

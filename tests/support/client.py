@@ -181,6 +181,6 @@ class Client:
         options = _build_options(SNAPSHOT=snapshot, POSITION=position, TIMEOUT=timeout_ms)
         return parse_record(self.execute("KNN.INFO", *options))
 
-    def get_status(self) -> dict[str, Any]:
-        status: dict[str, Any] = json.loads(self.execute("KNN.STATUS"))
+    def get_status(self, *options: str) -> dict[str, Any]:
+        status: dict[str, Any] = json.loads(self.execute("KNN.STATUS", *options))
         return status

@@ -70,7 +70,7 @@ Task<> ClientConnection::CheckClusterId() {
     }
   }
   // The node has never joined. Its status comes from the coordinator, or is an error that names the cause.
-  reply = co_await ExchangeCommand({"KNN.STATUS"});
+  reply = co_await ExchangeCommand({"KNN.STATUS", "NOPROBE"});
   reply.ThrowIfError();
   const boost::json::value status = boost::json::parse(reply.GetString());
   options_.identity->CheckClusterId(endpoint_, std::string(status.at("cluster_id").as_string()));
