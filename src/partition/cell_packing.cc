@@ -11,7 +11,11 @@ namespace snapknn::partition {
 namespace {
 
 // Everything but the scan costs about 80 microseconds per new item, which equals this many pairs at 0.2 ns.
+// Regions get equal shares of the items anyway, so this cost is charged where the users' searches start. That
+// also balances an initial join.
 constexpr double kFixedPairsPerItem = 400'000;
+// The users are assumed to be distributed like the items, with the weight of this many sampled balls.
+constexpr double kPriorBallCount = 1024;
 
 // Greedy hypergraph growing: a region starts at the heaviest free cell, and takes the cells that add the
 // fewest new balls. Each region gets its share of both the items and the work, so a popular topic, which has
@@ -90,6 +94,7 @@ class RegionGrower {
     const double item_share = profile_.item_shares[cell];
     const double spare_work = capacity.work_share + work_slack_ - light_density_ * capacity.item_share;
     return item_share < 2 * capacity.item_share &&
+           profile_.work_shares[cell] < 2 * (capacity.work_share + work_slack_) &&
            (GetDensity(cell) - light_density_) * item_share <= std::max(2 * spare_work, 0.0);
   }
 
@@ -147,7 +152,7 @@ double MeasureExplainedVariance(const CellSet& cells, std::span<const float> ite
 }  // namespace
 
 CellProfile MeasureCells(const CellSet& cells, std::span<const float> items, index::BallSpan balls,
-                         double pairs_per_item, ParallelRunner& runner) {
+                         double pairs_per_item, double scan_share, ParallelRunner& runner) {
   CellProfile profile;
   // The prior of half an item keeps the load of an unsampled cell positive.
   profile.item_shares.setConstant(cells.GetCellCount(), 0.5);
@@ -165,7 +170,11 @@ CellProfile MeasureCells(const CellSet& cells, std::span<const float> items, ind
   const Eigen::ArrayXd ball_shares = (profile.ball_counts + 1).cast<double>() / (balls.bounds.size() + 1.0);
   profile.crossed_pair_share = (profile.item_shares * ball_shares).sum();
   profile.explained_variance_share = MeasureExplainedVariance(cells, items, labels);
-  profile.work_shares = profile.item_shares * (kFixedPairsPerItem + pairs_per_item * ball_shares);
+  Eigen::ArrayXd user_counts = kPriorBallCount * profile.item_shares;
+  for (const uint32_t cell : cells.LocateRows(balls.vectors, runner)) ++user_counts[cell];
+  const double scanned_pairs = pairs_per_item * std::min(1.0, scan_share / profile.crossed_pair_share);
+  profile.work_shares = kFixedPairsPerItem / user_counts.sum() * user_counts +
+                        scanned_pairs * profile.item_shares * ball_shares;
   profile.work_shares /= profile.work_shares.sum();
   return profile;
 }

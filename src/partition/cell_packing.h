@@ -13,7 +13,8 @@ namespace snapknn::partition {
 // What a sample shows of each cell. Each array of shares sums to 1.
 struct CellProfile {
   Eigen::ArrayXd item_shares;
-  Eigen::ArrayXd work_shares;  // Each item costs a fixed amount, and one pair per ball that crosses its cell.
+  // A cell costs a fixed amount per user, and the scanned pairs of its items and the balls that cross it.
+  Eigen::ArrayXd work_shares;
   Eigen::Array<uint8_t, Eigen::Dynamic, Eigen::Dynamic> is_crossed;  // One row per cell, one column per ball.
   Eigen::ArrayXi ball_counts;
   // This fraction of the pairs of an item and a ball remains after the cells' bounds.
@@ -23,9 +24,10 @@ struct CellProfile {
 };
 
 // `items` should not have been used to train `cells`. Either sample may be empty. `pairs_per_item` is the
-// count of user-item pairs per new item if every ball crosses every cell.
+// count of user-item pairs per new item if every ball crosses every cell, and the indexes scan
+// `scan_share` of those.
 CellProfile MeasureCells(const CellSet& cells, std::span<const float> items, index::BallSpan balls,
-                         double pairs_per_item, ParallelRunner& runner);
+                         double pairs_per_item, double scan_share, ParallelRunner& runner);
 
 struct PackedRegion {
   std::vector<uint32_t> cells;

@@ -200,8 +200,8 @@ SampleSizes GetSampleSizes(Space space, uint32_t node_count) {
   if (node_count == 1) return {0, 0};
   // Below this node count, only an explicit region_count gives more than one region.
   if (node_count < 2 * kMinGroupSize) return {1024, 256};
-  const size_t item_count = (node_count <= 64 ? 32'768 : 65'536) / std::clamp(space.dimension / 64, 1U, 8U);
-  return {item_count, item_count / 8};
+  const size_t divisor = std::clamp(space.dimension / 64, 1U, 8U);
+  return {(node_count <= 64 ? 32'768 : 65'536) / divisor, 8192 / divisor};
 }
 
 PlannerOutput CreatePlan(const PlannerInput& input, ParallelRunner& runner) {
@@ -222,7 +222,8 @@ PlannerOutput CreatePlan(const PlannerInput& input, ParallelRunner& runner) {
   for (const CellSet& cells : cell_sets) {
     if (best && cells.GetCellCount() < region_count) continue;
     Candidate candidate = FindBestCandidate(
-        input, cells, MeasureCells(cells, halves[1], input.ball_sample, GetPairsPerItem(input), runner));
+        input, cells,
+        MeasureCells(cells, halves[1], input.ball_sample, GetPairsPerItem(input), input.scan_share, runner));
     if (!best || candidate.cost < best->cost) best = std::move(candidate);
   }
   return CreateOutput(*best);

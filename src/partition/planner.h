@@ -16,6 +16,8 @@ struct PlannerInput {
   uint64_t seed = 0;
   // The memory, summed over all nodes, that may pay for more copies of the balls than a square grid has.
   uint64_t spare_memory_bytes = 0;
+  // The measured fraction of all user-item pairs that the joins scan, or 1 if it is unknown.
+  double scan_share = 1;
 };
 
 struct PlannerOutput {

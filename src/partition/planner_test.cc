@@ -134,6 +134,33 @@ TEST(PlannerTest, BalancesBothTheItemsAndTheScansOfSeparatedTopics) {
   EXPECT_LT(MeasureCopies(plan, sample).item_skew, 1.5);
 }
 
+// Where the indexes prune well, a member's time in an initial join follows the queries of its region.
+TEST(PlannerTest, BalancesTheUsersAndKeepsTopicsWholeIfFewPairsAreScanned) {
+  constexpr uint32_t kNodeCount = 38;
+  constexpr double kFanShare = 1.0 / 15;
+  const workload::StormSource source(
+      workload::CreateSyntheticSource({.distribution = workload::Distribution::kSeparated}),
+      {.fan_share = kFanShare});
+  const SampleSizes sizes = GetSampleSizes(kSpace, kNodeCount);
+  const Sample sample(source, 0, sizes.item_count, sizes.ball_count, 0.2);
+  PlannerInput input = sample.CreateInput(kNodeCount);
+  input.item_count = 200'000'000;
+  input.user_count = 30'000'000;
+  input.scan_share = 6e-4;
+  const PlannerOutput plan = CreateCheckedPlan(input);
+
+  const Sample new_sample(source, 1'000'000, 40'000, 40'000, 0.2);
+  ParallelRunner runner;
+  std::vector<double> user_shares(plan.group_sizes.size());
+  for (const uint32_t region : plan.regions.FindHomeRegions(new_sample.users, runner))
+    user_shares[region] += 1.0 / new_sample.ids.size();
+  // The fans are in one cell, which also has the users of their topic.
+  EXPECT_THAT(user_shares, testing::Each(testing::Lt(1.5 * kFanShare)));
+  const Copies copies = MeasureCopies(plan, new_sample);
+  EXPECT_LT(copies.ball, 1.15);
+  EXPECT_LT(copies.item_skew, 1.2);
+}
+
 TEST(PlannerTest, UsesSmallGroupsForSeparatedTopics) {
   const auto source = workload::CreateSyntheticSource({.distribution = workload::Distribution::kSeparated});
   const PlannerOutput plan = CreateCheckedPlan(Sample(*source, 0, 32'768, 4096, 0.4).CreateInput(500));

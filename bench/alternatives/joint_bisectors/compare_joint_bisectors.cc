@@ -81,7 +81,7 @@ void PrintComparison(const DataSet& data, ParallelRunner& runner) {
       {.space = data.space, .origin = std::vector<float>(dimension)},
       index::TrainCentroids(dimension, sample, {.centroid_count = kCellCount}, runner));
   const std::vector<partition::PackedRegion> regions =
-      partition::PackCells(cells, partition::MeasureCells(cells, sample, data.balls.GetRows(), 0, runner),
+      partition::PackCells(cells, partition::MeasureCells(cells, sample, data.balls.GetRows(), 0, 1, runner),
                            std::min<size_t>(kRegionCount, cells.GetCellCount()), kNodeCount);
   const Eigen::MatrixXf centroids =
       Eigen::MatrixXf::Map(cells.GetCentroids().data(), dimension, cells.GetCellCount());
