@@ -8,6 +8,7 @@
 #include "index/selection.h"
 #include "index/versioned_item_index.h"
 #include "partition/planner.h"
+#include "protocol/tuning.h"
 #include "tools/formats/array_file.h"
 #include "tools/workload/random_stream.h"
 #include "tools/workload/synthetic_source.h"
@@ -265,7 +266,8 @@ RowSet NodeWorkload::ReadHomeQueries() const { return ReadQueries(data_->query_c
 RowSet NodeWorkload::ReadRemoteQueries() const { return ReadQueries(data_->query_count, false); }
 
 RowSet NodeWorkload::ReadInitialQueries() const {
-  RowSet queries = ReadQueries(std::min<size_t>(data_->user_count, 1 << 16), true);
+  const size_t round_size = size_t{Tuning().searches_per_round} * std::max(node_count_, 4U);
+  RowSet queries = ReadQueries(std::min(data_->user_count, round_size), true);
   std::ranges::fill(queries.bounds, kUnbounded);
   return queries;
 }

@@ -155,6 +155,31 @@ void CandidateRanker::ScoreRows(ScoreQueue& queue) {
   queue.queries.clear();
 }
 
+std::vector<CandidateRanker::RowAndQuery> CandidateRanker::TakeCandidates() {
+  batch_.points = AlignedVector<float>();
+  size_t count = 0;
+  for (uint32_t query = 0; query < queries_.size(); ++query) {
+    LowerTolerance(query);
+    DropFarCandidates(query);
+    count += lists_[query].candidates.size();
+  }
+  std::vector<RowAndQuery> candidates;
+  candidates.reserve(count);
+  for (uint32_t query = 0; query < queries_.size(); ++query) {
+    for (const Candidate& candidate : std::exchange(lists_[query].candidates, {}))
+      candidates.push_back({candidate.row, query});
+  }
+  std::ranges::sort(candidates, {}, &RowAndQuery::row);
+  return candidates;
+}
+
+void CandidateRanker::ScoreCandidate(RowAndQuery candidate, const std::byte* row_bytes) {
+  const ItemQuery& query = queries_[candidate.query].query;
+  const double distance = ComputeDistance(codes_.GetSpace(), query.vector, GetStoredVector(row_bytes));
+  const MutexLock lock(lists_[candidate.query].mutex);
+  CollectRow(table_, view_, candidate.row, distance, query, states_[candidate.query].collector);
+}
+
 float CandidateRanker::ComputeProvenTolerance(uint32_t query) {
   QueryState& state = states_[query];
   if (state.collector.IsFull()) state.collector.DropWorstHits();

@@ -39,6 +39,11 @@ class CandidateRanker : public CandidateSink {
   // The hits are the query's answer if `is_proven`. Otherwise better items may exist.
   using ResultVisitor = absl::FunctionRef<void(size_t query, std::span<const Neighbor> hits, bool is_proven)>;
 
+  struct RowAndQuery {
+    RowId row;
+    uint32_t query;
+  };
+
   CandidateRanker(const RowTable& table, const CodeGeneration& codes, View view,
                   std::span<const MappedQuery> queries, Mode mode);
 
@@ -54,6 +59,10 @@ class CandidateRanker : public CandidateSink {
   // Scores the remaining candidates of the queries from `first` to `end`, whose reads overlap, and visits
   // each one's result.
   void FinishQueries(uint32_t first, uint32_t end, ResultVisitor visit);
+  // Ends the scan, and returns the remaining candidates of all queries in the order of their rows. The caller
+  // must pass each to ScoreCandidate, which is thread-safe, before FinishQueries.
+  std::vector<RowAndQuery> TakeCandidates();
+  void ScoreCandidate(RowAndQuery candidate, const std::byte* row_bytes);
 
  private:
   struct Candidate {

@@ -3,7 +3,7 @@
 #include <numeric>
 
 #include "base/scheduling.h"
-#include "index/candidate_ranker.h"
+#include "index/sequential_scoring.h"
 
 namespace snapknn::index {
 namespace {
@@ -46,6 +46,11 @@ class BatchSearch {
         context_.codes.GetClusterSet().SelectQueries(ranker_.GetBatch(), context_.runner);
     for (uint32_t query = 0; query < query_count_; ++query) others.RemovePair(query, nearest_clusters[query]);
     ScanTrees(others, TreeSelection::kAllTrees);
+  }
+
+  UnscoredBatch TakeCandidates() {
+    scanners_.clear();
+    return {&ranker_, ranker_.TakeCandidates()};
   }
 
   // `visit` is called concurrently.
@@ -133,21 +138,39 @@ std::vector<uint32_t> SearchBatches(const SearchContext& context, std::span<cons
   const size_t batch_count =
       GetBatchCount(mapped_queries, context.table.GetStore().GetRowCount(), thread_count);
   std::vector<uint8_t> are_proven(queries.size());
+  std::vector<std::optional<BatchSearch>> searches(batch_count);
+  const auto get_first = [&](size_t batch) { return batch * indices.size() / batch_count; };
+  const auto scan_batch = [&](size_t batch) {
+    const size_t first = get_first(batch);
+    const size_t count = get_first(batch + 1) - first;
+    searches[batch]
+        .emplace(context, std::span(mapped_queries).subspan(first, count), mode, thread_count)
+        .ScanClusters(std::span(nearest_clusters).subspan(first, count));
+  };
+  if (PrefersSequentialScoring(context.table, mapped_queries)) {
+    std::vector<UnscoredBatch> batches(batch_count);
+    context.runner.RunTasks(batch_count, [&](size_t batch) {
+      scan_batch(batch);
+      batches[batch] = searches[batch]->TakeCandidates();
+    });
+    result.read_vector_count += ScoreSequentially(context.table, batches, context.runner, context.stop);
+  }
   Mutex mutex;
   context.runner.RunTasks(batch_count, [&](size_t batch) {
-    const size_t first = batch * indices.size() / batch_count;
-    const size_t count = (batch + 1) * indices.size() / batch_count - first;
-    BatchSearch search(context, std::span(mapped_queries).subspan(first, count), mode, thread_count);
-    search.ScanClusters(std::span(nearest_clusters).subspan(first, count));
+    std::optional<BatchSearch>& search = searches[batch];
+    if (!search) scan_batch(batch);
     if (context.stop.stop_requested()) return;
-    search.FinishQueries([&](size_t query, std::span<const Neighbor> hits, bool is_proven) {
-      const uint32_t index = indices[positions[first + query]];
+    search->FinishQueries([&](size_t query, std::span<const Neighbor> hits, bool is_proven) {
+      const uint32_t index = indices[positions[get_first(batch) + query]];
       result.hits[index].assign(hits.begin(), hits.end());
       are_proven[index] = is_proven;
     });
-    const MutexLock lock(mutex);
-    result.scanned_pair_count += search.GetScannedPairCount();
-    result.read_vector_count += search.GetReadVectorCount();
+    {
+      const MutexLock lock(mutex);
+      result.scanned_pair_count += search->GetScannedPairCount();
+      result.read_vector_count += search->GetReadVectorCount();
+    }
+    search.reset();
   });
   std::erase_if(indices, [&](uint32_t index) { return are_proven[index]; });
   return indices;

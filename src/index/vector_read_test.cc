@@ -77,6 +77,29 @@ TEST_P(VectorReadTest, SearchesReadFewVectorsOfABurst) {
   }
 }
 
+TEST_P(VectorReadTest, ALargeSearchReadsTheFileOnce) {
+  constexpr size_t kQueryCount = 10'000;
+  constexpr size_t kPageBytes = 4096;
+  const std::vector<float> users = generator.DrawVectors(kQueryCount);
+  const std::vector<Neighbor> bounds(kQueryCount, kUnbounded);
+  const auto search_users = [&](const VersionedItemIndex& items) {
+    std::vector<std::pair<uint64_t, Neighbor>> hits;
+    for (const Hit& hit : items.SearchBalls({CreateIds(kQueryCount), users, bounds}, {kLimit, runner}).hits)
+      hits.emplace_back(hit.user_id, hit.neighbor);
+    return hits;
+  };
+  file->read_range_count = 0;
+  const auto hits = search_users(index);
+  EXPECT_LT(file->read_range_count, file->contents.size() / kPageBytes);
+
+  // An index of resident rows scores the candidates of each query on its own.
+  VersionedItemIndex resident_index(space);
+  const std::span<const uint64_t> item_ids = std::span(ids).first(kItemCount);
+  resident_index.InsertItems({item_ids, index.ReadVectors(item_ids)}, runner);
+  EXPECT_EQ(hits.size(), kQueryCount * kLimit);
+  EXPECT_TRUE(hits == search_users(resident_index));
+}
+
 TEST_P(VectorReadTest, IdenticalBallsAreReadOnce) {
   const std::vector<float> vectors = RepeatVector(generator.DrawVectors(1), 3000);
   BallIndex balls(space, cache);
