@@ -5,11 +5,54 @@
 namespace snapknn::engine {
 namespace {
 
-// Sends the hits to the primaries of their users. A user with `limit` hits also gets a row of `LimitType`.
+// A task sends about this many hits, or more.
+constexpr size_t kMinTaskHitCount = 65'536;
+
+// Sends hits to the primaries of their users. A user with `limit` hits also gets a row of `LimitType`. The
+// caller must end with SendRows.
+template <typename LimitType>
+class HitSender {
+ public:
+  HitSender(StepContext& context, uint32_t limit) : hits_(context), limits_(context), limit_(limit) {}
+
+  // The elements of `hits` are in ascending order, and `get_neighbor` gives the Neighbor of each.
+  void AddHits(uint64_t user_id, const auto& hits, auto get_neighbor) {
+    if (hits.empty()) return;
+    CountIterationAndYield();
+    Rows<Neighbor>& rows = hits_.GetRows(user_id);
+    rows.ids.resize(rows.GetSize() + hits.size(), user_id);
+    rows.attributes.resize(rows.GetSize());
+    std::ranges::transform(hits, rows.attributes.end() - hits.size(), get_neighbor);
+    if (hits.size() == limit_) limits_.GetRows(user_id).AddRow(user_id, {}, rows.attributes.back());
+  }
+
+  void SendRows() {
+    hits_.SendRows();
+    limits_.SendRows();
+  }
+
+ private:
+  PrimarySender<Hits> hits_;
+  PrimarySender<LimitType> limits_;
+  uint32_t limit_;
+};
+
+// Sends the hits of each query, and frees them.
+void SendSearchHits(StepContext& context, std::span<const uint64_t> user_ids,
+                    std::vector<std::vector<Neighbor>> hits, uint32_t limit) {
+  const size_t task_size =
+      std::max(kMinTaskHitCount / limit, hits.size() / context.runner.GetThreadCount()) + 1;
+  context.runner.VisitRanges(hits.size(), task_size, [&](size_t first, size_t end) {
+    HitSender<HitLimits> sender(context, limit);
+    for (size_t query = first; query < end; ++query)
+      sender.AddHits(user_ids[query], std::exchange(hits[query], {}), std::identity());
+    sender.SendRows();
+  });
+}
+
 template <typename LimitType>
 void SendHits(StepContext& context, const index::JoinResult& result, uint32_t limit) {
-  constexpr size_t kMinTaskHitCount = 65'536;
-  const std::vector<index::Hit>& hits = result.hits;
+  const std::span<const index::Hit> hits = result.hits;
   const size_t task_count =
       std::min(context.runner.GetThreadCount(), (hits.size() + kMinTaskHitCount - 1) / kMinTaskHitCount);
   const auto find_user_start = [&](size_t index) {
@@ -17,23 +60,14 @@ void SendHits(StepContext& context, const index::JoinResult& result, uint32_t li
     return index;
   };
   context.runner.RunTasks(task_count, [&](size_t task) {
-    PrimarySender<Hits> hit_sender(context);
-    PrimarySender<LimitType> limit_sender(context);
+    HitSender<LimitType> sender(context, limit);
     const size_t task_end = (task + 1) * hits.size() / task_count;
     for (size_t first = find_user_start(task * hits.size() / task_count), end = 0; first < task_end;
          first = end) {
-      CountIterationAndYield();
       end = find_user_start(first + 1);
-      const uint64_t user_id = hits[first].user_id;
-      Rows<Neighbor>& rows = hit_sender.GetRows(user_id);
-      for (size_t index = first; index < end; ++index) {
-        rows.ids.push_back(user_id);
-        rows.attributes.push_back(hits[index].neighbor);
-      }
-      if (end - first == limit) limit_sender.GetRows(user_id).AddRow(user_id, {}, hits[end - 1].neighbor);
+      sender.AddHits(hits[first].user_id, hits.subspan(first, end - first), &index::Hit::neighbor);
     }
-    hit_sender.SendRows();
-    limit_sender.SendRows();
+    sender.SendRows();
   });
 }
 
@@ -172,14 +206,27 @@ void GroupMember::AnswerQueries(StepContext& context) const {
   }
   for (auto& [user_id, item_ids] : excluded_ids_by_user) SortAndDeduplicate(item_ids);
 
-  for (const auto& [target, queries] : context.inbox.TakeRowsByTarget<Queries>()) {
-    std::vector<std::vector<uint64_t>> excluded_ids;
-    if (!excluded_ids_by_user.empty()) {
-      for (const uint64_t user_id : queries.ids) excluded_ids.push_back(excluded_ids_by_user[user_id]);
+  // The queries point into the messages.
+  const std::vector<RowBatch<Neighbor>> batches = context.inbox.TakeBatches<Queries>();
+  struct Search {
+    std::vector<uint64_t> user_ids;
+    std::vector<index::ItemQuery> queries;
+  };
+  std::map<BatchTarget, Search> searches;
+  for (const RowBatch<Neighbor>& batch : batches) {
+    auto& [user_ids, queries] = searches[batch.target];
+    user_ids.insert(user_ids.end(), batch.ids.begin(), batch.ids.end());
+    for (size_t row = 0; row < batch.GetSize(); ++row) {
+      queries.push_back({batch.GetVector(row).data(), batch.target.limit, batch.attributes[row]});
+      if (const auto found = excluded_ids_by_user.find(batch.ids[row]); found != excluded_ids_by_user.end())
+        queries.back().excluded_ids = found->second;
     }
-    const Region& region = regions_.at({target.plan, target.region});
-    SendHits<HitLimits>(context, context.SearchItems(region.items, queries, target.limit, excluded_ids),
-                        target.limit);
+  }
+  for (const auto& [target, search] : searches) {
+    const index::VersionedItemIndex& items = regions_.at({target.plan, target.region}).items;
+    SendSearchHits(context, search.user_ids,
+                   context.CountPairs(items.SearchCurrent(search.queries, context.runner, context.stop)).hits,
+                   target.limit);
   }
 }
 

@@ -21,7 +21,8 @@ struct StepContext {
   }
 
   // Returns `result` after counting its pairs. This method is thread-safe.
-  index::JoinResult CountPairs(index::JoinResult result) {
+  template <typename Result>
+  Result CountPairs(Result result) {
     pb::Counters counters;
     counters.mutable_record()->set_scanned_pair_count(result.scanned_pair_count);
     AddCounters(counters);

@@ -1,7 +1,6 @@
 #include "index/versioned_item_index.h"
 
 #include "base/error.h"
-#include "index/item_search.h"
 
 namespace snapknn::index {
 
@@ -56,16 +55,21 @@ void VersionedItemIndex::RemoveItemsIf(absl::FunctionRef<bool(uint64_t)> predica
   codes_.ApplyChanges(table_);
 }
 
+SearchResult VersionedItemIndex::SearchCurrent(std::span<const ItemQuery> queries, ParallelRunner& runner,
+                                               const std::stop_token& stop) const {
+  if (queries.empty() || GetSize() == 0) return {std::vector<std::vector<Neighbor>>(queries.size())};
+  return SearchItems(table_, codes_, kCurrentView, queries, runner, stop);
+}
+
 JoinResult VersionedItemIndex::SearchBalls(BallSpan balls, const JoinOptions& options,
                                            std::span<const std::span<const uint64_t>> excluded_ids) const {
   const size_t ball_count = balls.ids.size();
-  if (ball_count == 0 || GetSize() == 0) return {};
   std::vector<ItemQuery> queries(ball_count);
   for (size_t ball = 0; ball < ball_count; ++ball) {
     queries[ball] = {&balls.vectors[ball * codes_.GetSpace().dimension], options.limit, balls.bounds[ball]};
     if (!excluded_ids.empty()) queries[ball].excluded_ids = excluded_ids[ball];
   }
-  SearchResult search = SearchItems(table_, codes_, kCurrentView, queries, options.runner, options.stop);
+  SearchResult search = SearchCurrent(queries, options.runner, options.stop);
   JoinResult result{.scanned_pair_count = search.scanned_pair_count,
                     .read_vector_count = search.read_vector_count};
   size_t hit_count = 0;

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "index/code_index.h"
-#include "index/join.h"
+#include "index/item_search.h"
 
 namespace snapknn::index {
 
@@ -53,8 +53,11 @@ class VersionedItemIndex {
   // Removes all versions of the matching IDs at once.
   void RemoveItemsIf(absl::FunctionRef<bool(uint64_t id)> predicate);
 
-  // Searches the current state. `excluded_ids` is empty, or has an ascending list for each ball. Excluded
-  // items count toward no limit.
+  // Searches the current state. After a stop, the hits are incomplete.
+  SearchResult SearchCurrent(std::span<const ItemQuery> queries, ParallelRunner& runner,
+                             const std::stop_token& stop) const;
+  // Searches the current state for the items inside each ball. `excluded_ids` is empty, or has an ascending
+  // list for each ball. Excluded items count toward no limit.
   JoinResult SearchBalls(BallSpan balls, const JoinOptions& options,
                          std::span<const std::span<const uint64_t>> excluded_ids = {}) const;
   // Returns each query's hits in the published snapshot, in ascending order. After a stop, the hits are
