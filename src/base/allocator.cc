@@ -12,9 +12,10 @@
 
 // These settings are fixed before main runs (journal/performance.md and journal/limits.md). Every mapping is
 // eligible for huge pages, and few arenas bound the memory that those add. A thread releases freed memory, so
-// that the event loop does not.
+// that the event loop does not. Oversize blocks, such as the buffers of segments, have their own arena.
+// Otherwise rows would fill the freed buffers, and one thread would fault in the next (journal/item-load.md).
 const char* malloc_conf =
-    "thp:always,narenas:2,oversize_threshold:0,dirty_decay_ms:60000,background_thread:true,"
+    "thp:always,narenas:2,oversize_threshold:8000000,dirty_decay_ms:60000,background_thread:true,"
     "max_background_threads:1";
 
 namespace snapknn {
@@ -30,6 +31,17 @@ T ReadSetting(const std::string& name) {
 
 void WriteSetting(const std::string& name, void* value, size_t size) {
   if (mallctl != nullptr) mallctl(name.c_str(), nullptr, nullptr, value, size);
+}
+
+// By default, jemalloc releases a free range of the oversize threshold at once, and creates the oversize
+// arena without a decay time. Binding this thread to an arena creates it with the settings above.
+[[gnu::constructor]] void RetainOversizeBlocks() {
+  size_t purged_range_bytes = SIZE_MAX;
+  for (auto arena = ReadSetting<unsigned>("arenas.narenas"); arena-- > 0;) {
+    WriteSetting("thread.arena", &arena, sizeof(arena));
+    WriteSetting(fmt::format("arena.{}.oversize_threshold", arena), &purged_range_bytes,
+                 sizeof(purged_range_bytes));
+  }
 }
 
 }  // namespace
