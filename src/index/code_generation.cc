@@ -60,14 +60,17 @@ float CodeGeneration::InsertRows(const RowTable& table, std::span<const RowId> r
   std::vector<size_t> runs((rows.size() + kRunRowCount - 1) / kRunRowCount);
   std::iota(runs.begin(), runs.end(), 0);
   std::ranges::sort(runs, {}, MixBits);
+  // A large index needs large batches, so that the rows of a leaf share the cache misses of their appends.
+  const size_t batch_size =
+      std::max({kMinBatchRowCount, rows.size() / kMaxBatchCount,
+                std::min(CountRows() / 4, kMinBatchRowCount * runner.GetThreadCount())});
   RowInserter inserter(table, transform_, GetKernel(), cluster_set_, *locator_);
   std::vector<RowId> batch;
   std::vector<float> distances;
   for (const size_t run : runs) {
     const auto first = rows.begin() + run * kRunRowCount;
     batch.insert(batch.end(), first, first + std::min<size_t>(kRunRowCount, rows.end() - first));
-    if (batch.size() < std::max(kMinBatchRowCount, rows.size() / kMaxBatchCount) && run != runs.back())
-      continue;
+    if (batch.size() < batch_size && run != runs.back()) continue;
     distances.push_back(inserter.InsertBatch(batch, runner));
     RebuildStaleNodes(runner);
     // The budget spreads the work if many clusters become large at once.

@@ -74,6 +74,7 @@ void RowInserter::AssignLeaf(size_t index, CodeTree& tree) {
   EncodedRow& encoded = encoded_rows_[index];
   encoded.tree = &tree;
   encoded.leaf = &tree.FindLeaf(GetCodes(index), encoded.row.tolerance);
+  encoded.leaf_index = encoded.leaf->leaf_index;
 }
 
 // Each leaf belongs to one task. Its rows are appended together, because they share the cache lines of a
@@ -83,15 +84,15 @@ void RowInserter::AppendRows(ParallelRunner& runner) {
   // An entry is a leaf's index and a row's index in the batch.
   std::vector<std::vector<std::pair<uint32_t, uint32_t>>> tasks(encoded_rows_.size() / kTaskRowCount + 1);
   for (uint32_t index = 0; index < encoded_rows_.size(); ++index) {
-    const uint32_t leaf_index = encoded_rows_[index].leaf->leaf_index;
+    const uint32_t leaf_index = encoded_rows_[index].leaf_index;
     tasks[leaf_index % tasks.size()].emplace_back(leaf_index, index);
   }
   runner.RunTasks(tasks.size(), [&](size_t task) {
     std::ranges::sort(tasks[task]);
     for (const auto& [leaf_index, index] : tasks[task]) {
       CountIterationAndYield();
-      const auto& [row, tree, leaf] = encoded_rows_[index];
-      tree->InsertRow(*leaf, row, GetCodes(index));
+      const EncodedRow& encoded = encoded_rows_[index];
+      encoded.tree->InsertRow(*encoded.leaf, encoded.row, GetCodes(index));
     }
   });
 }

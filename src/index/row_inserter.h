@@ -24,6 +24,7 @@ class RowInserter {
     TreeRow row;
     CodeTree* tree;
     TreeNode* leaf;
+    uint32_t leaf_index;
   };
   // A row whose tree does not exist yet, or whose tree's bounds do not cover it.
   struct DeferredRow {
@@ -46,7 +47,7 @@ class RowInserter {
   ClusterSet& cluster_set_;
   RowLocator& locator_;
   // These arrays describe the rows of the batch.
-  std::vector<EncodedRow> encoded_rows_;
+  AlignedVector<EncodedRow> encoded_rows_;
   std::vector<float> distances_;
   AlignedVector<uint32_t> codes_;
 };
