@@ -27,7 +27,8 @@ void PackDeltas(std::vector<PendingSegment>& segments, uint32_t shard, ShardDelt
 }
 
 Task<> SegmentWriter::StoreSegments(std::vector<PendingSegment> segments, pb::StepReply& reply) const {
-  constexpr size_t kConcurrency = 2;
+  // A node with more threads has larger rounds, which have more segments.
+  const size_t concurrency = std::max<size_t>(2, runtime.GetParallelRunner().GetThreadCount() / 4);
   std::vector<pb::StepReply::Deltas*> entries;
   for (const PendingSegment& segment : segments) {
     entries.push_back(segment.has_changed_users ? reply.mutable_changed_users() : reply.add_deltas());
@@ -44,7 +45,7 @@ Task<> SegmentWriter::StoreSegments(std::vector<PendingSegment> segments, pb::St
                                                        client.CountRemoteCopies(stored));
     AddCounters(*reply.mutable_counters(), counters);
   };
-  co_await RunConcurrently(runtime, segments.size(), store_segment, kConcurrency);
+  co_await RunConcurrently(runtime, segments.size(), store_segment, concurrency);
 }
 
 }  // namespace snapknn::engine

@@ -31,30 +31,34 @@ using OperationVisitor = absl::FunctionRef<void(uint64_t id, std::span<const Ope
 // vectors lie in.
 class OperationTable {
  public:
-  explicit OperationTable(StepContext& context)
-      : context_(context), operations_(context.topology.GetShardCount()) {}
+  explicit OperationTable(StepContext& context) : context_(context) {}
 
   template <typename Type>
   void TakeOperations(Operation::Kind kind) {
-    for (const auto& batch : context_.inbox.TakeBatches<Type>()) {
+    constexpr size_t kMinTaskRowCount = 16'384;
+    const auto batches = context_.inbox.TakeBatches<Type>();
+    if (batches.empty()) return;
+    size_t row_count = 0;
+    for (const auto& batch : batches) {
       messages_.push_back(batch.message);
-      for (size_t row = 0; row < batch.GetSize(); ++row) {
-        CountIterationAndYield();
-        const auto& attribute = batch.attributes[row];
-        Operation operation{batch.ids[row], attribute.position, kind, 0, batch.GetVector(row).data()};
-        if constexpr (std::is_same_v<Type, ItemInserts>) operation.expire_time_ms = attribute.expire_time_ms;
-        if constexpr (std::is_same_v<Type, Exclusions>) {
-          operation.pair_index = attribute.pair_index;
-          operation.excluded_item_id = attribute.item_id;
-        }
-        operations_[context_.topology.GetShard(operation.id)].push_back(operation);
-      }
+      row_count += batch.GetSize();
     }
+    const size_t task_count = std::min(context_.runner.GetThreadCount(), row_count / kMinTaskRowCount + 1);
+    const size_t first_part = parts_.size();
+    parts_.resize(first_part + task_count);
+    context_.runner.RunTasks(task_count, [&](size_t task) {
+      OperationsByShard& part = parts_[first_part + task];
+      part.resize(context_.topology.GetShardCount());
+      for (size_t index = task; index < batches.size(); index += task_count)
+        AddOperations(batches[index], kind, part);
+    });
   }
 
   // Calls `visit` once for each ID of `shard`, with its operations in order. Shards may run concurrently.
   void VisitIds(const Shard& shard, OperationVisitor visit) {
-    std::vector<Operation>& operations = operations_[shard.index];
+    std::vector<Operation> operations;
+    for (OperationsByShard& part : parts_)
+      std::ranges::copy(std::exchange(part[shard.index], {}), std::back_inserter(operations));
     std::ranges::sort(operations, {}, &Operation::GetSortKey);
     for (auto first = operations.begin(), end = first; first != operations.end(); first = end) {
       CountIterationAndYield();
@@ -64,8 +68,26 @@ class OperationTable {
   }
 
  private:
+  using OperationsByShard = std::vector<std::vector<Operation>>;
+
+  template <typename Attribute>
+  void AddOperations(const RowBatch<Attribute>& batch, Operation::Kind kind, OperationsByShard& part) const {
+    for (size_t row = 0; row < batch.GetSize(); ++row) {
+      CountIterationAndYield();
+      const Attribute& attribute = batch.attributes[row];
+      Operation operation{batch.ids[row], attribute.position, kind, 0, batch.GetVector(row).data()};
+      if constexpr (std::is_same_v<Attribute, ItemInsert>)
+        operation.expire_time_ms = attribute.expire_time_ms;
+      if constexpr (std::is_same_v<Attribute, Exclusion>) {
+        operation.pair_index = attribute.pair_index;
+        operation.excluded_item_id = attribute.item_id;
+      }
+      part[context_.topology.GetShard(operation.id)].push_back(operation);
+    }
+  }
+
   StepContext& context_;
-  std::vector<std::vector<Operation>> operations_;  // The index is the shard.
+  std::vector<OperationsByShard> parts_;  // Each task of TakeOperations fills one part.
   std::vector<SharedBytes> messages_;
 };
 
