@@ -7,6 +7,7 @@ namespace {
 
 // A task sends about this many hits, or more.
 constexpr size_t kMinTaskHitCount = 65'536;
+constexpr size_t kMaxQueriesPerThread = 65'536;
 
 // Sends hits to the primaries of their users. A user with `limit` hits also gets a row of `LimitType`. The
 // caller must end with SendRows.
@@ -222,11 +223,17 @@ void GroupMember::AnswerQueries(StepContext& context) const {
         queries.back().excluded_ids = found->second;
     }
   }
+  // A search needs several times the memory of its queries, which may come from all nodes.
+  const size_t max_query_count = kMaxQueriesPerThread * context.runner.GetThreadCount();
   for (const auto& [target, search] : searches) {
     const index::VersionedItemIndex& items = regions_.at({target.plan, target.region}).items;
-    SendSearchHits(context, search.user_ids,
-                   context.CountPairs(items.SearchCurrent(search.queries, context.runner, context.stop)).hits,
-                   target.limit);
+    for (size_t first = 0; first < search.queries.size(); first += max_query_count) {
+      const size_t count = std::min(max_query_count, search.queries.size() - first);
+      index::SearchResult result = context.CountPairs(
+          items.SearchCurrent(std::span(search.queries).subspan(first, count), context.runner, context.stop));
+      SendSearchHits(context, std::span(search.user_ids).subspan(first, count), std::move(result.hits),
+                     target.limit);
+    }
   }
 }
 

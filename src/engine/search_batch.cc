@@ -1,5 +1,7 @@
 #include "engine/search_batch.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <cmath>
 
 #include "base/probe.h"
@@ -10,6 +12,46 @@ namespace {
 
 constexpr uint32_t kNoRegion = UINT32_MAX;
 constexpr uint32_t kAllRegions = UINT32_MAX - 1;
+// One task handles this many queries or their lists.
+constexpr size_t kTaskQueryCount = 64;
+
+// Adjacent hits of one user, in ascending order.
+struct HitRun {
+  uint32_t row;
+  std::span<const Neighbor> hits;
+};
+
+std::vector<HitRun> FindHitRuns(RowSpan<Neighbor> hits,
+                                const absl::flat_hash_map<uint64_t, uint32_t>& rows_by_id) {
+  std::vector<HitRun> runs;
+  for (size_t first = 0, end = 0; first < hits.GetSize(); first = end) {
+    CountIterationAndYield();
+    for (++end; end < hits.GetSize() && hits.ids[end] == hits.ids[first]; ++end) {
+      if (hits.attributes[end] < hits.attributes[end - 1]) break;
+    }
+    runs.push_back({rows_by_id.at(hits.ids[first]), hits.attributes.subspan(first, end - first)});
+  }
+  return runs;
+}
+
+// Keeps the best `target_length` of the candidates and the sorted `runs` within `bound`, and lowers the bound
+// to the last one if there are that many.
+void MergeRuns(std::span<const std::span<const Neighbor>> runs, size_t target_length,
+               std::vector<Neighbor>& candidates, Neighbor& bound) {
+  const auto cut_at_bound = [&](std::span<const Neighbor> run) {
+    return run.first(std::ranges::upper_bound(run, bound) - run.begin());
+  };
+  candidates.resize(cut_at_bound(candidates).size());
+  thread_local std::vector<Neighbor> merged;
+  for (std::span<const Neighbor> run : runs) {
+    if ((run = cut_at_bound(run)).empty()) continue;
+    merged.resize(candidates.size() + run.size());
+    std::ranges::merge(candidates, run, merged.begin());
+    candidates.reserve(target_length);
+    candidates.assign(merged.begin(), merged.begin() + std::min(merged.size(), target_length));
+    if (candidates.size() == target_length) bound = candidates.back();
+  }
+}
 
 }  // namespace
 
@@ -26,7 +68,11 @@ void SearchBatch::CreateQueries(StepContext& context) {
   context.runner.RunTasks(slots_.size(), [&](size_t index) {
     vectors[index] = context.primaries[index]->users->ReadVectors(slots_[index]);
   });
-  absl::flat_hash_map<std::string_view, uint32_t> rows_by_vector;
+  size_t slot_count = 0;
+  for (const std::vector<Slot>& slots : slots_) slot_count += slots.size();
+  queries_.vectors.reserve(slot_count * dimension);
+  rows_by_id_.reserve(slot_count);
+  absl::flat_hash_map<std::string_view, uint32_t> rows_by_vector(slot_count);
   slot_rows_.resize(slots_.size());
   for (size_t index = 0; index < slots_.size(); ++index) {
     const Shard& shard = *context.primaries[index];
@@ -54,7 +100,9 @@ void SearchBatch::SendQueries(StepContext& context, const RowsByRegion& rows_by_
     const auto& [region, rows] = *entries[index];
     const BatchTarget target{.plan = region.plan, .region = region.region, .limit = get_limit(region)};
     const std::vector<rpc::NodeId>& group = context.topology.GetGroup(target.plan, target.region);
-    context.outbox.SendRows<Queries>(SelectRows(queries_.GetSpan(), rows).GetSpan(), group, target);
+    VisitChunks(context.runner, rows, [&](std::span<const uint32_t> chunk, size_t) {
+      context.outbox.SendRows<Queries>(SelectRows(queries_.GetSpan(), chunk).GetSpan(), group, target);
+    });
     Rows<uint64_t> exclusions;
     for (const uint32_t row : rows) {
       for (const uint64_t item_id : excluded_ids_[row]) exclusions.AddRow(queries_.ids[row], {}, item_id);
@@ -116,15 +164,13 @@ void SearchBatch::SendHomeQueries(StepContext& context, const PrimarySlots& slot
 
 void SearchBatch::CollectHits(StepContext& context) {
   const std::vector<RowBatch<Neighbor>> batches = context.inbox.TakeBatches<Hits>();
-  std::vector<std::vector<std::span<const Neighbor>>> sorted_runs(queries_.GetSize());
-  for (const RowBatch<Neighbor>& hits : batches) {
-    for (size_t first = 0, end = 0; first < hits.GetSize(); first = end) {
-      CountIterationAndYield();
-      for (++end; end < hits.GetSize() && hits.ids[end] == hits.ids[first]; ++end) {
-        if (hits.attributes[end] < hits.attributes[end - 1]) break;
-      }
-      sorted_runs[rows_by_id_.at(hits.ids[first])].push_back(hits.attributes.subspan(first, end - first));
-    }
+  std::vector<std::vector<HitRun>> batch_runs(batches.size());
+  context.runner.RunTasks(
+      batches.size(), [&](size_t index) { batch_runs[index] = FindHitRuns(batches[index], rows_by_id_); });
+  std::vector<absl::InlinedVector<std::span<const Neighbor>, 2>> query_runs(queries_.GetSize());
+  for (const std::vector<HitRun>& runs : batch_runs) {
+    CountIterationAndYield();
+    for (const HitRun& run : runs) query_runs[run.row].push_back(run.hits);
   }
   for (const RowBatch<Neighbor>& limits : context.inbox.TakeBatches<HitLimits>()) {
     for (size_t row = 0; row < limits.GetSize(); ++row) {
@@ -132,23 +178,9 @@ void SearchBatch::CollectHits(StepContext& context) {
       bound = std::min(bound, limits.attributes[row]);
     }
   }
-  const size_t target_length = context.policy.target_length;
-  context.runner.RunTasks(candidates_.size(), [&](size_t row) {
-    std::vector<Neighbor>& candidates = candidates_[row];
-    Neighbor& bound = queries_.attributes[row];
-    const auto cut_at_bound = [&](std::span<const Neighbor> run) {
-      return run.first(std::ranges::upper_bound(run, bound) - run.begin());
-    };
-    candidates.resize(cut_at_bound(candidates).size());
-    thread_local std::vector<Neighbor> merged;
-    for (std::span<const Neighbor> run : sorted_runs[row]) {
-      if ((run = cut_at_bound(run)).empty()) continue;
-      merged.resize(candidates.size() + run.size());
-      std::ranges::merge(candidates, run, merged.begin());
-      candidates.reserve(target_length);
-      candidates.assign(merged.begin(), merged.begin() + std::min(merged.size(), target_length));
-      if (candidates.size() == target_length) bound = candidates.back();
-    }
+  context.runner.VisitRanges(candidates_.size(), kTaskQueryCount, [&](size_t first, size_t end) {
+    for (size_t row = first; row < end; ++row)
+      MergeRuns(query_runs[row], context.policy.target_length, candidates_[row], queries_.attributes[row]);
   });
 }
 
@@ -169,8 +201,10 @@ void SearchBatch::SendRemoteQueries(StepContext& context) {
     }
     if (searched_regions_[row] != kAllRegions) rows.push_back(row);
   }
-  SendQueries(context, FindUnsearchedRegions(context, rows),
-              [&](BatchTarget) { return policy.target_length; });
+  VisitChunks(context.runner, rows, [&](std::span<const uint32_t> chunk, size_t) {
+    SendQueries(context, FindUnsearchedRegions(context, chunk),
+                [&](BatchTarget) { return policy.target_length; });
+  });
 }
 
 void SearchBatch::AddHotItems(StepContext& context, const index::VersionedItemIndex& hot_items,

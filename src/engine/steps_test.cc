@@ -1,6 +1,8 @@
 // Steps on one node with one shard, with more rows than the tests of a whole cluster can afford.
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "engine/group_member.h"
 #include "engine/hot_items.h"
 #include "engine/merge_step.h"
@@ -48,6 +50,27 @@ TEST_F(StepsTest, NextEpochIndexesThePartitionsOfAnInterruptedRebuild) {
   inbox.AddMessages(outbox.TakeLocalMessages());
   const Rows<Neighbor> hits = inbox.TakeRows<Hits>();
   EXPECT_EQ(hits.attributes, (std::vector<Neighbor>{{1, 7}}));
+}
+
+TEST_F(StepsTest, MemberAnswersMoreQueriesThanOneSearchTakes) {
+  constexpr uint64_t kQueryCount = 70'000;
+  GroupMember member(kSpace, cache);
+  member.ApplyTopology(topology, 0, runner, reply);
+  DeliverRows<ResidentItems>({{0, 1, 2}, {0.0F, 1.0F, 2.0F}, {3, index::ItemVersion::kPublished}});
+  pb::StepRequest::InstallPartitions install;
+  install.add_shards(0);
+  install.set_is_last(true);
+  member.InstallPartitions(context, install);
+
+  BallRows queries;
+  for (uint64_t id = 0; id < kQueryCount; ++id) queries.AddRow(id, std::vector<float>(1, id % 3), kUnbounded);
+  DeliverRows<Queries>(queries, {.limit = 1});
+  member.AnswerQueries(context);
+  inbox.AddMessages(outbox.TakeLocalMessages());
+  const Rows<Neighbor> hits = inbox.TakeRows<Hits>();
+  EXPECT_EQ(std::set(hits.ids.begin(), hits.ids.end()).size(), kQueryCount);
+  ASSERT_EQ(hits.GetSize(), kQueryCount);
+  for (size_t row = 0; row < kQueryCount; ++row) ASSERT_EQ(hits.attributes[row].item_id, hits.ids[row] % 3);
 }
 
 TEST_F(StepsTest, DeltaReplaysAMergeOfOver65535HitsForOneUser) {
