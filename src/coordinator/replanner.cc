@@ -16,6 +16,21 @@ constexpr uint64_t kItemGrowthFactor = 4;
 constexpr uint64_t kBallGrowthFactor = 16;
 constexpr double kMaxSkew = 2;
 
+// Returns the fraction of their user-item pairs that the searches and the matches have scanned, in the newest
+// snapshot and since.
+double MeasureScanShare(const ClusterState& state) {
+  double scanned_count = 0;
+  double pair_count = 0;
+  for (const pb::SnapshotRecord* record : {&state.GetPublishedSnapshot().record(), &state.head.totals()}) {
+    scanned_count += static_cast<double>(record->scanned_pair_count());
+    pair_count += static_cast<double>(record->search_count()) * record->item_count();
+    // The items of a load meet no ball.
+    if (2 * record->inserted_item_count() < record->item_count())
+      pair_count += static_cast<double>(record->inserted_item_count()) * record->user_count();
+  }
+  return pair_count > 0 ? scanned_count / pair_count : 1;
+}
+
 }  // namespace
 
 uint64_t GetBallCount(const pb::Head& head) {
@@ -139,7 +154,8 @@ Task<> Replanner::ComputePlan(Sample sample) {
                                 .region_count = term_.GetConfig().region_count,
                                 .item_count = sample.item_count,
                                 .user_count = state_.head.totals().user_count(),
-                                .seed = state_.topology->GetEpoch()};
+                                .seed = state_.topology->GetEpoch(),
+                                .scan_share = MeasureScanShare(state_)};
   input.spare_memory_bytes = GetSpareMemoryBytes();
   may_plan_use_spare_memory_ = input.spare_memory_bytes > 0;
   std::vector<uint32_t> group_sizes;
