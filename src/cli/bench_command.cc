@@ -77,6 +77,7 @@ void AddWorkloadFlags(CLI::App& group, benchmarking::BenchOptions& options) {
   group.add_option("--exclusions", options.exclusion_count,
                    "Exclusions per snapshot of the scenario consume (full size: 12,000,000 per 30 s)");
   group.add_option("--lookup-rate", options.lookup_rate, "Lookups per second (full size: 400,000)");
+  group.add_flag("--lookup-scores", options.has_lookup_scores, "The lookups also ask for scores");
   AddRangeFlag(group, "--zipf-exponent", options.zipf_exponent, 0.0, 4.0, "Skew of the lookups; 0: uniform");
   group
       .add_option_function<std::string>(

@@ -48,6 +48,7 @@ struct BenchOptions {
   double sparse_share = 0.075;
   double edge_share = 0.001;
   double zipf_exponent = 1;
+  bool has_lookup_scores = false;
 
   std::optional<LoadPart> load_part;           // If set, the run only writes this part.
   bool resumes = false;                        // The cluster already holds the load.

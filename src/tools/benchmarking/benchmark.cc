@@ -82,6 +82,7 @@ class Benchmark {
             {"expiry_count", size_.expiry_count},
             {"user_update_count", size_.user_update_count},
             {"lookup_rate", size_.lookup_rate},
+            {"lookup_scores", options_.has_lookup_scores},
             {"expiry", options_.uses_expire_times ? "time" : "id"},
             {"cpu_source", context_.local_cluster ? "kernel, all processes" : "status, engine nodes only"}};
   }

@@ -130,8 +130,14 @@ void LookupWorker::QueueLookup(Lookup lookup, Clock::time_point now) {
   if (link == nullptr) return RetryLookup(lookup, now);
 
   const fmt::format_int user_id(lookup.user_id);
-  client::AppendCommand(link->unsent_commands, std::array<std::string_view, 3>{
-                                                   "KNN.GET", "USERS", {user_id.data(), user_id.size()}});
+  const std::string_view user_text(user_id.data(), user_id.size());
+  if (options_.with_scores) {
+    client::AppendCommand(link->unsent_commands,
+                          std::array<std::string_view, 4>{"KNN.GET", "WITHSCORES", "USERS", user_text});
+  } else {
+    client::AppendCommand(link->unsent_commands,
+                          std::array<std::string_view, 3>{"KNN.GET", "USERS", user_text});
+  }
   if (link->unanswered.empty()) link->activity_time = now;
   lookup.min_snapshot = newest_snapshot_;
   link->unanswered.push_back(lookup);
@@ -206,9 +212,12 @@ void LookupWorker::HandleReply(Link& link, client::RespReply reply, Clock::time_
     throw Error(ErrorCode::kInvalid, "the lookup of user {} got snapshot {} after another had got {}",
                 lookup.user_id, snapshot, lookup.min_snapshot);
   }
-  if (reply.elements[1].GetElements(1)[0].type == client::RespReply::Type::kNil) {
+  client::RespReply& entry = reply.elements[1].GetElements(1)[0];
+  if (entry.type == client::RespReply::Type::kNil) {
     throw Error(ErrorCode::kInvalid, "user {} is absent from snapshot {}", lookup.user_id, snapshot);
   }
+  if (options_.with_scores && entry.GetElements(2)[1].text.size() != entry.elements[0].text.size())
+    throw Error(ErrorCode::kInvalid, "the lookup of user {} did not get one score per ID", lookup.user_id);
   for (uint64_t newest = newest_snapshot_; newest < snapshot;)
     newest_snapshot_.compare_exchange_weak(newest, snapshot);
   --outstanding_count_;

@@ -25,6 +25,7 @@ struct LookupOptions {
   double rate = 0;  // Per second.
   uint64_t user_count = 1;
   double zipf_exponent = 1;
+  bool with_scores = false;
   uint64_t seed = 1;
   // Each worker draws lookups at the full rate, and keeps those for its share of the nodes. It then sends on
   // few connections, and a lookup does not wait behind the system calls for all the others.

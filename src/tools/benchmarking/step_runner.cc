@@ -74,6 +74,7 @@ class StepRunner {
         lookups_(context.connection, {.rate = context.size.lookup_rate,
                                       .user_count = context.size.user_count,
                                       .zipf_exponent = context.options.zipf_exponent,
+                                      .with_scores = context.options.has_lookup_scores,
                                       .seed = context.options.seed}),
         checker_(checker),
         sampling_client_(context.connection) {}
