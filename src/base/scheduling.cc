@@ -63,6 +63,8 @@ void RequestYields() {
                             std::memory_order_relaxed);
 }
 
+bool AreYieldsRequested() { return yield_state.is_requested; }
+
 void YieldIfDue() {
   YieldState& state = yield_state;
   if (!state.is_background) return;

@@ -10,6 +10,9 @@
 
 namespace snapknn {
 
+constexpr int kComputeNiceness = 10;
+constexpr int kStorageNiceness = 5;
+
 // Adds `niceness` to the calling thread's nice value, and makes its yield points take effect.
 void MarkBackgroundThread(int niceness);
 
@@ -23,6 +26,9 @@ void RequestYields();
 // A yield point: a background thread yields here about every 200 us, on request. It then costs one clock
 // read. The caller must not hold a lock that an event loop takes.
 void YieldIfDue();
+
+// Returns whether the calling thread is a background thread whose last yield point found a request.
+bool AreYieldsRequested();
 
 // The yield point for a loop whose iterations take 10 us at most.
 inline void CountIterationAndYield() {

@@ -2,18 +2,20 @@
 
 #include <sys/resource.h>
 
+#include <algorithm>
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/post.hpp>
 #include <ctime>
 
 #include "base/allocator.h"
+#include "base/scheduling.h"
 
 namespace snapknn {
 namespace {
 
-constexpr int kComputeNiceness = 10;
-constexpr int kStorageNiceness = 5;
 constexpr size_t kStorageThreadCount = 4;
+// A lookup thread mostly waits for one read, so there is one per compute thread, and at least this many.
+constexpr size_t kMinLookupThreadCount = 4;
 
 Duration ReadClock(clockid_t clock) {
   timespec time{};
@@ -34,6 +36,7 @@ SystemRuntime::SystemRuntime(boost::asio::io_context& context, size_t compute_th
       generator_(CreateGenerator()),
       compute_pool_(compute_thread_count, kComputeNiceness),
       storage_pool_(kStorageThreadCount, kStorageNiceness),
+      lookup_pool_(std::max(kMinLookupThreadCount, compute_thread_count), MarkLatencySensitiveThread),
       speed_test_pool_(1, kComputeNiceness) {}
 
 void SystemRuntime::SetMemoryLimit(uint64_t limit_bytes, std::function<uint64_t()> get_required_bytes) {
@@ -42,6 +45,7 @@ void SystemRuntime::SetMemoryLimit(uint64_t limit_bytes, std::function<uint64_t(
 }
 
 ThreadPool& SystemRuntime::GetPool(Pool pool) {
+  if (pool == Pool::kLookup) return lookup_pool_;
   if (pool == Pool::kSpeedTest) return speed_test_pool_;
   return pool == Pool::kCompute ? compute_pool_ : storage_pool_;
 }

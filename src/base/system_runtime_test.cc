@@ -54,6 +54,22 @@ TEST_F(SystemRuntimeTest, JobRunsOnAPoolThreadAndItsCallbackOnTheEventLoop) {
   EXPECT_EQ(callback_thread, std::this_thread::get_id());
 }
 
+TEST_F(SystemRuntimeTest, LookupJobRunsWhileAllStorageThreadsAreBlocked) {
+  constexpr int kStorageJobCount = 100;
+  std::latch lookup_done(1);
+  int finished_count = 0;
+  for (int job = 0; job < kStorageJobCount; ++job)
+    runtime_.StartJob(Pool::kStorage, [&] { lookup_done.wait(); }, [&] { ++finished_count; });
+  runtime_.StartJob(
+      Pool::kLookup, [] {},
+      [&] {
+        EXPECT_EQ(finished_count, 0);
+        lookup_done.count_down();
+      });
+  context_.run();
+  EXPECT_EQ(finished_count, kStorageJobCount);
+}
+
 TEST_F(SystemRuntimeTest, RuntimesDrawDifferentRandomNumbers) {
   SystemRuntime other(context_, 1);
   EXPECT_NE(runtime_.GetRandom(), other.GetRandom());

@@ -14,10 +14,15 @@
 
 namespace snapknn {
 
-ThreadPool::ThreadPool(size_t thread_count, int niceness) {
+ThreadPool::ThreadPool(size_t thread_count, int niceness)
+    : ThreadPool(thread_count, [niceness] {
+        if (niceness > 0) MarkBackgroundThread(niceness);
+      }) {}
+
+ThreadPool::ThreadPool(size_t thread_count, const std::function<void()>& configure_thread) {
   for (size_t index = 0; index < thread_count; ++index) {
-    threads_.emplace_back([this, niceness](const std::stop_token& stop) {
-      if (niceness > 0) MarkBackgroundThread(niceness);
+    threads_.emplace_back([this, configure_thread](const std::stop_token& stop) {
+      configure_thread();
       while (const std::function<void()> job = TakeJob(stop)) job();
     });
   }

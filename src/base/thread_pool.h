@@ -18,6 +18,8 @@ class ThreadPool : public ParallelRunner {
  public:
   // With a positive `niceness`, these are background threads (base/scheduling.h).
   explicit ThreadPool(size_t thread_count, int niceness = 0);
+  // Each thread calls `configure_thread` before its first job.
+  ThreadPool(size_t thread_count, const std::function<void()>& configure_thread);
 
   size_t GetThreadCount() const override { return threads_.size(); }
   void RunTasks(size_t task_count, absl::FunctionRef<void(size_t)> task) override;

@@ -62,7 +62,7 @@ Task<std::string> ReadBlockedLists(Runtime& runtime, engine::Engine& engine, Met
 
   std::string reply;
   std::optional<Error> failure;
-  co_await RunJob(runtime, Pool::kStorage, [&] {
+  co_await RunJob(runtime, Pool::kLookup, [&] {
     for (size_t index = 1; index < queries.size(); ++index) {
       if (shards[index]) shards[index]->PrefetchSpilledUser(queries[index].user_id);
     }

@@ -35,7 +35,7 @@ void AppendListReply(std::string& reply, ListOutcome outcome, std::string_view i
 // so it must not read a list.
 void ReadLists(engine::Engine& engine, Metric metric, std::span<const ListQuery> queries, ListVisitor visit);
 
-// Reads the lists on the storage pool, and returns their wire format. No outcome is kWouldBlock.
+// Reads the lists on the lookup pool, and returns their wire format. No outcome is kWouldBlock.
 Task<std::string> ReadBlockedLists(Runtime& runtime, engine::Engine& engine, Metric metric,
                                    std::vector<ListQuery> queries);
 

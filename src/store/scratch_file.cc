@@ -4,12 +4,17 @@
 #include <unistd.h>
 
 #include <system_error>
+#include <tuple>
 
 #include "base/directories.h"
 #include "base/error.h"
+#include "base/scheduling.h"
 
 namespace snapknn::store {
 namespace {
+
+// While lookups arrive, a background thread has at most two groups of this many reads in flight.
+constexpr size_t kReadsPerGroup = 4;
 
 class PosixScratchFile : public ScratchFile {
  public:
@@ -35,8 +40,12 @@ class PosixScratchFile : public ScratchFile {
   }
 
   void PrefetchRanges(std::span<const FileRange> ranges) override {
-    for (const FileRange& range : ranges)
-      posix_fadvise(descriptor_, range.offset, range.size, POSIX_FADV_WILLNEED);
+    const bool limits_queue_depth = AreYieldsRequested();
+    for (size_t index = 0; index < ranges.size(); ++index) {
+      if (limits_queue_depth && index % kReadsPerGroup == 0 && index > kReadsPerGroup)
+        WaitForPage(ranges[index - kReadsPerGroup - 1].offset);
+      posix_fadvise(descriptor_, ranges[index].offset, ranges[index].size, POSIX_FADV_WILLNEED);
+    }
   }
 
   void DiscardRange(FileRange range) override {
@@ -45,6 +54,12 @@ class PosixScratchFile : public ScratchFile {
   }
 
  private:
+  // A failure is reported by the read or write that follows.
+  void WaitForPage(uint64_t offset) const {
+    std::byte byte{};
+    std::ignore = pread(descriptor_, &byte, 1, offset);
+  }
+
   [[noreturn]] void ThrowSystemError(std::string_view operation, int code = errno) const {
     throw Error(ErrorCode::kStorage, "cannot {} the scratch file in {}: {}", operation, directory_.string(),
                 std::generic_category().message(code));

@@ -24,7 +24,8 @@ class ScratchFile {
   virtual void WriteBytes(uint64_t offset, std::span<const std::byte> bytes) = 0;
   // Writes the contents of `ranges` to `output`, one after the other. The reads overlap in time.
   virtual void ReadRanges(std::span<const FileRange> ranges, std::byte* output) = 0;
-  // Announces that `ranges` will soon be read or written, and does not wait for the disk.
+  // Announces that `ranges` will soon be read or written. While lookups arrive, a background thread waits
+  // here for all but the last few reads, because the disk serves a lookup's read after those in its queue.
   virtual void PrefetchRanges(std::span<const FileRange> /*ranges*/) {}
   // Replaces the contents of `range` with zeros and releases its disk space.
   virtual void DiscardRange(FileRange range) = 0;

@@ -63,9 +63,10 @@ Runtime::TimerId Process::StartTimer(Duration delay, std::function<void()> callb
 
 // The job runs atomically, at a random moment between its start and its callback.
 void Process::StartJob(Pool pool, std::function<void()> job, std::function<void()> callback) {
-  const auto draw_delay = [this, pool] {
-    const Duration min_duration = std::max(conditions_.min_job_duration,
-                                           pool == Pool::kStorage ? 0s : conditions_.min_busy_job_duration);
+  const bool is_disk_job = pool == Pool::kStorage || pool == Pool::kLookup;
+  const auto draw_delay = [this, is_disk_job] {
+    const Duration min_duration =
+        std::max(conditions_.min_job_duration, is_disk_job ? 0s : conditions_.min_busy_job_duration);
     return scheduler_.GetRandom().DrawDuration(min_duration,
                                                std::max(min_duration, conditions_.max_job_duration));
   };
@@ -78,9 +79,9 @@ void Process::StartJob(Pool pool, std::function<void()> job, std::function<void(
     if (pool == Pool::kCompute) --usage_.compute_job_count;
     StartTimer(draw_delay(), callback);
   };
-  StartTimer(draw_delay(), [this, pool, run_job = std::move(run_job)]() mutable {
+  StartTimer(draw_delay(), [this, pool, is_disk_job, run_job = std::move(run_job)]() mutable {
     if (pool == Pool::kSpeedTest) return run_job();
-    WaitForDisk(pool == Pool::kStorage ? conditions_.storage_job_delay : conditions_.compute_job_delay,
+    WaitForDisk(is_disk_job ? conditions_.storage_job_delay : conditions_.compute_job_delay,
                 scheduler_.GetTime(), std::move(run_job));
   });
 }
