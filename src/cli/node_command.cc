@@ -104,7 +104,8 @@ void RunNode(const NodeFlags& flags) {
   store::RowCache row_cache(store::CreateScratchFile(flags.data_directory));
   // The monitor rebalances the cache once per second.
   row_cache.SetErasurePeriod(std::clamp<Duration>(flags.config.erase_timeout / 4, 1s, 1h) / 1s);
-  store::ResourceMonitor monitor(flags.memory_limit_bytes, row_cache, file_system.GetQuota());
+  store::ResourceMonitor monitor(flags.memory_limit_bytes, flags.thread_count, row_cache,
+                                 file_system.GetQuota());
   SystemRuntime runtime(context, flags.thread_count);
   runtime.SetMemoryLimit(flags.memory_limit_bytes, [&] { return monitor.GetRequiredBytes(); });
   net::TcpTransport transport(

@@ -96,9 +96,7 @@ struct alignas(64) Chunk {
   bool erases_freed_rows = true;
   bool is_open = false;  // The store lists the chunk as a target for new rows.
 
-  // The cache's mutex guards these two fields.
-  float decayed_read_count = 0;
-  uint32_t list_index = 0;
+  uint32_t entry_index = 0;  // The cache's mutex guards this field.
 
   // The store's writer changes these sets while it holds a pin.
   SlotSet live_slots;

@@ -20,10 +20,14 @@ void ExtentAllocator::FreeExtent(FileRange extent, Contents contents) {
 }
 
 ExtentAllocator::ExtentRun ExtentAllocator::TakeRun(Contents contents) {
+  // The file's reads wait while a run is discarded.
+  constexpr size_t kMaxRunExtentCount = 64;
   auto& [extents, byte_count] = free_lists_[contents];
   const auto [size, offset] = *extents.begin();
   FileRange range{offset, 0};
-  while (extents.erase({size, offset + range.size}) > 0) range.size += AlignSize(size);
+  for (size_t count = 0; count < kMaxRunExtentCount && extents.erase({size, offset + range.size}) > 0;
+       ++count)
+    range.size += AlignSize(size);
   byte_count -= range.size;
   return ExtentRun{range, size};
 }

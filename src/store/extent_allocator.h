@@ -15,8 +15,8 @@ class ExtentAllocator {
   // What a free extent contains. Extents are reused in this order.
   enum Contents : uint8_t {
     kRowsToErase,
-    kHarmlessRows,
-    kNothing,  // The extent is a hole, and takes no disk space.
+    kObsoleteRows,  // These rows may stay in the file.
+    kNothing,       // The extent is a hole, and takes no disk space.
   };
 
   // Adjacent free extents of one size.
@@ -35,8 +35,8 @@ class ExtentAllocator {
   uint64_t AllocateExtent(size_t size);
   void FreeExtent(FileRange extent, Contents contents);
 
-  // Removes a run from a free list that is not empty, so that the caller can discard it and then call
-  // FreeRun.
+  // Removes a run of bounded length from a free list that is not empty, so that the caller can discard it
+  // and then call FreeRun.
   ExtentRun TakeRun(Contents contents);
   void FreeRun(ExtentRun run, Contents contents);
 

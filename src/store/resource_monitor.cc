@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/runtime.h"
+#include "base/scheduling.h"
 
 namespace snapknn::store {
 namespace {
@@ -29,10 +30,20 @@ constexpr std::chrono::duration<double> kMaxCheckInterval = 100ms;
 constexpr double kMinChangeShare = 0.004;
 constexpr Duration kMaxUpdateInterval = 500ms;
 
+// Each of these threads has one read in flight, so a slow disk slows them and keeps a short queue for
+// lookups.
+constexpr size_t kComputeThreadsPerRebalanceThread = 4;
+constexpr Duration kRebalancePeriod = 1s;
+
 }  // namespace
 
-ResourceMonitor::ResourceMonitor(uint64_t memory_limit_bytes, RowCache& cache, DiskQuota& disk_quota)
-    : limit_bytes_(memory_limit_bytes), cache_(cache), disk_quota_(disk_quota) {
+ResourceMonitor::ResourceMonitor(uint64_t memory_limit_bytes, size_t compute_thread_count, RowCache& cache,
+                                 DiskQuota& disk_quota)
+    : limit_bytes_(memory_limit_bytes),
+      cache_(cache),
+      disk_quota_(disk_quota),
+      rebalance_pool_(std::max<size_t>(1, compute_thread_count / kComputeThreadsPerRebalanceThread),
+                      kStorageNiceness) {
   SetAllocatorMode(allocator_mode_);
   memory_thread_ = std::jthread([this](const std::stop_token& stop) { RunMemoryChecks(stop); });
   disk_thread_ = std::jthread([this](const std::stop_token& stop) { RunDiskMaintenance(stop); });
@@ -56,9 +67,12 @@ void ResourceMonitor::RunMemoryChecks(const std::stop_token& stop) {
 }
 
 void ResourceMonitor::RunDiskMaintenance(const std::stop_token& stop) {
-  for (; !stop.stop_requested(); std::this_thread::sleep_for(1s)) {
-    cache_.RebalanceChunks();
+  MarkBackgroundThread(kStorageNiceness);
+  while (!stop.stop_requested()) {
+    const Clock::time_point deadline = Clock::now() + kRebalancePeriod;
+    cache_.RebalanceChunks(rebalance_pool_, [&] { return Clock::now() < deadline; });
     disk_quota_.RefreshCapacity();
+    std::this_thread::sleep_until(deadline);
   }
 }
 

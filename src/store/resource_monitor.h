@@ -8,6 +8,7 @@
 
 #include "base/allocator.h"
 #include "base/disk_quota.h"
+#include "base/thread_pool.h"
 #include "store/row_cache.h"
 
 namespace snapknn::store {
@@ -16,7 +17,9 @@ namespace snapknn::store {
 // the cache, and updates the disk quota.
 class ResourceMonitor {
  public:
-  ResourceMonitor(uint64_t memory_limit_bytes, RowCache& cache, DiskQuota& disk_quota);
+  // The number of threads that move chunks follows `compute_thread_count`.
+  ResourceMonitor(uint64_t memory_limit_bytes, size_t compute_thread_count, RowCache& cache,
+                  DiskQuota& disk_quota);
 
   // Returns the memory outside the cache, at its lowest during the last kRequiredMemoryWindow at most. That
   // excludes the buffers of a round.
@@ -43,6 +46,7 @@ class ResourceMonitor {
   double current_minimum_bytes_ = ReadResidentBytes();
   double previous_minimum_bytes_ = 0;
 
+  ThreadPool rebalance_pool_;
   std::jthread memory_thread_;
   std::jthread disk_thread_;
 };

@@ -3,11 +3,12 @@
 
 #include <absl/functional/function_ref.h>
 
-#include <boost/dynamic_bitset.hpp>
+#include <deque>
 #include <vector>
 
 #include "base/mutex.h"
-#include "store/chunk.h"
+#include "base/parallel.h"
+#include "store/chunk_ranking.h"
 #include "store/extent_allocator.h"
 
 namespace snapknn::store {
@@ -45,8 +46,11 @@ class RowCache {
   // memory until the next RebalanceChunks.
   void SetBudget(uint64_t budget_bytes);
 
-  // Decays the read counts, replaces cold resident chunks with hot spilled ones, and erases freed rows from
-  // the file. Call it about once per second, on a thread that may wait for the disk.
+  // Decays the read counts, erases freed rows from the file, and replaces cold resident chunks with hot
+  // spilled ones. Call it once per second, from one thread, which may wait for the disk. Each thread of
+  // `runner` moves one chunk at a time, until no move is worthwhile or `has_time_left` returns false.
+  void RebalanceChunks(ParallelRunner& runner, absl::FunctionRef<bool()> has_time_left);
+  // Does the same on the calling thread, without a deadline.
   void RebalanceChunks();
   // Each RebalanceChunks erases a few freed rows, and as many more as it takes to erase any row within about
   // `call_count` calls. The default is 30. A longer period saves writes, since most free slots are reused in
@@ -56,18 +60,6 @@ class RowCache {
  private:
   friend class RowStore;
 
-  struct Candidate {
-    float score;
-    uint32_t list_index;
-
-    friend auto operator<=>(const Candidate&, const Candidate&) = default;
-  };
-
-  struct ChunkSurvey {
-    std::vector<Candidate> load_candidates;
-    std::vector<uint32_t> stale_list_indices;
-  };
-
   // Tries to load the spilled `chunk`, so that its free slots can be filled in memory.
   void RequestLoad(const Chunk& chunk);
   // The caller must hold a pin of the unallocated `chunk`.
@@ -75,27 +67,29 @@ class RowCache {
   // Frees the memory or the extent of `chunk`. Returns false if the chunk is pinned.
   bool ReleaseChunk(Chunk& chunk);
 
-  // These are the steps of RebalanceChunks.
-  ChunkSurvey AgeChunks() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void LoadHotChunks(std::vector<Candidate> candidates) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void EraseStaleRows(std::span<const uint32_t> list_indices) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void DiscardFreeExtents() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // These are the steps of RebalanceChunks. AgeChunks returns the entries with stale rows to erase now.
+  std::vector<CacheEntry*> AgeChunks() ABSL_LOCKS_EXCLUDED(mutex_);
+  void AgeEntry(CacheEntry& entry) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void EraseStaleRows(std::span<CacheEntry* const> entries) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void DiscardFreeExtents(absl::FunctionRef<bool()> has_time_left) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Returns false if no spilled chunk is worth loading.
+  bool LoadHottestChunk() ABSL_LOCKS_EXCLUDED(mutex_);
 
-  // Returns the chunk at `list_index` if it is spilled, and otherwise null.
-  Chunk* FindSpilledChunk(uint32_t list_index) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Records whether the chunk of `entry` is resident, and moves the entry to the queue of its current rank.
+  void UpdateEntry(CacheEntry& entry) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void UnregisterChunk(Chunk& chunk) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void UpdateResidency(const Chunk& chunk) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Releases the mutex while `operation` runs, as do all the methods that call this one. Returns false if it
   // throws.
   bool TryFileOperation(absl::FunctionRef<void()> operation) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void SelectVictims() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  // Spills chunks with scores below `max_score` until `needed_bytes` more fit into `limit_bytes`. Returns
+  // Returns the coldest resident chunk without a pin if its rank is below `rank_limit`, and otherwise null.
+  CacheEntry* SelectVictim(int rank_limit) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Spills chunks with ranks below `rank_limit` until `needed_bytes` more fit into `limit_bytes`. Returns
   // whether they fit.
-  bool EvictChunks(uint64_t needed_bytes, uint64_t limit_bytes, float max_score)
+  bool EvictChunks(uint64_t needed_bytes, uint64_t limit_bytes, int rank_limit)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  // These two methods do nothing if the chunk is pinned or locked.
-  void SpillChunk(Chunk& chunk) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void LoadChunk(uint32_t list_index) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // These two methods do nothing if the chunk is pinned or locked, and LoadChunk also if it is not spilled.
+  void SpillChunk(CacheEntry& entry) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void LoadChunk(CacheEntry& entry) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const std::unique_ptr<ScratchFile> file_;
   const size_t chunk_bytes_;
@@ -117,11 +111,13 @@ class RowCache {
   size_t erased_run_quota_ ABSL_GUARDED_BY(mutex_) = 0;  // This follows the largest backlog of erasures.
   bool has_spill_failed_ ABSL_GUARDED_BY(mutex_) = false;
   ExtentAllocator extents_ ABSL_GUARDED_BY(mutex_);
-  // Chunk::list_index is the index in this list. Unused entries are null.
-  std::vector<Chunk*> chunks_ ABSL_GUARDED_BY(mutex_);
-  std::vector<uint32_t> unused_list_indices_ ABSL_GUARDED_BY(mutex_);
-  boost::dynamic_bitset<> resident_list_indices_ ABSL_GUARDED_BY(mutex_);
-  std::vector<Candidate> victims_ ABSL_GUARDED_BY(mutex_);  // The coldest chunk is last.
+  // Chunk::entry_index is the index in this list. Its entries never move.
+  std::deque<CacheEntry> entries_ ABSL_GUARDED_BY(mutex_);
+  std::vector<uint32_t> unused_entry_indices_ ABSL_GUARDED_BY(mutex_);
+  // A chunk that is being moved is in neither ranking. A spilled chunk also leaves its ranking after an
+  // attempt to load it, until the next AgeChunks.
+  ChunkRanking resident_chunks_ ABSL_GUARDED_BY(mutex_);
+  ChunkRanking spilled_chunks_ ABSL_GUARDED_BY(mutex_);
 };
 
 // Returns a process-wide cache without a file, for stores that are small or short-lived.

@@ -6,6 +6,7 @@
 #include <random>
 #include <thread>
 
+#include "base/thread_pool.h"
 #include "store/memory_scratch_file.h"
 
 namespace snapknn::store {
@@ -193,6 +194,56 @@ TEST_F(RowStoreTest, GivesMemoryToTheMostReadRowsAndThenByPriority) {
   EXPECT_LT(CountResidentRows(low, rows), kChunkRowCount);
 }
 
+TEST_F(RowStoreTest, ReloadsAnyNumberOfChunksInOneCallUntilTheDeadline) {
+  constexpr size_t kRowCount = 5000 * kChunkRowCount;
+  RowStore lists(cache, sizeof(Row), {Priority::kLow});
+  cache.SetBudget(kRowCount * sizeof(Row));
+  const std::vector<RowId> rows = FillStore(lists, kRowCount);
+  FillStore(store, kRowCount);
+  ASSERT_EQ(CountResidentRows(lists, rows), 0);
+  lists.SetPriority(Priority::kHigh);
+
+  ThreadPool pool(4);
+  cache.RebalanceChunks(pool, [&] { return cache.GetStatistics().loaded_chunk_count < 100; });
+  EXPECT_GE(cache.GetStatistics().loaded_chunk_count, 100);
+  EXPECT_LT(cache.GetStatistics().loaded_chunk_count, 100 + pool.GetThreadCount());
+  cache.RebalanceChunks(pool, [] { return true; });
+  // Concurrent moves may miss the budget by a chunk each.
+  EXPECT_GE(CountResidentRows(lists, rows), kRowCount - 2 * pool.GetThreadCount() * kChunkRowCount);
+  EXPECT_LE(cache.GetResidentBytes(), kRowCount * sizeof(Row) + pool.GetThreadCount() * kChunkBytes);
+  for (size_t value = 0; const Row& row : ReadAll(lists, rows)) ASSERT_EQ(row, CreateRow(value++));
+}
+
+TEST_F(RowStoreTest, EvictsChunksThatWerePinnedDuringAnEarlierEviction) {
+  const std::vector<RowId> rows = FillStore(store, 1000 * kChunkRowCount);
+  std::vector<RowReference> references;
+  for (const RowId row : rows) references.push_back(store.ReadRow(row));
+  cache.SetBudget(0);
+  EXPECT_EQ(CountResidentRows(store, rows), rows.size());
+  references.clear();
+  cache.SetBudget(0);
+  EXPECT_EQ(cache.GetResidentBytes(), 0);
+}
+
+TEST_F(RowStoreTest, KeepsAChunkThatWasReadSinceTheLastRebalance) {
+  const std::vector<RowId> rows = FillStore(store, 100 * kChunkRowCount);
+  cache.RebalanceChunks();
+  store.ReadRow(rows[kChunkRowCount]);
+  cache.SetBudget(2 * kChunkBytes);
+  EXPECT_TRUE(store.IsResident(rows[kChunkRowCount]));
+}
+
+TEST_F(RowStoreTest, ReturnsFreeSpaceBeyondAQuarterOfTheFileInOneCall) {
+  cache.SetErasurePeriod(3600);
+  const std::vector<RowId> rows = FillStore(store, 2000 * kChunkRowCount);
+  cache.SetBudget(0);
+  for (const RowId row : rows) {
+    if (row / kChunkRowCount % 2 == 1) store.FreeRow(row);
+  }
+  cache.RebalanceChunks();
+  EXPECT_LE(cache.GetSpilledBytes(), store.GetRowCount() * sizeof(Row) * 14 / 10);
+}
+
 TEST(RowStoreThreadTest, ReadsAndWritesWhileAnotherThreadMovesChunksOfARealFile) {
   RowCache cache(CreateScratchFile(testing::TempDir()), kChunkBytes);
   RowStore store(cache, sizeof(Row));
@@ -213,9 +264,10 @@ TEST(RowStoreThreadTest, ReadsAndWritesWhileAnotherThreadMovesChunksOfARealFile)
       }
     }
   });
+  ThreadPool pool(3);
   for (size_t step = 0; step < 400; ++step) {
     cache.SetBudget(step % 2 == 0 ? 0 : UINT64_MAX);
-    cache.RebalanceChunks();
+    cache.RebalanceChunks(pool, [] { return true; });
   }
   EXPECT_GT(cache.GetStatistics().spilled_chunk_count, 0);
   EXPECT_EQ(cache.GetStatistics().failure_count, 0);
