@@ -52,6 +52,10 @@ void CodeIndex::ApplyChanges(RowTable& table) {
 }
 
 void CodeIndex::UpdateViews(const RowTable& table, std::span<const RowId> rows) {
+  // The atomic updates would wait for their cache misses one at a time.
+  for (const RowId row : rows) {
+    if (locator_->IsIndexed(row)) locator_->PrefetchViews(row);
+  }
   for (const RowId row : rows) {
     if (locator_->IsIndexed(row)) locator_->SetViews(row, table.GetViews(row));
   }

@@ -2,7 +2,6 @@
 
 #include <xxhash.h>
 
-#include <atomic>
 #include <cstring>
 #include <queue>
 
@@ -173,47 +172,53 @@ void RowTable::InsertIntoIdTable(EntryIndex index) {
   id_table_.GetStripe(entry.id).InsertValue(entry.id, index, GetIdGetter());
 }
 
-void RowTable::EraseFromIdTable(EntryIndex index) {
+void RowTable::EraseEntry(EntryIndex index) {
   const uint64_t id = GetEntry(index).id;
   store::IdTable& stripe = id_table_.GetStripe(id);
   stripe.EraseValue(id, index);
   stripe.FitCapacity(0, GetIdGetter());
+
+  const RowId row = GetRow(index);
+  changed_rows_.push_back(row);
+  if (id == min_ids_[row / kRangeRowCount]) stale_ranges_.push_back(row / kRangeRowCount);
+  if (index >= kFirstSharedEntry) {
+    free_shared_entries_.push_back(index);
+    if (--GetSharedRow(row).entry_count > 0) return;
+    const uint64_t hash = row_entries_[row].id;
+    GetSharedRows(hash).erase(hash);
+  }
+  row_entries_[row].views = 0;
+  store_.FreeRow(row);
+}
+
+void RowTable::StoreViews(EntryIndex index, ViewSet views) {
+  const uint64_t id = GetEntry(index).id;
+  const ViewSet old_views = std::exchange(GetEntry(index).views, views);
+  const RowId row = GetRow(index);
+  uint64_t& min_id = min_ids_[row / kRangeRowCount];
+  min_id = std::min(min_id, id);
+  if (index < kFirstSharedEntry) return;
+  SharedRow& shared_row = GetSharedRow(row);
+  for (size_t view = 0; view < kSearchableViewCount; ++view) {
+    absl::btree_multiset<uint64_t>& ids = shared_row.ids[view];
+    if (HasView(views & ~old_views, view)) ids.insert(id);
+    if (HasView(old_views & ~views, view)) ids.erase(ids.find(id));
+  }
 }
 
 void RowTable::SetViews(EntryIndex index, ViewSet views) {
-  const uint64_t id = GetEntry(index).id;
-  const ViewSet old_views = GetEntry(index).views;
-  if (views == old_views) return;
-  GetEntry(index).views = views;
-  const ViewSet changed_views = views ^ old_views;
+  const ViewSet changed_views = views ^ GetEntry(index).views;
+  if (changed_views == 0) return;
+  StoreViews(index, views);
   if (HasView(changed_views, kCurrentView)) id_count_ += HasView(views, kCurrentView) ? 1 : -1;
   if (HasView(views, kCurrentView) != HasView(views, kCommittedView)) staged_entries_.push_back(index);
   if (HasView(views, kPublishedView) != HasView(views, kCommittedView))
     unpublished_entries_.AppendValue(index);
-  if (views == 0) EraseFromIdTable(index);
-
-  const RowId row = GetRow(index);
-  uint64_t& min_id = min_ids_[row / kRangeRowCount];
-  min_id = std::min(min_id, id);
-  if (views == 0 && id == min_id) stale_ranges_.push_back(row / kRangeRowCount);
-  bool is_row_free = views == 0;
-  if (index >= kFirstSharedEntry) {
-    const uint64_t hash = row_entries_[row].id;
-    const auto shared_row = GetSharedRows(hash).find(hash);
-    for (size_t view = 0; view < kSearchableViewCount; ++view) {
-      absl::btree_multiset<uint64_t>& ids = shared_row->second.ids[view];
-      if (HasView(changed_views & views, view)) ids.insert(id);
-      if (HasView(changed_views & old_views, view)) ids.erase(ids.find(id));
-    }
-    if (views == 0) free_shared_entries_.push_back(index);
-    is_row_free = views == 0 && --shared_row->second.entry_count == 0;
-    if (is_row_free) GetSharedRows(hash).erase(shared_row);
+  if (views == 0) {
+    EraseEntry(index);
+  } else if ((changed_views & kSearchableViews) != 0) {
+    changed_rows_.push_back(GetRow(index));
   }
-  if (is_row_free) {
-    row_entries_[row].views = 0;
-    store_.FreeRow(row);
-  }
-  if (is_row_free || (changed_views & kSearchableViews) != 0) changed_rows_.push_back(row);
 }
 
 void RowTable::RemoveIds(std::span<const uint64_t> ids, ViewSet views) {
@@ -261,26 +266,30 @@ void RowTable::AbortRound() {
 void RowTable::PublishCommittedView(ParallelRunner& runner,
                                     absl::FunctionRef<void(std::span<const RowId>)> visit_changed_rows) {
   const store::PagedVector<EntryIndex> indices = std::exchange(unpublished_entries_, {});
-  // The change of a shared or an erased entry affects other entries, so the tasks leave it to this thread.
-  std::vector<std::vector<EntryIndex>> deferred_indices(indices.GetSize() / kTaskEntryCount + 1);
-  runner.VisitRanges(indices.GetSize(), kTaskEntryCount, [&](size_t first, size_t end) {
+  // Every task reads all indices, and takes those of its own ranges of rows. Erasures change shared state, so
+  // they follow on this thread.
+  const size_t task_count =
+      std::bit_floor(std::min(runner.GetThreadCount(), indices.GetSize() / kTaskEntryCount + 1));
+  std::vector<std::vector<EntryIndex>> erased_indices(task_count);
+  runner.RunTasks(task_count, [&](size_t task) {
     std::vector<RowId> changed_rows;
-    for (size_t position = first; position < end; ++position) {
-      __builtin_prefetch(&GetEntry(indices[std::min(position + kPrefetchDistance, end - 1)]));
+    for (size_t position = 0; position < indices.GetSize(); ++position) {
+      if (position % kTaskEntryCount == 0) YieldIfDue();
       const EntryIndex index = indices[position];
-      // Another task may have the same entry.
-      const std::atomic_ref views(GetEntry(index).views);
-      ViewSet old_views = views.load(std::memory_order_relaxed);
-      const ViewSet new_views = CopyViewBit(old_views, kCommittedView, kPublishedView);
-      if (index >= kFirstSharedEntry || new_views == 0) {
-        deferred_indices[first / kTaskEntryCount].push_back(index);
-      } else if (new_views != old_views && views.compare_exchange_strong(old_views, new_views)) {
-        changed_rows.push_back(index);
+      if ((GetRow(index) / kRangeRowCount & (task_count - 1)) != task) continue;
+      const ViewSet views = CopyViewBit(GetEntry(index).views, kCommittedView, kPublishedView);
+      if (views == GetEntry(index).views) continue;
+      if (views == 0) {
+        erased_indices[task].push_back(index);
+        continue;
       }
+      StoreViews(index, views);
+      changed_rows.push_back(GetRow(index));
+      if (changed_rows.size() == 256) visit_changed_rows(std::exchange(changed_rows, {}));
     }
     visit_changed_rows(changed_rows);
   });
-  for (const std::vector<EntryIndex>& task_indices : deferred_indices)
+  for (const std::vector<EntryIndex>& task_indices : erased_indices)
     CopyView(kCommittedView, kPublishedView, task_indices);
   RecomputeMinIds();
 }

@@ -80,7 +80,8 @@ class RowTable {
   void CommitRound();
   void AbortRound();
   // After a bulk load, this method changes every row. The rows that only join or leave the published view
-  // therefore go to concurrent calls of `visit_changed_rows`, instead of TakeChangedRows.
+  // therefore go to concurrent calls of `visit_changed_rows`, instead of TakeChangedRows. A shared row may
+  // repeat, but never in concurrent calls.
   void PublishCommittedView(ParallelRunner& runner,
                             absl::FunctionRef<void(std::span<const RowId>)> visit_changed_rows);
 
@@ -132,6 +133,9 @@ class RowTable {
     const uint64_t hash = row_entries_[row].id;
     return GetSharedRows(hash).at(hash);
   }
+  SharedRow& GetSharedRow(RowId row) {
+    return const_cast<SharedRow&>(std::as_const(*this).GetSharedRow(row));
+  }
   auto GetIdGetter() const {
     return [this](EntryIndex index) -> uint64_t { return GetEntry(index).id; };
   }
@@ -147,7 +151,10 @@ class RowTable {
   void CreateSharedEntry(SharedRow& shared_row, Entry entry);
   // This method may run concurrently for different stripes.
   void InsertIntoIdTable(EntryIndex index);
-  void EraseFromIdTable(EntryIndex index);
+  // Erases an entry that is in no view, and frees its row unless another entry shares it.
+  void EraseEntry(EntryIndex index);
+  // Changes only the state of the entry's range of rows, so calls for different ranges may run concurrently.
+  void StoreViews(EntryIndex index, ViewSet views);
   // Erases the entry if `views` is empty.
   void SetViews(EntryIndex index, ViewSet views);
   void CopyView(View source, View target, std::span<const EntryIndex> indices);

@@ -42,7 +42,7 @@ class RowTableTest : public testing::Test {
     Mutex mutex;
     table.PublishCommittedView(runner, [&](std::span<const RowId> rows) {
       const MutexLock lock(mutex);
-      for (const RowId row : rows) EXPECT_TRUE(changed_rows.insert(row).second);
+      changed_rows.insert(rows.begin(), rows.end());
     });
     for (const RowId row : table.TakeChangedRows()) changed_rows.insert(row);
     return changed_rows;

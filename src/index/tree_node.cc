@@ -80,9 +80,8 @@ void RowLocator::UnregisterLeaf(const TreeNode& leaf) {
 }
 
 void RowLocator::SetViews(RowId row, ViewSet views) {
-  const uint32_t location = locations_[row];
-  CodeBlock& block = leaves_[location / kMaxLeafSize]->blocks[location % kMaxLeafSize / kBlockRowCount];
-  const size_t column = location % kBlockRowCount;
+  CodeBlock& block = GetBlock(row);
+  const size_t column = locations_[row] % kBlockRowCount;
   for (size_t view = 0; view < kSearchableViewCount; ++view) {
     const std::atomic_ref columns(block.visible_columns[view]);
     if ((columns.load(std::memory_order_relaxed) >> column & 1) != (views >> view & 1))

@@ -93,10 +93,16 @@ class RowLocator {
   // These methods need an indexed row, and SetViews may run concurrently. After a removal, the row's tree
   // needs CodeTree::RefreshNodes.
   void SetViews(RowId row, ViewSet views);
+  void PrefetchViews(RowId row) const { __builtin_prefetch(&GetBlock(row).visible_columns, 1); }
   void RemoveRow(RowId row);
   void RemoveRows(std::span<const RowId> rows, ParallelRunner& runner);
 
  private:
+  CodeBlock& GetBlock(RowId row) const {
+    const uint32_t location = locations_[row];
+    return leaves_[location / kMaxLeafSize]->blocks[location % kMaxLeafSize / kernel::kBlockRowCount];
+  }
+
   store::PagedVector<uint32_t> locations_;
   // This mutex orders concurrent registrations of leaves. No other method runs beside them and reads the
   // lists.
