@@ -13,7 +13,8 @@
 namespace snapknn {
 namespace {
 
-constexpr size_t kStorageThreadCount = 4;
+// A bulk load keeps one storage thread busy per two compute threads.
+constexpr size_t kMinStorageThreadCount = 4;
 // A lookup thread mostly waits for one read, so there is one per compute thread, and at least this many.
 constexpr size_t kMinLookupThreadCount = 4;
 
@@ -35,7 +36,7 @@ SystemRuntime::SystemRuntime(boost::asio::io_context& context, size_t compute_th
     : context_(context),
       generator_(CreateGenerator()),
       compute_pool_(compute_thread_count, kComputeNiceness),
-      storage_pool_(kStorageThreadCount, kStorageNiceness),
+      storage_pool_(std::max(kMinStorageThreadCount, compute_thread_count / 2), kStorageNiceness),
       lookup_pool_(std::max(kMinLookupThreadCount, compute_thread_count), MarkLatencySensitiveThread),
       speed_test_pool_(1, kComputeNiceness) {}
 
