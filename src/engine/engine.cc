@@ -15,7 +15,7 @@ Engine::Engine(Dependencies dependencies, std::string node_name, const ClusterCo
       config_(config),
       tuning_(tuning),
       state_lock_(dependencies_.runtime),
-      member_(std::make_unique<GroupMember>(config.space, dependencies_.row_cache)) {
+      member_(std::make_unique<GroupMember>(config.space, dependencies_.row_cache, tuning.index)) {
   dependencies_.rpc.ServeInline(rpc::Method::kDeliverRows, [this](std::string message) {
     Inbox::CheckEpoch(message, epoch_);
     received_messages_.push_back(ShareBytes(std::move(message)));

@@ -50,8 +50,8 @@ Task<> Engine::DropShards(bool drops_all) {
   if (drops_all) {
     round_.reset();
     has_prepared_snapshot_ = false;
-    dropped_member =
-        std::exchange(member_, std::make_unique<GroupMember>(config_.space, dependencies_.row_cache));
+    dropped_member = std::exchange(
+        member_, std::make_unique<GroupMember>(config_.space, dependencies_.row_cache, tuning_.index));
     committed_round_ = publication_.round();
     published_round_ = GetPublishedRound();
     is_state_lost_ = false;

@@ -4,6 +4,8 @@
 #include <chrono>
 #include <cstdint>
 
+#include "base/index_tuning.h"
+
 namespace snapknn {
 
 // The smallest values of --memory-limit and --disk-limit.
@@ -46,6 +48,7 @@ struct Tuning {
   uint32_t speed_test_hash_count = 6'000'000;
   // The bytes of requests and replies that a node buffers for all of its clients.
   uint64_t client_buffer_bytes = 1 << 30;
+  IndexTuning index;
 };
 
 // Returns the thresholds of a node whose buffers must fit into `memory_limit_bytes`.

@@ -75,6 +75,9 @@ Tuning DrawTuning(Random& random) {
   lower_value(tuning.min_rejoin_hit_count, {0, 1000});
   lower_value(tuning.min_seeded_pair_count, {0});
   lower_value(tuning.token_run_size, {4, 32});
+  tuning.index = {.min_rows_per_component = 1,
+                  .max_turnover = 0.5,
+                  .migrated_rows_per_thread = tuning.searches_per_round};
   tuning.speed_test_hash_count = 1;
   tuning.max_checkpoint_age = random.DrawOneOf({3, 8, 24});
   tuning.collection_interval = random.DrawOneOf({1000ms, 4000ms});
