@@ -1,5 +1,5 @@
-add_executable(join_benchmark join_benchmark.cc node_workload.cc)
-target_link_libraries(join_benchmark PRIVATE snapknn_formats snapknn_partition snapknn_workload CLI11::CLI11)
+add_executable(join_benchmark join_benchmark.cc)
+target_link_libraries(join_benchmark PRIVATE snapknn_sizing CLI11::CLI11)
 if(NOT SNAPKNN_SANITIZERS)
   target_link_libraries(join_benchmark PRIVATE jemalloc)
 endif()

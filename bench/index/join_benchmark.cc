@@ -11,12 +11,45 @@
 #include "base/thread_pool.h"
 #include "index/ball_index.h"
 #include "index/versioned_item_index.h"
-#include "node_workload.h"
+#include "protocol/tuning.h"
+#include "tools/sizing/node_workload.h"
+#include "tools/sizing/vector_supply.h"
+#include "tools/workload/random_stream.h"
 
 namespace snapknn {
 namespace {
 
+using sizing::NodeWorkload;
+using sizing::RowSet;
+using QueryKind = NodeWorkload::QueryKind;
+
+// Multiplies the items of another source by log-normal lengths.
+class LengthSpreadSource : public workload::VectorSource {
+ public:
+  LengthSpreadSource(std::shared_ptr<const VectorSource> source, float spread)
+      : source_(std::move(source)), spread_(spread) {}
+
+  uint32_t GetDimension() const override { return source_->GetDimension(); }
+  void ReadUser(uint64_t row, uint64_t version, std::span<float> vector) const override {
+    source_->ReadUser(row, version, vector);
+  }
+  void ReadItem(uint64_t row, std::span<float> vector) const override {
+    source_->ReadItem(row, vector);
+    float normal = 0;
+    workload::RandomStream(0, workload::StreamKind::kItem, row).DrawNormals({&normal, 1});
+    workload::MapVector(vector) *= std::exp(spread_ * normal);
+  }
+
+ private:
+  std::shared_ptr<const VectorSource> source_;
+  float spread_;
+};
+
 struct RunOptions {
+  uint32_t region = 0;
+  // These are the changes of the whole cluster in one snapshot.
+  size_t new_item_count = 100'000;
+  size_t query_count = 15'000;
   std::vector<std::string> phases = {"match", "home", "remote", "update"};
   std::vector<size_t> thread_counts = {1};
   std::vector<size_t> batch_counts = {1};
@@ -40,15 +73,17 @@ class NodeBenchmark {
   NodeBenchmark(const NodeWorkload& workload, const RunOptions& options)
       : workload_(workload),
         options_(options),
-        new_items_(workload.ReadNewItems()),
-        bounded_home_queries_(workload.ReadHomeQueries()),
-        home_queries_(bounded_home_queries_),
-        remote_queries_(workload.ReadRemoteQueries()),
-        initial_queries_(workload.ReadInitialQueries()),
+        region_(options.region % workload.GetPlan().group_sizes.size()),
+        group_size_(workload.GetPlan().group_sizes[region_]),
+        new_items_(workload.ReadNewItems(region_, options.new_item_count)),
+        bounded_home_queries_(workload.ReadQueries(region_, options.query_count, QueryKind::kHome)),
+        home_queries_(sizing::RemoveBounds(bounded_home_queries_)),
+        remote_queries_(workload.ReadQueries(region_, options.query_count, QueryKind::kRemote)),
+        initial_queries_(
+            sizing::RemoveBounds(workload.ReadQueries(region_, CountInitialUsers(), QueryKind::kHome))),
         cache_(store::CreateScratchFile(std::filesystem::temp_directory_path())),
-        balls_(workload.GetSpace(), cache_, kernel::GetDefaultFilterKernel(), options.tuning),
-        items_(workload.GetSpace(), cache_, kernel::GetDefaultFilterKernel(), options.tuning) {
-    std::ranges::fill(home_queries_.bounds, kUnbounded);
+        balls_(workload.GetOptions().space, cache_, kernel::GetDefaultFilterKernel(), options.tuning),
+        items_(workload.GetOptions().space, cache_, kernel::GetDefaultFilterKernel(), options.tuning) {
     cache_.SetBudget(options.cache_budget_bytes);
   }
 
@@ -57,11 +92,12 @@ class NodeBenchmark {
     initial_bytes_ = MeasureIndexBytes();
     const std::string times = MeasureTimes("build", [&] {
       if (HasPhase("match"))
-        workload_.VisitBalls([&](const RowSet& rows) { balls_.InsertBalls(GetBatch(rows), runner); });
+        workload_.VisitBalls(region_,
+                             [&](const RowSet& rows) { balls_.InsertBalls(rows.GetRows(), runner); });
       if (std::ranges::all_of(options_.phases,
                               [](auto& phase) { return phase == "match" || phase == "update"; }))
         return;
-      workload_.VisitItems([&](const RowSet& rows) {
+      workload_.VisitItems(region_, [&](const RowSet& rows) {
         items_.InsertItems({rows.ids, rows.vectors}, runner);
         PublishItems(runner);
       });
@@ -72,25 +108,30 @@ class NodeBenchmark {
   }
 
   void MeasurePhases(ParallelRunner& runner, size_t batch_count) {
+    const sizing::NodeWorkloadOptions& size = workload_.GetOptions();
     const auto match_items = [&](index::BallSpan items) {
-      return balls_.MatchItems({items.ids, items.vectors}, {2 * kBallItemCount, runner});
+      return balls_.MatchItems({items.ids, items.vectors}, {2 * size.ball_item_count, runner});
     };
     const auto create_search = [&](uint32_t limit) {
       return [&, limit](index::BallSpan balls) { return items_.SearchBalls(balls, {limit, runner}); };
     };
     // This is about what a member returns for a home query.
     const auto search_home =
-        create_search(std::min(kBallItemCount, kBallItemCount / workload_.GetGroupSize() + 17));
+        create_search(std::min(size.ball_item_count, size.ball_item_count / group_size_ + 17));
     const double item_count = items_.GetSize();
-    const double search_pair_count = workload_.GetSearchPairCount();
+    // These are the node's equal shares of the cluster's unpruned pairs.
+    const double match_pair_count =
+        static_cast<double>(options_.new_item_count * size.user_count) / size.node_count;
+    const double search_pair_count =
+        static_cast<double>(options_.query_count * size.item_count) / size.node_count;
     const index::BallSpan single_queries =
         initial_queries_.GetRows(0, std::min<size_t>(100, initial_queries_.ids.size()));
-    MeasureJoin("match", workload_.GetMatchPairCount(), GetBatch(new_items_), batch_count, match_items);
-    MeasureJoin("home", search_pair_count, GetBatch(home_queries_), batch_count, search_home);
-    MeasureJoin("bounded", search_pair_count, GetBatch(bounded_home_queries_), batch_count, search_home);
-    MeasureJoin("remote", search_pair_count, GetBatch(remote_queries_), batch_count,
-                create_search(kBallItemCount));
-    MeasureJoin("initial", item_count * initial_queries_.ids.size(), GetBatch(initial_queries_), 1,
+    MeasureJoin("match", match_pair_count, new_items_.GetRows(), batch_count, match_items);
+    MeasureJoin("home", search_pair_count, home_queries_.GetRows(), batch_count, search_home);
+    MeasureJoin("bounded", search_pair_count, bounded_home_queries_.GetRows(), batch_count, search_home);
+    MeasureJoin("remote", search_pair_count, remote_queries_.GetRows(), batch_count,
+                create_search(size.ball_item_count));
+    MeasureJoin("initial", item_count * initial_queries_.ids.size(), initial_queries_.GetRows(), 1,
                 search_home);
     MeasureJoin("single", item_count * single_queries.ids.size(), single_queries, single_queries.ids.size(),
                 search_home);
@@ -102,7 +143,11 @@ class NodeBenchmark {
  private:
   using Join = absl::FunctionRef<index::JoinResult(index::BallSpan)>;
 
-  static index::BallSpan GetBatch(const RowSet& rows) { return rows.GetRows(0, rows.ids.size()); }
+  // Returns the users of one round of the initial join.
+  size_t CountInitialUsers() const {
+    const sizing::NodeWorkloadOptions& size = workload_.GetOptions();
+    return std::min(size.user_count, size_t{Tuning().searches_per_round} * std::max(size.node_count, 4U));
+  }
 
   bool HasPhase(std::string_view phase) const { return std::ranges::count(options_.phases, phase) > 0; }
 
@@ -124,7 +169,7 @@ class NodeBenchmark {
   // the node's share of the changes.
   void ReplaceRows(ParallelRunner& runner) {
     const auto take_share = [&](const RowSet& rows, size_t row_count, std::vector<uint64_t>& ids) {
-      ids.resize(std::min(row_count, rows.ids.size() / workload_.GetGroupSize()));
+      ids.resize(std::min(row_count, rows.ids.size() / group_size_));
       for (size_t index = 0; index < ids.size(); ++index)
         ids[index] = (update_count_ * ids.size() + index) % row_count;
       index::BallSpan share = rows.GetRows(0, ids.size());
@@ -147,7 +192,7 @@ class NodeBenchmark {
   void MeasureJoin(std::string_view phase, double pair_count, index::BallSpan rows, size_t batch_count,
                    Join join) {
     if (!HasPhase(phase) || rows.ids.empty()) return;
-    const size_t dimension = workload_.GetSpace().dimension;
+    const size_t dimension = workload_.GetOptions().space.dimension;
     std::vector<index::JoinResult> results;
     const std::string times = MeasureTimes(phase, [&] {
       for (size_t batch = 0; batch < batch_count; ++batch) {
@@ -176,9 +221,11 @@ class NodeBenchmark {
 
   const NodeWorkload& workload_;
   const RunOptions& options_;
+  const uint32_t region_;
+  const uint32_t group_size_;
   const RowSet new_items_;
   const RowSet bounded_home_queries_;
-  RowSet home_queries_;
+  const RowSet home_queries_;
   const RowSet remote_queries_;
   const RowSet initial_queries_;
   store::RowCache cache_;
@@ -189,21 +236,23 @@ class NodeBenchmark {
 };
 
 int RunBenchmark(int argc, char** argv) {
-  NodeWorkloadOptions workload_options;
+  sizing::NodeWorkloadOptions workload_options;
+  std::filesystem::path data;
+  double slice = 0.01;
+  float length_spread = 0;
   RunOptions options;
   std::string metric = "l2";
   CLI::App app("Times one node's joins");
   app.option_defaults()->always_capture_default();
-  app.add_option("data", workload_options.data, "A workload of `snapknn bench`, or a directory of .npy files")
-      ->required();
+  app.add_option("data", data, "A workload of `snapknn bench`, or a directory of .npy files")->required();
   app.add_option("--metric", metric, "l2, inner_product or cosine");
   app.add_option("--dimension", workload_options.space.dimension, "Of generated vectors");
-  app.add_option("--slice", workload_options.slice, "Share of the full load")->check(CLI::Range(1e-4, 1.0));
+  app.add_option("--slice", slice, "Share of the full load; files are used whole")
+      ->check(CLI::Range(1e-4, 1.0));
   app.add_option("--nodes", workload_options.node_count, "Nodes of the cluster")->check(CLI::Range(1, 1000));
   app.add_option("--region-count", workload_options.region_count, "Regions of the plan (0: automatic)");
-  app.add_option("--region", workload_options.region, "The node's region");
-  app.add_option("--length-spread", workload_options.length_spread,
-                 "Deviation of log(item length), for files");
+  app.add_option("--region", options.region, "The node's region");
+  app.add_option("--length-spread", length_spread, "Deviation of log(item length), for files");
   app.add_option("--phases", options.phases, "The phases to time")
       ->check(CLI::IsMember({"match", "home", "bounded", "remote", "initial", "single", "update"}))
       ->delimiter(',');
@@ -221,6 +270,20 @@ int RunBenchmark(int argc, char** argv) {
                  "Rows per principal component from which a cluster is rotated");
   CLI11_PARSE(app, argc, argv);
   workload_options.space.metric = ParseMetric(metric);
+  const bool has_files = std::filesystem::is_directory(data);
+  const sizing::VectorSupply supply =
+      has_files ? sizing::VectorSupply(data / "users.npy", data / "items.npy", workload_options.space.metric)
+                : sizing::VectorSupply(workload::ParseDistribution(data.string()), workload_options.space, 1);
+  workload_options.space = supply.GetSpace();
+  workload_options.user_count = has_files ? supply.GetUserCount() : static_cast<size_t>(3e8 * slice);
+  workload_options.item_count = has_files ? supply.GetResidentItemCount() : static_cast<size_t>(2e9 * slice);
+  workload_options.source = supply.CreateSource(workload_options.item_count);
+  if (length_spread > 0)
+    workload_options.source = std::make_shared<LengthSpreadSource>(workload_options.source, length_spread);
+  if (has_files) {
+    options.new_item_count = supply.GetNewItemCount();
+    options.query_count = supply.GetUserCount() / 10;
+  }
   SetAllocatorMode(options.cache_budget_bytes == UINT64_MAX ? AllocatorMode::kFast : AllocatorMode::kCompact);
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
   ThreadPool build_pool(std::thread::hardware_concurrency());

@@ -11,6 +11,7 @@
 
 #include "base/thread_pool.h"
 #include "cli/bench_cluster.h"
+#include "cli/bench_estimate.h"
 #include "cli/bench_text.h"
 #include "cli/config_flags.h"
 #include "cli/connection_flags.h"
@@ -37,6 +38,7 @@ struct BenchFlags {
   std::vector<std::filesystem::path> sample_files;
   std::string loaded_rows;
   benchmarking::LoadPart load_part;
+  EstimateFlags estimate;
 };
 
 template <typename T>
@@ -51,7 +53,7 @@ void AddWorkloadFlags(CLI::App& group, benchmarking::BenchOptions& options) {
   CLI::Option* const workload = group.add_option_function<std::string>(
       "--workload",
       [&options](const std::string& name) { options.distribution = workload::ParseDistribution(name); },
-      "separated, overlapping (default), uneven or isotropic");
+      "separated, overlapping (default), flat, uneven or isotropic");
   CLI::Option* const users_file =
       group.add_option("--users-file", options.users_file, "Real user vectors (.npy)");
   CLI::Option* const items_file = group.add_option(
@@ -193,6 +195,12 @@ boost::json::object RunOnLocalCluster(BenchFlags& flags) {
   return report;
 }
 
+boost::json::object CreateReport(BenchFlags& flags) {
+  if (flags.estimate.is_requested) return RunEstimate(flags.estimate, flags.options, flags.config);
+  if (flags.connection.endpoints.empty()) return RunOnLocalCluster(flags);
+  return benchmarking::RunBenchmark(flags.options, flags.connection, std::nullopt);
+}
+
 void RunBench(BenchFlags& flags) {
   spdlog::set_default_logger(spdlog::stderr_logger_mt("bench"));
   spdlog::set_pattern("%T %v");
@@ -215,12 +223,10 @@ void RunBench(BenchFlags& flags) {
   if (!flags.options.sample_directory.empty())
     std::filesystem::create_directories(flags.options.sample_directory);
   launcher::RaiseOpenFileLimit();  // The lookup threads each hold a connection to every node.
-  const boost::json::object report =
-      flags.connection.endpoints.empty()
-          ? RunOnLocalCluster(flags)
-          : benchmarking::RunBenchmark(flags.options, flags.connection, std::nullopt);
+  const boost::json::object report = CreateReport(flags);
   const std::string json_text = boost::json::serialize(report) + '\n';
-  fmt::print("{}", flags.prints_json ? json_text : FormatBenchReport(report));
+  const auto format_report = flags.estimate.is_requested ? FormatEstimateReport : FormatBenchReport;
+  fmt::print("{}", flags.prints_json ? json_text : format_report(report));
   if (!output) return;
   output->AppendBytes(json_text);
   output->Commit();
@@ -255,8 +261,13 @@ void AddBenchCommand(CLI::App& app) {
   for (CLI::Option* flag : add_group("Loading and resuming", [&] { AddLargeRunFlags(command, *flags); })) {
     flag->needs(endpoint);
   }
+  add_group("Sizing", [&] { AddEstimateFlags(command, flags->estimate); });
   command.footer(DescribeScenarios());
-  command.callback([flags] { RunBench(*flags); });
+  command.callback([flags, &command] {
+    if (flags->estimate.is_requested && command.count("--scaled") + command.count("--slice") == 0)
+      flags->options.scale = 1;
+    RunBench(*flags);
+  });
 }
 
 }  // namespace snapknn::cli

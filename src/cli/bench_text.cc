@@ -51,4 +51,15 @@ std::string FormatBenchReport(const json::object& report) {
   return text;
 }
 
+std::string FormatEstimateReport(const json::object& report) {
+  json::object slices;
+  slices["baseline"] = report.at("baseline");
+  for (const json::value& slice : report.at("measurements").as_array())
+    slices[std::to_string(slices.size())] = slice;
+  std::string text = FormatSection("settings", report.at("settings")) + FormatColumns("measured", slices);
+  if (!report.at("validation").as_object().empty())
+    text += FormatSection("largest slice, predicted from the others", report.at("validation"));
+  return text + FormatColumns("extrapolated to the target", report.at("extrapolation").as_object());
+}
+
 }  // namespace snapknn::cli

@@ -12,10 +12,6 @@
 namespace snapknn::coordinator {
 namespace {
 
-// The rest of a memory limit is for the buffers of a round, the row cache, and the monitor's margin.
-constexpr double kRequiredMemoryShare = 0.65;
-// The rest of a disk limit is for removals, and for segments that await their deletion.
-constexpr double kUsableDiskShare = 0.95;
 // Obsolete rows may always amount to this share of the live ones, which bounds the rate of checkpoints.
 constexpr double kMinGarbageShare = 0.125;
 // Compaction starts before the usable disk space is exhausted, because writes continue while it runs.
@@ -39,13 +35,44 @@ double ComputeStorableBytes(const std::vector<double>& sizes, size_t copy_count)
   return bytes_per_copy * copy_count;
 }
 
+// A segment holds deltas of several shards of one primary, so it is deleted only once all of those have new
+// checkpoints. A step has room for the shards of two nodes, because shards move.
+double GetCompactionStepShare(size_t node_count) {
+  constexpr double kMinShare = 0.125;
+  return std::clamp(2.0 / node_count, kMinShare, 1.0);
+}
+
 }  // namespace
+
+// journal/limits.md compares these sizes with measurements.
+RowBytes EstimateRowBytes(const ClusterConfig& config, const pb::Head& head) {
+  constexpr double kShardRowBytes = 40;  // An item's ID, expire time and hash table entry.
+  constexpr double kIndexRowBytes = 60;  // The same in an index, where a row also has one code per component.
+  constexpr double kUserBytes = 300;     // A user's fields on the primary and the backup.
+  constexpr double kReverseEntryBytes = 5;
+  const pb::SnapshotRecord& totals = head.totals();
+  const double dimension = config.space.dimension;
+  const double entry_count = (totals.user_count() - head.pending_search_count()) *
+                             std::min<double>(GetListLength(config), totals.item_count());
+  const double checkpoint_bytes = engine::EstimateCheckpointBytes(config, head);
+  return {.required_memory = totals.item_count() * kShardRowBytes +
+                             (totals.item_count() + totals.ball_copy_count()) * (kIndexRowBytes + dimension) +
+                             totals.user_count() * kUserBytes + entry_count * kReverseEntryBytes,
+          .spillable_memory = 2 * checkpoint_bytes + totals.ball_copy_count() * sizeof(float) * dimension,
+          .checkpoints = checkpoint_bytes};
+}
+
+double EstimatePeakDiskBytes(const RowBytes& rows, double cache_bytes, size_t node_count, double copy_count) {
+  const double scratch_bytes = std::max(0.0, rows.spillable_memory - cache_bytes);
+  return (1 + kMinGarbageShare + GetCompactionStepShare(node_count)) * rows.checkpoints * copy_count +
+         scratch_bytes;
+}
 
 void Capacity::RecordUsage(Duration now, std::vector<pb::NodeStatus> live_nodes) {
   if (!state_.topology) return;
   usage_time_ = now;
   if (now - last_shortage_time_ > kShortageReportTime) last_shortage_.clear();
-  required_memory_history_.emplace_back(now, EstimateRowBytes(state_.head).required_memory);
+  required_memory_history_.emplace_back(now, EstimateRowBytes(config_, state_.head).required_memory);
   while (now - required_memory_history_.front().first > kReportDelay) required_memory_history_.pop_front();
 
   // A node that has not reported to this coordinator yet is assumed to resemble one that has.
@@ -58,13 +85,6 @@ void Capacity::RecordUsage(Duration now, std::vector<pb::NodeStatus> live_nodes)
 }
 
 double Capacity::GetCopyCount() const { return state_.topology->GetPlacement().schema().copy_count(); }
-
-// A segment holds deltas of several shards of one primary, so it is deleted only once all of those have new
-// checkpoints. A step has room for the shards of two nodes, because shards move.
-double Capacity::GetCompactionStepShare() const {
-  constexpr double kMinShare = 0.125;
-  return std::clamp(2.0 / state_.topology->GetLiveNodes().size(), kMinShare, 1.0);
-}
 
 // A cluster that already lacks a node keeps no room for a second loss, so that the first stops no writes. A
 // cluster of two nodes cannot continue without one.
@@ -105,25 +125,7 @@ void Capacity::RecordDiskUsage(const std::vector<pb::NodeStatus>& nodes) {
   free_disk_bytes_ = ComputeStorableBytes(free_sizes, GetCopyCount());
 }
 
-// journal/limits.md compares these sizes with measurements.
-Capacity::RowBytes Capacity::EstimateRowBytes(const pb::Head& head) const {
-  constexpr double kShardRowBytes = 40;  // An item's ID, expire time and hash table entry.
-  constexpr double kIndexRowBytes = 60;  // The same in an index, where a row also has one code per component.
-  constexpr double kUserBytes = 300;     // A user's fields on the primary and the backup.
-  constexpr double kReverseEntryBytes = 5;
-  const pb::SnapshotRecord& totals = head.totals();
-  const double dimension = config_.space.dimension;
-  const double entry_count = (totals.user_count() - head.pending_search_count()) *
-                             std::min<double>(GetListLength(config_), totals.item_count());
-  const double checkpoint_bytes = engine::EstimateCheckpointBytes(config_, head);
-  return {.required_memory = totals.item_count() * kShardRowBytes +
-                             (totals.item_count() + totals.ball_copy_count()) * (kIndexRowBytes + dimension) +
-                             totals.user_count() * kUserBytes + entry_count * kReverseEntryBytes,
-          .spillable_memory = 2 * checkpoint_bytes + totals.ball_copy_count() * sizeof(float) * dimension,
-          .checkpoints = checkpoint_bytes};
-}
-
-Capacity::RowBytes Capacity::EstimateFutureBytes(const DataGrowth& growth) const {
+RowBytes Capacity::EstimateFutureBytes(const DataGrowth& growth) const {
   pb::Head future;
   pb::SnapshotRecord& totals = *future.mutable_totals() = state_.head.totals();
   const double list_count = totals.user_count() - state_.head.pending_search_count();
@@ -133,7 +135,7 @@ Capacity::RowBytes Capacity::EstimateFutureBytes(const DataGrowth& growth) const
   totals.set_user_count(totals.user_count() + growth.user_count);
   totals.set_item_count(std::max<uint64_t>(totals.item_count() + growth.item_count, GetListLength(config_)));
   totals.set_ball_copy_count(static_cast<uint64_t>(totals.user_count() * balls_per_user));
-  return EstimateRowBytes(future);
+  return EstimateRowBytes(config_, future);
 }
 
 std::optional<Capacity::Demand> Capacity::GetMemoryDemand(const DataGrowth& growth) const {
@@ -149,9 +151,8 @@ std::optional<Capacity::Demand> Capacity::GetDiskDemand(const DataGrowth& growth
   if (!memory || disk_bytes_ == 0) return std::nullopt;
   const RowBytes rows = EstimateFutureBytes(growth);
   const double cache_bytes = std::max(0.0, memory->available_bytes - memory->needed_bytes);
-  const double scratch_bytes = std::max(0.0, rows.spillable_memory - cache_bytes);
   const double peak_bytes =
-      (1 + kMinGarbageShare + GetCompactionStepShare()) * rows.checkpoints * GetCopyCount() + scratch_bytes;
+      EstimatePeakDiskBytes(rows, cache_bytes, state_.topology->GetLiveNodes().size(), GetCopyCount());
   // New data must leave the reserves alone. It exists twice, since a round writes its deltas before it
   // deletes the log.
   const double measured_bytes =
@@ -217,8 +218,9 @@ double Capacity::EstimateSpareMemory() const {
 
 bool Capacity::IsCompactionDue() const {
   if (disk_bytes_ == 0) return false;
-  const double live_bytes = EstimateRowBytes(state_.head).checkpoints;
-  const double step_bytes = GetCompactionStepShare() * live_bytes * GetCopyCount();
+  const double live_bytes = EstimateRowBytes(config_, state_.head).checkpoints;
+  const double step_bytes =
+      GetCompactionStepShare(state_.topology->GetLiveNodes().size()) * live_bytes * GetCopyCount();
   if (used_disk_bytes_ + step_bytes < kCompactionStartShare * disk_bytes_) return false;
   double stored_bytes = 0;
   for (const auto& [round, record] : state_.rounds.rows) {
@@ -231,8 +233,8 @@ bool Capacity::IsCompactionDue() const {
 }
 
 double Capacity::EstimateShardDiskBytes() const {
-  return std::max(
-      1.0, EstimateRowBytes(state_.head).checkpoints * GetCopyCount() / state_.topology->GetShardCount());
+  return std::max(1.0, EstimateRowBytes(config_, state_.head).checkpoints * GetCopyCount() /
+                           state_.topology->GetShardCount());
 }
 
 size_t Capacity::CountAllowedCheckpoints() const {
@@ -245,8 +247,9 @@ size_t Capacity::CountAllowedCheckpoints() const {
   });
   // The nodes report their usage with a delay, so one call takes only half of any space.
   const double spare_count = (kCompactionStartShare * disk_bytes_ - used_disk_bytes_) / 2 / shard_bytes;
-  const double count =
-      std::max(spare_count, std::ceil(GetCompactionStepShare() * shard_count) - pending_count);
+  const double count = std::max(
+      spare_count, std::ceil(GetCompactionStepShare(state_.topology->GetLiveNodes().size()) * shard_count) -
+                       pending_count);
   return static_cast<size_t>(
       std::clamp(count, 0.0, std::min(shard_count, free_disk_bytes_ / 2 / shard_bytes)));
 }

@@ -19,6 +19,23 @@ struct DataGrowth {
   uint64_t user_count = 0;
 };
 
+// The rest of a memory limit is for the buffers of a round, the row cache, and the monitor's margin.
+constexpr double kRequiredMemoryShare = 0.65;
+// The rest of a disk limit is for removals, and for segments that await their deletion.
+constexpr double kUsableDiskShare = 0.95;
+
+// Estimated sizes of all rows.
+struct RowBytes {
+  double required_memory = 0;
+  double spillable_memory = 0;
+  double checkpoints = 0;  // One copy.
+};
+
+RowBytes EstimateRowBytes(const ClusterConfig& config, const pb::Head& head);
+
+// Returns the disk space that `rows` take during a compaction, if the row caches hold `cache_bytes` of them.
+double EstimatePeakDiskBytes(const RowBytes& rows, double cache_bytes, size_t node_count, double copy_count);
+
 class Capacity {
  public:
   // Both arguments must outlive this object.
@@ -51,20 +68,11 @@ class Capacity {
     double available_bytes;
   };
 
-  // Estimated sizes of all rows.
-  struct RowBytes {
-    double required_memory = 0;
-    double spillable_memory = 0;
-    double checkpoints = 0;  // One copy.
-  };
-
   double GetCopyCount() const;
-  double GetCompactionStepShare() const;
   double CountSurvivors(size_t live_node_count) const;
   void RecordMemoryUsage(const std::vector<pb::NodeStatus>& nodes);
   void RecordDiskUsage(const std::vector<pb::NodeStatus>& nodes);
 
-  RowBytes EstimateRowBytes(const pb::Head& head) const;
   // Returns the size of all copies of one shard's checkpoint.
   double EstimateShardDiskBytes() const;
   // Assumes that `growth` has only new IDs, and that every user has been searched and has a full list.

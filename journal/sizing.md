@@ -1,0 +1,39 @@
+# Estimating a cluster's size
+
+## Problem
+
+The cost of a snapshot depends on the vectors: `overlapping` and `flat` differ several times over. docs/performance.md had one formula, with the scanned share f as
+an input that a user could get only by loading a cluster, and that falls with size. A load includes the initial join, which takes hours at a useful size.
+
+## Design
+
+`snapknn bench --estimate` measures slices: a share of the users and items, with all of the changes. It plans the regions, and builds the indexes of one member of each
+group (at most four). The radii of the balls are estimated from a sample, so no initial join runs. `join_benchmark` did the same for one node, and now shares the code.
+
+| Choice | Reason |
+|---|---|
+| One member of every region | The regions' costs differ, so one node does not represent the others |
+| One round's batch, times four | A pass over an index has a fixed cost ([subtree-search.md](subtree-search.md)), and the pacer runs about four rounds. A scheduled run had 3.5 |
+| Searches with their final bounds, and a second pass with 2% of them unbounded | Changed users have [seeds](seeded-bounds.md), but refills and failed seeds do not. The 2% is an assumption |
+| cost = fixed + scan * slice^exponent, for the match, the searches and the initial join separately | A slice has as many hits as the target, so their cost is fixed. A plain power law takes that for pruning: GloVe's joins rise from 0.65 to 2.9 core-seconds over 27 times the rows, an exponent of 0.46, although 99% of the pairs are scanned |
+| The fixed cost is measured, on 2,048 items per node | Three parameters cannot be fitted to three noisy points |
+| Users and items shrink by one factor | The exponent mixes smaller balls, which follow the items, with tighter blocks, which follow the indexed rows. It holds only along that line |
+| Small files are measured on fewer nodes | A twelfth of GloVe is 22,000 items, whose scan is smaller than the fixed cost |
+| Memory and disk come from the coordinator's capacity rules | The cluster then admits the load that the estimate promises |
+
+## Costs outside the joins
+
+`snapknn bench --nodes 12 --threads-per-node 2 --workload overlapping --items 2000000` ran on an idle virtual machine of 8 Zen 5 cores (VNNI), once per row. The joins
+are the estimator's measurements of the same loads. All figures are core-seconds per snapshot.
+
+| Load | Cluster | Joins | Constant |
+|---|---|---|---|
+| 300,000 users, 100 inserts, 15 updates | 0.35 | | 30 ms per node and round |
+| 30,000 users, 100,000 inserts | 2.95 | 0.87 | 15 µs per insert and expiry |
+| 300,000 users, 100,000 inserts | 7.66 | 3.34, and 0.2 for refills | 2 µs per hit |
+| 300,000 users, 15,000 updates | 6.45 | 3.49 | 180 µs per update |
+| The initial join of 300,000 users | 138 to 147 | 95 | 150 µs per user |
+| 30,000 users, 100 inserts, 15 updates, a schedule of 10 s | 4.9 | | 0.04 cores per node |
+| The same with 40,000 lookups per second | 15.2 | | 26 µs per lookup. The estimate uses the 11 µs that docs/lookups.md has for the full rate, where fewer lookups wake a thread |
+
+One run was not used for the constants: 300,000 users, 100,000 inserts and 15,000 updates, with a schedule of 30 s. It took 26.1 core-seconds, and the model gives 28.6.
