@@ -36,6 +36,7 @@ extrapolates to 45 s for 256 GiB. A node did not wait at all, a metadata member 
 | Wait without a timeout | A process that is started twice by mistake never fails |
 | Find the holder in `/proc/locks`, and wait only if it is exiting | The holder is invisible from another PID namespace, as after a container's restart |
 | Scale the timeout with `--memory-limit` | The old process may have had another limit, or may be waiting for a slow disk |
-| One timeout of 3 minutes, with a warning at once (chosen) | A second process on a live directory fails only after 3 minutes |
+| One timeout of 3 minutes, with a warning at once | It was built first. A second process on a live directory failed only after 3 minutes |
+| The same timeout, which 5 s of heartbeats from the holder cut short (chosen) | A thread of the holder sets and clears a record lock on the directory. `SIGKILL` ends that thread before the kernel frees the memory. Unlike a file's time, a record lock needs no working disk |
 
 The three share `DirectoryLock`.

@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <filesystem>
+#include <thread>
 
 namespace snapknn {
 
@@ -12,7 +13,8 @@ constexpr std::chrono::milliseconds kDirectoryLockTimeout = std::chrono::minutes
 
 class DirectoryLock {
  public:
-  // Blocks while another instance or process holds the lock. Throws Error(kStorage), also after `timeout`.
+  // Blocks while another instance or process holds the lock. Throws Error(kStorage), also once the holder has
+  // kept running for 5 s, or after `timeout`.
   explicit DirectoryLock(const std::filesystem::path& directory,
                          std::chrono::milliseconds timeout = kDirectoryLockTimeout);
   DirectoryLock(const DirectoryLock&) = delete;
@@ -24,6 +26,7 @@ class DirectoryLock {
 
  private:
   const int descriptor_;
+  std::jthread heartbeat_thread_;
 };
 
 }  // namespace snapknn

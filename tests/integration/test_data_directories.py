@@ -83,6 +83,16 @@ def test_restart_waits_for_the_killed_process(start_cluster, role, uses_launcher
         assert client.take_snapshot().item_count == 2
 
 
+@pytest.mark.parametrize("role", ["node", "metadata"])
+def test_second_process_does_not_wait_for_a_running_one(start_cluster, role):
+    process = start_cluster(node_count=1, dimension=1).list_processes(role)[0]
+    command = psutil.Process(process.pid).cmdline()
+    # The timeout is a third of the wait for a killed process.
+    result = subprocess.run(command, capture_output=True, text=True, timeout=60, check=False)
+    assert result.returncode != 0
+    assert f"{process.data_directory} is in use by another process, which is running" in result.stderr
+
+
 def fill_file_system(directory):
     with (directory / "other-program.log").open("ab", buffering=0) as file:
         if (byte_count := shutil.disk_usage(directory).free - (8 << 20)) > 0:
