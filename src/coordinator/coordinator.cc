@@ -309,8 +309,9 @@ Task<pb::ClusterStatus> Coordinator::GetStatus(pb::Empty) {
   const auto& backlog = sequencer_.GetBacklog();
   sequencer_.DescribeWrites(status);
   down_nodes_.DescribeDownNodes(status);
-  if (state_.topology)
-    capacity_.DescribeHeadroom({backlog.byte_count, backlog.item_count, backlog.user_count}, status);
+  if (!state_.topology) co_return status;
+  capacity_.DescribeHeadroom({backlog.byte_count, backlog.item_count, backlog.user_count}, status);
+  erasure_.DescribeDelay(status);
   co_return status;
 }
 

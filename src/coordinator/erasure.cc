@@ -36,9 +36,28 @@ Task<> Erasure::ContinuePass() {
     error = co_await CatchError(StartPass(time_ms - std::min(elapsed_ms - period_ms, pass_duration_ms)));
   }
   if (error && !term_.IsStopped()) spdlog::warn("cannot erase deleted users yet: {}", error->what());
+  last_error_ = error ? error->what() : "";
   next_check_time_ =
       term_.GetTime() + (has_due_work && !error ? 0s : std::max<Duration>(timeout / 256, 100ms));
   if (has_due_work) term_.GetChangeSignal().NotifyAll();
+}
+
+// A user that became erasable just after one pass started is due half a timeout after the start of the next.
+void Erasure::DescribeDelay(pb::ClusterStatus& status) const {
+  const pb::Head& head = state_.head;
+  const Duration timeout = term_.GetConfig().erase_timeout;
+  const Duration elapsed = (membership_.GetClusterTimeMs() - head.erasure_time_ms()) * 1ms;
+  if (!head.has_erasure_pass() || elapsed <= timeout / 2) return;
+  std::string delay;
+  if (const size_t shard_count = retention_.ListUncompactedShards().size(); shard_count > 0) {
+    delay = fmt::format("{} shards are not compacted", shard_count);
+  } else if (elapsed > timeout && state_.GetLastDeletionPosition() > head.erasure_pass().cutoff_position()) {
+    delay = "the next pass has not started";
+  } else {
+    return;
+  }
+  status.add_problems(fmt::format("the erasure of deleted users is overdue: {} after {} s{}{}", delay,
+                                  elapsed / 1s, last_error_.empty() ? "" : ": ", last_error_));
 }
 
 Task<> Erasure::StartPass(int64_t start_time_ms) {

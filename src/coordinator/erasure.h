@@ -20,6 +20,8 @@ class Erasure {
   Duration GetNextCheckTime() const { return next_check_time_; }
   // Starts a pass, or compacts the shards that are due. Does nothing while checkpoints are being stored.
   Task<> ContinuePass();
+  // Adds a problem to `status` if the data of a deleted user may have outlived the timeout.
+  void DescribeDelay(pb::ClusterStatus& status) const;
 
  private:
   // `start_time_ms` may be in the past.
@@ -30,6 +32,7 @@ class Erasure {
   const Membership& membership_;
   Retention& retention_;
   Duration next_check_time_{};
+  std::string last_error_;  // Empty if the last attempt succeeded.
 };
 
 }  // namespace snapknn::coordinator

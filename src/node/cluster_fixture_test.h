@@ -22,6 +22,7 @@ class ClusterFixture : public testing::TestWithParam<int> {
                         .window = 7 * 24h,
                         .node_count = kNodeCount,
                         .snapshot_interval = 0s};
+    scenario_.config.erase_timeout = erase_timeout_;
     scenario_.tuning.speed_test_hash_count = 1;
     scenario_.failure_domain_count = kNodeCount;
     scenario_.max_network_latency = scenario_.max_job_duration = 1ms;
@@ -65,16 +66,21 @@ class ClusterFixture : public testing::TestWithParam<int> {
   }
 
   // Writes one new user and one new item.
-  Result<uint64_t> WriteRows(size_t machine) {
+  Result<uint64_t> WriteRows(size_t machine) { return RunCall(StartWrite(machine)); }
+
+  Task<simulation::Reply<uint64_t>> StartWrite(size_t machine) {
     pb::WriteRequest request;
     AppendValue(*request.mutable_item_ids(), ++last_id_);
     AppendValue(*request.mutable_item_vectors(), static_cast<float>(last_id_));
     request.set_user_ids(request.item_ids());
     request.set_user_vectors(request.item_vectors());
-    return RunCall(
-        cluster_->CallWithCallback<uint64_t>(machine, [request](Node& node, Callback<uint64_t> callback) {
-          node.StartWrite(request, std::move(callback));
-        }));
+    return SendWrite(machine, request);
+  }
+
+  Task<simulation::Reply<uint64_t>> SendWrite(size_t machine, const pb::WriteRequest& request) {
+    return cluster_->CallWithCallback<uint64_t>(machine, [request](Node& node, Callback<uint64_t> callback) {
+      node.StartWrite(request, std::move(callback));
+    });
   }
 
   Result<pb::SnapshotRecord> TakeSnapshot(size_t machine) {
@@ -121,6 +127,7 @@ class ClusterFixture : public testing::TestWithParam<int> {
   simulation::Scheduler scheduler_{static_cast<uint64_t>(GetParam())};
   simulation::Scenario scenario_{};
   std::optional<simulation::Cluster> cluster_;
+  std::chrono::milliseconds erase_timeout_ = ClusterConfig().erase_timeout;
   size_t coordinator_ = 0;
   uint64_t last_id_ = 0;
 };

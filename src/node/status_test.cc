@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include "node/cluster_fixture_test.h"
 
 namespace snapknn::node {
@@ -15,9 +17,7 @@ TEST_P(StatusTest, PredictsTheEndOfAJoin) {
     AppendValue(*request.mutable_user_ids(), id);
     AppendValue(*request.mutable_user_vectors(), static_cast<float>(id));
   }
-  RunCall(cluster_->CallWithCallback<uint64_t>(0, [&](Node& node, Callback<uint64_t> callback) {
-    node.StartWrite(request, std::move(callback));
-  })).GetValue();
+  RunCall(SendWrite(0, request)).GetValue();
   pb::SnapshotRequest cutoff;
   cutoff.set_timeout_ms(1);
   RunCall(
@@ -36,6 +36,45 @@ TEST_P(StatusTest, PredictsTheEndOfAJoin) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, StatusTest, testing::Values(0));
+
+class ErasureStatusTest : public ClusterFixture {
+ protected:
+  ErasureStatusTest() { erase_timeout_ = 1min; }
+
+  void DeleteUser() {
+    pb::WriteRequest request;
+    AppendValue(*request.mutable_deleted_user_ids(), last_id_);
+    RunCall(SendWrite(coordinator_, request)).GetValue();
+    for (int index = 0; index < 2; ++index) TakeSnapshot(coordinator_).GetValue();
+  }
+
+  void SetDisksFull(bool is_full) {
+    for (size_t index = 0; index + 1 < kNodeCount; ++index)
+      cluster_->GetDisk(GetPeer(index)).GetConditions().is_full = is_full;
+  }
+
+  std::string GetProblems() {
+    return fmt::to_string(fmt::join(GetStatus(coordinator_).GetValue().problems(), "; "));
+  }
+};
+
+TEST_P(ErasureStatusTest, NamesNoProblemWhilePassesAreOnTime) {
+  DeleteUser();
+  for (int second = 0; second < 180; ++second, AdvanceTime(1s)) ASSERT_EQ(GetProblems(), "");
+}
+
+TEST_P(ErasureStatusTest, NamesAnOverdueErasureAndItsCauseUntilItIsComplete) {
+  DeleteUser();
+  SetDisksFull(true);
+  AdvanceTime(erase_timeout_ + 2s);
+  EXPECT_THAT(GetProblems(),
+              testing::ContainsRegex("erasure of deleted users is overdue: .* nodes synced the data"));
+  SetDisksFull(false);
+  AdvanceTime(erase_timeout_ / 4);
+  EXPECT_EQ(GetProblems(), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ErasureStatusTest, testing::Range(0, 3));
 
 }  // namespace
 }  // namespace snapknn::node
