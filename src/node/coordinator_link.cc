@@ -143,6 +143,7 @@ Task<> CoordinatorLink::SendHeartbeat() {
   is_excluded_ = reply.is_excluded();
   has_held_share_ |= reply.holds_share();
   heartbeat_.set_quarantine_cause(reply.quarantine_cause());
+  if (!GetDiskQuarantineCause().empty()) changed_.NotifyAll();
   interval_ = std::chrono::milliseconds(reply.interval_ms());
   if (reply.lease_ms() > 0 && !heartbeat_.is_leaving())
     lease_end_ = send_time + std::chrono::milliseconds(reply.lease_ms());

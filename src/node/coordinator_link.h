@@ -50,7 +50,8 @@ class CoordinatorLink {
   bool IsExcluded() const { return is_excluded_; }
   // Returns whether any reply has said that this process holds its share of the shards.
   bool HasHeldShare() const { return has_held_share_; }
-  // The signal is notified when IsConnected changes, or IsCoordinatorInDoubt becomes true.
+  // The signal is notified when IsConnected changes, when IsCoordinatorInDoubt becomes true, and after each
+  // heartbeat while there is a GetDiskQuarantineCause.
   Signal& GetChangeSignal() { return changed_; }
   // Returns why this node has no coordinator.
   const std::string& GetLastFailure() const {

@@ -44,6 +44,7 @@ class ClusterNode : public Node {
       co_await revision_file_.LoadRevision();
       SpawnTask(runtime_, [this] { return election_.RunElections(); });
       SpawnTask(runtime_, [this] { return disk_tester_.RunTests(); });
+      SpawnTask(runtime_, [this] { return writes_.RefuseStalledWrites(); });
       SpawnTask(runtime_, [this] { return store_.RunScrubber(options_.tuning); });
       co_await link_.RunHeartbeats();
     });

@@ -57,6 +57,27 @@ TEST_P(StallTest, QuarantinesANodeWithAHungDisk) {
   });
 }
 
+TEST_P(StallTest, RefusesTheWritesThatWaitForAHungDiskAndNeverAppliesThem) {
+  const uint64_t item_count = TakeSnapshot(GetPeer(1)).GetValue().item_count();
+  GetTargetConditions().storage_job_delay = Duration::max();
+  // Two writes start a batch each, and the others stay in the queue.
+  std::vector<std::string> replies;
+  for (int index = 0; index < 4; ++index, AdvanceTime(100ms)) {
+    SpawnTask(cluster_->GetClient(), [&]() -> Task<> {
+      const simulation::Reply<uint64_t> reply = co_await StartWrite(GetTarget());
+      replies.push_back(DescribeResult(reply.result));
+    });
+    cluster_->GetClient().ResumeProcess();
+  }
+  AdvanceTime(6s);
+  EXPECT_THAT(replies,
+              testing::AllOf(testing::SizeIs(4), testing::Each(ContainsRegex("^BUSY .*disk is hung"))));
+  GetTargetConditions().storage_job_delay = 0s;
+  MeasureTimeUntil([&] { return GetNodeState(GetPeer(1), GetTarget()) == "live"; });
+  EXPECT_EQ(DescribeResult(WriteRows(GetTarget())), "OK");
+  EXPECT_EQ(TakeSnapshot(GetPeer(1)).GetValue().item_count(), item_count + 1);
+}
+
 TEST_P(StallTest, QuarantinesANodeWithASlowDisk) {
   GetTargetConditions().storage_job_delay = 1500ms;
   ExpectOneDelay(GetTarget(), "its disk is hung or slow",

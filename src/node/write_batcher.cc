@@ -52,9 +52,7 @@ WriteBatcher::WriteBatcher(Runtime& runtime, const ClusterConfig& config, storag
 
 void WriteBatcher::StartWrite(pb::WriteRequest request, Callback<uint64_t> callback, uint64_t connection_id) {
   if (is_closed_) return callback(Error(ErrorCode::kBusy, "the node is shutting down"));
-  // The write would wait behind the disk's jobs in the storage pool, while another node could take it.
-  if (const std::string cause = link_.GetDiskQuarantineCause(); !cause.empty())
-    return callback(Error(ErrorCode::kBusy, "this node is quarantined, because {}", cause));
+  if (const std::optional<Error> error = FindDiskError()) return callback(*error);
   const size_t byte_count = GetPayloadBytes(request) + kRequestOverheadBytes;
   // Bulk writes that wait for their admission leave room for small writes.
   const size_t max_bytes = byte_count > kSmallWriteBytes ? kMaxAcceptedBytes / 2 : kMaxAcceptedBytes;
@@ -70,10 +68,29 @@ void WriteBatcher::StartWrite(pb::WriteRequest request, Callback<uint64_t> callb
                         [this, write = PendingWrite{std::move(request), byte_count, std::move(callback)}](
                             const std::optional<Error>& refusal) mutable {
                           if (!refusal) return EnqueueWrite(std::move(write));
-                          accepted_bytes_ -= write.byte_count;
-                          write.callback(*refusal);
+                          SendReply(write, *refusal);
                           batch_finished_.NotifyAll();
                         });
+}
+
+// A write would wait behind the disk's jobs in the storage pool, while another node could take it.
+std::optional<Error> WriteBatcher::FindDiskError() const {
+  const std::string cause = link_.GetDiskQuarantineCause();
+  if (cause.empty()) return std::nullopt;
+  return Error(ErrorCode::kBusy, "this node is quarantined, because {}", cause);
+}
+
+Task<> WriteBatcher::RefuseStalledWrites() {
+  while (true) {
+    co_await link_.GetChangeSignal().Wait();
+    const std::optional<Error> error = FindDiskError();
+    if (!error) continue;
+    for (const auto& [batch_number, writes] : std::exchange(refusable_batches_, {})) {
+      for (PendingWrite& write : writes) SendReply(write, *error);
+    }
+    for (PendingWrite& write : std::exchange(queue_, {})) SendReply(write, *error);
+    batch_finished_.NotifyAll();
+  }
 }
 
 void WriteBatcher::EnqueueWrite(PendingWrite write) {
@@ -144,34 +161,45 @@ Task<> WriteBatcher::RunBatch(std::vector<PendingWrite> writes, uint64_t batch_n
   pb::CommitBatchRequest commit;
   commit.set_writer(writer_id_);
   commit.set_batch_number(batch_number);
+  refusable_batches_[batch_number] = writes;
   std::string batch;
   co_await RunJob(runtime_, Pool::kStorage, [&] { batch = EncodeBatch(writes, commit); });
   Result<pb::StoredSegment> stored = Error(ErrorCode::kInvalid, "the batch has no valid request");
   if (!commit.writes().empty()) stored = co_await CatchError(StoreBatch(std::move(batch)));
 
   co_await batch_finished_.WaitUntil([&] { return finished_batch_count_ + 1 == batch_number; });
-  if (stored.IsOk()) *commit.mutable_stored() = stored.GetValue();
-  SendReplies(writes, stored.IsOk() ? co_await CatchError(CommitBatch(std::move(commit)))
-                                    : Result<pb::CommitBatchReply>(stored.GetError()));
+  if (refusable_batches_.erase(batch_number) == 0) {
+    if (stored.IsOk()) segments_.DiscardSegment(stored.GetValue());
+  } else if (stored.IsOk()) {
+    *commit.mutable_stored() = stored.GetValue();
+    SendReplies(writes, co_await CatchError(CommitBatch(std::move(commit))));
+  } else {
+    SendReplies(writes, stored.GetError());
+  }
   ++finished_batch_count_;
   batch_finished_.NotifyAll();
   StartBatches();
 }
 
-void WriteBatcher::SendReplies(const std::vector<PendingWrite>& writes, Result<pb::CommitBatchReply> reply) {
+void WriteBatcher::SendReplies(std::vector<PendingWrite>& writes, Result<pb::CommitBatchReply> reply) {
   int position_index = 0;
   int refusal_index = 0;
-  for (const PendingWrite& write : writes) {
-    accepted_bytes_ -= write.byte_count;
+  for (PendingWrite& write : writes) {
     if (write.validation_error || !reply.IsOk()) {
-      write.callback(write.validation_error ? *write.validation_error : reply.GetError());
+      SendReply(write, write.validation_error ? *write.validation_error : reply.GetError());
     } else if (const uint64_t position = reply.GetValue().positions(position_index++); position > 0) {
-      write.callback(position);
+      SendReply(write, position);
     } else {
       const pb::CommitBatchReply::Refusal& refusal = reply.GetValue().refusals(refusal_index++);
-      write.callback(Error(static_cast<ErrorCode>(refusal.error_code()), "{}", refusal.message()));
+      SendReply(write, Error(static_cast<ErrorCode>(refusal.error_code()), "{}", refusal.message()));
     }
   }
+}
+
+// A job in the storage pool may be using the other fields of `write`.
+void WriteBatcher::SendReply(PendingWrite& write, Result<uint64_t> result) {
+  accepted_bytes_ -= write.byte_count;
+  std::exchange(write.callback, {})(std::move(result));
 }
 
 Task<> WriteBatcher::DrainWrites(Duration timeout) {
