@@ -70,7 +70,7 @@ node::NodeOptions CreateNodeOptions(const NodeFlags& flags) {
           .http_endpoint = advertise(flags.http_address),
           .failure_domain = flags.failure_domain,
           .config = flags.config,
-          .tuning = CreateTuning(flags.memory_limit_bytes)};
+          .tuning = CreateTuning(flags.memory_limit_bytes, flags.thread_count)};
 }
 
 // Compute jobs may run for minutes, and everything that must survive is durable, so the process does not

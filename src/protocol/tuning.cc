@@ -4,14 +4,16 @@
 
 namespace snapknn {
 
-Tuning CreateTuning(uint64_t memory_limit_bytes) {
+Tuning CreateTuning(uint64_t memory_limit_bytes, size_t thread_count) {
   // The default values suit a node with at least this much memory.
   constexpr double kFullScaleBytes = 4e9;
   const double scale = std::min(1.0, memory_limit_bytes / kFullScaleBytes);
   Tuning tuning;
   tuning.round_bytes_per_node *= scale;
   tuning.backlog_bytes_per_node *= scale;
-  tuning.searches_per_round *= scale;
+  // Two full batches of queries per thread keep the threads busy (journal/initial-join.md).
+  tuning.searches_per_round *=
+      std::min(std::max(1.0, thread_count / 2.0), memory_limit_bytes / kFullScaleBytes);
   tuning.rebuild_bytes_per_node *= scale;
   tuning.delta_bytes *= scale;
   tuning.client_buffer_bytes = std::min(tuning.client_buffer_bytes, memory_limit_bytes / 16);

@@ -21,7 +21,7 @@ struct Tuning {
   // A round that adds over half as many items as exist searches every user again, if its hits and item
   // copies would exceed this.
   double min_rejoin_hit_count = 1e7;
-  // The users that one node searches in one round.
+  // The users that one node searches in one round. CreateTuning raises it for a node of many threads.
   uint32_t searches_per_round = 16'384;
   // A changed user's search gets a seed (engine/bound_seeds.h) if searches scan at least this many pairs.
   // Smaller searches save less than the seed costs.
@@ -51,7 +51,8 @@ struct Tuning {
   IndexTuning index;
 };
 
-// Returns the thresholds of a node whose buffers must fit into `memory_limit_bytes`.
-Tuning CreateTuning(uint64_t memory_limit_bytes);
+// Returns the thresholds of a node with `thread_count` compute threads, whose buffers must fit into
+// `memory_limit_bytes`.
+Tuning CreateTuning(uint64_t memory_limit_bytes, size_t thread_count);
 
 }  // namespace snapknn
