@@ -31,7 +31,8 @@ struct Flags {
 };
 
 void RunStatus(client::Client& client, const Flags& flags) {
-  fmt::print("{}", flags.prints_json ? client.GetStatusJson() + '\n' : FormatStatus(client.GetStatus()));
+  fmt::print("{}", flags.prints_json ? client.GetStatusJson(/*probes_members=*/true) + '\n'
+                                     : FormatStatus(client.GetStatus(/*probes_members=*/true)));
 }
 
 void RunVerify(client::Client&, const Flags& flags) {

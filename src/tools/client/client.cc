@@ -94,7 +94,8 @@ pb::ClusterStatus ParseStatus(const std::string& json) {
 uint64_t CountCompletedWork(ClientChannel& channel) {
   uint64_t completed_count = 0;
   try {
-    const pb::ClusterStatus status = ParseStatus(channel.RunCommand({"KNN.STATUS"}, 1ms).GetString());
+    const pb::ClusterStatus status =
+        ParseStatus(channel.RunCommand({"KNN.STATUS", "NOPROBE"}, 1ms).GetString());
     for (const pb::ClusterStatus::Progress& progress : status.progress()) {
       // A cluster that is full still processes the removals of other clients.
       if (progress.task() != "load") completed_count += progress.completed_count();
@@ -217,9 +218,15 @@ pb::SnapshotRecord Client::GetRecord(const pb::RecordRequest& request) {
   return ConvertRecord<pb::SnapshotRecord>(channel_->RunCommand(command.GetArguments(), wait_timeout));
 }
 
-std::string Client::GetStatusJson() { return std::move(channel_->RunCommand({"KNN.STATUS"}).GetString()); }
+std::string Client::GetStatusJson(bool probes_members) {
+  std::vector<std::string_view> command{"KNN.STATUS"};
+  if (!probes_members) command.emplace_back("NOPROBE");
+  return std::move(channel_->RunCommand(command).GetString());
+}
 
-pb::ClusterStatus Client::GetStatus() { return ParseStatus(GetStatusJson()); }
+pb::ClusterStatus Client::GetStatus(bool probes_members) {
+  return ParseStatus(GetStatusJson(probes_members));
+}
 
 pb::RoutingTable Client::GetRoutingTable() {
   RespReply reply = channel_->RunCommand({"KNN.NODES"});

@@ -100,8 +100,9 @@ class Client {
   pb::SnapshotRecord TakeSnapshot(const pb::SnapshotRequest& request = {});
   pb::SnapshotRecord GetRecord(const pb::RecordRequest& request = {});
 
-  pb::ClusterStatus GetStatus();
-  std::string GetStatusJson();
+  // The status lists the metadata members only with `probes_members`, which costs etcd several requests.
+  pb::ClusterStatus GetStatus(bool probes_members = false);
+  std::string GetStatusJson(bool probes_members);
   pb::RoutingTable GetRoutingTable();
 
   // Keeps `snapshot`, or by default the newest one, exportable for 10 minutes.

@@ -405,7 +405,7 @@ class Client:
 
     def _get_recent_status(self) -> dict[str, Any]:
         if time.monotonic() >= self._status_expire_time:
-            self._recent_status = self.get_status()
+            self._recent_status = json.loads(self._run_command("KNN.STATUS", "NOPROBE"))
             self._status_expire_time = time.monotonic() + _STATUS_LIFETIME
         return self._recent_status
 
