@@ -36,8 +36,10 @@ window's start.
 The first version took each reading as current. One of 300 simulation seeds then started a window 1,098 ms before its write was sent: two of six clocks
 were 2.6 s behind, and a third node's last heartbeat had spent 4 s in a partition. It counted as a third wrong clock. Allowing one failure timeout
 of delay did not fix that seed. A longer delay implies a gap of that length between arrivals, so a node's readings now count only once they have continued
-for half a heartbeat interval after a gap. A windowed cutoff therefore waits for two heartbeats after an election. This assumes that a node's heartbeats
-arrive roughly in order. Echoing the coordinator's monotonic time in each heartbeat would bound the delay without that assumption.
+for half a heartbeat interval after a gap. A windowed cutoff therefore waits for two heartbeats after an election.
+
+That assumed that a node's heartbeats arrive roughly in order, and 1 of 10,000 seeds disproved it: two heartbeats from before a partition arrived 4.5 s late, between fresh
+ones, and a window started 1,346 ms early. Heartbeats now carry a sequence number, and the coordinator ignores any that a later one has overtaken.
 
 ## Old data
 

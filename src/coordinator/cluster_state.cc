@@ -233,6 +233,7 @@ void Transaction::ApplyToState() {
       }
     }
   }
+  for (const std::function<void()>& effect : final_effects_) effect();
 }
 
 }  // namespace snapknn::coordinator

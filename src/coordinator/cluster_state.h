@@ -134,8 +134,14 @@ class Transaction {
   // Adds the time since the term's previous transaction to head.uptime_ns.
   void AdvanceUptime(Duration elapsed);
 
+  // Effects run in order with the changes of the rows.
   void RunAfterCommit(std::function<void()> effect) { effects_.push_back(std::move(effect)); }
+  // A transaction may combine several callers. `effect` sees the rows and the segment copies of all of them.
+  void RunAfterAllChanges(std::function<void()> effect) { final_effects_.push_back(std::move(effect)); }
   size_t GetOperationCount() const { return changes_.puts.size() + changes_.deleted_ranges.size(); }
+
+  // Call this once the store has committed the changes.
+  void ApplyToState();
 
   pb::Head head;
 
@@ -144,11 +150,11 @@ class Transaction {
 
   static std::string FormatKey(std::string_view prefix, uint64_t key);
   void ToggleKey(std::string_view key);
-  void ApplyToState();
 
   ClusterState& state_;
   metadata::MetadataTransaction changes_;
   std::vector<std::function<void()>> effects_;
+  std::vector<std::function<void()>> final_effects_;
   std::vector<pb::StoredSegment> adopted_segments_;
 };
 

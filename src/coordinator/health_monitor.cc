@@ -127,7 +127,8 @@ bool HealthMonitor::IsTestDue() const {
 
 std::vector<pb::Member> HealthMonitor::ChooseNodes() const {
   const Records records = ListRunningNodes();
-  const std::set<rpc::NodeId>& busy_nodes = steps_.GetBusyNodes();
+  std::set<rpc::NodeId> busy_nodes = steps_.GetBusyNodes();
+  busy_nodes.insert(repair_.GetAwaitedNodes().begin(), repair_.GetAwaitedNodes().end());
   Records chosen;
   Records others;
   for (size_t rank = 0, blocked_count = 0; rank < records.size(); ++rank) {

@@ -13,6 +13,7 @@
 
 #include "coordinator/link_tester.h"
 #include "coordinator/membership.h"
+#include "coordinator/segment_repair.h"
 #include "coordinator/speed_comparison.h"
 #include "coordinator/step_caller.h"
 
@@ -21,8 +22,14 @@ namespace snapknn::coordinator {
 class HealthMonitor {
  public:
   HealthMonitor(const Term& term, const ClusterState& state, const PhaseTracker& phases,
-                const StepCaller& steps, Membership& membership, rpc::Rpc& rpc)
-      : term_(term), state_(state), phases_(phases), steps_(steps), membership_(membership), rpc_(rpc) {}
+                const StepCaller& steps, const SegmentRepair& repair, Membership& membership, rpc::Rpc& rpc)
+      : term_(term),
+        state_(state),
+        phases_(phases),
+        steps_(steps),
+        repair_(repair),
+        membership_(membership),
+        rpc_(rpc) {}
 
   // Runs the speed and link tests whenever they are due, until the term ends.
   Task<> RunTests();
@@ -67,6 +74,7 @@ class HealthMonitor {
   const ClusterState& state_;
   const PhaseTracker& phases_;
   const StepCaller& steps_;
+  const SegmentRepair& repair_;
   Membership& membership_;
   rpc::Rpc& rpc_;
   const Duration failure_timeout_ = term_.GetConfig().failure_timeout;

@@ -64,6 +64,12 @@ bool Membership::HasAddressConflict(const NodeRecord& record) const {
 void Membership::RecordHeartbeat(const pb::HeartbeatRequest& request) {
   NodeRecord& record = RegisterProcess(request.member());
   RequireUnusedAddress(record);
+  // A heartbeat that the network has held back would replace a newer clock reading and load.
+  if (request.sequence() < record.heartbeat_sequence) {
+    CountProbe("reordered_heartbeat");
+    return;
+  }
+  record.heartbeat_sequence = request.sequence();
   // A node that gets no replies cannot take part in rounds. It is answered, but does not count as heard.
   if (request.is_missing_replies()) return;
   const bool has_changed = !record.is_heard || !IsSendingHeartbeats(record) || request.is_leaving() ||

@@ -24,6 +24,7 @@ class Membership {
     bool is_heard = false;  // If not, the record comes from the stored placement.
     bool is_leaving = false;
     Duration last_heartbeat{};
+    uint64_t heartbeat_sequence = 0;
     std::optional<Quarantine> quarantine;
     // The newest fault, and when it was last seen. GetFault says whether it is current.
     std::string fault;

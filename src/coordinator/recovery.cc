@@ -154,7 +154,7 @@ uint32_t Recovery::BuildPlacement(Transaction& transaction, Duration move_time_l
   }
   membership_.ProposePlacement(placement);
   transaction.PutRow(state_.placement, 0, std::move(placement));
-  transaction.RunAfterCommit([this] {
+  transaction.RunAfterAllChanges([this] {
     has_new_placement_ = true;
     are_shards_loaded_ = false;
     repair_.UpdateAvailability();

@@ -55,9 +55,9 @@ Task<> SegmentRepair::FetchNewInventories(std::stop_token stop, FailureHandler o
   std::ranges::copy_if(state_.topology->GetLiveNodes(), std::back_inserter(nodes),
                        [&](rpc::NodeId node) { return !IsInventoryCurrent(node); });
   const auto fetch_inventory = [&](size_t index) -> Task<> {
-    ++running_fetch_count_;
+    const auto awaited_node = awaited_nodes_.insert(nodes[index]);
     const std::optional<Error> error = co_await CatchError(FetchInventory(nodes[index], stop));
-    --running_fetch_count_;
+    awaited_nodes_.erase(awaited_node);
     if (!error) co_return;
     if (on_failure) on_failure(nodes[index], *error);
     throw Error(*error);
@@ -99,7 +99,7 @@ void SegmentRepair::UpdateAvailability() {
   std::vector<bool> has_inventory(state_.topology->GetPlacement().members_size());
   for (rpc::NodeId node = 0; node < has_inventory.size(); ++node) has_inventory[node] = HasInventory(node);
   const auto is_counted = [&](rpc::NodeId node) -> bool { return has_inventory[node]; };
-  availability_ = {.has_all_inventories = AreInventoriesCurrent() && running_fetch_count_ == 0};
+  availability_ = {.has_all_inventories = AreInventoriesCurrent() && awaited_nodes_.empty()};
   for (const auto& [id, entry] : state_.segments.GetEntries())
     availability_.unavailable_count += std::ranges::none_of(entry.nodes, is_counted);
   for (auto row = state_.log.rows.upper_bound(state_.head.processed_position()); row != state_.log.rows.end();

@@ -22,6 +22,8 @@ class SegmentRepair {
   using FailureHandler = std::function<void(rpc::NodeId, const Error&)>;
   // Fetches the inventory of each live process that has not given one. Throws the first Error.
   Task<> FetchNewInventories(std::stop_token stop, FailureHandler on_failure = {});
+  // Returns the nodes whose inventories are being fetched.
+  const std::multiset<rpc::NodeId>& GetAwaitedNodes() const { return awaited_nodes_; }
 
   // Compares inventories and copies segments until the term ends.
   Task<> RunRepairs();
@@ -63,7 +65,7 @@ class SegmentRepair {
   const Membership& membership_;
   rpc::Rpc& rpc_;
   Availability availability_;
-  size_t running_fetch_count_ = 0;
+  std::multiset<rpc::NodeId> awaited_nodes_;
   std::set<rpc::NodeId> unreadable_holders_;  // Their last inventories list copies that they cannot read.
   std::map<rpc::NodeId, uint64_t> inventory_incarnations_;
 };

@@ -123,6 +123,7 @@ pb::HeartbeatRequest CoordinatorLink::CreateHeartbeat() {
   if (now - usage_time_ >= interval_ / 2) MeasureUsage();
   revision_file_.UpdateRevision(engine_.GetPublication().revision());
   *heartbeat_.mutable_revision() = revision_file_.GetRevision();
+  heartbeat_.set_sequence(heartbeat_.sequence() + 1);
   heartbeat_.set_unix_time_ms(runtime_.GetUnixTimeMs());
   heartbeat_.set_is_missing_replies(now - last_reply_time_ > failure_timeout_);
   heartbeat_.set_corrupt_segment_count(store_.GetCorruptSegmentCount());
