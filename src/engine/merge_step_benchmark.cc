@@ -1,4 +1,4 @@
-// One node's list work in a round of slice 0.01 on 16 nodes: the merge, and the same edits on a backup.
+// One node's list work in a round: the merge, and the same edits on a backup.
 #include <benchmark/benchmark.h>
 
 #include <numeric>
@@ -12,20 +12,21 @@ namespace {
 
 constexpr Space kSpace{64, Metric::kL2};
 constexpr ListPolicy kPolicy{.k = 50, .target_length = 82};
-constexpr uint32_t kShardCount = 32;
-constexpr uint64_t kUserCount = 187'500;
-constexpr uint64_t kItemCount = 20'000'000;
 
-// Argument: the items removed, and inserted, per round.
+// Arguments: the node's shards and users, the cluster's items, and the items removed, and inserted, per
+// round.
 void MergeAndReplicate(benchmark::State& state) {
-  const uint64_t change_count = state.range(0);
+  const uint32_t shard_count = state.range(0);
+  const uint64_t user_count = state.range(1);
+  const uint64_t item_count = state.range(2);
+  const uint64_t change_count = state.range(3);
   std::mt19937_64 generator(1);
   const auto draw_entry = [&](uint64_t first_id, uint64_t id_count) {
     return Neighbor{std::uniform_real_distribution()(generator), first_id + generator() % id_count};
   };
-  SingleNode node(kSpace, kPolicy, kShardCount);
+  SingleNode node(kSpace, kPolicy, shard_count);
   std::deque<UserShard> backups;
-  for (uint32_t shard = 0; shard < kShardCount; ++shard)
+  for (uint32_t shard = 0; shard < shard_count; ++shard)
     backups.emplace_back(node.cache, kSpace.dimension, kPolicy.k, 0);
   const auto replicate = [&] {
     for (const auto& [index, shard] : node.shards) {
@@ -33,15 +34,18 @@ void MergeAndReplicate(benchmark::State& state) {
         backups[shard.index].ApplyDelta(delta);
     }
   };
-  for (uint64_t id = 0; id < kUserCount; ++id) {
+  for (uint64_t id = 0; id < user_count; ++id) {
     NeighborList list{std::vector<Neighbor>(kPolicy.target_length), {1, 0}};
-    std::ranges::generate(list.entries, [&] { return draw_entry(0, kItemCount); });
+    // Each entry has its own range of IDs, because a list must not hold an item twice.
+    const uint64_t id_count = item_count / kPolicy.target_length;
+    for (uint64_t rank = 0; Neighbor & entry : list.entries) entry = draw_entry(rank++ * id_count, id_count);
     std::ranges::sort(list.entries);
     UserShard& users = *node.shards[node.topology.GetShard(id)].users;
     users.PutUser(id, std::vector<float>(kSpace.dimension));
     users.SetList(*users.FindSlot(id), list);
   }
   replicate();
+  for (const auto& [index, shard] : node.shards) shard.users->BuildReverseTable();
 
   for (uint64_t round = 1; state.KeepRunning(); ++round) {
     state.PauseTiming();
@@ -49,8 +53,8 @@ void MergeAndReplicate(benchmark::State& state) {
     std::vector<uint64_t> removed_ids(change_count);
     std::iota(removed_ids.begin(), removed_ids.end(), first_id);
     Rows<Neighbor> hits;
-    while (hits.GetSize() < kUserCount * kPolicy.target_length * change_count / kItemCount)
-      hits.AddRow(generator() % kUserCount, {}, draw_entry(first_id + kItemCount, change_count));
+    while (hits.GetSize() < user_count * kPolicy.target_length * change_count / item_count)
+      hits.AddRow(generator() % user_count, {}, draw_entry(first_id + item_count, change_count));
     node.DeliverRows<Hits>(hits);
     state.ResumeTiming();
     for (const auto& [index, shard] : node.shards) {
@@ -66,9 +70,9 @@ void MergeAndReplicate(benchmark::State& state) {
 }
 
 BENCHMARK(MergeAndReplicate)
-    ->Arg(3'333)
-    ->Arg(25'000)
-    ->Arg(100'000)
+    ->ArgNames({"shards", "users", "items", "changes"})
+    ->ArgsProduct({{32}, {187'500}, {20'000'000}, {3'333, 25'000, 100'000}})  // Slice 0.01 on 16 nodes.
+    ->ArgsProduct({{1}, {780'000}, {2'000'000'000}, {4'000, 100'000}})        // One shard of the full size.
     ->Iterations(100)
     ->Unit(benchmark::kMillisecond);
 
