@@ -120,7 +120,7 @@ Task<> Engine::LoadShards(std::stop_token stop) {
   };
   const auto build_tables = [&](std::vector<std::shared_ptr<UserShard>> users) -> Task<> {
     co_await RunStateJob([&](ParallelRunner& runner) {
-      runner.RunTasks(users.size(), [&](size_t index) { users[index]->BuildReverseTable(); });
+      runner.RunTasks(users.size(), [&](size_t index) { users[index]->BuildReverseTable(runner); });
     });
   };
   const std::vector<std::shared_ptr<UserShard>> resident_users = find_primary_users();

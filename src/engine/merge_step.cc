@@ -66,10 +66,7 @@ PrimarySlots MergeChanges(StepContext& context, const pb::StepRequest::Merge& re
 
   context.VisitPrimaries([&](Shard& shard) {
     if (context.stop.stop_requested()) return;
-    if (mode.is_full_recompute()) {
-      for (const Slot slot : shard.users->FindReadySlots()) shard.users->ResetUser(slot, UserState::kPending);
-      return;
-    }
+    if (mode.is_full_recompute()) return shard.users->ResetReadyUsers();
     ShardMerger merger(context, shard, input.hot_items);
     merger.ApplyRemovalsAndHits(removed, input.changes.at(shard.index).excluded_entries,
                                 std::move(hits[shard.index]));

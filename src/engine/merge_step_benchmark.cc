@@ -45,7 +45,7 @@ void MergeAndReplicate(benchmark::State& state) {
     users.SetList(*users.FindSlot(id), list);
   }
   replicate();
-  for (const auto& [index, shard] : node.shards) shard.users->BuildReverseTable();
+  for (const auto& [index, shard] : node.shards) shard.users->BuildReverseTable(node.runner);
 
   for (uint64_t round = 1; state.KeepRunning(); ++round) {
     state.PauseTiming();

@@ -28,17 +28,28 @@ std::vector<Posting> ScanLists(const IdFilter& items, ReverseTable::ListScanner 
 
 }  // namespace
 
-void ReverseTable::BuildTable(ListScanner scan_lists) {
+void ReverseTable::BuildTable(ListScanner scan_lists, ParallelRunner& runner) {
+  constexpr size_t kMinBatchSize = 65'536;
   if (IsBuilt()) return;
-  ReverseTable table;  // This table stays unbuilt if `scan_lists` throws.
-  table.stripes_.resize(PostingStripe::kStripeCount);
+  // The table stays unbuilt if `scan_lists` throws.
+  std::vector<PostingStripe> stripes(PostingStripe::kStripeCount);
+  size_t entry_count = 0;
+  size_t compacted_count = 0;
+  const auto compact_stripes = [&] {
+    runner.RunTasks(stripes.size(), [&](size_t index) { stripes[index].CompactLog(); });
+    compacted_count = entry_count;
+  };
   scan_lists([&](uint32_t slot, std::span<const uint64_t> ids) {
-    for (const uint64_t id : ids) table.AddEntry(slot, id);
+    for (const uint64_t id : ids) {
+      const uint32_t hash = HashItemId(id);
+      stripes[PostingStripe::GetStripeIndex(hash)].LogChange(hash, slot, /*is_removal=*/false);
+    }
+    entry_count += ids.size();
+    if (entry_count - compacted_count > kMinBatchSize + compacted_count / kCreditPerChange) compact_stripes();
   });
-  for (PostingStripe& stripe : table.stripes_) stripe.CompactLog();
-  if (std::ranges::any_of(table.stripes_, &PostingStripe::GetPostingCount))
-    CountProbe("reverse_table_built_from_lists");
-  *this = std::move(table);
+  compact_stripes();
+  if (entry_count > 0) CountProbe("reverse_table_built_from_lists");
+  stripes_ = std::move(stripes);
 }
 
 void ReverseTable::CompactStripes() {
@@ -53,7 +64,8 @@ std::vector<Posting> ReverseTable::FindPostings(const IdFilter& items, uint32_t 
                                                 ListScanner scan_lists) {
   if (items.GetMembers().empty()) return {};
   if (items.GetMembers().size() > kLookupsPerList * slot_count) return ScanLists(items, scan_lists);
-  BuildTable(scan_lists);
+  ParallelRunner serial_runner;
+  BuildTable(scan_lists, serial_runner);
   const auto get_stripe_index = [](uint64_t id) { return PostingStripe::GetStripeIndex(HashItemId(id)); };
   std::vector<Posting> matches;
   for (std::span<const uint64_t> members = items.GetMembers(); !members.empty();) {

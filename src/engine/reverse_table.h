@@ -3,6 +3,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "base/parallel.h"
 #include "engine/posting_stripe.h"
 
 namespace snapknn::engine {
@@ -22,7 +23,7 @@ class ReverseTable {
 
   bool IsBuilt() const { return !stripes_.empty(); }
   // Does nothing if the table is built.
-  void BuildTable(ListScanner scan_lists);
+  void BuildTable(ListScanner scan_lists, ParallelRunner& runner);
 
   void AddEntry(uint32_t slot, uint64_t item_id) { LogChange(slot, item_id, /*is_removal=*/false); }
   // The list must have held the item.

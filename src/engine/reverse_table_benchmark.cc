@@ -4,6 +4,8 @@
 #include <chrono>
 #include <random>
 
+#include "base/hash.h"
+#include "base/thread_pool.h"
 #include "engine/reverse_table.h"
 
 namespace snapknn::engine {
@@ -77,6 +79,21 @@ BENCHMARK(FindPostings)
     ->UseManualTime()
     ->MinTime(2)
     ->Unit(benchmark::kMicrosecond);
+
+// Argument: the threads that build the table of a full-size shard, as after the promotion of a backup.
+void BuildTable(benchmark::State& state) {
+  ThreadPool pool(state.range(0), 0);
+  const auto scan_lists = [](ReverseTable::ListVisitor visit) {
+    std::array<uint64_t, kListLength> ids;
+    for (uint64_t slot = 0, entry = 0; slot < 780'000; ++slot) {
+      std::ranges::generate(ids, [&] { return MixBits(++entry) % 2'000'000'000; });
+      visit(slot, ids);
+    }
+  };
+  while (state.KeepRunning()) ReverseTable().BuildTable(scan_lists, pool);
+}
+
+BENCHMARK(BuildTable)->Arg(1)->Arg(8)->Iterations(1)->Repetitions(3)->Unit(benchmark::kMillisecond);
 
 }  // namespace
 }  // namespace snapknn::engine

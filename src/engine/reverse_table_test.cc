@@ -8,6 +8,8 @@
 #include <set>
 #include <utility>
 
+#include "base/thread_pool.h"
+
 namespace snapknn::engine {
 namespace {
 
@@ -60,10 +62,20 @@ TEST(ReverseTableTest, DropsRemovedEntriesOfALargeTableWithoutReadingTheLists) {
   constexpr uint32_t kSlotCount = 100'000;
   constexpr uint64_t kListLength = 100;
   ReverseTable table;
-  table.BuildTable([](ReverseTable::ListVisitor) {});
-  // Item i is in the lists 2i and 2i + 1, modulo kSlotCount.
+  // Item i is in the lists 2i and 2i + 1, modulo kSlotCount. The build finds the first three quarters.
   constexpr uint64_t kEntryCount = kSlotCount * kListLength;
-  for (uint64_t entry = 0; entry < kEntryCount; ++entry) table.AddEntry(entry % kSlotCount, entry / 2);
+  constexpr uint64_t kBuiltCount = kEntryCount * 3 / 4;
+  const auto scan_lists = [&](ReverseTable::ListVisitor visit) {
+    for (uint32_t slot = 0; slot < kSlotCount; ++slot) {
+      std::vector<uint64_t> ids;
+      for (uint64_t entry = slot; entry < kBuiltCount; entry += kSlotCount) ids.push_back(entry / 2);
+      visit(slot, ids);
+    }
+  };
+  ThreadPool pool(3, 0);
+  table.BuildTable(scan_lists, pool);
+  for (uint64_t entry = kBuiltCount; entry < kEntryCount; ++entry)
+    table.AddEntry(entry % kSlotCount, entry / 2);
   for (uint64_t entry = 0; entry < kEntryCount / 2; ++entry) table.RemoveEntry(entry % kSlotCount, entry / 2);
   const auto count_true_postings = [&](uint64_t first_id) {
     std::vector<uint64_t> ids(1000);

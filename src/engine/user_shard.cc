@@ -51,8 +51,8 @@ void UserShard::ScanLists(ReverseTable::ListVisitor visit) const {
       slots, [&](size_t index) { visit(slots[index], ReadList(slots[index]).GetIds()); }, GetListBytes(k_));
 }
 
-void UserShard::BuildReverseTable() {
-  reverse_table_.BuildTable([&](ReverseTable::ListVisitor visit) { ScanLists(visit); });
+void UserShard::BuildReverseTable(ParallelRunner& runner) {
+  reverse_table_.BuildTable([&](ReverseTable::ListVisitor visit) { ScanLists(visit); }, runner);
 }
 
 std::vector<Posting> UserShard::FindPostings(const IdFilter& items) {
@@ -302,6 +302,13 @@ void UserShard::ReplaceUser(Slot slot, UserState state, const NeighborList& list
 
 void UserShard::SetList(Slot slot, const NeighborList& list) {
   ReplaceUser(slot, UserState::kReady, list, {});
+}
+
+void UserShard::ResetReadyUsers() {
+  reverse_table_ = {};
+  for (const Slot slot : FindReadySlots()) ResetUser(slot, UserState::kPending);
+  ParallelRunner serial_runner;
+  BuildReverseTable(serial_runner);
 }
 
 void UserShard::PutUser(uint64_t id, std::span<const float> vector) {

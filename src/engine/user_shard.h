@@ -91,7 +91,7 @@ class UserShard {
   std::vector<Slot> FindReadySlots() const;
   // Reads all lists, unless the reverse table exists. From then on the edits of a primary keep it current,
   // until ApplyDelta or SetIsPrimary(false) discards it.
-  void BuildReverseTable();
+  void BuildReverseTable(ParallelRunner& runner);
   // See ReverseTable::FindPostings.
   std::vector<Posting> FindPostings(const IdFilter& items);
 
@@ -113,11 +113,13 @@ class UserShard {
   // Sets the round of the edits that follow, the round of the newest snapshot, and the size at which a delta
   // is closed.
   void BeginRound(uint64_t round, uint64_t published_round, size_t delta_bytes = SIZE_MAX);
-  // These four methods also record the edit in the round's changes.
+  // These five methods also record the edit in the round's changes.
   void EditUser(Slot slot, const UserEdit& edit);
   void SetList(Slot slot, const NeighborList& list);
   // Empties the list. `state` is kPending or kAbsent.
   void ResetUser(Slot slot, UserState state) { ReplaceUser(slot, state, {}, {}); }
+  // Makes every kReady user kPending, without reading a list.
+  void ResetReadyUsers();
   void PutUser(uint64_t id, std::span<const float> vector);
 
   struct Changes {
