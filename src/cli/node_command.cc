@@ -41,6 +41,7 @@ struct NodeFlags {
   std::string tls_directory;
   std::string credentials_file;
   bool is_insecure = false;
+  double refit_turnover = IndexTuning().max_turnover;
   ClusterConfig config;
 };
 
@@ -64,13 +65,15 @@ node::NodeOptions CreateNodeOptions(const NodeFlags& flags) {
         {net::IsWildcardHost(address.host) ? boost::asio::ip::host_name() : address.host, address.port});
   };
   const std::string peer_address = advertise(flags.peer_address);
+  Tuning tuning = CreateTuning(flags.memory_limit_bytes, flags.thread_count);
+  tuning.index.max_turnover = flags.refit_turnover;
   return {.name = flags.name.empty() ? peer_address : flags.name,
           .peer_address = peer_address,
           .endpoint = advertise(flags.client_address),
           .http_endpoint = advertise(flags.http_address),
           .failure_domain = flags.failure_domain,
           .config = flags.config,
-          .tuning = CreateTuning(flags.memory_limit_bytes, flags.thread_count)};
+          .tuning = tuning};
 }
 
 // Compute jobs may run for minutes, and everything that must survive is durable, so the process does not
@@ -177,6 +180,8 @@ void AddNodeCommand(CLI::App& app) {
       ->type_name("FILE");
   command->add_flag("--insecure", flags->is_insecure,
                     "Allow listeners beyond loopback without TLS and passwords");
+  // Only benchmarks need this flag (docs/benchmarks.md), so the help omits it.
+  command->add_option("--refit-turnover", flags->refit_turnover)->check(CLI::PositiveNumber)->group("");
   AddConfigFlags(*command, flags->config);
   AddSettingsSources(*command);
   command->callback([flags] { RunNode(*flags); });

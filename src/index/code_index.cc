@@ -1,5 +1,7 @@
 #include "index/code_index.h"
 
+#include <spdlog/spdlog.h>
+
 #include <boost/sort/spinsort/spinsort.hpp>
 
 #include "base/error.h"
@@ -79,6 +81,11 @@ void CodeIndex::IndexNewRows(const RowTable& table, ParallelRunner& runner) {
   const size_t row_budget =
       options_.tuning.migrated_rows_per_thread * runner.GetThreadCount() + new_row_count;
   if (migration_) std::ranges::copy(TakeMigratedRows(row_budget, runner), std::back_inserter(rows));
+  // A refit that ends in its first call is not worth a line.
+  if (is_fitting && needs_fit == migration_.has_value()) {
+    spdlog::info("{} the refit of an index of {} {}", needs_fit ? "started" : "finished",
+                 table.GetStore().GetRowCount(), options_.kind == RowKind::kItem ? "items" : "balls");
+  }
 
   if (!rows.empty()) {
     const float distance = generation_->InsertRows(table, rows, runner);
