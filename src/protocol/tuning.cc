@@ -9,8 +9,11 @@ Tuning CreateTuning(uint64_t memory_limit_bytes, size_t thread_count) {
   constexpr double kFullScaleBytes = 4e9;
   const double scale = std::min(1.0, memory_limit_bytes / kFullScaleBytes);
   Tuning tuning;
-  tuning.round_bytes_per_node *= scale;
-  tuning.backlog_bytes_per_node *= scale;
+  // A round has one delta segment per four threads, which it stores concurrently (journal/item-load.md).
+  const double round_scale =
+      std::min(std::max(1.0, thread_count / 4.0), memory_limit_bytes / kFullScaleBytes);
+  tuning.round_bytes_per_node *= round_scale;
+  tuning.backlog_bytes_per_node *= round_scale;
   // Two full batches of queries per thread keep the threads busy (journal/initial-join.md).
   tuning.searches_per_round *=
       std::min(std::max(1.0, thread_count / 2.0), memory_limit_bytes / kFullScaleBytes);

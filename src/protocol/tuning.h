@@ -16,6 +16,7 @@ struct Tuning {
   // Above this many live nodes, the steps of a round exchange data through relays.
   uint32_t max_direct_node_count = 64;
   // The log bytes that one round consumes, and the unprocessed bytes at which writes get BUSY.
+  // CreateTuning raises both for a node of many threads.
   uint64_t round_bytes_per_node = 32 << 20;
   uint64_t backlog_bytes_per_node = 128 << 20;
   // A round that adds over half as many items as exist searches every user again, if its hits and item
