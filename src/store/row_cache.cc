@@ -28,7 +28,7 @@ constexpr int kRanksPerDoubling = 8;
 constexpr int kBusyRank = ChunkRanking::kMaxRank;
 constexpr int kNoRankLimit = kBusyRank + 1;
 static_assert(kHighPriorityWeight * (kPriorReadCount + kMaxReadCountPerCall * (1 + 1 / (1 - kDecayFactor))) <
-              (1 << (kBusyRank / kRanksPerDoubling)) * 15 / 16);
+              (1 << (kBusyRank / kRanksPerDoubling)) * 0.9F);
 
 // These constants bound the time for which the mutex is held.
 constexpr size_t kAgedChunksPerLock = 128;

@@ -93,7 +93,8 @@ void MeasureAllocation(benchmark::State& state) {
 BENCHMARK(MeasureAllocation)->Arg(32)->Iterations(5)->Unit(benchmark::kMillisecond);
 
 // 2 GiB of spilled lists displace as many bytes of vectors, on the argument's number of threads, with a real
-// file. Run it in a memory cgroup of 2.5 GB, or the page cache hides the disk.
+// file. Run it in a memory cgroup of 2.6 GB, or the page cache hides the disk, and with MALLOC_ARENA_MAX=1,
+// so that the threads reuse the memory that the others free.
 void MeasureReload(benchmark::State& state) {
   constexpr size_t kBudgetBytes = size_t{2} << 30;
   RowCache cache(CreateScratchFile(std::filesystem::temp_directory_path()));

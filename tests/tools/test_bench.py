@@ -126,3 +126,9 @@ def test_relays_bound_the_fan_out_and_survive_a_kill_during_all_storms():
     assert stages["steady", "steady"]["ball_copies_per_user"] <= 1.25 * node_count**0.5
     assert stages["all-storms-kill", "storms"]["phase_recover_ms"] > 0
     assert all(figures["verified_user_count"] == 200 for figures in stages.values())
+
+
+def test_lookups_can_ask_for_scores():
+    """The run fails if a reply lacks a score."""
+    figures = run_bench(2, ["steady"], "--lookup-scores", "--lookup-rate", 2000, "--snapshot-interval", "1s")
+    assert sum(stage["lookup_count"] for stage in figures.values()) > 0
