@@ -21,6 +21,8 @@ constexpr double kSearchesPerItem = 0.15;
 constexpr double kMultiplyAddsPerDelivery = 200'000;
 // The deliveries per new item that it is worth to lower the busiest node's load by one mean load.
 constexpr double kSkewCost = 2;
+// Uneven work costs only time, but uneven memory lowers the capacity, so it counts more in a group's size.
+constexpr double kMemoryWeight = 1.25;
 // The ratio between consecutive candidates for the region count.
 constexpr double kRegionCountStep = 1.25;
 // Enough cells to balance the regions within a few percent.
@@ -56,8 +58,9 @@ double GetPairsPerItem(const PlannerInput& input) {
   return input.user_count + kSearchesPerItem * input.item_count;
 }
 
-// Returns for each region the larger of its share of the memory and its share of the work.
-Eigen::ArrayXd ComputeLoads(const PlannerInput& input, std::span<const PackedRegion> regions) {
+// Returns for each region the larger of its share of the work and its weighted share of the memory.
+Eigen::ArrayXd ComputeLoads(const PlannerInput& input, std::span<const PackedRegion> regions,
+                            double memory_weight) {
   Eigen::ArrayXd vector_counts(regions.size());
   Eigen::ArrayXd work_shares(regions.size());
   for (size_t index = 0; index < regions.size(); ++index) {
@@ -65,7 +68,7 @@ Eigen::ArrayXd ComputeLoads(const PlannerInput& input, std::span<const PackedReg
         (input.item_count + 1.0) * regions[index].item_share + input.user_count * regions[index].ball_share;
     work_shares[index] = regions[index].work_share;
   }
-  return work_shares.max(vector_counts / vector_counts.sum());
+  return work_shares.max(memory_weight / vector_counts.sum() * vector_counts);
 }
 
 // Minimizes the largest load per node, within the limits on a group's size.
@@ -114,8 +117,9 @@ double GetMaxBallCopies(const PlannerInput& input, const CellProfile& profile) {
 Candidate CreateCandidate(const PlannerInput& input, const CellSet& cells, const CellProfile& profile,
                           uint32_t region_count) {
   Candidate candidate{.cells = &cells, .regions = PackCells(cells, profile, region_count, input.node_count)};
-  const Eigen::ArrayXd loads = ComputeLoads(input, candidate.regions);
-  candidate.group_sizes = ComputeGroupSizes(loads, input.node_count);
+  const Eigen::ArrayXd loads = ComputeLoads(input, candidate.regions, 1);
+  candidate.group_sizes =
+      ComputeGroupSizes(ComputeLoads(input, candidate.regions, kMemoryWeight), input.node_count);
   double skew = 0;
   for (uint32_t region = 0; region < region_count; ++region) {
     const double group_size = candidate.group_sizes[region];
