@@ -12,6 +12,7 @@ namespace json = boost::json;
 
 std::string FormatFigure(std::string_view name, const json::value& value) {
   if (value.is_string()) return value.get_string().c_str();
+  if (value.is_bool()) return value.get_bool() ? "true" : "false";
   const auto number = value.to_number<double>();
   return name.ends_with("_bytes") ? FormatByteCount(number) : FormatNumber(number);
 }
