@@ -8,6 +8,7 @@ with a takedown. The lists are verified after the last one.
 import argparse
 import concurrent.futures
 import contextlib
+import itertools
 import os
 import sys
 import tempfile
@@ -82,7 +83,12 @@ def main() -> None:
     parser.add_argument("--users", type=int, default=200_000)
     parser.add_argument("--items", type=int, default=400_000)
     parser.add_argument("--metric", default="inner_product")
-    parser.add_argument("--refresh", choices=["users", "items"], default="users")
+    parser.add_argument(
+        "--refresh",
+        choices=["users", "items", "decay"],
+        default="users",
+        help="decay shortens the item vectors, which causes refills under inner_product",
+    )
     parser.add_argument("--runs", type=int, default=3)
     options = parser.parse_args()
     with contextlib.ExitStack() as stack:
@@ -97,6 +103,10 @@ def main() -> None:
         }
         for write_rows in writers.values():
             write_rows()
+        scales = (0.7**exponent for exponent in itertools.count(1))
+        writers["decay"] = lambda: client.update_items(
+            np.arange(options.items), next(scales) * draw_vectors(options.items)
+        )
         for is_paced in [False, True] * options.runs:
             client.upsert_items([0], draw_vectors(1))
             figures = measure_refresh(client, writers[options.refresh], is_paced)

@@ -14,6 +14,15 @@ inline Duration ConvertToDuration(double seconds) {
   return std::chrono::duration_cast<Duration>(seconds * 1s);
 }
 
+// Less work than this is measured mostly as noise, and is not worth a round or a request of its own.
+constexpr double kMinWorkSeconds = 0.4;
+// A budget holds this many of the smallest units of work, or of the fixed costs of a round.
+constexpr double kBudgetRatio = 4;
+constexpr double kMinBudgetSeconds = kBudgetRatio * kMinWorkSeconds;
+// The work that may accumulate without a round. It bounds the effect of a wrong estimate, and the lag of a
+// requested snapshot.
+constexpr double kMaxDeferredSeconds = 5;
+
 // The predicted seconds of round time.
 struct RoundCosts {
   double per_round = 0;
@@ -36,6 +45,8 @@ struct RoundSample {
   Step merge;   // Its rows are the insertions and the removals of items.
   Step search;  // Its rows are the searched users.
   uint64_t refill_count = 0;
+  // The net number of list entries that replaced items have cost, divided by the reserve of one list.
+  double lost_reserve_count = 0;
   Duration duration{};
 };
 

@@ -27,9 +27,17 @@ TEST_F(CostModelTest, ACostRisesAtOnceAndFallsHalfway) {
   EXPECT_NEAR(RecordSearches(10'000, 10'000, 1s).per_search, 300e-6, 1e-6);
 }
 
-TEST_F(CostModelTest, ASmallRoundThatStallsHardlyChangesTheCostOfARow) {
+TEST_F(CostModelTest, ASmallRoundThatStallsRaisesTheCostOfARowByABoundedFactor) {
   RecordSearches(10'000, 10'000, 1s);
-  EXPECT_NEAR(RecordSearches(3, 3, 5s).per_search, 100e-6, 1e-6);
+  EXPECT_NEAR(RecordSearches(3, 3, 5s).per_search, 400e-6, 1e-6);
+  for (int round = 0; round < 20; ++round) RecordSearches(3, 3, 5s);
+  EXPECT_LT(EstimateRoundCosts(head_).per_search, 2e-3);
+}
+
+TEST_F(CostModelTest, RecoversFromAnEstimateThatMakesEveryRoundLookSmall) {
+  RecordSearches(10'000, 10'000, 1ms);
+  for (int round = 0; round < 7; ++round) RecordSearches(10'000, 10'000, 5s);
+  EXPECT_NEAR(EstimateRoundCosts(head_).per_search, 500e-6, 1e-6);
 }
 
 TEST_F(CostModelTest, UsersThatShareASearchDoNotLowerItsCost) {
@@ -72,7 +80,18 @@ TEST_F(CostModelTest, ARefreshProceedsInSmallStepsIfRefillingAllListsWouldBeExpe
     cost->set_joined_row_count(100'000);
   }
   EXPECT_LT(RecordSearches(100'000, 100'000, 500ms).per_item * kItemCount, 1);
-  EXPECT_GT(RecordSearches(100'000, 100'000, 10s).per_item * kItemCount, 20);
+  EXPECT_GT(RecordSearches(100'000, 100'000, 10s).per_item * kItemCount, 10);
+}
+
+TEST_F(CostModelTest, AnItemPaysForTheReservesThatItUsesBeforeAnyListNeedsARefill) {
+  RecordSearches(10'000, 10'000, 10s);
+  estimator_.RecordRound({.match = {10'000, 10'000, 0, 500ms},
+                          .merge = {20'000, 20'000, 0, 500ms},
+                          .search = {.joined_row_count = kItemCount},
+                          .lost_reserve_count = 1000,
+                          .duration = 1s},
+                         head_);
+  EXPECT_NEAR(EstimateRoundCosts(head_).per_item, 350e-6, 10e-6);
 }
 
 }  // namespace

@@ -29,6 +29,15 @@ uint64_t EstimateRoundBytes(const pb::LogEntry& entry, const ClusterConfig& conf
          entry.exclusion_count() * sizeof(float) * config.space.dimension;
 }
 
+// The entries that other removals cost are left out, because the insertions of other rounds make up for them.
+double CountLostReserves(const pb::Counters& counters, const ClusterConfig& config) {
+  if (counters.replaced_item_count() == 0) return 0;
+  const double replaced_share = static_cast<double>(counters.replaced_item_count()) /
+                                (counters.item_change_count() - counters.new_item_count());
+  return replaced_share * static_cast<int64_t>(counters.lost_entry_count()) /
+         (GetListLength(config) - config.k + 1);
+}
+
 }  // namespace
 
 RoundRunner::Round RoundRunner::ChooseRange() const {
@@ -195,7 +204,8 @@ Task<> RoundRunner::ApplyChanges(Round& round) {
                   .merge = {item_count, counters.item_change_count(), ball_count, search_time - merge_time},
                   .search = {counters.started_search_count(), counters.distinct_search_count(),
                              gauges.item_count(), term_.GetTime() - search_time},
-                  .refill_count = gauges.refill_count()};
+                  .refill_count = gauges.refill_count(),
+                  .lost_reserve_count = CountLostReserves(counters, term_.GetConfig())};
 }
 
 Task<> RoundRunner::RouteChanges(Round& round, const StepResult& resolved, const pb::JoinMode& mode,

@@ -58,13 +58,11 @@ Duration RoundDriver::GetMoveTimeLimit() const {
 
 Duration RoundDriver::GetNextRoundTime() const {
   constexpr Duration kDrainDelay = 1s;
-  constexpr Duration kMaxBacklogAge = 1min;
   if (state_.FindPendingSnapshot() != nullptr || sequencer_.GetBacklogShare() >= 0.25) return term_.GetTime();
   const Duration paced_time = sequencer_.GetPacer().GetRoundTime();
   if (sequencer_.GetBacklog().entry_count == 0) return paced_time;
   // A user can be erased only after a round has processed its deletion.
-  const Duration deadline =
-      backlog_start_time_ + std::min<Duration>(kMaxBacklogAge, term_.GetConfig().erase_timeout / 8);
+  const Duration deadline = backlog_start_time_ + GetCollectionInterval();
   const bool has_cutoff = schedule_.GetNextDueTime() != Duration::max();
   return std::min(deadline, has_cutoff ? paced_time : sequencer_.GetLastWriteTime() + kDrainDelay);
 }
@@ -102,12 +100,16 @@ Task<> RoundDriver::ApplyCommit(std::vector<uint32_t> checkpoint_shards) {
     spawn_work_([this, checkpoint_shards] { return retention_.StoreCheckpoints(checkpoint_shards); });
 }
 
+Duration RoundDriver::GetCollectionInterval() const {
+  return std::min<Duration>(term_.GetTuning().collection_interval,
+                            std::max<Duration>(term_.GetConfig().erase_timeout / 8, 1s));
+}
+
 // The GC generation advances only between rounds and checkpoints, so that no slow one loses its segments. An
 // orphan is deleted after two epochs, and it may hold the data of a deleted user, or take the last free
 // space.
 bool RoundDriver::IsCollectionDue() const {
-  Duration interval = std::min<Duration>(term_.GetTuning().collection_interval,
-                                         std::max<Duration>(term_.GetConfig().erase_timeout / 8, 1s));
+  Duration interval = GetCollectionInterval();
   if (retention_.AreDisksFull()) interval = std::min<Duration>(interval, term_.GetConfig().failure_timeout);
   return term_.GetTime() - last_collection_time_ >= interval && !retention_.IsStoringCheckpoints();
 }

@@ -41,6 +41,7 @@ class RoundDriver {
   Task<> RunRound();
   // Tells the nodes of the commit, and has the primaries of `checkpoint_shards` take checkpoints.
   Task<> ApplyCommit(std::vector<uint32_t> checkpoint_shards);
+  Duration GetCollectionInterval() const;
   bool IsCollectionDue() const;
   Task<> TrimMetadata();
 

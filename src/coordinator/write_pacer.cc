@@ -12,16 +12,6 @@ namespace {
 // Work that is due at the cutoff must fit into the time until then, even if it takes this many times as long
 // as predicted.
 constexpr double kSafetyFactor = 2;
-// The work that may accumulate without a round. It bounds the effect of a wrong estimate, and the lag of a
-// requested snapshot.
-constexpr double kMaxDeferredSeconds = 5;
-// The work that may be unfinished at a cutoff, unless the fixed cost of a round calls for more.
-constexpr double kMinBudgetSeconds = 1.6;
-// The share of the budget that is reserved for each kind of write.
-constexpr double kReservedShare = 1.0 / 3;
-constexpr double kRequestSeconds = kReservedShare * kMinBudgetSeconds;
-// A round runs ahead of the cutoff only if it shortens the lag by this much.
-constexpr double kMinSavedSeconds = 0.4;
 
 }  // namespace
 
@@ -36,11 +26,10 @@ double WritePacer::GetDeferrableSeconds() const {
 // With a large fixed cost, rounds must be large too. One interval's work suffices for every load that the
 // cluster can carry.
 double WritePacer::GetBudgetSeconds() const {
-  constexpr double kMinRowTimeRatio = 4;
   const double fixed_seconds = GetCosts().per_round;
   const double interval_seconds = ConvertToSeconds(state_.GetSnapshotInterval(config_));
-  return std::max({kMinBudgetSeconds, GetDeferrableSeconds(),
-                   std::min(kMinRowTimeRatio * fixed_seconds, interval_seconds)});
+  return std::max(
+      {kMinBudgetSeconds, GetDeferrableSeconds(), std::min(kBudgetRatio * fixed_seconds, interval_seconds)});
 }
 
 WritePacer::Work WritePacer::EstimateWork(const pb::RowCounts& rows) const {
@@ -91,7 +80,7 @@ bool WritePacer::CanAdmit(Kind kind, const pb::RowCounts& rows) const {
   const Work remaining = GetRemainingWork();
   const Work added = EstimateWork(rows);
   const double seconds = added[kItems] + added[kUsers];
-  return remaining[kind] + seconds <= kReservedShare * GetBudgetSeconds() ||
+  return remaining[kind] + seconds <= GetBudgetSeconds() / kBudgetRatio ||
          remaining[kItems] + remaining[kUsers] + seconds <= GetBudgetSeconds();
 }
 
@@ -134,10 +123,10 @@ pb::RowCounts WritePacer::GetAllowance() const {
   if (HasWaiters()) return {};
   const Work remaining = GetRemainingWork();
   const double free_seconds = GetBudgetSeconds() - remaining[kItems] - remaining[kUsers];
-  return CountRows(std::clamp(free_seconds, 0.0, kRequestSeconds) / state_.topology->GetLiveNodes().size());
+  return CountRows(std::clamp(free_seconds, 0.0, kMinWorkSeconds) / state_.topology->GetLiveNodes().size());
 }
 
-pb::RowCounts WritePacer::GetRequestLimit() const { return CountRows(IsActive() ? kRequestSeconds : 0); }
+pb::RowCounts WritePacer::GetRequestLimit() const { return CountRows(IsActive() ? kMinWorkSeconds : 0); }
 
 Duration WritePacer::GetRoundTime() const {
   const RoundCosts costs = GetCosts();
@@ -148,7 +137,8 @@ Duration WritePacer::GetRoundTime() const {
   if (!IsActive() || seconds == 0) return Duration::max();
   const Duration now = runtime_.GetMonotonicTime();
   if (HasWaiters()) return now;
-  if (std::min(seconds, GetSecondsToCutoff() - costs.per_round) < kMinSavedSeconds) return Duration::max();
+  // This is the time by which a round would shorten the lag.
+  if (std::min(seconds, GetSecondsToCutoff() - costs.per_round) < kMinWorkSeconds) return Duration::max();
   // Writes keep arriving, so only the share of the time that they leave idle reduces the backlog.
   const double idle_share = 1 - seconds / ConvertToSeconds(now - round_start_time_ + 1ns);
   if (idle_share <= 0 || seconds >= idle_share * GetDeferrableSeconds()) return now;

@@ -149,6 +149,9 @@ void ResolveItems(StepContext& context, const pb::StepRequest::Resolve& request,
     target.inserted.AddRow(item.id, {vector, dimension}, {expire_time_ms, is_renewed && item.is_hot});
   }
   if (!changes.renewed_items.removed_ids.empty()) CountProbe("item_renewed");
+  pb::Counters counters;
+  counters.set_replaced_item_count(replacements.size() - changes.renewed_items.removed_ids.size());
+  context.AddCounters(counters);
 }
 
 // The net effect of a round's operations on one user.

@@ -96,6 +96,7 @@ void ShardMerger::EditList(Slot slot, std::span<const Posting> postings, std::sp
 
   const size_t size = list.GetSize() - removed_indices_.size() + added_entries_.size();
   shortened_list_count_ += !removed_indices_.empty();
+  lost_entry_count_ += list.GetSize() - size;
   if (size < context_.policy.k || list.GetHotBound() != kUnbounded) unverified_slots_.AddSlot(slot);
   if (size <= context_.policy.GetMaxLength() || added_entries_.empty()) {
     return users_.EditUser(slot, {.user_id = user.id,
@@ -190,6 +191,7 @@ void ShardMerger::RepairLists() {
   counters.mutable_record()->set_repair_count(repaired_slots.size());
   counters.mutable_record()->set_refill_count(refill_count);
   counters.mutable_record()->set_shortened_list_count(shortened_list_count_);
+  counters.set_lost_entry_count(lost_entry_count_);
   context_.AddCounters(counters);
   if (!repaired_slots.empty()) CountProbe("hot_repair");
   if (refill_count > 0) CountProbe("refill");

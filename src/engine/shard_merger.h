@@ -48,6 +48,7 @@ class ShardMerger {
 
   SlotSet unverified_slots_;  // These lists may be unproven.
   uint64_t shortened_list_count_ = 0;
+  uint64_t lost_entry_count_ = 0;
   // These buffers describe the edit of one list.
   std::vector<uint16_t> removed_indices_;
   std::vector<Neighbor> added_entries_;

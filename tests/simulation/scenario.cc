@@ -129,6 +129,8 @@ Scenario DrawScenario(Random& random) {
   scenario.has_slow_rounds_phase =
       scenario.config.snapshot_interval == 3s && !scenario.has_interval_changes && random.DrawBool();
   if (scenario.has_slow_rounds_phase) {
+    // If every round wrote all items, their sizes would be equal, and would not reveal the fixed cost.
+    scenario.item_id_count = std::max<size_t>(scenario.item_id_count, 1000);
     // A snapshot must fit into one round, and replans must be rare, or no schedule could carry the load.
     scenario.tuning.min_replan_count = Tuning().min_replan_count;
     scenario.tuning.round_bytes_per_node = Tuning().round_bytes_per_node;

@@ -212,7 +212,8 @@ Task<> Script::CheckPacingWithSlowRounds() {
     for (const size_t machine : cluster_.GetMachines())
       cluster_.GetConditions(machine).min_busy_job_duration = duration;
   };
-  set_job_duration(random_.DrawDuration(30ms, 80ms));
+  // Longer jobs would make a round exceed the snapshot interval.
+  set_job_duration(random_.DrawDuration(30ms, 50ms));
   uint64_t paced_count = 0;
   // The first stage lets the coordinator measure the rounds.
   for (const Duration stage_duration : {90s, 30s}) {
