@@ -37,3 +37,10 @@ are the estimator's measurements of the same loads. All figures are core-seconds
 | The same with 40,000 lookups per second | 15.2 | | 26 µs per lookup. The estimate uses the 11 µs that docs/lookups.md has for the full rate, where fewer lookups wake a thread |
 
 One run was not used for the constants: 300,000 users, 100,000 inserts and 15,000 updates, with a schedule of 30 s. It took 26.1 core-seconds, and the model gives 28.6.
+
+## Full size
+
+`snapknn bench --estimate --nodes 12 --workload W --estimate-slices ...` ran on the same machine, with 8 threads and the indexes of commit f2b870d. Each slice ran once.
+The predictions for slice 0.3 were committed before it ran.
+
+`overlapping`: slices 0.011, 0.033 and 0.1 predict 209 core-seconds for the match at slice 0.3, 166 for the searches, 375 in all, and 11.3 ms per user of the initial join.
