@@ -44,3 +44,4 @@ One run was not used for the constants: 300,000 users, 100,000 inserts and 15,00
 The predictions for slice 0.3 were committed before it ran.
 
 `overlapping`: slices 0.011, 0.033 and 0.1 predict 209 core-seconds for the match at slice 0.3, 166 for the searches, 375 in all, and 11.3 ms per user of the initial join.
+`flat`: they predict 1,157 for the match, 1,264 for the searches, 2,421 in all, and 92.6 ms per user.
