@@ -48,10 +48,14 @@ void WriteSetting(const std::string& name, void* value, size_t size) {
 
 void SetAllocatorMode(AllocatorMode mode) {
   prctl(PR_SET_THP_DISABLE, mode == AllocatorMode::kCompact ? 1L : 0L, 0L, 0L, 0L);
-  ssize_t decay_ms = mode == AllocatorMode::kCompact ? 2'000 : 60'000;
-  WriteSetting("arenas.dirty_decay_ms", &decay_ms, sizeof(decay_ms));  // It applies to arenas created later.
-  for (unsigned arena = 0; arena < ReadSetting<unsigned>("arenas.narenas"); ++arena)
+  const auto arena_count = ReadSetting<unsigned>("arenas.narenas");
+  for (unsigned arena = 0; arena < arena_count; ++arena) {
+    // The last arena has the oversize blocks. Only a bulk load reuses those, and it does so in its next
+    // round.
+    const ssize_t fast_decay_ms = arena + 1 == arena_count ? 5'000 : 60'000;
+    ssize_t decay_ms = mode == AllocatorMode::kCompact ? 2'000 : fast_decay_ms;
     WriteSetting(fmt::format("arena.{}.dirty_decay_ms", arena), &decay_ms, sizeof(decay_ms));
+  }
 }
 
 uint64_t ReadResidentBytes() {

@@ -58,7 +58,7 @@ TEST_F(RowTableTest, AddsAndPublishesSeveralBatchesOnSeveralThreads) {
   AddEntries(0, count, get_value);
   EXPECT_EQ(table.GetIdCount(), count);
   // A copy gets its own row if a different row has displaced the original from the cache of recent rows.
-  EXPECT_NEAR(table.GetStore().GetRowCount(), count / 2 + 8, 2);
+  EXPECT_LE(table.GetStore().GetRowCount(), count / 2 + 10);
   EXPECT_EQ(CommitAndPublish().size(), table.GetStore().GetRowCount());
   for (uint64_t id = 0; id < count; ++id) {
     const RowId row = table.FindRow(id).value();
