@@ -154,3 +154,5 @@ small one, so its regions got twice the mean work, and the others half. A region
 These come from the planner alone; the cluster was not run again. The fixed cost of an item then rose from 50,000 to 400,000 pairs, to match
 the 92 µs that a `separated` snapshot takes per new item, so small clusters still pack mostly by items. The remote searches of a split
 topic still run on its few groups while the others wait.
+
+[The initial join](initial-join.md#balance) later replaced the fixed cost per item by one per user, and scaled the pairs to the measured pruning.

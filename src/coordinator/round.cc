@@ -124,11 +124,12 @@ uint32_t RoundRunner::GetSearchLimit(const Round& round) const {
     CountProbe("expiry_split");
     return 0;
   }
-  // Where nothing prunes, each node receives the queries of all nodes. This bounds the copies in flight.
-  constexpr uint64_t kMaxQueryCopies = 32 << 20;
+  // Where nothing prunes, each node receives the queries of all nodes. It has memory for this many full
+  // shares.
+  constexpr uint64_t kMaxSenderCount = 40;
   const uint64_t node_count = state_.topology->GetLiveNodes().size();
-  const uint64_t limit = std::clamp<uint64_t>(kMaxQueryCopies / (node_count * node_count), 1,
-                                              term_.GetTuning().searches_per_round);
+  const uint64_t limit = std::max<uint64_t>(
+      1, term_.GetTuning().searches_per_round * kMaxSenderCount / std::max(node_count, kMaxSenderCount));
   if (!replanner_.NeedsInitialPlan(round.counters.record())) return limit;
   return std::min(limit, 1 + replanner_.GetBallSampleSize() / node_count);
 }
