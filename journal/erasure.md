@@ -53,7 +53,13 @@ One run on a loaded machine had 3 local nodes, 6 shards, 1,000,000 items and 150
 | CPU time of all nodes | 5.2 s, or 10 s per GB. That extrapolates to 860 core-seconds per pass and target node |
 | Disk use per node | 518 MB before, 947 MB near the end, 516 MB after. The deltas of a load are shared among the shards, so they stay until the last one is done, unless disk space is short |
 
-The effect on lag and on the row cache was not measured. A target node holds one more shard, of 2.7 GB, while it compacts.
+A target node holds one more shard, of 2.7 GB, while it compacts. The rows of that copy are in the row cache, so they spill. One run on a loaded machine had 3 nodes of 2 threads with
+`--memory-limit 350MB`, 96 shards, 600,000 items and 100,000 users of 128 dimensions, a snapshot every second and a timeout of 40 s. Each row covers 40 s. Full-size shards were not measured.
+
+| | Largest resident set | Median and largest lag | Written by all nodes |
+|---|---|---|---|
+| Without deletions | 296 MB | 75 and 97 ms | 170 MB |
+| With deletions | 300 MB | 70 and 191 ms | 3,432 MB |
 
 The simulation searches all files, scratch files and metadata values for the IDs, vectors and exclusions of deleted users. Two planted faults show that it can fail: keeping the exclusion edits failed 11 of 300 seeds,
 and not erasing freed rows of lists and exclusions failed 3.

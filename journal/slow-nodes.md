@@ -104,6 +104,10 @@ A live node whose calls hang is found after 3 to 4 s, so that case may exceed 10
 The limits that remain: a disk or a link that moves 8 MB/s is excused as busy; a disk whose small writes take under 1 s is left to the hedged writes; a fault that
 passes every test returns after each probation, which doubles; and a process that keeps crashing is a new process each time.
 
+A review found two gaps. Writes that a node had accepted before its disk hung waited for the client's timeout; they now get `BUSY` with the quarantine, and are never
+committed. A disk that fails only writes, such as one that the kernel has remounted read-only, delays nothing and so leads to no quarantine. But it takes no copies and erases nothing,
+and only a debug message said so. `status` now names it.
+
 ## Advice to restore a backup
 
 Writes once got that advice for a second although nothing was lost. Two paths could give it, and the run that showed it was not reproduced:

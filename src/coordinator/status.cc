@@ -131,6 +131,8 @@ void StatusReporter::DescribeNodes(pb::ClusterStatus& status) const {
                                       record.quarantine ? "is quarantined" : "is faulty but cannot be spared",
                                       fault));
     }
+    if (const std::string& error = record.load.disk_test().write_error(); !error.empty())
+      status.add_problems(fmt::format("the disk of {} fails writes: {}", name, error));
     const int64_t offset_ms = clock_offsets_ms[name];
     entry.set_clock_offset_ms(offset_ms);
     if (std::abs(offset_ms) > kMaxClockOffsetMs) {

@@ -1,7 +1,6 @@
 #include "node/data_directory.h"
 
 #include <absl/strings/numbers.h>
-#include <spdlog/spdlog.h>
 
 #include "base/error.h"
 #include "storage/segment_format.h"
@@ -63,16 +62,18 @@ void DataDirectory::RequireCluster() const {
     throw Error(ErrorCode::kStorage, "the node has not yet matched its data directory with the metadata");
 }
 
-void DataDirectory::TestDisk() {
-  if (!is_bound_) return;
-  if (const MutexLock lock(marker_mutex_); !is_marker_durable_ && stored_cluster_ids_.empty()) return;
+std::string DataDirectory::TestDisk() {
+  if (!is_bound_) return "";
+  if (const MutexLock lock(marker_mutex_); !is_marker_durable_ && stored_cluster_ids_.empty()) return "";
   const std::string name = FormatMarkerName(cluster_id_);
+  std::string write_error;
   try {
     files_.WriteFile(name, kMarkerContents);
   } catch (const Error& error) {
-    spdlog::debug("the disk test continues after a failed write: {}", error.what());
+    write_error = error.what();
   }
   files_.ReadFile(name, 0, kMarkerContents.size());
+  return write_error;
 }
 
 void DataDirectory::WriteFile(const std::string& name, std::string_view contents) {

@@ -25,8 +25,9 @@ class DataDirectory : public FileSystem {
   void BindToCluster(uint64_t cluster_id, const pb::Revision& stored_revision);
 
   // Rewrites the marker and reads it, if it exists. Only a failed read throws Error(kStorage): a node that
-  // cannot write still does its part, because other nodes take its copies.
-  void TestDisk();
+  // cannot write still does its part, because other nodes take its copies. Returns the error of the write, or
+  // an empty string.
+  std::string TestDisk();
 
   void WriteFile(const std::string& name, std::string_view contents) override;
   std::string ReadFile(const std::string& name, uint64_t offset, uint64_t size) override {

@@ -12,11 +12,13 @@ constexpr Duration kRetryDelay = 100ms;
 Task<> DiskTester::RunTests() {
   while (true) {
     start_time_ = runtime_.GetMonotonicTime();
+    std::string write_error;
     const std::optional<Error> error =
-        co_await CatchError(RunJob(runtime_, Pool::kStorage, [this] { directory_.TestDisk(); }));
+        co_await CatchError(RunJob(runtime_, Pool::kStorage, [&] { write_error = directory_.TestDisk(); }));
     const Duration duration = runtime_.GetMonotonicTime() - *std::exchange(start_time_, std::nullopt);
     last_result_.set_seconds(duration / 1.0s);
     last_result_.set_error(error ? error->what() : "");
+    last_result_.set_write_error(std::move(write_error));
     co_await SleepFor(runtime_, error ? kRetryDelay : std::max(kRetryDelay, kTestPeriod - duration));
   }
 }

@@ -77,6 +77,9 @@ TEST_P(MisconfigurationTest, NamesFullDisksAsLongAsRoundsFail) {
   for (size_t index = 0; index < 3; ++index)
     cluster_->GetDisk(GetPeer(index)).GetConditions().is_full = false;
   ASSERT_TRUE(TakeSnapshot(0).IsOk());
+  // The round's failure is cleared at once, and the result of a disk test by the next one.
+  EXPECT_THAT(GetStatus(0).GetValue().problems(), testing::Each(testing::StartsWith("the disk of node-")));
+  AdvanceTime(2s);
   EXPECT_THAT(GetStatus(0).GetValue().problems(), testing::IsEmpty());
 }
 

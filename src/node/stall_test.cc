@@ -140,6 +140,18 @@ TEST_P(StallTest, NamesAHungDiskThatTheClusterCannotSpare) {
                                           " is faulty but cannot be spared, because its disk is hung")));
 }
 
+TEST_P(StallTest, NamesADiskThatFailsEveryWrite) {
+  simulation::DiskConditions& disk = cluster_->GetDisk(GetTarget()).GetConditions();
+  disk.is_full = true;
+  AdvanceTime(2s);
+  EXPECT_LT(MeasureVisibilitySeconds(GetPeer(1)), 10);
+  EXPECT_THAT(GetObservedStatus().problems(),
+              ElementsAre(HasSubstr(fmt::format("the disk of node-{} fails writes", GetTarget()))));
+  disk.is_full = false;
+  AdvanceTime(2s);
+  EXPECT_THAT(GetObservedStatus().problems(), testing::IsEmpty());
+}
+
 TEST_P(StallTest, KeepsANodeThatComputesOnAllCores) {
   GetTargetConditions().cpu_share = 1;
   GetTargetConditions().min_busy_job_duration = 2s;
