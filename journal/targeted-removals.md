@@ -23,6 +23,8 @@ node count: a window edge of 2M items moves 8 GB on 500 nodes.
 omit the kernel's cost per message and per byte. The lists are plain vectors of IDs, whose edits are not measured. Every round checks that the design
 removed exactly the entries that the generator made for the removed items, so all designs gave the same lists.
 
+The figures are from the reverse table that was rebuilt from the lists. [Its successor](removals.md#a-table-that-is-never-rebuilt) scans a much shorter log and must be told of removals.
+
 There are 10M items and 1.5M users, which is scaled 0.005. An item is in 0 to 24 pseudorandom lists, and a list has 80 entries. 30% of the items are replaced
 before the measurement, and each round inserts as many items as it removes.
 

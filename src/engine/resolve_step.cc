@@ -209,6 +209,25 @@ void ResolveExclusions(StepContext& context, Shard& shard, std::span<const UserC
   sender.SendRows();
 }
 
+void ApplyUserChanges(UserShard& users, std::span<const UserChange> user_changes, uint32_t dimension) {
+  const auto apply_change = [&](const UserChange& change) {
+    if (change.vector != nullptr) users.PutUser(change.id, {change.vector, dimension});
+    if (change.old_slot && !change.is_present) users.ResetUser(*change.old_slot, UserState::kAbsent);
+  };
+  // The reverse table needs the entries of each discarded list, so the reads of those lists overlap.
+  std::vector<Slot> reset_slots;
+  std::vector<const UserChange*> resets;
+  for (const UserChange& change : user_changes) {
+    if (!change.old_slot) {
+      apply_change(change);
+    } else if (change.vector != nullptr || !change.is_present) {
+      reset_slots.push_back(*change.old_slot);
+      resets.push_back(&change);
+    }
+  }
+  users.VisitSlots(reset_slots, [&](size_t index) { apply_change(*resets[index]); });
+}
+
 void ResolveUsers(StepContext& context, const pb::StepRequest::Resolve& request, HotPredicate is_hot,
                   Shard& shard, OperationTable& operations, ShardChanges& changes) {
   UserShard& users = *shard.users;
@@ -231,10 +250,7 @@ void ResolveUsers(StepContext& context, const pb::StepRequest::Resolve& request,
     }
   }
   changes.old_balls = RequestDistanceChanges(context, users, seeded_users, is_hot);
-  for (const UserChange& change : user_changes) {
-    if (change.vector != nullptr) users.PutUser(change.id, {change.vector, context.space.dimension});
-    if (change.old_slot && !change.is_present) users.ResetUser(*change.old_slot, UserState::kAbsent);
-  }
+  ApplyUserChanges(users, user_changes, context.space.dimension);
   ResolveExclusions(context, shard, user_changes, changes);
 }
 

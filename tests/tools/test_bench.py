@@ -132,3 +132,10 @@ def test_lookups_can_ask_for_scores():
     """The run fails if a reply lacks a score."""
     figures = run_bench(2, ["steady"], "--lookup-scores", "--lookup-rate", 2000, "--snapshot-interval", "1s")
     assert sum(stage["lookup_count"] for stage in figures.values()) > 0
+
+
+def test_prints_a_text_report():
+    report = run_snapknn("bench", "--nodes", 1, *SIZE_FLAGS, "--dimension", 16, "--k", 10).stdout
+    rows = [line.split() for line in report.splitlines()]
+    assert ["lookup_scores", "false"] in rows
+    assert ["scenario", "steady", "steady"] in rows
