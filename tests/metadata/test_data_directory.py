@@ -51,26 +51,34 @@ def test_directory_of_another_cluster_is_refused(start_member_cluster, foreign_i
     assert foreign.read_all() == pairs
 
 
-@pytest.mark.parametrize("copy_start_count", [1, 2])
-def test_directory_of_a_copy_of_the_cluster_is_refused(start_member_cluster, tmp_path, copy_start_count):
+@pytest.mark.parametrize("min_generation_lead", [0, 1])
+def test_directory_of_a_copy_of_the_cluster_is_refused(start_member_cluster, tmp_path, min_generation_lead):
     members = start_member_cluster()
     wait_for_phase(members)
     kill_members(members)
-    original_disks = [member.copy_disk(tmp_path / f"original-{member.host}") for member in members]
+    common_disks = [member.copy_disk(tmp_path / f"common-{member.host}") for member in members]
 
     def run_and_write(prefix, count):
+        """Returns the pairs and the generation."""
         start_members(members)
         wait_for_phase(members)
         pairs = members[0].write_keys(prefix, count)
+        term = int(members[0].call_etcd("maintenance/status", {})["raftTerm"])
         kill_members(members)
-        return pairs
+        return pairs, term >> 32
 
-    for _ in range(copy_start_count):
-        run_and_write("copy", 10)
+    def replace_disks(disks):
+        for member, disk in zip(members, disks, strict=True):
+            member.replace_disk(disk)
+
+    pairs, generation = run_and_write("key", 1)
+    original_disks = [member.copy_disk(tmp_path / f"original-{member.host}") for member in members]
+    replace_disks(common_disks)
+    # A start may skip generations, and a copy of an earlier generation is merely an old disk.
+    while run_and_write("copy", 10)[1] < generation + min_generation_lead:
+        pass
     copy_disk = members[0].copy_disk(tmp_path / "copy")
-    for member, disk in zip(members, original_disks, strict=True):
-        member.replace_disk(disk)
-    pairs = run_and_write("key", 1)
+    replace_disks(original_disks)
 
     members[0].replace_disk(copy_disk)
     start_members(members)
