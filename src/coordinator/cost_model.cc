@@ -64,10 +64,9 @@ RoundCosts EstimateRoundCosts(const pb::Head& head) {
   const uint64_t item_count = head.totals().item_count();
   const double search_seconds = EstimateRowSeconds(head.search_cost(), item_count);
   // A refresh of all items may exhaust the reserves of most lists when a third of it is done. Unless those
-  // refills are cheap, a round takes at most a quarter of the items, so that the loss is measured in time.
-  const double min_item_seconds = search_seconds * user_count > kMinBudgetSeconds
-                                      ? kBudgetRatio * kMaxDeferredSeconds / (item_count + 1)
-                                      : 0;
+  // refills are cheap, the smallest budget admits a sixth of the items, and the largest one half.
+  const double min_item_seconds =
+      search_seconds * user_count > kMinBudgetSeconds ? 2 * kMaxDeferredSeconds / (item_count + 1) : 0;
   return {.per_round = head.fixed_round_seconds(),
           .per_item = std::max(EstimateRowSeconds(head.item_cost(), user_count) + 2 * merge_seconds,
                                std::min(min_item_seconds, kUnmeasuredRowSeconds)),

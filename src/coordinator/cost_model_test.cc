@@ -80,7 +80,7 @@ TEST_F(CostModelTest, ARefreshProceedsInSmallStepsIfRefillingAllListsWouldBeExpe
     cost->set_joined_row_count(100'000);
   }
   EXPECT_LT(RecordSearches(100'000, 100'000, 500ms).per_item * kItemCount, 1);
-  EXPECT_GT(RecordSearches(100'000, 100'000, 10s).per_item * kItemCount, 10);
+  EXPECT_GT(RecordSearches(100'000, 100'000, 10s).per_item * kItemCount, 9);
 }
 
 TEST_F(CostModelTest, AnItemPaysForTheReservesThatItUsesBeforeAnyListNeedsARefill) {
