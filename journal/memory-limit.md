@@ -64,3 +64,45 @@ snapknn bench --nodes 8 --threads-per-node 4 --region-count 4 --scaled 0.005 --m
 | Machine at a load of 33 to 37, with 3 threads per node: both passes | 0.78, 0.44 | 13.9, 7.8 | 29, 16 | 0.86, 0.13 |
 
 The largest node peaked at 745 MB. The slow lookups of the first pass are probably those of lists that the join had evicted.
+
+## Lookups with scores while most lists are spilled
+
+The run above hid the disk, because its primaries' lists fitted into memory. So did a first attempt with three nodes, whose cgroup left room for the page cache. One node has no second copy to ask, and may fill more of its limit
+with data that cannot be spilled. This one had 800 MiB in its scratch file, in a memory cgroup of 1,100 MiB that also held etcd and `bench`, on a VM of 8 AMD EPYC cores.
+
+```sh
+snapknn bench --nodes 1 --threads-per-node 6 --workload separated --users 500000 --items 100000 --inserts 50 --user-updates 300 \
+  --memory-limit 750MB --snapshot-interval 10s --snapshots 4 --scenario steady,steady --warmup-snapshots 0 --lookup-rate 4000 --lookup-scores --threads 2
+```
+
+The figures are those of the second pass, which starts about 55 s after the join. Every snapshot was verified. The runs alternated, except that the last two of the old code were consecutive, and *steal* is the share of the CPU time that the host withheld.
+
+| | Before | After |
+|---|---|---|
+| Median, ms | 0.22, 0.52, 0.25 | 0.23, 0.23, 0.19 |
+| p99, ms | 1.9, 7.6, 1.9 | 1.24, 0.85, 0.86 |
+| p99.9, ms | 5.8, 13.6, 5.1 | 3.3, 3.3, 2.3 |
+| Steal | 0%, 8%, 0% | 0%, 0%, 0% |
+
+Three changes went in together: the [ranked queues](row-store.md), threads for lookups alone, and a limit on the reads in flight. A separate process timed direct reads of the same disk. Their p99 was about 0.3 ms between
+rounds, and up to 6.6 ms in a second with a round (14 ms beside uniform lookups), when each compute thread announced 256 reads at once. A thread now keeps about 8 in flight while lookups arrive, and that p99 was up to 3.3 ms, in single runs. The idle I/O class was not tried:
+`mq-deadline` serves it only when nothing else is in flight, so steady lookups would starve the rounds.
+
+With `--zipf-exponent 0`, about two thirds of the lookups read the disk, and 2 ms is not shown. Single runs had a p99 of 4.0 ms before, without steal and with an older schedule of rounds, and 5.9 ms after, with up to 21% steal.
+
+Without a memory limit, at 100,000 lookups per second on two nodes, a snapshot took 2.00, 1.96 and 2.09 core-seconds before, and 1.91, 1.99 and 2.11 after. The p99 was 1.2, 1.2 and 3.5 ms, and 0.7, 1.0 and 3.9 ms; the third pair had 3% to 4% steal.
+
+## The Python client's tail
+
+`bench/serial_lookups.py` sends Poisson lookups with one in flight, and times each call as well as the latency from its due time. It ran beside the first pass of the runs above.
+
+| Load of `bench`, and code | Rate per second | Time in calls | Call: median, p99, ms | From the due time: p99, ms |
+|---|---|---|---|---|
+| Uniform, after, with steal | 500 | 42% | 0.62, 3.4 | 15 |
+| | 1,000 | 77% | 0.58, 3.5 | 95 |
+| | 2,000 | 96% | 0.32, 2.7 | 1,432 |
+| Uniform, before | 1,000 | 46% | 0.34, 2.1 | 88 |
+| Zipf, after, three runs | 1,000 | 30% to 44% | 0.24 to 0.32, 0.9 to 2.0 | 5.6, 8.1, 1.5 |
+
+So a tail of that size is the client's own queue. With medians of 0.6 to 1.0 ms at 1,000 lookups per second, the earlier client was at or near saturation. Any period in which the calls take over 1 ms, such as a round that fills the disk's queue,
+then delays all later lookups. The original four-machine setup was not run again.

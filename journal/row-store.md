@@ -49,3 +49,26 @@ The first version passed its tests and failed under a cgroup: 4 nodes, 750,000 u
 | Lookups had a p99 of 19 ms for minutes after the initial join | The item vectors' read counts were in the thousands, with a half-life of 10 s | At most 16 reads count per second, and the half-life is 3 s |
 
 These three were changed together, so their own gains are not known.
+
+## The cache on a large node
+
+A node of 25M users has about 3.2M chunks, of which 900,000 are resident. `store_benchmark` builds that with chunks of 64 bytes and a file that stores nothing.
+The reload uses 2 GiB of real 44 KiB chunks, a real file and a memory cgroup of 2.6 GB. These are three alternating runs on a VM of 8 AMD EPYC cores, whose host was busy.
+
+| | Before | With ranked queues |
+|---|---|---|
+| An allocation that evicts, on 32 threads: p99.9, ms | 33, 39, 47 | 3.3, 3.7, 1.4 |
+| The longest one, ms | 385, 287, 367 | 10, 6.7, 4.4 |
+| One `RebalanceChunks`, CPU ms | 207, 162, 182 | 145, 178, 123 |
+| Chunks reloaded per second, 1 thread | 904 (one run; the limit was 1,024) | 3,750, 2,990, 3,620 |
+| The same on 8 threads | | 7,450, 7,260, 7,240 |
+
+- **The stalls.** The selection of victims scanned all resident chunks under the mutex, and ran again in each second. The aging pass released the mutex after 256 chunks and took it again at once, so a waiter rarely
+  got it. Each chunk is now in the queue of its rank, and the pass prefetches its next 128 chunks while the mutex is free. The two were changed together.
+- **The reload** runs until its second is over, on one thread per four compute threads. Eight threads read 330 MB/s and write as much, with three cores busy. The 780,000 chunks of a large node's primary lists would
+  return in 105 s on this virtual disk instead of 13 minutes (extrapolated), the most-read ones first.
+- **Other fixed rates.** Free space beyond a quarter of the file was returned at 16 runs per second, or over the erasure period of up to an hour, and one run could be the whole file. It is now returned at once, in runs of 64 extents.
+- **The aging pass remains**, at about 0.15 cores, and a shortcut for idle chunks gained nothing measurable. A flag that readers set would make it follow the reads, but adds a cache miss to lookups without a
+  memory limit, so it was not built. Neither was the eviction of the coldest of a few random chunks, which misses rows of low priority when those are rare.
+
+The first reload on 8 threads was killed for lack of memory. The benchmark uses glibc's allocator, and passes with `MALLOC_ARENA_MAX=1`. A node uses jemalloc with two arenas, and purges them near its limit.
