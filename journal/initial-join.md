@@ -86,6 +86,19 @@ in place of 5 to 32 (arithmetic).
 A pass reads a chunk in one burst, which the row cache soon forgets. Where the primaries' lists and the item vectors do not both fit, the vectors are therefore the ones that
 spill. Lowering the lists' priority until the first snapshot would avoid the passes there, but delay the first lookups. It was not tried.
 
+## Result
+
+Three alternating runs of commits 023653d and b84209f, with verified lists. The new figures include the changes to the indexes and the shards. The same binary's times differed by up to 40% within a quarter of an hour on this machine.
+
+| Initial join | Old, s | New, s | Old, core-seconds | New, core-seconds | Peak GiB per node, old and new |
+|---|---|---|---|---|---|
+| `separated`, one node of 8 threads | 41.2, 43.9, 35.2 | 21.2, 21.4, 17.3 | 193, 198, 166 | 121, 125, 99 | 6.5; 7.1 |
+| `separated`, 8 nodes of one thread | 32.9, 32.0, 30.0 | 29.0, 29.0, 26.9 | 196, 197, 180 | 179, 177, 167 | 1.2 to 1.4; 1.4 to 1.5 |
+| `overlapping`, 400,000 users and 4M items, one node of 8 threads | 27.8, 26.0, 28.7 | 21.3, 19.8, 19.8 | 143, 140, 144 | 148, 140, 141 | 3.8; 4.1 |
+
+On 8 nodes, the one replan takes a fifth of the time, and the home search has a skew of about 1.25, because a query costs more in some regions than in others.
+On one node of 32 threads at slice 0.002, the steps around the search took 4.6 microseconds per user. Other processes used that machine, so its count of busy cores says nothing.
+
 ## Not built
 
 **Overlapping one round's delta writes with the next round's search.** The writes took 1.5 to 3 microseconds per user on one node, and the search takes 42 on
