@@ -45,3 +45,43 @@ The predictions for slice 0.3 were committed before it ran.
 
 `overlapping`: slices 0.011, 0.033 and 0.1 predict 209 core-seconds for the match at slice 0.3, 166 for the searches, 375 in all, and 11.3 ms per user of the initial join.
 `flat`: they predict 1,157 for the match, 1,264 for the searches, 2,421 in all, and 92.6 ms per user.
+
+| Measured core-seconds of the joins of 12 nodes | Baseline | 0.0037 | 0.011 | 0.033 | 0.1 | 0.3 | Error of the prediction |
+|---|---|---|---|---|---|---|---|
+| `overlapping`: match | 0.5 | 8.0 | 15.7 | 36.4 | 87.8 | 193 | +8% |
+| Searches | 1.1 | 7.4 | 13.6 | 30.7 | 71.0 | 172 | -3% |
+| Both | 1.6 | 15.4 | 29.3 | 67.2 | 159 | 365 | **+3%** |
+| Initial join, ms per user | 0.13 | 0.60 | 1.14 | 2.30 | 5.16 | 11.4 | -1% |
+| Scanned share of a search | 101% | 32% | 25% | 20% | 15% | 12% | |
+| `flat`: match | 0.5 | 21.1 | 55.5 | 147 | 421 | 1,195 | -3% |
+| Searches | 1.1 | 23.1 | 60.5 | 157 | 458 | 1,100 | +15% |
+| Both | 1.6 | 44.3 | 116 | 305 | 879 | 2,296 | **+5%** |
+| Initial join, ms per user | 0.14 | 1.60 | 4.26 | 10.7 | 33.0 | 75.4 | +23% |
+| Scanned share of a search | 102% | 98% | 96% | 94% | 93% | 88% | |
+
+At slice 0.3 a node has about 50M items, and a run took 20 GB and 10 minutes. The same formula, applied to the last three slices, extrapolates 3.3 times:
+
+| Full size, extrapolated | `overlapping` | `flat` |
+|---|---|---|
+| Exponents of the match and of the searches | 0.76, 0.79 | 0.95, 0.89 |
+| Core-seconds per snapshot without lookups: fitted; linear | 940; 1,220 | 6,960; 7,660 |
+| The same with 400,000 lookups per second | 1,070; 1,350 | 7,090; 7,790 |
+| Initial join, core-seconds: fitted; linear | 8.4M; 11M | 66M; 75M |
+| Machines of 32 cores and 128 GiB | 8, for memory | 14 to 15, for CPU time |
+
+These are measurements of indexes, with every vector in memory, and with 8 threads on the memory bus. Eight machines would spill about three quarters of their rows,
+and the estimate has no cost for reading them back. The costs outside the joins were measured on 2M items, and are assumed not to grow with a node.
+
+## Small files
+
+Files of GloVe's size, 44,000 users and 297,000 items, extrapolate 7,500 times, in about 10 seconds. The generators give a reference for that.
+
+| File | Error for its largest slice | Core-seconds: fitted; linear | Machines | From slice 0.3 |
+|---|---|---|---|---|
+| `overlapping` | -29% | 3,560; 10,000 | 9; 16 | 1,070, and 8 machines |
+| `flat` | -44% | 6,460; 14,500 | 11; 23 | 7,090, and 14 machines |
+| GloVe | -35% | 9,200; 16,700 | 15; 26 | |
+
+So such a file gives the machine count roughly, and the core-seconds only within a factor of three. The smaller slices are mostly fixed cost and noise, which the validation
+reveals. The two joins err in opposite directions: the searches fall back to an exponent of 1, while the match gets too small a one, 0.46 and 0.76 where the large slices
+have 0.76 and 0.95. Shrinking the balls to the target's radius, by the intrinsic dimension, might do better; it was not tried.
