@@ -26,8 +26,8 @@ SETTINGS = {"dimension": 8, "k": 5, "metric": "cosine", "window_ms": 100_000}
 FLAGS = ["--shard-count", 6, "--region-count", 2]
 TOKEN = "unpublished"
 # The history of each archive extends that of the one before it.
-ARCHIVE_NAMES = ["0.1.0", "0.1.0-tokens", "0.2.0"]
-TOKEN_REVISION, FEED_REVISION = 1, 2
+ARCHIVE_NAMES = ["0.1.0", "0.1.0-tokens", "0.2.0", "0.3.0"]
+TOKEN_REVISION, FEED_REVISION, ERASURE_REVISION = 1, 2, 3
 
 
 def create_history(revision):
@@ -133,11 +133,12 @@ def check_archive(path, directory):
             assert list_offsets(checked.get_client()) == [2, 2]
             assert checked.check_changes(len(history))
         # Versions 1 and 2 kept the IDs of deleted users, so the first erasure pass is due at once.
-        wait_until_erased(cluster, [deleted_vector])
-        wait_until(
-            lambda: not count_files_with_bytes(cluster.directory, deleted_user_edit),
-            "no delta holds the deleted user's ID",
-        )
+        if revision < ERASURE_REVISION:
+            wait_until_erased(cluster, [deleted_vector])
+            wait_until(
+                lambda: not count_files_with_bytes(cluster.directory, deleted_user_edit),
+                "no delta holds the deleted user's ID",
+            )
 
         checked.oracle.apply_write(last_write)
         position = call_with_retries(lambda: checked.get_client().send_write(last_write, TOKEN))
