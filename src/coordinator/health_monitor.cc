@@ -14,6 +14,8 @@ constexpr Duration kMaxWorkDuration = 1s;
 // A set of tests includes at most this many nodes for each kind of suspicion, so its cost does not grow with
 // the cluster.
 constexpr size_t kMaxCandidateCount = 2;
+// A step waits for a node whose calls hang, and for each node that sends rows to it.
+constexpr size_t kMaxStragglerCount = 16;
 constexpr size_t kReferenceCount = 3;
 constexpr int kMinTestCount = 2;
 // The nodes of one set of tests check about this many links together, and each at least kReferenceCount.
@@ -133,7 +135,7 @@ std::vector<pb::Member> HealthMonitor::ChooseNodes() const {
   Records others;
   for (size_t rank = 0, blocked_count = 0; rank < records.size(); ++rank) {
     const Membership::NodeRecord& record = *records[rank];
-    const bool is_straggler = busy_nodes.size() <= kMaxCandidateCount &&
+    const bool is_straggler = busy_nodes.size() <= kMaxStragglerCount &&
                               busy_nodes.contains(state_.topology->FindNode(record.member.name()));
     const bool is_blocked = record.load.blocked_seconds() > 0 && ++blocked_count <= kMaxCandidateCount;
     // The coordinator's heartbeats do not cross the network, so their round trip says nothing about its link.

@@ -87,7 +87,9 @@ Task<> Election::WatchHead() {
   std::string bytes = co_await dependencies_.metadata.ReadHead();
   const auto head = ParseMessage<pb::Head>(bytes);
   if (!bytes.empty()) BindToCluster(head);
-  if (bytes != head_bytes_) {
+  // A head that was missing before the cluster existed has not been missing ever since.
+  const bool has_progressed = std::exchange(seen_sequence_, seen_sequence) != seen_sequence;
+  if (bytes != head_bytes_ || (bytes.empty() && has_progressed)) {
     head_bytes_ = std::move(bytes);
     head_time_ = runtime.GetMonotonicTime();
   }

@@ -45,6 +45,7 @@ class Election {
   // The last head that was read, and when it was first read.
   std::optional<std::string> head_bytes_;
   Duration head_time_{};
+  uint64_t seen_sequence_ = 0;  // This is the newest transaction that the node knew of at the last read.
 };
 
 }  // namespace snapknn::node

@@ -309,8 +309,14 @@ Task<> Script::CheckErasure() {
   co_await WriteAndDeleteUsers(/*may_publish=*/true, traces);
   // The two newest snapshots are readable.
   for (int index = 0; index < 2; ++index) co_await PublishSnapshot();
-  if (scenario_.config.snapshot_interval == 0ms && !scenario_.has_interval_changes)
+  if (scenario_.config.snapshot_interval == 0ms && !scenario_.has_interval_changes) {
+    const uint64_t snapshot = history_.GetKnowledge().snapshot;
     co_await WriteAndDeleteUsers(/*may_publish=*/false, traces);
+    // A delayed attempt of an earlier snapshot request may have published these users after all.
+    if (client_.GetLastStatus().snapshot().snapshot() > snapshot) {
+      for (int index = 0; index < 2; ++index) co_await PublishSnapshot();
+    }
+  }
 
   const std::vector<size_t> machines(cluster_.GetMachines().begin(), cluster_.GetMachines().end());
   // A compaction needs three live nodes, and an intact copy of each segment among them.
