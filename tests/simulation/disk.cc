@@ -85,12 +85,13 @@ void Disk::SetFile(const std::string& name, SharedBytes contents) {
   }
 }
 
-// A corrupt version is not restored, since the fault limits no longer account for it.
+// A corrupt version is not restored, since the fault limits no longer account for it. Its replacement then
+// survives, because undoing a rename never removes a name that was durable before.
 void Disk::SetFileWithoutSync(const std::string& name, SharedBytes contents) {
   const auto file = directory_.files.find(name);
-  directory_.durable_states.try_emplace(
-      name,
-      file == directory_.files.end() || directory_.corrupt_names.contains(name) ? nullptr : file->second);
+  const SharedBytes old_contents = file == directory_.files.end() ? nullptr : file->second;
+  directory_.durable_states.try_emplace(name,
+                                        directory_.corrupt_names.contains(name) ? contents : old_contents);
   SetFile(name, std::move(contents));
 }
 
