@@ -149,7 +149,7 @@ void PosixFileSystem::WriteFile(const std::string& name, std::string_view conten
 
 void PosixFileSystem::ReplaceFile(const std::string& name, std::string_view contents) {
   const path target = GetPath(name);
-  const bool is_new_name = access(target.c_str(), F_OK) != 0;
+  const bool is_new_name = access(target.c_str(), F_OK) != 0 && errno == ENOENT;
   const path temporary = directory_ / fmt::format("{}{}", kTemporaryPrefix, ++temporary_file_count_);
   // Each open file reports a writeback failure once, so concurrent writers must not share this one.
   const File directory(directory_, kDirectoryFlags);

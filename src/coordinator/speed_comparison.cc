@@ -50,7 +50,7 @@ std::vector<Speed> CompareSpeeds(std::span<const SpeedSample> samples, double me
     if (sample.test_duration <= kMaxNormalDuration && are_disks_fast &&
         sample.load.blocked_seconds() >= kMinBlockedSeconds)
       return Speed::kBlocked;
-    if (sample.test_duration <= max_duration) return Speed::kNormal;
+    if (sample.test_duration <= max_duration) return sample.error.empty() ? Speed::kNormal : Speed::kUnknown;
     const bool is_busy = GetCpuShare(sample) >= busy_cpu_share || GetByteRate(sample) >= busy_byte_rate;
     return is_busy ? Speed::kUnknown : Speed::kSlow;
   });

@@ -28,6 +28,12 @@ TEST(SpeedComparisonTest, AcceptsSmallDifferencesAndSharedOverload) {
   EXPECT_EQ(CompareWithPeers(CreateSample(900ms), CreateSample(300ms)), Speed::kNormal);
 }
 
+TEST(SpeedComparisonTest, ATimeoutBesideSlowPeersIsNoPass) {
+  SpeedSample timed_out = CreateSample(1s);
+  timed_out.error = "the call timed out";
+  EXPECT_EQ(CompareWithPeers(timed_out, CreateSample(300ms)), Speed::kUnknown);
+}
+
 TEST(SpeedComparisonTest, DoesNotJudgeANodeThatHasMostOfTheWork) {
   EXPECT_EQ(CompareWithPeers(CreateSample(1s, 0.9), CreateSample(20ms, 0.1)), Speed::kUnknown);
   EXPECT_EQ(CompareWithPeers(CreateSample(1s, 0.1, 80e6), CreateSample(20ms, 0.1, 5e6)), Speed::kUnknown);
