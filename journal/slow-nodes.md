@@ -98,8 +98,15 @@ without a snapshot in seconds; a healthy cluster has 1.1. Before this change, th
 | A new node's name does not resolve (requested snapshots) | 0.7, 0.3, 0.2 | |
 | Runs for 50 ms of every 2 s (time to visibility, seven nodes) | 8.3, 8.4, 8.3, 6.2; before 8.2, 8.2, 8.2 | |
 
-Nodes of 9 GB were not measured. A hung disk is found after 2 to 3.3 s, no later than a dead machine, whose replacement took 8.5 to 9.6 s in all at that size.
-A live node whose calls hang is found after 3 to 4 s, so that case may exceed 10 s there.
+Six machines of 8 cores then held 7 GB each (`--scaled 0.015 --workload separated`, a snapshot every 2 s). Each row is one run.
+
+| Fault | Quarantined after, s | Largest lag, s | Afterward |
+|---|---|---|---|
+| `fsfreeze` on the data directory's file system | 4 | 8.7 | At most 1.6 s during the replan without the node |
+| A firewall drops packets to the peer port | 4.4 | 12.6 | At most 7.0 s during the replan and the node's return |
+| The same, while the replan for another node's return was running | under 6 | 19.7 | At most 8.6 s |
+
+So an unreachable node misses the 10 s at this size. Loading its shards and rebuilding its partitions takes about 8 s, during which no round runs.
 
 The limits that remain: a disk or a link that moves 8 MB/s is excused as busy; a disk whose small writes take under 1 s is left to the hedged writes; a fault that
 passes every test returns after each probation, which doubles; and a process that keeps crashing is a new process each time.
@@ -110,10 +117,19 @@ and only a debug message said so. `status` now names it.
 
 ## Advice to restore a backup
 
-Writes once got that advice for a second although nothing was lost. Two paths could give it, and the run that showed it was not reproduced:
+Writes once got that advice for a second although nothing was lost. Reading the code showed two paths that could give it:
 
 - `ReadHead` may be stale, and any old head was reported as a rollback. The simulation reached this in 32 of 300 seeds. A transaction that cannot apply now confirms the head first.
 - Segments counted as unavailable while an inventory was outdated or still being fetched, as after a write by a quarantined node with an old placement. The advice also
   appeared while members that might hold the segments were merely down.
 
-The simulation now fails a seed in which any error gives the advice without a rollback or a wrong directory.
+The simulation now fails a seed in which any error gives the advice without a rollback or a wrong directory. Runs of 10,000 seeds then found two more paths:
+
+- A placement and a write shared one transaction, and the placement counted the unavailable segments before the write's copies were registered. This matches the
+  original report, which had a quarantine and lasted a second.
+- A node had read a missing head before the cluster existed, and took a later stale read of it as proof that it had been missing ever since.
+
+## What 10,000 seeds found in the detection
+
+Four seeds in two runs had delays of 10.2 to 15.2 s, all with a node whose calls hang. The tests chose it only by chance: in three, the recovery awaited its inventory, which
+did not make it a straggler. In the fourth, more than two nodes were busy. Awaited inventories now count, and up to 16 busy nodes are tested; with 6, that seed still failed. Below about 80 Mbit/s, so many tests at once saturate the link of the node that times them.
