@@ -3,7 +3,8 @@
 
 #include <fmt/core.h>
 
-#include <stdexcept>
+#include <exception>
+#include <memory>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -26,16 +27,24 @@ enum class ErrorCode : uint8_t {
 // Returns the first word of the RESP error reply, such as "INVALID".
 std::string_view GetErrorCodeName(ErrorCode code);
 
-class Error : public std::runtime_error {
+// Errors are copied between threads. std::runtime_error shares its message by a reference count inside
+// libstdc++, which the thread sanitizer cannot observe, so the message has a shared_ptr instead.
+class Error : public std::exception {
  public:
   template <typename... Arguments>
   Error(ErrorCode code, fmt::format_string<Arguments...> format, Arguments&&... arguments)
-      : std::runtime_error(fmt::format(format, std::forward<Arguments>(arguments)...)), code_(code) {}
+      : code_(code),
+        message_(std::make_shared<std::string>(fmt::format(format, std::forward<Arguments>(arguments)...))) {}
+  // There is no move, so that the source keeps its message.
+  Error(const Error&) = default;
+  Error& operator=(const Error&) = default;
 
+  const char* what() const noexcept override { return message_->c_str(); }
   ErrorCode GetCode() const { return code_; }
 
  private:
   ErrorCode code_;
+  std::shared_ptr<const std::string> message_;
 };
 
 [[noreturn]] void AbortOnFailedCheck(const char* condition, const char* file, int line);
