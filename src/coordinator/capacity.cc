@@ -2,18 +2,19 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 #include <numeric>
 
 #include "base/byte_size.h"
 #include "base/disk_quota.h"
 #include "base/error.h"
-#include "engine/size_estimates.h"
 
 namespace snapknn::coordinator {
 namespace {
 
-// Obsolete rows may always amount to this share of the live ones, which bounds the rate of checkpoints.
-constexpr double kMinGarbageShare = 0.125;
+// A node may hold this share of its limit beside an even share of the rows, at no cost in capacity. It covers
+// the coordinator's state, uneven partitions, and the unused entries that removals leave in tables.
+constexpr double kOverheadShare = 0.1;
 // Compaction starts before the usable disk space is exhausted, because writes continue while it runs.
 constexpr double kCompactionStartShare = 0.8;
 // A heartbeat reports growth after the node's window, and after its own delay.
@@ -35,38 +36,7 @@ double ComputeStorableBytes(const std::vector<double>& sizes, size_t copy_count)
   return bytes_per_copy * copy_count;
 }
 
-// A segment holds deltas of several shards of one primary, so it is deleted only once all of those have new
-// checkpoints. A step has room for the shards of two nodes, because shards move.
-double GetCompactionStepShare(size_t node_count) {
-  constexpr double kMinShare = 0.125;
-  return std::clamp(2.0 / node_count, kMinShare, 1.0);
-}
-
 }  // namespace
-
-// journal/limits.md compares these sizes with measurements.
-RowBytes EstimateRowBytes(const ClusterConfig& config, const pb::Head& head) {
-  constexpr double kShardRowBytes = 40;  // An item's ID, expire time and hash table entry.
-  constexpr double kIndexRowBytes = 60;  // The same in an index, where a row also has one code per component.
-  constexpr double kUserBytes = 300;     // A user's fields on the primary and the backup.
-  constexpr double kReverseEntryBytes = 5;
-  const pb::SnapshotRecord& totals = head.totals();
-  const double dimension = config.space.dimension;
-  const double entry_count = (totals.user_count() - head.pending_search_count()) *
-                             std::min<double>(GetListLength(config), totals.item_count());
-  const double checkpoint_bytes = engine::EstimateCheckpointBytes(config, head);
-  return {.required_memory = totals.item_count() * kShardRowBytes +
-                             (totals.item_count() + totals.ball_copy_count()) * (kIndexRowBytes + dimension) +
-                             totals.user_count() * kUserBytes + entry_count * kReverseEntryBytes,
-          .spillable_memory = 2 * checkpoint_bytes + totals.ball_copy_count() * sizeof(float) * dimension,
-          .checkpoints = checkpoint_bytes};
-}
-
-double EstimatePeakDiskBytes(const RowBytes& rows, double cache_bytes, size_t node_count, double copy_count) {
-  const double scratch_bytes = std::max(0.0, rows.spillable_memory - cache_bytes);
-  return (1 + kMinGarbageShare + GetCompactionStepShare(node_count)) * rows.checkpoints * copy_count +
-         scratch_bytes;
-}
 
 void Capacity::RecordUsage(Duration now, std::vector<pb::NodeStatus> live_nodes) {
   if (!state_.topology) return;
@@ -74,111 +44,139 @@ void Capacity::RecordUsage(Duration now, std::vector<pb::NodeStatus> live_nodes)
   if (now - last_shortage_time_ > kShortageReportTime) last_shortage_.clear();
   required_memory_history_.emplace_back(now, EstimateRowBytes(config_, state_.head).required_memory);
   while (now - required_memory_history_.front().first > kReportDelay) required_memory_history_.pop_front();
-
-  // A node that has not reported to this coordinator yet is assumed to resemble one that has.
-  const auto has_reported = [](const pb::NodeStatus& node) { return node.memory_limit_bytes() > 0; };
-  const auto reporter = std::ranges::find_if(live_nodes, has_reported);
-  if (reporter == live_nodes.end()) return;
-  std::ranges::replace_if(live_nodes, std::not_fn(has_reported), *reporter);
-  RecordMemoryUsage(live_nodes);
-  RecordDiskUsage(live_nodes);
+  reports_ = std::move(live_nodes);
+  std::erase_if(reports_, [](const pb::NodeStatus& node) { return node.memory_limit_bytes() == 0; });
+  resources_ = SumResources();
 }
 
 double Capacity::GetCopyCount() const { return state_.topology->GetPlacement().schema().copy_count(); }
 
-// A cluster that already lacks a node keeps no room for a second loss, so that the first stops no writes. A
-// cluster of two nodes cannot continue without one.
-double Capacity::CountSurvivors(size_t live_node_count) const {
-  const size_t member_count =
-      std::ranges::count(state_.topology->GetPlacement().members(), false, &pb::Member::is_draining);
-  return std::min(live_node_count, member_count > 2 ? member_count - 1 : member_count);
-}
+Capacity::Resources Capacity::SumResources(std::string_view drained_name) const {
+  if (reports_.empty()) return {};
+  const rpc::Topology& topology = *state_.topology;
+  Resources resources;
+  // A node that has not reported to this coordinator yet is assumed to resemble one that has.
+  std::vector<const pb::NodeStatus*> reports_by_node(topology.GetPlacement().members_size(),
+                                                     &reports_.front());
+  for (const pb::NodeStatus& report : reports_) {
+    resources.used_disk_bytes += report.disk_bytes();
+    if (const rpc::NodeId node = topology.FindNode(report.name()); node != rpc::kNoNode)
+      reports_by_node[node] = &report;
+  }
+  size_t member_count = 0;
+  std::vector<const pb::NodeStatus*> nodes;
+  for (rpc::NodeId node = 0; node < static_cast<rpc::NodeId>(reports_by_node.size()); ++node) {
+    if (topology.GetMember(node).is_draining() || topology.GetMember(node).name() == drained_name) continue;
+    ++member_count;
+    if (topology.IsLive(node)) nodes.push_back(reports_by_node[node]);
+  }
+  if (nodes.empty()) return {};
+  resources.node_count = nodes.size();
+  // A cluster that already lacks a node keeps no room for a second loss, so that the first stops no writes. A
+  // cluster of two nodes cannot continue without one.
+  const double survivor_count = std::min(nodes.size(), member_count > 2 ? member_count - 1 : member_count);
 
-// Shards are spread evenly, so the node that is closest to its limit decides for all.
-void Capacity::RecordMemoryUsage(const std::vector<pb::NodeStatus>& nodes) {
-  const double survivor_count = CountSurvivors(nodes.size());
-  const auto get_demand = [&](const pb::NodeStatus& node) {
-    return Demand{.needed_bytes = static_cast<double>(node.required_memory_bytes()) * nodes.size(),
-                  .available_bytes = kRequiredMemoryShare * node.memory_limit_bytes() * survivor_count};
+  // The node `drained_name` still holds its rows.
+  const double row_bytes = required_memory_history_.front().second / (nodes.size() + !drained_name.empty());
+  const auto get_unusable_bytes = [&](const pb::NodeStatus* node) {
+    return std::max(0.0, node->required_memory_bytes() - kProcessBytes - row_bytes -
+                             kOverheadShare * node->memory_limit_bytes());
   };
-  const pb::NodeStatus& fullest_node = *std::ranges::min_element(nodes, {}, [&](const pb::NodeStatus& node) {
-    const Demand demand = get_demand(node);
-    return demand.available_bytes - demand.needed_bytes;
+  const pb::NodeStatus* fullest_node = std::ranges::min(nodes, {}, [&](const pb::NodeStatus* node) {
+    return ComputeRowMemoryLimit(node->memory_limit_bytes()) - get_unusable_bytes(node);
   });
-  measured_memory_ = get_demand(fullest_node);
-  fullest_node_name_ = fullest_node.name();
-}
+  resources.usable_memory_bytes = survivor_count * ComputeRowMemoryLimit(fullest_node->memory_limit_bytes());
+  resources.unusable_memory_bytes = survivor_count * get_unusable_bytes(fullest_node);
+  resources.fullest_node_name = fullest_node->name();
 
-void Capacity::RecordDiskUsage(const std::vector<pb::NodeStatus>& nodes) {
-  used_disk_bytes_ = 0;
   std::vector<double> limits;
   std::vector<double> free_sizes;
-  for (const pb::NodeStatus& node : nodes) {
-    used_disk_bytes_ += node.disk_bytes();
-    limits.push_back(node.disk_limit_bytes());
-    free_sizes.push_back(std::max(0.0, limits.back() - node.disk_bytes()));
+  for (const pb::NodeStatus* node : nodes) {
+    limits.push_back(node->disk_limit_bytes());
+    free_sizes.push_back(std::max(0.0, limits.back() - node->disk_bytes()));
   }
   std::ranges::sort(limits);
   std::ranges::sort(free_sizes);
-  if (limits.size() > std::max(CountSurvivors(nodes.size()), GetCopyCount())) limits.pop_back();
-  disk_bytes_ = ComputeStorableBytes(limits, GetCopyCount());
-  free_disk_bytes_ = ComputeStorableBytes(free_sizes, GetCopyCount());
+  if (limits.size() > std::max(survivor_count, GetCopyCount())) limits.pop_back();
+  resources.disk_bytes = ComputeStorableBytes(limits, GetCopyCount());
+  resources.free_disk_bytes = ComputeStorableBytes(free_sizes, GetCopyCount());
+  return resources;
 }
 
-RowBytes Capacity::EstimateFutureBytes(const DataGrowth& growth) const {
+// The first plan that knows any ball is limited by ComputeMaxBallCopies, so one copy suffices until then. A
+// plan that exists already may have the copies of a square grid.
+double Capacity::EstimateBallCopies() const {
+  const pb::SnapshotRecord& totals = state_.head.totals();
+  const double list_count = totals.user_count() - state_.head.pending_search_count();
+  if (list_count > 0 && totals.item_count() > 0) return totals.ball_copy_count() / list_count;
+  return state_.topology->GetPlacement().plan().ball_count() == 0 ? 1 : std::sqrt(resources_.node_count);
+}
+
+RowBytes Capacity::EstimateFutureBytes(const DataGrowth& growth, double ball_copies) const {
   pb::Head future;
   pb::SnapshotRecord& totals = *future.mutable_totals() = state_.head.totals();
-  const double list_count = totals.user_count() - state_.head.pending_search_count();
-  const double balls_per_user = list_count > 0 && totals.item_count() > 0
-                                    ? totals.ball_copy_count() / list_count
-                                    : std::sqrt(state_.topology->GetLiveNodes().size());
   totals.set_user_count(totals.user_count() + growth.user_count);
   totals.set_item_count(std::max<uint64_t>(totals.item_count() + growth.item_count, GetListLength(config_)));
-  totals.set_ball_copy_count(static_cast<uint64_t>(totals.user_count() * balls_per_user));
+  totals.set_ball_copy_count(static_cast<uint64_t>(totals.user_count() * ball_copies));
   return EstimateRowBytes(config_, future);
 }
 
-std::optional<Capacity::Demand> Capacity::GetMemoryDemand(const DataGrowth& growth) const {
-  std::optional<Demand> demand = measured_memory_;
-  if (!demand) return demand;
-  const double reported_bytes = required_memory_history_.front().second;
-  demand->needed_bytes += std::max(0.0, EstimateFutureBytes(growth).required_memory - reported_bytes);
-  return demand;
+double Capacity::ComputeMaxBallCopies() const {
+  if (resources_.node_count == 0) return std::numeric_limits<double>::infinity();
+  const auto do_copies_fit = [&](double ball_copies) {
+    const RowBytes rows = EstimateFutureBytes({}, ball_copies);
+    return rows.required_memory < resources_.usable_memory_bytes &&
+           EstimatePeakDiskBytes(rows, resources_.usable_memory_bytes, resources_.node_count,
+                                 GetCopyCount()) < kUsableDiskShare * resources_.disk_bytes;
+  };
+  double ball_copies = state_.topology->GetLiveNodes().size();
+  while (ball_copies > 1 && !do_copies_fit(ball_copies)) ball_copies *= 0.95;
+  return std::max({1.0, ball_copies, EstimateBallCopies()});
 }
 
-std::optional<Capacity::Demand> Capacity::GetDiskDemand(const DataGrowth& growth) const {
-  const std::optional<Demand> memory = GetMemoryDemand(growth);
-  if (!memory || disk_bytes_ == 0) return std::nullopt;
-  const RowBytes rows = EstimateFutureBytes(growth);
-  const double cache_bytes = std::max(0.0, memory->available_bytes - memory->needed_bytes);
+Capacity::Demand Capacity::GetMemoryDemand(const Resources& resources, const DataGrowth& growth) const {
+  return {EstimateFutureBytes(growth, EstimateBallCopies()).required_memory + resources.unusable_memory_bytes,
+          resources.usable_memory_bytes};
+}
+
+Capacity::Demand Capacity::GetDiskDemand(const Resources& resources, const DataGrowth& growth) const {
   const double peak_bytes =
-      EstimatePeakDiskBytes(rows, cache_bytes, state_.topology->GetLiveNodes().size(), GetCopyCount());
+      EstimatePeakDiskBytes(EstimateFutureBytes(growth, EstimateBallCopies()), resources.usable_memory_bytes,
+                            resources.node_count, GetCopyCount());
   // New data must leave the reserves alone. It exists twice, since a round writes its deltas before it
   // deletes the log.
   const double measured_bytes =
-      (1 + kDiskReserveShare) * used_disk_bytes_ + 2 * growth.byte_count * GetCopyCount();
-  return Demand{.needed_bytes = std::max(peak_bytes, measured_bytes),
-                .available_bytes = kUsableDiskShare * disk_bytes_};
+      (1 + kDiskReserveShare) * resources.used_disk_bytes + 2 * growth.byte_count * GetCopyCount();
+  return {std::max(peak_bytes, measured_bytes), kUsableDiskShare * resources.disk_bytes};
 }
 
-std::string Capacity::DescribeShortage(const DataGrowth& growth) const {
-  const auto is_short = [](const std::optional<Demand>& demand) {
-    return demand && demand->needed_bytes >= demand->available_bytes;
-  };
+std::string Capacity::DescribeShortage(const Resources& resources, const DataGrowth& growth) const {
+  if (resources.node_count == 0) return "";
   const auto describe_demand = [](const Demand& demand, std::string_view resource, std::string_view flag) {
     return fmt::format(
         "not enough {}: the data needs {}, but {} is usable if the cluster is to survive the loss of a node. "
         "Remove items or users, add nodes, or raise {}",
         resource, FormatByteSize(demand.needed_bytes), FormatByteSize(demand.available_bytes), flag);
   };
-  if (const std::optional<Demand> memory = GetMemoryDemand(growth); is_short(memory))
-    return describe_demand(*memory, "memory on " + fullest_node_name_, "--memory-limit");
-  const std::optional<Demand> disk = GetDiskDemand(growth);
-  return is_short(disk) ? describe_demand(*disk, "disk space", "--disk-limit") : "";
+  if (const Demand memory = GetMemoryDemand(resources, growth); memory.IsShort()) {
+    return describe_demand(
+        memory, resources.unusable_memory_bytes > 0 ? "memory on " + resources.fullest_node_name : "memory",
+        "--memory-limit");
+  }
+  const Demand disk = GetDiskDemand(resources, growth);
+  return disk.IsShort() ? describe_demand(disk, "disk space", "--disk-limit") : "";
+}
+
+void Capacity::RequireHeadroomForDrain(std::string_view name, const DataGrowth& growth) const {
+  // The data of a node that is down or draining has to fit on the others in any case.
+  const rpc::NodeId node = state_.topology->FindNode(name);
+  if (!state_.topology->IsLive(node) || state_.topology->GetMember(node).is_draining()) return;
+  if (const std::string shortage = DescribeShortage(SumResources(name), growth); !shortage.empty())
+    throw Error(ErrorCode::kInvalid, "draining '{}' would leave {}", name, shortage);
 }
 
 void Capacity::RequireHeadroom(const DataGrowth& growth) {
-  last_shortage_ = DescribeShortage(growth);
+  last_shortage_ = DescribeShortage(resources_, growth);
   last_shortage_time_ = usage_time_;
   if (!last_shortage_.empty()) throw Error(ErrorCode::kBusy, "{}", last_shortage_);
 }
@@ -188,7 +186,7 @@ std::string Capacity::DescribeBlockedReclamation() const {
   const pb::Head& head = state_.head;
   if (head.has_export_round() && head.export_round() < state_.GetOldestReadableSnapshot().round().number())
     return "an export, a backup or a verification keeps the segments of an old snapshot";
-  if (free_disk_bytes_ < 2 * EstimateShardDiskBytes())
+  if (resources_.free_disk_bytes < 2 * EstimateShardDiskBytes())
     return "the disks have no room for a checkpoint. Free disk space, add nodes, or raise --disk-limit";
   if (state_.GetSnapshotInterval(config_) == 0s)
     return "obsolete segments are deleted two snapshots later, and the interval is 0. Request snapshots";
@@ -196,32 +194,31 @@ std::string Capacity::DescribeBlockedReclamation() const {
 }
 
 void Capacity::DescribeHeadroom(const DataGrowth& growth, pb::ClusterStatus& status) const {
-  if (const std::optional<Demand> memory = GetMemoryDemand(growth)) {
-    status.set_memory_headroom_bytes(static_cast<int64_t>(memory->available_bytes - memory->needed_bytes));
-    status.set_memory_capacity_used(memory->needed_bytes / memory->available_bytes);
-  }
-  if (const std::optional<Demand> disk = GetDiskDemand(growth)) {
-    status.set_disk_headroom_bytes(static_cast<int64_t>(disk->available_bytes - disk->needed_bytes));
-    status.set_disk_capacity_used(disk->needed_bytes / disk->available_bytes);
-  }
-  const std::string shortage = last_shortage_.empty() ? DescribeShortage(growth) : last_shortage_;
+  if (resources_.node_count == 0) return;
+  const Demand memory = GetMemoryDemand(resources_, growth);
+  status.set_memory_headroom_bytes(static_cast<int64_t>(memory.available_bytes - memory.needed_bytes));
+  status.set_memory_capacity_used(memory.needed_bytes / memory.available_bytes);
+  const Demand disk = GetDiskDemand(resources_, growth);
+  status.set_disk_headroom_bytes(static_cast<int64_t>(disk.available_bytes - disk.needed_bytes));
+  status.set_disk_capacity_used(disk.needed_bytes / disk.available_bytes);
+  const std::string shortage = last_shortage_.empty() ? DescribeShortage(resources_, growth) : last_shortage_;
   if (!shortage.empty()) status.add_problems("the cluster is full, and has " + shortage);
   if (const std::string cause = DescribeBlockedReclamation(); !cause.empty())
     status.add_problems("the reclamation of disk space is blocked, because " + cause);
 }
 
 double Capacity::EstimateSpareMemory() const {
-  if (!measured_memory_) return 0;
-  const RowBytes rows = EstimateFutureBytes({});
-  return measured_memory_->available_bytes / 2 - rows.required_memory - rows.spillable_memory;
+  if (resources_.node_count == 0) return 0;
+  const RowBytes rows = EstimateFutureBytes({}, EstimateBallCopies());
+  return resources_.usable_memory_bytes / 2 - rows.required_memory - rows.spillable_memory;
 }
 
 bool Capacity::IsCompactionDue() const {
-  if (disk_bytes_ == 0) return false;
+  if (resources_.disk_bytes == 0) return false;
   const double live_bytes = EstimateRowBytes(config_, state_.head).checkpoints;
   const double step_bytes =
       GetCompactionStepShare(state_.topology->GetLiveNodes().size()) * live_bytes * GetCopyCount();
-  if (used_disk_bytes_ + step_bytes < kCompactionStartShare * disk_bytes_) return false;
+  if (resources_.used_disk_bytes + step_bytes < kCompactionStartShare * resources_.disk_bytes) return false;
   double stored_bytes = 0;
   for (const auto& [round, record] : state_.rounds.rows) {
     for (const pb::RoundRecord::Deltas& deltas : record.deltas()) stored_bytes += deltas.segment().size();
@@ -239,19 +236,20 @@ double Capacity::EstimateShardDiskBytes() const {
 
 size_t Capacity::CountAllowedCheckpoints() const {
   const double shard_count = state_.topology->GetShardCount();
-  if (disk_bytes_ == 0) return shard_count;
+  if (resources_.disk_bytes == 0) return shard_count;
   const double shard_bytes = EstimateShardDiskBytes();
   // A checkpoint replaces nothing while an older snapshot is readable.
   const double pending_count = std::ranges::count_if(state_.checkpoints.rows, [&](const auto& row) {
     return row.second.round() > state_.head.retained_round();
   });
   // The nodes report their usage with a delay, so one call takes only half of any space.
-  const double spare_count = (kCompactionStartShare * disk_bytes_ - used_disk_bytes_) / 2 / shard_bytes;
+  const double spare_count =
+      (kCompactionStartShare * resources_.disk_bytes - resources_.used_disk_bytes) / 2 / shard_bytes;
   const double count = std::max(
       spare_count, std::ceil(GetCompactionStepShare(state_.topology->GetLiveNodes().size()) * shard_count) -
                        pending_count);
   return static_cast<size_t>(
-      std::clamp(count, 0.0, std::min(shard_count, free_disk_bytes_ / 2 / shard_bytes)));
+      std::clamp(count, 0.0, std::min(shard_count, resources_.free_disk_bytes / 2 / shard_bytes)));
 }
 
 }  // namespace snapknn::coordinator

@@ -16,16 +16,25 @@ using testing::ThrowsMessage;
 
 constexpr uint64_t kMegabyte = 1'000'000;
 
-// The cluster has four empty nodes, each with 1,000 MB of memory and 100 GB of disk space.
+constexpr uint64_t kGibibyte = uint64_t{1} << 30;
+// A node of 1,000 MB has this much memory for rows.
+constexpr double kRowMemoryBytes = 650e6 - kProcessBytes;
+
+// The cluster starts with four empty nodes, each with 1,000 MB of memory and 100 GB of disk space.
 class CapacityTest : public testing::Test {
  protected:
-  CapacityTest() {
+  CapacityTest() { CreateCluster(4, 1000 * kMegabyte, 100'000 * kMegabyte); }
+
+  void CreateCluster(uint32_t node_count, uint64_t memory_limit_bytes, uint64_t disk_limit_bytes) {
+    config_.node_count = node_count;
+    nodes_.assign(node_count, {});
     pb::Placement placement = CreatePlacement(config_);
     pb::Plan::Group* group = placement.mutable_plan()->add_groups();
     for (size_t index = 0; index < nodes_.size(); ++index) {
       nodes_[index].set_name(fmt::format("node-{}", index));
-      nodes_[index].set_memory_limit_bytes(1000 * kMegabyte);
-      nodes_[index].set_disk_limit_bytes(100'000 * kMegabyte);
+      nodes_[index].set_memory_limit_bytes(memory_limit_bytes);
+      nodes_[index].set_required_memory_bytes(kProcessBytes);
+      nodes_[index].set_disk_limit_bytes(disk_limit_bytes);
       pb::Member* member = placement.add_members();
       member->set_name(nodes_[index].name());
       member->set_incarnation(1);
@@ -34,6 +43,39 @@ class CapacityTest : public testing::Test {
     placement.mutable_schema()->set_copy_count(3);
     AssignShards(placement);
     state_.topology = std::make_shared<rpc::Topology>(placement);
+  }
+
+  void EditPlacement(const std::function<void(pb::Placement&)>& edit) {
+    pb::Placement placement = state_.topology->GetPlacement();
+    edit(placement);
+    AssignShards(placement);
+    state_.topology = std::make_shared<rpc::Topology>(placement);
+  }
+
+  void LoseLastNode() {
+    nodes_.pop_back();
+    EditPlacement(
+        [&](pb::Placement& placement) { placement.mutable_members(nodes_.size())->set_incarnation(0); });
+  }
+
+  // Every node then reports an even share of the rows.
+  void StoreRows(uint64_t item_count, uint64_t user_count = 0, double ball_copies = 1) {
+    state_.head.mutable_totals()->set_item_count(item_count);
+    state_.head.mutable_totals()->set_user_count(user_count);
+    state_.head.mutable_totals()->set_ball_copy_count(user_count * ball_copies);
+    const double row_bytes = EstimateRowBytes(config_, state_.head).required_memory / nodes_.size();
+    for (pb::NodeStatus& node : nodes_) node.set_required_memory_bytes(kProcessBytes + row_bytes);
+  }
+
+  // Returns the item count at which memory_capacity_used is `share`, on nodes of 1,000 MB.
+  uint64_t CountItems(double share, size_t survivor_count = 3) const {
+    pb::Head head;
+    head.mutable_totals()->set_item_count(1);
+    return share * survivor_count * kRowMemoryBytes / EstimateRowBytes(config_, head).required_memory;
+  }
+
+  void AddRequiredMemory(size_t node_index, uint64_t byte_count) {
+    nodes_[node_index].set_required_memory_bytes(nodes_[node_index].required_memory_bytes() + byte_count);
   }
 
   pb::ClusterStatus RecordAndDescribe(Duration time = 0s) {
@@ -48,9 +90,9 @@ class CapacityTest : public testing::Test {
       nodes_[index].set_disk_limit_bytes(megabytes[index] * kMegabyte);
   }
 
-  ClusterConfig config_{.node_count = 4};
+  ClusterConfig config_;
   ClusterState state_;
-  std::vector<pb::NodeStatus> nodes_{4};
+  std::vector<pb::NodeStatus> nodes_;
   Capacity capacity_{config_, state_};
 };
 
@@ -61,23 +103,145 @@ TEST_F(CapacityTest, NodesWithoutLimitsRefuseNothing) {
 }
 
 TEST_F(CapacityTest, MemoryKeepsRoomForOneLostNode) {
-  nodes_[2].set_required_memory_bytes(500 * kMegabyte);
-  EXPECT_NEAR(RecordAndDescribe().memory_capacity_used(), 4 * 500.0 / (3 * 650), 1e-4);
-  EXPECT_THAT([&] { capacity_.RequireHeadroom({}); }, ThrowsMessage<Error>(HasSubstr("memory on node-2")));
+  StoreRows(CountItems(0.99));
+  EXPECT_NEAR(RecordAndDescribe().memory_capacity_used(), 0.99, 1e-4);
+  EXPECT_THAT([&] { capacity_.RequireHeadroom({.item_count = CountItems(0.02)}); },
+              ThrowsMessage<Error>(HasSubstr("not enough memory:")));
 }
 
 TEST_F(CapacityTest, LossOfANodeStopsNoWrites) {
-  nodes_.pop_back();
-  nodes_[2].set_required_memory_bytes(640 * kMegabyte);
-  EXPECT_GT(RecordAndDescribe().memory_headroom_bytes(), 0);
+  LoseLastNode();
+  StoreRows(CountItems(0.99));
+  EXPECT_NEAR(RecordAndDescribe().memory_capacity_used(), 0.99, 1e-4);
 }
 
-TEST_F(CapacityTest, RowsCountBeforeTheNodesReportThem) {
-  RecordAndDescribe(0s);
-  EXPECT_THROW(capacity_.RequireHeadroom({.item_count = 20'000'000}), Error);
-  state_.head.mutable_totals()->set_item_count(20'000'000);
-  EXPECT_LT(RecordAndDescribe(kRequiredMemoryWindow).memory_headroom_bytes(), 0);
-  EXPECT_GT(RecordAndDescribe(1min).memory_headroom_bytes(), 0);
+TEST_F(CapacityTest, NodesThatHaveNotReportedCountLikeTheOthers) {
+  StoreRows(CountItems(0.9));
+  const pb::ClusterStatus expected = RecordAndDescribe();
+  nodes_.resize(2);
+  EXPECT_EQ(RecordAndDescribe().memory_headroom_bytes(), expected.memory_headroom_bytes());
+  EXPECT_EQ(RecordAndDescribe().disk_headroom_bytes(), expected.disk_headroom_bytes());
+}
+
+TEST_F(CapacityTest, RemovalsFreeCapacityWithTheNextSnapshotAlthoughTheNodesKeepTheMemory) {
+  StoreRows(CountItems(1));
+  state_.head.mutable_totals()->set_item_count(CountItems(0.8));
+  state_.head.mutable_totals()->set_removed_item_count(CountItems(0.2));
+  EXPECT_NEAR(RecordAndDescribe().memory_capacity_used(), 1, 1e-4);
+  state_.head.mutable_totals()->clear_removed_item_count();
+  EXPECT_NEAR(RecordAndDescribe(1min).memory_capacity_used(), 0.8, 1e-4);
+}
+
+TEST_F(CapacityTest, OverheadOfOneNodeCostsNothingUpToATenthOfItsLimit) {
+  StoreRows(CountItems(0.5));
+  AddRequiredMemory(2, 100 * kMegabyte);
+  EXPECT_NEAR(RecordAndDescribe().memory_capacity_used(), 0.5, 1e-4);
+}
+
+TEST_F(CapacityTest, AdmittedRowsTakeNoNodeAboveThreeQuartersOfItsLimit) {
+  AddRequiredMemory(2, 400 * kMegabyte);
+  const double bytes_per_survivor = RecordAndDescribe().memory_headroom_bytes() / 3.0;
+  EXPECT_NEAR(nodes_[2].required_memory_bytes() + bytes_per_survivor, 750 * kMegabyte, kMegabyte);
+  // The reports do not show these rows yet.
+  state_.head.mutable_totals()->set_item_count(CountItems(0.6));
+  RecordAndDescribe(kRequiredMemoryWindow);
+  EXPECT_THAT([&] { capacity_.RequireHeadroom({}); }, ThrowsMessage<Error>(HasSubstr("memory on node-2")));
+}
+
+TEST_F(CapacityTest, SmallestMemoryLimitDecides) {
+  nodes_[1].set_memory_limit_bytes(200 * kMegabyte);
+  EXPECT_NEAR(RecordAndDescribe().memory_headroom_bytes(), 3 * (130e6 - kProcessBytes), kMegabyte);
+}
+
+TEST_F(CapacityTest, DrainMustLeaveRoomForTheLossOfAnotherNode) {
+  StoreRows(CountItems(0.99, /*survivor_count=*/2));
+  RecordAndDescribe();
+  EXPECT_NO_THROW(capacity_.RequireHeadroomForDrain("node-3", {}));
+  EXPECT_THAT([&] { capacity_.RequireHeadroomForDrain("node-3", {.item_count = CountItems(0.02)}); },
+              ThrowsMessage<Error>(HasSubstr("draining 'node-3' would leave not enough memory")));
+}
+
+TEST_F(CapacityTest, DrainNeedsDiskSpaceOnTheOtherNodes) {
+  CreateCluster(5, 1000 * kMegabyte, 1000 * kMegabyte);
+  for (pb::NodeStatus& node : nodes_) node.set_disk_bytes(600 * kMegabyte);
+  EXPECT_GT(RecordAndDescribe().disk_headroom_bytes(), 0);
+  EXPECT_THAT([&] { capacity_.RequireHeadroomForDrain("node-0", {}); },
+              ThrowsMessage<Error>(HasSubstr("not enough disk space")));
+}
+
+TEST_F(CapacityTest, DrainCountsEarlierDrainsAndIsNeverRefusedForANodeThatIsLeavingOrDown) {
+  CreateCluster(6, 1000 * kMegabyte, 100'000 * kMegabyte);
+  StoreRows(CountItems(0.99, /*survivor_count=*/4));
+  RecordAndDescribe();
+  EXPECT_NO_THROW(capacity_.RequireHeadroomForDrain("node-1", {}));
+  EditPlacement([](pb::Placement& placement) { placement.mutable_members(0)->set_is_draining(true); });
+  EXPECT_THROW(capacity_.RequireHeadroomForDrain("node-1", {}), Error);
+  LoseLastNode();
+  RecordAndDescribe();
+  for (const std::string_view name : {"node-0", "node-5"})
+    EXPECT_NO_THROW(capacity_.RequireHeadroomForDrain(name, {.item_count = CountItems(1)}));
+}
+
+struct Machines {
+  uint32_t count;
+  uint64_t memory_bytes;
+  uint64_t disk_bytes;
+};
+
+class FullSizeCapacityTest : public CapacityTest, public testing::WithParamInterface<Machines> {
+ protected:
+  static constexpr uint64_t kItemCount = 2'000'000'000;
+  static constexpr uint64_t kUserCount = 300'000'000;
+
+  // The default memory limit is 90% of the machine.
+  FullSizeCapacityTest() {
+    CreateCluster(GetParam().count, 0.9 * GetParam().memory_bytes, GetParam().disk_bytes);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(, FullSizeCapacityTest,
+                         testing::Values(Machines{384, 4 * kGibibyte, 23'000 * kMegabyte},
+                                         Machines{12, 128 * kGibibyte, 1'000'000 * kMegabyte}));
+
+TEST_P(FullSizeCapacityTest, AdmitsAllUsersBeforeTheFirstSearch) {
+  StoreRows(kItemCount);
+  RecordAndDescribe();
+  EXPECT_NO_THROW(capacity_.RequireHeadroom({.user_count = kUserCount}));
+  EXPECT_THROW(capacity_.RequireHeadroom({.user_count = 3 * kUserCount}), Error);
+}
+
+// On separated topics, a ball has about two copies, and the fullest of 500 nodes indexes 1.55 times the mean.
+TEST_P(FullSizeCapacityTest, AdmitsWritesAfterTheJoinOfSeparatedTopics) {
+  constexpr double kBallCopies = 2.1;
+  constexpr double kIndexRowBytes = 124;
+  constexpr double kDiskBytesPerUser = 19'000;
+  StoreRows(kItemCount, kUserCount, kBallCopies);
+  AddRequiredMemory(1, 0.55 * (kItemCount + kBallCopies * kUserCount) * kIndexRowBytes / nodes_.size());
+  for (pb::NodeStatus& node : nodes_) node.set_disk_bytes(kDiskBytesPerUser * kUserCount / nodes_.size());
+  const pb::ClusterStatus status = RecordAndDescribe();
+  EXPECT_LT(status.memory_capacity_used(), 0.85);
+  EXPECT_LT(status.disk_capacity_used(), 0.85);
+}
+
+TEST_P(FullSizeCapacityTest, PlanMayHaveAsManyCopiesAsFit) {
+  StoreRows(kItemCount, kUserCount, 0);
+  state_.head.set_pending_search_count(kUserCount);
+  RecordAndDescribe();
+  const double ball_copies = capacity_.ComputeMaxBallCopies();
+  EXPECT_GT(ball_copies, 4);
+  state_.head.clear_pending_search_count();
+  StoreRows(kItemCount, kUserCount, ball_copies);
+  EXPECT_THAT(RecordAndDescribe(1min).problems(), IsEmpty());
+  StoreRows(kItemCount, kUserCount, 1.2 * ball_copies);
+  EXPECT_THAT(RecordAndDescribe(2min).problems(), ElementsAre(HasSubstr("full")));
+}
+
+TEST_F(CapacityTest, UsersOfAPlanForBallsMayGetTheCopiesOfASquareGrid) {
+  state_.head.mutable_totals()->set_user_count(1'000'000);
+  state_.head.set_pending_search_count(1'000'000);
+  const double first_share = RecordAndDescribe().memory_capacity_used();
+  EditPlacement([](pb::Placement& placement) { placement.mutable_plan()->set_ball_count(1'000'000); });
+  EXPECT_GT(RecordAndDescribe().memory_capacity_used(), 1.1 * first_share);
 }
 
 TEST_F(CapacityTest, SpillableRowsUseUpSpareMemory) {
@@ -118,7 +282,7 @@ TEST_F(CapacityTest, CompactionNeedsBothGarbageAndShortSpace) {
 
 TEST_F(CapacityTest, FullClusterIsAProblem) {
   EXPECT_THAT(RecordAndDescribe().problems(), IsEmpty());
-  nodes_[2].set_required_memory_bytes(500 * kMegabyte);
+  nodes_[2].set_required_memory_bytes(760 * kMegabyte);
   EXPECT_THAT(RecordAndDescribe().problems(), ElementsAre(AllOf(HasSubstr("full"), HasSubstr("node-2"))));
 }
 

@@ -157,6 +157,7 @@ Task<> Replanner::ComputePlan(Sample sample) {
                                 .seed = state_.topology->GetEpoch(),
                                 .scan_share = MeasureScanShare(state_)};
   input.spare_memory_bytes = GetSpareMemoryBytes();
+  input.max_ball_copies = capacity_.ComputeMaxBallCopies();
   may_plan_use_spare_memory_ = input.spare_memory_bytes > 0;
   std::vector<uint32_t> group_sizes;
   std::vector<storage::Section> sections(1);

@@ -138,16 +138,24 @@ Candidate CreateCandidate(const PlannerInput& input, const CellSet& cells, const
 }
 
 // Raises the region count from the square grid's for as long as the copies of a ball stay within their limit.
+// Lowers it if the copies of that grid do not fit into the cluster.
 Candidate FindBestCandidate(const PlannerInput& input, const CellSet& cells, const CellProfile& profile) {
   const uint32_t initial_count = GetInitialRegionCount(input);
   const uint32_t max_count = std::min<size_t>(
       cells.GetCellCount(), input.region_count > 0 ? initial_count : input.node_count / kMinGroupSize);
   uint32_t region_count = std::min(initial_count, max_count);
   Candidate best = CreateCandidate(input, cells, profile, region_count);
+  if (best.ball_copies > input.max_ball_copies) {
+    while (best.ball_copies > input.max_ball_copies && region_count > 1) {
+      region_count = static_cast<uint32_t>(region_count / kRegionCountStep);
+      best = CreateCandidate(input, cells, profile, region_count);
+    }
+    return best;
+  }
   while (region_count < max_count) {
     region_count = std::min<uint32_t>(std::ceil(region_count * kRegionCountStep), max_count);
     Candidate candidate = CreateCandidate(input, cells, profile, region_count);
-    if (candidate.ball_copies > GetMaxBallCopies(input, profile)) break;
+    if (candidate.ball_copies > std::min(GetMaxBallCopies(input, profile), input.max_ball_copies)) break;
     if (candidate.cost < best.cost) best = std::move(candidate);
   }
   return best;

@@ -1,6 +1,8 @@
 // Chooses the regions and the size of each region's group from a sample of the data.
 #pragma once
 
+#include <limits>
+
 #include "partition/region_map.h"
 
 namespace snapknn::partition {
@@ -18,6 +20,8 @@ struct PlannerInput {
   uint64_t spare_memory_bytes = 0;
   // The measured fraction of all user-item pairs that the joins scan, or 1 if it is unknown.
   double scan_share = 1;
+  // The mean copies of a ball for which the cluster has room. This limit overrides region_count.
+  double max_ball_copies = std::numeric_limits<double>::infinity();
 };
 
 struct PlannerOutput {

@@ -112,6 +112,23 @@ TEST(PlannerTest, SpendsSpareMemoryOnRegionsOnlyIfThatSavesScanTime) {
   EXPECT_EQ(count_regions(kIsotropic, 3'000'000, 100), 4);
 }
 
+TEST(PlannerTest, UsesFewerRegionsOnlyIfTheCopiesOfASquareGridDoNotFit) {
+  const auto count_regions = [](workload::Distribution distribution, double radius, double max_ball_copies) {
+    const Sample sample(*workload::CreateSyntheticSource({.distribution = distribution}), 0, 8000, 200,
+                        radius);
+    PlannerInput input = sample.CreateInput(36);
+    input.max_ball_copies = max_ball_copies;
+    const PlannerOutput plan = CreateCheckedPlan(input);
+    EXPECT_LE(MeasureCopies(plan, sample).ball, max_ball_copies + 1e-9);
+    return plan.group_sizes.size();
+  };
+  using enum workload::Distribution;
+  EXPECT_EQ(count_regions(kIsotropic, 1, 6.5), 6);
+  EXPECT_EQ(count_regions(kIsotropic, 1, 3.5), 3);
+  EXPECT_EQ(count_regions(kIsotropic, 1, 1), 1);
+  EXPECT_GE(count_regions(kSeparated, 0.2, 3.5), 6);
+}
+
 // An item's scan is proportional to the size of its topic.
 TEST(PlannerTest, BalancesBothTheItemsAndTheScansOfSeparatedTopics) {
   constexpr uint32_t kNodeCount = 38;

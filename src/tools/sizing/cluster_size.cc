@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "coordinator/capacity.h"
+#include "coordinator/resource_model.h"
 
 namespace snapknn::sizing {
 namespace {
@@ -13,7 +13,6 @@ constexpr uint32_t kMaxMachineCount = 4096;
 // The rest of the busiest machine's CPU time is for storms, for serial sections and for errors of the
 // estimate.
 constexpr double kMaxCpuShare = 0.7;
-constexpr double kProcessBytes = 1e8;
 
 // The core-seconds outside the joins, for 64 components. journal/sizing.md has the measurements.
 constexpr double kSecondsPerInsert = 15e-6;  // With the removal of one item.
@@ -53,15 +52,15 @@ ClusterSize ComputeResources(const ClusterConfig& config, const TargetLoad& targ
   head.mutable_totals()->set_ball_copy_count(
       std::llround(target.user_count * std::max(1.0, join.ball_copy_share * std::sqrt(machine_count))));
   const coordinator::RowBytes rows = coordinator::EstimateRowBytes(config, head);
-  size.required_memory_bytes = rows.required_memory + machine_count * kProcessBytes;
+  size.required_memory_bytes = rows.required_memory + machine_count * coordinator::kProcessBytes;
   size.resident_memory_bytes = size.required_memory_bytes + rows.spillable_memory;
-  const double cache_bytes = coordinator::kRequiredMemoryShare * machine.memory_bytes * (machine_count - 1) -
-                             size.required_memory_bytes;
+  size.usable_memory_bytes = (machine_count - 1) * coordinator::ComputeRowMemoryLimit(machine.memory_bytes);
   // The disks of the survivors must hold everything.
   const double disk_share =
       coordinator::kUsableDiskShare * std::max(machine_count - 1, kCopyCount) / machine_count;
   size.disk_bytes =
-      coordinator::EstimatePeakDiskBytes(rows, cache_bytes, machine_count, kCopyCount) / disk_share;
+      coordinator::EstimatePeakDiskBytes(rows, size.usable_memory_bytes, machine_count, kCopyCount) /
+      disk_share;
   return size;
 }
 
@@ -76,8 +75,7 @@ std::optional<ClusterSize> ComputeClusterSize(const ClusterConfig& config, const
     const double survivor_count = machine_count - 1;
     const double skewed_core_seconds =
         size.snapshot_core_seconds + (join.cpu_skew - 1) * join.snapshot_core_seconds;
-    if (size.required_memory_bytes >
-        coordinator::kRequiredMemoryShare * machine.memory_bytes * survivor_count) {
+    if (size.required_memory_bytes - machine_count * coordinator::kProcessBytes > size.usable_memory_bytes) {
       limiting_resource = "memory";
     } else if (skewed_core_seconds >
                kMaxCpuShare * machine.core_count * survivor_count * GetIntervalSeconds(config)) {

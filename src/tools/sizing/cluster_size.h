@@ -32,6 +32,7 @@ struct ClusterSize {
   double initial_core_seconds = 0;
   double required_memory_bytes = 0;  // This cannot be spilled to disk.
   double resident_memory_bytes = 0;  // With every row in memory.
+  double usable_memory_bytes = 0;    // What the rows may require, after the loss of a machine.
   double disk_bytes = 0;
 };
 

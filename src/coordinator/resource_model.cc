@@ -1,0 +1,49 @@
+#include "coordinator/resource_model.h"
+
+#include <algorithm>
+
+#include "engine/size_estimates.h"
+
+namespace snapknn::coordinator {
+
+RowBytes EstimateRowBytes(const ClusterConfig& config, const pb::Head& head) {
+  constexpr double kShardRowBytes = 40;  // An item's ID, expire time and hash table entry.
+  constexpr double kIndexRowBytes = 60;  // The same in an index, where a row also has one code per component.
+  constexpr double kUserBytes = 300;     // A user's fields on the primary and the backup.
+  constexpr double kReverseEntryBytes = 5;
+  const pb::SnapshotRecord& totals = head.totals();
+  const double dimension = config.space.dimension;
+  // A removed item keeps its rows for as long as the newest snapshot contains it.
+  const double item_count = totals.item_count() + totals.removed_item_count();
+  const double entry_count = (totals.user_count() - head.pending_search_count()) *
+                             std::min<double>(GetListLength(config), totals.item_count());
+  const double checkpoint_bytes = engine::EstimateCheckpointBytes(config, head);
+  return {.required_memory = item_count * kShardRowBytes +
+                             (item_count + totals.ball_copy_count()) * (kIndexRowBytes + dimension) +
+                             totals.user_count() * kUserBytes + entry_count * kReverseEntryBytes,
+          .spillable_memory = 2 * checkpoint_bytes + totals.ball_copy_count() * sizeof(float) * dimension,
+          .checkpoints = checkpoint_bytes};
+}
+
+double ComputeRowMemoryLimit(double memory_limit_bytes) {
+  // The rest of the limit is for the buffers of a round, the row cache, and the monitor's margin.
+  constexpr double kRequiredMemoryShare = 0.65;
+  return kRequiredMemoryShare * memory_limit_bytes - kProcessBytes;
+}
+
+// A segment holds deltas of several shards of one primary, so it is deleted only once all of those have new
+// checkpoints. A step has room for the shards of two nodes, because shards move.
+double GetCompactionStepShare(size_t node_count) {
+  constexpr double kMinShare = 0.125;
+  return std::clamp(2.0 / node_count, kMinShare, 1.0);
+}
+
+double EstimatePeakDiskBytes(const RowBytes& rows, double usable_memory_bytes, size_t node_count,
+                             double copy_count) {
+  const double cache_bytes =
+      std::clamp(usable_memory_bytes - rows.required_memory, 0.0, rows.spillable_memory);
+  return (1 + kMinGarbageShare + GetCompactionStepShare(node_count)) * rows.checkpoints * copy_count +
+         rows.spillable_memory - cache_bytes;
+}
+
+}  // namespace snapknn::coordinator

@@ -1,0 +1,37 @@
+// Converts counts of rows into memory and disk space, for the admission of writes and for the estimate of a
+// cluster's size. journal/limits.md compares the model with real nodes.
+#pragma once
+
+#include "protocol/cluster_config.h"
+#include "protocol/metadata.pb.h"
+
+namespace snapknn::coordinator {
+
+// The resident set of a node without data.
+constexpr double kProcessBytes = 32e6;
+// The rest of a disk limit is for removals, and for segments that await their deletion.
+constexpr double kUsableDiskShare = 0.95;
+// Obsolete rows may always amount to this share of the live ones, which bounds the rate of checkpoints.
+constexpr double kMinGarbageShare = 0.125;
+
+// The sizes of all rows of a cluster.
+struct RowBytes {
+  double required_memory = 0;
+  double spillable_memory = 0;
+  double checkpoints = 0;  // The size of one copy.
+};
+
+RowBytes EstimateRowBytes(const ClusterConfig& config, const pb::Head& head);
+
+// Returns how much of RowBytes::required_memory a node can hold.
+double ComputeRowMemoryLimit(double memory_limit_bytes);
+
+// Returns the share of the shards whose new checkpoints exist beside the segments that they replace.
+double GetCompactionStepShare(size_t node_count);
+
+// Returns the disk space that `rows` take during a compaction. The row caches get the part of
+// `usable_memory_bytes` that is not required.
+double EstimatePeakDiskBytes(const RowBytes& rows, double usable_memory_bytes, size_t node_count,
+                             double copy_count);
+
+}  // namespace snapknn::coordinator
