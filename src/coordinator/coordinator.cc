@@ -79,6 +79,7 @@ Task<> Coordinator::RunTerm() {
   is_loaded_ = true;
   SpawnWork([this] { return RunEpochs(); });
   SpawnWork([this] { return health_.RunTests(); });
+  SpawnWork([this] { return reachability_.RunPings(); });
   SpawnWork([this] { return announcer_.AnnounceToAll(pb::TermAnnouncement::ELECTED); });
   co_await MonitorNodes();
 }
@@ -95,13 +96,10 @@ Task<> Coordinator::MonitorNodes() {
     if (!membership_.HasEnoughNodes() || recovery_.IsBlockedBySegments()) membership_.EndQuarantines();
     if (membership_.HasFailedNode()) steps_.EndEpoch();
     if (!state_.topology || membership_.HasQuorum()) quorum_time = term_.GetTime();
-    // A node on the other side of a partition may reach more nodes. If the witnesses still answer, it is this
-    // node that cannot be reached, and waiting would only prolong the outage.
-    const Duration failure_timeout = term_.GetConfig().failure_timeout;
-    const Duration outage = term_.GetTime() - quorum_time;
-    is_unreachable_ =
-        is_confirmed_ && outage > failure_timeout / 3 && session_.GetLastWitnessedCommitTime() > quorum_time;
-    if (is_unreachable_ || outage > 2 * failure_timeout) {
+    // Without the lease, the heartbeats may be going to a newer coordinator.
+    is_unreachable_ = is_confirmed_ && session_.HasLease() && reachability_.IsCoordinatorUnreachable();
+    // A node on the other side of a partition may reach more nodes.
+    if (is_unreachable_ || term_.GetTime() - quorum_time > 2 * term_.GetConfig().failure_timeout) {
       spdlog::warn("resigning, because no majority of the nodes responds");
       co_await ResignTerm();
     }

@@ -4,6 +4,7 @@
 #include "coordinator/capacity.h"
 #include "coordinator/down_node_prober.h"
 #include "coordinator/erasure.h"
+#include "coordinator/reachability_monitor.h"
 #include "coordinator/recovery.h"
 #include "coordinator/retention.h"
 #include "coordinator/round_driver.h"
@@ -84,6 +85,7 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
   Erasure erasure_{term_, state_, membership_, retention_};
   Replanner replanner_{term_, state_, membership_, capacity_, steps_, segment_client_};
   HealthMonitor health_{term_, state_, phases_, steps_, repair_, membership_, rpc_};
+  ReachabilityMonitor reachability_{term_, membership_, rpc_};
   Recovery recovery_{term_, state_, phases_, rpc_, membership_, steps_, repair_, replanner_, health_};
   RoundRunner rounds_{term_, state_, phases_, membership_, steps_, sequencer_, schedule_, replanner_};
   RoundDriver driver_{term_,      state_,    phases_,    steps_,

@@ -90,11 +90,6 @@ bool HealthMonitor::IsSuspect(const Membership::NodeRecord& record) const {
          term_.GetTime() - series->second.end_time < failure_timeout_;
 }
 
-Duration HealthMonitor::GetHeartbeatDelay(const Membership::NodeRecord& record) const {
-  return std::max(std::chrono::duration_cast<Duration>(record.load.round_trip_seconds() * 1s),
-                  term_.GetTime() - record.last_heartbeat - membership_.GetHeartbeatInterval());
-}
-
 HealthMonitor::Records HealthMonitor::ListRunningNodes() const {
   Records records;
   for (const auto& [name, record] : membership_.GetRecords()) {
@@ -103,7 +98,7 @@ HealthMonitor::Records HealthMonitor::ListRunningNodes() const {
       records.push_back(&record);
   }
   std::ranges::stable_sort(records, std::greater(),
-                           [&](const auto* record) { return GetHeartbeatDelay(*record); });
+                           [&](const auto* record) { return membership_.GetHeartbeatDelay(*record); });
   return records;
 }
 
@@ -215,7 +210,7 @@ void HealthMonitor::RecordFailedCall(Duration start_time) {
   const Records records = ListRunningNodes();
   for (const Membership::NodeRecord* record : records) {
     if (membership_.IsCoordinator(record->member) &&
-        GetHeartbeatDelay(*records[records.size() / 2]) > kMaxNormalDuration)
+        membership_.GetHeartbeatDelay(*records[records.size() / 2]) > kMaxNormalDuration)
       RecordResult(record->member, std::string(kSlowNodeFault), start_time);
   }
 }

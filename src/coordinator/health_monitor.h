@@ -53,8 +53,6 @@ class HealthMonitor {
   bool IsTestDue() const;
   // Returns whether the node is not quarantined yet, although its recent tests have failed.
   bool IsSuspect(const Membership::NodeRecord& record) const;
-  // A saturated link also holds back the heartbeat that would report it, so an overdue one counts too.
-  Duration GetHeartbeatDelay(const Membership::NodeRecord& record) const;
   // Returns the live and the quarantined nodes, in descending order of their heartbeat delays.
   Records ListRunningNodes() const;
   // Returns the processes to test. The last one is healthy as far as is known, and times the tests.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "coordinator/cost_model.h"
 #include "coordinator/speed_comparison.h"
 #include "protocol/time_limits.h"
 
@@ -64,8 +65,8 @@ bool Membership::HasAddressConflict(const NodeRecord& record) const {
 void Membership::RecordHeartbeat(const pb::HeartbeatRequest& request) {
   NodeRecord& record = RegisterProcess(request.member());
   RequireUnusedAddress(record);
-  // A heartbeat that the network has held back would replace a newer clock reading and load.
-  if (request.sequence() < record.heartbeat_sequence) {
+  // A heartbeat that the network has held back or repeated would replace a newer clock reading and load.
+  if (request.sequence() <= record.heartbeat_sequence) {
     CountProbe("reordered_heartbeat");
     return;
   }
@@ -145,6 +146,11 @@ bool Membership::IsRetired(const pb::Member& process) const {
 bool Membership::IsSendingHeartbeats(const NodeRecord& record) const {
   return record.member.incarnation() != 0 && !record.is_leaving &&
          term_.GetTime() - record.last_heartbeat < failure_timeout_;
+}
+
+Duration Membership::GetHeartbeatDelay(const NodeRecord& record) const {
+  return std::max(ConvertToDuration(record.load.round_trip_seconds()),
+                  term_.GetTime() - record.last_heartbeat - GetHeartbeatInterval());
 }
 
 std::string Membership::GetFault(const NodeRecord& record) const {

@@ -51,6 +51,9 @@ class Membership {
 
   const std::map<std::string, NodeRecord>& GetRecords() const { return records_; }
   bool IsSendingHeartbeats(const NodeRecord& record) const;
+  bool IsResponsive(const NodeRecord& record) const;
+  // A saturated link also holds back the heartbeat that would report it, so an overdue one counts too.
+  Duration GetHeartbeatDelay(const NodeRecord& record) const;
   // A quarantined coordinator stays in the placement until it has handed over its role.
   bool IsQuarantined(const NodeRecord& record) const {
     return record.quarantine && !IsCoordinator(record.member);
@@ -118,7 +121,6 @@ class Membership {
   // Returns whether one more node may be quarantined only for being slower than the others.
   bool CanSpareSlowNode() const;
   void ShortenPreviousCoordinatorTimeout();
-  bool IsResponsive(const NodeRecord& record) const;
   bool IsMember(const pb::Member& process) const;
   const pb::Member* FindPlacedMember(const std::string& name) const;
   std::vector<std::string> ListMemberNames() const;

@@ -8,18 +8,22 @@ namespace snapknn::coordinator {
 Task<> RoundDriver::DriveRounds() {
   // On full disks, the orphans of a failed round may be what makes the next one fail.
   if (retention_.AreDisksFull() && IsCollectionDue()) co_await TrimMetadata();
+  // Late snapshots may use as much time as they have just lost, before a replan or a new placement interrupts
+  // the rounds again. Neither can then starve the other.
+  const Duration catch_up_end_time = term_.GetTime() + (term_.GetTime() - last_decision_time_);
+  const auto is_catching_up = [&] { return term_.GetTime() < catch_up_end_time && IsSnapshotDue(); };
   while (true) {
     if (steps_.HasEpochEnded()) throw Error(ErrorCode::kTryAgain, "a node has failed");
+    last_decision_time_ = term_.GetTime();
     // A round replaces log segments by deltas, which must be as durable.
     const uint32_t copy_count = state_.topology->GetPlacement().schema().copy_count();
     const bool can_store = state_.topology->GetLiveNodes().size() >= copy_count;
-    if (can_store && replanner_.IsPlanDue()) {
+    if (can_store && !is_catching_up() && replanner_.IsPlanDue()) {
       phases_.SetPhase(Phase::kReplan, "a sample of the data");
       spawn_work_([this, sample = co_await replanner_.TakeSample()]() mutable {
         return replanner_.ComputePlan(std::move(sample));
       });
     }
-    // At most one round runs between two placements, so that neither starves the other.
     const bool awaits_plan = replanner_.IsBusy() && replanner_.NeedsInitialPlan(state_.head.totals());
     const bool awaits_nodes = !can_store && (sequencer_.GetBacklog().entry_count > 0 ||
                                              sequencer_.GetPacer().GetRoundTime() != Duration::max());
@@ -29,7 +33,10 @@ Task<> RoundDriver::DriveRounds() {
     if (runs_round) co_await RunRound();
     const bool trims = runs_round || IsCollectionDue();
     if (trims) co_await TrimMetadata();
-    if (recovery_.IsPlacementOutdated() && !steps_.HasEpochEnded()) co_return;
+    if (!(can_store && is_catching_up()) && recovery_.IsPlacementOutdated() && !steps_.HasEpochEnded()) {
+      last_decision_time_ = term_.GetTime();
+      co_return;
+    }
     // A compaction holds back the GC generation like a checkpoint, so it follows the trim.
     const Duration erasure_time =
         can_store && !retention_.IsStoringCheckpoints() ? erasure_.GetNextCheckTime() : Duration::max();
@@ -56,6 +63,12 @@ Duration RoundDriver::GetMoveTimeLimit() const {
   return std::max<Duration>(0s, schedule_.GetNextDueTime() - term_.GetTime()) / 2;
 }
 
+// The first snapshot cannot be published before the initial plan is in effect.
+bool RoundDriver::IsSnapshotDue() const {
+  return (state_.FindPendingSnapshot() != nullptr || schedule_.GetNextDueTime() <= term_.GetTime()) &&
+         !replanner_.NeedsInitialPlan(state_.head.totals());
+}
+
 Duration RoundDriver::GetNextRoundTime() const {
   constexpr Duration kDrainDelay = 1s;
   if (state_.FindPendingSnapshot() != nullptr || sequencer_.GetBacklogShare() >= 0.25) return term_.GetTime();
@@ -68,7 +81,8 @@ Duration RoundDriver::GetNextRoundTime() const {
 }
 
 Task<> RoundDriver::RunRound() {
-  backlog_start_time_ = term_.GetTime();
+  const Duration start_time = term_.GetTime();
+  backlog_start_time_ = start_time;
   const uint64_t previous_snapshot = state_.head.published_snapshot();
   const double previous_bytes = engine::EstimateCheckpointBytes(term_.GetConfig(), state_.head);
   sequencer_.GetPacer().BeginRound();
@@ -86,7 +100,7 @@ Task<> RoundDriver::RunRound() {
   co_await ApplyCommit(is_gap_ahead || retention_.AreCheckpointsOverdue() ? retention_.ChooseCheckpoints()
                                                                           : std::vector<uint32_t>());
   round_sample_ = round.sample;
-  round_sample_->duration = term_.GetTime() - backlog_start_time_;
+  round_sample_->duration = term_.GetTime() - start_time;
 }
 
 Task<> RoundDriver::ApplyCommit(std::vector<uint32_t> checkpoint_shards) {

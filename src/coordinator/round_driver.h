@@ -36,6 +36,7 @@ class RoundDriver {
   Duration GetMoveTimeLimit() const;
 
  private:
+  bool IsSnapshotDue() const;
   // Returns when the next round should start, or Duration::max() if there is nothing to do.
   Duration GetNextRoundTime() const;
   Task<> RunRound();
@@ -58,6 +59,9 @@ class RoundDriver {
   RoundRunner& rounds_;
   const WorkSpawner spawn_work_;
   Duration backlog_start_time_{};  // When the last round started, or the backlog was last seen empty.
+  // When DriveRounds last chose what to do next. The election that precedes a term takes about a failure
+  // timeout.
+  Duration last_decision_time_ = term_.GetTime() - term_.GetConfig().failure_timeout;
   Duration last_collection_time_ = term_.GetTime();
   CostEstimator cost_estimator_;
   std::optional<RoundSample> round_sample_;  // Of the last round, until TrimMetadata stores it.

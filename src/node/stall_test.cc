@@ -100,6 +100,23 @@ TEST_P(StallTest, QuarantinesANodeWhoseCallsHang) {
   ExpectOneDelay(GetTarget(), ".*reach it", [&] { cluster_->GetNetwork().UnblockCalls(GetTarget()); });
 }
 
+TEST_P(StallTest, StartsAnEpochWithoutAnUnreachableNodeBeforeAnyRoundNeedsIt) {
+  const uint64_t epoch = GetObservedStatus().epoch();
+  cluster_->GetNetwork().BlockCalls(GetTarget(), GetParam() < 2 ? 1ms : 1h);
+  AdvanceTime(3200ms);
+  EXPECT_GT(GetObservedStatus().epoch(), epoch);
+  EXPECT_EQ(GetNodeState(GetPeer(1), GetTarget()), "quarantined");
+}
+
+TEST_P(StallTest, KeepsAllNodesThroughAShortPauseOfTheCoordinatorsPeers) {
+  const uint64_t epoch = GetObservedStatus().epoch();
+  for (const bool is_paused : {true, false}) {
+    for (size_t index = 0; index < 2; ++index) cluster_->SetPaused(GetPeer(index), is_paused);
+    AdvanceTime(2600ms);
+  }
+  EXPECT_EQ(GetObservedStatus().epoch(), epoch);
+}
+
 TEST_P(StallTest, QuarantinesANodeThatIsUnreachableAfterAQuickRestart) {
   cluster_->GetNetwork().BlockCalls(GetTarget(), 1h);
   cluster_->KillProcess(GetTarget());
@@ -217,6 +234,28 @@ TEST_P(SpilledStallTest, DoublesTheProbationOfANodeWhoseScratchFileKeepsFailing)
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SpilledStallTest, testing::Range(0, 6));
+
+// A snapshot takes several rounds, and the backups that a failure calls for take several epochs.
+class LargeNodeStallTest : public StallTest {
+ protected:
+  LargeNodeStallTest() {
+    scenario_.tuning.round_bytes_per_node = 1;
+    scenario_.tuning.rebuild_bytes_per_node = 1;
+    scenario_.tuning.repair_delay = 0s;
+  }
+};
+
+TEST_P(LargeNodeStallTest, PublishesALateSnapshotBeforeAnyPlannedEpoch) {
+  const uint64_t epoch = GetObservedStatus().epoch();
+  for (int index = 0; index < 10; ++index) ASSERT_TRUE(WriteRows(GetPeer(1)).IsOk());
+  cluster_->KillProcess(GetPeer(0));
+  ASSERT_TRUE(TakeSnapshot(coordinator_).IsOk());
+  EXPECT_EQ(GetStatus(coordinator_).GetValue().epoch(), epoch + 1);
+  AdvanceTime(5s);
+  EXPECT_GT(GetStatus(coordinator_).GetValue().epoch(), epoch + 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LargeNodeStallTest, testing::Range(0, 3));
 
 }  // namespace
 }  // namespace snapknn::node

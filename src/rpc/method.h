@@ -33,6 +33,7 @@ enum class Method : uint8_t {
   kRunSpeedTest = 28,            // Any bytes -> the same bytes and a hash
   kReadSearchSubjects = 29,      // SearchSubjectsRequest -> SearchSubjectsReply
   kSearchItems = 30,             // SearchItemsRequest -> SearchItemsReply
+  kPing = 31,                    // Empty -> Empty
   kRecordCommit = 32,            // metadata::RecordCommitRequest -> nothing
   kWriteBackgroundSegment = 40,  // Like kWriteSegment, but yields to it
   kReadBackgroundSegment = 41,   // Like kReadSegment, but yields to it

@@ -9,6 +9,7 @@ net::Channel GetChannel(Method method) {
     case Method::kInspect:
     case Method::kReadSearchSubjects:
     case Method::kSearchItems:
+    case Method::kPing:  // It must not wait behind the large reply of a step.
       return net::Channel::kLookup;
     case Method::kGetManifest:
     case Method::kDeliverRows:

@@ -12,6 +12,7 @@ constexpr size_t kPayloadBytes = 64 << 10;
 
 SpeedTestService::SpeedTestService(Runtime& runtime, Rpc& rpc, const Tuning& tuning)
     : runtime_(runtime), rpc_(rpc), hash_count_(tuning.speed_test_hash_count) {
+  rpc.ServeInline(Method::kPing, [](const std::string&) { return std::string(); });
   rpc.ServeBytes(Method::kRunSpeedTest, [this](std::string payload) { return RunTest(std::move(payload)); });
   rpc.Serve<pb::TimeSpeedTestsRequest>(Method::kTimeSpeedTests, [this](pb::TimeSpeedTestsRequest request) {
     return TimeTests(std::move(request));

@@ -10,7 +10,8 @@ namespace snapknn::rpc {
 
 constexpr Duration kSpeedTestTimeout = 1s;
 
-// Serves Method::kRunSpeedTest, and Method::kTimeSpeedTests, which calls the former on other nodes.
+// Serves Method::kPing, Method::kRunSpeedTest, and Method::kTimeSpeedTests, which calls the latter on other
+// nodes.
 class SpeedTestService {
  public:
   SpeedTestService(Runtime& runtime, Rpc& rpc, const Tuning& tuning);

@@ -180,6 +180,7 @@ Task<> Script::CheckStallBound() {
   };
   const Duration start_time = cluster_.GetScheduler().GetTime();
   bool was_quarantined = false;
+  Duration longest_delay{};
   while (cluster_.GetScheduler().GetTime() < start_time + kFaultDuration) {
     const std::string coordinator = client_.GetLastStatus().coordinator();
     const Duration previous_transfer_duration = get_transfer_duration();
@@ -191,8 +192,9 @@ Task<> Script::CheckStallBound() {
         get_transfer_duration() - (status.coordinator() == coordinator ? previous_transfer_duration : 0s);
     spdlog::info("visibility delay {:.3f} s, usual {:.3f} s, transfers {:.3f} s", ConvertToSeconds(delay),
                  ConvertToSeconds(usual_delay), ConvertToSeconds(transfer_duration));
-    RequireThat(delay <= usual_delay + transfer_duration + kMaxDelay, "{} delays a snapshot by {:.3f} s",
-                name, ConvertToSeconds(delay - usual_delay - transfer_duration));
+    longest_delay = std::max(longest_delay, delay - usual_delay - transfer_duration);
+    RequireThat(longest_delay <= kMaxDelay, "{} delays a snapshot by {:.3f} s", name,
+                ConvertToSeconds(longest_delay));
     RequireThat(is_quarantined(status) || !was_quarantined,
                 "{} has left its quarantine, although its fault lasts", name);
     was_quarantined = is_quarantined(status);
@@ -200,6 +202,8 @@ Task<> Script::CheckStallBound() {
   }
   RequireThat(was_quarantined, "the status does not name the faulty {}", name);
   CountProbe("client.stall_bounded");
+  // These probes form a histogram over the seeds.
+  CountProbe(fmt::format("client.stall_of_{}_to_{}_s", longest_delay / 1s, longest_delay / 1s + 1));
   co_await faults_.HealFaults();
   co_await WaitUntilRepaired();
 }
