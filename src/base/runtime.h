@@ -15,11 +15,12 @@ using namespace std::chrono_literals;
 using Duration = std::chrono::nanoseconds;
 
 enum class Pool : uint8_t {
-  kCompute,    // The steps of a round. Low priority; a job may run for minutes.
-  kStorage,    // File access, checksums and request validation.
-  kLookup,     // Reads of spilled lists, for which a client waits. The event loop's priority.
-  kSpeedTest,  // One thread with the compute pool's priority, on which a node shows how much CPU time it
-               // gets.
+  kCompute,     // The steps of a round. Low priority; a job may run for minutes.
+  kStorage,     // File access, checksums and request validation.
+  kBackground,  // Long computations beside the rounds. Below the compute pool's priority.
+  kLookup,      // Reads of spilled lists, for which a client waits. The event loop's priority.
+  kSpeedTest,   // One thread with the compute pool's priority, on which a node shows how much CPU time it
+                // gets.
 };
 
 // ResourceUsage::required_memory_bytes is a minimum over this time, so it shows growth that much later.

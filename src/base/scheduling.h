@@ -10,6 +10,7 @@
 
 namespace snapknn {
 
+constexpr int kBackgroundNiceness = 15;
 constexpr int kComputeNiceness = 10;
 constexpr int kStorageNiceness = 5;
 

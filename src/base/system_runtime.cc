@@ -37,6 +37,7 @@ SystemRuntime::SystemRuntime(boost::asio::io_context& context, size_t compute_th
       generator_(CreateGenerator()),
       compute_pool_(compute_thread_count, kComputeNiceness),
       storage_pool_(std::max(kMinStorageThreadCount, compute_thread_count / 2), kStorageNiceness),
+      background_pool_(compute_thread_count / 2 + 1, kBackgroundNiceness),
       lookup_pool_(std::max(kMinLookupThreadCount, compute_thread_count), MarkLatencySensitiveThread),
       speed_test_pool_(1, kComputeNiceness) {}
 
@@ -46,6 +47,7 @@ void SystemRuntime::SetMemoryLimit(uint64_t limit_bytes, std::function<uint64_t(
 }
 
 ThreadPool& SystemRuntime::GetPool(Pool pool) {
+  if (pool == Pool::kBackground) return background_pool_;
   if (pool == Pool::kLookup) return lookup_pool_;
   if (pool == Pool::kSpeedTest) return speed_test_pool_;
   return pool == Pool::kCompute ? compute_pool_ : storage_pool_;

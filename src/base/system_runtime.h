@@ -42,6 +42,7 @@ class SystemRuntime : public Runtime {
   std::atomic<size_t> compute_job_count_ = 0;
   ThreadPool compute_pool_;
   ThreadPool storage_pool_;
+  ThreadPool background_pool_;
   ThreadPool lookup_pool_;
   ThreadPool speed_test_pool_;
 };

@@ -14,6 +14,15 @@ Engine::Engine(Dependencies dependencies, std::string node_name, const ClusterCo
       node_name_(std::move(node_name)),
       config_(config),
       tuning_(tuning),
+      loads_(
+          dependencies_.runtime, dependencies_.segments,
+          [this](pb::ManifestRequest request, std::stop_token stop) -> Task<pb::RecoveryManifest> {
+            pb::RecoveryManifest manifest = co_await dependencies_.fetch_manifest(request, stop);
+            manifest.set_oldest_round(std::min(GetOldestReadableRound(), published_round_));
+            manifest.set_published_round(published_round_);
+            co_return manifest;
+          },
+          dependencies_.row_cache, config, tuning),
       state_lock_(dependencies_.runtime),
       member_(std::make_unique<GroupMember>(config.space, dependencies_.row_cache, tuning.index)) {
   dependencies_.rpc.ServeInline(rpc::Method::kDeliverRows, [this](std::string message) {
@@ -24,7 +33,22 @@ Engine::Engine(Dependencies dependencies, std::string node_name, const ClusterCo
 }
 
 void Engine::ObservePublication(const pb::Publication& publication) {
-  if (publication.revision().sequence() >= publication_.revision().sequence()) publication_ = publication;
+  if (publication.revision().sequence() < publication_.revision().sequence()) return;
+  const bool had_open_round = HasOpenRound();
+  publication_ = publication;
+  if (!had_open_round || HasOpenRound()) return;
+  // The task joins the lock's queue inside this call. If it loses state, the next step fails.
+  SpawnTask(dependencies_.runtime, [this]() -> Task<> {
+    co_await CatchError(
+        state_lock_.RunExclusively(StateLock::Priority::kStep, [this] { return CommitRound(); }));
+  });
+}
+
+pb::CopyReport Engine::ReportCopies() const {
+  pb::CopyReport report;
+  report.set_epoch(configured_epoch_);
+  for (const uint32_t shard : loads_.ListLoadedShards()) report.add_loaded_shards(shard);
+  return report;
 }
 
 Task<> Engine::RunStateJob(std::function<void(ParallelRunner&)> job) {
@@ -126,7 +150,6 @@ std::vector<PendingSegment> Engine::DispatchStep(StepContext& context, const pb:
 
 Task<pb::StepReply> Engine::RunComputeStep(const pb::StepRequest& request, std::stop_token stop) {
   Runtime& runtime = dependencies_.runtime;
-  co_await CommitObservedRound();
   SNAPKNN_CHECK(committed_round_ == request.publication().round());
   if (request.has_resolve()) {
     pb::RoundId id;
@@ -171,7 +194,8 @@ Task<pb::StepReply> Engine::RunComputeStep(const pb::StepRequest& request, std::
   co_return reply;
 }
 
-Task<> Engine::CommitObservedRound() {
+Task<> Engine::CommitRound() {
+  // A node that is outside the placement may have observed further rounds while it waited for the lock.
   if (!round_ || HasOpenRound()) co_return;
   // The lists already contain the round, so lookups continue while the job applies the rest.
   std::unique_ptr<NodeRound> round = std::move(round_);
@@ -179,6 +203,7 @@ Task<> Engine::CommitObservedRound() {
   published_round_ = GetPublishedRound();
   committed_sent_bytes_ = prepared_sent_bytes_;
   has_prepared_snapshot_ = false;
+  loads_.FollowRound(committed_round_.number());
   co_await RunStateJob([&](ParallelRunner& runner) { std::exchange(round, nullptr)->CommitRound(runner); });
   co_await ReclaimVersions();
 }

@@ -4,6 +4,7 @@
 
 #include "engine/checkpoint_reader.h"
 #include "engine/node_round.h"
+#include "engine/shard_loads.h"
 #include "engine/state_lock.h"
 
 namespace snapknn::engine {
@@ -16,7 +17,7 @@ class Engine {
     net::Transport& transport;
     rpc::Rpc& rpc;
     storage::SegmentClient& segments;
-    std::function<Task<pb::RecoveryManifest>(pb::ManifestRequest, std::stop_token)> fetch_manifest;
+    ShardLoads::ManifestFetcher fetch_manifest;
     store::RowCache& row_cache;
   };
 
@@ -31,9 +32,11 @@ class Engine {
   // Returns whether spilled rows were unreadable. Steps then fail until a new epoch has reloaded the state.
   bool IsStateLost() const { return is_state_lost_; }
   void MarkStateLost(const Error& cause);
+  pb::CopyReport ReportCopies() const;
 
   // Returns the newest publication that this node has seen. It has no snapshots before the first one.
   const pb::Publication& GetPublication() const { return publication_; }
+  // If the publication has the open round, its commit precedes every later step and read.
   void ObservePublication(const pb::Publication& publication);
 
   // Returns whether a round is in progress whose commit this node has not observed.
@@ -75,14 +78,16 @@ class Engine {
   // This method runs on the compute pool.
   std::vector<PendingSegment> DispatchStep(StepContext& context, const pb::StepRequest& request,
                                            std::span<std::string> write_batches);
-  // Commits the round if this node has observed that the coordinator did.
-  Task<> CommitObservedRound();
+  Task<> CommitRound();
   Task<> AbortRound();
   Task<> ReclaimVersions();
 
   Task<pb::StepReply> ApplyPlacement(const pb::StepRequest::Configure& request, std::stop_token stop);
   Task<> DropShards(bool drops_all);
+  // Loads the copies that the rounds need, and starts the background loads of the target copies.
   Task<> LoadShards(std::stop_token stop);
+  void InstallShard(Shard loaded);
+  Task<> BuildReverseTables(std::vector<std::shared_ptr<UserShard>> users);
   Task<> LoadRegionMaps(const pb::StepRequest::Configure& request, std::stop_token stop);
 
   const Shard& GetPrimaryShard(uint64_t id) const;
@@ -99,6 +104,8 @@ class Engine {
   std::shared_ptr<const rpc::Topology> topology_;
   rpc::NodeId self_ = rpc::kNoNode;
   pb::Publication publication_;
+
+  ShardLoads loads_;
 
   StateLock state_lock_;
   Shards shards_;

@@ -1,7 +1,6 @@
 // The methods of Engine that bring a node to the newest committed round under a new placement.
 #include "base/probe.h"
 #include "engine/engine.h"
-#include "engine/shard_loader.h"
 
 namespace snapknn::engine {
 
@@ -18,7 +17,6 @@ Task<pb::StepReply> Engine::ApplyPlacement(const pb::StepRequest::Configure& req
   inbox_ = {};
   checkpoint_readers_.clear();
 
-  if (!is_state_lost_) co_await CommitObservedRound();
   const bool drops_all = is_state_lost_ || committed_round_ != publication_.round();
   if (round_ && !drops_all) co_await AbortRound();
   co_await DropShards(drops_all);
@@ -56,8 +54,8 @@ Task<> Engine::DropShards(bool drops_all) {
     published_round_ = GetPublishedRound();
     is_state_lost_ = false;
   }
+  for (Shard& shard : dropped_shards) loads_.DiscardShard(std::move(shard));
   co_await RunJob(dependencies_.runtime, Pool::kCompute, [&] {
-    dropped_shards.clear();
     dropped_member.reset();
     for (const auto& [index, shard] : shards_)
       shard.users->SetIsPrimary(topology_->GetPrimary(index) == self_);
@@ -65,71 +63,66 @@ Task<> Engine::DropShards(bool drops_all) {
 }
 
 Task<> Engine::LoadShards(std::stop_token stop) {
-  const uint64_t oldest_round = std::min(GetOldestReadableRound(), published_round_);
-  std::vector<Shard> missing_parts;
+  MissingParts required_parts;
+  MissingParts target_parts;
+  std::vector<std::shared_ptr<UserShard>> promoted_users;
   for (uint32_t index = 0; index < topology_->GetShardCount(); ++index) {
-    const bool is_primary = topology_->GetPrimary(index) == self_;
-    if (!is_primary && topology_->GetBackup(index) != self_) continue;
-    Shard shard{index};
     const auto found = shards_.find(index);
-    if (found == shards_.end()) {
-      shard.CreateUsers(dependencies_.row_cache, config_, oldest_round);
-      shard.users->SetIsPrimary(is_primary);
-    }
-    if (is_primary && (found == shards_.end() || !found->second.IsPrimary()))
-      shard.CreatePrimaryState(dependencies_.row_cache, config_);
-    if (shard.users || shard.IsPrimary()) missing_parts.push_back(std::move(shard));
+    const bool is_held = found != shards_.end();
+    const bool is_primary = topology_->GetPrimary(index) == self_;
+    if (is_held ? is_primary && !found->second.IsPrimary()
+                : is_primary || topology_->GetBackup(index) == self_)
+      required_parts[index] = {!is_held, is_primary};
+    // Rounds edit a backup's users, so a future primary loads its own, to build their reverse table.
+    if (topology_->LacksTargetCopy(self_, index))
+      target_parts[index] = {true, topology_->GetTargetPrimary(index) == self_};
+    if (is_held && required_parts.contains(index) && !loads_.IsLoading(index, {true, true}))
+      promoted_users.push_back(found->second.users);
   }
+  MissingParts all_parts = required_parts;
+  all_parts.insert(target_parts.begin(), target_parts.end());
+  loads_.RetainLoads({});  // The coordinator does not serve after_round yet.
+  loads_.FollowRound(committed_round_.number());
 
-  const ShardLoader loader{dependencies_.runtime, dependencies_.segments, stop,
-                           oldest_round,          published_round_,       tuning_.delta_bytes};
-  const auto load_shard = [&](Shard& loaded) -> Task<> {
-    if (committed_round_.number() > 0) {
-      pb::ManifestRequest request;
-      request.set_shard(loaded.index);
-      Result<pb::RecoveryManifest> reply = co_await CatchError(dependencies_.fetch_manifest(request, stop));
-      // With this code, a busy coordinator does not count against this node.
-      if (!reply.IsOk())
-        throw Error(ErrorCode::kBusy, "no manifest of shard {}: {}", loaded.index, reply.GetError().what());
-      const pb::RecoveryManifest& manifest = reply.GetValue();
-      if (manifest.last_round() != committed_round_.number())
-        throw Error(ErrorCode::kTryAgain, "round {} was committed during the load", manifest.last_round());
-      co_await loader.LoadShard(manifest, loaded);
-      CountProbe("shard_loaded");
-    }
-    Shard& shard = shards_[loaded.index];
-    if (!loaded.users) loaded.users = shard.users;
-    shard = std::move(loaded);
-    users_by_shard_[shard.index] = shard.users;
-  };
-  // A shard whose data is unavailable must not keep the others from serving lookups.
-  std::optional<Error> failure;
-  const auto try_shard = [&](size_t index) -> Task<> {
-    if (auto error = co_await CatchError(load_shard(missing_parts[index]))) failure = std::move(error);
-  };
-  const size_t concurrency =
-      std::clamp<size_t>(dependencies_.runtime.GetParallelRunner().GetThreadCount(), 4, 16);
   // A promoted backup builds its reverse table while its items load, and any other primary afterwards. So no
   // round has to build one.
-  const auto find_primary_users = [&] {
-    std::vector<std::shared_ptr<UserShard>> users;
-    for (const auto& [index, shard] : shards_) {
-      if (topology_->GetPrimary(index) == self_) users.push_back(shard.users);
-    }
-    return users;
-  };
-  const auto build_tables = [&](std::vector<std::shared_ptr<UserShard>> users) -> Task<> {
-    co_await RunStateJob([&](ParallelRunner& runner) {
-      runner.RunTasks(users.size(), [&](size_t index) { users[index]->BuildReverseTable(runner); });
-    });
-  };
-  const std::vector<std::shared_ptr<UserShard>> resident_users = find_primary_users();
-  co_await RunConcurrently(dependencies_.runtime, 2, [&](size_t index) -> Task<> {
-    if (index == 0) co_return co_await build_tables(resident_users);
-    co_await RunConcurrently(dependencies_.runtime, missing_parts.size(), try_shard, concurrency);
+  co_await RunConcurrently(dependencies_.runtime, 2, [&](size_t task) {
+    return task == 0 ? BuildReverseTables(std::move(promoted_users))
+                     : loads_.LoadInForeground(required_parts, committed_round_.number(), stop,
+                                               std::bind_front(&Engine::InstallShard, this));
   });
-  if (failure) throw Error(*failure);
-  co_await build_tables(find_primary_users());
+  std::vector<std::shared_ptr<UserShard>> primary_users;
+  for (const auto& [index, shard] : shards_) {
+    if (shard.IsPrimary()) primary_users.push_back(shard.users);
+  }
+  co_await BuildReverseTables(std::move(primary_users));
+
+  // The shards that have only one copy go first.
+  for (const bool has_backup : {false, true}) {
+    for (const auto& [index, parts] : target_parts) {
+      if (has_backup == (topology_->GetBackup(index) != topology_->GetPrimary(index)))
+        loads_.LoadInBackground(index, parts);
+    }
+  }
+}
+
+void Engine::InstallShard(Shard loaded) {
+  Shard& shard = shards_[loaded.index];
+  if (!loaded.users) loaded.users = std::move(shard.users);
+  if (topology_->GetPrimary(loaded.index) != self_) {
+    loaded.users->SetIsPrimary(false);
+    loads_.DiscardShard({loaded.index, nullptr, std::move(loaded.items), std::move(loaded.exclusions)});
+  }
+  users_by_shard_[loaded.index] = loaded.users;
+  loads_.DiscardShard(std::exchange(shard, std::move(loaded)));
+}
+
+Task<> Engine::BuildReverseTables(std::vector<std::shared_ptr<UserShard>> users) {
+  if (users.empty()) co_return;
+  co_await RunStateJob([&](ParallelRunner& runner) {
+    runner.RunTasks(users.size(), [&](size_t index) { users[index]->BuildReverseTable(runner); });
+    users.clear();
+  });
 }
 
 Task<> Engine::LoadRegionMaps(const pb::StepRequest::Configure& request, std::stop_token stop) {

@@ -10,41 +10,69 @@ constexpr size_t kMaxBatchDeltaCount = 32;
 // Smaller batches would only add round trips.
 constexpr size_t kMinBatchBytes = 1 << 20;
 
-void ApplyDelta(const ShardLoader& loader, LoadedDelta delta, Shard& shard) {
-  if (shard.users) {
-    shard.users->BeginRound(delta.entry->round(), loader.published_round);
-    shard.users->ApplyDelta(delta.user_section);
+void ApplyUserSections(const ShardLoader& loader, std::span<LoadedDelta> batch, UserShard& users) {
+  for (LoadedDelta& delta : batch) {
+    users.BeginRound(delta.entry->round(), loader.published_round);
+    users.ApplyDelta(std::exchange(delta.user_section, {}));
+    if (delta.entry->round() <= loader.published_round) users.MarkPublished();
+    users.ReclaimVersions(loader.oldest_round);
   }
-  if (shard.IsPrimary()) {
-    const auto message = ParseMessage<pb::PrimaryDelta>(std::exchange(delta.primary_section, {}));
-    shard.items->ApplyChanges(ItemChanges::DecodeDelta(message));
-    shard.exclusions->ApplyDelta(message);
+}
+
+void ApplyPrimarySections(const ShardLoader& loader, std::span<LoadedDelta> batch, Shard& shard,
+                          ParallelRunner& runner) {
+  std::vector<pb::PrimaryDelta> messages(batch.size());
+  std::vector<ItemChanges> item_changes(batch.size());
+  runner.RunTasks(batch.size(), [&](size_t index) {
+    auto message = ParseMessage<pb::PrimaryDelta>(std::exchange(batch[index].primary_section, {}));
+    item_changes[index] = ItemChanges::DecodeDelta(message);
+    messages[index].mutable_exclusion_edits()->Swap(message.mutable_exclusion_edits());
+  });
+  for (size_t index = 0; index < batch.size(); ++index) {
+    shard.items->ApplyChanges(std::exchange(item_changes[index], {}));
+    shard.exclusions->ApplyDelta(messages[index]);
     shard.exclusions->CommitRound();
+    if (batch[index].entry->round() <= loader.published_round) {
+      shard.items->MarkPublished();
+      shard.exclusions->MarkPublished();
+    }
+    shard.items->ReclaimVersions();
+    shard.exclusions->ReclaimVersions();
   }
-  if (delta.entry->round() <= loader.published_round) shard.MarkPublished();
-  shard.ReclaimVersions(loader.oldest_round);
 }
 
 }  // namespace
 
-Task<> ShardLoader::LoadShard(const pb::RecoveryManifest& manifest, Shard& shard) const {
-  co_await ReadDeltas(manifest, shard, [&](std::span<LoadedDelta> batch) -> Task<> {
-    co_await RunJob(runtime, pool, [&] {
-      for (LoadedDelta& delta : batch) ApplyDelta(*this, std::move(delta), shard);
-    });
-  });
+Task<> ShardLoader::LoadShard(const pb::RecoveryManifest& manifest, Shard& shard, int* applied_count) const {
+  ParallelRunner serial_runner;
+  ParallelRunner& runner = pool == Pool::kCompute ? runtime.GetParallelRunner() : serial_runner;
+  // If both a read and a job fail, the job's Error must be thrown, because the shard is then unusable.
+  std::optional<Error> job_error;
+  const std::optional<Error> error =
+      co_await CatchError(ReadDeltas(manifest, shard, [&](std::span<LoadedDelta> batch) -> Task<> {
+        job_error = co_await CatchError(RunJob(runtime, pool, [&] {
+          runner.RunTasks(2, [&](size_t task) {
+            if (task == 0 && shard.IsPrimary()) ApplyPrimarySections(*this, batch, shard, runner);
+            if (task == 1 && shard.users) ApplyUserSections(*this, batch, *shard.users);
+          });
+        }));
+        if (job_error) throw Error(*job_error);
+        if (applied_count != nullptr) *applied_count += static_cast<int>(batch.size());
+      }));
+  if (error) throw Error(job_error.value_or(*error));
 }
 
 Task<> ShardLoader::ReadDeltas(const pb::RecoveryManifest& manifest, const Shard& shard,
                                BatchHandler handle_batch) const {
   std::vector<LoadedDelta> read_batch;
   for (auto entry = manifest.entries().begin(); entry != manifest.entries().end() || !read_batch.empty();) {
+    if (stop.stop_requested())
+      throw Error(ErrorCode::kTryAgain, "the load of shard {} was cancelled", shard.index);
     std::vector<LoadedDelta> applied_batch = std::exchange(read_batch, {});
-    for (size_t byte_count = 0;
-         entry != manifest.entries().end() && byte_count < std::max(batch_bytes, kMinBatchBytes) &&
-         read_batch.size() < kMaxBatchDeltaCount;
+    for (size_t byte_count = 0; entry != manifest.entries().end() && read_batch.size() < kMaxBatchDeltaCount;
          ++entry) {
       byte_count += entry->location().segment().size();
+      if (byte_count > std::max(batch_bytes, kMinBatchBytes) && !read_batch.empty()) break;
       read_batch.push_back({&*entry});
     }
     // Each delta has two reads. The last task applies the previous batch meanwhile.

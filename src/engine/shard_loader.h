@@ -16,8 +16,9 @@ struct LoadedDelta {
 struct ShardLoader {
   using BatchHandler = std::function<Task<>(std::span<LoadedDelta> batch)>;
 
-  // Applies `manifest` to those parts of `shard` that exist, which must be empty.
-  Task<> LoadShard(const pb::RecoveryManifest& manifest, Shard& shard) const;
+  // Applies `manifest` to those parts of `shard` that exist, which must hold the rounds before it.
+  // Sets `applied_count` to the number of entries that it has applied, also if `stop` makes it throw.
+  Task<> LoadShard(const pb::RecoveryManifest& manifest, Shard& shard, int* applied_count = nullptr) const;
   // Reads the sections of those parts of `shard` that exist, and passes them to `handle_batch` in order.
   Task<> ReadDeltas(const pb::RecoveryManifest& manifest, const Shard& shard,
                     BatchHandler handle_batch) const;
@@ -26,8 +27,8 @@ struct ShardLoader {
   storage::SegmentClient& client;
   std::stop_token stop;
   // These are the rounds of the oldest and the newest snapshot that the shard must serve.
-  uint64_t oldest_round;
-  uint64_t published_round;
+  uint64_t oldest_round = 0;
+  uint64_t published_round = 0;
   // The loader reads about this many bytes while it applies as many others.
   size_t batch_bytes;
   Pool pool = Pool::kCompute;

@@ -257,6 +257,10 @@ void UserShard::FreeRows(RetiredRows& rows) {
 
 void UserShard::EditUser(Slot slot, const UserEdit& edit) {
   edit.AppendTo(changes_.deltas, delta_bytes_);
+  ApplyEditWithPostings(slot, edit);
+}
+
+void UserShard::ApplyEditWithPostings(Slot slot, const UserEdit& edit) {
   if (reverse_table_.IsBuilt() && edit.GetRemovedCount() > 0) {
     const PinnedList list = ReadList(slot);
     for (size_t index = 0; index < edit.GetRemovedCount(); ++index)
@@ -316,13 +320,12 @@ void UserShard::PutUser(uint64_t id, std::span<const float> vector) {
 }
 
 void UserShard::ApplyDelta(std::string_view delta) {
-  // A delta names removed entries by their indices, and looking those up would read spilled lists.
-  reverse_table_ = {};
   // Each pass over a batch prefetches for the next one, so that the cache misses of several users overlap.
   constexpr size_t kBatchSize = 256;
   std::vector<UserEdit> edits;
   std::array<Slot, kBatchSize> slots;
-  // The edits that need the disk, and the later edits of their users, run last with overlapping reads.
+  // The edits that need the disk, and the later edits of their users, run last with overlapping reads. A
+  // reverse table needs the removed entries, so with one, any edit may need the disk.
   SlotSet postponed_set;
   std::vector<Slot> postponed_slots;
   std::vector<UserEdit> postponed_edits;
@@ -332,7 +335,7 @@ void UserShard::ApplyDelta(std::string_view delta) {
     for (size_t index = 0; index < edits.size(); ++index) slots[index] = FindOrAddSlot(edits[index].user_id);
     for (size_t index = 0; index < edits.size(); ++index) {
       PrefetchAhead({slots.data(), edits.size()}, index, UINT32_MAX);
-      if (!postponed_set.ContainsSlot(slots[index]) &&
+      if (!reverse_table_.IsBuilt() && !postponed_set.ContainsSlot(slots[index]) &&
           ApplyEdit(slots[index], edits[index], /*may_read_disk=*/false))
         continue;
       postponed_set.AddSlot(slots[index]);
@@ -341,7 +344,7 @@ void UserShard::ApplyDelta(std::string_view delta) {
     }
   }
   VisitSlots(postponed_slots,
-             [&](size_t index) { ApplyEdit(postponed_slots[index], postponed_edits[index]); });
+             [&](size_t index) { ApplyEditWithPostings(postponed_slots[index], postponed_edits[index]); });
 }
 
 }  // namespace snapknn::engine

@@ -89,8 +89,8 @@ class UserShard {
   // Returns the first `limit` slots of kPending users.
   std::vector<Slot> FindPendingSlots(size_t limit) const { return pending_slots_.ListSlots(limit); }
   std::vector<Slot> FindReadySlots() const;
-  // Reads all lists, unless the reverse table exists. From then on the edits of a primary keep it current,
-  // until ApplyDelta or SetIsPrimary(false) discards it.
+  // Reads all lists, unless the reverse table exists. From then on all edits keep it current, until
+  // SetIsPrimary(false) discards it.
   void BuildReverseTable(ParallelRunner& runner);
   // See ReverseTable::FindPostings.
   std::vector<Posting> FindPostings(const IdFilter& items);
@@ -160,6 +160,8 @@ class UserShard {
   void ReplaceUser(Slot slot, UserState state, const NeighborList& list, std::string_view vector);
   // Returns false, and changes nothing, if the edit needs a spilled list but must not read the disk.
   bool ApplyEdit(Slot slot, const UserEdit& edit, bool may_read_disk = true);
+  // Also updates the reverse table, if there is one.
+  void ApplyEditWithPostings(Slot slot, const UserEdit& edit);
   void EditInPlace(Slot slot, const UserEdit& edit);
   bool TryEditPatch(Slot slot, const UserEdit& edit, uint16_t list_size);
   void EditCopy(Slot slot, const UserEdit& edit, uint16_t list_size);

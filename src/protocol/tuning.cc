@@ -19,6 +19,7 @@ Tuning CreateTuning(uint64_t memory_limit_bytes, size_t thread_count) {
       std::min(std::max(1.0, thread_count / 2.0), memory_limit_bytes / kFullScaleBytes);
   tuning.rebuild_bytes_per_node *= scale;
   tuning.delta_bytes *= scale;
+  tuning.load_buffer_bytes = memory_limit_bytes / 10;
   tuning.client_buffer_bytes = std::min(tuning.client_buffer_bytes, memory_limit_bytes / 16);
   return tuning;
 }

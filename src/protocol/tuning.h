@@ -32,6 +32,8 @@ struct Tuning {
   // A shard's changes in one round, and its checkpoints, are split into deltas of about this size, and small
   // deltas are packed into segments of about this size.
   uint64_t delta_bytes = 32 << 20;
+  // The bytes that the loads of shards buffer on one node. CreateTuning derives it from the memory limit.
+  uint64_t load_buffer_bytes = 512 << 20;
   // The item count, and the count of searched users, below which growth does not cause a replan.
   uint64_t min_replan_count = 1024;
   // A small shard gets a checkpoint at least once in this many rounds. A large one may wait longer.

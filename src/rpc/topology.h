@@ -42,6 +42,22 @@ class Topology {
   uint32_t GetShard(uint64_t id) const { return GetShardIndex(id, GetShardCount()); }
   NodeId GetPrimary(uint32_t shard) const { return placement_.primaries(static_cast<int>(shard)); }
   NodeId GetBackup(uint32_t shard) const { return placement_.backups(static_cast<int>(shard)); }
+  // These two return the nodes that will hold the shard once its new copies are loaded.
+  NodeId GetTargetPrimary(uint32_t shard) const {
+    return HasMovingShards() ? placement_.target_primaries(static_cast<int>(shard)) : GetPrimary(shard);
+  }
+  NodeId GetTargetBackup(uint32_t shard) const {
+    return HasMovingShards() ? placement_.target_backups(static_cast<int>(shard)) : GetBackup(shard);
+  }
+  bool HasMovingShards() const { return !placement_.target_primaries().empty(); }
+  bool IsShardMoving(uint32_t shard) const {
+    return GetTargetPrimary(shard) != GetPrimary(shard) || GetTargetBackup(shard) != GetBackup(shard);
+  }
+  // Returns whether `node` must load a copy of the shard before it can take its target role.
+  bool LacksTargetCopy(NodeId node, uint32_t shard) const {
+    return node != GetPrimary(shard) &&
+           (node == GetTargetPrimary(shard) || (node == GetTargetBackup(shard) && node != GetBackup(shard)));
+  }
 
   // Returns the plans that serve at least one shard, the one with the most shards first.
   const std::vector<const pb::Plan*>& GetPlans() const { return plans_; }
