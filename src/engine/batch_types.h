@@ -82,4 +82,9 @@ using DistanceChanges = BatchType<22, double>;
 
 constexpr size_t kBatchKindCount = 23;
 
+// The volume of these kinds follows a round's hits, which its input does not bound. Their messages are
+// therefore spillable, and their receivers read them in pages.
+constexpr uint64_t kSpillableKinds = 1 << Hits::kKind | 1 << HitLimits::kKind | 1 << HotHitLimits::kKind |
+                                     1 << Balls::kKind | 1 << UserDelta::kKind;
+
 }  // namespace snapknn::engine

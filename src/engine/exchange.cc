@@ -15,14 +15,68 @@ constexpr size_t kMinMessageBytes = 256 << 10;
 constexpr size_t kMaxBatchBytes = 4 << 20;
 // This many messages to one node are in flight at once.
 constexpr size_t kMessagesPerLink = 8;
+// A message of the row cache takes further memory while it is in flight.
+constexpr size_t kSpillableMessagesPerLink = 2;
 // One node forwards at most this many broadcast bytes for its whole relay group, which takes 50 ms at 10
 // Gb/s.
 constexpr double kMaxSharedRelayBytes = 64 << 20;
 
+struct MessageHeader {
+  uint64_t epoch;
+  uint32_t kinds;
+  uint32_t is_spillable;
+};
+static_assert(Message::kRelayedKind < 32);
+
+size_t GetMessageKind(const RawBatch& batch) {
+  return batch.is_broadcast || !batch.destinations.empty() ? Message::kRelayedKind : batch.kind;
+}
+
+void AppendToMessage(std::string& message, const RawBatch& batch, uint64_t epoch) {
+  if (message.empty()) AppendValue(message, MessageHeader{epoch});
+  batch.AppendTo(message);
+  auto header = LoadValue<MessageHeader>(message);
+  header.kinds |= 1U << GetMessageKind(batch);
+  header.is_spillable |= kSpillableKinds >> batch.kind & 1;
+  std::memcpy(message.data(), &header, sizeof(header));
+}
+
 }  // namespace
 
-void Outbox::Link::CloseMessage() {
-  if (!open_message.empty()) messages.push_back(ShareBytes(std::exchange(open_message, {})));
+void Inbox::CheckEpoch(std::string_view bytes, uint64_t epoch) {
+  if (bytes.size() >= sizeof(MessageHeader) && LoadValue<MessageHeader>(bytes).epoch == epoch) return;
+  CountProbe("stale_rows");
+  throw Error(ErrorCode::kTryAgain, "the rows do not belong to epoch {}", epoch);
+}
+
+std::optional<Message> Message::TryStoreOnHeap(std::string& bytes, const BufferStore& buffers) {
+  const auto header = LoadValue<MessageHeader>(bytes);
+  std::optional<Buffer> buffer =
+      header.is_spillable != 0 ? buffers.TryStoreOnHeap(bytes) : Buffer(ShareBytes(std::move(bytes)));
+  if (!buffer) return std::nullopt;
+  return Message{*std::move(buffer), header.kinds};
+}
+
+Message Message::StoreBytes(std::string bytes, const BufferStore& buffers) {
+  if (std::optional<Message> message = TryStoreOnHeap(bytes, buffers)) return *std::move(message);
+  const uint32_t kinds = LoadValue<MessageHeader>(bytes).kinds;
+  return {buffers.StoreBytes(std::move(bytes)), kinds};
+}
+
+void Message::VisitBatches(size_t kind,
+                           absl::FunctionRef<void(const RawBatch&, const SharedBytes&)> visit) const {
+  const SharedBytes bytes = buffer.ReadBytes();
+  for (auto remainder = std::string_view(*bytes).substr(sizeof(MessageHeader)); !remainder.empty();) {
+    const RawBatch batch = RawBatch::ParseBatch(remainder);
+    if (GetMessageKind(batch) == kind) visit(batch, bytes);
+  }
+}
+
+// The message is in memory already, so it stays there.
+void Outbox::CloseLastMessage(Link& link) {
+  if (link.open_message.empty()) return;
+  const uint32_t kinds = LoadValue<MessageHeader>(link.open_message).kinds;
+  link.messages.push_back({Buffer(ShareBytes(std::exchange(link.open_message, {}))), kinds});
 }
 
 // A small batch first goes to the first member of the relay group, which sends those of all members as one.
@@ -70,30 +124,37 @@ void Outbox::SendBatch(RawBatch batch, Destinations destinations) {
 }
 
 void Outbox::AppendBatch(const RawBatch& batch, Destinations next_hops) {
-  const auto append_to = [&](std::string& message) {
-    if (message.empty()) AppendValue(message, topology_.GetEpoch());
-    batch.AppendTo(message);
-  };
-  SharedBytes shared_message;
+  std::optional<Message> shared_message;
   if (batch.GetColumnBytes() >= kMinMessageBytes) {
-    std::string message;
-    append_to(message);
-    shared_message = ShareBytes(std::move(message));
+    std::string bytes;
+    AppendToMessage(bytes, batch, topology_.GetEpoch());
+    shared_message = Message::StoreBytes(std::move(bytes), buffers_);
   }
-  const MutexLock lock(mutex_);
-  for (const rpc::NodeId node : next_hops) {
-    Link& link = links_[node];
-    shared_message ? link.messages.push_back(shared_message) : append_to(link.open_message);
-    if (link.open_message.size() >= kMinMessageBytes) link.CloseMessage();
-    link.is_relay |= batch.is_broadcast || !batch.destinations.empty();
-    if (node != self_) delivery_counts_[batch.counter] += batch.GetRowCount();
+  std::vector<std::pair<Link*, std::string>> full_messages;
+  {
+    const MutexLock lock(mutex_);
+    for (const rpc::NodeId node : next_hops) {
+      Link& link = links_[node];
+      shared_message ? link.messages.push_back(*shared_message)
+                     : AppendToMessage(link.open_message, batch, topology_.GetEpoch());
+      if (link.open_message.size() >= std::min(kMinMessageBytes, buffers_.GetPageBytes()))
+        full_messages.emplace_back(&link, std::exchange(link.open_message, {}));
+      link.is_relay |= GetMessageKind(batch) == Message::kRelayedKind;
+      if (node != self_) delivery_counts_[batch.counter] += batch.GetRowCount();
+    }
+  }
+  // Storing a message may wait for the disk, so it does not hold the mutex.
+  for (auto& [link, bytes] : full_messages) {
+    Message message = Message::StoreBytes(std::move(bytes), buffers_);
+    const MutexLock lock(mutex_);
+    link->messages.push_back(std::move(message));
   }
 }
 
-std::vector<SharedBytes> Outbox::TakeLocalMessages() {
+std::vector<Message> Outbox::TakeLocalMessages() {
   const auto link = links_.find(self_);
   if (link == links_.end()) return {};
-  link->second.CloseMessage();
+  CloseLastMessage(link->second);
   return std::exchange(link->second.messages, {});
 }
 
@@ -105,38 +166,46 @@ Task<> Outbox::DeliverMessages(Runtime& runtime, rpc::Rpc& rpc, std::stop_token 
   std::vector<rpc::NodeId> nodes;
   size_t total_bytes = 0;
   for (auto& [node, link] : links_) {
-    link.CloseMessage();
+    CloseLastMessage(link);
     nodes.push_back(node);
     reply.add_recipients(node);
     if (link.is_relay) reply.add_relays(node);
-    for (const SharedBytes& message : link.messages) total_bytes += message->size();
+    for (const Message& message : link.messages) total_bytes += message.buffer.GetSize();
   }
   // The messages share this node's bandwidth, and the receiver's with as many from other nodes.
   const rpc::CallOptions options{rpc.GetTransferTimeout(total_bytes), stop};
   co_await RunConcurrently(runtime, nodes.size(), [&](size_t node_index) -> Task<> {
     const rpc::NodeId node = nodes[node_index];
-    std::vector<SharedBytes>& messages = links_[node].messages;
+    std::vector<Message>& messages = links_[node].messages;
     const auto send_message = [&](size_t index) -> Task<> {
-      co_await rpc.CallBytes(topology_.GetDestination(node), rpc::Method::kDeliverRows,
-                             std::move(messages[index]), options);
+      SharedBytes bytes;
+      const bool is_on_heap = messages[index].buffer.IsOnHeap();
+      const auto take_bytes = [&] { bytes = Buffer(std::move(messages[index].buffer)).ReadBytes(); };
+      if (is_on_heap) take_bytes();
+      if (!is_on_heap) co_await RunJob(runtime, Pool::kStorage, take_bytes);
+      co_await rpc.CallBytes(topology_.GetDestination(node), rpc::Method::kDeliverRows, std::move(bytes),
+                             options);
     };
-    if (co_await CatchError(RunConcurrently(runtime, messages.size(), send_message, kMessagesPerLink)))
-      reply.add_unreachable_nodes(node);
+    const size_t concurrency = std::ranges::all_of(messages, &Buffer::IsOnHeap, &Message::buffer)
+                                   ? kMessagesPerLink
+                                   : kSpillableMessagesPerLink;
+    const std::optional<Error> error =
+        co_await CatchError(RunConcurrently(runtime, messages.size(), send_message, concurrency));
+    // An unreadable message is a fault of this node, not of the link.
+    if (error && error->GetCode() == ErrorCode::kStorage) throw Error(*error);
+    if (error) reply.add_unreachable_nodes(node);
   });
 }
 
-void Inbox::CheckEpoch(std::string_view message, uint64_t epoch) {
-  if (message.size() >= sizeof(uint64_t) && LoadValue<uint64_t>(message) == epoch) return;
-  CountProbe("stale_rows");
-  throw Error(ErrorCode::kTryAgain, "the rows do not belong to epoch {}", epoch);
+void Inbox::AddMessages(std::span<const SharedBytes> messages) {
+  for (const SharedBytes& bytes : messages)
+    AddMessages(std::array{Message{Buffer(bytes), LoadValue<MessageHeader>(*bytes).kinds}});
 }
 
-void Inbox::AddMessages(std::span<const SharedBytes> messages) {
-  for (const SharedBytes& message : messages) {
-    for (auto bytes = std::string_view(*message).substr(sizeof(uint64_t)); !bytes.empty();) {
-      const RawBatch batch = RawBatch::ParseBatch(bytes);
-      const bool is_relayed = batch.is_broadcast || !batch.destinations.empty();
-      (is_relayed ? relayed_batches_ : batches_[batch.kind]).push_back({batch, message});
+void Inbox::AddMessages(std::span<const Message> messages) {
+  for (const Message& message : messages) {
+    for (size_t kind = 0; kind < messages_.size(); ++kind) {
+      if ((message.kinds >> kind & 1) != 0) messages_[kind].push_back(message);
     }
   }
 }
@@ -149,23 +218,28 @@ void Inbox::ForwardBatches(Outbox& outbox) {
     RawBatch batch;
     std::array<std::string, 3> columns;
   };
-  using Header = std::tuple<uint8_t, BatchTarget, bool, std::string_view>;
+  using Header = std::tuple<uint8_t, BatchTarget, bool, std::vector<rpc::NodeId>>;
   std::map<Header, MergedBatch> merged_batches;
-  for (const auto& [batch, message] : relayed_batches_) {
-    if (batch.GetColumnBytes() >= kMinMessageBytes) {
-      outbox.ForwardBatch(batch);
-      continue;
-    }
-    const Header header{batch.kind, batch.target, batch.is_broadcast, ViewBytes(batch.destinations)};
-    MergedBatch& merged = merged_batches.try_emplace(header, batch).first->second;
+  size_t merged_bytes = 0;
+  const auto forward_merged_batches = [&] {
+    for (const auto& [header, merged] : merged_batches) outbox.ForwardBatch(merged.batch);
+    merged_batches.clear();
+    merged_bytes = 0;
+  };
+  const auto forward_batch = [&](const RawBatch& batch, const SharedBytes&) {
+    if (batch.GetColumnBytes() >= kMinMessageBytes) return outbox.ForwardBatch(batch);
+    Header header{
+        batch.kind, batch.target, batch.is_broadcast, {batch.destinations.begin(), batch.destinations.end()}};
+    auto& [stored_header, merged] = *merged_batches.try_emplace(std::move(header), batch).first;
+    merged.batch.destinations = std::get<std::vector<rpc::NodeId>>(stored_header);
     for (size_t index = 0; index < merged.columns.size(); ++index)
       merged.batch.columns[index] = merged.columns[index].append(batch.columns[index]);
-    if (merged.batch.GetColumnBytes() < kMinMessageBytes) continue;
-    outbox.ForwardBatch(merged.batch);
-    merged_batches.erase(header);
-  }
-  for (const auto& [header, merged] : merged_batches) outbox.ForwardBatch(merged.batch);
-  relayed_batches_.clear();
+    merged_bytes += batch.GetColumnBytes();
+    if (merged_bytes >= kMaxBatchBytes / 2) forward_merged_batches();
+  };
+  for (Message& message : std::exchange(messages_[Message::kRelayedKind], {}))
+    Message(std::move(message)).VisitBatches(Message::kRelayedKind, forward_batch);
+  forward_merged_batches();
 }
 
 }  // namespace snapknn::engine

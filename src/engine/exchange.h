@@ -4,11 +4,49 @@
 #include <map>
 
 #include "base/mutex.h"
+#include "engine/buffer_store.h"
 #include "engine/row_batch.h"
 #include "protocol/step.pb.h"
 #include "rpc/rpc.h"
 
 namespace snapknn::engine {
+
+// The batches that a node sends to one next hop in one call.
+struct Message {
+  // Both take bytes that an Outbox sent. The first one never blocks, and fails if they must leave the heap.
+  static std::optional<Message> TryStoreOnHeap(std::string& bytes, const BufferStore& buffers);
+  static Message StoreBytes(std::string bytes, const BufferStore& buffers);
+
+  // Calls `visit` for the batches of `kind` that have reached their destination, or for all the others if
+  // `kind` is kRelayedKind.
+  void VisitBatches(size_t kind, absl::FunctionRef<void(const RawBatch&, const SharedBytes&)> visit) const;
+
+  static constexpr size_t kRelayedKind = kBatchKindCount;
+
+  Buffer buffer;
+  uint64_t kinds;  // This mask has a bit for each `kind` for which VisitBatches finds a batch.
+};
+
+// Some of the messages that have batches of `Type`.
+template <typename Type>
+struct BatchPage {
+  std::vector<RowBatch<typename Type::Attribute>> ReadBatches() const {
+    std::vector<RowBatch<typename Type::Attribute>> batches;
+    for (const Message& message : messages) {
+      message.VisitBatches(Type::kKind, [&](const RawBatch& batch, const SharedBytes& bytes) {
+        batches.push_back({{ViewArray<uint64_t>(batch.columns[0]), ViewArray<float>(batch.columns[1]),
+                            ViewArray<typename Type::Attribute>(batch.columns[2])},
+                           batch.target,
+                           bytes});
+      });
+    }
+    return batches;
+  }
+  // Empties the page, so that each message is freed with its last batch.
+  auto TakeBatches() { return std::exchange(*this, {}).ReadBatches(); }
+
+  std::vector<Message> messages;
+};
 
 // Collects the rows of one step and combines them into a few messages per next hop. Sending is thread-safe.
 //
@@ -18,8 +56,8 @@ class Outbox {
  public:
   using Destinations = std::span<const rpc::NodeId>;
 
-  Outbox(const rpc::Topology& topology, rpc::NodeId self, bool uses_relays)
-      : topology_(topology), self_(self), uses_relays_(uses_relays) {}
+  Outbox(const rpc::Topology& topology, rpc::NodeId self, bool uses_relays, BufferStore buffers = {})
+      : topology_(topology), self_(self), uses_relays_(uses_relays), buffers_(std::move(buffers)) {}
 
   // The rows may arrive in several batches, in any order.
   template <typename Type>
@@ -44,7 +82,7 @@ class Outbox {
   void ForwardBatch(RawBatch batch);
 
   // Returns the messages that this node has sent to itself.
-  std::vector<SharedBytes> TakeLocalMessages();
+  std::vector<Message> TakeLocalMessages();
 
   // Returns once every other message is acknowledged or has failed. Records the deliveries, the recipients,
   // the relays and the unreachable nodes in `reply`.
@@ -52,10 +90,8 @@ class Outbox {
 
  private:
   struct Link {
-    void CloseMessage();
-
     std::string open_message;  // Small batches are appended to this message.
-    std::vector<SharedBytes> messages;
+    std::vector<Message> messages;
     bool is_relay = false;
   };
 
@@ -69,10 +105,12 @@ class Outbox {
   void SendBatch(RawBatch batch, Destinations destinations);
   void BroadcastBatch(RawBatch batch);
   void AppendBatch(const RawBatch& batch, Destinations next_hops);
+  static void CloseLastMessage(Link& link);
 
   const rpc::Topology& topology_;
   const rpc::NodeId self_;
   const bool uses_relays_;
+  const BufferStore buffers_;
 
   // The mutex guards the fields below while the step runs. The messages are taken after it.
   Mutex mutex_;
@@ -83,21 +121,30 @@ class Outbox {
 // Holds the rows that have arrived and that no step has consumed.
 class Inbox {
  public:
-  // Throws Error(kTryAgain) unless `message`, as an Outbox sent it, belongs to `epoch`.
-  static void CheckEpoch(std::string_view message, uint64_t epoch);
+  // Throws Error(kTryAgain) unless `bytes`, as an Outbox sent them, belong to `epoch`.
+  static void CheckEpoch(std::string_view bytes, uint64_t epoch);
 
   void AddMessages(std::span<const SharedBytes> messages);
+  void AddMessages(std::span<const Message> messages);
+
+  // Divides the messages of `Type` into pages of about `page_bytes`. There is at least one page.
+  template <typename Type>
+  std::vector<BatchPage<Type>> TakePages(size_t page_bytes) {
+    std::vector<BatchPage<Type>> pages(1);
+    for (size_t byte_count = 0; Message & message : std::exchange(messages_[Type::kKind], {})) {
+      if (byte_count > page_bytes) {
+        pages.emplace_back();
+        byte_count = 0;
+      }
+      byte_count += message.buffer.GetSize();
+      pages.back().messages.push_back(std::move(message));
+    }
+    return pages;
+  }
 
   template <typename Type>
   std::vector<RowBatch<typename Type::Attribute>> TakeBatches() {
-    std::vector<RowBatch<typename Type::Attribute>> batches;
-    for (auto& [batch, message] : std::exchange(batches_[Type::kKind], {})) {
-      batches.push_back({{ViewArray<uint64_t>(batch.columns[0]), ViewArray<float>(batch.columns[1]),
-                          ViewArray<typename Type::Attribute>(batch.columns[2])},
-                         batch.target,
-                         std::move(message)});
-    }
-    return batches;
+    return TakePages<Type>(SIZE_MAX).front().TakeBatches();
   }
 
   template <typename Type>
@@ -114,13 +161,8 @@ class Inbox {
   void ForwardBatches(Outbox& outbox);
 
  private:
-  struct ReceivedBatch {
-    RawBatch batch;
-    SharedBytes message;
-  };
-
-  std::array<std::vector<ReceivedBatch>, kBatchKindCount> batches_;
-  std::vector<ReceivedBatch> relayed_batches_;
+  // The index is the kind. A message is listed under each of its kinds.
+  std::array<std::vector<Message>, Message::kRelayedKind + 1> messages_;
 };
 
 }  // namespace snapknn::engine

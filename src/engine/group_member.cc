@@ -52,8 +52,7 @@ void SendSearchHits(StepContext& context, std::span<const uint64_t> user_ids,
 }
 
 template <typename LimitType>
-void SendHits(StepContext& context, const index::JoinResult& result, uint32_t limit) {
-  const std::span<const index::Hit> hits = result.hits;
+void SendHits(StepContext& context, std::span<const index::Hit> hits, uint32_t limit) {
   const size_t task_count =
       std::min(context.runner.GetThreadCount(), (hits.size() + kMinTaskHitCount - 1) / kMinTaskHitCount);
   const auto find_user_start = [&](size_t index) {
@@ -70,6 +69,16 @@ void SendHits(StepContext& context, const index::JoinResult& result, uint32_t li
     }
     sender.SendRows();
   });
+}
+
+template <typename LimitType>
+void MatchAndSendHits(StepContext& context, const index::BallIndex& balls, const ItemRows& items,
+                      uint32_t limit) {
+  const auto send_hits = [&](std::span<const index::Hit> hits) { SendHits<LimitType>(context, hits, limit); };
+  send_hits(context
+                .CountPairs(balls.MatchItems(ViewItems(items), context.GetJoinOptions(limit),
+                                             context.GetTaskBytes(), send_hits))
+                .hits);
 }
 
 // Calls `append_items` once for each target of `batches`.
@@ -188,14 +197,11 @@ void GroupMember::MatchItems(StepContext& context, std::span<const uint64_t> rem
   std::map<BatchTarget, ItemRows> new_items = ConcatenateBatches(std::move(batches));
   std::map<BatchTarget, ItemRows> hot_items = context.inbox.TakeRowsByTarget<HotItemsToMatch>();
   for (auto& [key, region] : regions_) {
-    const auto match_items = [&](const ItemRows& rows, uint32_t limit) {
-      return context.CountPairs(region.balls.MatchItems(ViewItems(rows), context.GetJoinOptions(limit)));
-    };
     // A user with this many hits gets a smaller ball, or a smaller hot bound, anyway.
     const uint32_t limit = context.policy.GetMaxLength() + 1;
     const uint32_t hot_limit = context.policy.GetMaxHotLength();
-    SendHits<HitLimits>(context, match_items(new_items[key], limit), limit);
-    SendHits<HotHitLimits>(context, match_items(hot_items[key], hot_limit), hot_limit);
+    MatchAndSendHits<HitLimits>(context, region.balls, new_items[key], limit);
+    MatchAndSendHits<HotHitLimits>(context, region.balls, hot_items[key], hot_limit);
   }
 }
 
@@ -243,7 +249,9 @@ uint64_t GroupMember::CountBallsAfter(const BallChanges& changes) const {
     ball_count += region.balls.GetSize();
     for (const uint64_t id : changes.removed_ids) ball_count -= region.balls.ContainsBall(id);
   }
-  for (const RowBatch<Neighbor>& balls : changes.new_balls) ball_count += balls.GetSize();
+  for (const BatchPage<Balls>& page : changes.new_balls) {
+    for (const RowBatch<Neighbor>& balls : page.ReadBatches()) ball_count += balls.GetSize();
+  }
   return ball_count;
 }
 
@@ -257,7 +265,7 @@ void GroupMember::CommitRound(BallChanges changes, bool publishes, ParallelRunne
     commit_items(region.items);
     region.balls.RemoveBalls(changes.removed_ids);
   }
-  AppendBalls(std::exchange(changes.new_balls, {}), runner);
+  for (BatchPage<Balls>& page : changes.new_balls) AppendBalls(page.TakeBatches(), runner);
   for (auto& [key, region] : regions_) region.balls.IndexBalls(runner);
 }
 

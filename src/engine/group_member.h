@@ -11,7 +11,7 @@ namespace snapknn::engine {
 // The balls that a round replaces on one node. They reach the indexes only if the round commits.
 struct BallChanges {
   std::vector<uint64_t> removed_ids;
-  std::vector<RowBatch<Neighbor>> new_balls;
+  std::vector<BatchPage<Balls>> new_balls;
 };
 
 class GroupMember {

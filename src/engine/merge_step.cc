@@ -1,14 +1,17 @@
 #include "engine/merge_step.h"
 
+#include "base/probe.h"
 #include "engine/shard_merger.h"
 
 namespace snapknn::engine {
 namespace {
 
-// Returns the rows that have arrived, indexed by shard. Each message is freed as soon as it is read.
+// Returns the rows of one page, indexed by shard. Each message is freed as soon as it is read.
 template <typename Type>
-std::vector<std::vector<UserHit>> TakeHits(StepContext& context) {
-  std::vector<RowBatch<Neighbor>> batches = context.inbox.TakeBatches<Type>();
+std::vector<std::vector<UserHit>> TakeHits(StepContext& context, std::vector<BatchPage<Type>>& pages,
+                                           size_t page) {
+  std::vector<RowBatch<Neighbor>> batches;
+  if (page < pages.size()) batches = pages[page].TakeBatches();
   std::vector<size_t> hit_counts(context.topology.GetShardCount());
   for (const RowBatch<Neighbor>& batch : batches) {
     for (const uint64_t id : batch.ids) ++hit_counts[context.topology.GetShard(id)];
@@ -51,9 +54,6 @@ PrimarySlots ChooseSearches(StepContext& context, size_t limit) {
 }  // namespace
 
 PrimarySlots MergeChanges(StepContext& context, const pb::StepRequest::Merge& request, MergeInput input) {
-  std::vector<std::vector<UserHit>> hits = TakeHits<Hits>(context);
-  std::vector<std::vector<UserHit>> limits = TakeHits<HitLimits>(context);
-  std::vector<std::vector<UserHit>> hot_limits = TakeHits<HotHitLimits>(context);
   const IdFilter removed(std::move(input.removed_ids));
 
   const pb::JoinMode& mode = request.mode();
@@ -64,17 +64,34 @@ PrimarySlots MergeChanges(StepContext& context, const pb::StepRequest::Merge& re
   index::VersionedItemIndex burst(context.space);
   if (has_burst && !are_all_new) burst.InsertItems(ViewItems(input.new_hot_items), context.runner);
 
-  context.VisitPrimaries([&](Shard& shard) {
-    if (context.stop.stop_requested()) return;
-    if (mode.is_full_recompute()) return shard.users->ResetReadyUsers();
-    ShardMerger merger(context, shard, input.hot_items);
-    merger.ApplyRemovalsAndHits(removed, input.changes.at(shard.index).excluded_entries,
-                                std::move(hits[shard.index]));
-    merger.ApplyLimits(std::move(limits[shard.index]), &NeighborList::ball);
-    merger.ApplyLimits(std::move(hot_limits[shard.index]), &NeighborList::hot_bound);
-    if (has_burst) merger.MatchBurst(are_all_new ? input.hot_items : burst);
-    merger.RepairLists();
-  });
+  // Hits and limits may apply in any order, so each pass takes one page. The first one applies the removals.
+  auto hit_pages = context.inbox.TakePages<Hits>(context.buffers.GetPageBytes());
+  auto limit_pages = context.inbox.TakePages<HitLimits>(context.buffers.GetPageBytes());
+  auto hot_limit_pages = context.inbox.TakePages<HotHitLimits>(context.buffers.GetPageBytes());
+  const size_t page_count = std::max({hit_pages.size(), limit_pages.size(), hot_limit_pages.size()});
+  if (page_count > 1) CountProbe("hits_merged_in_pages");
+  std::map<uint32_t, ShardMerger> mergers;
+  for (Shard* shard : context.primaries) mergers.try_emplace(shard->index, context, *shard, input.hot_items);
+  const IdFilter no_items({});
+  for (size_t page = 0; page < page_count; ++page) {
+    std::vector<std::vector<UserHit>> hits = TakeHits(context, hit_pages, page);
+    std::vector<std::vector<UserHit>> limits = TakeHits(context, limit_pages, page);
+    std::vector<std::vector<UserHit>> hot_limits = TakeHits(context, hot_limit_pages, page);
+    context.VisitPrimaries([&](Shard& shard) {
+      if (context.stop.stop_requested()) return;
+      if (mode.is_full_recompute()) return shard.users->ResetReadyUsers();
+      ShardMerger& merger = mergers.at(shard.index);
+      std::span<const Posting> excluded_entries;
+      if (page == 0) excluded_entries = input.changes.at(shard.index).excluded_entries;
+      merger.ApplyRemovalsAndHits(page == 0 ? removed : no_items, excluded_entries,
+                                  std::move(hits[shard.index]));
+      merger.ApplyLimits(std::move(limits[shard.index]), &NeighborList::ball);
+      merger.ApplyLimits(std::move(hot_limits[shard.index]), &NeighborList::hot_bound);
+      if (page + 1 < page_count) return;
+      if (has_burst) merger.MatchBurst(are_all_new ? input.hot_items : burst);
+      merger.RepairLists();
+    });
+  }
   return ChooseSearches(context, request.search_limit());
 }
 

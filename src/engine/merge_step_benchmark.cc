@@ -30,8 +30,8 @@ void MergeAndReplicate(benchmark::State& state) {
     backups.emplace_back(node.cache, kSpace.dimension, kPolicy.k, 0);
   const auto replicate = [&] {
     for (const auto& [index, shard] : node.shards) {
-      for (const std::string& delta : shard.users->TakeChanges().deltas)
-        backups[shard.index].ApplyDelta(delta);
+      for (const Buffer& delta : shard.users->TakeChanges().deltas)
+        backups[shard.index].ApplyDelta(*delta.ReadBytes());
     }
   };
   for (uint64_t id = 0; id < user_count; ++id) {

@@ -16,20 +16,39 @@ ShardDeltas FinishShard(StepContext& context, Shard& shard, ShardChanges& shard_
   const rpc::NodeId backup = context.topology.GetBackup(shard.index);
   if (backup != context.topology.GetPrimary(shard.index)) {
     for (uint64_t index = 0; index < changes.deltas.size(); ++index) {
-      context.outbox.SendRowsDirectly<UserDelta>({{&index, 1}, {}, changes.deltas[index]}, backup,
-                                                 {.shard = static_cast<uint16_t>(shard.index)});
+      context.outbox.SendRowsDirectly<UserDelta>({{&index, 1}, {}, *changes.deltas[index].ReadBytes()},
+                                                 backup, {.shard = static_cast<uint16_t>(shard.index)});
     }
   }
   const ItemChanges& item_changes = shard_changes.items;
   ShardDeltas deltas{std::move(changes.deltas), item_changes.EncodeDeltas(delta_bytes),
                      item_changes.inserted.GetSize()};
-  if (deltas.user_deltas.size() > 1) CountProbe("user_delta_split");
   if (deltas.primary_deltas.size() > 1) CountProbe("item_delta_split");
   for (size_t index = 0; const std::string& delta : shard.exclusions->TakeDeltas(delta_bytes)) {
     if (index == deltas.primary_deltas.size()) deltas.primary_deltas.emplace_back();
     deltas.primary_deltas[index++] += delta;
   }
   return deltas;
+}
+
+// The deltas of a shard may arrive out of order, so one may have to wait for a later page.
+void ApplyBackupDeltas(StepContext& context, Shards& shards) {
+  struct DeltaQueue {
+    uint64_t next_index = 0;
+    std::map<uint64_t, RowBatch<char>> deltas;
+  };
+  std::map<uint32_t, DeltaQueue> queues;
+  for (auto& page : context.inbox.TakePages<UserDelta>(context.buffers.GetPageBytes())) {
+    for (const RowBatch<char>& delta : page.TakeBatches())
+      queues[delta.target.shard].deltas.emplace(delta.ids[0], delta);
+    VisitShards(shards, context.runner, [&](const Shard& shard) {
+      const auto queue = queues.find(shard.index);
+      if (queue == queues.end()) return;
+      for (auto& [next_index, deltas] = queue->second; const auto delta = deltas.extract(next_index);
+           ++next_index)
+        shard.users->ApplyDelta(ViewBytes(delta.mapped().attributes));
+    });
+  }
 }
 
 }  // namespace
@@ -77,8 +96,10 @@ std::vector<PendingSegment> NodeRound::RunStep(StepContext& context, const pb::S
 }
 
 void NodeRound::ResolveChanges(StepContext& context, const pb::StepRequest::Resolve& request) {
+  // The open deltas of all primary shards together have about the size of one segment.
+  const size_t delta_bytes = tuning_.delta_bytes / std::max<size_t>(context.primaries.size(), 1);
   for (auto& [index, shard] : shards_)
-    shard.users->BeginRound(id_.number(), published_round_, tuning_.delta_bytes);
+    shard.users->BeginRound(id_.number(), published_round_, delta_bytes, context.buffers);
   changes_ =
       ResolveWrites(context, request, [&](uint64_t id) { return member_.GetHotItems().ContainsItem(id); });
   if (request.finds_hot_candidates())
@@ -123,16 +144,9 @@ std::vector<PendingSegment> NodeRound::FinishRound(StepContext& context,
 }
 
 void NodeRound::PrepareRound(StepContext& context) {
-  std::map<uint32_t, std::map<uint64_t, RowBatch<char>>> deltas_by_shard;
-  for (const RowBatch<char>& delta : context.inbox.TakeBatches<UserDelta>())
-    deltas_by_shard[delta.target.shard].emplace(delta.ids[0], delta);
-  VisitShards(shards_, context.runner, [&](const Shard& shard) {
-    const auto deltas = deltas_by_shard.find(shard.index);
-    if (deltas == deltas_by_shard.end()) return;
-    for (const auto& [index, delta] : std::exchange(deltas->second, {}))
-      shard.users->ApplyDelta(ViewBytes(delta.attributes));
-  });
-  ball_changes_ = {context.inbox.TakeRows<RemovedBalls>().ids, context.inbox.TakeBatches<Balls>()};
+  ApplyBackupDeltas(context, shards_);
+  ball_changes_ = {context.inbox.TakeRows<RemovedBalls>().ids,
+                   context.inbox.TakePages<Balls>(context.buffers.GetPageBytes())};
   context.reply.mutable_counters()->mutable_record()->set_ball_copy_count(
       member_.CountBallsAfter(ball_changes_));
 }

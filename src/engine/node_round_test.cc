@@ -13,7 +13,8 @@ constexpr size_t kSlackBytes = 100;  // This is one edit or row, and the framing
 constexpr uint64_t kRowCount = 500;
 constexpr rpc::NodeId kBackup = 1;
 
-void ApplySegment(const PendingSegment& segment, const Shard& shard) {
+void ApplySegment(PendingSegment segment, const Shard& shard) {
+  segment.LoadSections();
   EXPECT_EQ(segment.shards, std::vector{0U});
   if (segment.has_changed_users) return;
   for (const storage::Section& section : segment.sections) {

@@ -1,5 +1,6 @@
 #include "engine/pending_segment.h"
 
+#include "base/probe.h"
 #include "protocol/records.h"
 
 namespace snapknn::engine {
@@ -11,16 +12,43 @@ void PendingSegment::AddSection(uint32_t shard, uint64_t key, std::string conten
   sections.push_back({key, std::move(contents)});
 }
 
+void PendingSegment::AddSection(uint32_t shard, uint64_t key, std::vector<Buffer> parts) {
+  if (parts.empty()) return;
+  if (shards.empty() || shards.back() != shard) shards.push_back(shard);
+  for (const Buffer& part : parts) byte_count += part.GetSize();
+  section_parts[sections.size()] = std::move(parts);
+  sections.push_back({key});
+}
+
+void PendingSegment::LoadSections() {
+  for (auto& [index, parts] : std::exchange(section_parts, {})) {
+    size_t size = 0;
+    for (const Buffer& part : parts) size += part.GetSize();
+    sections[index].contents.reserve(size);
+    for (Buffer& part : parts) sections[index].contents += *Buffer(std::move(part)).ReadBytes();
+  }
+}
+
 void PackDeltas(std::vector<PendingSegment>& segments, uint32_t shard, ShardDeltas deltas,
                 size_t segment_bytes) {
-  const size_t count = std::max(deltas.user_deltas.size(), deltas.primary_deltas.size());
-  deltas.user_deltas.resize(count);
+  std::vector<std::vector<Buffer>> user_sections;
+  for (size_t section_bytes = 0; Buffer & delta : deltas.user_deltas) {
+    section_bytes += delta.GetSize();
+    if (user_sections.empty() || section_bytes > segment_bytes) {
+      user_sections.emplace_back();
+      section_bytes = delta.GetSize();
+    }
+    user_sections.back().push_back(std::move(delta));
+  }
+  if (user_sections.size() > 1) CountProbe("user_delta_split");
+  const size_t count = std::max(user_sections.size(), deltas.primary_deltas.size());
+  user_sections.resize(count);
   deltas.primary_deltas.resize(count);
   for (size_t index = 0; index < count; ++index) {
     // A segment has one section per key.
     if (index > 0 || segments.empty() || segments.back().byte_count >= segment_bytes) segments.emplace_back();
     PendingSegment& segment = segments.back();
-    segment.AddSection(shard, GetUserSection(shard), std::move(deltas.user_deltas[index]));
+    segment.AddSection(shard, GetUserSection(shard), std::move(user_sections[index]));
     segment.AddSection(shard, GetPrimarySection(shard), std::move(deltas.primary_deltas[index]));
     segment.new_item_count += std::exchange(deltas.new_item_count, 0);
   }
@@ -35,6 +63,8 @@ Task<> SegmentWriter::StoreSegments(std::vector<PendingSegment> segments, pb::St
     entries.back()->mutable_shards()->Assign(segment.shards.begin(), segment.shards.end());
   }
   const auto store_segment = [&](size_t index) -> Task<> {
+    if (!segments[index].section_parts.empty())
+      co_await RunJob(runtime, Pool::kStorage, [&] { segments[index].LoadSections(); });
     const pb::StoredSegment stored =
         co_await client.WriteSegment(gc_generation, std::move(segments[index].sections), stop, priority);
     *entries[index]->mutable_stored() = stored;

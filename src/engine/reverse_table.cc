@@ -15,17 +15,6 @@ constexpr int64_t kCreditPerScannedChange = 1;
 // This is the fixed cost of a compaction.
 constexpr int64_t kCreditPerCompaction = 256;
 
-std::vector<Posting> ScanLists(const IdFilter& items, ReverseTable::ListScanner scan_lists) {
-  CountProbe("list_scan");
-  std::vector<Posting> matches;
-  std::vector<uint16_t> indices;
-  scan_lists([&](uint32_t slot, std::span<const uint64_t> ids) {
-    items.FindMembers(ids, indices);
-    for (const uint16_t index : indices) matches.push_back({slot, ids[index]});
-  });
-  return matches;
-}
-
 }  // namespace
 
 void ReverseTable::BuildTable(ListScanner scan_lists, ParallelRunner& runner) {
@@ -60,10 +49,10 @@ void ReverseTable::CompactStripes() {
   }
 }
 
-std::vector<Posting> ReverseTable::FindPostings(const IdFilter& items, uint32_t slot_count,
-                                                ListScanner scan_lists) {
-  if (items.GetMembers().empty()) return {};
-  if (items.GetMembers().size() > kLookupsPerList * slot_count) return ScanLists(items, scan_lists);
+std::optional<std::vector<Posting>> ReverseTable::FindPostings(const IdFilter& items, uint32_t slot_count,
+                                                               ListScanner scan_lists, size_t max_count) {
+  if (items.GetMembers().empty()) return std::vector<Posting>();
+  if (items.GetMembers().size() > kLookupsPerList * slot_count) return std::nullopt;
   ParallelRunner serial_runner;
   BuildTable(scan_lists, serial_runner);
   const auto get_stripe_index = [](uint64_t id) { return PostingStripe::GetStripeIndex(HashItemId(id)); };
@@ -71,8 +60,8 @@ std::vector<Posting> ReverseTable::FindPostings(const IdFilter& items, uint32_t 
   for (std::span<const uint64_t> members = items.GetMembers(); !members.empty();) {
     const size_t index = get_stripe_index(members.front());
     const size_t count = std::ranges::upper_bound(members, index, {}, get_stripe_index) - members.begin();
-    if (!stripes_[index].FindPostings(items, members.first(count), matches))
-      return ScanLists(items, scan_lists);
+    if (!stripes_[index].FindPostings(items, members.first(count), matches) || matches.size() > max_count)
+      return std::nullopt;
     credit_ += kCreditPerScannedChange * static_cast<int64_t>(stripes_[index].GetLogSize());
     members = members.subspan(count);
   }

@@ -3,6 +3,8 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <optional>
+
 #include "base/parallel.h"
 #include "engine/posting_stripe.h"
 
@@ -30,8 +32,10 @@ class ReverseTable {
   void RemoveEntry(uint32_t slot, uint64_t item_id) { LogChange(slot, item_id, /*is_removal=*/true); }
 
   // Returns, in ascending order of the slot, pairs that include every list entry that is a member of `items`.
-  // Pairs may repeat. The slots are below `slot_count`. Builds the table if necessary.
-  std::vector<Posting> FindPostings(const IdFilter& items, uint32_t slot_count, ListScanner scan_lists);
+  // Pairs may repeat. The slots are below `slot_count`. Builds the table if necessary. Returns nothing if
+  // the caller should read all lists instead: if that is faster, or if the pairs would exceed `max_count`.
+  std::optional<std::vector<Posting>> FindPostings(const IdFilter& items, uint32_t slot_count,
+                                                   ListScanner scan_lists, size_t max_count = SIZE_MAX);
 
  private:
   // The unit of credit is the copy of one posting. With this much per change, the logs together hold at

@@ -36,10 +36,13 @@ TEST(ReverseTableTest, FindsEveryListThatHoldsAnItemAndFewOthers) {
     for (uint64_t& id : ids) id = generator() % kItemCount;
     if (round % 50 == 0) ids.push_back(0);
     const std::vector<Posting> matches =
-        table.FindPostings(IdFilter(ids), lists.size(), [&](ReverseTable::ListVisitor visit) {
-          ++scan_count;
-          for (uint32_t slot = 0; slot < lists.size(); ++slot) visit(slot, lists[slot]);
-        });
+        table
+            .FindPostings(IdFilter(ids), lists.size(),
+                          [&](ReverseTable::ListVisitor visit) {
+                            ++scan_count;
+                            for (uint32_t slot = 0; slot < lists.size(); ++slot) visit(slot, lists[slot]);
+                          })
+            .value();
     ASSERT_TRUE(std::ranges::is_sorted(matches, {}, &Posting::slot));
     std::set<std::pair<uint32_t, uint64_t>> pairs;
     for (const Posting& posting : matches) pairs.emplace(posting.slot, posting.item_id);
@@ -81,7 +84,7 @@ TEST(ReverseTableTest, DropsRemovedEntriesOfALargeTableWithoutReadingTheLists) {
     std::vector<uint64_t> ids(1000);
     std::iota(ids.begin(), ids.end(), first_id);
     return std::ranges::count_if(
-        table.FindPostings(IdFilter(ids), kSlotCount, [](ReverseTable::ListVisitor) { FAIL(); }),
+        table.FindPostings(IdFilter(ids), kSlotCount, [](ReverseTable::ListVisitor) { FAIL(); }).value(),
         [](const Posting& posting) { return posting.slot / 2 == posting.item_id % (kSlotCount / 2); });
   };
   EXPECT_EQ(count_true_postings(0), 0);
@@ -89,7 +92,7 @@ TEST(ReverseTableTest, DropsRemovedEntriesOfALargeTableWithoutReadingTheLists) {
   EXPECT_EQ(count_true_postings(kEntryCount / 2 - 1000), 2000);
 }
 
-TEST(ReverseTableTest, ReturnsNoMorePairsThanEntriesIfAllHashesCollide) {
+TEST(ReverseTableTest, RequestsAScanIfAllHashesCollide) {
   constexpr uint64_t kInverseMultiplier = 0xf1de83e19937733d;
   std::vector<uint64_t> ids;
   for (uint64_t product = 0; product < 100; ++product) {
@@ -99,9 +102,18 @@ TEST(ReverseTableTest, ReturnsNoMorePairsThanEntriesIfAllHashesCollide) {
   const auto scan_lists = [&](ReverseTable::ListVisitor visit) {
     for (uint32_t slot = 0; slot < ids.size(); ++slot) visit(slot, {&ids[slot], 1});
   };
-  const std::vector<Posting> matches = ReverseTable().FindPostings(IdFilter(ids), ids.size(), scan_lists);
-  ASSERT_EQ(matches.size(), ids.size());
-  for (const Posting& posting : matches) EXPECT_EQ(posting.item_id, ids[posting.slot]);
+  EXPECT_FALSE(ReverseTable().FindPostings(IdFilter(ids), ids.size(), scan_lists).has_value());
+}
+
+TEST(ReverseTableTest, RequestsAScanIfThePairsExceedTheirLimit) {
+  constexpr uint32_t kSlotCount = 100;
+  const std::vector<uint64_t> ids = {7};
+  const auto scan_lists = [&](ReverseTable::ListVisitor visit) {
+    for (uint32_t slot = 0; slot < kSlotCount; ++slot) visit(slot, ids);
+  };
+  ReverseTable table;
+  EXPECT_EQ(table.FindPostings(IdFilter(ids), kSlotCount, scan_lists, kSlotCount).value().size(), kSlotCount);
+  EXPECT_FALSE(table.FindPostings(IdFilter(ids), kSlotCount, scan_lists, kSlotCount - 1).has_value());
 }
 
 }  // namespace

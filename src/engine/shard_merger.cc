@@ -41,12 +41,19 @@ void ShardMerger::SortHits(std::vector<UserHit>& hits) const {
 void ShardMerger::ApplyRemovalsAndHits(const IdFilter& removed, std::span<const Posting> excluded_entries,
                                        std::vector<UserHit> hits) {
   SortHits(hits);
-  std::vector<Posting> postings = users_.FindPostings(removed);
+  // Sorting the postings copies them.
+  auto found_postings = users_.FindPostings(removed, context_.GetTaskBytes() / sizeof(Posting) / 2);
+  scanned_removals_ = found_postings ? nullptr : &removed;
+  if (!found_postings) CountProbe("list_scan");
+  std::vector<Posting> postings = std::move(found_postings).value_or(std::vector<Posting>());
   if (!excluded_entries.empty()) {
     postings.insert(postings.end(), excluded_entries.begin(), excluded_entries.end());
     SortByKey(postings, users_.GetUsers().size(), &Posting::slot);
   }
   SlotSet slot_set;
+  if (scanned_removals_ != nullptr) {
+    for (const Slot slot : users_.FindReadySlots()) slot_set.AddSlot(slot);
+  }
   for (const UserHit& hit : hits) slot_set.AddSlot(hit.user);
   for (const Posting& posting : postings) slot_set.AddSlot(posting.slot);
   const std::vector<Slot> slots = slot_set.ListSlots();
@@ -62,6 +69,7 @@ void ShardMerger::ApplyRemovalsAndHits(const IdFilter& removed, std::span<const 
 
 void ShardMerger::FindRemovedIndices(const ListView& list, std::span<const Posting> postings) {
   removed_indices_.clear();
+  if (scanned_removals_ != nullptr) scanned_removals_->FindMembers(list.GetIds(), removed_indices_);
   for (const Posting& posting : postings) {
     if (const uint64_t number = FindIdNumber(list.GetIds().data(), list.GetSize(), posting.item_id))
       removed_indices_.push_back(number - 1);

@@ -46,6 +46,8 @@ class ShardMerger {
   const ExclusionShard& exclusions_;
   const index::VersionedItemIndex& hot_items_;
 
+  // This pointer is set during a pass that searches every list for the removed items.
+  const IdFilter* scanned_removals_ = nullptr;
   SlotSet unverified_slots_;  // These lists may be unproven.
   uint64_t shortened_list_count_ = 0;
   uint64_t lost_entry_count_ = 0;

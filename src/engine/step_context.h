@@ -14,6 +14,9 @@ using RegionMaps = std::map<uint64_t, partition::RegionMap>;
 struct StepContext {
   index::JoinOptions GetJoinOptions(uint32_t limit) const { return {limit, runner, stop}; }
 
+  // Returns the memory that one task may use for results that follow the hits.
+  size_t GetTaskBytes() const { return buffers.GetBudgetBytes() / 2 / runner.GetThreadCount(); }
+
   // This method is thread-safe.
   void AddCounters(const pb::Counters& counters) {
     const std::lock_guard lock(reply_mutex);
@@ -54,6 +57,7 @@ struct StepContext {
   Inbox& inbox;
   Outbox& outbox;
   pb::StepReply& reply;
+  BufferStore buffers = {};
   std::mutex reply_mutex = {};
 };
 

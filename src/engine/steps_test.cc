@@ -84,7 +84,7 @@ TEST_F(StepsTest, DeltaReplaysAMergeOfOver65535HitsForOneUser) {
                               hits.attributes[kPolicy.target_length - 1]};
   EXPECT_EQ(shards[0].users->ReadList(0).CopyList(), expected);
   UserShard backup(cache, kSpace.dimension, kPolicy.k, 0);
-  backup.ApplyDelta(shards[0].users->TakeChanges().deltas.at(0));
+  backup.ApplyDelta(*shards[0].users->TakeChanges().deltas.at(0).ReadBytes());
   EXPECT_EQ(backup.ReadList(0).CopyList(), expected);
 }
 

@@ -34,11 +34,6 @@ void UserEdit::AppendTo(std::string& delta) const {
   }
 }
 
-void UserEdit::AppendTo(std::vector<std::string>& deltas, size_t delta_bytes) const {
-  if (deltas.empty() || deltas.back().size() >= delta_bytes) deltas.emplace_back();
-  AppendTo(deltas.back());
-}
-
 UserEdit UserEdit::DecodeEdit(const char*& input, uint32_t dimension) {
   const auto take_bytes = [&](size_t size) {
     return std::string_view(std::exchange(input, input + size), size);

@@ -29,8 +29,6 @@ struct UserEdit {
   size_t GetAddedCount() const { return added_entries.size() / sizeof(Neighbor); }
 
   void AppendTo(std::string& delta) const;
-  // Appends the edit to the last delta, or to a new one if that has `delta_bytes` or more.
-  void AppendTo(std::vector<std::string>& deltas, size_t delta_bytes) const;
 
   // Decodes the edit at `input`, which must be intact, and advances `input` past it.
   static UserEdit DecodeEdit(const char*& input, uint32_t dimension);

@@ -55,9 +55,9 @@ void UserShard::BuildReverseTable(ParallelRunner& runner) {
   reverse_table_.BuildTable([&](ReverseTable::ListVisitor visit) { ScanLists(visit); }, runner);
 }
 
-std::vector<Posting> UserShard::FindPostings(const IdFilter& items) {
-  return reverse_table_.FindPostings(items, users_.size(),
-                                     [&](ReverseTable::ListVisitor visit) { ScanLists(visit); });
+std::optional<std::vector<Posting>> UserShard::FindPostings(const IdFilter& items, size_t max_count) {
+  return reverse_table_.FindPostings(
+      items, users_.size(), [&](ReverseTable::ListVisitor visit) { ScanLists(visit); }, max_count);
 }
 
 std::vector<float> UserShard::ReadVectors(std::span<const Slot> slots) const {
@@ -114,10 +114,21 @@ Slot UserShard::FindOrAddSlot(uint64_t id) {
   return slot;
 }
 
-void UserShard::BeginRound(uint64_t round, uint64_t published_round, size_t delta_bytes) {
+void UserShard::BeginRound(uint64_t round, uint64_t published_round, size_t delta_bytes,
+                           const BufferStore& buffers) {
   round_ = round;
   published_round_ = std::max(published_round, oldest_round_);
   delta_bytes_ = delta_bytes;
+  buffers_ = buffers;
+}
+
+void UserShard::CloseDelta() {
+  if (!open_delta_.empty()) changes_.deltas.push_back(buffers_.StoreBytes(std::exchange(open_delta_, {})));
+}
+
+UserShard::Changes UserShard::TakeChanges() {
+  CloseDelta();
+  return std::exchange(changes_, {});
 }
 
 UndoLog& UserShard::GetUndoLog() {
@@ -256,7 +267,8 @@ void UserShard::FreeRows(RetiredRows& rows) {
 }
 
 void UserShard::EditUser(Slot slot, const UserEdit& edit) {
-  edit.AppendTo(changes_.deltas, delta_bytes_);
+  edit.AppendTo(open_delta_);
+  if (open_delta_.size() >= delta_bytes_) CloseDelta();
   ApplyEditWithPostings(slot, edit);
 }
 

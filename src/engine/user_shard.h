@@ -11,6 +11,7 @@
 #include <optional>
 
 #include "base/scheduling.h"
+#include "engine/buffer_store.h"
 #include "engine/reverse_table.h"
 #include "engine/slot_set.h"
 #include "engine/undo_log.h"
@@ -93,7 +94,7 @@ class UserShard {
   // SetIsPrimary(false) discards it.
   void BuildReverseTable(ParallelRunner& runner);
   // See ReverseTable::FindPostings.
-  std::vector<Posting> FindPostings(const IdFilter& items);
+  std::optional<std::vector<Posting>> FindPostings(const IdFilter& items, size_t max_count = SIZE_MAX);
 
   // Returns the row-major vectors of users that are not absent.
   std::vector<float> ReadVectors(std::span<const Slot> slots) const;
@@ -111,8 +112,9 @@ class UserShard {
   void EncodeUsers(std::span<const Slot> slots, uint64_t round, std::string& delta) const;
 
   // Sets the round of the edits that follow, the round of the newest snapshot, and the size at which a delta
-  // is closed.
-  void BeginRound(uint64_t round, uint64_t published_round, size_t delta_bytes = SIZE_MAX);
+  // is closed and moves to `buffers`.
+  void BeginRound(uint64_t round, uint64_t published_round, size_t delta_bytes = SIZE_MAX,
+                  const BufferStore& buffers = {});
   // These five methods also record the edit in the round's changes.
   void EditUser(Slot slot, const UserEdit& edit);
   void SetList(Slot slot, const NeighborList& list);
@@ -123,11 +125,11 @@ class UserShard {
   void PutUser(uint64_t id, std::span<const float> vector);
 
   struct Changes {
-    std::vector<std::string> deltas;         // The deltas must be applied in this order.
+    std::vector<Buffer> deltas;              // The deltas must be applied in this order.
     std::vector<uint64_t> removed_ball_ids;  // IDs may repeat, or belong to a ball that was never sent.
     std::vector<Slot> new_ball_slots;  // Slots may repeat, or belong to a user that is no longer kReady.
   };
-  Changes TakeChanges() { return std::exchange(changes_, {}); }
+  Changes TakeChanges();
   void ApplyDelta(std::string_view delta);
 
   // Reverts the edits of `round`, which no later round may follow.
@@ -171,6 +173,7 @@ class UserShard {
   void FreeRows(RetiredRows& rows);
   void SetVersion(Slot slot, const UserVersion& version);
   UndoLog& GetUndoLog();
+  void CloseDelta();
 
   const uint32_t dimension_;
   const uint32_t k_;
@@ -198,6 +201,8 @@ class UserShard {
   std::list<UndoLog> undo_logs_;
   ReverseTable reverse_table_;
   Changes changes_;
+  std::string open_delta_;
+  BufferStore buffers_;
   std::vector<std::byte> row_buffer_;
 };
 

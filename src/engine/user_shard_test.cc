@@ -77,8 +77,9 @@ std::vector<uint64_t> FindChangedUsers(Model before, Model after) {
 // Expects that the reverse table reports every list entry.
 void ExpectPostings(UserShard& shard, const Model& model) {
   std::set<std::pair<uint64_t, uint64_t>> pairs;
-  for (const Posting& posting : shard.FindPostings(IdFilter({0, 1, 2, 3, 4, 5, 6, 7, 8})))
-    pairs.emplace(shard.GetUsers()[posting.slot].id, posting.item_id);
+  const auto postings = shard.FindPostings(IdFilter({0, 1, 2, 3, 4, 5, 6, 7, 8}));
+  ASSERT_TRUE(postings.has_value());
+  for (const Posting& posting : *postings) pairs.emplace(shard.GetUsers()[posting.slot].id, posting.item_id);
   for (const auto& [id, user] : model) {
     for (const Neighbor& entry : user.list.entries) EXPECT_TRUE(pairs.contains({id, entry.item_id}));
   }
@@ -105,7 +106,7 @@ TEST_F(UserShardTest, ReadsRecentSnapshotsThroughEditsAbortsAndReplication) {
     primary.BeginRound(round, published_round, 1000);
     backup.BeginRound(round, published_round);
     for (int edit = 0; edit < 30; ++edit) EditRandomUser(generator, primary, model);
-    for (const std::string& delta : primary.TakeChanges().deltas) backup.ApplyDelta(delta);
+    for (const Buffer& delta : primary.TakeChanges().deltas) backup.ApplyDelta(*delta.ReadBytes());
     for (const UserShard* shard : {&primary, &backup})
       ASSERT_EQ(shard->FindChangedUsers(), FindChangedUsers(history[published_round], model));
 

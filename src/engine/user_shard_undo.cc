@@ -8,7 +8,7 @@
 namespace snapknn::engine {
 
 void UserShard::AbortRound(uint64_t round) {
-  changes_ = {};
+  TakeChanges();
   if (undo_logs_.empty() || undo_logs_.back().round != round) return;
   std::vector<Slot> slots;
   for (Slot slot = 0; slot < users_.size(); ++slot) {

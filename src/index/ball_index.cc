@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "base/probe.h"
 #include "index/ball_matcher.h"
 
 namespace snapknn::index {
@@ -11,9 +12,39 @@ namespace {
 constexpr ViewSet kAllViews =
     GetViewBit(kCurrentView) | GetViewBit(kCommittedView) | GetViewBit(kPublishedView);
 
-// Returns the hits of each task.
+// Appends `subtree` to `parts`, each of which has at most `max_row_count` rows or one leaf.
+void PartitionSubtree(Subtree subtree, size_t max_row_count, std::vector<std::vector<Subtree>>& parts,
+                      size_t& last_row_count) {
+  if (subtree.node->row_count > max_row_count && !subtree.node->IsLeaf()) {
+    for (const auto& child : subtree.node->children)
+      PartitionSubtree({subtree.tree, child.get(), subtree.is_sample}, max_row_count, parts, last_row_count);
+    return;
+  }
+  last_row_count += subtree.node->row_count;
+  if (parts.empty() || last_row_count > max_row_count) {
+    parts.emplace_back();
+    last_row_count = subtree.node->row_count;
+  }
+  parts.back().push_back(subtree);
+}
+
+// A scanner that stops when its matcher overflows.
+struct BoundedScan {
+  BoundedScan(BallMatcher ball_matcher, const CodeGeneration& codes, const QueryPoints& queries,
+              const std::stop_token& stop)
+      : matcher(std::move(ball_matcher)),
+        forward_stop(stop, [source = matcher.GetOverflowSource()]() mutable { source.request_stop(); }),
+        scanner(codes, queries, kCurrentView, matcher, matcher.GetOverflowSource().get_token()) {}
+
+  BallMatcher matcher;
+  std::stop_callback<std::function<void()>> forward_stop;
+  ClusterScanner scanner;
+};
+
+// Returns the hits of each task that did not go to `handle_hits`.
 std::vector<JoinResult> MatchGeneration(const RowTable& table, const CodeGeneration& codes,
-                                        const DistinctItems& items, const JoinOptions& options) {
+                                        const DistinctItems& items, const JoinOptions& options,
+                                        size_t thread_bytes, const HitHandler& handle_hits) {
   const QueryPoints queries = codes.GetTransform().MapItemQueries(items.GetVectors(), options.runner);
   const ClusterSelection selection = codes.GetClusterSet().SelectQueries(queries, options.runner);
   const std::span<const Cluster> clusters = codes.GetClusterSet().GetClusters();
@@ -23,13 +54,41 @@ std::vector<JoinResult> MatchGeneration(const RowTable& table, const CodeGenerat
   std::vector<JoinResult> results(plan.tasks.size());
   std::atomic<size_t> next_task = 0;
   options.runner.RunTasks(plan.worker_count, [&](size_t) {
-    BallMatcher matcher(table, codes, items, options.limit);
-    ClusterScanner scanner(codes, queries, kCurrentView, matcher, options.stop);
-    for (size_t index = 0; (index = next_task++) < plan.tasks.size();) {
-      const auto& [cluster, subtrees] = plan.tasks[index];
-      scanner.ScanSubtrees(clusters[cluster], selection.ListQueries(cluster), subtrees);
-      results[index] = matcher.TakeResult();
-      results[index].scanned_pair_count = scanner.TakeScannedPairCount();
+    std::optional<BoundedScan> scan;
+    const auto start_scan = [&](size_t max_bytes) {
+      scan.emplace(BallMatcher(table, codes, items, options.limit, max_bytes), codes, queries, options.stop);
+    };
+    start_scan(thread_bytes);
+    // The results are copied once more when they are combined.
+    size_t free_hit_count = thread_bytes / sizeof(Hit) / 2;
+    for (size_t index = 0; (index = next_task++) < plan.tasks.size() && !options.stop.stop_requested();) {
+      const ScanTask& task = plan.tasks[index];
+      const auto match_subtrees = [&](std::span<const Subtree> subtrees) {
+        scan->scanner.ScanSubtrees(clusters[task.cluster], selection.ListQueries(task.cluster), subtrees);
+        results[index].scanned_pair_count += scan->scanner.TakeScannedPairCount();
+        if (scan->matcher.GetOverflowSource().stop_requested()) return false;
+        JoinResult result = scan->matcher.TakeResult(thread_bytes / sizeof(Hit) / 2, handle_hits);
+        results[index].read_vector_count += result.read_vector_count;
+        if (result.hits.size() > free_hit_count || !results[index].hits.empty()) {
+          handle_hits(result.hits);
+        } else {
+          free_hit_count -= result.hits.size();
+          results[index].hits = std::move(result.hits);
+        }
+        return true;
+      };
+      if (match_subtrees(task.subtrees) || options.stop.stop_requested()) continue;
+
+      // Small parts cost more, since each one encodes the queries. So only a task that has overflowed is
+      // repeated in parts that fit whatever their hits.
+      CountProbe("match_task_split");
+      std::vector<std::vector<Subtree>> parts;
+      for (size_t row_count = 0; const Subtree& subtree : task.subtrees)
+        PartitionSubtree(subtree, thread_bytes / BallMatcher::GetMaxBallBytes(options.limit), parts,
+                         row_count);
+      start_scan(SIZE_MAX);
+      std::ranges::for_each(parts, match_subtrees);
+      start_scan(thread_bytes);
     }
   });
   return results;
@@ -73,13 +132,15 @@ void BallIndex::RemoveBallsIf(absl::FunctionRef<bool(uint64_t)> predicate) {
   codes_.ApplyChanges(table_);
 }
 
-JoinResult BallIndex::MatchItems(ItemSpan items, const JoinOptions& options) const {
+JoinResult BallIndex::MatchItems(ItemSpan items, const JoinOptions& options, size_t thread_bytes,
+                                 const HitHandler& handle_hits) const {
   if (items.ids.empty() || GetSize() == 0) return {};
   const DistinctItems distinct_items(items);
   std::vector<JoinResult> results;
   for (const CodeGeneration* generation : codes_.ListGenerations())
-    std::ranges::move(MatchGeneration(table_, *generation, distinct_items, options),
-                      std::back_inserter(results));
+    std::ranges::move(
+        MatchGeneration(table_, *generation, distinct_items, options, thread_bytes, handle_hits),
+        std::back_inserter(results));
   return CombineResults(std::move(results));
 }
 

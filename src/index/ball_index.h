@@ -1,10 +1,15 @@
 // A set of users' balls that finds the users whom a batch of new items affects.
 #pragma once
 
+#include <functional>
+
 #include "index/code_index.h"
 #include "index/join.h"
 
 namespace snapknn::index {
+
+// Receives all hits of some users, in the order of JoinResult::hits. Several threads call it at once.
+using HitHandler = std::function<void(std::span<const Hit>)>;
 
 // The codes are resident, and the vectors and bounds are rows of the cache. Insertions and matches throw
 // Error(kStorage) if the cache's file fails; the index must then be destroyed. Const methods may run
@@ -33,7 +38,10 @@ class BallIndex {
   void RemoveBalls(std::span<const uint64_t> ids);
   void RemoveBallsIf(absl::FunctionRef<bool(uint64_t id)> predicate);
 
-  JoinResult MatchItems(ItemSpan items, const JoinOptions& options) const;
+  // Each thread holds about `thread_bytes` of hits at most. The hits that do not fit go to `handle_hits`
+  // during the match, and are missing from the result.
+  JoinResult MatchItems(ItemSpan items, const JoinOptions& options, size_t thread_bytes = SIZE_MAX,
+                        const HitHandler& handle_hits = {}) const;
 
  private:
   RowTable table_;

@@ -37,6 +37,10 @@ const float* BallMatcher::GetRowTolerances(const CodeBlock& block) {
 void BallMatcher::AddCandidates(const CodeBlock& block, std::span<const CandidatePair> pairs) {
   // A larger batch overlaps more reads, but delays the effect of the hits on the tolerances.
   constexpr size_t kBatchSize = 1024;
+  if (balls_.size() * kBallBytes + hit_count_ * sizeof(Neighbor) > max_bytes_) {
+    overflow_.request_stop();
+    return;
+  }
   const auto [entry, is_new] = block_indices_.try_emplace(&block, blocks_.size());
   if (is_new) {
     blocks_.push_back({block.tolerances});
@@ -90,6 +94,7 @@ void BallMatcher::ScoreBall(BallState& ball, const std::byte* row) {
     HitCollector& collector = collectors_[ball.collector_index].second;
     for (const uint64_t id : items_.GetIds(query)) {
       if (Neighbor{distance, id} > collector.GetBound()) break;
+      hit_count_ += collector.IsFull() ? 0 : 1;
       has_bound_moved |= collector.AddHit({distance, id});
     }
   }
@@ -99,7 +104,7 @@ void BallMatcher::ScoreBall(BallState& ball, const std::byte* row) {
                                                 collectors_[ball.collector_index].second.GetBound().distance);
 }
 
-JoinResult BallMatcher::TakeResult() {
+JoinResult BallMatcher::TakeResult(size_t max_hit_count, const HitHandler& handle_hits) {
   constexpr size_t kPrefetchDistance = 16;
   ScoreCandidates();
   JoinResult result{.read_vector_count = std::exchange(read_vector_count_, 0)};
@@ -112,6 +117,7 @@ JoinResult BallMatcher::TakeResult() {
     if (hits.empty()) continue;
     table_.VisitIds(row, kCurrentView, [&](uint64_t user_id) {
       for (const Neighbor& hit : hits) result.hits.push_back({user_id, hit});
+      if (result.hits.size() > max_hit_count) handle_hits(std::exchange(result.hits, {}));
       return true;
     });
   }
@@ -119,6 +125,7 @@ JoinResult BallMatcher::TakeResult() {
   blocks_.clear();
   balls_.clear();
   collectors_.clear();
+  hit_count_ = 0;
   return result;
 }
 

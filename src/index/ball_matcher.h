@@ -2,6 +2,7 @@
 // hits.
 #pragma once
 
+#include "index/ball_index.h"
 #include "index/cluster_scanner.h"
 #include "index/hit_collector.h"
 
@@ -27,16 +28,26 @@ class DistinctItems {
 
 class BallMatcher : public CandidateSink {
  public:
-  BallMatcher(const RowTable& table, const CodeGeneration& codes, const DistinctItems& items, uint32_t limit)
-      : table_(table), codes_(codes), items_(items), limit_(limit) {}
+  // The matcher overflows once its state exceeds about `max_bytes`. Its result is then incomplete.
+  BallMatcher(const RowTable& table, const CodeGeneration& codes, const DistinctItems& items, uint32_t limit,
+              size_t max_bytes)
+      : table_(table), codes_(codes), items_(items), limit_(limit), max_bytes_(max_bytes) {}
+
+  // Returns the largest state of one ball.
+  static size_t GetMaxBallBytes(uint32_t limit) { return kBallBytes + 2 * size_t{limit} * sizeof(Neighbor); }
+  // A stop is requested from this source at an overflow.
+  std::stop_source GetOverflowSource() const { return overflow_; }
 
   const float* GetRowTolerances(const CodeBlock& block) override;
   void AddCandidates(const CodeBlock& block, std::span<const CandidatePair> pairs) override;
   // Returns the hits of all candidates since the last call. Their balls must get no further candidates.
-  JoinResult TakeResult();
+  // Whenever the hits exceed `max_hit_count`, they go to `handle_hits` instead.
+  JoinResult TakeResult(size_t max_hit_count, const HitHandler& handle_hits);
 
  private:
   static constexpr uint32_t kNone = UINT32_MAX;
+  // This is the state of a ball that has candidates, without its hits.
+  static constexpr size_t kBallBytes = 96;
 
   // The state of a block that has had a candidate.
   struct BlockState {
@@ -61,6 +72,9 @@ class BallMatcher : public CandidateSink {
   const CodeGeneration& codes_;
   const DistinctItems& items_;
   const uint32_t limit_;
+  const size_t max_bytes_;
+  std::stop_source overflow_;
+  size_t hit_count_ = 0;
   absl::flat_hash_map<const CodeBlock*, uint32_t> block_indices_;
   std::vector<BlockState> blocks_;
   std::vector<BallState> balls_;

@@ -232,6 +232,35 @@ INSTANTIATE_TEST_SUITE_P(AllShapes, JoinTest,
                                                           Metric::kCosine),
                                           testing::Range<int>(0, kShapeCount)));
 
+// Every item is inside every ball, and the last users share one vector.
+TEST(BoundedMatchTest, HandsOverEachUserOnceInSmallBatches) {
+  constexpr uint32_t kLimit = 12;
+  constexpr size_t kUserCount = 6000;
+  constexpr size_t kThreadBytes = 50'000;
+  const Space space{8, Metric::kL2};
+  VectorGenerator generator(Shape{}, space.dimension, 1);
+  std::vector<float> users = generator.DrawVectors(kUserCount);
+  std::fill(users.end() - 1000 * space.dimension, users.end(), 0.5F);
+  const std::vector<float> items = generator.DrawVectors(100);
+  const std::vector<uint64_t> item_ids = CreateIds(100);
+  ThreadPool pool(2);
+  BallIndex balls(space);
+  balls.InsertBalls({CreateIds(kUserCount), users, std::vector(kUserCount, kUnbounded)}, pool);
+
+  std::mutex mutex;
+  JoinResult all_hits;
+  const auto add_hits = [&](std::span<const Hit> hits) {
+    EXPECT_LE(hits.size_bytes(), kThreadBytes);
+    const std::lock_guard lock(mutex);
+    all_hits.hits.insert(all_hits.hits.end(), hits.begin(), hits.end());
+  };
+  const uint64_t initial_count = GetProbeCounts()["match_task_split"];
+  add_hits(balls.MatchItems({item_ids, items}, {kLimit, pool}, kThreadBytes, add_hits).hits);
+  EXPECT_GT(GetProbeCounts()["match_task_split"], initial_count);
+  EXPECT_EQ(all_hits.hits.size(), kUserCount * kLimit);
+  EXPECT_TRUE(GroupHits(all_hits) == GroupHits(balls.MatchItems({item_ids, items}, {kLimit, pool})));
+}
+
 // About 1 guessed bound in 200 is too small.
 TEST(JoinGuessTest, FindsAllHitsOfUnboundedAndLargeBalls) {
   constexpr uint32_t kLimit = 40;

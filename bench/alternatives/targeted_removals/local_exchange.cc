@@ -32,7 +32,8 @@ net::Transport::CallId LocalExchange::StartCall(const net::Destination& destinat
                                                 uint8_t /*method*/, SharedBytes request,
                                                 Callback<std::string> callback) {
   byte_count_ += request->size();
-  inboxes_[std::stoul(destination.address)].AddMessages(std::array{ShareBytes(std::string(*request))});
+  inboxes_[std::stoul(destination.address)].AddMessages(
+      std::array{engine::Message::StoreBytes(*request, {})});
   boost::asio::post(io_context_, [callback = std::move(callback)] { callback(std::string()); });
   return ++message_count_;
 }

@@ -36,7 +36,15 @@ class ReverseTables {
         visit(slot, lists[slot]);
       }
     };
-    std::vector<Posting> postings = tables_[shard].FindPostings(removed, lists.size(), scan_lists);
+    std::optional<std::vector<Posting>> found =
+        tables_[shard].FindPostings(removed, lists.size(), scan_lists);
+    std::vector<Posting> postings = found ? *std::move(found) : std::vector<Posting>();
+    if (std::vector<uint16_t> indices; !found) {
+      scan_lists([&](uint32_t slot, std::span<const uint64_t> ids) {
+        removed.FindMembers(ids, indices);
+        for (const uint16_t index : indices) postings.push_back({slot, ids[index]});
+      });
+    }
     // The caller removes these entries from the lists. A pair may repeat, or belong to no entry.
     std::set<std::pair<uint32_t, uint64_t>> entries;
     for (const auto& [slot, id] : postings) {
