@@ -13,11 +13,45 @@ All figures are from a shared 32-core VM at a load average of 30 to 100, so they
 | A thread measures the resident set, and the cache gets the rest | Chosen. Four idle nodes at their limit use 0.8 core-seconds in 6 s, against 0.1 to 0.2 far below it, where checks are 100 ms apart instead of about 4 |
 
 The coordinator needs the memory that cannot be spilled, without the buffers of a round. A node reports its minimum over 2 to 4 s.
-That lags a load, so the coordinator adds an estimate of the rows of the last 5 s. It counts some twice, which gives an early
-`BUSY` for a few seconds.
 
-The estimate is 164 bytes per item of 64 dimensions. Four nodes of 500 MiB were full at 6.1 and 6.3 million items in two runs, which is
-163 to 168 bytes each, the empty processes included.
+## Capacity
+
+The first rule multiplied the fullest node's measured memory by the node count. Three runs showed what is wrong with that:
+
+| Run | Result |
+|---|---|
+| Four nodes of 500 MB at 97%; 30% of the items removed | Still 98%, and the same items could not be written again. Tables keep their entries, and a leaf is compacted only in later rounds |
+| 250 nodes of 115 MB with 4 MB of rows each | Full after 110 snapshots, because the coordinator had grown to 75 MB |
+| 300M users before their first search, on 384 nodes (arithmetic) | Refused near 190M, because each counted 19.6 copies of its ball. `separated` needs about 2 |
+
+| Option | Result |
+|---|---|
+| Only a model of the rows | Not built. Nothing would stop writes when the model is wrong, as it is for 256 dimensions below |
+| Subtract the peak of the model from the measurement, as reusable memory | Not built. Users cannot reuse the entries of items, and by arithmetic a node could pass its limit |
+| Release the tables' unused entries | Not built. Row IDs are stable, so it needs a compaction of every structure that holds one |
+| The model, plus what the fullest node has beyond its share of the model and a tenth of its limit | Chosen. The same removal goes from 89% to 72%, and the items can be written again |
+
+A report lags a load by up to 5 s, so it is compared with the model of 5 s ago. Otherwise a fast load would hide the overhead.
+
+The table has the mean required memory of four nodes, less the 32 MB of an empty one. *First model* is 100 + dimension bytes per item, 300 + 5 per
+entry for a user, and 60 + dimension per copy of a ball.
+
+| Dimension, k | Limit | Items, users | First model, MB | After the load | After a turnover |
+|---|---|---|---|---|---|
+| 64, 50 | 200 MB | 1M, 100,000 | 65 | 79 | 91, and the same after two |
+| 64, 50 | 500 MB | 3M, 300,000 | 195 | 201 | Refused on the way, in steps of 10% |
+| 8, 10 | 2 GB | 6M, 1M | 289 | 254 | 281 |
+| 256, 200 | 2 GB | 600,000, 100,000 | 108 | 235 | 229 |
+
+The guess was that a model that fits a new load would do. But a turnover adds 11% to 18%, so a cluster that was filled to 89% refused writes at a constant size.
+The constants are now 11% higher. A new load then fills a cluster about as the first rule did, and ageing takes no further capacity.
+
+In the last row, each node also caches 0.8 GB. The allocator's extra page per chunk, 6%, counts as required and explains about 50 MB of the gap. The rest was not isolated.
+
+In the first row, the scratch files grew from 760 MB to 1,450 MB in the first turnover and then stayed. The disk model has no term for that.
+
+For users without a ball, one copy is optimistic, and sqrt(P) refuses the full load. Searching a sample early would tell, but without a schedule that starts replans in the middle of
+a load. So the planner got a limit instead: whatever is admitted at one copy fits with one region.
 
 ## Huge pages
 

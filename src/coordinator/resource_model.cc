@@ -3,14 +3,15 @@
 #include <algorithm>
 
 #include "engine/size_estimates.h"
+#include "partition/planner.h"
 
 namespace snapknn::coordinator {
 
+// The sizes are those after a turnover of the items. A new load takes a tenth less.
 RowBytes EstimateRowBytes(const ClusterConfig& config, const pb::Head& head) {
   constexpr double kShardRowBytes = 40;  // An item's ID, expire time and hash table entry.
-  constexpr double kIndexRowBytes = 60;  // The same in an index, where a row also has one code per component.
-  constexpr double kUserBytes = 300;     // A user's fields on the primary and the backup.
-  constexpr double kReverseEntryBytes = 5;
+  constexpr double kUserBytes = 330;     // A user's fields on the primary and the backup.
+  constexpr double kReverseEntryBytes = 6;
   const pb::SnapshotRecord& totals = head.totals();
   const double dimension = config.space.dimension;
   // A removed item keeps its rows for as long as the newest snapshot contains it.
@@ -18,11 +19,12 @@ RowBytes EstimateRowBytes(const ClusterConfig& config, const pb::Head& head) {
   const double entry_count = (totals.user_count() - head.pending_search_count()) *
                              std::min<double>(GetListLength(config), totals.item_count());
   const double checkpoint_bytes = engine::EstimateCheckpointBytes(config, head);
-  return {.required_memory = item_count * kShardRowBytes +
-                             (item_count + totals.ball_copy_count()) * (kIndexRowBytes + dimension) +
-                             totals.user_count() * kUserBytes + entry_count * kReverseEntryBytes,
-          .spillable_memory = 2 * checkpoint_bytes + totals.ball_copy_count() * sizeof(float) * dimension,
-          .checkpoints = checkpoint_bytes};
+  return {
+      .required_memory = item_count * kShardRowBytes +
+                         (item_count + totals.ball_copy_count()) * partition::GetIndexRowBytes(config.space) +
+                         totals.user_count() * kUserBytes + entry_count * kReverseEntryBytes,
+      .spillable_memory = 2 * checkpoint_bytes + totals.ball_copy_count() * sizeof(float) * dimension,
+      .checkpoints = checkpoint_bytes};
 }
 
 double ComputeRowMemoryLimit(double memory_limit_bytes) {

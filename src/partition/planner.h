@@ -35,8 +35,13 @@ struct SampleSizes {
   size_t ball_count;
 };
 
+// Returns the memory that an item or a copy of a ball always takes in an index: one code per component, its
+// ID, and its share of the tables and of the unused columns.
+inline size_t GetIndexRowBytes(Space space) { return size_t{space.dimension} + 76; }
 // Returns the memory that one copy of a ball takes while its vector is cached.
-inline size_t GetBallCopyBytes(Space space) { return 5 * size_t{space.dimension} + 60; }
+inline size_t GetBallCopyBytes(Space space) {
+  return GetIndexRowBytes(space) + sizeof(float) * space.dimension;
+}
 
 // Returns the sample sizes that CreatePlan can use. It accepts any smaller sample, including an empty one.
 SampleSizes GetSampleSizes(Space space, uint32_t node_count);
