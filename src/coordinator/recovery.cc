@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "base/probe.h"
+#include "coordinator/partition_owners.h"
 #include "coordinator/placement.h"
 #include "coordinator/rebuild_batch.h"
 #include "engine/size_estimates.h"
@@ -152,6 +153,10 @@ uint32_t Recovery::BuildPlacement(Transaction& transaction, Duration move_time_l
   } else if (!membership_.HasFailedNode()) {
     moved_count = replanner_.MoveShards(transaction, placement, move_time_limit);
   }
+  if (!is_new) {
+    ReplaceLostOwners(state_.topology->GetPlacement(), placement, term_.GetTuning().max_direct_node_count);
+    RebalanceOwners(placement, term_.GetTuning().max_direct_node_count);
+  }
   membership_.ProposePlacement(placement);
   transaction.PutRow(state_.placement, 0, std::move(placement));
   transaction.RunAfterAllChanges([this] {
@@ -190,7 +195,9 @@ Task<> Recovery::StartEpoch(Duration move_time_limit) {
   are_shards_loaded_ = true;
   phases_.SetPhase(is_planned ? Phase::kReplan : Phase::kRebuild, "partitions to be built");
   co_await RebuildPartitions(configuration);
-  if (!are_shards_unbalanced_ && !topology->HasPendingTransfers()) settled_topology_ = topology;
+  if (!are_shards_unbalanced_ && !topology->HasPendingTransfers() &&
+      !topology->GetPlacement().has_next_plan())
+    settled_topology_ = topology;
   if (moved_count > 0) replanner_.RecordMove(moved_count, term_.GetTime() - start_time);
 }
 

@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "base/probe.h"
+#include "coordinator/partition_owners.h"
 #include "engine/size_estimates.h"
 #include "partition/planner.h"
 
@@ -52,15 +53,10 @@ void Replanner::RecordRound(const StepResult& match, uint64_t new_item_count) {
   }
 }
 
-std::vector<rpc::NodeId> Replanner::ListEligibleNodes() const {
-  const rpc::Topology& topology = *state_.topology;
-  std::vector<rpc::NodeId> nodes = topology.GetLiveNodes();
-  std::erase_if(nodes, [&](rpc::NodeId node) { return topology.GetMember(node).is_draining(); });
-  return nodes.empty() ? topology.GetLiveNodes() : nodes;
-}
-
 uint64_t Replanner::GetBallSampleSize() const {
-  return partition::GetSampleSizes(term_.GetConfig().space, ListEligibleNodes().size()).ball_count;
+  return partition::GetSampleSizes(term_.GetConfig().space,
+                                   ListEligibleNodes(state_.topology->GetPlacement()).size())
+      .ball_count;
 }
 
 // Without users, no item is matched and no ball is copied, so every plan is as good as any other.
@@ -72,17 +68,12 @@ bool Replanner::IsOutgrown(const pb::SnapshotRecord& gauges) const {
           gauges.user_count() >= std::max(min_count, kBallGrowthFactor * plan.ball_count()));
 }
 
-bool Replanner::HasWrongNodes() const {
+// A node that went down recently is likely to return, and the owners are then as good as before.
+bool Replanner::HaveNodesChanged() const {
   const rpc::Topology& topology = *state_.topology;
-  std::set<rpc::NodeId> unused_nodes;
-  for (const rpc::NodeId node : ListEligibleNodes()) unused_nodes.insert(node);
-  for (const pb::Plan::Group& group : topology.GetPlacement().plan().groups()) {
-    for (const rpc::NodeId node : group.nodes()) {
-      if (unused_nodes.erase(node) > 0) continue;
-      if (topology.GetMember(node).is_draining() || membership_.IsLongDown(node)) return true;
-    }
-  }
-  return !unused_nodes.empty() && !topology.HasPendingTransfers();
+  const auto is_long_down = [&](rpc::NodeId node) { return membership_.IsLongDown(node); };
+  return std::ranges::all_of(topology.ListDownNodes(), is_long_down) &&
+         NeedsNewRegions(topology.GetPlacement(), term_.GetTuning().max_direct_node_count);
 }
 
 // Drift shows as uneven work. Half a turnover between replans bounds their cost if the skew is inherent.
@@ -126,12 +117,13 @@ bool Replanner::IsPlanDue() const {
   const pb::Head& head = state_.head;
   const bool has_ball_sample =
       GetBallCount(head) >= std::min(head.totals().user_count(), GetBallSampleSize());
-  return !IsBusy() && (is_requested_ || (IsOutgrown(head.totals()) && has_ball_sample) || HasWrongNodes() ||
-                       HasDrifted() || HasTooManyCopies());
+  return !IsBusy() && (is_requested_ || (IsOutgrown(head.totals()) && has_ball_sample) ||
+                       HaveNodesChanged() || HasDrifted() || HasTooManyCopies());
 }
 
 Task<Replanner::Sample> Replanner::TakeSample() {
-  Sample sample{ListEligibleNodes(), state_.head.totals().item_count(), GetBallCount(state_.head)};
+  Sample sample{ListEligibleNodes(state_.topology->GetPlacement()), state_.head.totals().item_count(),
+                GetBallCount(state_.head)};
   const partition::SampleSizes sizes =
       partition::GetSampleSizes(term_.GetConfig().space, sample.nodes.size());
   pb::StepRequest request;
@@ -181,6 +173,7 @@ Task<> Replanner::ComputePlan(Sample sample) {
   });
 
   pb::Plan plan;
+  plan.set_node_count(input.node_count);
   plan.set_item_count(sample.item_count);
   // A full sample of balls also stands for the users that still await their first search.
   const bool is_full_sample =
@@ -212,10 +205,11 @@ uint32_t Replanner::MoveShards(Transaction& transaction, pb::Placement& placemen
     time_per_shard_ = 0s;
     auto [plan, stored] = *std::exchange(new_plan_, std::nullopt);
     if (stored.has_segment()) *plan.mutable_region_map() = transaction.AdoptSegment(stored);
-    // One region on the same nodes is the same plan, whatever the data.
-    const bool is_same = plan.groups_size() == 1 && placement.plan().groups_size() == 1 &&
-                         std::ranges::equal(plan.groups(0).nodes(), placement.plan().groups(0).nodes());
+    // One region is the same whatever the data, so it keeps its owners.
+    const bool is_same = plan.groups_size() == 1 && placement.plan().groups_size() == 1;
+    if (is_same) *plan.mutable_groups() = placement.plan().groups();
     plan.set_id(placement.plan().id() + (is_same ? 0 : 1));
+    placement.clear_next_plan();
     *(is_same ? placement.mutable_plan() : placement.mutable_next_plan()) = std::move(plan);
   }
   if (!placement.has_next_plan()) return 0;
@@ -227,12 +221,13 @@ uint32_t Replanner::MoveShards(Transaction& transaction, pb::Placement& placemen
     CountProbe("enlarged_plan_move");
     shard_count = time_limit / time_per_shard_ / node_count * node_count;
   }
-  if (shard_count < remaining_count && time_limit != Duration::max()) {
+  const bool has_new_regions = placement.next_plan().id() != placement.plan().id();
+  if (has_new_regions && shard_count < remaining_count && time_limit != Duration::max()) {
     CountProbe("partial_plan_move");
     placement.set_moved_shard_count(placement.moved_shard_count() + shard_count);
     return shard_count;
   }
-  CountProbe("replan");
+  if (has_new_regions) CountProbe("replan");
   placement.mutable_plan()->Swap(placement.mutable_next_plan());
   placement.clear_next_plan();
   placement.clear_moved_shard_count();

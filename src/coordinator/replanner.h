@@ -57,10 +57,9 @@ class Replanner {
   void RecordMove(uint32_t shard_count, Duration duration) { time_per_shard_ = duration / shard_count; }
 
  private:
-  std::vector<rpc::NodeId> ListEligibleNodes() const;
   // Returns whether the data has outgrown the sample that the plan was made from.
   bool IsOutgrown(const pb::SnapshotRecord& gauges) const;
-  bool HasWrongNodes() const;
+  bool HaveNodesChanged() const;
   bool HasDrifted() const;
   // Returns the ball copies of a square grid of the live nodes, which needs no spare memory.
   double CountGridCopies() const;

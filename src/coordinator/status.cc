@@ -121,6 +121,7 @@ void StatusReporter::DescribeNodes(pb::ClusterStatus& status) const {
     entry.set_failure_domain(record.member.failure_domain());
     entry.set_primary_shard_count(shard_counts[node]);
     entry.set_state(is_running ? GetNodeState(record.member, placed) : "down");
+    if (entry.state() == "live" && state_.topology->AwaitsPartitions(node)) entry.set_state("joining");
     if (!is_running) {
       down_nodes.push_back(node);
       continue;

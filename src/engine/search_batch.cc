@@ -154,11 +154,8 @@ void SearchBatch::SendHomeQueries(StepContext& context, const PrimarySlots& slot
       rows_by_region[{home_plan_id, searched_regions_[row]}].push_back(row);
   }
   SendQueries(context, rows_by_region, [&](BatchTarget target) {
-    const pb::Plan* plan = *std::ranges::find(topology.GetPlans(), target.plan, &pb::Plan::id);
-    // Temporary owners share only the partitions of lost members, so they do not reduce the largest share.
-    const size_t member_count = std::min<size_t>(topology.GetGroup(target.plan, target.region).size(),
-                                                 plan->groups(static_cast<int>(target.region)).nodes_size());
-    return GetHomeLimit(context.policy.target_length, member_count);
+    return GetHomeLimit(context.policy.target_length,
+                        topology.GetEffectiveGroupSize(target.plan, target.region));
   });
 }
 

@@ -4,21 +4,41 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 namespace snapknn::rpc {
 namespace {
 
-// More nodes rebuild a lost member's partitions sooner, but each of them then receives the region's new items
-// and searches. All nodes must agree on the value, so a change needs a new kPeerProtocolVersion.
-constexpr size_t kMinRebuildNodeCount = 32;
-
-// Rendezvous hashing: a key prefers the nodes with the largest weights, so when a node leaves, only its own
-// keys move.
-auto GetWeightFunction(uint64_t key) {
-  return [key](NodeId node) { return MixBits(MixBits(key) + node); };
+// Returns the position of each shard in the order of a group's runs. In a new plan, a member then has the
+// shards of one residue, which few primaries hold. The hash spreads any part of a run over all shard indices.
+std::vector<uint32_t> ComputeShardPositions(uint32_t shard_count, uint32_t weight) {
+  constexpr uint32_t kFibonacciMultiplier = 0x9e3779b9;
+  std::vector<uint32_t> shards(shard_count);
+  std::iota(shards.begin(), shards.end(), 0);
+  std::ranges::sort(shards, {}, [&](uint32_t shard) {
+    return std::pair(shard % weight, shard / weight * kFibonacciMultiplier);
+  });
+  std::vector<uint32_t> positions(shard_count);
+  for (uint32_t position = 0; const uint32_t shard : shards) positions[shard] = position++;
+  return positions;
 }
 
 }  // namespace
+
+uint32_t GetGroupWeight(const pb::Plan::Group& group) {
+  return group.weight() > 0 ? group.weight() : group.nodes_size();
+}
+
+std::vector<OwnerRun> ListOwnerRuns(const pb::Plan::Group& group, uint32_t shard_count) {
+  const uint32_t weight = GetGroupWeight(group);
+  std::vector<OwnerRun> runs;
+  for (int index = 0; index < group.nodes_size(); ++index) {
+    runs.push_back({group.nodes(index), group.shard_counts().empty()
+                                            ? (shard_count + weight - 1 - index) / weight
+                                            : group.shard_counts(index)});
+  }
+  return runs;
+}
 
 Topology::Topology(pb::Placement placement) : placement_(std::move(placement)) {
   for (NodeId node = 0; node < static_cast<NodeId>(placement_.members_size()); ++node) {
@@ -28,38 +48,41 @@ Topology::Topology(pb::Placement placement) : placement_(std::move(placement)) {
   }
   if (live_nodes_.empty()) return;
   plans_.push_back(&placement_.plan());
-  groups_ = FindLiveGroups(placement_.plan());
+  regions_ = CreateRegions(placement_.plan());
+  next_regions_ = CreateRegions(placement_.next_plan());
   AssignRelayGroups();
-  AddTemporaryOwners(placement_.plan(), groups_);
   if (placement_.moved_shard_count() > 0) {
     const bool is_larger = 2 * placement_.moved_shard_count() > GetShardCount();
     plans_.insert(is_larger ? plans_.begin() : plans_.end(), &placement_.next_plan());
-    next_groups_ = FindLiveGroups(placement_.next_plan());
-    AddTemporaryOwners(placement_.next_plan(), next_groups_);
   }
 }
 
-std::vector<std::vector<NodeId>> Topology::FindLiveGroups(const pb::Plan& plan) const {
-  std::vector<std::vector<NodeId>> groups;
+std::vector<Topology::Region> Topology::CreateRegions(const pb::Plan& plan) {
+  std::vector<Region> regions;
   for (const pb::Plan::Group& group : plan.groups()) {
-    std::vector<NodeId>& nodes = groups.emplace_back();
-    std::ranges::copy_if(group.nodes(), std::back_inserter(nodes), [&](NodeId node) { return IsLive(node); });
+    const uint32_t weight = GetGroupWeight(group);
+    std::vector<uint32_t>& positions = shard_positions_by_weight_[weight];
+    if (positions.empty()) positions = ComputeShardPositions(GetShardCount(), weight);
+    Region& region = regions.emplace_back(Region{.shard_positions = positions});
+    std::map<NodeId, uint32_t> shard_counts;
+    for (uint32_t end = 0; const auto [node, count] : ListOwnerRuns(group, GetShardCount())) {
+      region.run_ends.push_back(end += count);
+      region.run_nodes.push_back(node);
+      if (count > 0) shard_counts[node] += count;
+    }
+    uint32_t max_count = 1;
+    for (const auto [node, count] : shard_counts) {
+      region.members.push_back(node);
+      region.member_loads.push_back(count * weight);
+      max_count = std::max(max_count, count);
+    }
+    region.effective_size = (GetShardCount() + max_count / 2) / max_count;
   }
-  return groups;
+  return regions;
 }
 
-void Topology::AddTemporaryOwners(const pb::Plan& plan, std::vector<std::vector<NodeId>>& groups) const {
-  const size_t min_size = std::min(kMinRebuildNodeCount, live_nodes_.size());
-  for (int region = 0; region < plan.groups_size(); ++region) {
-    std::vector<NodeId>& nodes = groups[region];
-    const auto is_complete = [&](NodeId node) { return HoldsPartitions(node, GetShardCount() - 1); };
-    if (nodes.size() >= min_size || std::ranges::all_of(plan.groups(region).nodes(), is_complete)) continue;
-    std::vector<NodeId> candidates = live_nodes_;
-    std::erase_if(candidates, [&](NodeId node) { return std::ranges::count(nodes, node) > 0; });
-    const auto end = candidates.begin() + static_cast<ptrdiff_t>(min_size - nodes.size());
-    std::ranges::partial_sort(candidates, end, std::greater(), GetWeightFunction(region + 1));
-    nodes.insert(nodes.end(), candidates.begin(), end);
-  }
+NodeId Topology::Region::FindOwner(uint32_t shard) const {
+  return run_nodes[std::ranges::upper_bound(run_ends, shard_positions[shard]) - run_ends.begin()];
 }
 
 void Topology::AssignRelayGroups() {
@@ -81,7 +104,19 @@ void Topology::AssignRelayGroups() {
       relay_groups_.back().push_back(node);
     }
   };
-  for (const std::vector<NodeId>& group : groups_) add_group(group);
+  // A member of several groups counts in the one that gives it the most load.
+  std::vector<uint32_t> max_loads(placement_.members_size());
+  for (const Region& region : regions_) {
+    for (size_t index = 0; const NodeId node : region.members)
+      max_loads[node] = std::max(max_loads[node], region.member_loads[index++]);
+  }
+  for (const Region& region : regions_) {
+    std::vector<NodeId> nodes;
+    for (size_t index = 0; const NodeId node : region.members) {
+      if (region.member_loads[index++] == max_loads[node] && IsLive(node)) nodes.push_back(node);
+    }
+    add_group(nodes);
+  }
   for (const NodeId& node : live_nodes_) add_group({&node, 1});
 }
 
@@ -115,24 +150,16 @@ bool Topology::HasPendingTransfers() const {
   return std::ranges::any_of(placement_.members(), &pb::Member::pending_transfer_count);
 }
 
-bool Topology::HoldsPartitions(NodeId node, uint32_t shard) const {
-  return IsLive(node) && shard + GetMember(node).pending_transfer_count() < GetShardCount();
-}
-
 const pb::Plan& Topology::GetPlan(uint32_t shard) const {
   return shard < placement_.moved_shard_count() ? placement_.next_plan() : placement_.plan();
 }
 
-const std::vector<NodeId>& Topology::GetGroup(uint64_t plan_id, uint32_t region) const {
-  return (plan_id == placement_.plan().id() ? groups_ : next_groups_)[region];
-}
-
-NodeId Topology::GetOwner(uint32_t region, uint32_t shard) const {
-  const pb::Plan& plan = GetPlan(shard);
-  const auto& nodes = plan.groups(static_cast<int>(region)).nodes();
-  const NodeId node = nodes[static_cast<int>(shard % nodes.size())];
-  if (HoldsPartitions(node, shard)) return node;
-  return *std::ranges::max_element(GetGroup(plan.id(), region), {}, GetWeightFunction(shard));
+bool Topology::AwaitsPartitions(NodeId node) const {
+  const auto has_node = [&](const Region& region) {
+    return std::ranges::binary_search(region.members, node);
+  };
+  return placement_.next_plan().id() == placement_.plan().id() && std::ranges::none_of(regions_, has_node) &&
+         std::ranges::any_of(next_regions_, has_node);
 }
 
 }  // namespace snapknn::rpc

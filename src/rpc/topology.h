@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <span>
 #include <string_view>
 #include <unordered_map>
@@ -15,6 +16,16 @@ namespace snapknn::rpc {
 
 using NodeId = uint32_t;
 constexpr NodeId kNoNode = UINT32_MAX;
+
+struct OwnerRun {
+  NodeId node;
+  uint32_t shard_count;
+};
+
+// Returns the size that the planner gave `group`, which is proportional to its region's load.
+uint32_t GetGroupWeight(const pb::Plan::Group& group);
+// Returns the runs of `group` in its shard order. Their counts sum to `shard_count`.
+std::vector<OwnerRun> ListOwnerRuns(const pb::Plan::Group& group, uint32_t shard_count);
 
 // Immutable and thread-safe.
 class Topology {
@@ -63,11 +74,24 @@ class Topology {
   const std::vector<const pb::Plan*>& GetPlans() const { return plans_; }
   const pb::Plan& GetPlan(uint32_t shard) const;
 
-  // Returns the live members of a region's group. If a member is down or joining, temporary owners from other
-  // groups follow them, up to 32 nodes in all, and all of these share its partitions.
-  const std::vector<NodeId>& GetGroup(uint64_t plan_id, uint32_t region) const;
+  // Returns the nodes that own partitions of a region.
+  const std::vector<NodeId>& GetGroup(uint64_t plan_id, uint32_t region) const {
+    return GetRegion(plan_id, region).members;
+  }
+  // Returns the size of a group whose members all have the largest share of this one.
+  uint32_t GetEffectiveGroupSize(uint64_t plan_id, uint32_t region) const {
+    return GetRegion(plan_id, region).effective_size;
+  }
   // Returns the member that holds the partition (region, shard) of the shard's plan.
-  NodeId GetOwner(uint32_t region, uint32_t shard) const;
+  NodeId GetOwner(uint32_t region, uint32_t shard) const {
+    return GetRegion(GetPlan(shard).id(), region).FindOwner(shard);
+  }
+  // Returns the member that holds the partition (region, shard) of next_plan once the shard has moved.
+  NodeId GetNextOwner(uint32_t region, uint32_t shard) const {
+    return next_regions_[region].FindOwner(shard);
+  }
+  // Returns whether next_plan keeps the regions, and gives `node` its first partitions.
+  bool AwaitsPartitions(NodeId node) const;
 
   // A relay group is a union of groups with about sqrt(live node count) nodes. A node reaches the members of
   // another relay group through one of them, which bounds its connections.
@@ -78,10 +102,21 @@ class Topology {
   uint32_t GetRankInRelayGroup(NodeId node) const { return relay_group_ranks_[node]; }
 
  private:
-  // Returns whether `node` holds the partitions of `shard` that a plan gives it.
-  bool HoldsPartitions(NodeId node, uint32_t shard) const;
-  std::vector<std::vector<NodeId>> FindLiveGroups(const pb::Plan& plan) const;
-  void AddTemporaryOwners(const pb::Plan& plan, std::vector<std::vector<NodeId>>& groups) const;
+  struct Region {
+    NodeId FindOwner(uint32_t shard) const;
+
+    std::span<const uint32_t> shard_positions;
+    std::vector<uint32_t> run_ends;
+    std::vector<NodeId> run_nodes;
+    std::vector<NodeId> members;
+    std::vector<uint32_t> member_loads;
+    uint32_t effective_size = 1;
+  };
+
+  const Region& GetRegion(uint64_t plan_id, uint32_t region) const {
+    return (plan_id == placement_.plan().id() ? regions_ : next_regions_)[region];
+  }
+  std::vector<Region> CreateRegions(const pb::Plan& plan);
   void AssignRelayGroups();
 
   pb::Placement placement_;
@@ -89,8 +124,9 @@ class Topology {
   std::vector<net::Destination> destinations_;
   std::vector<NodeId> live_nodes_;
   std::vector<const pb::Plan*> plans_;
-  std::vector<std::vector<NodeId>> groups_;
-  std::vector<std::vector<NodeId>> next_groups_;
+  std::map<uint32_t, std::vector<uint32_t>> shard_positions_by_weight_;
+  std::vector<Region> regions_;
+  std::vector<Region> next_regions_;
   std::vector<std::vector<NodeId>> relay_groups_;
   std::vector<uint32_t> relay_group_indices_;
   std::vector<uint32_t> relay_group_ranks_;

@@ -7,14 +7,13 @@
 namespace snapknn::rpc {
 namespace {
 
-using testing::SizeIs;
+using testing::ElementsAre;
 
 constexpr uint32_t kShardCount = 1280;
 constexpr uint64_t kPlanId = 1;
 
 // Region r has the nodes from r * group_size on.
-pb::Placement CreatePlacement(uint32_t region_count, uint32_t group_size,
-                              std::initializer_list<int> lost_nodes) {
+pb::Placement CreatePlacement(uint32_t region_count, uint32_t group_size) {
   pb::Placement placement;
   placement.mutable_schema()->set_shard_count(kShardCount);
   placement.mutable_plan()->set_id(kPlanId);
@@ -23,61 +22,56 @@ pb::Placement CreatePlacement(uint32_t region_count, uint32_t group_size,
     if (node % group_size == 0) placement.mutable_plan()->add_groups();
     placement.mutable_plan()->mutable_groups()->rbegin()->add_nodes(node);
   }
-  for (const int node : lost_nodes) placement.mutable_members(node)->clear_incarnation();
   return placement;
 }
 
-TEST(TopologyTest, SpreadsLostPartitionsOverTemporaryOwners) {
-  const Topology before(CreatePlacement(20, 2, {}));
-  const Topology after(CreatePlacement(20, 2, {1}));
-  std::map<NodeId, uint32_t> moved_counts;
-  for (uint32_t region = 0; region < 20; ++region) {
-    EXPECT_THAT(before.GetGroup(kPlanId, region), SizeIs(2));
-    EXPECT_THAT(after.GetGroup(kPlanId, region), SizeIs(region == 0 ? 32 : 2));
-    for (uint32_t shard = 0; shard < kShardCount; ++shard) {
-      const NodeId owner = after.GetOwner(region, shard);
-      EXPECT_TRUE(after.IsLive(owner));
-      EXPECT_THAT(after.GetGroup(kPlanId, region), testing::Contains(owner).Times(1));
-      if (before.GetOwner(region, shard) == 1) {
-        ++moved_counts[owner];
-      } else {
-        EXPECT_EQ(owner, before.GetOwner(region, shard));
-      }
-    }
-  }
-  EXPECT_THAT(moved_counts, SizeIs(32));
-  for (const auto& [node, count] : moved_counts) EXPECT_LT(count, kShardCount / 2 / 16);
+// Gives half of the partitions of node 1 to node 0 and node 5.
+void SplitSecondRun(pb::Plan::Group& group) {
+  group.set_weight(2);
+  group.add_nodes(5);
+  group.add_nodes(0);
+  for (const uint32_t count : {640, 320, 160, 160}) group.add_shard_counts(count);
 }
 
-TEST(TopologyTest, MovesFewPartitionsWhenATemporaryOwnerIsLost) {
-  const Topology before(CreatePlacement(20, 2, {1}));
-  const NodeId temporary_owner = before.GetGroup(kPlanId, 0).back();
-  const Topology after(CreatePlacement(20, 2, {1, static_cast<int>(temporary_owner)}));
-  const NodeId replacement = after.GetGroup(kPlanId, 0).back();
-  for (uint32_t shard = 0; shard < kShardCount; ++shard) {
-    if (before.GetOwner(0, shard) == temporary_owner) continue;
-    EXPECT_THAT(after.GetOwner(0, shard), testing::AnyOf(before.GetOwner(0, shard), replacement));
-  }
+TEST(TopologyTest, GivesEachMemberOfANewPlanOneResidueOfTheShards) {
+  const Topology topology(CreatePlacement(2, 7));
+  for (uint32_t shard = 0; shard < kShardCount; ++shard)
+    EXPECT_EQ(topology.GetOwner(1, shard), 7 + shard % 7);
+  EXPECT_EQ(topology.GetEffectiveGroupSize(kPlanId, 1), 7);
 }
 
-TEST(TopologyTest, ReturnsPartitionsToAJoiningMemberInShardOrder) {
-  pb::Placement placement = CreatePlacement(20, 2, {});
-  placement.mutable_members(1)->set_pending_transfer_count(kShardCount - 100);
+TEST(TopologyTest, SpreadsEachRunOverAllShardIndices) {
+  pb::Placement placement = CreatePlacement(8, 2);
+  SplitSecondRun(*placement.mutable_plan()->mutable_groups(0));
   const Topology topology(placement);
-  EXPECT_TRUE(topology.HasPendingTransfers());
-  EXPECT_THAT(topology.GetGroup(kPlanId, 0), SizeIs(32));
-  uint32_t owned_count = 0;
-  for (uint32_t shard = 1; shard < kShardCount; shard += 2) {
-    EXPECT_TRUE(shard >= 100 || topology.GetOwner(0, shard) == 1);
-    owned_count += topology.GetOwner(0, shard) == 1;
+  EXPECT_THAT(topology.GetGroup(kPlanId, 0), ElementsAre(0, 1, 5));
+  EXPECT_EQ(topology.GetEffectiveGroupSize(kPlanId, 0), 2);
+  EXPECT_EQ(topology.GetRelayGroup(5), topology.GetRelayGroup(4));
+  EXPECT_NE(topology.GetRelayGroup(5), topology.GetRelayGroup(0));
+  for (uint32_t first = 0; first < kShardCount; first += kShardCount / 8) {
+    std::map<NodeId, int> counts;
+    for (uint32_t shard = first; shard < first + kShardCount / 8; ++shard)
+      ++counts[topology.GetOwner(0, shard)];
+    EXPECT_NEAR(counts[0], 100, 2);
+    EXPECT_NEAR(counts[1], 40, 2);
+    EXPECT_NEAR(counts[5], 20, 2);
   }
-  EXPECT_LT(owned_count, 50 + kShardCount / 2 / 16);
 }
 
-TEST(TopologyTest, LimitsTemporaryOwnersByGroupSizeAndLiveNodeCount) {
-  EXPECT_THAT(Topology(CreatePlacement(2, 40, {1})).GetGroup(kPlanId, 0), SizeIs(39));
-  EXPECT_THAT(Topology(CreatePlacement(3, 2, {0, 1})).GetGroup(kPlanId, 0),
-              testing::UnorderedElementsAre(2, 3, 4, 5));
+TEST(TopologyTest, KeepsTheOwnersUntilANextPlanWithTheSameRegionsReplacesThePlan) {
+  pb::Placement placement = CreatePlacement(1, 2);
+  while (placement.members_size() < 6) placement.add_members()->set_incarnation(1);
+  *placement.mutable_next_plan() = placement.plan();
+  SplitSecondRun(*placement.mutable_next_plan()->mutable_groups(0));
+  const Topology topology(placement);
+  EXPECT_THAT(topology.GetGroup(kPlanId, 0), ElementsAre(0, 1));
+  uint32_t moving_count = 0;
+  for (uint32_t shard = 0; shard < kShardCount; ++shard)
+    moving_count += topology.GetOwner(0, shard) != topology.GetNextOwner(0, shard);
+  EXPECT_EQ(moving_count, 320);
+  EXPECT_TRUE(topology.AwaitsPartitions(5));
+  EXPECT_FALSE(topology.AwaitsPartitions(0));
+  EXPECT_FALSE(topology.AwaitsPartitions(4));
 }
 
 }  // namespace

@@ -1,0 +1,28 @@
+// Decides which node owns each partition of a plan when nodes are lost, drained or added. The regions stay,
+// so only about the share of those nodes moves.
+#pragma once
+
+#include "rpc/topology.h"
+
+namespace snapknn::coordinator {
+
+// Returns the live nodes that are not draining, or all live nodes if there are none.
+std::vector<rpc::NodeId> ListEligibleNodes(const pb::Placement& placement);
+
+// Gives the partitions of the nodes that are down to several others, in both plans of `placement`. A process
+// that has restarted since `previous` has lost its partitions too. It keeps them only if over a quarter of
+// the live processes are new, because the others could then not hold them. Above `max_direct_node_count`
+// nodes, rows travel through relays, which add to the fan-out.
+void ReplaceLostOwners(const pb::Placement& previous, pb::Placement& placement,
+                       uint32_t max_direct_node_count);
+
+// Sets next_plan to the current plan with owners that leave nothing on draining nodes and even out the loads,
+// as far as the fan-out bound allows, or clears it if the current owners are good enough. A next_plan with
+// new regions stays as it is.
+void RebalanceOwners(pb::Placement& placement, uint32_t max_direct_node_count);
+
+// Returns whether the nodes have changed so much since the plan was made that RebalanceOwners no longer gives
+// even loads with a small fan-out.
+bool NeedsNewRegions(const pb::Placement& placement, uint32_t max_direct_node_count);
+
+}  // namespace snapknn::coordinator
