@@ -14,6 +14,7 @@ Engine::Engine(Dependencies dependencies, std::string node_name, const ClusterCo
       node_name_(std::move(node_name)),
       config_(config),
       tuning_(tuning),
+      buffers_(dependencies_.row_cache, tuning.round_buffer_bytes),
       loads_(
           dependencies_.runtime, dependencies_.segments,
           [this](pb::ManifestRequest request, std::stop_token stop) -> Task<pb::RecoveryManifest> {
@@ -25,11 +26,21 @@ Engine::Engine(Dependencies dependencies, std::string node_name, const ClusterCo
           dependencies_.row_cache, config, tuning),
       state_lock_(dependencies_.runtime),
       member_(std::make_unique<GroupMember>(config.space, dependencies_.row_cache, tuning.index)) {
-  dependencies_.rpc.ServeInline(rpc::Method::kDeliverRows, [this](std::string message) {
-    Inbox::CheckEpoch(message, epoch_);
-    received_messages_.push_back(ShareBytes(std::move(message)));
-    return std::string();
-  });
+  dependencies_.rpc.ServeBytes(rpc::Method::kDeliverRows, std::bind_front(&Engine::ReceiveMessage, this));
+}
+
+// The sender waits for the reply, so the disk's speed limits the messages in memory.
+Task<std::string> Engine::ReceiveMessage(std::string bytes) {
+  const uint64_t epoch = epoch_;
+  Inbox::CheckEpoch(bytes, epoch);
+  std::optional<Message> message = Message::TryStoreOnHeap(bytes, buffers_);
+  if (!message) {
+    co_await RunJob(dependencies_.runtime, Pool::kStorage,
+                    [&] { message = Message::StoreBytes(std::move(bytes), buffers_); });
+    if (epoch != epoch_) throw Error(ErrorCode::kTryAgain, "epoch {} has ended", epoch);
+  }
+  received_messages_.push_back(*std::move(message));
+  co_return std::string();
 }
 
 void Engine::ObservePublication(const pb::Publication& publication) {
@@ -165,13 +176,14 @@ Task<pb::StepReply> Engine::RunComputeStep(const pb::StepRequest& request, std::
     if (shard.IsPrimary()) primaries.push_back(&shard);
   }
   pb::StepReply reply;
-  Outbox outbox(*topology_, self_, topology_->GetLiveNodes().size() > tuning_.max_direct_node_count);
-  std::vector<SharedBytes> messages = std::exchange(received_messages_, {});
+  Outbox outbox(*topology_, self_, topology_->GetLiveNodes().size() > tuning_.max_direct_node_count,
+                buffers_);
+  std::vector<Message> messages = std::exchange(received_messages_, {});
   std::vector<PendingSegment> segments;
   co_await RunStateJob([&](ParallelRunner& runner) {
     const ListPolicy policy{config_.k, request.list_length()};
-    StepContext context{*topology_, region_maps_, config_.space, policy, primaries,
-                        runner,     stop,         inbox_,        outbox, reply};
+    StepContext context{*topology_, region_maps_, config_.space, policy, primaries, runner,
+                        stop,       inbox_,       outbox,        reply,  buffers_};
     inbox_.AddMessages(std::exchange(messages, {}));
     segments = DispatchStep(context, request, write_batches);
     inbox_.AddMessages(outbox.TakeLocalMessages());

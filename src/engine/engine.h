@@ -65,6 +65,7 @@ class Engine {
   uint64_t GetOldestReadableRound() const { return publication_.snapshots(0).round().number(); }
   uint64_t GetPublishedRound() const { return publication_.snapshots().rbegin()->round().number(); }
 
+  Task<std::string> ReceiveMessage(std::string bytes);
   Task<pb::StepReply> StoreCheckpoints(const pb::StepRequest& request, std::stop_token stop);
 
   // The methods below need the state lock.
@@ -97,6 +98,7 @@ class Engine {
   const std::string node_name_;
   const ClusterConfig config_;
   const Tuning tuning_;
+  const BufferStore buffers_;
 
   uint64_t epoch_ = 0;
   std::stop_source epoch_stop_;
@@ -119,7 +121,7 @@ class Engine {
 
   std::unique_ptr<NodeRound> round_;
   bool has_prepared_snapshot_ = false;
-  std::vector<SharedBytes> received_messages_;
+  std::vector<Message> received_messages_;
   Inbox inbox_;
 
   // A kCommit step creates these readers, and the next kStoreCheckpoints step drains them.

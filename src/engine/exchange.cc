@@ -197,11 +197,6 @@ Task<> Outbox::DeliverMessages(Runtime& runtime, rpc::Rpc& rpc, std::stop_token 
   });
 }
 
-void Inbox::AddMessages(std::span<const SharedBytes> messages) {
-  for (const SharedBytes& bytes : messages)
-    AddMessages(std::array{Message{Buffer(bytes), LoadValue<MessageHeader>(*bytes).kinds}});
-}
-
 void Inbox::AddMessages(std::span<const Message> messages) {
   for (const Message& message : messages) {
     for (size_t kind = 0; kind < messages_.size(); ++kind) {

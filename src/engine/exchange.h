@@ -124,7 +124,6 @@ class Inbox {
   // Throws Error(kTryAgain) unless `bytes`, as an Outbox sent them, belong to `epoch`.
   static void CheckEpoch(std::string_view bytes, uint64_t epoch);
 
-  void AddMessages(std::span<const SharedBytes> messages);
   void AddMessages(std::span<const Message> messages);
 
   // Divides the messages of `Type` into pages of about `page_bytes`. There is at least one page.

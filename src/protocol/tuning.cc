@@ -20,6 +20,7 @@ Tuning CreateTuning(uint64_t memory_limit_bytes, size_t thread_count) {
   tuning.rebuild_bytes_per_node *= scale;
   tuning.delta_bytes *= scale;
   tuning.load_buffer_bytes = memory_limit_bytes / 10;
+  tuning.round_buffer_bytes = memory_limit_bytes / 32;
   tuning.client_buffer_bytes = std::min(tuning.client_buffer_bytes, memory_limit_bytes / 16);
   return tuning;
 }

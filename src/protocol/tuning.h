@@ -34,6 +34,9 @@ struct Tuning {
   uint64_t delta_bytes = 32 << 20;
   // The bytes that the loads of shards buffer on one node. CreateTuning derives it from the memory limit.
   uint64_t load_buffer_bytes = 512 << 20;
+  // The heap holds this many bytes of a round's hits, deltas and new balls. The others go to the row cache.
+  // CreateTuning sets it to a fixed share of the memory limit.
+  uint64_t round_buffer_bytes = 128 << 20;
   // The item count, and the count of searched users, below which growth does not cause a replan.
   uint64_t min_replan_count = 1024;
   // A small shard gets a checkpoint at least once in this many rounds. A large one may wait longer.
