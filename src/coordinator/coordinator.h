@@ -84,7 +84,7 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
   Retention retention_{term_, state_, capacity_, rpc_, steps_};
   Erasure erasure_{term_, state_, membership_, retention_};
   Replanner replanner_{term_, state_, membership_, capacity_, steps_, segment_client_};
-  HealthMonitor health_{term_, state_, phases_, steps_, repair_, membership_, rpc_};
+  HealthMonitor health_{term_, state_, phases_, steps_, membership_, rpc_};
   ReachabilityMonitor reachability_{term_, membership_, rpc_};
   Recovery recovery_{term_, state_, phases_, rpc_, membership_, steps_, repair_, replanner_, health_};
   RoundRunner rounds_{term_, state_, phases_, membership_, steps_, sequencer_, schedule_, replanner_};

@@ -14,27 +14,31 @@ constexpr Duration kMaxWorkDuration = 1s;
 // A set of tests includes at most this many nodes for each kind of suspicion, so its cost does not grow with
 // the cluster.
 constexpr size_t kMaxCandidateCount = 2;
-// A step waits for a node whose calls hang, and for each node that sends rows to it.
-constexpr size_t kMaxStragglerCount = 16;
-constexpr size_t kReferenceCount = 3;
+// It also includes this many random nodes that the current step waits for, and as many that it does not.
+constexpr size_t kSampleSize = 3;
 constexpr int kMinTestCount = 2;
-// The nodes of one set of tests check about this many links together, and each at least kReferenceCount.
+// The nodes of one set of tests check about this many links together, and each at least kSampleSize.
 constexpr size_t kMaxLinkCount = 512;
+
+template <typename T>
+std::vector<T> DrawSample(Runtime& runtime, std::vector<T> elements, size_t max_count) {
+  for (; elements.size() > max_count; elements.pop_back())
+    std::swap(elements[runtime.GetRandom() % elements.size()], elements.back());
+  return elements;
+}
 
 }  // namespace
 
 void HealthMonitor::JudgeDisks() {
   const Records records = ListRunningNodes();
   if (records.empty()) return;
-  std::vector<double> seconds;
-  for (const Membership::NodeRecord* record : records) seconds.push_back(record->load.disk_test().seconds());
-  const auto median = seconds.begin() + (std::ssize(seconds) - 1) / 2;
-  std::ranges::nth_element(seconds, median);
-  median_disk_seconds_ = *median;
+  std::vector<const pb::NodeLoad*> loads;
+  for (const Membership::NodeRecord* record : records) loads.push_back(&record->load);
+  median_load_ = GetMedianLoad(loads);
 
   const std::map<std::string, Duration> previous_times = std::exchange(disk_fault_times_, {});
   for (const Membership::NodeRecord* record : records) {
-    const std::string fault = FindDiskFault(record->load, median_disk_seconds_);
+    const std::string fault = FindDiskFault(record->load, median_load_);
     if (fault.empty()) continue;
     const std::string& name = record->member.name();
     // A test that has just become slow has been waiting for a while already. A longer one was excused so far.
@@ -77,7 +81,6 @@ Task<> HealthMonitor::RunTests() {
   while (!term_.IsStopped()) {
     if (IsTestDue()) {
       last_test_time_ = term_.GetTime();
-      last_test_epoch_ = state_.topology->GetEpoch();
       if (!co_await TestNodes() && ListRunningNodes().size() > 1) co_await TestNodes();
     }
     co_await SleepFor(term_.GetRuntime(), failure_timeout_ / 30, term_.GetStopToken());
@@ -97,8 +100,6 @@ HealthMonitor::Records HealthMonitor::ListRunningNodes() const {
         (record.quarantine || membership_.IsLive(record.member)))
       records.push_back(&record);
   }
-  std::ranges::stable_sort(records, std::greater(),
-                           [&](const auto* record) { return membership_.GetHeartbeatDelay(*record); });
   return records;
 }
 
@@ -114,36 +115,30 @@ bool HealthMonitor::IsTestDue() const {
     return membership_.IsSendingHeartbeats(record) &&
            idle_duration >= std::min((now - record.quarantine->start_time) / 4, failure_timeout_);
   };
-  // The last test has not covered a restarted process that a newer placement has admitted.
-  const Duration test_interval =
-      state_.topology->GetEpoch() == last_test_epoch_ ? failure_timeout_ : failure_timeout_ / 6;
-  const bool is_due = (is_late && idle_duration >= test_interval) ||
+  const bool is_due = (is_late && idle_duration >= failure_timeout_ / 3) ||
                       std::ranges::any_of(membership_.GetRecords(), needs_test);
   return is_due && ListRunningNodes().size() > 1;
 }
 
 std::vector<pb::Member> HealthMonitor::ChooseNodes() const {
-  const Records records = ListRunningNodes();
-  std::set<rpc::NodeId> busy_nodes = steps_.GetBusyNodes();
-  busy_nodes.insert(repair_.GetAwaitedNodes().begin(), repair_.GetAwaitedNodes().end());
+  Records records = ListRunningNodes();
+  std::ranges::stable_sort(records, std::greater(),
+                           [&](const auto* record) { return membership_.GetHeartbeatDelay(*record); });
   Records chosen;
-  Records others;
+  Records stragglers;
+  Records references;
   for (size_t rank = 0, blocked_count = 0; rank < records.size(); ++rank) {
     const Membership::NodeRecord& record = *records[rank];
-    const bool is_straggler = busy_nodes.size() <= kMaxStragglerCount &&
-                              busy_nodes.contains(state_.topology->FindNode(record.member.name()));
     const bool is_blocked = record.load.blocked_seconds() > 0 && ++blocked_count <= kMaxCandidateCount;
     // The coordinator's heartbeats do not cross the network, so their round trip says nothing about its link.
-    const bool is_candidate = rank < kMaxCandidateCount || is_straggler || is_blocked || record.quarantine ||
+    const bool is_candidate = rank < kMaxCandidateCount || is_blocked || record.quarantine ||
                               IsSuspect(record) || membership_.IsCoordinator(record.member) ||
                               record.member.name() == last_timing_node_name_;
-    (is_candidate ? chosen : others).push_back(&record);
+    const bool is_straggler = steps_.GetBusyNodes().contains(state_.topology->FindNode(record.member.name()));
+    (is_candidate ? chosen : (is_straggler ? stragglers : references)).push_back(&record);
   }
-  for (size_t count = 0; count < kReferenceCount && !others.empty(); ++count) {
-    std::swap(others[term_.GetRuntime().GetRandom() % others.size()], others.back());
-    chosen.push_back(others.back());
-    others.pop_back();
-  }
+  for (const Records* group : {&stragglers, &references})
+    std::ranges::copy(DrawSample(term_.GetRuntime(), *group, kSampleSize), std::back_inserter(chosen));
   // The node with the highest rank times the tests. The coordinator hears every node, so its own measurement
   // tells a faulty node from a cut link between two others.
   const bool has_suspect =
@@ -185,7 +180,7 @@ Task<bool> HealthMonitor::TestNodes() {
   for (size_t index = 0; const pb::TimeSpeedTestsReply::Test& test : reply.GetValue().tests())
     samples.push_back(
         {std::chrono::microseconds(test.duration_us()), get_record(index++).load, test.error()});
-  const std::vector<Speed> speeds = CompareSpeeds(samples, median_disk_seconds_);
+  const std::vector<Speed> speeds = CompareSpeeds(samples, median_load_);
   std::vector<size_t> quarantined_indices;
   for (size_t index = 0; index < speeds.size(); ++index) {
     if (get_record(index).quarantine) {
@@ -197,7 +192,7 @@ Task<bool> HealthMonitor::TestNodes() {
   co_await RunConcurrently(term_.GetRuntime(), quarantined_indices.size(), [&](size_t task) {
     const size_t index = quarantined_indices[task];
     return TestAdmission(processes[index], speeds[index], samples[index],
-                         std::max(kReferenceCount, kMaxLinkCount / quarantined_indices.size()), start_time);
+                         std::max(kSampleSize, kMaxLinkCount / quarantined_indices.size()), start_time);
   });
   samples.pop_back();
   co_return std::ranges::any_of(samples, [](const SpeedSample& sample) {
@@ -205,20 +200,23 @@ Task<bool> HealthMonitor::TestNodes() {
   });
 }
 
-// If most nodes' heartbeats are delayed too, the slow link is the coordinator's own.
+// If most nodes' heartbeats are delayed too, the slow machine is the coordinator's own.
 void HealthMonitor::RecordFailedCall(Duration start_time) {
   const Records records = ListRunningNodes();
+  const auto is_delayed = [&](const auto* record) {
+    return membership_.GetHeartbeatDelay(*record) > kMaxNormalDuration;
+  };
+  if (2 * std::ranges::count_if(records, is_delayed) <= std::ssize(records)) return;
   for (const Membership::NodeRecord* record : records) {
-    if (membership_.IsCoordinator(record->member) &&
-        membership_.GetHeartbeatDelay(*records[records.size() / 2]) > kMaxNormalDuration)
-      RecordResult(record->member, std::string(kSlowNodeFault), start_time);
+    if (membership_.IsCoordinator(record->member) && !IsBusy(record->load, median_load_))
+      RecordResult(record->member, DescribeFault(Speed::kSlow, {}), start_time);
   }
 }
 
 Task<> HealthMonitor::TestAdmission(const pb::Member& process, Speed speed, const SpeedSample& sample,
                                     size_t max_peer_count, Duration start_time) {
   const Membership::NodeRecord& record = membership_.GetRecords().at(process.name());
-  std::string fault = FindDiskFault(record.load, median_disk_seconds_);
+  std::string fault = FindDiskFault(record.load, median_load_);
   // If the speed test has failed, the pings name the link.
   if (fault.empty() && sample.error.empty()) fault = DescribeFault(speed, sample);
   if (fault.empty()) fault = co_await links_.FindLinkFault(process, ChoosePeers(process, max_peer_count));
@@ -235,9 +233,7 @@ std::vector<pb::Member> HealthMonitor::ChoosePeers(const pb::Member& process, si
         record->member.name() != process.name())
       peers.push_back(record->member);
   }
-  for (; peers.size() > max_count; peers.pop_back())
-    std::swap(peers[term_.GetRuntime().GetRandom() % peers.size()], peers.back());
-  return peers;
+  return DrawSample(term_.GetRuntime(), std::move(peers), max_count);
 }
 
 void HealthMonitor::RecordResult(const pb::Member& process, const std::string& fault, Duration start_time) {

@@ -7,13 +7,14 @@
 // | Its compute jobs are blocked                  | Its heartbeats, confirmed by a fast speed test |
 // | Calls to it or from it have ended some epochs | StepCaller                                     |
 //
+// ReachabilityMonitor finds most unreachable nodes sooner than these tests do.
+//
 // The duration of a step is no evidence: a storm gives nodes unequal work, and a slow receiver delays all of
 // its senders (journal/slow-nodes.md).
 #pragma once
 
 #include "coordinator/link_tester.h"
 #include "coordinator/membership.h"
-#include "coordinator/segment_repair.h"
 #include "coordinator/speed_comparison.h"
 #include "coordinator/step_caller.h"
 
@@ -22,14 +23,8 @@ namespace snapknn::coordinator {
 class HealthMonitor {
  public:
   HealthMonitor(const Term& term, const ClusterState& state, const PhaseTracker& phases,
-                const StepCaller& steps, const SegmentRepair& repair, Membership& membership, rpc::Rpc& rpc)
-      : term_(term),
-        state_(state),
-        phases_(phases),
-        steps_(steps),
-        repair_(repair),
-        membership_(membership),
-        rpc_(rpc) {}
+                const StepCaller& steps, Membership& membership, rpc::Rpc& rpc)
+      : term_(term), state_(state), phases_(phases), steps_(steps), membership_(membership), rpc_(rpc) {}
 
   // Runs the speed and link tests whenever they are due, until the term ends.
   Task<> RunTests();
@@ -53,7 +48,7 @@ class HealthMonitor {
   bool IsTestDue() const;
   // Returns whether the node is not quarantined yet, although its recent tests have failed.
   bool IsSuspect(const Membership::NodeRecord& record) const;
-  // Returns the live and the quarantined nodes, in descending order of their heartbeat delays.
+  // Returns the live and the quarantined nodes.
   Records ListRunningNodes() const;
   // Returns the processes to test. The last one is healthy as far as is known, and times the tests.
   std::vector<pb::Member> ChooseNodes() const;
@@ -72,7 +67,6 @@ class HealthMonitor {
   const ClusterState& state_;
   const PhaseTracker& phases_;
   const StepCaller& steps_;
-  const SegmentRepair& repair_;
   Membership& membership_;
   rpc::Rpc& rpc_;
   const Duration failure_timeout_ = term_.GetConfig().failure_timeout;
@@ -82,9 +76,8 @@ class HealthMonitor {
   FailureScores failure_scores_;
 
   Duration last_test_time_ = term_.GetTime() - failure_timeout_;
-  uint64_t last_test_epoch_ = 0;
   std::string last_timing_node_name_;
-  double median_disk_seconds_ = 0;
+  pb::NodeLoad median_load_;  // Of the running nodes, at the last call of JudgeDisks.
   // Both maps are indexed by node name. The second has the start of each current disk fault.
   std::map<std::string, Series> series_;
   std::map<std::string, Duration> disk_fault_times_;

@@ -10,6 +10,21 @@
 #include "protocol/time_limits.h"
 
 namespace snapknn::coordinator {
+namespace {
+
+// These are multiples of the failure timeout. A fault that the tests miss recurs soon after each admission,
+// and then doubles the probation.
+constexpr int kMinProbation = 3;
+constexpr int kMaxProbation = kMinProbation << 8;
+constexpr int kRecurrenceWindow = 20;
+
+// Returns the fault that a process had before its first heartbeat of this term, or an empty string.
+std::string GetEarlierFault(const Membership::NodeRecord& record, const pb::HeartbeatRequest& request) {
+  if (record.crash_count > 1) return fmt::format("it has crashed {} times in a row", record.crash_count);
+  return request.quarantine_cause();
+}
+
+}  // namespace
 
 Membership::Membership(Term& term, ClusterState& state, const PhaseTracker& phases,
                        const PreviousTerm& previous)
@@ -17,6 +32,8 @@ Membership::Membership(Term& term, ClusterState& state, const PhaseTracker& phas
       state_(state),
       phases_(phases),
       leases_(GetLeaseDuration(failure_timeout_), previous),
+      failed_coordinator_incarnation_(
+          previous.last_head.has_resigned() ? 0 : previous.last_head.coordinator_incarnation()),
       failed_coordinator_name_(previous.last_head.has_resigned() ? ""
                                                                  : previous.last_head.coordinator_name()) {}
 
@@ -37,7 +54,26 @@ Membership::NodeRecord& Membership::RegisterProcess(const pb::Member& process) {
     throw Error(ErrorCode::kTryAgain, "the process at {} still uses the node name '{}'",
                 record.member.peer_address(), record.member.name());
   }
-  return record = {.member = process, .last_heartbeat = now - failure_timeout_};
+  const NodeRecord previous =
+      std::exchange(record, {.member = process, .last_heartbeat = now - failure_timeout_});
+  InheritCrashes(previous, record);
+  return record;
+}
+
+void Membership::InheritCrashes(const NodeRecord& previous, NodeRecord& record) const {
+  const uint64_t incarnation = previous.member.incarnation();
+  const bool was_running =
+      previous.is_heard || (incarnation != 0 && incarnation == failed_coordinator_incarnation_);
+  if (!was_running || previous.is_leaving) return;
+  record.crash_count = 1;
+  record.probation_end_time = term_.GetTime();
+  const bool has_recurred = previous.quarantine || previous.last_heartbeat - previous.probation_end_time <
+                                                       kRecurrenceWindow * failure_timeout_;
+  if (previous.crash_count == 0 || !has_recurred) return;
+  record.crash_count += previous.crash_count;
+  // A crash in quarantine has delayed nothing, so the same probation starts again.
+  record.passed_probation =
+      previous.quarantine ? previous.quarantine->probation / 2 : previous.passed_probation;
 }
 
 // An address is free once its previous user has timed out, left or been quarantined. So a new pod or machine
@@ -78,7 +114,7 @@ void Membership::RecordHeartbeat(const pb::HeartbeatRequest& request) {
   const bool was_sending = IsSendingHeartbeats(record);
   const bool was_heard = std::exchange(record.is_heard, true);
   record.last_heartbeat = term_.GetTime();
-  if (!was_heard || !was_sending) ScreenProcess(record, was_heard ? "" : request.quarantine_cause());
+  if (!was_heard || !was_sending) ScreenProcess(record, was_heard ? "" : GetEarlierFault(record, request));
   record.usage = request.usage();
   record.load = request.load();
   record.is_leaving |= request.is_leaving();
@@ -255,11 +291,6 @@ bool Membership::CanSpareSlowNode() const {
 }
 
 bool Membership::QuarantineNodes(const std::vector<std::string>& names, const std::string& fault) {
-  // These are multiples of the failure timeout. A fault that the tests miss recurs soon after each admission,
-  // and then doubles the probation.
-  constexpr int kMinProbation = 3;
-  constexpr int kMaxProbation = kMinProbation << 8;
-  constexpr int kRecurrenceWindow = 20;
   const Duration now = term_.GetTime();
   const bool is_allowed = !fault.starts_with(kSlowNodeFault) || CanSpareSlowNode();
   std::vector<NodeRecord*> added_records;

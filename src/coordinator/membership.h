@@ -32,6 +32,8 @@ class Membership {
     // The last probation that the process has passed, and when.
     Duration passed_probation{};
     Duration probation_end_time{};
+    // The number of its predecessors in a row that have crashed, each but the first soon after it joined.
+    int crash_count = 0;
     // Why the last heartbeat was refused, if another node has the peer address, and when.
     std::string address_conflict;
     Duration address_conflict_time{};
@@ -115,6 +117,8 @@ class Membership {
  private:
   // Returns the record of `process`, and replaces that of an earlier process with its name.
   NodeRecord& RegisterProcess(const pb::Member& process);
+  // Counts the crash, if any, that ended the process of `previous`, which that of `record` has replaced.
+  void InheritCrashes(const NodeRecord& previous, NodeRecord& record) const;
   void RequireUnusedAddress(NodeRecord& record);
   // Decides whether a process that is heard for the first time, or again, must pass the tests first.
   void ScreenProcess(NodeRecord& record, const std::string& previous_fault);
@@ -134,7 +138,8 @@ class Membership {
   ReadLeases leases_;
   std::map<std::string, NodeRecord> records_;
   std::map<rpc::NodeId, Duration> eviction_times_;
-  std::string failed_coordinator_name_;  // Cleared once its timeout has been shortened.
+  const uint64_t failed_coordinator_incarnation_;  // Zero if the previous coordinator has resigned.
+  std::string failed_coordinator_name_;            // Cleared once its timeout has been shortened.
 };
 
 }  // namespace snapknn::coordinator

@@ -14,21 +14,37 @@ constexpr int kMaxDurationRatio = 6;
 constexpr double kMinBusyRatio = 1.5;
 constexpr double kMinBusyCpuShare = 0.25;
 constexpr double kMinBusyBytesPerSecond = 8e6;
-constexpr double kMinBlockedSeconds = 1;
+// A process that gets this share of its threads is not starved, however much its peers get. Its other threads
+// outrank the speed test, most of all those of a coordinator with one core.
+constexpr double kSufficientCpuShare = 0.5;
 
-template <typename Getter>
-auto GetMedian(std::vector<SpeedSample> samples, Getter get_value) {
-  const auto median = samples.begin() + (std::ssize(samples) - 1) / 2;
-  std::ranges::nth_element(samples, median, {}, get_value);
+template <typename Range, typename Getter>
+auto GetMedian(const Range& elements, Getter get_value) {
+  std::vector values(elements.begin(), elements.end());
+  const auto median = values.begin() + (std::ssize(values) - 1) / 2;
+  std::ranges::nth_element(values, median, {}, get_value);
   return std::invoke(get_value, *median);
 }
 
-double GetCpuShare(const SpeedSample& sample) { return sample.load.cpu_share(); }
-double GetByteRate(const SpeedSample& sample) { return sample.load.bytes_per_second(); }
-
 }  // namespace
 
-std::vector<Speed> CompareSpeeds(std::span<const SpeedSample> samples, double median_disk_seconds) {
+pb::NodeLoad GetMedianLoad(std::span<const pb::NodeLoad* const> loads) {
+  pb::NodeLoad median;
+  median.set_cpu_share(GetMedian(loads, &pb::NodeLoad::cpu_share));
+  median.set_bytes_per_second(GetMedian(loads, &pb::NodeLoad::bytes_per_second));
+  median.mutable_disk_test()->set_seconds(
+      GetMedian(loads, [](const pb::NodeLoad* load) { return load->disk_test().seconds(); }));
+  return median;
+}
+
+bool IsBusy(const pb::NodeLoad& load, const pb::NodeLoad& median_load) {
+  return load.cpu_share() >=
+             std::clamp(kMinBusyRatio * median_load.cpu_share(), kMinBusyCpuShare, kSufficientCpuShare) ||
+         load.bytes_per_second() >=
+             std::max(kMinBusyBytesPerSecond, kMinBusyRatio * median_load.bytes_per_second());
+}
+
+std::vector<Speed> CompareSpeeds(std::span<const SpeedSample> samples, const pb::NodeLoad& median_load) {
   std::vector<Speed> speeds(samples.size(), Speed::kUnknown);
   std::vector<SpeedSample> completed(samples.begin(), samples.end());
   std::erase_if(completed, [](const SpeedSample& sample) { return sample.test_duration == 0s; });
@@ -41,18 +57,13 @@ std::vector<Speed> CompareSpeeds(std::span<const SpeedSample> samples, double me
 
   const Duration median_duration = GetMedian(completed, &SpeedSample::test_duration);
   const Duration max_duration = std::max(kMaxNormalDuration, kMaxDurationRatio * median_duration);
-  const double busy_cpu_share = std::max(kMinBusyCpuShare, kMinBusyRatio * GetMedian(completed, GetCpuShare));
-  const double busy_byte_rate =
-      std::max(kMinBusyBytesPerSecond, kMinBusyRatio * GetMedian(completed, GetByteRate));
-  const bool are_disks_fast = kMaxDurationRatio * median_disk_seconds <= kMaxNormalDiskSeconds;
+  const bool are_disks_fast = kMaxDurationRatio * median_load.disk_test().seconds() <= kMaxNormalDiskSeconds;
   std::ranges::transform(samples, speeds, speeds.begin(), [&](const SpeedSample& sample, Speed speed) {
     if (sample.test_duration == 0s) return speed;
-    if (sample.test_duration <= kMaxNormalDuration && are_disks_fast &&
-        sample.load.blocked_seconds() >= kMinBlockedSeconds)
+    if (sample.test_duration <= kMaxNormalDuration && are_disks_fast && sample.load.blocked_seconds() > 0)
       return Speed::kBlocked;
     if (sample.test_duration <= max_duration) return sample.error.empty() ? Speed::kNormal : Speed::kUnknown;
-    const bool is_busy = GetCpuShare(sample) >= busy_cpu_share || GetByteRate(sample) >= busy_byte_rate;
-    return is_busy ? Speed::kUnknown : Speed::kSlow;
+    return IsBusy(sample.load, median_load) ? Speed::kUnknown : Speed::kSlow;
   });
   return speeds;
 }
@@ -66,7 +77,8 @@ std::string DescribeFault(Speed speed, const SpeedSample& sample) {
                      sample.error.empty() ? "" : ", or they cannot reach it: " + sample.error);
 }
 
-std::string FindDiskFault(const pb::NodeLoad& load, double median_disk_seconds) {
+std::string FindDiskFault(const pb::NodeLoad& load, const pb::NodeLoad& median_load) {
+  const double median_disk_seconds = median_load.disk_test().seconds();
   const pb::DiskTest& test = load.disk_test();
   if (!test.error().empty()) return "its disk fails reads: " + test.error();
   if (test.seconds() <= std::max(kMaxNormalDiskSeconds, kMaxDurationRatio * median_disk_seconds) ||

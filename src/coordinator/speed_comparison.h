@@ -31,15 +31,19 @@ enum class Speed : uint8_t {
   kUnknown,      // Too few tests completed, or the node's own work explains the duration.
 };
 
-// A node is slow if its test took several times as long as the median one, unless it is also doing much more
-// work than the median node. If all nodes are overloaded alike, none is slow, and if the median disk test
-// takes long, none is blocked.
-std::vector<Speed> CompareSpeeds(std::span<const SpeedSample> samples, double median_disk_seconds);
+// Returns the median of each field that the functions below compare. `loads` must not be empty.
+pb::NodeLoad GetMedianLoad(std::span<const pb::NodeLoad* const> loads);
+// Returns whether the node's own use of the CPU or the network explains a long speed test.
+bool IsBusy(const pb::NodeLoad& load, const pb::NodeLoad& median_load);
+
+// A node is slow if its test took several times as long as the median one, unless it is busy. If all nodes
+// are overloaded alike, none is slow, and if the median disk test takes long, none is blocked.
+std::vector<Speed> CompareSpeeds(std::span<const SpeedSample> samples, const pb::NodeLoad& median_load);
 
 // These two complete the sentence "The node is quarantined, because ...", or return an empty string.
 std::string DescribeFault(Speed speed, const SpeedSample& sample);
 // A disk is faulty if it fails reads, or if its test is several times as slow as the median one although the
 // node transfers little.
-std::string FindDiskFault(const pb::NodeLoad& load, double median_disk_seconds);
+std::string FindDiskFault(const pb::NodeLoad& load, const pb::NodeLoad& median_load);
 
 }  // namespace snapknn::coordinator

@@ -12,8 +12,16 @@ SpeedSample CreateSample(Duration duration, double cpu_share = 0, double bytes_p
   return sample;
 }
 
-Speed CompareWithPeers(const SpeedSample& node, const SpeedSample& peer, double median_disk_seconds = 0.01) {
-  return CompareSpeeds(std::array{node, peer, peer, peer}, median_disk_seconds)[0];
+pb::NodeLoad CreateDiskLoad(double test_seconds) {
+  pb::NodeLoad load;
+  load.mutable_disk_test()->set_seconds(test_seconds);
+  return load;
+}
+
+Speed CompareWithPeers(const SpeedSample& node, SpeedSample peer, double peer_disk_seconds = 0.01) {
+  peer.load.mutable_disk_test()->set_seconds(peer_disk_seconds);
+  const std::array<const pb::NodeLoad*, 4> loads{&node.load, &peer.load, &peer.load, &peer.load};
+  return CompareSpeeds(std::array{node, peer, peer, peer}, GetMedianLoad(loads))[0];
 }
 
 TEST(SpeedComparisonTest, FindsANodeThatIsFarSlowerThanItsPeers) {
@@ -60,14 +68,14 @@ TEST(SpeedComparisonTest, FindsBlockedJobsUnlessTheMachineOrAllDisksAreOverloade
 TEST(SpeedComparisonTest, FindsASlowDiskUnlessItIsBusyOrAllAreSlow) {
   pb::NodeLoad load;
   load.mutable_disk_test()->set_seconds(0.9);
-  EXPECT_EQ(FindDiskFault(load, 0.001), "");
+  EXPECT_EQ(FindDiskFault(load, CreateDiskLoad(0.001)), "");
   load.mutable_disk_test()->set_seconds(2);
-  EXPECT_TRUE(FindDiskFault(load, 0.001).starts_with("its disk is hung or slow"));
-  EXPECT_EQ(FindDiskFault(load, 0.5), "");
+  EXPECT_TRUE(FindDiskFault(load, CreateDiskLoad(0.001)).starts_with("its disk is hung or slow"));
+  EXPECT_EQ(FindDiskFault(load, CreateDiskLoad(0.5)), "");
   load.set_disk_bytes_per_second(100e6);
-  EXPECT_EQ(FindDiskFault(load, 0.001), "");
+  EXPECT_EQ(FindDiskFault(load, CreateDiskLoad(0.001)), "");
   load.mutable_disk_test()->set_error("I/O error");
-  EXPECT_EQ(FindDiskFault(load, 0.5), "its disk fails reads: I/O error");
+  EXPECT_EQ(FindDiskFault(load, CreateDiskLoad(0.5)), "its disk fails reads: I/O error");
 }
 
 }  // namespace

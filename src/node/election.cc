@@ -159,6 +159,7 @@ Task<> Election::BecomeCoordinator(pb::Head head) {
   if (!co_await dependencies_.metadata.TryCommit(transaction)) co_return;
   BindToCluster(head);
   own_term_renewal_count_ = head.renewal_count();
+  head_bytes_.reset();  // The next read starts a new observation, even if it is stale.
 
   const auto coordinator = coordinator_ =
       std::make_shared<coordinator::Coordinator>(dependencies_, transaction.new_head, previous);

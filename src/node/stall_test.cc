@@ -90,6 +90,58 @@ TEST_P(StallTest, QuarantinesANodeWhoseComputeJobIsBlocked) {
                  [&] { GetTargetConditions().compute_job_delay = 0s; });
 }
 
+TEST_P(StallTest, QuarantinesANodeSoonAfterItsComputeJobBlocks) {
+  GetTargetConditions().compute_job_delay = Duration::max();
+  // Publishing also waits 2.2 s for the read lease of that node.
+  EXPECT_LT(MeasureVisibilitySeconds(GetPeer(1)), 6.5);
+}
+
+TEST_P(StallTest, KeepsOutANodeThatCrashesInALoop) {
+  const Duration restart_delay = GetParam() < 4 ? 100ms : 4s;
+  const auto crash_target = [&] {
+    cluster_->KillProcess(GetTarget());
+    AdvanceTime(restart_delay);
+    cluster_->StartProcess(GetTarget());
+    AdvanceTime(5s);
+  };
+  // One crash is no loop yet.
+  crash_target();
+  EXPECT_EQ(GetNodeState(GetPeer(1), GetTarget()), "live");
+  crash_target();
+  for (int crash_count = 2; crash_count < 20; ++crash_count, crash_target()) {
+    ASSERT_THAT(GetObservedStatus().problems(),
+                ElementsAre(fmt::format("node-{} is quarantined, because it has crashed {} times in a row",
+                                        GetTarget(), crash_count)));
+    ASSERT_LT(MeasureVisibilitySeconds(GetPeer(1)), 0.5);
+  }
+  EXPECT_LT(MeasureTimeUntil([&] { return GetNodeState(GetPeer(1), GetTarget()) == "live"; }) / 1.0s, 10);
+
+  AdvanceTime(61s);
+  crash_target();
+  EXPECT_EQ(GetNodeState(GetPeer(1), GetTarget()), "live");
+}
+
+TEST_P(StallTest, DoublesTheProbationOfANodeThatCrashesWheneverItJoins) {
+  int crash_count = 0;
+  for (const Duration end_time = scheduler_.GetTime() + 2min; scheduler_.GetTime() < end_time;
+       AdvanceTime(1s)) {
+    if (GetNodeState(GetPeer(1), GetTarget()) != "live") continue;
+    cluster_->KillProcess(GetTarget());
+    cluster_->StartProcess(GetTarget());
+    ++crash_count;
+    AdvanceTime(3s);
+  }
+  EXPECT_EQ(crash_count, 5);  // The probations take 0, 9, 18, 36 and 72 s.
+
+  RunCall(cluster_->CallNode<bool>(GetTarget(), [](Node& node) -> Task<bool> {
+    co_await node.StopGracefully();
+    co_return true;
+  }));
+  cluster_->KillProcess(GetTarget());
+  cluster_->StartProcess(GetTarget());
+  EXPECT_LT(MeasureTimeUntil([&] { return GetNodeState(GetPeer(1), GetTarget()) == "live"; }) / 1.0s, 2);
+}
+
 TEST_P(StallTest, QuarantinesANodeThatRefusesConnections) {
   cluster_->GetNetwork().BlockCalls(GetTarget(), 1ms);
   ExpectOneDelay(GetTarget(), ".*reach it", [&] { cluster_->GetNetwork().UnblockCalls(GetTarget()); });
@@ -171,6 +223,14 @@ TEST_P(StallTest, NamesADiskThatFailsEveryWrite) {
 
 TEST_P(StallTest, KeepsANodeThatComputesOnAllCores) {
   GetTargetConditions().cpu_share = 1;
+  GetTargetConditions().min_busy_job_duration = 2s;
+  ExpectNoQuarantine();
+}
+
+// On one core, the coordinator's other threads leave its speed test little CPU time, and its peers are busy
+// too.
+TEST_P(StallTest, KeepsTheBusiestOfSeveralBusyNodes) {
+  for (size_t machine = 0; machine < kNodeCount; ++machine) cluster_->GetConditions(machine).cpu_share = 0.9;
   GetTargetConditions().min_busy_job_duration = 2s;
   ExpectNoQuarantine();
 }

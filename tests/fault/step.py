@@ -89,6 +89,7 @@ def hold_phase(testbed: Testbed, phase: str, coordinator: Host, hosts: list[Host
             if phase == "replan":
                 testbed.call_node(coordinator, Client.execute, "KNN.ADMIN", "REPLAN")
             elif phase in ("recover", "rebuild"):
+                testbed.restart_crash_looping_nodes()
                 restarted.kill()
                 restarted.start()
         current_phase = get_phase()
@@ -137,6 +138,7 @@ def run_step(testbed: Testbed, step: Step) -> str:
     for host in testbed.hosts:
         host.start()
     testbed.wait_for_progress()
+    testbed.restart_crash_looping_nodes()
     testbed.wait_until_healthy()
     fault_s, recovery_s = heal_time - start_time, time.monotonic() - heal_time
     return f"{hosts} failed for {fault_s:.1f} s, and the cluster was healthy {recovery_s:.1f} s later"

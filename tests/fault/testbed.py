@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import json
 import random
+import signal
 import subprocess
 from collections.abc import Callable, Collection
 from pathlib import Path
@@ -139,6 +140,19 @@ class Testbed:
 
         wait_until(are_members_serving, "every metadata member serves", PROGRESS_TIMEOUT_S)
         self.wait_for_status(is_healthy, "every node is live and every segment is fully replicated")
+
+    def restart_crash_looping_nodes(self) -> None:
+        """Ends the probation of each node that the scenario has killed repeatedly, as an operator would.
+
+        The probation doubles with each kill, and so would exceed any timeout in a long scenario.
+        """
+        problems = self.wait_for_status(bool, "a node returns the status")["problems"]
+        for node in self.nodes:
+            if any(
+                problem.startswith(f"{node} is quarantined, because it has crashed") for problem in problems
+            ):
+                node.kill(signal.SIGTERM)
+                node.start()
 
     def check_processes(self, excluded_hosts: Collection[Host] = ()) -> None:
         for host in self.hosts:

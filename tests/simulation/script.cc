@@ -18,6 +18,16 @@ bool HasCorruptFiles(Cluster& cluster) {
                              [&](size_t machine) { return cluster.GetDisk(machine).HasCorruptFiles(); });
 }
 
+// Returns whether the position of a stored cutoff is strictly between the two positions.
+bool HasCutoffBetween(const MetadataServer& metadata, uint64_t start_position, uint64_t end_position) {
+  return std::ranges::any_of(
+      metadata.GetEntries(metadata.GetVersion()), [&](const metadata::KeyValue& entry) {
+        if (!entry.key.starts_with("snapshot/")) return false;
+        const uint64_t position = ParseMessage<pb::StoredSnapshot>(entry.value).record().cutoff_position();
+        return start_position < position && position < end_position;
+      });
+}
+
 }  // namespace
 
 Script::Script(Cluster& cluster)
@@ -314,10 +324,12 @@ Task<> Script::CheckErasure() {
   // The two newest snapshots are readable.
   for (int index = 0; index < 2; ++index) co_await PublishSnapshot();
   if (scenario_.config.snapshot_interval == 0ms && !scenario_.has_interval_changes) {
-    const uint64_t snapshot = history_.GetKnowledge().snapshot;
+    const uint64_t start_position = history_.GetKnowledge().acknowledged_position;
     co_await WriteAndDeleteUsers(/*may_publish=*/false, traces);
-    // A delayed attempt of an earlier snapshot request may have published these users after all.
-    if (client_.GetLastStatus().snapshot().snapshot() > snapshot) {
+    // A delayed attempt of an earlier snapshot request may have taken a cutoff that includes these users,
+    // even if no node reports that snapshot yet. Any later cutoff follows their deletion.
+    if (HasCutoffBetween(cluster_.GetMetadata(), start_position,
+                         history_.GetKnowledge().acknowledged_position)) {
       for (int index = 0; index < 2; ++index) co_await PublishSnapshot();
     }
   }
