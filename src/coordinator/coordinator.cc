@@ -225,17 +225,17 @@ pb::HeartbeatReply Coordinator::HandleHeartbeat(const pb::HeartbeatRequest& requ
   // Its peers replace a node faster than it reloads all of its shards, and its disk is likely to fail again.
   if (request.lost_state_epoch() == state_.topology->GetEpoch()) {
     membership_.QuarantineNodes({request.member().name()},
-                                "its disk did not return rows of its scratch file");
+                                CreateFault("its disk did not return rows of its scratch file"));
     steps_.EndEpoch();
   }
   const Membership::NodeRecord& record = membership_.GetRecords().at(request.member().name());
   // Once its own node knows of its quarantine, that node will tell the next coordinator.
-  if (record.quarantine && !request.quarantine_cause().empty() && membership_.IsCoordinator(record.member) &&
+  if (record.quarantine && !request.fault().cause().empty() && membership_.IsCoordinator(record.member) &&
       !is_handing_over_)
     SpawnWork([this]() -> Task<> { co_await HandOverTerm(); });
 
   pb::HeartbeatReply reply;
-  if (record.quarantine) reply.set_quarantine_cause(record.fault);
+  if (record.quarantine) *reply.mutable_fault() = record.fault;
   *reply.mutable_publication() = state_.GetPublication();
   reply.set_lease_ms(membership_.GrantLease(request.member(), session_.GetLastWitnessedCommitTime()) / 1ms);
   reply.set_is_excluded(!membership_.IsLive(request.member()));

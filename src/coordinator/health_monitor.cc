@@ -38,8 +38,8 @@ void HealthMonitor::JudgeDisks() {
 
   const std::map<std::string, Duration> previous_times = std::exchange(disk_fault_times_, {});
   for (const Membership::NodeRecord* record : records) {
-    const std::string fault = FindDiskFault(record->load, median_load_);
-    if (fault.empty()) continue;
+    const pb::NodeFault fault = FindDiskFault(record->load, median_load_);
+    if (fault.cause().empty()) continue;
     const std::string& name = record->member.name();
     // A test that has just become slow has been waiting for a while already. A longer one was excused so far.
     const bool is_newly_slow = std::floor(record->load.disk_test().seconds() / kMaxNormalDiskSeconds) == 1;
@@ -54,17 +54,18 @@ void HealthMonitor::JudgeDisks() {
 Task<> HealthMonitor::AttributeFailedCalls(const FailedCalls& calls) {
   const std::shared_ptr<const rpc::Topology> topology = state_.topology;
   const auto [source, destination] = calls.links[0];
-  std::string fault = "calls to it or from it fail: " + calls.first_error;
+  pb::NodeFault fault = CreateFault("calls to it or from it fail: " + calls.first_error);
   if (calls.is_backpressure) {
     // The node has waited for the disks of others or for the coordinator, unless it cannot reach them.
     const pb::Member& process = topology->GetMember(source);
     fault = co_await links_.FindLinkFault(process, ChoosePeers(process, kMaxLinkCount));
-    if (fault.empty()) co_return;
+    if (fault.cause().empty()) co_return;
   } else if (source != destination) {
     std::vector<std::string> names;
     for (const rpc::NodeId node : co_await links_.FindSmallerSide(*topology, calls.links[0]))
       names.push_back(topology->GetMember(node).name());
-    if (!names.empty() && membership_.QuarantineNodes(names, "calls between it and its peers fail"))
+    if (!names.empty() &&
+        membership_.QuarantineNodes(names, CreateFault("calls between it and its peers fail")))
       co_return;
   }
   // A node or a link that passes every test may still fail its steps, again and again.
@@ -216,14 +217,16 @@ void HealthMonitor::RecordFailedCall(Duration start_time) {
 Task<> HealthMonitor::TestAdmission(const pb::Member& process, Speed speed, const SpeedSample& sample,
                                     size_t max_peer_count, Duration start_time) {
   const Membership::NodeRecord& record = membership_.GetRecords().at(process.name());
-  std::string fault = FindDiskFault(record.load, median_load_);
+  pb::NodeFault fault = FindDiskFault(record.load, median_load_);
   // If the speed test has failed, the pings name the link.
-  if (fault.empty() && sample.error.empty()) fault = DescribeFault(speed, sample);
-  if (fault.empty()) fault = co_await links_.FindLinkFault(process, ChoosePeers(process, max_peer_count));
-  if (fault.empty()) fault = DescribeFault(speed, sample);
+  if (fault.cause().empty() && sample.error.empty()) fault = DescribeFault(speed, sample);
+  if (fault.cause().empty())
+    fault = co_await links_.FindLinkFault(process, ChoosePeers(process, max_peer_count));
+  if (fault.cause().empty()) fault = DescribeFault(speed, sample);
   // A cluster of one or two nodes cannot compare speeds, and must still admit a new node.
   const bool needs_speed = record.quarantine && record.quarantine->probation > 0s;
-  if (!fault.empty() || speed == Speed::kNormal || !needs_speed) RecordResult(process, fault, start_time);
+  if (!fault.cause().empty() || speed == Speed::kNormal || !needs_speed)
+    RecordResult(process, fault, start_time);
 }
 
 std::vector<pb::Member> HealthMonitor::ChoosePeers(const pb::Member& process, size_t max_count) const {
@@ -236,16 +239,17 @@ std::vector<pb::Member> HealthMonitor::ChoosePeers(const pb::Member& process, si
   return DrawSample(term_.GetRuntime(), std::move(peers), max_count);
 }
 
-void HealthMonitor::RecordResult(const pb::Member& process, const std::string& fault, Duration start_time) {
+void HealthMonitor::RecordResult(const pb::Member& process, const pb::NodeFault& fault, Duration start_time) {
   const Membership::NodeRecord& record = membership_.GetRecords().at(process.name());
   const std::optional<Membership::Quarantine>& quarantine = record.quarantine;
   if (record.member.incarnation() != process.incarnation() ||
       (quarantine && quarantine->start_time > start_time))
     return;
+  const bool has_passed = fault.cause().empty();
   Series& series = series_[process.name()];
-  if (series.test_count == 0 || series.has_passed != fault.empty() ||
+  if (series.test_count == 0 || series.has_passed != has_passed ||
       (quarantine && quarantine->start_time > series.start_time))
-    series = {fault.empty(), start_time};
+    series = {has_passed, start_time};
   series.end_time = term_.GetTime();
   ++series.test_count;
 

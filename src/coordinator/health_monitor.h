@@ -60,8 +60,8 @@ class HealthMonitor {
                        size_t max_peer_count, Duration start_time);
   // Returns up to `max_count` random live nodes other than `process` that have no known fault.
   std::vector<pb::Member> ChoosePeers(const pb::Member& process, size_t max_count) const;
-  // An empty `fault` means that the test has passed.
-  void RecordResult(const pb::Member& process, const std::string& fault, Duration start_time);
+  // A `fault` without a cause means that the test has passed.
+  void RecordResult(const pb::Member& process, const pb::NodeFault& fault, Duration start_time);
 
   const Term& term_;
   const ClusterState& state_;

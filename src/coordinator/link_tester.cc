@@ -21,22 +21,22 @@ Task<std::vector<std::string>> LinkTester::RunPings(const pb::Member& source,
   co_return errors;
 }
 
-Task<std::string> LinkTester::FindLinkFault(pb::Member process, std::vector<pb::Member> peers) {
+Task<pb::NodeFault> LinkTester::FindLinkFault(pb::Member process, std::vector<pb::Member> peers) {
   Result<std::vector<std::string>> outbound = co_await CatchError(RunPings(process, peers));
   if (!outbound.IsOk())
-    co_return fmt::format("the coordinator cannot reach it: {}", outbound.GetError().what());
+    co_return CreateFault(fmt::format("the coordinator cannot reach it: {}", outbound.GetError().what()));
   for (size_t index = 0; index < peers.size(); ++index) {
     if (const std::string& error = outbound.GetValue().at(index); !error.empty())
-      co_return fmt::format("it cannot reach {}: {}", peers[index].name(), error);
+      co_return CreateFault(fmt::format("it cannot reach {}: {}", peers[index].name(), error));
   }
-  std::string fault;
+  std::string cause;
   co_await RunConcurrently(runtime_, peers.size(), [&](size_t index) -> Task<> {
     // A peer that does not answer the coordinator says nothing about `process`.
     Result<std::vector<std::string>> inbound = co_await CatchError(RunPings(peers[index], {&process, 1}));
     if (inbound.IsOk() && !inbound.GetValue().at(0).empty())
-      fault = fmt::format("{} cannot reach it: {}", peers[index].name(), inbound.GetValue()[0]);
+      cause = fmt::format("{} cannot reach it: {}", peers[index].name(), inbound.GetValue()[0]);
   });
-  co_return fault;
+  co_return CreateFault(std::move(cause));
 }
 
 Task<std::vector<rpc::NodeId>> LinkTester::FindSmallerSide(const rpc::Topology& topology, FailedLink link) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "coordinator/failure_scores.h"
+#include "coordinator/node_fault.h"
 #include "protocol/control.pb.h"
 #include "rpc/rpc.h"
 
@@ -12,9 +13,9 @@ class LinkTester {
   LinkTester(Runtime& runtime, rpc::Rpc& rpc, std::stop_token stop)
       : runtime_(runtime), rpc_(rpc), stop_(std::move(stop)) {}
 
-  // Tests both directions between `process` and each of `peers`. Describes a failure, or returns an empty
-  // string.
-  Task<std::string> FindLinkFault(pb::Member process, std::vector<pb::Member> peers);
+  // Tests both directions between `process` and each of `peers`. The result has no cause if all pings
+  // succeed.
+  Task<pb::NodeFault> FindLinkFault(pb::Member process, std::vector<pb::Member> peers);
 
   // Has both ends of `link` ping every live node. Each end then names one side of the partition, and the
   // result is the smaller side. It is empty unless both ends confirm that the link is cut.

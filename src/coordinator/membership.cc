@@ -6,7 +6,6 @@
 
 #include "base/probe.h"
 #include "coordinator/cost_model.h"
-#include "coordinator/speed_comparison.h"
 #include "protocol/time_limits.h"
 
 namespace snapknn::coordinator {
@@ -18,10 +17,11 @@ constexpr int kMinProbation = 3;
 constexpr int kMaxProbation = kMinProbation << 8;
 constexpr int kRecurrenceWindow = 20;
 
-// Returns the fault that a process had before its first heartbeat of this term, or an empty string.
-std::string GetEarlierFault(const Membership::NodeRecord& record, const pb::HeartbeatRequest& request) {
-  if (record.crash_count > 1) return fmt::format("it has crashed {} times in a row", record.crash_count);
-  return request.quarantine_cause();
+// Returns the fault that a process had before its first heartbeat of this term, if any.
+pb::NodeFault GetEarlierFault(const Membership::NodeRecord& record, const pb::HeartbeatRequest& request) {
+  if (record.crash_count > 1)
+    return CreateFault(fmt::format("it has crashed {} times in a row", record.crash_count));
+  return request.fault();
 }
 
 }  // namespace
@@ -114,7 +114,8 @@ void Membership::RecordHeartbeat(const pb::HeartbeatRequest& request) {
   const bool was_sending = IsSendingHeartbeats(record);
   const bool was_heard = std::exchange(record.is_heard, true);
   record.last_heartbeat = term_.GetTime();
-  if (!was_heard || !was_sending) ScreenProcess(record, was_heard ? "" : GetEarlierFault(record, request));
+  if (!was_heard || !was_sending)
+    ScreenProcess(record, was_heard ? pb::NodeFault() : GetEarlierFault(record, request));
   record.usage = request.usage();
   record.load = request.load();
   record.is_leaving |= request.is_leaving();
@@ -131,9 +132,9 @@ void Membership::RecordHeartbeat(const pb::HeartbeatRequest& request) {
   if (has_changed && (records_.size() <= 64 || request.is_leaving())) term_.GetChangeSignal().NotifyAll();
 }
 
-void Membership::ScreenProcess(NodeRecord& record, const std::string& previous_fault) {
+void Membership::ScreenProcess(NodeRecord& record, const pb::NodeFault& previous_fault) {
   if (!state_.topology || record.quarantine || IsRetired(record.member)) return;
-  if (!previous_fault.empty()) {
+  if (!previous_fault.cause().empty()) {
     QuarantineNodes({record.member.name()}, previous_fault);
     return;
   }
@@ -141,7 +142,7 @@ void Membership::ScreenProcess(NodeRecord& record, const std::string& previous_f
   const pb::Member* placed = FindPlacedMember(record.member.name());
   if ((placed != nullptr && placed->incarnation() != 0) || IsCoordinator(record.member)) return;
   record.quarantine = {term_.GetTime(), 0s};
-  record.fault.clear();
+  record.fault.Clear();
   if (IsMember(record.member) && !HasEnoughNodes()) record.quarantine.reset();
 }
 
@@ -190,7 +191,9 @@ Duration Membership::GetHeartbeatDelay(const NodeRecord& record) const {
 }
 
 std::string Membership::GetFault(const NodeRecord& record) const {
-  return record.quarantine || term_.GetTime() - record.fault_time < 2 * failure_timeout_ ? record.fault : "";
+  return record.quarantine || term_.GetTime() - record.fault_time < 2 * failure_timeout_
+             ? record.fault.cause()
+             : "";
 }
 
 bool Membership::IsResponsive(const NodeRecord& record) const {
@@ -284,19 +287,20 @@ bool Membership::HasEnoughNodes() const {
 bool Membership::CanSpareSlowNode() const {
   const auto is_slow = [&](const auto& entry) {
     const NodeRecord& record = entry.second;
-    return record.quarantine && record.fault.starts_with(kSlowNodeFault) && IsMember(record.member) &&
+    return record.quarantine && record.fault.kind() == pb::NodeFault::SLOWNESS && IsMember(record.member) &&
            IsSendingHeartbeats(record);
   };
   return std::ranges::count_if(records_, is_slow) < std::max<ptrdiff_t>(1, std::ssize(records_) / 10);
 }
 
-bool Membership::QuarantineNodes(const std::vector<std::string>& names, const std::string& fault) {
+bool Membership::QuarantineNodes(const std::vector<std::string>& names, const pb::NodeFault& fault) {
   const Duration now = term_.GetTime();
-  const bool is_allowed = !fault.starts_with(kSlowNodeFault) || CanSpareSlowNode();
+  const bool is_allowed = fault.kind() != pb::NodeFault::SLOWNESS || CanSpareSlowNode();
   std::vector<NodeRecord*> added_records;
   for (const std::string& name : names) {
     NodeRecord& record = records_.at(name);
-    if (record.quarantine && record.fault.empty()) spdlog::warn("{} cannot join, because {}", name, fault);
+    if (record.quarantine && record.fault.cause().empty())
+      spdlog::warn("{} cannot join, because {}", name, fault.cause());
     record.fault = fault;
     record.fault_time = now;
     if (record.quarantine) continue;
@@ -312,7 +316,7 @@ bool Membership::QuarantineNodes(const std::vector<std::string>& names, const st
   }
   for (const NodeRecord* record : added_records) {
     CountProbe("node_quarantined");
-    spdlog::warn("continuing without {}, because {}", record->member.name(), fault);
+    spdlog::warn("continuing without {}, because {}", record->member.name(), fault.cause());
   }
   return true;
 }
@@ -321,7 +325,7 @@ void Membership::AdmitNode(const std::string& name) {
   NodeRecord& record = records_.at(name);
   const Duration probation = std::exchange(record.quarantine, std::nullopt).value().probation;
   CountProbe(probation > 0s ? "node_readmitted" : "node_admitted");
-  if (!std::exchange(record.fault, {}).empty()) spdlog::info("{} passes its tests again", name);
+  if (!std::exchange(record.fault, {}).cause().empty()) spdlog::info("{} passes its tests again", name);
   if (probation > 0s) {
     record.passed_probation = probation;
     record.probation_end_time = term_.GetTime();
@@ -332,7 +336,7 @@ void Membership::AdmitNode(const std::string& name) {
 void Membership::EndQuarantines() {
   for (auto& [name, record] : records_) {
     if (!record.quarantine || !IsSendingHeartbeats(record) || !IsMember(record.member)) continue;
-    if (!record.fault.empty())
+    if (!record.fault.cause().empty())
       spdlog::warn("ending the quarantine of {}, because the cluster needs it", name);
     record.quarantine.reset();
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "coordinator/cluster_clock.h"
+#include "coordinator/node_fault.h"
 #include "coordinator/phase.h"
 #include "coordinator/read_leases.h"
 #include "coordinator/term.h"
@@ -27,7 +28,7 @@ class Membership {
     uint64_t heartbeat_sequence = 0;
     std::optional<Quarantine> quarantine;
     // The newest fault, and when it was last seen. GetFault says whether it is current.
-    std::string fault;
+    pb::NodeFault fault;
     Duration fault_time{};
     // The last probation that the process has passed, and when.
     Duration passed_probation{};
@@ -90,9 +91,9 @@ class Membership {
   bool HasFailedNode() const { return !ListFailedNodes().empty(); }
   bool HasJoiningNode() const;
 
-  // Records `fault`, which completes the sentence "The node is quarantined, because ...", and keeps the nodes
-  // out of the placement until AdmitNode. Returns false, and quarantines none, if too few nodes would remain.
-  bool QuarantineNodes(const std::vector<std::string>& names, const std::string& fault);
+  // Records `fault`, and keeps the nodes out of the placement until AdmitNode. Returns false, and quarantines
+  // none, if too few nodes would remain.
+  bool QuarantineNodes(const std::vector<std::string>& names, const pb::NodeFault& fault);
   void AdmitNode(const std::string& name);
   // Returns whether rounds can run without the quarantined nodes, if the unheard nodes prove to be
   // responsive.
@@ -121,7 +122,7 @@ class Membership {
   void InheritCrashes(const NodeRecord& previous, NodeRecord& record) const;
   void RequireUnusedAddress(NodeRecord& record);
   // Decides whether a process that is heard for the first time, or again, must pass the tests first.
-  void ScreenProcess(NodeRecord& record, const std::string& previous_fault);
+  void ScreenProcess(NodeRecord& record, const pb::NodeFault& previous_fault);
   // Returns whether one more node may be quarantined only for being slower than the others.
   bool CanSpareSlowNode() const;
   void ShortenPreviousCoordinatorTimeout();

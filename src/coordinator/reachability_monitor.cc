@@ -62,11 +62,11 @@ void ReachabilityMonitor::QuarantineUnreachableNodes(const std::map<std::string,
   CountProbe("pings_failed");
   if (2 * errors.size() > histories_.size() + 1) {
     membership_.QuarantineNodes({rpc_.GetSelf().name},
-                                "it cannot reach most of its peers: " + errors.begin()->second);
+                                CreateFault("it cannot reach most of its peers: " + errors.begin()->second));
     return;
   }
   for (const auto& [name, error] : errors)
-    membership_.QuarantineNodes({name}, "the coordinator cannot reach it: " + error);
+    membership_.QuarantineNodes({name}, CreateFault("the coordinator cannot reach it: " + error));
 }
 
 bool ReachabilityMonitor::IsCoordinatorUnreachable() const {

@@ -26,12 +26,19 @@ auto GetMedian(const Range& elements, Getter get_value) {
   return std::invoke(get_value, *median);
 }
 
+// A slow link or disk is saturated too, but at a rate far below the one that its peers have reached.
+double GetMinBusyByteRate(double median_peak_bytes_per_second) {
+  return std::max(kMinBusyBytesPerSecond, median_peak_bytes_per_second / kMaxDurationRatio);
+}
+
 }  // namespace
 
 pb::NodeLoad GetMedianLoad(std::span<const pb::NodeLoad* const> loads) {
   pb::NodeLoad median;
   median.set_cpu_share(GetMedian(loads, &pb::NodeLoad::cpu_share));
   median.set_bytes_per_second(GetMedian(loads, &pb::NodeLoad::bytes_per_second));
+  median.set_peak_bytes_per_second(GetMedian(loads, &pb::NodeLoad::peak_bytes_per_second));
+  median.set_peak_disk_bytes_per_second(GetMedian(loads, &pb::NodeLoad::peak_disk_bytes_per_second));
   median.mutable_disk_test()->set_seconds(
       GetMedian(loads, [](const pb::NodeLoad* load) { return load->disk_test().seconds(); }));
   return median;
@@ -40,8 +47,8 @@ pb::NodeLoad GetMedianLoad(std::span<const pb::NodeLoad* const> loads) {
 bool IsBusy(const pb::NodeLoad& load, const pb::NodeLoad& median_load) {
   return load.cpu_share() >=
              std::clamp(kMinBusyRatio * median_load.cpu_share(), kMinBusyCpuShare, kSufficientCpuShare) ||
-         load.bytes_per_second() >=
-             std::max(kMinBusyBytesPerSecond, kMinBusyRatio * median_load.bytes_per_second());
+         load.bytes_per_second() >= std::max(GetMinBusyByteRate(median_load.peak_bytes_per_second()),
+                                             kMinBusyRatio * median_load.bytes_per_second());
 }
 
 std::vector<Speed> CompareSpeeds(std::span<const SpeedSample> samples, const pb::NodeLoad& median_load) {
@@ -68,25 +75,29 @@ std::vector<Speed> CompareSpeeds(std::span<const SpeedSample> samples, const pb:
   return speeds;
 }
 
-std::string DescribeFault(Speed speed, const SpeedSample& sample) {
-  if (speed == Speed::kUnreachable) return "its peers cannot reach it: " + sample.error;
+pb::NodeFault DescribeFault(Speed speed, const SpeedSample& sample) {
+  if (speed == Speed::kUnreachable) return CreateFault("its peers cannot reach it: " + sample.error);
   if (speed == Speed::kBlocked)
-    return "its compute threads are blocked, as by a disk that does not complete reads";
-  if (speed != Speed::kSlow) return "";
-  return fmt::format("{}{}", kSlowNodeFault,
-                     sample.error.empty() ? "" : ", or they cannot reach it: " + sample.error);
+    return CreateFault("its compute threads are blocked, as by a disk that does not complete reads");
+  if (speed != Speed::kSlow) return {};
+  return CreateFault("its CPU or network is far slower than its peers'" +
+                         (sample.error.empty() ? "" : ", or they cannot reach it: " + sample.error),
+                     pb::NodeFault::SLOWNESS);
 }
 
-std::string FindDiskFault(const pb::NodeLoad& load, const pb::NodeLoad& median_load) {
-  const double median_disk_seconds = median_load.disk_test().seconds();
+pb::NodeFault FindDiskFault(const pb::NodeLoad& load, const pb::NodeLoad& median_load) {
+  const double median_seconds = median_load.disk_test().seconds();
   const pb::DiskTest& test = load.disk_test();
-  if (!test.error().empty()) return "its disk fails reads: " + test.error();
-  if (test.seconds() <= std::max(kMaxNormalDiskSeconds, kMaxDurationRatio * median_disk_seconds) ||
-      load.disk_bytes_per_second() >= kMinBusyBytesPerSecond)
-    return "";
-  return fmt::format(
-      "its disk is hung or slow: a small write takes {:.1f} s or longer, and {:.3f} s on the median node",
-      test.seconds(), median_disk_seconds);
+  if (!test.error().empty()) return CreateFault("its disk fails reads: " + test.error());
+  if (test.seconds() <= std::max(kMaxNormalDiskSeconds, kMaxDurationRatio * median_seconds) ||
+      load.disk_bytes_per_second() >= GetMinBusyByteRate(median_load.peak_disk_bytes_per_second()))
+    return {};
+  return CreateFault(
+      fmt::format(
+          "its disk is hung or slow: a small write takes {:.1f} s or longer, and {:.3f} s on the median node",
+          test.seconds(), median_seconds),
+      load.disk_bytes_per_second() >= kMinBusyBytesPerSecond ? pb::NodeFault::SLOWNESS
+                                                             : pb::NodeFault::FAILURE);
 }
 
 }  // namespace snapknn::coordinator

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/runtime.h"
-#include "protocol/peer.pb.h"
+#include "coordinator/node_fault.h"
 
 namespace snapknn::coordinator {
 
@@ -14,8 +14,6 @@ namespace snapknn::coordinator {
 constexpr Duration kMaxNormalDuration = 120ms;
 // A shorter disk test is never slow.
 constexpr double kMaxNormalDiskSeconds = 1;
-// Every description of Speed::kSlow starts with this.
-constexpr std::string_view kSlowNodeFault = "its CPU or network is far slower than its peers'";
 
 struct SpeedSample {
   Duration test_duration;  // Zero if the test failed before its timeout.
@@ -40,10 +38,10 @@ bool IsBusy(const pb::NodeLoad& load, const pb::NodeLoad& median_load);
 // are overloaded alike, none is slow, and if the median disk test takes long, none is blocked.
 std::vector<Speed> CompareSpeeds(std::span<const SpeedSample> samples, const pb::NodeLoad& median_load);
 
-// These two complete the sentence "The node is quarantined, because ...", or return an empty string.
-std::string DescribeFault(Speed speed, const SpeedSample& sample);
+// The results of these two have no cause if the node is healthy.
+pb::NodeFault DescribeFault(Speed speed, const SpeedSample& sample);
 // A disk is faulty if it fails reads, or if its test is several times as slow as the median one although the
-// node transfers little.
-std::string FindDiskFault(const pb::NodeLoad& load, const pb::NodeLoad& median_load);
+// node transfers far less than the median disk can.
+pb::NodeFault FindDiskFault(const pb::NodeLoad& load, const pb::NodeLoad& median_load);
 
 }  // namespace snapknn::coordinator

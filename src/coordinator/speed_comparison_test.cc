@@ -47,6 +47,13 @@ TEST(SpeedComparisonTest, DoesNotJudgeANodeThatHasMostOfTheWork) {
   EXPECT_EQ(CompareWithPeers(CreateSample(1s, 0.1, 80e6), CreateSample(20ms, 0.1, 5e6)), Speed::kUnknown);
 }
 
+TEST(SpeedComparisonTest, FindsALinkThatIsSaturatedFarBelowThePeakOfItsPeers) {
+  SpeedSample peer = CreateSample(20ms, 0.1, 3e6);
+  peer.load.set_peak_bytes_per_second(300e6);
+  EXPECT_EQ(CompareWithPeers(CreateSample(400ms, 0.1, 12e6), peer), Speed::kSlow);
+  EXPECT_EQ(CompareWithPeers(CreateSample(400ms, 0.1, 120e6), peer), Speed::kUnknown);
+}
+
 TEST(SpeedComparisonTest, DoesNotJudgeWithoutEnoughCompletedTests) {
   EXPECT_EQ(CompareWithPeers(CreateSample(0s), CreateSample(0s)), Speed::kUnknown);
   EXPECT_EQ(CompareWithPeers(CreateSample(1s), CreateSample(0s)), Speed::kUnknown);
@@ -68,14 +75,14 @@ TEST(SpeedComparisonTest, FindsBlockedJobsUnlessTheMachineOrAllDisksAreOverloade
 TEST(SpeedComparisonTest, FindsASlowDiskUnlessItIsBusyOrAllAreSlow) {
   pb::NodeLoad load;
   load.mutable_disk_test()->set_seconds(0.9);
-  EXPECT_EQ(FindDiskFault(load, CreateDiskLoad(0.001)), "");
+  EXPECT_EQ(FindDiskFault(load, CreateDiskLoad(0.001)).cause(), "");
   load.mutable_disk_test()->set_seconds(2);
-  EXPECT_TRUE(FindDiskFault(load, CreateDiskLoad(0.001)).starts_with("its disk is hung or slow"));
-  EXPECT_EQ(FindDiskFault(load, CreateDiskLoad(0.5)), "");
+  EXPECT_TRUE(FindDiskFault(load, CreateDiskLoad(0.001)).cause().starts_with("its disk is hung or slow"));
+  EXPECT_EQ(FindDiskFault(load, CreateDiskLoad(0.5)).cause(), "");
   load.set_disk_bytes_per_second(100e6);
-  EXPECT_EQ(FindDiskFault(load, CreateDiskLoad(0.001)), "");
+  EXPECT_EQ(FindDiskFault(load, CreateDiskLoad(0.001)).cause(), "");
   load.mutable_disk_test()->set_error("I/O error");
-  EXPECT_EQ(FindDiskFault(load, CreateDiskLoad(0.5)), "its disk fails reads: I/O error");
+  EXPECT_EQ(FindDiskFault(load, CreateDiskLoad(0.5)).cause(), "its disk fails reads: I/O error");
 }
 
 }  // namespace

@@ -64,7 +64,7 @@ void CoordinatorLink::SetElectionFailure(std::string message) {
 
 std::string CoordinatorLink::GetDiskQuarantineCause() const {
   const bool is_disk_slow = heartbeat_.load().disk_test().seconds() > coordinator::kMaxNormalDiskSeconds;
-  return is_disk_slow ? heartbeat_.quarantine_cause() : "";
+  return is_disk_slow ? heartbeat_.fault().cause() : "";
 }
 
 void CoordinatorLink::RefreshPublication(std::function<void(bool)> callback) {
@@ -144,7 +144,7 @@ Task<> CoordinatorLink::SendHeartbeat() {
   missing_data_ = reply.missing_data();
   is_excluded_ = reply.is_excluded();
   has_held_share_ |= reply.holds_share();
-  heartbeat_.set_quarantine_cause(reply.quarantine_cause());
+  *heartbeat_.mutable_fault() = reply.fault();
   if (!GetDiskQuarantineCause().empty()) changed_.NotifyAll();
   interval_ = std::chrono::milliseconds(reply.interval_ms());
   if (reply.lease_ms() > 0 && !heartbeat_.is_leaving())

@@ -1,6 +1,7 @@
 // A node's connection to whichever node is the coordinator: heartbeats, the read lease, and calls.
 #pragma once
 
+#include "coordinator/node_fault.h"
 #include "engine/engine.h"
 #include "node/disk_tester.h"
 #include "node/load_meter.h"
@@ -37,11 +38,13 @@ class CoordinatorLink {
   bool IsCoordinatorInDoubt() const { return !is_connected_ || is_heartbeat_late_ || IsInHandover(); }
   // Returns whether this node is quarantined for a fault, or its disk hangs.
   bool IsImpaired() const {
-    return !heartbeat_.quarantine_cause().empty() ||
+    return !heartbeat_.fault().cause().empty() ||
            disk_tester_.GetResult().seconds() > failure_timeout_ / 1.0s;
   }
   // Asks the next coordinator to quarantine this node.
-  void SetQuarantineCause(std::string cause) { heartbeat_.set_quarantine_cause(std::move(cause)); }
+  void SetQuarantineCause(std::string cause) {
+    *heartbeat_.mutable_fault() = coordinator::CreateFault(std::move(cause));
+  }
   // Returns the cause of this node's quarantine if its disk is slow too, or else an empty string.
   std::string GetDiskQuarantineCause() const;
   // Returns whether the last answer of a coordinator was that another node has this peer address.

@@ -1,5 +1,6 @@
 #include "node/load_meter.h"
 
+#include <algorithm>
 #include <cmath>
 
 namespace snapknn::node {
@@ -23,9 +24,14 @@ void LoadMeter::RecordCounters(Duration now, const ResourceUsage& usage, uint64_
     load_.set_cpu_share(average_rate(load_.cpu_share(), cpu_seconds / compute_thread_count_, 1));
     load_.set_bytes_per_second(
         average_rate(load_.bytes_per_second(), network_bytes - counters_->network_bytes, 1));
+    load_.set_peak_bytes_per_second(std::max(load_.peak_bytes_per_second(), load_.bytes_per_second()));
+    const uint64_t disk_bytes = usage.disk_transfer_bytes - previous.disk_transfer_bytes;
     // The window is short, because a disk that hangs at full speed counts as busy until this average falls.
-    load_.set_disk_bytes_per_second(average_rate(
-        load_.disk_bytes_per_second(), usage.disk_transfer_bytes - previous.disk_transfer_bytes, 0.5));
+    load_.set_disk_bytes_per_second(average_rate(load_.disk_bytes_per_second(), disk_bytes, 0.5));
+    // This window is long, because the page cache accepts a burst of writes faster than the disk could.
+    sustained_disk_bytes_per_second_ = average_rate(sustained_disk_bytes_per_second_, disk_bytes, 10);
+    load_.set_peak_disk_bytes_per_second(
+        std::max(load_.peak_disk_bytes_per_second(), sustained_disk_bytes_per_second_));
 
     const bool is_blocked =
         previous.compute_job_count > 0 && usage.compute_job_count > 0 &&

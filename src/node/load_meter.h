@@ -16,7 +16,7 @@ class LoadMeter {
   void RecordCounters(Duration now, const ResourceUsage& usage, uint64_t network_bytes);
   void RecordRoundTrip(Duration duration);
 
-  // Each rate is a moving average over about the last second.
+  // Each rate but the peaks is a moving average over about the last second.
   const pb::NodeLoad& GetLoad() const { return load_; }
 
  private:
@@ -29,6 +29,7 @@ class LoadMeter {
   const size_t compute_thread_count_;
   std::optional<Counters> counters_;
   pb::NodeLoad load_;
+  double sustained_disk_bytes_per_second_ = 0;
 };
 
 }  // namespace snapknn::node

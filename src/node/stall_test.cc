@@ -37,6 +37,15 @@ class StallTest : public ClusterFixture {
     EXPECT_LT(MeasureTimeUntil([&] { return GetNodeState(observer, machine) == "live"; }) / 1.0s, 20);
   }
 
+  // Lets every node show what its disk can do, and then ends that load.
+  void SustainDiskLoad(double bytes_per_second) {
+    for (const double rate : {bytes_per_second, 0.0}) {
+      for (size_t machine = 0; machine < kNodeCount; ++machine)
+        cluster_->GetConditions(machine).disk_bytes_per_second = rate;
+      AdvanceTime(20s);
+    }
+  }
+
   // Expects that rounds are late for a long time without any quarantine.
   void ExpectNoQuarantine() {
     const uint64_t epoch = GetObservedStatus().epoch();
@@ -82,6 +91,31 @@ TEST_P(StallTest, QuarantinesANodeWithASlowDisk) {
   GetTargetConditions().storage_job_delay = 1500ms;
   ExpectOneDelay(GetTarget(), "its disk is hung or slow",
                  [&] { GetTargetConditions().storage_job_delay = 0s; });
+}
+
+TEST_P(StallTest, QuarantinesANodeWhoseDiskIsSaturatedFarBelowThePeakOfItsPeers) {
+  SustainDiskLoad(500e6);
+  GetTargetConditions().disk_bytes_per_second = 20e6;
+  GetTargetConditions().storage_job_delay = 6s;
+  ExpectOneDelay(GetTarget(), "its disk is hung or slow",
+                 [&] { GetTargetConditions().storage_job_delay = 0s; });
+}
+
+TEST_P(StallTest, KeepsTheLimitOnSlowNodesAcrossAFailover) {
+  cluster_->AddMachine();
+  MeasureTimeUntil([&] { return GetObservedStatus().nodes_size() > static_cast<int>(kNodeCount); });
+  const auto slow_down = [&](size_t machine) {
+    cluster_->GetConditions(machine).min_job_duration = 300ms;
+    MeasureVisibilitySeconds(GetPeer(1));
+  };
+  slow_down(GetPeer(2));
+  cluster_->KillProcess(coordinator_);
+  cluster_->StartProcess(coordinator_);
+  MeasureVisibilitySeconds(GetPeer(1));
+  slow_down(kNodeCount);
+  EXPECT_THAT(GetObservedStatus().problems(),
+              testing::UnorderedElementsAre(HasSubstr(fmt::format("node-{} is quarantined", GetPeer(2))),
+                                            HasSubstr("node-5 is faulty but cannot be spared")));
 }
 
 TEST_P(StallTest, QuarantinesANodeWhoseComputeJobIsBlocked) {
@@ -236,6 +270,7 @@ TEST_P(StallTest, KeepsTheBusiestOfSeveralBusyNodes) {
 }
 
 TEST_P(StallTest, KeepsANodeThatSaturatesItsDisk) {
+  SustainDiskLoad(500e6);
   GetTargetConditions().disk_bytes_per_second = 100e6;
   GetTargetConditions().storage_job_delay = 6s;
   ExpectNoQuarantine();

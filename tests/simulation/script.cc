@@ -4,6 +4,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "protocol/metadata.pb.h"
+#include "protocol/records.h"
 
 namespace snapknn::simulation {
 namespace {
