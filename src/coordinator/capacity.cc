@@ -219,14 +219,8 @@ bool Capacity::IsCompactionDue() const {
   const double step_bytes =
       GetCompactionStepShare(state_.topology->GetLiveNodes().size()) * live_bytes * GetCopyCount();
   if (resources_.used_disk_bytes + step_bytes < kCompactionStartShare * resources_.disk_bytes) return false;
-  double stored_bytes = 0;
-  for (const auto& [round, record] : state_.rounds.rows) {
-    for (const pb::RoundRecord::Deltas& deltas : record.deltas()) stored_bytes += deltas.segment().size();
-  }
-  for (const auto& [key, checkpoint] : state_.checkpoints.rows) {
-    for (const pb::Segment& segment : checkpoint.segments()) stored_bytes += segment.size();
-  }
-  return stored_bytes > (1 + kMinGarbageShare) * live_bytes && !state_.rounds.rows.empty();
+  const bool has_deltas = state_.GetShardSegmentBytes() > state_.checkpoints.segment_bytes;
+  return has_deltas && state_.GetShardSegmentBytes() > (1 + kMinGarbageShare) * live_bytes;
 }
 
 double Capacity::EstimateShardDiskBytes() const {

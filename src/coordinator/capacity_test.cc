@@ -270,14 +270,13 @@ TEST_F(CapacityTest, UsersNeedDiskSpaceForTheirFutureLists) {
 
 TEST_F(CapacityTest, CompactionNeedsBothGarbageAndShortSpace) {
   state_.head.mutable_totals()->set_item_count(1000);
-  pb::Segment* segment = state_.rounds.rows[1].add_deltas()->mutable_segment();
-  segment->set_size(10 * kMegabyte);
+  state_.rounds.segment_bytes = 10 * kMegabyte;
   RecordAndDescribe();
   EXPECT_FALSE(capacity_.IsCompactionDue());
   for (pb::NodeStatus& node : nodes_) node.set_disk_bytes(node.disk_limit_bytes());
   RecordAndDescribe();
   EXPECT_TRUE(capacity_.IsCompactionDue());
-  segment->set_size(300'000);
+  state_.rounds.segment_bytes = 300'000;
   EXPECT_FALSE(capacity_.IsCompactionDue());
 }
 
@@ -302,7 +301,7 @@ TEST_F(CapacityTest, BlockedReclamationNamesItsCause) {
     for (pb::NodeStatus& node : nodes_) node.set_disk_bytes(megabytes * kMegabyte);
   };
   state_.head.mutable_totals()->set_item_count(1000);
-  state_.rounds.rows[1].add_deltas()->mutable_segment()->set_size(10 * kMegabyte);
+  state_.rounds.segment_bytes = 10 * kMegabyte;
   state_.snapshots.rows[0].mutable_round()->set_number(5);
   state_.head.set_snapshot_interval_ms(0);
   EXPECT_THAT(RecordAndDescribe().problems(), IsEmpty());
@@ -325,7 +324,7 @@ TEST_F(CapacityTest, CheckpointsWaitForSpace) {
   EXPECT_EQ(capacity_.CountAllowedCheckpoints(), shard_count);
   for (pb::NodeStatus& node : nodes_) node.set_disk_bytes(90'000 * kMegabyte);
   RecordAndDescribe();
-  state_.checkpoints.rows[GetCheckpointKey(0, 1)].set_round(1);
+  state_.checkpoints.rows[GetShardKey(0, 1)].set_round(1);
   EXPECT_EQ(capacity_.CountAllowedCheckpoints(), shard_count / 2 - 1);
   for (pb::NodeStatus& node : nodes_) node.set_disk_bytes(node.disk_limit_bytes());
   RecordAndDescribe();

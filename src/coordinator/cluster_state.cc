@@ -1,5 +1,6 @@
 #include "coordinator/cluster_state.h"
 
+#include <absl/functional/function_ref.h>
 #include <absl/strings/numbers.h>
 #include <xxhash.h>
 
@@ -14,38 +15,38 @@ namespace {
 
 uint64_t HashKey(std::string_view key) { return XXH3_64bits(key.data(), key.size()); }
 
-std::vector<pb::Segment> ListSegments(const google::protobuf::MessageLite&) { return {}; }
+using SegmentVisitor = absl::FunctionRef<void(const pb::Segment&)>;
 
-std::vector<pb::Segment> ListSegments(const pb::Placement& placement) {
-  std::vector<pb::Segment> segments;
+void VisitSegments(const google::protobuf::MessageLite&, SegmentVisitor) {}
+
+void VisitSegments(const pb::Placement& placement, SegmentVisitor visit) {
   for (const pb::Plan* plan : {&placement.plan(), &placement.next_plan()}) {
-    if (plan->has_region_map()) segments.push_back(plan->region_map());
+    if (plan->has_region_map()) visit(plan->region_map());
   }
-  return segments;
 }
 
-std::vector<pb::Segment> ListSegments(const pb::LogRecord& record) {
-  std::vector<pb::Segment> segments;
+void VisitSegments(const pb::LogRecord& record, SegmentVisitor visit) {
   for (const pb::LogEntry& entry : record.entries()) {
-    if (entry.has_segment()) segments.push_back(entry.segment());
+    if (entry.has_segment()) visit(entry.segment());
   }
-  return segments;
 }
 
-std::vector<pb::Segment> ListSegments(const pb::RoundRecord& record) {
-  std::vector<pb::Segment> segments;
-  for (const pb::RoundRecord::Deltas& deltas : record.deltas()) segments.push_back(deltas.segment());
-  return segments;
+void VisitSegments(const pb::RoundRecord& record, SegmentVisitor visit) {
+  for (const pb::RoundRecord::Deltas& deltas : record.deltas()) visit(deltas.segment());
 }
 
-std::vector<pb::Segment> ListSegments(const pb::Checkpoint& checkpoint) {
-  return {checkpoint.segments().begin(), checkpoint.segments().end()};
+void VisitSegments(const pb::DeltaRun& run, SegmentVisitor visit) {
+  std::ranges::for_each(run.segments(), visit);
 }
 
-std::vector<pb::Segment> ListSegments(const pb::TokenRun& run) { return {run.segment()}; }
+void VisitSegments(const pb::Checkpoint& checkpoint, SegmentVisitor visit) {
+  std::ranges::for_each(checkpoint.segments(), visit);
+}
 
-std::vector<pb::Segment> ListSegments(const pb::ChangeRecord& record) {
-  return ListSegments(record.segments());
+void VisitSegments(const pb::TokenRun& run, SegmentVisitor visit) { visit(run.segment()); }
+
+void VisitSegments(const pb::ChangeRecord& record, SegmentVisitor visit) {
+  VisitSegments(record.segments(), visit);
 }
 
 // Versions 1 and 2 lack window_start_ms and time_source. Only version 2 has is_time_explicit, but both have
@@ -68,9 +69,20 @@ void UpgradeSnapshot(const pb::Head& head, pb::StoredSnapshot& stored) {
 }  // namespace
 
 template <typename Message>
+size_t ClusterState::CountSegments(const Message& message) {
+  size_t count = 0;
+  VisitSegments(message, [&](const pb::Segment&) { ++count; });
+  return count;
+}
+
+template <typename Message>
 void ClusterState::PutRow(Table<Message>& table, uint64_t key, Message message) {
-  for (const pb::Segment& segment : ListSegments(message)) segments.AddReference(segment);
+  VisitSegments(message, [&](const pb::Segment& segment) {
+    segments.AddReference(segment);
+    table.segment_bytes += segment.size();
+  });
   DeleteRows(table, key, key + 1);
+  if constexpr (std::is_same_v<Message, pb::RoundRecord>) delta_index.AddRound(key, message);
   if constexpr (std::is_same_v<Message, pb::Placement>) topology = std::make_shared<rpc::Topology>(message);
   table.rows.emplace(key, std::move(message));
 }
@@ -78,25 +90,49 @@ void ClusterState::PutRow(Table<Message>& table, uint64_t key, Message message) 
 template <typename Message>
 void ClusterState::DeleteRows(Table<Message>& table, uint64_t first_key, uint64_t end_key) {
   for (auto row = table.rows.lower_bound(first_key); row != table.rows.end() && row->first < end_key;) {
-    for (const pb::Segment& segment : ListSegments(row->second)) segments.RemoveReference(segment);
+    VisitSegments(row->second, [&](const pb::Segment& segment) {
+      segments.RemoveReference(segment);
+      table.segment_bytes -= segment.size();
+    });
+    if constexpr (std::is_same_v<Message, pb::RoundRecord>) delta_index.RemoveRound(row->first, row->second);
     row = table.rows.erase(row);
   }
 }
 
 #define SNAPKNN_INSTANTIATE_TABLE(Message)                                        \
+  template size_t ClusterState::CountSegments(const pb::Message&);                \
   template void ClusterState::PutRow(Table<pb::Message>&, uint64_t, pb::Message); \
   template void ClusterState::DeleteRows(Table<pb::Message>&, uint64_t, uint64_t)
 SNAPKNN_INSTANTIATE_TABLE(TermHistory);
 SNAPKNN_INSTANTIATE_TABLE(Placement);
 SNAPKNN_INSTANTIATE_TABLE(LogRecord);
 SNAPKNN_INSTANTIATE_TABLE(RoundRecord);
+SNAPKNN_INSTANTIATE_TABLE(DeltaRun);
 SNAPKNN_INSTANTIATE_TABLE(Checkpoint);
 SNAPKNN_INSTANTIATE_TABLE(StoredSnapshot);
 SNAPKNN_INSTANTIATE_TABLE(TokenRun);
 SNAPKNN_INSTANTIATE_TABLE(SourcePage);
 SNAPKNN_INSTANTIATE_TABLE(ChangeRecord);
 
-void ClusterState::LoadValues(const std::vector<metadata::KeyValue>& values) {
+void ClusterState::LoadValue(const metadata::KeyValue& pair) {
+  const auto load_row = [&]<typename Message>(Table<Message>& table) {
+    uint64_t number = 0;
+    if (!pair.key.starts_with(table.prefix) ||
+        !absl::SimpleHexAtoi(pair.key.substr(table.prefix.size()), &number)) {
+      return false;
+    }
+    PutRow(table, number, ParseMessage<Message>(pair.value));
+    return true;
+  };
+  if (!(load_row(term_history) || load_row(placement) || load_row(log) || load_row(tokens) ||
+        load_row(rounds) || load_row(delta_runs) || load_row(checkpoints) || load_row(snapshots) ||
+        load_row(token_runs) || load_row(sources) || load_row(changes))) {
+    throw Error(ErrorCode::kStorage, "the metadata holds the unknown key '{}'", pair.key);
+  }
+}
+
+Task<> ClusterState::LoadValues(std::vector<metadata::KeyValue> values, TimeSlicer& slicer) {
+  constexpr size_t kBytesPerSlice = 64 << 10;
   uint64_t key_checksum = 0;
   for (const metadata::KeyValue& pair : values) key_checksum ^= HashKey(pair.key);
   if (key_checksum != head.key_checksum()) {
@@ -104,20 +140,13 @@ void ClusterState::LoadValues(const std::vector<metadata::KeyValue>& values) {
                 "a metadata member returned {} keys with a wrong checksum: its database is corrupt",
                 values.size());
   }
-  for (const auto& [key, value] : values) {
-    const auto load_row = [&]<typename Message>(Table<Message>& table) {
-      uint64_t number = 0;
-      if (!key.starts_with(table.prefix) || !absl::SimpleHexAtoi(key.substr(table.prefix.size()), &number)) {
-        return false;
-      }
-      PutRow(table, number, ParseMessage<Message>(value));
-      return true;
-    };
-    if (!(load_row(term_history) || load_row(placement) || load_row(log) || load_row(tokens) ||
-          load_row(rounds) || load_row(checkpoints) || load_row(snapshots) || load_row(token_runs) ||
-          load_row(sources) || load_row(changes))) {
-      throw Error(ErrorCode::kStorage, "the metadata holds the unknown key '{}'", key);
-    }
+  size_t byte_count = 0;
+  for (metadata::KeyValue& pair : values) {
+    byte_count += pair.key.size() + pair.value.size();
+    LoadValue(std::exchange(pair, {}));
+    if (byte_count < kBytesPerSlice) continue;
+    byte_count = 0;
+    co_await slicer.WaitForSlice();
   }
   for (auto& [snapshot, stored] : snapshots.rows) UpgradeSnapshot(head, stored);
 }

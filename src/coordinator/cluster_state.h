@@ -3,8 +3,11 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
+#include "coordinator/delta_index.h"
 #include "coordinator/segment_directory.h"
+#include "coordinator/time_slicer.h"
 #include "metadata/metadata_store.h"
 #include "protocol/cluster_config.h"
 
@@ -19,14 +22,16 @@ template <typename Message>
 struct Table {
   std::string_view prefix;
   std::map<uint64_t, Message> rows = {};
+  uint64_t segment_bytes = 0;  // The total size of the segments that the rows refer to.
 };
 
-constexpr uint64_t GetCheckpointKey(uint32_t shard, uint64_t round) { return uint64_t{shard} << 48 | round; }
+// Returns the key of a checkpoint or of a delta run.
+constexpr uint64_t GetShardKey(uint32_t shard, uint64_t round) { return uint64_t{shard} << 48 | round; }
 
 class ClusterState {
  public:
   // Throws Error(kStorage) for a malformed value, or if the keys differ from the head's checksum.
-  void LoadValues(const std::vector<metadata::KeyValue>& values);
+  Task<> LoadValues(std::vector<metadata::KeyValue> values, TimeSlicer& slicer);
 
   const pb::StoredSnapshot& GetPublishedSnapshot() const {
     return snapshots.rows.at(head.published_snapshot());
@@ -48,6 +53,11 @@ class ClusterState {
   bool IsUnixTimeRefused() const;
   // Returns a position at or after that of the newest DELUSERS.
   uint64_t GetLastDeletionPosition() const;
+
+  // Returns the size of one copy of all checkpoints and deltas.
+  uint64_t GetShardSegmentBytes() const {
+    return rounds.segment_bytes + delta_runs.segment_bytes + checkpoints.segment_bytes;
+  }
 
   // Throws Error(kInvalid) if the cluster has no such shard.
   void RequireShard(uint32_t shard) const;
@@ -79,6 +89,7 @@ class ClusterState {
   Table<pb::TokenRun> token_runs{"token_run/"};
   Table<pb::SourcePage> sources{"source/"};
   Table<pb::RoundRecord> rounds{"round/"};  // A round without deltas has no row.
+  Table<pb::DeltaRun> delta_runs{"delta_run/"};
   Table<pb::Checkpoint> checkpoints{"checkpoint/"};
   Table<pb::StoredSnapshot> snapshots{"snapshot/"};
   Table<pb::ChangeRecord> changes{"changes/"};
@@ -88,6 +99,7 @@ class ClusterState {
 
   // The members below are derived from the tables. `topology` is null until the cluster is created.
   std::shared_ptr<const rpc::Topology> topology;
+  DeltaIndex delta_index;
   SegmentDirectory segments;
   // Nodes that may hold other segments than `segments` says.
   std::set<rpc::NodeId> stale_inventories;
@@ -95,36 +107,49 @@ class ClusterState {
  private:
   friend class Transaction;
 
+  void LoadValue(const metadata::KeyValue& pair);
+  template <typename Message>
+  static size_t CountSegments(const Message& message);
   template <typename Message>
   void PutRow(Table<Message>& table, uint64_t key, Message message);
   template <typename Message>
   void DeleteRows(Table<Message>& table, uint64_t first_key, uint64_t end_key);
 };
 
-// Collects changes. They reach the ClusterState only after the store has committed them.
+// Collects changes. They reach the ClusterState only after the store has committed them. A transaction is
+// the only way to change a table, so its users need only a const ClusterState.
 class Transaction {
  public:
+  static constexpr size_t kMaxRowCount = 64;
+  // This bounds the bytes of a transaction, and the event loop's time to apply it.
+  static constexpr size_t kMaxSegmentCount = 2048;
+
   explicit Transaction(ClusterState& state) : head(state.head), state_(state) {}
 
   template <typename Message>
-  void PutRow(Table<Message>& table, uint64_t key, Message message) {
+  void PutRow(const Table<Message>& table, uint64_t key, Message message) {
+    segment_count_ += ClusterState::CountSegments(message);
     changes_.puts.push_back({FormatKey(table.prefix, key), message.SerializeAsString()});
     if (!table.rows.contains(key)) ToggleKey(changes_.puts.back().key);
     RunAfterCommit([&state = state_, &table, key, message = std::move(message)]() mutable {
-      state.PutRow(table, key, std::move(message));
+      state.PutRow(const_cast<Table<Message>&>(table), key, std::move(message));
     });
   }
 
   template <typename Message>
-  void DeleteRows(Table<Message>& table, uint64_t first_key, uint64_t end_key) {
+  void DeleteRows(const Table<Message>& table, uint64_t first_key, uint64_t end_key) {
     const auto first = table.rows.lower_bound(first_key);
     const auto end = table.rows.lower_bound(end_key);
     if (first == end) return;
-    for (auto row = first; row != end; ++row) ToggleKey(FormatKey(table.prefix, row->first));
+    for (auto row = first; row != end; ++row) {
+      ToggleKey(FormatKey(table.prefix, row->first));
+      segment_count_ += ClusterState::CountSegments(row->second);
+    }
     changes_.deleted_ranges.emplace_back(FormatKey(table.prefix, first_key),
                                          FormatKey(table.prefix, end_key));
-    RunAfterCommit(
-        [&state = state_, &table, first_key, end_key] { state.DeleteRows(table, first_key, end_key); });
+    RunAfterCommit([&state = state_, &table, first_key, end_key] {
+      state.DeleteRows(const_cast<Table<Message>&>(table), first_key, end_key);
+    });
   }
 
   // Registers the copies of a segment that a row of this transaction refers to, and returns the reference.
@@ -139,6 +164,8 @@ class Transaction {
   // A transaction may combine several callers. `effect` sees the rows and the segment copies of all of them.
   void RunAfterAllChanges(std::function<void()> effect) { final_effects_.push_back(std::move(effect)); }
   size_t GetOperationCount() const { return changes_.puts.size() + changes_.deleted_ranges.size(); }
+  // Returns whether further rows should wait for another transaction.
+  bool IsFull() const { return GetOperationCount() >= kMaxRowCount || segment_count_ >= kMaxSegmentCount; }
 
   // Call this once the store has committed the changes.
   void ApplyToState();
@@ -153,6 +180,7 @@ class Transaction {
 
   ClusterState& state_;
   metadata::MetadataTransaction changes_;
+  size_t segment_count_ = 0;  // In the rows that are put or deleted.
   std::vector<std::function<void()>> effects_;
   std::vector<std::function<void()>> final_effects_;
   std::vector<pb::StoredSegment> adopted_segments_;

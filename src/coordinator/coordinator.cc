@@ -32,10 +32,10 @@ void Coordinator::SpawnWork(std::function<Task<>()> work) {
 }
 
 Task<> Coordinator::LoadState() {
-  const std::vector<metadata::KeyValue> values = co_await metadata_.ReadAll();
+  std::vector<metadata::KeyValue> values = co_await metadata_.ReadAll();
   // If the renewal succeeds, no other coordinator has changed what was read.
   co_await session_.RenewLease();
-  state_.LoadValues(values);
+  co_await state_.LoadValues(std::move(values), term_.GetTimeSlicer());
   if (state_.topology) CheckSchema(CreateSchema(term_.GetConfig()), state_.topology->GetPlacement().schema());
   co_await term_.CommitTransaction([&](Transaction& transaction) {
     transaction.head.mutable_revision()->set_term_nonce(term_.GetRuntime().GetRandom());
@@ -121,6 +121,7 @@ Task<> Coordinator::RunEpochs() {
         error && recovery_.IsBlockedBySegments() && !state_.topology->ListDownNodes().empty();
     blocked_epoch_count = is_blocked ? blocked_epoch_count + 1 : 0;
     if (!error || term_.IsStopped()) continue;
+    background_.CancelWork();
     const std::vector<rpc::NodeId> failed_nodes = membership_.ListFailedNodes();
     phases_.RecordFailure(failed_nodes.empty()
                               ? error->what()
@@ -144,6 +145,7 @@ void Coordinator::StartBackgroundWork() {
 
 void Coordinator::StopWork() {
   term_.RequestStop();
+  background_.CancelWork();
   steps_.EndEpoch();
   schedule_.NotifyWaiters();
 }

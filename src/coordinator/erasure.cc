@@ -10,7 +10,7 @@ namespace snapknn::coordinator {
 // erasable just after a pass has started is erased within 5/8 of the timeout. The rest is left for the round
 // that processes the deletion, for retries and for the deletion of the files.
 Task<> Erasure::ContinuePass() {
-  if (term_.GetTime() < next_check_time_ || retention_.IsStoringCheckpoints()) co_return;
+  if (term_.GetTime() < next_check_time_ || checkpointer_.IsStoring()) co_return;
   const Duration timeout = term_.GetConfig().erase_timeout;
   const int64_t period_ms = timeout / 2 / 1ms;
   const int64_t pass_duration_ms = timeout / 8 / 1ms;
@@ -20,7 +20,7 @@ Task<> Erasure::ContinuePass() {
   const bool is_start_valid = state_.head.has_erasure_pass() && start_time_ms <= time_ms;
   const int64_t elapsed_ms = is_start_valid ? time_ms - start_time_ms : INT64_MAX;
 
-  std::vector<uint32_t> shards = retention_.ListUncompactedShards();
+  std::vector<uint32_t> shards = checkpointer_.ListUncompactedShards();
   std::optional<Error> error;
   next_check_time_ = Duration::max();
   bool has_due_work = false;
@@ -29,7 +29,7 @@ Task<> Erasure::ContinuePass() {
         static_cast<double>(elapsed_ms) / pass_duration_ms * state_.topology->GetShardCount();
     std::erase_if(shards, [&](uint32_t shard) { return shard >= due_count; });
     has_due_work = !shards.empty();
-    if (has_due_work) error = co_await CatchError(retention_.CompactShards(std::move(shards)));
+    if (has_due_work) error = co_await CatchError(checkpointer_.CompactShards(std::move(shards)));
   } else if (elapsed_ms >= period_ms) {
     // A pass that starts late gets no more time than one that starts on schedule.
     has_due_work = true;
@@ -49,7 +49,7 @@ void Erasure::DescribeDelay(pb::ClusterStatus& status) const {
   const Duration elapsed = (membership_.GetClusterTimeMs() - head.erasure_time_ms()) * 1ms;
   if (!head.has_erasure_pass() || elapsed <= timeout / 2) return;
   std::string delay;
-  if (const size_t shard_count = retention_.ListUncompactedShards().size(); shard_count > 0) {
+  if (const size_t shard_count = checkpointer_.ListUncompactedShards().size(); shard_count > 0) {
     delay = fmt::format("{} shards are not compacted", shard_count);
   } else if (elapsed > timeout && state_.GetLastDeletionPosition() > head.erasure_pass().cutoff_position()) {
     delay = "the next pass has not started";

@@ -6,15 +6,15 @@
 // (journal/erasure.md).
 #pragma once
 
+#include "coordinator/checkpointer.h"
 #include "coordinator/membership.h"
-#include "coordinator/retention.h"
 
 namespace snapknn::coordinator {
 
 class Erasure {
  public:
-  Erasure(Term& term, ClusterState& state, const Membership& membership, Retention& retention)
-      : term_(term), state_(state), membership_(membership), retention_(retention) {}
+  Erasure(Term& term, const ClusterState& state, const Membership& membership, Checkpointer& checkpointer)
+      : term_(term), state_(state), membership_(membership), checkpointer_(checkpointer) {}
 
   // Returns when ContinuePass should be called next.
   Duration GetNextCheckTime() const { return next_check_time_; }
@@ -28,9 +28,9 @@ class Erasure {
   Task<> StartPass(int64_t start_time_ms);
 
   Term& term_;
-  ClusterState& state_;
+  const ClusterState& state_;
   const Membership& membership_;
-  Retention& retention_;
+  Checkpointer& checkpointer_;
   Duration next_check_time_{};
   std::string last_error_;  // Empty if the last attempt succeeded.
 };

@@ -6,6 +6,7 @@
 namespace snapknn::coordinator {
 
 Task<> RoundDriver::DriveRounds() {
+  background_.RecordLoadedEpoch();
   // On full disks, the orphans of a failed round may be what makes the next one fail.
   if (retention_.AreDisksFull() && IsCollectionDue()) co_await TrimMetadata();
   // Late snapshots may use as much time as they have just lost, before a replan or a new placement interrupts
@@ -33,13 +34,14 @@ Task<> RoundDriver::DriveRounds() {
     if (runs_round) co_await RunRound();
     const bool trims = runs_round || IsCollectionDue();
     if (trims) co_await TrimMetadata();
+    if (can_store) StartDeltaRuns();
     if (!(can_store && is_catching_up()) && recovery_.IsPlacementOutdated() && !steps_.HasEpochEnded()) {
       last_decision_time_ = term_.GetTime();
       co_return;
     }
     // A compaction holds back the GC generation like a checkpoint, so it follows the trim.
     const Duration erasure_time =
-        can_store && !retention_.IsStoringCheckpoints() ? erasure_.GetNextCheckTime() : Duration::max();
+        can_store && !checkpointer_.IsStoring() ? erasure_.GetNextCheckTime() : Duration::max();
     if (erasure_time <= term_.GetTime()) spawn_work_([this] { return erasure_.ContinuePass(); });
     if (trims) continue;
     if (awaits_nodes) {
@@ -89,7 +91,8 @@ Task<> RoundDriver::RunRound() {
   const RoundRunner::Outcome round = co_await rounds_.RunRound();
   recovery_.RecordSuccessfulRound();
   const double added_bytes = engine::EstimateCheckpointBytes(term_.GetConfig(), state_.head) - previous_bytes;
-  retention_.RecordRound(static_cast<double>(round.delta_bytes) - added_bytes);
+  packer_.RecordRound();
+  checkpointer_.RecordRound(static_cast<double>(round.delta_bytes) - added_bytes);
   // A running checkpoint holds back the GC generation, so the epoch gets its turn first.
   if (IsCollectionDue()) co_await TrimMetadata();
 
@@ -97,8 +100,9 @@ Task<> RoundDriver::RunRound() {
   const bool is_gap_ahead =
       state_.FindPendingSnapshot() == nullptr &&
       (state_.head.published_snapshot() > previous_snapshot || schedule_.GetNextDueTime() == Duration::max());
-  co_await ApplyCommit(is_gap_ahead || retention_.AreCheckpointsOverdue() ? retention_.ChooseCheckpoints()
-                                                                          : std::vector<uint32_t>());
+  co_await ApplyCommit(is_gap_ahead || checkpointer_.AreCheckpointsOverdue()
+                           ? checkpointer_.ChooseCheckpoints()
+                           : std::vector<uint32_t>());
   round_sample_ = round.sample;
   round_sample_->duration = term_.GetTime() - start_time;
 }
@@ -111,7 +115,7 @@ Task<> RoundDriver::ApplyCommit(std::vector<uint32_t> checkpoint_shards) {
   phases_.SetWaitingFor("the nodes to apply the commit");
   co_await steps_.RunStep(std::move(requests));
   if (!checkpoint_shards.empty())
-    spawn_work_([this, checkpoint_shards] { return retention_.StoreCheckpoints(checkpoint_shards); });
+    spawn_work_([this, checkpoint_shards] { return checkpointer_.StoreCheckpoints(checkpoint_shards); });
 }
 
 Duration RoundDriver::GetCollectionInterval() const {
@@ -119,13 +123,24 @@ Duration RoundDriver::GetCollectionInterval() const {
                             std::max<Duration>(term_.GetConfig().erase_timeout / 8, 1s));
 }
 
-// The GC generation advances only between rounds and checkpoints, so that no slow one loses its segments. An
-// orphan is deleted after two epochs, and it may hold the data of a deleted user, or take the last free
-// space.
-bool RoundDriver::IsCollectionDue() const {
+// An orphan is deleted after two generations, and it may hold the data of a deleted user, or take the last
+// free space.
+bool RoundDriver::IsGcGenerationExpired() const {
   Duration interval = GetCollectionInterval();
   if (retention_.AreDisksFull()) interval = std::min<Duration>(interval, term_.GetConfig().failure_timeout);
-  return term_.GetTime() - last_collection_time_ >= interval && !retention_.IsStoringCheckpoints();
+  return term_.GetTime() - last_collection_time_ >= interval;
+}
+
+// The GC generation advances only while nothing writes segments, so that no slow writer loses them.
+bool RoundDriver::IsCollectionDue() const {
+  return IsGcGenerationExpired() && !checkpointer_.IsStoring() && !packer_.IsPacking();
+}
+
+// Runs and checkpoints may overlap. Without the first test, they could hold back the GC generation forever.
+void RoundDriver::StartDeltaRuns() {
+  if (IsGcGenerationExpired()) return;
+  if (std::vector<pb::DeltaRun> runs = packer_.ChooseRuns(); !runs.empty())
+    spawn_work_([this, runs = std::move(runs)] { return packer_.WriteRuns(runs); });
 }
 
 Task<> RoundDriver::TrimMetadata() {

@@ -1,6 +1,7 @@
-// Decides when rounds, replans, checkpoints, erasure and trims run within an epoch.
+// Decides when rounds, replans, checkpoints, delta runs, erasure and trims run within an epoch.
 #pragma once
 
+#include "coordinator/delta_packer.h"
 #include "coordinator/erasure.h"
 #include "coordinator/recovery.h"
 #include "coordinator/retention.h"
@@ -14,7 +15,8 @@ class RoundDriver {
   using WorkSpawner = std::function<void(std::function<Task<>()> work)>;
 
   RoundDriver(Term& term, ClusterState& state, PhaseTracker& phases, StepCaller& steps, Sequencer& sequencer,
-              const SnapshotSchedule& schedule, Retention& retention, Erasure& erasure, Replanner& replanner,
+              const SnapshotSchedule& schedule, Retention& retention, BackgroundWork& background,
+              Checkpointer& checkpointer, DeltaPacker& packer, Erasure& erasure, Replanner& replanner,
               Recovery& recovery, RoundRunner& rounds, WorkSpawner spawn_work)
       : term_(term),
         state_(state),
@@ -23,6 +25,9 @@ class RoundDriver {
         sequencer_(sequencer),
         schedule_(schedule),
         retention_(retention),
+        background_(background),
+        checkpointer_(checkpointer),
+        packer_(packer),
         erasure_(erasure),
         replanner_(replanner),
         recovery_(recovery),
@@ -43,7 +48,9 @@ class RoundDriver {
   // Tells the nodes of the commit, and has the primaries of `checkpoint_shards` take checkpoints.
   Task<> ApplyCommit(std::vector<uint32_t> checkpoint_shards);
   Duration GetCollectionInterval() const;
+  bool IsGcGenerationExpired() const;
   bool IsCollectionDue() const;
+  void StartDeltaRuns();
   Task<> TrimMetadata();
 
   Term& term_;
@@ -53,6 +60,9 @@ class RoundDriver {
   Sequencer& sequencer_;
   const SnapshotSchedule& schedule_;
   Retention& retention_;
+  BackgroundWork& background_;
+  Checkpointer& checkpointer_;
+  DeltaPacker& packer_;
   Erasure& erasure_;
   Replanner& replanner_;
   Recovery& recovery_;

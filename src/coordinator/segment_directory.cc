@@ -1,5 +1,7 @@
 #include "coordinator/segment_directory.h"
 
+#include <algorithm>
+
 namespace snapknn::coordinator {
 
 pb::SegmentLocation SegmentDirectory::LocateSegment(const pb::Segment& segment) const {
@@ -12,10 +14,31 @@ pb::SegmentLocation SegmentDirectory::LocateSegment(const pb::Segment& segment) 
   return location;
 }
 
+std::vector<storage::SegmentId> SegmentDirectory::ListHeldSegments(rpc::NodeId node) const {
+  const auto ids = held_segments_.find(node);
+  if (ids == held_segments_.end()) return {};
+  return {ids->second.begin(), ids->second.end()};
+}
+
+uint64_t SegmentDirectory::CountSegmentsBelow(size_t copy_count, const std::vector<bool>& is_counted) const {
+  uint64_t segment_count = 0;
+  for (const auto& [holders, count] : counts_by_holders_) {
+    const size_t holder_count =
+        std::ranges::count_if(holders, [&](rpc::NodeId node) { return is_counted[node]; });
+    if (holder_count < copy_count) segment_count += count;
+  }
+  return segment_count;
+}
+
+void SegmentDirectory::DecrementCount(const Holders& holders) {
+  const auto count = counts_by_holders_.find(holders);
+  if (--count->second == 0) counts_by_holders_.erase(count);
+}
+
 void SegmentDirectory::AddReference(const pb::Segment& segment) {
   Entry& entry = entries_[storage::SegmentId::FromMessage(segment.id())];
   entry.size = segment.size();
-  ++entry.reference_count;
+  if (entry.reference_count++ == 0) ++counts_by_holders_[entry.nodes];
 }
 
 void SegmentDirectory::RemoveReference(const pb::Segment& segment) {
@@ -26,18 +49,36 @@ void SegmentDirectory::RemoveReference(const pb::Segment& segment) {
     held_segments_[node].erase(id);
     AddGarbage(id, node);
   }
+  DecrementCount(entry.nodes);
   entries_.erase(id);
 }
 
 bool SegmentDirectory::AddCopy(storage::SegmentId id, rpc::NodeId node) {
   const auto entry = entries_.find(id);
   if (entry == entries_.end()) return false;
-  if (held_segments_[node].insert(id).second) entry->second.nodes.push_back(node);
+  if (!held_segments_[node].insert(id).second) return true;
+  Holders& holders = entry->second.nodes;
+  DecrementCount(holders);
+  holders.insert(std::ranges::lower_bound(holders, node), node);
+  ++counts_by_holders_[holders];
   return true;
 }
 
 void SegmentDirectory::RemoveCopy(storage::SegmentId id, rpc::NodeId node) {
-  if (held_segments_[node].erase(id) > 0) std::erase(entries_.at(id).nodes, node);
+  if (held_segments_[node].erase(id) == 0) return;
+  Holders& holders = entries_.at(id).nodes;
+  DecrementCount(holders);
+  holders.erase(std::ranges::find(holders, node));
+  ++counts_by_holders_[holders];
+}
+
+std::vector<storage::SegmentId> SegmentDirectory::TakeGarbage(rpc::NodeId node) {
+  constexpr size_t kMaxIdCount = 4096;
+  absl::btree_set<storage::SegmentId>& garbage = garbage_[node];
+  const auto end = std::next(garbage.begin(), static_cast<ptrdiff_t>(std::min(garbage.size(), kMaxIdCount)));
+  std::vector<storage::SegmentId> ids(garbage.begin(), end);
+  garbage.erase(garbage.begin(), end);
+  return ids;
 }
 
 }  // namespace snapknn::coordinator

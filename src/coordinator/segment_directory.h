@@ -2,8 +2,12 @@
 // coordinator learns them from the nodes' inventories.
 #pragma once
 
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
 #include <map>
-#include <set>
 
 #include "protocol/peer.pb.h"
 #include "rpc/topology.h"
@@ -13,15 +17,22 @@ namespace snapknn::coordinator {
 
 class SegmentDirectory {
  public:
+  using Holders = absl::InlinedVector<rpc::NodeId, 4>;  // Ascending.
+
   struct Entry {
     uint64_t size = 0;
     uint32_t reference_count = 0;
-    std::vector<rpc::NodeId> nodes;
+    Holders nodes;
   };
 
-  const std::map<storage::SegmentId, Entry>& GetEntries() const { return entries_; }
+  // Any change of the directory invalidates the iterators.
+  const absl::btree_map<storage::SegmentId, Entry>& GetEntries() const { return entries_; }
   pb::SegmentLocation LocateSegment(const pb::Segment& segment) const;
-  std::set<storage::SegmentId> GetHeldSegments(rpc::NodeId node) { return held_segments_[node]; }
+  // Returns ascending IDs.
+  std::vector<storage::SegmentId> ListHeldSegments(rpc::NodeId node) const;
+  // Counts the segments that have fewer than `copy_count` copies on the nodes for which `is_counted` is true.
+  // The time follows the number of distinct sets of holders, and not that of the segments.
+  uint64_t CountSegmentsBelow(size_t copy_count, const std::vector<bool>& is_counted) const;
 
   void AddReference(const pb::Segment& segment);
   // The copies of a segment without references become garbage.
@@ -33,12 +44,16 @@ class SegmentDirectory {
 
   // `id` must be certain never to be referenced again.
   void AddGarbage(storage::SegmentId id, rpc::NodeId node) { garbage_[node].insert(id); }
-  std::set<storage::SegmentId> TakeGarbage(rpc::NodeId node) { return std::exchange(garbage_[node], {}); }
+  // Returns as much of the node's garbage as one heartbeat should carry.
+  std::vector<storage::SegmentId> TakeGarbage(rpc::NodeId node);
 
  private:
-  std::map<storage::SegmentId, Entry> entries_;
-  std::map<rpc::NodeId, std::set<storage::SegmentId>> held_segments_;
-  std::map<rpc::NodeId, std::set<storage::SegmentId>> garbage_;
+  void DecrementCount(const Holders& holders);
+
+  absl::btree_map<storage::SegmentId, Entry> entries_;
+  absl::flat_hash_map<Holders, uint64_t> counts_by_holders_;
+  std::map<rpc::NodeId, absl::btree_set<storage::SegmentId>> held_segments_;
+  std::map<rpc::NodeId, absl::btree_set<storage::SegmentId>> garbage_;
 };
 
 }  // namespace snapknn::coordinator

@@ -3,50 +3,65 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "storage/inventory.h"
 
 namespace snapknn::coordinator {
 namespace {
 
 constexpr size_t kMaxConcurrency = 32;
+constexpr size_t kSegmentsPerSlice = 2048;
 constexpr int64_t kYieldingBytesPerSecond = 32 << 20;
 
-bool IsLastingHolder(const rpc::Topology& topology, rpc::NodeId node) {
+bool IsRepairTarget(const rpc::Topology& topology, rpc::NodeId node) {
   return topology.IsLive(node) && !topology.GetMember(node).is_draining();
 }
 
 }  // namespace
 
 Task<> SegmentRepair::FetchInventory(rpc::NodeId node, std::stop_token stop) {
-  ClusterState& state = state_;
   const pb::Member member = state_.topology->GetMember(node);
-  // Copies that are registered during the call may be newer than the listing.
-  std::set<storage::SegmentId> unlisted_ids = state.segments.GetHeldSegments(node);
-  state.stale_inventories.erase(node);
-  Result<pb::Inventory> inventory = co_await CatchError(
-      rpc_.Call<pb::Inventory>(rpc::GetDestination(member), rpc::Method::kListSegments, pb::Empty(),
-                               {20 * term_.GetConfig().failure_timeout, stop}));
-  if (!inventory.IsOk() || state_.topology->GetMember(node).incarnation() != member.incarnation()) {
-    state.stale_inventories.insert(node);
-    throw Error(ErrorCode::kTryAgain, "{} gave no inventory: {}", member.name(),
-                inventory.IsOk() ? "it has restarted" : inventory.GetError().what());
-  }
-  const auto collect_orphan = [&](storage::SegmentId id) {
-    if (state.segments.GetEntries().contains(id) || state.IsGcGenerationOpen(id.epoch)) return;
-    CountProbe("orphan_collected");
-    state.segments.AddGarbage(id, node);
+  const auto fail = [&](std::string_view cause) {
+    stale_inventories_.insert(node);
+    throw Error(ErrorCode::kTryAgain, "{} gave no inventory: {}", member.name(), cause);
   };
-  for (const pb::SegmentId& message : inventory.GetValue().intact_ids()) {
-    const storage::SegmentId id = storage::SegmentId::FromMessage(message);
-    unlisted_ids.erase(id);
-    if (!state.segments.AddCopy(id, node)) collect_orphan(id);
-  }
+  const auto wait_for_slice = [&]() -> Task<> {
+    co_await term_.GetTimeSlicer().WaitForSlice();
+    if (state_.topology->GetMember(node).incarnation() != member.incarnation()) fail("it has restarted");
+  };
+
+  co_await wait_for_slice();
+  // Copies that are registered during the call may be newer than the listing.
+  const std::vector<storage::SegmentId> expected_ids = segments_.ListHeldSegments(node);
+  stale_inventories_.erase(node);
+  Result<pb::Inventory> inventory = co_await CatchError(rpc_.Call<pb::Inventory>(
+      rpc::GetDestination(member), rpc::Method::kListSegments, storage::CreateInventoryRequest(expected_ids),
+      {20 * term_.GetConfig().failure_timeout, stop}));
+  if (!inventory.IsOk()) fail(inventory.GetError().what());
+  co_await wait_for_slice();
+  const storage::InventoryDifference difference =
+      storage::CompareInventory(expected_ids, inventory.GetValue());
+
+  const auto visit_ids = [&](std::span<const storage::SegmentId> ids,
+                             std::function<void(storage::SegmentId)> visit) -> Task<> {
+    for (size_t index = 0; index < ids.size(); ++index) {
+      if ((index + 1) % kSegmentsPerSlice == 0) co_await wait_for_slice();
+      visit(ids[index]);
+    }
+  };
+  const auto collect_orphan = [&](storage::SegmentId id) {
+    if (state_.IsGcGenerationOpen(id.epoch)) return;
+    CountProbe("orphan_collected");
+    segments_.AddGarbage(id, node);
+  };
+  co_await visit_ids(difference.unexpected_ids, [&](storage::SegmentId id) {
+    if (!segments_.AddCopy(id, node)) collect_orphan(id);
+  });
   unreadable_holders_.erase(node);
-  for (const pb::SegmentId& message : inventory.GetValue().corrupt_ids()) {
-    const storage::SegmentId id = storage::SegmentId::FromMessage(message);
-    if (state.segments.GetEntries().contains(id)) unreadable_holders_.insert(node);
-    collect_orphan(id);
-  }
-  for (const storage::SegmentId id : unlisted_ids) state.segments.RemoveCopy(id, node);
+  co_await visit_ids(difference.corrupt_ids, [&](storage::SegmentId id) {
+    if (!segments_.GetEntries().contains(id)) return collect_orphan(id);
+    unreadable_holders_.insert(node);
+  });
+  co_await visit_ids(difference.missing_ids, [&](storage::SegmentId id) { segments_.RemoveCopy(id, node); });
   inventory_incarnations_[node] = member.incarnation();
 }
 
@@ -87,27 +102,23 @@ uint64_t SegmentRepair::CountUnderReplicatedSegments() const {
     const rpc::NodeId node = topology.FindNode(process.name());
     const auto incarnation = inventory_incarnations_.find(node);
     if (incarnation == inventory_incarnations_.end()) continue;
-    is_counted[node] = incarnation->second == process.incarnation() && IsLastingHolder(topology, node);
+    is_counted[node] = incarnation->second == process.incarnation() && IsRepairTarget(topology, node);
   }
-  return std::ranges::count_if(state_.segments.GetEntries(), [&](const auto& entry) {
-    return std::ranges::count_if(entry.second.nodes, [&](rpc::NodeId node) { return is_counted[node]; }) <
-           topology.GetPlacement().schema().copy_count();
-  });
+  return segments_.CountSegmentsBelow(topology.GetPlacement().schema().copy_count(), is_counted);
 }
 
 void SegmentRepair::UpdateAvailability() {
   std::vector<bool> has_inventory(state_.topology->GetPlacement().members_size());
   for (rpc::NodeId node = 0; node < has_inventory.size(); ++node) has_inventory[node] = HasInventory(node);
   const auto is_counted = [&](rpc::NodeId node) -> bool { return has_inventory[node]; };
-  availability_ = {.has_all_inventories = AreInventoriesCurrent() && awaited_nodes_.empty()};
-  for (const auto& [id, entry] : state_.segments.GetEntries())
-    availability_.unavailable_count += std::ranges::none_of(entry.nodes, is_counted);
+  availability_ = {.unavailable_count = segments_.CountSegmentsBelow(1, has_inventory),
+                   .has_all_inventories = AreInventoriesCurrent() && awaited_nodes_.empty()};
   for (auto row = state_.log.rows.upper_bound(state_.head.processed_position()); row != state_.log.rows.end();
        ++row) {
     for (const pb::LogEntry& entry : row->second.entries()) {
       availability_.has_unavailable_writes |=
           entry.has_segment() &&
-          std::ranges::none_of(state_.segments.LocateSegment(entry.segment()).nodes(), is_counted);
+          std::ranges::none_of(segments_.LocateSegment(entry.segment()).nodes(), is_counted);
     }
   }
   term_.GetChangeSignal().NotifyAll();
@@ -139,7 +150,7 @@ rpc::NodeId SegmentRepair::ChooseTarget(const SegmentDirectory::Entry& entry,
     if (std::ranges::count(entry.nodes, candidate) > 0) continue;
     target = candidate;
     const auto shares_domain = [&](rpc::NodeId node) {
-      return IsLastingHolder(topology, node) &&
+      return IsRepairTarget(topology, node) &&
              topology.GetMember(node).failure_domain() == topology.GetMember(candidate).failure_domain();
     };
     if (std::ranges::none_of(entry.nodes, shares_domain)) break;
@@ -147,50 +158,63 @@ rpc::NodeId SegmentRepair::ChooseTarget(const SegmentDirectory::Entry& entry,
   return target;
 }
 
-std::vector<SegmentRepair::Copy> SegmentRepair::PlanCopies() const {
+Task<std::vector<SegmentRepair::Copy>> SegmentRepair::PlanCopies() {
   const std::shared_ptr<const rpc::Topology> topology = state_.topology;
   std::vector<rpc::NodeId> candidates;
   std::vector<bool> is_counted;
   for (rpc::NodeId node = 0; node < static_cast<rpc::NodeId>(topology->GetPlacement().members_size());
        ++node) {
-    if (IsLastingHolder(*topology, node)) candidates.push_back(node);
+    if (IsRepairTarget(*topology, node)) candidates.push_back(node);
     // A node that went down recently is likely to return with its disk.
     is_counted.push_back(!topology->GetMember(node).is_draining() && !membership_.IsLongDown(node));
   }
+  const uint32_t required_count = topology->GetPlacement().schema().copy_count();
   std::vector<Copy> copies;
-  for (const auto& [id, entry] : state_.segments.GetEntries()) {
+  if (candidates.empty() || segments_.CountSegmentsBelow(required_count, is_counted) == 0) co_return copies;
+
+  const auto plan_copy = [&](storage::SegmentId id, const SegmentDirectory::Entry& entry) {
     const auto copy_count =
         std::ranges::count_if(entry.nodes, [&](rpc::NodeId node) { return is_counted[node]; });
-    if (copy_count >= topology->GetPlacement().schema().copy_count() || candidates.empty()) continue;
-    const rpc::NodeId target = ChooseTarget(entry, candidates);
-    if (target == rpc::kNoNode ||
+    if (copy_count >= required_count ||
         std::ranges::none_of(entry.nodes, [&](rpc::NodeId node) { return topology->IsLive(node); })) {
-      continue;
+      return;
     }
-    Copy& copy = copies.emplace_back(Copy{.target = target, .is_urgent = copy_count <= 1});
-    *copy.segment.mutable_id() = id.ToMessage();
-    copy.segment.set_size(entry.size);
+    if (const rpc::NodeId target = ChooseTarget(entry, candidates); target != rpc::kNoNode)
+      copies.push_back({id, entry.size, target, copy_count <= 1});
+  };
+  // After a change of the members, `is_counted` is outdated, and the next pass plans the rest.
+  for (storage::SegmentId next_id;
+       state_.topology->GetPlacement().members_size() == topology->GetPlacement().members_size();) {
+    auto entry = segments_.GetEntries().lower_bound(next_id);
+    for (size_t count = 0; count < kSegmentsPerSlice && entry != segments_.GetEntries().end();
+         ++count, ++entry)
+      plan_copy(entry->first, entry->second);
+    if (entry == segments_.GetEntries().end()) break;
+    next_id = entry->first;
+    co_await term_.GetTimeSlicer().WaitForSlice();
   }
   std::ranges::stable_partition(copies, &Copy::is_urgent);
-  return copies;
+  co_return copies;
 }
 
 Task<> SegmentRepair::CopySegment(const Copy& copy) {
   const pb::Member target = state_.topology->GetMember(copy.target);
-  const rpc::CallOptions options{2 * rpc_.GetTransferTimeout(copy.segment.size()), term_.GetStopToken()};
+  pb::Segment segment;
+  *segment.mutable_id() = copy.id.ToMessage();
+  segment.set_size(copy.size);
+  const rpc::CallOptions options{2 * rpc_.GetTransferTimeout(copy.size), term_.GetStopToken()};
   co_await rpc_.Call<pb::Empty>(rpc::GetDestination(target), rpc::Method::kCopySegment,
-                                state_.segments.LocateSegment(copy.segment), options);
+                                segments_.LocateSegment(segment), options);
   if (state_.topology->GetMember(copy.target).incarnation() != target.incarnation()) co_return;
   CountProbe("segment_repaired");
-  state_.segments.AddCopy(storage::SegmentId::FromMessage(copy.segment.id()), copy.target);
+  segments_.AddCopy(copy.id, copy.target);
 }
 
 // While a round or a recovery runs, each copy first waits for as long as it would take at
 // kYieldingBytesPerSecond. So repair yields to short rounds entirely, and still ends if rounds never pause.
 Task<> SegmentRepair::RunCopies(std::span<const Copy> copies) {
   for (const Copy& copy : copies) {
-    const Duration max_delay =
-        Duration(1s) * static_cast<int64_t>(copy.segment.size()) / kYieldingBytesPerSecond;
+    const Duration max_delay = Duration(1s) * static_cast<int64_t>(copy.size) / kYieldingBytesPerSecond;
     co_await term_.GetChangeSignal().WaitUntil(
         [&] { return copy.is_urgent || phases_.GetPhase() == Phase::kIdle || term_.IsStopped(); }, max_delay);
     if (!state_.topology->IsLive(copy.target)) co_return;
@@ -201,8 +225,9 @@ Task<> SegmentRepair::RunCopies(std::span<const Copy> copies) {
 
 // Each target receives one segment at a time, which leaves its event loop and its link to the lookups.
 Task<> SegmentRepair::CopySegments() {
+  const std::vector<Copy> copies = co_await PlanCopies();
   std::vector<std::vector<Copy>> copies_by_target(state_.topology->GetPlacement().members_size());
-  for (Copy& copy : PlanCopies()) copies_by_target[copy.target].push_back(std::move(copy));
+  for (const Copy& copy : copies) copies_by_target[copy.target].push_back(copy);
   const size_t concurrency =
       std::clamp<size_t>(state_.topology->GetLiveNodes().size() / 4, 2, kMaxConcurrency);
   co_await RunConcurrently(
@@ -216,12 +241,12 @@ Task<> SegmentRepair::RunRepairs() {
     // A new GC generation turns the unreferenced files of an old one into orphans.
     if (std::exchange(compared_epoch, state_.head.gc_generation()) != state_.head.gc_generation()) {
       const std::vector<rpc::NodeId>& nodes = state_.topology->GetLiveNodes();
-      state_.stale_inventories.insert(nodes.begin(), nodes.end());
+      stale_inventories_.insert(nodes.begin(), nodes.end());
     }
     if (phases_.GetPhase() != Phase::kRecover) co_await CatchError(FetchNewInventories(term_.GetStopToken()));
     if (AreInventoriesCurrent()) co_await CopySegments();
-    // Each pass scans the whole directory, so a large one is scanned less often.
-    const Duration scan_delay = 10us * state_.segments.GetEntries().size();
+    // A pass may scan the whole directory, so a large one is scanned less often.
+    const Duration scan_delay = 10us * segments_.GetEntries().size();
     co_await SleepFor(term_.GetRuntime(), term_.GetConfig().failure_timeout / 3 + scan_delay,
                       term_.GetStopToken());
   }

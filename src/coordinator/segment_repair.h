@@ -15,9 +15,16 @@ class SegmentRepair {
     bool has_all_inventories = false;     // If not, a missing or outdated one may still list them.
   };
 
+  // It changes only state.segments and state.stale_inventories.
   SegmentRepair(Term& term, ClusterState& state, const PhaseTracker& phases, const Membership& membership,
                 rpc::Rpc& rpc)
-      : term_(term), state_(state), phases_(phases), membership_(membership), rpc_(rpc) {}
+      : term_(term),
+        state_(state),
+        segments_(state.segments),
+        stale_inventories_(state.stale_inventories),
+        phases_(phases),
+        membership_(membership),
+        rpc_(rpc) {}
 
   using FailureHandler = std::function<void(rpc::NodeId, const Error&)>;
   // Fetches the inventory of each live process that has not given one. Throws the first Error.
@@ -31,7 +38,7 @@ class SegmentRepair {
   // Returns the number of segments with too few copies on live nodes that are not draining.
   uint64_t CountUnderReplicatedSegments() const;
 
-  // Scans all segments. Call it after each change of the placement. A new inventory calls it too.
+  // Call this after each change of the placement. A new inventory calls it too.
   void UpdateAvailability();
   const Availability& GetAvailability() const { return availability_; }
   // Completes the sentence "The cluster is waiting for ...", and names the remedy. That is a backup only
@@ -40,7 +47,8 @@ class SegmentRepair {
 
  private:
   struct Copy {
-    pb::Segment segment;
+    storage::SegmentId id;
+    uint64_t size;
     rpc::NodeId target;
     bool is_urgent;  // One more lost disk would lose the segment, so the copy yields to nothing.
   };
@@ -48,11 +56,11 @@ class SegmentRepair {
   // Returns whether `node` is live, and its current process has given an inventory.
   bool HasInventory(rpc::NodeId node) const;
   bool IsInventoryCurrent(rpc::NodeId node) const {
-    return HasInventory(node) && !state_.stale_inventories.contains(node);
+    return HasInventory(node) && !stale_inventories_.contains(node);
   }
   bool AreInventoriesCurrent() const;
   Task<> FetchInventory(rpc::NodeId node, std::stop_token stop);
-  std::vector<Copy> PlanCopies() const;
+  Task<std::vector<Copy>> PlanCopies();
   Task<> CopySegment(const Copy& copy);
   Task<> RunCopies(std::span<const Copy> copies);
   Task<> CopySegments();
@@ -60,7 +68,9 @@ class SegmentRepair {
                            std::span<const rpc::NodeId> candidates) const;
 
   Term& term_;
-  ClusterState& state_;
+  const ClusterState& state_;
+  SegmentDirectory& segments_;
+  std::set<rpc::NodeId>& stale_inventories_;
   const PhaseTracker& phases_;
   const Membership& membership_;
   rpc::Rpc& rpc_;

@@ -11,7 +11,12 @@ namespace snapknn::coordinator {
 class Term {
  public:
   Term(Runtime& runtime, const ClusterConfig& config, const Tuning& tuning, MetadataSession& session)
-      : runtime_(runtime), config_(config), tuning_(tuning), session_(session), changed_(runtime) {}
+      : runtime_(runtime),
+        config_(config),
+        tuning_(tuning),
+        session_(session),
+        changed_(runtime),
+        slicer_(runtime) {}
 
   Runtime& GetRuntime() const { return runtime_; }
   const ClusterConfig& GetConfig() const { return config_; }
@@ -29,6 +34,8 @@ class Term {
   // least twice per heartbeat interval.
   Signal& GetChangeSignal() { return changed_; }
 
+  TimeSlicer& GetTimeSlicer() { return slicer_; }
+
   // Behaves like MetadataSession::CommitTransaction, and also throws Error(kTryAgain) after RequestStop.
   Task<> CommitTransaction(std::function<void(Transaction&)> build) {
     if (IsStopped()) throw Error(ErrorCode::kTryAgain, "the coordinator has changed");
@@ -43,6 +50,7 @@ class Term {
   MetadataSession& session_;
   std::stop_source stop_;
   Signal changed_;
+  TimeSlicer slicer_;
 };
 
 }  // namespace snapknn::coordinator

@@ -100,9 +100,9 @@ Task<pb::StepReply> Engine::RunStep(pb::StepRequest request) {
     epoch_ = request.epoch();
     std::exchange(epoch_stop_, {}).request_stop();
   }
-  const std::stop_token stop = epoch_stop_.get_token();
-  if (request.has_store_checkpoints()) co_return co_await StoreCheckpoints(request, stop);
+  if (request.has_store_checkpoints()) co_return co_await StoreCheckpoints(request);
 
+  const std::stop_token stop = epoch_stop_.get_token();
   pb::StepReply reply;
   const std::optional<Error> error =
       co_await CatchError(state_lock_.RunExclusively(StateLock::Priority::kStep, [&]() -> Task<> {
@@ -234,16 +234,21 @@ Task<> Engine::ReclaimVersions() {
   });
 }
 
-// This step runs beside the following rounds. It holds the state lock only while it encodes a few megabytes.
-Task<pb::StepReply> Engine::StoreCheckpoints(const pb::StepRequest& request, std::stop_token stop) {
+// This step runs beside the following rounds and epochs. It holds the state lock only while it encodes a few
+// megabytes.
+Task<pb::StepReply> Engine::StoreCheckpoints(const pb::StepRequest& request) {
   const size_t segment_bytes = GetCheckpointSegmentBytes(tuning_);
   const size_t batch_bytes = std::min<size_t>(16 * segment_bytes, 4 << 20);
   // A batch waits this long for the end of a round, and then delays the round instead of starving.
   constexpr Duration kMaxRoundWait = 500ms;
   Runtime& runtime = dependencies_.runtime;
-  const SegmentWriter writer{runtime, dependencies_.segments, request.publication().gc_generation(), stop,
+  const SegmentWriter writer{runtime,
+                             dependencies_.segments,
+                             request.publication().gc_generation(),
+                             {},
                              storage::Priority::kBackground};
   const uint64_t round = request.publication().round().number();
+  requested_checkpoint_round_ = std::max(requested_checkpoint_round_, round);
   pb::StepReply reply;
   std::optional<Error> failure;
   for (bool is_finished = false; !is_finished;) {
@@ -252,7 +257,7 @@ Task<pb::StepReply> Engine::StoreCheckpoints(const pb::StepRequest& request, std
       co_await SleepFor(runtime, kMaxRoundWait / 50);
     std::vector<PendingSegment> segments;
     co_await state_lock_.RunExclusively(StateLock::Priority::kBackground, [&]() -> Task<> {
-      if (request.epoch() != epoch_ || checkpoint_round_ != round || checkpoint_readers_.empty())
+      if (checkpoint_round_ != round || checkpoint_readers_.empty())
         throw Error(ErrorCode::kTryAgain, "{} holds no checkpoints of round {}", node_name_, round);
       // The readers of an abandoned checkpoint must not keep old versions alive.
       if (failure) checkpoint_readers_.clear();

@@ -66,7 +66,7 @@ class Engine {
   uint64_t GetPublishedRound() const { return publication_.snapshots().rbegin()->round().number(); }
 
   Task<std::string> ReceiveMessage(std::string bytes);
-  Task<pb::StepReply> StoreCheckpoints(const pb::StepRequest& request, std::stop_token stop);
+  Task<pb::StepReply> StoreCheckpoints(const pb::StepRequest& request);
 
   // The methods below need the state lock.
 
@@ -127,6 +127,7 @@ class Engine {
   // A kCommit step creates these readers, and the next kStoreCheckpoints step drains them.
   std::deque<CheckpointReader> checkpoint_readers_;
   uint64_t checkpoint_round_ = 0;
+  uint64_t requested_checkpoint_round_ = 0;  // Of the newest kStoreCheckpoints step.
 
   uint64_t ball_count_ = 0;
   // The transport had sent these byte counts when the newest committed round, and the open one, were

@@ -15,7 +15,8 @@ Task<pb::StepReply> Engine::ApplyPlacement(const pb::StepRequest::Configure& req
   users_by_shard_.resize(topology_->GetShardCount());
   received_messages_.clear();
   inbox_ = {};
-  checkpoint_readers_.clear();
+  // Only a kStoreCheckpoints step frees the readers, and the end of the epoch may have prevented it.
+  if (requested_checkpoint_round_ != checkpoint_round_) checkpoint_readers_.clear();
 
   const bool drops_all = is_state_lost_ || committed_round_ != publication_.round();
   if (round_ && !drops_all) co_await AbortRound();
@@ -36,6 +37,7 @@ Task<> Engine::DropShards(bool drops_all) {
   std::vector<Shard> dropped_shards;
   for (auto& [index, shard] : shards_) {
     if (!drops_all && topology_->GetPrimary(index) == self_) continue;
+    if (shard.has_checkpoint_reader) checkpoint_readers_.clear();
     const bool is_backup = !drops_all && topology_->GetBackup(index) == self_;
     if (!is_backup) users_by_shard_[index] = nullptr;
     dropped_shards.push_back({index, is_backup ? nullptr : std::move(shard.users), std::move(shard.items),

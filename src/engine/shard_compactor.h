@@ -1,4 +1,5 @@
-// Rewrites the stored form of a shard without the data that no readable snapshot needs.
+// Rewrites the stored form of a shard: without the data that no readable snapshot needs, or in fewer
+// segments.
 #pragma once
 
 #include "engine/pending_segment.h"
@@ -8,8 +9,8 @@
 
 namespace snapknn::engine {
 
-// Serves kCompactShard. It loads a private copy of the shard from its segments, so it neither waits for a
-// round nor takes the engine's state lock. A new request cancels the running one, which the coordinator has
+// Serves kCompactShard and kWriteDeltaRun. It reads only segments, so it neither waits for a round nor takes
+// the engine's state lock. A new request cancels the running one of its method, which the coordinator has
 // then abandoned.
 class ShardCompactor {
  public:
@@ -17,16 +18,18 @@ class ShardCompactor {
                  store::RowCache& row_cache, const ClusterConfig& config, const Tuning& tuning);
 
  private:
-  Task<pb::CompactShardReply> CompactShard(pb::CompactShardRequest request);
-  Task<pb::CompactShardReply> RewriteSegments(const pb::CompactShardRequest& request, Shard& shard,
+  Task<pb::RewrittenSegments> CompactShard(pb::CompactShardRequest request);
+  Task<pb::RewrittenSegments> RewriteSegments(const pb::CompactShardRequest& request, Shard& shard,
                                               std::stop_token stop);
+  Task<pb::RewrittenSegments> WriteDeltaRun(pb::DeltaRunRequest request);
 
   Runtime& runtime_;
   storage::SegmentClient& segments_;
   store::RowCache& row_cache_;
   const ClusterConfig config_;
   const size_t segment_bytes_;
-  std::stop_source running_request_stop_;
+  std::stop_source compaction_stop_;
+  std::stop_source delta_run_stop_;
 };
 
 }  // namespace snapknn::engine

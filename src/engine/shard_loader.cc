@@ -1,5 +1,8 @@
 #include "engine/shard_loader.h"
 
+#include <algorithm>
+
+#include "engine/delta_run.h"
 #include "engine/pending_segment.h"
 #include "protocol/records.h"
 
@@ -12,9 +15,9 @@ constexpr size_t kMinBatchBytes = 1 << 20;
 
 void ApplyUserSections(const ShardLoader& loader, std::span<LoadedDelta> batch, UserShard& users) {
   for (LoadedDelta& delta : batch) {
-    users.BeginRound(delta.entry->round(), loader.published_round);
+    users.BeginRound(delta.round, loader.published_round);
     users.ApplyDelta(std::exchange(delta.user_section, {}));
-    if (delta.entry->round() <= loader.published_round) users.MarkPublished();
+    if (delta.round <= loader.published_round) users.MarkPublished();
     users.ReclaimVersions(loader.oldest_round);
   }
 }
@@ -32,7 +35,7 @@ void ApplyPrimarySections(const ShardLoader& loader, std::span<LoadedDelta> batc
     shard.items->ApplyChanges(std::exchange(item_changes[index], {}));
     shard.exclusions->ApplyDelta(messages[index]);
     shard.exclusions->CommitRound();
-    if (batch[index].entry->round() <= loader.published_round) {
+    if (batch[index].round <= loader.published_round) {
       shard.items->MarkPublished();
       shard.exclusions->MarkPublished();
     }
@@ -57,7 +60,8 @@ Task<> ShardLoader::LoadShard(const pb::RecoveryManifest& manifest, Shard& shard
           });
         }));
         if (job_error) throw Error(*job_error);
-        if (applied_count != nullptr) *applied_count += static_cast<int>(batch.size());
+        for (size_t index = 0; applied_count != nullptr && index < batch.size(); ++index)
+          *applied_count += index == 0 || batch[index].entry != batch[index - 1].entry;
       }));
   if (error) throw Error(job_error.value_or(*error));
 }
@@ -73,7 +77,7 @@ Task<> ShardLoader::ReadDeltas(const pb::RecoveryManifest& manifest, const Shard
          ++entry) {
       byte_count += entry->location().segment().size();
       if (byte_count > std::max(batch_bytes, kMinBatchBytes) && !read_batch.empty()) break;
-      read_batch.push_back({&*entry});
+      read_batch.push_back({&*entry, entry->round()});
     }
     // Each delta has two reads. The last task applies the previous batch meanwhile.
     co_await RunConcurrently(
@@ -88,6 +92,9 @@ Task<> ShardLoader::ReadDeltas(const pb::RecoveryManifest& manifest, const Shard
             delta.primary_section =
                 co_await client.ReadSegment(location, GetPrimarySection(shard.index), stop, priority);
         });
+    if (std::ranges::any_of(read_batch,
+                            [](const LoadedDelta& delta) { return delta.entry->has_after_round(); }))
+      co_await RunJob(runtime, pool, [&] { UnpackDeltaRuns(read_batch); });
   }
 }
 

@@ -6,9 +6,10 @@
 
 namespace snapknn::engine {
 
-// The sections of one shard in one segment.
+// The sections of one shard in one delta.
 struct LoadedDelta {
   const pb::RecoveryManifest::Entry* entry;
+  uint64_t round;
   std::string user_section;
   std::string primary_section;
 };

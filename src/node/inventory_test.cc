@@ -1,4 +1,6 @@
 // Checks that a segment counts as lost only once no outstanding inventory can list it.
+#include "storage/inventory.h"
+
 #include <gtest/gtest.h>
 
 #include "coordinator/segment_repair.h"
@@ -10,8 +12,9 @@ namespace {
 
 // Holds each call until the test answers it.
 struct ManualTransport : net::Transport {
-  CallId StartCall(const net::Destination&, net::Channel, uint8_t, SharedBytes,
+  CallId StartCall(const net::Destination&, net::Channel, uint8_t, SharedBytes bytes,
                    Callback<std::string> callback) override {
+    request = ParseMessage<pb::InventoryRequest>(*bytes);
     pending_reply = std::move(callback);
     return 0;
   }
@@ -20,6 +23,7 @@ struct ManualTransport : net::Transport {
   void CloseIdleConnections(const net::Destination&) override {}
   uint64_t GetSentByteCount() const override { return 0; }
 
+  pb::InventoryRequest request;
   Callback<std::string> pending_reply;
 };
 
@@ -46,12 +50,12 @@ class InventoryTest : public testing::Test {
     state_.stale_inventories.insert(0);
   }
 
-  // Runs `during_call` while the coordinator waits for `inventory`.
-  void FetchInventory(const pb::Inventory& inventory, const std::function<void()>& during_call) {
+  // Runs `during_call` while the coordinator waits for an inventory with `ids`.
+  void FetchInventory(const std::vector<storage::SegmentId>& ids, const std::function<void()>& during_call) {
     SpawnTask(runtime_, [&] { return repair_.FetchNewInventories({}); });
     runtime_.StartTimer(1ms, [&] {
       during_call();
-      transport_.pending_reply(inventory.SerializeAsString());
+      transport_.pending_reply(storage::CreateInventory(transport_.request, ids, {}).SerializeAsString());
     });
     runtime_.RunUntilIdle();
   }
@@ -79,9 +83,7 @@ class InventoryTest : public testing::Test {
 
 TEST_F(InventoryTest, SegmentIsNotLostWhileAnInventoryIsOutdatedOrBeingFetched) {
   EXPECT_FALSE(IsSegmentLost());
-  pb::Inventory inventory;
-  *inventory.add_intact_ids() = segment_.id();
-  FetchInventory(inventory, [&] { EXPECT_FALSE(IsSegmentLost()); });
+  FetchInventory({storage::SegmentId::FromMessage(segment_.id())}, [&] { EXPECT_FALSE(IsSegmentLost()); });
   EXPECT_EQ(repair_.GetAvailability().unavailable_count, 0);
 }
 

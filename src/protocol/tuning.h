@@ -41,6 +41,8 @@ struct Tuning {
   uint64_t min_replan_count = 1024;
   // A small shard gets a checkpoint at least once in this many rounds. A large one may wait longer.
   uint32_t max_checkpoint_age = 1024;
+  // The oldest deltas are packed into delta runs once the rounds have written about this many segments.
+  uint64_t max_unpacked_segment_count = 1 << 16;
   // An item is a candidate for the hot set if it is inside this many times more balls than an average item.
   double hot_item_factor = 16;
   // The period of GC generations, and of each node's inventory comparison.

@@ -26,7 +26,7 @@ enum class Method : uint8_t {
   kReadSegment = 21,             // ReadSegmentRequest -> its bytes
   kCopySegment = 22,             // SegmentLocation -> Empty
   kRemoveSegments = 23,          // SegmentIds -> Empty
-  kListSegments = 24,            // Empty -> Inventory
+  kListSegments = 24,            // InventoryRequest -> Inventory
   kForwardStep = 25,             // ForwardStepRequest -> ForwardStepReply
   kAnnounceTerm = 26,            // TermAnnouncement -> Empty
   kTimeSpeedTests = 27,          // TimeSpeedTestsRequest -> TimeSpeedTestsReply
@@ -37,7 +37,8 @@ enum class Method : uint8_t {
   kRecordCommit = 32,            // metadata::RecordCommitRequest -> nothing
   kWriteBackgroundSegment = 40,  // Like kWriteSegment, but yields to it
   kReadBackgroundSegment = 41,   // Like kReadSegment, but yields to it
-  kCompactShard = 42,            // CompactShardRequest -> CompactShardReply
+  kCompactShard = 42,            // CompactShardRequest -> RewrittenSegments
+  kWriteDeltaRun = 47,           // DeltaRunRequest -> RewrittenSegments
 };
 
 }  // namespace snapknn::rpc

@@ -21,6 +21,7 @@ net::Channel GetChannel(Method method) {
     case Method::kWriteBackgroundSegment:
     case Method::kReadBackgroundSegment:
     case Method::kCompactShard:
+    case Method::kWriteDeltaRun:
       return net::Channel::kBackground;
     default:
       return net::Channel::kControl;

@@ -1,1 +1,1 @@
-add_module(storage snapknn_rpc xxhash)
+add_module(storage snapknn_rpc absl::btree xxhash)

@@ -3,8 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/probe.h"
+#include "base/scheduling.h"
+#include "storage/inventory.h"
 
 namespace snapknn::storage {
 namespace {
@@ -35,8 +38,9 @@ SegmentStore::SegmentStore(Runtime& runtime, FileSystem& file_system, rpc::Rpc& 
     co_await RemoveSegments(std::move(ids));
     co_return pb::Empty();
   });
-  rpc.Serve<pb::Empty>(rpc::Method::kListSegments,
-                       [this](const pb::Empty&) { return RunExclusively(GetInventory()); });
+  rpc.Serve<pb::InventoryRequest>(rpc::Method::kListSegments, [this](pb::InventoryRequest request) {
+    return RunExclusively(GetInventory(std::move(request)));
+  });
 }
 
 template <typename T>
@@ -52,6 +56,11 @@ Task<T> SegmentStore::RunExclusively(Task<T> task) {
 void SegmentStore::SetSize(SegmentId id, uint64_t size) {
   disk_bytes_ += size - std::exchange(sizes_[id], size);
   if (size == 0) sizes_.erase(id);
+}
+
+std::vector<SegmentId> SegmentStore::ListKnownIds() const {
+  const auto ids = std::views::keys(sizes_);
+  return {ids.begin(), ids.end()};
 }
 
 Task<> SegmentStore::WriteSegment(SharedBytes bytes, Priority priority) {
@@ -118,17 +127,11 @@ void SegmentStore::MarkCorrupt(SegmentId id, const Error& error) {
   if (sizes_.contains(id)) RequestScrub();
 }
 
-// A read error may be transient, and this may be the only copy.
+// A read error may be transient, and this may be the only copy. For an absent file, the next inventory ends
+// the attempts.
 Task<> SegmentStore::RecheckSegment(SegmentId id) {
   for (Duration delay = 500ms; corrupt_ids_.contains(id); delay = std::min<Duration>(2 * delay, 30s)) {
     co_await SleepFor(runtime_, delay);
-    std::vector<std::string> names;
-    if (co_await CatchError(RunJob(runtime_, Pool::kStorage, [&] { names = file_system_.ListFiles(); })))
-      continue;
-    if (!std::ranges::binary_search(names, id.GetFileName())) {
-      corrupt_ids_.erase(id);
-      SetSize(id, 0);
-    }
     if (corrupt_ids_.contains(id)) co_await CatchError(ReadSegment(id, std::nullopt, Priority::kBackground));
   }
 }
@@ -146,28 +149,62 @@ Task<> SegmentStore::RemoveSegments(std::vector<SegmentId> ids) {
 }
 
 // Reads the header of each file that is new to this process, which also finds most corruption at startup.
-Task<pb::Inventory> SegmentStore::GetInventory() {
-  // A write may complete after the removal of its file.
-  std::map<SegmentId, uint64_t> unlisted_sizes = sizes_;
-  std::vector<std::string> names;
-  co_await RunJob(runtime_, Pool::kStorage, [&] { names = file_system_.ListFiles(); });
-  pb::Inventory inventory;
-  for (const std::string& name : names) {
-    const std::optional<SegmentId> id = SegmentId::FromFileName(name);
-    if (!id) continue;
-    unlisted_sizes.erase(*id);
-    if (uint64_t size = 0; !sizes_.contains(*id)) {
-      const auto read_size = [&] { size = GetFileBytes(ReadHeader(*id)); };
-      if (const auto error = co_await CatchError(RunJob(runtime_, Pool::kStorage, read_size)))
-        MarkCorrupt(*id, *error);
-      SetSize(*id, size);
+Task<> SegmentStore::RegisterFiles(std::span<const SegmentId> ids) {
+  // The other storage threads stay free for the writes of the log.
+  constexpr size_t kConcurrency = 2;
+  constexpr size_t kIdsPerJob = 32;
+  const auto register_files = [&](size_t job) -> Task<> {
+    const std::span<const SegmentId> remaining_ids = ids.subspan(job * kIdsPerJob);
+    std::vector<Result<uint64_t>> sizes;
+    co_await RunJob(runtime_, Pool::kStorage, [&] {
+      for (const SegmentId id : remaining_ids | std::views::take(kIdsPerJob)) {
+        try {
+          sizes.emplace_back(GetFileBytes(ReadHeader(id)));
+        } catch (const Error& error) {
+          sizes.emplace_back(error);
+        }
+      }
+    });
+    for (size_t index = 0; index < sizes.size(); ++index) {
+      if (sizes[index].IsOk()) {
+        SetSize(remaining_ids[index], sizes[index].GetValue());
+      } else {
+        MarkCorrupt(remaining_ids[index], sizes[index].GetError());
+      }
     }
-    *(corrupt_ids_.contains(*id) ? inventory.add_corrupt_ids() : inventory.add_intact_ids()) =
-        id->ToMessage();
+  };
+  co_await RunConcurrently(runtime_, (ids.size() + kIdsPerJob - 1) / kIdsPerJob, register_files,
+                           kConcurrency);
+}
+
+Task<pb::Inventory> SegmentStore::GetInventory(pb::InventoryRequest request) {
+  // A write may complete after the removal of its file, or after the listing.
+  const std::vector<SegmentId> known_ids = ListKnownIds();
+  const std::set<SegmentId> unreadable_ids = corrupt_ids_;
+  std::vector<SegmentId> listed_ids;
+  std::vector<SegmentId> new_ids;
+  std::vector<SegmentId> unlisted_ids;
+  co_await RunJob(runtime_, Pool::kStorage, [&] {
+    // The order of the names is that of the IDs.
+    for (const std::string& name : file_system_.ListFiles()) {
+      CountIterationAndYield();
+      if (const std::optional<SegmentId> id = SegmentId::FromFileName(name)) listed_ids.push_back(*id);
+    }
+    std::ranges::set_difference(listed_ids, known_ids, std::back_inserter(new_ids));
+    std::ranges::set_difference(known_ids, listed_ids, std::back_inserter(unlisted_ids));
+  });
+  for (const SegmentId id : unreadable_ids) {
+    if (!std::ranges::binary_search(listed_ids, id)) corrupt_ids_.erase(id);
   }
+  co_await RegisterFiles(new_ids);
   if (!std::exchange(has_given_inventory_, true)) RequestScrub();
-  for (const auto& [id, size] : unlisted_sizes) SetSize(id, 0);
-  co_return inventory;
+  for (const SegmentId id : unlisted_ids) SetSize(id, 0);
+
+  std::vector<SegmentId> intact_ids;
+  std::vector<SegmentId> corrupt_ids;
+  std::ranges::set_difference(listed_ids, corrupt_ids_, std::back_inserter(intact_ids));
+  std::ranges::set_intersection(listed_ids, corrupt_ids_, std::back_inserter(corrupt_ids));
+  co_return CreateInventory(request, intact_ids, corrupt_ids);
 }
 
 Task<> SegmentStore::RunScrubber(Tuning tuning) {
@@ -178,9 +215,10 @@ Task<> SegmentStore::RunScrubber(Tuning tuning) {
         [&] { return is_scrub_urgent_; }, tuning.collection_interval * kCollectionsPerPass);
     is_scrub_urgent_ = false;
     const uint64_t bytes_per_second = tuning.scrub_bytes_per_second * (is_urgent ? kUrgentSpeedup : 1);
-    const std::map<SegmentId, uint64_t> sizes = sizes_;
-    for (const auto& [id, size] : sizes) {
-      if (!sizes_.contains(id)) continue;
+    for (const SegmentId id : ListKnownIds()) {
+      const auto entry = sizes_.find(id);
+      if (entry == sizes_.end()) continue;
+      const uint64_t size = entry->second;
       co_await CatchError(ReadSegment(id, std::nullopt, Priority::kBackground));
       co_await SleepFor(runtime_, Duration(1s) * size / bytes_per_second);
     }

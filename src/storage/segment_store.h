@@ -1,7 +1,8 @@
 // The segments on this node's disk.
 #pragma once
 
-#include <map>
+#include <absl/container/btree_map.h>
+
 #include <set>
 
 #include "base/file_system.h"
@@ -46,7 +47,9 @@ class SegmentStore {
   // as corrupt.
   template <typename T>
   Task<T> RunExclusively(Task<T> task);
-  Task<pb::Inventory> GetInventory();
+  Task<pb::Inventory> GetInventory(pb::InventoryRequest request);
+  Task<> RegisterFiles(std::span<const SegmentId> ids);
+  std::vector<SegmentId> ListKnownIds() const;
   std::string ReadVerifiedBytes(SegmentId id, std::optional<uint64_t> section);
   SegmentHeader ReadHeader(SegmentId id);
   void RequestScrub();
@@ -61,7 +64,7 @@ class SegmentStore {
   // good.
   std::set<SegmentId> corrupt_ids_;
   uint64_t corrupt_segment_count_ = 0;
-  std::map<SegmentId, uint64_t> sizes_;
+  absl::btree_map<SegmentId, uint64_t> sizes_;
   uint64_t disk_bytes_ = 0;
   bool has_given_inventory_ = false;
   bool is_scrub_urgent_ = false;

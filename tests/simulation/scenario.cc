@@ -81,6 +81,7 @@ Tuning DrawTuning(Random& random) {
                   .migrated_rows_per_thread = tuning.searches_per_round};
   tuning.speed_test_hash_count = 1;
   tuning.max_checkpoint_age = random.DrawOneOf({3, 8, 24});
+  lower_value(tuning.max_unpacked_segment_count, {16, 48});
   tuning.collection_interval = random.DrawOneOf({1000ms, 4000ms});
   tuning.repair_delay = random.DrawOneOf({500ms, 5000ms});
   return tuning;

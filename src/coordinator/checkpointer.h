@@ -1,0 +1,53 @@
+// Replaces the history of shards by checkpoints: from the primaries' memory, or by compaction for erasure.
+#pragma once
+
+#include "coordinator/background_work.h"
+#include "coordinator/capacity.h"
+#include "coordinator/step_caller.h"
+#include "protocol/write.pb.h"
+
+namespace snapknn::coordinator {
+
+class Checkpointer {
+ public:
+  Checkpointer(Term& term, const ClusterState& state, const Capacity& capacity, rpc::Rpc& rpc,
+               const StepCaller& steps, BackgroundWork& work)
+      : term_(term), state_(state), capacity_(capacity), rpc_(rpc), steps_(steps), work_(work) {}
+
+  // Records a round whose deltas made `garbage_bytes` of older data obsolete. Checkpoints then become due
+  // that cost about as many bytes.
+  void RecordRound(double garbage_bytes);
+  // Returns whether so many checkpoints are due that they should not wait for a better moment.
+  bool AreCheckpointsOverdue() const;
+  // Returns the shards whose checkpoints are due, which the caller must now take.
+  std::vector<uint32_t> ChooseCheckpoints();
+  // Makes durable and commits the checkpoints that the primaries took of `shards` after the current round.
+  Task<> StoreCheckpoints(std::vector<uint32_t> shards);
+
+  // Returns the ascending shards that the erasure pass in the head has yet to compact.
+  std::vector<uint32_t> ListUncompactedShards() const;
+  // Compacts as many of the first `shards` as the disks allow, and at least one. Throws the first Error.
+  Task<> CompactShards(std::vector<uint32_t> shards);
+
+  // Returns whether StoreCheckpoints or CompactShards is running.
+  bool IsStoring() const { return is_storing_; }
+
+ private:
+  using ShardsByNode = std::vector<std::pair<rpc::NodeId, std::vector<uint32_t>>>;
+
+  ShardsByNode GroupByPrimary(const std::vector<uint32_t>& shards) const;
+  BackgroundWork::Output CreateOutput(uint32_t shard, uint64_t round, const pb::StepReply& reply) const;
+  pb::CompactShardRequest BuildCompactionRequest(uint32_t shard) const;
+  Task<> CompactShard(uint32_t shard, net::Destination destination, std::stop_token stop);
+
+  Term& term_;
+  const ClusterState& state_;
+  const Capacity& capacity_;
+  rpc::Rpc& rpc_;
+  const StepCaller& steps_;
+  BackgroundWork& work_;
+  double checkpoint_credit_ = 0;  // In shards.
+  bool is_storing_ = false;
+};
+
+}  // namespace snapknn::coordinator
