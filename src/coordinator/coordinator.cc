@@ -113,7 +113,7 @@ Task<> Coordinator::RunEpochs() {
   bool has_background_work = false;
   co_await recovery_.WaitForNodes();
   while (!term_.IsStopped()) {
-    std::optional<Error> error = co_await CatchError(recovery_.StartEpoch(driver_.GetMoveTimeLimit()));
+    std::optional<Error> error = co_await CatchError(recovery_.StartEpoch());
     if (state_.topology && !std::exchange(has_background_work, true)) StartBackgroundWork();
     if (!error) error = co_await CatchError(driver_.DriveRounds());
     steps_.EndEpoch();

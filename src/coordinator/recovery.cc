@@ -8,7 +8,6 @@
 #include "base/probe.h"
 #include "coordinator/partition_owners.h"
 #include "coordinator/placement.h"
-#include "coordinator/rebuild_batch.h"
 #include "engine/size_estimates.h"
 
 namespace snapknn::coordinator {
@@ -84,8 +83,8 @@ bool Recovery::IsDrained(rpc::NodeId node) const {
 }
 
 bool Recovery::IsPlacementOutdated() {
-  if (are_shards_unbalanced_ || replanner_.HasShardsToMove() || membership_.HasJoiningNode() ||
-      state_.topology->HasPendingTransfers()) {
+  if (are_shards_unbalanced_ || replanner_.CanMoveShards(mover_.IsMoveComplete()) ||
+      membership_.HasJoiningNode() || state_.topology->HasPendingTransfers()) {
     return true;
   }
   for (rpc::NodeId node = 0; node < static_cast<rpc::NodeId>(state_.topology->GetPlacement().members_size());
@@ -125,7 +124,7 @@ uint32_t Recovery::GetMaxNewBackupCount() const {
   return membership_.HasFailedNode() ? count : std::max(1U, count) * state_.topology->GetLiveNodes().size();
 }
 
-uint32_t Recovery::BuildPlacement(Transaction& transaction, Duration move_time_limit) {
+void Recovery::BuildPlacement(Transaction& transaction) {
   if (!membership_.HasQuorum()) throw Error(ErrorCode::kTryAgain, "too few nodes respond");
   const bool is_new = !state_.topology;
   pb::Placement placement = is_new ? CreatePlacement(term_.GetConfig()) : state_.topology->GetPlacement();
@@ -145,17 +144,17 @@ uint32_t Recovery::BuildPlacement(Transaction& transaction, Duration move_time_l
   AssignShards(placement, is_new ? UINT32_MAX : GetMaxNewBackupCount());
   pb::Placement next_placement = placement;
   are_shards_unbalanced_ = AssignShards(next_placement);
-  uint32_t moved_count = 0;
   if (is_new) {
     pb::Plan::Group* group = placement.mutable_plan()->add_groups();
     for (int node = 0; node < placement.members_size(); ++node) group->add_nodes(node);
     placement.mutable_plan()->set_id(1);
   } else if (!membership_.HasFailedNode()) {
-    moved_count = replanner_.MoveShards(transaction, placement, move_time_limit);
+    replanner_.MoveShards(transaction, placement, mover_.IsMoveComplete());
   }
   if (!is_new) {
     ReplaceLostOwners(state_.topology->GetPlacement(), placement, term_.GetTuning().max_direct_node_count);
     RebalanceOwners(placement, term_.GetTuning().max_direct_node_count);
+    replanner_.ChooseMovingShards(placement);
   }
   membership_.ProposePlacement(placement);
   transaction.PutRow(state_.placement, 0, std::move(placement));
@@ -164,17 +163,12 @@ uint32_t Recovery::BuildPlacement(Transaction& transaction, Duration move_time_l
     are_shards_loaded_ = false;
     repair_.UpdateAvailability();
   });
-  return moved_count;
 }
 
-Task<> Recovery::StartEpoch(Duration move_time_limit) {
-  const Duration start_time = term_.GetTime();
+Task<> Recovery::StartEpoch() {
   const bool is_planned = phases_.GetPhase() != Phase::kRecover && replanner_.HasShardsToMove();
   phases_.SetPhase(is_planned ? Phase::kReplan : Phase::kRecover, "the metadata store");
-  uint32_t moved_count = 0;
-  co_await term_.CommitTransaction([&](Transaction& transaction) {
-    moved_count = BuildPlacement(transaction, is_planned ? move_time_limit : 0s);
-  });
+  co_await term_.CommitTransaction([&](Transaction& transaction) { BuildPlacement(transaction); });
   steps_.BeginEpoch();
   if (term_.IsStopped()) steps_.EndEpoch();
   const std::shared_ptr<const rpc::Topology> topology = state_.topology;
@@ -188,53 +182,16 @@ Task<> Recovery::StartEpoch(Duration move_time_limit) {
   phases_.SetWaitingFor("shards to load");
   pb::StepRequest request;
   *request.mutable_configure()->mutable_placement() = topology->GetPlacement();
-  for (const pb::Plan* plan : topology->GetPlans()) {
+  for (const pb::Plan* plan : topology->ListPlansWithNext()) {
     *request.mutable_configure()->add_region_maps() = state_.segments.LocateSegment(plan->region_map());
   }
   const StepResult configuration = co_await steps_.RunStep(std::move(request));
   are_shards_loaded_ = true;
   phases_.SetPhase(is_planned ? Phase::kReplan : Phase::kRebuild, "partitions to be built");
-  co_await RebuildPartitions(configuration);
+  co_await mover_.StartEpoch(configuration);
   if (!are_shards_unbalanced_ && !topology->HasPendingTransfers() &&
       !topology->GetPlacement().has_next_plan())
     settled_topology_ = topology;
-  if (moved_count > 0) replanner_.RecordMove(moved_count, term_.GetTime() - start_time);
-}
-
-Task<> Recovery::RebuildPartitions(const StepResult& configuration) {
-  const std::shared_ptr<const rpc::Topology> topology = state_.topology;
-  std::map<uint32_t, pb::Partitions> missing;
-  std::vector<rpc::NodeId> hot_item_destinations;
-  for (const auto& [node, reply] : configuration.replies) {
-    for (const pb::Partitions& partitions : reply.missing_partitions())
-      missing[partitions.shard()].MergeFrom(partitions);
-    if (reply.is_missing_hot_items()) hot_item_destinations.push_back(node);
-  }
-  // Searches of the published snapshot read its hot items, even if a later round has removed them.
-  const bool has_hot_items = state_.head.totals().hot_item_count() > 0 ||
-                             state_.GetPublishedSnapshot().record().hot_item_count() > 0;
-  const uint32_t shard_limit = replanner_.GetShardsPerStep(*topology->GetPlans().front());
-  while (!missing.empty() || !hot_item_destinations.empty()) {
-    std::map<rpc::NodeId, pb::StepRequest> sends;
-    pb::StepRequest install;
-    install.mutable_install_partitions()->set_has_hot_items(true);
-    if (!hot_item_destinations.empty() && has_hot_items) {
-      CountProbe("hot_items_rebuilt");
-      for (const rpc::NodeId node : topology->GetLiveNodes()) {
-        sends[node].mutable_send_partitions()->mutable_hot_item_destinations()->Assign(
-            hot_item_destinations.begin(), hot_item_destinations.end());
-      }
-    }
-    hot_item_destinations.clear();
-    for (const pb::Partitions& partitions : TakeRebuildBatch(*topology, shard_limit, missing)) {
-      *sends[topology->GetPrimary(partitions.shard())].mutable_send_partitions()->add_partitions() =
-          partitions;
-      install.mutable_install_partitions()->add_shards(partitions.shard());
-    }
-    install.mutable_install_partitions()->set_is_last(missing.empty());
-    co_await steps_.RunStep(std::move(sends));
-    co_await steps_.RunStep(std::move(install));
-  }
 }
 
 }  // namespace snapknn::coordinator

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "coordinator/health_monitor.h"
+#include "coordinator/partition_mover.h"
 #include "coordinator/replanner.h"
 #include "coordinator/segment_repair.h"
 
@@ -19,12 +20,13 @@ class Recovery {
         steps_(steps),
         repair_(repair),
         replanner_(replanner),
-        health_(health) {}
+        health_(health),
+        mover_(term, state, phases, steps) {}
 
   // Waits until it is known which nodes survived whatever ended the last epoch, and until they are a quorum.
   Task<> WaitForNodes();
-  // `move_time_limit` is the time that the epoch may spend on moving shards to a new plan.
-  Task<> StartEpoch(Duration move_time_limit);
+  Task<> StartEpoch();
+  PartitionMover& GetPartitionMover() { return mover_; }
 
   // Returns whether a new placement would improve on the current one.
   bool IsPlacementOutdated();
@@ -47,10 +49,9 @@ class Recovery {
  private:
   std::string DescribeMissingNodes() const;
   uint32_t GetMaxNewBackupCount() const;
-  // Adds the next placement to `transaction`, and returns the number of shards that move to a new plan.
-  uint32_t BuildPlacement(Transaction& transaction, Duration move_time_limit);
+  // Adds the next placement to `transaction`.
+  void BuildPlacement(Transaction& transaction);
   bool IsDrained(rpc::NodeId node) const;
-  Task<> RebuildPartitions(const StepResult& configuration);
 
   Term& term_;
   ClusterState& state_;
@@ -61,6 +62,7 @@ class Recovery {
   SegmentRepair& repair_;
   Replanner& replanner_;
   HealthMonitor& health_;
+  PartitionMover mover_;
   bool has_new_placement_ = false;  // One was committed after the last call of WaitForNodes.
   bool are_shards_loaded_ = false;
   bool are_shards_unbalanced_ = false;

@@ -200,9 +200,9 @@ Task<> Replanner::ComputePlan(Sample sample) {
   term_.GetChangeSignal().NotifyAll();
 }
 
-uint32_t Replanner::MoveShards(Transaction& transaction, pb::Placement& placement, Duration time_limit) {
+void Replanner::MoveShards(Transaction& transaction, pb::Placement& placement, bool is_move_complete) {
   if (new_plan_) {
-    time_per_shard_ = 0s;
+    placement.clear_moving_shard_count();
     auto [plan, stored] = *std::exchange(new_plan_, std::nullopt);
     if (stored.has_segment()) *plan.mutable_region_map() = transaction.AdoptSegment(stored);
     // One region is the same whatever the data, so it keeps its owners.
@@ -212,26 +212,45 @@ uint32_t Replanner::MoveShards(Transaction& transaction, pb::Placement& placemen
     placement.clear_next_plan();
     *(is_same ? placement.mutable_plan() : placement.mutable_next_plan()) = std::move(plan);
   }
-  if (!placement.has_next_plan()) return 0;
-  const uint32_t remaining_count = placement.schema().shard_count() - placement.moved_shard_count();
-  // Consecutive shards have different primaries, so a multiple of the node count loads them evenly.
-  const uint64_t node_count = state_.topology->GetLiveNodes().size();
-  uint64_t shard_count = GetShardsPerStep(placement.next_plan()) * node_count;
-  if (time_per_shard_ > 0s && time_limit / time_per_shard_ / node_count * node_count > shard_count) {
-    CountProbe("enlarged_plan_move");
-    shard_count = time_limit / time_per_shard_ / node_count * node_count;
+  if (!placement.has_next_plan()) return;
+  // The initial join waits for the whole move anyway, so one rebuild moves all shards.
+  if (!NeedsInitialPlan(state_.head.totals())) {
+    if (!is_move_complete) return;
+    placement.set_moved_shard_count(placement.moved_shard_count() + placement.moving_shard_count());
+    placement.clear_moving_shard_count();
+    if (placement.moved_shard_count() < placement.schema().shard_count()) {
+      if (placement.moved_shard_count() > 0) CountProbe("partial_plan_move");
+      return;
+    }
   }
-  const bool has_new_regions = placement.next_plan().id() != placement.plan().id();
-  if (has_new_regions && shard_count < remaining_count && time_limit != Duration::max()) {
-    CountProbe("partial_plan_move");
-    placement.set_moved_shard_count(placement.moved_shard_count() + shard_count);
-    return shard_count;
-  }
-  if (has_new_regions) CountProbe("replan");
+  if (placement.next_plan().id() != placement.plan().id()) CountProbe("replan");
   placement.mutable_plan()->Swap(placement.mutable_next_plan());
   placement.clear_next_plan();
   placement.clear_moved_shard_count();
-  return remaining_count;
+  placement.clear_moving_shard_count();
+}
+
+// The partitions of the moving shards exist twice. Under the same regions, those are only the ones whose
+// owner changes. New regions need a share of the memory, so they take several epochs unless the data is
+// small.
+void Replanner::ChooseMovingShards(pb::Placement& placement) const {
+  constexpr uint32_t kMaxEpochCount = 8;
+  const uint32_t shard_count = placement.schema().shard_count();
+  uint64_t moving_count = placement.moving_shard_count();
+  if (!placement.has_next_plan()) {
+    moving_count = 0;
+  } else if (placement.next_plan().id() == placement.plan().id()) {
+    moving_count = shard_count;
+  } else if (moving_count == 0) {
+    const double shard_bytes =
+        engine::EstimatePartitionBytes(term_.GetConfig(), state_.head, placement.next_plan().groups_size()) /
+        shard_count;
+    const double page_bytes = term_.GetTuning().partition_page_bytes * state_.topology->GetLiveNodes().size();
+    moving_count = std::max<uint64_t>((shard_count + kMaxEpochCount - 1) / kMaxEpochCount,
+                                      page_bytes / (1 + shard_bytes));
+  }
+  placement.set_moving_shard_count(
+      std::min<uint64_t>(moving_count, shard_count - placement.moved_shard_count()));
 }
 
 }  // namespace snapknn::coordinator

@@ -51,10 +51,15 @@ class Replanner {
   Task<Sample> TakeSample();
   // Computes and stores a plan for `sample`, while rounds continue.
   Task<> ComputePlan(Sample sample);
-  // Moves as many shards to the new plan as are expected to take `time_limit`, and at least those of one
-  // step. Returns their number.
-  uint32_t MoveShards(Transaction& transaction, pb::Placement& placement, Duration time_limit);
-  void RecordMove(uint32_t shard_count, Duration duration) { time_per_shard_ = duration / shard_count; }
+  // Returns whether MoveShards would change the placement.
+  bool CanMoveShards(bool is_move_complete) const {
+    return new_plan_ || (HasShardsToMove() && (is_move_complete || NeedsInitialPlan(state_.head.totals())));
+  }
+  // Adopts a computed plan as the next plan. If the owners of that plan hold all partitions of the moving
+  // shards, they serve them from now on.
+  void MoveShards(Transaction& transaction, pb::Placement& placement, bool is_move_complete);
+  // Chooses the shards whose partitions the owners of the next plan load, unless some are chosen already.
+  void ChooseMovingShards(pb::Placement& placement) const;
 
  private:
   // Returns whether the data has outgrown the sample that the plan was made from.
@@ -75,7 +80,6 @@ class Replanner {
   bool is_requested_ = false;
   bool is_computing_ = false;
   std::optional<std::pair<pb::Plan, pb::StoredSegment>> new_plan_;
-  Duration time_per_shard_ = 0s;  // The last move to the same plan took this long, if there was one.
 
   bool may_plan_use_spare_memory_ = true;  // This is unknown for the plan of an earlier coordinator.
   uint64_t sampled_copy_count_ = 0;

@@ -43,7 +43,11 @@ Task<> RoundDriver::DriveRounds() {
     const Duration erasure_time =
         can_store && !checkpointer_.IsStoring() ? erasure_.GetNextCheckTime() : Duration::max();
     if (erasure_time <= term_.GetTime()) spawn_work_([this] { return erasure_.ContinuePass(); });
-    if (trims) continue;
+    // A page delays the next round by its own duration, and at least one page runs between two rounds.
+    PartitionMover& mover = recovery_.GetPartitionMover();
+    const bool moves_page = mover.HasWork() && !(can_store && is_catching_up());
+    if (moves_page) co_await mover.RunStep();
+    if (trims || moves_page) continue;
     if (awaits_nodes) {
       phases_.SetPhase(Phase::kRecover, fmt::format("{} live nodes, to store the next round", copy_count));
     } else if (replanner_.IsBusy()) {
@@ -54,15 +58,6 @@ Task<> RoundDriver::DriveRounds() {
     co_await term_.GetChangeSignal().Wait(
         std::min<Duration>(std::min(round_time, erasure_time) - term_.GetTime(), 1s));
   }
-}
-
-// The initial join waits for the whole move anyway. Otherwise a move may take half of the time until the next
-// scheduled cutoff.
-Duration RoundDriver::GetMoveTimeLimit() const {
-  if (!state_.topology) return 0s;
-  if (replanner_.NeedsInitialPlan(state_.head.totals())) return Duration::max();
-  if (schedule_.GetNextDueTime() == Duration::max() || state_.FindPendingSnapshot() != nullptr) return 0s;
-  return std::max<Duration>(0s, schedule_.GetNextDueTime() - term_.GetTime()) / 2;
 }
 
 // The first snapshot cannot be published before the initial plan is in effect.

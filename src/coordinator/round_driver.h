@@ -37,9 +37,6 @@ class RoundDriver {
   // Returns when a new placement is due, and throws when the epoch has failed.
   Task<> DriveRounds();
 
-  // Returns for how long the next epoch may move shards to a new plan, during which no round runs.
-  Duration GetMoveTimeLimit() const;
-
  private:
   bool IsSnapshotDue() const;
   // Returns when the next round should start, or Duration::max() if there is nothing to do.

@@ -67,7 +67,8 @@ using RemovedBalls = BatchType<17, NoAttribute>;
 // A delta for a shard's backup is one row. Its ID orders the deltas of the round.
 using UserDelta = BatchType<18, char>;
 
-// A rebuild sends the items that a group member lacks.
+// These items are in a page of partitions, or a round adds them to a partition that is moving to the
+// receiver.
 using ResidentItems = BatchType<19, index::ItemVersion>;
 using ResidentHotItems = BatchType<20, index::ItemVersion>;
 

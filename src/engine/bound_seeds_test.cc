@@ -16,11 +16,7 @@ constexpr uint64_t kUserCount = 200;
 class BoundSeedsTest : public testing::TestWithParam<Metric> {
  protected:
   BoundSeedsTest() {
-    pb::StepRequest request;
-    request.mutable_install_partitions()->add_shards(0);
-    request.mutable_install_partitions()->set_is_last(true);
-    member_.ApplyTopology(node_.topology, 0, node_.runner, node_.reply);
-    member_.InstallPartitions(node_.context, request.install_partitions());
+    member_.ApplyTopology(node_.topology, 0, node_.reply);
     AddNoise(1, items_);
     Rows<ItemInsert> inserts{.vectors = items_};
     for (uint64_t id = 0; id < kItemCount; ++id) inserts.AddRow(id, {}, {1, INT64_MAX});

@@ -130,11 +130,11 @@ Task<std::vector<std::string>> Engine::ReadWriteBatches(const pb::StepRequest::S
 std::vector<PendingSegment> Engine::DispatchStep(StepContext& context, const pb::StepRequest& request,
                                                  std::span<std::string> write_batches) {
   switch (request.step_case()) {
-    case pb::StepRequest::kSendPartitions:
-      SendPartitions(context, request.send_partitions());
+    case pb::StepRequest::kTransferPartitions:
+      SendPartitionPage(context, request.transfer_partitions().send());
       break;
-    case pb::StepRequest::kInstallPartitions:
-      member_->InstallPartitions(context, request.install_partitions());
+    case pb::StepRequest::kDropStaleRows:
+      context.reply.set_has_stale_rows(member_->DropStaleRows(request.drop_stale_rows().row_count()));
       break;
     case pb::StepRequest::kSample:
       SampleShards(context, request.sample());
@@ -191,9 +191,13 @@ Task<pb::StepReply> Engine::RunComputeStep(const pb::StepRequest& request, std::
   if (stop.stop_requested()) co_return reply;
 
   const SegmentWriter writer{runtime, dependencies_.segments, request.publication().gc_generation(), stop};
-  co_await RunConcurrently(runtime, segments.empty() ? 1 : 2, [&](size_t index) {
-    return index == 0 ? outbox.DeliverMessages(runtime, dependencies_.rpc, stop, reply)
-                      : writer.StoreSegments(std::move(segments), reply);
+  const bool installs_page = request.transfer_partitions().has_install();
+  co_await RunConcurrently(runtime, installs_page || !segments.empty() ? 2 : 1, [&](size_t index) {
+    if (index == 0) return outbox.DeliverMessages(runtime, dependencies_.rpc, stop, reply);
+    if (!installs_page) return writer.StoreSegments(std::move(segments), reply);
+    return RunStateJob([&](ParallelRunner& runner) {
+      member_->InstallPage(inbox_, request.transfer_partitions().install(), runner);
+    });
   });
 
   if (request.has_prepare()) {

@@ -24,8 +24,7 @@ Task<pb::StepReply> Engine::ApplyPlacement(const pb::StepRequest::Configure& req
   co_await ReclaimVersions();
 
   pb::StepReply reply;
-  co_await RunStateJob(
-      [&](ParallelRunner& runner) { member_->ApplyTopology(*topology_, self_, runner, reply); });
+  co_await RunStateJob([&](ParallelRunner&) { member_->ApplyTopology(*topology_, self_, reply); });
   co_await LoadShards(stop);
   configured_epoch_ = topology_->GetEpoch();
   co_await LoadRegionMaps(request, stop);
@@ -128,7 +127,7 @@ Task<> Engine::BuildReverseTables(std::vector<std::shared_ptr<UserShard>> users)
 }
 
 Task<> Engine::LoadRegionMaps(const pb::StepRequest::Configure& request, std::stop_token stop) {
-  const std::vector<const pb::Plan*>& plans = topology_->GetPlans();
+  const std::vector<const pb::Plan*> plans = topology_->ListPlansWithNext();
   std::erase_if(region_maps_, [&](const auto& entry) {
     return std::ranges::count(plans, entry.first, &pb::Plan::id) == 0;
   });

@@ -16,15 +16,23 @@ class HitSender {
  public:
   HitSender(StepContext& context, uint32_t limit) : hits_(context), limits_(context), limit_(limit) {}
 
-  // The elements of `hits` are in ascending order, and `get_neighbor` gives the Neighbor of each.
-  void AddHits(uint64_t user_id, const auto& hits, auto get_neighbor) {
+  // The elements of `hits` are in ascending order, and `get_neighbor` gives the Neighbor of each. If `region`
+  // is given, its hidden items are left to their owners. They exist, so they still count toward the limit.
+  void AddHits(uint64_t user_id, const auto& hits, auto get_neighbor,
+               const RegionPartitions* region = nullptr) {
     if (hits.empty()) return;
     CountIterationAndYield();
     Rows<Neighbor>& rows = hits_.GetRows(user_id);
-    rows.ids.resize(rows.GetSize() + hits.size(), user_id);
-    rows.attributes.resize(rows.GetSize());
-    std::ranges::transform(hits, rows.attributes.end() - hits.size(), get_neighbor);
+    rows.attributes.resize(rows.GetSize() + hits.size());
+    const auto first_hit = rows.attributes.end() - hits.size();
+    std::ranges::transform(hits, first_hit, get_neighbor);
     if (hits.size() == limit_) limits_.GetRows(user_id).AddRow(user_id, {}, rows.attributes.back());
+    if (region != nullptr) {
+      const auto is_hidden = [&](const Neighbor& hit) { return !region->IsOwned(hit.item_id); };
+      rows.attributes.erase(std::remove_if(first_hit, rows.attributes.end(), is_hidden),
+                            rows.attributes.end());
+    }
+    rows.ids.resize(rows.attributes.size(), user_id);
   }
 
   void SendRows() {
@@ -39,20 +47,24 @@ class HitSender {
 };
 
 // Sends the hits of each query, and frees them.
-void SendSearchHits(StepContext& context, std::span<const uint64_t> user_ids,
+void SendSearchHits(StepContext& context, const RegionPartitions& region, std::span<const uint64_t> user_ids,
                     std::vector<std::vector<Neighbor>> hits, uint32_t limit) {
+  const RegionPartitions* filter = region.HasHiddenRows() ? &region : nullptr;
+  if (filter != nullptr) CountProbe("search_with_hidden_rows");
   const size_t task_size =
       std::max(kMinTaskHitCount / limit, hits.size() / context.runner.GetThreadCount()) + 1;
   context.runner.VisitRanges(hits.size(), task_size, [&](size_t first, size_t end) {
     HitSender<HitLimits> sender(context, limit);
     for (size_t query = first; query < end; ++query)
-      sender.AddHits(user_ids[query], std::exchange(hits[query], {}), std::identity());
+      sender.AddHits(user_ids[query], std::exchange(hits[query], {}), std::identity(), filter);
     sender.SendRows();
   });
 }
 
+// Omits the hits of hidden balls, which their owners send.
 template <typename LimitType>
-void SendHits(StepContext& context, std::span<const index::Hit> hits, uint32_t limit) {
+void SendHits(StepContext& context, const RegionPartitions& region, std::span<const index::Hit> hits,
+              uint32_t limit) {
   const size_t task_count =
       std::min(context.runner.GetThreadCount(), (hits.size() + kMinTaskHitCount - 1) / kMinTaskHitCount);
   const auto find_user_start = [&](size_t index) {
@@ -61,111 +73,134 @@ void SendHits(StepContext& context, std::span<const index::Hit> hits, uint32_t l
   };
   context.runner.RunTasks(task_count, [&](size_t task) {
     HitSender<LimitType> sender(context, limit);
+    bool has_hidden_ball = false;
     const size_t task_end = (task + 1) * hits.size() / task_count;
     for (size_t first = find_user_start(task * hits.size() / task_count), end = 0; first < task_end;
          first = end) {
       end = find_user_start(first + 1);
-      sender.AddHits(hits[first].user_id, hits.subspan(first, end - first), &index::Hit::neighbor);
+      if (region.IsOwned(hits[first].user_id)) {
+        sender.AddHits(hits[first].user_id, hits.subspan(first, end - first), &index::Hit::neighbor);
+      } else {
+        has_hidden_ball = true;
+      }
     }
+    if (has_hidden_ball) CountProbe("hidden_ball_matched");
     sender.SendRows();
   });
 }
 
 template <typename LimitType>
-void MatchAndSendHits(StepContext& context, const index::BallIndex& balls, const ItemRows& items,
+void MatchAndSendHits(StepContext& context, const RegionPartitions& region, const ItemRows& items,
                       uint32_t limit) {
-  const auto send_hits = [&](std::span<const index::Hit> hits) { SendHits<LimitType>(context, hits, limit); };
+  const auto send_hits = [&](std::span<const index::Hit> hits) {
+    SendHits<LimitType>(context, region, hits, limit);
+  };
   send_hits(context
-                .CountPairs(balls.MatchItems(ViewItems(items), context.GetJoinOptions(limit),
-                                             context.GetTaskBytes(), send_hits))
+                .CountPairs(region.GetBalls().MatchItems(ViewItems(items), context.GetJoinOptions(limit),
+                                                         context.GetTaskBytes(), send_hits))
                 .hits);
 }
 
-// Calls `append_items` once for each target of `batches`.
-void VisitItemEntries(std::span<const RowBatch<index::ItemVersion>> batches,
-                      absl::FunctionRef<void(BatchTarget, std::span<const index::NewEntry>)> append_items) {
-  std::map<BatchTarget, std::vector<index::NewEntry>> entries_by_target;
-  for (const auto& batch : batches) {
-    std::vector<index::NewEntry>& entries = entries_by_target[batch.target];
-    for (size_t row = 0; row < batch.GetSize(); ++row)
-      entries.push_back(
-          index::CreateItemEntry(batch.ids[row], batch.GetVector(row).data(), batch.attributes[row]));
+template <typename Attribute>
+std::map<BatchTarget, std::vector<RowBatch<Attribute>>> GroupByRegion(
+    std::vector<RowBatch<Attribute>> batches) {
+  std::map<BatchTarget, std::vector<RowBatch<Attribute>>> groups;
+  for (RowBatch<Attribute>& batch : batches)
+    groups[{batch.target.plan, batch.target.region}].push_back(std::move(batch));
+  return groups;
+}
+
+// Returns the batches of the page with `page_tag`. Those of the next page, which is already arriving, wait in
+// `early_batches`.
+template <typename Type, typename Batch>
+std::vector<Batch> TakePage(Inbox& inbox, uint32_t page_tag, std::vector<Batch>& early_batches) {
+  std::vector<Batch> batches = std::exchange(early_batches, {});
+  for (Batch& batch : inbox.TakeBatches<Type>())
+    (batch.target.shard == page_tag ? batches : early_batches).push_back(std::move(batch));
+  return batches;
+}
+
+using Role = RegionPartitions::Role;
+
+// Returns the role of `self` for each shard, in every region whose group it belongs to or is joining.
+std::map<BatchTarget, std::vector<Role>> FindRoles(const rpc::Topology& topology, rpc::NodeId self) {
+  const uint32_t shard_count = topology.GetShardCount();
+  std::map<BatchTarget, std::vector<Role>> roles;
+  const auto get_roles = [&](const pb::Plan& plan, uint32_t region) -> std::vector<Role>& {
+    return roles.try_emplace({plan.id(), region}, shard_count, Role::kNone).first->second;
+  };
+  for (const pb::Plan* plan : topology.GetPlans()) {
+    for (uint32_t region = 0; region < static_cast<uint32_t>(plan->groups_size()); ++region) {
+      if (std::ranges::count(topology.GetGroup(plan->id(), region), self) == 0) continue;
+      std::vector<Role>& region_roles = get_roles(*plan, region);
+      for (uint32_t shard = 0; shard < shard_count; ++shard) {
+        if (&topology.GetPlan(shard) == plan && topology.GetOwner(region, shard) == self)
+          region_roles[shard] = Role::kOwner;
+      }
+    }
   }
-  for (const auto& [target, entries] : entries_by_target) append_items(target, entries);
+  const pb::Plan& next_plan = topology.GetPlacement().next_plan();
+  for (uint32_t region = 0; region < static_cast<uint32_t>(next_plan.groups_size()); ++region) {
+    if (std::ranges::count(next_plan.groups(static_cast<int>(region)).nodes(), self) == 0) continue;
+    for (uint32_t shard = 0; shard < shard_count; ++shard) {
+      if (topology.GetIncomingOwner(region, shard) == self)
+        get_roles(next_plan, region)[shard] = Role::kIncoming;
+    }
+  }
+  return roles;
 }
 
 }  // namespace
 
-void GroupMember::IndexPartitions(ParallelRunner& runner) {
-  hot_items_.IndexItems(runner);
-  for (auto& [key, region] : regions_) {
-    region.items.IndexItems(runner);
-    region.balls.IndexBalls(runner);
-  }
-}
-
-void GroupMember::ApplyTopology(const rpc::Topology& topology, rpc::NodeId self, ParallelRunner& runner,
-                                pb::StepReply& reply) {
-  const uint32_t shard_count = topology.GetShardCount();
-  std::map<BatchTarget, std::vector<bool>> owned_shards;
-  for (const pb::Plan* plan : topology.GetPlans()) {
-    for (uint32_t region = 0; region < static_cast<uint32_t>(plan->groups_size()); ++region) {
-      if (std::ranges::count(topology.GetGroup(plan->id(), region), self) == 0) continue;
-      if (std::ranges::count(plan->groups(static_cast<int>(region)).nodes(), self) == 0)
-        CountProbe("temporary_owner");
-      std::vector<bool>& is_owned = owned_shards[{plan->id(), region}];
-      for (uint32_t shard = 0; shard < shard_count; ++shard)
-        is_owned.push_back(&topology.GetPlan(shard) == plan && topology.GetOwner(region, shard) == self);
+void GroupMember::ApplyTopology(const rpc::Topology& topology, rpc::NodeId self, pb::StepReply& reply) {
+  const std::map<BatchTarget, std::vector<Role>> roles = FindRoles(topology, self);
+  next_page_ = {};
+  std::erase_if(regions_, [&](const auto& entry) { return !roles.contains(entry.first); });
+  for (const auto& [key, region_roles] : roles) {
+    RegionPartitions& region =
+        regions_.try_emplace(key, space_, topology.GetShardCount(), cache_, tuning_).first->second;
+    region.SetRoles(region_roles);
+    for (uint32_t shard = 0; shard < topology.GetShardCount(); ++shard) {
+      const Role role = region_roles[shard];
+      if (!region.IsMissing(shard, role)) continue;
+      pb::Partitions& partitions =
+          role == Role::kOwner ? *reply.add_missing_partitions() : *reply.add_incoming_partitions();
+      partitions.set_shard(shard);
+      partitions.add_regions(key.region);
     }
-  }
-  std::erase_if(regions_, [&](const auto& entry) { return !owned_shards.contains(entry.first); });
-  // The previous epoch may have ended before its last install step.
-  IndexPartitions(runner);
-
-  for (auto& [key, is_owned] : owned_shards) {
-    Region& region = regions_.try_emplace(key, space_, cache_, tuning_).first->second;
-    region.is_owned = std::move(is_owned);
-    region.is_installed.resize(shard_count);
-    bool has_lost_shard = false;
-    for (uint32_t shard = 0; shard < shard_count; ++shard) {
-      if (region.is_owned[shard] && !region.is_installed[shard]) {
-        pb::Partitions* missing = reply.add_missing_partitions();
-        missing->set_shard(shard);
-        missing->add_regions(key.region);
-      } else if (!region.is_owned[shard] && region.is_installed[shard]) {
-        region.is_installed[shard] = false;
-        has_lost_shard = true;
-      }
-    }
-    if (!has_lost_shard) continue;
-    const auto is_foreign = [&](uint64_t id) { return !region.is_owned[topology.GetShard(id)]; };
-    region.items.RemoveItemsIf(is_foreign);
-    region.balls.RemoveBallsIf(is_foreign);
   }
   reply.set_is_missing_hot_items(!has_hot_items_);
+  reply.set_has_stale_rows(HasStaleRows());
   is_complete_ = has_hot_items_ && reply.missing_partitions().empty();
 }
 
-void GroupMember::AppendBalls(std::span<const RowBatch<Neighbor>> batches, ParallelRunner& runner) {
-  std::map<BatchTarget, std::vector<index::BallSpan>> balls_by_region;
-  for (const RowBatch<Neighbor>& batch : batches) balls_by_region[batch.target].push_back(ViewBalls(batch));
-  for (const auto& [key, balls] : balls_by_region) regions_.at(key).balls.AppendBalls(balls, runner);
+void GroupMember::InstallPage(Inbox& inbox, const pb::StepRequest::TransferPartitions::Install& request,
+                              ParallelRunner& runner) {
+  // A complete partition must be indexed.
+  const double upcoming_ratio = request.completed_shards().empty() ? request.upcoming_ratio() : 0;
+  const auto hot_items = TakePage<ResidentHotItems>(inbox, request.page_tag(), next_page_.hot_items);
+  hot_items_.IndexPage(upcoming_ratio * AppendMissingItems(hot_items_, hot_items, runner), runner);
+  auto items = GroupByRegion(TakePage<ResidentItems>(inbox, request.page_tag(), next_page_.items));
+  auto balls = GroupByRegion(TakePage<Balls>(inbox, request.page_tag(), next_page_.balls));
+  const Role role = request.is_move() ? Role::kIncoming : Role::kOwner;
+  for (auto& [key, region] : regions_) {
+    region.InsertPage(std::exchange(items[key], {}), std::exchange(balls[key], {}), upcoming_ratio, runner);
+    for (const uint32_t shard : request.completed_shards()) {
+      if (region.IsMissing(shard, role)) region.MarkComplete(shard);
+    }
+  }
+  if (request.completes_rebuild()) has_hot_items_ = is_complete_ = true;
 }
 
-void GroupMember::InstallPartitions(StepContext& context, const pb::StepRequest::InstallPartitions& request) {
-  VisitItemEntries(context.inbox.TakeBatches<ResidentItems>(), [&](BatchTarget target, auto entries) {
-    regions_.at(target).items.AppendItems(entries, context.runner);
-  });
-  VisitItemEntries(context.inbox.TakeBatches<ResidentHotItems>(),
-                   [&](BatchTarget, auto entries) { hot_items_.AppendItems(entries, context.runner); });
-  AppendBalls(context.inbox.TakeBatches<Balls>(), context.runner);
-  for (auto& [key, region] : regions_) {
-    for (const uint32_t shard : request.shards()) region.is_installed[shard] = region.is_owned[shard];
-  }
-  has_hot_items_ |= request.has_hot_items();
-  if (!request.is_last()) return;
-  IndexPartitions(context.runner);
-  is_complete_ = true;
+bool GroupMember::HasStaleRows() const {
+  return std::ranges::any_of(regions_, [](const auto& entry) { return entry.second.HasStaleRows(); });
+}
+
+bool GroupMember::DropStaleRows(size_t max_count) {
+  const auto region =
+      std::ranges::find_if(regions_, [](const auto& entry) { return entry.second.HasStaleRows(); });
+  if (region != regions_.end()) region->second.DropStaleRows(max_count);
+  return HasStaleRows();
 }
 
 void GroupMember::MatchItems(StepContext& context, std::span<const uint64_t> removed_ids,
@@ -175,21 +210,17 @@ void GroupMember::MatchItems(StepContext& context, std::span<const uint64_t> rem
 
   std::vector<RowBatch<NoAttribute>> batches = context.inbox.TakeBatches<NewItems>();
   for (auto& [key, region] : regions_) {
-    const auto is_owned = [&](uint64_t id) -> bool { return region.is_owned[context.topology.GetShard(id)]; };
-    std::vector<uint64_t> owned_ids;
-    std::ranges::copy_if(removed_ids, std::back_inserter(owned_ids), is_owned);
-    region.items.RemoveItems(owned_ids);
-
+    region.RemoveItems(removed_ids);
     std::vector<index::NewEntry> entries;
     for (const auto& batch : batches) {
       for (size_t row = 0; batch.target == key && row < batch.GetSize(); ++row) {
-        if (!is_owned(batch.ids[row])) continue;
+        if (!region.IsOwned(batch.ids[row])) continue;
         entries.push_back(
             index::CreateItemEntry(batch.ids[row], batch.GetVector(row).data(), index::ItemVersion::kStaged));
       }
     }
-    region.items.AppendItems(entries, context.runner);
-    region.items.IndexItems(context.runner);
+    region.GetItems().AppendItems(entries, context.runner);
+    region.GetItems().IndexItems(context.runner);
   }
   // Each item was then sent only to its owner, and no hot item to a group.
   if (mode.is_full_recompute()) return;
@@ -200,8 +231,8 @@ void GroupMember::MatchItems(StepContext& context, std::span<const uint64_t> rem
     // A user with this many hits gets a smaller ball, or a smaller hot bound, anyway.
     const uint32_t limit = context.policy.GetMaxLength() + 1;
     const uint32_t hot_limit = context.policy.GetMaxHotLength();
-    MatchAndSendHits<HitLimits>(context, region.balls, new_items[key], limit);
-    MatchAndSendHits<HotHitLimits>(context, region.balls, hot_items[key], hot_limit);
+    MatchAndSendHits<HitLimits>(context, region, new_items[key], limit);
+    MatchAndSendHits<HotHitLimits>(context, region, hot_items[key], hot_limit);
   }
 }
 
@@ -232,46 +263,64 @@ void GroupMember::AnswerQueries(StepContext& context) const {
   // A search needs several times the memory of its queries, which may come from all nodes.
   const size_t max_query_count = kMaxQueriesPerThread * context.runner.GetThreadCount();
   for (const auto& [target, search] : searches) {
-    const index::VersionedItemIndex& items = regions_.at({target.plan, target.region}).items;
+    const RegionPartitions& region = regions_.at({target.plan, target.region});
+    const index::VersionedItemIndex& items = region.GetItems();
     for (size_t first = 0; first < search.queries.size(); first += max_query_count) {
       const size_t count = std::min(max_query_count, search.queries.size() - first);
       index::SearchResult result = context.CountPairs(
           items.SearchCurrent(std::span(search.queries).subspan(first, count), context.runner, context.stop));
-      SendSearchHits(context, std::span(search.user_ids).subspan(first, count), std::move(result.hits),
-                     target.limit);
+      SendSearchHits(context, region, std::span(search.user_ids).subspan(first, count),
+                     std::move(result.hits), target.limit);
     }
   }
 }
 
-uint64_t GroupMember::CountBallsAfter(const BallChanges& changes) const {
+uint64_t GroupMember::CountBallsAfter(const PartitionChanges& changes) const {
   uint64_t ball_count = 0;
   for (const auto& [key, region] : regions_) {
-    ball_count += region.balls.GetSize();
-    for (const uint64_t id : changes.removed_ids) ball_count -= region.balls.ContainsBall(id);
+    ball_count += region.CountOwnedBalls();
+    for (const uint64_t id : changes.removed_ball_ids)
+      ball_count -= region.IsOwned(id) && region.GetBalls().ContainsBall(id);
   }
   for (const BatchPage<Balls>& page : changes.new_balls) {
-    for (const RowBatch<Neighbor>& balls : page.ReadBatches()) ball_count += balls.GetSize();
+    for (const RowBatch<Neighbor>& balls : page.ReadBatches()) {
+      const RegionPartitions& region = regions_.at(balls.target);
+      ball_count += std::ranges::count_if(balls.ids, [&](uint64_t id) { return region.IsOwned(id); });
+    }
   }
   return ball_count;
 }
 
-void GroupMember::CommitRound(BallChanges changes, bool publishes, ParallelRunner& runner) {
-  const auto commit_items = [&](index::VersionedItemIndex& items) {
-    items.CommitRound();
-    if (publishes) items.PublishItems(runner);
-  };
-  commit_items(hot_items_);
+void GroupMember::CommitRound(PartitionChanges changes, bool publishes, ParallelRunner& runner) {
+  hot_items_.CommitRound();
   for (auto& [key, region] : regions_) {
-    commit_items(region.items);
-    region.balls.RemoveBalls(changes.removed_ids);
+    region.GetItems().CommitRound();
+    region.RemoveBalls(changes.removed_ball_ids);
   }
-  for (BatchPage<Balls>& page : changes.new_balls) AppendBalls(page.TakeBatches(), runner);
-  for (auto& [key, region] : regions_) region.balls.IndexBalls(runner);
+  for (BatchPage<ResidentItems>& page : changes.incoming_items) {
+    for (const auto& [key, batches] : GroupByRegion(page.TakeBatches())) {
+      index::VersionedItemIndex& items = regions_.at(key).GetItems();
+      AppendMissingItems(items, batches, runner);
+      items.IndexItems(runner);
+    }
+  }
+  for (BatchPage<Balls>& page : changes.new_balls) {
+    for (const auto& [key, batches] : GroupByRegion(page.TakeBatches())) {
+      std::vector<index::BallSpan> balls;
+      for (const RowBatch<Neighbor>& batch : batches) balls.push_back(ViewBalls(batch));
+      regions_.at(key).AppendBalls(balls, runner);
+    }
+  }
+  if (publishes) hot_items_.PublishItems(runner);
+  for (auto& [key, region] : regions_) {
+    if (publishes) region.GetItems().PublishItems(runner);
+    region.IndexBalls(runner);
+  }
 }
 
 void GroupMember::AbortRound() {
   hot_items_.AbortRound();
-  for (auto& [key, region] : regions_) region.items.AbortRound();
+  for (auto& [key, region] : regions_) region.GetItems().AbortRound();
 }
 
 pb::SearchItemsReply GroupMember::SearchPublishedItems(const pb::SearchItemsRequest& request,
@@ -298,12 +347,16 @@ pb::SearchItemsReply GroupMember::SearchPublishedItems(const pb::SearchItemsRequ
       std::vector<Neighbor>& result = results[index];
       const auto first_hit = result.insert(result.end(), hits[index].begin(), hits[index].end());
       std::inplace_merge(result.begin(), first_hit, result.end());
+      // An item that is moving to a new plan may be in two regions.
+      result.erase(std::ranges::unique(result).begin(), result.end());
       if (result.size() < queries[index].limit) continue;
       result.resize(queries[index].limit);
       queries[index].bound = result.back();
     }
   };
-  for (const auto& [key, region] : regions_) search_items(region.items);
+  for (const auto& [key, region] : regions_) {
+    if (region.HasOwnedPartition()) search_items(region.GetItems());
+  }
   if (includes_hot_items) search_items(hot_items_);
 
   pb::SearchItemsReply reply;

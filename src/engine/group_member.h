@@ -2,16 +2,18 @@
 // the shards and can be rebuilt from them.
 #pragma once
 
+#include "engine/region_partitions.h"
 #include "engine/step_context.h"
-#include "index/ball_index.h"
 #include "protocol/search.pb.h"
 
 namespace snapknn::engine {
 
-// The balls that a round replaces on one node. They reach the indexes only if the round commits.
-struct BallChanges {
-  std::vector<uint64_t> removed_ids;
+// The balls that a round replaces on one node, and the items that it adds to the partitions that are moving
+// there. They reach the indexes only if the round commits.
+struct PartitionChanges {
+  std::vector<uint64_t> removed_ball_ids;
   std::vector<BatchPage<Balls>> new_balls;
+  std::vector<BatchPage<ResidentItems>> incoming_items;
 };
 
 class GroupMember {
@@ -23,21 +25,25 @@ class GroupMember {
         hot_items_(space, cache, kernel::GetDefaultFilterKernel(), tuning) {}
 
   const index::VersionedItemIndex& GetHotItems() const { return hot_items_; }
-  // Returns whether the hot items and all partitions of the placement are installed and indexed.
+  // Returns whether the hot items and all partitions that this node owns are installed.
   bool IsComplete() const { return is_complete_; }
 
-  // Drops the partitions that `self` no longer owns, and lists in `reply` those that it owns but lacks.
-  void ApplyTopology(const rpc::Topology& topology, rpc::NodeId self, ParallelRunner& runner,
-                     pb::StepReply& reply);
-  void InstallPartitions(StepContext& context, const pb::StepRequest::InstallPartitions& request);
+  // Hides the partitions that `self` no longer owns. Lists in `reply` those that it lacks, whether it owns
+  // them or they are moving to it.
+  void ApplyTopology(const rpc::Topology& topology, rpc::NodeId self, pb::StepReply& reply);
+  // Indexes the rows of the page that `request` names.
+  void InstallPage(Inbox& inbox, const pb::StepRequest::TransferPartitions::Install& request,
+                   ParallelRunner& runner);
+  // Drops about `max_count` rows of the partitions that have moved away, and returns whether some remain.
+  bool DropStaleRows(size_t max_count);
 
   // Stages the round's item changes in the indexes, and sends each hit to its user's primary.
   void MatchItems(StepContext& context, std::span<const uint64_t> removed_ids, const ItemRows& new_hot_items,
                   const pb::JoinMode& mode);
   void AnswerQueries(StepContext& context) const;
-  uint64_t CountBallsAfter(const BallChanges& changes) const;
+  uint64_t CountBallsAfter(const PartitionChanges& changes) const;
 
-  void CommitRound(BallChanges changes, bool publishes, ParallelRunner& runner);
+  void CommitRound(PartitionChanges changes, bool publishes, ParallelRunner& runner);
   void AbortRound();
 
   // Searches the items of the newest snapshot. Every node has the hot items, so only one should include them.
@@ -45,26 +51,20 @@ class GroupMember {
                                             ParallelRunner& runner, const std::stop_token& stop) const;
 
  private:
-  struct Region {
-    Region(Space space, store::RowCache& cache, const IndexTuning& tuning)
-        : items(space, cache, kernel::GetDefaultFilterKernel(), tuning),
-          balls(space, cache, kernel::GetDefaultFilterKernel(), tuning) {}
-
-    index::VersionedItemIndex items;
-    index::BallIndex balls;
-    // The index of these two vectors is the shard.
-    std::vector<bool> is_owned;
-    std::vector<bool> is_installed;
+  struct PageBatches {
+    std::vector<RowBatch<index::ItemVersion>> items;
+    std::vector<RowBatch<index::ItemVersion>> hot_items;
+    std::vector<RowBatch<Neighbor>> balls;
   };
 
-  void AppendBalls(std::span<const RowBatch<Neighbor>> batches, ParallelRunner& runner);
-  void IndexPartitions(ParallelRunner& runner);
+  bool HasStaleRows() const;
 
   Space space_;
   store::RowCache& cache_;
   IndexTuning tuning_;
-  std::map<BatchTarget, Region> regions_;  // A key has only a plan and a region.
+  std::map<BatchTarget, RegionPartitions> regions_;  // A key has only a plan and a region.
   index::VersionedItemIndex hot_items_;
+  PageBatches next_page_;  // These batches arrived before the previous page was installed.
   bool has_hot_items_ = false;
   bool is_complete_ = false;
 };

@@ -21,8 +21,7 @@ std::vector<store::RowId> ItemShard::FindRows(absl::FunctionRef<bool(const Item&
   std::vector<store::RowId> rows;
   for (store::RowId row = 0; row < items_.GetSize(); ++row) {
     const Item& item = items_[row];
-    if ((item.is_live || item.version == index::ItemVersion::kRemovedButPublished) && is_selected(item))
-      rows.push_back(row);
+    if (item.IsLiveOrPublished() && is_selected(item)) rows.push_back(row);
   }
   return rows;
 }

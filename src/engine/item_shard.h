@@ -19,6 +19,8 @@ class ItemShard {
       return {expire_time_ms, is_hot, version != index::ItemVersion::kUnpublished};
     }
 
+    bool IsLiveOrPublished() const { return is_live || version == index::ItemVersion::kRemovedButPublished; }
+
     uint64_t id = 0;
     int64_t expire_time_ms = 0;
     index::ItemVersion version = index::ItemVersion::kUnpublished;
@@ -32,6 +34,8 @@ class ItemShard {
 
   size_t GetDimension() const { return vectors_.GetRowBytes() / sizeof(float); }
   size_t GetItemCount() const { return item_count_; }
+  // Returns a number above every row.
+  size_t GetRowLimit() const { return items_.GetSize(); }
   size_t GetHotCount() const { return hot_count_; }
   bool HasUnpublishedItems() const { return !unpublished_rows_.ListSlots(1).empty(); }
 

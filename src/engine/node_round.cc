@@ -11,7 +11,7 @@ namespace {
 // Encodes a primary's changes, and sends them to its backup and to the owners of its balls.
 ShardDeltas FinishShard(StepContext& context, Shard& shard, ShardChanges& shard_changes, size_t delta_bytes) {
   UserShard::Changes changes = shard.users->TakeChanges();
-  shard_changes.ball_region_masks = SendBallChanges(context, shard, changes);
+  shard_changes.ball_region_masks = SendPartitionChanges(context, shard, shard_changes.items, changes);
   shard_changes.new_ball_slots = std::move(changes.new_ball_slots);
   const rpc::NodeId backup = context.topology.GetBackup(shard.index);
   if (backup != context.topology.GetPrimary(shard.index)) {
@@ -145,24 +145,26 @@ std::vector<PendingSegment> NodeRound::FinishRound(StepContext& context,
 
 void NodeRound::PrepareRound(StepContext& context) {
   ApplyBackupDeltas(context, shards_);
-  ball_changes_ = {context.inbox.TakeRows<RemovedBalls>().ids,
-                   context.inbox.TakePages<Balls>(context.buffers.GetPageBytes())};
+  const size_t page_bytes = context.buffers.GetPageBytes();
+  partition_changes_ = {context.inbox.TakeRows<RemovedBalls>().ids,
+                        context.inbox.TakePages<Balls>(page_bytes),
+                        context.inbox.TakePages<ResidentItems>(page_bytes)};
   context.reply.mutable_counters()->mutable_record()->set_ball_copy_count(
-      member_.CountBallsAfter(ball_changes_));
+      member_.CountBallsAfter(partition_changes_));
 }
 
 void NodeRound::CommitRound(ParallelRunner& runner) {
   VisitShards(shards_, runner, [&](Shard& shard) {
     if (shard.IsPrimary()) {
       const ShardChanges changes = std::move(changes_.at(shard.index));
-      shard.item_regions.SetMasks(changes.plan_id, shard.items->ApplyChanges(changes.items),
-                                  changes.item_region_masks);
-      shard.ball_regions.SetMasks(changes.plan_id, changes.new_ball_slots, changes.ball_region_masks);
+      shard.item_regions.ReplaceRows(changes.plan_id, shard.items->ApplyChanges(changes.items),
+                                     changes.item_region_masks);
+      shard.ball_regions.ReplaceRows(changes.plan_id, changes.new_ball_slots, changes.ball_region_masks);
       shard.exclusions->CommitRound();
     }
     if (publishes_) shard.MarkPublished();
   });
-  member_.CommitRound(std::move(ball_changes_), publishes_, runner);
+  member_.CommitRound(std::move(partition_changes_), publishes_, runner);
 }
 
 void NodeRound::AbortRound(ParallelRunner& runner) {

@@ -50,7 +50,7 @@ class NodeRound {
   std::vector<uint64_t> removed_item_ids_;  // These are the removals of all shards.
   ItemRows new_hot_items_;
   SearchBatch searches_;
-  BallChanges ball_changes_;
+  PartitionChanges partition_changes_;
   bool publishes_ = false;
 };
 

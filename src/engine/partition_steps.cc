@@ -1,39 +1,96 @@
 #include "engine/partition_steps.h"
 
-#include <numeric>
+#include "base/probe.h"
+#include "engine/partition_page.h"
 
 namespace snapknn::engine {
 namespace {
 
-const partition::RegionMap& GetRegionMap(const StepContext& context, const Shard& shard) {
-  return context.region_maps.at(context.topology.GetPlan(shard.index).id());
-}
+// Sends rows of one shard to the partitions of one plan. The methods are thread-safe.
+class PartitionSender {
+ public:
+  // With `is_move`, the rows go to the members that the partitions are moving to. No region is selected yet.
+  PartitionSender(StepContext& context, const Shard& shard, bool is_move, uint16_t page_tag = 0)
+      : context_(context),
+        shard_(shard),
+        is_move_(is_move),
+        page_tag_(page_tag),
+        plan_id_(
+            (is_move ? context.topology.GetPlacement().next_plan() : context.topology.GetPlan(shard.index))
+                .id()),
+        region_map_(context.region_maps.at(plan_id_)) {}
 
-// Sends the selected rows to the member that holds the partition (region, shard).
-template <typename Type>
-void SendToOwner(StepContext& context, const Shard& shard, uint32_t region,
-                 const Rows<typename Type::Attribute>& rows, std::span<const uint32_t> selected_rows) {
-  context.outbox.SendRows<Type>(SelectRows(rows.GetSpan(), selected_rows).GetSpan(),
-                                context.topology.GetOwner(region, shard.index),
-                                {context.topology.GetPlan(shard.index).id(), region});
-}
+  uint64_t GetPlanId() const { return plan_id_; }
+  uint32_t GetRegionMask() const { return region_mask_; }
+  const std::map<uint32_t, rpc::NodeId>& GetOwners() const { return owners_; }
 
-// Returns the mask of the regions that each ball crosses.
-std::vector<uint32_t> SendBalls(StepContext& context, const Shard& shard, std::span<const Slot> slots,
-                                std::span<const uint32_t> regions) {
-  std::vector<uint32_t> masks(slots.size());
-  VisitChunks(context.runner, slots, [&](std::span<const Slot> chunk, size_t first) {
-    const BallRows balls = shard.ReadBalls(chunk);
-    const auto rows_by_region =
-        GetRegionMap(context, shard).FindCrossingBalls(ViewBalls(balls), context.runner);
-    for (const uint32_t region : regions)
-      SendToOwner<Balls>(context, shard, region, balls, rows_by_region[region]);
-    for (uint32_t region = 0; region < rows_by_region.size(); ++region) {
-      for (const uint32_t row : rows_by_region[region]) masks[first + row] |= RegionHints::GetMask(region);
+  // These two methods select the regions that get rows. They ignore a partition that does not move.
+  void AddRegion(uint32_t region) {
+    const rpc::Topology& topology = context_.topology;
+    const rpc::NodeId owner =
+        is_move_ ? topology.GetIncomingOwner(region, shard_.index) : topology.GetOwner(region, shard_.index);
+    if (owner == rpc::kNoNode) return;
+    owners_.emplace(region, owner);
+    region_mask_ |= RegionHints::GetMask(region);
+  }
+  void AddAllRegions() {
+    for (uint32_t region = 0; region < region_map_.GetRegionCount(); ++region) AddRegion(region);
+  }
+
+  // Returns the mask of the regions that each ball crosses.
+  std::vector<uint32_t> SendBalls(std::span<const Slot> slots, PageMeter* meter = nullptr) const {
+    std::vector<uint32_t> masks(slots.size());
+    VisitChunks(context_.runner, slots, [&](std::span<const Slot> chunk, size_t first) {
+      const BallRows balls = shard_.ReadBalls(chunk);
+      SendRows<Balls>(balls, region_map_.FindCrossingBalls(ViewBalls(balls), context_.runner),
+                      std::span(masks).subspan(first), meter);
+    });
+    return masks;
+  }
+
+  // `masks` has the hint of each item, and gets the mask of its region.
+  void SendItems(const Rows<index::ItemVersion>& items, std::span<uint32_t> masks,
+                 PageMeter* meter = nullptr) const {
+    std::vector<std::vector<uint32_t>> rows_by_region(region_map_.GetRegionCount());
+    std::vector<uint32_t> unknown_rows;
+    for (uint32_t row = 0; row < masks.size(); ++row) {
+      const bool is_known =
+          rows_by_region.size() <= RegionHints::kMaskBitCount && std::has_single_bit(masks[row]);
+      (is_known ? rows_by_region[std::countr_zero(masks[row])] : unknown_rows).push_back(row);
+      masks[row] = 0;
     }
-  });
-  return masks;
-}
+    const std::vector<uint32_t> regions =
+        region_map_.LocateItems(SelectRows(items.GetSpan(), unknown_rows).vectors, context_.runner);
+    for (size_t index = 0; index < regions.size(); ++index)
+      rows_by_region[regions[index]].push_back(unknown_rows[index]);
+    SendRows<ResidentItems>(items, rows_by_region, masks, meter);
+  }
+
+ private:
+  template <typename Type>
+  void SendRows(const Rows<typename Type::Attribute>& rows,
+                std::span<const std::vector<uint32_t>> rows_by_region, std::span<uint32_t> masks,
+                PageMeter* meter) const {
+    for (uint32_t region = 0; region < rows_by_region.size(); ++region) {
+      for (const uint32_t row : rows_by_region[region]) masks[row] |= RegionHints::GetMask(region);
+    }
+    for (const auto& [region, owner] : owners_) {
+      if (rows_by_region[region].empty()) continue;
+      const auto selected = SelectRows(rows.GetSpan(), rows_by_region[region]);
+      context_.outbox.SendRows<Type>(selected.GetSpan(), owner, {plan_id_, region, page_tag_});
+      if (meter != nullptr) meter->AddDelivery(owner, selected.GetSize());
+    }
+  }
+
+  StepContext& context_;
+  const Shard& shard_;
+  const bool is_move_;
+  const uint16_t page_tag_;
+  const uint64_t plan_id_;
+  const partition::RegionMap& region_map_;
+  std::map<uint32_t, rpc::NodeId> owners_;  // The key is a selected region.
+  uint32_t region_mask_ = 0;
+};
 
 Rows<index::ItemVersion> ReadItems(const ItemShard& shard, std::span<const store::RowId> rows) {
   Rows<index::ItemVersion> items{.vectors = shard.ReadVectors(rows)};
@@ -42,48 +99,63 @@ Rows<index::ItemVersion> ReadItems(const ItemShard& shard, std::span<const store
   return items;
 }
 
-// Returns the mask of each item's region.
-std::vector<uint32_t> SendItems(StepContext& context, const Shard& shard, std::span<const store::RowId> rows,
-                                std::span<const uint32_t> regions) {
-  const partition::RegionMap& region_map = GetRegionMap(context, shard);
-  std::vector<uint32_t> masks(rows.size());
-  VisitChunks(context.runner, rows, [&](std::span<const store::RowId> chunk, size_t first) {
-    const Rows<index::ItemVersion> items = ReadItems(*shard.items, chunk);
-    std::vector<std::vector<uint32_t>> rows_by_region(region_map.GetRegionCount());
-    for (uint32_t row = 0; const uint32_t region : region_map.LocateItems(items.vectors, context.runner)) {
-      masks[first + row] = RegionHints::GetMask(region);
-      rows_by_region[region].push_back(row++);
-    }
-    for (const uint32_t region : regions)
-      SendToOwner<ResidentItems>(context, shard, region, items, rows_by_region[region]);
-  });
-  return masks;
-}
+void SendShardPage(StepContext& context, Shard& shard,
+                   const pb::StepRequest::TransferPartitions::Send& request, const pb::Partitions& partitions,
+                   PageMeter& meter) {
+  if (partitions.is_restarted()) shard.page_position = 0;
+  const uint64_t end_position = std::min(kPagePositionCount, shard.page_position + request.width());
+  const PartitionPage page{shard.index, shard.page_position, end_position, request.run_row_count()};
+  PartitionSender sender(context, shard, request.is_move(), request.page_tag());
+  for (const uint32_t region : partitions.regions()) sender.AddRegion(region);
 
-void SendShardPartitions(StepContext& context, Shard& shard, std::span<const uint32_t> regions) {
-  const uint64_t plan_id = context.topology.GetPlan(shard.index).id();
-  uint32_t mask = 0;
-  for (const uint32_t region : regions) mask |= RegionHints::GetMask(region);
+  const std::vector<User>& users = shard.users->GetUsers();
+  std::vector<Slot> slots = page.ListRows(users.size());
+  std::vector<store::RowId> rows = page.ListRows(shard.items->GetRowLimit());
+  meter.AddTestedRows(slots.size() + rows.size());
+  std::erase_if(rows, [&](store::RowId row) { return !shard.items->GetItem(row).IsLiveOrPublished(); });
+  const auto is_hot = [&](store::RowId row) { return shard.items->GetItem(row).is_hot; };
+  if (!request.hot_item_destinations().empty()) {
+    std::vector<store::RowId> hot_rows;
+    std::ranges::copy_if(rows, std::back_inserter(hot_rows), is_hot);
+    const auto& nodes = request.hot_item_destinations();
+    context.outbox.SendRows<ResidentHotItems>(ReadItems(*shard.items, hot_rows).GetSpan(),
+                                              std::span(nodes.data(), nodes.size()),
+                                              {.shard = static_cast<uint16_t>(request.page_tag())});
+    for (const rpc::NodeId node : nodes) meter.AddDelivery(node, hot_rows.size());
+  }
 
-  std::vector<Slot> slots = shard.users->FindReadySlots();
-  std::erase_if(slots, [&](Slot slot) { return !shard.ball_regions.MayBeInRegions(plan_id, slot, mask); });
-  shard.ball_regions.SetMasks(plan_id, slots, SendBalls(context, shard, slots, regions));
+  if (!partitions.regions().empty()) {
+    shard.ball_regions.FilterRows(sender.GetPlanId(), sender.GetRegionMask(), slots);
+    std::erase_if(slots, [&](Slot slot) { return users[slot].state != UserState::kReady; });
+    shard.ball_regions.SetMasks(sender.GetPlanId(), slots, sender.SendBalls(slots, &meter));
 
-  std::vector<store::RowId> rows =
-      shard.items->FindRows([](const ItemShard::Item& item) { return !item.is_hot; });
-  std::erase_if(rows,
-                [&](store::RowId row) { return !shard.item_regions.MayBeInRegions(plan_id, row, mask); });
-  shard.item_regions.SetMasks(plan_id, rows, SendItems(context, shard, rows, regions));
+    std::erase_if(rows, is_hot);
+    shard.item_regions.FilterRows(sender.GetPlanId(), sender.GetRegionMask(), rows);
+    std::vector<uint32_t> masks = shard.item_regions.GetMasks(sender.GetPlanId(), rows);
+    VisitChunks(context.runner, rows, [&](std::span<const store::RowId> chunk, size_t first) {
+      sender.SendItems(ReadItems(*shard.items, chunk), std::span(masks).subspan(first, chunk.size()), &meter);
+    });
+    shard.item_regions.SetMasks(sender.GetPlanId(), rows, masks);
+    meter.AddReadRows(slots.size() + rows.size());
+  }
+  shard.page_position = end_position % kPagePositionCount;
+  if (end_position == kPagePositionCount) meter.AddCompletedShard(shard.index);
 }
 
 }  // namespace
 
-std::vector<uint32_t> SendBallChanges(StepContext& context, const Shard& shard, UserShard::Changes& changes) {
-  std::vector<uint32_t> regions(GetRegionMap(context, shard).GetRegionCount());
-  std::iota(regions.begin(), regions.end(), 0);
+std::vector<uint32_t> SendPartitionChanges(StepContext& context, const Shard& shard, const ItemChanges& items,
+                                           UserShard::Changes& changes) {
+  std::vector<PartitionSender> senders;
+  senders.emplace_back(context, shard, /*is_move=*/false).AddAllRegions();
+  if (context.topology.HasMovingPartitions(shard.index))
+    senders.emplace_back(context, shard, /*is_move=*/true).AddAllRegions();
+
   if (!changes.removed_ball_ids.empty()) {
     std::vector<rpc::NodeId> owners;
-    for (const uint32_t region : regions) owners.push_back(context.topology.GetOwner(region, shard.index));
+    for (const PartitionSender& sender : senders) {
+      for (const auto& [region, owner] : sender.GetOwners()) owners.push_back(owner);
+    }
     SortAndDeduplicate(owners);
     SortAndDeduplicate(changes.removed_ball_ids);
     context.outbox.SendRows<RemovedBalls>({changes.removed_ball_ids}, owners);
@@ -91,23 +163,32 @@ std::vector<uint32_t> SendBallChanges(StepContext& context, const Shard& shard, 
   SortAndDeduplicate(changes.new_ball_slots);
   std::erase_if(changes.new_ball_slots,
                 [&](Slot slot) { return shard.users->GetUsers()[slot].state != UserState::kReady; });
-  return SendBalls(context, shard, changes.new_ball_slots, regions);
+
+  if (senders.size() > 1 && !senders.back().GetOwners().empty()) {
+    if (!changes.new_ball_slots.empty()) CountProbe("ball_change_during_move");
+    senders.back().SendBalls(changes.new_ball_slots);
+    // A renewed item is included, because it may have left a row that no page has sent yet.
+    Rows<index::ItemVersion> new_items;
+    for (size_t row = 0; row < items.inserted.GetSize(); ++row) {
+      if (items.inserted.attributes[row].is_hot) continue;
+      new_items.AddRow(items.inserted.ids[row], items.inserted.GetVector(row),
+                       index::ItemVersion::kUnpublished);
+    }
+    if (!new_items.IsEmpty()) CountProbe("item_change_during_move");
+    std::vector<uint32_t> masks(new_items.GetSize(), UINT32_MAX);
+    senders.back().SendItems(new_items, masks);
+  }
+  return senders.front().SendBalls(changes.new_ball_slots);
 }
 
-void SendPartitions(StepContext& context, const pb::StepRequest::SendPartitions& request) {
-  const std::vector<rpc::NodeId> hot_item_destinations(request.hot_item_destinations().begin(),
-                                                       request.hot_item_destinations().end());
+void SendPartitionPage(StepContext& context, const pb::StepRequest::TransferPartitions::Send& request) {
+  PageMeter meter;
   context.VisitPrimaries([&](Shard& shard) {
-    if (!hot_item_destinations.empty()) {
-      const auto hot_rows = shard.items->FindRows([](const ItemShard::Item& item) { return item.is_hot; });
-      context.outbox.SendRows<ResidentHotItems>(ReadItems(*shard.items, hot_rows).GetSpan(),
-                                                hot_item_destinations);
-    }
     const auto partitions = std::ranges::find(request.partitions(), shard.index, &pb::Partitions::shard);
-    if (partitions == request.partitions().end() || context.stop.stop_requested()) return;
-    const std::span<const uint32_t> regions(partitions->regions().data(), partitions->regions().size());
-    SendShardPartitions(context, shard, regions);
+    if (partitions != request.partitions().end() && !context.stop.stop_requested())
+      SendShardPage(context, shard, request, *partitions, meter);
   });
+  *context.reply.mutable_page() = meter.CreateReport();
 }
 
 void SampleShards(StepContext& context, const pb::StepRequest::Sample& request) {

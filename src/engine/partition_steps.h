@@ -5,12 +5,14 @@
 
 namespace snapknn::engine {
 
-// Replaces the copies of the balls that the round changed. Reduces changes.new_ball_slots to the balls that
-// it has sent, and returns their region masks.
-std::vector<uint32_t> SendBallChanges(StepContext& context, const Shard& shard, UserShard::Changes& changes);
+// Replaces the copies of the balls that the round changed, and keeps the partitions current that are moving
+// to other members. Reduces changes.new_ball_slots to the balls that it has sent, and returns their region
+// masks.
+std::vector<uint32_t> SendPartitionChanges(StepContext& context, const Shard& shard, const ItemChanges& items,
+                                           UserShard::Changes& changes);
 
-// Sends the contents of the requested partitions to their owners.
-void SendPartitions(StepContext& context, const pb::StepRequest::SendPartitions& request);
+// Sends the next page of the requested partitions, and describes it in the reply.
+void SendPartitionPage(StepContext& context, const pb::StepRequest::TransferPartitions::Send& request);
 
 // Puts a sample of the ordinary items and of the balls into the reply.
 void SampleShards(StepContext& context, const pb::StepRequest::Sample& request);

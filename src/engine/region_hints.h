@@ -1,7 +1,8 @@
-// Remembers the regions of a shard's items and balls under one plan.
+// Remembers the regions of a shard's items and balls.
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <span>
 
 #include "store/paged_vector.h"
@@ -10,29 +11,52 @@ namespace snapknn::engine {
 
 // A lost node held about one region of a shard. With these hints, a rebuild reads and locates only the rows
 // that may belong to that region. Each row has a mask, in which bit i stands for the regions that equal i
-// modulo 32.
+// modulo 32. While the shard moves to a new plan, it has masks under both plans.
 class RegionHints {
  public:
-  static uint32_t GetMask(uint32_t region) { return uint32_t{1} << region % 32; }
+  static constexpr uint32_t kMaskBitCount = 32;
+  static uint32_t GetMask(uint32_t region) { return uint32_t{1} << region % kMaskBitCount; }
 
-  // A row without a hint for `plan_id` may be in any region.
-  bool MayBeInRegions(uint64_t plan_id, uint32_t row, uint32_t mask) const {
-    return plan_id != plan_id_ || row >= masks_.GetSize() || (masks_[row] & mask) != 0;
+  // Removes from `rows` those that are known to be outside the regions of `mask`.
+  void FilterRows(uint64_t plan_id, uint32_t mask, std::vector<uint32_t>& rows) const {
+    size_t count = 0;
+    for (size_t index = 0; const uint32_t row_mask : GetMasks(plan_id, rows)) {
+      rows[count] = rows[index++];
+      count += (row_mask & mask) != 0 ? 1 : 0;
+    }
+    rows.resize(count);
+  }
+
+  // Returns the mask of each of `rows`. A row without a hint may be in any region.
+  std::vector<uint32_t> GetMasks(uint64_t plan_id, std::span<const uint32_t> rows) const {
+    std::vector<uint32_t> masks(rows.size(), UINT32_MAX);
+    const auto found = masks_by_plan_.find(plan_id);
+    for (size_t index = 0; found != masks_by_plan_.end() && index < rows.size(); ++index) {
+      if (rows[index] < found->second.GetSize()) masks[index] = found->second[rows[index]];
+    }
+    return masks;
   }
 
   // The rows beyond the end of `masks` lose their hints.
   void SetMasks(uint64_t plan_id, std::span<const uint32_t> rows, std::span<const uint32_t> masks) {
-    if (plan_id != plan_id_) masks_ = {};
-    plan_id_ = plan_id;
+    store::PagedVector<uint32_t>& plan_masks = masks_by_plan_[plan_id];
     for (size_t index = 0; index < rows.size(); ++index) {
-      masks_.GrowToSize(size_t{rows[index]} + 1, UINT32_MAX);
-      masks_[rows[index]] = index < masks.size() ? masks[index] : UINT32_MAX;
+      plan_masks.GrowToSize(size_t{rows[index]} + 1, UINT32_MAX);
+      plan_masks[rows[index]] = index < masks.size() ? masks[index] : UINT32_MAX;
     }
   }
 
+  // Sets the masks of rows whose contents have changed. `plan_id` is the plan that serves the shard, so the
+  // hints of earlier plans are obsolete.
+  void ReplaceRows(uint64_t plan_id, std::span<const uint32_t> rows, std::span<const uint32_t> masks) {
+    masks_by_plan_.erase(masks_by_plan_.begin(), masks_by_plan_.lower_bound(plan_id));
+    masks_by_plan_.try_emplace(plan_id);
+    for (const auto& [id, plan_masks] : masks_by_plan_)
+      SetMasks(id, rows, masks.first(id == plan_id ? masks.size() : 0));
+  }
+
  private:
-  uint64_t plan_id_ = 0;
-  store::PagedVector<uint32_t> masks_;
+  std::map<uint64_t, store::PagedVector<uint32_t>> masks_by_plan_;
 };
 
 }  // namespace snapknn::engine

@@ -37,6 +37,8 @@ struct Shard {
   // Only a primary keeps these hints. Their indices are item rows and user slots.
   RegionHints item_regions;
   RegionHints ball_regions;
+  // A primary's next page of partitions starts here (partition_page.h).
+  uint64_t page_position = 0;
   bool has_checkpoint_reader = false;
 };
 

@@ -33,34 +33,12 @@ class StepsTest : public testing::Test, public SingleNode {
   }
 };
 
-TEST_F(StepsTest, NextEpochIndexesThePartitionsOfAnInterruptedRebuild) {
-  GroupMember member(kSpace, cache);
-  member.ApplyTopology(topology, 0, runner, reply);
-  DeliverRows<ResidentItems>({{7}, {1.0F}, {index::ItemVersion::kPublished}});
-  pb::StepRequest::InstallPartitions install;
-  install.add_shards(0);
-  install.set_is_last(false);
-  member.InstallPartitions(context, install);
-
-  pb::StepReply configuration;
-  member.ApplyTopology(topology, 0, runner, configuration);
-  EXPECT_EQ(configuration.missing_partitions_size(), 0);
-  DeliverRows<Queries>({{1}, {0.0F}, {kUnbounded}}, {.limit = 2});
-  member.AnswerQueries(context);
-  inbox.AddMessages(outbox.TakeLocalMessages());
-  const Rows<Neighbor> hits = inbox.TakeRows<Hits>();
-  EXPECT_EQ(hits.attributes, (std::vector<Neighbor>{{1, 7}}));
-}
-
 TEST_F(StepsTest, MemberAnswersMoreQueriesThanOneSearchTakes) {
   constexpr uint64_t kQueryCount = 70'000;
   GroupMember member(kSpace, cache);
-  member.ApplyTopology(topology, 0, runner, reply);
+  member.ApplyTopology(topology, 0, reply);
   DeliverRows<ResidentItems>({{0, 1, 2}, {0.0F, 1.0F, 2.0F}, {3, index::ItemVersion::kPublished}});
-  pb::StepRequest::InstallPartitions install;
-  install.add_shards(0);
-  install.set_is_last(true);
-  member.InstallPartitions(context, install);
+  member.InstallPage(inbox, {}, runner);
 
   BallRows queries;
   for (uint64_t id = 0; id < kQueryCount; ++id) queries.AddRow(id, std::vector<float>(1, id % 3), kUnbounded);

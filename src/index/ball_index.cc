@@ -127,9 +127,11 @@ void BallIndex::RemoveBalls(std::span<const uint64_t> ids) {
   codes_.ApplyChanges(table_);
 }
 
-void BallIndex::RemoveBallsIf(absl::FunctionRef<bool(uint64_t)> predicate) {
-  table_.EraseIdsIf(predicate);
+ErasePass BallIndex::RemoveBallsIf(absl::FunctionRef<bool(uint64_t)> predicate, ErasePass pass,
+                                   size_t max_count) {
+  pass = table_.EraseIdsIf(predicate, pass, max_count);
   codes_.ApplyChanges(table_);
+  return pass;
 }
 
 JoinResult BallIndex::MatchItems(ItemSpan items, const JoinOptions& options, size_t thread_bytes,

@@ -34,9 +34,15 @@ class BallIndex {
   // come in between.
   void AppendBalls(std::span<const BallSpan> batches, ParallelRunner& runner);
   void IndexBalls(ParallelRunner& runner) { codes_.IndexNewRows(table_, runner); }
+  // Replaces IndexBalls after a page that `upcoming_count` balls will follow. See CodeIndex::IndexPage.
+  void IndexPage(size_t upcoming_count, ParallelRunner& runner) {
+    codes_.IndexPage(table_, upcoming_count, runner);
+  }
   // Ignores absent IDs.
   void RemoveBalls(std::span<const uint64_t> ids);
-  void RemoveBallsIf(absl::FunctionRef<bool(uint64_t id)> predicate);
+  // See RowTable::EraseIdsIf.
+  ErasePass RemoveBallsIf(absl::FunctionRef<bool(uint64_t id)> predicate, ErasePass pass = {},
+                          size_t max_count = SIZE_MAX);
 
   // Each thread holds about `thread_bytes` of hits at most. The hits that do not fit go to `handle_hits`
   // during the match, and are missing from the result.

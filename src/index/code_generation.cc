@@ -31,12 +31,9 @@ ClusterOptions GetClusterOptions(const GenerationOptions& options) {
 
 }  // namespace
 
-std::unique_ptr<CodeGeneration> CodeGeneration::FitSample(const GenerationOptions& options,
-                                                          const RowTable& table,
-                                                          std::span<const RowId> sampled_rows,
-                                                          std::shared_ptr<RowLocator> locator,
-                                                          ParallelRunner& runner) {
-  const size_t row_count = table.GetStore().GetRowCount();
+std::unique_ptr<CodeGeneration> CodeGeneration::FitSample(
+    const GenerationOptions& options, const RowTable& table, std::span<const RowId> sampled_rows,
+    size_t row_count, std::shared_ptr<RowLocator> locator, ParallelRunner& runner) {
   std::optional<StoredRows> sample(std::in_place, table, sampled_rows, options.space, options.kind);
   CoordinateTransform transform(options.space, options.kind, sample->vectors, sample->bound_distances,
                                 row_count);

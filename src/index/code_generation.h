@@ -21,9 +21,9 @@ struct GenerationOptions {
 // moves to a dense cluster. The methods that take a table throw Error(kStorage).
 class CodeGeneration {
  public:
-  // Returns an empty generation that suits the rows of `table`.
+  // Returns an empty generation that suits `row_count` rows like those of `table`.
   static std::unique_ptr<CodeGeneration> FitSample(const GenerationOptions& options, const RowTable& table,
-                                                   std::span<const RowId> sampled_rows,
+                                                   std::span<const RowId> sampled_rows, size_t row_count,
                                                    std::shared_ptr<RowLocator> locator,
                                                    ParallelRunner& runner);
   CodeGeneration(const GenerationOptions& options, CoordinateTransform transform,

@@ -103,22 +103,35 @@ void CodeIndex::IndexNewRows(const RowTable& table, ParallelRunner& runner) {
   generation_->ImproveLayout(table, kSortedRowsPerChangedRow * row_budget, rows.size(), runner);
 }
 
+void CodeIndex::IndexPage(const RowTable& table, size_t upcoming_count, ParallelRunner& runner) {
+  upcoming_row_count_ = upcoming_count;
+  const size_t row_count = table.GetStore().GetRowCount();
+  const bool awaits_sample = !generation_ && GetFitRowCount(row_count) < row_count + upcoming_count;
+  if (!awaits_sample && !new_rows_.empty()) IndexNewRows(table, runner);
+}
+
+size_t CodeIndex::GetFitRowCount(size_t row_count) const {
+  const size_t final_count = row_count + upcoming_row_count_;
+  return row_count >= GetTrainingSampleSize(final_count) ? final_count : row_count;
+}
+
 bool CodeIndex::NeedsFit(size_t row_count) const {
   // From this size on, the training sample no longer grows with the index, so growth alone needs no new fit.
   constexpr size_t kFullSampleRowCount = 400'000;
   constexpr size_t kRowsPerOutlier = 16;
   constexpr size_t kMinOutlierCount = 16384;
   const auto [fitted_count, background_share, center_distance, inserted_count, drifted_count] = statistics_;
-  if (fitted_count < kFullSampleRowCount && row_count >= 2 * fitted_count) return true;
+  const size_t fit_count = GetFitRowCount(row_count);
+  if (fitted_count < kFullSampleRowCount && fit_count >= 2 * fitted_count) return true;
   if (inserted_count >= options_.tuning.max_turnover * row_count) return true;
   const double outlier_count = CountBackgroundRows(*generation_) - background_share * row_count;
   const size_t max_outlier_count = kMinOutlierCount + row_count / kRowsPerOutlier;
   if (outlier_count > max_outlier_count) return inserted_count > row_count / kRowsPerOutlier;
-  return 2 * inserted_count >= row_count && (3 * row_count < fitted_count || 2 * drifted_count >= row_count);
+  return 2 * inserted_count >= row_count && (3 * fit_count < fitted_count || 2 * drifted_count >= row_count);
 }
 
 void CodeIndex::StartGeneration(const RowTable& table, ParallelRunner& runner) {
-  const size_t row_count = table.GetStore().GetRowCount();
+  const size_t row_count = GetFitRowCount(table.GetStore().GetRowCount());
   const size_t row_id_limit = table.GetStore().GetRowIdLimit();
   std::vector<RowId> sampled_rows;
   const size_t sample_size = GetTrainingSampleSize(row_count);
@@ -127,7 +140,7 @@ void CodeIndex::StartGeneration(const RowTable& table, ParallelRunner& runner) {
     if (const RowId row = candidates.TakeRow(); table.IsLive(row)) sampled_rows.push_back(row);
   }
   std::ranges::sort(sampled_rows);
-  auto generation = CodeGeneration::FitSample(options_, table, sampled_rows, locator_, runner);
+  auto generation = CodeGeneration::FitSample(options_, table, sampled_rows, row_count, locator_, runner);
   // The first rows decide the upper splits of the new trees, so the rows migrate in a scattered order.
   if (generation_) migration_.emplace(std::move(generation_), RowPermutation(row_id_limit, kRunRowCount));
   generation_ = std::move(generation);

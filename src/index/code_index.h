@@ -24,6 +24,10 @@ class CodeIndex {
   void UpdateViews(const RowTable& table, std::span<const RowId> rows);
   // Also advances a refit and sorts some leaves, even if no row is new. Throws Error(kStorage).
   void IndexNewRows(const RowTable& table, ParallelRunner& runner);
+  // Indexes new rows that are a random sample of the `upcoming_count` rows that will follow. A fit then suits
+  // the final size, so that the growth needs no refit. While the rows are too few for it, they stay
+  // invisible.
+  void IndexPage(const RowTable& table, size_t upcoming_count, ParallelRunner& runner);
 
  private:
   // What decides the next refit of the newest generation.
@@ -42,6 +46,8 @@ class CodeIndex {
     RowPermutation remaining_rows;
   };
 
+  // Returns the number of rows that a fit is made for, if `row_count` rows are present.
+  size_t GetFitRowCount(size_t row_count) const;
   bool NeedsFit(size_t row_count) const;
   void StartGeneration(const RowTable& table, ParallelRunner& runner);
   // Removes the indexed ones among the next `row_id_count` row IDs of the migration, and returns them.
@@ -53,6 +59,7 @@ class CodeIndex {
   std::optional<Migration> migration_;
   FitStatistics statistics_;
   std::vector<RowId> new_rows_;
+  size_t upcoming_row_count_ = 0;
 };
 
 }  // namespace snapknn::index

@@ -20,6 +20,11 @@ class CodeIndexTest : public testing::Test {
   }
 
   void InsertRows(size_t count) {
+    AppendRows(count);
+    codes_->IndexNewRows(table_, runner_);
+  }
+
+  void AppendRows(size_t count) {
     std::vector<uint64_t> ids(count);
     std::iota(ids.begin(), ids.end(), std::exchange(next_id_, next_id_ + count));
     const std::vector<float> vectors = generator_.DrawVectors(count);
@@ -29,7 +34,6 @@ class CodeIndexTest : public testing::Test {
           {ids[row], reinterpret_cast<const std::byte*>(&vectors[row * kSpace.dimension]), kViews});
     table_.AddEntries(entries, runner_);
     codes_->ApplyChanges(table_);
-    codes_->IndexNewRows(table_, runner_);
   }
 
   std::vector<const TreeNode*> ListLeaves() const {
@@ -93,6 +97,19 @@ class CodeIndexTest : public testing::Test {
   std::optional<CodeIndex> codes_;
   uint64_t next_id_ = 0;
 };
+
+TEST_F(CodeIndexTest, PagesNeedOnlyOneFit) {
+  constexpr size_t kPageRowCount = kRowCount / 10;
+  codes_.emplace(kSpace, RowKind::kItem, kernel::GetDefaultFilterKernel(), IndexTuning());
+  std::vector<const CodeGeneration*> first_generations;
+  for (size_t row_count = kPageRowCount; row_count <= kRowCount; row_count += kPageRowCount) {
+    AppendRows(kPageRowCount);
+    codes_->IndexPage(table_, kRowCount - row_count, runner_);
+    if (first_generations.empty()) first_generations = codes_->ListGenerations();
+    ASSERT_EQ(codes_->ListGenerations(), first_generations) << row_count;
+  }
+  EXPECT_EQ(first_generations.at(0)->CountRows(), kRowCount);
+}
 
 TEST_F(CodeIndexTest, MigratesABoundedNumberOfRowsPerCall) {
   constexpr size_t kBudget = 5000;

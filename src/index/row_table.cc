@@ -231,17 +231,24 @@ void RowTable::RemoveIds(std::span<const uint64_t> ids, ViewSet views) {
   RecomputeMinIds();
 }
 
-void RowTable::EraseIdsIf(absl::FunctionRef<bool(uint64_t)> predicate) {
-  const auto erase_entries = [&](EntryIndex first, size_t count) {
-    for (EntryIndex index = first; index < first + count; ++index) {
-      CountIterationAndYield();
-      const Entry entry = GetEntry(index);
-      if (entry.views != 0 && entry.views != kSharedRow && predicate(uint64_t{entry.id})) SetViews(index, 0);
-    }
-  };
-  erase_entries(0, row_entries_.GetSize());
-  erase_entries(kFirstSharedEntry, shared_entries_.GetSize());
+// An entry changes its index only when its row becomes shared, so the shared entries come last.
+ErasePass RowTable::EraseIdsIf(absl::FunctionRef<bool(uint64_t)> predicate, ErasePass pass,
+                               size_t max_count) {
+  constexpr size_t kTestsPerErasure = 32;
+  size_t erased_count = 0;
+  EntryIndex& index = pass.next_entry;
+  for (size_t tested_count = 0; erased_count + tested_count / kTestsPerErasure < max_count; ++tested_count) {
+    CountIterationAndYield();
+    if (index == row_entries_.GetSize()) index = kFirstSharedEntry;
+    pass.is_finished |= index == kFirstSharedEntry + shared_entries_.GetSize();
+    if (pass.is_finished) break;
+    const Entry entry = GetEntry(index++);
+    if (entry.views == 0 || entry.views == kSharedRow || !predicate(uint64_t{entry.id})) continue;
+    SetViews(index - 1, 0);
+    ++erased_count;
+  }
   RecomputeMinIds();
+  return pass;
 }
 
 // A listed entry may have been erased or reused since. Copying its view is then harmless.

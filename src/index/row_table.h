@@ -31,6 +31,12 @@ struct NewEntry {
   ViewSet views;  // None of these views may have the ID already.
 };
 
+// The position of a pass over a table, which takes several calls of EraseIdsIf.
+struct ErasePass {
+  uint32_t next_entry = 0;
+  bool is_finished = false;
+};
+
 // An entry is one version of an ID. Entries with identical bytes usually share one row, so that a join scores
 // it once. Const methods may run concurrently.
 class RowTable {
@@ -44,6 +50,7 @@ class RowTable {
   size_t GetIdCount() const { return id_count_; }
   std::optional<RowId> FindRow(uint64_t id) const;
 
+  bool ContainsId(uint64_t id, ViewSet views) const { return FindEntry(id, views).has_value(); }
   bool IsLive(RowId row) const { return row_entries_[row].views != 0; }
   // Returns the searchable views in which the row has an ID.
   ViewSet GetViews(RowId row) const;
@@ -74,8 +81,10 @@ class RowTable {
   void AddEntries(std::span<const NewEntry> entries, ParallelRunner& runner);
   // Removes the current entries of the IDs from `views`. Ignores IDs that are not in the current view.
   void RemoveIds(std::span<const uint64_t> ids, ViewSet views);
-  // Removes the matching IDs from all views.
-  void EraseIdsIf(absl::FunctionRef<bool(uint64_t id)> predicate);
+  // Continues `pass` for about the time that `max_count` erasures take, and returns its new position. A whole
+  // pass removes the matching IDs from all views, provided that none is added meanwhile.
+  ErasePass EraseIdsIf(absl::FunctionRef<bool(uint64_t id)> predicate, ErasePass pass = {},
+                       size_t max_count = SIZE_MAX);
   // These three methods make one view equal to another.
   void CommitRound();
   void AbortRound();

@@ -50,9 +50,11 @@ void VersionedItemIndex::AppendItems(std::span<const NewEntry> items, ParallelRu
   codes_.ApplyChanges(table_);
 }
 
-void VersionedItemIndex::RemoveItemsIf(absl::FunctionRef<bool(uint64_t)> predicate) {
-  table_.EraseIdsIf(predicate);
+ErasePass VersionedItemIndex::RemoveItemsIf(absl::FunctionRef<bool(uint64_t)> predicate, ErasePass pass,
+                                            size_t max_count) {
+  pass = table_.EraseIdsIf(predicate, pass, max_count);
   codes_.ApplyChanges(table_);
+  return pass;
 }
 
 SearchResult VersionedItemIndex::SearchCurrent(std::span<const ItemQuery> queries, ParallelRunner& runner,

@@ -50,8 +50,17 @@ class VersionedItemIndex {
   // come in between.
   void AppendItems(std::span<const NewEntry> items, ParallelRunner& runner);
   void IndexItems(ParallelRunner& runner) { codes_.IndexNewRows(table_, runner); }
-  // Removes all versions of the matching IDs at once.
-  void RemoveItemsIf(absl::FunctionRef<bool(uint64_t id)> predicate);
+  // Replaces IndexItems after a page that `upcoming_count` items will follow. See CodeIndex::IndexPage.
+  void IndexPage(size_t upcoming_count, ParallelRunner& runner) {
+    codes_.IndexPage(table_, upcoming_count, runner);
+  }
+  // Returns whether the ID is present in one of the states of `version`.
+  bool ContainsVersion(uint64_t id, ItemVersion version) const {
+    return table_.ContainsId(id, static_cast<ViewSet>(version));
+  }
+  // Removes all versions of the matching IDs at once. See RowTable::EraseIdsIf.
+  ErasePass RemoveItemsIf(absl::FunctionRef<bool(uint64_t id)> predicate, ErasePass pass = {},
+                          size_t max_count = SIZE_MAX);
 
   // Searches the current state. After a stop, the hits are incomplete.
   SearchResult SearchCurrent(std::span<const ItemQuery> queries, ParallelRunner& runner,

@@ -29,6 +29,9 @@ struct Tuning {
   uint64_t min_seeded_pair_count = 1'000'000;
   // The shard bytes that one node sends in one step of a rebuild, or moves to a new plan between rounds.
   uint64_t rebuild_bytes_per_node = 128 << 20;
+  // The bytes of partitions that a node reads, sends or receives in one page, which takes about 0.2 s.
+  // CreateTuning raises it for a node of many threads.
+  uint64_t partition_page_bytes = 8 << 20;
   // A shard's changes in one round, and its checkpoints, are split into deltas of about this size, and small
   // deltas are packed into segments of about this size.
   uint64_t delta_bytes = 32 << 20;

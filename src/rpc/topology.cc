@@ -162,4 +162,20 @@ bool Topology::AwaitsPartitions(NodeId node) const {
          std::ranges::any_of(next_regions_, has_node);
 }
 
+std::vector<const pb::Plan*> Topology::ListPlansWithNext() const {
+  std::vector<const pb::Plan*> plans = plans_;
+  if (placement_.has_next_plan() &&
+      std::ranges::count(plans, placement_.next_plan().id(), &pb::Plan::id) == 0)
+    plans.push_back(&placement_.next_plan());
+  return plans;
+}
+
+NodeId Topology::GetIncomingOwner(uint32_t region, uint32_t shard) const {
+  if (!HasMovingPartitions(shard)) return kNoNode;
+  const NodeId owner = GetNextOwner(region, shard);
+  const bool has_partition =
+      placement_.next_plan().id() == placement_.plan().id() && owner == GetOwner(region, shard);
+  return has_partition ? kNoNode : owner;
+}
+
 }  // namespace snapknn::rpc

@@ -93,6 +93,16 @@ class Topology {
   // Returns whether next_plan keeps the regions, and gives `node` its first partitions.
   bool AwaitsPartitions(NodeId node) const;
 
+  // Returns the plans of GetPlans, and the next plan even if it serves no shard yet.
+  std::vector<const pb::Plan*> ListPlansWithNext() const;
+  // Returns whether the owners of the next plan are loading the shard's partitions.
+  bool HasMovingPartitions(uint32_t shard) const {
+    return shard >= placement_.moved_shard_count() &&
+           shard < placement_.moved_shard_count() + placement_.moving_shard_count();
+  }
+  // Returns the member that is loading the next plan's partition (region, shard), or kNoNode.
+  NodeId GetIncomingOwner(uint32_t region, uint32_t shard) const;
+
   // A relay group is a union of groups with about sqrt(live node count) nodes. A node reaches the members of
   // another relay group through one of them, which bounds its connections.
   uint32_t GetRelayGroup(NodeId node) const { return relay_group_indices_[node]; }
