@@ -47,3 +47,18 @@ disk and 342 MB in one node. It had no error outside the failover, which delayed
   of the runs and the commit. The newest run's tokens now stay in memory a little longer.
 - The simulation lost a run. All nodes had started on wrong, empty directories, and the new coordinator moved the tokens from etcd to those
   disks. A run is now written only after an accepted write, and writes are refused while committed segments are missing.
+
+## Small nodes
+
+The limits were constants for a large node. On four nodes of 100 MB, 250,000 tokens or 100,000 sources filled the cluster, although it had no data.
+
+| Structure | Cause | Change |
+|---|---|---|
+| Recent tokens | A run had 262,144 tokens on any node, at about 180 bytes each until it is written | The run size follows the memory limit, and one byte budget replaces the two count limits |
+| Sources | Each was held twice as a parsed message, and its name a third time as a key | One serialized copy, found through an `IdTable`. The stored pages are unchanged |
+| The log | Nothing bounded the requests in a backlog of small writes | The request count is a third limit of the backlog |
+
+With 250,000 tokens the coordinator now grows by 7 MB. With 100,000 names of 43 bytes its peak is 49 MB, against 35 MB on the other nodes.
+
+A run used to be written only after an accepted write. With a smaller budget, a new coordinator can inherit more recent tokens than it allows, and would then accept no write
+with a token until they expire. Any request with a token now suffices, since the same check of the segments precedes it.

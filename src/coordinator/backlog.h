@@ -9,6 +9,8 @@ struct Backlog {
   // Adds `entry` if `sign` is 1, and removes it if `sign` is -1.
   void CountEntry(const pb::LogEntry& entry, int64_t sign) {
     entry_count += sign;
+    // An entry without a segment only skips positions.
+    if (entry.has_segment()) request_count += sign * entry.request_count();
     byte_count += sign * entry.segment().size();
     item_count += sign * entry.item_count();
     removal_count += sign * entry.removal_count();
@@ -17,6 +19,7 @@ struct Backlog {
   }
 
   uint64_t entry_count = 0;
+  uint64_t request_count = 0;
   uint64_t byte_count = 0;
   uint64_t item_count = 0;
   uint64_t removal_count = 0;

@@ -15,14 +15,7 @@ bool LogTrimmer::HasRecordUpTo(uint64_t position) const {
   return !records.empty() && records.begin()->first <= position;
 }
 
-// A run is written only after a new write, because writes are refused while the nodes lack the committed
-// segments. Nodes that run on wrong directories would otherwise take the tokens out of the metadata.
-bool LogTrimmer::IsTokenRunDue() const {
-  return tokens_.HasFullRun() && state_.head.last_position() > attempt_position_;
-}
-
 Task<> LogTrimmer::RunTrimming() {
-  attempt_position_ = state_.head.last_position();
   while (!term_.IsStopped()) {
     if (const auto error = co_await CatchError(TrimLog()); error && !term_.IsStopped()) {
       spdlog::warn("cannot move request tokens to a segment: {}", error->what());
@@ -30,7 +23,7 @@ Task<> LogTrimmer::RunTrimming() {
     }
     co_await term_.GetChangeSignal().WaitUntil(
         [&] {
-          return term_.IsStopped() || IsTokenRunDue() || HasRecordUpTo(state_.head.processed_position());
+          return term_.IsStopped() || tokens_.IsRunDue() || HasRecordUpTo(state_.head.processed_position());
         },
         std::min<Duration>(term_.GetTuning().collection_interval, 10s));
   }
@@ -45,9 +38,7 @@ Task<> LogTrimmer::TrimLog() {
   }
   co_await tokens_.DeleteExpiredTokens();
   // This comes last because it needs disk space, which the steps above free.
-  if (!IsTokenRunDue()) co_return;
-  attempt_position_ = state_.head.last_position();
-  co_await tokens_.WriteRun();
+  if (tokens_.IsRunDue()) co_await tokens_.WriteRun();
 }
 
 Task<> LogTrimmer::SaveOffsets(uint64_t last_position) {

@@ -8,7 +8,7 @@ namespace snapknn::coordinator {
 
 class LogTrimmer {
  public:
-  LogTrimmer(Term& term, ClusterState& state, TokenStore& tokens, const SourceOffsets& offsets)
+  LogTrimmer(Term& term, ClusterState& state, TokenStore& tokens, SourceOffsets& offsets)
       : term_(term), state_(state), tokens_(tokens), offsets_(offsets) {}
 
   // Runs beside the rounds until the term ends, in transactions that are small enough not to delay writes.
@@ -16,7 +16,6 @@ class LogTrimmer {
 
  private:
   bool HasRecordUpTo(uint64_t position) const;
-  bool IsTokenRunDue() const;
   Task<> TrimLog();
   Task<> SaveOffsets(uint64_t last_position);
   void DeleteOldestRecords(Transaction& transaction, uint64_t last_position);
@@ -24,9 +23,7 @@ class LogTrimmer {
   Term& term_;
   ClusterState& state_;
   TokenStore& tokens_;
-  const SourceOffsets& offsets_;
-  uint64_t attempt_position_ =
-      0;  // The last position when the term, or the last attempt to write a run, began.
+  SourceOffsets& offsets_;
 };
 
 }  // namespace snapknn::coordinator

@@ -59,8 +59,9 @@ void Sequencer::PutRecord(Transaction& transaction, pb::LogRecord record) {
 
 double Sequencer::GetBacklogShare() const {
   const auto node_count = static_cast<double>(state_.topology->GetLiveNodes().size());
-  return std::max(backlog_.byte_count / (node_count * term_.GetTuning().backlog_bytes_per_node),
-                  static_cast<double>(backlog_.entry_count) / kMaxBacklogEntryCount);
+  return std::max({backlog_.byte_count / (node_count * term_.GetTuning().backlog_bytes_per_node),
+                   static_cast<double>(backlog_.entry_count) / kMaxBacklogEntryCount,
+                   static_cast<double>(backlog_.request_count) / term_.GetTuning().backlog_request_count});
 }
 
 void Sequencer::DescribeWrites(pb::ClusterStatus& status) const {
@@ -96,8 +97,8 @@ Task<pb::CommitBatchReply> Sequencer::SequenceBatch(pb::CommitBatchRequest reque
   if (!co_await term_.GetChangeSignal().WaitUntil([&] { return GetBacklogShare() < 1 || term_.IsStopped(); },
                                                   term_.GetConfig().failure_timeout / 2)) {
     CountProbe("backpressure");
-    throw Error(ErrorCode::kBusy, "the backlog of {} bytes in {} batches is at its limit",
-                backlog_.byte_count, backlog_.entry_count);
+    throw Error(ErrorCode::kBusy, "the backlog of {} bytes in {} requests and {} batches is at its limit",
+                backlog_.byte_count, backlog_.request_count, backlog_.entry_count);
   }
   std::vector<TokenRecord> tokens;
   for (const pb::WriteSummary& write : request.writes()) AppendArray(tokens, write.token());

@@ -1,12 +1,17 @@
 #include "coordinator/source_offsets.h"
 
+#include <xxhash.h>
+
 #include "base/probe.h"
+#include "protocol/records.h"
 
 namespace snapknn::coordinator {
 namespace {
 
 constexpr size_t kMaxSourceCount = 100'000;
-constexpr int kSourcesPerPage = 64;
+constexpr uint32_t kSourcesPerPage = 64;
+
+uint64_t HashName(std::string_view name) { return XXH3_64bits(name.data(), name.size()); }
 
 uint64_t GetOffsetAt(const pb::StoredSource& source, uint64_t snapshot) {
   const auto version =
@@ -18,40 +23,65 @@ uint64_t GetOffsetAt(const pb::StoredSource& source, uint64_t snapshot) {
 }  // namespace
 
 void SourceOffsets::LoadPages() {
-  pages_ = state_.sources.rows;
-  for (auto& [page_number, page] : pages_) {
-    for (pb::StoredSource& source : *page.mutable_sources()) sources_[source.name()] = {page_number, &source};
+  for (const auto& [page_number, page] : state_.sources.rows) {
+    end_index_ = page_number * kSourcesPerPage;
+    for (const std::string& source : page.sources())
+      IndexSource(ParseMessage<pb::StoredSource>(source).name(), end_index_++);
   }
 }
 
-pb::StoredSource& SourceOffsets::FindOrAddSource(const std::string& name) {
-  if (const auto found = sources_.find(name); found != sources_.end()) return *found->second.source;
-  uint64_t page_number = pages_.empty() ? 0 : pages_.rbegin()->first;
-  if (pages_[page_number].sources_size() == kSourcesPerPage) ++page_number;
-  pb::StoredSource* source = pages_[page_number].add_sources();
-  source->set_name(name);
-  sources_[name] = {page_number, source};
-  return *source;
+const std::string* SourceOffsets::FindEncodedSource(SourceIndex index) const {
+  if (const auto unsaved = unsaved_sources_.find(index); unsaved != unsaved_sources_.end())
+    return &unsaved->second;
+  const auto page = state_.sources.rows.find(index / kSourcesPerPage);
+  const int position = static_cast<int>(index % kSourcesPerPage);
+  if (page == state_.sources.rows.end() || position >= page->second.sources_size()) return nullptr;
+  return &page->second.sources(position);
+}
+
+pb::StoredSource SourceOffsets::ReadSource(SourceIndex index) const {
+  const std::string* source = FindEncodedSource(index);
+  return source == nullptr ? pb::StoredSource() : ParseMessage<pb::StoredSource>(*source);
+}
+
+std::optional<SourceOffsets::SourceIndex> SourceOffsets::FindSource(const std::string& name) const {
+  return indices_.FindValueIf(HashName(name),
+                              [&](SourceIndex index) { return ReadSource(index).name() == name; });
+}
+
+void SourceOffsets::IndexSource(const std::string& name, SourceIndex index) {
+  indices_.InsertValue(HashName(name), index,
+                       [&](SourceIndex other) { return HashName(ReadSource(other).name()); });
 }
 
 void SourceOffsets::AddRecord(const pb::LogRecord& record) {
   for (const pb::StoredSource& update : record.sources()) {
+    const SourceIndex index = FindSource(update.name()).value_or(end_index_);
+    pb::StoredSource source = ReadSource(index);
     const pb::StoredSource::Version& version = update.versions(0);
     // The page may have been saved after the record was written.
-    if (version.offset() <= GetOffset(update.name())) continue;
-    auto& versions = *FindOrAddSource(update.name()).mutable_versions();
+    if (version.offset() <= GetOffsetAt(source, UINT64_MAX)) continue;
+    if (index == end_index_) IndexSource(*source.mutable_name() = update.name(), end_index_++);
+    auto& versions = *source.mutable_versions();
     if (!versions.empty() && versions.rbegin()->first_snapshot() == version.first_snapshot())
       versions.RemoveLast();
     *versions.Add() = version;
     const uint64_t oldest_snapshot = state_.GetOldestReadableSnapshot().record().snapshot();
     while (versions.size() > 1 && versions[1].first_snapshot() <= oldest_snapshot)
       versions.erase(versions.begin());
+    unsaved_sources_[index] = source.SerializeAsString();
   }
 }
 
 uint64_t SourceOffsets::GetOffset(const std::string& name) const {
-  const auto found = sources_.find(name);
-  return found == sources_.end() ? 0 : GetOffsetAt(*found->second.source, UINT64_MAX);
+  const std::optional<SourceIndex> index = FindSource(name);
+  return index ? GetOffsetAt(ReadSource(*index), UINT64_MAX) : 0;
+}
+
+uint64_t SourceOffsets::GetPageNumber(const std::string& name) const {
+  const std::optional<SourceIndex> index = FindSource(name);
+  SNAPKNN_CHECK(index.has_value());
+  return *index / kSourcesPerPage;
 }
 
 void SourceOffsets::CheckOffset(const pb::WriteRequest::Source& source, const Updates& updates) const {
@@ -62,7 +92,7 @@ void SourceOffsets::CheckOffset(const pb::WriteRequest::Source& source, const Up
     throw Error(ErrorCode::kConflict, "{} is the stored offset of the SOURCE, but expected_offset is {}",
                 offset, source.expected_offset());
   }
-  if (offset == 0 && sources_.size() + updates.new_name_count >= kMaxSourceCount) {
+  if (offset == 0 && indices_.GetSize() + updates.new_name_count >= kMaxSourceCount) {
     throw Error(ErrorCode::kInvalid,
                 "the SOURCE name is new, but the cluster has {} names, which is the limit", kMaxSourceCount);
   }
@@ -101,23 +131,33 @@ pb::Offsets SourceOffsets::GetOffsets(const pb::OffsetsRequest& request) const {
                 "the offsets of snapshot {} are not retained; the oldest are of snapshot {}",
                 request.snapshot(), oldest_snapshot);
   }
-  for (const auto& [page_number, page] : pages_) {
-    for (const pb::StoredSource& source : page.sources()) {
-      if (const uint64_t offset = GetOffsetAt(source, request.snapshot())) add_entry(source.name(), offset);
-    }
+  for (SourceIndex index = 0; index < end_index_; ++index) {
+    const pb::StoredSource source = ReadSource(index);
+    if (const uint64_t offset = GetOffsetAt(source, request.snapshot())) add_entry(source.name(), offset);
   }
   return offsets;
 }
 
-void SourceOffsets::SavePage(Transaction& transaction, uint64_t page_number) const {
-  pb::SourcePage page = pages_.at(page_number);
-  // The log still holds the writes after a pending cutoff. Omitting them bounds the size of the page.
-  for (pb::StoredSource& source : *page.mutable_sources()) {
+void SourceOffsets::SavePage(Transaction& transaction, uint64_t page_number) {
+  const SourceIndex first_index = page_number * kSourcesPerPage;
+  pb::SourcePage page;
+  for (SourceIndex index = first_index; index < first_index + kSourcesPerPage && FindEncodedSource(index);
+       ++index) {
+    pb::StoredSource source = ReadSource(index);
+    // The log still holds the writes after a pending cutoff. Omitting them bounds the size of the page.
     auto& versions = *source.mutable_versions();
     while (!versions.empty() && versions.rbegin()->first_snapshot() > state_.head.published_snapshot() + 1)
       versions.RemoveLast();
+    page.add_sources(source.SerializeAsString());
   }
   transaction.PutRow(state_.sources, page_number, std::move(page));
+  transaction.RunAfterCommit([this, page_number, first_index] {
+    for (SourceIndex index = first_index;
+         const std::string& saved : state_.sources.rows.at(page_number).sources()) {
+      if (*FindEncodedSource(index) == saved) unsaved_sources_.erase(index);
+      ++index;
+    }
+  });
 }
 
 }  // namespace snapknn::coordinator

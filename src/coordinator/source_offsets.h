@@ -1,13 +1,15 @@
 // The offset of each SOURCE name, now and as of the cutoffs of the two newest snapshots.
 //
 // A new offset becomes durable with its log record. Before that record is trimmed, the page of state.sources
-// that holds the name must be saved.
+// that holds the name must be saved. Each source is held once, serialized, which takes about 70 bytes beside
+// its name.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/btree_map.h>
 
 #include "coordinator/cluster_state.h"
 #include "protocol/write.pb.h"
+#include "store/id_table.h"
 
 namespace snapknn::coordinator {
 
@@ -35,21 +37,25 @@ class SourceOffsets {
   pb::Offsets GetOffsets(const pb::OffsetsRequest& request) const;
 
   // `name` must be in a record that was added.
-  uint64_t GetPageNumber(const std::string& name) const { return sources_.at(name).page_number; }
-  void SavePage(Transaction& transaction, uint64_t page_number) const;
+  uint64_t GetPageNumber(const std::string& name) const;
+  void SavePage(Transaction& transaction, uint64_t page_number);
 
  private:
-  struct Location {
-    uint64_t page_number;
-    pb::StoredSource* source;  // Points into pages_.
-  };
+  // A source's index is its page number times the page size, plus its position in the page.
+  using SourceIndex = uint32_t;
 
+  // Returns null if no source has `index`.
+  const std::string* FindEncodedSource(SourceIndex index) const;
+  pb::StoredSource ReadSource(SourceIndex index) const;
+  std::optional<SourceIndex> FindSource(const std::string& name) const;
+  void IndexSource(const std::string& name, SourceIndex index);
   uint64_t GetOffset(const std::string& name) const;
-  pb::StoredSource& FindOrAddSource(const std::string& name);
 
   ClusterState& state_;
-  std::map<uint64_t, pb::SourcePage> pages_;  // state.sources, plus the log.
-  absl::flat_hash_map<std::string, Location> sources_;
+  store::IdTable indices_;  // By the hash of the name.
+  SourceIndex end_index_ = 0;
+  // The sources that the log has changed since their page was saved.
+  absl::btree_map<SourceIndex, std::string> unsaved_sources_;
 };
 
 }  // namespace snapknn::coordinator

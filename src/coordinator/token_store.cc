@@ -1,14 +1,14 @@
 #include "coordinator/token_store.h"
 
+#include "base/byte_size.h"
 #include "base/probe.h"
 
 namespace snapknn::coordinator {
 namespace {
 
-// Enough for 100,000 writes per second. The filters then take 350 MB.
-constexpr uint64_t kMaxTokenCount = 66'000'000;
-// Bounds the metadata while runs cannot be written.
-constexpr uint64_t kMaxRecentTokenCount = 4'000'000;
+// A recent token is in a row of the metadata and in a hash table, beside which is the newest run's table.
+constexpr double kRecentTokenBytes = 180;
+constexpr double kRunTokenBytes = 16.0 / 3;
 constexpr size_t kReadConcurrency = 4;
 
 }  // namespace
@@ -66,6 +66,7 @@ Task<> TokenStore::LoadFilters() {
 
 Task<TokenStore::RunMatches> TokenStore::SearchRuns(std::vector<TokenRecord> tokens) {
   if (tokens.empty()) co_return RunMatches();
+  has_new_request_ = true;
   co_await LoadFilters();
   RunMatches matches{.searched_position = GetLastRunPosition()};
   // The key is a run and one of its sections.
@@ -100,17 +101,24 @@ const TokenRecord* TokenStore::FindToken(const TokenRecord& token, const RunMatc
 }
 
 void TokenStore::RequireRoom() const {
-  if (recent_.size() >= kMaxRecentTokenCount) {
-    throw Error(ErrorCode::kBusy, "{} request tokens wait to be written to a segment, which is the limit",
-                recent_.size());
-  }
-  if (run_token_count_ >= kMaxTokenCount) {
-    throw Error(ErrorCode::kBusy, "the cluster holds {} request tokens, and the limit is {}",
-                run_token_count_, kMaxTokenCount);
-  }
+  const uint64_t limit_bytes = term_.GetTuning().token_memory_bytes;
+  if (recent_.size() * kRecentTokenBytes + run_token_count_ * kRunTokenBytes < limit_bytes) return;
+  throw Error(
+      ErrorCode::kBusy,
+      "{} request tokens, of which {} wait to be written to a segment, fill the {} that the coordinator "
+      "has for them. Send fewer and larger requests, or raise --memory-limit up to 4GB",
+      run_token_count_ + recent_.size(), recent_.size(), FormatByteSize(limit_bytes));
+}
+
+// A run is written only after a new request, because no request reaches this store while the nodes lack the
+// committed segments. Nodes that run on wrong directories would otherwise take the tokens out of the
+// metadata.
+bool TokenStore::IsRunDue() const {
+  return has_new_request_ && recent_.size() >= term_.GetTuning().token_run_size;
 }
 
 Task<> TokenStore::WriteRun() {
+  has_new_request_ = false;
   frozen_ = std::exchange(recent_, {});
   // Growing the table would stall the event loop.
   recent_.reserve(term_.GetTuning().token_run_size);

@@ -46,13 +46,13 @@ class TokenStore {
   // Returns the stored record of a token that was passed to SearchRuns, or null. Throws Error(kBusy) if the
   // record has moved into a run since.
   const TokenRecord* FindToken(const TokenRecord& token, const RunMatches& matches) const;
-  // Throws Error(kBusy) if no more tokens can be stored.
+  // Throws Error(kBusy) if the tokens have used up tuning.token_memory_bytes.
   void RequireRoom() const;
 
   // Returns the position up to which runs hold the tokens, so that the metadata need not.
   uint64_t GetLastRunPosition() const;
 
-  bool HasFullRun() const { return recent_.size() >= term_.GetTuning().token_run_size; }
+  bool IsRunDue() const;
   // Calls of WriteRun and DeleteExpiredTokens must not overlap.
   Task<> WriteRun();
   Task<> DeleteExpiredTokens();
@@ -72,6 +72,7 @@ class TokenStore {
   std::map<uint64_t, TokenFilter> filters_;  // By the keys of state_.token_runs.
   uint64_t run_token_count_ = 0;             // In the runs whose filters are loaded.
   bool is_loading_filters_ = false;
+  bool has_new_request_ = false;  // A token has arrived since the term, or the last WriteRun, began.
   Signal filters_loaded_;
 };
 

@@ -21,6 +21,9 @@ Tuning CreateTuning(uint64_t memory_limit_bytes, size_t thread_count) {
   // A node holds up to three pages: the one that it sends, the one that arrives and the one that it installs.
   tuning.partition_page_bytes = std::min(tuning.partition_page_bytes * thread_count, memory_limit_bytes / 64);
   tuning.delta_bytes *= scale;
+  tuning.token_run_size *= scale;
+  tuning.token_memory_bytes *= scale;
+  tuning.backlog_request_count *= scale;
   tuning.load_buffer_bytes = memory_limit_bytes / 10;
   tuning.round_buffer_bytes = memory_limit_bytes / 32;
   // The coordinator needs about 500 bytes per segment, so these take at most an eighth of its memory.

@@ -55,6 +55,10 @@ struct Tuning {
   uint64_t scrub_bytes_per_second = 8 << 20;
   // The number of request tokens that move from the metadata into one segment.
   uint64_t token_run_size = 1 << 18;
+  // The coordinator's memory for request tokens. The default suffices for 100,000 writes per second.
+  uint64_t token_memory_bytes = 400'000'000;
+  // The unprocessed requests at which writes get BUSY. The coordinator holds their tokens and SOURCE names.
+  uint64_t backlog_request_count = 1 << 20;
   // The dependent hash operations of a node's speed test, which take about 20 ms.
   uint32_t speed_test_hash_count = 6'000'000;
   // The bytes of requests and replies that a node buffers for all of its clients.

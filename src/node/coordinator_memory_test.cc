@@ -1,0 +1,63 @@
+// The bounds on what the coordinator holds for requests and for the change feed.
+#include <fmt/format.h>
+
+#include "coordinator/cluster_state.h"
+#include "node/cluster_fixture_test.h"
+
+namespace snapknn::node {
+namespace {
+
+using testing::StartsWith;
+
+class CoordinatorMemoryTest : public ClusterFixture {
+ protected:
+  CoordinatorMemoryTest() {
+    scenario_.tuning.token_run_size = 4;
+    scenario_.tuning.token_memory_bytes = 900;
+    scenario_.tuning.backlog_request_count = 40;
+  }
+
+  Result<uint64_t> WriteWithToken(size_t token_index) {
+    pb::WriteRequest request;
+    request.set_token(fmt::format("token-{}", token_index));
+    AppendValue(*request.mutable_expired_item_ids(), uint64_t{1000});
+    return RunCall(SendWrite(0, request));
+  }
+};
+
+TEST_P(CoordinatorMemoryTest, NewTokensWaitForMemoryWhileRetriesAndOtherWritesSucceed) {
+  std::vector<uint64_t> positions;
+  for (Result<uint64_t> result = WriteWithToken(0); result.IsOk();
+       result = WriteWithToken(positions.size())) {
+    positions.push_back(result.GetValue());
+    ASSERT_LE(positions.size(), scenario_.tuning.token_memory_bytes / 5);
+    AdvanceTime(100ms);
+  }
+  EXPECT_GT(positions.size(), 5 * scenario_.tuning.token_run_size);
+  EXPECT_THAT(DescribeResult(WriteWithToken(positions.size())),
+              StartsWith(fmt::format("BUSY {} request tokens", positions.size())));
+  for (size_t index = 0; index < positions.size(); ++index)
+    EXPECT_EQ(WriteWithToken(index).GetValue(), positions[index]);
+  EXPECT_TRUE(WriteRows(0).IsOk());
+
+  AdvanceTime(coordinator::kRetentionPeriod + 20s);
+  EXPECT_EQ(DescribeResult(WriteWithToken(positions.size())), "OK");
+}
+
+// The writes are less than a second apart, so without the limit no round would start for a minute.
+TEST_P(CoordinatorMemoryTest, RequestCountStartsARound) {
+  AdvanceTime(2s);
+  uint64_t max_backlog_bytes = 0;
+  ASSERT_TRUE(WriteRows(0).IsOk());
+  const uint64_t request_bytes = GetStatus(0).GetValue().backlog_bytes();
+  for (size_t index = 0; index < 2 * scenario_.tuning.backlog_request_count; ++index) {
+    ASSERT_TRUE(WriteRows(0).IsOk());
+    max_backlog_bytes = std::max(max_backlog_bytes, GetStatus(0).GetValue().backlog_bytes());
+  }
+  EXPECT_LE(max_backlog_bytes, scenario_.tuning.backlog_request_count * request_bytes);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, CoordinatorMemoryTest, testing::Values(0));
+
+}  // namespace
+}  // namespace snapknn::node
