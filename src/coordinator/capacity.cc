@@ -112,11 +112,11 @@ double Capacity::EstimateBallCopies() const {
   return state_.topology->GetPlacement().plan().ball_count() == 0 ? 1 : std::sqrt(resources_.node_count);
 }
 
-RowBytes Capacity::EstimateFutureBytes(const DataGrowth& growth, double ball_copies) const {
+RowBytes Capacity::EstimateFutureBytes(const Backlog& backlog, double ball_copies) const {
   pb::Head future;
   pb::SnapshotRecord& totals = *future.mutable_totals() = state_.head.totals();
-  totals.set_user_count(totals.user_count() + growth.user_count);
-  totals.set_item_count(std::max<uint64_t>(totals.item_count() + growth.item_count, GetListLength(config_)));
+  totals.set_user_count(totals.user_count() + backlog.user_count);
+  totals.set_item_count(std::max<uint64_t>(totals.item_count() + backlog.item_count, GetListLength(config_)));
   totals.set_ball_copy_count(static_cast<uint64_t>(totals.user_count() * ball_copies));
   return EstimateRowBytes(config_, future);
 }
@@ -134,23 +134,24 @@ double Capacity::ComputeMaxBallCopies() const {
   return std::max({1.0, ball_copies, EstimateBallCopies()});
 }
 
-Capacity::Demand Capacity::GetMemoryDemand(const Resources& resources, const DataGrowth& growth) const {
-  return {EstimateFutureBytes(growth, EstimateBallCopies()).required_memory + resources.unusable_memory_bytes,
-          resources.usable_memory_bytes};
+Capacity::Demand Capacity::GetMemoryDemand(const Resources& resources, const Backlog& backlog) const {
+  return {
+      EstimateFutureBytes(backlog, EstimateBallCopies()).required_memory + resources.unusable_memory_bytes,
+      resources.usable_memory_bytes};
 }
 
-Capacity::Demand Capacity::GetDiskDemand(const Resources& resources, const DataGrowth& growth) const {
+Capacity::Demand Capacity::GetDiskDemand(const Resources& resources, const Backlog& backlog) const {
   const double peak_bytes =
-      EstimatePeakDiskBytes(EstimateFutureBytes(growth, EstimateBallCopies()), resources.usable_memory_bytes,
+      EstimatePeakDiskBytes(EstimateFutureBytes(backlog, EstimateBallCopies()), resources.usable_memory_bytes,
                             resources.node_count, GetCopyCount());
   // New data must leave the reserves alone. It exists twice, since a round writes its deltas before it
   // deletes the log.
   const double measured_bytes =
-      (1 + kDiskReserveShare) * resources.used_disk_bytes + 2 * growth.byte_count * GetCopyCount();
+      (1 + kDiskReserveShare) * resources.used_disk_bytes + 2 * backlog.byte_count * GetCopyCount();
   return {std::max(peak_bytes, measured_bytes), kUsableDiskShare * resources.disk_bytes};
 }
 
-std::string Capacity::DescribeShortage(const Resources& resources, const DataGrowth& growth) const {
+std::string Capacity::DescribeShortage(const Resources& resources, const Backlog& backlog) const {
   if (resources.node_count == 0) return "";
   const auto describe_demand = [](const Demand& demand, std::string_view resource, std::string_view flag) {
     return fmt::format(
@@ -158,25 +159,25 @@ std::string Capacity::DescribeShortage(const Resources& resources, const DataGro
         "Remove items or users, add nodes, or raise {}",
         resource, FormatByteSize(demand.needed_bytes), FormatByteSize(demand.available_bytes), flag);
   };
-  if (const Demand memory = GetMemoryDemand(resources, growth); memory.IsShort()) {
+  if (const Demand memory = GetMemoryDemand(resources, backlog); memory.IsShort()) {
     return describe_demand(
         memory, resources.unusable_memory_bytes > 0 ? "memory on " + resources.fullest_node_name : "memory",
         "--memory-limit");
   }
-  const Demand disk = GetDiskDemand(resources, growth);
+  const Demand disk = GetDiskDemand(resources, backlog);
   return disk.IsShort() ? describe_demand(disk, "disk space", "--disk-limit") : "";
 }
 
-void Capacity::RequireHeadroomForDrain(std::string_view name, const DataGrowth& growth) const {
+void Capacity::RequireHeadroomForDrain(std::string_view name, const Backlog& backlog) const {
   // The data of a node that is down or draining has to fit on the others in any case.
   const rpc::NodeId node = state_.topology->FindNode(name);
   if (!state_.topology->IsLive(node) || state_.topology->GetMember(node).is_draining()) return;
-  if (const std::string shortage = DescribeShortage(SumResources(name), growth); !shortage.empty())
+  if (const std::string shortage = DescribeShortage(SumResources(name), backlog); !shortage.empty())
     throw Error(ErrorCode::kInvalid, "draining '{}' would leave {}", name, shortage);
 }
 
-void Capacity::RequireHeadroom(const DataGrowth& growth) {
-  last_shortage_ = DescribeShortage(resources_, growth);
+void Capacity::RequireHeadroom(const Backlog& backlog) {
+  last_shortage_ = DescribeShortage(resources_, backlog);
   last_shortage_time_ = usage_time_;
   if (!last_shortage_.empty()) throw Error(ErrorCode::kBusy, "{}", last_shortage_);
 }
@@ -193,15 +194,16 @@ std::string Capacity::DescribeBlockedReclamation() const {
   return "";
 }
 
-void Capacity::DescribeHeadroom(const DataGrowth& growth, pb::ClusterStatus& status) const {
+void Capacity::DescribeHeadroom(const Backlog& backlog, pb::ClusterStatus& status) const {
   if (resources_.node_count == 0) return;
-  const Demand memory = GetMemoryDemand(resources_, growth);
+  const Demand memory = GetMemoryDemand(resources_, backlog);
   status.set_memory_headroom_bytes(static_cast<int64_t>(memory.available_bytes - memory.needed_bytes));
   status.set_memory_capacity_used(memory.needed_bytes / memory.available_bytes);
-  const Demand disk = GetDiskDemand(resources_, growth);
+  const Demand disk = GetDiskDemand(resources_, backlog);
   status.set_disk_headroom_bytes(static_cast<int64_t>(disk.available_bytes - disk.needed_bytes));
   status.set_disk_capacity_used(disk.needed_bytes / disk.available_bytes);
-  const std::string shortage = last_shortage_.empty() ? DescribeShortage(resources_, growth) : last_shortage_;
+  const std::string shortage =
+      last_shortage_.empty() ? DescribeShortage(resources_, backlog) : last_shortage_;
   if (!shortage.empty()) status.add_problems("the cluster is full, and has " + shortage);
   if (const std::string cause = DescribeBlockedReclamation(); !cause.empty())
     status.add_problems("the reclamation of disk space is blocked, because " + cause);

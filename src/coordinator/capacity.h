@@ -9,17 +9,11 @@
 #include <vector>
 
 #include "base/runtime.h"
+#include "coordinator/backlog.h"
 #include "coordinator/cluster_state.h"
 #include "coordinator/resource_model.h"
 
 namespace snapknn::coordinator {
-
-// The writes that no round has processed yet.
-struct DataGrowth {
-  uint64_t byte_count = 0;
-  uint64_t item_count = 0;
-  uint64_t user_count = 0;
-};
 
 class Capacity {
  public:
@@ -29,12 +23,12 @@ class Capacity {
   // Takes the name and the latest reported usage of each live node. Call it several times per second.
   void RecordUsage(Duration now, std::vector<pb::NodeStatus> live_nodes);
 
-  // Throws Error(kBusy), naming the resource, if the cluster has no room for `growth`. Takes constant time.
-  void RequireHeadroom(const DataGrowth& growth);
+  // Throws Error(kBusy), naming the resource, if the cluster has no room for `backlog`. Takes constant time.
+  void RequireHeadroom(const Backlog& backlog);
   // Throws Error(kInvalid) if the cluster would be full after a drain of the node `name`.
-  void RequireHeadroomForDrain(std::string_view name, const DataGrowth& growth) const;
+  void RequireHeadroomForDrain(std::string_view name, const Backlog& backlog) const;
   // Also adds the problems of a full cluster, and of disk space that cannot be reclaimed.
-  void DescribeHeadroom(const DataGrowth& growth, pb::ClusterStatus& status) const;
+  void DescribeHeadroom(const Backlog& backlog, pb::ClusterStatus& status) const;
 
   // Returns how far all rows, spillable ones included, are below half of the memory capacity. The planner may
   // spend this on ball copies. It may be negative, and is 0 if no node has reported a limit.
@@ -76,14 +70,14 @@ class Capacity {
   // Returns the size of all copies of one shard's checkpoint.
   double EstimateShardDiskBytes() const;
   double EstimateBallCopies() const;
-  // Assumes that `growth` has only new IDs, and that every user has been searched and has a full list.
-  RowBytes EstimateFutureBytes(const DataGrowth& growth, double ball_copies) const;
+  // Assumes that `backlog` has only new IDs, and that every user has been searched and has a full list.
+  RowBytes EstimateFutureBytes(const Backlog& backlog, double ball_copies) const;
 
-  Demand GetMemoryDemand(const Resources& resources, const DataGrowth& growth) const;
-  Demand GetDiskDemand(const Resources& resources, const DataGrowth& growth) const;
+  Demand GetMemoryDemand(const Resources& resources, const Backlog& backlog) const;
+  Demand GetDiskDemand(const Resources& resources, const Backlog& backlog) const;
 
-  // Names the resource that has no room for `growth`, and the remedy. The result is empty if all have room.
-  std::string DescribeShortage(const Resources& resources, const DataGrowth& growth) const;
+  // Names the resource that has no room for `backlog`, and the remedy. The result is empty if all have room.
+  std::string DescribeShortage(const Resources& resources, const Backlog& backlog) const;
   // Returns why a compaction that is due frees no space, or an empty string.
   std::string DescribeBlockedReclamation() const;
 

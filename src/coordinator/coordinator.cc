@@ -306,11 +306,10 @@ Task<pb::SnapshotRecord> Coordinator::GetRecord(pb::RecordRequest request) {
 Task<pb::ClusterStatus> Coordinator::GetStatus(pb::Empty) {
   RequireLease();
   pb::ClusterStatus status = status_.DescribeCluster();
-  const auto& backlog = sequencer_.GetBacklog();
   sequencer_.DescribeWrites(status);
   down_nodes_.DescribeDownNodes(status);
   if (!state_.topology) co_return status;
-  capacity_.DescribeHeadroom({backlog.byte_count, backlog.item_count, backlog.user_count}, status);
+  capacity_.DescribeHeadroom(sequencer_.GetBacklog(), status);
   erasure_.DescribeDelay(status);
   co_return status;
 }
@@ -332,7 +331,9 @@ Task<> Coordinator::AdvanceCounters(pb::AdminRequest::Advance advance) {
 Task<pb::Empty> Coordinator::RunAdminAction(pb::AdminRequest request) {
   RequireAuthority();
   if (request.has_drain_node()) {
-    co_await recovery_.DrainNode(request.drain_node());
+    co_await recovery_.DrainNode(request.drain_node(), [&] {
+      capacity_.RequireHeadroomForDrain(request.drain_node(), sequencer_.GetBacklog());
+    });
   } else if (request.has_snapshot_interval_ms()) {
     co_await schedule_.SetInterval(request.snapshot_interval_ms());
   } else if (request.has_advance()) {

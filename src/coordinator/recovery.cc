@@ -94,7 +94,7 @@ bool Recovery::IsPlacementOutdated() {
   return false;
 }
 
-Task<> Recovery::DrainNode(std::string name) {
+Task<> Recovery::DrainNode(std::string name, std::function<void()> require_headroom) {
   co_await term_.CommitTransaction([&](Transaction& transaction) {
     const rpc::NodeId node = state_.topology->FindNode(name);
     if (node == rpc::kNoNode) throw Error(ErrorCode::kInvalid, "no node is named '{}'", name);
@@ -106,6 +106,7 @@ Task<> Recovery::DrainNode(std::string name) {
       throw Error(ErrorCode::kInvalid, "draining '{}' would leave {} nodes, but data needs {}", name,
                   remaining_count, min_count);
     }
+    require_headroom();
     placement.mutable_schema()->set_copy_count(
         std::min<uint32_t>(placement.schema().copy_count(), remaining_count));
     transaction.PutRow(state_.placement, 0, std::move(placement));

@@ -31,7 +31,8 @@ class Recovery {
   // Returns whether a new placement would improve on the current one.
   bool IsPlacementOutdated();
   // Throws Error(kInvalid) for an unknown node, or if too few would remain.
-  Task<> DrainNode(std::string name);
+  // The transaction calls `require_headroom`, which refuses the drain by throwing.
+  Task<> DrainNode(std::string name, std::function<void()> require_headroom);
   void RecordSuccessfulRound();
 
   // Returns whether an epoch of this term has loaded the whole share of `process`, and left no shard to copy

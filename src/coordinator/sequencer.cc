@@ -215,7 +215,7 @@ void Sequencer::CheckWrite(const OpenRecord& open, const pb::WriteSummary& write
   if (!write.token().empty()) tokens_.RequireRoom();
   // A request that only removes rows frees space, so it needs no headroom.
   if (write.item_count() > 0 || write.user_count() > 0 || write.exclusion_count() > 0)
-    capacity_.RequireHeadroom({open.backlog.byte_count, open.backlog.item_count, open.backlog.user_count});
+    capacity_.RequireHeadroom(open.backlog);
 }
 
 void Sequencer::SkipPositions(Transaction& transaction, uint64_t position) {
