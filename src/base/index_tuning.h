@@ -14,6 +14,9 @@ struct IndexTuning {
   // Each indexing step of a refit migrates this many rows per thread, which takes about 50 ms, plus one row
   // per new row.
   size_t migrated_rows_per_thread = 16'384;
+  // A match replaces near-identical items with a sphere (index/query_cover.h) if there are at least this
+  // many.
+  size_t min_queries_per_sphere = 256;
 };
 
 }  // namespace snapknn

@@ -175,15 +175,8 @@ Task<> RoundRunner::ApplyChanges(Round& round) {
   gauges.set_hot_item_count(gauges.hot_item_count() + hot_count);
   const uint64_t ordinary_count = resolved.counters.new_item_count() - hot_count;
 
-  // A primary needs about as long to read and encode a user as a group member needs to match a ball with this
-  // many items. A member has one ball per region for each user of a primary. In a small cluster, the hits
-  // cost more than the scan.
-  constexpr uint64_t kItemsPerUserScan = 4096;
   pb::JoinMode mode;
   mode.set_is_full_recompute(NeedsFullRecompute(old_gauges, ordinary_count));
-  mode.set_groups_match_hot_items(!mode.is_full_recompute() &&
-                                  hot_count * state_.topology->GetPlans().front()->groups_size() <=
-                                      std::min(kItemsPerUserScan, gauges.item_count() / 16));
 
   const Duration route_time = term_.GetTime();
   co_await RouteChanges(round, resolved, mode, hot_count);

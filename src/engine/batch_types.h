@@ -44,8 +44,8 @@ using Exclusions = BatchType<5, Exclusion>;
 // has the item's ID, the user's vector and the user's ID.
 using ScoreRequests = BatchType<6, uint64_t>;
 
-// The route step sends a round's net changes. Hot items go to all nodes. If they are few, they also go to
-// their region's group, which then matches them.
+// The route step sends a round's net changes. Hot items go to all nodes, which store them, and to their
+// region's group, which matches them.
 using NewItems = BatchType<7, NoAttribute, DeliveryCounter::kItems>;
 using NewHotItems = BatchType<8, NoAttribute, DeliveryCounter::kItems>;
 using HotItemsToMatch = BatchType<9, NoAttribute, DeliveryCounter::kItems>;
@@ -56,21 +56,20 @@ using Queries = BatchType<11, Neighbor, DeliveryCounter::kSearches>;
 using QueryExclusions = BatchType<12, uint64_t>;
 
 // Group members send these rows to the primaries of the users. A limit says that the member has omitted the
-// user's ordinary or hot hits beyond that key.
+// user's hits beyond that key. A hit may be index::kBurstMarker.
 using Hits = BatchType<13, Neighbor>;
 using HitLimits = BatchType<14, Neighbor>;
-using HotHitLimits = BatchType<15, Neighbor>;
 
-using Balls = BatchType<16, Neighbor>;
-using RemovedBalls = BatchType<17, NoAttribute>;
+using Balls = BatchType<15, Neighbor>;
+using RemovedBalls = BatchType<16, NoAttribute>;
 
 // A delta for a shard's backup is one row. Its ID orders the deltas of the round.
-using UserDelta = BatchType<18, char>;
+using UserDelta = BatchType<17, char>;
 
 // These items are in a page of partitions, or a round adds them to a partition that is moving to the
 // receiver.
-using ResidentItems = BatchType<19, index::ItemVersion>;
-using ResidentHotItems = BatchType<20, index::ItemVersion>;
+using ResidentItems = BatchType<18, index::ItemVersion>;
+using ResidentHotItems = BatchType<19, index::ItemVersion>;
 
 // A user's primary asks how much a new vector changes the distances to some items of the old list
 // (bound_seeds.h). A request has the item's ID and the new vector, and a reply has the user's ID.
@@ -78,14 +77,14 @@ struct OldEntry {
   uint64_t user_id;
   double distance;
 };
-using RescoreRequests = BatchType<21, OldEntry>;
-using DistanceChanges = BatchType<22, double>;
+using RescoreRequests = BatchType<20, OldEntry>;
+using DistanceChanges = BatchType<21, double>;
 
-constexpr size_t kBatchKindCount = 23;
+constexpr size_t kBatchKindCount = 22;
 
 // The volume of these kinds follows a round's hits, which its input does not bound. Their messages are
 // therefore spillable, and their receivers read them in pages.
-constexpr uint64_t kSpillableKinds = 1 << Hits::kKind | 1 << HitLimits::kKind | 1 << HotHitLimits::kKind |
-                                     1 << Balls::kKind | 1 << UserDelta::kKind;
+constexpr uint64_t kSpillableKinds =
+    1 << Hits::kKind | 1 << HitLimits::kKind | 1 << Balls::kKind | 1 << UserDelta::kKind;
 
 }  // namespace snapknn::engine

@@ -8,10 +8,12 @@ namespace {
 // A task sends about this many hits, or more.
 constexpr size_t kMinTaskHitCount = 65'536;
 constexpr size_t kMaxQueriesPerThread = 65'536;
+// If a ball may contain more new hot items than this, the user's primary searches them. That costs about as
+// much as this many hits, and spreads a burst over all nodes.
+constexpr uint32_t kMaxHotHitCount = 16;
 
-// Sends hits to the primaries of their users. A user with `limit` hits also gets a row of `LimitType`. The
+// Sends hits to the primaries of their users. A user with `limit` hits also gets a row of HitLimits. The
 // caller must end with SendRows.
-template <typename LimitType>
 class HitSender {
  public:
   HitSender(StepContext& context, uint32_t limit) : hits_(context), limits_(context), limit_(limit) {}
@@ -42,7 +44,7 @@ class HitSender {
 
  private:
   PrimarySender<Hits> hits_;
-  PrimarySender<LimitType> limits_;
+  PrimarySender<HitLimits> limits_;
   uint32_t limit_;
 };
 
@@ -54,7 +56,7 @@ void SendSearchHits(StepContext& context, const RegionPartitions& region, std::s
   const size_t task_size =
       std::max(kMinTaskHitCount / limit, hits.size() / context.runner.GetThreadCount()) + 1;
   context.runner.VisitRanges(hits.size(), task_size, [&](size_t first, size_t end) {
-    HitSender<HitLimits> sender(context, limit);
+    HitSender sender(context, limit);
     for (size_t query = first; query < end; ++query)
       sender.AddHits(user_ids[query], std::exchange(hits[query], {}), std::identity(), filter);
     sender.SendRows();
@@ -62,7 +64,6 @@ void SendSearchHits(StepContext& context, const RegionPartitions& region, std::s
 }
 
 // Omits the hits of hidden balls, which their owners send.
-template <typename LimitType>
 void SendHits(StepContext& context, const RegionPartitions& region, std::span<const index::Hit> hits,
               uint32_t limit) {
   const size_t task_count =
@@ -72,7 +73,7 @@ void SendHits(StepContext& context, const RegionPartitions& region, std::span<co
     return index;
   };
   context.runner.RunTasks(task_count, [&](size_t task) {
-    HitSender<LimitType> sender(context, limit);
+    HitSender sender(context, limit);
     bool has_hidden_ball = false;
     const size_t task_end = (task + 1) * hits.size() / task_count;
     for (size_t first = find_user_start(task * hits.size() / task_count), end = 0; first < task_end;
@@ -89,15 +90,14 @@ void SendHits(StepContext& context, const RegionPartitions& region, std::span<co
   });
 }
 
-template <typename LimitType>
 void MatchAndSendHits(StepContext& context, const RegionPartitions& region, const ItemRows& items,
-                      uint32_t limit) {
-  const auto send_hits = [&](std::span<const index::Hit> hits) {
-    SendHits<LimitType>(context, region, hits, limit);
-  };
+                      const index::JoinOptions& options) {
+  // A match that marks bursts cuts off no hits.
+  const uint32_t limit = options.marks_bursts ? UINT32_MAX : options.limit;
+  const auto send_hits = [&](std::span<const index::Hit> hits) { SendHits(context, region, hits, limit); };
   send_hits(context
-                .CountPairs(region.GetBalls().MatchItems(ViewItems(items), context.GetJoinOptions(limit),
-                                                         context.GetTaskBytes(), send_hits))
+                .CountPairs(region.GetBalls().MatchItems(ViewItems(items), options, context.GetTaskBytes(),
+                                                         send_hits))
                 .hits);
 }
 
@@ -228,11 +228,11 @@ void GroupMember::MatchItems(StepContext& context, std::span<const uint64_t> rem
   std::map<BatchTarget, ItemRows> new_items = ConcatenateBatches(std::move(batches));
   std::map<BatchTarget, ItemRows> hot_items = context.inbox.TakeRowsByTarget<HotItemsToMatch>();
   for (auto& [key, region] : regions_) {
-    // A user with this many hits gets a smaller ball, or a smaller hot bound, anyway.
-    const uint32_t limit = context.policy.GetMaxLength() + 1;
-    const uint32_t hot_limit = context.policy.GetMaxHotLength();
-    MatchAndSendHits<HitLimits>(context, region, new_items[key], limit);
-    MatchAndSendHits<HotHitLimits>(context, region, hot_items[key], hot_limit);
+    // A user with this many hits gets a smaller ball anyway.
+    MatchAndSendHits(context, region, new_items[key],
+                     context.GetJoinOptions(context.policy.GetMaxLength() + 1));
+    MatchAndSendHits(context, region, hot_items[key],
+                     {kMaxHotHitCount, context.runner, context.stop, /*marks_bursts=*/true});
   }
 }
 

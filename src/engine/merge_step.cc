@@ -28,6 +28,19 @@ std::vector<std::vector<UserHit>> TakeHits(StepContext& context, std::vector<Bat
   return hits;
 }
 
+// Completes the lists of the mergers that have burst users.
+void MatchBurst(StepContext& context, const MergeInput& input, std::span<ShardMerger* const> mergers) {
+  if (mergers.empty()) return;
+  // If most hot items are new, a second index would cost more than it saves.
+  const bool has_own_index = 2 * input.new_hot_items.GetSize() < input.hot_items.GetSize();
+  index::VersionedItemIndex burst(context.space);
+  if (has_own_index) burst.InsertItems(ViewItems(input.new_hot_items), context.runner);
+  context.runner.RunTasks(mergers.size(), [&](size_t index) {
+    mergers[index]->MatchBurst(has_own_index ? burst : input.hot_items);
+    mergers[index]->RepairLists();
+  });
+}
+
 PrimarySlots ChooseSearches(StepContext& context, size_t limit) {
   PrimarySlots slots;
   size_t search_count = 0;
@@ -56,19 +69,10 @@ PrimarySlots ChooseSearches(StepContext& context, size_t limit) {
 PrimarySlots MergeChanges(StepContext& context, const pb::StepRequest::Merge& request, MergeInput input) {
   const IdFilter removed(std::move(input.removed_ids));
 
-  const pb::JoinMode& mode = request.mode();
-  const bool has_burst =
-      !input.new_hot_items.IsEmpty() && !mode.groups_match_hot_items() && !mode.is_full_recompute();
-  // If every hot item is new, the index of all hot items serves as the index of the burst.
-  const bool are_all_new = input.new_hot_items.GetSize() == input.hot_items.GetSize();
-  index::VersionedItemIndex burst(context.space);
-  if (has_burst && !are_all_new) burst.InsertItems(ViewItems(input.new_hot_items), context.runner);
-
   // Hits and limits may apply in any order, so each pass takes one page. The first one applies the removals.
   auto hit_pages = context.inbox.TakePages<Hits>(context.buffers.GetPageBytes());
   auto limit_pages = context.inbox.TakePages<HitLimits>(context.buffers.GetPageBytes());
-  auto hot_limit_pages = context.inbox.TakePages<HotHitLimits>(context.buffers.GetPageBytes());
-  const size_t page_count = std::max({hit_pages.size(), limit_pages.size(), hot_limit_pages.size()});
+  const size_t page_count = std::max(hit_pages.size(), limit_pages.size());
   if (page_count > 1) CountProbe("hits_merged_in_pages");
   std::map<uint32_t, ShardMerger> mergers;
   for (Shard* shard : context.primaries) mergers.try_emplace(shard->index, context, *shard, input.hot_items);
@@ -76,22 +80,23 @@ PrimarySlots MergeChanges(StepContext& context, const pb::StepRequest::Merge& re
   for (size_t page = 0; page < page_count; ++page) {
     std::vector<std::vector<UserHit>> hits = TakeHits(context, hit_pages, page);
     std::vector<std::vector<UserHit>> limits = TakeHits(context, limit_pages, page);
-    std::vector<std::vector<UserHit>> hot_limits = TakeHits(context, hot_limit_pages, page);
     context.VisitPrimaries([&](Shard& shard) {
       if (context.stop.stop_requested()) return;
-      if (mode.is_full_recompute()) return shard.users->ResetReadyUsers();
+      if (request.mode().is_full_recompute()) return shard.users->ResetReadyUsers();
       ShardMerger& merger = mergers.at(shard.index);
       std::span<const Posting> excluded_entries;
       if (page == 0) excluded_entries = input.changes.at(shard.index).excluded_entries;
       merger.ApplyRemovalsAndHits(page == 0 ? removed : no_items, excluded_entries,
                                   std::move(hits[shard.index]));
-      merger.ApplyLimits(std::move(limits[shard.index]), &NeighborList::ball);
-      merger.ApplyLimits(std::move(hot_limits[shard.index]), &NeighborList::hot_bound);
-      if (page + 1 < page_count) return;
-      if (has_burst) merger.MatchBurst(are_all_new ? input.hot_items : burst);
-      merger.RepairLists();
+      merger.ApplyLimits(std::move(limits[shard.index]));
+      if (page + 1 == page_count && !merger.HasBurstUsers()) merger.RepairLists();
     });
   }
+  std::vector<ShardMerger*> burst_mergers;
+  for (auto& [shard, merger] : mergers) {
+    if (merger.HasBurstUsers()) burst_mergers.push_back(&merger);
+  }
+  MatchBurst(context, input, burst_mergers);
   return ChooseSearches(context, request.search_limit());
 }
 

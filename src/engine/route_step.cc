@@ -106,7 +106,7 @@ void RouteChanges(StepContext& context, RoundChanges& changes, const pb::JoinMod
   }
   context.outbox.BroadcastRows<RemovedItems>(removed.GetSpan());
   context.outbox.BroadcastRows<NewHotItems>(hot_items.GetSpan());
-  if (mode.groups_match_hot_items()) SendToRegions<HotItemsToMatch>(context, hot_items, false);
+  if (!mode.is_full_recompute()) SendToRegions<HotItemsToMatch>(context, hot_items, false);
 
   constexpr size_t kTaskItemCount = 8192;
   context.runner.VisitRanges(ordinary_rows.size(), kTaskItemCount, [&](size_t first, size_t end) {

@@ -5,7 +5,7 @@
 
 namespace snapknn::engine {
 
-// Sends each new item to its region's group, or to all nodes if it is hot, and the removed IDs to all nodes.
+// Sends each new item to its region's group, and the hot ones and the removed IDs to all nodes.
 void RouteChanges(StepContext& context, RoundChanges& changes, const pb::JoinMode& mode);
 
 // Answers the ScoreRequests and the RescoreRequests for the items that are live and that the match step will

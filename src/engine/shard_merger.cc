@@ -41,6 +41,11 @@ void ShardMerger::SortHits(std::vector<UserHit>& hits) const {
 void ShardMerger::ApplyRemovalsAndHits(const IdFilter& removed, std::span<const Posting> excluded_entries,
                                        std::vector<UserHit> hits) {
   SortHits(hits);
+  std::erase_if(hits, [&](const UserHit& hit) {
+    if (hit.neighbor != index::kBurstMarker) return false;
+    if (users_.GetUsers()[hit.user].state == UserState::kReady) burst_slots_.AddSlot(hit.user);
+    return true;
+  });
   // Sorting the postings copies them.
   auto found_postings = users_.FindPostings(removed, context_.GetTaskBytes() / sizeof(Posting) / 2);
   scanned_removals_ = found_postings ? nullptr : &removed;
@@ -120,13 +125,13 @@ void ShardMerger::EditList(Slot slot, std::span<const Posting> postings, std::sp
   StoreList(slot, std::move(long_list));
 }
 
-void ShardMerger::ApplyLimits(std::vector<UserHit> limits, Neighbor NeighborList::* bound) {
+void ShardMerger::ApplyLimits(std::vector<UserHit> limits) {
   SortHits(limits);
   for (const auto& [slot, limit] : limits) {
     if (users_.GetUsers()[slot].state != UserState::kReady) continue;
     NeighborList list = users_.ReadList(slot).CopyList();
-    if (limit >= list.*bound) continue;
-    list.*bound = limit;
+    if (limit >= list.ball) continue;
+    list.ball = limit;
     StoreList(slot, std::move(list));
     // The user may have excluded the hits up to the limit.
     unverified_slots_.AddSlot(slot);
@@ -135,14 +140,17 @@ void ShardMerger::ApplyLimits(std::vector<UserHit> limits, Neighbor NeighborList
 
 void ShardMerger::MatchBurst(const index::VersionedItemIndex& burst) {
   CountProbe("hot_burst");
-  AddHotItems(burst, users_.FindReadySlots(), /*is_repair=*/false);
+  AddHotItems(burst, burst_slots_.ListSlots(), /*is_repair=*/false);
 }
 
 void ShardMerger::AddHotItems(const index::VersionedItemIndex& items, std::span<const Slot> slots,
                               bool is_repair) {
-  constexpr size_t kBatchSize = 8192;
+  // A search has about this much state for each entry that it returns.
+  constexpr size_t kEntryBytes = 96;
+  const size_t batch_size = std::clamp<size_t>(
+      context_.GetTaskBytes() / kEntryBytes / context_.policy.GetMaxHotLength(), 256, 4096);
   while (!slots.empty() && !context_.stop.stop_requested()) {
-    const size_t count = shard_.CountSearchableSlots(slots, kBatchSize);
+    const size_t count = shard_.CountSearchableSlots(slots, batch_size);
     SearchHotItems(items, slots.first(count), is_repair);
     slots = slots.subspan(count);
   }
@@ -150,32 +158,27 @@ void ShardMerger::AddHotItems(const index::VersionedItemIndex& items, std::span<
 
 void ShardMerger::SearchHotItems(const index::VersionedItemIndex& items, std::span<const Slot> slots,
                                  bool is_repair) {
-  // A ball's ID is its index in `slots`.
-  BallRows balls{.vectors = users_.ReadVectors(slots)};
-  std::vector<std::vector<uint64_t>> excluded_ids(slots.size());
-  for (size_t index = 0; index < slots.size(); ++index) {
-    const Slot slot = slots[index];
-    balls.AddRow(index, {}, is_repair ? users_.ReadList(slot).GetBall() : users_.EstimateHotBound(slot));
-    excluded_ids[index] = exclusions_.ReadSortedIds(users_.GetUsers()[slot].id);
-  }
+  const std::vector<float> vectors = users_.ReadVectors(slots);
   const uint32_t limit = context_.policy.GetMaxHotLength();
-  std::vector<std::vector<Neighbor>> hits(slots.size());
-  VisitUsers(context_.SearchItems(items, balls, limit, excluded_ids),
-             [&](uint64_t index, std::span<const Neighbor> entries) {
-               hits[index].assign(entries.begin(), entries.end());
-             });
-
-  std::vector<Slot> edited_slots;
-  for (size_t index = 0; index < slots.size(); ++index) {
-    if (!is_repair && hits[index].empty()) continue;
-    hits[edited_slots.size()].swap(hits[index]);
-    edited_slots.push_back(slots[index]);
-  }
-  users_.VisitSlots(edited_slots, [&](size_t index) {
-    NeighborList list = users_.ReadList(edited_slots[index]).CopyList();
+  std::vector<std::vector<uint64_t>> excluded_ids(slots.size());
+  std::vector<index::ItemQuery> queries;
+  const auto add_query = [&](size_t index) {
+    const PinnedList list = users_.ReadList(slots[index]);
+    excluded_ids[index] = exclusions_.ReadSortedIds(users_.GetUsers()[slots[index]].id);
+    queries.push_back({.vector = &vectors[index * context_.space.dimension],
+                       .limit = limit,
+                       .bound = is_repair ? list.GetBall() : std::min(list.GetBall(), list.GetHotBound()),
+                       .excluded_ids = excluded_ids[index]});
+  };
+  users_.VisitSlots(slots, add_query, kListBoundsBytes);
+  const std::vector<std::vector<Neighbor>> hits =
+      context_.CountPairs(items.SearchCurrent(queries, context_.runner, context_.stop)).hits;
+  users_.VisitSlots(slots, [&](size_t index) {
+    if (!is_repair && hits[index].empty()) return;
+    NeighborList list = users_.ReadList(slots[index]).CopyList();
     if (is_repair) list.hot_bound = kUnbounded;
     AddHotEntries(list, hits[index], limit);
-    StoreList(edited_slots[index], std::move(list));
+    StoreList(slots[index], std::move(list));
   });
 }
 

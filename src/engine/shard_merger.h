@@ -23,9 +23,11 @@ class ShardMerger {
   // Makes one pass over the lists that have hits, or may hold a removed or newly excluded item.
   void ApplyRemovalsAndHits(const IdFilter& removed, std::span<const Posting> excluded_entries,
                             std::vector<UserHit> hits);
-  // Lowers `bound` to each limit, because a member that omitted hits has shown nothing beyond it.
-  void ApplyLimits(std::vector<UserHit> limits, Neighbor NeighborList::* bound);
-  // Matches every user of the shard with new hot items that no group has matched.
+  // Lowers each ball to its limit, because a member that omitted hits has shown nothing beyond it.
+  void ApplyLimits(std::vector<UserHit> limits);
+  // Returns whether a ready user got index::kBurstMarker instead of its hits among the new hot items.
+  bool HasBurstUsers() const { return !burst_slots_.ListSlots(1).empty(); }
+  // Searches `burst` for those users. It has all new hot items, and may have older ones.
   void MatchBurst(const index::VersionedItemIndex& burst);
   // Completes unproven lists from the hot items where that is enough, and marks the other users as pending.
   void RepairLists();
@@ -48,6 +50,7 @@ class ShardMerger {
 
   // This pointer is set during a pass that searches every list for the removed items.
   const IdFilter* scanned_removals_ = nullptr;
+  SlotSet burst_slots_;
   SlotSet unverified_slots_;  // These lists may be unproven.
   uint64_t shortened_list_count_ = 0;
   uint64_t lost_entry_count_ = 0;

@@ -1,12 +1,10 @@
 #include "engine/user_shard.h"
 
 #include <algorithm>
-#include <cmath>
 
 #include "base/bytes.h"
 #include "base/error.h"
 #include "engine/list_patch.h"
-#include "engine/vector_growth.h"
 
 namespace snapknn::engine {
 namespace {
@@ -233,17 +231,10 @@ void UserShard::EditCopy(Slot slot, const UserEdit& edit, uint16_t list_size) {
     list.CopyEntries(old_list, edit.removed_indices);
     list.AddEntries(edit.added_entries);
     next.list_row = lists_.AddRow(row_buffer_);
-    RecordHotDistance(slot, list);
     if (user.state == UserState::kReady)
       effect = list.HasSamePrefix(old_list, k_) ? LookupEffect::kUnchanged : LookupEffect::kChanged;
   }
   AddVersion(slot, next, effect);
-}
-
-void UserShard::RecordHotDistance(Slot slot, const ListView& list) {
-  const double distance = std::min(list.GetBall(), list.GetHotBound()).distance;
-  GrowVector(hot_distances_, size_t{slot} + 1);
-  hot_distances_[slot] = std::nextafter(static_cast<float>(distance), std::numeric_limits<float>::infinity());
 }
 
 void UserShard::AddVersion(Slot slot, const UserVersion& next, LookupEffect effect) {

@@ -99,8 +99,6 @@ class UserShard {
   // Returns the row-major vectors of users that are not absent.
   std::vector<float> ReadVectors(std::span<const Slot> slots) const;
   PinnedList ReadList(Slot slot) const;
-  // Returns a key beyond which no hot item enters the list of a ready user, without reading the list.
-  Neighbor EstimateHotBound(Slot slot) const { return {hot_distances_[slot], UINT64_MAX}; }
   // Calls visit(index) for each index of `slots` in order, after starting to load the first `list_bytes` of
   // that user's list from the disk or from memory. `visit` may edit users.
   template <typename Visitor>
@@ -167,7 +165,6 @@ class UserShard {
   void EditInPlace(Slot slot, const UserEdit& edit);
   bool TryEditPatch(Slot slot, const UserEdit& edit, uint16_t list_size);
   void EditCopy(Slot slot, const UserEdit& edit, uint16_t list_size);
-  void RecordHotDistance(Slot slot, const ListView& list);
   void AddVersion(Slot slot, const UserVersion& next, LookupEffect effect);
   void MergeUnpublishedUndoLogs();
   void FreeRows(RetiredRows& rows);
@@ -193,7 +190,6 @@ class UserShard {
   uint64_t published_round_ = 0;
   size_t delta_bytes_ = SIZE_MAX;
   std::array<size_t, 3> state_counts_{};
-  std::vector<float> hot_distances_;  // These are the distances of EstimateHotBound.
   SlotSet pending_slots_;
   SlotSet edited_slots_;            // This set includes every user that FindChangedUsers must return.
   std::vector<Slot> absent_slots_;  // These slots are freed once no readable round contains their users.

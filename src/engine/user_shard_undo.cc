@@ -44,10 +44,10 @@ void UserShard::AbortRound(uint64_t round) {
     }
   });
   undo_logs_.pop_back();
+  if (!reverse_table_.IsBuilt()) return;
   VisitSlots(slots, [&](size_t index) {
     const PinnedList list = ReadList(slots[index]);
     for (const uint64_t id : list.GetIds()) reverse_table_.AddEntry(slots[index], id);
-    RecordHotDistance(slots[index], list);
   });
 }
 

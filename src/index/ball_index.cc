@@ -44,8 +44,11 @@ struct BoundedScan {
 // Returns the hits of each task that did not go to `handle_hits`.
 std::vector<JoinResult> MatchGeneration(const RowTable& table, const CodeGeneration& codes,
                                         const DistinctItems& items, const JoinOptions& options,
-                                        size_t thread_bytes, const HitHandler& handle_hits) {
-  const QueryPoints queries = codes.GetTransform().MapItemQueries(items.GetVectors(), options.runner);
+                                        size_t min_queries_per_sphere, size_t thread_bytes,
+                                        const HitHandler& handle_hits) {
+  QueryCover cover{codes.GetTransform().MapItemQueries(items.GetVectors(), options.runner)};
+  if (options.marks_bursts) cover = CoverQueries(codes, cover.queries, min_queries_per_sphere);
+  const QueryPoints& queries = cover.queries;
   const ClusterSelection selection = codes.GetClusterSet().SelectQueries(queries, options.runner);
   const std::span<const Cluster> clusters = codes.GetClusterSet().GetClusters();
   const ScanPlan plan =
@@ -57,6 +60,7 @@ std::vector<JoinResult> MatchGeneration(const RowTable& table, const CodeGenerat
     std::optional<BoundedScan> scan;
     const auto start_scan = [&](size_t max_bytes) {
       scan.emplace(BallMatcher(table, codes, items, options.limit, max_bytes), codes, queries, options.stop);
+      if (options.marks_bursts) scan->matcher.EnableBurstMarkers(cover);
     };
     start_scan(thread_bytes);
     // The results are copied once more when they are combined.
@@ -140,9 +144,9 @@ JoinResult BallIndex::MatchItems(ItemSpan items, const JoinOptions& options, siz
   const DistinctItems distinct_items(items);
   std::vector<JoinResult> results;
   for (const CodeGeneration* generation : codes_.ListGenerations())
-    std::ranges::move(
-        MatchGeneration(table_, *generation, distinct_items, options, thread_bytes, handle_hits),
-        std::back_inserter(results));
+    std::ranges::move(MatchGeneration(table_, *generation, distinct_items, options, min_queries_per_sphere_,
+                                      thread_bytes, handle_hits),
+                      std::back_inserter(results));
   return CombineResults(std::move(results));
 }
 

@@ -3,8 +3,7 @@
 
 #include <functional>
 
-#include "index/code_index.h"
-#include "index/join.h"
+#include "index/ball_counter.h"
 
 namespace snapknn::index {
 
@@ -20,7 +19,8 @@ class BallIndex {
                      const kernel::FilterKernel& kernel = kernel::GetDefaultFilterKernel(),
                      const IndexTuning& tuning = {})
       : table_(cache, GetStoredRowBytes(space, RowKind::kUser), {.erases_freed_rows = true}),
-        codes_(space, RowKind::kUser, kernel, tuning) {}
+        codes_(space, RowKind::kUser, kernel, tuning),
+        min_queries_per_sphere_(tuning.min_queries_per_sphere) {}
 
   size_t GetSize() const { return table_.GetIdCount(); }
   bool ContainsBall(uint64_t id) const { return table_.FindRow(id).has_value(); }
@@ -48,10 +48,15 @@ class BallIndex {
   // during the match, and are missing from the result.
   JoinResult MatchItems(ItemSpan items, const JoinOptions& options, size_t thread_bytes = SIZE_MAX,
                         const HitHandler& handle_hits = {}) const;
+  // See CountContainingBalls. Users with the same ball usually count once.
+  std::vector<uint32_t> CountBalls(ItemSpan items, uint32_t max_count) const {
+    return CountContainingBalls(table_, codes_, items, max_count);
+  }
 
  private:
   RowTable table_;
   CodeIndex codes_;
+  size_t min_queries_per_sphere_;
 };
 
 }  // namespace snapknn::index

@@ -54,17 +54,43 @@ void BallMatcher::AddCandidates(const CodeBlock& block, std::span<const Candidat
           {block.rows[pair.column], static_cast<uint32_t>(entry->second * kBlockRowCount + pair.column)});
     }
     BallState& ball = balls_[ball_index];
-    if (ball.last_candidate == kNone) {
-      pending_balls_.push_back(ball_index);
-      pending_rows_.push_back(ball.row);
-    }
-    candidates_.push_back({pair.query, std::exchange(ball.last_candidate, candidates_.size())});
+    const uint32_t query = cover_ == nullptr ? pair.query : CountCandidate(ball, pair.query);
+    if (query == kNone) continue;
+    if (ball.last_candidate == kNone) pending_balls_.push_back(ball_index);
+    candidates_.push_back({query, std::exchange(ball.last_candidate, candidates_.size())});
   }
   if (candidates_.size() >= kBatchSize) ScoreCandidates();
 }
 
+uint32_t BallMatcher::CountCandidate(BallState& ball, uint32_t cover_query) {
+  if (ball.item_count > limit_) return kNone;
+  if (cover_query >= cover_->sphere_count) {
+    const uint32_t query = cover_->uncovered_indices[cover_query - cover_->sphere_count];
+    ball.item_count += items_.GetIds(query).size();
+    if (ball.item_count <= limit_) return query;
+  }
+  ball.item_count = limit_ + 1;
+  (GetCollector(ball, kBurstMarker) = HitCollector(kBurstMarker, limit_)).AddHit(kBurstMarker);
+  SetTolerance(ball, CoordinateTransform::kEmptyTolerance);
+  return kNone;
+}
+
+HitCollector& BallMatcher::GetCollector(BallState& ball, Neighbor bound) {
+  if (ball.collector_index == kNone) {
+    ball.collector_index = collectors_.size();
+    collectors_.emplace_back(ball.row, HitCollector(bound, limit_));
+  }
+  return collectors_[ball.collector_index].second;
+}
+
+void BallMatcher::SetTolerance(const BallState& ball, float tolerance) {
+  blocks_[ball.position / kBlockRowCount].tolerances[ball.position % kBlockRowCount] = tolerance;
+}
+
 void BallMatcher::ScoreCandidates() {
   constexpr size_t kPrefetchDistance = 6;
+  std::erase_if(pending_balls_, [&](uint32_t index) { return balls_[index].item_count > limit_; });
+  for (const uint32_t index : pending_balls_) pending_rows_.push_back(balls_[index].row);
   table_.GetStore().VisitRows(pending_rows_, [&](size_t index, const std::byte* row) {
     const BallState& later_ball =
         balls_[pending_balls_[std::min(index + kPrefetchDistance, pending_balls_.size() - 1)]];
@@ -87,11 +113,7 @@ void BallMatcher::ScoreBall(BallState& ball, const std::byte* row) {
     const uint32_t query = candidates_[index].query;
     const double distance = ComputeDistance(space, GetStoredVector(row), items_.GetVectors()[query]);
     if (distance > bound.distance) continue;
-    if (ball.collector_index == kNone) {
-      ball.collector_index = collectors_.size();
-      collectors_.emplace_back(ball.row, HitCollector(bound, limit_));
-    }
-    HitCollector& collector = collectors_[ball.collector_index].second;
+    HitCollector& collector = GetCollector(ball, bound);
     for (const uint64_t id : items_.GetIds(query)) {
       if (Neighbor{distance, id} > collector.GetBound()) break;
       hit_count_ += collector.IsFull() ? 0 : 1;
@@ -99,9 +121,8 @@ void BallMatcher::ScoreBall(BallState& ball, const std::byte* row) {
     }
   }
   if (!has_bound_moved) return;
-  blocks_[ball.position / kBlockRowCount].tolerances[ball.position % kBlockRowCount] =
-      codes_.GetTransform().ComputeRowTolerance(GetStoredVector(row),
-                                                collectors_[ball.collector_index].second.GetBound().distance);
+  SetTolerance(ball, codes_.GetTransform().ComputeRowTolerance(
+                         GetStoredVector(row), GetCollector(ball, bound).GetBound().distance));
 }
 
 JoinResult BallMatcher::TakeResult(size_t max_hit_count, const HitHandler& handle_hits) {

@@ -5,6 +5,7 @@
 #include "index/ball_index.h"
 #include "index/cluster_scanner.h"
 #include "index/hit_collector.h"
+#include "index/query_cover.h"
 
 namespace snapknn::index {
 
@@ -38,6 +39,10 @@ class BallMatcher : public CandidateSink {
   // A stop is requested from this source at an overflow.
   std::stop_source GetOverflowSource() const { return overflow_; }
 
+  // The candidates will refer to the queries of `cover`, and the result will be that of
+  // JoinOptions::marks_bursts.
+  void EnableBurstMarkers(const QueryCover& cover) { cover_ = &cover; }
+
   const float* GetRowTolerances(const CodeBlock& block) override;
   void AddCandidates(const CodeBlock& block, std::span<const CandidatePair> pairs) override;
   // Returns the hits of all candidates since the last call. Their balls must get no further candidates.
@@ -59,12 +64,18 @@ class BallMatcher : public CandidateSink {
     uint32_t position;                 // This is the index in blocks_ times kBlockRowCount, plus the column.
     uint32_t last_candidate = kNone;   // This is the head of a list in candidates_.
     uint32_t collector_index = kNone;  // A ball gets a collector with its first hit.
+    uint32_t item_count = 0;           // With a cover, this counts the items of the ball's candidates.
   };
   struct Candidate {
     uint32_t query;
     uint32_t previous;
   };
 
+  // Counts a query of the cover toward the ball's limit. Returns the query's index in items_, or kNone if the
+  // ball has a marker.
+  uint32_t CountCandidate(BallState& ball, uint32_t cover_query);
+  HitCollector& GetCollector(BallState& ball, Neighbor bound);
+  void SetTolerance(const BallState& ball, float tolerance);
   void ScoreCandidates();
   void ScoreBall(BallState& ball, const std::byte* row);
 
@@ -72,6 +83,7 @@ class BallMatcher : public CandidateSink {
   const CodeGeneration& codes_;
   const DistinctItems& items_;
   const uint32_t limit_;
+  const QueryCover* cover_ = nullptr;
   const size_t max_bytes_;
   std::stop_source overflow_;
   size_t hit_count_ = 0;

@@ -46,6 +46,8 @@ class CoordinateTransform {
  public:
   // Every tolerance includes this term, which covers underflows.
   static constexpr double kMinTolerance = 1e-20;
+  // This is the smallest tolerance. A scan gives it to a row or a query that needs no further candidates.
+  static constexpr float kEmptyTolerance = -1e30F;
   // Every tolerance also includes this fraction of its point's squared length, for storing it in float32.
   static constexpr float kPointRoundingBound = 0x1p-24F;
 

@@ -42,6 +42,9 @@ struct Hit {
   Neighbor neighbor;
 };
 
+// This key replaces the hits of a user whose ball may contain a burst. It precedes the key of every item.
+constexpr Neighbor kBurstMarker{-std::numeric_limits<double>::infinity(), 0};
+
 struct JoinOptions {
   // Each user gets the best `limit` items inside its ball, or all of them if there are fewer. It must be
   // positive.
@@ -49,6 +52,10 @@ struct JoinOptions {
   ParallelRunner& runner;
   // When a stop is requested, the join returns early with an incomplete result.
   std::stop_token stop = {};
+  // If this is set, a match omits no hit silently: a user gets either all of its hits, at most `limit`, or
+  // only kBurstMarker. Some users get the marker although they have few hits or none. A marker costs neither
+  // a vector read nor a score, however many items the ball contains.
+  bool marks_bursts = false;
 };
 
 struct JoinResult {

@@ -36,6 +36,17 @@ void EraseItems(VersionedItemIndex& index, std::span<const uint64_t> ids) {
   index.PublishItems(runner);
 }
 
+// `expected` has at least one hit of each user. A user with `limit` hits there may have more.
+void CheckBurstMarkers(const JoinResult& result, const Lists& expected, size_t limit) {
+  const Lists lists = GroupHits(result);
+  for (const auto& [user_id, hits] : expected) {
+    ASSERT_TRUE(lists.contains(user_id)) << user_id;
+    if (lists.at(user_id) == std::vector{kBurstMarker}) continue;
+    ASSERT_LE(hits.size(), limit) << user_id;
+    ASSERT_EQ(lists.at(user_id), hits) << user_id;
+  }
+}
+
 // Inserts rows in uneven batches, and a third of them twice with a removal in between.
 template <typename Insert, typename Remove>
 void FillIndex(size_t row_count, Insert insert, Remove remove) {
@@ -98,6 +109,8 @@ void CheckJoin(Space space, Shape shape, size_t user_count, size_t item_count, u
           ball_index.RemoveBallsIf([&](uint64_t id) { return id - user_ids[0] < count; });
         });
     ASSERT_TRUE(GroupHits(ball_index.MatchItems({item_ids, items}, {kLimit, pool})) == expected);
+    CheckBurstMarkers(ball_index.MatchItems({item_ids, items}, {kLimit - 1, pool, {}, /*marks_bursts=*/true}),
+                      expected, kLimit - 1);
   }
 }
 
@@ -288,6 +301,119 @@ TEST(JoinGuessTest, FindsAllHitsOfUnboundedAndLargeBalls) {
     EXPECT_TRUE(GroupHits(index.SearchBalls({ids, users, std::vector(kCount, bound)}, {kLimit, runner})) ==
                 expected);
 }
+
+// A ball that only touches the burst is the hardest case for a sphere's margins.
+TEST_P(JoinTest, SpheresReachEveryBallThatEndsAtItsNearestItem) {
+  constexpr size_t kUserCount = 3000;
+  constexpr size_t kItemCount = 40;
+  const auto [metric, shape] = GetParam();
+  const Space space{3 + 7 * static_cast<uint32_t>(shape), metric};
+  VectorGenerator generator(static_cast<Shape>(shape), space.dimension, shape);
+  const std::vector<float> users = generator.DrawVectors(kUserCount);
+  const std::vector<uint64_t> user_ids = CreateIds(kUserCount);
+  const std::vector<uint64_t> item_ids = CreateIds(kItemCount);
+  const uint64_t initial_count = GetProbeCounts()["query_sphere"];
+  ParallelRunner runner;
+  for (const double spread : {1e-6, 1e-3, 0.03, 0.1}) {
+    const std::vector<float> center = generator.DrawVectors(1);
+    std::vector<float> items = generator.DrawVectors(kItemCount);
+    for (size_t index = 0; index < items.size(); ++index)
+      items[index] =
+          static_cast<float>(std::lerp<double>(center[index % space.dimension], items[index], spread));
+    std::vector<Neighbor> bounds(kUserCount, kUnbounded);
+    Lists expected;
+    for (size_t user = 0; user < kUserCount; ++user) {
+      for (size_t item = 0; item < kItemCount; ++item) {
+        const double distance =
+            ComputeDistance(space, &users[user * space.dimension], &items[item * space.dimension]);
+        bounds[user] = std::min(bounds[user], {distance, item_ids[item]});
+      }
+      expected[user_ids[user]] = {bounds[user]};
+    }
+    BallIndex index(space, store::GetUnlimitedRowCache(), kernel::GetDefaultFilterKernel(),
+                    {.min_queries_per_sphere = 2});
+    index.InsertBalls({user_ids, users, bounds}, runner);
+    CheckBurstMarkers(index.MatchItems({item_ids, items}, {kItemCount, runner, {}, /*marks_bursts=*/true}),
+                      expected, kItemCount);
+  }
+  // The distinct items of these shapes are as far apart as a ball is wide, or too close for float32.
+  if (shape == kUlpNeighbors || shape == kBurst || shape == kLargeOffset || shape == kSubnormal) return;
+  EXPECT_GT(GetProbeCounts()["query_sphere"], initial_count);
+}
+
+// All vectors have about unit length. Every hundredth ball contains a burst, and the others are far from it.
+class BurstTest : public testing::TestWithParam<Metric> {
+ protected:
+  static constexpr size_t kUserCount = 5000;
+  static constexpr size_t kFanPeriod = 100;
+  static constexpr size_t kItemCount = 2000;
+
+  BurstTest() {
+    std::mt19937_64 generator(1);
+    const auto draw_vectors = [&](size_t count, const auto& get_deviation) {
+      std::vector<float> vectors;
+      for (size_t row = 0; row < count; ++row) {
+        for (size_t index = 0; index < space_.dimension; ++index)
+          vectors.push_back((index == 0 ? 1.0F : 0.0F) +
+                            std::normal_distribution<float>(0, get_deviation(row))(generator));
+      }
+      return vectors;
+    };
+    items_ = draw_vectors(kItemCount, [](size_t) { return 1e-3F; });
+    std::vector<float> users =
+        draw_vectors(kUserCount, [](size_t row) { return row % kFanPeriod == 0 ? 0.02F : 0.5F; });
+    std::vector<uint64_t> user_ids;
+    std::vector<Neighbor> bounds;
+    for (size_t user = 0; user < kUserCount; ++user) {
+      float* vector = &users[user * space_.dimension];
+      const double length =
+          std::sqrt(-ComputeDistance({space_.dimension, Metric::kInnerProduct}, vector, vector));
+      for (size_t index = 0; index < space_.dimension; ++index) vector[index] /= static_cast<float>(length);
+      user_ids.push_back(user);
+      bounds.push_back({space_.metric == Metric::kL2 ? 0.1 : -0.95, 0});
+    }
+    index_.InsertBalls({user_ids, users, bounds}, runner_);
+  }
+
+  const Space space_{32, GetParam()};
+  const std::vector<uint64_t> item_ids_ = CreateIds(kItemCount);
+  std::vector<float> items_;
+  ParallelRunner runner_;
+  BallIndex index_{space_};
+};
+
+TEST_P(BurstTest, MarksOnlyTheFansAndReadsNoVector) {
+  Lists expected;
+  for (uint64_t user = 0; user < kUserCount; user += kFanPeriod) expected[user] = {kBurstMarker};
+  // The smaller burst gets no sphere.
+  for (const size_t item_count : {size_t{100}, kItemCount}) {
+    const ItemSpan items{std::span(item_ids_).first(item_count),
+                         std::span(items_).first(item_count * space_.dimension)};
+    const JoinResult result = index_.MatchItems(items, {16, runner_, {}, /*marks_bursts=*/true});
+    EXPECT_EQ(GroupHits(result), expected);
+    EXPECT_EQ(result.read_vector_count, 0);
+    if (item_count == kItemCount) EXPECT_LE(result.scanned_pair_count, kUserCount);
+  }
+}
+
+TEST_P(BurstTest, GivesTheHitsOfFewItems) {
+  const ItemSpan items{std::span(item_ids_).first(16), std::span(items_).first(16 * space_.dimension)};
+  const JoinResult result = index_.MatchItems(items, {16, runner_, {}, /*marks_bursts=*/true});
+  EXPECT_EQ(result.hits.size(), 16 * kUserCount / kFanPeriod);
+  EXPECT_EQ(GroupHits(result), GroupHits(index_.MatchItems(items, {16, runner_})));
+}
+
+TEST_P(BurstTest, CountsTheBallsUpToTheLimit) {
+  items_[0] = -1;
+  for (const uint32_t max_count : {4, 1000}) {
+    std::vector<uint32_t> expected(kItemCount, std::min<uint32_t>(max_count, kUserCount / kFanPeriod));
+    expected[0] = 0;
+    EXPECT_EQ(index_.CountBalls({item_ids_, items_}, max_count), expected);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(AllMetrics, BurstTest,
+                         testing::Values(Metric::kL2, Metric::kInnerProduct, Metric::kCosine));
 
 TEST(JoinRemovalTest, FindsItemsAfterTheirLeafHasBeenCompacted) {
   const std::vector<uint64_t> ids = CreateIds(500);
