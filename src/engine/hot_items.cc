@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <ranges>
+
 #include "index/ball_index.h"
 
 namespace snapknn::engine {
@@ -96,11 +98,11 @@ void LimitHotCandidates(RoundChanges& changes, uint64_t quota) {
 }
 
 ReserveCounter::ReserveCounter(Space space, const index::VersionedItemIndex& hot_items,
-                               std::span<const index::Hit> hits)
+                               std::span<const std::vector<Neighbor>> hits)
     : space_(space) {
   std::vector<uint64_t> ids;
-  for (const index::Hit& hit : hits) {
-    if (rows_.emplace(hit.neighbor.item_id, ids.size()).second) ids.push_back(hit.neighbor.item_id);
+  for (const Neighbor& hit : hits | std::views::join) {
+    if (rows_.emplace(hit.item_id, ids.size()).second) ids.push_back(hit.item_id);
   }
   vectors_ = hot_items.ReadVectors(ids);
 }

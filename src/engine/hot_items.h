@@ -21,7 +21,8 @@ void LimitHotCandidates(RoundChanges& changes, uint64_t quota);
 class ReserveCounter {
  public:
   // `hits` has the hot entries of all lists.
-  ReserveCounter(Space space, const index::VersionedItemIndex& hot_items, std::span<const index::Hit> hits);
+  ReserveCounter(Space space, const index::VersionedItemIndex& hot_items,
+                 std::span<const std::vector<Neighbor>> hits);
 
   // Returns the entry at which the ascending `entries` have `count` distinct items, or kUnbounded.
   Neighbor FindBound(std::span<const Neighbor> entries, size_t count) const;

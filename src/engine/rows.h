@@ -80,19 +80,6 @@ using BallRows = Rows<Neighbor>;  // The attribute is the bound of the ball.
 inline index::ItemSpan ViewItems(const auto& items) { return {items.ids, items.vectors}; }
 inline index::BallSpan ViewBalls(const auto& balls) { return {balls.ids, balls.vectors, balls.attributes}; }
 
-// Calls `visit` for each user that has hits.
-inline void VisitUsers(const index::JoinResult& result,
-                       absl::FunctionRef<void(uint64_t user_id, std::span<const Neighbor>)> visit) {
-  std::vector<Neighbor> neighbors;
-  for (size_t index = 0; index < result.hits.size(); ++index) {
-    const index::Hit& hit = result.hits[index];
-    neighbors.push_back(hit.neighbor);
-    if (index + 1 < result.hits.size() && result.hits[index + 1].user_id == hit.user_id) continue;
-    visit(hit.user_id, neighbors);
-    neighbors.clear();
-  }
-}
-
 // Calls `visit` with parts of `rows` and the index at which each part starts. That bounds the memory of a
 // pass over a whole shard.
 inline void VisitChunks(ParallelRunner& runner, std::span<const uint32_t> rows,

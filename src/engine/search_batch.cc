@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <bit>
 #include <cmath>
 
 #include "base/probe.h"
@@ -53,6 +54,59 @@ void MergeRuns(std::span<const std::span<const Neighbor>> runs, size_t target_le
   }
 }
 
+// The users of a batch that have one vector.
+struct VectorGroup {
+  // Returns whether one longer search costs less than a search for each user.
+  bool IsSharedBy(size_t exclusion_count, size_t target_length) const {
+    constexpr size_t kMaxExtraLength = 16'384;  // The length of a query has 16 bits.
+    return exclusion_count <= std::min((user_count - 1) * target_length, kMaxExtraLength);
+  }
+
+  size_t user_count = 0;
+  std::optional<uint32_t> shared_row;
+};
+
+// Turns the results of the queries into lists.
+class ListBuilder {
+ public:
+  ListBuilder(const StepContext& context, const index::VersionedItemIndex& hot_items,
+              std::span<const std::vector<Neighbor>> hot_hits)
+      : policy_(context.policy),
+        hot_items_(hot_items),
+        reserve_counter_(context.space, hot_items, hot_hits) {}
+
+  // `candidates` are all ordinary items up to `bound`, and `hot_hits` are the result of a search with
+  // `hot_limit`. `excluded_ids` is ascending.
+  NeighborList BuildList(std::span<const Neighbor> candidates, Neighbor bound,
+                         std::span<const Neighbor> hot_hits, uint32_t hot_limit,
+                         std::span<const uint64_t> excluded_ids) const {
+    const auto is_excluded = [&](const Neighbor& entry) {
+      return std::ranges::binary_search(excluded_ids, entry.item_id);
+    };
+    NeighborList list{.ball = bound};
+    list.entries.reserve(policy_.target_length);
+    for (const Neighbor& candidate : candidates) {
+      if (!is_excluded(candidate)) list.entries.push_back(candidate);
+      if (list.entries.size() < policy_.target_length) continue;
+      list.ball = candidate;
+      break;
+    }
+    if (hot_hits.empty()) return list;
+    AddHotEntries(list, hot_hits, hot_limit);
+    std::erase_if(list.entries, is_excluded);
+    // So many hot items that the search has cut them off are a burst, however much they differ.
+    if (list.hot_bound == kUnbounded)
+      list.ball = std::min(list.ball, reserve_counter_.FindBound(list.entries, policy_.target_length));
+    policy_.TrimList(list, [&](uint64_t id) { return hot_items_.ContainsItem(id); });
+    return list;
+  }
+
+ private:
+  const ListPolicy policy_;
+  const index::VersionedItemIndex& hot_items_;
+  const ReserveCounter reserve_counter_;
+};
+
 }  // namespace
 
 // Each member holds a random part of its region, so it rarely has more of the best `target_length` items than
@@ -72,21 +126,39 @@ void SearchBatch::CreateQueries(StepContext& context) {
   for (const std::vector<Slot>& slots : slots_) slot_count += slots.size();
   queries_.vectors.reserve(slot_count * dimension);
   rows_by_id_.reserve(slot_count);
-  absl::flat_hash_map<std::string_view, uint32_t> rows_by_vector(slot_count);
-  slot_rows_.resize(slots_.size());
+  absl::flat_hash_map<std::string_view, size_t> group_indices(slot_count);
+  std::vector<VectorGroup> groups(slot_count);
+  const auto get_vector = [&](size_t index, size_t rank) {
+    return std::span(vectors[index]).subspan(rank * dimension, dimension);
+  };
+  std::vector<VectorGroup*> user_groups;
   for (size_t index = 0; index < slots_.size(); ++index) {
+    for (size_t rank = 0; rank < slots_[index].size(); ++rank) {
+      const size_t group =
+          group_indices.emplace(ViewBytes(get_vector(index, rank)), group_indices.size()).first->second;
+      ++user_groups.emplace_back(&groups[group])->user_count;
+    }
+  }
+  slot_rows_.resize(slots_.size());
+  for (size_t index = 0, user = 0; index < slots_.size(); ++index) {
     const Shard& shard = *context.primaries[index];
     for (size_t rank = 0; rank < slots_[index].size(); ++rank) {
       const uint64_t id = shard.users->GetUsers()[slots_[index][rank]].id;
-      const auto vector = std::span(vectors[index]).subspan(rank * dimension, dimension);
-      std::vector<uint64_t> excluded_ids = shard.exclusions->ReadSortedIds(id);
-      uint32_t row = queries_.GetSize();
-      if (excluded_ids.empty()) row = rows_by_vector.emplace(ViewBytes(vector), row).first->second;
+      const size_t exclusion_count = shard.exclusions->GetVersion(id).id_count;
+      VectorGroup& group = *user_groups[user++];
+      const bool is_shared = group.IsSharedBy(exclusion_count, context.policy.target_length);
+      const uint32_t row = is_shared ? group.shared_row.value_or(queries_.GetSize()) : queries_.GetSize();
       slot_rows_[index].push_back(row);
-      if (row < queries_.GetSize()) continue;
-      queries_.AddRow(id, vector, kUnbounded);
-      rows_by_id_.emplace(id, row);
-      excluded_ids_.push_back(std::move(excluded_ids));
+      if (row == queries_.GetSize()) {
+        queries_.AddRow(id, get_vector(index, rank), kUnbounded);
+        rows_by_id_.emplace(id, row);
+        excluded_ids_.push_back(is_shared ? std::vector<uint64_t>() : shard.exclusions->ReadSortedIds(id));
+        extra_lengths_.push_back(0);
+      }
+      if (!is_shared) continue;
+      group.shared_row = row;
+      // A member searches the queries of each length apart, so there are few different lengths.
+      if (exclusion_count > extra_lengths_[row]) extra_lengths_[row] = std::bit_ceil(exclusion_count);
     }
   }
   candidates_.resize(queries_.GetSize());
@@ -120,11 +192,12 @@ SearchBatch::RowsByRegion SearchBatch::FindUnsearchedRegions(StepContext& contex
     const auto crossing_balls =
         context.region_maps.at(plan->id()).FindCrossingBalls(ViewBalls(balls), context.runner);
     for (uint32_t region = 0; region < crossing_balls.size(); ++region) {
-      std::vector<uint32_t> region_rows;
       for (const uint32_t ball : crossing_balls[region]) {
-        if (!is_home_plan || searched_regions_[rows[ball]] != region) region_rows.push_back(rows[ball]);
+        const uint32_t row = rows[ball];
+        if (!is_home_plan || searched_regions_[row] != region)
+          rows_by_region[{.plan = plan->id(), .region = region, .limit = GetLength(context, row)}].push_back(
+              row);
       }
-      if (!region_rows.empty()) rows_by_region[{plan->id(), region}] = std::move(region_rows);
     }
   }
   return rows_by_region;
@@ -142,7 +215,7 @@ void SearchBatch::SendHomeQueries(StepContext& context, const PrimarySlots& slot
   std::vector<uint32_t> seeded_rows;
   for (uint32_t row = 0; row < queries_.GetSize(); ++row) {
     const auto seed = seeds.find(queries_.ids[row]);
-    if (seed == seeds.end()) continue;
+    if (seed == seeds.end() || extra_lengths_[row] > 0) continue;
     seeded_rows.push_back(row);
     queries_.attributes[row] = seed->second;
     searched_regions_[row] = kAllRegions;
@@ -150,12 +223,12 @@ void SearchBatch::SendHomeQueries(StepContext& context, const PrimarySlots& slot
   if (!seeded_rows.empty()) CountProbe("seeded_search");
   RowsByRegion rows_by_region = FindUnsearchedRegions(context, seeded_rows);
   for (uint32_t row = 0; row < queries_.GetSize(); ++row) {
-    if (searched_regions_[row] != kAllRegions)
-      rows_by_region[{home_plan_id, searched_regions_[row]}].push_back(row);
+    if (searched_regions_[row] == kAllRegions) continue;
+    rows_by_region[{.plan = home_plan_id, .region = searched_regions_[row], .limit = GetLength(context, row)}]
+        .push_back(row);
   }
   SendQueries(context, rows_by_region, [&](BatchTarget target) {
-    return GetHomeLimit(context.policy.target_length,
-                        topology.GetEffectiveGroupSize(target.plan, target.region));
+    return GetHomeLimit(target.limit, topology.GetEffectiveGroupSize(target.plan, target.region));
   });
 }
 
@@ -177,7 +250,7 @@ void SearchBatch::CollectHits(StepContext& context) {
   }
   context.runner.VisitRanges(candidates_.size(), kTaskQueryCount, [&](size_t first, size_t end) {
     for (size_t row = first; row < end; ++row)
-      MergeRuns(query_runs[row], context.policy.target_length, candidates_[row], queries_.attributes[row]);
+      MergeRuns(query_runs[row], GetLength(context, row), candidates_[row], queries_.attributes[row]);
   });
 }
 
@@ -189,7 +262,8 @@ void SearchBatch::SendRemoteQueries(StepContext& context) {
     // A seed may be too small, and one member may hold so many of the best items that its limit cuts the list
     // short. A seeded list that has little reserve would soon need another search.
     const bool is_seeded = searched_regions_[row] == kAllRegions;
-    const size_t min_length = is_seeded ? (policy.k + policy.target_length) / 2 : policy.k;
+    const size_t min_length =
+        is_seeded ? (policy.k + policy.target_length) / 2 : policy.k + extra_lengths_[row];
     if (candidates_[row].size() < min_length && queries_.attributes[row] != kUnbounded) {
       CountProbe(is_seeded ? "seeded_search_repeated" : "home_search_repeated");
       candidates_[row].clear();
@@ -199,47 +273,54 @@ void SearchBatch::SendRemoteQueries(StepContext& context) {
     if (searched_regions_[row] != kAllRegions) rows.push_back(row);
   }
   VisitChunks(context.runner, rows, [&](std::span<const uint32_t> chunk, size_t) {
-    SendQueries(context, FindUnsearchedRegions(context, chunk),
-                [&](BatchTarget) { return policy.target_length; });
-  });
-}
-
-void SearchBatch::AddHotItems(StepContext& context, const index::VersionedItemIndex& hot_items,
-                              std::span<NeighborList> lists) const {
-  const ListPolicy& policy = context.policy;
-  const uint32_t limit = 2 * policy.target_length;
-  const index::JoinResult result = context.SearchItems(hot_items, queries_, limit, excluded_ids_);
-  std::vector<uint32_t> rows;
-  VisitUsers(result, [&](uint64_t id, std::span<const Neighbor> hits) {
-    AddHotEntries(lists[rows.emplace_back(rows_by_id_.at(id))], hits, limit);
-  });
-  const ReserveCounter reserve_counter(context.space, hot_items, result.hits);
-  context.runner.RunTasks(rows.size(), [&](size_t index) {
-    NeighborList& list = lists[rows[index]];
-    // So many hot items that the search has cut them off are a burst, however much they differ.
-    if (list.hot_bound == kUnbounded)
-      list.ball = std::min(list.ball, reserve_counter.FindBound(list.entries, policy.target_length));
-    policy.TrimList(list, [&](uint64_t id) { return hot_items.ContainsItem(id); });
+    SendQueries(context, FindUnsearchedRegions(context, chunk), &BatchTarget::limit);
   });
 }
 
 void SearchBatch::StoreLists(StepContext& context, const index::VersionedItemIndex& hot_items) {
   if (queries_.IsEmpty()) return;
   CollectHits(context);
-  std::vector<NeighborList> lists(queries_.GetSize());
-  for (size_t row = 0; row < lists.size(); ++row)
-    lists[row] = {std::move(candidates_[row]), queries_.attributes[row]};
-  if (hot_items.GetSize() > 0) AddHotItems(context, hot_items, lists);
+  std::vector<index::ItemQuery> hot_queries;
+  for (size_t row = 0; row < queries_.GetSize(); ++row) {
+    hot_queries.push_back({.vector = queries_.GetVector(row).data(),
+                           .limit = context.policy.target_length + GetLength(context, row),
+                           .bound = queries_.attributes[row],
+                           .excluded_ids = excluded_ids_[row]});
+  }
+  const std::vector<std::vector<Neighbor>> hot_hits =
+      context.CountPairs(hot_items.SearchCurrent(hot_queries, context.runner, context.stop)).hits;
   if (context.stop.stop_requested()) return;
 
-  context.runner.RunTasks(slots_.size(), [&](size_t index) {
-    for (size_t rank = 0; rank < slots_[index].size(); ++rank) {
+  const ListBuilder builder(context, hot_items, hot_hits);
+  const auto build_list = [&](size_t row, std::span<const uint64_t> excluded_ids) {
+    return builder.BuildList(candidates_[row], queries_.attributes[row], hot_hits[row],
+                             hot_queries[row].limit, excluded_ids);
+  };
+  // The users of a query have one list, unless they must drop their own exclusions.
+  std::vector<NeighborList> lists(queries_.GetSize());
+  context.runner.VisitRanges(lists.size(), kTaskQueryCount, [&](size_t first, size_t end) {
+    for (size_t row = first; row < end; ++row) {
       CountIterationAndYield();
-      const NeighborList& list = lists[slot_rows_[index][rank]];
-      SNAPKNN_CHECK(context.policy.IsProven(list));
-      context.primaries[index]->users->SetList(slots_[index][rank], list);
+      if (extra_lengths_[row] > 0) continue;
+      lists[row] = build_list(row, {});
+      candidates_[row] = std::vector<Neighbor>();
     }
   });
+  context.runner.RunTasks(slots_.size(), [&](size_t index) {
+    const Shard& shard = *context.primaries[index];
+    NeighborList own_list;
+    for (size_t rank = 0; rank < slots_[index].size(); ++rank) {
+      CountIterationAndYield();
+      const Slot slot = slots_[index][rank];
+      const uint32_t row = slot_rows_[index][rank];
+      if (extra_lengths_[row] > 0)
+        own_list = build_list(row, shard.exclusions->ReadSortedIds(shard.users->GetUsers()[slot].id));
+      const NeighborList& list = extra_lengths_[row] > 0 ? own_list : lists[row];
+      SNAPKNN_CHECK(context.policy.IsProven(list));
+      shard.users->SetList(slot, list);
+    }
+  });
+  if (std::ranges::max(extra_lengths_) > 0) CountProbe("search_shared_despite_exclusions");
 }
 
 }  // namespace snapknn::engine

@@ -10,7 +10,8 @@ uint16_t GetHomeLimit(uint32_t target_length, size_t member_count);
 
 // A query is searched first in its home region, which gives a bound, and then only in the other regions that
 // the bound crosses. No pair is scanned twice. A query that has a seed goes to all regions that the seed
-// crosses at once. Users with one vector and no exclusions share one query.
+// crosses at once. Users with one vector share one query, which ignores their exclusions and fetches that
+// many more items instead.
 class SearchBatch {
  public:
   void SendHomeQueries(StepContext& context, const PrimarySlots& slots, const BoundSeeds& seeds);
@@ -19,9 +20,13 @@ class SearchBatch {
   void StoreLists(StepContext& context, const index::VersionedItemIndex& hot_items);
 
  private:
-  // A key has only a plan and a region.
+  // The limit of a key is the length of its queries.
   using RowsByRegion = std::map<BatchTarget, std::vector<uint32_t>>;
 
+  // Returns the number of ordinary items that the query at `row` fetches.
+  uint16_t GetLength(const StepContext& context, size_t row) const {
+    return context.policy.target_length + extra_lengths_[row];
+  }
   void CreateQueries(StepContext& context);
   void SendQueries(StepContext& context, const RowsByRegion& rows_by_region,
                    absl::FunctionRef<uint16_t(BatchTarget)> get_limit) const;
@@ -31,8 +36,6 @@ class SearchBatch {
   // Merges the hits that have arrived, and lowers each bound to where the candidates are known to be
   // complete.
   void CollectHits(StepContext& context);
-  void AddHotItems(StepContext& context, const index::VersionedItemIndex& hot_items,
-                   std::span<NeighborList> lists) const;
 
   PrimarySlots slots_;
   std::vector<std::vector<uint32_t>> slot_rows_;  // Each element of slots_ has the row of its query here.
@@ -41,6 +44,9 @@ class SearchBatch {
   BallRows queries_;
   absl::flat_hash_map<uint64_t, uint32_t> rows_by_id_;
   std::vector<std::vector<uint64_t>> excluded_ids_;
+  // A shared query fetches this many items beyond the target length, so that each of its users can drop its
+  // excluded items.
+  std::vector<uint16_t> extra_lengths_;
   std::vector<uint32_t> searched_regions_;  // An element may also be kNoRegion or kAllRegions.
   std::vector<std::vector<Neighbor>> candidates_;
 };

@@ -32,16 +32,6 @@ struct StepContext {
     return result;
   }
 
-  // `excluded_ids` is empty, or has the ascending item IDs that each ball ignores. This method is
-  // thread-safe.
-  index::JoinResult SearchItems(const index::VersionedItemIndex& items, const BallRows& balls, uint32_t limit,
-                                std::span<const std::vector<uint64_t>> excluded_ids) {
-    std::vector<std::span<const uint64_t>> spans;
-    if (!std::ranges::all_of(excluded_ids, std::ranges::empty))
-      spans.assign(excluded_ids.begin(), excluded_ids.end());
-    return CountPairs(items.SearchBalls(ViewBalls(balls), GetJoinOptions(limit), spans));
-  }
-
   // Calls `visit` for each primary shard, in parallel.
   void VisitPrimaries(absl::FunctionRef<void(Shard&)> visit) const {
     runner.RunTasks(primaries.size(), [&](size_t index) { visit(*primaries[index]); });

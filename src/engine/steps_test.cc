@@ -89,10 +89,11 @@ TEST_F(StepsTest, CountsHubsTowardTheReserveButATopicOnlyOnce) {
   const ItemRows items{{0, 1, 2, 3, 4, 5}, {1, -2, -2.001F, -2.002F, 3, -4}};
   index::VersionedItemIndex hot_items(kSpace, cache);
   hot_items.InsertItems(ViewItems(items), runner);
-  const index::JoinResult result = context.SearchItems(hot_items, {{0}, {0}, {kUnbounded}}, 10, {});
-  std::vector<Neighbor> entries;
-  for (const index::Hit& hit : result.hits) entries.push_back(hit.neighbor);
-  const ReserveCounter counter(kSpace, hot_items, result.hits);
+  const float origin = 0;
+  const index::ItemQuery query{&origin, 10};
+  const std::vector<std::vector<Neighbor>> hits = hot_items.SearchCurrent({&query, 1}, runner, {}).hits;
+  const std::vector<Neighbor>& entries = hits.front();
+  const ReserveCounter counter(kSpace, hot_items, hits);
   EXPECT_EQ(counter.FindBound(entries, 3).item_id, 4);
   EXPECT_EQ(counter.FindBound(entries, 5), kUnbounded);
 }

@@ -79,7 +79,8 @@ Tuning DrawTuning(Random& random) {
   lower_value(tuning.token_run_size, {4, 32});
   tuning.index = {.min_rows_per_component = 1,
                   .max_turnover = 0.5,
-                  .migrated_rows_per_thread = tuning.searches_per_round};
+                  .migrated_rows_per_thread = tuning.searches_per_round,
+                  .min_queries_per_sphere = 4};
   tuning.speed_test_hash_count = 1;
   tuning.max_checkpoint_age = random.DrawOneOf({3, 8, 24});
   lower_value(tuning.max_unpacked_segment_count, {16, 48});
