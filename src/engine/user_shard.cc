@@ -30,8 +30,19 @@ UserShard::UserShard(store::RowCache& cache, uint32_t dimension, uint32_t k, uin
       oldest_round_(oldest_round) {}
 
 void UserShard::SetIsPrimary(bool is_primary) {
-  lists_.SetPriority(is_primary ? store::Priority::kHigh : store::Priority::kNormal);
+  is_primary_ = is_primary;
+  UpdateListPriority();
   if (!is_primary) reverse_table_ = {};
+}
+
+void UserShard::MarkPublished() {
+  published_round_ = std::max(published_round_, round_);
+  edited_slots_ = {};
+  if (!users_.empty() && !std::exchange(has_published_lists_, true)) UpdateListPriority();
+}
+
+void UserShard::UpdateListPriority() {
+  lists_.SetPriority(is_primary_ && has_published_lists_ ? store::Priority::kHigh : store::Priority::kNormal);
 }
 
 std::vector<Slot> UserShard::FindReadySlots() const {

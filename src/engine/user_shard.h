@@ -78,6 +78,7 @@ class UserShard {
   // The remaining methods belong to the writer.
 
   // A primary's lists take precedence in the cache, because lookups go there if the backup's list is spilled.
+  // No lookup reads them before their first snapshot, so an initial join keeps its item vectors in memory.
   void SetIsPrimary(bool is_primary);
 
   // The index is the slot. Unused slots are kAbsent.
@@ -133,15 +134,13 @@ class UserShard {
   // Reverts the edits of `round`, which no later round may follow.
   void AbortRound(uint64_t round);
   // Notes that the newest round has published a snapshot.
-  void MarkPublished() {
-    published_round_ = std::max(published_round_, round_);
-    edited_slots_ = {};
-  }
+  void MarkPublished();
   // Frees everything that neither the current state nor a snapshot from `oldest_round` on needs. No round may
   // be open.
   void ReclaimVersions(uint64_t oldest_round);
 
  private:
+  void UpdateListPriority();
   std::mutex& GetUserMutex(uint64_t id) const { return user_mutexes_[HashItemId(id) % user_mutexes_.size()]; }
   // Returns a copy of the user's fields, or nothing if `round` is gone. The caller holds both mutexes.
   std::optional<User> CopyUser(uint64_t id, uint64_t round) const;
@@ -188,6 +187,8 @@ class UserShard {
 
   uint64_t round_ = 0;
   uint64_t published_round_ = 0;
+  bool is_primary_ = false;
+  bool has_published_lists_ = false;
   size_t delta_bytes_ = SIZE_MAX;
   std::array<size_t, 3> state_counts_{};
   SlotSet pending_slots_;
