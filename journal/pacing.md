@@ -111,10 +111,22 @@ With a target node's extrapolated costs (F = 0.25 s, 4.1 s of rows), the closed 
 
 ### Limits
 
-- F is known only from rounds of different sizes. After a sudden rise, a steady load is paced for some rounds. If all rounds hold the same few rows, it is never learned.
+- F is known only from rounds of different sizes. After a sudden rise, a steady load is paced for some rounds.
 - In the closed loop, a bulk write at F = 1 s keeps 73% of its throughput with lags up to 6 s, and F = 20 s on a 30 s schedule still paces a steady load at times.
 - A small write of the same kind as a bulk write waits behind it, in the closed loop for up to 12 s when the rows have just become more expensive.
 - A paced refresh that lowers all scores refills the lists for every snapshot on its way. It took 37 s, against 8 s with one snapshot at its end.
+
+## What the tenth size showed
+
+Commit 90152e1 ran on 38 one-core machines with the default schedule. Two rules followed from it.
+
+**A wrong fixed cost kept itself.** After the join, a search cost 41 microseconds, because its rounds had 585,000 of them. The 1,500 searches of a steady snapshot took 0.9 s, since each of
+them reads spilled vectors. The line through the last round of the join and the first steady one put all of that into F, so no earlier round seemed worthwhile, every round had the same size, and the lag stayed at 2.1 to 2.5 s.
+The viral burst happened to correct the model, and the lags fell to 0.6 to 0.9 s. Now the first round of an interval treats F as if it belonged to the rows. If F is real, that costs one round per interval.
+
+**A viral burst was priced like ordinary items**, at about 2 s, and deferred for 13 of the 15 s that remained until its cutoff. Its rounds took 35 s. No model can know that before the items are matched, so item changes beyond the
+recent rate, with a tolerance of a quarter of an interval, count as unmeasured rows when the round's time is chosen. Admission still uses the fitted cost, so the burst is acknowledged at once.
+A comparison with the previous snapshot's count was rejected: at full size, 50,000 items in the middle of an interval only just reach it.
 
 ## The initial load
 

@@ -7,7 +7,6 @@
 namespace snapknn::coordinator {
 namespace {
 
-constexpr double kUnmeasuredRowSeconds = 1e-3;
 constexpr double kMinRowSeconds = 1e-9;
 // Lists that lose entries at the same rate need their refills in waves, whose peak is this many times the
 // mean.

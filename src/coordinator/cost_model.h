@@ -22,6 +22,8 @@ constexpr double kMinBudgetSeconds = kBudgetRatio * kMinWorkSeconds;
 // The work that may accumulate without a round. It bounds the effect of a wrong estimate, and the lag of a
 // requested snapshot.
 constexpr double kMaxDeferredSeconds = 5;
+// The cost of a row that no round has measured.
+constexpr double kUnmeasuredRowSeconds = 1e-3;
 
 // The predicted seconds of round time.
 struct RoundCosts {

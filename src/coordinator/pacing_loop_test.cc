@@ -61,6 +61,7 @@ class PacingLoopTest : public ::testing::Test {
     ASSERT_FALSE(lag_seconds_.empty());
   }
 
+  ClusterState state_;
   TrueCosts costs_;
   Writer steady_{.items_per_second = 3333, .users_per_second = 500};
   Writer bulk_;
@@ -139,7 +140,6 @@ class PacingLoopTest : public ::testing::Test {
   ManualClockRuntime runtime_{context_, 1};
   std::mt19937 random_;
   ClusterConfig config_;
-  ClusterState state_;
   Backlog backlog_;
   Signal changed_{runtime_};
   Duration cutoff_time_ = config_.snapshot_interval;
@@ -174,6 +174,28 @@ TEST_F(PacingLoopTest, AViralBurstIsAdmittedAtOnceBesideTheSteadyLoad) {
   RunFor(30s);
   EXPECT_EQ(bulk_.due_item_count, 0);
   EXPECT_EQ(steady_.max_wait, 0s);
+  EXPECT_THAT(lag_seconds_, Each(Le(1)));
+}
+
+TEST_F(PacingLoopTest, ABurstThatCostsFarMoreThanPredictedStartsItsRoundAtOnce) {
+  steady_ = {.items_per_second = 333, .users_per_second = 50};
+  RunFor(315s);
+  bulk_.due_item_count = 50'000;
+  costs_.per_item *= 12;
+  RunFor(30s);
+  EXPECT_EQ(bulk_.due_item_count, 0);
+  EXPECT_THAT(lag_seconds_, Each(Le(5)));
+}
+
+// Few rows cost more each than the many rows of an initial join.
+TEST_F(PacingLoopTest, CorrectsAFixedCostThatBelongsToTheRows) {
+  steady_ = {.users_per_second = 50};
+  costs_ = {.per_round = 0.3, .per_search = 1.3e-3};
+  state_.head.set_fixed_round_seconds(2.2);
+  state_.head.mutable_search_cost()->set_seconds(40e-6);
+  state_.head.mutable_search_cost()->set_joined_row_count(state_.head.totals().item_count());
+  RunFor(2min);
+  RunFor(10min);
   EXPECT_THAT(lag_seconds_, Each(Le(1)));
 }
 

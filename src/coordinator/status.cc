@@ -22,7 +22,10 @@ void StatusReporter::RecordProgress(uint64_t backlog_bytes) {
     for (const pb::LogEntry& entry : row->second.entries()) accepted_bytes += entry.segment().size();
   }
   sampled_position_ = state_.head.last_position();
-  load_progress_.RecordWork(now, accepted_bytes - std::min(accepted_bytes, backlog_bytes), backlog_bytes);
+  // Paced writes are no load that could be completed: their backlog is small, and rarely empty.
+  const bool is_paced = state_.ServesLists() && state_.GetSnapshotInterval(term_.GetConfig()) > 0s;
+  load_progress_.RecordWork(now, accepted_bytes - std::min(accepted_bytes, backlog_bytes),
+                            is_paced ? 0 : backlog_bytes);
   join_progress_.RecordRemainingWork(now, state_.head.pending_search_count());
   if (!state_.topology) return;
   const pb::Placement& placement = state_.topology->GetPlacement();

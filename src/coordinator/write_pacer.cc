@@ -12,11 +12,26 @@ namespace {
 // Work that is due at the cutoff must fit into the time until then, even if it takes this many times as long
 // as predicted.
 constexpr double kSafetyFactor = 2;
+// Items may arrive this share of an interval ahead of their recent rate without counting as a burst.
+constexpr double kBurstToleranceShare = 0.25;
+
+// An item that replaces a removed one counts once.
+double CountItemChanges(const Backlog& backlog) {
+  return std::max(backlog.item_count, backlog.removal_count);
+}
 
 }  // namespace
 
 double WritePacer::GetSecondsToCutoff() const {
   return ConvertToSeconds(get_cutoff_time_() - runtime_.GetMonotonicTime());
+}
+
+double WritePacer::GetIntervalSeconds() const {
+  return ConvertToSeconds(state_.GetSnapshotInterval(config_));
+}
+
+double WritePacer::GetSecondsSinceRoundStart() const {
+  return ConvertToSeconds(runtime_.GetMonotonicTime() - round_start_time_ + 1ns);
 }
 
 double WritePacer::GetDeferrableSeconds() const {
@@ -27,9 +42,8 @@ double WritePacer::GetDeferrableSeconds() const {
 // cluster can carry.
 double WritePacer::GetBudgetSeconds() const {
   const double fixed_seconds = GetCosts().per_round;
-  const double interval_seconds = ConvertToSeconds(state_.GetSnapshotInterval(config_));
-  return std::max(
-      {kMinBudgetSeconds, GetDeferrableSeconds(), std::min(kBudgetRatio * fixed_seconds, interval_seconds)});
+  return std::max({kMinBudgetSeconds, GetDeferrableSeconds(),
+                   std::min(kBudgetRatio * fixed_seconds, GetIntervalSeconds())});
 }
 
 WritePacer::Work WritePacer::EstimateWork(const pb::RowCounts& rows) const {
@@ -54,6 +68,9 @@ WritePacer::Work WritePacer::GetAdmittedWork() const {
 }
 
 void WritePacer::BeginRound() {
+  const double elapsed_seconds = GetSecondsSinceRoundStart();
+  item_change_rate_ += (CountItemChanges(backlog_) - item_change_rate_ * elapsed_seconds) /
+                       std::max(elapsed_seconds, GetIntervalSeconds());
   round_number_ = state_.head.round().number() + 1;
   round_start_time_ = runtime_.GetMonotonicTime();
   round_work_ = EstimateWork(GetCommittedRows());
@@ -65,8 +82,7 @@ WritePacer::Work WritePacer::GetRemainingWork() const {
   Work work = GetAdmittedWork();
   const double round_seconds = round_work_[kItems] + round_work_[kUsers];
   if (round_number_ <= state_.head.round().number() || round_seconds == 0) return work;
-  const double finished_share = ConvertToSeconds(runtime_.GetMonotonicTime() - round_start_time_) /
-                                (GetCosts().per_round + round_seconds);
+  const double finished_share = GetSecondsSinceRoundStart() / (GetCosts().per_round + round_seconds);
   // The round may be slower than predicted, or have failed. The last bound limits what that admits.
   const double finished_seconds =
       std::min({finished_share * round_seconds, round_seconds, round_budget_seconds_});
@@ -128,21 +144,34 @@ pb::RowCounts WritePacer::GetAllowance() const {
 
 pb::RowCounts WritePacer::GetRequestLimit() const { return CountRows(IsActive() ? kMinWorkSeconds : 0); }
 
-Duration WritePacer::GetRoundTime() const {
+// The costs were fitted to the usual items, but those of a burst may be viral, or be the takedown of viral
+// ones. So they count as unmeasured, and their round starts at once instead of just before the cutoff.
+double WritePacer::EstimateBacklogSeconds() const {
   const RoundCosts costs = GetCosts();
   const Work work = EstimateWork(GetCommittedRows());
-  const uint64_t removal_count =
-      backlog_.removal_count - std::min(backlog_.removal_count, backlog_.item_count);
-  const double seconds = work[kItems] + work[kUsers] + removal_count * costs.per_removal;
+  const double change_count = CountItemChanges(backlog_);
+  const double expected_count =
+      item_change_rate_ * (GetSecondsSinceRoundStart() + kBurstToleranceShare * GetIntervalSeconds());
+  return work[kItems] + work[kUsers] + (change_count - backlog_.item_count) * costs.per_removal +
+         std::max(0.0, change_count - expected_count) * kUnmeasuredRowSeconds;
+}
+
+Duration WritePacer::GetRoundTime() const {
+  const double fixed_seconds = GetCosts().per_round;
+  const double seconds = EstimateBacklogSeconds();
   if (!IsActive() || seconds == 0) return Duration::max();
   const Duration now = runtime_.GetMonotonicTime();
   if (HasWaiters()) return now;
-  // This is the time by which a round would shorten the lag.
-  if (std::min(seconds, GetSecondsToCutoff() - costs.per_round) < kMinWorkSeconds) return Duration::max();
+  // Rounds of one size cannot tell the fixed cost from that of the rows, so one round per interval assumes
+  // that the fixed cost belongs to the rows.
+  const bool is_first_round = 2 * GetSecondsSinceRoundStart() > GetIntervalSeconds();
+  const double saved_seconds =
+      std::min(std::max(seconds, is_first_round ? fixed_seconds : 0), GetSecondsToCutoff() - fixed_seconds);
+  if (saved_seconds < kMinWorkSeconds) return Duration::max();
   // Writes keep arriving, so only the share of the time that they leave idle reduces the backlog.
-  const double idle_share = 1 - seconds / ConvertToSeconds(now - round_start_time_ + 1ns);
+  const double idle_share = 1 - seconds / GetSecondsSinceRoundStart();
   if (idle_share <= 0 || seconds >= idle_share * GetDeferrableSeconds()) return now;
-  return get_cutoff_time_() - ConvertToDuration(kSafetyFactor * (costs.per_round + seconds / idle_share));
+  return get_cutoff_time_() - ConvertToDuration(kSafetyFactor * (fixed_seconds + seconds / idle_share));
 }
 
 }  // namespace snapknn::coordinator

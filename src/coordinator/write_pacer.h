@@ -56,6 +56,8 @@ class WritePacer {
   bool HasWaiters() const { return !queues_[kItems].empty() || !queues_[kUsers].empty(); }
   RoundCosts GetCosts() const { return EstimateRoundCosts(state_.head); }
   double GetSecondsToCutoff() const;
+  double GetIntervalSeconds() const;
+  double GetSecondsSinceRoundStart() const;
   // Returns the seconds of work that a round which starts now would safely finish before the cutoff.
   double GetDeferrableSeconds() const;
   // Returns the seconds of work that may be unfinished now.
@@ -66,6 +68,8 @@ class WritePacer {
   Work GetAdmittedWork() const;
   // Returns the admitted work, less what the running round should have finished by now.
   Work GetRemainingWork() const;
+  // Returns the seconds of work that a round may need for the committed writes, removals included.
+  double EstimateBacklogSeconds() const;
   bool CanAdmit(Kind kind, const pb::RowCounts& rows) const;
 
   Runtime& runtime_;
@@ -79,6 +83,7 @@ class WritePacer {
   // Admitted rows that have not reached the sequencer. They expire, because their node may have failed.
   pb::RowCounts reserved_rows_;
   Duration reservation_end_{};
+  double item_change_rate_ = 0;  // This is the mean per second over about the last interval.
   // These describe the newest round that has begun.
   uint64_t round_number_ = 0;
   Duration round_start_time_{};

@@ -101,6 +101,9 @@ TEST_F(WritePacerTest, PacesNothingWithoutAScheduledCutoff) {
 }
 
 TEST_F(WritePacerTest, RemovalsBeyondTheWrittenItemsStartARoundBeforeTheCutoff) {
+  // The recent rate of changes covers all that follow, so none of them is a burst.
+  backlog_.removal_count = 1'000'000;
+  pacer_.BeginRound();
   runtime_.time = 10s;
   cutoff_time_ = 30s;
   backlog_.item_count = backlog_.removal_count = 300;
