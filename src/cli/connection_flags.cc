@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include <cstdlib>
+#include <mutex>
 
 #include "cli/config_flags.h"
 #include "net/tls.h"
@@ -18,12 +19,24 @@ std::string StripPassword(std::string_view text) {
   return std::string(absl::StripAsciiWhitespace({text.data(), text.size()}));
 }
 
+// All threads of a load retry together while the backlog is at its limit, so they share one line per period.
+void PrintRetryWarning(const std::string& message) {
+  constexpr std::chrono::seconds kPeriod{10};
+  static std::mutex mutex;
+  static std::chrono::steady_clock::time_point next_time;
+  const std::lock_guard lock(mutex);
+  const auto now = std::chrono::steady_clock::now();
+  if (now < next_time) return;
+  next_time = now + kPeriod;
+  fmt::print(stderr, "warning: {}\n", message);
+}
+
 }  // namespace
 
 CLI::Option* AddConnectionFlags(CLI::App& app, client::ClientOptions& options) {
   const std::string group = "Connection";
   if (const char* password = std::getenv("SNAPKNN_PASSWORD")) options.password = StripPassword(password);
-  options.report_retries = [](const std::string& message) { fmt::print(stderr, "warning: {}\n", message); };
+  options.report_retries = PrintRetryWarning;
   const auto read_password = [&options](const std::string& path) {
     options.password = StripPassword(net::ReadSecretFile(path));
   };
