@@ -2,7 +2,8 @@
 
 The first call on a directory loads it, and prints the times of the item load and of the initial join. Each
 later call restarts the node, and prints the figures of steady snapshots and of single searches. Calls with
-two binaries and two directories can therefore alternate without repeating the join.
+two binaries and two directories can therefore alternate without repeating the join. With --restart-threads, a call
+instead times one restart for each thread count.
 """
 
 import argparse
@@ -17,6 +18,7 @@ from typing import Any
 import redis
 
 SEARCH_COUNT = 30
+POLL_SECONDS = 0.05
 FIGURES = ("core_seconds", "round_count", "scanned_pair_count", "lag_max_ms", "verified_user_count")
 
 
@@ -33,12 +35,12 @@ class LargeNode:
         command = [self._arguments.binary, *map(str, words)]
         return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
 
-    def start_cluster(self) -> None:
-        flags = ["--nodes", self._arguments.nodes, "--threads-per-node", self._arguments.threads]
-        flags += ["--metric", self._arguments.metric, "--snapshot-interval", 0]
-        self.run_command(
-            "cluster", "up", "--directory", self._arguments.directory, *([] if self.is_loaded() else flags)
-        )
+    def start_cluster(self, thread_count: int) -> None:
+        flags = ["--directory", self._arguments.directory, "--threads-per-node", thread_count]
+        if not self.is_loaded():
+            flags += ["--nodes", self._arguments.nodes, "--shard-count", self._arguments.shard_count]
+            flags += ["--metric", self._arguments.metric, "--snapshot-interval", 0]
+        self.run_command("cluster", "up", *flags)
 
     def get_endpoint(self) -> str:
         processes = json.loads((self._arguments.directory / "cluster.json").read_text())["processes"]
@@ -92,6 +94,30 @@ class LargeNode:
         core_seconds = statistics.mean(snapshot["figures"]["core_seconds"] for snapshot in snapshots)
         print(f"mean: {core_seconds:.1f} core-seconds per snapshot")
 
+    def measure_restart(self, thread_count: int) -> None:
+        """Starts the stopped cluster, and prints the time until its partitions answer a search."""
+        start_time = time.monotonic()
+        self.start_cluster(thread_count)
+        client = self.connect_client()
+        while True:
+            try:
+                client.execute_command("KNN.SEARCH", "USER", 0)
+                break
+            except redis.ResponseError as error:
+                if not str(error).startswith("TRYAGAIN"):
+                    raise
+                time.sleep(POLL_SECONDS)
+        total_seconds = time.monotonic() - start_time
+        phase_seconds = json.loads(client.execute_command("KNN.STATUS", "NOPROBE"))["phase_seconds"]
+        print(
+            f"restart with {thread_count} threads: {total_seconds:.1f} s, of which shards"
+            f" {phase_seconds['recover']:.2f} s and partitions {phase_seconds['rebuild']:.2f} s",
+            flush=True,
+        )
+
+    def stop_cluster(self) -> None:
+        self.run_command("cluster", "down", "--directory", self._arguments.directory)
+
     def measure_searches(self) -> None:
         client = self.connect_client()
         durations = []
@@ -122,17 +148,24 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, default=1)
     parser.add_argument("--threads", type=int, default=32, help="of each node")
     parser.add_argument("--interval-ms", type=int, default=30_000)
+    parser.add_argument("--shard-count", type=int, default=0, help="by default that of the server")
+    parser.add_argument("--restart-threads", type=int, nargs="+", metavar="COUNT", help="such as 2 32")
     arguments = parser.parse_args()
     node = LargeNode(arguments)
     try:
-        node.start_cluster()
-        if node.is_loaded():
+        if not node.is_loaded():
+            node.start_cluster(arguments.threads)
+            node.load_rows()
+        elif arguments.restart_threads:
+            for thread_count in arguments.restart_threads:
+                node.stop_cluster()
+                node.measure_restart(thread_count)
+        else:
+            node.start_cluster(arguments.threads)
             node.measure_snapshots()
             node.measure_searches()
-        else:
-            node.load_rows()
     finally:
-        node.run_command("cluster", "down", "--directory", arguments.directory)
+        node.stop_cluster()
 
 
 if __name__ == "__main__":

@@ -224,12 +224,7 @@ pb::HeartbeatReply Coordinator::HandleHeartbeat(const pb::HeartbeatRequest& requ
         membership_.HasQuorum() && (membership_.HasHeardLiveNode() || membership_.HasAllHeartbeatsSince({}));
   RequireAuthority();
 
-  // Its peers replace a node faster than it reloads all of its shards, and its disk is likely to fail again.
-  if (request.lost_state_epoch() == state_.topology->GetEpoch()) {
-    membership_.QuarantineNodes({request.member().name()},
-                                CreateFault("its disk did not return rows of its scratch file"));
-    steps_.EndEpoch();
-  }
+  recovery_.RecordCopies(request.member(), request.copies());
   const Membership::NodeRecord& record = membership_.GetRecords().at(request.member().name());
   // Once its own node knows of its quarantine, that node will tell the next coordinator.
   if (record.quarantine && !request.fault().cause().empty() && membership_.IsCoordinator(record.member) &&

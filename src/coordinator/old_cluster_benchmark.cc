@@ -29,7 +29,7 @@ pb::Placement CreateFullPlacement(const ClusterConfig& config) {
   pb::Placement placement = CreatePlacement(config);
   placement.set_epoch(1);
   SetLiveMembers(placement, members);
-  while (AssignShards(placement)) continue;
+  AssignShards(placement);
   pb::Plan& plan = *placement.mutable_plan();
   plan.set_id(1);
   plan.set_item_count(MockCluster::GetGauges().item_count());

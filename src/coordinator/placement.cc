@@ -5,7 +5,6 @@
 #include <set>
 
 #include "base/error.h"
-#include "base/probe.h"
 #include "rpc/topology.h"
 
 namespace snapknn::coordinator {
@@ -13,14 +12,11 @@ namespace {
 
 constexpr uint32_t kMaxCopyCount = 3;
 
-// The nodes that can take one kind of copy, ordered by how many they have. Copies with a pending transfer
-// count too.
+// The nodes that can take one kind of copy, ordered by how many they have.
 class LoadOrder {
  public:
-  LoadOrder(const pb::Placement& placement, std::span<const rpc::NodeId> nodes,
-            std::span<const rpc::NodeId> holders) {
-    for (const rpc::NodeId node : nodes)
-      loads_[node] = placement.members(static_cast<int>(node)).pending_transfer_count() / std::ssize(nodes);
+  LoadOrder(std::span<const rpc::NodeId> nodes, std::span<const rpc::NodeId> holders) {
+    for (const rpc::NodeId node : nodes) loads_[node] = 0;
     for (const rpc::NodeId holder : holders) {
       if (loads_.contains(holder)) ++loads_[holder];
     }
@@ -57,34 +53,73 @@ class LoadOrder {
   std::set<std::pair<int64_t, rpc::NodeId>> order_;
 };
 
-void DeferTransfers(const pb::Placement& previous, uint32_t shards_per_epoch, pb::Placement& placement) {
-  const auto set_pending_count = [&](int node, uint32_t old_count) {
-    placement.mutable_members(node)->set_pending_transfer_count(old_count -
-                                                                std::min(old_count, shards_per_epoch));
+// Moves at most one live copy of each shard, and returns whether anything changed.
+bool ImproveAssignment(pb::Placement& placement) {
+  const auto node_count = static_cast<rpc::NodeId>(placement.members_size());
+  const auto get_member = [&](rpc::NodeId node) -> const pb::Member& {
+    return placement.members(static_cast<int>(node));
   };
-  std::vector<int> joining_nodes;
-  size_t live_count = 0;
-  size_t complete_count = 0;
-  for (int node = 0; node < placement.members_size(); ++node) {
-    const uint64_t incarnation = placement.members(node).incarnation();
-    if (incarnation == 0) continue;
-    ++live_count;
-    if (node < previous.members_size() && previous.members(node).incarnation() == incarnation) {
-      complete_count += previous.members(node).pending_transfer_count() == 0;
-      set_pending_count(node, previous.members(node).pending_transfer_count());
-    } else {
-      joining_nodes.push_back(node);
+  const auto is_live = [&](rpc::NodeId node) {
+    return node < node_count && get_member(node).incarnation() != 0;
+  };
+  std::vector<rpc::NodeId> nodes;
+  for (const bool takes_draining : {false, true}) {
+    if (takes_draining && !nodes.empty()) break;
+    for (rpc::NodeId node = 0; node < node_count; ++node) {
+      if (is_live(node) && (takes_draining || !get_member(node).is_draining())) nodes.push_back(node);
     }
   }
-  // The limit bounds the additional memory of the nodes that hold the data until its transfer.
-  if (4 * complete_count < 3 * live_count || shards_per_epoch >= placement.schema().shard_count()) return;
-  for (const int node : joining_nodes) {
-    CountProbe("transfers_deferred");
-    set_pending_count(node, placement.schema().shard_count());
-    // A process that restarted within the failure timeout is still listed for the copies that it has lost.
-    std::ranges::replace(*placement.mutable_primaries(), static_cast<rpc::NodeId>(node), rpc::kNoNode);
-    std::ranges::replace(*placement.mutable_backups(), static_cast<rpc::NodeId>(node), rpc::kNoNode);
+  const bool has_domains = std::ranges::any_of(nodes, [&](rpc::NodeId node) {
+    return get_member(node).failure_domain() != get_member(nodes[0]).failure_domain();
+  });
+  const auto are_separate = [&](rpc::NodeId node, rpc::NodeId other) {
+    return !is_live(other) ||
+           (has_domains ? get_member(node).failure_domain() != get_member(other).failure_domain()
+                        : node != other);
+  };
+
+  std::vector<rpc::NodeId> primaries(placement.primaries().begin(), placement.primaries().end());
+  std::vector<rpc::NodeId> backups(placement.backups().begin(), placement.backups().end());
+  for (size_t shard = 0; shard < primaries.size(); ++shard) {
+    if (!is_live(primaries[shard])) std::swap(primaries[shard], backups[shard]);
+    if (backups[shard] == primaries[shard]) backups[shard] = rpc::kNoNode;
   }
+  LoadOrder primary_loads(nodes, primaries);
+  LoadOrder backup_loads(nodes, backups);
+  for (size_t shard = 0; shard < primaries.size(); ++shard) {
+    rpc::NodeId& primary = primaries[shard];
+    rpc::NodeId& backup = backups[shard];
+    const auto rebalance_copy = [&](LoadOrder& loads, rpc::NodeId& holder, rpc::NodeId other,
+                                    rpc::NodeId start) {
+      const rpc::NodeId target =
+          loads.FindNode(start, [&](rpc::NodeId node) { return are_separate(node, other); });
+      const bool is_better = target != rpc::kNoNode && (loads.GetLoad(target) + 1 < loads.GetLoad(holder) ||
+                                                        !are_separate(holder, other));
+      if (is_better) loads.MoveCopy(holder, target);
+      return is_better;
+    };
+    // Backups start from a pseudorandom node, so that many peers share a lost node's shards.
+    const auto backup_start = static_cast<rpc::NodeId>(MixBits(shard) % node_count);
+    if (!is_live(backup)) {
+      if (!is_live(primary)) rebalance_copy(primary_loads, primary, backup, 0);
+      backup = rpc::kNoNode;
+      if (!rebalance_copy(backup_loads, backup, primary, backup_start)) backup = primary;
+    } else if (primary_loads.GetLoad(backup) + 1 < primary_loads.GetLoad(primary) &&
+               primary_loads.GetLoad(backup) == primary_loads.GetLoad(primary_loads.FindNode(0, is_live))) {
+      const rpc::NodeId old_primary = primary;
+      primary_loads.MoveCopy(primary, backup);
+      backup_loads.MoveCopy(backup, old_primary);
+    } else if (nodes == std::vector{primary}) {
+      backup = primary;
+    } else if (!rebalance_copy(primary_loads, primary, backup, 0)) {
+      rebalance_copy(backup_loads, backup, primary, backup_start);
+    }
+  }
+  const bool has_changed = !std::ranges::equal(primaries, placement.primaries()) ||
+                           !std::ranges::equal(backups, placement.backups());
+  placement.mutable_primaries()->Assign(primaries.begin(), primaries.end());
+  placement.mutable_backups()->Assign(backups.begin(), backups.end());
+  return has_changed;
 }
 
 }  // namespace
@@ -124,13 +159,10 @@ pb::Placement CreatePlacement(const ClusterConfig& config) {
   return placement;
 }
 
-void SetLiveMembers(pb::Placement& placement, std::span<const pb::Member> responsive,
-                    uint32_t shards_per_epoch) {
-  const pb::Placement previous = placement;
+void SetLiveMembers(pb::Placement& placement, std::span<const pb::Member> responsive) {
   std::map<std::string, pb::Member*> members;
   for (pb::Member& member : *placement.mutable_members()) {
     member.clear_incarnation();
-    member.clear_pending_transfer_count();
     members[member.name()] = &member;
   }
   for (const pb::Member& process : responsive) {
@@ -141,89 +173,14 @@ void SetLiveMembers(pb::Placement& placement, std::span<const pb::Member> respon
     member.set_is_draining(is_draining);
     member.set_last_incarnation(process.incarnation());
   }
-  DeferTransfers(previous, shards_per_epoch, placement);
   const auto member_count =
       static_cast<uint32_t>(std::ranges::count(placement.members(), false, &pb::Member::is_draining));
   placement.mutable_schema()->set_copy_count(
       std::max(placement.schema().copy_count(), std::min(kMaxCopyCount, member_count)));
 }
 
-bool AssignShards(pb::Placement& placement, uint32_t max_new_backup_count) {
-  const auto node_count = static_cast<rpc::NodeId>(placement.members_size());
-  const auto get_member = [&](rpc::NodeId node) -> const pb::Member& {
-    return placement.members(static_cast<int>(node));
-  };
-  const auto is_live = [&](rpc::NodeId node) {
-    return node < node_count && get_member(node).incarnation() != 0;
-  };
-  std::vector<rpc::NodeId> nodes;
-  for (const bool takes_draining : {false, true}) {
-    if (takes_draining && !nodes.empty()) break;
-    for (rpc::NodeId node = 0; node < node_count; ++node) {
-      if (is_live(node) && (takes_draining || !get_member(node).is_draining())) nodes.push_back(node);
-    }
-  }
-  const bool has_domains = std::ranges::any_of(nodes, [&](rpc::NodeId node) {
-    return get_member(node).failure_domain() != get_member(nodes[0]).failure_domain();
-  });
-  const auto are_separate = [&](rpc::NodeId node, rpc::NodeId other) {
-    return !is_live(other) ||
-           (has_domains ? get_member(node).failure_domain() != get_member(other).failure_domain()
-                        : node != other);
-  };
-
-  std::vector<rpc::NodeId> primaries(placement.primaries().begin(), placement.primaries().end());
-  std::vector<rpc::NodeId> backups(placement.backups().begin(), placement.backups().end());
-  for (size_t shard = 0; shard < primaries.size(); ++shard) {
-    if (!is_live(primaries[shard])) std::swap(primaries[shard], backups[shard]);
-    if (backups[shard] == primaries[shard]) backups[shard] = rpc::kNoNode;
-  }
-  // Balancing loads shards too, so it waits for the last missing backup.
-  const bool defers_backups =
-      nodes.size() > 1 && std::ranges::count(backups, false, is_live) > max_new_backup_count;
-  if (defers_backups) CountProbe("backups_deferred");
-  LoadOrder primary_loads(placement, nodes, primaries);
-  LoadOrder backup_loads(placement, nodes, backups);
-  for (size_t shard = 0; shard < primaries.size(); ++shard) {
-    rpc::NodeId& primary = primaries[shard];
-    rpc::NodeId& backup = backups[shard];
-    const auto rebalance_copy = [&](LoadOrder& loads, rpc::NodeId& holder, rpc::NodeId other,
-                                    rpc::NodeId start) {
-      const rpc::NodeId target =
-          loads.FindNode(start, [&](rpc::NodeId node) { return are_separate(node, other); });
-      const bool is_better = target != rpc::kNoNode && (loads.GetLoad(target) + 1 < loads.GetLoad(holder) ||
-                                                        !are_separate(holder, other));
-      if (is_better) loads.MoveCopy(holder, target);
-      return is_better;
-    };
-    // Backups start from a pseudorandom node, so that many peers share a lost node's shards.
-    const auto backup_start = static_cast<rpc::NodeId>(MixBits(shard) % node_count);
-    if (!is_live(backup)) {
-      if (!is_live(primary)) rebalance_copy(primary_loads, primary, backup, 0);
-      backup = rpc::kNoNode;
-      if (max_new_backup_count > 0 && rebalance_copy(backup_loads, backup, primary, backup_start)) {
-        --max_new_backup_count;
-      } else {
-        backup = primary;
-      }
-    } else if (defers_backups) {
-      continue;
-    } else if (primary_loads.GetLoad(backup) + 1 < primary_loads.GetLoad(primary) &&
-               primary_loads.GetLoad(backup) == primary_loads.GetLoad(primary_loads.FindNode(0, is_live))) {
-      const rpc::NodeId old_primary = primary;
-      primary_loads.MoveCopy(primary, backup);
-      backup_loads.MoveCopy(backup, old_primary);
-    } else if (nodes == std::vector{primary}) {
-      backup = primary;
-    } else if (!rebalance_copy(primary_loads, primary, backup, 0)) {
-      rebalance_copy(backup_loads, backup, primary, backup_start);
-    }
-  }
-  const bool has_changed = !std::ranges::equal(primaries, placement.primaries()) ||
-                           !std::ranges::equal(backups, placement.backups());
-  placement.mutable_primaries()->Assign(primaries.begin(), primaries.end());
-  placement.mutable_backups()->Assign(backups.begin(), backups.end());
-  return has_changed;
+void AssignShards(pb::Placement& placement) {
+  while (ImproveAssignment(placement)) continue;
 }
 
 }  // namespace snapknn::coordinator

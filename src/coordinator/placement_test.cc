@@ -6,7 +6,7 @@
 #include <set>
 
 #include "base/error.h"
-#include "rpc/topology.h"
+#include "coordinator/shard_moves.h"
 
 namespace snapknn::coordinator {
 namespace {
@@ -19,22 +19,6 @@ std::vector<pb::Member> CreateMembers(uint32_t node_count, uint32_t domain_count
     members[node].set_incarnation(1);
   }
   return members;
-}
-
-// Returns the number of placements until the assignment is stable, and checks that each keeps a live copy.
-int SettleShards(pb::Placement& placement) {
-  for (int step = 0; step < 20; ++step) {
-    const pb::Placement before = placement;
-    if (!AssignShards(placement)) return step;
-    for (int shard = 0; shard < placement.primaries_size(); ++shard) {
-      if (before.primaries(shard) == rpc::kNoNode) continue;
-      const std::set<rpc::NodeId> old_nodes{before.primaries(shard), before.backups(shard)};
-      EXPECT_TRUE(old_nodes.contains(placement.primaries(shard)) ||
-                  old_nodes.contains(placement.backups(shard)));
-    }
-  }
-  ADD_FAILURE() << "the assignment does not settle";
-  return -1;
 }
 
 void ExpectBalancedAndSeparate(const pb::Placement& placement, size_t node_count) {
@@ -57,19 +41,19 @@ TEST(PlacementTest, FollowsFailuresReturnsAndDrains) {
     const std::vector<pb::Member> members = CreateMembers(node_count, domain_count);
     pb::Placement placement = CreatePlacement({.node_count = node_count});
     SetLiveMembers(placement, members);
-    EXPECT_LE(SettleShards(placement), 2);
+    AssignShards(placement);
     ExpectBalancedAndSeparate(placement, node_count);
 
     SetLiveMembers(placement, std::span(members).subspan(1));
-    SettleShards(placement);
+    AssignShards(placement);
     ExpectBalancedAndSeparate(placement, node_count - 1);
 
     SetLiveMembers(placement, members);
-    SettleShards(placement);
+    AssignShards(placement);
     ExpectBalancedAndSeparate(placement, node_count);
 
     placement.mutable_members(2)->set_is_draining(true);
-    SettleShards(placement);
+    AssignShards(placement);
     ExpectBalancedAndSeparate(placement, node_count - 1);
     EXPECT_EQ(std::ranges::count(placement.backups(), 2), 0);
   }
@@ -78,7 +62,7 @@ TEST(PlacementTest, FollowsFailuresReturnsAndDrains) {
 TEST(PlacementTest, SpreadsALostNodesShardsOverManyPeers) {
   pb::Placement placement = CreatePlacement({.node_count = 16});
   SetLiveMembers(placement, CreateMembers(16, 16));
-  SettleShards(placement);
+  AssignShards(placement);
   std::set<rpc::NodeId> peers;
   for (int shard = 0; shard < placement.primaries_size(); ++shard) {
     if (placement.primaries(shard) == 0) peers.insert(placement.backups(shard));
@@ -86,58 +70,83 @@ TEST(PlacementTest, SpreadsALostNodesShardsOverManyPeers) {
   EXPECT_GE(peers.size(), 8);
 }
 
-TEST(PlacementTest, OnlyPromotesBackupsIfNoNewOneIsAllowed) {
-  const std::vector<pb::Member> members = CreateMembers(16, 16);
-  pb::Placement placement = CreatePlacement({.node_count = 16});
+// Commits the next epoch of `placement`, in which `members` are live. Before it, the nodes report their
+// target copies as loaded if `is_loaded` says so. Checks that no round has to wait for a copy while the shard
+// has a live one.
+void StartEpoch(pb::Placement& placement, std::span<const pb::Member> members, ShardMoves& moves,
+                const std::function<bool(uint32_t shard)>& is_loaded) {
+  const rpc::Topology previous(placement);
+  for (const rpc::NodeId node : previous.GetLiveNodes()) {
+    pb::CopyReport report;
+    report.set_epoch(previous.GetEpoch());
+    for (uint32_t shard = 0; shard < previous.GetShardCount(); ++shard) {
+      if (previous.LacksTargetCopy(node, shard) && is_loaded(shard)) report.add_loaded_shards(shard);
+    }
+    moves.RecordReport(previous, node, report, 0s);
+  }
+  placement.set_epoch(placement.epoch() + 1);
   SetLiveMembers(placement, members);
-  SettleShards(placement);
-  const pb::Placement before = placement;
-
-  SetLiveMembers(placement, std::span(members).subspan(1));
-  AssignShards(placement, 0);
+  moves.PlaceShards(previous, placement);
   for (int shard = 0; shard < placement.primaries_size(); ++shard) {
-    EXPECT_EQ(placement.primaries(shard),
-              before.primaries(shard) == 0 ? before.backups(shard) : before.primaries(shard));
-    EXPECT_EQ(placement.backups(shard),
-              before.backups(shard) == 0 ? before.primaries(shard) : before.backups(shard));
+    std::set<rpc::NodeId> holders;
+    for (const rpc::NodeId node : {previous.GetPrimary(shard), previous.GetBackup(shard)}) {
+      if (previous.GetMember(node).incarnation() == placement.members(node).incarnation())
+        holders.insert(node);
+    }
+    if (holders.empty()) {
+      EXPECT_EQ(placement.backups(shard), placement.primaries(shard));
+      continue;
+    }
+    EXPECT_TRUE(holders.contains(placement.primaries(shard)) || holders.contains(placement.backups(shard)));
+    for (const rpc::NodeId node : {placement.primaries(shard), placement.backups(shard)})
+      EXPECT_TRUE(holders.contains(node) || (previous.LacksTargetCopy(node, shard) && is_loaded(shard)));
   }
-  int epoch_count = 0;
-  while (AssignShards(placement, 15)) ASSERT_LT(++epoch_count, 20);
-  EXPECT_GE(epoch_count, 4);
-  ExpectBalancedAndSeparate(placement, 15);
 }
 
-TEST(PlacementTest, GivesARestartedNodeItsShardsOverSeveralEpochs) {
+TEST(ShardMovesTest, SwitchesInOnlyLoadedCopiesAndKeepsItsTargets) {
   std::vector<pb::Member> members = CreateMembers(16, 16);
   pb::Placement placement = CreatePlacement({.node_count = 16});
-  SetLiveMembers(placement, members, 16);
-  EXPECT_FALSE(rpc::Topology(placement).HasPendingTransfers());
-  SettleShards(placement);
-
+  SetLiveMembers(placement, std::span(members).first(15));
+  AssignShards(placement);
+  ShardMoves moves;
+  const auto expect_settling = [&](std::span<const pb::Member> live_members, size_t holder_count) {
+    StartEpoch(placement, live_members, moves, [](uint32_t) { return false; });
+    const pb::Placement first = placement;
+    ASSERT_TRUE(rpc::Topology(placement).HasMovingShards());
+    EXPECT_FALSE(moves.IsSwitchDue(rpc::Topology(placement), 1h, 1s));
+    for (uint32_t epoch = 0; epoch < 6; ++epoch)
+      StartEpoch(placement, live_members, moves, [&](uint32_t shard) { return shard % 3 == epoch % 3; });
+    EXPECT_FALSE(rpc::Topology(placement).HasMovingShards());
+    EXPECT_TRUE(std::ranges::equal(placement.primaries(), first.target_primaries()));
+    EXPECT_TRUE(std::ranges::equal(placement.backups(), first.target_backups()));
+    EXPECT_TRUE(std::ranges::none_of(placement.members(), &pb::Member::is_joining));
+    ExpectBalancedAndSeparate(placement, holder_count);
+  };
+  expect_settling(members, 16);
   members[3].set_incarnation(2);
-  int64_t copy_count = 0;
-  for (int epoch = 0; epoch < placement.primaries_size() / 16; ++epoch) {
-    EXPECT_EQ(rpc::Topology(placement).HasPendingTransfers(), epoch > 0);
-    SetLiveMembers(placement, members, 16);
-    AssignShards(placement);
-    const int64_t old_count = std::exchange(copy_count, std::ranges::count(placement.primaries(), 3) +
-                                                            std::ranges::count(placement.backups(), 3));
-    EXPECT_LE(copy_count, old_count + 6);
-  }
-  EXPECT_FALSE(rpc::Topology(placement).HasPendingTransfers());
-  SettleShards(placement);
-  ExpectBalancedAndSeparate(placement, 16);
+  expect_settling(members, 16);
+  for (pb::Member& member : members) member.set_incarnation(3);
+  expect_settling(members, 16);
+  expect_settling(std::span(members).subspan(1), 15);
+  placement.mutable_members(2)->set_is_draining(true);
+  expect_settling(std::span(members).subspan(1), 14);
 }
 
-TEST(PlacementTest, DefersNothingIfOverAQuarterOfTheNodesRestart) {
-  std::vector<pb::Member> members = CreateMembers(16, 16);
-  pb::Placement placement = CreatePlacement({.node_count = 16});
-  SetLiveMembers(placement, members, 16);
-  SettleShards(placement);
-  for (int node = 0; node < 5; ++node) members[node].set_incarnation(2);
-  SetLiveMembers(placement, members, 16);
-  EXPECT_FALSE(rpc::Topology(placement).HasPendingTransfers());
-  EXPECT_FALSE(AssignShards(placement));
+TEST(ShardMovesTest, PromotesTheBackupOfAShardThatHasLostRows) {
+  pb::Placement placement = CreatePlacement({.node_count = 4});
+  SetLiveMembers(placement, CreateMembers(4, 4));
+  AssignShards(placement);
+  const rpc::Topology previous(placement);
+  pb::CopyReport report;
+  report.add_lost_shards(5);
+  ShardMoves moves;
+  moves.RecordReport(previous, previous.GetPrimary(5), report, 0s);
+  moves.PlaceShards(previous, placement);
+  const rpc::Topology next(placement);
+  EXPECT_EQ(next.GetPrimary(5), previous.GetBackup(5));
+  EXPECT_TRUE(next.LacksTargetCopy(previous.GetPrimary(5), 5));
+  for (uint32_t shard = 0; shard < next.GetShardCount(); ++shard)
+    EXPECT_EQ(next.IsShardMoving(shard), shard == 5);
 }
 
 TEST(PlacementTest, FixesTheExclusionLimitAndReadsZeroAsTheDefault) {
@@ -154,11 +163,11 @@ TEST(PlacementTest, FixesTheExclusionLimitAndReadsZeroAsTheDefault) {
 TEST(PlacementTest, AddsCopiesAsASingleNodeGetsPeers) {
   pb::Placement placement = CreatePlacement({.node_count = 1});
   SetLiveMembers(placement, CreateMembers(1, 1));
-  SettleShards(placement);
+  AssignShards(placement);
   EXPECT_EQ(placement.schema().copy_count(), 1);
   EXPECT_EQ(placement.backups(0), 0);
   SetLiveMembers(placement, CreateMembers(4, 4));
-  SettleShards(placement);
+  AssignShards(placement);
   EXPECT_EQ(placement.schema().copy_count(), 3);
   ExpectBalancedAndSeparate(placement, 4);
 }

@@ -8,7 +8,6 @@
 #include "base/probe.h"
 #include "coordinator/partition_owners.h"
 #include "coordinator/placement.h"
-#include "engine/size_estimates.h"
 
 namespace snapknn::coordinator {
 
@@ -58,6 +57,16 @@ void Recovery::RecordSuccessfulRound() {
   phases_.ClearFailure();
 }
 
+void Recovery::RecordCopies(const pb::Member& process, const pb::CopyReport& report) {
+  const rpc::Topology& topology = *state_.topology;
+  if (!membership_.IsLive(process) || report.epoch() != topology.GetEpoch()) return;
+  shard_moves_.RecordReport(topology, topology.FindNode(process.name()), report, term_.GetTime());
+  if (report.is_scratch_file_faulty())
+    membership_.QuarantineNodes({process.name()},
+                                CreateFault("its disk keeps losing rows of its scratch file"));
+  if (report.has_lost_state()) steps_.EndEpoch();
+}
+
 bool Recovery::HoldsShare(const pb::Member& process) const {
   const rpc::NodeId node = settled_topology_ ? settled_topology_->FindNode(process.name()) : rpc::kNoNode;
   return node != rpc::kNoNode && settled_topology_->GetMember(node).incarnation() == process.incarnation();
@@ -83,8 +92,8 @@ bool Recovery::IsDrained(rpc::NodeId node) const {
 }
 
 bool Recovery::IsPlacementOutdated() {
-  if (are_shards_unbalanced_ || replanner_.CanMoveShards(mover_.IsMoveComplete()) ||
-      membership_.HasJoiningNode() || state_.topology->HasPendingTransfers()) {
+  if (has_new_drain_ || replanner_.CanMoveShards(mover_.IsMoveComplete()) || membership_.HasJoiningNode() ||
+      shard_moves_.IsSwitchDue(*state_.topology, term_.GetTime(), membership_.GetHeartbeatInterval())) {
     return true;
   }
   for (rpc::NodeId node = 0; node < static_cast<rpc::NodeId>(state_.topology->GetPlacement().members_size());
@@ -110,19 +119,8 @@ Task<> Recovery::DrainNode(std::string name, std::function<void()> require_headr
     placement.mutable_schema()->set_copy_count(
         std::min<uint32_t>(placement.schema().copy_count(), remaining_count));
     transaction.PutRow(state_.placement, 0, std::move(placement));
-    transaction.RunAfterCommit([this] { are_shards_unbalanced_ = true; });
+    transaction.RunAfterCommit([this] { has_new_drain_ = true; });
   });
-}
-
-// No round runs while shards load, and a round needs no backup. So the epoch that follows a failure loads few
-// backups, and each later one loads at least one per node.
-uint32_t Recovery::GetMaxNewBackupCount() const {
-  const double shard_count = state_.topology->GetShardCount();
-  const double shard_bytes =
-      1 + engine::EstimateCheckpointBytes(term_.GetConfig(), state_.head) / shard_count;
-  const auto count =
-      static_cast<uint32_t>(std::min(shard_count, term_.GetTuning().rebuild_bytes_per_node / shard_bytes));
-  return membership_.HasFailedNode() ? count : std::max(1U, count) * state_.topology->GetLiveNodes().size();
 }
 
 void Recovery::BuildPlacement(Transaction& transaction) {
@@ -140,11 +138,11 @@ void Recovery::BuildPlacement(Transaction& transaction) {
       member.set_last_incarnation(incarnation);
     std::erase_if(responsive, [&](const pb::Member& process) { return process.name() == member.name(); });
   }
-  SetLiveMembers(placement, responsive,
-                 is_new ? UINT32_MAX : replanner_.GetShardsPerStep(placement.plan()) * responsive.size());
-  AssignShards(placement, is_new ? UINT32_MAX : GetMaxNewBackupCount());
-  pb::Placement next_placement = placement;
-  are_shards_unbalanced_ = AssignShards(next_placement);
+  SetLiveMembers(placement, responsive);
+  // Before the first round, the copies are empty.
+  state_.head.round().number() == 0 ? AssignShards(placement)
+                                    : shard_moves_.PlaceShards(*state_.topology, placement);
+  has_new_drain_ = false;
   if (is_new) {
     pb::Plan::Group* group = placement.mutable_plan()->add_groups();
     for (int node = 0; node < placement.members_size(); ++node) group->add_nodes(node);
@@ -190,8 +188,7 @@ Task<> Recovery::StartEpoch() {
   are_shards_loaded_ = true;
   phases_.SetPhase(is_planned ? Phase::kReplan : Phase::kRebuild, "partitions to be built");
   co_await mover_.StartEpoch(configuration);
-  if (!are_shards_unbalanced_ && !topology->HasPendingTransfers() &&
-      !topology->GetPlacement().has_next_plan())
+  if (!has_new_drain_ && !topology->HasMovingShards() && !topology->GetPlacement().has_next_plan())
     settled_topology_ = topology;
 }
 

@@ -5,6 +5,7 @@
 #include "coordinator/partition_mover.h"
 #include "coordinator/replanner.h"
 #include "coordinator/segment_repair.h"
+#include "coordinator/shard_moves.h"
 
 namespace snapknn::coordinator {
 
@@ -34,6 +35,8 @@ class Recovery {
   // The transaction calls `require_headroom`, which refuses the drain by throwing.
   Task<> DrainNode(std::string name, std::function<void()> require_headroom);
   void RecordSuccessfulRound();
+  // Ends the epoch if the process has lost state.
+  void RecordCopies(const pb::Member& process, const pb::CopyReport& report);
 
   // Returns whether an epoch of this term has loaded the whole share of `process`, and left no shard to copy
   // or move. Every shard then had both copies in memory, so another node can stop without failing a lookup.
@@ -49,7 +52,6 @@ class Recovery {
 
  private:
   std::string DescribeMissingNodes() const;
-  uint32_t GetMaxNewBackupCount() const;
   // Adds the next placement to `transaction`.
   void BuildPlacement(Transaction& transaction);
   bool IsDrained(rpc::NodeId node) const;
@@ -66,7 +68,8 @@ class Recovery {
   PartitionMover mover_;
   bool has_new_placement_ = false;  // One was committed after the last call of WaitForNodes.
   bool are_shards_loaded_ = false;
-  bool are_shards_unbalanced_ = false;
+  bool has_new_drain_ = false;  // The shards' targets predate it.
+  ShardMoves shard_moves_;
   std::shared_ptr<const rpc::Topology> settled_topology_;  // Of the newest epoch that HoldsShare describes.
 };
 

@@ -51,6 +51,10 @@ Task<pb::RecoveryManifest> Retention::GetManifest(pb::ManifestRequest request) {
     throw Error(ErrorCode::kGone, "a checkpoint has replaced deltas of shard {} after round {}",
                 request.shard(), request.after_round());
   }
+  // A pin delays the erasure of the users that are deleted meanwhile.
+  const Duration pin_lifetime = std::min<Duration>(kExportLifetime, term_.GetConfig().erase_timeout / 16);
+  if (!request.has_snapshot() && state_.topology->IsShardMoving(request.shard()))
+    load_pins_[request.shard()] = {oldest_round, term_.GetTime() + pin_lifetime};
   manifest.set_oldest_round(oldest_round);
   manifest.set_published_round(state_.GetPublishedSnapshot().round().number());
   co_return manifest;
@@ -59,6 +63,10 @@ Task<pb::RecoveryManifest> Retention::GetManifest(pb::ManifestRequest request) {
 void Retention::AdvanceRetainedRound(pb::Head& head) {
   std::erase_if(export_deadlines_, [&](const auto& entry) { return entry.second < term_.GetTime(); });
   uint64_t retained_round = state_.GetOldestReadableSnapshot().round().number();
+  std::erase_if(load_pins_, [&](const auto& entry) {
+    return entry.second.deadline < term_.GetTime() || !state_.topology->IsShardMoving(entry.first);
+  });
+  for (const auto& [shard, pin] : load_pins_) retained_round = std::min(retained_round, pin.round);
   head.clear_export_round();
   if (!export_deadlines_.empty()) {
     head.set_export_round(export_deadlines_.begin()->first);

@@ -11,7 +11,8 @@ class Retention {
   Retention(Term& term, const ClusterState& state, const Capacity& capacity)
       : term_(term), state_(state), capacity_(capacity) {}
 
-  // Returns the segments that rebuild a shard. For an export, it also pins the snapshot.
+  // Returns the segments that rebuild a shard. For an export, it also pins the snapshot. For a shard that is
+  // moving, it pins the segments and the later deltas, until the next call or the end of the move.
   Task<pb::RecoveryManifest> GetManifest(pb::ManifestRequest request);
 
   // Keeps `snapshot` loadable for another 10 minutes. Throws Error(kGone) if it no longer is.
@@ -34,10 +35,16 @@ class Retention {
   void DeleteOldRuns(Transaction& transaction) const;
   void DeleteOldRounds(Transaction& transaction) const;
 
+  struct LoadPin {
+    uint64_t round;
+    Duration deadline;
+  };
+
   Term& term_;
   const ClusterState& state_;
   const Capacity& capacity_;
   std::map<uint64_t, Duration> export_deadlines_;  // By round.
+  std::map<uint32_t, LoadPin> load_pins_;  // By shard. A load that loses its pin may have to start again.
 };
 
 }  // namespace snapknn::coordinator

@@ -9,7 +9,7 @@ namespace {
 constexpr int64_t kMaxClockOffsetMs = 5000;
 
 const char* GetNodeState(const pb::Member& process, const pb::Member& placed) {
-  if (placed.incarnation() != process.incarnation() || placed.pending_transfer_count() > 0) return "joining";
+  if (placed.incarnation() != process.incarnation() || placed.is_joining()) return "joining";
   return placed.is_draining() ? "draining" : "live";
 }
 
@@ -99,8 +99,15 @@ void StatusReporter::DescribeSegments(pb::ClusterStatus& status) const {
 void StatusReporter::DescribeNodes(pb::ClusterStatus& status) const {
   const rpc::Topology* topology = state_.topology.get();
   std::map<rpc::NodeId, uint64_t> shard_counts;
-  for (uint32_t shard = 0; topology != nullptr && shard < topology->GetShardCount(); ++shard)
+  size_t missing_backup_count = 0;
+  for (uint32_t shard = 0; topology != nullptr && shard < topology->GetShardCount(); ++shard) {
     ++shard_counts[topology->GetPrimary(shard)];
+    missing_backup_count += topology->GetBackup(shard) == topology->GetPrimary(shard) &&
+                            topology->GetTargetBackup(shard) != topology->GetTargetPrimary(shard);
+  }
+  if (missing_backup_count > 0)
+    status.add_problems(
+        fmt::format("{} of the shards have no backup until a new one is loaded", missing_backup_count));
   std::map<std::string, int64_t> clock_offsets_ms = membership_.GetClockOffsetsMs();
   std::vector<rpc::NodeId> down_nodes;
 

@@ -1,6 +1,6 @@
 #include "engine/engine.h"
 
-#include <spdlog/spdlog.h>
+#include <ranges>
 
 #include "base/probe.h"
 #include "engine/partition_steps.h"
@@ -15,15 +15,8 @@ Engine::Engine(Dependencies dependencies, std::string node_name, const ClusterCo
       config_(config),
       tuning_(tuning),
       buffers_(dependencies_.row_cache, tuning.round_buffer_bytes),
-      loads_(
-          dependencies_.runtime, dependencies_.segments,
-          [this](pb::ManifestRequest request, std::stop_token stop) -> Task<pb::RecoveryManifest> {
-            pb::RecoveryManifest manifest = co_await dependencies_.fetch_manifest(request, stop);
-            manifest.set_oldest_round(std::min(GetOldestReadableRound(), published_round_));
-            manifest.set_published_round(published_round_);
-            co_return manifest;
-          },
-          dependencies_.row_cache, config, tuning),
+      loads_(dependencies_.runtime, dependencies_.segments, dependencies_.fetch_manifest,
+             dependencies_.row_cache, config, tuning),
       state_lock_(dependencies_.runtime),
       member_(std::make_unique<GroupMember>(config.space, dependencies_.row_cache, tuning.index)) {
   dependencies_.rpc.ServeBytes(rpc::Method::kDeliverRows, std::bind_front(&Engine::ReceiveMessage, this));
@@ -48,36 +41,49 @@ void Engine::ObservePublication(const pb::Publication& publication) {
   const bool had_open_round = HasOpenRound();
   publication_ = publication;
   if (!had_open_round || HasOpenRound()) return;
-  // The task joins the lock's queue inside this call. If it loses state, the next step fails.
+  // The task joins the lock's queue inside this call.
   SpawnTask(dependencies_.runtime, [this]() -> Task<> {
-    co_await CatchError(
-        state_lock_.RunExclusively(StateLock::Priority::kStep, [this] { return CommitRound(); }));
+    co_await state_lock_.RunExclusively(StateLock::Priority::kStep, [this] { return CommitRound(); });
   });
 }
 
-pb::CopyReport Engine::ReportCopies() const {
+bool Engine::HasLostState() const {
+  return member_->HasLostRows() || std::ranges::any_of(std::views::values(shards_), &Shard::HasLostRows);
+}
+
+pb::CopyReport Engine::ReportCopies() {
+  constexpr size_t kFaultyLossCount = 3;
+  constexpr Duration kLossWindow = 1h;
   pb::CopyReport report;
-  report.set_epoch(configured_epoch_);
-  for (const uint32_t shard : loads_.ListLoadedShards()) report.add_loaded_shards(shard);
+  report.set_epoch(reported_epoch_);
+  if (configured_epoch_ == report.epoch()) {
+    for (const uint32_t shard : loads_.ListLoadedShards()) report.add_loaded_shards(shard);
+  }
+  report.set_has_lost_state(HasLostState());
+  for (const auto& [index, shard] : shards_) {
+    if (shard.HasLostRows()) report.add_lost_shards(index);
+  }
+  const uint64_t loss_count = dependencies_.row_cache.GetLossCount();
+  if (std::exchange(reported_loss_count_, loss_count) != loss_count) {
+    const Duration now = loss_times_.emplace_back(dependencies_.runtime.GetMonotonicTime());
+    if (loss_times_.size() > kFaultyLossCount) loss_times_.pop_front();
+    if (loss_times_.size() == kFaultyLossCount && now - loss_times_.front() < kLossWindow)
+      faulty_scratch_epoch_ = report.epoch();
+  }
+  report.set_is_scratch_file_faulty(faulty_scratch_epoch_ == report.epoch());
   return report;
 }
 
 Task<> Engine::RunStateJob(std::function<void(ParallelRunner&)> job) {
-  if (is_state_lost_)
-    throw Error(ErrorCode::kTryAgain, "{} must reload its state after a disk error", node_name_);
   ParallelRunner& runner = dependencies_.runtime.GetParallelRunner();
-  const std::optional<Error> error =
-      co_await CatchError(RunJob(dependencies_.runtime, Pool::kCompute, [&] { job(runner); }));
-  if (!error) co_return;
-  if (error->GetCode() != ErrorCode::kStorage) throw Error(*error);
-  MarkStateLost(*error);
-  throw Error(ErrorCode::kTryAgain, "{} cannot use its scratch file: {}", node_name_, error->what());
-}
-
-void Engine::MarkStateLost(const Error& cause) {
-  if (std::exchange(is_state_lost_, true)) return;
-  CountProbe("state_lost");
-  spdlog::error("reloading all shards and partitions: {}", cause.what());
+  std::optional<Error> error;
+  if (!HasLostState())
+    error = co_await CatchError(RunJob(dependencies_.runtime, Pool::kCompute, [&] { job(runner); }));
+  if (HasLostState()) {
+    throw Error(ErrorCode::kTryAgain, "{} has lost rows of its scratch file{}{}", node_name_,
+                error ? ": " : "", error ? error->what() : "");
+  }
+  if (error) throw Error(*error);
 }
 
 void Engine::CheckStep(const pb::StepRequest& request) const {
@@ -220,20 +226,25 @@ Task<> Engine::CommitRound() {
   committed_sent_bytes_ = prepared_sent_bytes_;
   has_prepared_snapshot_ = false;
   loads_.FollowRound(committed_round_.number());
-  co_await RunStateJob([&](ParallelRunner& runner) { std::exchange(round, nullptr)->CommitRound(runner); });
+  ParallelRunner& runner = dependencies_.runtime.GetParallelRunner();
+  co_await RunJob(dependencies_.runtime, Pool::kCompute,
+                  [&] { std::exchange(round, nullptr)->CommitRound(runner); });
   co_await ReclaimVersions();
 }
 
 Task<> Engine::AbortRound() {
   CountProbe(std::exchange(has_prepared_snapshot_, false) ? "prepared_snapshot_aborted" : "round_aborted");
   std::unique_ptr<NodeRound> round = std::move(round_);
-  co_await RunStateJob([&](ParallelRunner& runner) { std::exchange(round, nullptr)->AbortRound(runner); });
+  ParallelRunner& runner = dependencies_.runtime.GetParallelRunner();
+  co_await RunJob(dependencies_.runtime, Pool::kCompute,
+                  [&] { std::exchange(round, nullptr)->AbortRound(runner); });
 }
 
 Task<> Engine::ReclaimVersions() {
   if (round_) co_return;
   const uint64_t oldest_round = std::min(GetOldestReadableRound(), published_round_);
-  co_await RunStateJob([&](ParallelRunner& runner) {
+  ParallelRunner& runner = dependencies_.runtime.GetParallelRunner();
+  co_await RunJob(dependencies_.runtime, Pool::kCompute, [&] {
     VisitShards(shards_, runner, [&](Shard& shard) { shard.ReclaimVersions(oldest_round); });
   });
 }

@@ -29,10 +29,8 @@ class Engine {
   const RegionMaps& GetRegionMaps() const { return region_maps_; }
   rpc::NodeId GetSelf() const { return self_; }
   uint64_t GetBallCount() const { return ball_count_; }
-  // Returns whether spilled rows were unreadable. Steps then fail until a new epoch has reloaded the state.
-  bool IsStateLost() const { return is_state_lost_; }
-  void MarkStateLost(const Error& cause);
-  pb::CopyReport ReportCopies() const;
+  // Describes the background loads and the lost rows, for a heartbeat.
+  pb::CopyReport ReportCopies();
 
   // Returns the newest publication that this node has seen. It has no snapshots before the first one.
   const pb::Publication& GetPublication() const { return publication_; }
@@ -66,11 +64,15 @@ class Engine {
   uint64_t GetPublishedRound() const { return publication_.snapshots().rbegin()->round().number(); }
 
   Task<std::string> ReceiveMessage(std::string bytes);
+  // Returns whether a shard or the group member has lost spilled rows. Steps then fail, until a new epoch has
+  // dropped that state.
+  bool HasLostState() const;
+
   Task<pb::StepReply> StoreCheckpoints(const pb::StepRequest& request);
 
   // The methods below need the state lock.
 
-  // Runs `job` on the compute pool. If it throws Error(kStorage), the state is lost.
+  // Runs `job` on the compute pool. Throws Error(kTryAgain) if the node has lost state before or after it.
   Task<> RunStateJob(std::function<void(ParallelRunner&)> job);
   void CheckStep(const pb::StepRequest& request) const;
   Task<pb::StepReply> RunComputeStep(const pb::StepRequest& request, std::stop_token stop);
@@ -84,7 +86,8 @@ class Engine {
   Task<> ReclaimVersions();
 
   Task<pb::StepReply> ApplyPlacement(const pb::StepRequest::Configure& request, std::stop_token stop);
-  Task<> DropShards(bool drops_all);
+  void DropShards(bool drops_all);
+  Task<> ReplaceMember();
   // Loads the copies that the rounds need, and starts the background loads of the target copies.
   Task<> LoadShards(std::stop_token stop);
   void InstallShard(Shard loaded);
@@ -102,6 +105,7 @@ class Engine {
 
   uint64_t epoch_ = 0;
   std::stop_source epoch_stop_;
+  uint64_t reported_epoch_ = 0;  // Its configure step has dropped the state that earlier epochs lost.
   uint64_t configured_epoch_ = 0;
   std::shared_ptr<const rpc::Topology> topology_;
   rpc::NodeId self_ = rpc::kNoNode;
@@ -114,7 +118,6 @@ class Engine {
   std::vector<std::shared_ptr<const UserShard>> users_by_shard_;  // A shard that is not held has null.
   std::unique_ptr<GroupMember> member_;
   RegionMaps region_maps_;
-  bool is_state_lost_ = false;
   // The state contains this committed round, and the round of the newest snapshot up to it.
   pb::RoundId committed_round_;
   uint64_t published_round_ = 0;
@@ -128,6 +131,12 @@ class Engine {
   std::deque<CheckpointReader> checkpoint_readers_;
   uint64_t checkpoint_round_ = 0;
   uint64_t requested_checkpoint_round_ = 0;  // Of the newest kStoreCheckpoints step.
+
+  // The scratch file is faulty if it loses rows at several of these times. It was last found so in this
+  // epoch.
+  std::deque<Duration> loss_times_;
+  uint64_t reported_loss_count_ = 0;
+  std::optional<uint64_t> faulty_scratch_epoch_;
 
   uint64_t ball_count_ = 0;
   // The transport had sent these byte counts when the newest committed round, and the open one, were

@@ -18,49 +18,51 @@ Task<pb::StepReply> Engine::ApplyPlacement(const pb::StepRequest::Configure& req
   // Only a kStoreCheckpoints step frees the readers, and the end of the epoch may have prevented it.
   if (requested_checkpoint_round_ != checkpoint_round_) checkpoint_readers_.clear();
 
-  const bool drops_all = is_state_lost_ || committed_round_ != publication_.round();
-  if (round_ && !drops_all) co_await AbortRound();
-  co_await DropShards(drops_all);
+  const bool has_missed_round = committed_round_ != publication_.round();
+  if (round_ && !has_missed_round) co_await AbortRound();
+  DropShards(has_missed_round);
+  if (has_missed_round || member_->HasLostRows()) co_await ReplaceMember();
+  reported_epoch_ = topology_->GetEpoch();
   co_await ReclaimVersions();
 
   pb::StepReply reply;
-  co_await RunStateJob([&](ParallelRunner&) { member_->ApplyTopology(*topology_, self_, reply); });
+  co_await RunStateJob([&](ParallelRunner&) {
+    for (const auto& [index, shard] : shards_)
+      shard.users->SetIsPrimary(topology_->GetPrimary(index) == self_);
+    member_->ApplyTopology(*topology_, self_, reply);
+  });
   co_await LoadShards(stop);
   configured_epoch_ = topology_->GetEpoch();
   co_await LoadRegionMaps(request, stop);
   co_return reply;
 }
 
-// Drops the copies that the placement has moved, or everything if this node has missed a round or lost rows.
-Task<> Engine::DropShards(bool drops_all) {
-  std::vector<Shard> dropped_shards;
+// Drops the copies that the placement has moved or that have lost rows, or else all of them.
+void Engine::DropShards(bool drops_all) {
   for (auto& [index, shard] : shards_) {
-    if (!drops_all && topology_->GetPrimary(index) == self_) continue;
+    const bool has_lost_rows = shard.HasLostRows();
+    if (has_lost_rows) CountProbe("shard_lost");
+    const bool is_intact = !drops_all && !has_lost_rows;
+    if (is_intact && topology_->GetPrimary(index) == self_) continue;
     if (shard.has_checkpoint_reader) checkpoint_readers_.clear();
-    const bool is_backup = !drops_all && topology_->GetBackup(index) == self_;
-    if (!is_backup) users_by_shard_[index] = nullptr;
-    dropped_shards.push_back({index, is_backup ? nullptr : std::move(shard.users), std::move(shard.items),
-                              std::move(shard.exclusions), std::exchange(shard.item_regions, {}),
-                              std::exchange(shard.ball_regions, {})});
+    Shard dropped = std::exchange(shard, {index});
+    if (is_intact && topology_->GetBackup(index) == self_) shard.users = std::move(dropped.users);
+    users_by_shard_[index] = shard.users;
+    loads_.DiscardShard(std::move(dropped));
   }
   std::erase_if(shards_, [](const auto& entry) { return !entry.second.users; });
+  if (!drops_all) return;
+  round_.reset();
+  has_prepared_snapshot_ = false;
+  committed_round_ = publication_.round();
+  published_round_ = GetPublishedRound();
+}
 
-  std::unique_ptr<GroupMember> dropped_member;
-  if (drops_all) {
-    round_.reset();
-    has_prepared_snapshot_ = false;
-    dropped_member = std::exchange(
-        member_, std::make_unique<GroupMember>(config_.space, dependencies_.row_cache, tuning_.index));
-    committed_round_ = publication_.round();
-    published_round_ = GetPublishedRound();
-    is_state_lost_ = false;
-  }
-  for (Shard& shard : dropped_shards) loads_.DiscardShard(std::move(shard));
-  co_await RunJob(dependencies_.runtime, Pool::kCompute, [&] {
-    dropped_member.reset();
-    for (const auto& [index, shard] : shards_)
-      shard.users->SetIsPrimary(topology_->GetPrimary(index) == self_);
-  });
+Task<> Engine::ReplaceMember() {
+  if (dependencies_.row_cache.GetSharedLossFlag().exchange(false)) CountProbe("partitions_lost");
+  std::unique_ptr<GroupMember> member = std::exchange(
+      member_, std::make_unique<GroupMember>(config_.space, dependencies_.row_cache, tuning_.index));
+  co_await RunJob(dependencies_.runtime, Pool::kCompute, [&] { member.reset(); });
 }
 
 Task<> Engine::LoadShards(std::stop_token stop) {
@@ -82,21 +84,15 @@ Task<> Engine::LoadShards(std::stop_token stop) {
   }
   MissingParts all_parts = required_parts;
   all_parts.insert(target_parts.begin(), target_parts.end());
-  loads_.RetainLoads({});  // The coordinator does not serve after_round yet.
+  loads_.RetainLoads(all_parts);
   loads_.FollowRound(committed_round_.number());
 
-  // A promoted backup builds its reverse table while its items load, and any other primary afterwards. So no
-  // round has to build one.
+  // A promoted backup builds its reverse table while its items load, so that no round has to.
   co_await RunConcurrently(dependencies_.runtime, 2, [&](size_t task) {
     return task == 0 ? BuildReverseTables(std::move(promoted_users))
                      : loads_.LoadInForeground(required_parts, committed_round_.number(), stop,
                                                std::bind_front(&Engine::InstallShard, this));
   });
-  std::vector<std::shared_ptr<UserShard>> primary_users;
-  for (const auto& [index, shard] : shards_) {
-    if (shard.IsPrimary()) primary_users.push_back(shard.users);
-  }
-  co_await BuildReverseTables(std::move(primary_users));
 
   // The shards that have only one copy go first.
   for (const bool has_backup : {false, true}) {

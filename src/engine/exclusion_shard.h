@@ -27,8 +27,9 @@ class ExclusionShard {
   };
 
   // A user keeps its newest `limit` distinct IDs.
-  ExclusionShard(store::RowCache& cache, uint32_t limit) : limit_(limit), rows_(cache) {}
+  ExclusionShard(store::RowCache& cache, uint32_t limit) : limit_(limit), rows_(cache, &has_lost_rows_) {}
 
+  bool HasLostRows() const { return has_lost_rows_; }
   uint64_t GetExclusionCount() const { return exclusion_count_; }
   Version GetVersion(uint64_t user_id) const {
     if (versions_.empty()) return {};
@@ -64,6 +65,7 @@ class ExclusionShard {
 
   uint32_t limit_;
   uint64_t exclusion_count_ = 0;
+  std::atomic<bool> has_lost_rows_ = false;
   SizeClassStore rows_;
   absl::flat_hash_map<uint64_t, Version> versions_;
   // These maps have the users that changed since the last commit, and between the newest snapshot and it.

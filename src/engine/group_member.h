@@ -25,6 +25,8 @@ class GroupMember {
         hot_items_(space, cache, kernel::GetDefaultFilterKernel(), tuning) {}
 
   const index::VersionedItemIndex& GetHotItems() const { return hot_items_; }
+  // The rows of the indexes have the cache's shared loss flag. After a loss, the member must be replaced.
+  bool HasLostRows() const { return cache_.GetSharedLossFlag(); }
   // Returns whether the hot items and all partitions that this node owns are installed.
   bool IsComplete() const { return is_complete_; }
 

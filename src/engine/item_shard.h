@@ -29,9 +29,11 @@ class ItemShard {
   };
 
   ItemShard(store::RowCache& cache, uint32_t dimension)
-      : vectors_(cache, dimension * sizeof(float),
-                 {.priority = store::Priority::kLow, .erases_freed_rows = false}) {}
+      : vectors_(
+            cache, dimension * sizeof(float),
+            {.priority = store::Priority::kLow, .erases_freed_rows = false, .loss_flag = &has_lost_rows_}) {}
 
+  bool HasLostRows() const { return has_lost_rows_; }
   size_t GetDimension() const { return vectors_.GetRowBytes() / sizeof(float); }
   size_t GetItemCount() const { return item_count_; }
   // Returns a number above every row.
@@ -63,6 +65,7 @@ class ItemShard {
   void RemoveItem(uint64_t id);
   void LowerBlockTime(store::RowId row);
 
+  std::atomic<bool> has_lost_rows_ = false;
   store::RowStore vectors_;
   store::PagedVector<Item> items_;  // The index is the row of the item's vector.
   store::StripedIdTable<16> live_rows_;

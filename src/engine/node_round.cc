@@ -8,6 +8,15 @@
 namespace snapknn::engine {
 namespace {
 
+// Runs `action` on a shard or a group member, unless that has lost rows. Its owner finds a new loss later.
+void RunUnlessLost(const auto& state, absl::FunctionRef<void()> action) {
+  try {
+    if (!state.HasLostRows()) action();
+  } catch (const Error&) {
+    if (!state.HasLostRows()) throw;
+  }
+}
+
 // Encodes a primary's changes, and sends them to its backup and to the owners of its balls.
 ShardDeltas FinishShard(StepContext& context, Shard& shard, ShardChanges& shard_changes, size_t delta_bytes) {
   UserShard::Changes changes = shard.users->TakeChanges();
@@ -56,7 +65,8 @@ void ApplyBackupDeltas(StepContext& context, Shards& shards) {
 void VisitShards(Shards& shards, ParallelRunner& runner, absl::FunctionRef<void(Shard&)> visit) {
   std::vector<Shard*> pointers;
   for (auto& [index, shard] : shards) pointers.push_back(&shard);
-  runner.RunTasks(pointers.size(), [&](size_t index) { visit(*pointers[index]); });
+  runner.RunTasks(pointers.size(),
+                  [&](size_t index) { RunUnlessLost(*pointers[index], [&] { visit(*pointers[index]); }); });
 }
 
 std::vector<PendingSegment> NodeRound::RunStep(StepContext& context, const pb::StepRequest& request) {
@@ -164,7 +174,7 @@ void NodeRound::CommitRound(ParallelRunner& runner) {
     }
     if (publishes_) shard.MarkPublished();
   });
-  member_.CommitRound(std::move(partition_changes_), publishes_, runner);
+  RunUnlessLost(member_, [&] { member_.CommitRound(std::move(partition_changes_), publishes_, runner); });
 }
 
 void NodeRound::AbortRound(ParallelRunner& runner) {
@@ -172,7 +182,7 @@ void NodeRound::AbortRound(ParallelRunner& runner) {
     if (shard.IsPrimary()) shard.exclusions->AbortRound();
     shard.users->AbortRound(id_.number());
   });
-  member_.AbortRound();
+  RunUnlessLost(member_, [&] { member_.AbortRound(); });
 }
 
 }  // namespace snapknn::engine

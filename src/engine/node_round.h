@@ -31,6 +31,7 @@ class NodeRound {
   // round commits.
   std::vector<PendingSegment> RunStep(StepContext& context, const pb::StepRequest& request);
 
+  // Neither method throws if rows are lost. They skip the shard or the group member that has lost them.
   void CommitRound(ParallelRunner& runner);
   void AbortRound(ParallelRunner& runner);
 
@@ -54,7 +55,7 @@ class NodeRound {
   bool publishes_ = false;
 };
 
-// Calls `visit` for each shard, in parallel.
+// Calls `visit` for each shard that has not lost rows, in parallel. A loss in `visit` ends only that call.
 void VisitShards(Shards& shards, ParallelRunner& runner, absl::FunctionRef<void(Shard&)> visit);
 
 }  // namespace snapknn::engine

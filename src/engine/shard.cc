@@ -2,6 +2,11 @@
 
 namespace snapknn::engine {
 
+bool Shard::HasLostRows() const {
+  return (users && users->HasLostRows()) ||
+         (IsPrimary() && (items->HasLostRows() || exclusions->HasLostRows()));
+}
+
 void Shard::CreateUsers(store::RowCache& cache, const ClusterConfig& config, uint64_t oldest_round) {
   users = std::make_shared<UserShard>(cache, config.space.dimension, config.k, oldest_round);
 }

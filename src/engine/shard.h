@@ -12,6 +12,8 @@ namespace snapknn::engine {
 // A backup has only the users.
 struct Shard {
   bool IsPrimary() const { return items != nullptr; }
+  // Returns whether the scratch file has failed for this copy, which must then be dropped. Thread-safe.
+  bool HasLostRows() const;
 
   // These two methods create empty parts.
   void CreateUsers(store::RowCache& cache, const ClusterConfig& config, uint64_t oldest_round);

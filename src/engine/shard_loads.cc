@@ -9,13 +9,15 @@ namespace {
 
 // A load holds the batch that it reads, the batch that it applies, and the decoded form of the latter.
 constexpr size_t kBatchesPerLoad = 3;
+// Loads also wait for the network and the disks, so a node with few threads runs this many.
+constexpr size_t kMinLoadCount = 4;
 // An epoch may wait for a copy whose last manifest took at most this long in the background.
 constexpr Duration kMaxCatchUpDuration = 500ms;
 
 // Returns how many loads fit into the buffers and `thread_count`. A batch has at least one delta.
 size_t GetConcurrency(const Tuning& tuning, size_t thread_count) {
   return std::clamp<size_t>(tuning.load_buffer_bytes / (kBatchesPerLoad * tuning.delta_bytes), 1,
-                            std::max<size_t>(thread_count, 1));
+                            std::max(thread_count, kMinLoadCount));
 }
 
 }  // namespace
@@ -44,7 +46,7 @@ void ShardLoads::RestartLoad(Load& load) {
   }
   if (load.parts.has_primary_state) load.shard.CreatePrimaryState(row_cache_, config_);
   load.manifest.reset();
-  load.is_loaded = false;
+  load.is_loaded = load.has_reverse_table = false;
 }
 
 std::shared_ptr<ShardLoads::Load> ShardLoads::FindOrAddLoad(uint32_t shard, ShardParts parts) {
@@ -105,32 +107,38 @@ Task<> ShardLoads::ApplyManifest(Load& load, ShardLoader loader) {
   throw Error(*error);
 }
 
+Task<> ShardLoads::BuildReverseTable(Load& load, const ShardLoader& loader) {
+  if (!load.parts.Includes({true, true}) || std::exchange(load.has_reverse_table, true)) co_return;
+  ParallelRunner serial_runner;
+  ParallelRunner& runner = loader.pool == Pool::kCompute ? runtime_.GetParallelRunner() : serial_runner;
+  co_await RunLoadJob(load, loader, [&] { load.shard.users->BuildReverseTable(runner); });
+}
+
 Task<> ShardLoads::FinishLoad(Load& load, uint64_t round, const ShardLoader& loader) {
   if (load.manifest) CountProbe(load.is_loaded ? "loaded_shard_switched_in" : "shard_load_resumed");
   load.background_stop.request_stop();
   changed_.NotifyAll();
   co_await changed_.WaitUntil([&] { return !load.is_running; });
-  if (round == 0) co_return;
+  if (round == 0) co_return co_await BuildReverseTable(load, loader);
   while (!load.HasReachedRound(round)) co_await ApplyManifest(load, loader);
   if (load.manifest->last_round() != round)
     throw Error(ErrorCode::kTryAgain, "round {} was committed during the load", load.manifest->last_round());
+  co_await BuildReverseTable(load, loader);
   CountProbe("shard_loaded");
 }
 
 Task<> ShardLoads::LoadInForeground(const MissingParts& parts, uint64_t round, std::stop_token stop,
                                     std::function<void(Shard)> install) {
-  // Loads also wait for the network and the disks, so a node with few threads runs this many.
-  constexpr size_t kMinLoadCount = 4;
   std::vector<std::shared_ptr<Load>> loads;
   for (const auto& [shard, shard_parts] : parts) loads.push_back(FindOrAddLoad(shard, shard_parts));
   if (loads.empty()) co_return;
-  const size_t thread_count = std::max(kMinLoadCount, runtime_.GetParallelRunner().GetThreadCount());
+  const size_t thread_count = runtime_.GetParallelRunner().GetThreadCount();
   const size_t concurrency = std::min(loads.size(), GetConcurrency(tuning_, thread_count));
   const ShardLoader loader{.runtime = runtime_,
                            .client = segments_,
                            .stop = stop,
                            .batch_bytes = std::min(tuning_.load_buffer_bytes / kBatchesPerLoad / concurrency,
-                                                   tuning_.delta_bytes * thread_count / concurrency)};
+                                                   tuning_.delta_bytes * (thread_count / concurrency + 1))};
   std::optional<Error> failure;
   const auto finish_load = [&](size_t index) -> Task<> {
     Load& load = *loads[index];
@@ -169,11 +177,7 @@ Task<> ShardLoads::RunBackgroundLoad(std::shared_ptr<Load> load) {
       GetConcurrency(tuning_, runtime_.GetParallelRunner().GetThreadCount() / 2);
   const auto run_pass = [&]() -> Task<> {
     co_await ApplyManifest(*load, loader);
-    if (!load->parts.has_users || !load->parts.has_primary_state || !load->manifest) co_return;
-    co_await RunLoadJob(*load, loader, [&] {
-      ParallelRunner serial_runner;
-      load->shard.users->BuildReverseTable(serial_runner);
-    });
+    if (load->manifest && !stop.stop_requested()) co_await BuildReverseTable(*load, loader);
   };
   for (Duration previous_duration = Duration::max();;) {
     co_await changed_.WaitUntil([&] {

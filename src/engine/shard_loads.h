@@ -63,6 +63,7 @@ class ShardLoads {
     // The copy has reached manifest.last_round() once no entry is left. There is none before the first fetch.
     std::optional<pb::RecoveryManifest> manifest = {};
     bool is_loaded = false;  // See ListLoadedShards.
+    bool has_reverse_table = false;
     bool is_running = false;
     std::stop_source background_stop = {};
   };
@@ -75,6 +76,8 @@ class ShardLoads {
   // Applies the rest of the load's manifest, or else the next manifest. After `loader.stop`, it can be called
   // again. After any other failure to apply a manifest, the load has been restarted.
   Task<> ApplyManifest(Load& load, ShardLoader loader);
+  // Does nothing unless the load is a whole primary without one.
+  Task<> BuildReverseTable(Load& load, const ShardLoader& loader);
   Task<> FinishLoad(Load& load, uint64_t round, const ShardLoader& loader);
   Task<> RunBackgroundLoad(std::shared_ptr<Load> load);
 

@@ -20,9 +20,11 @@ SizedRow SizeClassStore::AddRow(std::span<const std::byte> bytes) {
   SizedRow row = ChooseSizeClass(bytes.size());
   std::unique_ptr<store::RowStore>& rows = stores_.at(row.size_class);
   if (!rows)
-    rows = std::make_unique<store::RowStore>(
-        cache_, bytes.size(),
-        store::RowStoreOptions{.priority = priority_, .erases_freed_rows = true, .keeps_ids_dense = false});
+    rows = std::make_unique<store::RowStore>(cache_, bytes.size(),
+                                             store::RowStoreOptions{.priority = priority_,
+                                                                    .erases_freed_rows = true,
+                                                                    .keeps_ids_dense = false,
+                                                                    .loss_flag = loss_flag_});
   row.id = rows->AddRow(bytes);
   return row;
 }

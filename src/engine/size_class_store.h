@@ -26,7 +26,9 @@ struct [[gnu::packed]] SizedRow {
 // are those of store::RowStore.
 class SizeClassStore {
  public:
-  explicit SizeClassStore(store::RowCache& cache) : cache_(cache) {}
+  // See store::RowStoreOptions for `loss_flag`.
+  explicit SizeClassStore(store::RowCache& cache, std::atomic<bool>* loss_flag = nullptr)
+      : cache_(cache), loss_flag_(loss_flag) {}
 
   // Returns the size of the smallest class that holds `byte_count` bytes.
   static size_t RoundUpSize(size_t byte_count);
@@ -48,6 +50,7 @@ class SizeClassStore {
 
  private:
   store::RowCache& cache_;
+  std::atomic<bool>* loss_flag_;
   store::Priority priority_ = store::Priority::kNormal;
   std::array<std::unique_ptr<store::RowStore>, 192> stores_;
 };

@@ -23,10 +23,16 @@ UserShard::UserShard(store::RowCache& cache, uint32_t dimension, uint32_t k, uin
     : dimension_(dimension),
       k_(k),
       vectors_(cache, dimension * sizeof(float),
-               {.priority = store::Priority::kLow, .erases_freed_rows = true, .keeps_ids_dense = false}),
+               {.priority = store::Priority::kLow,
+                .erases_freed_rows = true,
+                .keeps_ids_dense = false,
+                .loss_flag = &has_lost_rows_}),
       patches_(cache, ListPatch::kBytes,
-               {.priority = store::Priority::kHigh, .erases_freed_rows = true, .keeps_ids_dense = false}),
-      lists_(cache),
+               {.priority = store::Priority::kHigh,
+                .erases_freed_rows = true,
+                .keeps_ids_dense = false,
+                .loss_flag = &has_lost_rows_}),
+      lists_(cache, &has_lost_rows_),
       oldest_round_(oldest_round) {}
 
 void UserShard::SetIsPrimary(bool is_primary) {

@@ -58,6 +58,7 @@ class UserShard {
   // Calls `visit` with the user's state after `round`, and may wait for the disk. Returns false if that round
   // is no longer readable. The round must have published a snapshot, or be the newest committed one.
   bool ReadUser(uint64_t id, uint64_t round, absl::FunctionRef<void(const UserView&)> visit) const;
+  bool HasLostRows() const { return has_lost_rows_; }
   // Starts the disk read that ReadUser is likely to need.
   void PrefetchSpilledUser(uint64_t id) const;
   // Returns the packed vector of a user that is not absent.
@@ -173,6 +174,7 @@ class UserShard {
 
   const uint32_t dimension_;
   const uint32_t k_;
+  std::atomic<bool> has_lost_rows_ = false;
   store::RowStore vectors_;
   store::RowStore patches_;
   SizeClassStore lists_;

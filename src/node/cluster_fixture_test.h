@@ -102,6 +102,11 @@ class ClusterFixture : public testing::TestWithParam<int> {
         cluster_->CallNode<pb::ClusterStatus>(machine, [](Node& node) { return node.GetStatus(); }));
   }
 
+  pb::RoutingTable GetRoutingTable(size_t machine) {
+    const auto get_table = [](Node& node) -> Task<pb::RoutingTable> { co_return node.GetRoutingTable(); };
+    return RunCall(cluster_->CallNode<pb::RoutingTable>(machine, get_table)).GetValue();
+  }
+
   // Returns the state of `machine` in the status that `observer` gives, or an empty string.
   std::string GetNodeState(size_t observer, size_t machine) {
     Result<pb::ClusterStatus> status = GetStatus(observer);

@@ -127,7 +127,6 @@ pb::HeartbeatRequest CoordinatorLink::CreateHeartbeat() {
   heartbeat_.set_unix_time_ms(runtime_.GetUnixTimeMs());
   heartbeat_.set_is_missing_replies(now - last_reply_time_ > failure_timeout_);
   heartbeat_.set_corrupt_segment_count(store_.GetCorruptSegmentCount());
-  heartbeat_.set_lost_state_epoch(engine_.IsStateLost() ? engine_.GetTopology()->GetEpoch() : 0);
   *heartbeat_.mutable_copies() = engine_.ReportCopies();
   return heartbeat_;
 }

@@ -94,7 +94,14 @@ TEST_P(FailoverTest, EndsAQuarantineWhenTooFewOtherNodesRemain) {
   ASSERT_EQ(GetNodeState(coordinator_, GetPeer(0)), "quarantined");
   cluster_->KillProcess(GetPeer(1));
   cluster_->KillProcess(GetPeer(2));
-  EXPECT_LT(MeasureTimeUntil([&] { return GetNodeState(coordinator_, GetPeer(0)) == "live"; }) / 1.0s, 6);
+  // The slow node is in the placement at once, but stays "joining" until it has loaded its shards.
+  const std::string endpoint =
+      GetStatus(coordinator_).GetValue().nodes(static_cast<int>(GetPeer(0))).endpoint();
+  const auto is_placed = [&] {
+    return std::ranges::count(GetRoutingTable(coordinator_).endpoints(), endpoint) > 0;
+  };
+  ASSERT_FALSE(is_placed());
+  EXPECT_LT(MeasureTimeUntil(is_placed) / 1.0s, 6);
 }
 
 TEST_P(FailoverTest, QuarantinesOneSideOfAPartialPartitionAtOnce) {

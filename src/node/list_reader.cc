@@ -61,7 +61,6 @@ Task<std::string> ReadBlockedLists(Runtime& runtime, engine::Engine& engine, Met
     shards.push_back(engine.FindUsers(query.user_id, query.round_number, query.round_epoch));
 
   std::string reply;
-  std::optional<Error> failure;
   co_await RunJob(runtime, Pool::kLookup, [&] {
     for (size_t index = 1; index < queries.size(); ++index) {
       if (shards[index]) shards[index]->PrefetchSpilledUser(queries[index].user_id);
@@ -76,14 +75,14 @@ Task<std::string> ReadBlockedLists(Runtime& runtime, engine::Engine& engine, Met
         if (shards[index] && shards[index]->ReadUser(query.user_id, query.round_number, append_user))
           continue;
         if (shards[index]) outcome = ListOutcome::kGone;
-      } catch (const Error& error) {
-        failure = error;
+      } catch (const Error&) {
+        // The shard has recorded the loss, and the next heartbeat reports it.
+        CountProbe("lookup_of_lost_row");
       }
       AppendListReply(reply, outcome, {}, {});
     }
     shards.clear();
   });
-  if (failure) engine.MarkStateLost(*failure);
   co_return reply;
 }
 

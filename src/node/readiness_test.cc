@@ -9,7 +9,7 @@ namespace {
 class ReadinessTest : public ClusterFixture {
  protected:
   // Shards are copied over many epochs, as in a large cluster.
-  ReadinessTest() { scenario_.tuning.rebuild_bytes_per_node = GetParam() % 2 == 0 ? 1 : 1 << 20; }
+  ReadinessTest() { scenario_.background_job_delay = GetParam() % 2 == 0 ? 100ms : 0ms; }
 
   Readiness GetReadiness(size_t machine) {
     return RunCall(cluster_->CallNode<Readiness>(machine, [](Node& node) { return node.GetReadiness(); }))

@@ -335,7 +335,7 @@ class LargeNodeStallTest : public StallTest {
  protected:
   LargeNodeStallTest() {
     scenario_.tuning.round_bytes_per_node = 1;
-    scenario_.tuning.rebuild_bytes_per_node = 1;
+    scenario_.background_job_delay = 100ms;
     scenario_.tuning.repair_delay = 0s;
   }
 };

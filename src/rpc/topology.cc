@@ -146,10 +146,6 @@ std::vector<NodeId> Topology::ListDownNodes() const {
   return nodes;
 }
 
-bool Topology::HasPendingTransfers() const {
-  return std::ranges::any_of(placement_.members(), &pb::Member::pending_transfer_count);
-}
-
 const pb::Plan& Topology::GetPlan(uint32_t shard) const {
   return shard < placement_.moved_shard_count() ? placement_.next_plan() : placement_.plan();
 }

@@ -46,8 +46,6 @@ class Topology {
   const std::vector<NodeId>& GetLiveNodes() const { return live_nodes_; }
   // Returns the members that are not live, apart from those that a drain has removed.
   std::vector<NodeId> ListDownNodes() const;
-  // Returns whether a joining node still lacks a part of its share.
-  bool HasPendingTransfers() const;
 
   uint32_t GetShardCount() const { return placement_.schema().shard_count(); }
   uint32_t GetShard(uint64_t id) const { return GetShardIndex(id, GetShardCount()); }

@@ -57,6 +57,11 @@ class RowCache {
   // time.
   void SetErasurePeriod(size_t call_count);
 
+  // The stores that have no loss flag of their own set this one.
+  std::atomic<bool>& GetSharedLossFlag() { return shared_loss_flag_; }
+  // Returns how often a store has set a loss flag that was clear.
+  uint64_t GetLossCount() const { return loss_count_; }
+
  private:
   friend class RowStore;
 
@@ -99,6 +104,8 @@ class RowCache {
   std::atomic<uint64_t> spilled_chunk_count_ = 0;
   std::atomic<uint64_t> loaded_chunk_count_ = 0;
   std::atomic<uint64_t> failure_count_ = 0;
+  std::atomic<uint64_t> loss_count_ = 0;
+  std::atomic<bool> shared_loss_flag_ = false;
 
   // A chunk's latch is locked and unlocked only under this mutex. The mutex is never held during I/O.
   Mutex mutex_;

@@ -1,9 +1,10 @@
 #include "store/row_store.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <cstring>
 
-#include "base/error.h"
 #include "store/spilled_rows.h"
 
 namespace snapknn::store {
@@ -23,6 +24,15 @@ void RowStore::SegmentDeleter::operator()(Chunk* chunks) const {
 void RowStore::SetPriority(Priority priority) {
   options_.priority = priority;
   for (size_t index = 0; index < chunk_count_; ++index) GetChunk(index).priority = priority;
+}
+
+void RowStore::ReportLoss(const Error& error) const {
+  std::atomic<bool>& flag = options_.loss_flag != nullptr ? *options_.loss_flag : cache_->GetSharedLossFlag();
+  if (error.GetCode() == ErrorCode::kStorage && !flag.exchange(true)) {
+    ++cache_->loss_count_;
+    spdlog::error("rows are lost and must be loaded again: {}", error.what());
+  }
+  throw Error(error);
 }
 
 void RowStore::AppendChunk() {
@@ -96,7 +106,7 @@ void RowStore::WriteNewRow(RowId row, const std::byte* source, SpilledRowWriter&
   }
 }
 
-void RowStore::AddRows(std::span<const std::byte> bytes, std::span<RowId> rows) {
+void RowStore::AddRows(std::span<const std::byte> bytes, std::span<RowId> rows) try {
   SNAPKNN_CHECK(bytes.size() == rows.size() * row_bytes_);
   SpilledRowWriter writer(cache_->file_.get());
   AllocateRows(rows, [&](const ChunkPin&, size_t first, size_t end) {
@@ -104,10 +114,12 @@ void RowStore::AddRows(std::span<const std::byte> bytes, std::span<RowId> rows) 
       WriteNewRow(rows[index], &bytes[index * row_bytes_], writer);
   });
   writer.WriteQueuedRows();
+} catch (const Error& error) {
+  ReportLoss(error);
 }
 
 void RowStore::AddRows(std::span<const std::byte* const> sources, std::span<RowId> rows,
-                       ParallelRunner& runner) {
+                       ParallelRunner& runner) try {
   // Tasks that fault on the same huge page would each clear one.
   constexpr size_t kTaskBytes = 2 << 20;
   SNAPKNN_CHECK(sources.size() == rows.size());
@@ -118,6 +130,8 @@ void RowStore::AddRows(std::span<const std::byte* const> sources, std::span<RowI
     for (size_t index = first; index < end; ++index) WriteNewRow(rows[index], sources[index], writer);
     writer.WriteQueuedRows();
   });
+} catch (const Error& error) {
+  ReportLoss(error);
 }
 
 void RowStore::FreeRow(RowId row) {
@@ -136,7 +150,7 @@ void RowStore::FreeRow(RowId row) {
   if (chunk.live_slots.none()) cache_->ReleaseChunk(chunk);
 }
 
-void RowStore::WriteRow(RowId row, std::span<const std::byte> bytes) {
+void RowStore::WriteRow(RowId row, std::span<const std::byte> bytes) try {
   SNAPKNN_CHECK(bytes.size() == row_bytes_);
   const auto [chunk, slot] = LocateRow(row);
   const ChunkPin pin = PinChunk(chunk, 0);
@@ -147,9 +161,11 @@ void RowStore::WriteRow(RowId row, std::span<const std::byte> bytes) {
   SpilledRowWriter writer(cache_->file_.get());
   writer.AddRow(chunk, slot, bytes.data());
   writer.WriteQueuedRows();
+} catch (const Error& error) {
+  ReportLoss(error);
 }
 
-void RowStore::CopySpilledRow(size_t slot, RowReference& reference) const {
+void RowStore::CopySpilledRow(size_t slot, RowReference& reference) const try {
   const ChunkPin chunk = std::move(reference.pin_);
   const FileRange range = chunk->GetSpilledRow(slot);
   reference.copy_ = std::make_unique_for_overwrite<std::byte[]>(row_bytes_);
@@ -157,6 +173,8 @@ void RowStore::CopySpilledRow(size_t slot, RowReference& reference) const {
   ++cache_->file_read_row_count_;
   cache_->file_->ReadRanges({&range, 1}, reference.data_);
   chunk->VerifyRow(slot, reference.data_);
+} catch (const Error& error) {
+  ReportLoss(error);
 }
 
 std::optional<RowReference> RowStore::ReadRowIfResident(RowId row) const {
@@ -169,7 +187,7 @@ std::optional<RowReference> RowStore::ReadRowIfResident(RowId row) const {
   return reference;
 }
 
-void RowStore::VisitRows(std::span<const RowId> rows, RowVisitor visit) const {
+void RowStore::VisitRows(std::span<const RowId> rows, RowVisitor visit) const try {
   // A chunk's header is prefetched twice as far ahead as its row, whose address it holds.
   constexpr size_t kPrefetchDistance = 8;
   constexpr size_t kMaxPrefetchBytes = 512;
@@ -204,6 +222,8 @@ void RowStore::VisitRows(std::span<const RowId> rows, RowVisitor visit) const {
     }
   }
   reader.VisitQueuedRows();
+} catch (const Error& error) {
+  ReportLoss(error);
 }
 
 void RowStore::ReadRows(std::span<const RowId> rows, std::span<std::byte> output) const {

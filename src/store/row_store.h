@@ -6,6 +6,7 @@
 #include <optional>
 #include <queue>
 
+#include "base/error.h"
 #include "base/parallel.h"
 #include "store/row_cache.h"
 
@@ -40,6 +41,8 @@ struct RowStoreOptions {
   // If this flag is set, a new row gets the smallest free ID, even if that needs a small write to the file.
   // Otherwise new rows go to memory, and up to a third of the IDs in spilled chunks stay unused.
   bool keeps_ids_dense = true;
+  // The store sets this flag if it loses rows. The default is RowCache::GetSharedLossFlag().
+  std::atomic<bool>* loss_flag = nullptr;
 };
 
 // One thread at a time may call the non-const methods. Const methods may run beside them on any thread,
@@ -146,6 +149,8 @@ class RowStore {
     return {GetChunk(chunk_index), row - GetFirstRow(chunk_index)};
   }
 
+  // Sets the loss flag if `error` is a failure of the file, and throws it.
+  [[noreturn]] void ReportLoss(const Error& error) const;
   void AppendChunk();
   // Returns a pin of the first open chunk, which is then allocated and has a free slot.
   ChunkPin PinOpenChunk();

@@ -28,7 +28,8 @@ Cluster::~Cluster() {
 void Cluster::AddMachine() {
   const size_t machine = machines_.size();
   const MachineConditions conditions{.clock_rate = scheduler_.GetRandom().DrawOneOf({0.995, 1.0, 1.005}),
-                                     .max_job_duration = scenario_.max_job_duration};
+                                     .max_job_duration = scenario_.max_job_duration,
+                                     .background_job_delay = scenario_.background_job_delay};
   machines_.push_back({conditions, Disk(scheduler_, machine), nullptr, machine});
   active_machines_.insert(machine);
   StartProcess(machine);

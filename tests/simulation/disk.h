@@ -16,6 +16,7 @@ struct DiskConditions {
   bool is_unreadable = false;      // Every read of a data file or of the scratch file fails.
   double failure_probability = 0;  // Each write, read and removal of a data file fails with this probability.
   double scratch_failure_probability = 0;
+  int failing_scratch_read_count = 0;  // This many further reads of the scratch file fail.
 };
 
 class Disk : public FileSystem {

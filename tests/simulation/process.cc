@@ -81,6 +81,8 @@ void Process::StartJob(Pool pool, std::function<void()> job, std::function<void(
   };
   StartTimer(draw_delay(), [this, pool, is_disk_job, run_job = std::move(run_job)]() mutable {
     if (pool == Pool::kSpeedTest) return run_job();
+    if (pool == Pool::kBackground)
+      return WaitForDisk(conditions_.background_job_delay, scheduler_.GetTime(), std::move(run_job));
     WaitForDisk(is_disk_job ? conditions_.storage_job_delay : conditions_.compute_job_delay,
                 scheduler_.GetTime(), std::move(run_job));
   });

@@ -25,6 +25,7 @@ struct MachineConditions {
   // wait for the scratch file. A hung disk has Duration::max().
   Duration storage_job_delay{};
   Duration compute_job_delay{};
+  Duration background_job_delay{};  // Stands for a large shard, or for a CPU without spare time.
   // The load that the process reports. A busy machine has both long jobs and a high load.
   Duration min_busy_job_duration{};  // Applies to the pools that share the CPU, and not to the storage pool.
   double cpu_share = 0;

@@ -141,6 +141,8 @@ Scenario DrawScenario(Random& random) {
     scenario.tuning.backlog_bytes_per_node = Tuning().backlog_bytes_per_node;
     scenario.tuning.searches_per_round = Tuning().searches_per_round;
   }
+  scenario.background_job_delay = random.DrawOneOf({0ms, 100ms});
+  if (random.DrawBool()) scenario.tuning.load_buffer_bytes = 1;
   return scenario;
 }
 

@@ -62,6 +62,7 @@ struct Scenario {
   Tuning tuning;
   size_t failure_domain_count;
   Duration max_network_latency;
+  Duration background_job_delay{};  // With it, rounds and faults happen during the loads of shards.
   Duration max_job_duration;
   uint64_t max_cache_bytes =
       UINT64_MAX;  // Each node's cache budget varies between 0 and this, unless it is unlimited.

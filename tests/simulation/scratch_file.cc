@@ -16,6 +16,10 @@ void SimulatedScratchFile::WriteBytes(uint64_t offset, std::span<const std::byte
 void SimulatedScratchFile::ReadRanges(std::span<const store::FileRange> ranges, std::byte* output) {
   CountProbe("scratch_file_read");
   if (conditions_.is_unreadable) throw Error(ErrorCode::kStorage, "cannot read the scratch file: I/O error");
+  if (conditions_.failing_scratch_read_count > 0) {
+    --conditions_.failing_scratch_read_count;
+    throw Error(ErrorCode::kStorage, "cannot read the scratch file: I/O error");
+  }
   MemoryScratchFile::ReadRanges(ranges, output);
   size_t size = 0;
   for (const store::FileRange& range : ranges) size += range.size;

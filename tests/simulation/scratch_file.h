@@ -10,7 +10,7 @@ namespace snapknn::simulation {
 // error. A write may be torn or lost, and a read may return a flipped bit.
 class SimulatedScratchFile : public store::MemoryScratchFile {
  public:
-  SimulatedScratchFile(Random& random, const DiskConditions& conditions)
+  SimulatedScratchFile(Random& random, DiskConditions& conditions)
       : random_(random), conditions_(conditions) {}
 
   void WriteBytes(uint64_t offset, std::span<const std::byte> bytes) override;
@@ -20,7 +20,7 @@ class SimulatedScratchFile : public store::MemoryScratchFile {
   bool DrawFailure() { return random_.DrawBool(conditions_.scratch_failure_probability); }
 
   Random& random_;
-  const DiskConditions& conditions_;
+  DiskConditions& conditions_;
 };
 
 }  // namespace snapknn::simulation
