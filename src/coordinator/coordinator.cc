@@ -267,9 +267,13 @@ Task<pb::Empty> Coordinator::AdmitWrites(pb::RowCounts rows) {
 
 Task<pb::Offsets> Coordinator::GetOffsets(pb::OffsetsRequest request) {
   RequireAuthority();
-  pb::Offsets offsets = sequencer_.GetOffsets(request);
-  if (request.has_snapshot()) co_await retention_.PinSnapshot(request.snapshot());
-  co_return offsets;
+  co_return sequencer_.GetOffsets(request);
+}
+
+Task<pb::Empty> Coordinator::PinSnapshot(pb::PinRequest request) {
+  RequireAuthority();
+  co_await retention_.PinSnapshot(std::move(request));
+  co_return pb::Empty();
 }
 
 Task<pb::SegmentLocation> Coordinator::LocateChanges(pb::ChangesRequest request) {

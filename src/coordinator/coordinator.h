@@ -44,6 +44,7 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
   pb::HeartbeatReply HandleHeartbeat(const pb::HeartbeatRequest& request);
   Task<pb::CommitBatchReply> CommitWrites(pb::CommitBatchRequest request);
   Task<pb::Empty> AdmitWrites(pb::RowCounts rows);
+  Task<pb::Empty> PinSnapshot(pb::PinRequest request);
   Task<pb::Offsets> GetOffsets(pb::OffsetsRequest request);
   Task<pb::SegmentLocation> LocateChanges(pb::ChangesRequest request);
   Task<pb::RecoveryManifest> GetManifest(pb::ManifestRequest request);

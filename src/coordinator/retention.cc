@@ -5,16 +5,6 @@
 #include "coordinator/shard_history.h"
 
 namespace snapknn::coordinator {
-namespace {
-
-constexpr Duration kExportLifetime = 10min;
-
-}  // namespace
-
-void Retention::InheritExports() {
-  const pb::Head& head = state_.head;
-  if (head.has_export_round()) export_deadlines_[head.export_round()] = term_.GetTime() + kExportLifetime;
-}
 
 uint64_t Retention::GetSnapshotRound(uint64_t snapshot) const {
   state_.RequirePublished(snapshot);
@@ -25,10 +15,18 @@ uint64_t Retention::GetSnapshotRound(uint64_t snapshot) const {
 }
 
 // The transaction ensures that no trim is in flight, and that the next coordinator knows of the export.
-Task<> Retention::PinSnapshot(uint64_t snapshot) {
+Task<> Retention::PinSnapshot(pb::PinRequest request) {
+  const uint64_t snapshot = request.snapshot();
+  if (!request.releases() &&
+      pins_.TryRenewPin(GetSnapshotRound(snapshot), request.lease(), state_.head, term_.GetTime()))
+    co_return;
   co_await term_.CommitTransaction([&](Transaction& transaction) {
-    export_deadlines_[GetSnapshotRound(snapshot)] = term_.GetTime() + kExportLifetime;
-    transaction.head.set_export_round(export_deadlines_.begin()->first);
+    if (!request.releases()) {
+      pins_.AddPin(GetSnapshotRound(snapshot), request.lease(), term_.GetTime());
+    } else if (const auto row = state_.snapshots.rows.find(snapshot); row != state_.snapshots.rows.end()) {
+      pins_.RemovePin(row->second.round().number(), request.lease());
+    }
+    pins_.UpdateHead(transaction.head, term_.GetTime());
   });
 }
 
@@ -36,7 +34,6 @@ Task<pb::RecoveryManifest> Retention::GetManifest(pb::ManifestRequest request) {
   state_.RequireShard(request.shard());
   // After a restart, all nodes ask at once.
   co_await term_.GetTimeSlicer().WaitForSlice();
-  if (request.has_snapshot()) co_await PinSnapshot(request.snapshot());
   const uint64_t oldest_round = request.has_snapshot() ? GetSnapshotRound(request.snapshot())
                                                        : state_.GetOldestReadableSnapshot().round().number();
   const ShardHistory history(state_, request.shard());
@@ -52,7 +49,8 @@ Task<pb::RecoveryManifest> Retention::GetManifest(pb::ManifestRequest request) {
                 request.shard(), request.after_round());
   }
   // A pin delays the erasure of the users that are deleted meanwhile.
-  const Duration pin_lifetime = std::min<Duration>(kExportLifetime, term_.GetConfig().erase_timeout / 16);
+  const Duration pin_lifetime =
+      std::min<Duration>(SnapshotPins::kSharedLifetime, term_.GetConfig().erase_timeout / 16);
   if (!request.has_snapshot() && state_.topology->IsShardMoving(request.shard()))
     load_pins_[request.shard()] = {oldest_round, term_.GetTime() + pin_lifetime};
   manifest.set_oldest_round(oldest_round);
@@ -61,17 +59,13 @@ Task<pb::RecoveryManifest> Retention::GetManifest(pb::ManifestRequest request) {
 }
 
 void Retention::AdvanceRetainedRound(pb::Head& head) {
-  std::erase_if(export_deadlines_, [&](const auto& entry) { return entry.second < term_.GetTime(); });
+  pins_.UpdateHead(head, term_.GetTime());
   uint64_t retained_round = state_.GetOldestReadableSnapshot().round().number();
   std::erase_if(load_pins_, [&](const auto& entry) {
     return entry.second.deadline < term_.GetTime() || !state_.topology->IsShardMoving(entry.first);
   });
   for (const auto& [shard, pin] : load_pins_) retained_round = std::min(retained_round, pin.round);
-  head.clear_export_round();
-  if (!export_deadlines_.empty()) {
-    head.set_export_round(export_deadlines_.begin()->first);
-    retained_round = std::min(retained_round, export_deadlines_.begin()->first);
-  }
+  if (head.has_export_round()) retained_round = std::min(retained_round, head.export_round());
   head.set_retained_round(std::max(retained_round, head.retained_round()));
 }
 

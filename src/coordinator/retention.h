@@ -2,6 +2,7 @@
 #pragma once
 
 #include "coordinator/capacity.h"
+#include "coordinator/snapshot_pins.h"
 #include "coordinator/term.h"
 
 namespace snapknn::coordinator {
@@ -11,14 +12,14 @@ class Retention {
   Retention(Term& term, const ClusterState& state, const Capacity& capacity)
       : term_(term), state_(state), capacity_(capacity) {}
 
-  // Returns the segments that rebuild a shard. For an export, it also pins the snapshot. For a shard that is
-  // moving, it pins the segments and the later deltas, until the next call or the end of the move.
+  // Returns the segments that rebuild a shard. For a shard that is moving, it pins the segments and the later
+  // deltas, until the next call or the end of the move.
   Task<pb::RecoveryManifest> GetManifest(pb::ManifestRequest request);
 
-  // Keeps `snapshot` loadable for another 10 minutes. Throws Error(kGone) if it no longer is.
-  Task<> PinSnapshot(uint64_t snapshot);
+  // Keeps a snapshot loadable, or releases it. Throws Error(kGone) if it can no longer be kept.
+  Task<> PinSnapshot(pb::PinRequest request);
   // Takes over the oldest pin of the previous coordinator.
-  void InheritExports();
+  void InheritExports() { pins_.InheritPins(state_.head, term_.GetTime()); }
 
   bool AreDisksFull() const { return capacity_.AreDisksFull(); }
 
@@ -43,7 +44,7 @@ class Retention {
   Term& term_;
   const ClusterState& state_;
   const Capacity& capacity_;
-  std::map<uint64_t, Duration> export_deadlines_;  // By round.
+  SnapshotPins pins_;
   std::map<uint32_t, LoadPin> load_pins_;  // By shard. A load that loses its pin may have to start again.
 };
 

@@ -7,13 +7,14 @@
 namespace snapknn::engine {
 
 // Each buffer has its own row store, so threads write without a lock. A row is one chunk of the cache.
-Buffer::Buffer(store::RowCache& cache, std::string_view bytes) : size_(bytes.size()) {
+Buffer::Buffer(store::RowCache& cache, std::string_view bytes, std::atomic<bool>* loss_flag)
+    : size_(bytes.size()) {
   constexpr size_t kFilePageBytes = 4096;
   const auto divide_up = [](size_t dividend, size_t divisor) { return (dividend + divisor - 1) / divisor; };
   const size_t row_count = divide_up(size_, store::RowCache::kDefaultChunkBytes);
   const size_t row_bytes = std::min(size_, divide_up(size_, row_count * kFilePageBytes) * kFilePageBytes);
-  rows_ = std::make_shared<store::RowStore>(cache, row_bytes,
-                                            store::RowStoreOptions{.priority = store::Priority::kLow});
+  rows_ = std::make_shared<store::RowStore>(
+      cache, row_bytes, store::RowStoreOptions{.priority = store::Priority::kLow, .loss_flag = loss_flag});
   for (; bytes.size() > row_bytes; bytes.remove_prefix(row_bytes))
     rows_->AddRow(std::as_bytes(std::span(bytes).first(row_bytes)));
   std::string last_row(bytes);

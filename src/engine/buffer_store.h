@@ -13,8 +13,8 @@ namespace snapknn::engine {
 class Buffer {
  public:
   explicit Buffer(SharedBytes bytes) : size_(bytes->size()), heap_bytes_(std::move(bytes)) {}
-  // Copies the nonempty `bytes` into `cache`, and may wait for the disk.
-  Buffer(store::RowCache& cache, std::string_view bytes);
+  // Copies the nonempty `bytes` into `cache`, and may wait for the disk. See RowStoreOptions::loss_flag.
+  Buffer(store::RowCache& cache, std::string_view bytes, std::atomic<bool>* loss_flag = nullptr);
 
   size_t GetSize() const { return size_; }
   bool IsOnHeap() const { return heap_bytes_ != nullptr; }

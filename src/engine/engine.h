@@ -57,8 +57,6 @@ class Engine {
   // After `stop`, the reply is incomplete.
   Task<pb::SearchItemsReply> SearchItems(pb::SearchItemsRequest request, std::stop_token stop = {});
 
-  Task<pb::ExportReply> ExportShard(pb::ExportRequest request);
-
  private:
   uint64_t GetOldestReadableRound() const { return publication_.snapshots(0).round().number(); }
   uint64_t GetPublishedRound() const { return publication_.snapshots().rbegin()->round().number(); }

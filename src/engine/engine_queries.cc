@@ -1,6 +1,5 @@
 // The methods of Engine that answer reads.
 #include "engine/engine.h"
-#include "engine/shard_loader.h"
 #include "engine/shard_queries.h"
 
 namespace snapknn::engine {
@@ -68,27 +67,6 @@ Task<pb::SearchItemsReply> Engine::SearchItems(pb::SearchItemsRequest request, s
       reply = member_->SearchPublishedItems(request, self_ == topology_->GetLiveNodes().back(), runner, stop);
     });
   });
-  co_return reply;
-}
-
-Task<pb::ExportReply> Engine::ExportShard(pb::ExportRequest request) {
-  pb::ManifestRequest manifest_request;
-  manifest_request.set_shard(request.shard());
-  manifest_request.set_snapshot(request.snapshot());
-  const pb::RecoveryManifest manifest = co_await dependencies_.fetch_manifest(manifest_request, {});
-  const uint64_t round = manifest.last_round();
-
-  Shard shard{request.shard()};
-  if (request.with_users() || request.with_lists())
-    shard.CreateUsers(dependencies_.row_cache, config_, round);
-  if (request.with_users() || request.with_items())
-    shard.CreatePrimaryState(dependencies_.row_cache, config_);
-  const ShardLoader loader{dependencies_.runtime, dependencies_.segments, {}, round, round,
-                           tuning_.delta_bytes};
-  co_await loader.LoadShard(manifest, shard);
-  pb::ExportReply reply;
-  co_await RunJob(dependencies_.runtime, Pool::kCompute,
-                  [&] { reply = ExportLoadedShard(std::exchange(shard, {}), request, config_); });
   co_return reply;
 }
 

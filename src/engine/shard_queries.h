@@ -17,8 +17,4 @@ pb::SearchSubjectsReply::Subject ReadSearchSubject(const Shard& shard,
                                                    const pb::SearchSubjectsRequest::Subject& subject,
                                                    uint64_t published_round);
 
-// Returns the requested parts of a shard that was loaded for an export, with the lists cut to k entries.
-pb::ExportReply ExportLoadedShard(const Shard& shard, const pb::ExportRequest& request,
-                                  const ClusterConfig& config);
-
 }  // namespace snapknn::engine

@@ -26,6 +26,7 @@ Election::Election(coordinator::CoordinatorDependencies dependencies, Coordinato
   });
   ServeMethod(rpc::Method::kCommitWrites, &coordinator::Coordinator::CommitWrites);
   ServeMethod(rpc::Method::kAdmitWrites, &coordinator::Coordinator::AdmitWrites);
+  ServeMethod(rpc::Method::kPinSnapshot, &coordinator::Coordinator::PinSnapshot);
   ServeMethod(rpc::Method::kGetOffsets, &coordinator::Coordinator::GetOffsets);
   ServeMethod(rpc::Method::kLocateChanges, &coordinator::Coordinator::LocateChanges);
   ServeMethod(rpc::Method::kGetManifest, &coordinator::Coordinator::GetManifest);

@@ -1,6 +1,7 @@
 #include "node/node.h"
 
 #include "engine/shard_compactor.h"
+#include "engine/shard_exporter.h"
 #include "node/election.h"
 #include "node/lookup_service.h"
 #include "node/metadata_monitor.h"
@@ -92,10 +93,11 @@ class ClusterNode : public Node {
     co_return (co_await CallCoordinator<pb::Offsets>(rpc::Method::kGetOffsets, request)).entries(0).offset();
   }
 
-  Task<std::vector<SourceOffset>> ExportOffsets(uint64_t snapshot) override {
+  Task<std::vector<SourceOffset>> ExportOffsets(pb::PinRequest pin) override {
     pb::OffsetsRequest request;
-    request.set_snapshot(snapshot);
+    request.set_snapshot(pin.snapshot());
     const auto reply = co_await CallCoordinator<pb::Offsets>(rpc::Method::kGetOffsets, request);
+    co_await PinSnapshot(std::move(pin));
     std::vector<SourceOffset> offsets;
     for (const pb::Offsets::Entry& entry : reply.entries()) offsets.push_back({entry.name(), entry.offset()});
     co_return offsets;
@@ -177,8 +179,16 @@ class ClusterNode : public Node {
                                                    inspect);
   }
 
+  Task<> PinSnapshot(pb::PinRequest request) override {
+    co_await CallCoordinator<pb::Empty>(rpc::Method::kPinSnapshot, request);
+  }
+
   Task<pb::ExportReply> ExportShard(pb::ExportRequest request) override {
-    return TranslateErrors(engine_.ExportShard(std::move(request)));
+    pb::PinRequest pin;
+    pin.set_snapshot(request.snapshot());
+    pin.set_lease(request.lease());
+    co_await PinSnapshot(std::move(pin));
+    co_return co_await TranslateErrors(exporter_.ExportShard(std::move(request)));
   }
 
   Task<> RunAdminAction(pb::AdminRequest request) override {
@@ -205,6 +215,11 @@ class ClusterNode : public Node {
   template <typename Reply>
   Task<Reply> CallCoordinator(rpc::Method method, const google::protobuf::MessageLite& request) {
     return TranslateErrors(link_.Call<Reply>(method, request, {failure_timeout_}));
+  }
+
+  Task<pb::RecoveryManifest> FetchManifest(pb::ManifestRequest request, std::stop_token stop) {
+    co_return co_await link_.Call<pb::RecoveryManifest>(rpc::Method::kGetManifest, request,
+                                                        {3 * failure_timeout_, stop});
   }
 
   template <typename Reply>
@@ -268,17 +283,15 @@ class ClusterNode : public Node {
   storage::SegmentStore store_{runtime_, directory_, rpc_};
   storage::SegmentClient segments_{runtime_, rpc_, store_, failure_timeout_};
   engine::ShardCompactor compactor_{runtime_, rpc_, segments_, row_cache_, options_.config, options_.tuning};
+  engine::ShardExporter exporter_{runtime_,        segments_,
+                                  row_cache_,      std::bind_front(&ClusterNode::FetchManifest, this),
+                                  options_.config, options_.tuning};
   storage::RevisionFile revision_file_{runtime_, directory_};
-  engine::Engine engine_{
-      {runtime_, environment_.transport, rpc_, segments_,
-       [this](pb::ManifestRequest request, std::stop_token stop) -> Task<pb::RecoveryManifest> {
-         co_return co_await link_.Call<pb::RecoveryManifest>(rpc::Method::kGetManifest, request,
-                                                             {3 * failure_timeout_, stop});
-       },
-       row_cache_},
-      options_.name,
-      options_.config,
-      options_.tuning};
+  engine::Engine engine_{{runtime_, environment_.transport, rpc_, segments_,
+                          std::bind_front(&ClusterNode::FetchManifest, this), row_cache_},
+                         options_.name,
+                         options_.config,
+                         options_.tuning};
   DiskTester disk_tester_{runtime_, directory_};
   CoordinatorLink link_{options_, environment_, rpc_, engine_, store_, revision_file_, disk_tester_};
   Election election_{

@@ -63,6 +63,8 @@ struct Tuning {
   uint32_t speed_test_hash_count = 6'000'000;
   // The bytes of requests and replies that a node buffers for all of its clients.
   uint64_t client_buffer_bytes = 1 << 30;
+  // The largest reply to a KNN.EXPORT without a cursor.
+  uint64_t max_export_reply_bytes = UINT64_MAX;
   IndexTuning index;
 };
 

@@ -9,6 +9,7 @@
 
 namespace snapknn {
 
+constexpr size_t kMaxLeaseNameBytes = 128;
 constexpr size_t kMaxSourceNameBytes = 128;
 constexpr uint64_t kMaxSourceOffset = (uint64_t{1} << 53) - 1;
 

@@ -17,6 +17,7 @@ enum class Method : uint8_t {
   kAdmitWrites = 8,     // RowCounts -> Empty
   kGetOffsets = 9,      // OffsetsRequest -> Offsets
   kLocateChanges = 10,  // ChangesRequest -> SegmentLocation
+  kPinSnapshot = 14,    // PinRequest -> Empty
   // Served by every node.
   kRunStep = 16,                 // StepRequest -> StepReply
   kDeliverRows = 17,             // A message of engine/exchange.h -> nothing

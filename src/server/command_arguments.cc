@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "protocol/write_request.h"
+
 namespace snapknn::server {
 namespace {
 
@@ -271,15 +273,28 @@ pb::RecordRequest ParseInfo(Arguments arguments) {
 }
 
 ExportArguments ParseExport(Arguments arguments) {
-  pb::ExportRequest request;
   OptionReader reader(arguments);
+  pb::PinRequest pin;
   reader.Require("SNAPSHOT");
-  request.set_snapshot(reader.TakeNumber());
+  pin.set_snapshot(reader.TakeNumber());
+  if (reader.Accept("LEASE")) {
+    pin.set_lease(reader.TakeValue());
+    if (pin.lease().empty() || pin.lease().size() > kMaxLeaseNameBytes) {
+      throw Error(ErrorCode::kInvalid, "the LEASE name has {} bytes, but must have 1 to {}",
+                  pin.lease().size(), kMaxLeaseNameBytes);
+    }
+    pin.set_releases(reader.Accept("RELEASE"));
+    if (!reader.HasMore()) return {pin};
+    if (pin.releases()) reader.RejectNext("the end of the command after RELEASE");
+  }
   if (reader.Accept("OFFSETS")) {
     if (reader.HasMore()) reader.RejectNext("the end of the command after OFFSETS");
-    return {.request = request, .is_for_offsets = true};
+    return {.pin = pin, .is_for_offsets = true};
   }
   if (!reader.Accept("SHARD")) reader.RejectNext("SHARD or OFFSETS");
+  pb::ExportRequest request;
+  request.set_snapshot(pin.snapshot());
+  request.set_lease(pin.lease());
   request.set_shard(reader.TakeNumber(0, UINT32_MAX));
   while (reader.HasMore()) {
     if (reader.Accept("USERS")) {
@@ -288,11 +303,13 @@ ExportArguments ParseExport(Arguments arguments) {
       request.set_with_lists(true);
     } else if (reader.Accept("ITEMS")) {
       request.set_with_items(true);
+    } else if (reader.Accept("CURSOR")) {
+      request.set_cursor(reader.TakeNumber(0, UINT32_MAX));
     } else {
-      reader.RejectNext("USERS, LISTS or ITEMS");
+      reader.RejectNext("USERS, LISTS, ITEMS or CURSOR");
     }
   }
-  return {.request = request};
+  return {pin, request};
 }
 
 pb::AdminRequest ParseAdmin(Arguments arguments) {

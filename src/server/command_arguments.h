@@ -20,9 +20,11 @@ struct ChangesArguments {
   bool is_text = false;
 };
 
+// A KNN.EXPORT command reads a shard, reads the offsets, or only renews or releases a lease.
 struct ExportArguments {
-  pb::ExportRequest request;
-  bool is_for_offsets = false;  // The request then has only its snapshot.
+  pb::PinRequest pin;
+  std::optional<pb::ExportRequest> shard_request;
+  bool is_for_offsets = false;
 };
 
 pb::WriteRequest ParseWrite(Arguments arguments);

@@ -149,13 +149,24 @@ void RespConnection::RunRecord(Arguments arguments) {
 }
 
 void RespConnection::RunExport(Arguments arguments) {
-  const auto [request, is_for_offsets] = ParseExport(arguments);
-  const auto export_offsets = [request](node::Service& service) {
-    return service.ExportOffsets(request.snapshot());
-  };
-  const auto export_shard = [request](node::Service& service) { return service.ExportShard(request); };
-  is_for_offsets ? RunCall(Kind::kExclusive, kExpectedExportBytes, export_offsets, WriteOffsets)
-                 : RunCall(Kind::kExclusive, kExpectedExportBytes, export_shard, WriteRecord);
+  const ExportArguments parsed = ParseExport(arguments);
+  if (parsed.shard_request) {
+    const auto export_shard = [request = *parsed.shard_request](node::Service& service) {
+      return service.ExportShard(request);
+    };
+    RunCall(Kind::kExclusive, kExpectedExportBytes, export_shard, WriteRecord);
+  } else if (parsed.is_for_offsets) {
+    const auto export_offsets = [pin = parsed.pin](node::Service& service) {
+      return service.ExportOffsets(pin);
+    };
+    RunCall(Kind::kExclusive, kExpectedExportBytes, export_offsets, WriteOffsets);
+  } else {
+    const auto pin_snapshot = [pin = parsed.pin](node::Service& service) -> Task<bool> {
+      co_await service.PinSnapshot(pin);
+      co_return true;
+    };
+    RunExclusively(pin_snapshot, [](RespWriter& writer, bool) { writer.WriteStatus("OK"); });
+  }
 }
 
 void RespConnection::RunStatus(Arguments arguments) {

@@ -35,7 +35,8 @@ class FakeService : public node::Service {
   }
   Task<std::string> GetChanges(uint64_t, uint32_t) override { co_return std::string(1 << 20, 'x'); }
   Task<uint64_t> GetOffset(std::string) override { co_return 0; }
-  Task<std::vector<node::SourceOffset>> ExportOffsets(uint64_t) override {
+  Task<> PinSnapshot(pb::PinRequest) override { co_return; }
+  Task<std::vector<node::SourceOffset>> ExportOffsets(pb::PinRequest) override {
     co_return std::vector<node::SourceOffset>();
   }
   Task<pb::SnapshotRecord> TakeSnapshot(pb::SnapshotRequest, std::stop_token) override {

@@ -89,6 +89,9 @@ def test_invalid_arguments_are_named(feed_cluster):
         (["KNN.SEARCH", "EXCLUDE", bytes(8 * 100_001), "USER", 7], "100001 IDs"),
         (["KNN.CHANGES", "SNAPSHOT", 1, "SHARD", 99_999], "99999"),
         (["KNN.OFFSET", "x" * 129], "129 bytes"),
+        (["KNN.EXPORT", "SNAPSHOT", 1, "LEASE", "x" * 129], "129 bytes"),
+        (["KNN.EXPORT", "SNAPSHOT", 1, "LEASE", "x", "RELEASE", "OFFSETS"], "after RELEASE"),
+        (["KNN.EXPORT", "SNAPSHOT", 1, "SHARD", 0, "CURSOR", 2**32], "CURSOR is '4294967296'"),
         (["KNN.ADMIN", "SET", "K", 1], "SNAPSHOT-INTERVAL"),
         (["KNN.SNAPSHOT", "TIME", 1, "KEEPTIME"], "exclude each other"),
     ]:

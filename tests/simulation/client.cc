@@ -2,9 +2,24 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/hash.h"
 #include "base/probe.h"
 
 namespace snapknn::simulation {
+namespace {
+
+void AppendPage(pb::ExportReply& shard, const pb::ExportReply& page) {
+  const google::protobuf::Reflection& reflection = *pb::ExportReply::GetReflection();
+  std::vector<const google::protobuf::FieldDescriptor*> fields;
+  reflection.ListFields(page, &fields);
+  for (const google::protobuf::FieldDescriptor* field : fields) {
+    if (field->type() == google::protobuf::FieldDescriptor::TYPE_BYTES)
+      reflection.SetString(&shard, field,
+                           reflection.GetString(shard, field) + reflection.GetString(page, field));
+  }
+}
+
+}  // namespace
 namespace {
 
 constexpr uint64_t kRequestTimeoutMs = 10'000;
@@ -127,15 +142,26 @@ Task<std::optional<pb::ClusterStatus>> Client::GetStatus(size_t machine) {
 }
 
 Task<std::optional<Error>> Client::ExportShard(size_t machine, pb::ExportRequest request) {
-  Reply<pb::ExportReply> reply = co_await cluster_.CallNode<pb::ExportReply>(
-      machine, [request](node::Node& node) { return node.ExportShard(request); });
-  if (!reply.result.IsOk()) {
-    const Error& error = reply.result.GetError();
-    spdlog::debug("export [{}] on {}: {}", request.ShortDebugString(), GetNodeName(machine), error.what());
-    RequireThat(error.GetCode() != ErrorCode::kInvalid, "an export is refused: {}", error.what());
-    co_return error;
-  }
-  history_.RecordExport(request, last_status_.shard_count(), std::move(reply.result.GetValue()));
+  pb::ExportReply shard;
+  do {
+    Reply<pb::ExportReply> reply = co_await cluster_.CallNode<pb::ExportReply>(
+        machine, [request](node::Node& node) { return node.ExportShard(request); });
+    if (!reply.result.IsOk()) {
+      const Error& error = reply.result.GetError();
+      spdlog::debug("export [{}] on {}: {}", request.ShortDebugString(), GetNodeName(machine), error.what());
+      RequireThat(error.GetCode() != ErrorCode::kInvalid, "an export is refused: {}", error.what());
+      co_return error;
+    }
+    const pb::ExportReply& page = reply.result.GetValue();
+    AppendPage(shard, page);
+    RequireThat(page.next_cursor() == 0 || (request.has_cursor() && page.next_cursor() > request.cursor()),
+                "the export [{}] has next_cursor {}", request.ShortDebugString(), page.next_cursor());
+    request.set_cursor(page.next_cursor());
+    // Any node must be able to continue.
+    if (request.cursor() != 0 && MixBits(request.cursor() + request.snapshot()) % 4 == 0)
+      machine = cluster_.DrawMachine();
+  } while (request.cursor() != 0);
+  history_.RecordExport(request, last_status_.shard_count(), std::move(shard));
   co_return std::nullopt;
 }
 

@@ -106,8 +106,12 @@ Task<bool> FeedWorkload::ReadOffset(size_t machine) {
 
 Task<> FeedWorkload::ExportOffsets() {
   const uint64_t snapshot = history_.GetKnowledge().snapshot;
-  auto reply = co_await cluster_.CallNode<std::vector<node::SourceOffset>>(
-      cluster_.DrawMachine(), [snapshot](node::Node& node) { return node.ExportOffsets(snapshot); });
+  auto reply = co_await cluster_.CallNode<std::vector<node::SourceOffset>>(cluster_.DrawMachine(),
+                                                                           [snapshot](node::Node& node) {
+                                                                             pb::PinRequest pin;
+                                                                             pin.set_snapshot(snapshot);
+                                                                             return node.ExportOffsets(pin);
+                                                                           });
   if (!reply.result.IsOk()) co_return;
   std::map<std::string, uint64_t> offsets;
   for (const auto& [name, offset] : reply.result.GetValue()) offsets[name] = offset;

@@ -165,19 +165,36 @@ Task<> Workload::ExportSnapshot() {
   request.set_with_users(random_.DrawBool());
   request.set_with_lists(random_.DrawBool());
   request.set_with_items(random_.DrawBool());
+  if (random_.DrawBool(0.7)) request.set_cursor(0);
   const uint32_t shard_count = client_.GetLastStatus().shard_count();
-  bool is_pinned = false;
+  if (random_.DrawBool()) request.set_lease(fmt::format("lease-{}", random_.DrawInteger(0, 1 << 30)));
+  // A lease lasts 30 s from the last call that succeeded.
+  const Duration lifetime = request.lease().empty() ? kRetention : 25s;
+  std::optional<Duration> pin_time;
   for (int index = 0; index < 6 && shard_count > 0 && !tasks_.IsStopping(); ++index) {
     request.set_shard(random_.DrawIndex(shard_count));
+    const Duration start_time = cluster_.GetClient().GetMonotonicTime();
     const std::optional<Error> error = co_await client_.ExportShard(cluster_.DrawMachine(), request);
     if (error) {
+      const bool is_pinned = pin_time && cluster_.GetClient().GetMonotonicTime() < *pin_time + lifetime;
       RequireThat(!is_pinned || error->GetCode() != ErrorCode::kGone, "an export in progress fails: {}",
                   error->what());
-    } else if (std::exchange(is_pinned, true) && request.snapshot() + 2 <= history_.GetKnowledge().snapshot) {
+    } else if (std::exchange(pin_time, start_time) &&
+               request.snapshot() + 2 <= history_.GetKnowledge().snapshot) {
       CountProbe("client.export_of_old_snapshot");
     }
     co_await tasks_.SleepUnlessStopping(random_.DrawDuration(100ms, 5s));
   }
+  // The other leases end like that of a killed tool.
+  if (request.lease().empty() || random_.DrawBool()) co_return;
+  pb::PinRequest release;
+  release.set_snapshot(request.snapshot());
+  release.set_lease(request.lease());
+  release.set_releases(true);
+  co_await cluster_.CallNode<bool>(cluster_.DrawMachine(), [release](node::Node& node) -> Task<bool> {
+    co_await node.PinSnapshot(release);
+    co_return true;
+  });
 }
 
 void Workload::FollowNewSnapshot() {

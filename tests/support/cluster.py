@@ -56,6 +56,13 @@ class Process:
     def is_running(self) -> bool:
         return bool(list_group_members(self.pid))
 
+    def read_peak_resident_bytes(self) -> int:
+        """Returns the kernel's high-water mark of the resident set since the process started."""
+        fields = dict(
+            line.split(":", 1) for line in Path(f"/proc/{self.pid}/status").read_text().splitlines()
+        )
+        return int(fields["VmHWM"].split()[0]) * 1024
+
     def send_signal(self, signal_number: int) -> None:
         """Signals the whole group. Does nothing if it has exited, even if `pid` has been reused."""
         with contextlib.suppress(ProcessLookupError, psutil.Error):

@@ -40,11 +40,6 @@ class Command {
   std::deque<std::string> numbers_;
 };
 
-std::string CreateToken() {
-  thread_local std::random_device random;
-  return fmt::format("{:08x}{:08x}{:08x}{:08x}", random(), random(), random(), random());
-}
-
 // Integers from 2^53 on arrive as decimal strings.
 template <typename Integer>
 Integer ConvertInteger(RespReply& reply) {
@@ -107,6 +102,11 @@ uint64_t CountCompletedWork(ClientChannel& channel) {
 }
 
 }  // namespace
+
+std::string CreateToken() {
+  thread_local std::random_device random;
+  return fmt::format("{:08x}{:08x}{:08x}{:08x}", random(), random(), random(), random());
+}
 
 Client::Client(ClientOptions options) : channel_(std::make_unique<ClientChannel>(std::move(options))) {}
 Client::Client(Client&&) noexcept = default;
@@ -241,33 +241,26 @@ pb::RoutingTable Client::GetRoutingTable() {
   return table;
 }
 
-PinnedSnapshot Client::PinSnapshot(std::optional<uint64_t> snapshot) {
-  // Two newer snapshots may be published between reading the newest record and the first export.
-  constexpr int kMaxAttemptCount = 10;
-  for (int attempt = 1;; ++attempt) {
-    pb::RecordRequest record_request;
-    if (snapshot) record_request.set_snapshot(*snapshot);
-    const pb::SnapshotRecord record = GetRecord(record_request);
-    try {
-      return {record, ExportOffsets(record.snapshot())};
-    } catch (const Error& error) {
-      if (error.GetCode() != ErrorCode::kGone || snapshot || attempt == kMaxAttemptCount) throw;
-    }
-  }
+void Client::PinSnapshot(const pb::PinRequest& request) {
+  Command command("KNN.EXPORT");
+  command.AddArguments("SNAPSHOT", request.snapshot(), "LEASE", request.lease());
+  if (request.releases()) command.AddArguments("RELEASE");
+  channel_->RunCommand(command.GetArguments());
 }
 
 pb::ExportReply Client::ExportShard(const pb::ExportRequest& request) {
   Command command("KNN.EXPORT");
-  command.AddArguments("SNAPSHOT", request.snapshot(), "SHARD", request.shard());
+  command.AddArguments("SNAPSHOT", request.snapshot(), "LEASE", request.lease(), "SHARD", request.shard(),
+                       "CURSOR", request.cursor());
   if (request.with_users()) command.AddArguments("USERS");
   if (request.with_lists()) command.AddArguments("LISTS");
   if (request.with_items()) command.AddArguments("ITEMS");
   return ConvertRecord<pb::ExportReply>(channel_->RunCommand(command.GetArguments()));
 }
 
-SourceOffsets Client::ExportOffsets(uint64_t snapshot) {
+SourceOffsets Client::ExportOffsets(const pb::PinRequest& pin) {
   Command command("KNN.EXPORT");
-  command.AddArguments("SNAPSHOT", snapshot, "OFFSETS");
+  command.AddArguments("SNAPSHOT", pin.snapshot(), "LEASE", pin.lease(), "OFFSETS");
   RespReply reply = channel_->RunCommand(command.GetArguments());
   std::vector<RespReply>& elements = reply.GetElements();
   SourceOffsets offsets;

@@ -52,11 +52,6 @@ struct SearchResult {
 // Maps the name of each SOURCE to its stored offset.
 using SourceOffsets = std::map<std::string, uint64_t>;
 
-struct PinnedSnapshot {
-  pb::SnapshotRecord record;
-  SourceOffsets offsets;  // These are as of the snapshot's cutoff.
-};
-
 // A request of a bulk write should hold at most this many items or users, so that it delays no snapshot.
 struct RequestLimits {
   uint64_t item_count = UINT64_MAX;
@@ -105,18 +100,21 @@ class Client {
   std::string GetStatusJson(bool probes_members);
   pb::RoutingTable GetRoutingTable();
 
-  // Keeps `snapshot`, or by default the newest one, exportable for 10 minutes.
-  PinnedSnapshot PinSnapshot(std::optional<uint64_t> snapshot = std::nullopt);
+  // These three need a lease, which SnapshotLease manages.
+  void PinSnapshot(const pb::PinRequest& request);
+  SourceOffsets ExportOffsets(const pb::PinRequest& pin);
   pb::ExportReply ExportShard(const pb::ExportRequest& request);
+
   void RunAdminAction(const pb::AdminRequest& request);
 
  private:
-  SourceOffsets ExportOffsets(uint64_t snapshot);
-
   std::unique_ptr<ClientChannel> channel_;
   RequestLimits request_limits_;
   std::chrono::steady_clock::time_point request_limits_expiry_;
 };
+
+// Returns a random name that no other client uses.
+std::string CreateToken();
 
 // Returns `options` with endpoint `index` (modulo their count) first, to spread several clients over them.
 ClientOptions RotateEndpoints(ClientOptions options, size_t index);

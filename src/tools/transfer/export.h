@@ -23,7 +23,7 @@ struct ExportOptions {
   bool has_signed_ids = false;
 };
 
-// Holds up to `connection_count` shards in memory. Reports to the user on the standard streams.
+// Holds a few pages per connection in memory. Reports to the user on the standard streams.
 void RunExport(const ExportOptions& options);
 
 }  // namespace snapknn::transfer

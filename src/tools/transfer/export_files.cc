@@ -23,10 +23,10 @@ ExportFiles::ExportFiles(const ExportOptions& options, Manifest manifest,
   }
 }
 
-void ExportFiles::AppendShard(const pb::ExportReply& shard) {
-  user_count_ += shard.user_ids().size() / sizeof(uint64_t);
-  item_count_ += shard.item_ids().size() / sizeof(uint64_t);
-  for (const File& file : files_) file.append_shard(shard);
+void ExportFiles::AppendPage(const pb::ExportReply& page) {
+  user_count_ += page.user_ids().size() / sizeof(uint64_t);
+  item_count_ += page.item_ids().size() / sizeof(uint64_t);
+  for (const File& file : files_) file.append_page(page);
 }
 
 void ExportFiles::Commit() {
@@ -65,20 +65,20 @@ void ExportFiles::AddArrayFiles(const ExportOptions& options) {
 template <typename T>
 void ExportFiles::AddBlobFile(const char* name, BlobGetter get_blob, std::optional<uint64_t> column_count) {
   const auto writer = std::make_shared<formats::NpyWriter<T>>(directory_ / name, column_count);
-  const auto append_shard = [=](const pb::ExportReply& shard) {
-    const std::vector<T> values = CopyArray<T>((shard.*get_blob)());
+  const auto append_page = [=](const pb::ExportReply& page) {
+    const std::vector<T> values = CopyArray<T>((page.*get_blob)());
     writer->AppendRows(values.size() / column_count.value_or(1), values);
   };
-  files_.push_back({name, append_shard, [writer] { writer->Commit(); }});
+  files_.push_back({name, append_page, [writer] { writer->Commit(); }});
 }
 
 template <typename T>
 void ExportFiles::AddPaddedListFile(const char* name, BlobGetter get_lists, T padding) {
   const uint64_t column_count = std::min<uint64_t>(manifest_.k, manifest_.item_count);
   const auto writer = std::make_shared<formats::NpyWriter<T>>(directory_ / name, column_count);
-  const auto append_shard = [=](const pb::ExportReply& shard) {
-    const std::vector<uint32_t> lengths = CopyArray<uint32_t>(shard.list_lengths());
-    std::string_view lists = (shard.*get_lists)();
+  const auto append_page = [=](const pb::ExportReply& page) {
+    const std::vector<uint32_t> lengths = CopyArray<uint32_t>(page.list_lengths());
+    std::string_view lists = (page.*get_lists)();
     std::vector<T> values;
     values.reserve(lengths.size() * column_count);
     for (const uint32_t length : lengths) {
@@ -89,7 +89,7 @@ void ExportFiles::AddPaddedListFile(const char* name, BlobGetter get_lists, T pa
     }
     writer->AppendRows(lengths.size(), values);
   };
-  files_.push_back({name, append_shard, [writer] { writer->Commit(); }});
+  files_.push_back({name, append_page, [writer] { writer->Commit(); }});
 }
 
 void ExportFiles::AddParquetListFile(bool has_signed_ids) {
@@ -97,17 +97,17 @@ void ExportFiles::AddParquetListFile(bool has_signed_ids) {
   const auto writer = std::make_shared<formats::ParquetWriter>(
       directory_ / kNeighborsParquetFile,
       std::vector<std::string>{"user:" + id_type, "rank:int32", "item:" + id_type, "score:float64"});
-  const auto append_shard = [writer](const pb::ExportReply& shard) {
+  const auto append_page = [writer](const pb::ExportReply& page) {
     std::vector<uint64_t> user_ids;
     std::vector<uint32_t> ranks;
-    for (size_t row = 0; const uint32_t length : CopyArray<uint32_t>(shard.list_lengths())) {
-      user_ids.insert(user_ids.end(), length, LoadValue<uint64_t>(shard.user_ids(), row++));
+    for (size_t row = 0; const uint32_t length : CopyArray<uint32_t>(page.list_lengths())) {
+      user_ids.insert(user_ids.end(), length, LoadValue<uint64_t>(page.user_ids(), row++));
       for (uint32_t rank = 1; rank <= length; ++rank) ranks.push_back(rank);
     }
     writer->AppendRowGroup(
-        ranks.size(), {ViewBytes(user_ids), ViewBytes(ranks), shard.neighbor_ids(), shard.neighbor_scores()});
+        ranks.size(), {ViewBytes(user_ids), ViewBytes(ranks), page.neighbor_ids(), page.neighbor_scores()});
   };
-  files_.push_back({kNeighborsParquetFile, append_shard, [writer] { writer->Commit(); }});
+  files_.push_back({kNeighborsParquetFile, append_page, [writer] { writer->Commit(); }});
 }
 
 }  // namespace snapknn::transfer

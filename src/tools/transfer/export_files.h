@@ -16,7 +16,7 @@ class ExportFiles {
  public:
   ExportFiles(const ExportOptions& options, Manifest manifest, const client::SourceOffsets& offsets);
 
-  void AppendShard(const pb::ExportReply& shard);
+  void AppendPage(const pb::ExportReply& page);
 
   // Writes the manifest last. Throws Error(kInvalid) unless the shards had the row counts of the manifest.
   void Commit();
@@ -26,7 +26,7 @@ class ExportFiles {
 
   struct File {
     std::string name;
-    std::function<void(const pb::ExportReply&)> append_shard;
+    std::function<void(const pb::ExportReply&)> append_page;
     std::function<void()> commit;
   };
 

@@ -1,5 +1,6 @@
 #include "tools/transfer/manifest.h"
 
+#include <sys/mman.h>
 #include <xxhash.h>
 
 #include <boost/json.hpp>
@@ -35,9 +36,12 @@ void VisitFields(ManifestType& manifest, auto visit) {
   visit("file_checksums", manifest.file_checksums);
 }
 
-std::string ComputeChecksum(std::string_view bytes) {
-  const XXH128_hash_t hash = XXH3_128bits(bytes.data(), bytes.size());
+std::string FormatChecksum(XXH128_hash_t hash) {
   return fmt::format("{:016x}{:016x}", hash.high64, hash.low64);
+}
+
+std::string ComputeChecksum(std::string_view bytes) {
+  return FormatChecksum(XXH3_128bits(bytes.data(), bytes.size()));
 }
 
 // Includes the checksum of the other fields.
@@ -69,7 +73,17 @@ Manifest ParseManifest(std::string_view text) {
 }  // namespace
 
 std::string ComputeFileChecksum(const std::filesystem::path& path) {
-  return ComputeChecksum(formats::MappedFile(path).GetBytes());
+  // The pages that were read leave the resident set, since a file may be larger than the memory.
+  constexpr size_t kBlockBytes = 4 << 20;
+  const formats::MappedFile file(path);
+  const std::unique_ptr<XXH3_state_t, decltype(&XXH3_freeState)> state(XXH3_createState(), XXH3_freeState);
+  XXH3_128bits_reset(state.get());
+  for (size_t offset = 0; offset < file.GetBytes().size(); offset += kBlockBytes) {
+    const std::string_view block = file.GetBytes().substr(offset, kBlockBytes);
+    XXH3_128bits_update(state.get(), block.data(), block.size());
+    madvise(const_cast<char*>(block.data()), block.size(), MADV_DONTNEED);
+  }
+  return FormatChecksum(XXH3_128bits_digest(state.get()));
 }
 
 void WriteManifest(const std::filesystem::path& directory, const Manifest& manifest) {

@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "protocol/time_limits.h"
+#include "tools/client/snapshot_lease.h"
 #include "tools/formats/field_text.h"
 #include "tools/transfer/feed_state.h"
 #include "tools/transfer/progress_bar.h"
@@ -41,9 +42,10 @@ void CheckClusterIsEmpty(const pb::ClusterStatus& cluster) {
               record.snapshot(), record.item_count(), record.user_count(), pending_count);
 }
 
-void CheckOffsetsAreUnused(client::Client& client, const client::SourceOffsets& offsets) {
+void CheckOffsetsAreUnused(const client::ClientOptions& connection, const client::SourceOffsets& offsets) {
   if (offsets.empty()) return;
-  for (const auto& [name, offset] : client.PinSnapshot().offsets) {
+  const client::SnapshotLease lease(connection);
+  for (const auto& [name, offset] : lease.GetOffsets()) {
     if (!offsets.contains(name)) continue;
     throw Error(ErrorCode::kInvalid, "the cluster is not empty: the source {} has offset {}",
                 formats::QuoteText(name), offset);
@@ -117,7 +119,7 @@ void RunRestore(const RestoreOptions& options) {
   ImportProgress progress(options.send.progress_file, cluster.cluster_id(), plan);
   if (!progress.IsResumed()) {
     CheckClusterIsEmpty(client.GetStatus());
-    CheckOffsetsAreUnused(client, offsets);
+    CheckOffsetsAreUnused(options.send.client, offsets);
   }
   if (options.is_dry_run) {
     fmt::print("The backup of snapshot {} is intact. Nothing was sent (--dry-run).\n", manifest.snapshot);

@@ -8,13 +8,17 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
-#include "tools/client/client.h"
+#include "tools/client/snapshot_lease.h"
 #include "tools/verify/list_sample.h"
 
 namespace snapknn::verify {
 namespace {
 
 constexpr size_t kSampledShardCount = 64;
+// A node loads one shard at a time, so further requests would only wait.
+constexpr size_t kConnectionsPerEndpoint = 4;
+// One task scores this many items of a page.
+constexpr size_t kTaskItemCount = 1024;
 
 std::vector<size_t> ShuffleIndices(size_t count, std::mt19937_64& random) {
   std::vector<size_t> indices(count);
@@ -50,14 +54,35 @@ std::vector<size_t> ComputeListOffsets(const pb::ExportReply& reply, size_t user
   return offsets;
 }
 
+// Adds random users of `page` until the sample has `quota` users.
+void SamplePage(const pb::ExportReply& page, size_t vector_bytes, size_t quota, std::mt19937_64& random,
+                ListSample& sample) {
+  const size_t user_count = page.user_ids().size() / sizeof(uint64_t);
+  RequireBlobSize("user_vectors", page.user_vectors(), user_count * vector_bytes);
+  const std::vector<size_t> list_offsets = ComputeListOffsets(page, user_count);
+  std::map<uint64_t, std::vector<uint64_t>> exclusions = GroupExclusionsByUser(page);
+  for (const size_t row : ShuffleIndices(user_count, random)) {
+    if (sample.user_ids.size() >= quota) break;
+    const auto get_list = [&](std::string_view blob) {
+      return blob.substr(list_offsets[row], list_offsets[row + 1] - list_offsets[row]);
+    };
+    sample.user_ids.push_back(LoadValue<uint64_t>(page.user_ids(), row));
+    AppendArray(sample.user_vectors,
+                std::string_view(page.user_vectors()).substr(row * vector_bytes, vector_bytes));
+    sample.lists.push_back({CopyArray<uint64_t>(get_list(page.neighbor_ids())),
+                            CopyArray<double>(get_list(page.neighbor_scores()))});
+    sample.excluded_item_ids.push_back(std::move(exclusions[sample.user_ids.back()]));
+  }
+}
+
 ListSample SampleUsers(client::Client& client, const pb::ClusterStatus& status,
-                       const pb::SnapshotRecord& record, const VerifyOptions& options) {
+                       const client::SnapshotLease& lease, const VerifyOptions& options) {
+  const pb::SnapshotRecord& record = lease.GetRecord();
   std::mt19937_64 random(options.seed);
   const size_t vector_bytes = status.dimension() * sizeof(float);
   const size_t planned_shard_count = std::min<size_t>(kSampledShardCount, status.shard_count());
   ListSample sample{.snapshot = record.snapshot()};
   pb::ExportRequest request;
-  request.set_snapshot(record.snapshot());
   request.set_with_users(true);
   request.set_with_lists(true);
 
@@ -70,23 +95,18 @@ ListSample SampleUsers(client::Client& client, const pb::ClusterStatus& status,
             ? options.sample_size
             : options.sample_size * std::min(++visited_count, planned_shard_count) / planned_shard_count;
     request.set_shard(shard);
-    const pb::ExportReply reply = client.ExportShard(request);
-    const size_t user_count = reply.user_ids().size() / sizeof(uint64_t);
-    RequireBlobSize("user_vectors", reply.user_vectors(), user_count * vector_bytes);
-    const std::vector<size_t> list_offsets = ComputeListOffsets(reply, user_count);
-    std::map<uint64_t, std::vector<uint64_t>> exclusions = GroupExclusionsByUser(reply);
-    for (const size_t row : ShuffleIndices(user_count, random)) {
-      if (sample.user_ids.size() >= quota) break;
-      const auto get_list = [&](std::string_view blob) {
-        return blob.substr(list_offsets[row], list_offsets[row + 1] - list_offsets[row]);
-      };
-      sample.user_ids.push_back(LoadValue<uint64_t>(reply.user_ids(), row));
-      AppendArray(sample.user_vectors,
-                  std::string_view(reply.user_vectors()).substr(row * vector_bytes, vector_bytes));
-      sample.lists.push_back({CopyArray<uint64_t>(get_list(reply.neighbor_ids())),
-                              CopyArray<double>(get_list(reply.neighbor_scores()))});
-      sample.excluded_item_ids.push_back(std::move(exclusions[sample.user_ids.back()]));
-    }
+    // A cursor is a 32-bit hash, so it tells which share of the shard has been read. The random offset gives
+    // every page the same chance per user.
+    const size_t first_count = sample.user_ids.size();
+    const double offset = std::uniform_real_distribution<double>()(random);
+    lease.ReadPages(client, request, [&](const pb::ExportReply& page) {
+      const bool takes_all = page.next_cursor() == 0 || options.sample_size >= record.user_count();
+      const double share = page.next_cursor() / 0x1p32;
+      SamplePage(
+          page, vector_bytes,
+          takes_all ? quota : first_count + static_cast<size_t>((quota - first_count) * share + offset),
+          random, sample);
+    });
   }
   return sample;
 }
@@ -97,24 +117,33 @@ VerifyResult VerifyCluster(const client::ClientOptions& connection, const Verify
                            ParallelRunner& runner) {
   client::Client client(connection);
   const pb::ClusterStatus status = client.GetStatus();
-  const pb::SnapshotRecord record = client.PinSnapshot().record;
-  const ListSample sample = SampleUsers(client, status, record, options);
+  const client::SnapshotLease lease(connection);
+  const pb::SnapshotRecord& record = lease.GetRecord();
+  const ListSample sample = SampleUsers(client, status, lease, options);
 
   BruteForce expected({status.dimension(), ParseMetric(status.metric())}, status.k(), sample.user_vectors,
                       sample.excluded_item_ids);
   std::atomic<uint64_t> item_count = 0;
-  runner.RunTasks(status.shard_count(), [&](size_t shard) {
+  const auto add_items = [&](const pb::ExportReply& page) {
+    const std::vector<uint64_t> ids = CopyArray<uint64_t>(page.item_ids());
+    RequireBlobSize("item_vectors", page.item_vectors(), ids.size() * status.dimension() * sizeof(float));
+    const std::vector<float> vectors = CopyArray<float>(page.item_vectors());
+    runner.VisitRanges(ids.size(), kTaskItemCount, [&](size_t first, size_t end) {
+      expected.AddItems(
+          std::span(ids).subspan(first, end - first),
+          std::span(vectors).subspan(first * status.dimension(), (end - first) * status.dimension()));
+    });
+    item_count += ids.size();
+  };
+  std::atomic<uint32_t> next_shard = 0;
+  runner.RunTasks(kConnectionsPerEndpoint * connection.endpoints.size(), [&](size_t task) {
+    client::Client task_client(client::RotateEndpoints(connection, task));
     pb::ExportRequest request;
-    request.set_snapshot(record.snapshot());
-    request.set_shard(shard);
     request.set_with_items(true);
-    const pb::ExportReply reply =
-        client::Client(client::RotateEndpoints(connection, shard)).ExportShard(request);
-    const std::vector<uint64_t> item_ids = CopyArray<uint64_t>(reply.item_ids());
-    RequireBlobSize("item_vectors", reply.item_vectors(),
-                    item_ids.size() * status.dimension() * sizeof(float));
-    expected.AddItems(item_ids, CopyArray<float>(reply.item_vectors()));
-    item_count += item_ids.size();
+    for (uint32_t shard = 0; (shard = next_shard++) < status.shard_count();) {
+      request.set_shard(shard);
+      lease.ReadPages(task_client, request, add_items);
+    }
   });
 
   if (item_count != record.item_count() ||

@@ -1,0 +1,33 @@
+// Remembers which rounds the exports in progress read, so that their segments are kept.
+#pragma once
+
+#include <map>
+
+#include "base/runtime.h"
+#include "protocol/metadata.pb.h"
+
+namespace snapknn::coordinator {
+
+// A pin lasts from its newest renewal. It belongs to a lease, which its holder names, renews often and
+// releases. All callers without a lease share the one with the empty name.
+class SnapshotPins {
+ public:
+  static constexpr Duration kLeaseLifetime = 30s;
+  static constexpr Duration kSharedLifetime = 10min;
+
+  // The head has only the oldest round and the longest lifetime, which together cover every pin.
+  void InheritPins(const pb::Head& head, Duration now);
+  // Removes the expired pins, and records the others in `head`.
+  void UpdateHead(pb::Head& head, Duration now);
+
+  // The caller must commit a head that UpdateHead has updated afterwards.
+  void AddPin(uint64_t round, const std::string& lease, Duration now);
+  void RemovePin(uint64_t round, const std::string& lease) { deadlines_.erase({round, lease}); }
+  // Renews a pin that the committed `head` covers already. Returns false if there is none.
+  bool TryRenewPin(uint64_t round, const std::string& lease, const pb::Head& head, Duration now);
+
+ private:
+  std::map<std::pair<uint64_t, std::string>, Duration> deadlines_;
+};
+
+}  // namespace snapknn::coordinator

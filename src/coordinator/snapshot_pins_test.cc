@@ -1,0 +1,64 @@
+#include "coordinator/snapshot_pins.h"
+
+#include <gtest/gtest.h>
+
+namespace snapknn::coordinator {
+namespace {
+
+class SnapshotPinsTest : public testing::Test {
+ protected:
+  std::optional<uint64_t> GetPinnedRound(Duration now) {
+    pins_.UpdateHead(head_, now);
+    return head_.has_export_round() ? std::optional(head_.export_round()) : std::nullopt;
+  }
+
+  void ReplaceCoordinator(Duration now) {
+    pins_ = {};
+    pins_.InheritPins(head_, now);
+  }
+
+  SnapshotPins pins_;
+  pb::Head head_;
+};
+
+TEST_F(SnapshotPinsTest, ReleasesOnlyTheNamedLease) {
+  for (const char* lease : {"backup", "verify"}) pins_.AddPin(5, lease, 0s);
+  pins_.AddPin(7, "", 0s);
+  pins_.RemovePin(5, "verify");
+  EXPECT_EQ(GetPinnedRound(1s), 5);
+  pins_.RemovePin(5, "backup");
+  EXPECT_EQ(GetPinnedRound(1s), 7);
+  EXPECT_EQ(GetPinnedRound(10min), 7);
+  EXPECT_EQ(GetPinnedRound(10min + 1s), std::nullopt);
+}
+
+TEST_F(SnapshotPinsTest, LeaseEndsSoonAfterItsLastRenewal) {
+  pins_.AddPin(5, "backup", 0s);
+  EXPECT_FALSE(pins_.TryRenewPin(5, "backup", head_, 0s));
+  EXPECT_EQ(GetPinnedRound(0s), 5);
+  EXPECT_TRUE(pins_.TryRenewPin(5, "backup", head_, 20s));
+  EXPECT_EQ(GetPinnedRound(50s), 5);
+  EXPECT_EQ(GetPinnedRound(51s), std::nullopt);
+  EXPECT_FALSE(pins_.TryRenewPin(5, "backup", head_, 51s));
+}
+
+TEST_F(SnapshotPinsTest, SuccessorKeepsALeaseForOneLifetime) {
+  pins_.AddPin(5, "backup", 0s);
+  EXPECT_EQ(GetPinnedRound(0s), 5);
+  ReplaceCoordinator(100s);
+  // The successor cannot know whether another lease had pinned the round too.
+  pins_.RemovePin(5, "backup");
+  EXPECT_EQ(GetPinnedRound(130s), 5);
+  EXPECT_EQ(GetPinnedRound(131s), std::nullopt);
+}
+
+TEST_F(SnapshotPinsTest, SuccessorKeepsAPinWithoutALeaseForTenMinutes) {
+  pins_.AddPin(5, "backup", 0s);
+  pins_.AddPin(7, "", 0s);
+  EXPECT_EQ(GetPinnedRound(0s), 5);
+  ReplaceCoordinator(100s);
+  EXPECT_EQ(GetPinnedRound(100s + 10min), 5);
+}
+
+}  // namespace
+}  // namespace snapknn::coordinator
