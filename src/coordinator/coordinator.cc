@@ -87,7 +87,7 @@ Task<> Coordinator::RunTerm() {
 Task<> Coordinator::MonitorNodes() {
   Duration quorum_time = term_.GetTime();
   while (!session_.IsClosed()) {
-    co_await SleepFor(term_.GetRuntime(), membership_.GetHeartbeatInterval() / 2, session_.GetStopToken());
+    co_await health_.SleepAndJudgePause(membership_.GetHeartbeatInterval() / 2, session_.GetStopToken());
     if (term_.IsStopped()) continue;
     if (state_.topology) capacity_.RecordUsage(term_.GetTime(), membership_.ListLiveUsage());
     status_.RecordProgress(sequencer_.GetBacklog().byte_count);
@@ -96,10 +96,18 @@ Task<> Coordinator::MonitorNodes() {
     if (!membership_.HasEnoughNodes() || recovery_.IsBlockedBySegments()) membership_.EndQuarantines();
     if (membership_.HasFailedNode()) steps_.EndEpoch();
     if (!state_.topology || membership_.HasQuorum()) quorum_time = term_.GetTime();
+    const auto self = membership_.GetRecords().find(rpc_.GetSelf().name);
+    if (self != membership_.GetRecords().end() && membership_.IsCoordinator(self->second.member) &&
+        self->second.quarantine && !is_handing_over_) {
+      own_fault_ = self->second.fault;
+      SpawnWork([this]() -> Task<> { co_await HandOverTerm(); });
+    }
     // Without the lease, the heartbeats may be going to a newer coordinator.
-    is_unreachable_ = is_confirmed_ && session_.HasLease() && reachability_.IsCoordinatorUnreachable();
+    const bool is_unreachable =
+        is_confirmed_ && session_.HasLease() && reachability_.IsCoordinatorUnreachable();
+    if (is_unreachable) own_fault_ = CreateFault("its peers could not reach it as their coordinator");
     // A node on the other side of a partition may reach more nodes.
-    if (is_unreachable_ || term_.GetTime() - quorum_time > 2 * term_.GetConfig().failure_timeout) {
+    if (is_unreachable || term_.GetTime() - quorum_time > 2 * term_.GetConfig().failure_timeout) {
       spdlog::warn("resigning, because no majority of the nodes responds");
       co_await ResignTerm();
     }
@@ -226,10 +234,6 @@ pb::HeartbeatReply Coordinator::HandleHeartbeat(const pb::HeartbeatRequest& requ
 
   recovery_.RecordCopies(request.member(), request.copies());
   const Membership::NodeRecord& record = membership_.GetRecords().at(request.member().name());
-  // Once its own node knows of its quarantine, that node will tell the next coordinator.
-  if (record.quarantine && !request.fault().cause().empty() && membership_.IsCoordinator(record.member) &&
-      !is_handing_over_)
-    SpawnWork([this]() -> Task<> { co_await HandOverTerm(); });
 
   pb::HeartbeatReply reply;
   if (record.quarantine) *reply.mutable_fault() = record.fault;

@@ -36,9 +36,9 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
   // Resigns while the nodes hold their calls for the next coordinator. Returns whether a node will succeed
   // it.
   Task<bool> HandOverTerm();
-  // Returns whether the term has ended because heartbeats stopped arriving, although the nodes still
-  // answered.
-  bool IsUnreachable() const { return is_unreachable_; }
+  // Returns the fault of this node for which it has ended the term, if any. The next coordinator must learn
+  // it.
+  const pb::NodeFault& GetOwnFault() const { return own_fault_; }
 
   // The methods below serve the calls of rpc/method.h. Error(kTryAgain) means that nothing was changed.
   pb::HeartbeatReply HandleHeartbeat(const pb::HeartbeatRequest& request);
@@ -102,7 +102,7 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
 
   bool is_loaded_ = false;
   bool is_handing_over_ = false;
-  bool is_unreachable_ = false;
+  pb::NodeFault own_fault_;
   // A majority of the nodes has found the metadata consistent with what it saw before.
   bool is_confirmed_ = false;
   std::string rollback_report_;

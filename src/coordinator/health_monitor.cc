@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/probe.h"
+#include "coordinator/cost_model.h"
 #include "rpc/speed_test_service.h"
 
 namespace snapknn::coordinator {
@@ -49,6 +50,25 @@ void HealthMonitor::JudgeDisks() {
     if (record->last_heartbeat - start_time >= min_fault_duration_)
       membership_.QuarantineNodes({name}, fault);
   }
+}
+
+Task<> HealthMonitor::SleepAndJudgePause(Duration duration, std::stop_token stop) {
+  Runtime& runtime = term_.GetRuntime();
+  // A delay during which the process uses CPU time comes from its own work.
+  const auto get_idle_time = [&] {
+    return term_.GetTime() - ConvertToDuration(runtime.GetResourceUsage().cpu_seconds);
+  };
+  const Duration expected_idle_time = get_idle_time() + duration;
+  co_await SleepFor(runtime, duration, std::move(stop));
+  // A single pause of any length is left to the election.
+  const Duration pause = std::clamp<Duration>(get_idle_time() - expected_idle_time, 0s, min_fault_duration_);
+  excess_pause_duration_ =
+      std::clamp<Duration>(excess_pause_duration_ + pause - duration, 0s, failure_timeout_);
+  const std::string& name = rpc_.GetSelf().name;
+  if (excess_pause_duration_ == failure_timeout_ && state_.topology &&
+      membership_.GetRecords().contains(name))
+    membership_.QuarantineNodes(
+        {name}, CreateFault("its process is paused most of the time", pb::NodeFault::SLOWNESS));
 }
 
 Task<> HealthMonitor::AttributeFailedCalls(const FailedCalls& calls) {

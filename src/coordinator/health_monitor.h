@@ -5,6 +5,7 @@
 // | Its disk test fails or is slow                | Every heartbeat                                |
 // | Its speed test fails or is slow               | A peer times a few nodes while work is late    |
 // | Its compute jobs are blocked                  | Its heartbeats, confirmed by a fast speed test |
+// | As the coordinator, it is mostly paused       | Its own timers                                 |
 // | Calls to it or from it have ended some epochs | StepCaller                                     |
 //
 // ReachabilityMonitor finds most unreachable nodes sooner than these tests do.
@@ -30,6 +31,10 @@ class HealthMonitor {
   Task<> RunTests();
   // Compares the disk tests in the newest heartbeats. Call it at least once per heartbeat interval.
   void JudgeDisks();
+  // Sleeps for `duration`, and quarantines the coordinator if it keeps waking far too late. A coordinator
+  // that is paused most of the time cannot rely on the other tests, because it runs them while it is not
+  // paused.
+  Task<> SleepAndJudgePause(Duration duration, std::stop_token stop);
   // Charges `calls`, which must have a link and no other explanation, to a node.
   Task<> AttributeFailedCalls(const FailedCalls& calls);
   void RecordSuccessfulRound() { failure_scores_.RecordRound(state_.topology->GetLiveNodes()); }
@@ -76,6 +81,8 @@ class HealthMonitor {
   FailureScores failure_scores_;
 
   Duration last_test_time_ = term_.GetTime() - failure_timeout_;
+  Duration
+      excess_pause_duration_{};  // How much longer the coordinator has recently been paused than it has run.
   std::string last_timing_node_name_;
   pb::NodeLoad median_load_;  // Of the running nodes, at the last call of JudgeDisks.
   // Both maps are indexed by node name. The second has the start of each current disk fault.

@@ -1,7 +1,6 @@
 // A node's connection to whichever node is the coordinator: heartbeats, the read lease, and calls.
 #pragma once
 
-#include "coordinator/node_fault.h"
 #include "engine/engine.h"
 #include "node/disk_tester.h"
 #include "node/load_meter.h"
@@ -42,9 +41,7 @@ class CoordinatorLink {
            disk_tester_.GetResult().seconds() > failure_timeout_ / 1.0s;
   }
   // Asks the next coordinator to quarantine this node.
-  void SetQuarantineCause(std::string cause) {
-    *heartbeat_.mutable_fault() = coordinator::CreateFault(std::move(cause));
-  }
+  void SetFault(const pb::NodeFault& fault) { *heartbeat_.mutable_fault() = fault; }
   // Returns the cause of this node's quarantine if its disk is slow too, or else an empty string.
   std::string GetDiskQuarantineCause() const;
   // Returns whether the last answer of a coordinator was that another node has this peer address.

@@ -166,8 +166,7 @@ Task<> Election::BecomeCoordinator(pb::Head head) {
       std::make_shared<coordinator::Coordinator>(dependencies_, transaction.new_head, previous);
   link_.ConnectTo(rpc::GetCoordinatorDestination(head));
   co_await (is_stopped_ ? coordinator->ResignTerm() : coordinator->RunTerm());
-  if (coordinator->IsUnreachable())
-    link_.SetQuarantineCause("its peers could not reach it as their coordinator");
+  if (!coordinator->GetOwnFault().cause().empty()) link_.SetFault(coordinator->GetOwnFault());
   coordinator_.reset();
   spdlog::info("no longer the coordinator");
   // Another node gets the first chance.

@@ -130,6 +130,18 @@ TEST_P(StallTest, QuarantinesANodeSoonAfterItsComputeJobBlocks) {
   EXPECT_LT(MeasureVisibilitySeconds(GetPeer(1)), 6.5);
 }
 
+// Each pause is too short for an election, but outlasts the coordinator's lease.
+TEST_P(StallTest, ReplacesACoordinatorThatIsPausedMostOfTheTime) {
+  for (int index = 0; index < 4; ++index) {
+    cluster_->SetPaused(coordinator_, true);
+    AdvanceTime(1900ms);
+    cluster_->SetPaused(coordinator_, false);
+    AdvanceTime(50ms);
+  }
+  EXPECT_NE(GetObservedStatus().coordinator(), simulation::GetNodeName(coordinator_));
+  EXPECT_EQ(GetNodeState(GetPeer(1), coordinator_), "quarantined");
+}
+
 TEST_P(StallTest, KeepsOutANodeThatCrashesInALoop) {
   const Duration restart_delay = GetParam() < 4 ? 100ms : 4s;
   const auto crash_target = [&] {
