@@ -27,6 +27,10 @@ void FaultInjector::StartFaults() {
   if (scenario_.faults.empty()) return;
   tasks_.StartPeriodicTask(scenario_.mean_fault_gap, [this] {
     const Fault fault = random_.DrawElement(scenario_.faults);
+    const bool starts_move =
+        fault == Fault::kReplan || fault == Fault::kAddNode || fault == Fault::kDrainNode;
+    if (starts_move && random_.DrawBool())
+      tasks_.StartTask([this] { return InterruptMove(cluster_.DrawMachine()); });
     return InjectFault(fault, DrawTarget());
   });
   tasks_.StartPeriodicTask(2s, [this] { return TrackRepairs(); });
@@ -200,6 +204,24 @@ Task<> FaultInjector::InjectFault(Fault fault, size_t target) {
       co_await client_.RunAdminAction(target, request);
       break;
     }
+  }
+}
+
+// The slow jobs of `observer` make the move last for many rounds.
+Task<> FaultInjector::InterruptMove(size_t observer) {
+  constexpr int kMaxPollCount = 40;
+  tasks_.StartTask([this, observer] {
+    return ChangeCondition<Duration>(cluster_.GetConditions(observer).min_job_duration, 10ms);
+  });
+  for (int poll = 0; poll < kMaxPollCount && !tasks_.IsStopping(); ++poll) {
+    co_await tasks_.SleepUnlessStopping(random_.DrawDuration(5ms, 100ms));
+    const std::optional<pb::ClusterStatus> status = co_await client_.GetStatus(observer);
+    if (tasks_.IsStopping()) co_return;
+    const std::string work = status ? status->waiting_for() : "";
+    if (!work.starts_with("partitions to move") && !work.starts_with("moved partitions")) continue;
+    CountProbe("fault.during_move");
+    const Fault fault = random_.DrawBool() ? Fault::kKill : random_.DrawElement(scenario_.faults);
+    co_return co_await InjectFault(fault, DrawTarget());
   }
 }
 

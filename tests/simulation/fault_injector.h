@@ -45,6 +45,8 @@ class FaultInjector {
   Task<> StartWithDuplicateAddress(size_t machine);
   Task<> BlockCalls(size_t machine);
   Task<> DrainNode(size_t machine);
+  // Injects a fault once `observer` reports that partitions are moving.
+  Task<> InterruptMove(size_t observer);
   // Sets `condition` to `value` for the duration of a fault, unless another fault has changed it.
   template <typename T>
   Task<> ChangeCondition(T& condition, T value);
