@@ -196,22 +196,23 @@ void SampleShards(StepContext& context, const pb::StepRequest::Sample& request) 
   const auto is_sampled = [](uint64_t id, double share) {
     return static_cast<uint32_t>(MixBits(id)) < share * 0x1p32;
   };
-  for (const Shard* shard : context.primaries) {
-    const std::vector<store::RowId> rows = shard->items->FindRows([&](const ItemShard::Item& item) {
+  std::vector<std::vector<float>> item_vectors(context.primaries.size());
+  std::vector<BallRows> balls(context.primaries.size());
+  context.runner.RunTasks(context.primaries.size(), [&](size_t index) {
+    const Shard& shard = *context.primaries[index];
+    item_vectors[index] = shard.items->ReadVectors(shard.items->FindRows([&](const ItemShard::Item& item) {
       return item.is_live && !item.is_hot && is_sampled(item.id, request.item_share());
-    });
-    context.reply.mutable_item_sample()->mutable_vectors()->append(
-        ViewBytes(shard->items->ReadVectors(rows)));
-
-    std::vector<Slot> slots = shard->users->FindReadySlots();
-    std::erase_if(slots, [&](Slot slot) {
-      return !is_sampled(shard->users->GetUsers()[slot].id, request.ball_share());
-    });
-    const BallRows balls = shard->ReadBalls(slots);
+    }));
+    std::vector<Slot> slots = shard.users->FindReadySlots();
+    std::erase_if(slots, [&](Slot slot) { return !is_sampled(shard.users->GetUsers()[slot].id, request.ball_share()); });
+    balls[index] = shard.ReadBalls(slots);
+  });
+  for (size_t index = 0; index < balls.size(); ++index) {
+    context.reply.mutable_item_sample()->mutable_vectors()->append(ViewBytes(item_vectors[index]));
     pb::RowSample& sample = *context.reply.mutable_ball_sample();
-    sample.mutable_ids()->append(ViewBytes(balls.ids));
-    sample.mutable_vectors()->append(ViewBytes(balls.vectors));
-    sample.mutable_attributes()->append(ViewBytes(balls.attributes));
+    sample.mutable_ids()->append(ViewBytes(balls[index].ids));
+    sample.mutable_vectors()->append(ViewBytes(balls[index].vectors));
+    sample.mutable_attributes()->append(ViewBytes(balls[index].attributes));
   }
 }
 
