@@ -86,7 +86,8 @@ Task<> PartitionMover::RunStep() {
     // One thread erases the rows, so a node of many threads drops no more of them.
     constexpr double kMaxDroppedRowCount = 1 << 17;
     pb::StepRequest request;
-    request.mutable_drop_stale_rows()->set_row_count(std::min(kMaxDroppedRowCount, CreateOptions().page_row_count));
+    request.mutable_drop_stale_rows()->set_row_count(
+        std::min(kMaxDroppedRowCount, CreateOptions().page_row_count));
     stale_nodes_ = ListStaleNodes(co_await steps_.RunStep(std::move(request), stale_nodes_));
     if (!stale_nodes_.empty()) CountProbe("paged_drop");
     co_return;

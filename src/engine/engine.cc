@@ -140,7 +140,8 @@ std::vector<PendingSegment> Engine::DispatchStep(StepContext& context, const pb:
       SendPartitionPage(context, request.transfer_partitions().send());
       break;
     case pb::StepRequest::kDropStaleRows:
-      context.reply.set_has_stale_rows(member_->DropStaleRows(request.drop_stale_rows().row_count()));
+      context.reply.set_has_stale_rows(
+          member_->DropStaleRows(request.drop_stale_rows().row_count(), context.runner));
       break;
     case pb::StepRequest::kSample:
       SampleShards(context, request.sample());

@@ -196,10 +196,10 @@ bool GroupMember::HasStaleRows() const {
   return std::ranges::any_of(regions_, [](const auto& entry) { return entry.second.HasStaleRows(); });
 }
 
-bool GroupMember::DropStaleRows(size_t max_count) {
+bool GroupMember::DropStaleRows(size_t max_count, ParallelRunner& runner) {
   const auto region =
       std::ranges::find_if(regions_, [](const auto& entry) { return entry.second.HasStaleRows(); });
-  if (region != regions_.end()) region->second.DropStaleRows(max_count);
+  if (region != regions_.end()) region->second.DropStaleRows(max_count, runner);
   return HasStaleRows();
 }
 

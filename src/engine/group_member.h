@@ -37,7 +37,7 @@ class GroupMember {
   void InstallPage(Inbox& inbox, const pb::StepRequest::TransferPartitions::Install& request,
                    ParallelRunner& runner);
   // Drops about `max_count` rows of the partitions that have moved away, and returns whether some remain.
-  bool DropStaleRows(size_t max_count);
+  bool DropStaleRows(size_t max_count, ParallelRunner& runner);
 
   // Stages the round's item changes in the indexes, and sends each hit to its user's primary.
   void MatchItems(StepContext& context, std::span<const uint64_t> removed_ids, const ItemRows& new_hot_items,

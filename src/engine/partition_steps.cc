@@ -204,7 +204,9 @@ void SampleShards(StepContext& context, const pb::StepRequest::Sample& request) 
       return item.is_live && !item.is_hot && is_sampled(item.id, request.item_share());
     }));
     std::vector<Slot> slots = shard.users->FindReadySlots();
-    std::erase_if(slots, [&](Slot slot) { return !is_sampled(shard.users->GetUsers()[slot].id, request.ball_share()); });
+    std::erase_if(slots, [&](Slot slot) {
+      return !is_sampled(shard.users->GetUsers()[slot].id, request.ball_share());
+    });
     balls[index] = shard.ReadBalls(slots);
   });
   for (size_t index = 0; index < balls.size(); ++index) {

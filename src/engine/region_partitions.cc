@@ -54,7 +54,8 @@ void RegionPartitions::SetRoles(std::span<const Role> roles) {
   }
   if (std::ranges::count(has_outdated_balls, true) == 0) return;
   CountProbe("stale_partition_reloaded");
-  RemoveBallsIf([&](uint32_t shard) -> bool { return has_outdated_balls[shard]; }, {}, SIZE_MAX);
+  ParallelRunner runner;
+  RemoveBallsIf([&](uint32_t shard) -> bool { return has_outdated_balls[shard]; }, {}, SIZE_MAX, runner);
 }
 
 bool RegionPartitions::HasOwnedPartition() const {
@@ -127,23 +128,24 @@ void RegionPartitions::InsertPage(std::span<const RowBatch<index::ItemVersion>> 
 }
 
 index::ErasePass RegionPartitions::RemoveBallsIf(absl::FunctionRef<bool(uint32_t)> predicate,
-                                                 index::ErasePass pass, size_t max_count) {
+                                                 index::ErasePass pass, size_t max_count,
+                                                 ParallelRunner& runner) {
   const auto take_ball = [&](uint64_t id) {
     const uint32_t shard = GetShard(id);
     const bool is_removed = predicate(shard);
     partitions_[shard].ball_count -= is_removed ? 1 : 0;
     return is_removed;
   };
-  return balls_.RemoveBallsIf(take_ball, pass, max_count);
+  return balls_.RemoveBallsIf(take_ball, runner, pass, max_count);
 }
 
-void RegionPartitions::DropStaleRows(size_t max_count) {
+void RegionPartitions::DropStaleRows(size_t max_count, ParallelRunner& runner) {
   const auto is_stale = [&](uint32_t shard) { return partitions_[shard].content == Content::kStale; };
   // The balls go first, because they may belong to deleted users.
-  ball_pass_ = RemoveBallsIf(is_stale, ball_pass_, max_count);
+  ball_pass_ = RemoveBallsIf(is_stale, ball_pass_, max_count, runner);
   if (!ball_pass_.is_finished) return;
-  item_pass_ =
-      items_.RemoveItemsIf([&](uint64_t id) { return is_stale(GetShard(id)); }, item_pass_, max_count);
+  item_pass_ = items_.RemoveItemsIf([&](uint64_t id) { return is_stale(GetShard(id)); }, runner, item_pass_,
+                                    max_count);
   if (!item_pass_.is_finished) return;
   for (Partition& partition : partitions_) {
     if (partition.content == Content::kStale) partition.content = Content::kEmpty;

@@ -51,7 +51,7 @@ class RegionPartitions {
   void InsertPage(std::span<const RowBatch<index::ItemVersion>> items,
                   std::span<const RowBatch<Neighbor>> balls, double upcoming_ratio, ParallelRunner& runner);
   // Drops about `max_count` rows of the partitions that have moved away.
-  void DropStaleRows(size_t max_count);
+  void DropStaleRows(size_t max_count, ParallelRunner& runner);
 
  private:
   enum class Content : uint8_t {
@@ -69,7 +69,7 @@ class RegionPartitions {
   uint32_t GetShard(uint64_t id) const { return GetShardIndex(id, partitions_.size()); }
   const Partition& GetPartition(uint64_t id) const { return partitions_[GetShard(id)]; }
   index::ErasePass RemoveBallsIf(absl::FunctionRef<bool(uint32_t shard)> predicate, index::ErasePass pass,
-                                 size_t max_count);
+                                 size_t max_count, ParallelRunner& runner);
 
   index::VersionedItemIndex items_;
   index::BallIndex balls_;

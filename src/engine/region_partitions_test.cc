@@ -48,7 +48,7 @@ TEST_F(RegionPartitionsTest, ChangeOfOwnerHidesRowsAndEachCallDropsABoundedNumbe
   EXPECT_EQ(region_.CountOwnedBalls(), shard_sizes_[0]);
   while (region_.HasStaleRows()) {
     const size_t row_count = CountRows();
-    region_.DropStaleRows(kMaxCount);
+    region_.DropStaleRows(kMaxCount, runner_);
     ASSERT_LE(row_count - CountRows(), 2 * kMaxCount);
   }
   EXPECT_FALSE(region_.HasHiddenRows());

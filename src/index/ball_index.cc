@@ -131,10 +131,10 @@ void BallIndex::RemoveBalls(std::span<const uint64_t> ids) {
   codes_.ApplyChanges(table_);
 }
 
-ErasePass BallIndex::RemoveBallsIf(absl::FunctionRef<bool(uint64_t)> predicate, ErasePass pass,
-                                   size_t max_count) {
+ErasePass BallIndex::RemoveBallsIf(absl::FunctionRef<bool(uint64_t)> predicate, ParallelRunner& runner,
+                                   ErasePass pass, size_t max_count) {
   pass = table_.EraseIdsIf(predicate, pass, max_count);
-  codes_.ApplyChanges(table_);
+  codes_.ApplyChanges(table_, runner);
   return pass;
 }
 

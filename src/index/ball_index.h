@@ -41,8 +41,8 @@ class BallIndex {
   // Ignores absent IDs.
   void RemoveBalls(std::span<const uint64_t> ids);
   // See RowTable::EraseIdsIf.
-  ErasePass RemoveBallsIf(absl::FunctionRef<bool(uint64_t id)> predicate, ErasePass pass = {},
-                          size_t max_count = SIZE_MAX);
+  ErasePass RemoveBallsIf(absl::FunctionRef<bool(uint64_t id)> predicate, ParallelRunner& runner,
+                          ErasePass pass = {}, size_t max_count = SIZE_MAX);
 
   // Each thread holds about `thread_bytes` of hits at most. The hits that do not fit go to `handle_hits`
   // during the match, and are missing from the result.

@@ -29,7 +29,7 @@ std::vector<const CodeGeneration*> CodeIndex::ListGenerations() const {
   return generations;
 }
 
-void CodeIndex::ApplyChanges(RowTable& table) {
+void CodeIndex::ApplyChanges(RowTable& table, ParallelRunner& runner) {
   const std::vector<RowId> rows = table.TakeChangedRows();
   locator_->SetRowIdLimit(table.GetStore().GetRowIdLimit());
   bool has_removed_rows = false;
@@ -45,9 +45,8 @@ void CodeIndex::ApplyChanges(RowTable& table) {
     }
   }
   if (!has_removed_rows) return;
-  ParallelRunner serial_runner;
-  generation_->RefreshTrees(0, serial_runner);
-  if (migration_) migration_->source->RefreshTrees(0, serial_runner);
+  generation_->RefreshTrees(0, runner);
+  if (migration_) migration_->source->RefreshTrees(0, runner);
   if (table.GetStore().GetRowCount() > 0) return;
   migration_.reset();
   generation_.reset();

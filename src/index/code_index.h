@@ -19,7 +19,11 @@ class CodeIndex {
 
   // Applies the changes of `table`; call it after each modification. New rows are invisible until
   // IndexNewRows.
-  void ApplyChanges(RowTable& table);
+  void ApplyChanges(RowTable& table, ParallelRunner& runner);
+  void ApplyChanges(RowTable& table) {
+    ParallelRunner serial_runner;
+    ApplyChanges(table, serial_runner);
+  }
   // Applies a change of the views of live rows. It may run concurrently for different rows.
   void UpdateViews(const RowTable& table, std::span<const RowId> rows);
   // Also advances a refit and sorts some leaves, even if no row is new. Throws Error(kStorage).

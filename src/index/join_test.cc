@@ -106,7 +106,7 @@ void CheckJoin(Space space, Shape shape, size_t user_count, size_t item_count, u
                                  pool);
         },
         [&](size_t count) {
-          ball_index.RemoveBallsIf([&](uint64_t id) { return id - user_ids[0] < count; });
+          ball_index.RemoveBallsIf([&](uint64_t id) { return id - user_ids[0] < count; }, pool);
         });
     ASSERT_TRUE(GroupHits(ball_index.MatchItems({item_ids, items}, {kLimit, pool})) == expected);
     CheckBurstMarkers(ball_index.MatchItems({item_ids, items}, {kLimit - 1, pool, {}, /*marks_bursts=*/true}),

@@ -50,10 +50,10 @@ void VersionedItemIndex::AppendItems(std::span<const NewEntry> items, ParallelRu
   codes_.ApplyChanges(table_);
 }
 
-ErasePass VersionedItemIndex::RemoveItemsIf(absl::FunctionRef<bool(uint64_t)> predicate, ErasePass pass,
-                                            size_t max_count) {
+ErasePass VersionedItemIndex::RemoveItemsIf(absl::FunctionRef<bool(uint64_t)> predicate,
+                                            ParallelRunner& runner, ErasePass pass, size_t max_count) {
   pass = table_.EraseIdsIf(predicate, pass, max_count);
-  codes_.ApplyChanges(table_);
+  codes_.ApplyChanges(table_, runner);
   return pass;
 }
 

@@ -59,8 +59,8 @@ class VersionedItemIndex {
     return table_.ContainsId(id, static_cast<ViewSet>(version));
   }
   // Removes all versions of the matching IDs at once. See RowTable::EraseIdsIf.
-  ErasePass RemoveItemsIf(absl::FunctionRef<bool(uint64_t id)> predicate, ErasePass pass = {},
-                          size_t max_count = SIZE_MAX);
+  ErasePass RemoveItemsIf(absl::FunctionRef<bool(uint64_t id)> predicate, ParallelRunner& runner,
+                          ErasePass pass = {}, size_t max_count = SIZE_MAX);
 
   // Searches the current state. After a stop, the hits are incomplete.
   SearchResult SearchCurrent(std::span<const ItemQuery> queries, ParallelRunner& runner,

@@ -132,7 +132,7 @@ TEST_P(VersionedItemIndexTest, EqualsAModelOfItsStates) {
     }
     if (round % 11 == 10) RebuildIndex();
     if (round % 7 != 6) continue;
-    index.RemoveItemsIf([](uint64_t id) { return id % 3 == 0; });
+    index.RemoveItemsIf([](uint64_t id) { return id % 3 == 0; }, runner);
     for (Items* items : {&current, &committed, &published})
       std::erase_if(*items, [](const auto& item) { return item.first % 3 == 0; });
   }
