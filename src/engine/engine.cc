@@ -185,27 +185,33 @@ Task<pb::StepReply> Engine::RunComputeStep(const pb::StepRequest& request, std::
   pb::StepReply reply;
   Outbox outbox(*topology_, self_, topology_->GetLiveNodes().size() > tuning_.max_direct_node_count,
                 buffers_);
-  std::vector<Message> messages = std::exchange(received_messages_, {});
-  std::vector<PendingSegment> segments;
-  co_await RunStateJob([&](ParallelRunner& runner) {
-    const ListPolicy policy{config_.k, request.list_length()};
-    StepContext context{*topology_, region_maps_, config_.space, policy, primaries, runner,
-                        stop,       inbox_,       outbox,        reply,  buffers_};
-    inbox_.AddMessages(std::exchange(messages, {}));
-    segments = DispatchStep(context, request, write_batches);
-    inbox_.AddMessages(outbox.TakeLocalMessages());
-  });
-  if (stop.stop_requested()) co_return reply;
-
-  const SegmentWriter writer{runtime, dependencies_.segments, request.publication().gc_generation(), stop};
-  const bool installs_page = request.transfer_partitions().has_install();
-  co_await RunConcurrently(runtime, installs_page || !segments.empty() ? 2 : 1, [&](size_t index) {
-    if (index == 0) return outbox.DeliverMessages(runtime, dependencies_.rpc, stop, reply);
-    if (!installs_page) return writer.StoreSegments(std::move(segments), reply);
-    return RunStateJob([&](ParallelRunner& runner) {
-      member_->InstallPage(inbox_, request.transfer_partitions().install(), runner);
+  inbox_.AddMessages(std::exchange(received_messages_, {}));
+  std::vector<Message> local_messages;
+  const auto compute_and_send = [&]() -> Task<> {
+    std::vector<PendingSegment> segments;
+    co_await RunStateJob([&](ParallelRunner& runner) {
+      const ListPolicy policy{config_.k, request.list_length()};
+      StepContext context{*topology_, region_maps_, config_.space, policy, primaries, runner,
+                          stop,       inbox_,       outbox,        reply,  buffers_};
+      segments = DispatchStep(context, request, write_batches);
+      local_messages = outbox.TakeLocalMessages();
     });
+    if (stop.stop_requested()) co_return;
+    const SegmentWriter writer{runtime, dependencies_.segments, request.publication().gc_generation(), stop};
+    co_await RunConcurrently(runtime, segments.empty() ? 1 : 2, [&](size_t index) {
+      return index == 0 ? outbox.DeliverMessages(runtime, dependencies_.rpc, stop, reply)
+                        : writer.StoreSegments(std::move(segments), reply);
+    });
+  };
+  // Sending a page uses only the shards, and installing the previous one only the inbox and the member.
+  const auto install_page = [&](ParallelRunner& runner) {
+    member_->InstallPage(inbox_, request.transfer_partitions().install(), runner);
+  };
+  co_await RunConcurrently(runtime, request.transfer_partitions().has_install() ? 2 : 1, [&](size_t index) {
+    return index == 0 ? compute_and_send() : RunStateJob(install_page);
   });
+  inbox_.AddMessages(local_messages);
+  if (stop.stop_requested()) co_return reply;
 
   if (request.has_prepare()) {
     has_prepared_snapshot_ = request.prepare().publishes();
