@@ -22,6 +22,8 @@ PartitionTransfer::PartitionTransfer(std::shared_ptr<const rpc::Topology> topolo
     std::ranges::sort(*shard_partitions.mutable_regions());
     shard_partitions.set_is_restarted(true);
   }
+  loads_.resize(topology_->GetPlacement().members_size());
+  worst_row_count_ = ComputeWorstRowCount();
 }
 
 std::vector<rpc::NodeId> PartitionTransfer::ListDestinations(const pb::Partitions& partitions) const {
@@ -52,11 +54,11 @@ void PartitionTransfer::ResumeMove(const PartitionTransfer& previous) {
   page_count_ = previous.page_count_;
   delivered_row_count_ = previous.delivered_row_count_;
   sent_width_ = previous.sent_width_;
-  loads_ = previous.loads_;
+  std::ranges::copy(previous.loads_, loads_.begin());
 }
 
 double PartitionTransfer::ComputeWorstRowCount() const {
-  std::map<rpc::NodeId, NodeLoad> loads;
+  std::vector<NodeLoad> loads(loads_.size());
   const double hot_row_count = options_.hot_item_count / topology_->GetShardCount();
   for (const auto& [shard, partitions] : partitions_) {
     NodeLoad& sender = loads[topology_->GetPrimary(shard)];
@@ -68,7 +70,7 @@ double PartitionTransfer::ComputeWorstRowCount() const {
   for (const rpc::NodeId node : options_.hot_item_destinations)
     loads[node].received_row_count += options_.hot_item_count;
   double row_count = 0;
-  for (const auto& [node, load] : loads)
+  for (const NodeLoad& load : loads)
     row_count = std::max({row_count, load.sent_row_count, load.received_row_count});
   return row_count;
 }
@@ -77,10 +79,10 @@ double PartitionTransfer::ComputeWorstRowCount() const {
 // they bound in case they have missed a dense range of rows.
 uint64_t PartitionTransfer::ChoosePageWidth() const {
   constexpr double kMaxWidthRatio = 8;
-  double width = kPagePositionCount * options_.page_row_count / (1 + ComputeWorstRowCount());
+  double width = kPagePositionCount * options_.page_row_count / (1 + worst_row_count_);
   if (sent_width_ > 0) {
     double row_count = options_.page_row_count / kMaxWidthRatio;
-    for (const auto& [node, load] : loads_)
+    for (const NodeLoad& load : loads_)
       row_count = std::max({row_count, load.read_row_count, load.sent_row_count, load.received_row_count});
     width = std::max(width, sent_width_ * options_.page_row_count / row_count);
   }

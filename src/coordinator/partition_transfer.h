@@ -54,13 +54,14 @@ class PartitionTransfer {
   std::shared_ptr<const rpc::Topology> topology_;
   PartitionsByShard partitions_;  // These have unsent pages.
   Options options_;
+  double worst_row_count_ = 0;
   std::optional<pb::StepRequest::TransferPartitions::Install>
       install_;  // This is for the page that was sent last.
   uint32_t page_count_ = 0;
   uint64_t delivered_row_count_ = 0;
   // These two fields are sums over the pages so far.
   uint64_t sent_width_ = 0;
-  std::map<rpc::NodeId, NodeLoad> loads_;
+  std::vector<NodeLoad> loads_;  // The index is the node.
 };
 
 }  // namespace snapknn::coordinator
