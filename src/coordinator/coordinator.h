@@ -91,7 +91,8 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
   HealthMonitor health_{term_, state_, phases_, steps_, membership_, rpc_};
   ReachabilityMonitor reachability_{term_, membership_, rpc_};
   Recovery recovery_{term_, state_, phases_, rpc_, membership_, steps_, repair_, replanner_, health_};
-  RoundRunner rounds_{term_, state_, phases_, membership_, steps_, sequencer_, schedule_, replanner_};
+  RoundRunner rounds_{term_,      state_,    phases_,    membership_,    steps_,
+                      sequencer_, schedule_, replanner_, segment_client_};
   RoundDriver driver_{
       term_,     state_,     phases_,     steps_,        sequencer_,
       schedule_, retention_, background_, checkpointer_, packer_,

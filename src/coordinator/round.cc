@@ -250,6 +250,7 @@ Task<> RoundRunner::PrepareRound(Round& round) {
   for (const auto& [node, reply] : (co_await RunStep(round, Phase::kFinish, request)).replies) {
     round.deltas.insert(round.deltas.end(), reply.deltas().begin(), reply.deltas().end());
     if (reply.has_changed_users()) round.changed_users.push_back(reply.changed_users());
+    round.changed_user_ids.insert(reply.changed_user_ids().begin(), reply.changed_user_ids().end());
   }
 
   // A process outside the placement does not prepare, so it must not answer from its lease any more.
@@ -260,7 +261,28 @@ Task<> RoundRunner::PrepareRound(Round& round) {
                       steps_.GetStopToken());
   }
   request.mutable_prepare()->set_publishes(round.publishes);
-  co_await RunStep(round, Phase::kPrepare, request);
+  co_await RunConcurrently(term_.GetRuntime(), 2, [&](size_t index) -> Task<> {
+    if (index == 0) co_return co_await StoreChangedUsers(round);
+    co_await RunStep(round, Phase::kPrepare, request);
+  });
+}
+
+// The coordinator tracks each segment for kRetentionPeriod, so a node with few changes gets none of its own.
+Task<> RoundRunner::StoreChangedUsers(Round& round) {
+  // The reader of one section also reads the extents of all others.
+  constexpr size_t kMaxSectionCount = 512;
+  std::vector<std::vector<storage::Section>> segments;
+  for (auto& [shard, user_ids] : round.changed_user_ids) {
+    if (segments.empty() || segments.back().size() == kMaxSectionCount) segments.emplace_back();
+    segments.back().push_back({shard, std::move(user_ids)});
+  }
+  co_await RunConcurrently(term_.GetRuntime(), segments.size(), [&](size_t index) -> Task<> {
+    pb::StepReply::Deltas changes;
+    for (const storage::Section& section : segments[index]) changes.add_shards(section.key);
+    *changes.mutable_stored() = co_await segment_client_.WriteSegment(
+        state_.head.gc_generation(), std::move(segments[index]), steps_.GetStopToken());
+    round.changed_users.push_back(std::move(changes));
+  });
 }
 
 Task<> RoundRunner::CommitRound(Round& round) {

@@ -11,7 +11,8 @@ namespace snapknn::coordinator {
 class RoundRunner {
  public:
   RoundRunner(Term& term, ClusterState& state, PhaseTracker& phases, const Membership& membership,
-              StepCaller& steps, Sequencer& sequencer, SnapshotSchedule& schedule, Replanner& replanner)
+              StepCaller& steps, Sequencer& sequencer, SnapshotSchedule& schedule, Replanner& replanner,
+              storage::SegmentClient& segment_client)
       : term_(term),
         state_(state),
         phases_(phases),
@@ -19,7 +20,8 @@ class RoundRunner {
         steps_(steps),
         sequencer_(sequencer),
         schedule_(schedule),
-        replanner_(replanner) {}
+        replanner_(replanner),
+        segment_client_(segment_client) {}
 
   struct Outcome {
     uint64_t delta_bytes = 0;
@@ -39,6 +41,7 @@ class RoundRunner {
     bool publishes = false;
     std::vector<pb::StepReply::Deltas> deltas;
     std::vector<pb::StepReply::Deltas> changed_users;
+    std::map<uint32_t, std::string> changed_user_ids;  // By shard. These are in no segment yet.
   };
 
   Round ChooseRange() const;
@@ -51,6 +54,7 @@ class RoundRunner {
   Task<> RouteChanges(Round& round, const StepResult& resolved, const pb::JoinMode& mode, uint64_t hot_count);
   Task<> SearchUsers(Round& round, StepResult merge);
   Task<> PrepareRound(Round& round);
+  Task<> StoreChangedUsers(Round& round);
   Task<> CommitRound(Round& round);
 
   bool NeedsFullRecompute(const pb::SnapshotRecord& old_gauges, uint64_t new_item_count) const;
@@ -64,6 +68,7 @@ class RoundRunner {
   Sequencer& sequencer_;
   SnapshotSchedule& schedule_;
   Replanner& replanner_;
+  storage::SegmentClient& segment_client_;
   uint64_t scanned_pairs_per_search_ = 0;  // This is the mean of the last round that searched.
 };
 

@@ -149,7 +149,15 @@ std::vector<PendingSegment> NodeRound::FinishRound(StepContext& context,
     PackDeltas(segments, shard, std::move(deltas[index]), tuning_.delta_bytes);
     change_segment.AddSection(shard, shard, std::string(ViewBytes(changed_user_ids[index])));
   }
-  if (!change_segment.sections.empty()) segments.push_back(std::move(change_segment));
+  // The coordinator stores the few changes of all nodes together, which must not exceed one segment's size.
+  constexpr size_t kMaxReportedBytes = 1024;
+  if (change_segment.byte_count >
+      std::min(kMaxReportedBytes, tuning_.delta_bytes / context.topology.GetLiveNodes().size())) {
+    segments.push_back(std::move(change_segment));
+  } else {
+    for (storage::Section& section : change_segment.sections)
+      (*context.reply.mutable_changed_user_ids())[section.key] = std::move(section.contents);
+  }
   return segments;
 }
 

@@ -3,6 +3,7 @@
 
 #include "coordinator/cluster_state.h"
 #include "node/cluster_fixture_test.h"
+#include "protocol/records.h"
 
 namespace snapknn::node {
 namespace {
@@ -55,6 +56,17 @@ TEST_P(CoordinatorMemoryTest, RequestCountStartsARound) {
     max_backlog_bytes = std::max(max_backlog_bytes, GetStatus(0).GetValue().backlog_bytes());
   }
   EXPECT_LE(max_backlog_bytes, scenario_.tuning.backlog_request_count * request_bytes);
+}
+
+TEST_P(CoordinatorMemoryTest, FewChangesOfAllNodesShareOneSegment) {
+  const simulation::MetadataServer& metadata = cluster_->GetMetadata();
+  std::vector<pb::ChangeRecord> records;
+  for (const auto& [key, value] : metadata.GetEntries(metadata.GetVersion())) {
+    if (key.starts_with("changes/")) records.push_back(ParseMessage<pb::ChangeRecord>(value));
+  }
+  ASSERT_EQ(records.size(), 1);
+  ASSERT_EQ(records[0].segments().deltas_size(), 1);
+  EXPECT_GT(records[0].segments().deltas(0).shards_size(), 4 * kNodeCount);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, CoordinatorMemoryTest, testing::Values(0));
