@@ -158,7 +158,7 @@ Task<> RoundRunner::ApplyChanges(Round& round) {
   // Every node receives all removed IDs, so a mass expiry takes several rounds.
   resolve.set_expiry_limit(1 + term_.GetTuning().round_bytes_per_node / sizeof(uint64_t) /
                                    state_.topology->GetShardCount());
-  resolve.set_item_count(old_gauges.item_count());
+  resolve.set_ordinary_item_count(old_gauges.item_count() - old_gauges.hot_item_count());
   resolve.set_finds_hot_candidates(term_.GetConfig().hot_item_limit > 0 && old_gauges.item_count() > 0);
   if (scanned_pairs_per_search_ >= term_.GetTuning().min_seeded_pair_count) {
     resolve.set_seed_limit(1 + uint64_t{term_.GetTuning().searches_per_round} *

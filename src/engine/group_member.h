@@ -2,6 +2,7 @@
 // the shards and can be rebuilt from them.
 #pragma once
 
+#include "engine/ball_sample.h"
 #include "engine/region_partitions.h"
 #include "engine/step_context.h"
 #include "protocol/search.pb.h"
@@ -22,11 +23,13 @@ class GroupMember {
       : space_(space),
         cache_(cache),
         tuning_(tuning),
-        hot_items_(space, cache, kernel::GetDefaultFilterKernel(), tuning) {}
+        hot_items_(space, cache, kernel::GetDefaultFilterKernel(), tuning),
+        ball_sample_(space) {}
 
   const index::VersionedItemIndex& GetHotItems() const { return hot_items_; }
   // The rows of the indexes have the cache's shared loss flag. After a loss, the member must be replaced.
   bool HasLostRows() const { return cache_.GetSharedLossFlag(); }
+  BallSample& GetBallSample() { return ball_sample_; }
   // Returns whether the hot items and all partitions that this node owns are installed.
   bool IsComplete() const { return is_complete_; }
 
@@ -66,6 +69,7 @@ class GroupMember {
   IndexTuning tuning_;
   std::map<BatchTarget, RegionPartitions> regions_;  // A key has only a plan and a region.
   index::VersionedItemIndex hot_items_;
+  BallSample ball_sample_;
   PageBatches next_page_;  // These batches arrived before the previous page was installed.
   bool has_hot_items_ = false;
   bool is_complete_ = false;

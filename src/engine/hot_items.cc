@@ -4,88 +4,96 @@
 
 #include <ranges>
 
-#include "index/ball_index.h"
+#include "base/probe.h"
 
 namespace snapknn::engine {
-namespace {
 
-// Returns evenly spaced users of the primary shards, which hashing has made a random sample of all users.
-// Users with one vector share their searches, so they count once.
-BallRows SampleBoundedBalls(const StepContext& context, size_t sample_size) {
-  std::vector<BallRows> parts(context.primaries.size());
-  context.runner.RunTasks(parts.size(), [&](size_t index) {
-    const Shard& shard = *context.primaries[index];
-    const std::vector<User>& users = shard.users->GetUsers();
-    const size_t stride = std::max<size_t>(1, users.size() * parts.size() / sample_size);
-    std::vector<Slot> slots;
-    for (size_t slot = shard.index % stride; slot < users.size(); slot += stride) {
-      if (users[slot].state == UserState::kReady) slots.push_back(slot);
-    }
-    parts[index] = shard.ReadBalls(slots);
-  });
-  BallRows sample;
-  absl::flat_hash_set<std::string_view> vectors;
-  for (const BallRows& balls : parts) {
-    for (size_t row = 0; row < balls.GetSize(); ++row) {
-      if (balls.attributes[row] != kUnbounded && vectors.insert(ViewBytes(balls.GetVector(row))).second)
-        sample.CopyRow(balls.GetSpan(), row);
-    }
-  }
-  return sample;
+HotItemTest::HotItemTest(StepContext& context, BallSample& sample, uint64_t ordinary_item_count,
+                         double hot_item_factor)
+    : context_(context),
+      balls_(sample.GetBalls()),
+      has_pending_users_(std::ranges::any_of(context.primaries, [](const Shard* shard) {
+        return shard->users->CountUsers(UserState::kPending) > 0;
+      })) {
+  constexpr double kMinBallCount = 4;
+  sample.UpdateBalls(context);
+  // Hot items are left out, because they do not shrink the balls. If they became the majority, they would
+  // otherwise keep the balls large and each other hot.
+  const double hot_share = hot_item_factor * context.policy.target_length / (ordinary_item_count + 1.0);
+  min_ball_count_ = std::ceil(std::max(kMinBallCount, std::min(hot_share, 2.0) * balls_.GetSize()));
 }
 
-}  // namespace
+std::vector<bool> HotItemTest::TestItems(index::ItemSpan items) const {
+  std::vector<bool> are_hot(items.ids.size());
+  if (min_ball_count_ > balls_.GetSize()) return are_hot;
+  for (size_t row = 0; const uint32_t ball_count : balls_.CountBalls(items, min_ball_count_))
+    are_hot[row++] = ball_count == min_ball_count_;
+  return are_hot;
+}
 
-void FindHotCandidates(StepContext& context, RoundChanges& changes, uint64_t item_count,
-                       double hot_item_factor) {
-  constexpr size_t kSampleSize = 1024;
-  // The first pass takes out the items that are inside many balls, which bounds the hits of the second.
-  constexpr size_t kFirstPassSize = 128;
-  constexpr double kMinHitCount = 4;
-  // This limit bounds the memory for hits if many items are inside many balls.
-  constexpr size_t kBatchItemCount = 4096;
-
-  struct Candidate {
-    std::span<const float> vector;
-    ItemState* state;
-    uint32_t hit_count = 0;
-  };
-  if (std::ranges::all_of(changes, [](const auto& entry) { return entry.second.items.inserted.IsEmpty(); }))
-    return;
-  const BallRows sample = SampleBoundedBalls(context, kSampleSize);
-  const double expected_hit_count =
-      static_cast<double>(sample.GetSize()) * context.policy.target_length / item_count;
-  const double min_hit_count = std::max(kMinHitCount, hot_item_factor * expected_hit_count);
-  if (min_hit_count > static_cast<double>(sample.GetSize())) return;
-
-  std::vector<Candidate> undecided;
+void HotItemTest::FindCandidates(RoundChanges& changes) const {
+  constexpr size_t kTaskItemCount = 2048;
+  std::vector<std::pair<Rows<ItemState>*, size_t>> rows;
   for (auto& [shard, shard_changes] : changes) {
-    Rows<ItemState>& inserted = shard_changes.items.inserted;
-    for (size_t row = 0; row < inserted.GetSize(); ++row)
-      undecided.push_back({inserted.GetVector(row), &inserted.attributes[row]});
+    for (size_t row = 0; row < shard_changes.items.inserted.GetSize(); ++row)
+      rows.emplace_back(&shard_changes.items.inserted, row);
   }
-  size_t hot_count = 0;
-  size_t sample_row = 0;
-  for (const size_t end_row : {std::min(kFirstPassSize, sample.GetSize()), sample.GetSize()}) {
-    if (sample_row == end_row || undecided.empty()) break;
-    BallRows balls;
-    while (sample_row < end_row) balls.CopyRow(sample.GetSpan(), sample_row++);
-    index::BallIndex index(context.space);
-    index.InsertBalls(ViewBalls(balls), context.runner);
-    context.runner.VisitRanges(undecided.size(), kBatchItemCount, [&](size_t first, size_t end) {
-      ItemRows batch;  // A row's ID is its index in `undecided`.
-      batch.vectors.reserve((end - first) * context.space.dimension);
-      for (size_t row = first; row < end; ++row) batch.AddRow(row, undecided[row].vector);
-      const index::JoinResult result =
-          context.CountPairs(index.MatchItems(ViewItems(batch), context.GetJoinOptions(end - first)));
-      for (const index::Hit& hit : result.hits) {
-        Candidate& candidate = undecided[hit.neighbor.item_id];
-        candidate.state->is_hot = ++candidate.hit_count >= min_hit_count;
-      }
+  context_.runner.VisitRanges(rows.size(), kTaskItemCount, [&](size_t first, size_t end) {
+    const std::span task_rows = std::span(rows).subspan(first, end - first);
+    ItemRows items;
+    items.vectors.reserve(task_rows.size() * context_.space.dimension);
+    for (const auto& [source, row] : task_rows) items.AddRow(source->ids[row], source->GetVector(row));
+    const std::vector<bool> are_hot = TestItems(ViewItems(items));
+    for (size_t index = 0; const auto& [source, row] : task_rows)
+      source->attributes[row].is_hot = are_hot[index++];
+    pb::Counters counters;
+    counters.set_hot_candidate_count(std::ranges::count(are_hot, true));
+    context_.AddCounters(counters);
+  });
+}
+
+void HotItemTest::DemoteItems(RoundChanges& changes, int64_t cutoff_time_ms) const {
+  // A demotion costs as much as an expiry and an insertion, and delays the snapshot.
+  constexpr size_t kMaxTestCount = 4096;
+  // The sample lacks the balls of pending users, who may be fans.
+  if (has_pending_users_) return;
+  uint64_t hot_count = 0;
+  for (const Shard* shard : context_.primaries) hot_count += shard->items->GetHotCount();
+  if (hot_count == 0) return;
+  context_.VisitPrimaries([&](Shard& shard) {
+    std::vector<store::RowId> rows =
+        shard.items->TakeNextHotRows(1 + kMaxTestCount * shard.items->GetHotCount() / hot_count);
+    if (rows.empty()) return;
+    ShardChanges& shard_changes = changes.at(shard.index);
+    ItemChanges& item_changes = shard_changes.items;
+    absl::flat_hash_set<uint64_t> written_ids(item_changes.removed_ids.begin(),
+                                              item_changes.removed_ids.end());
+    written_ids.insert(shard_changes.renewed_items.removed_ids.begin(),
+                       shard_changes.renewed_items.removed_ids.end());
+    std::erase_if(rows, [&](store::RowId row) {
+      const ItemShard::Item item = shard.items->GetItem(row);
+      return written_ids.contains(uint64_t{item.id}) || IsExpired(item.expire_time_ms, cutoff_time_ms);
     });
-    hot_count += std::erase_if(undecided, [](const Candidate& candidate) { return candidate.state->is_hot; });
-  }
-  context.reply.mutable_counters()->set_hot_candidate_count(hot_count);
+    Rows<ItemState> items{.vectors = shard.items->ReadVectors(rows)};
+    for (const store::RowId row : rows)
+      items.AddRow(shard.items->GetItem(row).id, {}, {shard.items->GetItem(row).expire_time_ms});
+
+    uint64_t demoted_count = 0;
+    const std::vector<bool> are_hot = TestItems(ViewItems(items));
+    for (size_t row = 0; row < items.GetSize(); ++row) {
+      if (are_hot[row]) continue;
+      item_changes.removed_ids.push_back(items.ids[row]);
+      item_changes.inserted.CopyRow(items.GetSpan(), row);
+      ++demoted_count;
+    }
+    if (demoted_count == 0) return;
+    CountProbe("hot_item_demoted");
+    pb::Counters counters;
+    counters.mutable_record()->set_hot_item_count(-demoted_count);  // All sums are taken modulo 2^64.
+    counters.set_new_item_count(demoted_count);
+    counters.set_item_change_count(2 * demoted_count);
+    context_.AddCounters(counters);
+  });
 }
 
 void LimitHotCandidates(RoundChanges& changes, uint64_t quota) {

@@ -1,14 +1,35 @@
 // Recognizes the items of a viral topic, which lie inside very many balls and must not shrink them.
 #pragma once
 
+#include "engine/ball_sample.h"
 #include "engine/resolve_step.h"
 
 namespace snapknn::engine {
 
-// Marks as hot the new items that are inside `hot_item_factor` times more of a sample of balls than an
-// average one of the `item_count` items is.
-void FindHotCandidates(StepContext& context, RoundChanges& changes, uint64_t item_count,
-                       double hot_item_factor);
+// An item is hot if it is inside `hot_item_factor` times more sampled balls than an average ordinary item,
+// and inside enough of them that its topic's takedown would be costly.
+class HotItemTest {
+ public:
+  // The cluster has `ordinary_item_count` items that are not hot. Construct the test before the round edits
+  // any user.
+  HotItemTest(StepContext& context, BallSample& sample, uint64_t ordinary_item_count, double hot_item_factor);
+
+  // Marks the new items that pass the test as hot.
+  void FindCandidates(RoundChanges& changes) const;
+  // Tests the next few hot items again, and replaces those that fail with ordinary copies. Snapshot records
+  // count no such replacement, which is correct only if no write follows before the publication. So the round
+  // must end at a cutoff, whose time is `cutoff_time_ms`.
+  void DemoteItems(RoundChanges& changes, int64_t cutoff_time_ms) const;
+
+ private:
+  // Returns whether each item passes the test.
+  std::vector<bool> TestItems(index::ItemSpan items) const;
+
+  StepContext& context_;
+  const index::BallIndex& balls_;
+  uint32_t min_ball_count_;
+  bool has_pending_users_;
+};
 
 // Makes all but the first `quota` candidates ordinary.
 void LimitHotCandidates(RoundChanges& changes, uint64_t quota);

@@ -26,6 +26,14 @@ std::vector<store::RowId> ItemShard::FindRows(absl::FunctionRef<bool(const Item&
   return rows;
 }
 
+std::vector<store::RowId> ItemShard::TakeNextHotRows(size_t limit) {
+  if (hot_count_ == 0) return {};
+  std::vector<store::RowId> rows = hot_rows_.ListSlots(limit, next_hot_row_);
+  if (rows.empty()) rows = hot_rows_.ListSlots(limit);
+  next_hot_row_ = rows.back() + 1;
+  return rows;
+}
+
 // The negative expire times, which never expire, convert to the largest values.
 void ItemShard::LowerBlockTime(store::RowId row) {
   uint64_t& block_time = block_times_[row / kBlockSize];
@@ -63,6 +71,7 @@ void ItemShard::RemoveItem(uint64_t id) {
   removed_rows_.push_back(*row);
   item.is_live = false;
   hot_count_ -= item.is_hot;
+  if (item.is_hot) hot_rows_.RemoveSlot(*row);
   if (item.version == index::ItemVersion::kUnpublished) return unpublished_rows_.RemoveSlot(*row);
   item.version = index::ItemVersion::kRemovedButPublished;
   removed_published_rows_.InsertValue(id, *row, [&](store::RowId other) { return items_[other].id; });
@@ -90,6 +99,7 @@ std::vector<store::RowId> ItemShard::ApplyChanges(const ItemChanges& changes) {
     ++item_count_;
     LowerBlockTime(rows[index]);
     hot_count_ += state.is_hot;
+    if (state.is_hot) hot_rows_.AddSlot(rows[index]);
     if (!state.is_published) unpublished_rows_.AddSlot(rows[index]);
   }
 

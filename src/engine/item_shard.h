@@ -48,6 +48,8 @@ class ItemShard {
   std::optional<store::RowId> FindPublishedRow(uint64_t id) const;
   // Returns the selected rows among those that are live or in the newest snapshot.
   std::vector<store::RowId> FindRows(absl::FunctionRef<bool(const Item&)> is_selected) const;
+  // Returns at most `limit` rows of live hot items. Successive calls cycle through all of them.
+  std::vector<store::RowId> TakeNextHotRows(size_t limit);
   // Returns at most `limit` IDs, in ascending order.
   std::vector<uint64_t> FindExpiredItems(int64_t cutoff_time_ms, size_t limit = SIZE_MAX);
 
@@ -70,6 +72,8 @@ class ItemShard {
   store::PagedVector<Item> items_;  // The index is the row of the item's vector.
   store::StripedIdTable<16> live_rows_;
   SlotSet unpublished_rows_;
+  SlotSet hot_rows_;
+  store::RowId next_hot_row_ = 0;
   store::IdTable removed_published_rows_;
   std::vector<store::RowId> removed_rows_;
   // No live item of a block of rows expires before that block's time.

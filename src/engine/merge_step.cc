@@ -29,10 +29,18 @@ std::vector<std::vector<UserHit>> TakeHits(StepContext& context, std::vector<Bat
 }
 
 // Completes the lists of the mergers that have burst users.
-void MatchBurst(StepContext& context, const MergeInput& input, std::span<ShardMerger* const> mergers) {
+void MatchBurst(StepContext& context, const MergeInput& input, std::map<uint32_t, ShardMerger>& all_mergers) {
+  std::vector<ShardMerger*> mergers;
+  size_t user_count = 0;
+  for (auto& [shard, merger] : all_mergers) {
+    const size_t shard_user_count = merger.CountBurstUsers();
+    if (shard_user_count > 0) mergers.push_back(&merger);
+    user_count += shard_user_count;
+  }
   if (mergers.empty()) return;
-  // If most hot items are new, a second index would cost more than it saves.
-  const bool has_own_index = 2 * input.new_hot_items.GetSize() < input.hot_items.GetSize();
+  // An index of the burst alone has no older items and no spilled vectors. It pays once the searches read
+  // more vectors than it has.
+  const bool has_own_index = user_count * context.policy.GetMaxHotLength() > input.new_hot_items.GetSize();
   index::VersionedItemIndex burst(context.space);
   if (has_own_index) burst.InsertItems(ViewItems(input.new_hot_items), context.runner);
   context.runner.RunTasks(mergers.size(), [&](size_t index) {
@@ -89,14 +97,10 @@ PrimarySlots MergeChanges(StepContext& context, const pb::StepRequest::Merge& re
       merger.ApplyRemovalsAndHits(page == 0 ? removed : no_items, excluded_entries,
                                   std::move(hits[shard.index]));
       merger.ApplyLimits(std::move(limits[shard.index]));
-      if (page + 1 == page_count && !merger.HasBurstUsers()) merger.RepairLists();
+      if (page + 1 == page_count && merger.CountBurstUsers() == 0) merger.RepairLists();
     });
   }
-  std::vector<ShardMerger*> burst_mergers;
-  for (auto& [shard, merger] : mergers) {
-    if (merger.HasBurstUsers()) burst_mergers.push_back(&merger);
-  }
-  MatchBurst(context, input, burst_mergers);
+  MatchBurst(context, input, mergers);
   return ChooseSearches(context, request.search_limit());
 }
 

@@ -18,8 +18,10 @@ void RunUnlessLost(const auto& state, absl::FunctionRef<void()> action) {
 }
 
 // Encodes a primary's changes, and sends them to its backup and to the owners of its balls.
-ShardDeltas FinishShard(StepContext& context, Shard& shard, ShardChanges& shard_changes, size_t delta_bytes) {
+ShardDeltas FinishShard(StepContext& context, Shard& shard, ShardChanges& shard_changes, BallSample& sample,
+                        size_t delta_bytes) {
   UserShard::Changes changes = shard.users->TakeChanges();
+  sample.RecordChanges(shard, changes);
   shard_changes.ball_region_masks = SendPartitionChanges(context, shard, shard_changes.items, changes);
   shard_changes.new_ball_slots = std::move(changes.new_ball_slots);
   const rpc::NodeId backup = context.topology.GetBackup(shard.index);
@@ -110,10 +112,15 @@ void NodeRound::ResolveChanges(StepContext& context, const pb::StepRequest::Reso
   const size_t delta_bytes = tuning_.delta_bytes / std::max<size_t>(context.primaries.size(), 1);
   for (auto& [index, shard] : shards_)
     shard.users->BeginRound(id_.number(), published_round_, delta_bytes, context.buffers);
+  std::optional<HotItemTest> hot_item_test;
+  if (request.finds_hot_candidates())
+    hot_item_test.emplace(context, member_.GetBallSample(), request.ordinary_item_count(),
+                          tuning_.hot_item_factor);
   changes_ =
       ResolveWrites(context, request, [&](uint64_t id) { return member_.GetHotItems().ContainsItem(id); });
-  if (request.finds_hot_candidates())
-    FindHotCandidates(context, changes_, request.item_count(), tuning_.hot_item_factor);
+  if (!hot_item_test) return;
+  hot_item_test->FindCandidates(changes_);
+  if (request.has_cutoff_time_ms()) hot_item_test->DemoteItems(changes_, request.cutoff_time_ms());
 }
 
 void NodeRound::MergeAndStartSearches(StepContext& context, const pb::StepRequest::Merge& request) {
@@ -138,7 +145,7 @@ std::vector<PendingSegment> NodeRound::FinishRound(StepContext& context,
     changes.items.AddChanges(std::exchange(changes.renewed_items, {}));
     if (publishes_ && (!changes.items.inserted.IsEmpty() || shard.items->HasUnpublishedItems()))
       changes.items.window_end_ms = request.window_end_ms();
-    deltas[index] = FinishShard(context, shard, changes, tuning_.delta_bytes);
+    deltas[index] = FinishShard(context, shard, changes, member_.GetBallSample(), tuning_.delta_bytes);
     if (publishes_) changed_user_ids[index] = shard.users->FindChangedUsers();
   });
 

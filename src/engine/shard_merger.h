@@ -25,8 +25,8 @@ class ShardMerger {
                             std::vector<UserHit> hits);
   // Lowers each ball to its limit, because a member that omitted hits has shown nothing beyond it.
   void ApplyLimits(std::vector<UserHit> limits);
-  // Returns whether a ready user got index::kBurstMarker instead of its hits among the new hot items.
-  bool HasBurstUsers() const { return !burst_slots_.ListSlots(1).empty(); }
+  // Returns how many ready users got index::kBurstMarker instead of their hits among the new hot items.
+  size_t CountBurstUsers() const { return burst_slots_.ListSlots().size(); }
   // Searches `burst` for those users. It has all new hot items, and may have older ones.
   void MatchBurst(const index::VersionedItemIndex& burst);
   // Completes unproven lists from the hot items where that is enough, and marks the other users as pending.

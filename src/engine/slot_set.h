@@ -21,11 +21,13 @@ class SlotSet {
   // The slot must be a member.
   void RemoveSlot(uint32_t slot) { words_[slot / 64] &= ~(uint64_t{1} << slot % 64); }
 
-  // Returns the first `limit` members, in ascending order.
-  std::vector<uint32_t> ListSlots(size_t limit = SIZE_MAX) const {
+  // Returns the first `limit` members from `first_slot` on, in ascending order.
+  std::vector<uint32_t> ListSlots(size_t limit = SIZE_MAX, uint32_t first_slot = 0) const {
     std::vector<uint32_t> slots;
-    for (uint32_t word = 0; word < words_.size() && slots.size() < limit; ++word) {
-      for (uint64_t bits = words_[word]; bits != 0 && slots.size() < limit; bits &= bits - 1) {
+    uint64_t mask = UINT64_MAX << first_slot % 64;
+    for (uint32_t word = first_slot / 64; word < words_.size() && slots.size() < limit;
+         ++word, mask = UINT64_MAX) {
+      for (uint64_t bits = words_[word] & mask; bits != 0 && slots.size() < limit; bits &= bits - 1) {
         slots.push_back(64 * word + std::countr_zero(bits));
       }
     }

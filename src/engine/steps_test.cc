@@ -31,6 +31,8 @@ class StepsTest : public testing::Test, public SingleNode {
     Rows<ItemState>& items = changes[0].items.inserted;
     for (size_t index = 0; index < item_count; ++index) items.AddRow(items.GetSize(), {&coordinate, 1}, {});
   }
+
+  BallSample sample_{kSpace};
 };
 
 TEST_F(StepsTest, MemberAnswersMoreQueriesThanOneSearchTakes) {
@@ -66,18 +68,58 @@ TEST_F(StepsTest, DeltaReplaysAMergeOfOver65535HitsForOneUser) {
   EXPECT_EQ(backup.ReadList(0).CopyList(), expected);
 }
 
-TEST_F(StepsTest, TestsNoItemIfAnAverageItemIsInsideMostBalls) {
+TEST_F(StepsTest, SearchesABurstOnlyForTheUsersWithAMarker) {
+  AddUsers(100, {100, 0});
+  ItemRows burst;
+  for (uint64_t id = 0; id < 50; ++id) burst.AddRow(id, std::vector{1 + 0.01F * id});
+  index::VersionedItemIndex hot_items(kSpace, cache);
+  hot_items.InsertItems(ViewItems(burst), runner);
+  DeliverRows<Hits>({{7}, {}, {index::kBurstMarker}});
+  MergeChanges(context, {}, {changes, {}, burst, hot_items});
+  const UserShard& users = *shards[0].users;
+  for (uint64_t id = 0; id < 100; ++id)
+    EXPECT_EQ(users.ReadList(*users.FindSlot(id)).GetSize(), id == 7 ? kPolicy.GetMaxHotLength() : 0) << id;
+}
+
+TEST_F(StepsTest, NoItemIsHotIfAnAverageItemIsInsideMostBalls) {
   AddUsers(200, {1, 0});
   StageItems(100, 0.5F);
-  FindHotCandidates(context, changes, kPolicy.target_length + 1, 16);
+  HotItemTest(context, sample_, kPolicy.target_length + 1, 16).FindCandidates(changes);
   EXPECT_EQ(reply.counters().hot_candidate_count(), 0);
-  EXPECT_EQ(reply.counters().record().scanned_pair_count(), 0);
+}
+
+TEST_F(StepsTest, TopicInsideOneBallInAThousandIsHot) {
+  // The users are 0.0001 apart, so an item is inside the balls of 100.
+  AddUsers(100'000, {0.005 * 0.005, 0});
+  StageItems(10, 5);
+  HotItemTest(context, sample_, 100'000'000, 16).FindCandidates(changes);
+  EXPECT_EQ(reply.counters().hot_candidate_count(), 10);
+}
+
+TEST_F(StepsTest, SampleFollowsChangedBallsAndLostShards) {
+  AddUsers(10, {1, 0});
+  UserShard& users = *shards[0].users;
+  users.TakeChanges();
+  const ItemRows item{{0}, {0.5F}};
+  const auto count_balls = [&] {
+    sample_.RecordChanges(shards[0], users.TakeChanges());
+    sample_.UpdateBalls(context);
+    return sample_.GetBalls().CountBalls(ViewItems(item), 100).front();
+  };
+  EXPECT_EQ(count_balls(), 10);
+  users.SetList(0, {.ball = {0.1, 0}});
+  users.ResetUser(1, UserState::kAbsent);
+  EXPECT_EQ(count_balls(), 8);
+  context.primaries = {};
+  EXPECT_EQ(count_balls(), 0);
+  context.primaries = primaries;
+  EXPECT_EQ(count_balls(), 8);
 }
 
 TEST_F(StepsTest, FindsHotCandidatesInEveryBatch) {
   AddUsers(10, {1, 0});
   for (const float coordinate : {0.5F, 2.0F, 0.5F}) StageItems(3000, coordinate);
-  FindHotCandidates(context, changes, 1'000'000, 16);
+  HotItemTest(context, sample_, 1'000'000, 16).FindCandidates(changes);
   EXPECT_EQ(reply.counters().hot_candidate_count(), 6000);
   const Rows<ItemState>& items = changes[0].items.inserted;
   for (size_t row = 0; row < items.GetSize(); ++row)
