@@ -1,6 +1,7 @@
 #include "coordinator/placement.h"
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 #include <set>
 
@@ -53,8 +54,9 @@ class LoadOrder {
   std::set<std::pair<int64_t, rpc::NodeId>> order_;
 };
 
-// Moves at most one live copy of each shard, and returns whether anything changed.
-bool ImproveAssignment(pb::Placement& placement) {
+// Moves at most one live copy of each shard, and returns whether anything changed. A node gives up a copy for
+// the sake of balance only if it has more than `min_donor_share` times the mean.
+bool ImproveAssignment(pb::Placement& placement, double min_donor_share) {
   const auto node_count = static_cast<rpc::NodeId>(placement.members_size());
   const auto get_member = [&](rpc::NodeId node) -> const pb::Member& {
     return placement.members(static_cast<int>(node));
@@ -86,6 +88,11 @@ bool ImproveAssignment(pb::Placement& placement) {
   }
   LoadOrder primary_loads(nodes, primaries);
   LoadOrder backup_loads(nodes, backups);
+  const double mean_load = 1.0 * primaries.size() / nodes.size();
+  const auto is_uneven = [&](const LoadOrder& loads, rpc::NodeId holder, rpc::NodeId target) {
+    return loads.GetLoad(target) + 1 < loads.GetLoad(holder) &&
+           loads.GetLoad(holder) > min_donor_share * mean_load;
+  };
   for (size_t shard = 0; shard < primaries.size(); ++shard) {
     rpc::NodeId& primary = primaries[shard];
     rpc::NodeId& backup = backups[shard];
@@ -93,8 +100,8 @@ bool ImproveAssignment(pb::Placement& placement) {
                                     rpc::NodeId start) {
       const rpc::NodeId target =
           loads.FindNode(start, [&](rpc::NodeId node) { return are_separate(node, other); });
-      const bool is_better = target != rpc::kNoNode && (loads.GetLoad(target) + 1 < loads.GetLoad(holder) ||
-                                                        !are_separate(holder, other));
+      const bool is_better =
+          target != rpc::kNoNode && (is_uneven(loads, holder, target) || !are_separate(holder, other));
       if (is_better) loads.MoveCopy(holder, target);
       return is_better;
     };
@@ -103,8 +110,17 @@ bool ImproveAssignment(pb::Placement& placement) {
     if (!is_live(backup)) {
       if (!is_live(primary)) rebalance_copy(primary_loads, primary, backup, 0);
       backup = rpc::kNoNode;
-      if (!rebalance_copy(backup_loads, backup, primary, backup_start)) backup = primary;
-    } else if (primary_loads.GetLoad(backup) + 1 < primary_loads.GetLoad(primary) &&
+      // The shard needs a new copy anyway. If its primary has too many shards, that copy takes over the role.
+      const rpc::NodeId successor =
+          primary_loads.FindNode(backup_start, [&](rpc::NodeId node) { return are_separate(node, primary); });
+      if (successor != rpc::kNoNode && primary_loads.GetLoad(primary) > std::ceil(mean_load) &&
+          primary_loads.GetLoad(successor) + 1 < primary_loads.GetLoad(primary)) {
+        backup_loads.MoveCopy(backup, primary);
+        primary_loads.MoveCopy(primary, successor);
+      } else if (!rebalance_copy(backup_loads, backup, primary, backup_start)) {
+        backup = primary;
+      }
+    } else if (is_uneven(primary_loads, primary, backup) &&
                primary_loads.GetLoad(backup) == primary_loads.GetLoad(primary_loads.FindNode(0, is_live))) {
       const rpc::NodeId old_primary = primary;
       primary_loads.MoveCopy(primary, backup);
@@ -180,7 +196,11 @@ void SetLiveMembers(pb::Placement& placement, std::span<const pb::Member> respon
 }
 
 void AssignShards(pb::Placement& placement) {
-  while (ImproveAssignment(placement)) continue;
+  // The copies of lost and draining nodes move first, and then those of nodes above the mean. In any other
+  // order, a node would give up copies only to receive others.
+  for (const double min_donor_share : {static_cast<double>(placement.members_size()), 1.0, 0.0}) {
+    while (ImproveAssignment(placement, min_donor_share)) continue;
+  }
 }
 
 }  // namespace snapknn::coordinator
