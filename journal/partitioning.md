@@ -140,6 +140,17 @@ of runs gave these figures.
 That is half of the 15% that [the second index](kernel.md#more-regions-trade-memory-for-time) had shown. In `join_benchmark`, one node with 16
 regions was no faster than one with 8. So the planner stops at twice the grid's copies, and its exponent is fitted to this one pair.
 
+The rule was measured again to decide whether it should go: slice 0.001, 16 nodes of one thread on 8 cores, alternating runs with `--region-count`.
+
+| Regions | Core-seconds per snapshot | Scanned pairs | Resident GB |
+|---|---|---|---|
+| 4 | 17.6, 18.0, 15.9 | 2.97e10 | 6.4, 6.3, 6.5 |
+| 8 | 16.5, 16.2, 14.4 | 2.90e10 | 6.8, 6.9, 6.9 |
+
+It saves 6% to 10% of the CPU time for 7% more memory, so it stays. The scanned pairs fall by only 2%, so the saving is not mainly in their count. The 12 target nodes have
+no spare memory, so it does not apply to them. A plan may spend the spare memory up to the limit, and one lost node would then have replaced the regions. The copies'
+own memory now counts as spare in that test.
+
 ## Balancing items and work
 
 On 38 machines, the initial join on `separated` data kept 25% of the cores busy, and some groups finished a step in a fifth of the time

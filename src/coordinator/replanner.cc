@@ -68,12 +68,18 @@ bool Replanner::IsOutgrown(const pb::SnapshotRecord& gauges) const {
           gauges.user_count() >= std::max(min_count, kBallGrowthFactor * plan.ball_count()));
 }
 
-// A node that went down recently is likely to return, and the owners are then as good as before.
-bool Replanner::HaveNodesChanged() const {
-  const rpc::Topology& topology = *state_.topology;
+// A node that went down recently is likely to return, and the plan is then as good as before.
+bool Replanner::HasRecentlyLostNode() const {
   const auto is_long_down = [&](rpc::NodeId node) { return membership_.IsLongDown(node); };
-  return std::ranges::all_of(topology.ListDownNodes(), is_long_down) &&
-         NeedsNewRegions(topology.GetPlacement(), term_.GetTuning().max_direct_node_count);
+  return !std::ranges::all_of(state_.topology->ListDownNodes(), is_long_down);
+}
+
+bool Replanner::HaveNodesChanged() {
+  if (std::exchange(checked_epoch_, state_.topology->GetEpoch()) != state_.topology->GetEpoch()) {
+    needs_new_regions_ =
+        NeedsNewRegions(state_.topology->GetPlacement(), term_.GetTuning().max_direct_node_count);
+  }
+  return needs_new_regions_;
 }
 
 // Drift shows as uneven work. Half a turnover between replans bounds their cost if the skew is inherent.
@@ -94,15 +100,20 @@ double Replanner::CountGridCopies() const {
   return std::sqrt(state_.topology->GetLiveNodes().size()) * GetBallCount(state_.head);
 }
 
-// Either new data needs the memory that the plan spent on copies, or wide balls have arrived since it was
-// made.
+// New data needs the memory that the plan spent on copies, or wide balls have arrived or nodes have left
+// since it was made. The copies' own memory counts as spare, so that one lost node does not tip the balance.
 bool Replanner::HasTooManyCopies() const {
   if (term_.GetConfig().region_count != 0 || GetBallCount(state_.head) < term_.GetTuning().min_replan_count)
     return false;
-  const double copy_count = state_.head.totals().ball_copy_count();
-  const bool is_memory_short = capacity_.EstimateSpareMemory() <= 0;
-  if (copy_count <= (is_memory_short ? 1.25 : 2.5) * CountGridCopies()) return false;
-  return copy_count > 1.1 * sampled_copy_count_ || (may_plan_use_spare_memory_ && GetSpareMemoryBytes() == 0);
+  const double copy_ratio = state_.head.totals().ball_copy_count() / CountGridCopies();
+  const bool is_memory_short = GetSpareMemoryBytes() == 0;
+  if (copy_ratio <= (is_memory_short ? 1.25 : 2.5)) return false;
+  return GetCopiesPerGridSide() > 1.1 * sampled_copies_per_grid_side_ ||
+         (may_plan_use_spare_memory_ && is_memory_short);
+}
+
+double Replanner::GetCopiesPerGridSide() const {
+  return state_.head.totals().ball_copy_count() / std::sqrt(state_.topology->GetLiveNodes().size());
 }
 
 // A new plan can also use the memory of the current plan's additional copies.
@@ -113,12 +124,12 @@ uint64_t Replanner::GetSpareMemoryBytes() const {
                            additional_copy_count * partition::GetBallCopyBytes(term_.GetConfig().space));
 }
 
-bool Replanner::IsPlanDue() const {
+bool Replanner::IsPlanDue() {
   const pb::Head& head = state_.head;
   const bool has_ball_sample =
       GetBallCount(head) >= std::min(head.totals().user_count(), GetBallSampleSize());
-  return !IsBusy() && (is_requested_ || (IsOutgrown(head.totals()) && has_ball_sample) ||
-                       HaveNodesChanged() || HasDrifted() || HasTooManyCopies());
+  return !IsBusy() && (is_requested_ || (IsOutgrown(head.totals()) && has_ball_sample) || HasDrifted() ||
+                       ((HaveNodesChanged() || HasTooManyCopies()) && !HasRecentlyLostNode()));
 }
 
 Task<Replanner::Sample> Replanner::TakeSample() {
@@ -133,7 +144,7 @@ Task<Replanner::Sample> Replanner::TakeSample() {
                                            std::max<uint64_t>(sample.ball_count, 1));
   sample.step = co_await steps_.RunStep(request);
   is_requested_ = false;
-  sampled_copy_count_ = state_.head.totals().ball_copy_count();
+  sampled_copies_per_grid_side_ = GetCopiesPerGridSide();
   new_item_count_ = 0;
   matched_pair_counts_.clear();
   co_return sample;

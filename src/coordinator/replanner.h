@@ -42,7 +42,7 @@ class Replanner {
     return !state_.ServesLists() && IsOutgrown(gauges);
   }
   uint64_t GetBallSampleSize() const;
-  bool IsPlanDue() const;
+  bool IsPlanDue();
   // Returns whether a plan is being computed or moved to.
   bool IsBusy() const { return is_computing_ || HasShardsToMove(); }
   bool HasShardsToMove() const { return new_plan_ || state_.topology->GetPlacement().has_next_plan(); }
@@ -64,11 +64,14 @@ class Replanner {
  private:
   // Returns whether the data has outgrown the sample that the plan was made from.
   bool IsOutgrown(const pb::SnapshotRecord& gauges) const;
-  bool HaveNodesChanged() const;
+  bool HasRecentlyLostNode() const;
+  bool HaveNodesChanged();
   bool HasDrifted() const;
   // Returns the ball copies of a square grid of the live nodes, which needs no spare memory.
   double CountGridCopies() const;
   bool HasTooManyCopies() const;
+  // Returns the count of ball copies over the square root of the live node count.
+  double GetCopiesPerGridSide() const;
   uint64_t GetSpareMemoryBytes() const;
 
   Term& term_;
@@ -82,7 +85,9 @@ class Replanner {
   std::optional<std::pair<pb::Plan, pb::StoredSegment>> new_plan_;
 
   bool may_plan_use_spare_memory_ = true;  // This is unknown for the plan of an earlier coordinator.
-  uint64_t sampled_copy_count_ = 0;
+  double sampled_copies_per_grid_side_ = 0;
+  uint64_t checked_epoch_ = 0;  // needs_new_regions_ describes this epoch.
+  bool needs_new_regions_ = false;
   // These two count the rounds since the last sample.
   uint64_t new_item_count_ = 0;
   std::map<rpc::NodeId, double> matched_pair_counts_;
