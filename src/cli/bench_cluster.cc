@@ -48,7 +48,11 @@ benchmarking::LocalClusterControl BenchCluster::GetControl() {
     }
     return groups;
   };
-  return {list_process_groups, [this] { StartProcesses(); }};
+  const auto add_node = [this] {
+    options_.node_count = launcher::ReadClusterFile(options_.directory).value().node_count + 1;
+    StartProcesses();
+  };
+  return {list_process_groups, [this] { StartProcesses(); }, add_node};
 }
 
 void BenchCluster::StopProcesses(bool keeps_logs) const {

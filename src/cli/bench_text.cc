@@ -48,6 +48,8 @@ std::string FormatBenchReport(const json::object& report) {
     if (!scenario.at("setup").as_object().empty())
       text += FormatSection("setup of " + name, scenario.at("setup"));
     text += FormatColumns("scenario " + name, scenario.at("stages").as_object());
+    if (scenario.at("movement").at("moved_bytes").to_number<uint64_t>() > 0)
+      text += FormatSection("data moved in " + name, scenario.at("movement"));
   }
   return text;
 }

@@ -10,6 +10,8 @@ namespace {
 
 constexpr size_t kMaxConcurrency = 32;
 constexpr size_t kSegmentsPerSlice = 2048;
+// A repair waits for the pass in progress, so a pass that only evens out the disks is short.
+constexpr uint64_t kMaxMovedBytesPerPass = 1 << 30;
 constexpr int64_t kYieldingBytesPerSecond = 32 << 20;
 
 bool IsRepairTarget(const rpc::Topology& topology, rpc::NodeId node) {
@@ -140,46 +142,56 @@ std::string SegmentRepair::DescribeUnavailableSegments() const {
                      remedy);
 }
 
-rpc::NodeId SegmentRepair::ChooseTarget(const SegmentDirectory::Entry& entry,
-                                        std::span<const rpc::NodeId> candidates) const {
-  const rpc::Topology& topology = *state_.topology;
-  rpc::NodeId target = rpc::kNoNode;
-  const size_t first = term_.GetRuntime().GetRandom() % candidates.size();
-  for (size_t offset = 0; offset < candidates.size(); ++offset) {
-    const rpc::NodeId candidate = candidates[(first + offset) % candidates.size()];
-    if (std::ranges::count(entry.nodes, candidate) > 0) continue;
-    target = candidate;
-    const auto shares_domain = [&](rpc::NodeId node) {
-      return IsRepairTarget(topology, node) &&
-             topology.GetMember(node).failure_domain() == topology.GetMember(candidate).failure_domain();
-    };
-    if (std::ranges::none_of(entry.nodes, shares_domain)) break;
+DiskBalance SegmentRepair::CreateDiskBalance(const std::set<rpc::NodeId>& failed_targets) const {
+  std::vector<pb::NodeStatus> usages = membership_.ListLiveUsage();
+  // An empty disk that fails every write would otherwise be the target of every repair.
+  for (pb::NodeStatus& usage : usages) {
+    if (failed_targets.contains(state_.topology->FindNode(usage.name()))) usage.set_disk_bytes(UINT64_MAX);
   }
-  return target;
+  return {*state_.topology, usages, term_.GetTuning().min_disk_excess_bytes};
+}
+
+const std::vector<rpc::NodeId>& SegmentRepair::GetFullNodes() {
+  if (term_.GetTime() >= full_nodes_expiry_) {
+    full_nodes_ = CreateDiskBalance({}).ListFullNodes();
+    full_nodes_expiry_ = term_.GetTime() + membership_.GetHeartbeatInterval();
+  }
+  return full_nodes_;
 }
 
 Task<std::vector<SegmentRepair::Copy>> SegmentRepair::PlanCopies() {
   const std::shared_ptr<const rpc::Topology> topology = state_.topology;
-  std::vector<rpc::NodeId> candidates;
   std::vector<bool> is_counted;
   for (rpc::NodeId node = 0; node < static_cast<rpc::NodeId>(topology->GetPlacement().members_size());
        ++node) {
-    if (IsRepairTarget(*topology, node)) candidates.push_back(node);
     // A node that went down recently is likely to return with its disk.
     is_counted.push_back(!topology->GetMember(node).is_draining() && !membership_.IsLongDown(node));
   }
   const uint32_t required_count = topology->GetPlacement().schema().copy_count();
+  const std::set<rpc::NodeId> failed_targets = std::exchange(failed_targets_, {});
+  DiskBalance balance = CreateDiskBalance(failed_targets);
+  const bool needs_repair = segments_.CountSegmentsBelow(required_count, is_counted) > 0;
+  const bool needs_moves =
+      !needs_repair && failed_targets.empty() && balance.NeedsMoves() && CountUnderReplicatedSegments() == 0;
   std::vector<Copy> copies;
-  if (candidates.empty() || segments_.CountSegmentsBelow(required_count, is_counted) == 0) co_return copies;
+  if (!needs_repair && !needs_moves) co_return copies;
 
+  uint64_t moved_bytes = 0;
   const auto plan_copy = [&](storage::SegmentId id, const SegmentDirectory::Entry& entry) {
+    if (needs_moves) {
+      if (moved_bytes >= kMaxMovedBytesPerPass) return;
+      const std::optional<DiskBalance::Move> move = balance.ChooseMove(entry.nodes, entry.size);
+      if (!move) return;
+      moved_bytes += entry.size;
+      return copies.push_back({id, entry.size, move->target, false, move->source});
+    }
     const auto copy_count =
         std::ranges::count_if(entry.nodes, [&](rpc::NodeId node) { return is_counted[node]; });
     if (copy_count >= required_count ||
         std::ranges::none_of(entry.nodes, [&](rpc::NodeId node) { return topology->IsLive(node); })) {
       return;
     }
-    if (const rpc::NodeId target = ChooseTarget(entry, candidates); target != rpc::kNoNode)
+    if (const rpc::NodeId target = balance.ChooseTarget(entry.nodes, entry.size); target != rpc::kNoNode)
       copies.push_back({id, entry.size, target, copy_count <= 1});
   };
   // After a change of the members, `is_counted` is outdated, and the next pass plans the rest.
@@ -207,7 +219,29 @@ Task<> SegmentRepair::CopySegment(const Copy& copy) {
                                 segments_.LocateSegment(segment), options);
   if (state_.topology->GetMember(copy.target).incarnation() != target.incarnation()) co_return;
   CountProbe("segment_repaired");
-  segments_.AddCopy(copy.id, copy.target);
+  if (segments_.AddCopy(copy.id, copy.target) && copy.replaced_holder != rpc::kNoNode)
+    co_await RemoveReplacedCopy(copy);
+}
+
+// Only a move removes a copy, and only after it has added one. So no outdated inventory can make a segment
+// lose copies.
+Task<> SegmentRepair::RemoveReplacedCopy(const Copy& copy) {
+  const rpc::NodeId holder = copy.replaced_holder;
+  const auto other_count =
+      std::ranges::count_if(segments_.GetEntries().at(copy.id).nodes, [&](rpc::NodeId node) {
+        return node != holder && IsRepairTarget(*state_.topology, node) && HasInventory(node);
+      });
+  if (other_count < state_.topology->GetPlacement().schema().copy_count() || !HasInventory(holder)) co_return;
+  CountProbe("segment_moved");
+  pb::SegmentIds request;
+  *request.add_ids() = copy.id.ToMessage();
+  segments_.RemoveCopy(copy.id, holder);
+  const Result<pb::Empty> reply = co_await CatchError(
+      rpc_.Call<pb::Empty>(state_.topology->GetDestination(holder), rpc::Method::kRemoveSegments, request,
+                           {term_.GetConfig().failure_timeout, term_.GetStopToken()}));
+  // An inventory may have listed the copy meanwhile.
+  segments_.RemoveCopy(copy.id, holder);
+  if (!reply.IsOk()) stale_inventories_.insert(holder);
 }
 
 // While a round or a recovery runs, each copy first waits for as long as it would take at
@@ -219,6 +253,7 @@ Task<> SegmentRepair::RunCopies(std::span<const Copy> copies) {
         [&] { return copy.is_urgent || phases_.GetPhase() == Phase::kIdle || term_.IsStopped(); }, max_delay);
     if (!state_.topology->IsLive(copy.target)) co_return;
     const std::optional<Error> error = co_await CatchError(CopySegment(copy));
+    if (error) failed_targets_.insert(copy.target);
     if (error && error->GetCode() == ErrorCode::kUnreachable) co_return;
   }
 }

@@ -1,6 +1,7 @@
 // Keeps every referenced segment on enough nodes, and finds the files that nothing refers to.
 #pragma once
 
+#include "coordinator/disk_balance.h"
 #include "coordinator/membership.h"
 #include "rpc/rpc.h"
 
@@ -45,12 +46,16 @@ class SegmentRepair {
   // if every member is live, and can read all of its copies, so that none can have the segments.
   std::string DescribeUnavailableSegments() const;
 
+  // Returns the nodes whose disks are fuller than the others, and that writers should therefore avoid.
+  const std::vector<rpc::NodeId>& GetFullNodes();
+
  private:
   struct Copy {
     storage::SegmentId id;
     uint64_t size;
     rpc::NodeId target;
     bool is_urgent;  // One more lost disk would lose the segment, so the copy yields to nothing.
+    rpc::NodeId replaced_holder = rpc::kNoNode;  // It is set if the copy moves off a full disk.
   };
 
   // Returns whether `node` is live, and its current process has given an inventory.
@@ -64,8 +69,8 @@ class SegmentRepair {
   Task<> CopySegment(const Copy& copy);
   Task<> RunCopies(std::span<const Copy> copies);
   Task<> CopySegments();
-  rpc::NodeId ChooseTarget(const SegmentDirectory::Entry& entry,
-                           std::span<const rpc::NodeId> candidates) const;
+  Task<> RemoveReplacedCopy(const Copy& copy);
+  DiskBalance CreateDiskBalance(const std::set<rpc::NodeId>& failed_targets) const;
 
   Term& term_;
   const ClusterState& state_;
@@ -75,6 +80,9 @@ class SegmentRepair {
   const Membership& membership_;
   rpc::Rpc& rpc_;
   Availability availability_;
+  std::set<rpc::NodeId> failed_targets_;  // A copy to each of these has failed in the last pass.
+  std::vector<rpc::NodeId> full_nodes_;
+  Duration full_nodes_expiry_{};
   std::multiset<rpc::NodeId> awaited_nodes_;
   std::set<rpc::NodeId> unreadable_holders_;  // Their last inventories list copies that they cannot read.
   std::map<rpc::NodeId, uint64_t> inventory_incarnations_;

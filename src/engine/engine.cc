@@ -210,6 +210,9 @@ Task<pb::StepReply> Engine::RunComputeStep(const pb::StepRequest& request, std::
   co_await RunConcurrently(runtime, request.transfer_partitions().has_install() ? 2 : 1, [&](size_t index) {
     return index == 0 ? compute_and_send() : RunStateJob(install_page);
   });
+  for (const pb::PageReport::Delivery& delivery : reply.page().deliveries())
+    sent_partition_bytes_ +=
+        delivery.row_count() * (sizeof(float) * config_.space.dimension + sizeof(uint64_t));
   inbox_.AddMessages(local_messages);
   if (stop.stop_requested()) co_return reply;
 

@@ -29,6 +29,8 @@ class Engine {
   const RegionMaps& GetRegionMaps() const { return region_maps_; }
   rpc::NodeId GetSelf() const { return self_; }
   uint64_t GetBallCount() const { return ball_count_; }
+  // Returns the bytes of the shards that this process has loaded, and of the partitions that it has sent.
+  uint64_t GetMovedBytes() const { return loads_.GetReadBytes() + sent_partition_bytes_; }
   // Describes the background loads and the lost rows, for a heartbeat.
   pb::CopyReport ReportCopies();
 
@@ -110,6 +112,7 @@ class Engine {
   pb::Publication publication_;
 
   ShardLoads loads_;
+  uint64_t sent_partition_bytes_ = 0;
 
   StateLock state_lock_;
   Shards shards_;

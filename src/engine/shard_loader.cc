@@ -73,6 +73,10 @@ Task<> ShardLoader::ReadDeltas(const pb::RecoveryManifest& manifest, const Shard
     if (stop.stop_requested())
       throw Error(ErrorCode::kTryAgain, "the load of shard {} was cancelled", shard.index);
     std::vector<LoadedDelta> applied_batch = std::exchange(read_batch, {});
+    for (const LoadedDelta& delta : applied_batch) {
+      if (read_byte_count != nullptr)
+        *read_byte_count += delta.user_section.size() + delta.primary_section.size();
+    }
     for (size_t byte_count = 0; entry != manifest.entries().end() && read_batch.size() < kMaxBatchDeltaCount;
          ++entry) {
       byte_count += entry->location().segment().size();

@@ -34,6 +34,8 @@ struct ShardLoader {
   size_t batch_bytes;
   Pool pool = Pool::kCompute;
   storage::Priority priority = storage::Priority::kForeground;
+  // If it is set, the loader adds the size of each section that it reads.
+  uint64_t* read_byte_count = nullptr;
 };
 
 }  // namespace snapknn::engine

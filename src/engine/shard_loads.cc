@@ -76,6 +76,7 @@ Task<> ShardLoads::RunLoadJob(Load& load, const ShardLoader& loader, std::functi
 }
 
 Task<> ShardLoads::ApplyManifest(Load& load, ShardLoader loader) {
+  loader.read_byte_count = &read_byte_count_;
   if (!load.manifest || load.manifest->entries().empty()) {
     pb::ManifestRequest request;
     request.set_shard(load.index);

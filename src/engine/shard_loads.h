@@ -48,6 +48,8 @@ class ShardLoads {
   // Returns the shards whose background loads have so little left to apply that an epoch may wait for it.
   std::vector<uint32_t> ListLoadedShards() const;
 
+  uint64_t GetReadBytes() const { return read_byte_count_; }
+
   // Frees a large shard without blocking the caller.
   void DiscardShard(Shard shard);
 
@@ -90,6 +92,7 @@ class ShardLoads {
 
   std::map<uint32_t, std::shared_ptr<Load>> loads_;
   uint64_t committed_round_ = 0;
+  uint64_t read_byte_count_ = 0;
   size_t bulk_load_count_ = 0;  // These background loads apply their first manifest.
   Signal changed_;
 };

@@ -10,13 +10,15 @@ namespace snapknn::node {
 
 CoordinatorLink::CoordinatorLink(const NodeOptions& options, NodeEnvironment environment, rpc::Rpc& rpc,
                                  engine::Engine& engine, storage::SegmentStore& store,
-                                 storage::RevisionFile& revision_file, const DiskTester& disk_tester)
+                                 storage::SegmentClient& segments, storage::RevisionFile& revision_file,
+                                 const DiskTester& disk_tester)
     : runtime_(environment.runtime),
       transport_(environment.transport),
       file_system_(environment.file_system),
       rpc_(rpc),
       engine_(engine),
       store_(store),
+      segments_(segments),
       revision_file_(revision_file),
       disk_tester_(disk_tester),
       speed_tests_(runtime_, rpc, options.tuning),
@@ -141,6 +143,7 @@ Task<> CoordinatorLink::SendHeartbeat() {
   engine_.ObservePublication(reply.publication());
   election_failure_.clear();
   missing_data_ = reply.missing_data();
+  segments_.SetFullNodes({reply.full_nodes().begin(), reply.full_nodes().end()});
   is_excluded_ = reply.is_excluded();
   has_held_share_ |= reply.holds_share();
   *heartbeat_.mutable_fault() = reply.fault();

@@ -13,8 +13,8 @@ namespace snapknn::node {
 class CoordinatorLink {
  public:
   CoordinatorLink(const NodeOptions& options, NodeEnvironment environment, rpc::Rpc& rpc,
-                  engine::Engine& engine, storage::SegmentStore& store, storage::RevisionFile& revision_file,
-                  const DiskTester& disk_tester);
+                  engine::Engine& engine, storage::SegmentStore& store, storage::SegmentClient& segments,
+                  storage::RevisionFile& revision_file, const DiskTester& disk_tester);
 
   // Never returns. Throws Error(kInvalid) if the coordinator rejects this node for good.
   Task<> RunHeartbeats();
@@ -104,6 +104,7 @@ class CoordinatorLink {
   rpc::Rpc& rpc_;
   engine::Engine& engine_;
   storage::SegmentStore& store_;
+  storage::SegmentClient& segments_;
   storage::RevisionFile& revision_file_;
   const DiskTester& disk_tester_;
   rpc::SpeedTestService speed_tests_;

@@ -38,6 +38,7 @@ class ClusterNode : public Node {
                                        std::bind_front(&SearchExecutor::SearchItems, &search_executor_));
     link_.SetUsageReporter([this](pb::NodeStatus& usage) {
       usage.mutable_lookup_counts()->Assign(lookup_histogram_.counts.begin(), lookup_histogram_.counts.end());
+      usage.set_moved_bytes(engine_.GetMovedBytes() + segments_.GetCopiedBytes());
       usage.set_version(SNAPKNN_VERSION);
       usage.set_spilled_bytes(row_cache_.GetSpilledBytes());
     });
@@ -293,7 +294,8 @@ class ClusterNode : public Node {
                          options_.config,
                          options_.tuning};
   DiskTester disk_tester_{runtime_, directory_};
-  CoordinatorLink link_{options_, environment_, rpc_, engine_, store_, revision_file_, disk_tester_};
+  CoordinatorLink link_{options_, environment_, rpc_,           engine_,
+                        store_,   segments_,    revision_file_, disk_tester_};
   Election election_{
       {runtime_, rpc_, segments_, environment_.metadata, options_.config, options_.tuning, revision_file_},
       link_,

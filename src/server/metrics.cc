@@ -155,6 +155,8 @@ void AddMemberMetrics(MetricList& list, const pb::NodeStatus& node) {
   list.AddValue("required_memory_bytes", "Its memory that cannot be spilled", node.required_memory_bytes());
   list.AddValue("disk_bytes", "The size of this node's files", node.disk_bytes());
   list.AddValue("spilled_bytes", "The part of them that holds spilled rows", node.spilled_bytes());
+  list.AddValue("moved_bytes_total", "Loaded shards, sent partitions and repaired segments",
+                node.moved_bytes(), MetricType::Counter);
   list.AddValues("version_info", "Always 1, with the release of this node's binary", "version",
                  std::map<std::string, double>{{node.version(), 1}});
   list.AddValue("disk_limit_bytes", "This node's disk limit", node.disk_limit_bytes());

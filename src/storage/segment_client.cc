@@ -45,6 +45,7 @@ SegmentClient::SegmentClient(Runtime& runtime, rpc::Rpc& rpc, SegmentStore& stor
       rpc::Method::kCopySegment, [this](pb::SegmentLocation location) -> Task<pb::Empty> {
         std::string bytes =
             co_await ReadSegment(std::move(location), std::nullopt, {}, Priority::kBackground);
+        copied_bytes_ += bytes.size();
         co_await store_.WriteSegment(ShareBytes(std::move(bytes)), Priority::kBackground);
         co_return pb::Empty();
       });
@@ -62,10 +63,13 @@ uint32_t SegmentClient::CountRemoteCopies(const pb::StoredSegment& stored) const
 std::vector<rpc::NodeId> SegmentClient::ListCandidates() {
   std::vector<rpc::NodeId> nodes = topology_->GetLiveNodes();
   std::ranges::rotate(nodes, std::ranges::lower_bound(nodes, self_));
-  if (const size_t count = std::min(kSuccessorCount, nodes.size() - 1); count > 1) {
-    const auto first = nodes.begin() + 1;
+  // Further successors stand in for full ones, up to twice the usual number.
+  const std::span neighbors = std::span(nodes).first(std::min(nodes.size(), 1 + 2 * kSuccessorCount));
+  const auto has_room = [&](rpc::NodeId node) { return !std::ranges::binary_search(full_nodes_, node); };
+  const auto end = std::ranges::stable_partition(neighbors, has_room).begin();
+  const auto first = neighbors.begin() + (neighbors[0] == self_ && has_room(self_) ? 1 : 0);
+  if (const size_t count = std::min<size_t>(kSuccessorCount, end - first); count > 1)
     std::rotate(first, first + runtime_.GetRandom() % count, first + count);
-  }
   std::erase_if(avoid_until_, [&](const auto& entry) { return entry.second < runtime_.GetMonotonicTime(); });
   std::ranges::stable_partition(nodes, [&](rpc::NodeId node) {
     return !avoid_until_.contains(node) && !topology_->GetMember(node).is_draining();

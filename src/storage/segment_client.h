@@ -13,6 +13,11 @@ class SegmentClient {
 
   void SetTopology(std::shared_ptr<const rpc::Topology> topology, rpc::NodeId self);
 
+  // Copies go to these nodes, this one included, only if no other neighbor can take them. They are ascending.
+  void SetFullNodes(std::vector<rpc::NodeId> nodes) { full_nodes_ = std::move(nodes); }
+  // Returns the bytes of the copies that this node has received from repairs.
+  uint64_t GetCopiedBytes() const { return copied_bytes_; }
+
   // Returns once enough nodes, in distinct failure domains where possible, have synced the segment.
   // Throws Error(kBusy) if too few do.
   Task<pb::StoredSegment> WriteSegment(uint64_t gc_generation, std::vector<Section> sections,
@@ -39,6 +44,8 @@ class SegmentClient {
   rpc::NodeId self_ = rpc::kNoNode;
   // Nodes that were slow or failed are tried last until this time.
   std::map<rpc::NodeId, Duration> avoid_until_;
+  std::vector<rpc::NodeId> full_nodes_;
+  uint64_t copied_bytes_ = 0;
 };
 
 }  // namespace snapknn::storage

@@ -86,6 +86,7 @@ Tuning DrawTuning(Random& random) {
   lower_value(tuning.max_unpacked_segment_count, {16, 48});
   tuning.collection_interval = random.DrawOneOf({1000ms, 4000ms});
   tuning.repair_delay = random.DrawOneOf({500ms, 5000ms});
+  tuning.min_disk_excess_bytes = 4 * tuning.delta_bytes;
   return tuning;
 }
 

@@ -128,6 +128,19 @@ def test_relays_bound_the_fan_out_and_survive_a_kill_during_all_storms():
     assert all(figures["verified_user_count"] == 200 for figures in stages.values())
 
 
+def test_a_change_of_the_nodes_moves_about_one_share():
+    result = run_snapknn(
+        *("bench", "--json", "--nodes", 12, "--scenario", "lose-node,drain-node,add-node"),
+        *(*SIZE_FLAGS, "--dimension", 16, "--k", 10, "--workload", "isotropic", "--failure-timeout", "10s"),
+    )
+    scenarios = json.loads(result.stdout)["scenarios"]
+    for scenario, node_count in zip(scenarios, [11, 11, 12], strict=True):
+        figures = scenario["stages"]["settled"]
+        assert figures["live_node_count"] == node_count
+        assert figures["verified_user_count"] == 200
+        assert 0 < scenario["movement"]["moved_node_shares"] <= 3
+
+
 def test_lookups_can_ask_for_scores():
     """The run fails if a reply lacks a score."""
     figures = run_bench(2, ["steady"], "--lookup-scores", "--lookup-rate", 2000, "--snapshot-interval", "1s")

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <boost/json/array.hpp>
 
+#include "engine/size_estimates.h"
 #include "tools/benchmarking/step_runner.h"
 
 namespace snapknn::benchmarking {
@@ -15,6 +16,11 @@ using std::chrono::milliseconds;
 
 constexpr Duration kSettleTimeout = 1h;
 constexpr Duration kIdleMeasurementTime = 1s;
+// The data has settled once none has moved for this long, which spans a few heartbeats and repair passes.
+constexpr Duration kSettledTime = 3s;
+constexpr Duration kSettlePollPeriod = 250ms;
+// Writes and measurements go on soon after their node's machine is destroyed.
+constexpr milliseconds kSilenceTimeout = 5s;
 
 ClusterConfig ConvertStatusToConfig(const pb::ClusterStatus& status) {
   return {.space = {status.dimension(), ParseMetric(status.metric())},
@@ -28,12 +34,40 @@ ClusterConfig ConvertStatusToConfig(const pb::ClusterStatus& status) {
 
 // Adds the endpoints of all nodes, so that the writes are spread over them.
 client::ClientOptions AddNodeEndpoints(client::ClientOptions connection, const pb::ClusterStatus& status) {
+  connection.silence_timeout = kSilenceTimeout;
   for (const pb::NodeStatus& node : status.nodes()) {
     if (node.state() == "live" && std::ranges::count(connection.endpoints, node.endpoint()) == 0) {
       connection.endpoints.push_back(node.endpoint());
     }
   }
   return connection;
+}
+
+// Returns the mean bytes of a node's segments, shards, backups and partitions, in the form in which they
+// move.
+uint64_t EstimateNodeDataBytes(const ClusterConfig& config, const pb::ClusterStatus& status) {
+  pb::Head head;
+  *head.mutable_totals() = status.snapshot();
+  // Only the users have backups.
+  double byte_count = 2 * engine::EstimateCheckpointBytes(config, head);
+  head.mutable_totals()->clear_user_count();
+  byte_count -= engine::EstimateCheckpointBytes(config, head);
+  byte_count += static_cast<double>(status.snapshot().item_count() + status.snapshot().ball_copy_count()) *
+                (sizeof(float) * config.space.dimension + sizeof(uint64_t));
+  size_t node_count = 0;
+  for (const pb::NodeStatus& node : status.nodes()) {
+    if (node.state() == "down") continue;
+    ++node_count;
+    byte_count += static_cast<double>(node.disk_bytes()) - node.spilled_bytes();
+  }
+  return static_cast<uint64_t>(byte_count / node_count);
+}
+
+bool IsMovingData(const pb::ClusterStatus& status) {
+  const auto is_changing = [](const pb::NodeStatus& node) {
+    return node.state() == "joining" || node.state() == "draining";
+  };
+  return status.under_replicated_segment_count() > 0 || std::ranges::any_of(status.nodes(), is_changing);
 }
 
 std::vector<Measurement> SelectStage(const std::vector<Measurement>& measurements, std::string_view stage) {
@@ -197,8 +231,26 @@ class Benchmark {
   json::object RunScenario(const Scenario& scenario) {
     spdlog::info("scenario {}", scenario.name);
     json::object report{{"name", scenario.name}, {"setup", AssignStormRoles(scenario)}};
-    const std::vector<Measurement> measurements =
-        RunSteps(context_, checker_, CreateSteps(scenario, generator_, options_, size_));
+    const std::vector<Step> steps = CreateSteps(scenario, generator_, options_, size_);
+    const auto settled_step = std::ranges::find(steps, kSettledStage, &Step::stage);
+    const pb::ClusterStatus status = client_.GetStatus();
+    meter_.TakeUsage(status);
+    const uint64_t old_moved_bytes = meter_.GetTotalMovedBytes();
+    const Clock::time_point first_step_time = Clock::now();
+    std::vector<Measurement> measurements = RunSteps(context_, checker_, {steps.begin(), settled_step});
+    json::object movement;
+    if (settled_step != steps.end()) {
+      movement["settled_seconds"] =
+          std::chrono::duration<double>(WaitUntilSettled() - first_step_time).count();
+      std::ranges::move(RunSteps(context_, checker_, {settled_step, steps.end()}),
+                        std::back_inserter(measurements));
+    }
+    const uint64_t moved_bytes = meter_.GetTotalMovedBytes() - old_moved_bytes;
+    const uint64_t node_data_bytes = EstimateNodeDataBytes(config_, status);
+    movement["moved_bytes"] = moved_bytes;
+    movement["node_data_bytes"] = node_data_bytes;
+    movement["moved_node_shares"] = 1.0 * moved_bytes / std::max<uint64_t>(node_data_bytes, 1);
+    report["movement"] = std::move(movement);
     AddMeasurements(measurements, report);
     report["stages"].at(measurements.back().stage).as_object()["disk_bytes"] =
         meter_.MeasureDiskBytes(client_.GetStatus());
@@ -292,8 +344,23 @@ class Benchmark {
     report["snapshots"] = std::move(snapshots);
   }
 
+  // Returns the time at which data last moved or waited to move.
+  Clock::time_point WaitUntilSettled() {
+    const Clock::time_point start_time = Clock::now();
+    Clock::time_point move_time = start_time;
+    while (Clock::now() - move_time < kSettledTime) {
+      if (Clock::now() - start_time > kSettleTimeout)
+        throw Error(ErrorCode::kTryAgain, "the cluster is still moving data after an hour");
+      std::this_thread::sleep_for(kSettlePollPeriod);
+      const pb::ClusterStatus status = client_.GetStatus();
+      if (meter_.TakeUsage(status).moved_bytes > 0 || IsMovingData(status)) move_time = Clock::now();
+    }
+    return move_time;
+  }
+
   void RestoreCluster() {
     context_.local_cluster->restart_dead_processes();
+    WaitUntilSettled();
     WriteUnmeasured(CreateSteadyChange());
   }
 

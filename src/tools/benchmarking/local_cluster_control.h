@@ -20,6 +20,7 @@ struct ProcessGroup {
 struct LocalClusterControl {
   std::function<std::vector<ProcessGroup>()> list_process_groups;
   std::function<void()> restart_dead_processes;
+  std::function<void()> add_node;
 };
 
 }  // namespace snapknn::benchmarking

@@ -62,6 +62,14 @@ class Summary {
              ComputeRecordMean(&Record::user_count));
   }
 
+  void AddPlacementFigures() {
+    uint64_t moved_bytes = 0;
+    for (const Measurement& entry : measurements_) moved_bytes += entry.usage.moved_bytes;
+    figures["moved_bytes"] = moved_bytes;
+    figures["live_node_count"] = measurements_.back().usage.live_node_count;
+    figures["disk_skew"] = measurements_.back().usage.disk_skew;
+  }
+
   void AddWorkFigures() {
     for (const char* name : {"region_count", "inserted_item_count", "removed_item_count", "hot_item_count",
                              "shortened_list_count", "search_count", "refill_count", "repair_count",
@@ -169,6 +177,7 @@ boost::json::object SummarizeMeasurements(std::span<const Measurement> measureme
   summary.AddCpuFigures();
   if (!options.steady_measurements.empty()) summary.AddComparison(Summary(options.steady_measurements));
   summary.AddNetworkFigures(options);
+  summary.AddPlacementFigures();
   summary.AddLatencyFigures();
   summary.AddWorkFigures();
   summary.AddSampleFigures(options.are_samples_verified ? "verified" : "recorded");

@@ -252,6 +252,13 @@ void AddKill(ScriptBuilder& script) {
   script.AddSteps("after", kAfterStepCount);
 }
 
+template <Fault kFault>
+void AddNodeChange(ScriptBuilder& script) {
+  script.AddStep("change").fault = kFault;
+  script.AddSteps("after", script.options.snapshot_count);
+  script.AddStep(kSettledStage);
+}
+
 constexpr Scenario kScenarios[] = {
     {"steady", "the steady changes alone", AddSteady},
     {"viral", "a sudden viral topic, then its takedown", AddViral<kNearIdenticalPrefix>, kFans},
@@ -284,6 +291,10 @@ constexpr Scenario kScenarios[] = {
      kFans | kSparseUsers | kLocalCluster},
     {"kill-node", "a node is killed just before a cutoff", AddKill<Fault::kKillNode>, kLocalCluster},
     {"kill-coordinator", "the same for the coordinator", AddKill<Fault::kKillCoordinator>, kLocalCluster},
+    {"lose-node", "a killed node stays down until its data is replaced", AddNodeChange<Fault::kKillNode>,
+     kLocalCluster},
+    {"drain-node", "a node is drained, and stays out", AddNodeChange<Fault::kDrainNode>, kLocalCluster},
+    {"add-node", "a node is added, and stays", AddNodeChange<Fault::kAddNode>, kLocalCluster},
 };
 
 }  // namespace

@@ -11,8 +11,10 @@
 namespace snapknn::benchmarking {
 
 constexpr std::string_view kSteadyStage = "steady";
+// A step of this stage waits until the data has moved after a change of the nodes.
+constexpr std::string_view kSettledStage = "settled";
 
-enum class Fault : uint8_t { kNone, kKillNode, kKillCoordinator };
+enum class Fault : uint8_t { kNone, kKillNode, kKillCoordinator, kDrainNode, kAddNode };
 
 struct Step {
   std::string_view stage;  // The report groups snapshots by it.

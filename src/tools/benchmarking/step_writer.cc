@@ -89,13 +89,24 @@ std::future<void> StepWriter::StartBulkWrite(const Step& step) const {
 
 void StepWriter::InjectFault(Fault fault) {
   if (fault == Fault::kNone) return;
-  const std::string coordinator = client_.GetStatus().coordinator();
+  if (fault == Fault::kAddNode) {
+    spdlog::info("adding a node");
+    return context_.local_cluster->add_node();
+  }
+  const pb::ClusterStatus status = client_.GetStatus();
   const std::vector<ProcessGroup> groups = context_.local_cluster->list_process_groups();
   const auto target = std::ranges::find_if(groups, [&](const ProcessGroup& group) {
-    return group.is_node && (group.name == coordinator) == (fault == Fault::kKillCoordinator);
+    return std::ranges::count(status.nodes(), group.name, &pb::NodeStatus::name) > 0 &&
+           (group.name == status.coordinator()) == (fault == Fault::kKillCoordinator);
   });
   if (target == groups.end()) {
-    throw Error(ErrorCode::kInvalid, "no node to kill: the coordinator is \"{}\"", coordinator);
+    throw Error(ErrorCode::kInvalid, "no node to remove: the coordinator is \"{}\"", status.coordinator());
+  }
+  if (fault == Fault::kDrainNode) {
+    spdlog::info("draining {}", target->name);
+    pb::AdminRequest request;
+    request.set_drain_node(target->name);
+    return client_.RunAdminAction(request);
   }
   spdlog::info("killing {}", target->name);
   context_.meter.ReadProcessCounters();

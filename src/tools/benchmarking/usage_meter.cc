@@ -48,15 +48,8 @@ UsageMeter::UsageMeter(std::optional<LocalClusterControl> local_cluster)
 
 Usage UsageMeter::TakeUsage(const pb::ClusterStatus& status) {
   const std::lock_guard lock(mutex_);
-  if (local_cluster_) {
-    ReadProcessCounters();
-  } else {
-    for (const pb::NodeStatus& node : status.nodes()) {
-      if (node.state() == "down") continue;
-      UpdateCpuCounter(node.name(), node.cpu_seconds(), node.name(), true);
-      usage_.resident_bytes += node.resident_bytes();
-    }
-  }
+  ReadNodeCounters(status);
+  if (local_cluster_) ReadProcessCounters();
   for (const auto& [name, seconds] : node_core_seconds_) {
     usage_.mean_node_core_seconds += seconds / static_cast<double>(node_core_seconds_.size());
     usage_.busiest_node_core_seconds = std::max(usage_.busiest_node_core_seconds, seconds);
@@ -72,6 +65,30 @@ Usage UsageMeter::TakeUsage(const pb::ClusterStatus& status) {
   status_ = status;
   usage_.seconds = GetSecondsSince(std::exchange(time_, Clock::now()));
   return std::exchange(usage_, {});
+}
+
+void UsageMeter::ReadNodeCounters(const pb::ClusterStatus& status) {
+  uint64_t total_disk_bytes = 0;
+  uint64_t max_disk_bytes = 0;
+  for (const pb::NodeStatus& node : status.nodes()) {
+    // A new coordinator reports zeros for a node until its first heartbeat, which must not pass for a
+    // restart.
+    if (node.state() == "down" || node.cpu_seconds() == 0) continue;
+    const pb::NodeStatus old_node = std::exchange(node_counters_[node.name()], node);
+    const bool has_restarted = node.cpu_seconds() < old_node.cpu_seconds();
+    usage_.moved_bytes += GetIncrease(has_restarted ? 0 : old_node.moved_bytes(), node.moved_bytes());
+    if (!local_cluster_) {
+      UpdateCpuCounter(node.name(), node.cpu_seconds(), node.name(), true);
+      usage_.resident_bytes += node.resident_bytes();
+    }
+    if (node.state() != "live") continue;
+    ++usage_.live_node_count;
+    total_disk_bytes += node.disk_bytes();
+    max_disk_bytes = std::max(max_disk_bytes, node.disk_bytes());
+  }
+  total_moved_bytes_ += usage_.moved_bytes;
+  if (total_disk_bytes > 0)
+    usage_.disk_skew = 1.0 * max_disk_bytes * usage_.live_node_count / total_disk_bytes;
 }
 
 void UsageMeter::ReadProcessCounters() {

@@ -1,6 +1,7 @@
 // Measures the resources that a cluster consumes.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <map>
 #include <mutex>
@@ -20,8 +21,12 @@ struct Usage {
   double mean_node_core_seconds = 0;
   double busiest_node_core_seconds = 0;
   uint64_t loopback_bytes = 0;
+  uint64_t moved_bytes = 0;
   std::map<std::string, double> phase_seconds;
-  uint64_t resident_bytes = 0;  // This is the level at the end of the period.
+  // These three are the levels at the end of the period.
+  uint64_t resident_bytes = 0;
+  uint32_t live_node_count = 0;
+  double disk_skew = 0;  // The bytes on the fullest live node's disk over the mean.
   // These two are the sum and the largest of the processes' peaks since they started. Only a local cluster
   // has them.
   uint64_t peak_resident_bytes = 0;
@@ -41,9 +46,13 @@ class UsageMeter {
   // Records the counters now, so that a process that is about to be killed is charged in full.
   void ReadProcessCounters();
 
+  // Returns the sum of all periods so far.
+  uint64_t GetTotalMovedBytes() const { return total_moved_bytes_; }
+
   uint64_t MeasureDiskBytes(const pb::ClusterStatus& status) const;
 
  private:
+  void ReadNodeCounters(const pb::ClusterStatus& status);
   // Adds the increase of the counter `key` to the period's total of `owner`.
   void UpdateCpuCounter(const std::string& key, double seconds, const std::string& owner, bool is_node);
 
@@ -51,10 +60,12 @@ class UsageMeter {
   std::recursive_mutex mutex_;
   Usage usage_;  // Of the current period.
   std::map<std::string, double> node_core_seconds_;
+  std::atomic<uint64_t> total_moved_bytes_ = 0;
 
   // These are the last readings.
   Clock::time_point time_ = Clock::now();
   std::map<std::string, double> cpu_counters_;
+  std::map<std::string, pb::NodeStatus> node_counters_;
   uint64_t loopback_counter_ = 0;
   pb::ClusterStatus status_;
 };

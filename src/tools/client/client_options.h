@@ -18,6 +18,9 @@ struct ClientOptions {
 
   // The limit on one attempt, after which the client fails over to the next endpoint.
   std::chrono::milliseconds request_timeout{30'000};
+  // If nonzero, an attempt also fails once the node's machine has acknowledged nothing for this long. It is
+  // off because a node that stops reading under backpressure would then look like a lost one.
+  std::chrono::milliseconds silence_timeout{0};
   // How long after its first failure a call is still retried.
   std::chrono::milliseconds retry_timeout{120'000};
   // How long after an attempt that may have been applied a write is still retried. The cluster remembers a

@@ -11,6 +11,7 @@
 #include <boost/json/parse.hpp>
 
 #include "net/address.h"
+#include "net/socket.h"
 #include "net/tls.h"
 
 namespace snapknn::client {
@@ -20,6 +21,7 @@ namespace asio = boost::asio;
 using asio::ip::tcp;
 
 constexpr auto kAsTuple = asio::as_tuple(asio::use_awaitable);
+constexpr std::chrono::seconds kKeepAliveTime{3};
 
 }  // namespace
 
@@ -51,6 +53,9 @@ Task<> ClientConnection::OpenSession() {
   CheckResult(error);
   CheckResult(std::get<0>(co_await asio::async_connect(streams_->socket, addresses, kAsTuple)));
   streams_->socket.set_option(tcp::no_delay(true));
+  // A wait for a snapshot has no timeout, so only these probes end it if the node's machine vanishes.
+  net::SetKeepAlive(streams_->socket, kKeepAliveTime);
+  net::SetSilenceTimeout(streams_->socket, options_.silence_timeout);
   if (!options_.tls_ca_file.empty()) co_await StartTls(host);
   if (options_.password.empty()) co_return;
 
