@@ -38,14 +38,6 @@ uint64_t GetBallCount(const pb::Head& head) {
   return head.totals().user_count() - head.pending_search_count();
 }
 
-uint32_t Replanner::GetShardsPerStep(const pb::Plan& plan) const {
-  const double shard_count = state_.topology->GetShardCount();
-  const double shard_bytes =
-      1 + engine::EstimatePartitionBytes(term_.GetConfig(), state_.head, plan.groups_size()) / shard_count;
-  return static_cast<uint32_t>(
-      std::clamp(term_.GetTuning().rebuild_bytes_per_node / shard_bytes, 1.0, shard_count));
-}
-
 void Replanner::RecordRound(const StepResult& match, uint64_t new_item_count) {
   new_item_count_ += new_item_count;
   for (const auto& [node, reply] : match.replies) {

@@ -29,9 +29,6 @@ class Replanner {
         steps_(steps),
         segment_client_(segment_client) {}
 
-  // Returns how many shards' partitions one node sends in one step under `plan`.
-  uint32_t GetShardsPerStep(const pb::Plan& plan) const;
-
   void RequestPlan() { is_requested_ = true; }
   void RecordRound(const StepResult& match, uint64_t new_item_count);
 

@@ -42,8 +42,8 @@ class PartitionSender {
     std::vector<uint32_t> masks(slots.size());
     VisitChunks(context_.runner, slots, [&](std::span<const Slot> chunk, size_t first) {
       const BallRows balls = shard_.ReadBalls(chunk);
-      SendRows<Balls>(balls, region_map_.FindCrossingBalls(ViewBalls(balls), context_.runner),
-                      std::span(masks).subspan(first), meter);
+      const auto rows_by_region = region_map_.FindCrossingBalls(ViewBalls(balls), context_.runner);
+      SendRows<Balls>(balls, rows_by_region, std::span(masks).subspan(first), meter);
     });
     return masks;
   }

@@ -17,7 +17,6 @@ Tuning CreateTuning(uint64_t memory_limit_bytes, size_t thread_count) {
   // Two full batches of queries per thread keep the threads busy (journal/initial-join.md).
   tuning.searches_per_round *=
       std::min(std::max(1.0, thread_count / 2.0), memory_limit_bytes / kFullScaleBytes);
-  tuning.rebuild_bytes_per_node *= scale;
   // A node holds up to three pages: the one that it sends, the one that arrives and the one that it installs.
   tuning.partition_page_bytes = std::min(tuning.partition_page_bytes * thread_count, memory_limit_bytes / 64);
   tuning.delta_bytes *= scale;

@@ -27,8 +27,6 @@ struct Tuning {
   // A changed user's search gets a seed (engine/bound_seeds.h) if searches scan at least this many pairs.
   // Smaller searches save less than the seed costs.
   uint64_t min_seeded_pair_count = 1'000'000;
-  // The shard bytes that one node sends in one step of a rebuild, or moves to a new plan between rounds.
-  uint64_t rebuild_bytes_per_node = 128 << 20;
   // The bytes of partitions that a node reads, sends or receives in one page, which takes about 0.2 s.
   // CreateTuning raises it for a node of many threads.
   uint64_t partition_page_bytes = 8 << 20;

@@ -68,8 +68,7 @@ Tuning DrawTuning(Random& random) {
   lower_value(tuning.round_bytes_per_node, {500, 5000});
   lower_value(tuning.backlog_bytes_per_node, {4000, 40'000});
   lower_value(tuning.searches_per_round, {8, 40});
-  lower_value(tuning.rebuild_bytes_per_node, {1000, 20'000});
-  tuning.delta_bytes = std::min(tuning.delta_bytes, tuning.rebuild_bytes_per_node / 2);
+  lower_value(tuning.delta_bytes, {500, 10'000});
   lower_value(tuning.round_buffer_bytes, {2000, 20'000});
   lower_value(tuning.partition_page_bytes, {500, 3000});
   lower_value(tuning.min_replan_count, {16, 128});
