@@ -34,7 +34,8 @@ void BallSample::FollowPrimaries(const StepContext& context) {
   });
   if (dropped_count > 0)
     balls_.RemoveBallsIf(
-        [&](uint64_t id) { return !changed_ids_by_shard_.contains(context.topology.GetShard(id)); });
+        [&](uint64_t id) { return !changed_ids_by_shard_.contains(context.topology.GetShard(id)); },
+        context.runner);
   stride_ = stride;
   for (const Shard* shard : context.primaries) {
     const auto [entry, is_new] = changed_ids_by_shard_.try_emplace(shard->index);
