@@ -162,6 +162,9 @@ Task<> Replanner::ComputePlan(Sample sample) {
     std::vector<uint64_t> ball_ids;
     std::vector<float> ball_vectors;
     std::vector<Neighbor> ball_bounds;
+    size_t item_bytes = 0;
+    for (const auto& [node, reply] : sample.step.replies) item_bytes += reply.item_sample().vectors().size();
+    item_vectors.reserve(item_bytes / sizeof(float));
     for (const auto& [node, reply] : std::exchange(sample.step.replies, {})) {
       AppendArray(item_vectors, reply.item_sample().vectors());
       AppendArray(ball_ids, reply.ball_sample().ids());

@@ -162,12 +162,12 @@ Candidate FindBestCandidate(const PlannerInput& input, const CellSet& cells, con
 }
 
 // Returns a few k-means cells, which suffice where nothing prunes, and many cells that cover every cluster.
-std::vector<CellSet> TrainCellSets(const PlannerInput& input, std::span<const float> vectors,
+// `points` starts with the training vectors, which are transformed in place.
+std::vector<CellSet> TrainCellSets(const PlannerInput& input, std::vector<float> points,
                                    ParallelRunner& runner) {
   const uint32_t dimension = input.space.dimension;
-  const PointTransform transform = FitPointTransform(input.space, vectors);
-  std::vector<float> points(vectors.size());
-  transform.TransformRows(vectors, points.data());
+  const PointTransform transform = FitPointTransform(input.space, points);
+  transform.TransformRows(points, points.data());
   const uint32_t point_count = points.size() / dimension;
 
   const uint32_t region_count = GetInitialRegionCount(input);
@@ -188,6 +188,15 @@ std::vector<CellSet> TrainCellSets(const PlannerInput& input, std::span<const fl
     cell_sets.emplace_back(transform, index::TrainCoveringCentroids(dimension, points, options, runner));
   }
   return cell_sets;
+}
+
+std::vector<float> CopyEveryOtherItem(const PlannerInput& input, size_t first_row) {
+  const size_t dimension = input.space.dimension;
+  std::vector<float> vectors;
+  vectors.reserve(input.item_sample.size() / 2 + dimension);
+  for (size_t row = first_row; row < input.item_sample.size() / dimension; row += 2)
+    std::ranges::copy(input.item_sample.subspan(row * dimension, dimension), std::back_inserter(vectors));
+  return vectors;
 }
 
 PlannerOutput CreateOutput(const Candidate& candidate) {
@@ -222,20 +231,14 @@ PlannerOutput CreatePlan(const PlannerInput& input, ParallelRunner& runner) {
   if (region_count == 1 || input.item_sample.empty()) return {RegionMap(input.space), {input.node_count}};
 
   // Cell sizes measured on the training rows would be too even, so every other row is held out.
-  const size_t dimension = input.space.dimension;
-  std::vector<float> halves[2];
-  for (size_t row = 0; row < input.item_sample.size() / dimension; ++row) {
-    const auto vector = input.item_sample.subspan(row * dimension, dimension);
-    halves[row % 2].insert(halves[row % 2].end(), vector.begin(), vector.end());
-  }
-
-  const std::vector<CellSet> cell_sets = TrainCellSets(input, halves[0], runner);
+  const std::vector<CellSet> cell_sets = TrainCellSets(input, CopyEveryOtherItem(input, 0), runner);
+  const std::vector<float> held_out = CopyEveryOtherItem(input, 1);
   std::optional<Candidate> best;
   for (const CellSet& cells : cell_sets) {
     if (best && cells.GetCellCount() < region_count) continue;
     Candidate candidate = FindBestCandidate(
         input, cells,
-        MeasureCells(cells, halves[1], input.ball_sample, GetPairsPerItem(input), input.scan_share, runner));
+        MeasureCells(cells, held_out, input.ball_sample, GetPairsPerItem(input), input.scan_share, runner));
     if (!best || candidate.cost < best->cost) best = std::move(candidate);
   }
   return CreateOutput(*best);
