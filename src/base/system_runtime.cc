@@ -8,6 +8,7 @@
 #include <ctime>
 
 #include "base/allocator.h"
+#include "base/clock.h"
 #include "base/scheduling.h"
 
 namespace snapknn {
@@ -17,12 +18,6 @@ namespace {
 constexpr size_t kMinStorageThreadCount = 4;
 // A lookup thread mostly waits for one read, so there is one per compute thread, and at least this many.
 constexpr size_t kMinLookupThreadCount = 4;
-
-Duration ReadClock(clockid_t clock) {
-  timespec time{};
-  clock_gettime(clock, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-}
 
 std::mt19937_64 CreateGenerator() {
   std::random_device device;
@@ -62,7 +57,7 @@ ResourceUsage SystemRuntime::GetResourceUsage() {
   constexpr uint64_t kBlockBytes = 512;
   rusage usage{};
   getrusage(RUSAGE_SELF, &usage);
-  return {.cpu_seconds = std::chrono::duration<double>(ReadClock(CLOCK_PROCESS_CPUTIME_ID)).count(),
+  return {.cpu_seconds = ConvertToSeconds(ReadClock(CLOCK_PROCESS_CPUTIME_ID)),
           .resident_bytes = ReadResidentBytes(),
           .memory_limit_bytes = memory_limit_bytes_,
           .required_memory_bytes = get_required_bytes_(),

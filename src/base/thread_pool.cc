@@ -4,12 +4,12 @@
 
 #include <algorithm>
 #include <atomic>
-#include <ctime>
 #include <exception>
 #include <latch>
 #include <memory>
 #include <utility>
 
+#include "base/clock.h"
 #include "base/scheduling.h"
 
 namespace snapknn {
@@ -49,10 +49,8 @@ double ThreadPool::GetCpuSeconds() {
   double seconds = 0;
   for (std::jthread& thread : threads_) {
     clockid_t clock{};
-    timespec time{};
     pthread_getcpuclockid(thread.native_handle(), &clock);
-    clock_gettime(clock, &time);
-    seconds += static_cast<double>(time.tv_sec) + 1e-9 * static_cast<double>(time.tv_nsec);
+    seconds += ConvertToSeconds(ReadClock(clock));
   }
   return seconds;
 }

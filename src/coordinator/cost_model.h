@@ -4,12 +4,12 @@
 
 #include <optional>
 
+#include "base/clock.h"
 #include "base/runtime.h"
 #include "protocol/metadata.pb.h"
 
 namespace snapknn::coordinator {
 
-inline double ConvertToSeconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 inline Duration ConvertToDuration(double seconds) {
   return std::chrono::duration_cast<Duration>(seconds * 1s);
 }

@@ -1,9 +1,7 @@
 // Visits the row IDs of a table in a scattered order, without memory per row.
 #pragma once
 
-#include <numbers>
-#include <numeric>
-
+#include "base/golden_stride.h"
 #include "index/row_table.h"
 
 namespace snapknn::index {
@@ -14,9 +12,7 @@ class RowPermutation {
   RowPermutation(size_t row_id_limit, size_t run_length)
       : run_length_(run_length),
         run_count_((row_id_limit + run_length - 1) / run_length),
-        stride_(run_count_ / std::numbers::phi) {
-    while (std::gcd(stride_, run_count_) > 1) ++stride_;
-  }
+        stride_(ComputeGoldenStride(run_count_)) {}
 
   bool IsFinished() const { return position_ == run_count_ * run_length_; }
   // Returns the next ID. The last run may extend beyond the limit.

@@ -3,12 +3,12 @@
 #include <prometheus/metric_family.h>
 #include <prometheus/text_serializer.h>
 
+#include "base/clock.h"
+
 namespace snapknn::server {
 namespace {
 
 using prometheus::MetricType;
-
-double ConvertToSeconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
 double DivideOrZero(double total, double count) { return count > 0 ? total / count : 0; }
 

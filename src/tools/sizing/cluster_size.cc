@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/clock.h"
 #include "coordinator/resource_model.h"
 
 namespace snapknn::sizing {
@@ -24,10 +25,6 @@ constexpr double kBackgroundCoresPerNode =
     0.04;  // For heartbeats, and for etcd to log a steady stream of writes.
 constexpr double kSecondsPerLookup = 11e-6;
 
-double GetIntervalSeconds(const ClusterConfig& config) {
-  return std::chrono::duration<double>(config.snapshot_interval).count();
-}
-
 ClusterSize ComputeResources(const ClusterConfig& config, const TargetLoad& target,
                              const JoinPrediction& join, const Machine& machine, uint32_t machine_count) {
   const double vector_factor = std::max(1.0, config.space.dimension / 64.0);
@@ -38,9 +35,10 @@ ClusterSize ComputeResources(const ClusterConfig& config, const TargetLoad& targ
   size.other_core_seconds =
       target.insert_count * (vector_factor * kSecondsPerInsert + hits_per_insert * kSecondsPerHit) +
       target.user_update_count * vector_factor * kSecondsPerUpdate +
-      machine_count *
-          (kRoundsPerSnapshot * kSecondsPerNodeRound + GetIntervalSeconds(config) * kBackgroundCoresPerNode);
-  size.lookup_core_seconds = target.lookup_rate * GetIntervalSeconds(config) * kSecondsPerLookup;
+      machine_count * (kRoundsPerSnapshot * kSecondsPerNodeRound +
+                       ConvertToSeconds(config.snapshot_interval) * kBackgroundCoresPerNode);
+  size.lookup_core_seconds =
+      target.lookup_rate * ConvertToSeconds(config.snapshot_interval) * kSecondsPerLookup;
   size.snapshot_core_seconds =
       join.snapshot_core_seconds + size.other_core_seconds + size.lookup_core_seconds;
   size.initial_core_seconds =
@@ -77,8 +75,8 @@ std::optional<ClusterSize> ComputeClusterSize(const ClusterConfig& config, const
         size.snapshot_core_seconds + (join.cpu_skew - 1) * join.snapshot_core_seconds;
     if (size.required_memory_bytes - machine_count * coordinator::kProcessBytes > size.usable_memory_bytes) {
       limiting_resource = "memory";
-    } else if (skewed_core_seconds >
-               kMaxCpuShare * machine.core_count * survivor_count * GetIntervalSeconds(config)) {
+    } else if (skewed_core_seconds > kMaxCpuShare * machine.core_count * survivor_count *
+                                         ConvertToSeconds(config.snapshot_interval)) {
       limiting_resource = "cpu";
     } else {
       return size;

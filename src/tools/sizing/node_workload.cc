@@ -30,11 +30,11 @@ RowSet SelectRows(const RowSet& input, std::span<const uint32_t> indices, uint64
 // Returns the rows first, first + stride, and so on, that are below `end`, with IDs from 0.
 RowSet ReadRows(uint32_t dimension, size_t first, size_t end, size_t stride, ParallelRunner& runner,
                 absl::FunctionRef<void(size_t, std::span<float>)> read_row) {
-  constexpr size_t kTaskCount = 64;
+  constexpr size_t kTaskRowCount = 1024;
   const size_t count = (end - first + stride - 1) / stride;
   std::vector<float> vectors(count * dimension);
-  runner.RunTasks(kTaskCount, [&](size_t task) {
-    for (size_t index = task * count / kTaskCount; index < (task + 1) * count / kTaskCount; ++index)
+  runner.VisitRanges(count, kTaskRowCount, [&](size_t first_index, size_t end_index) {
+    for (size_t index = first_index; index < end_index; ++index)
       read_row(first + index * stride, {&vectors[index * dimension], dimension});
   });
   RowSet rows{dimension, std::vector<uint64_t>(count), std::move(vectors), std::vector(count, kUnbounded)};

@@ -1,10 +1,9 @@
 #include "tools/sizing/vector_supply.h"
 
 #include <algorithm>
-#include <numbers>
-#include <numeric>
 
 #include "base/error.h"
+#include "base/golden_stride.h"
 #include "tools/formats/array_file.h"
 
 namespace snapknn::sizing {
@@ -14,9 +13,8 @@ namespace {
 class PermutedFile {
  public:
   PermutedFile(const std::filesystem::path& path, Metric metric)
-      : file_(path), metric_(metric), step_(static_cast<uint64_t>(file_.GetRowCount() / std::numbers::phi)) {
+      : file_(path), metric_(metric), step_(ComputeGoldenStride(file_.GetRowCount())) {
     if (file_.GetRowCount() == 0) throw Error(ErrorCode::kInvalid, "{} has no rows", path.string());
-    while (std::gcd(step_, file_.GetRowCount()) != 1) ++step_;
   }
 
   const formats::ArrayFile& GetFile() const { return file_; }
