@@ -14,7 +14,7 @@ inline Duration ConvertToDuration(double seconds) {
   return std::chrono::duration_cast<Duration>(seconds * 1s);
 }
 
-// Less work than this is measured mostly as noise, and is not worth a round or a request of its own.
+// Less work than this is measured mostly as noise, and is not worth a request of its own.
 constexpr double kMinWorkSeconds = 0.4;
 // A budget holds this many of the smallest units of work, or of the fixed costs of a round.
 constexpr double kBudgetRatio = 4;

@@ -163,7 +163,7 @@ TEST_F(PacingLoopTest, TheFullLoadTakesThreeRoundsPerSnapshot) {
 
 TEST_F(PacingLoopTest, ALightLoadNeedsOnlyTheRoundOfTheCutoff) {
   costs_ = {.per_round = 0.05, .per_item = 1e-6, .per_search = 5e-6};
-  RunFor(5min);
+  RunFor(10min);
   RunFor(10min);
   EXPECT_THAT(round_counts_, Each(1));
 }

@@ -12,6 +12,9 @@ namespace {
 // Work that is due at the cutoff must fit into the time until then, even if it takes this many times as long
 // as predicted.
 constexpr double kSafetyFactor = 2;
+// The round of a cutoff may have this much predicted work. With its fixed cost and the higher cost per row of
+// a small round, the lag then stays below a second.
+constexpr double kMaxCutoffWorkSeconds = 0.3;
 // Items may arrive this share of an interval ahead of their recent rate without counting as a burst.
 constexpr double kBurstToleranceShare = 0.25;
 
@@ -167,7 +170,7 @@ Duration WritePacer::GetRoundTime() const {
   const bool is_first_round = 2 * GetSecondsSinceRoundStart() > GetIntervalSeconds();
   const double saved_seconds =
       std::min(std::max(seconds, is_first_round ? fixed_seconds : 0), GetSecondsToCutoff() - fixed_seconds);
-  if (saved_seconds < kMinWorkSeconds) return Duration::max();
+  if (saved_seconds < kMaxCutoffWorkSeconds) return Duration::max();
   // Writes keep arriving, so only the share of the time that they leave idle reduces the backlog.
   const double idle_share = 1 - seconds / GetSecondsSinceRoundStart();
   if (idle_share <= 0 || seconds >= idle_share * GetDeferrableSeconds()) return now;

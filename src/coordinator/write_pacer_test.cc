@@ -106,9 +106,9 @@ TEST_F(WritePacerTest, RemovalsBeyondTheWrittenItemsStartARoundBeforeTheCutoff) 
   pacer_.BeginRound();
   runtime_.time = 10s;
   cutoff_time_ = 30s;
-  backlog_.item_count = backlog_.removal_count = 300;
+  backlog_.item_count = backlog_.removal_count = 250;
   EXPECT_EQ(pacer_.GetRoundTime(), Duration::max());
-  backlog_.removal_count += 2800;
+  backlog_.removal_count += 3000;
   EXPECT_NEAR(ConvertToSeconds(pacer_.GetRoundTime()), 30 - 2 * 1 / 0.9, 1e-3);
   backlog_.removal_count = 100'000;
   EXPECT_EQ(pacer_.GetRoundTime(), runtime_.time);
