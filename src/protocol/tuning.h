@@ -51,7 +51,7 @@ struct Tuning {
   // How long a node may be down before its segments are copied, and before a replan leaves it out.
   std::chrono::milliseconds repair_delay{30'000};
   // Segments avoid, or move off, a disk only if it holds this much more than its share.
-  uint64_t min_disk_excess_bytes = 8 << 20;
+  uint64_t min_disk_excess_bytes = 2 << 20;
   uint64_t scrub_bytes_per_second = 8 << 20;
   // The number of request tokens that move from the metadata into one segment.
   uint64_t token_run_size = 1 << 18;
