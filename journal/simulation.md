@@ -98,4 +98,4 @@ partition, and a pass of seed 655 would show nothing.
 | Record the second run at scaled 0.1 on separate machines (b73ddea) | 0 to 9,999 | Seed 655 failed, as described above; 984 million events, 676,704 simulated seconds |
 | Document the quarantine of further suspects (7535342) | 0 to 9,999 | All passed, after [the fix](coordination.md#which-node-to-leave-out) |
 | Use clearer names, and number the release 0.2.0 (d9fc28c) | 0 to 9,999 | 1,378 million events. Seed 8241 failed through the simulated operator: a drained node rejoined one phase later than the operator looked for it. It passes since the operator looks there too |
-| Let no timed-out speed test pass, and unlink only a name that was absent | 0 to 9,999 | Seed 1103 fails with a delay of 10.4 s, and is not fixed. The unreachable node is the coordinator: the election takes 2.3 s and its hanging inventory call 3 s, and a replan then starts before the late snapshot is published |
+| Let no timed-out speed test pass, and unlink only a name that was absent | 0 to 9,999 | Seed 1103 fails with a delay of 10.4 s, until [the pings and the new order of work](slow-nodes.md#shortening-the-detection). The unreachable node is the coordinator: the election takes 2.3 s and its hanging inventory call 3 s, and a replan then starts before the late snapshot is published |

@@ -133,3 +133,59 @@ The simulation now fails a seed in which any error gives the advice without a ro
 
 Four seeds in two runs had delays of 10.2 to 15.2 s, all with a node whose calls hang. The tests chose it only by chance: in three, the recovery awaited its inventory, which
 did not make it a straggler. In the fourth, more than two nodes were busy. Awaited inventories now count, and up to 16 busy nodes are tested; with 6, that seed still failed. Below about 80 Mbit/s, so many tests at once saturate the link of the node that times them.
+
+# Shortening the detection
+
+## Problem
+
+Seed 1103 delayed a snapshot by 10.4 s, and real nodes of 7 GB by 12.6 s. An unreachable node was found only by the speed tests, which start when work is 1 s late,
+ran every 3 s, and reached the faulty node only if it was among the suspects. One failing seed says little, so the simulation now counts each seed's longest delay:
+
+| Longest delay, s | 0 to 2 | 2 to 4 | 4 to 6 | 6 to 7 | 7 to 8 | 8 to 9 |
+|---|---|---|---|---|---|---|
+| Before: 154 of 800 seeds ran that phase | 74 | 32 | 27 | 3 | 5 | 13 |
+| With the pings and the order of work: 292 of 1,500 | 137 | 95 | 36 | 2 | 8 | 14 |
+| With all changes, and others to the recovery: 367 of 2,000 | 199 | 99 | 67 | 0 | 2 | 0 |
+
+I had expected unreachable nodes to form the tail. Of ten seeds above 5.8 s, nine had a blocked compute job. The first test came before the job had been blocked for the
+required second, so it passed, and the next came 3 s later. That threshold is gone, since the tests must fail for 2 s anyway, and late work is tested every second.
+The tenth seed was a coordinator that restarts unreachable, which is two faults: 2.3 s of election, 3 s of pings and 2 s until its read lease ends.
+
+## Options
+
+| Question | Option | Result |
+|---|---|---|
+| Finding an unreachable node | Start the speed tests earlier | Not built. They cost CPU time, and a timeout does not tell a busy node from a firewall |
+| | The coordinator pings every node, and compares that with its heartbeats | Chosen. Load delays both directions alike, so it needs no excuse for busy nodes, and it works while the cluster idles. It adds one empty call per two heartbeats |
+| A late snapshot | Always publish it before planned work | Not built. An overloaded cluster always has a pending snapshot, and would never get its new nodes |
+| | Give it as much time as it has lost | Chosen. Planned work takes at most twice as long |
+| The evicted node's read lease | Let the node release it in a heartbeat | Not built. It would save 2 s on small nodes, and nothing where the rebuild takes longer. A delayed heartbeat could release a newer lease |
+| A crash loop | A probation after every crash | Not built. Each ordinary restart would take 9 s longer, and a node that crashes when it joins would still pass it |
+| | A probation from the second crash, which doubles | Chosen. The history is in the coordinator's memory, so a failover forgets it |
+| A saturated slow link or disk | Compare the bytes of the last 10 s with the peers' | Not built. A healthy straggler with 30% more data would be evicted at the end of a long transfer |
+| | Compare its rate with the peak of the median node | Chosen. If the peers have never been fast, the threshold stays at 8 MB/s |
+
+A speed test now includes three random stragglers, however many there are, so it has about 10 nodes instead of up to 25. Below about 45 Mbit/s those still saturate the link of the
+node that times them. All of them then look equally slow, and none is evicted.
+
+## A busy coordinator
+
+On machines of one core, a healthy coordinator was once quarantined as slow. I did not reproduce it on real machines, but two rules allowed it. A node counted as busy only at 1.5 times the median CPU
+share, which nobody reaches if all nodes are busy, and the event loop and the planner outrank the speed test. And a failed call counted against the coordinator without any excuse. A process that gets half of its threads is now
+busy in both cases.
+
+## A coordinator that is mostly paused
+
+Measuring each fault on the coordinator too showed a miss that no test had: with pauses of 1.95 s in every 2 s, snapshots were 21 s late. Each pause was too short for an election, but ended the
+coordinator's lease. It was quarantined, yet its handover waited for a heartbeat that it could answer, which needs the lease. Its speed tests also tended to run, and pass, just when it woke.
+It now measures how late its own timers fire, and hands over without that heartbeat. The largest lags were then 6.4, 8.4 and 8.8 s.
+
+## Measurements
+
+Five nodes on one machine of 8 cores, beside five other such clusters, with 40,000 users and 10,000 new items per second. Each figure is the time from the fault to the new epoch in seconds.
+
+| Fault | Another node, before | Now | The coordinator, before | Now |
+|---|---|---|---|---|
+| The peer port drops all packets | 2.2, 2.9, 3.0 | 2.2, 2.2, 2.6 | 2.8, 4.1, 4.1 | 2.0, 2.1, 2.2 |
+| `fsync` hangs | 2.5, 3.1, 3.1 | 2.6, 3.3, 3.3 | 3.1, 3.7, 3.9 | 2.5, 2.8, 2.9 |
+| Runs for 50 ms of every 2 s | 2.3, 4.3, 6.2 | 2.5, 4.1, 4.3 | None within 24 s, three times | 4.0, 6.0, 6.0 |

@@ -30,8 +30,6 @@ class SegmentRepair {
   using FailureHandler = std::function<void(rpc::NodeId, const Error&)>;
   // Fetches the inventory of each live process that has not given one. Throws the first Error.
   Task<> FetchNewInventories(std::stop_token stop, FailureHandler on_failure = {});
-  // Returns the nodes whose inventories are being fetched.
-  const std::multiset<rpc::NodeId>& GetAwaitedNodes() const { return awaited_nodes_; }
 
   // Compares inventories and copies segments until the term ends.
   Task<> RunRepairs();
