@@ -62,8 +62,17 @@ Task<> Coordinator::RenewLeases() {
   StopWork();
 }
 
+// The destructor would free the state of a large cluster on the event loop, which serves lookups.
+Task<> Coordinator::FreeState() {
+  while (weak_from_this().use_count() > 1) co_await SleepFor(term_.GetRuntime(), 100ms);
+  co_await RunJob(term_.GetRuntime(), Pool::kStorage, [this] { state_ = {}; });
+}
+
 Task<> Coordinator::RunTerm() {
-  SpawnWork([this] { return RenewLeases(); });
+  SpawnWork([this]() -> Task<> {
+    co_await RenewLeases();
+    co_await FreeState();
+  });
   if (const std::optional<Error> error = co_await CatchError(LoadState())) {
     co_await ResignTerm();
     if (error->GetCode() == ErrorCode::kInvalid) throw Error(*error);

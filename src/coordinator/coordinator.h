@@ -55,6 +55,8 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
 
  private:
   Task<> LoadState();
+  // Waits until the calling task is the only owner of this object.
+  Task<> FreeState();
   Task<> AdvanceCounters(pb::AdminRequest::Advance advance);
   // Throws unless the node's data and settings fit this cluster.
   void CheckHeartbeat(const pb::HeartbeatRequest& request);

@@ -26,6 +26,7 @@ class MockCluster : public net::Transport, public metadata::MetadataStore, publi
   struct Counts {
     uint64_t manifest_count = 0;
     uint64_t max_manifest_entry_count = 0;
+    Duration max_manifest_latency{};
     uint64_t compaction_count = 0;
     uint64_t written_bytes = 0;  // One copy.
     uint64_t inventory_bytes = 0;
@@ -136,21 +137,22 @@ class MockCluster : public net::Transport, public metadata::MetadataStore, publi
 
  private:
   Task<std::string> ServeCall(rpc::NodeId node, rpc::Method method, const std::string& request) {
-    if (method == rpc::Method::kRunStep)
-      co_return (co_await RunStep(node, ParseMessage<pb::StepRequest>(request))).SerializeAsString();
-    if (method == rpc::Method::kTimeSpeedTests) {
-      pb::TimeSpeedTestsReply reply;
-      const int test_count = ParseMessage<pb::TimeSpeedTestsRequest>(request).destinations_size();
-      while (reply.tests_size() < test_count) reply.add_tests()->set_duration_us(20'000);
-      co_return reply.SerializeAsString();
-    }
     const Duration start_time = ReadThreadCpuTime();
-    std::string reply = ServeStorageCall(node, method, request);
+    std::string reply = AnswerCall(node, method, request);
     counts.cpu_time += ReadThreadCpuTime() - start_time;
+    if (std::exchange(has_new_epoch_, false) && !are_shards_loaded) co_await FetchManifests(node);
     co_return reply;
   }
 
-  std::string ServeStorageCall(rpc::NodeId node, rpc::Method method, const std::string& bytes) {
+  std::string AnswerCall(rpc::NodeId node, rpc::Method method, const std::string& bytes) {
+    if (method == rpc::Method::kRunStep)
+      return RunStep(node, ParseMessage<pb::StepRequest>(bytes)).SerializeAsString();
+    if (method == rpc::Method::kTimeSpeedTests) {
+      pb::TimeSpeedTestsReply reply;
+      const int test_count = ParseMessage<pb::TimeSpeedTestsRequest>(bytes).destinations_size();
+      while (reply.tests_size() < test_count) reply.add_tests()->set_duration_us(20'000);
+      return reply.SerializeAsString();
+    }
     pb::RewrittenSegments rewritten;
     const auto add_segments = [&](const std::vector<pb::StoredSegment>& segments, uint64_t round) {
       for (const pb::StoredSegment& stored : segments) {
@@ -185,12 +187,12 @@ class MockCluster : public net::Transport, public metadata::MetadataStore, publi
     return rewritten.SerializeAsString();
   }
 
-  Task<pb::StepReply> RunStep(rpc::NodeId node, pb::StepRequest request) {
+  pb::StepReply RunStep(rpc::NodeId node, const pb::StepRequest& request) {
     const uint64_t gc_generation = request.publication().gc_generation();
     pb::StepReply reply;
     if (request.has_configure()) {
       if (node == 0) placement = request.configure().placement();
-      if (!are_shards_loaded) co_await FetchManifests(node);
+      has_new_epoch_ = true;
     } else if (request.has_resolve() && node == 0) {
       *reply.mutable_counters()->mutable_record() = GetGauges();
     } else if (request.has_finish()) {
@@ -210,7 +212,7 @@ class MockCluster : public net::Transport, public metadata::MetadataStore, publi
         }
       }
     }
-    co_return reply;
+    return reply;
   }
 
   // A node has two copies per primary shard, and loads 16 at a time.
@@ -219,7 +221,10 @@ class MockCluster : public net::Transport, public metadata::MetadataStore, publi
     const auto fetch_manifest = [&, callee = coordinator](size_t index) -> Task<> {
       pb::ManifestRequest request;
       request.set_shard(shards[index / 2]);
+      const Duration start_time = runtime_.GetMonotonicTime();
       const pb::RecoveryManifest manifest = co_await callee->GetManifest(request);
+      counts.max_manifest_latency =
+          std::max(counts.max_manifest_latency, runtime_.GetMonotonicTime() - start_time);
       SNAPKNN_CHECK(!manifest.SerializeAsString().empty());
       ++counts.manifest_count;
       counts.max_manifest_entry_count =
@@ -229,6 +234,7 @@ class MockCluster : public net::Transport, public metadata::MetadataStore, publi
   }
 
   Runtime& runtime_;
+  bool has_new_epoch_ = false;  // The call that was just answered has started one.
   CallId last_call_ = 0;
   std::map<CallId, Callback<std::string>> callbacks_;
   std::map<rpc::NodeId, pb::StepRequest::Commit> checkpoint_shards_;

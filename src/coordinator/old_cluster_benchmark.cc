@@ -158,8 +158,9 @@ class OldCluster {
     });
     co_await MeasureTask("repair of an empty disk", [&] { return RepairDisk(); });
     co_await MeasureTask("restart of all nodes, with manifests", [&] { return RestartNodes(); });
-    fmt::print("  {} manifests had at most {} segments\n", cluster_.counts.manifest_count,
-               cluster_.counts.max_manifest_entry_count);
+    fmt::print("  {} manifests had at most {} segments, and took at most {:.2f} s\n",
+               cluster_.counts.manifest_count, cluster_.counts.max_manifest_entry_count,
+               cluster_.counts.max_manifest_latency / 1.0s);
     const uint64_t written_bytes = cluster_.counts.written_bytes;
     co_await MeasureTask(fmt::format("{} rounds with their retention", round_count), [&]() -> Task<> {
       for (uint64_t count = 0; count < round_count; ++count) co_await RunRound();
