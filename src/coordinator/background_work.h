@@ -17,9 +17,6 @@ class BackgroundWork {
     bool replaces_segments = false;
   };
 
-  // The most outputs that one caller should produce at a time.
-  static constexpr size_t kMaxOutputCount = 64;
-
   BackgroundWork(Term& term, const ClusterState& state) : term_(term), state_(state) {}
 
   // Call this when the current epoch has loaded its shards. It cancels the work if a process has left.

@@ -11,6 +11,7 @@
 namespace snapknn::coordinator {
 namespace {
 
+constexpr size_t kMaxShardsPerBatch = 64;
 // What a checkpoint costs beyond its bytes, in syncs and metadata.
 constexpr double kCheckpointOverheadBytes = 256 << 10;
 // A recovery reads and applies a delta of a few bytes in at most the time of this many bytes of a checkpoint.
@@ -29,8 +30,7 @@ void Checkpointer::RecordRound(double garbage_bytes) {
 }
 
 bool Checkpointer::AreCheckpointsOverdue() const {
-  return checkpoint_credit_ >=
-         std::min<double>(BackgroundWork::kMaxOutputCount, state_.topology->GetShardCount() / 2.0);
+  return checkpoint_credit_ >= std::min<double>(kMaxShardsPerBatch, state_.topology->GetShardCount() / 2.0);
 }
 
 std::vector<uint32_t> Checkpointer::ChooseCheckpoints() {
@@ -45,7 +45,7 @@ std::vector<uint32_t> Checkpointer::ChooseCheckpoints() {
   }
   std::ranges::sort(candidates);
   std::vector<uint32_t> shards(
-      std::min({candidates.size(), BackgroundWork::kMaxOutputCount, static_cast<size_t>(checkpoint_credit_),
+      std::min({candidates.size(), kMaxShardsPerBatch, static_cast<size_t>(checkpoint_credit_),
                 capacity_.CountAllowedCheckpoints()}));
   for (size_t index = 0; index < shards.size(); ++index) shards[index] = candidates[index].second;
   checkpoint_credit_ -= static_cast<double>(shards.size());
@@ -175,8 +175,8 @@ Task<> Checkpointer::CompactShard(uint32_t shard, net::Destination destination, 
 
 // A node compacts one shard at a time, which bounds its memory.
 Task<> Checkpointer::CompactShards(std::vector<uint32_t> shards) {
-  shards.resize(std::min({shards.size(), BackgroundWork::kMaxOutputCount,
-                          std::max<size_t>(capacity_.CountAllowedCheckpoints(), 1)}));
+  shards.resize(std::min(
+      {shards.size(), kMaxShardsPerBatch, std::max<size_t>(capacity_.CountAllowedCheckpoints(), 1)}));
   const std::shared_ptr<const rpc::Topology> topology = state_.topology;
   const ShardsByNode groups = GroupByPrimary(shards);
   const std::stop_token stop = work_.GetStopToken();

@@ -10,6 +10,18 @@
 #include "protocol/write.pb.h"
 
 namespace snapknn::coordinator {
+namespace {
+
+// Returns the round of the shard's first unpacked delta, if that has reached the maximum age.
+std::optional<uint64_t> FindDueRound(const ClusterState& state, const Tuning& tuning, uint32_t shard) {
+  const ShardHistory history(state, shard);
+  const auto first = history.FindUnpackedDelta(history.GetReplacedRound(state.head.retained_round()));
+  const uint64_t max_age = GetMaxUnpackedAge(tuning, *state.topology, shard);
+  if (!first || first->round + max_age > state.head.round().number() + 1) return std::nullopt;
+  return first->round;
+}
+
+}  // namespace
 
 uint64_t GetMaxUnpackedAge(const Tuning& tuning, const rpc::Topology& topology, uint32_t shard) {
   // A smaller cluster gets the age of this one, which bounds the reads of a shard's load.
@@ -20,24 +32,23 @@ uint64_t GetMaxUnpackedAge(const Tuning& tuning, const rpc::Topology& topology, 
 }
 
 std::optional<pb::DeltaRun> PlanDeltaRun(const ClusterState& state, const Tuning& tuning, uint32_t shard) {
-  const ShardHistory history(state, shard);
-  const uint64_t retained_round = state.head.retained_round();
-  const std::optional<DeltaPosition> first =
-      history.FindUnpackedDelta(history.GetReplacedRound(retained_round));
-  const uint64_t max_age = GetMaxUnpackedAge(tuning, *state.topology, shard);
-  if (!first || first->round + max_age > state.head.round().number() + 1) return std::nullopt;
-
+  const std::optional<uint64_t> first_round = FindDueRound(state, tuning, shard);
+  if (!first_round) return std::nullopt;
+  // A late run also takes the later rounds, so packing catches up. This bounds the size of its request.
+  constexpr uint64_t kMaxLateRoundCount = 1024;
+  const uint64_t round_count = GetMaxUnpackedAge(tuning, *state.topology, shard) + kMaxLateRoundCount;
   pb::DeltaRun run;
   run.set_shard(shard);
-  run.set_after_round(first->round - 1);
-  run.set_last_round(first->round + max_age - 1);
+  run.set_after_round(*first_round - 1);
+  run.set_last_round(std::min(state.head.round().number(), run.after_round() + round_count));
   // An erasure pass must make every delta up to its last round obsolete, so no run continues beyond that.
   const uint64_t erased_round = state.head.erasure_pass().last_round();
-  if (first->round <= erased_round) run.set_last_round(std::min(run.last_round(), erased_round));
+  if (*first_round <= erased_round) run.set_last_round(std::min(run.last_round(), erased_round));
 
   // The new run includes a small predecessor. So the number of runs follows their bytes, and not their age.
+  const ShardHistory history(state, shard);
   const pb::DeltaRun* previous = history.FindLastRun();
-  const uint64_t covered_round = history.GetCoveredRound(retained_round);
+  const uint64_t covered_round = history.GetCoveredRound(state.head.retained_round());
   if (previous == nullptr || previous->last_round() <= covered_round || previous->segments_size() > 1)
     return run;
   const uint64_t after_round = std::max(previous->after_round(), covered_round);
@@ -47,31 +58,27 @@ std::optional<pb::DeltaRun> PlanDeltaRun(const ClusterState& state, const Tuning
   return run;
 }
 
-std::vector<pb::DeltaRun> DeltaPacker::ChooseRuns() {
+std::vector<uint32_t> DeltaPacker::ChooseShards() {
   if (is_packing_ || !std::exchange(may_have_due_runs_, false)) return {};
   // If disk space is short, checkpoints replace the deltas, and need the space.
   if (capacity_.AreDisksFull() || capacity_.IsCompactionDue()) return {};
-  std::vector<pb::DeltaRun> due_runs;
+  std::map<rpc::NodeId, std::pair<uint64_t, uint32_t>> oldest_by_primary;  // A round and its shard.
   for (uint32_t shard = 0; shard < state_.topology->GetShardCount(); ++shard) {
-    if (auto run = PlanDeltaRun(state_, term_.GetTuning(), shard)) due_runs.push_back(*std::move(run));
+    const std::optional<uint64_t> round = FindDueRound(state_, term_.GetTuning(), shard);
+    if (!round) continue;
+    auto& oldest =
+        oldest_by_primary.try_emplace(state_.topology->GetPrimary(shard), *round, shard).first->second;
+    oldest = std::min(oldest, {*round, shard});
   }
-  std::ranges::stable_sort(due_runs, {}, &pb::DeltaRun::last_round);
-  std::vector<pb::DeltaRun> runs;
-  std::set<rpc::NodeId> primaries;
-  for (pb::DeltaRun& run : due_runs) {
-    if (runs.size() == BackgroundWork::kMaxOutputCount) break;
-    if (primaries.insert(state_.topology->GetPrimary(run.shard())).second) runs.push_back(std::move(run));
-  }
-  is_packing_ = !runs.empty();
-  return runs;
+  std::vector<uint32_t> shards;
+  for (const auto& [primary, oldest] : oldest_by_primary) shards.push_back(oldest.second);
+  is_packing_ = !shards.empty();
+  return shards;
 }
 
 // The primary wrote the deltas, so it usually has a copy of each.
 Task<BackgroundWork::Output> DeltaPacker::WriteRun(pb::DeltaRun run, std::stop_token stop) {
-  co_await term_.GetTimeSlicer().WaitForSlice();
   const ShardHistory history(state_, run.shard());
-  if (history.GetCoveredRound(state_.head.retained_round()) > run.after_round())
-    throw Error(ErrorCode::kTryAgain, "a checkpoint has replaced deltas of shard {}", run.shard());
   if (const pb::DeltaRun* previous = history.FindLastRun();
       previous && previous->last_round() > run.after_round())
     CountProbe("delta_run_extended");
@@ -99,12 +106,16 @@ Task<BackgroundWork::Output> DeltaPacker::WriteRun(pb::DeltaRun run, std::stop_t
   co_return output;
 }
 
-Task<> DeltaPacker::WriteRuns(std::vector<pb::DeltaRun> runs) {
+Task<> DeltaPacker::WriteRuns(std::vector<uint32_t> shards) {
   const std::stop_token stop = work_.GetStopToken();
   std::vector<BackgroundWork::Output> outputs;
   const std::optional<Error> call_error =
-      co_await CatchError(RunConcurrently(term_.GetRuntime(), runs.size(), [&](size_t index) -> Task<> {
-        BackgroundWork::Output output = co_await WriteRun(runs[index], stop);
+      co_await CatchError(RunConcurrently(term_.GetRuntime(), shards.size(), [&](size_t index) -> Task<> {
+        co_await term_.GetTimeSlicer().WaitForSlice();
+        // A checkpoint may have replaced the deltas meanwhile.
+        std::optional<pb::DeltaRun> run = PlanDeltaRun(state_, term_.GetTuning(), shards[index]);
+        if (!run) co_return;
+        BackgroundWork::Output output = co_await WriteRun(*std::move(run), stop);
         outputs.push_back(std::move(output));
       }));
   const std::optional<Error> commit_error = co_await CatchError(work_.CommitOutputs(std::move(outputs)));

@@ -23,9 +23,9 @@ class DeltaPacker {
 
   void RecordRound() { may_have_due_runs_ = true; }
   bool IsPacking() const { return is_packing_; }
-  // Returns the runs that the caller must now pass to WriteRuns: at most one per primary, oldest first.
-  std::vector<pb::DeltaRun> ChooseRuns();
-  Task<> WriteRuns(std::vector<pb::DeltaRun> runs);
+  // Returns the shards that the caller must now pass to WriteRuns: each primary's with the oldest due delta.
+  std::vector<uint32_t> ChooseShards();
+  Task<> WriteRuns(std::vector<uint32_t> shards);
 
  private:
   Task<BackgroundWork::Output> WriteRun(pb::DeltaRun run, std::stop_token stop);

@@ -134,8 +134,8 @@ bool RoundDriver::IsCollectionDue() const {
 // Runs and checkpoints may overlap. Without the first test, they could hold back the GC generation forever.
 void RoundDriver::StartDeltaRuns() {
   if (IsGcGenerationExpired()) return;
-  if (std::vector<pb::DeltaRun> runs = packer_.ChooseRuns(); !runs.empty())
-    spawn_work_([this, runs = std::move(runs)] { return packer_.WriteRuns(runs); });
+  if (std::vector<uint32_t> shards = packer_.ChooseShards(); !shards.empty())
+    spawn_work_([this, shards = std::move(shards)] { return packer_.WriteRuns(shards); });
 }
 
 Task<> RoundDriver::TrimMetadata() {
