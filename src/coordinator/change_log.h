@@ -9,7 +9,7 @@ namespace snapknn::coordinator {
 // A view of state.changes, without state of its own.
 class ChangeLog {
  public:
-  explicit ChangeLog(ClusterState& state) : state_(state) {}
+  explicit ChangeLog(const ClusterState& state) : state_(state) {}
 
   // Adds the changes of the snapshot that `transaction` publishes. The transaction must have adopted the
   // segments, each of which has one section per shard that it lists, with the shard as its key.
@@ -23,7 +23,7 @@ class ChangeLog {
   void TrimChanges(Transaction& transaction);
 
  private:
-  ClusterState& state_;
+  const ClusterState& state_;
 };
 
 }  // namespace snapknn::coordinator

@@ -8,7 +8,7 @@ namespace snapknn::coordinator {
 
 class LogTrimmer {
  public:
-  LogTrimmer(Term& term, ClusterState& state, TokenStore& tokens, SourceOffsets& offsets)
+  LogTrimmer(Term& term, const ClusterState& state, TokenStore& tokens, SourceOffsets& offsets)
       : term_(term), state_(state), tokens_(tokens), offsets_(offsets) {}
 
   // Runs beside the rounds until the term ends, in transactions that are small enough not to delay writes.
@@ -21,7 +21,7 @@ class LogTrimmer {
   void DeleteOldestRecords(Transaction& transaction, uint64_t last_position);
 
   Term& term_;
-  ClusterState& state_;
+  const ClusterState& state_;
   TokenStore& tokens_;
   SourceOffsets& offsets_;
 };

@@ -11,7 +11,7 @@ namespace snapknn::coordinator {
 
 class Recovery {
  public:
-  Recovery(Term& term, ClusterState& state, PhaseTracker& phases, rpc::Rpc& rpc, Membership& membership,
+  Recovery(Term& term, const ClusterState& state, PhaseTracker& phases, rpc::Rpc& rpc, Membership& membership,
            StepCaller& steps, SegmentRepair& repair, Replanner& replanner, HealthMonitor& health)
       : term_(term),
         state_(state),
@@ -57,7 +57,7 @@ class Recovery {
   bool IsDrained(rpc::NodeId node) const;
 
   Term& term_;
-  ClusterState& state_;
+  const ClusterState& state_;
   PhaseTracker& phases_;
   rpc::Rpc& rpc_;
   Membership& membership_;

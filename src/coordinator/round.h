@@ -10,7 +10,7 @@ namespace snapknn::coordinator {
 
 class RoundRunner {
  public:
-  RoundRunner(Term& term, ClusterState& state, PhaseTracker& phases, const Membership& membership,
+  RoundRunner(Term& term, const ClusterState& state, PhaseTracker& phases, const Membership& membership,
               StepCaller& steps, Sequencer& sequencer, SnapshotSchedule& schedule, Replanner& replanner,
               storage::SegmentClient& segment_client)
       : term_(term),
@@ -61,7 +61,7 @@ class RoundRunner {
   uint32_t GetSearchLimit(const Round& round) const;
 
   Term& term_;
-  ClusterState& state_;
+  const ClusterState& state_;
   PhaseTracker& phases_;
   const Membership& membership_;
   StepCaller& steps_;

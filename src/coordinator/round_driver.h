@@ -14,10 +14,10 @@ class RoundDriver {
   // Runs `work` in the background, and keeps the coordinator alive until it returns.
   using WorkSpawner = std::function<void(std::function<Task<>()> work)>;
 
-  RoundDriver(Term& term, ClusterState& state, PhaseTracker& phases, StepCaller& steps, Sequencer& sequencer,
-              const SnapshotSchedule& schedule, Retention& retention, BackgroundWork& background,
-              Checkpointer& checkpointer, DeltaPacker& packer, Erasure& erasure, Replanner& replanner,
-              Recovery& recovery, RoundRunner& rounds, WorkSpawner spawn_work)
+  RoundDriver(Term& term, const ClusterState& state, PhaseTracker& phases, StepCaller& steps,
+              Sequencer& sequencer, const SnapshotSchedule& schedule, Retention& retention,
+              BackgroundWork& background, Checkpointer& checkpointer, DeltaPacker& packer, Erasure& erasure,
+              Replanner& replanner, Recovery& recovery, RoundRunner& rounds, WorkSpawner spawn_work)
       : term_(term),
         state_(state),
         phases_(phases),
@@ -51,7 +51,7 @@ class RoundDriver {
   Task<> TrimMetadata();
 
   Term& term_;
-  ClusterState& state_;
+  const ClusterState& state_;
   PhaseTracker& phases_;
   StepCaller& steps_;
   Sequencer& sequencer_;

@@ -13,7 +13,7 @@ namespace snapknn::coordinator {
 
 class Sequencer {
  public:
-  Sequencer(Term& term, ClusterState& state, Capacity& capacity, SnapshotSchedule& schedule,
+  Sequencer(Term& term, const ClusterState& state, Capacity& capacity, SnapshotSchedule& schedule,
             storage::SegmentClient& segments)
       : term_(term),
         state_(state),
@@ -71,7 +71,7 @@ class Sequencer {
   void IndexRecord(const pb::LogRecord& record);
 
   Term& term_;
-  ClusterState& state_;
+  const ClusterState& state_;
   Capacity& capacity_;
   SnapshotSchedule& schedule_;
   Backlog backlog_;

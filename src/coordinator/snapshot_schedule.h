@@ -8,7 +8,7 @@ namespace snapknn::coordinator {
 
 class SnapshotSchedule {
  public:
-  SnapshotSchedule(Term& term, ClusterState& state, const Membership& membership)
+  SnapshotSchedule(Term& term, const ClusterState& state, const Membership& membership)
       : term_(term), state_(state), membership_(membership), schedule_changed_(term.GetRuntime()) {}
 
   // Takes a cutoff every snapshot interval until the term ends.
@@ -49,7 +49,7 @@ class SnapshotSchedule {
   pb::SnapshotRecord AddCutoff(Transaction& transaction, const CutoffTime& time, Duration due_time);
 
   Term& term_;
-  ClusterState& state_;
+  const ClusterState& state_;
   const Membership& membership_;
   Signal schedule_changed_;  // Notified after a publication, a change of the interval, or a stop.
   Duration next_due_time_ = Duration::max();

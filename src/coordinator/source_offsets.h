@@ -21,7 +21,7 @@ class SourceOffsets {
     size_t new_name_count = 0;
   };
 
-  explicit SourceOffsets(ClusterState& state) : state_(state) {}
+  explicit SourceOffsets(const ClusterState& state) : state_(state) {}
 
   // Must precede AddRecord, whose records must come in position order.
   void LoadPages();
@@ -51,7 +51,7 @@ class SourceOffsets {
   void IndexSource(const std::string& name, SourceIndex index);
   uint64_t GetOffset(const std::string& name) const;
 
-  ClusterState& state_;
+  const ClusterState& state_;
   store::IdTable indices_;  // By the hash of the name.
   SourceIndex end_index_ = 0;
   // The sources that the log has changed since their page was saved.

@@ -35,7 +35,7 @@ class TokenStore {
     uint64_t searched_position = 0;
   };
 
-  TokenStore(Term& term, ClusterState& state, storage::SegmentClient& segments)
+  TokenStore(Term& term, const ClusterState& state, storage::SegmentClient& segments)
       : term_(term), state_(state), segments_(segments), filters_loaded_(term.GetRuntime()) {}
 
   // Indexes the tokens of a row of state.tokens or state.log. Rows must be added in position order.
@@ -63,7 +63,7 @@ class TokenStore {
   Task<> StoreFrozenTokens(uint64_t last_position);
 
   Term& term_;
-  ClusterState& state_;
+  const ClusterState& state_;
   storage::SegmentClient& segments_;
   TokenSet recent_;
   // The tokens of the newest run. They stay until the next DeleteExpiredTokens, for the batches that searched
