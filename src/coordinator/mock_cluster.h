@@ -217,18 +217,24 @@ class MockCluster : public net::Transport, public metadata::MetadataStore, publi
 
   // A node has two copies per primary shard, and loads 16 at a time.
   Task<> FetchManifests(rpc::NodeId node) {
+    // The requests of different machines do not arrive within one iteration of the event loop.
+    co_await SleepFor(runtime_, 250us * node);
     const std::vector<uint32_t> shards = ListPrimaryShards(node);
     const auto fetch_manifest = [&, callee = coordinator](size_t index) -> Task<> {
       pb::ManifestRequest request;
       request.set_shard(shards[index / 2]);
-      const Duration start_time = runtime_.GetMonotonicTime();
-      const pb::RecoveryManifest manifest = co_await callee->GetManifest(request);
-      counts.max_manifest_latency =
-          std::max(counts.max_manifest_latency, runtime_.GetMonotonicTime() - start_time);
-      SNAPKNN_CHECK(!manifest.SerializeAsString().empty());
+      std::optional<pb::RecoveryManifest> manifest;
+      while (!manifest) {
+        const Duration start_time = runtime_.GetMonotonicTime();
+        Result<pb::RecoveryManifest> reply = co_await CatchError(callee->GetManifest(request));
+        counts.max_manifest_latency =
+            std::max(counts.max_manifest_latency, runtime_.GetMonotonicTime() - start_time);
+        if (reply.IsOk()) manifest = std::move(reply.GetValue());
+      }
+      SNAPKNN_CHECK(!manifest->SerializeAsString().empty());
       ++counts.manifest_count;
       counts.max_manifest_entry_count =
-          std::max<uint64_t>(counts.max_manifest_entry_count, manifest.entries_size());
+          std::max<uint64_t>(counts.max_manifest_entry_count, manifest->entries_size());
     };
     co_await RunConcurrently(runtime_, 2 * shards.size(), fetch_manifest, 16);
   }

@@ -342,10 +342,10 @@ void RunOldCluster(benchmark::State& state) {
   }
 }
 BENCHMARK(RunOldCluster)
-    ->Args({12, 1, 30'000})
-    ->Args({384, 1, 1000})
+    ->Args({12, 1, 10'000})
+    ->Args({384, 1, 500})
     ->Args({12, 0, 1000})
-    ->Args({384, 0, 1000})
+    ->Args({384, 0, 500})
     ->Iterations(1)
     ->Unit(benchmark::kSecond);
 
