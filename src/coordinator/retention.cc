@@ -32,8 +32,12 @@ Task<> Retention::PinSnapshot(pb::PinRequest request) {
 
 Task<pb::RecoveryManifest> Retention::GetManifest(pb::ManifestRequest request) {
   state_.RequireShard(request.shard());
-  // After a restart, all nodes ask at once.
+  // After a restart, all nodes ask at once. If the queue kept the calls that time out, their retries would
+  // time out behind them.
+  const Duration request_time = term_.GetTime();
   co_await term_.GetTimeSlicer().WaitForSlice();
+  if (term_.GetTime() - request_time > 2 * term_.GetConfig().failure_timeout)
+    throw Error(ErrorCode::kTryAgain, "the coordinator is busy with the manifests of other shards");
   const uint64_t oldest_round = request.has_snapshot() ? GetSnapshotRound(request.snapshot())
                                                        : state_.GetOldestReadableSnapshot().round().number();
   const ShardHistory history(state_, request.shard());
