@@ -122,7 +122,7 @@ class Transaction {
  public:
   static constexpr size_t kMaxRowCount = 64;
   // This bounds the bytes of a transaction, and the event loop's time to apply it.
-  static constexpr size_t kMaxSegmentCount = 2048;
+  static constexpr size_t kMaxSegmentCount = 1024;
 
   explicit Transaction(ClusterState& state) : head(state.head), state_(state) {}
 

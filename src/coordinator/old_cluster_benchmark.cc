@@ -218,6 +218,17 @@ class OldCluster {
     cluster_.counts.cpu_time += ReadThreadCpuTime() - start_time;
   }
 
+  pb::CopyReport ReportTargetCopies(rpc::NodeId node) const {
+    const pb::Placement& placement = cluster_.placement;
+    pb::CopyReport report;
+    report.set_epoch(placement.epoch());
+    for (int shard = 0; shard < placement.target_primaries_size(); ++shard) {
+      if (placement.target_primaries(shard) == node || placement.target_backups(shard) == node)
+        report.add_loaded_shards(shard);
+    }
+    return report;
+  }
+
   Task<> SendHeartbeats(rpc::NodeId node) {
     Duration interval = 300ms * node / members_.size();
     for (uint64_t sequence = 1;; ++sequence) {
@@ -230,6 +241,7 @@ class OldCluster {
       request.set_sequence(sequence);
       request.set_unix_time_ms(runtime_.GetUnixTimeMs());
       request.set_corrupt_segment_count(node == 0 ? corrupt_segment_count_ : 0);
+      if (cluster_.are_shards_loaded) *request.mutable_copies() = ReportTargetCopies(node);
       const auto send_heartbeat = [&]() -> Task<> {
         const pb::HeartbeatReply reply = cluster_.coordinator->HandleHeartbeat(request);
         interval = reply.interval_ms() * 1ms;
@@ -288,6 +300,8 @@ class OldCluster {
     co_await StartTerm();
     co_await WaitUntilIdle();
     cluster_.are_shards_loaded = true;
+    // The backups load in the background, and keep the retained round from advancing.
+    co_await WaitForStatus([&](const auto&) { return cluster_.placement.target_primaries().empty(); });
   }
 
   Task<> RunRound() {
