@@ -132,7 +132,7 @@ void ClusterState::LoadValue(const metadata::KeyValue& pair) {
 }
 
 Task<> ClusterState::LoadValues(std::vector<metadata::KeyValue> values, TimeSlicer& slicer) {
-  constexpr size_t kBytesPerSlice = 64 << 10;
+  constexpr size_t kBytesPerSlice = 16 << 10;
   uint64_t key_checksum = 0;
   for (const metadata::KeyValue& pair : values) key_checksum ^= HashKey(pair.key);
   if (key_checksum != head.key_checksum()) {

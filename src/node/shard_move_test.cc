@@ -32,7 +32,9 @@ class ShardMoveTest : public ClusterFixture {
   void WaitUntilSettled() {
     const auto is_settled = [&] {
       const pb::ClusterStatus status = RequireStatus();
-      return std::ranges::count(status.nodes(), "joining", &pb::NodeStatus::state) == 0 &&
+      // The status describes a new placement before the nodes have applied it.
+      return status.phase() == "idle" &&
+             std::ranges::count(status.nodes(), "joining", &pb::NodeStatus::state) == 0 &&
              std::ranges::none_of(status.problems(),
                                   [](const std::string& text) { return text.find("backup") != text.npos; });
     };
