@@ -77,31 +77,51 @@ void ItemShard::RemoveItem(uint64_t id) {
   removed_published_rows_.InsertValue(id, *row, [&](store::RowId other) { return items_[other].id; });
 }
 
-std::vector<store::RowId> ItemShard::ApplyChanges(const ItemChanges& changes) {
+void ItemShard::IndexRows(std::span<const uint64_t> ids, std::span<const store::RowId> rows,
+                          ParallelRunner& runner) {
+  const size_t task_count = std::min({runner.GetThreadCount(), kStripeCount, ids.size()});
+  std::vector<std::vector<uint32_t>> indices_by_task(task_count);
+  for (uint32_t index = 0; index < ids.size(); ++index)
+    indices_by_task[live_rows_.GetStripeIndex(ids[index]) * task_count / kStripeCount].push_back(index);
+  runner.RunTasks(task_count, [&](size_t task) {
+    const std::vector<uint32_t>& indices = indices_by_task[task];
+    for (size_t position = 0; position < indices.size(); ++position) {
+      CountIterationAndYield();
+      live_rows_.PrefetchId(ids[indices[std::min(position + kPrefetchDistance, indices.size() - 1)]]);
+      const uint64_t id = ids[indices[position]];
+      SNAPKNN_CHECK(!FindLiveRow(id));
+      live_rows_.GetStripe(id).InsertValue(id, rows[indices[position]],
+                                           [&](store::RowId other) { return items_[other].id; });
+    }
+  });
+}
+
+std::vector<store::RowId> ItemShard::ApplyChanges(const ItemChanges& changes, ParallelRunner& runner) {
   for (const uint64_t id : changes.removed_ids) RemoveItem(id);
 
   std::vector<store::RowId> rows(changes.inserted.GetSize());
-  vectors_.AddRows(std::as_bytes(std::span(changes.inserted.vectors)), rows);
+  std::vector<const std::byte*> sources(rows.size());
+  for (size_t index = 0; index < rows.size(); ++index)
+    sources[index] =
+        std::as_bytes(std::span(changes.inserted.vectors)).data() + index * vectors_.GetRowBytes();
+  vectors_.AddRows(sources, rows, runner);
   items_.GrowToSize(vectors_.GetRowIdLimit());
   GrowVector(block_times_, (items_.GetSize() + kBlockSize - 1) / kBlockSize, UINT64_MAX);
   for (size_t index = 0; index < rows.size(); ++index) {
     CountIterationAndYield();
-    live_rows_.PrefetchId(changes.inserted.ids[std::min(index + kPrefetchDistance, rows.size() - 1)]);
     const uint64_t id = changes.inserted.ids[index];
     const ItemState& state = changes.inserted.attributes[index];
-    SNAPKNN_CHECK(!FindLiveRow(id));
     items_[rows[index]] = {
         id, state.expire_time_ms,
         state.is_published ? index::ItemVersion::kPublished : index::ItemVersion::kUnpublished, state.is_hot,
         true};
-    live_rows_.GetStripe(id).InsertValue(id, rows[index],
-                                         [&](store::RowId other) { return items_[other].id; });
     ++item_count_;
     LowerBlockTime(rows[index]);
     hot_count_ += state.is_hot;
     if (state.is_hot) hot_rows_.AddSlot(rows[index]);
     if (!state.is_published) unpublished_rows_.AddSlot(rows[index]);
   }
+  IndexRows(changes.inserted.ids, rows, runner);
 
   if (!changes.window_end_ms) return rows;
   for (const store::RowId row : unpublished_rows_.ListSlots()) {

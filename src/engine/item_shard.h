@@ -58,19 +58,26 @@ class ItemShard {
   std::vector<float> ReadVectors(std::span<const store::RowId> rows) const;
 
   // Returns the rows of the inserted items.
-  std::vector<store::RowId> ApplyChanges(const ItemChanges& changes);
+  std::vector<store::RowId> ApplyChanges(const ItemChanges& changes, ParallelRunner& runner);
+  std::vector<store::RowId> ApplyChanges(const ItemChanges& changes) {
+    ParallelRunner serial_runner;
+    return ApplyChanges(changes, serial_runner);
+  }
   // Notes that the newest snapshot contains all applied removals.
   void MarkPublished();
   void ReclaimVersions();
 
  private:
   void RemoveItem(uint64_t id);
+  // Adds the new `rows`, whose items have `ids`, to live_rows_.
+  void IndexRows(std::span<const uint64_t> ids, std::span<const store::RowId> rows, ParallelRunner& runner);
   void LowerBlockTime(store::RowId row);
 
   std::atomic<bool> has_lost_rows_ = false;
   store::RowStore vectors_;
   store::PagedVector<Item> items_;  // The index is the row of the item's vector.
-  store::StripedIdTable<16> live_rows_;
+  static constexpr size_t kStripeCount = 16;
+  store::StripedIdTable<kStripeCount> live_rows_;
   SlotSet unpublished_rows_;
   SlotSet hot_rows_;
   store::RowId next_hot_row_ = 0;

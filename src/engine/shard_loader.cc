@@ -32,7 +32,7 @@ void ApplyPrimarySections(const ShardLoader& loader, std::span<LoadedDelta> batc
     messages[index].mutable_exclusion_edits()->Swap(message.mutable_exclusion_edits());
   });
   for (size_t index = 0; index < batch.size(); ++index) {
-    shard.items->ApplyChanges(std::exchange(item_changes[index], {}));
+    shard.items->ApplyChanges(std::exchange(item_changes[index], {}), runner);
     shard.exclusions->ApplyDelta(messages[index]);
     shard.exclusions->CommitRound();
     if (batch[index].round <= loader.published_round) {
