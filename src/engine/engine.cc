@@ -43,7 +43,10 @@ void Engine::ObservePublication(const pb::Publication& publication) {
   if (!had_open_round || HasOpenRound()) return;
   // The task joins the lock's queue inside this call.
   SpawnTask(dependencies_.runtime, [this]() -> Task<> {
-    co_await state_lock_.RunExclusively(StateLock::Priority::kStep, [this] { return CommitRound(); });
+    co_await state_lock_.RunExclusively(StateLock::Priority::kStep, [this] {
+      state_lock_.AssertHeld();
+      return CommitRound();
+    });
   });
 }
 
@@ -112,6 +115,7 @@ Task<pb::StepReply> Engine::RunStep(pb::StepRequest request) {
   pb::StepReply reply;
   const std::optional<Error> error =
       co_await CatchError(state_lock_.RunExclusively(StateLock::Priority::kStep, [&]() -> Task<> {
+        state_lock_.AssertHeld();
         CheckStep(request);
         reply = co_await (request.has_configure() ? ApplyPlacement(request.configure(), stop)
                                                   : RunComputeStep(request, stop));
@@ -188,8 +192,10 @@ Task<pb::StepReply> Engine::RunComputeStep(const pb::StepRequest& request, std::
   inbox_.AddMessages(std::exchange(received_messages_, {}));
   std::vector<Message> local_messages;
   const auto compute_and_send = [&]() -> Task<> {
+    state_lock_.AssertHeld();
     std::vector<PendingSegment> segments;
     co_await RunStateJob([&](ParallelRunner& runner) {
+      state_lock_.AssertHeld();
       const ListPolicy policy{config_.k, request.list_length()};
       StepContext context{*topology_, region_maps_, config_.space, policy, primaries, runner,
                           stop,       inbox_,       outbox,        reply,  buffers_};
@@ -205,9 +211,11 @@ Task<pb::StepReply> Engine::RunComputeStep(const pb::StepRequest& request, std::
   };
   // Sending a page uses only the shards, and installing the previous one only the inbox and the member.
   const auto install_page = [&](ParallelRunner& runner) {
+    state_lock_.AssertHeld();
     member_->InstallPage(inbox_, request.transfer_partitions().install(), runner);
   };
   co_await RunConcurrently(runtime, request.transfer_partitions().has_install() ? 2 : 1, [&](size_t index) {
+    state_lock_.AssertHeld();
     return index == 0 ? compute_and_send() : RunStateJob(install_page);
   });
   for (const pb::PageReport::Delivery& delivery : reply.page().deliveries())
@@ -282,11 +290,13 @@ Task<pb::StepReply> Engine::StoreCheckpoints(const pb::StepRequest& request) {
       co_await SleepFor(runtime, kMaxRoundWait / 50);
     std::vector<PendingSegment> segments;
     co_await state_lock_.RunExclusively(StateLock::Priority::kBackground, [&]() -> Task<> {
+      state_lock_.AssertHeld();
       if (checkpoint_round_ != round || checkpoint_readers_.empty())
         throw Error(ErrorCode::kTryAgain, "{} holds no checkpoints of round {}", node_name_, round);
       // The readers of an abandoned checkpoint must not keep old versions alive.
       if (failure) checkpoint_readers_.clear();
       co_await RunStateJob([&](ParallelRunner&) {
+        state_lock_.AssertHeld();
         for (size_t byte_count = 0; byte_count < batch_bytes && !checkpoint_readers_.empty();) {
           PendingSegment segment = checkpoint_readers_.front().ReadSegment(segment_bytes);
           if (checkpoint_readers_.front().IsFinished()) checkpoint_readers_.pop_front();

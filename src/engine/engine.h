@@ -70,32 +70,36 @@ class Engine {
 
   Task<pb::StepReply> StoreCheckpoints(const pb::StepRequest& request);
 
-  // The methods below need the state lock.
-
   // Runs `job` on the compute pool. Throws Error(kTryAgain) if the node has lost state before or after it.
-  Task<> RunStateJob(std::function<void(ParallelRunner&)> job);
-  void CheckStep(const pb::StepRequest& request) const;
-  Task<pb::StepReply> RunComputeStep(const pb::StepRequest& request, std::stop_token stop);
+  Task<> RunStateJob(std::function<void(ParallelRunner&)> job) ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_lock_);
+  void CheckStep(const pb::StepRequest& request) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_lock_);
+  Task<pb::StepReply> RunComputeStep(const pb::StepRequest& request, std::stop_token stop)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_lock_);
   Task<std::vector<std::string>> ReadWriteBatches(const pb::StepRequest::Scatter& request,
-                                                  std::stop_token stop);
+                                                  std::stop_token stop)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_lock_);
   // This method runs on the compute pool.
   std::vector<PendingSegment> DispatchStep(StepContext& context, const pb::StepRequest& request,
-                                           std::span<std::string> write_batches);
-  Task<> CommitRound();
-  Task<> AbortRound();
-  Task<> ReclaimVersions();
+                                           std::span<std::string> write_batches)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_lock_);
+  Task<> CommitRound() ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_lock_);
+  Task<> AbortRound() ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_lock_);
+  Task<> ReclaimVersions() ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_lock_);
 
-  Task<pb::StepReply> ApplyPlacement(const pb::StepRequest::Configure& request, std::stop_token stop);
-  void DropShards(bool drops_all);
-  Task<> ReplaceMember();
+  Task<pb::StepReply> ApplyPlacement(const pb::StepRequest::Configure& request, std::stop_token stop)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_lock_);
+  void DropShards(bool drops_all) ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_lock_);
+  Task<> ReplaceMember() ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_lock_);
   // Loads the copies that the rounds need, and starts the background loads of the target copies.
-  Task<> LoadShards(std::stop_token stop);
-  void InstallShard(Shard loaded);
-  Task<> BuildReverseTables(std::vector<std::shared_ptr<UserShard>> users);
-  Task<> LoadRegionMaps(const pb::StepRequest::Configure& request, std::stop_token stop);
+  Task<> LoadShards(std::stop_token stop) ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_lock_);
+  void InstallShard(Shard loaded) ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_lock_);
+  Task<> BuildReverseTables(std::vector<std::shared_ptr<UserShard>> users)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_lock_);
+  Task<> LoadRegionMaps(const pb::StepRequest::Configure& request, std::stop_token stop)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_lock_);
 
-  const Shard& GetPrimaryShard(uint64_t id) const;
-  void CheckSearchView(const pb::SearchView& view) const;
+  const Shard& GetPrimaryShard(uint64_t id) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_lock_);
+  void CheckSearchView(const pb::SearchView& view) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_lock_);
 
   Dependencies dependencies_;
   const std::string node_name_;
@@ -114,6 +118,8 @@ class Engine {
   ShardLoads loads_;
   uint64_t sent_partition_bytes_ = 0;
 
+  // Only the holder changes shards_, member_ and round_, or uses what they contain. It replaces them on the
+  // event loop, so lookups and heartbeats can read their pointers, IDs and loss flags without the lock.
   StateLock state_lock_;
   Shards shards_;
   std::vector<std::shared_ptr<const UserShard>> users_by_shard_;  // A shard that is not held has null.
@@ -121,16 +127,16 @@ class Engine {
   RegionMaps region_maps_;
   // The state contains this committed round, and the round of the newest snapshot up to it.
   pb::RoundId committed_round_;
-  uint64_t published_round_ = 0;
+  uint64_t published_round_ ABSL_GUARDED_BY(state_lock_) = 0;
 
   std::unique_ptr<NodeRound> round_;
   bool has_prepared_snapshot_ = false;
   std::vector<Message> received_messages_;
-  Inbox inbox_;
+  Inbox inbox_ ABSL_GUARDED_BY(state_lock_);
 
   // A kCommit step creates these readers, and the next kStoreCheckpoints step drains them.
-  std::deque<CheckpointReader> checkpoint_readers_;
-  uint64_t checkpoint_round_ = 0;
+  std::deque<CheckpointReader> checkpoint_readers_ ABSL_GUARDED_BY(state_lock_);
+  uint64_t checkpoint_round_ ABSL_GUARDED_BY(state_lock_) = 0;
   uint64_t requested_checkpoint_round_ = 0;  // Of the newest kStoreCheckpoints step.
 
   // The scratch file is faulty if it loses rows at several of these times. It was last found so in this
@@ -142,8 +148,8 @@ class Engine {
   uint64_t ball_count_ = 0;
   // The transport had sent these byte counts when the newest committed round, and the open one, were
   // prepared.
-  uint64_t committed_sent_bytes_ = 0;
-  uint64_t prepared_sent_bytes_ = 0;
+  uint64_t committed_sent_bytes_ ABSL_GUARDED_BY(state_lock_) = 0;
+  uint64_t prepared_sent_bytes_ ABSL_GUARDED_BY(state_lock_) = 0;
 };
 
 }  // namespace snapknn::engine

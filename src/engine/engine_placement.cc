@@ -89,6 +89,7 @@ Task<> Engine::LoadShards(std::stop_token stop) {
 
   // A promoted backup builds its reverse table while its items load, so that no round has to.
   co_await RunConcurrently(dependencies_.runtime, 2, [&](size_t task) {
+    state_lock_.AssertHeld();
     return task == 0 ? BuildReverseTables(std::move(promoted_users))
                      : loads_.LoadInForeground(required_parts, committed_round_.number(), stop,
                                                std::bind_front(&Engine::InstallShard, this));

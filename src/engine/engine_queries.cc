@@ -27,6 +27,7 @@ const Shard& Engine::GetPrimaryShard(uint64_t id) const {
 Task<pb::InspectReply> Engine::InspectStoredId(pb::InspectRequest request) {
   pb::InspectReply reply;
   co_await state_lock_.RunExclusively(StateLock::Priority::kBackground, [&]() -> Task<> {
+    state_lock_.AssertHeld();
     if (committed_round_.number() < request.min_round())
       throw Error(ErrorCode::kTryAgain, "{} does not hold round {}", node_name_, request.min_round());
     const Shard& shard = GetPrimaryShard(request.has_item_id() ? request.item_id() : request.user_id());
@@ -50,8 +51,10 @@ void Engine::CheckSearchView(const pb::SearchView& view) const {
 Task<pb::SearchSubjectsReply> Engine::ReadSearchSubjects(pb::SearchSubjectsRequest request) {
   pb::SearchSubjectsReply reply;
   co_await state_lock_.RunExclusively(StateLock::Priority::kBackground, [&]() -> Task<> {
+    state_lock_.AssertHeld();
     CheckSearchView(request.view());
     co_await RunStateJob([&](ParallelRunner&) {
+      state_lock_.AssertHeld();
       for (const pb::SearchSubjectsRequest::Subject& subject : request.subjects())
         *reply.add_subjects() = ReadSearchSubject(GetPrimaryShard(subject.id()), subject, published_round_);
     });
@@ -62,6 +65,7 @@ Task<pb::SearchSubjectsReply> Engine::ReadSearchSubjects(pb::SearchSubjectsReque
 Task<pb::SearchItemsReply> Engine::SearchItems(pb::SearchItemsRequest request, std::stop_token stop) {
   pb::SearchItemsReply reply;
   co_await state_lock_.RunExclusively(StateLock::Priority::kBackground, [&]() -> Task<> {
+    state_lock_.AssertHeld();
     CheckSearchView(request.view());
     co_await RunStateJob([&](ParallelRunner& runner) {
       reply = member_->SearchPublishedItems(request, self_ == topology_->GetLiveNodes().back(), runner, stop);

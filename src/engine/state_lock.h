@@ -1,6 +1,8 @@
 // Gives one coroutine at a time access to a node's shards and indexes.
 #pragma once
 
+#include <absl/base/thread_annotations.h>
+
 #include <deque>
 
 #include "base/async.h"
@@ -9,7 +11,7 @@ namespace snapknn::engine {
 
 // Steps get the lock before all other work, and each of the two classes is served in order. The methods run
 // on the event loop.
-class StateLock {
+class ABSL_LOCKABLE StateLock {
  public:
   enum class Priority : uint8_t { kStep, kBackground };
 
@@ -29,6 +31,10 @@ class StateLock {
     released_.NotifyAll();
     if (error) throw Error(*error);
   }
+
+  // The compiler's lock analysis cannot follow a lambda, so an action of the holder starts with this check.
+  // The holder's jobs may call it too.
+  void AssertHeld() const ABSL_ASSERT_EXCLUSIVE_LOCK() { SNAPKNN_CHECK(is_held_); }
 
  private:
   Signal released_;
