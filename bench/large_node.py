@@ -2,8 +2,8 @@
 
 The first call on a directory loads it, and prints the times of the item load and of the initial join. Each
 later call restarts the node, and prints the figures of steady snapshots and of single searches. Calls with
-two binaries and two directories can therefore alternate without repeating the join. With --restart-threads, a call
-instead times one restart for each thread count.
+two binaries and two directories can therefore alternate without repeating the join. With
+--restart-threads, a call instead times one restart for each thread count.
 """
 
 import argparse
