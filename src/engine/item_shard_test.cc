@@ -5,6 +5,7 @@
 #include <map>
 #include <random>
 
+#include "base/thread_pool.h"
 #include "protocol/records.h"
 #include "protocol/write_request.h"
 
@@ -62,6 +63,26 @@ TEST(ItemShardTest, KeepsThePublishedVersionOfAReplacedItemUntilTheNextSnapshot)
   shard.MarkPublished();
   EXPECT_EQ(read_published(), 3);
   EXPECT_EQ(shard.FindRows([](const ItemShard::Item&) { return true; }).size(), 1);
+}
+
+TEST(ItemShardTest, FindsTheItemsThatSeveralThreadsHaveInserted) {
+  // The vectors of a batch take several tasks to copy, and the second batch resizes every stripe.
+  constexpr uint32_t kDimension = 256;
+  constexpr uint64_t kBatchSize = 5000;
+  store::RowCache cache;
+  ItemShard shard(cache, kDimension);
+  ThreadPool pool(3);
+  for (const uint64_t first_id : {uint64_t{0}, kBatchSize}) {
+    ItemChanges changes;
+    for (uint64_t id = first_id; id < first_id + kBatchSize; ++id)
+      changes.inserted.AddRow(id, std::vector(kDimension, static_cast<float>(id)), {kNeverExpires});
+    shard.ApplyChanges(changes, pool);
+  }
+  for (uint64_t id = 0; id < 2 * kBatchSize; ++id) {
+    const store::RowId row = shard.FindLiveRow(id).value_or(store::kNoRow);
+    ASSERT_NE(row, store::kNoRow);
+    ASSERT_EQ(shard.ReadVectors({&row, 1}), std::vector(kDimension, static_cast<float>(id)));
+  }
 }
 
 }  // namespace
