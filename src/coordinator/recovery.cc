@@ -72,6 +72,18 @@ bool Recovery::HoldsShare(const pb::Member& process) const {
   return node != rpc::kNoNode && settled_topology_->GetMember(node).incarnation() == process.incarnation();
 }
 
+size_t Recovery::CountMissingBackups() const {
+  size_t count = 0;
+  for (uint32_t shard = 0; state_.topology && shard < state_.topology->GetShardCount(); ++shard) {
+    const auto lacks_backup = [&](const rpc::Topology& topology) {
+      return topology.GetBackup(shard) == topology.GetPrimary(shard) &&
+             topology.GetTargetBackup(shard) != topology.GetTargetPrimary(shard);
+    };
+    count += lacks_backup(*state_.topology) || (loaded_topology_ && lacks_backup(*loaded_topology_));
+  }
+  return count;
+}
+
 bool Recovery::HasRequiredSegments() const {
   const SegmentRepair::Availability& availability = repair_.GetAvailability();
   return availability.unavailable_count == 0 || (are_shards_loaded_ && !availability.has_unavailable_writes);
@@ -186,6 +198,7 @@ Task<> Recovery::StartEpoch() {
   }
   const StepResult configuration = co_await steps_.RunStep(std::move(request));
   are_shards_loaded_ = true;
+  loaded_topology_ = topology;
   phases_.SetPhase(is_planned ? Phase::kReplan : Phase::kRebuild, "partitions to be built");
   co_await mover_.StartEpoch(configuration);
   if (!has_new_drain_ && !topology->HasMovingShards() && !topology->GetPlacement().has_next_plan())

@@ -41,6 +41,8 @@ class Recovery {
   // Returns whether an epoch of this term has loaded the whole share of `process`, and left no shard to copy
   // or move. Every shard then had both copies in memory, so another node can stop without failing a lookup.
   bool HoldsShare(const pb::Member& process) const;
+  // Counts the shards that await a backup. A new one counts only once its node has switched it in.
+  size_t CountMissingBackups() const;
 
   // Returns whether live nodes are known to hold every segment that the next rounds need. Until then a new
   // write might never be published. A segment whose shard is in memory is not needed.
@@ -70,6 +72,7 @@ class Recovery {
   bool are_shards_loaded_ = false;
   bool has_new_drain_ = false;  // The shards' targets predate it.
   ShardMoves shard_moves_;
+  std::shared_ptr<const rpc::Topology> loaded_topology_;   // Of the newest epoch that has loaded its shards.
   std::shared_ptr<const rpc::Topology> settled_topology_;  // Of the newest epoch that HoldsShare describes.
 };
 

@@ -99,13 +99,9 @@ void StatusReporter::DescribeSegments(pb::ClusterStatus& status) const {
 void StatusReporter::DescribeNodes(pb::ClusterStatus& status) const {
   const rpc::Topology* topology = state_.topology.get();
   std::map<rpc::NodeId, uint64_t> shard_counts;
-  size_t missing_backup_count = 0;
-  for (uint32_t shard = 0; topology != nullptr && shard < topology->GetShardCount(); ++shard) {
+  for (uint32_t shard = 0; topology != nullptr && shard < topology->GetShardCount(); ++shard)
     ++shard_counts[topology->GetPrimary(shard)];
-    missing_backup_count += topology->GetBackup(shard) == topology->GetPrimary(shard) &&
-                            topology->GetTargetBackup(shard) != topology->GetTargetPrimary(shard);
-  }
-  if (missing_backup_count > 0)
+  if (const size_t missing_backup_count = recovery_.CountMissingBackups(); missing_backup_count > 0)
     status.add_problems(
         fmt::format("{} of the shards have no backup until a new one is loaded", missing_backup_count));
   std::map<std::string, int64_t> clock_offsets_ms = membership_.GetClockOffsetsMs();
