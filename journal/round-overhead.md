@@ -21,6 +21,18 @@ One node, `separated`, 30,000 users and 200,000 items, 1% of both changed per sn
 
 They more than doubled the refills and saved none in the storm, so they were removed.
 
+## The full recompute
+
+A round that adds over half as many items as exist searches every user again. Few rounds qualify, so it was measured against a build without that rule: 4 nodes of one thread,
+150,000 users and 400,000 items, two runs each, side by side.
+
+| Core-seconds | With the full recompute | Without |
+|---|---|---|
+| The items arrive after a snapshot that has only the users | 27, 25 | 108, 97 |
+| Every item gets an unrelated vector | 32, 27 | 22, 23 |
+
+It loses a third where the balls are already tight, and saves three quarters where they are unbounded, so it stays.
+
 ## Growing a user table
 
 A shard copied its array of users and rehashed its ID table under the mutex that lookups take on the event loop. It now makes the copies first and locks only to swap them.

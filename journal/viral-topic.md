@@ -81,3 +81,76 @@ Past `--hot-item-limit`, a round's candidates were all ordinary. Now only the ex
 | `viral-over-limit`, 30,000: at the limit; one over; twice the limit | 1.83; 1.70; 4.60 | 0.075% |
 | The same: their takedowns | 0.31; 0.34; 0.89 | 0.075%; 0.075%; 6.6% |
 | `zero-users` and `one-hot`, `inner_product` | 1.06 and 1.74 times a steady snapshot | 5% and 21%, which share a few searches |
+
+## A burst on a large node
+
+Each primary read every user's vector to match a burst, although few users are fans. On one-core nodes of 790,000 users with spilled vectors, that merge step took 20 s.
+The coordinator also chose between this path and a match in the groups, by two constants.
+
+| Option | Result |
+|---|---|
+| Filter the users by their region hints | Not built. It does nothing with one region, or with balls that cross every region |
+| The groups send all hits | The first measurement above: one group does the work of all fans |
+| The groups only name the users, and the primaries always search | Not built. Under `inner_product`, hubs are hot in every snapshot, and each hit would become a spilled read and a search |
+| **The groups send up to 16 hits per ball, or else a marker**, and near-identical items form one sphere | Chosen. The choice is per ball, and the resident hot distance of each user and the hot hit limits are gone |
+
+4 nodes, 300,000 users, 20,000 fans and 30,000 items, all in memory; one run each, side by side. The data's topics have a spread of 0.5. The scanned pairs show that
+loose topics get no sphere. Their balls still leave the scan at the seventeenth candidate.
+
+| Spread of the burst | 0.003 | 0.05 | 0.1 | 0.2 | 0.35 |
+|---|---|---|---|---|---|
+| Core-seconds before | 2.2, 2.3 | 2.1 | 2.5 | 2.5 | 2.9 |
+| Core-seconds with markers | 2.3, 1.8 | 2.0 | 2.3 | 2.5 | 3.1 |
+| Pairs with markers, in billions | 0.64 | 0.64 | 0.73 | 1.7 | 1.6 |
+
+So the guess that the scan of all users mattered in memory was wrong: with one fan in 15, the fans dominate. A fan costs about 40 µs of search, of which the filter's 7 µs are
+near the limit of the instructions, and then the reads of its vector and its list, and a delta of 58 entries. Under memory pressure, the burst's own vectors were
+spilled while the fans searched them. A node whose fans would read more vectors than the burst has therefore builds a private index of it. With 30,000 fans per node and a warm page cache,
+the merge then took 3.4 s instead of 3.8, which is within the noise of those runs.
+
+A backup reads each fan's spilled list to apply the delta. A patch large enough for a burst would only move that read into the takedown, so it was not built.
+
+## Small topics
+
+A sample of 1,024 balls finds a topic from 0.4% of the users on. At full size, the takedown of a smaller one costs minutes.
+
+| Option | Result |
+|---|---|
+| Count each item's hits in the match | Not built. The count is exact, but comes after the costly match that it should avoid |
+| Test whether an item has many near copies | Not built. It misses a topic that grows slowly |
+| **Sample one user in 16 per thread**, and keep the sample between rounds | Chosen. The threshold is a number of searches per thread. A one-thread node spends about 25 bytes per user on it (arithmetic) |
+
+One node of 8 threads, 3M `separated` items, 2,000 fans and 50,000 viral items; three bursts each, with verified lists. `--memory-limit` was 2.5 GB for 1M users and 2 GB per million otherwise,
+which is about half of the data. The disk did not admit 2M users in the new build. Before, the topic was not hot, and its burst was matched as ordinary items.
+
+| Build | Users | Burst, core-seconds | The next snapshot | Burst, lag in s | Takedown, core-seconds | Its refills |
+|---|---|---|---|---|---|---|
+| Before | 1M | 13.1, 8.5, 10.3 | 1.4 (the first) | 6.3, 6.3, 6.9 | 2.3, 2.2, 3.1 | 2,000 |
+| Before | 2M | 18.4, 12.8, 10.9 | 2.2, 2.1, 2.0 | 8.2, 8.0, 6.9 | 5.1, 4.7, 5.2 | 2,060 |
+| After | 1M | 2.3, 2.2, 2.5 | 1.9, 0.7, 1.1 | 0.5, 0.6, 1.0 | 1.5, 0.9, 1.4 | 0 |
+| After | 1.85M | 5.1, 3.4, 2.5 | 3.4, 2.0, 1.4 | 1.0, 0.9, 0.6 | 2.3, 2.1, 1.7 | 0 |
+
+In the median, the burst costs 1.4 and 1.5 core-seconds more than the next snapshot. On 4 nodes with 20,000 users, keeping the sample cut a steady resolve step from 4.1 to 1.2 ms.
+
+Each node decides alone. Near the threshold, some nodes therefore leave their part of a topic ordinary, and that part displaces the reserve. Protection is reliable from about
+three times the threshold (arithmetic).
+
+## Items that stop being hot
+
+New vectors for all users make the balls huge. The items' new vectors then enter many balls each, turn hot, and never shrink those balls. They filled the limit for good.
+
+Geometry cannot tell this from a viral topic, so the items still turn hot. But the excess over the limit shrinks the balls, and the hot items then fail the test that they passed. A demotion is
+a replacement by the same vector, so it needs no new rule for lists, indexes or stored data. If all items fit the limit, no excess exists. The test therefore compares with an average *ordinary* item, and becomes
+stricter as those disappear. Evicting the oldest hot items at the limit was rejected, because it would demote live topics and keep useless ones.
+
+With 700,000 items on 4 nodes, the limit of 250,000 had room again after the first snapshot. The hot set then fell to 1,551 items within 30 snapshots, and stayed there.
+
+## Identical users with exclusions
+
+The sample counts identical users once, because they share a search. Users with exclusions shared none, so a takedown near 30,000 of them searched each. Counting them separately would have made
+that one topic hot, but left every other removal as costly. Now the shared query fetches as many more items as a user excludes. The takedown scans 1.6M pairs with or without exclusions.
+
+## Not solved
+
+- The items beyond `--hot-item-limit` are ordinary, and more of them than the reserve displace it. A gradual cost would need hot items that stay in their region, and remote repairs.
+- A burst is still a broadcast. The same design would remove it, but would leave the searches of all fans to one group.
