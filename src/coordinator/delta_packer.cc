@@ -21,6 +21,29 @@ std::optional<uint64_t> FindDueRound(const ClusterState& state, const Tuning& tu
   return first->round;
 }
 
+// Assumes that the shards of a segment have equal parts of it.
+uint64_t EstimateDeltaBytes(const ClusterState& state, const pb::DeltaRun& run) {
+  uint64_t byte_count = 0;
+  for (const auto [round, index] : state.delta_index.ViewDeltas(run.shard(), run.after_round())) {
+    if (round > run.last_round()) break;
+    const pb::RoundRecord::Deltas& deltas = state.rounds.rows.at(round).deltas(index);
+    byte_count += deltas.segment().size() / deltas.shards_size();
+  }
+  return byte_count;
+}
+
+// A new run includes a small predecessor, so the number of runs follows their bytes, and not their age.
+// Unless the predecessor is tiny, the new deltas must be a good part of what is written.
+bool IsExtensible(const ClusterState& state, const Tuning& tuning, const pb::DeltaRun& previous,
+                  const pb::DeltaRun& run) {
+  constexpr uint64_t kMaxRewriteFactor = 8;
+  const uint64_t segment_bytes = engine::GetCheckpointSegmentBytes(tuning);
+  const uint64_t byte_count = previous.segments(0).size();
+  return previous.segments_size() == 1 && byte_count < segment_bytes / 2 &&
+         (byte_count < segment_bytes / 128 ||
+          byte_count <= kMaxRewriteFactor * EstimateDeltaBytes(state, run));
+}
+
 }  // namespace
 
 uint64_t GetMaxUnpackedAge(const Tuning& tuning, const rpc::Topology& topology, uint32_t shard) {
@@ -45,16 +68,14 @@ std::optional<pb::DeltaRun> PlanDeltaRun(const ClusterState& state, const Tuning
   const uint64_t erased_round = state.head.erasure_pass().last_round();
   if (*first_round <= erased_round) run.set_last_round(std::min(run.last_round(), erased_round));
 
-  // The new run includes a small predecessor. So the number of runs follows their bytes, and not their age.
   const ShardHistory history(state, shard);
   const pb::DeltaRun* previous = history.FindLastRun();
   const uint64_t covered_round = history.GetCoveredRound(state.head.retained_round());
-  if (previous == nullptr || previous->last_round() <= covered_round || previous->segments_size() > 1)
+  if (previous == nullptr || previous->last_round() <= covered_round ||
+      !IsExtensible(state, tuning, *previous, run))
     return run;
   const uint64_t after_round = std::max(previous->after_round(), covered_round);
-  const bool is_small = 2 * previous->segments(0).size() < engine::GetCheckpointSegmentBytes(tuning);
-  if (is_small && (after_round >= erased_round || run.last_round() <= erased_round))
-    run.set_after_round(after_round);
+  if (after_round >= erased_round || run.last_round() <= erased_round) run.set_after_round(after_round);
   return run;
 }
 

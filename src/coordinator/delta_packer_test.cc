@@ -123,6 +123,20 @@ TEST_P(DeltaPackerTest, NoRunHasDeltasOnBothSidesOfAnErasurePass) {
   EXPECT_GT(run_count, 20);
 }
 
+TEST_P(DeltaPackerTest, SmallDeltasExtendATinyRunButDoNotRewriteALargerOne) {
+  tuning_.delta_bytes = 8 << 20;
+  for (uint64_t round = 1; round <= 1 + kMaxAge; ++round) AddRound(1);
+  for (const auto& [size, after_round] : {std::pair{1 << 10, 0}, {1 << 20, 1}}) {
+    pb::DeltaRun previous;
+    previous.set_last_round(1);
+    previous.add_segments()->set_size(size);
+    Commit([&](Transaction& transaction) {
+      transaction.PutRow(state_.delta_runs, GetShardKey(0, 1), previous);
+    });
+    EXPECT_EQ(PlanDeltaRun(state_, tuning_, 0).value().after_round(), after_round);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, DeltaPackerTest, testing::Range(0, 3));
 
 }  // namespace
