@@ -60,6 +60,7 @@ def list_experiments(glove_directory: Path) -> dict[str, str]:
         "storm-turnover": "--nodes 64 --verify-every 10 --scenario steady,turnover,drift",
         "storm-slice": "--nodes 16 --slice 0.01 --workload separated --snapshots 3"
         " --scenario steady,viral,viral-expiry,edge,edge-concentrated",
+        "capacity-1000": "--nodes 1000 --scaled 0.001 --snapshots 200 --verify-every 50",
         "storm-1000": "--nodes 1000 --verify-every 10 --viral-items 5000 --scenario steady,all-storms-kill",
     }
 

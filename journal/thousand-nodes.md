@@ -55,6 +55,24 @@ on 100 machines from 44 to 68 GB. The launcher turns both off above 37 nodes; 1,
 The second run's two snapshots above 1 s came while a script on one of the machines polled the status. The last row shows that the machines
 had become slower, but probably not by the whole difference. Every phase grew, and the cause was not isolated.
 
+## The coordinator's memory
+
+With memory limits, each of 1,000 local nodes gets 116 MB, and the cluster was full after 57 snapshots. The guess was that the rule of
+capacity overcounted. It did, but the coordinator also grew without a bound. A heap profile showed about 500 bytes per segment, and each node wrote two segments per snapshot: its deltas
+and its changed users.
+
+| Build | Nodes | Coordinator's required memory |
+|---|---|---|
+| Before | 250 | Grows by 0.33 MB per snapshot; full after 110 |
+| The coordinator stores the few changed users of all nodes in one segment | 250 | Grows by 0.11 MB per snapshot; 61 MB after 200 |
+| Old deltas are also packed into runs | 500 | Constant at 59 MB from snapshot 54 to the end of the run, at 104 |
+| The same | 1,000 | Constant at 68 MB from snapshot 25 to 200; no write was refused for memory, and the lists were verified |
+
+The last run had a median lag of 980 ms, a largest of 3.7 s, and 21.7 core-seconds per snapshot. Its etcd members stalled at times during the load and the join.
+
+The coordinator's peak is the planner: 110 MB on 500 nodes, from several copies of a sample of 17 MB. With fewer copies it was 101 MB on 1,000. Training on the
+first half of the sample in place would save one more. But it changes the plans, and two of the planner's tests then failed.
+
 ## Not done
 
 - A viral burst costs 13 MB per node, and took 5.9 and 6.5 s here. A kill of one machine during it repeated the broadcast: 12.6 s.
