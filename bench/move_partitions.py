@@ -1,4 +1,4 @@
-"""Measures how a replan, a lost node and its return delay the snapshots of a steady load on a local cluster.
+"""Measures how a lost node, its return and a replan delay the snapshots of a steady load on a local cluster.
 
 Run it from the repository root with `python3 -m bench.move_partitions`. SNAPKNN_BINARY selects the binary.
 It prints one line of JSON per event, and fails if `snapknn bench` finds a wrong list. Unknown flags go to
@@ -60,9 +60,9 @@ def measure_events(cluster: Cluster, arguments: argparse.Namespace) -> None:
     coordinator = client.get_status()["coordinator"]
     lost_node = next(node for node in cluster.list_processes("node")[1:] if node.name != coordinator)
     events: dict[str, Callable[[], object]] = {
-        "replan": lambda: client.execute("KNN.ADMIN", "REPLAN"),
         "lost node": lambda: cluster.kill([lost_node]),
         "returning node": cluster.start,
+        "replan": lambda: client.execute("KNN.ADMIN", "REPLAN"),
     }
 
     bench += ["--resume", "--inserts", 1000, "--user-updates", 150, "--lookup-rate", 2000]
