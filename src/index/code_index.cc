@@ -62,7 +62,7 @@ void CodeIndex::UpdateViews(const RowTable& table, std::span<const RowId> rows) 
   }
 }
 
-void CodeIndex::IndexNewRows(const RowTable& table, ParallelRunner& runner) {
+void CodeIndex::IndexNewRows(const RowTable& table, ParallelRunner& runner, bool sorts_leaves) {
   constexpr float kMaxDistanceGrowth = 1.12F;
   std::vector<RowId> rows = std::exchange(new_rows_, {});
   // Only the shared rows are out of order, and this algorithm is linear for nearly sorted input.
@@ -99,14 +99,17 @@ void CodeIndex::IndexNewRows(const RowTable& table, ParallelRunner& runner) {
         static_cast<double>(CountBackgroundRows(*generation_)) / table.GetStore().GetRowCount();
   }
   if (needs_fit) generation_->MarkChangedLeavesUnsorted();
-  generation_->ImproveLayout(table, kSortedRowsPerChangedRow * row_budget, rows.size(), runner);
+  generation_->ImproveLayout(table, sorts_leaves ? kSortedRowsPerChangedRow * row_budget : 0, rows.size(),
+                             runner);
 }
 
 void CodeIndex::IndexPage(const RowTable& table, size_t upcoming_count, ParallelRunner& runner) {
   upcoming_row_count_ = upcoming_count;
   const size_t row_count = table.GetStore().GetRowCount();
   const bool awaits_sample = !generation_ && GetFitRowCount(row_count) < row_count + upcoming_count;
-  if (!awaits_sample && !new_rows_.empty()) IndexNewRows(table, runner);
+  // The later pages would undo a sort, and the budgets of the last ones suffice to sort every leaf.
+  const bool sorts_leaves = upcoming_count <= row_count / (kSortedRowsPerChangedRow - 1);
+  if (!awaits_sample && !new_rows_.empty()) IndexNewRows(table, runner, sorts_leaves);
 }
 
 size_t CodeIndex::GetFitRowCount(size_t row_count) const {

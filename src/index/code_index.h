@@ -27,7 +27,7 @@ class CodeIndex {
   // Applies a change of the views of live rows. It may run concurrently for different rows.
   void UpdateViews(const RowTable& table, std::span<const RowId> rows);
   // Also advances a refit and sorts some leaves, even if no row is new. Throws Error(kStorage).
-  void IndexNewRows(const RowTable& table, ParallelRunner& runner);
+  void IndexNewRows(const RowTable& table, ParallelRunner& runner, bool sorts_leaves = true);
   // Indexes new rows that are a random sample of the `upcoming_count` rows that will follow. A fit then suits
   // the final size, so that the growth needs no refit. While the rows are too few for it, they stay
   // invisible.
