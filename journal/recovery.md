@@ -1,5 +1,7 @@
 # Moving partitions: a lost node, a joining node and a replan
 
+[Pages](partition-pages.md) have since replaced the steps and the epochs of this design.
+
 ## Problem
 
 No round runs while partitions move, so the longest epoch is the delay of a snapshot. At scaled 0.1 on 38 machines, a lost machine
