@@ -68,7 +68,7 @@ class Testbed:
                 *("--http-listen", f"{node.address}:{HTTP_PORT}"),
                 *("--metadata", ",".join(f"{member.address}:{ETCD_PORT}" for member in self.members)),
                 *("--name", node.name, "--failure-domain", node.name, "--nodes", NODE_HOST_COUNT),
-                *("--threads", 1, "--failure-timeout", f"{FAILURE_TIMEOUT_S}s", *node_flags),
+                *("--threads", 2, "--failure-timeout", f"{FAILURE_TIMEOUT_S}s", *node_flags),
             ]
 
     def request_json(self, member: Host, port: int, method: str, path: str) -> dict[str, Any]:

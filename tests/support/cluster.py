@@ -87,7 +87,7 @@ class Cluster:
         snapshot_interval_ms: int = 0,
         window_ms: int = 0,
         exclusion_limit: int | None = None,
-        thread_count: int = 1,
+        thread_count: int = 2,
         flags: Iterable[object] = (),
     ) -> None:
         self.directory = directory
