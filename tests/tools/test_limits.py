@@ -11,7 +11,7 @@ import pytest
 import snapknn
 from tests.support.client import wait_until
 from tests.support.cluster import BINARY, Cluster, run_snapknn
-from tests.tools.rows import assert_contents, generate_vectors
+from tests.tools.rows import assert_contents, assert_exact_lists, generate_vectors
 
 DIMENSION = 64
 BATCH_SIZE = 8000
@@ -23,6 +23,11 @@ def write_batch(client, batch_index):
     return client.write_atomically(
         item_ids=ids, item_vectors=generate_vectors(BATCH_SIZE, batch_index, DIMENSION)
     )
+
+
+def assert_peaks_within(processes, limit_bytes):
+    peaks = {process.name: process.read_peak_resident_bytes() for process in processes}
+    assert max(peaks.values()) <= limit_bytes, peaks
 
 
 def fill_cluster(cluster, flag):
@@ -54,13 +59,15 @@ def test_full_cluster_survives_a_lost_node_and_frees_space(start_cluster, resour
 
         cluster.kill(cluster.list_processes("node")[-1:])
         assert client.take_snapshot().item_count == item_count
-        field = "resident_bytes" if resource == "memory" else "disk_bytes"
-        wait_until(
-            lambda: all(
-                node[field] < limit_bytes for node in client.get_status()["nodes"] if node["state"] == "live"
-            ),
-            "the data fits",
-        )
+        if resource == "disk":
+            wait_until(
+                lambda: all(
+                    node["disk_bytes"] < limit_bytes
+                    for node in client.get_status()["nodes"]
+                    if node["state"] == "live"
+                ),
+                "the data fits",
+            )
         client.wait_until_visible(client.expire_items(np.arange(BATCH_SIZE, item_count)))
         wait_until(
             lambda: client.get_status()[f"{resource}_capacity_used"] < 0.7, f"the removals free {resource}"
@@ -68,6 +75,38 @@ def test_full_cluster_survives_a_lost_node_and_frees_space(start_cluster, resour
         client.wait_until_visible(write_batch(client, 1))
     items = np.concatenate([generate_vectors(BATCH_SIZE, batch_index, DIMENSION) for batch_index in (0, 1)])
     assert_contents(cluster, range(len(USERS)), USERS, range(len(items)), items)
+    if resource == "memory":
+        assert_peaks_within(cluster.list_processes("node")[:-1], limit_bytes)
+
+
+@pytest.mark.parametrize("hot_item_limit", [0, 250_000])
+def test_items_inside_every_ball_stay_within_the_memory_limit(start_cluster, hot_item_limit):
+    """Under l2, the items near the origin are nearer to every user than all other items."""
+    limit_bytes = 150_000_000
+    users, items = generate_vectors(30_000, 1, 32), generate_vectors(10_000, 2, 32)
+    central_items = generate_vectors(500, 3, 32) / 64
+    flags = ["--memory-limit", f"{limit_bytes}B", "--hot-item-limit", hot_item_limit]
+    cluster = start_cluster(node_count=2, dimension=32, k=128, flags=flags)
+    sampled_ids = np.arange(0, len(users), 200)
+    with snapknn.Client(cluster.endpoints) as client:
+
+        def assert_snapshot_is_exact(item_vectors):
+            client.take_snapshot()
+            batch = client.get_neighbor_batch(sampled_ids, with_scores=True)
+            item_ids = range(len(item_vectors))
+            assert_exact_lists(
+                cluster, batch.item_ids, batch.scores, users[sampled_ids], item_ids, item_vectors
+            )
+
+        client.upsert_items(range(len(items)), items)
+        client.upsert_users(range(len(users)), users)
+        assert_snapshot_is_exact(items)
+        central_ids = len(items) + np.arange(len(central_items))
+        client.write_atomically(item_ids=central_ids, item_vectors=central_items)
+        assert_snapshot_is_exact(np.concatenate([items, central_items]))
+        client.expire_items(central_ids)
+        assert_snapshot_is_exact(items)
+    assert_peaks_within(cluster.list_processes("node"), limit_bytes)
 
 
 def test_status_names_a_reclamation_that_waits_for_snapshots(start_cluster):
