@@ -38,7 +38,7 @@ class ReverseTables {
     };
     std::optional<std::vector<Posting>> found =
         tables_[shard].FindPostings(removed, lists.size(), scan_lists);
-    std::vector<Posting> postings = found ? *std::move(found) : std::vector<Posting>();
+    std::vector<Posting> postings = found ? std::exchange(*found, {}) : std::vector<Posting>();
     if (std::vector<uint16_t> indices; !found) {
       scan_lists([&](uint32_t slot, std::span<const uint64_t> ids) {
         removed.FindMembers(ids, indices);
