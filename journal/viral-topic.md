@@ -152,5 +152,7 @@ that one topic hot, but left every other removal as costly. Now the shared query
 
 ## Not solved
 
+- At a tenth of the full size, on 38 one-core machines with 53,000 fans each, a burst's round took 15 s to merge, 6 s to finish and 7 s to prepare, against 20, 8 and 12 s before (one run each).
+  A second round followed and paid for every fan again. In one node's merge, the lookups of hot IDs in `TrimList` were the largest function, with 17% of the process's samples.
 - The items beyond `--hot-item-limit` are ordinary, and more of them than the reserve displace it. A gradual cost would need hot items that stay in their region, and remote repairs.
 - A burst is still a broadcast. The same design would remove it, but would leave the searches of all fans to one group.
