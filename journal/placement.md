@@ -80,6 +80,9 @@ So the skew is not a constant bias. It rises whenever few nodes write: those tha
 a few primaries at a time, so some nodes hold their old deltas and their new checkpoints while others hold only one of the two. These two causes are inferred from the
 phases; they were not switched off one by one. Spilled rows add to it, with a skew of their own of 1.03 to 1.28.
 
+The code showed a further cause, which these runs did not have. Successors went by node ID, and a copy goes to the first candidate in another failure domain. If racks have consecutive IDs, all nodes of a
+rack therefore sent their copies to the first nodes of the next two racks. The ring now interleaves the domains (`storage/copy_ring.cc`).
+
 | Option | Result |
 |---|---|
 | Each write's reply carries the receiver's fill | Not built: a skipped node sends no replies, and a node may write only once in several seconds |

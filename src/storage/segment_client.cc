@@ -3,13 +3,10 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "storage/copy_ring.h"
 
 namespace snapknn::storage {
 namespace {
-
-// Copies go to a few successors of the writer. That bounds its connections and the number of node triples
-// whose loss would lose data, and still lets several peers serve a rebuild.
-constexpr size_t kSuccessorCount = 8;
 
 // A write shares this state with the copies' coroutines, which may outlive the write.
 struct WriteProgress {
@@ -54,6 +51,7 @@ SegmentClient::SegmentClient(Runtime& runtime, rpc::Rpc& rpc, SegmentStore& stor
 void SegmentClient::SetTopology(std::shared_ptr<const rpc::Topology> topology, rpc::NodeId self) {
   topology_ = std::move(topology);
   self_ = self;
+  ring_ = BuildCopyRing(*topology_, self);
 }
 
 uint32_t SegmentClient::CountRemoteCopies(const pb::StoredSegment& stored) const {
@@ -61,15 +59,7 @@ uint32_t SegmentClient::CountRemoteCopies(const pb::StoredSegment& stored) const
 }
 
 std::vector<rpc::NodeId> SegmentClient::ListCandidates() {
-  std::vector<rpc::NodeId> nodes = topology_->GetLiveNodes();
-  std::ranges::rotate(nodes, std::ranges::lower_bound(nodes, self_));
-  // Further successors stand in for full ones, up to twice the usual number.
-  const std::span neighbors = std::span(nodes).first(std::min(nodes.size(), 1 + 2 * kSuccessorCount));
-  const auto has_room = [&](rpc::NodeId node) { return !std::ranges::binary_search(full_nodes_, node); };
-  const auto end = std::ranges::stable_partition(neighbors, has_room).begin();
-  const auto first = neighbors.begin() + (neighbors[0] == self_ && has_room(self_) ? 1 : 0);
-  if (const size_t count = std::min<size_t>(kSuccessorCount, end - first); count > 1)
-    std::rotate(first, first + runtime_.GetRandom() % count, first + count);
+  std::vector<rpc::NodeId> nodes = OrderCopyCandidates(ring_, full_nodes_, runtime_.GetRandom());
   std::erase_if(avoid_until_, [&](const auto& entry) { return entry.second < runtime_.GetMonotonicTime(); });
   std::ranges::stable_partition(nodes, [&](rpc::NodeId node) {
     return !avoid_until_.contains(node) && !topology_->GetMember(node).is_draining();

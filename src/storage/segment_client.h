@@ -44,6 +44,7 @@ class SegmentClient {
   rpc::NodeId self_ = rpc::kNoNode;
   // Nodes that were slow or failed are tried last until this time.
   std::map<rpc::NodeId, Duration> avoid_until_;
+  std::vector<rpc::NodeId> ring_;
   std::vector<rpc::NodeId> full_nodes_;
   uint64_t copied_bytes_ = 0;
 };
