@@ -92,3 +92,9 @@ rack therefore sent their copies to the first nodes of the next two racks. The r
 
 A move deletes a copy, which nothing else does to a live segment. It is tied to the copy that it has just made, and never to a count of surplus copies, so an outdated inventory
 or a deposed coordinator cannot lower the count step by step. A returning node's fourth copies therefore stay until their segments are obsolete.
+
+With the scenarios `add-node`, `drain-node` and `lose-node`, 100,000 users and 1M items, the disks' skew afterwards was 1.18, 1.14 and 1.00 on 4 nodes, and 1.11, 1.10 and 1.10 on 12. On 38 nodes it was 1.24, 1.20 and 1.17:
+those disks held 26 MB, and a disk counted as full only from 8 MiB above its share. That minimum is now 2 MiB. In a scheduled run on 8 nodes with a killed, a drained and two started nodes, the skew was 1.24 to 1.50 without these rules
+and 1.03 to 1.18 with them.
+
+An empty disk gets every repair until it has caught up, one segment at a time, so that repair is slower than one spread over all nodes. A target whose copy fails comes last in the next pass.
