@@ -94,7 +94,7 @@ A move deletes a copy, which nothing else does to a live segment. It is tied to 
 or a deposed coordinator cannot lower the count step by step. A returning node's fourth copies therefore stay until their segments are obsolete.
 
 With the scenarios `add-node`, `drain-node` and `lose-node`, 100,000 users and 1M items, the disks' skew afterwards was 1.18, 1.14 and 1.00 on 4 nodes, and 1.11, 1.10 and 1.10 on 12. On 38 nodes it was 1.24, 1.20 and 1.17:
-those disks held 26 MB, and a disk counted as full only from 8 MiB above its share. That minimum is now 2 MiB. In a scheduled run on 8 nodes with a killed, a drained and two started nodes, the skew was 1.24 to 1.50 without these rules
+those disks held 26 MB, and a disk counted as full only from 8 MiB above its share. With a minimum of 2 MiB, it was 1.12, 1.07 and 1.12. In a scheduled run on 8 nodes with a killed, a drained and two started nodes, the skew was 1.24 to 1.50 without these rules
 and 1.03 to 1.18 with them.
 
 An empty disk gets every repair until it has caught up, one segment at a time, so that repair is slower than one spread over all nodes. A target whose copy fails comes last in the next pass.
