@@ -47,3 +47,7 @@ In the runs with 4.0 and 3.8 ms, the p99 outside the backup was 0.6 to 4.2 ms. I
 The cause of that one was not isolated; the scratch file's holes are punched at that time.
 
 The last backup was restored into a new cluster of two shards in 36 s. `verify` passed, and a backup of that cluster had the same IDs, vectors and expire times.
+
+Small shards first became slower. With 100,000 users and a million items in 128 shards on four nodes, a backup took 1.3 to 1.7 s instead of 0.65 to 0.71 s, with the cores mostly idle.
+The exporter read in the compactor's small batches, and the loader charges a delta the size of its whole shared segment, which left few reads per batch. With batches of `delta_bytes`, three backups
+took 0.60 to 0.81 s. The full-size shard then took 10.2 s with 8 GB, at a lag of at most 0.11 s and a p99 of at most 1.8 ms.

@@ -1,7 +1,6 @@
 #include "engine/shard_exporter.h"
 
 #include "base/probe.h"
-#include "engine/checkpoint_reader.h"
 
 namespace snapknn::engine {
 namespace {
@@ -42,7 +41,7 @@ Task<std::shared_ptr<const ExportBuckets>> ShardExporter::LoadBuckets(const pb::
   if (request.with_users() || request.with_items()) shard.CreatePrimaryState(row_cache_, config_);
   const ShardLoader loader{.runtime = runtime_,
                            .client = segments_,
-                           .batch_bytes = GetCheckpointSegmentBytes(tuning_),
+                           .batch_bytes = tuning_.delta_bytes,
                            .priority = storage::Priority::kBackground};
   const std::optional<Error> error =
       co_await CatchError(loader.ReadDeltas(manifest, shard, [&](std::span<LoadedDelta> batch) -> Task<> {
