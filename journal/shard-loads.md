@@ -45,6 +45,9 @@ The last column also has the partitions' moves beside the rounds, and the middle
 
 The promotion did not get faster in these runs. With two threads there is nothing to spread, and the machine's first touch of a page varies a lot: `init_pages_in_batches` had about 70% of the samples at the start of one slow restart.
 
+With 2 shards of 585,000 users and 3.9M items, the promotion took 4.0 s and the partitions 9.6 s, so the snapshot was 17 s late. The epoch that then moved a whole primary took about 0.05 s, and the later lags
+were at most 0.6 s. The run ended at the disk's capacity before its lists were verified.
+
 ## The loads that rounds wait for
 
 The guess was that the limit of 16 shards at a time made a restart slow. It is a small part: of 10.9 s for 0.9M users and 6M items on 8 threads, the shards took 1.7 s and the partitions 8.6 s.
