@@ -170,9 +170,15 @@ node that times them. All of them then look equally slow, and none is evicted.
 
 ## A busy coordinator
 
-On machines of one core, a healthy coordinator was once quarantined as slow. I did not reproduce it on real machines, but two rules allowed it. A node counted as busy only at 1.5 times the median CPU
-share, which nobody reaches if all nodes are busy, and the event loop and the planner outrank the speed test. And a failed call counted against the coordinator without any excuse. A process that gets half of its threads is now
-busy in both cases.
+On machines of one core, a healthy coordinator was once quarantined as slow. Two rules allowed it. A node counted as busy only at 1.5 times the median CPU
+share, which nobody reaches if all nodes are busy, and the event loop and the planner outrank the speed test. And a failed call counted against the coordinator without any excuse. My first fix counted a process as busy
+in both cases if it got half of its threads.
+
+That was not enough. On 38 such machines with spilled rows, three healthy coordinators were evicted within 9 minutes, and the first eviction alone stopped the rounds for over a minute. Nodes there wait for their disks and use only 20 to 50% of the core. One coordinator had 40%, while the machine's network processes took 35% and the hypervisor 18%.
+The coordinator is in every set of tests, and I had just made those three times as frequent. The logs had no test durations, so the cause now includes them. Two more changes followed:
+
+- A process with a sixth of its threads is busy, since it cannot be 6 times slower than a peer. Slow heartbeats withdraw that excuse, so that a slow link is still found under a load of lookups.
+- A test of a busy node ends its series of failures. Before, two dips in its load that were 2 s apart sufficed.
 
 ## A coordinator that is mostly paused
 

@@ -208,6 +208,9 @@ Task<bool> HealthMonitor::TestNodes() {
       quarantined_indices.push_back(index);
     } else if (speeds[index] != Speed::kUnknown) {
       RecordResult(processes[index], DescribeFault(speeds[index], samples[index]), start_time);
+    } else if (IsBusy(samples[index].load, median_load_)) {
+      // Two dips in the load of a busy node are no lasting fault.
+      series_.erase(processes[index].name());
     }
   }
   co_await RunConcurrently(term_.GetRuntime(), quarantined_indices.size(), [&](size_t task) {
@@ -230,7 +233,8 @@ void HealthMonitor::RecordFailedCall(Duration start_time) {
   if (2 * std::ranges::count_if(records, is_delayed) <= std::ssize(records)) return;
   for (const Membership::NodeRecord* record : records) {
     if (membership_.IsCoordinator(record->member) && !IsBusy(record->load, median_load_))
-      RecordResult(record->member, DescribeFault(Speed::kSlow, {}), start_time);
+      RecordResult(record->member, DescribeFault(Speed::kSlow, {term_.GetTime() - start_time, record->load}),
+                   start_time);
   }
 }
 

@@ -9,14 +9,17 @@ namespace {
 
 constexpr size_t kMinSampleCount = 3;
 constexpr int kMaxDurationRatio = 6;
-// A busy node exceeds the median node's use of the CPU or the network by this ratio, and the matching
+// A busy link exceeds the rate of the median node by this ratio. A busy link or disk also exceeds the
 // minimum.
 constexpr double kMinBusyRatio = 1.5;
-constexpr double kMinBusyCpuShare = 0.25;
 constexpr double kMinBusyBytesPerSecond = 8e6;
-// A process that gets this share of its threads is not starved, however much its peers get. Its other threads
-// outrank the speed test, most of all those of a coordinator with one core.
-constexpr double kSufficientCpuShare = 0.5;
+// A process that gets this share of its threads cannot be kMaxDurationRatio times slower than any peer for
+// lack of CPU time. Its speed test can, because its other threads and the kernel's work for it outrank that
+// test.
+constexpr double kMinBusyCpuShare = 1.0 / kMaxDurationRatio;
+// Heartbeats that take longer point to the link, and only a much higher share then explains a long test.
+constexpr double kMaxNormalRoundTripSeconds = 0.25;
+constexpr double kMinSaturatedCpuShare = 0.5;
 
 template <typename Range, typename Getter>
 auto GetMedian(const Range& elements, Getter get_value) {
@@ -35,7 +38,7 @@ double GetMinBusyByteRate(double median_peak_bytes_per_second) {
 
 pb::NodeLoad GetMedianLoad(std::span<const pb::NodeLoad* const> loads) {
   pb::NodeLoad median;
-  median.set_cpu_share(GetMedian(loads, &pb::NodeLoad::cpu_share));
+  median.set_round_trip_seconds(GetMedian(loads, &pb::NodeLoad::round_trip_seconds));
   median.set_bytes_per_second(GetMedian(loads, &pb::NodeLoad::bytes_per_second));
   median.set_peak_bytes_per_second(GetMedian(loads, &pb::NodeLoad::peak_bytes_per_second));
   median.set_peak_disk_bytes_per_second(GetMedian(loads, &pb::NodeLoad::peak_disk_bytes_per_second));
@@ -45,8 +48,10 @@ pb::NodeLoad GetMedianLoad(std::span<const pb::NodeLoad* const> loads) {
 }
 
 bool IsBusy(const pb::NodeLoad& load, const pb::NodeLoad& median_load) {
-  return load.cpu_share() >=
-             std::clamp(kMinBusyRatio * median_load.cpu_share(), kMinBusyCpuShare, kSufficientCpuShare) ||
+  // The coordinator's own heartbeats stay local, so its link shows in those of the median node.
+  const bool is_link_slow =
+      std::max(load.round_trip_seconds(), median_load.round_trip_seconds()) > kMaxNormalRoundTripSeconds;
+  return load.cpu_share() >= (is_link_slow ? kMinSaturatedCpuShare : kMinBusyCpuShare) ||
          load.bytes_per_second() >= std::max(GetMinBusyByteRate(median_load.peak_bytes_per_second()),
                                              kMinBusyRatio * median_load.bytes_per_second());
 }
@@ -80,8 +85,10 @@ pb::NodeFault DescribeFault(Speed speed, const SpeedSample& sample) {
   if (speed == Speed::kBlocked)
     return CreateFault("its compute threads are blocked, as by a disk that does not complete reads");
   if (speed != Speed::kSlow) return {};
-  return CreateFault("its CPU or network is far slower than its peers'" +
-                         (sample.error.empty() ? "" : ", or they cannot reach it: " + sample.error),
+  return CreateFault(fmt::format("its CPU or network is far slower than its peers'{} (a test takes {:.2f} s "
+                                 "while it uses {:.0f}% of its threads)",
+                                 sample.error.empty() ? "" : ", or they cannot reach it: " + sample.error,
+                                 sample.test_duration / 1.0s, 100 * sample.load.cpu_share()),
                      pb::NodeFault::SLOWNESS);
 }
 

@@ -28,7 +28,9 @@ TEST(SpeedComparisonTest, FindsANodeThatIsFarSlowerThanItsPeers) {
   EXPECT_EQ(CompareWithPeers(CreateSample(320ms), CreateSample(20ms)), Speed::kSlow);
   // Its peers idle while they wait for it, or all nodes serve the same lookups.
   EXPECT_EQ(CompareWithPeers(CreateSample(1s, 0.05, 250e3), CreateSample(20ms)), Speed::kSlow);
-  EXPECT_EQ(CompareWithPeers(CreateSample(320ms, 0.4, 20e6), CreateSample(20ms, 0.4, 20e6)), Speed::kSlow);
+  SpeedSample distant_node = CreateSample(320ms, 0.4, 20e6);
+  distant_node.load.set_round_trip_seconds(0.3);
+  EXPECT_EQ(CompareWithPeers(distant_node, CreateSample(20ms, 0.4, 20e6)), Speed::kSlow);
 }
 
 TEST(SpeedComparisonTest, AcceptsSmallDifferencesAndSharedOverload) {

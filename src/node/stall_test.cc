@@ -276,8 +276,19 @@ TEST_P(StallTest, KeepsANodeThatComputesOnAllCores) {
 // On one core, the coordinator's other threads leave its speed test little CPU time, and its peers are busy
 // too.
 TEST_P(StallTest, KeepsTheBusiestOfSeveralBusyNodes) {
-  for (size_t machine = 0; machine < kNodeCount; ++machine) cluster_->GetConditions(machine).cpu_share = 0.9;
+  for (size_t machine = 0; machine < kNodeCount; ++machine)
+    cluster_->GetConditions(machine).cpu_share = GetParam() < 2 ? 0.9 : 0.3;
   GetTargetConditions().min_busy_job_duration = 2s;
+  ExpectNoQuarantine();
+}
+
+TEST_P(StallTest, KeepsABusyNodeWhoseCpuUseDipsRepeatedly) {
+  GetTargetConditions().min_busy_job_duration = 1s;
+  // The load outlasts the last measurement of ExpectNoQuarantine.
+  for (Duration delay = 0s; delay < 4min; delay += 2700ms) {
+    scheduler_.ScheduleEvent(delay, [this] { GetTargetConditions().cpu_share = 0.4; });
+    scheduler_.ScheduleEvent(delay + 1500ms, [this] { GetTargetConditions().cpu_share = 0; });
+  }
   ExpectNoQuarantine();
 }
 
