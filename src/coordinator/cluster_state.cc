@@ -234,10 +234,10 @@ void Transaction::ToggleKey(std::string_view key) {
 }
 
 const pb::Segment& Transaction::AdoptSegment(const pb::StoredSegment& stored) {
-  if (!state_.IsGcGenerationOpen(stored.segment().id().epoch())) {
+  if (!state_.IsGcGenerationOpen(stored.segment().id().gc_generation())) {
     CountProbe("stale_segment_refused");
-    throw Error(ErrorCode::kBusy, "the data was written in GC generation {}, but the epoch is now {}",
-                stored.segment().id().epoch(), head.gc_generation());
+    throw Error(ErrorCode::kBusy, "the data was written in GC generation {}, but the generation is now {}",
+                stored.segment().id().gc_generation(), head.gc_generation());
   }
   adopted_segments_.push_back(stored);
   return stored.segment();

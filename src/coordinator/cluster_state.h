@@ -67,7 +67,7 @@ class ClusterState {
   // Returns whether `revision` is part of this metadata's history. If not, the metadata was rolled back.
   bool ContainsRevision(const pb::Revision& revision) const;
 
-  bool IsGcGenerationOpen(uint64_t epoch) const { return epoch + 1 >= head.gc_generation(); }
+  bool IsGcGenerationOpen(uint64_t generation) const { return generation + 1 >= head.gc_generation(); }
 
   // Returns the end of the rows that were written more than kRetentionPeriod ago.
   template <typename Message>

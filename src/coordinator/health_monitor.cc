@@ -117,7 +117,7 @@ bool HealthMonitor::IsSuspect(const Membership::NodeRecord& record) const {
 HealthMonitor::Records HealthMonitor::ListRunningNodes() const {
   Records records;
   for (const auto& [name, record] : membership_.GetRecords()) {
-    if (record.is_heard && membership_.IsSendingHeartbeats(record) &&
+    if (record.has_heartbeat && membership_.IsSendingHeartbeats(record) &&
         (record.quarantine || membership_.IsLive(record.member)))
       records.push_back(&record);
   }

@@ -50,7 +50,8 @@ Membership::NodeRecord& Membership::RegisterProcess(const pb::Member& process) {
   NodeRecord& record = records_[process.name()];
   if (record.member.incarnation() == process.incarnation()) return record;
   const Duration now = term_.GetTime();
-  if (record.is_heard && !record.is_leaving && now - record.last_heartbeat < 3 * GetHeartbeatInterval()) {
+  if (record.has_heartbeat && !record.is_leaving &&
+      now - record.last_heartbeat < 3 * GetHeartbeatInterval()) {
     throw Error(ErrorCode::kTryAgain, "the process at {} still uses the node name '{}'",
                 record.member.peer_address(), record.member.name());
   }
@@ -63,7 +64,7 @@ Membership::NodeRecord& Membership::RegisterProcess(const pb::Member& process) {
 void Membership::InheritCrashes(const NodeRecord& previous, NodeRecord& record) const {
   const uint64_t incarnation = previous.member.incarnation();
   const bool was_running =
-      previous.is_heard || (incarnation != 0 && incarnation == failed_coordinator_incarnation_);
+      previous.has_heartbeat || (incarnation != 0 && incarnation == failed_coordinator_incarnation_);
   if (!was_running || previous.is_leaving) return;
   record.crash_count = 1;
   record.probation_end_time = term_.GetTime();
@@ -107,15 +108,15 @@ void Membership::RecordHeartbeat(const pb::HeartbeatRequest& request) {
     return;
   }
   record.heartbeat_sequence = request.sequence();
-  // A node that gets no replies cannot take part in rounds. It is answered, but does not count as heard.
+  // A node that gets no replies cannot take part in rounds. It is answered, but its heartbeat is ignored.
   if (request.is_missing_replies()) return;
-  const bool has_changed = !record.is_heard || !IsSendingHeartbeats(record) || request.is_leaving() ||
+  const bool has_changed = !record.has_heartbeat || !IsSendingHeartbeats(record) || request.is_leaving() ||
                            phases_.GetPhase() == Phase::kRecover;
   const bool was_sending = IsSendingHeartbeats(record);
-  const bool was_heard = std::exchange(record.is_heard, true);
+  const bool had_heartbeat = std::exchange(record.has_heartbeat, true);
   record.last_heartbeat = term_.GetTime();
-  if (!was_heard || !was_sending)
-    ScreenProcess(record, was_heard ? pb::NodeFault() : GetEarlierFault(record, request));
+  if (!had_heartbeat || !was_sending)
+    ScreenProcess(record, had_heartbeat ? pb::NodeFault() : GetEarlierFault(record, request));
   record.usage = request.usage();
   record.load = request.load();
   record.is_leaving |= request.is_leaving();
@@ -150,7 +151,7 @@ void Membership::ScreenProcess(NodeRecord& record, const pb::NodeFault& previous
 // interval. After a restart of all nodes no live process is heard, and it keeps the usual timeout.
 void Membership::ShortenPreviousCoordinatorTimeout() {
   const auto entry = records_.find(std::exchange(failed_coordinator_name_, {}));
-  if (entry == records_.end() || entry->second.is_heard) return;
+  if (entry == records_.end() || entry->second.has_heartbeat) return;
   Duration& last_heartbeat = entry->second.last_heartbeat;
   last_heartbeat = std::min(last_heartbeat, term_.GetTime() + GetHeartbeatInterval() - failure_timeout_);
 }
@@ -213,7 +214,7 @@ bool Membership::IsLongDown(rpc::NodeId node) const {
 std::vector<pb::Member> Membership::ListResponsiveMembers() const {
   std::vector<pb::Member> members;
   for (const auto& [name, record] : records_) {
-    if (record.is_heard && IsResponsive(record) && !IsRetired(record.member))
+    if (record.has_heartbeat && IsResponsive(record) && !IsRetired(record.member))
       members.push_back(record.member);
   }
   return members;
@@ -222,7 +223,7 @@ std::vector<pb::Member> Membership::ListResponsiveMembers() const {
 std::vector<pb::NodeStatus> Membership::ListLiveUsage() const {
   std::vector<pb::NodeStatus> usages;
   for (const auto& [name, record] : records_) {
-    if (record.is_heard && IsLive(record.member)) usages.emplace_back(record.usage).set_name(name);
+    if (record.has_heartbeat && IsLive(record.member)) usages.emplace_back(record.usage).set_name(name);
   }
   return usages;
 }
@@ -248,13 +249,13 @@ bool Membership::HasQuorum() const {
 bool Membership::HasAllHeartbeatsSince(Duration time) const {
   return std::ranges::none_of(records_, [&](const auto& entry) {
     const NodeRecord& record = entry.second;
-    return IsResponsive(record) && (!record.is_heard || record.last_heartbeat < time);
+    return IsResponsive(record) && (!record.has_heartbeat || record.last_heartbeat < time);
   });
 }
 
 bool Membership::HasHeardLiveNode() const {
   return std::ranges::any_of(
-      records_, [&](const auto& entry) { return entry.second.is_heard && IsLive(entry.second.member); });
+      records_, [&](const auto& entry) { return entry.second.has_heartbeat && IsLive(entry.second.member); });
 }
 
 std::vector<rpc::NodeId> Membership::ListFailedNodes() const {

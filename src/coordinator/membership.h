@@ -22,7 +22,7 @@ class Membership {
   // Describes the newest process that has used a node name.
   struct NodeRecord {
     pb::Member member;
-    bool is_heard = false;  // If not, the record comes from the stored placement.
+    bool has_heartbeat = false;  // If not, the record comes from the stored placement.
     bool is_leaving = false;
     Duration last_heartbeat{};
     uint64_t heartbeat_sequence = 0;

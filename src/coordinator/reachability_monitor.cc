@@ -50,7 +50,7 @@ Task<> ReachabilityMonitor::PingNodes() {
     // A refused connection takes as long as a timeout, so that the heartbeats of a crashed process are late.
     co_await SleepFor(term_.GetRuntime(), start_time + timeout_ - term_.GetTime(), term_.GetStopToken());
     const bool has_prompt_heartbeats = record.member.incarnation() == target.incarnation() &&
-                                       record.is_heard &&
+                                       record.has_heartbeat &&
                                        membership_.GetHeartbeatDelay(record) < timeout_ / 4;
     history = {.failure_count = has_prompt_heartbeats ? history.failure_count + 1 : 0};
     if (history.failure_count >= kMinPingCount) errors[target.name()] = reply.GetError().what();

@@ -13,11 +13,10 @@ namespace snapknn::coordinator {
 
 Task<> Recovery::WaitForNodes() {
   // If a known failure explains the end of the epoch, the other nodes' usual heartbeats suffice. Otherwise
-  // the wait
-  // for new ones also spaces the attempts.
-  const bool is_explained = std::exchange(has_new_placement_, false) && membership_.HasFailedNode();
+  // the wait for new ones also spaces the attempts.
+  const bool is_failure_known = std::exchange(has_new_placement_, false) && membership_.HasFailedNode();
   const Duration heartbeat_time =
-      term_.GetTime() - (is_explained ? 2 * membership_.GetHeartbeatInterval() : -1ns);
+      term_.GetTime() - (is_failure_known ? 2 * membership_.GetHeartbeatInterval() : -1ns);
   phases_.SetPhase(Phase::kRecover);
   bool has_lacked_nodes = false;
   co_await term_.GetChangeSignal().WaitUntil([&] {

@@ -52,7 +52,7 @@ uint64_t Replanner::GetBallSampleSize() const {
 }
 
 // Without users, no item is matched and no ball is copied, so every plan is as good as any other.
-bool Replanner::IsOutgrown(const pb::SnapshotRecord& gauges) const {
+bool Replanner::ExceedsGrowthThreshold(const pb::SnapshotRecord& gauges) const {
   const pb::Plan& plan = state_.topology->GetPlacement().plan();
   const uint64_t min_count = term_.GetTuning().min_replan_count;
   return gauges.item_count() >= min_count && gauges.user_count() > 0 &&
@@ -120,8 +120,9 @@ bool Replanner::IsPlanDue() {
   const pb::Head& head = state_.head;
   const bool has_ball_sample =
       GetBallCount(head) >= std::min(head.totals().user_count(), GetBallSampleSize());
-  return !IsBusy() && (is_requested_ || (IsOutgrown(head.totals()) && has_ball_sample) || HasDrifted() ||
-                       ((HaveNodesChanged() || HasTooManyCopies()) && !HasRecentlyLostNode()));
+  return !IsBusy() &&
+         (is_requested_ || (ExceedsGrowthThreshold(head.totals()) && has_ball_sample) || HasDrifted() ||
+          ((HaveNodesChanged() || HasTooManyCopies()) && !HasRecentlyLostNode()));
 }
 
 Task<Replanner::Sample> Replanner::TakeSample() {

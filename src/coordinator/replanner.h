@@ -36,7 +36,7 @@ class Replanner {
   // only the users whose balls the planner samples. The plan then takes effect in one step, so that the
   // initial join runs under it and no replan delays the snapshots that follow.
   bool NeedsInitialPlan(const pb::SnapshotRecord& gauges) const {
-    return !state_.ServesLists() && IsOutgrown(gauges);
+    return !state_.ServesLists() && ExceedsGrowthThreshold(gauges);
   }
   uint64_t GetBallSampleSize() const;
   bool IsPlanDue();
@@ -59,8 +59,8 @@ class Replanner {
   void ChooseMovingShards(pb::Placement& placement) const;
 
  private:
-  // Returns whether the data has outgrown the sample that the plan was made from.
-  bool IsOutgrown(const pb::SnapshotRecord& gauges) const;
+  // Returns whether the item or user count has grown enough since the plan was made to need a new one.
+  bool ExceedsGrowthThreshold(const pb::SnapshotRecord& gauges) const;
   bool HasRecentlyLostNode() const;
   bool HaveNodesChanged();
   bool HasDrifted() const;

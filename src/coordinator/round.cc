@@ -144,7 +144,7 @@ bool RoundRunner::NeedsFullRecompute(const pb::SnapshotRecord& old_gauges, uint6
   const double copy_count = static_cast<double>(new_item_count) * topology.GetLiveNodes().size() /
                             topology.GetPlans().front()->groups_size();
   const bool is_cheaper = new_item_count > old_gauges.item_count() / 2 &&
-                          hit_count + copy_count > term_.GetTuning().min_rejoin_hit_count;
+                          hit_count + copy_count > term_.GetTuning().min_recompute_hit_count;
   if (is_cheaper) CountProbe("full_recompute");
   return is_cheaper;
 }

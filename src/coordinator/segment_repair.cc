@@ -51,7 +51,7 @@ Task<> SegmentRepair::FetchInventory(rpc::NodeId node, std::stop_token stop) {
     }
   };
   const auto collect_orphan = [&](storage::SegmentId id) {
-    if (state_.IsGcGenerationOpen(id.epoch)) return;
+    if (state_.IsGcGenerationOpen(id.gc_generation)) return;
     CountProbe("orphan_collected");
     segments_.AddGarbage(id, node);
   };
@@ -271,10 +271,10 @@ Task<> SegmentRepair::CopySegments() {
 }
 
 Task<> SegmentRepair::RunRepairs() {
-  uint64_t compared_epoch = state_.head.gc_generation();
+  uint64_t compared_generation = state_.head.gc_generation();
   while (!term_.IsStopped()) {
     // A new GC generation turns the unreferenced files of an old one into orphans.
-    if (std::exchange(compared_epoch, state_.head.gc_generation()) != state_.head.gc_generation()) {
+    if (std::exchange(compared_generation, state_.head.gc_generation()) != state_.head.gc_generation()) {
       const std::vector<rpc::NodeId>& nodes = state_.topology->GetLiveNodes();
       stale_inventories_.insert(nodes.begin(), nodes.end());
     }

@@ -108,11 +108,11 @@ void StatusReporter::DescribeNodes(pb::ClusterStatus& status) const {
   std::vector<rpc::NodeId> down_nodes;
 
   for (const auto& [name, record] : membership_.GetRecords()) {
-    if (record.is_heard && membership_.IsCoordinator(record.member)) status.set_coordinator(name);
+    if (record.has_heartbeat && membership_.IsCoordinator(record.member)) status.set_coordinator(name);
     const rpc::NodeId node = topology != nullptr ? topology->FindNode(name) : rpc::kNoNode;
     const pb::Member& placed =
         node != rpc::kNoNode ? topology->GetMember(node) : pb::Member::default_instance();
-    const bool is_running = record.is_heard && membership_.IsSendingHeartbeats(record);
+    const bool is_running = record.has_heartbeat && membership_.IsSendingHeartbeats(record);
     if (membership_.HasAddressConflict(record)) status.add_problems(record.address_conflict);
     if (membership_.IsRetired(record.member)) {
       status.add_drained_nodes(name);

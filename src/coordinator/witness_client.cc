@@ -79,10 +79,11 @@ Task<bool> WitnessClient::AnnouncePlacement(const pb::Placement& current, const 
     witnesses.push_back(&current.members(node));
     surviving_count += next_incarnation == incarnation;
   }
-  // Fewer than a quorum may remain untold. If enough witnesses survive, as many are told as for a commit.
-  const size_t untold_count = std::min<size_t>(witnesses.size(), current_set.quorum_size() - 1);
-  const size_t required_count =
-      std::max(witnesses.size() - untold_count, std::min(surviving_count, GetRecordCount(current_set)));
+  // Fewer than a quorum may remain unnotified. If enough witnesses survive, as many are notified as for a
+  // commit.
+  const size_t max_unnotified_count = std::min<size_t>(witnesses.size(), current_set.quorum_size() - 1);
+  const size_t required_count = std::max(witnesses.size() - max_unnotified_count,
+                                         std::min(surviving_count, GetRecordCount(current_set)));
   co_return co_await SendRecord(std::move(witnesses), required_count, timeout);
 }
 

@@ -174,7 +174,7 @@ StallCause GetStallCause(const ClusterView& view, const MemberState& self, size_
     const bool is_superseded =
         self.generation_id() != 0 && serving.IsMajority(serving.states.size()) &&
         std::ranges::count(serving.states, self.generation_id(), &MemberState::generation_id) == 0;
-    return is_superseded ? StallCause::kSuperseded : StallCause::kLeftBehind;
+    return is_superseded ? StallCause::kSuperseded : StallCause::kOutsideQuorum;
   }
   if (!view.IsMajority(view.states.size())) return StallCause::kUnknown;
   if (2 * CountRunningVoters(view) <= voter_count) return StallCause::kTooFewVoters;

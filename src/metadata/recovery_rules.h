@@ -62,7 +62,7 @@ const RecoveryPlan* FindOwnPlan(const ClusterView& view, const MemberState& self
 // Why a member whose etcd runs but does not serve should stop it. Stopping is always safe.
 enum class StallCause : uint8_t {
   kUnknown,          // Some members are unreachable, and stopping would not help.
-  kLeftBehind,       // Others serve; this member can rejoin them.
+  kOutsideQuorum,    // Others serve; this member can rejoin them.
   kSuperseded,       // Others serve in another generation.
   kNoQuorum,         // No member serves.
   kMinorityWaiting,  // No member serves, and some are waiting for a recovery.

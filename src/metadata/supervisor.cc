@@ -268,7 +268,7 @@ class Supervisor {
       if (cause == StallCause::kUnknown) {
         stall_start_time = runtime_.GetMonotonicTime();
       } else if (is_confirmed && runtime_.GetMonotonicTime() - stall_start_time >= GetStopDelay(cause)) {
-        const bool can_rejoin = cause == StallCause::kLeftBehind || cause == StallCause::kSuperseded;
+        const bool can_rejoin = cause == StallCause::kOutsideQuorum || cause == StallCause::kSuperseded;
         spdlog::warn("stopping etcd to {}", can_rejoin ? "rejoin the quorum" : "recover the cluster");
         co_return;
       }

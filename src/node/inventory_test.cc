@@ -45,7 +45,7 @@ class InventoryTest : public testing::Test {
     placement.mutable_plan()->add_groups()->add_nodes(0);
     state_.topology = std::make_shared<rpc::Topology>(placement);
     FetchInventory({}, [] {});
-    segment_.mutable_id()->set_epoch(1);
+    segment_.mutable_id()->set_gc_generation(1);
     state_.segments.AddReference(segment_);
     state_.stale_inventories.insert(0);
   }

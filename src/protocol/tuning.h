@@ -21,7 +21,7 @@ struct Tuning {
   uint64_t backlog_bytes_per_node = 128 << 20;
   // A round that adds over half as many items as exist searches every user again, if its hits and item
   // copies would exceed this.
-  double min_rejoin_hit_count = 1e7;
+  double min_recompute_hit_count = 1e7;
   // The users that one node searches in one round. CreateTuning raises it for a node of many threads.
   uint32_t searches_per_round = 16'384;
   // A changed user's search gets a seed (engine/bound_seeds.h) if searches scan at least this many pairs.

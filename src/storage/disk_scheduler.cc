@@ -13,8 +13,8 @@ constexpr Duration kMaxWaitPerByte = 4ns;
 
 Task<> DiskScheduler::RunDiskJob(Priority priority, uint64_t byte_count, std::function<void()> job) {
   const bool is_foreground = priority == Priority::kForeground;
-  const bool takes_turn = !is_foreground && byte_count >= kLargeJobBytes;
-  if (takes_turn) {
+  const bool is_serialized = !is_foreground && byte_count >= kLargeJobBytes;
+  if (is_serialized) {
     const uint64_t ticket = next_ticket_++;
     co_await job_finished_.WaitUntil([&] { return ticket == current_ticket_; });
     co_await job_finished_.WaitUntil([&] { return foreground_job_count_ == 0; },
@@ -23,7 +23,7 @@ Task<> DiskScheduler::RunDiskJob(Priority priority, uint64_t byte_count, std::fu
   if (is_foreground) ++foreground_job_count_;
   const std::optional<Error> error = co_await CatchError(RunJob(runtime_, Pool::kStorage, std::move(job)));
   if (is_foreground) --foreground_job_count_;
-  if (takes_turn) ++current_ticket_;
+  if (is_serialized) ++current_ticket_;
   job_finished_.NotifyAll();
   if (error) throw Error(*error);
 }

@@ -49,7 +49,7 @@ size_t ComputeHeaderBytes(size_t section_count) {
 
 std::optional<SegmentId> SegmentId::FromFileName(std::string_view name) {
   SegmentId id;
-  const bool is_parsed = name.size() > 33 && absl::SimpleHexAtoi({name.data(), 16}, &id.epoch) &&
+  const bool is_parsed = name.size() > 33 && absl::SimpleHexAtoi({name.data(), 16}, &id.gc_generation) &&
                          absl::SimpleHexAtoi({name.data() + 17, 16}, &id.nonce);
   if (!is_parsed || id.GetFileName() != name) return std::nullopt;
   return id;
@@ -57,12 +57,14 @@ std::optional<SegmentId> SegmentId::FromFileName(std::string_view name) {
 
 pb::SegmentId SegmentId::ToMessage() const {
   pb::SegmentId id;
-  id.set_epoch(epoch);
+  id.set_gc_generation(gc_generation);
   id.set_nonce(nonce);
   return id;
 }
 
-std::string SegmentId::GetFileName() const { return fmt::format("{:016x}-{:016x}.segment", epoch, nonce); }
+std::string SegmentId::GetFileName() const {
+  return fmt::format("{:016x}-{:016x}.segment", gc_generation, nonce);
+}
 
 std::string EncodeSegment(SegmentId id, std::span<const Section> sections) {
   std::string bytes;

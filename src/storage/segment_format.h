@@ -14,10 +14,10 @@
 namespace snapknn::storage {
 
 struct SegmentId {
-  uint64_t epoch = 0;
+  uint64_t gc_generation = 0;
   uint64_t nonce = 0;
 
-  static SegmentId FromMessage(const pb::SegmentId& id) { return {id.epoch(), id.nonce()}; }
+  static SegmentId FromMessage(const pb::SegmentId& id) { return {id.gc_generation(), id.nonce()}; }
   static std::optional<SegmentId> FromFileName(std::string_view name);
   pb::SegmentId ToMessage() const;
   std::string GetFileName() const;

@@ -73,7 +73,7 @@ Tuning DrawTuning(Random& random) {
   lower_value(tuning.partition_page_bytes, {500, 3000});
   lower_value(tuning.min_replan_count, {16, 128});
   lower_value(tuning.hot_item_factor, {1.5, 4});
-  lower_value(tuning.min_rejoin_hit_count, {0, 1000});
+  lower_value(tuning.min_recompute_hit_count, {0, 1000});
   lower_value(tuning.min_seeded_pair_count, {0});
   lower_value(tuning.token_run_size, {4, 32});
   tuning.index = {.min_rows_per_component = 1,
