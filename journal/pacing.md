@@ -128,6 +128,12 @@ The viral burst happened to correct the model, and the lags fell to 0.6 to 0.9 s
 recent rate, with a tolerance of a quarter of an interval, count as unmeasured rows when the round's time is chosen. Admission still uses the fitted cost, so the burst is acknowledged at once.
 A comparison with the previous snapshot's count was rejected: at full size, 50,000 items in the middle of an interval only just reach it.
 
+**Starting at once split the burst.** It arrives in many requests within about a second, so the first round took only a part, and each part paid for every fan. A burst's round now waits until the excess has not grown for
+0.5 s and no large admitted write is uncommitted, but at most 3 s. In the closed loop, where each round with hot items costs 15 s, ten requests in 2 s took two rounds and a lag of 17 s before, and now take one round.
+
+**The burst's cost was learned as that of ordinary items**, and the steady writes then waited 20 s, also in the closed loop. A round that is slower than predicted is now ignored if the number of hot items changed by more than a quarter of its item
+changes. The net change is used because hubs enter and leave the hot set in every snapshot. At the full steady load, writes still wait up to 2 s during a round of 20 s, because their backlog exceeds the budget.
+
 ## The initial load
 
 | Option | Verdict |

@@ -11,6 +11,8 @@ constexpr double kMinRowSeconds = 1e-9;
 // Lists that lose entries at the same rate need their refills in waves, whose peak is this many times the
 // mean.
 constexpr double kRefillPeakRatio = 3;
+// A round has a viral burst or its takedown if hot items are more than this share of its item changes.
+constexpr double kMinHotChangeShare = 0.25;
 
 // A row costs at most proportionally more if the other side of the join has grown since the measurement.
 // After a large growth, the cost counts as unmeasured.
@@ -92,7 +94,12 @@ void CostEstimator::UpdateFixedCost(const RoundSample& sample, pb::Head& head) {
 }
 
 void CostEstimator::RecordRound(const RoundSample& sample, pb::Head& head) {
-  if (PredictRowSeconds(head, sample) == 0) return;
+  const double row_seconds = PredictRowSeconds(head, sample);
+  if (row_seconds == 0) return;
+  // A burst costs time per affected user, which predicts nothing about the items that follow it.
+  if (std::abs(sample.hot_item_growth) > kMinHotChangeShare * sample.merge.computed_row_count &&
+      ConvertToSeconds(sample.duration) > head.fixed_round_seconds() + row_seconds)
+    return;
   UpdateFixedCost(sample, head);
   head.set_fixed_round_seconds(std::min(head.fixed_round_seconds(), ConvertToSeconds(sample.duration)));
 

@@ -49,6 +49,7 @@ struct RoundSample {
   uint64_t refill_count = 0;
   // The net number of list entries that replaced items have cost, divided by the reserve of one list.
   double lost_reserve_count = 0;
+  int64_t hot_item_growth = 0;  // The net change of the number of hot items.
   Duration duration{};
 };
 

@@ -11,7 +11,10 @@ namespace snapknn::coordinator {
 namespace {
 
 using ::testing::Each;
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
 using ::testing::Le;
+using ::testing::Not;
 
 constexpr Duration kTickPeriod = 20ms;
 
@@ -20,7 +23,8 @@ struct TrueCosts {
   double per_round = 0.25;
   double per_item = 20e-6;
   double per_search = 140e-6;
-  double noise = 0.1;  // The standard deviation of the logarithm of a round's duration.
+  double per_burst = 0;  // This is the cost of each round that has any hot item.
+  double noise = 0.1;    // The standard deviation of the logarithm of a round's duration.
 };
 
 // It sends one request at a time, which holds the rows that are due, up to the request limit.
@@ -29,6 +33,7 @@ struct Writer {
   double users_per_second = 0;
   double due_item_count = 0;
   double due_user_count = 0;
+  bool has_hot_items = false;
   bool is_waiting = false;
   Duration max_wait{};
 };
@@ -49,6 +54,20 @@ class PacingLoopTest : public ::testing::Test {
     lag_seconds_.clear();
     round_counts_.clear();
     steady_.max_wait = bulk_.max_wait = 0s;
+    AdvanceTime(period);
+    ASSERT_FALSE(lag_seconds_.empty());
+  }
+
+  // Writes `request_count` requests of `item_count` hot items each, one per `period`.
+  void WriteBurst(int request_count, int item_count, Duration period) {
+    bulk_.has_hot_items = true;
+    for (int index = 0; index < request_count; ++index) {
+      bulk_.due_item_count += item_count;
+      AdvanceTime(period);
+    }
+  }
+
+  void AdvanceTime(Duration period) {
     for (const Duration end_time = runtime_.time + period; runtime_.time < end_time;) {
       runtime_.time += kTickPeriod;
       AdvanceRounds();
@@ -58,7 +77,6 @@ class PacingLoopTest : public ::testing::Test {
       context_.restart();
       context_.poll();
     }
-    ASSERT_FALSE(lag_seconds_.empty());
   }
 
   ClusterState state_;
@@ -68,6 +86,7 @@ class PacingLoopTest : public ::testing::Test {
   std::vector<double> lag_seconds_;
   std::vector<int> round_counts_;
   uint64_t searched_count_ = 0;
+  std::vector<uint64_t> hot_item_counts_;  // Of each round that had any.
 
  private:
   void SendRequest(Writer& writer) {
@@ -87,6 +106,8 @@ class PacingLoopTest : public ::testing::Test {
       writer.due_user_count -= rows.user_count();
       backlog_.item_count += rows.item_count();
       backlog_.user_count += rows.user_count();
+      if (writer.has_hot_items) pending_hot_item_count_ += rows.item_count();
+      pacer_.RecordBacklogChange();
     });
   }
 
@@ -108,6 +129,10 @@ class PacingLoopTest : public ::testing::Test {
     round_ = {.match = create_step(rows.item_count, totals.user_count(), 0.8 * costs_.per_item),
               .merge = create_step(2 * rows.item_count, totals.user_count(), 0.1 * costs_.per_item),
               .search = create_step(rows.user_count, totals.item_count(), costs_.per_search)};
+    if (pending_hot_item_count_ > 0) {
+      round_->hot_item_growth = hot_item_counts_.emplace_back(std::exchange(pending_hot_item_count_, 0));
+      round_->merge.duration += ConvertToDuration(costs_.per_burst);
+    }
     round_->duration = ConvertToDuration(scale * costs_.per_round) + round_->match.duration +
                        round_->merge.duration + round_->search.duration;
     round_end_time_ = runtime_.time + round_->duration;
@@ -125,6 +150,7 @@ class PacingLoopTest : public ::testing::Test {
       rows.user_count -= round.search.row_count;
     };
     remove_rows(backlog_);
+    pacer_.RecordBacklogChange();
     if (cutoff_) remove_rows(cutoff_->rows);
     if (!does_round_publish_) return;
     lag_seconds_.push_back(ConvertToSeconds(runtime_.time - std::exchange(cutoff_, std::nullopt)->due_time));
@@ -149,6 +175,7 @@ class PacingLoopTest : public ::testing::Test {
   std::optional<RoundSample> round_;
   Duration round_end_time_{};
   bool does_round_publish_ = false;
+  uint64_t pending_hot_item_count_ = 0;
   int round_count_ = 0;
 };
 
@@ -185,6 +212,37 @@ TEST_F(PacingLoopTest, ABurstThatCostsFarMoreThanPredictedStartsItsRoundAtOnce) 
   RunFor(30s);
   EXPECT_EQ(bulk_.due_item_count, 0);
   EXPECT_THAT(lag_seconds_, Each(Le(5)));
+}
+
+TEST_F(PacingLoopTest, ABurstOfManyRequestsTakesOneRound) {
+  steady_ = {.items_per_second = 333, .users_per_second = 50};
+  costs_.per_burst = 15;
+  RunFor(315s);
+  for (int burst_count = 0; burst_count < 2; ++burst_count) {
+    hot_item_counts_.clear();
+    WriteBurst(10, 5000, 200ms);
+    RunFor(298s);
+    EXPECT_THAT(hot_item_counts_, ElementsAre(50'000));
+    EXPECT_THAT(lag_seconds_, Each(Le(5)));
+  }
+}
+
+TEST_F(PacingLoopTest, ABurstThatKeepsGrowingDelaysItsRoundByAtMostThreeSeconds) {
+  steady_ = {.items_per_second = 333, .users_per_second = 50};
+  RunFor(305s);
+  WriteBurst(16, 5000, 200ms);
+  EXPECT_THAT(hot_item_counts_, Not(IsEmpty()));
+}
+
+TEST_F(PacingLoopTest, TheCostOfABurstDoesNotPaceTheSteadyLoad) {
+  steady_ = {.items_per_second = 333, .users_per_second = 50};
+  costs_.per_burst = 20;
+  RunFor(301s);
+  const double item_seconds = EstimateRoundCosts(state_.head).per_item;
+  WriteBurst(10, 5000, 100ms);
+  RunFor(1min);
+  EXPECT_EQ(steady_.max_wait, 0s);
+  EXPECT_LT(EstimateRoundCosts(state_.head).per_item, 1.5 * item_seconds);
 }
 
 // Few rows cost more each than the many rows of an initial join.

@@ -194,12 +194,14 @@ Task<> RoundRunner::ApplyChanges(Round& round) {
   const pb::Counters& counters = round.counters;
   const uint64_t item_count = round.sample.match.row_count;
   const uint64_t ball_count = mode.is_full_recompute() ? 0 : GetBallCount(state_.head);
-  round.sample = {.match = {item_count, counters.new_item_count(), ball_count, merge_time - route_time},
-                  .merge = {item_count, counters.item_change_count(), ball_count, search_time - merge_time},
-                  .search = {counters.started_search_count(), counters.distinct_search_count(),
-                             gauges.item_count(), term_.GetTime() - search_time},
-                  .refill_count = gauges.refill_count(),
-                  .lost_reserve_count = CountLostReserves(counters, term_.GetConfig())};
+  round.sample = {
+      .match = {item_count, counters.new_item_count(), ball_count, merge_time - route_time},
+      .merge = {item_count, counters.item_change_count(), ball_count, search_time - merge_time},
+      .search = {counters.started_search_count(), counters.distinct_search_count(), gauges.item_count(),
+                 term_.GetTime() - search_time},
+      .refill_count = gauges.refill_count(),
+      .lost_reserve_count = CountLostReserves(counters, term_.GetConfig()),
+      .hot_item_growth = static_cast<int64_t>(gauges.hot_item_count() - old_gauges.hot_item_count())};
 }
 
 Task<> RoundRunner::RouteChanges(Round& round, const StepResult& resolved, const pb::JoinMode& mode,

@@ -49,6 +49,7 @@ void Sequencer::IndexRecord(const pb::LogRecord& record) {
     if (entry.first_position() > state_.head.processed_position()) backlog_.CountEntry(entry, 1);
   }
   last_write_time_ = term_.GetTime();
+  pacer_.RecordBacklogChange();
 }
 
 void Sequencer::PutRecord(Transaction& transaction, pb::LogRecord record) {

@@ -40,7 +40,10 @@ class Sequencer {
   // Returns the backlog as a share of the limit at which writes are refused.
   double GetBacklogShare() const;
   Duration GetLastWriteTime() const { return last_write_time_; }
-  void RemoveFromBacklog(const pb::LogEntry& entry) { backlog_.CountEntry(entry, -1); }
+  void RemoveFromBacklog(const pb::LogEntry& entry) {
+    backlog_.CountEntry(entry, -1);
+    pacer_.RecordBacklogChange();
+  }
 
  private:
   struct PendingBatch {

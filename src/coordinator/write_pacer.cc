@@ -17,6 +17,10 @@ constexpr double kSafetyFactor = 2;
 constexpr double kMaxCutoffWorkSeconds = 0.3;
 // Items may arrive this share of an interval ahead of their recent rate without counting as a burst.
 constexpr double kBurstToleranceShare = 0.25;
+// Each round with a part of a viral burst pays for all of its users. So the round starts only when the burst
+// has not grown for kBurstIdleTimeout, or kMaxBurstDelay after its first growth.
+constexpr Duration kBurstIdleTimeout = 500ms;
+constexpr Duration kMaxBurstDelay = 3s;
 
 // An item that replaces a removed one counts once.
 double CountItemChanges(const Backlog& backlog) {
@@ -147,16 +151,41 @@ pb::RowCounts WritePacer::GetAllowance() const {
 
 pb::RowCounts WritePacer::GetRequestLimit() const { return CountRows(IsActive() ? kMinWorkSeconds : 0); }
 
+double WritePacer::CountBurstChanges() const {
+  const double expected_count =
+      item_change_rate_ * (GetSecondsSinceRoundStart() + kBurstToleranceShare * GetIntervalSeconds());
+  return std::max(0.0, CountItemChanges(backlog_) - expected_count);
+}
+
+// Fewer changes are not worth a round, or may be one batch of the steady load.
+double WritePacer::GetMinBurstGrowth() const {
+  return std::max(kMaxCutoffWorkSeconds / kUnmeasuredRowSeconds,
+                  item_change_rate_ * ConvertToSeconds(kBurstIdleTimeout));
+}
+
+void WritePacer::RecordBacklogChange() {
+  const double change_count = CountBurstChanges();
+  burst_change_count_ = std::min(burst_change_count_, change_count);
+  if (change_count < burst_change_count_ + GetMinBurstGrowth()) return;
+  const Duration now = runtime_.GetMonotonicTime();
+  if (burst_change_count_ == 0) burst_deadline_ = now + kMaxBurstDelay;
+  burst_idle_time_ = now + kBurstIdleTimeout;
+  burst_change_count_ = change_count;
+}
+
+Duration WritePacer::GetBurstEndTime() const {
+  const bool has_uncommitted_items = reserved_rows_.item_count() >= GetMinBurstGrowth();
+  return has_uncommitted_items ? burst_deadline_ : std::min(burst_idle_time_, burst_deadline_);
+}
+
 // The costs were fitted to the usual items, but those of a burst may be viral, or be the takedown of viral
 // ones. So they count as unmeasured, and their round starts at once instead of just before the cutoff.
 double WritePacer::EstimateBacklogSeconds() const {
   const RoundCosts costs = GetCosts();
   const Work work = EstimateWork(GetCommittedRows());
-  const double change_count = CountItemChanges(backlog_);
-  const double expected_count =
-      item_change_rate_ * (GetSecondsSinceRoundStart() + kBurstToleranceShare * GetIntervalSeconds());
-  return work[kItems] + work[kUsers] + (change_count - backlog_.item_count) * costs.per_removal +
-         std::max(0.0, change_count - expected_count) * kUnmeasuredRowSeconds;
+  return work[kItems] + work[kUsers] +
+         (CountItemChanges(backlog_) - backlog_.item_count) * costs.per_removal +
+         CountBurstChanges() * kUnmeasuredRowSeconds;
 }
 
 Duration WritePacer::GetRoundTime() const {
@@ -173,8 +202,11 @@ Duration WritePacer::GetRoundTime() const {
   if (saved_seconds < kMaxCutoffWorkSeconds) return Duration::max();
   // Writes keep arriving, so only the share of the time that they leave idle reduces the backlog.
   const double idle_share = 1 - seconds / GetSecondsSinceRoundStart();
-  if (idle_share <= 0 || seconds >= idle_share * GetDeferrableSeconds()) return now;
-  return get_cutoff_time_() - ConvertToDuration(kSafetyFactor * (fixed_seconds + seconds / idle_share));
+  if (idle_share <= 0 || seconds >= idle_share * GetDeferrableSeconds())
+    return std::max(now, GetBurstEndTime());
+  return std::max(
+      get_cutoff_time_() - ConvertToDuration(kSafetyFactor * (fixed_seconds + seconds / idle_share)),
+      GetBurstEndTime());
 }
 
 }  // namespace snapknn::coordinator

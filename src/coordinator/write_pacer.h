@@ -43,6 +43,8 @@ class WritePacer {
   // Returns the rows that one request should hold at most, or zeros if writes are not paced.
   pb::RowCounts GetRequestLimit() const;
 
+  // Must be called after each change of the backlog.
+  void RecordBacklogChange();
   // Returns when a round should start ahead of the cutoff, or Duration::max() if none is useful.
   Duration GetRoundTime() const;
   // Starts to count the time that passes as finished work, until the next round is committed.
@@ -68,6 +70,11 @@ class WritePacer {
   Work GetAdmittedWork() const;
   // Returns the admitted work, less what the running round should have finished by now.
   Work GetRemainingWork() const;
+  // Returns the item changes of the backlog that exceed the recent rate.
+  double CountBurstChanges() const;
+  double GetMinBurstGrowth() const;
+  // Returns when the newest burst counts as complete, unless it grows before then.
+  Duration GetBurstEndTime() const;
   // Returns the seconds of work that a round may need for the committed writes, removals included.
   double EstimateBacklogSeconds() const;
   bool CanAdmit(Kind kind, const pb::RowCounts& rows) const;
@@ -84,6 +91,10 @@ class WritePacer {
   pb::RowCounts reserved_rows_;
   Duration reservation_end_{};
   double item_change_rate_ = 0;  // This is the mean per second over about the last interval.
+  // The minimum of CountBurstChanges since the last growth of a burst.
+  double burst_change_count_ = 0;
+  Duration burst_idle_time_{};
+  Duration burst_deadline_{};
   // These describe the newest round that has begun.
   uint64_t round_number_ = 0;
   Duration round_start_time_{};
