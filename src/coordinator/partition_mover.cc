@@ -21,14 +21,17 @@ std::vector<rpc::NodeId> ListStaleNodes(const StepResult& result) {
 
 }  // namespace
 
-PartitionTransfer::Options PartitionMover::CreateOptions() const {
+PartitionTransfer::Options PartitionMover::CreateOptions(bool is_move) const {
+  const Tuning& tuning = term_.GetTuning();
+  const double page_bytes =
+      is_move && state_.ServesLists() ? tuning.partition_page_bytes : tuning.bulk_page_bytes;
   // Searches of the published snapshot read its items, even if a later round has removed them.
   const pb::SnapshotRecord& totals = state_.head.totals();
   const pb::SnapshotRecord& published = state_.GetPublishedSnapshot().record();
   const double row_count = std::max(totals.item_count(), published.item_count()) + totals.user_count();
   return {
-      .page_row_count =
-          std::max(1.0, term_.GetTuning().partition_page_bytes / GetRowBytes(term_.GetConfig())),
+      .is_move = is_move,
+      .page_row_count = std::max(1.0, page_bytes / GetRowBytes(term_.GetConfig())),
       .shard_row_count = row_count / state_.topology->GetShardCount(),
       .hot_item_count = static_cast<double>(std::max(totals.hot_item_count(), published.hot_item_count()))};
 }
@@ -49,7 +52,7 @@ Task<> PartitionMover::StartEpoch(const StepResult& configuration) {
   std::optional<PartitionTransfer> previous_move = std::exchange(move_, std::nullopt);
   PartitionsByShard missing;
   PartitionsByShard incoming;
-  PartitionTransfer::Options options = CreateOptions();
+  PartitionTransfer::Options options = CreateOptions(/*is_move=*/false);
   for (const auto& [node, reply] : configuration.replies) {
     for (const pb::Partitions& partitions : reply.missing_partitions())
       missing[partitions.shard()].MergeFrom(partitions);
@@ -71,9 +74,7 @@ Task<> PartitionMover::StartEpoch(const StepResult& configuration) {
     LogTransfer("rebuilt", rebuild, start_time);
   }
 
-  options = CreateOptions();
-  options.is_move = true;
-  move_.emplace(topology, std::move(incoming), std::move(options));
+  move_.emplace(topology, std::move(incoming), CreateOptions(/*is_move=*/true));
   if (previous_move && move_epoch_ + 1 == topology->GetEpoch()) move_->ResumeMove(*previous_move);
   move_epoch_ = topology->GetEpoch();
   stale_nodes_ = ListStaleNodes(configuration);
@@ -87,7 +88,7 @@ Task<> PartitionMover::RunStep() {
     constexpr double kMaxDroppedRowCount = 1 << 17;
     pb::StepRequest request;
     request.mutable_drop_stale_rows()->set_row_count(
-        std::min(kMaxDroppedRowCount, CreateOptions().page_row_count));
+        std::min(kMaxDroppedRowCount, CreateOptions(/*is_move=*/true).page_row_count));
     stale_nodes_ = ListStaleNodes(co_await steps_.RunStep(std::move(request), stale_nodes_));
     if (!stale_nodes_.empty()) CountProbe("paged_drop");
     co_return;

@@ -24,7 +24,7 @@ class PartitionMover {
 
  private:
   bool IsMoveCurrent() const { return move_ && move_epoch_ == state_.topology->GetEpoch(); }
-  PartitionTransfer::Options CreateOptions() const;
+  PartitionTransfer::Options CreateOptions(bool is_move) const;
   Task<> RunTransferStep(PartitionTransfer& transfer, bool sends_page);
   void LogTransfer(std::string_view verb, const PartitionTransfer& transfer, Duration start_time) const;
 

@@ -19,6 +19,7 @@ Tuning CreateTuning(uint64_t memory_limit_bytes, size_t thread_count) {
       std::min(std::max(1.0, thread_count / 2.0), memory_limit_bytes / kFullScaleBytes);
   // A node holds up to three pages: the one that it sends, the one that arrives and the one that it installs.
   tuning.partition_page_bytes = std::min(tuning.partition_page_bytes * thread_count, memory_limit_bytes / 64);
+  tuning.bulk_page_bytes = std::min(tuning.bulk_page_bytes * thread_count, memory_limit_bytes / 64);
   tuning.delta_bytes *= scale;
   tuning.token_run_size *= scale;
   tuning.token_memory_bytes *= scale;

@@ -30,6 +30,9 @@ struct Tuning {
   // The bytes of partitions that a node reads, sends or receives in one page, which takes about 0.2 s.
   // CreateTuning raises it for a node of many threads.
   uint64_t partition_page_bytes = 8 << 20;
+  // The same while no snapshot can be published anyway. Each page waits for the slowest node, so few are
+  // faster.
+  uint64_t bulk_page_bytes = 64 << 20;
   // A shard's changes in one round, and its checkpoints, are split into deltas of about this size, and small
   // deltas are packed into segments of about this size.
   uint64_t delta_bytes = 32 << 20;

@@ -71,6 +71,7 @@ Tuning DrawTuning(Random& random) {
   lower_value(tuning.delta_bytes, {500, 10'000});
   lower_value(tuning.round_buffer_bytes, {2000, 20'000});
   lower_value(tuning.partition_page_bytes, {500, 3000});
+  tuning.bulk_page_bytes = tuning.partition_page_bytes;
   lower_value(tuning.min_replan_count, {16, 128});
   lower_value(tuning.hot_item_factor, {1.5, 4});
   lower_value(tuning.min_recompute_hit_count, {0, 1000});
