@@ -131,6 +131,9 @@ Task<> Coordinator::RunEpochs() {
   co_await recovery_.WaitForNodes();
   while (!term_.IsStopped()) {
     std::optional<Error> error = co_await CatchError(recovery_.StartEpoch());
+    // No step reaches this node if it is outside the placement, but the coordinator stores segments too.
+    if (state_.topology)
+      segment_client_.SetTopology(state_.topology, state_.topology->FindNode(rpc_.GetSelf().name));
     if (state_.topology && !std::exchange(has_background_work, true)) StartBackgroundWork();
     if (!error) error = co_await CatchError(driver_.DriveRounds());
     steps_.EndEpoch();

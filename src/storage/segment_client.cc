@@ -49,6 +49,7 @@ SegmentClient::SegmentClient(Runtime& runtime, rpc::Rpc& rpc, SegmentStore& stor
 }
 
 void SegmentClient::SetTopology(std::shared_ptr<const rpc::Topology> topology, rpc::NodeId self) {
+  if (topology_ && topology->GetEpoch() < topology_->GetEpoch()) return;
   topology_ = std::move(topology);
   self_ = self;
   ring_ = BuildCopyRing(*topology_, self);

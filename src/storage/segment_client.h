@@ -11,6 +11,7 @@ class SegmentClient {
  public:
   SegmentClient(Runtime& runtime, rpc::Rpc& rpc, SegmentStore& store, Duration failure_timeout);
 
+  // Ignores a topology of an earlier epoch. `self` need not be live.
   void SetTopology(std::shared_ptr<const rpc::Topology> topology, rpc::NodeId self);
 
   // Copies go to these nodes, this one included, only if no other neighbor can take them. They are ascending.
