@@ -88,14 +88,14 @@ Task<> RoundDriver::RunRound() {
   const double added_bytes = engine::EstimateCheckpointBytes(term_.GetConfig(), state_.head) - previous_bytes;
   packer_.RecordRound();
   checkpointer_.RecordRound(static_cast<double>(round.delta_bytes) - added_bytes);
-  // A running checkpoint holds back the GC generation, so the epoch gets its turn first.
+  // A running checkpoint holds back the GC generation, so the generation advances first.
   if (IsCollectionDue()) co_await TrimMetadata();
 
-  // The longest gap between rounds follows a publication, so a checkpoint that starts there delays no cutoff.
-  const bool is_gap_ahead =
+  // The longest idle period follows a publication, so a checkpoint that starts there delays no cutoff.
+  const bool is_idle_period_next =
       state_.FindPendingSnapshot() == nullptr &&
       (state_.head.published_snapshot() > previous_snapshot || schedule_.GetNextDueTime() == Duration::max());
-  co_await ApplyCommit(is_gap_ahead || checkpointer_.AreCheckpointsOverdue()
+  co_await ApplyCommit(is_idle_period_next || checkpointer_.AreCheckpointsOverdue()
                            ? checkpointer_.ChooseCheckpoints()
                            : std::vector<uint32_t>());
   round_sample_ = round.sample;
