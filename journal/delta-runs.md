@@ -35,6 +35,9 @@ A run only concatenates, so it is independent of snapshots, exports and the edit
 Every new epoch cancelled the running checkpoints, so a replan of 21 epochs discarded most of them. Now only a failure cancels checkpoints, runs and compactions, because their calls have no timeout.
 A primary keeps its readers unless it loses one of their shards. Repair ignores uncommitted segments, so the commit checks that each still has all of its copies.
 
+A review found that readers outlived a step that had failed, for example on a lost row of another shard. They kept deleted users in the scratch file until the node's next checkpoint.
+A node now drops its readers when the GC generation advances, which the coordinator does only while it awaits no checkpoint.
+
 ## Measurements
 
 [Scaling](../docs/scaling.md#an-old-cluster) has the results of `coordinator_benchmark`. It found these faults in the first version:

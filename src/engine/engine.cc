@@ -39,7 +39,9 @@ Task<std::string> Engine::ReceiveMessage(std::string bytes) {
 void Engine::ObservePublication(const pb::Publication& publication) {
   if (publication.revision().sequence() < publication_.revision().sequence()) return;
   const bool had_open_round = HasOpenRound();
+  const bool has_new_generation = publication.gc_generation() > publication_.gc_generation();
   publication_ = publication;
+  if (has_new_generation) SpawnTask(dependencies_.runtime, [this] { return DropAbandonedReaders(); });
   if (!had_open_round || HasOpenRound()) return;
   // The task joins the lock's queue inside this call.
   SpawnTask(dependencies_.runtime, [this]() -> Task<> {
@@ -160,6 +162,7 @@ std::vector<PendingSegment> Engine::DispatchStep(StepContext& context, const pb:
       if (request.commit().checkpoint_shards().empty()) break;
       checkpoint_readers_.clear();
       checkpoint_round_ = request.publication().round().number();
+      checkpoint_gc_generation_ = request.publication().gc_generation();
       for (const uint32_t shard : request.commit().checkpoint_shards())
         checkpoint_readers_.emplace_back(shards_.at(shard), checkpoint_round_);
       break;
@@ -264,6 +267,18 @@ Task<> Engine::ReclaimVersions() {
   ParallelRunner& runner = dependencies_.runtime.GetParallelRunner();
   co_await RunJob(dependencies_.runtime, Pool::kCompute, [&] {
     VisitShards(shards_, runner, [&](Shard& shard) { shard.ReclaimVersions(oldest_round); });
+  });
+}
+
+// The coordinator advances the GC generation only while it awaits no checkpoint. Readers that remain, because
+// their step was lost or has failed, would keep the old versions of their shards.
+Task<> Engine::DropAbandonedReaders() {
+  co_await state_lock_.RunExclusively(StateLock::Priority::kBackground, [this]() -> Task<> {
+    state_lock_.AssertHeld();
+    if (checkpoint_readers_.empty() || checkpoint_gc_generation_ == publication_.gc_generation()) co_return;
+    CountProbe("checkpoint_readers_abandoned");
+    checkpoint_readers_.clear();
+    co_await ReclaimVersions();
   });
 }
 

@@ -69,6 +69,7 @@ class Engine {
   bool HasLostState() const;
 
   Task<pb::StepReply> StoreCheckpoints(const pb::StepRequest& request);
+  Task<> DropAbandonedReaders();
 
   // Runs `job` on the compute pool. Throws Error(kTryAgain) if the node has lost state before or after it.
   Task<> RunStateJob(std::function<void(ParallelRunner&)> job) ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_lock_);
@@ -137,6 +138,7 @@ class Engine {
   // A kCommit step creates these readers, and the next kStoreCheckpoints step drains them.
   std::deque<CheckpointReader> checkpoint_readers_ ABSL_GUARDED_BY(state_lock_);
   uint64_t checkpoint_round_ ABSL_GUARDED_BY(state_lock_) = 0;
+  uint64_t checkpoint_gc_generation_ ABSL_GUARDED_BY(state_lock_) = 0;
   uint64_t requested_checkpoint_round_ = 0;  // Of the newest kStoreCheckpoints step.
 
   // The scratch file is faulty if it loses rows at several of these times. It was last found so in this

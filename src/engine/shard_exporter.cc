@@ -8,7 +8,7 @@ namespace {
 constexpr Pool kPool = Pool::kBackground;
 // The event loop encodes a page in about a millisecond.
 constexpr size_t kMaxPageBytes = 2 << 20;
-constexpr Duration kIdleTimeout = 1min;
+constexpr Duration kMaxIdleTimeout = 1min;
 
 }  // namespace
 
@@ -21,6 +21,7 @@ ShardExporter::ShardExporter(Runtime& runtime, storage::SegmentClient& segments,
       fetch_manifest_(std::move(fetch_manifest)),
       config_(config),
       tuning_(tuning),
+      idle_timeout_(std::min<Duration>(kMaxIdleTimeout, config.erase_timeout / 4)),
       load_lock_(runtime) {}
 
 Task<std::shared_ptr<const ExportBuckets>> ShardExporter::LoadBuckets(const pb::ExportRequest& request) {
@@ -84,7 +85,7 @@ Task<pb::ExportReply> ShardExporter::ExportShard(pb::ExportRequest request) {
   const auto find_buckets = [&] {
     const auto cached = cached_shards_.find(key);
     if (cached == cached_shards_.end() || !cached->second.buckets) return false;
-    cached->second.expire_time = runtime_.GetMonotonicTime() + kIdleTimeout;
+    cached->second.expire_time = runtime_.GetMonotonicTime() + idle_timeout_;
     buckets = cached->second.buckets;
     return true;
   };
@@ -94,7 +95,7 @@ Task<pb::ExportReply> ShardExporter::ExportShard(pb::ExportRequest request) {
       if (find_buckets()) co_return;
       if (request.cursor() != 0) CountProbe("export_resumed");
       buckets = co_await LoadBuckets(request);
-      const CachedShard cached{buckets, runtime_.GetMonotonicTime() + kIdleTimeout};
+      const CachedShard cached{buckets, runtime_.GetMonotonicTime() + idle_timeout_};
       if (cached_shards_.insert_or_assign(key, cached).second)
         SpawnTask(runtime_, [this, key] { return DropWhenIdle(key); });
     });

@@ -8,7 +8,7 @@
 namespace snapknn::engine {
 
 // The first request for a shard reads its segments into ExportBuckets. Those serve the following pages, and
-// are dropped after the last page or an idle minute. They are only a cache, so any node serves any cursor.
+// are dropped after the last page or an idle timeout. They are only a cache, so any node serves any cursor.
 // The methods run on the event loop.
 class ShardExporter {
  public:
@@ -39,6 +39,8 @@ class ShardExporter {
   const ManifestFetcher fetch_manifest_;
   const ClusterConfig config_;
   const Tuning tuning_;
+  // The buckets may be spilled and may hold deleted users, so this is shorter than config.erase_timeout.
+  const Duration idle_timeout_;
   // One shard loads at a time, which bounds the memory and the threads that exports take.
   StateLock load_lock_;
   std::map<Key, CachedShard> cached_shards_;
