@@ -102,6 +102,9 @@ TEST_P(FailoverTest, EndsAQuarantineWhenTooFewOtherNodesRemain) {
   };
   ASSERT_FALSE(is_placed());
   EXPECT_LT(MeasureTimeUntil(is_placed) / 1.0s, 6);
+  // Each of its jobs takes up to 1 s.
+  MeasureTimeUntil([&] { return GetNodeState(coordinator_, GetPeer(0)) == "live"; });
+  EXPECT_EQ(GetNodeState(coordinator_, GetPeer(0)), "live");
 }
 
 TEST_P(FailoverTest, QuarantinesOneSideOfAPartialPartitionAtOnce) {

@@ -23,6 +23,7 @@ class Host:
         self.name, self.role = name, role
         self.address, self._command_prefix = network.add_host()
         self.flags: list[object] = []
+        self.start_count = 0
         self._disk = directory / name / "disk"
         self._disk_copy = directory / name / "disk-copy"
         self._detached_directory = self._disk / "detached-data"
@@ -45,6 +46,7 @@ class Host:
         if self._process and self._process.poll() is None:
             return
         self.kill()
+        self.start_count += 1
         variables = self.shim.environment if self.role == "node" else {}
         command = [*self._command_prefix, "env", *(f"{name}={value}" for name, value in variables.items())]
         command += [BINARY, self.role, "--data-directory", self.data_directory, *self.flags]

@@ -138,7 +138,8 @@ def run_step(testbed: Testbed, step: Step) -> str:
     for host in testbed.hosts:
         host.start()
     testbed.wait_for_progress()
-    testbed.restart_crash_looping_nodes()
+    # The first two probations of a node are short, and must end without an operator.
+    testbed.restart_crash_looping_nodes(min_crash_count=4)
     testbed.wait_until_healthy()
     fault_s, recovery_s = heal_time - start_time, time.monotonic() - heal_time
     return f"{hosts} failed for {fault_s:.1f} s, and the cluster was healthy {recovery_s:.1f} s later"

@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import json
 import random
+import re
 import signal
 import subprocess
 from collections.abc import Callable, Collection
@@ -141,16 +142,18 @@ class Testbed:
         wait_until(are_members_serving, "every metadata member serves", PROGRESS_TIMEOUT_S)
         self.wait_for_status(is_healthy, "every node is live and every segment is fully replicated")
 
-    def restart_crash_looping_nodes(self) -> None:
-        """Ends the probation of each node that the scenario has killed repeatedly, as an operator would.
+    def restart_crash_looping_nodes(self, min_crash_count: int = 2) -> None:
+        """Ends the probation of each node with `min_crash_count` or more crashes, as an operator would.
 
         The probation doubles with each kill, and so would exceed any timeout in a long scenario.
         """
-        problems = self.wait_for_status(bool, "a node returns the status")["problems"]
+        problems = "\n".join(self.wait_for_status(bool, "a node returns the status")["problems"])
         for node in self.nodes:
-            if any(
-                problem.startswith(f"{node} is quarantined, because it has crashed") for problem in problems
-            ):
+            match = re.search(rf"{node} is quarantined, because it has crashed (\d+) times", problems)
+            crash_count = int(match[1]) if match else 0
+            if crash_count >= node.start_count:
+                raise RuntimeError(f"{node} has started {node.start_count} times, but: {problems}")
+            if crash_count >= min_crash_count:
                 node.kill(signal.SIGTERM)
                 node.start()
 

@@ -97,7 +97,7 @@ def test_window_edge(start_cluster, is_concentrated):
 def test_overload_gives_busy_and_drops_nothing_that_was_accepted(start_cluster):
     """Each write replaces every item and adds one marker user, while one thread works on an initial join."""
     row_count, dimension, max_write_count = 30_000, 256, 200
-    cluster = start_cluster(node_count=1, dimension=dimension)
+    cluster = start_cluster(node_count=1, dimension=dimension, thread_count=1)
     client = cluster.connect()
     vectors = np.random.default_rng(8).standard_normal((row_count + max_write_count, dimension), np.float32)
     ids = np.arange(row_count)

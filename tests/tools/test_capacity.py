@@ -1,8 +1,6 @@
 """The capacity of real clusters through removals, churn and drains, and beside many tokens and sources."""
 
-import re
 from functools import partial
-from pathlib import Path
 
 import numpy as np
 import pytest
@@ -89,5 +87,4 @@ def test_tokens_and_sources_leave_the_capacity_to_the_data(start_cluster, kind):
         wait_until(lambda: get_used_share(client) < 0.5, "the coordinator's memory leaves the capacity free")
         client.wait_until_visible(insert_batch(client, 0))
     for node in cluster.list_processes("node"):
-        peak_kibibytes = re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{node.pid}/status").read_text())[1]
-        assert 1024 * int(peak_kibibytes) < 100_000_000
+        assert node.read_peak_resident_bytes() < 100_000_000
