@@ -67,6 +67,19 @@ A steady snapshot pays one more copy of its deltas. Three alternating runs of `s
 | Before | 6.98, 6.80, 6.65 | 1.22, 1.14, 1.16 |
 | After | 7.07, 6.84, 6.80 | 1.19, 1.12, 1.18 |
 
+## The margin of a small node
+
+On a loaded machine, the test of a full cluster with a limit of 100 MB failed in 2 of 60 runs, at 100.8 and 101.7 MB. Its usual peak was 90 to 97 MB. Nodes of 100, 120 and 150 MB all
+passed the purge threshold by 8 to 17 MB, so the overshoot does not follow the limit, and 15% of a small one is too little.
+
+| Change | Runs | Largest `VmHWM` of a run, MB |
+|---|---|---|
+| A margin of at least 28 MB | 20 | 81 to 93 |
+| The same, and the allocator releases freed memory at once. Rejected | 10 | 80 to 93 |
+| The margin, and the training of an index copies one cluster of its sample at a time | 12 | 79 to 88 |
+
+The guess behind the second row was a monitor thread that purges too late. A heap profile showed live memory instead: three copies of a training sample of 5 MB.
+
 ## What is not bounded
 
 The reverse table needs 4.5 bytes per list entry, and a burst can add 58 hot entries to every list, or 260 bytes per user. That is required memory, like the undo

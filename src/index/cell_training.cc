@@ -141,9 +141,9 @@ class FarthestFirstTraversal {
   std::vector<Step> steps_;
 };
 
-// Returns the row-major points of each cluster.
-std::vector<std::vector<float>> FindClusters(uint32_t dimension, std::span<const float> points,
-                                             const CoverOptions& options, ParallelRunner& runner) {
+// Returns the rows of each cluster.
+std::vector<std::vector<uint32_t>> FindClusters(uint32_t dimension, std::span<const float> points,
+                                                const CoverOptions& options, ParallelRunner& runner) {
   FarthestFirstTraversal traversal(Eigen::MatrixXf::Map(points.data(), dimension, points.size() / dimension)
                                        .topRows(std::min(dimension, options.max_cluster_width)),
                                    options.cluster_count);
@@ -157,11 +157,8 @@ std::vector<std::vector<float>> FindClusters(uint32_t dimension, std::span<const
        --count)
     traversal.RemoveLastCenter();
   const std::span<const uint32_t> labels = traversal.GetLabels();
-  std::vector<std::vector<float>> clusters(count);
-  for (size_t row = 0; row < labels.size(); ++row) {
-    const auto point = points.subspan(row * dimension, dimension);
-    clusters[labels[row]].insert(clusters[labels[row]].end(), point.begin(), point.end());
-  }
+  std::vector<std::vector<uint32_t>> clusters(count);
+  for (uint32_t row = 0; row < labels.size(); ++row) clusters[labels[row]].push_back(row);
   return clusters;
 }
 
@@ -170,8 +167,12 @@ std::vector<std::vector<float>> FindClusters(uint32_t dimension, std::span<const
 std::vector<float> TrainCoveringCentroids(uint32_t dimension, std::span<const float> points,
                                           const CoverOptions& options, ParallelRunner& runner) {
   std::vector<float> centroids;
-  for (const std::vector<float>& cluster : FindClusters(dimension, points, options, runner)) {
-    const uint32_t cell_count = 1 + cluster.size() / dimension / options.points_per_cell;
+  for (const std::vector<uint32_t>& rows : FindClusters(dimension, points, options, runner)) {
+    std::vector<float> cluster(rows.size() * dimension);
+    for (size_t index = 0; index < rows.size(); ++index)
+      std::ranges::copy(points.subspan(size_t{rows[index]} * dimension, dimension),
+                        &cluster[index * dimension]);
+    const uint32_t cell_count = 1 + rows.size() / options.points_per_cell;
     const std::vector<float> cluster_centroids = TrainCentroids(
         dimension, cluster,
         {.centroid_count = cell_count, .iteration_count = cell_count == 1 ? 1U : 4U, .seed = options.seed},

@@ -10,10 +10,12 @@
 namespace snapknn::store {
 namespace {
 
-// These are shares of the memory limit. Between bursts, the cache fills the memory up to kSteadyShare. Above
-// kBurstShare, freed memory is purged and rows are spilled. The rest absorbs what is allocated meanwhile.
-constexpr double kSteadyShare = 0.8;
-constexpr double kBurstShare = 0.85;
+// Within this margin of the memory limit, freed memory is purged and rows are spilled. The margin absorbs
+// what is allocated meanwhile, which does not shrink with the limit.
+constexpr double kMarginShare = 0.15;
+constexpr double kMinMarginBytes = 28e6;
+// Between bursts, the cache leaves this further share of the limit to the buffers of a round.
+constexpr double kBufferShare = 0.05;
 // A partly used huge page counts in full, so the fast allocator mode needs ample memory.
 constexpr double kFastModeStartShare = 0.45;
 constexpr double kFastModeEndShare = 0.6;
@@ -22,7 +24,7 @@ constexpr double kMinFastModeBytes = 64 << 20;
 
 // The memory of spilled rows is purged after each step of this size.
 constexpr double kSpillStepBytes = 8 << 20;
-// The next check is due when growth at this rate would reach kBurstShare.
+// The next check is due when growth at this rate would reach the margin.
 constexpr double kMaxGrowthBytesPerSecond = 4e9;
 constexpr std::chrono::duration<double> kMinCheckInterval = 4ms;
 constexpr std::chrono::duration<double> kMaxCheckInterval = 100ms;
@@ -40,6 +42,7 @@ constexpr Duration kRebalancePeriod = 1s;
 ResourceMonitor::ResourceMonitor(uint64_t memory_limit_bytes, size_t compute_thread_count, RowCache& cache,
                                  DiskQuota& disk_quota)
     : limit_bytes_(memory_limit_bytes),
+      burst_bytes_(limit_bytes_ - std::max(kMarginShare * limit_bytes_, kMinMarginBytes)),
       cache_(cache),
       disk_quota_(disk_quota),
       rebalance_pool_(std::max<size_t>(1, compute_thread_count / kComputeThreadsPerRebalanceThread),
@@ -61,7 +64,7 @@ void ResourceMonitor::RunMemoryChecks(const std::stop_token& stop) {
       updated_resident_bytes = resident_bytes;
       update_due_time = Clock::now() + kMaxUpdateInterval;
     }
-    const auto growth_time = 1s * (kBurstShare * limit_bytes_ - resident_bytes) / kMaxGrowthBytesPerSecond;
+    const auto growth_time = 1s * (burst_bytes_ - resident_bytes) / kMaxGrowthBytesPerSecond;
     std::this_thread::sleep_for(std::clamp(growth_time, kMinCheckInterval, kMaxCheckInterval));
   }
 }
@@ -81,12 +84,13 @@ bool ResourceMonitor::UpdateBudget(double resident_bytes) {
   const double uncached_bytes = std::max(0.0, resident_bytes - ReadFreedBytes() - cached_bytes);
   RecordUncachedBytes(uncached_bytes);
 
-  const double budget_bytes = std::max(0.0, std::min(kSteadyShare * limit_bytes_ - required_bytes_,
-                                                     kBurstShare * limit_bytes_ - uncached_bytes));
+  const double budget_bytes = std::max(
+      0.0,
+      std::min(burst_bytes_ - kBufferShare * limit_bytes_ - required_bytes_, burst_bytes_ - uncached_bytes));
   const double step_budget_bytes = std::max(budget_bytes, cached_bytes - kSpillStepBytes);
   cache_.SetBudget(static_cast<uint64_t>(step_budget_bytes));
   disk_quota_.SetScratchBytes(cache_.GetSpilledBytes());
-  if (resident_bytes > kBurstShare * limit_bytes_) PurgeFreedMemory();
+  if (resident_bytes > burst_bytes_) PurgeFreedMemory();
   return step_budget_bytes > budget_bytes && cache_.GetResidentBytes() < cached_bytes;
 }
 

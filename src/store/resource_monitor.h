@@ -36,6 +36,7 @@ class ResourceMonitor {
   void UpdateAllocatorMode(double resident_bytes);
 
   const double limit_bytes_;
+  const double burst_bytes_;  // The limit without its margin.
   RowCache& cache_;
   DiskQuota& disk_quota_;
   std::atomic<uint64_t> required_bytes_ = 0;
