@@ -78,9 +78,20 @@ Task<> PartitionMover::StartEpoch(const StepResult& configuration) {
   if (previous_move && move_epoch_ + 1 == topology->GetEpoch()) move_->ResumeMove(*previous_move);
   move_epoch_ = topology->GetEpoch();
   stale_nodes_ = ListStaleNodes(configuration);
+  last_step_end_time_ = term_.GetTime();
 }
 
+// With one page between two rounds, a move under load would last as long as a round per page.
 Task<> PartitionMover::RunStep() {
+  constexpr int kRoundTimePerPageTime = 4;
+  const Duration end_time = term_.GetTime() + (term_.GetTime() - last_step_end_time_) / kRoundTimePerPageTime;
+  do {
+    co_await DropOrMovePage();
+  } while (HasWork() && term_.GetTime() < end_time);
+  last_step_end_time_ = term_.GetTime();
+}
+
+Task<> PartitionMover::DropOrMovePage() {
   // The stale rows go first, so that their memory is free for the next shards.
   if (!stale_nodes_.empty()) {
     phases_.SetPhase(Phase::kReplan, "moved partitions to be dropped");

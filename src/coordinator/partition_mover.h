@@ -19,12 +19,15 @@ class PartitionMover {
   // Returns whether the members of the current epoch hold all partitions of the moving shards.
   bool IsMoveComplete() const { return IsMoveCurrent() && !move_->HasUnsentPages(); }
   bool HasWork() const { return !stale_nodes_.empty() || !IsMoveComplete(); }
-  // Drops one page of the rows that have moved away, or else moves one page. No round may run meanwhile.
+  // Runs at least one page, and continues for a quarter of the time since the previous call or the start of
+  // the epoch. No round may run meanwhile.
   Task<> RunStep();
 
  private:
   bool IsMoveCurrent() const { return move_ && move_epoch_ == state_.topology->GetEpoch(); }
   PartitionTransfer::Options CreateOptions(bool is_move) const;
+  // Drops one page of the rows that have moved away, or else moves one page.
+  Task<> DropOrMovePage();
   Task<> RunTransferStep(PartitionTransfer& transfer, bool sends_page);
   void LogTransfer(std::string_view verb, const PartitionTransfer& transfer, Duration start_time) const;
 
@@ -36,6 +39,7 @@ class PartitionMover {
   std::optional<PartitionTransfer> move_;  // It is empty after a failed page.
   uint64_t move_epoch_ = 0;
   Duration move_start_time_{};
+  Duration last_step_end_time_{};
 };
 
 }  // namespace snapknn::coordinator
