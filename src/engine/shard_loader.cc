@@ -9,9 +9,21 @@
 namespace snapknn::engine {
 namespace {
 
-constexpr size_t kMaxBatchDeltaCount = 32;
+constexpr size_t kMaxConcurrentDeltaCount = 32;
 // Smaller batches would only add round trips.
 constexpr size_t kMinBatchBytes = 1 << 20;
+
+Task<> ReadSections(const ShardLoader& loader, const Shard& shard, std::span<LoadedDelta> deltas) {
+  co_await RunConcurrently(loader.runtime, 2 * deltas.size(), [&](size_t task) -> Task<> {
+    LoadedDelta& delta = deltas[task / 2];
+    const auto read_section = [&](uint64_t section) {
+      return loader.client.ReadSegment(delta.entry->location(), section, loader.stop, loader.priority);
+    };
+    if (task % 2 == 0 && shard.users) delta.user_section = co_await read_section(GetUserSection(shard.index));
+    if (task % 2 == 1 && shard.IsPrimary())
+      delta.primary_section = co_await read_section(GetPrimarySection(shard.index));
+  });
+}
 
 void ApplyUserSections(const ShardLoader& loader, std::span<LoadedDelta> batch, UserShard& users) {
   for (LoadedDelta& delta : batch) {
@@ -68,37 +80,46 @@ Task<> ShardLoader::LoadShard(const pb::RecoveryManifest& manifest, Shard& shard
 
 Task<> ShardLoader::ReadDeltas(const pb::RecoveryManifest& manifest, const Shard& shard,
                                BatchHandler handle_batch) const {
+  auto entry = manifest.entries().begin();
   std::vector<LoadedDelta> read_batch;
-  for (auto entry = manifest.entries().begin(); entry != manifest.entries().end() || !read_batch.empty();) {
-    if (stop.stop_requested())
-      throw Error(ErrorCode::kTryAgain, "the load of shard {} was cancelled", shard.index);
-    std::vector<LoadedDelta> applied_batch = std::exchange(read_batch, {});
+  std::vector<LoadedDelta> applied_batch;
+  bool is_applying = false;
+  // Each batch waits for a thread, so a batch keeps growing while the previous one is applied.
+  const auto read_next_batch = [&]() -> Task<> {
+    size_t byte_count = 0;
+    const auto has_next_delta = [&] {
+      return entry != manifest.entries().end() &&
+             (read_batch.empty() ||
+              byte_count + entry->location().segment().size() <= std::max(batch_bytes, kMinBatchBytes));
+    };
+    while (has_next_delta() && (read_batch.empty() || is_applying)) {
+      const size_t first_index = read_batch.size();
+      for (; has_next_delta() && read_batch.size() - first_index < kMaxConcurrentDeltaCount; ++entry) {
+        byte_count += entry->location().segment().size();
+        read_batch.push_back({&*entry, entry->round()});
+      }
+      co_await ReadSections(*this, shard, std::span(read_batch).subspan(first_index));
+    }
+  };
+  const auto apply_batch = [&]() -> Task<> {
+    if (!is_applying) co_return;
+    if (std::ranges::any_of(applied_batch,
+                            [](const LoadedDelta& delta) { return delta.entry->has_after_round(); }))
+      co_await RunJob(runtime, pool, [&] { UnpackDeltaRuns(applied_batch); });
     for (const LoadedDelta& delta : applied_batch) {
       if (read_byte_count != nullptr)
         *read_byte_count += delta.user_section.size() + delta.primary_section.size();
     }
-    for (size_t byte_count = 0; entry != manifest.entries().end() && read_batch.size() < kMaxBatchDeltaCount;
-         ++entry) {
-      byte_count += entry->location().segment().size();
-      if (byte_count > std::max(batch_bytes, kMinBatchBytes) && !read_batch.empty()) break;
-      read_batch.push_back({&*entry, entry->round()});
-    }
-    // Each delta has two reads. The last task applies the previous batch meanwhile.
-    co_await RunConcurrently(
-        runtime, 2 * read_batch.size() + !applied_batch.empty(), [&](size_t task) -> Task<> {
-          if (task == 2 * read_batch.size()) co_return co_await handle_batch(applied_batch);
-          LoadedDelta& delta = read_batch[task / 2];
-          const pb::SegmentLocation& location = delta.entry->location();
-          if (task % 2 == 0 && shard.users)
-            delta.user_section =
-                co_await client.ReadSegment(location, GetUserSection(shard.index), stop, priority);
-          if (task % 2 == 1 && shard.IsPrimary())
-            delta.primary_section =
-                co_await client.ReadSegment(location, GetPrimarySection(shard.index), stop, priority);
-        });
-    if (std::ranges::any_of(read_batch,
-                            [](const LoadedDelta& delta) { return delta.entry->has_after_round(); }))
-      co_await RunJob(runtime, pool, [&] { UnpackDeltaRuns(read_batch); });
+    co_await handle_batch(applied_batch);
+    is_applying = false;
+  };
+  while (entry != manifest.entries().end() || !read_batch.empty()) {
+    if (stop.stop_requested())
+      throw Error(ErrorCode::kTryAgain, "the load of shard {} was cancelled", shard.index);
+    applied_batch = std::exchange(read_batch, {});
+    is_applying = !applied_batch.empty();
+    co_await RunConcurrently(runtime, 2,
+                             [&](size_t task) { return task == 0 ? read_next_batch() : apply_batch(); });
   }
 }
 
