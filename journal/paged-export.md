@@ -51,3 +51,16 @@ The last backup was restored into a new cluster of two shards in 36 s. `verify` 
 Small shards first became slower. With 100,000 users and a million items in 128 shards on four nodes, a backup took 1.3 to 1.7 s instead of 0.65 to 0.71 s, with the cores mostly idle.
 The exporter read in the compactor's small batches, and the loader charges a delta the size of its whole shared segment, which left few reads per batch. With batches of `delta_bytes`, three backups
 took 0.60 to 0.81 s. The full-size shard then took 10.2 s with 8 GB, at a lag of at most 0.11 s and a p99 of at most 1.8 ms.
+
+## Shards of many small deltas
+
+In a simulation seed, a shard of 3 MB had 4,471 segments, and its export took about 30 s, while the client gives up after 15 s. The first guess was a lost lease. The cause was the loader:
+a batch had at most 32 deltas, and waited for two background jobs in sequence, each of 100 ms in that seed.
+
+The limit of 32 now bounds only the concurrent reads. A batch keeps growing, up to the same number of bytes, while the previous one is applied, and runs are unpacked beside the reads.
+A limit by bytes alone would be simpler, but nearly every load in the simulation would then have one batch. In `TransferProgressTest`, an export of 300 segments waits for 4 jobs instead of 12.
+
+The seed showed two more weaknesses, which remain:
+
+- A pin keeps a snapshot's data, but not its segments. If a delta run replaces segments that an export has yet to read, the call fails with a retryable error, and the retry loads the shard again.
+- An export without `CURSOR` whose client has gone still finishes its load, and the retry waits for that.

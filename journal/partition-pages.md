@@ -69,6 +69,15 @@ decides the time: about 5.5 s per million rows and thread, plus a fit of about 0
 **Dropping** takes about 1 µs per row on one thread. The leaves of an index all fall below half of their rows within a few pages, and their rebuilds are the likely cause of the lags of 1 s in the middle of a replan.
 They now use all threads.
 
+## A move's share of the time
+
+At first, exactly one page ran between two rounds that followed each other without a pause. A simulation seed found the consequence: its rounds took 520 ms, a page of a move
+about 80 ms, and a page of a drop about 25 ms. A drain got 3 to 15% of the time, and had not ended after 130 s. The longer the rounds, the longer it would take.
+
+Pages now continue for a quarter of the time since the previous page, so they get at least a fifth of the time. With the rule switched on only from the drain's last epoch before the move, the same history
+passes. In `TransferProgressTest`, a drain of 25 pages takes 5 or 6 snapshots instead of 30 or 31. The cost is a snapshot period up to a quarter longer, during a move in a cluster whose rounds never pause.
+No other share was tried, and the rule was not measured on real machines.
+
 ## Not done
 
 - The rebuild does not overlap with the loads of the lost shards, which took 0.4 to 1.5 s here. On nodes of one core, both are bound by the CPU.

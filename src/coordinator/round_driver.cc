@@ -43,7 +43,7 @@ Task<> RoundDriver::DriveRounds() {
     const Duration erasure_time =
         can_store && !checkpointer_.IsStoring() ? erasure_.GetNextCheckTime() : Duration::max();
     if (erasure_time <= term_.GetTime()) spawn_work_([this] { return erasure_.ContinuePass(); });
-    // A page delays the next round by its own duration, and at least one page runs between two rounds.
+    // Pages delay the next round, and at least one page runs between two rounds.
     PartitionMover& mover = recovery_.GetPartitionMover();
     const bool moves_page = mover.HasWork() && !(can_store && is_catching_up());
     if (moves_page) co_await mover.RunStep();
