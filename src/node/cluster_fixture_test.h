@@ -23,6 +23,7 @@ class ClusterFixture : public testing::TestWithParam<int> {
                         .node_count = kNodeCount,
                         .snapshot_interval = 0s};
     scenario_.config.erase_timeout = erase_timeout_;
+    scenario_.config.shard_count = shard_count_;
     scenario_.tuning.speed_test_hash_count = 1;
     scenario_.failure_domain_count = kNodeCount;
     scenario_.max_network_latency = scenario_.max_job_duration = 1ms;
@@ -133,6 +134,7 @@ class ClusterFixture : public testing::TestWithParam<int> {
   simulation::Scenario scenario_{};
   std::optional<simulation::Cluster> cluster_;
   std::chrono::milliseconds erase_timeout_ = ClusterConfig().erase_timeout;
+  uint32_t shard_count_ = ClusterConfig().shard_count;
   size_t coordinator_ = 0;
   uint64_t last_id_ = 0;
 };

@@ -197,5 +197,58 @@ TEST_P(LostRowTest, QuarantinesANodeThatKeepsLosingRows) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LostRowTest, testing::Range(0, 6));
 
+// The only shard gets a checkpoint of many batches every few snapshots.
+class LostRowInCheckpointTest : public LostRowTest {
+ protected:
+  LostRowInCheckpointTest() {
+    shard_count_ = 1;
+    erase_timeout_ = 60s;
+    scenario_.tuning.max_checkpoint_age = 16;
+    scenario_.tuning.delta_bytes = 100;
+  }
+
+  // Returns whether a checkpoint follows the snapshot. Nothing else adds files after a publication.
+  bool TakeSnapshotAndDetectCheckpoint() {
+    AdvanceTime(2s);
+    EXPECT_TRUE(TakeSnapshot(coordinator_).IsOk());
+    const size_t file_count = cluster_->FindBytes("").size();
+    AdvanceTime(30ms);
+    return cluster_->FindBytes("").size() > file_count + 2 * kNodeCount;
+  }
+
+  // A search reads only the indexes. With some seeds, the checkpoint gets the failing read instead.
+  void LoseIndexRow(size_t machine) {
+    cluster_->GetDisk(machine).GetConditions().failing_scratch_read_count = 1;
+    RunCall(cluster_->CallWithCallback<LookupReply>(machine, [](Node& node, Callback<LookupReply> callback) {
+      node.StartSearch({.count = 100, .vector = std::string(sizeof(float), 0)}, std::move(callback));
+    }));
+    AdvanceTime(5s);
+  }
+};
+
+TEST_P(LostRowInCheckpointTest, AbandonedCheckpointKeepsNoDeletedUser) {
+  pb::WriteRequest insertion;
+  AppendValue(*insertion.mutable_user_ids(), uint64_t{1000});
+  AppendValue(*insertion.mutable_user_vectors(), 1234.567F);
+  ASSERT_TRUE(RunCall(SendWrite(coordinator_, insertion)).IsOk());
+  const pb::RoutingTable table = GetRoutingTable(coordinator_);
+  size_t primary = 0;
+  while (RequireStatus().nodes(static_cast<int>(primary)).endpoint() !=
+         table.endpoints(table.shards(0).endpoint_indices(0)))
+    ++primary;
+  ASSERT_LT(MeasureTimeUntil([&] { return TakeSnapshotAndDetectCheckpoint(); }), 2min);
+  LoseIndexRow(primary);
+  ASSERT_EQ(CountNewProbes("checkpoint_abandoned"), 1);
+
+  pb::WriteRequest deletion;
+  deletion.set_deleted_user_ids(insertion.user_ids());
+  ASSERT_TRUE(RunCall(SendWrite(coordinator_, deletion)).IsOk());
+  for (int snapshot = 0; snapshot < 3; ++snapshot) ASSERT_FALSE(TakeSnapshotAndDetectCheckpoint());
+  AdvanceTime(erase_timeout_);
+  EXPECT_THAT(cluster_->FindBytes(insertion.user_vectors()), testing::IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LostRowInCheckpointTest, testing::Range(0, 4));
+
 }  // namespace
 }  // namespace snapknn::node
