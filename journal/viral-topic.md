@@ -110,6 +110,22 @@ the merge then took 3.4 s instead of 3.8, which is within the noise of those run
 
 A backup reads each fan's spilled list to apply the delta. A patch large enough for a burst would only move that read into the takedown, so it was not built.
 
+## The cost of a fan
+
+On the one-core machines, the lookups of hot IDs in `TrimList` had 17% of the samples of a merge. A split burst also paid for every fan twice (journal/pacing.md).
+
+3 nodes of one thread, 300,000 users, 60,000 fans, 1M items, `--memory-limit 500MB` and a warm page cache; four bursts per build. The machine was so loaded that one build's bursts took 7.1 to 10.3 core-seconds.
+So the table has `perf` samples of the periods in which fans were searched, relative to those of the unchanged filter loops.
+
+| Build | Hot-ID lookups | Adding candidates, and all mutexes | All samples |
+|---|---|---|---|
+| Before, two runs | 0.48, 0.46 | 0.59, 0.58 | 5.41, 5.27 |
+| The search's hits are known to be hot, and the buckets of the other IDs are prefetched | 0.14 | 0.61 | 5.10 |
+| Also, a scan with one thread takes no lock per candidate list | 0.12 | 0.29 | 4.67 |
+
+The second build also reads a fan's list twice instead of four or five times, because an edit now reuses its caller's read. The share of `pread` stayed at 5% of all samples, so that gained nothing measurable here.
+The third build also skipped the chunk pins of the burst's private index. `VisitRows` was as slow as before, so that was reverted. The largest remaining functions are the filter loops, with 21% of the samples.
+
 ## Small topics
 
 A sample of 1,024 balls finds a topic from 0.4% of the users on. At full size, the takedown of a smaller one costs minutes.
@@ -153,6 +169,7 @@ that one topic hot, but left every other removal as costly. Now the shared query
 ## Not solved
 
 - At a tenth of the full size, on 38 one-core machines with 53,000 fans each, a burst's round took 15 s to merge, 6 s to finish and 7 s to prepare, against 20, 8 and 12 s before (one run each).
-  A second round followed and paid for every fan again. In one node's merge, the lookups of hot IDs in `TrimList` were the largest function, with 17% of the process's samples.
+  The changes under "The cost of a fan" came later, and were not measured there. Finish sends about 1 KB per fan to the backup and to each remote copy. Prepare reads one spilled list per fan,
+  with at most about 8 reads in flight while the node serves lookups.
 - The items beyond `--hot-item-limit` are ordinary, and more of them than the reserve displace it. A gradual cost would need hot items that stay in their region, and remote repairs.
 - A burst is still a broadcast. The same design would remove it, but would leave the searches of all fans to one group.

@@ -112,9 +112,11 @@ void ShardMerger::EditList(Slot slot, std::span<const Posting> postings, std::sp
   lost_entry_count_ += list.GetSize() - size;
   if (size < context_.policy.k || list.GetHotBound() != kUnbounded) unverified_slots_.AddSlot(slot);
   if (size <= context_.policy.GetMaxLength() || added_entries_.empty()) {
-    return users_.EditUser(slot, {.user_id = user.id,
-                                  .removed_indices = ViewBytes(removed_indices_),
-                                  .added_entries = ViewBytes(added_entries_)});
+    return users_.EditUser(slot,
+                           {.user_id = user.id,
+                            .removed_indices = ViewBytes(removed_indices_),
+                            .added_entries = ViewBytes(added_entries_)},
+                           &list);
   }
   NeighborList long_list = list.CopyList();
   std::vector<Neighbor>& entries = long_list.entries;
@@ -122,17 +124,18 @@ void ShardMerger::EditList(Slot slot, std::span<const Posting> postings, std::sp
     entries.erase(entries.begin() + removed_indices_[rank]);
   const auto first_added = entries.insert(entries.end(), added_entries_.begin(), added_entries_.end());
   std::inplace_merge(entries.begin(), first_added, entries.end());
-  StoreList(slot, std::move(long_list));
+  StoreList(slot, list, std::move(long_list));
 }
 
 void ShardMerger::ApplyLimits(std::vector<UserHit> limits) {
   SortHits(limits);
   for (const auto& [slot, limit] : limits) {
     if (users_.GetUsers()[slot].state != UserState::kReady) continue;
-    NeighborList list = users_.ReadList(slot).CopyList();
-    if (limit >= list.ball) continue;
+    const PinnedList old_list = users_.ReadList(slot);
+    if (limit >= old_list.GetBall()) continue;
+    NeighborList list = old_list.CopyList();
     list.ball = limit;
-    StoreList(slot, std::move(list));
+    StoreList(slot, old_list, std::move(list));
     // The user may have excluded the hits up to the limit.
     unverified_slots_.AddSlot(slot);
   }
@@ -175,10 +178,11 @@ void ShardMerger::SearchHotItems(const index::VersionedItemIndex& items, std::sp
       context_.CountPairs(items.SearchCurrent(queries, context_.runner, context_.stop)).hits;
   users_.VisitSlots(slots, [&](size_t index) {
     if (!is_repair && hits[index].empty()) return;
-    NeighborList list = users_.ReadList(slots[index]).CopyList();
+    const PinnedList old_list = users_.ReadList(slots[index]);
+    NeighborList list = old_list.CopyList();
     if (is_repair) list.hot_bound = kUnbounded;
     AddHotEntries(list, hits[index], limit);
-    StoreList(slots[index], std::move(list));
+    StoreList(slots[index], old_list, std::move(list), hits[index]);
   });
 }
 
@@ -208,9 +212,16 @@ void ShardMerger::RepairLists() {
   if (refill_count > 0) CountProbe("refill");
 }
 
-void ShardMerger::StoreList(Slot slot, NeighborList list) {
-  context_.policy.TrimList(list, [&](uint64_t id) { return hot_items_.ContainsItem(id); });
-  users_.SetList(slot, list);
+void ShardMerger::StoreList(Slot slot, const ListView& old_list, NeighborList list,
+                            std::span<const Neighbor> hot_entries) {
+  for (const uint64_t id : old_list.GetIds()) hot_items_.PrefetchItem(id);
+  // TrimList tests the entries in ascending order.
+  context_.policy.TrimList(list, [&](uint64_t id) {
+    if (hot_entries.empty() || hot_entries.front().item_id != id) return hot_items_.ContainsItem(id);
+    hot_entries = hot_entries.subspan(1);
+    return true;
+  });
+  users_.SetList(slot, list, &old_list);
 }
 
 }  // namespace snapknn::engine

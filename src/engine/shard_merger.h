@@ -40,7 +40,9 @@ class ShardMerger {
   // With `is_repair`, the search covers each whole ball and replaces the hot bound.
   void AddHotItems(const index::VersionedItemIndex& items, std::span<const Slot> slots, bool is_repair);
   void SearchHotItems(const index::VersionedItemIndex& items, std::span<const Slot> slots, bool is_repair);
-  void StoreList(Slot slot, NeighborList list);
+  // Replaces `old_list` with the trimmed `list`. The ascending `hot_entries` are known to be hot.
+  void StoreList(Slot slot, const ListView& old_list, NeighborList list,
+                 std::span<const Neighbor> hot_entries = {});
 
   StepContext& context_;
   const Shard& shard_;

@@ -161,7 +161,7 @@ void UserShard::SetVersion(Slot slot, const UserVersion& version) {
   user = version;
 }
 
-bool UserShard::ApplyEdit(Slot slot, const UserEdit& edit, bool may_read_disk) {
+bool UserShard::ApplyEdit(Slot slot, const UserEdit& edit, bool may_read_disk, const ListView* old_list) {
   const User& user = users_[slot];
   SNAPKNN_CHECK(edit.GetRemovedCount() <= user.list_size);
   const size_t list_size = user.list_size - edit.GetRemovedCount() + edit.GetAddedCount();
@@ -180,7 +180,7 @@ bool UserShard::ApplyEdit(Slot slot, const UserEdit& edit, bool may_read_disk) {
     EditInPlace(slot, edit);
   } else if (!(is_small && is_spilled && TryEditPatch(slot, edit, list_size))) {
     if (is_spilled && edit.state == UserState::kReady && !may_read_disk) return false;
-    EditCopy(slot, edit, list_size);
+    EditCopy(slot, edit, list_size, old_list);
   }
   return true;
 }
@@ -228,7 +228,7 @@ void UserShard::EditInPlace(Slot slot, const UserEdit& edit) {
   });
 }
 
-void UserShard::EditCopy(Slot slot, const UserEdit& edit, uint16_t list_size) {
+void UserShard::EditCopy(Slot slot, const UserEdit& edit, uint16_t list_size, const ListView* known_list) {
   const User& user = users_[slot];
   UserVersion next{.state = edit.state, .list_size = list_size};
   if (edit.state != UserState::kAbsent) {
@@ -237,7 +237,7 @@ void UserShard::EditCopy(Slot slot, const UserEdit& edit, uint16_t list_size) {
   }
   LookupEffect effect = LookupEffect::kUnknown;
   if (edit.state == UserState::kReady) {
-    const PinnedList old_list = ReadList(slot);
+    const PinnedList old_list = ReadListUnlessKnown(slot, known_list);
     row_buffer_.assign(SizeClassStore::RoundUpSize(GetListBytes(list_size + kMinSpareEntryCount)), {});
     ListEditor list(row_buffer_, 0);
     if (edit.bounds.empty()) {
@@ -274,28 +274,29 @@ void UserShard::FreeRows(RetiredRows& rows) {
   rows = {};
 }
 
-void UserShard::EditUser(Slot slot, const UserEdit& edit) {
+void UserShard::EditUser(Slot slot, const UserEdit& edit, const ListView* old_list) {
   edit.AppendTo(open_delta_);
   if (open_delta_.size() >= delta_bytes_) CloseDelta();
-  ApplyEditWithPostings(slot, edit);
+  ApplyEditWithPostings(slot, edit, old_list);
 }
 
-void UserShard::ApplyEditWithPostings(Slot slot, const UserEdit& edit) {
+void UserShard::ApplyEditWithPostings(Slot slot, const UserEdit& edit, const ListView* old_list) {
   if (reverse_table_.IsBuilt() && edit.GetRemovedCount() > 0) {
-    const PinnedList list = ReadList(slot);
+    const PinnedList list = ReadListUnlessKnown(slot, old_list);
     for (size_t index = 0; index < edit.GetRemovedCount(); ++index)
       reverse_table_.RemoveEntry(slot, list.GetIds()[LoadValue<uint16_t>(edit.removed_indices, index)]);
   }
-  ApplyEdit(slot, edit);
+  ApplyEdit(slot, edit, /*may_read_disk=*/true, old_list);
   for (size_t index = 0; index < edit.GetAddedCount(); ++index)
     reverse_table_.AddEntry(slot, LoadValue<Neighbor>(edit.added_entries, index).item_id);
 }
 
-void UserShard::ReplaceUser(Slot slot, UserState state, const NeighborList& list, std::string_view vector) {
+void UserShard::ReplaceUser(Slot slot, UserState state, const NeighborList& list, std::string_view vector,
+                            const ListView* known_list) {
   const User& user = users_[slot];
   // Unless the user stays ready, the whole list is replaced, and its entries need not be compared.
   const bool stays_ready = user.state == UserState::kReady && state == UserState::kReady;
-  const PinnedList old_list = stays_ready ? ReadList(slot) : PinnedList();
+  const PinnedList old_list = stays_ready ? ReadListUnlessKnown(slot, known_list) : PinnedList();
   std::vector<uint16_t> removed_indices;
   std::vector<Neighbor> added_entries;
   removed_indices.reserve(user.list_size);
@@ -320,12 +321,14 @@ void UserShard::ReplaceUser(Slot slot, UserState state, const NeighborList& list
   }
   if (!has_same_ball && user.state == UserState::kReady) changes_.removed_ball_ids.push_back(user.id);
   if (!has_same_ball && state == UserState::kReady) changes_.new_ball_slots.push_back(slot);
-  EditUser(slot, {user.id, state, has_same_bounds ? "" : ViewBounds(list), vector, ViewBytes(removed_indices),
-                  ViewBytes(added_entries)});
+  EditUser(slot,
+           {user.id, state, has_same_bounds ? "" : ViewBounds(list), vector, ViewBytes(removed_indices),
+            ViewBytes(added_entries)},
+           stays_ready ? &old_list : nullptr);
 }
 
-void UserShard::SetList(Slot slot, const NeighborList& list) {
-  ReplaceUser(slot, UserState::kReady, list, {});
+void UserShard::SetList(Slot slot, const NeighborList& list, const ListView* old_list) {
+  ReplaceUser(slot, UserState::kReady, list, {}, old_list);
 }
 
 void UserShard::ResetReadyUsers() {

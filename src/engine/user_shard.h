@@ -115,9 +115,10 @@ class UserShard {
   // is closed and moves to `buffers`.
   void BeginRound(uint64_t round, uint64_t published_round, size_t delta_bytes = SIZE_MAX,
                   const BufferStore& buffers = {});
-  // These five methods also record the edit in the round's changes.
-  void EditUser(Slot slot, const UserEdit& edit);
-  void SetList(Slot slot, const NeighborList& list);
+  // These five methods also record the edit in the round's changes. A caller that has read the user's list
+  // passes it as `old_list`, because each read of a spilled list is a system call.
+  void EditUser(Slot slot, const UserEdit& edit, const ListView* old_list = nullptr);
+  void SetList(Slot slot, const NeighborList& list, const ListView* old_list = nullptr);
   // Empties the list. `state` is kPending or kAbsent.
   void ResetUser(Slot slot, UserState state) { ReplaceUser(slot, state, {}, {}); }
   // Makes every kReady user kPending, without reading a list.
@@ -147,6 +148,10 @@ class UserShard {
   std::optional<User> CopyUser(uint64_t id, uint64_t round) const;
   // The caller is the writer or holds the user's mutex.
   void VisitVersion(const User& user, uint64_t round, absl::FunctionRef<void(const UserView&)> visit) const;
+  // Returns a view of `known_list`, or reads the list if that is null.
+  PinnedList ReadListUnlessKnown(Slot slot, const ListView* known_list) const {
+    return known_list != nullptr ? PinnedList{*known_list} : ReadList(slot);
+  }
   PinnedList ReadPatchedList(const UserVersion& version) const;
   void PrefetchSpilledLists(std::span<const Slot> slots, uint64_t round = UINT64_MAX) const;
 
@@ -157,14 +162,16 @@ class UserShard {
   // Makes room for further users in users_ and slots_.
   void GrowTables();
   Slot FindOrAddSlot(uint64_t id);
-  void ReplaceUser(Slot slot, UserState state, const NeighborList& list, std::string_view vector);
+  void ReplaceUser(Slot slot, UserState state, const NeighborList& list, std::string_view vector,
+                   const ListView* known_list = nullptr);
   // Returns false, and changes nothing, if the edit needs a spilled list but must not read the disk.
-  bool ApplyEdit(Slot slot, const UserEdit& edit, bool may_read_disk = true);
+  bool ApplyEdit(Slot slot, const UserEdit& edit, bool may_read_disk = true,
+                 const ListView* old_list = nullptr);
   // Also updates the reverse table, if there is one.
-  void ApplyEditWithPostings(Slot slot, const UserEdit& edit);
+  void ApplyEditWithPostings(Slot slot, const UserEdit& edit, const ListView* old_list = nullptr);
   void EditInPlace(Slot slot, const UserEdit& edit);
   bool TryEditPatch(Slot slot, const UserEdit& edit, uint16_t list_size);
-  void EditCopy(Slot slot, const UserEdit& edit, uint16_t list_size);
+  void EditCopy(Slot slot, const UserEdit& edit, uint16_t list_size, const ListView* known_list = nullptr);
   void AddVersion(Slot slot, const UserVersion& next, LookupEffect effect);
   void MergeUnpublishedUndoLogs();
   void FreeRows(RetiredRows& rows);

@@ -141,6 +141,25 @@ TEST_F(UserShardTest, ReadsRecentSnapshotsThroughEditsAbortsAndReplication) {
   EXPECT_TRUE(ReadAllUsers(restored, 0) == history[oldest_round]);
 }
 
+TEST_F(UserShardTest, ReplacesASpilledListThatTheCallerHasReadWithoutAnotherRead) {
+  UserShard shard(cache_, kDimension, kK, 0);
+  shard.BeginRound(1, 0);
+  shard.PutUser(7, std::vector<float>(kDimension));
+  const Slot slot = *shard.FindSlot(7);
+  shard.SetList(slot, {.entries = {{1, 1}, {2, 2}}});
+  ParallelRunner runner;
+  shard.BuildReverseTable(runner);
+  cache_.RebalanceChunks();
+  cache_.SetBudget(0);
+
+  const NeighborList new_list{.entries = {{2, 2}, {3, 3}}, .ball = {4, 0}};
+  const uint64_t read_count = cache_.GetStatistics().file_read_row_count;
+  const PinnedList old_list = shard.ReadList(slot);
+  shard.SetList(slot, new_list, &old_list);
+  EXPECT_EQ(cache_.GetStatistics().file_read_row_count, read_count + 1);
+  EXPECT_TRUE(shard.ReadList(slot).CopyList() == new_list);
+}
+
 TEST_F(UserShardTest, ReusesTheSlotsOfDeletedUsers) {
   UserShard shard(cache_, kDimension, kK, 0);
   for (uint64_t round = 1; round < 1000; ++round) {

@@ -55,7 +55,8 @@ void CandidateRanker::AddCandidates(const CodeBlock& block, std::span<const Cand
   for (const CandidatePair& pair : pairs) __builtin_prefetch(&lists_[pair.query].candidates, /*rw=*/1);
   for (auto pair = pairs.begin(); pair != pairs.end();) {
     const uint32_t query = pair->query;
-    const MutexLock lock(lists_[query].mutex);
+    std::unique_lock lock(lists_[query].mutex, std::defer_lock);
+    if (is_shared_) lock.lock();
     for (; pair != pairs.end() && pair->query == query; ++pair) AddCandidate(*pair, block.rows[pair->column]);
   }
 }

@@ -27,7 +27,8 @@ struct MappedQuery {
 };
 
 // The threads that scan different subtrees share one ranker, so each of them prunes with the candidates of
-// all. AddCandidates is thread-safe, and the other methods may run concurrently for different queries.
+// all. AddCandidates is thread-safe by default, and the other methods may run concurrently for different
+// queries.
 class CandidateRanker : public CandidateSink {
  public:
   enum class Mode : uint8_t {
@@ -50,6 +51,8 @@ class CandidateRanker : public CandidateSink {
   const QueryPoints& GetBatch() const { return batch_; }
   uint64_t GetReadVectorCount() const { return read_vector_count_; }
 
+  // Sets the number of threads that may call AddCandidates at once. A single thread takes no lock.
+  void SetScannerCount(size_t count) { is_shared_ = count > 1; }
   void AddCandidates(const CodeBlock& block, std::span<const CandidatePair> pairs) override;
   // Until the next LowerTolerance, only sample trees may give the query candidates, and its tolerance falls
   // to a value within which all trees very likely hold enough items. The query must have no candidates yet.
@@ -107,6 +110,7 @@ class CandidateRanker : public CandidateSink {
   const std::span<const MappedQuery> queries_;
   const Mode mode_;
   bool has_filters_ = false;  // Some query has excluded IDs or an `after` key.
+  bool is_shared_ = true;
   QueryPoints batch_;
   std::vector<CandidateList> lists_;
   std::vector<QueryState> states_;

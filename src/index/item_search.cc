@@ -65,6 +65,7 @@ class BatchSearch {
  private:
   void ScanTrees(const ClusterSelection& selection, TreeSelection trees) {
     const ScanPlan plan = PlanScan(clusters_, selection, trees, scanners_.size());
+    ranker_.SetScannerCount(plan.worker_count);
     std::atomic<size_t> next_task = 0;
     context_.runner.RunTasks(plan.worker_count, [&](size_t worker) {
       std::unique_ptr<ClusterScanner>& scanner = scanners_[worker];

@@ -51,6 +51,7 @@ class RowTable {
   std::optional<RowId> FindRow(uint64_t id) const;
 
   bool ContainsId(uint64_t id, ViewSet views) const { return FindEntry(id, views).has_value(); }
+  void PrefetchId(uint64_t id) const { id_table_.PrefetchId(id); }
   bool IsLive(RowId row) const { return row_entries_[row].views != 0; }
   // Returns the searchable views in which the row has an ID.
   ViewSet GetViews(RowId row) const;

@@ -36,6 +36,8 @@ class VersionedItemIndex {
   bool ContainsItem(uint64_t id) const { return table_.FindRow(id).has_value(); }
   // Returns the row-major vectors of `ids`, which must all be present.
   std::vector<float> ReadVectors(std::span<const uint64_t> ids) const;
+  // Starts to load what ContainsItem needs into the CPU's cache.
+  void PrefetchItem(uint64_t id) const { table_.PrefetchId(id); }
 
   // Stages the removal of the IDs that are present.
   void RemoveItems(std::span<const uint64_t> ids);
