@@ -26,8 +26,9 @@ SETTINGS = {"dimension": 8, "k": 5, "metric": "cosine", "window_ms": 100_000}
 FLAGS = ["--shard-count", 6, "--region-count", 2]
 TOKEN = "unpublished"
 # The history of each archive extends that of the one before it.
-ARCHIVE_NAMES = ["0.1.0", "0.1.0-tokens", "0.2.0", "0.3.0"]
-TOKEN_REVISION, FEED_REVISION, ERASURE_REVISION = 1, 2, 3
+# The binary that wrote "0.3.0-runs" had Tuning::max_unpacked_segment_count = 40, so its deltas are in delta runs.
+ARCHIVE_NAMES = ["0.1.0", "0.1.0-tokens", "0.2.0", "0.3.0", "0.3.0-runs"]
+TOKEN_REVISION, FEED_REVISION, ERASURE_REVISION, DELTA_RUN_REVISION = 1, 2, 3, 4
 
 
 def create_history(revision):
@@ -115,6 +116,8 @@ def check_archive(path, directory):
     # This is the header of the edit that gave user 105 its first list, of 21 entries (docs/formats.md).
     deleted_user_edit = struct.pack("<QBHH", 105, 6, 0, 21)
     assert count_files_with_bytes(directory / "cluster", deleted_user_edit) > 0
+    if revision == DELTA_RUN_REVISION:
+        assert count_files_with_bytes(directory / "cluster", b"/data/delta_run/") > 0
     with closing(Cluster(directory / "cluster", **SETTINGS)) as cluster:
         cluster.start()
         checked = CheckedCluster(cluster)
