@@ -15,9 +15,8 @@ Task<pb::StepReply> Engine::ApplyPlacement(const pb::StepRequest::Configure& req
   users_by_shard_.resize(topology_->GetShardCount());
   received_messages_.clear();
   inbox_ = {};
-  // Only a kStoreCheckpoints step frees the readers. The end of the epoch may have prevented that step, and a
-  // loss of any rows fails it.
-  if (requested_checkpoint_round_ != checkpoint_round_ || HasLostState()) checkpoint_readers_.clear();
+  // Only a kStoreCheckpoints step frees the readers, and the end of the epoch may have prevented it.
+  if (requested_checkpoint_round_ != checkpoint_round_) checkpoint_readers_.clear();
 
   const bool has_missed_round = committed_round_ != publication_.round();
   if (round_ && !has_missed_round) co_await AbortRound();

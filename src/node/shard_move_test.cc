@@ -237,8 +237,11 @@ TEST_P(LostRowInCheckpointTest, AbandonedCheckpointKeepsNoDeletedUser) {
          table.endpoints(table.shards(0).endpoint_indices(0)))
     ++primary;
   ASSERT_LT(MeasureTimeUntil([&] { return TakeSnapshotAndDetectCheckpoint(); }), 2min);
+  initial_counts_ = GetProbeCounts();
   LoseIndexRow(primary);
-  ASSERT_EQ(CountNewProbes("checkpoint_abandoned"), 1);
+  ASSERT_EQ(CountNewProbes("shard_lost") + CountNewProbes("partitions_lost"), 1);
+  // The running checkpoint fails, unless the next epoch drops the lost rows before its next batch.
+  ASSERT_EQ(CountNewProbes("checkpoint_abandoned") + CountNewProbes("checkpoint"), 1);
 
   pb::WriteRequest deletion;
   deletion.set_deleted_user_ids(insertion.user_ids());
