@@ -33,7 +33,31 @@ The host withheld 288 s of CPU time during the run of 103.
 The VNNI table has only three runs, in the order new, old, new, and a few small builds ran during the first. On that machine the figure is below 50, but the old
 commit took 95 there and not 172, so the gain is 2.7 times where the aim implies 3.4. With AVX2 the gain is 2.1 times and the aim is missed. `KNN.SEARCH` takes about a quarter of its old time, and the aim was an eighth.
 
-## Not measured
+## An hour of churn
 
-Slice 0.03, the hour of churn, `uneven`, 16 nodes beside Faiss, and the tenth size on 38 machines. In one run on four nodes, a steady snapshot took 1.84 core-seconds against 1.59, so
-small nodes may have become slower.
+Commit 90152e1 ran 120 snapshots at slice 0.02, the largest that fitted the disk, on the otherwise idle VNNI machine. `SNAPKNN_REFIT_TURNOVER=0.12` forced three refits of the balls and two of the items, the last of which was still running at the end.
+The reverse table has no rebuild any more: its stripes are compacted in turn as lists change. The last snapshot's 1,000 lists were verified.
+
+| Figure | Result |
+|---|---|
+| Core-seconds per snapshot: the first 24; all; the worst | 54; 61; 91 |
+| Lag: median; p99; worst, s | 0.61; 1.03; 1.35 |
+| The 99 snapshots of two rounds: median and worst lag, s | 0.64; 1.35 |
+| The 21 snapshots of three rounds | 0.35; 0.56 |
+| Item load; initial join, s | 41; 274 |
+| `KNN.SEARCH`, median, ms | 10.4 |
+
+The aim of 1 s was missed by 3%. The cutoff's round held just under the 0.4 s of predicted work from which another round runs, so that threshold is now 0.3 s. A third round costs about a tenth more CPU time. The hour was not repeated.
+The later snapshots also cost more because of up to 3,700 refills each.
+
+One minute of that hour, during the refit of the items, had this profile. The filter runs at the issue rate of `vpdpbusd` ([kernel.md](kernel.md)), and nothing else stands out, so a further gain needs fewer scanned pairs.
+
+| Part | Share of the CPU time |
+|---|---|
+| The code filter, the boxes and the estimates | 42% |
+| Walking the trees for them | 7% |
+| The refit | 6% |
+| The kernel's page clearing, scheduler and copies | 8% |
+| Reading vectors | 3% |
+| Copies and checksums | 5% |
+| Functions below 1% each | the rest |
