@@ -9,14 +9,18 @@
 namespace snapknn::rpc {
 namespace {
 
-// Returns the position of each shard in the order of a group's runs. In a new plan, a member then has the
-// shards of one residue, which few primaries hold. The hash spreads any part of a run over all shard indices.
+// Returns the position of each shard in the order of a group's runs. The hash spreads any part of a run over
+// all shard indices, so that all primaries take part in rebuilding a lost member. In a large cluster, a
+// member of a new plan instead has the shards of one residue, which few primaries hold, so that it needs few
+// peers.
 std::vector<uint32_t> ComputeShardPositions(uint32_t shard_count, uint32_t weight) {
   constexpr uint32_t kFibonacciMultiplier = 0x9e3779b9;
+  constexpr uint32_t kMaxSmallClusterShardCount = 2048;  // This is the default of 64 nodes.
+  const uint32_t modulus = shard_count > kMaxSmallClusterShardCount ? weight : 1;
   std::vector<uint32_t> shards(shard_count);
   std::iota(shards.begin(), shards.end(), 0);
   std::ranges::sort(shards, {}, [&](uint32_t shard) {
-    return std::pair(shard % weight, shard / weight * kFibonacciMultiplier);
+    return std::pair(shard % modulus, shard / modulus * kFibonacciMultiplier);
   });
   std::vector<uint32_t> positions(shard_count);
   for (uint32_t position = 0; const uint32_t shard : shards) positions[shard] = position++;

@@ -33,11 +33,20 @@ void SplitSecondRun(pb::Plan::Group& group) {
   for (const uint32_t count : {640, 320, 160, 160}) group.add_shard_counts(count);
 }
 
-TEST(TopologyTest, GivesEachMemberOfANewPlanOneResidueOfTheShards) {
-  const Topology topology(CreatePlacement(2, 7));
-  for (uint32_t shard = 0; shard < kShardCount; ++shard)
-    EXPECT_EQ(topology.GetOwner(1, shard), 7 + shard % 7);
+TEST(TopologyTest, GivesEachMemberOfALargeClusterOneResidueOfTheShards) {
+  pb::Placement placement = CreatePlacement(2, 7);
+  placement.mutable_schema()->set_shard_count(4096);
+  const Topology topology(placement);
+  for (uint32_t shard = 0; shard < 4096; ++shard) EXPECT_EQ(topology.GetOwner(1, shard), 7 + shard % 7);
   EXPECT_EQ(topology.GetEffectiveGroupSize(kPlanId, 1), 7);
+}
+
+TEST(TopologyTest, GivesEachMemberOfASmallClusterShardsOfEveryPrimary) {
+  const Topology topology(CreatePlacement(2, 2));
+  std::array<int, 4> counts_by_primary{};
+  for (uint32_t shard = 0; shard < kShardCount; ++shard)
+    counts_by_primary[shard % 4] += topology.GetOwner(0, shard) == 0 ? 1 : 0;
+  for (const int count : counts_by_primary) EXPECT_NEAR(count, kShardCount / 8.0, kShardCount / 100.0);
 }
 
 TEST(TopologyTest, SpreadsEachRunOverAllShardIndices) {
