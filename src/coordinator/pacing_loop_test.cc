@@ -190,7 +190,11 @@ TEST_F(PacingLoopTest, TheFullLoadTakesThreeRoundsPerSnapshot) {
 
 TEST_F(PacingLoopTest, ALightLoadNeedsOnlyTheRoundOfTheCutoff) {
   costs_ = {.per_round = 0.05, .per_item = 1e-6, .per_search = 5e-6};
-  RunFor(10min);
+  RunFor(5min);
+  // The estimates are still falling toward the true costs.
+  RunFor(5min);
+  EXPECT_THAT(round_counts_, Each(Le(2)));
+  EXPECT_THAT(lag_seconds_, Each(Le(0.4)));
   RunFor(10min);
   EXPECT_THAT(round_counts_, Each(1));
 }
