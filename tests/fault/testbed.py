@@ -161,6 +161,8 @@ class Testbed:
         for host in self.hosts:
             if host not in excluded_hosts and (exit_code := host.get_exit_code()) is not None:
                 raise RuntimeError(f"{host} exited with code {exit_code}")
+        if self.load_process and (exit_code := self.load_process.poll()) is not None:
+            raise RuntimeError(f"the load exited with code {exit_code}")
 
     def format_statuses(self) -> str:
         return "\n".join(f"{node}: {self.call_node(node, Client.get_status)}" for node in self.nodes)
