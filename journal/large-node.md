@@ -33,6 +33,22 @@ The host withheld 288 s of CPU time during the run of 103.
 The VNNI table has only three runs, in the order new, old, new, and a few small builds ran during the first. On that machine the figure is below 50, but the old
 commit took 95 there and not 172, so the gain is 2.7 times where the aim implies 3.4. With AVX2 the gain is 2.1 times and the aim is missed. `KNN.SEARCH` takes about a quarter of its old time, and the aim was an eighth.
 
+## A larger node
+
+Slice 0.015 is the largest of which two data sets fitted the disk of the idle AVX2 machine. The runs alternated, and each verified 1,000 lists.
+
+| | 023653d | 67a24c1 | Gain; aim |
+|---|---|---|---|
+| Core-seconds per snapshot | 240, 284, 279 | 129, 123, 124 | 2.2; 3.4 |
+| Rounds per snapshot | 12 to 20 | 3 or 4, and 17 in the first after a restart | |
+| Largest lag, s | 1.09, 1.27, 1.19 | 1.10, 0.41, 0.41 | |
+| Item load, s (one run) | 137 | 23 | 5.9; 4 |
+| Initial join, s (one run) | 856 | 398 | 2.2; 1.5 |
+| `KNN.SEARCH`, median, ms | 54, 54, 56 | 20, 11, 13 | 4.3; 8 |
+| Restart with 32 threads; with 2, s | | 22, 16, 17; 99 | 5.8; 8 |
+
+The host withheld 244 s of CPU time during the first new run. A new coordinator knows no rate of writes, so it takes the first interval's items for a burst.
+
 ## An hour of churn
 
 Commit 90152e1 ran 120 snapshots at slice 0.02, the largest that fitted the disk, on the otherwise idle VNNI machine. `SNAPKNN_REFIT_TURNOVER=0.12` forced three refits of the balls and two of the items, the last of which was still running at the end.

@@ -78,8 +78,21 @@ Pages now continue for a quarter of the time since the previous page, so they ge
 passes. In `TransferProgressTest`, a drain of 25 pages takes 5 or 6 snapshots instead of 30 or 31. The cost is a snapshot period up to a quarter longer, during a move in a cluster whose rounds never pause.
 No other share was tried, and the rule was not measured on real machines.
 
+## A lost node of 8.6 GB
+
+Six machines of 8 cores, `--scaled 0.018 --workload separated`, a snapshot every 2 s, and a tunnel of roughly 100 MB/s as the network. The aim is a lag of 10 s. With 7 GB, commit 90152e1 had 8.7 s for a hung disk, 12.6 s for a dropped peer port and 19.7 s during a replan.
+
+| Largest lag, s | Hung disk | Dropped peer port |
+|---|---|---|
+| Each member has the shards of one residue | 18.3 | 15.4 |
+| Each member has shards of every primary | 12.8 | 11.9, 16.1 |
+
+Consecutive shards have different primaries, so in a group of two, the lost member's shards lay on two of the five survivors, and their links took 12 s. With all five sending, that is 5 s, and 9 s in the last run.
+Finding the fault takes 2 to 3 s. The promoted backups load their items for 5 to 7 s, and one node alone does so for most of that time. That suggests that a primary's backups are unevenly spread after a node has returned; it was not confirmed.
+Each survivor must receive about 0.3 GB of item shards and 0.4 GB of partitions, so this network allows about 10 s at best. The aim is missed.
+
 ## Not done
 
 - The rebuild does not overlap with the loads of the lost shards, which took 0.4 to 1.5 s here. On nodes of one core, both are bound by the CPU.
-- A member owns the shards of one residue, which few primaries hold. After a loss, half of the nodes of a cluster with groups of two send nearly everything.
+- Above 2,048 shards, a member owns the shards of one residue, which few primaries hold, so few nodes send after a loss.
 - An epoch frees a region that a node no longer serves in one piece.
