@@ -49,6 +49,28 @@ Slice 0.015 is the largest of which two data sets fitted the disk of the idle AV
 
 The host withheld 244 s of CPU time during the first new run. A new coordinator knows no rate of writes, so it takes the first interval's items for a burst.
 
+## Small nodes did not gain
+
+Commits 023653d and 2d52386 alternated three times on idle VNNI machines of 8 cores, with 16 nodes of 2 threads and requested snapshots. The aim was 1.3 times fewer core-seconds on `overlapping`, and no slower workload. Both are missed, and
+no profile was taken. With one round per snapshot, these nodes already searched in large batches, which is where a large node gained.
+
+| Core-seconds per snapshot | 023653d | 2d52386 |
+|---|---|---|
+| `overlapping`, slice 0.01, on four machines | 42.6, 41.0, 41.6 | 41.2, 41.4, 41.7 |
+| `separated`, 0.003 | 8.6, 9.5, 8.3 | 7.6, 7.4, 8.7 |
+| `separated`, 0.004 | 9.7, 10.0, 9.6 | 9.2, 10.4, 9.9 |
+| `uneven`, 0.001 | 10.1, 11.8, 9.9 | 11.2, 11.7, 14.2 |
+| `uneven`, 0.003 | 14.0, 14.3, 14.5 | 13.6, 10.5, 12.1 |
+| `isotropic`, 0.0003 | 13.2, 13.0, 13.4 | 13.8, 14.4, 14.9 |
+| `isotropic`, 0.001 | 25.1, 25.5, 24.7 | 24.0, 25.8, 26.4 |
+| 100,000 lookups per second, two series | 4.5, 4.3, 4.6; 3.5, 3.9, 3.8 | 3.8, 4.3, 4.5; 4.0, 3.8, 4.1 |
+
+The two slowdowns at the smallest slices repeated on another machine. On `overlapping`, the network's bytes rose from 774 to 972 MiB per snapshot, the item load from 77 to 117 s, and the join from 239 to 273 s, with one failed call
+and a second replan in it. Resident memory rose by 3 to 17%.
+
+`uneven` at slice 0.002 took 22.3, 20.8 and 21.2 core-seconds on one node of 32 threads (on 8 cores) under the schedule, against 15.3, 15.6 and 14.7 on the 16 nodes. With 2M items, 1,500 user updates cost 1.41 to 1.51 times as much
+with 32 threads as with 2; the old commit had 2.5 to 3.1, and the aim is 1.3.
+
 ## An hour of churn
 
 Commit 90152e1 ran 120 snapshots at slice 0.02, the largest that fitted the disk, on the otherwise idle VNNI machine. `SNAPKNN_REFIT_TURNOVER=0.12` forced three refits of the balls and two of the items, the last of which was still running at the end.

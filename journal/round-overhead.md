@@ -73,7 +73,7 @@ Finding an added entry's rank by a vectorized count instead of a binary search, 
 could resolve: 140, 137 and 102 ms per round of `MergeAndReplicate` before, and 119, 141 and 100 ms after. Neither was kept.
 
 A 30 s schedule with almost no changes took 12.6 core-seconds on 16 nodes under `perf`, and etcd had 41% of the samples. That is idle time and the benchmark's 300 write batches, as
-[performance.md](performance.md#scheduled-snapshots) found. Two more settings were tried, in simultaneous runs of four 10 s snapshots on 4 nodes:
+[performance.md](performance.md) found. Two more settings were tried, in simultaneous runs of four 10 s snapshots on 4 nodes:
 
 | Setting | Core-seconds saved | Why it was not adopted |
 |---|---|---|

@@ -12,6 +12,7 @@ target's ratio of data to cores and memory. The network is a tunnel on the node'
 | 023653d (earlier measurement) | 481 | | 26,000 | |
 | 90152e1, default schedule | 432 | 1,128 | 26,600 | 73; 800; 125; 50 |
 | With no precedence for unpublished lists, `--snapshot-interval 0` | 386 | 878 | 34,000 | 82; 577; 125; 50 |
+| 34fbaa8, which also has paged moves; default schedule | 360 | 800 | 37,000 | 88; 495; 135; 50 |
 
 With 90152e1 the first 40% of the users took 55,000 per second, and the rest 24,000. The primaries' lists had filled the row cache, and displaced the item vectors. A round reads each chunk of those in one burst, which the cache
 forgets within the round, so they never returned, and every node read about 20 GB. The disks were only 5% busy: the cost was the kernel's time for the page cache. No lookup reads a list before its first snapshot, so lists now have
@@ -30,8 +31,12 @@ One machine, the coordinator's, vanished during the second item load, and the lo
 | Largest lag, s | Steady | Viral burst; next snapshot | Takedown | Window edge |
 |---|---|---|---|---|
 | 90152e1 | 2.1 to 2.5 | 33; 6.6 | 1.0 | 1.3 |
+| 34fbaa8 | 1.0 to 1.2 | 39; 14 | 30 | |
 
 [pacing.md](pacing.md) has the two rules that followed. The burst's round took 20 s to merge, 8 s to finish and 12 s to prepare; [viral-topic.md](viral-topic.md) has the changes to it.
+
+Starting a burst's round at once made both storms worse in 34fbaa8: the round took only the burst's first requests, the next one paid for every fan again, and the learned cost paced the rest for 20 s.
+Commit 42fce76 therefore waits for the burst to pause. The aim is 5 s. All 13 samples of the first run and the three steady ones of the second equalled brute force, as did six of the run below.
 
 ## A cascade of quarantines
 
@@ -40,7 +45,7 @@ Commit a2a82e4 restarted on the loaded cluster in 280 s: 44 s for the shards, an
 Its steady lags were 0.9 to 2.0 s. In the viral burst, the coordinator was quarantined as slow. Rebuilding its partitions took 43 to 70 s, during which the next coordinator was quarantined too. After 20 minutes, 30 of the 38 nodes were left,
 one of them frozen on purpose, and snapshots were up to 7 minutes late. Two causes are known:
 
-- The speed test runs on a compute thread, which the event loop outranks. A node whose one core was busy with lookups and the network failed it. [slow-nodes.md](slow-nodes.md) has the new rule.
+- The speed test runs on a compute thread, which the event loop outranks. A node whose one core was busy with lookups and the network failed it. [slow-nodes.md](slow-nodes.md) has the new rule, with which the storms of 34fbaa8 quarantined no node.
 - A node's compute thread gets almost no time while its event loop is saturated. In a later restart, one node spent its core on lookups that could only fail, and took over 4 minutes for shards that its peers loaded in about 90 s. **This is not fixed.**
   It needs a node with few cores; a bound on the event loop's share while a step waits is the lead.
 
