@@ -11,8 +11,8 @@ target's ratio of data to cores and memory. The network is a tunnel on the node'
 |---|---|---|---|---|
 | 023653d (earlier measurement) | 481 | | 26,000 | |
 | 90152e1, default schedule | 432 | 1,128 | 26,600 | 73; 800; 125; 50 |
-| With no precedence for unpublished lists, `--snapshot-interval 0` | 386 | 878 | 34,000 | 82; 577; 125; 50 |
-| 34fbaa8, which also has paged moves; default schedule | 360 | 800 | 37,000 | 88; 495; 135; 50 |
+| With no precedence for unpublished lists, `--snapshot-interval 0` | 386 | 925 | 32,000 | 82; 577; 125; 50 |
+| 34fbaa8, which also has paged moves; default schedule | 356 | 826 | 36,000 | 88; 495; 135; 50 |
 
 With 90152e1 the first 40% of the users took 55,000 per second, and the rest 24,000. The primaries' lists had filled the row cache, and displaced the item vectors. A round reads each chunk of those in one burst, which the cache
 forgets within the round, so they never returned, and every node read about 20 GB. The disks were only 5% busy: the cost was the kernel's time for the page cache. No lookup reads a list before its first snapshot, so lists now have
@@ -21,7 +21,7 @@ no precedence until then, and the rate stayed at 38,000 to 43,000 throughout. Th
 The aim of 60,000 is missed. The rest is imbalance: the node with the viral fans' region, on a slow host, was 85% busy while the median node was 50% busy. Its profile is flat: reading vectors for scoring 8%, the filter 10%, and the
 speed tests 2%. Overlapping the steps could gain at most that node's idle 15%. Huge pages, which a full node does not use, were a wrong guess: `join_benchmark separated --slice 0.1 --nodes 38 --phases initial` took 3.26 core-seconds with them and 3.02 without.
 
-At this rate the full size holds 93 core-hours of machines. On 384 nodes a search costs a member about the same (63 and 80 microseconds in two regions of `join_benchmark --slice 1 --nodes 384`), but a user's search reaches two to
+At 34,000 users per second, the full size holds 93 core-hours of machines. On 384 nodes a search costs a member about the same (63 and 80 microseconds in two regions of `join_benchmark --slice 1 --nodes 384`), but a user's search reaches two to
 three times as many members. That extrapolates to 190 to 280 core-hours.
 
 One machine, the coordinator's, vanished during the second item load, and the load continued. Its peers had 1.3 GB of free memory, and so had the next coordinator; the cause is unknown.
@@ -31,7 +31,7 @@ One machine, the coordinator's, vanished during the second item load, and the lo
 | Largest lag, s | Steady | Viral burst; next snapshot | Takedown | Window edge |
 |---|---|---|---|---|
 | 90152e1 | 2.1 to 2.5 | 33; 6.6 | 1.0 | 1.3 |
-| 34fbaa8 | 1.0 to 1.2 | 39; 14 | 30 | |
+| 34fbaa8 | 1.0 to 1.2 | 39; 14 | 30 | 1.1 |
 
 [pacing.md](pacing.md) has the two rules that followed. The burst's round took 20 s to merge, 8 s to finish and 12 s to prepare; [viral-topic.md](viral-topic.md) has the changes to it.
 
