@@ -7,6 +7,8 @@ SHELL := /bin/bash
 JOBS ?= $(shell nproc)
 # A test cluster is about eight processes, so one pytest worker runs per four cores.
 TEST_JOBS ?= $(shell echo $$(( $(JOBS) < 8 ? 2 : $(JOBS) / 4 )))
+# These tests load the machine, so they do not run beside the fault scenarios, which bound delays.
+LOAD_TEST_DIRECTORIES := tests/regression tests/known_issues
 # Debian's interpreter, which sees Debian's Python packages.
 PYTHON := /usr/bin/python3
 CTEST = ctest --parallel $(JOBS) --output-on-failure --no-tests=error
@@ -30,7 +32,8 @@ TYPED_PYTHON_FILES = $(call list_files,'*.py' ':!:tests/*' ':!:*/tests/*')
 SHELL_FILES = $(shell git grep --untracked -lE '^.!/bin/(ba)?sh')
 
 .PHONY: help dependencies build demo package test test-clients simulate sanitize sanitize-cluster fuzz
-.PHONY: test-debug test-planted-bugs test-fault-share lint format clean build-tools sanitizer-tools lint-tools
+.PHONY: test-regression test-slow test-debug test-planted-bugs test-fault-share
+.PHONY: lint format clean build-tools sanitizer-tools lint-tools
 
 help: ## List the targets
 	@sed -nE 's/^([a-z-]+):.*## (.*)/\1\t\2/p' Makefile | expand -t 18
@@ -64,7 +67,15 @@ package: build ## Build a .deb and a wheel in build/
 test: dependencies build ## Run the unit, simulation, integration and fault tests
 	cmake --build build/release --parallel $(JOBS)
 	$(CTEST) --test-dir build/release
-	$(PYTHON) -m pytest --numprocesses $(TEST_JOBS)
+	$(PYTHON) -m pytest --numprocesses $(TEST_JOBS) -m 'not slow' $(LOAD_TEST_DIRECTORIES:%=--ignore=%)
+
+test-regression: dependencies build ## Run the real-process tests of fixed bugs and of known issues
+	cmake --build build/release --parallel $(JOBS) --target fault_shim
+	$(PYTHON) -m pytest --numprocesses $(TEST_JOBS) -m 'not slow' $(LOAD_TEST_DIRECTORIES)
+
+test-slow: dependencies build ## Run the tests that take over three minutes each
+	cmake --build build/release --parallel $(JOBS) --target fault_shim
+	$(PYTHON) -m pytest --numprocesses $(TEST_JOBS) -m slow --timeout 3600
 
 test-clients: dependencies build ## Test with current redis-py, pyarrow, Node.js and a browser (needs micromamba)
 	@tools/install-packages browser

@@ -1,0 +1,1 @@
+"""Expected failures that show the known issues of README.md. `make test-regression` runs them."""

@@ -1,0 +1,1 @@
+"""Real-process tests of fixed bugs, which load the machine. `make test-regression` runs them."""
