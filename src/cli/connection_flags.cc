@@ -49,8 +49,9 @@ CLI::Option* AddConnectionFlags(CLI::App& app, client::ClientOptions& options) {
           ->required()
           ->envname("SNAPKNN_ENDPOINT")
           ->group(group);
-  app.add_option("--tls-ca-file", options.tls_ca_file, "Use TLS, and trust this certificate authority")
+  app.add_option("--tls-ca-file", options.tls_ca_file, "Use TLS, and trust only this certificate authority")
       ->type_name("FILE")
+      ->check([](const std::string& path) { return path.empty() ? "the path is empty" : ""; })
       ->envname("SNAPKNN_TLS_CA_FILE")
       ->group(group);
   app.add_option_function<std::string>("--password-file", read_password,

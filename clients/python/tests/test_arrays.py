@@ -1,5 +1,6 @@
 """Conversion and validation of the caller's arrays."""
 
+import collections
 import re
 from datetime import datetime, timedelta, timezone
 
@@ -123,3 +124,32 @@ def test_array_is_refused_as_one_id():
 def test_unsafe_input_is_refused_by_name(ids, vectors, expire_times, message):
     with pytest.raises(InvalidError, match=re.escape(message)):
         build_blobs(ids, vectors, expire_times)
+
+
+MASKED_MATRIX = np.ma.masked_equal(CLEAN, 4)
+MASKED_INTEGER = np.ma.array(2, mask=True)
+
+
+@pytest.mark.parametrize(
+    ("ids", "vectors", "expire_times"),
+    [
+        *(([1, 2, 3], wrap(MASKED_MATRIX), None) for wrap in (list, tuple, iter, collections.deque)),
+        ([1, 2, 3], dict(enumerate(MASKED_MATRIX)).values(), None),
+        ([1, 2, 3], np.fromiter(MASKED_MATRIX, object), None),
+        ([1, 2, 3], [CLEAN[0], MASKED_MATRIX[1], [5, 6]], None),
+        ([1, 2, 3], [list(row) for row in MASKED_MATRIX], None),
+        ([1, 2, 3], [[1, 2], [3, MASKED_INTEGER], [5, 6]], None),
+        ([1, MASKED_INTEGER, 3], CLEAN, None),
+        (np.fromiter([1, MASKED_INTEGER, 3], object), CLEAN, None),
+        (list(np.ma.masked_equal([[1], [2], [3]], 2)), CLEAN, None),
+        ([1, 2, 3], CLEAN, [1, MASKED_INTEGER, 3]),
+        ([1, 2, 3], CLEAN, [1, np.ma.masked, 3]),
+    ],
+)
+def test_masked_value_is_refused_at_any_depth(ids, vectors, expire_times):
+    with pytest.raises(InvalidError, match=r"\[1\] has masked values"):
+        build_blobs(ids, vectors, expire_times)
+
+
+def test_rows_with_empty_masks_give_the_clean_blob():
+    assert build_blobs([1, 2, 3], list(np.ma.masked_invalid(CLEAN)))[1] == CLEAN.tobytes()

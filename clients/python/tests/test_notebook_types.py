@@ -52,3 +52,55 @@ def test_torch_parameters(dtype_name):
     parameter = torch.nn.Parameter(torch.tensor(VECTORS, dtype=getattr(torch, dtype_name)))
     assert build_blobs(torch.tensor(IDS), parameter) == build_blobs()
     assert build_blobs(list(torch.tensor(IDS)), list(parameter)) == build_blobs()
+
+
+def create_dictionary_column(values):
+    """Returns what pyarrow reads from a categorical Parquet column. Each chunk has its own dictionary."""
+    pyarrow = pytest.importorskip("pyarrow")
+    array = pyarrow.array(values)
+    return pyarrow.chunked_array([array[:0].dictionary_encode(), array.dictionary_encode()])
+
+
+@pytest.fixture(params=["column", "table"])
+def encode_dictionary(request):
+    if request.param == "column":
+        return create_dictionary_column
+    return lambda values: pytest.importorskip("pyarrow").table({"a": create_dictionary_column(values)})
+
+
+@pytest.mark.parametrize("convert_id", [int, str])
+def test_null_in_a_dictionary_is_no_other_id(encode_dictionary, convert_id):
+    assert build_blobs(encode_dictionary(list(map(convert_id, IDS)))) == build_blobs()
+    with pytest.raises(InvalidError, match=r"user_ids\[1\] is missing"):
+        IdFormat().convert_ids(encode_dictionary([convert_id(101), None]), "user_ids")
+
+
+@pytest.mark.parametrize("time", [TIME, TIME.replace(tzinfo=None), TIME_MS])
+def test_null_in_a_dictionary_is_no_other_expire_time(encode_dictionary, time):
+    blobs = build_blobs(expire_times=encode_dictionary([None, time]))
+    assert blobs == build_blobs(expire_times=[NEVER, TIME_MS])
+
+
+@pytest.mark.filterwarnings("ignore:invalid value encountered in cast")
+def test_null_in_a_dictionary_is_no_other_component():
+    column = create_dictionary_column([1, None])
+    table = pytest.importorskip("pyarrow").table({"x": column, "y": column})
+    pandas = pytest.importorskip("pandas")
+    frame = pandas.DataFrame({"x": pandas.Categorical([1, None]), "y": [1, 2]})
+    for vectors in ([column, column], table, frame):
+        with pytest.raises(InvalidError, match=r"nan is not finite|has missing values"):
+            build_blobs(vectors=vectors)
+
+
+def test_null_scalar_is_missing():
+    scalars = list(pytest.importorskip("pyarrow").array([TIME_MS, None]))
+    assert build_blobs(expire_times=scalars) == build_blobs(expire_times=[TIME_MS, NEVER])
+    with pytest.raises(InvalidError, match=r"item_ids\[1\] is missing"):
+        build_blobs(ids=scalars)
+
+
+@pytest.mark.filterwarnings("ignore:The PyTorch API of MaskedTensors")
+def test_masked_tensor_is_refused():
+    torch = pytest.importorskip("torch")
+    with pytest.raises(InvalidError, match="item_vectors has masked values"):
+        build_blobs(vectors=torch.masked.masked_tensor(torch.ones(2, 2), torch.eye(2) > 0))

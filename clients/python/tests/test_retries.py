@@ -5,6 +5,7 @@ import pickle
 import socketserver
 import threading
 
+import numpy as np
 import pytest
 
 import snapknn
@@ -234,3 +235,24 @@ def test_unreachable_cluster_is_reported_without_retries(nodes):
 def test_invalid_connection_arguments_are_named(nodes, endpoints, options, message):
     with pytest.raises(snapknn.InvalidError, match=message):
         snapknn.Client(endpoints or nodes.endpoints[0], **options)
+
+
+@pytest.mark.parametrize("value", [float("nan"), np.ma.masked, np.ma.array(7, mask=True)], ids=repr)
+def test_missing_or_masked_scalar_is_not_sent(nodes, value):
+    nodes.replies = [1]
+    with snapknn.Client(nodes.endpoints) as client:
+        for call in (
+            lambda: client.delete_users(value),
+            lambda: client.write_atomically(deleted_user_ids=[1], token=value),
+            lambda: client.write_atomically(source=(value, 0, 1)),
+            lambda: client.write_atomically(source=("events", 0, value)),
+            lambda: client.get_offset(value),
+            lambda: client.take_snapshot(value),
+            lambda: client.set_snapshot_interval(value),
+            lambda: client.get_item(value),
+            lambda: client.get_neighbors(value),
+            lambda: client.search_items(user_id=1, after=(value, 1)),
+        ):
+            with pytest.raises(snapknn.InvalidError, match=r"is missing|has masked values"):
+                call()
+    assert nodes.requests == []

@@ -6,7 +6,7 @@ other than by rounding to float32. `name` is the caller's parameter, for the err
 
 import math
 import operator
-from collections.abc import Iterable, Iterator, Set, ValuesView
+from collections.abc import Iterable, Iterator, Sequence, Set, ValuesView
 from typing import Any
 
 import numpy as np
@@ -24,22 +24,25 @@ def view_bytes(array: NDArray[Any]) -> memoryview:
 
 def convert_array(values: Any, name: str, *, keeps_objects: bool = False) -> NDArray[Any]:
     """With `keeps_objects`, the elements of a Python container are not converted to a common dtype."""
-    if isinstance(values, np.ma.MaskedArray) and np.ma.getmask(values).any():  # type: ignore[no-untyped-call]
-        raise InvalidError(f"{name} has masked values")
     if isinstance(values, Set | ValuesView | Iterator):
         values = list(values)
-    if isinstance(values, list | tuple) and values and _is_tensor(values[0]):
-        values = [_convert_tensor(value)[()] if _is_tensor(value) else value for value in values]
-    if _is_tensor(values):
-        return _convert_tensor(values)
     try:
-        return np.asarray(values, object if keeps_objects and not hasattr(values, "__array__") else None)
-    except ValueError as error:
+        values = _unwrap_values(values, name)
+        array = np.asarray(values, object if keeps_objects and not hasattr(values, "__array__") else None)
+    except InvalidError:
+        raise
+    except (ValueError, TypeError, NotImplementedError) as error:
         raise InvalidError(f"{name} is not a rectangular array: {error}") from None
+    # A pandas frame casts the NaN of a categorical or sparse integer column to an integer.
+    if array.dtype.kind in "iu" and hasattr(values, "isna") and np.asarray(values.isna()).any():
+        raise InvalidError(f"{name} has missing values")
+    return array
 
 
 def convert_column(values: Any, name: str) -> NDArray[Any]:
     """Returns a one-dimensional array in which no integer is rounded."""
+    if _is_arrow_table(values) and values.num_columns == 1:
+        values = values.column(0)
     # NumPy would infer float64 for a list such as [1, 2**63].
     array = convert_array(values, name, keeps_objects=True)
     if array.dtype.kind == "f" and is_frame_column(values):
@@ -56,9 +59,11 @@ def is_frame_column(values: object) -> bool:
 
 
 def is_missing(value: object) -> bool:
-    """Returns whether `value` is None, NaN, pandas.NA or pandas.NaT."""
+    """Returns whether `value` is None, NaN, pandas.NA, pandas.NaT or a null pyarrow scalar."""
     if isinstance(value, float):
         return math.isnan(value)
+    if hasattr(value, "as_py"):
+        return value.as_py() is None
     return value is None or type(value).__name__ in ("NAType", "NaTType")
 
 
@@ -68,6 +73,12 @@ def check_present(objects: NDArray[Any], name: str) -> None:
             raise InvalidError(f"{name}[{row}] is missing")
 
 
+def check_scalar_present(value: object, name: str) -> None:
+    _check_unmasked(value, name)
+    if is_missing(value):
+        raise InvalidError(f"{name} is missing")
+
+
 def check_ordered(values: object, name: str) -> None:
     """Refuses a set where the rows are paired with those of another parameter."""
     if isinstance(values, set | frozenset) and len(values) > 1:
@@ -75,6 +86,8 @@ def check_ordered(values: object, name: str) -> None:
 
 
 def convert_integer(value: Any, name: str, minimum: int, maximum: int) -> int:
+    if type(value) is not int:
+        check_scalar_present(value, name)
     is_array = getattr(value, "ndim", 0) > 0
     if is_array or isinstance(value, bool | np.bool_) or not hasattr(value, "__index__"):
         raise InvalidError(f"{name} is {value!r}; expected an integer")
@@ -82,6 +95,36 @@ def convert_integer(value: Any, name: str, minimum: int, maximum: int) -> int:
     if not minimum <= integer <= maximum:
         raise InvalidError(f"{name} is {integer}; expected {minimum} to {maximum}")
     return integer
+
+
+def _unwrap_values(values: Any, name: str) -> Any:
+    """Returns what np.asarray converts without replacing a null. Refuses masked values at any depth."""
+    _check_unmasked(values, name)
+    if _is_tensor(values):
+        return _convert_tensor(values)[()]
+    if _is_arrow_table(values) and any(column.null_count for column in values.columns):
+        return np.stack([np.asarray(_unwrap_values(column, name)) for column in values.columns], axis=1)
+    if hasattr(type(values), "num_chunks") and values.null_count > 0:
+        # pyarrow converts a null in a dictionary-encoded ChunkedArray, but not Array, to another row's value.
+        return values.combine_chunks()
+    is_nested = isinstance(values, Sequence) and not isinstance(values, str | bytes | memoryview | range)
+    if is_nested and not all(map(_is_plain_type, set(map(type, values)))):
+        return [_unwrap_values(value, f"{name}[{index}]") for index, value in enumerate(values)]
+    return values
+
+
+def _is_plain_type(value_type: type) -> bool:
+    return value_type is np.ndarray or issubclass(value_type, int | float | str | np.generic)
+
+
+def _check_unmasked(value: Any, name: str) -> None:
+    is_masked_array = isinstance(value, np.ma.MaskedArray) and value.mask.any()
+    if is_masked_array or (hasattr(type(value), "get_mask") and not value.get_mask().all()):
+        raise InvalidError(f"{name} has masked values")
+
+
+def _is_arrow_table(value: object) -> bool:
+    return hasattr(type(value), "itercolumns")
 
 
 def _is_tensor(value: object) -> bool:

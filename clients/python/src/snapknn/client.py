@@ -10,7 +10,6 @@ import threading
 import time
 from collections.abc import Iterator, Sequence
 from datetime import datetime
-from pathlib import Path
 from typing import Any, Self
 
 import numpy as np
@@ -18,7 +17,7 @@ import numpy as np
 from snapknn import arrays, results, times, vectors
 from snapknn.arrays import Values
 from snapknn.batches import ProgressCallback, send_batches
-from snapknn.connections import Argument, ConnectionPool
+from snapknn.connections import Argument, ConnectionPool, check_ca_file
 from snapknn.dispatcher import Dispatcher
 from snapknn.errors import InvalidError
 from snapknn.ids import Id, IdFormat
@@ -53,7 +52,7 @@ class Client:
         endpoints: HOST:PORT of one or more nodes, as a sequence or separated by commas.
         password: By default $SNAPKNN_PASSWORD. A byte order mark and surrounding whitespace are ignored.
         use_tls: Verifies the nodes against the system's certificate authorities.
-        tls_ca_file: Verifies the nodes against this certificate authority. Implies `use_tls`.
+        tls_ca_file: Verifies the nodes against this certificate authority only. Implies `use_tls`.
         use_routing: Discovers all nodes, and sends each lookup to a node that holds the user. Pass False
             if only `endpoints` are reachable, as behind a load balancer.
         lookup_timeout: Seconds after which a lookup is sent to another node.
@@ -88,8 +87,8 @@ class Client:
         self.endpoints = tuple(str(endpoint).strip() for endpoint in endpoints)
         for endpoint in self.endpoints or [""]:
             split_endpoint(endpoint)
-        if tls_ca_file is not None and not Path(tls_ca_file).is_file():
-            raise InvalidError(f"tls_ca_file is {os.fspath(tls_ca_file)!r}, which is not a file")
+        if tls_ca_file is not None:
+            check_ca_file(os.fspath(tls_ca_file))
         self._pickled_options = {
             "password": password,
             "use_tls": use_tls,
@@ -225,6 +224,7 @@ class Client:
 
     def get_offset(self, source_name: str) -> int:
         """Returns the `next_offset` of the source's latest write, or 0 if it has none."""
+        arrays.check_scalar_present(source_name, "source_name")
         return int(self._run_command("KNN.OFFSET", source_name))
 
     # Snapshots.
@@ -336,6 +336,7 @@ class Client:
         if count is not None:
             command += ["COUNT", int(count)]
         if after is not None:
+            arrays.check_scalar_present(after[0], "after[0]")
             command += [
                 "AFTER",
                 repr(float(after[0])),
@@ -414,6 +415,7 @@ class Client:
 
     def _send_write(self, arguments: list[Argument], token: str | None = None) -> int:
         token = secrets.token_hex(16) if token is None else token
+        arrays.check_scalar_present(token, "token")  # Every NaN would be the same token.
         return int(self._run_command("KNN.WRITE", "REQUEST", token, "FORMAT", "BLOB", *arguments))
 
     def _send_batches(self, section: Section, on_progress: ProgressCallback | None = None) -> int:

@@ -3,8 +3,10 @@
 import collections
 import os
 import re
+import ssl
 import threading
 from collections.abc import Sequence
+from pathlib import Path
 from typing import Any
 
 import redis
@@ -30,6 +32,30 @@ class TransientError(Exception):
         super().__init__(message)
         self.is_node_down = is_node_down
         self.is_outcome_unknown = is_outcome_unknown
+
+
+class _TlsConnection(redis.Connection):  # type: ignore[misc]
+    """Trusts only `ca_file`, if it is set. redis.SSLConnection would add it to the system's authorities."""
+
+    def __init__(self, ca_file: str | None, **options: Any) -> None:
+        super().__init__(**options)
+        self._ca_file = ca_file
+
+    def _connect(self) -> ssl.SSLSocket:
+        context = ssl.create_default_context(cafile=self._ca_file)
+        with super()._connect() as plain_socket:  # wrap_socket takes over its descriptor.
+            return context.wrap_socket(plain_socket, server_hostname=self.host)
+
+
+def check_ca_file(path: str) -> None:
+    if not Path(path).is_file():
+        raise InvalidError(f"tls_ca_file is {path!r}, which is not a file")
+    try:
+        ssl.create_default_context(cafile=path)
+    except OSError as error:
+        raise InvalidError(
+            f"tls_ca_file is {path!r}, which has no readable PEM certificate: {error}"
+        ) from None
 
 
 class ConnectionPool:
@@ -96,9 +122,9 @@ class ConnectionPool:
             "socket_timeout": timeout,
             "socket_connect_timeout": min(timeout, 5),
         }
-        if self._use_tls:
-            options.update(ssl_ca_certs=self._tls_ca_file, ssl_cert_reqs="required", ssl_check_hostname=True)
-        connection = (redis.SSLConnection if self._use_tls else redis.Connection)(**options)
+        connection = (
+            _TlsConnection(self._tls_ca_file, **options) if self._use_tls else redis.Connection(**options)
+        )
         connection.connect()
         try:
             self._check_cluster_id(endpoint, _exchange_command(connection, ["INFO"]).decode())

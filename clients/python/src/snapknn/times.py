@@ -21,6 +21,7 @@ _MAX_TIME_MS = 2**63 - 1
 
 def convert_time(value: object, name: str) -> int:
     """Accepts non-negative Unix milliseconds, an aware datetime, or a datetime64, which is in UTC."""
+    arrays.check_scalar_present(value, name)
     if isinstance(value, datetime):
         if value.utcoffset() is None:
             raise InvalidError(f"{name} is {value}, which has no time zone; pass an aware datetime")

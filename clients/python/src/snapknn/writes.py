@@ -22,6 +22,7 @@ class Source(NamedTuple):
     next_offset: int
 
     def build_arguments(self) -> list[Argument]:
+        arrays.check_scalar_present(self.name, "the name of source")
         return [
             "SOURCE",
             self.name,
