@@ -19,6 +19,7 @@ import hashlib
 import itertools
 import json
 import logging
+import os
 import sqlite3
 import time
 from collections.abc import Iterator
@@ -32,6 +33,7 @@ from numpy.typing import NDArray
 import snapknn
 
 BATCH_SIZE = 1000
+BATCH_TIMEOUT = 0.1
 PAGE_SIZE = 10
 MAX_SOURCE_OFFSET = 2**53 - 1
 ENTITY_TYPES = {"user": "user", "item": "item", "takedown": "item"}
@@ -47,6 +49,7 @@ class Event(NamedTuple):
     entity_type: str
     entity_id: int
     vector: Vector | None  # None removes the user or the item.
+    offset: int
 
 
 def parse_id(value: object) -> int:
@@ -75,12 +78,12 @@ def parse_event(message: Message, dimension: int, metric: str) -> Event:
         entity_type, _, id_text = (message.key() or b"").decode().partition(":")
         if entity_type not in ENTITY_TYPES.values():
             raise ValueError(f"the tombstone's key is {message.key()!r:.40}; expected user:ID or item:ID")
-        return Event(entity_type, parse_id(id_text), None)
+        return Event(entity_type, parse_id(id_text), None, message.offset())
     fields = json.loads(message.value())
     if not isinstance(fields, dict) or str(fields.get("type")) not in ENTITY_TYPES:
         raise ValueError("the value is not a JSON object whose type is user, item or takedown")
     vector = None if fields["type"] == "takedown" else parse_vector(fields.get("vector"), dimension, metric)
-    return Event(ENTITY_TYPES[fields["type"]], parse_id(fields.get("id")), vector)
+    return Event(ENTITY_TYPES[fields["type"]], parse_id(fields.get("id")), vector, message.offset())
 
 
 def get_timestamp(message: Message) -> int:
@@ -115,6 +118,21 @@ def store_invalid_messages(path: Path, source_name: str, failures: list[tuple[Me
 
 
 def write_events(client: snapknn.Client, events: list[Event], source: snapknn.Source) -> None:
+    """Sends a user's deletion even if a later event inserts that user, because it ends the exclusions."""
+    request_events: list[Event] = []
+    deleted_user_ids = set()
+    for event in events:
+        if event.entity_type == "user" and event.vector is None:
+            deleted_user_ids.add(event.entity_id)
+        elif event.entity_type == "user" and event.entity_id in deleted_user_ids:
+            send_request(client, request_events, source._replace(next_offset=event.offset))
+            source = source._replace(expected_offset=event.offset)
+            request_events, deleted_user_ids = [], set()
+        request_events.append(event)
+    send_request(client, request_events, source)
+
+
+def send_request(client: snapknn.Client, events: list[Event], source: snapknn.Source) -> None:
     # A request names an ID only once, so the ID's last event counts.
     users = {event.entity_id: event.vector for event in events if event.entity_type == "user"}
     items = {event.entity_id: event.vector for event in events if event.entity_type == "item"}
@@ -224,7 +242,11 @@ def list_partitions(consumer: Consumer, topic: str) -> list[int]:
 def poll_batches(consumer: Consumer) -> dict[int, list[Message]]:
     """Returns the next messages by partition."""
     batches: dict[int, list[Message]] = {}
-    for message in consumer.consume(BATCH_SIZE, timeout=0.1):
+    deadline = time.monotonic() + BATCH_TIMEOUT
+    for _ in range(BATCH_SIZE):
+        # After a seek, consume() of librdkafka 1.x would discard messages of the other partitions.
+        if (message := consumer.poll(max(deadline - time.monotonic(), 0))) is None:
+            break
         if message.error():
             raise ConsumerError(
                 f"cannot read partition {message.partition()} of {message.topic()}: {message.error().str()}. "
@@ -293,6 +315,11 @@ def main() -> None:
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument("endpoint", metavar="HOST:PORT")
+    parser.add_argument(
+        "--tls-ca-file",
+        default=os.environ.get("SNAPKNN_TLS_CA_FILE") or None,
+        help="the authority of a secured cluster (default: $SNAPKNN_TLS_CA_FILE)",
+    )
     commands = parser.add_subparsers(dest="command", required=True)
     consume_command = commands.add_parser("consume", help="ingest a topic until the process is stopped")
     consume_command.add_argument("brokers")
@@ -318,7 +345,7 @@ def main() -> None:
     arguments = parser.parse_args()
     if arguments.command == "consume" and not arguments.refresh_interval >= 1:
         parser.error(f"--refresh-interval is {arguments.refresh_interval}; expected at least 1 second")
-    with snapknn.Client(arguments.endpoint) as client:
+    with snapknn.Client(arguments.endpoint, tls_ca_file=arguments.tls_ca_file) as client:
         if arguments.command == "consume":
             try:
                 consume_topic(client, arguments)

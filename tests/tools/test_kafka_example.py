@@ -201,6 +201,54 @@ def test_tombstone_removes_only_the_entity_of_its_key(feed):
     assert [feed.client.get_user_vector(user_id) is None for user_id in (7, 8)] == [True, False]
 
 
+def test_tombstone_ends_the_exclusions_of_a_user_that_the_same_batch_inserts_again(feed):
+    feed.client.upsert_items([1], [[1]])
+    feed.client.upsert_users([7, 8, 9], [[1]] * 3)
+    feed.client.exclude_items([7, 8, 9], [1, 1, 1])
+    messages = [("user:7", None), create_upsert("user", 7), (b"invalid", None), create_upsert("user", 8)]
+    messages += [("user:8", None), create_upsert("user", 9), create_upsert("user", 8)]
+    topic = Topic()
+    topic.produce_messages(messages)
+    feed.consume_until(topic, len(messages))
+    feed.client.take_snapshot()
+    assert [feed.client.get_neighbors(user_id).item_ids.tolist() for user_id in (7, 8, 9)] == [[1], [1], []]
+
+
+def test_seek_loses_no_message_of_another_partition(feed, monkeypatch):
+    """As in librdkafka 1.x, the proxy's consume() discards another partition's message after a seek."""
+    topic = Topic()
+    topic.produce_items([0])
+    feed.consume_until(topic, 1)
+    create_consumer = confluent_kafka.Consumer
+    deadline = time.monotonic() + 120
+
+    class ConsumerProxy:
+        def __init__(self, settings):
+            self.consumer = create_consumer(settings)
+
+        def __getattr__(self, name):
+            assert time.monotonic() < deadline
+            if feed.client.get_offset("events/1") >= 2:
+                raise SystemExit
+            return {"seek": self.seek_and_produce, "consume": self.consume_with_loss}.get(
+                name, getattr(self.consumer, name)
+            )
+
+        def seek_and_produce(self, partition):
+            self.consumer.seek(partition)
+            topic.produce_items([1, 2], partition=1)
+
+        def consume_with_loss(self, *arguments, **options):
+            messages = self.consumer.consume(*arguments, **options)
+            return [message for message in messages if message.key() != b"item:1"]
+
+    monkeypatch.setattr(confluent_kafka, "Consumer", ConsumerProxy)
+    monkeypatch.setattr(sys, "argv", ["", *feed.build_arguments(topic)])
+    with pytest.raises(SystemExit):
+        runpy.run_path(str(COMMAND[1]), run_name="__main__")
+    assert feed.list_items() == [0, 1, 2]
+
+
 @pytest.mark.parametrize("new_count", [5, 10, 15])
 def test_recreated_topic_is_refused(feed, new_count):
     """Both topics have the same timestamps, as after a replay."""

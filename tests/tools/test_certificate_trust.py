@@ -1,0 +1,74 @@
+"""A client sends its password only to a node whose certificate comes from the authority that it was given."""
+
+import os
+import subprocess
+import sys
+
+import pytest
+
+import snapknn
+from tests.support.cluster import REPOSITORY_DIRECTORY, run_snapknn
+
+
+@pytest.fixture(scope="module")
+def secured_cluster(start_module_cluster):
+    return start_module_cluster(node_count=1, flags=["--secure"])
+
+
+@pytest.fixture
+def ca_file(secured_cluster, monkeypatch):
+    """Returns the cluster's authority, which is also in the system's store for the test's processes."""
+    security = secured_cluster.directory / "security"
+    monkeypatch.setenv("SSL_CERT_FILE", str(security / "ca.pem"))
+    monkeypatch.setenv("SNAPKNN_PASSWORD", (security / "write.password").read_text())
+    return security / "ca.pem"
+
+
+@pytest.fixture
+def other_ca_file(tmp_path):
+    run_snapknn("certificates", "--directory", tmp_path / "other", "--host", "127.0.0.1")
+    return tmp_path / "other/ca.pem"
+
+
+def test_python_client_trusts_only_tls_ca_file(secured_cluster, ca_file, other_ca_file):
+    for options in ({"tls_ca_file": ca_file}, {"use_tls": True}):
+        with snapknn.Client(secured_cluster.endpoints, **options) as client:
+            assert client.get_status()["k"] == secured_cluster.k
+    for use_tls in (False, True):
+        with pytest.raises(snapknn.UnavailableError, match="CERTIFICATE_VERIFY_FAILED"):
+            snapknn.Client(secured_cluster.endpoints, tls_ca_file=other_ca_file, use_tls=use_tls)
+
+
+def test_python_client_checks_the_host_name(secured_cluster, ca_file):
+    endpoint = secured_cluster.endpoints[0].replace("127.0.0.1", "127.1")  # The certificate lacks this form.
+    with pytest.raises(snapknn.UnavailableError, match="mismatch"):
+        snapknn.Client(endpoint, tls_ca_file=ca_file)
+
+
+@pytest.mark.parametrize("text", ["", "no certificate"])
+def test_tls_ca_file_without_a_certificate_is_refused(secured_cluster, ca_file, tmp_path, text):
+    (tmp_path / "ca.pem").write_text(text)
+    with pytest.raises(snapknn.InvalidError, match=r"ca\.pem', which has no readable PEM certificate"):
+        snapknn.Client(secured_cluster.endpoints, tls_ca_file=tmp_path / "ca.pem")
+
+
+def test_tools_trust_only_tls_ca_file(secured_cluster, ca_file, other_ca_file):
+    command = ["status", "--endpoint", secured_cluster.endpoints[0], "--tls-ca-file"]
+    run_snapknn(*command, ca_file)
+    assert "is not trusted" in run_snapknn(*command, other_ca_file, check=False).stderr
+    # An unset shell variable must not turn TLS off.
+    assert "the path is empty" in run_snapknn(*command, "", "--retry-timeout", 0, check=False).stderr
+
+
+def test_kafka_example_trusts_only_tls_ca_file(secured_cluster, ca_file, other_ca_file):
+    pytest.importorskip("confluent_kafka")
+
+    def run_feed(*flags, **variables):
+        example = REPOSITORY_DIRECTORY / "examples/kafka_feed.py"
+        command = [sys.executable, example, *flags, secured_cluster.endpoints[0], "feed", "7", "1"]
+        variables["PYTHONPATH"] = str(REPOSITORY_DIRECTORY / "clients/python/src")
+        return subprocess.run(command, env=os.environ | variables, capture_output=True, text=True)
+
+    assert run_feed(SNAPKNN_TLS_CA_FILE=str(ca_file)).returncode == 0
+    assert run_feed("--tls-ca-file", ca_file).returncode == 0
+    assert "CERTIFICATE_VERIFY_FAILED" in run_feed("--tls-ca-file", other_ca_file).stderr
