@@ -77,12 +77,12 @@ test-slow: dependencies build ## Run the tests that take over three minutes each
 	cmake --build build/release --parallel $(JOBS) --target fault_shim
 	$(PYTHON) -m pytest --numprocesses $(TEST_JOBS) -m slow --timeout 3600
 
-test-clients: dependencies build ## Test with current redis-py, pyarrow, Node.js and a browser (needs micromamba)
+test-clients: dependencies build ## Test with current redis-py, pyarrow, Node.js, Prometheus and a browser (needs micromamba)
 	@tools/install-packages browser
 	@tools/install-conda-tools
 	$(WITH_CONDA) npm ci --prefix examples/node --no-audit --no-fund
-	$(WITH_CONDA) python -m pytest clients/python tests/server/test_monitoring.py \
-	  tests/tools/test_{deployment,examples,python_client,python_feed,tables}.py
+	$(WITH_CONDA) python -m pytest clients/python tests/server/test_{alerts,monitoring}.py \
+	  tests/tools/test_{certificate_trust,deployment,examples,python_client,python_feed,tables}.py
 
 test-debug: dependencies build/debug/build.ninja ## Run the simulation and a cluster in an unoptimized build
 	cmake --build build/debug --parallel $(JOBS) --target simulate snapknn

@@ -11,6 +11,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: The newest snapshot is {{ $value | humanizeDuration }} old. `snapknn status` names the cause.
+      - alert: SnapknnClusterUnavailable
+        expr: count by (job) (up{job="snapknn"}) unless count by (job) (snapknn_default_lookups_ready == 1)
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: No node answers default lookups. Check for a majority of the nodes and of the metadata members.
       - alert: SnapknnNoCoordinator
         expr: count by (job) (snapknn_ready) unless count by (job) (snapknn_snapshot)
         for: 1m
