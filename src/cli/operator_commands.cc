@@ -27,6 +27,7 @@ struct Flags {
   verify::VerifyOptions verify{.seed = std::random_device()()};
   uint32_t thread_count = std::min(CountUsableCores(), 8U);
   std::string node_name;
+  uint32_t copy_count = 0;
   std::chrono::milliseconds snapshot_interval{};
 };
 
@@ -46,6 +47,7 @@ void RunVerify(client::Client&, const Flags& flags) {
 void RunDrain(client::Client& client, const Flags& flags) {
   pb::AdminRequest request;
   request.set_drain_node(flags.node_name);
+  request.set_drain_copy_count(flags.copy_count);
   client::ClientOptions remaining_nodes = flags.connection;
   remaining_nodes.endpoints.clear();
   const pb::ClusterStatus initial_status = client.GetStatus();
@@ -103,6 +105,10 @@ void AddOperatorCommands(CLI::App& app) {
 
   command = add_command("drain", "Move a node's data to the others, and wait until it has left", RunDrain);
   command->add_option("NODE", flags->node_name, "The node's name, as status shows it")->required();
+  command
+      ->add_option("--copies", flags->copy_count,
+                   "Accept as few copies of the data as this, if fewer than 3 nodes remain")
+      ->check(CLI::Range(1, 3));
 
   add_command("replan", "Request a new partition of the vector space", RunReplan);
 

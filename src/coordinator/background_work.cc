@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "storage/copy_rule.h"
 
 namespace snapknn::coordinator {
 
@@ -21,11 +22,7 @@ void BackgroundWork::CancelWork() {
 }
 
 bool BackgroundWork::HasAllCopies(const pb::StoredSegment& stored) const {
-  const auto is_live = [&](const pb::Holder& holder) {
-    return state_.topology->GetMember(holder.node()).incarnation() == holder.incarnation();
-  };
-  return std::ranges::count_if(stored.holders(), is_live) >=
-         state_.topology->GetPlacement().schema().copy_count();
+  return storage::CopyRule(*state_.topology).CanCommit(stored);
 }
 
 Task<> BackgroundWork::CommitOutputs(std::vector<Output> outputs) {

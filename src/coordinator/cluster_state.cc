@@ -9,6 +9,7 @@
 #include "base/probe.h"
 #include "protocol/records.h"
 #include "protocol/time_limits.h"
+#include "storage/copy_rule.h"
 
 namespace snapknn::coordinator {
 namespace {
@@ -238,6 +239,10 @@ const pb::Segment& Transaction::AdoptSegment(const pb::StoredSegment& stored) {
     CountProbe("stale_segment_refused");
     throw Error(ErrorCode::kBusy, "the data was written in GC generation {}, but the generation is now {}",
                 stored.segment().id().gc_generation(), head.gc_generation());
+  }
+  if (const storage::CopyRule rule(*state_.topology); !rule.CanCommit(stored)) {
+    throw Error(ErrorCode::kBusy, "the data needs {}, but a node that synced it has left",
+                rule.DescribeCommitRequirement());
   }
   adopted_segments_.push_back(stored);
   return stored.segment();

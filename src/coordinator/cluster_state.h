@@ -153,7 +153,7 @@ class Transaction {
   }
 
   // Registers the copies of a segment that a row of this transaction refers to, and returns the reference.
-  // Throws Error(kBusy) if garbage collection may already have deleted it.
+  // Throws Error(kBusy) if garbage collection may already have deleted it, or if CopyRule refuses it.
   const pb::Segment& AdoptSegment(const pb::StoredSegment& stored);
 
   // Adds the time since the term's previous transaction to head.uptime_ns.

@@ -15,6 +15,7 @@ TEST(TransactionTest, FinalEffectsSeeTheCopiesOfEveryAdoptedSegment) {
   pb::StoredSegment stored;
   stored.add_holders()->set_incarnation(7);
 
+  state.topology = std::make_shared<rpc::Topology>(placement);
   Transaction transaction(state);
   transaction.PutRow(state.placement, 0, placement);
   std::optional<int> copy_count;

@@ -83,7 +83,7 @@ Task<> Coordinator::RunTerm() {
   spdlog::info("coordinating from snapshot {}", state_.head.published_snapshot());
   if (state_.topology) {
     membership_.InheritMembers();
-    repair_.UpdateAvailability();
+    repair_.InheritHolders();
   }
   is_loaded_ = true;
   SpawnWork([this] { return RunEpochs(); });
@@ -255,6 +255,7 @@ pb::HeartbeatReply Coordinator::HandleHeartbeat(const pb::HeartbeatRequest& requ
   reply.set_holds_share(recovery_.HoldsShare(request.member()));
   const std::vector<rpc::NodeId>& full_nodes = repair_.GetFullNodes();
   reply.mutable_full_nodes()->Assign(full_nodes.begin(), full_nodes.end());
+  reply.set_term(repair_.GetTermNumber());
   reply.set_interval_ms(membership_.GetHeartbeatInterval() / 1ms);
   if (recovery_.IsBlockedBySegments()) reply.set_missing_data(repair_.DescribeUnavailableSegments());
   for (const storage::SegmentId id :
@@ -348,7 +349,7 @@ Task<> Coordinator::AdvanceCounters(pb::AdminRequest::Advance advance) {
 Task<pb::Empty> Coordinator::RunAdminAction(pb::AdminRequest request) {
   RequireAuthority();
   if (request.has_drain_node()) {
-    co_await recovery_.DrainNode(request.drain_node(), [&] {
+    co_await recovery_.DrainNode(request.drain_node(), request.drain_copy_count(), [&] {
       capacity_.RequireHeadroomForDrain(request.drain_node(), sequencer_.GetBacklog());
     });
   } else if (request.has_snapshot_interval_ms()) {

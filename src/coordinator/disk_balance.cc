@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "storage/copy_rule.h"
+
 namespace snapknn::coordinator {
 namespace {
 
@@ -10,6 +12,10 @@ namespace {
 constexpr double kAvoidedFill = 1.05;
 constexpr double kMoveEndFill = 1.1;
 constexpr double kMoveStartFill = 1.15;
+// These are shares of a disk's limit. A repair passes no admission, so it must leave room for the rounds. A
+// failure domain with few disks would otherwise be filled by its one copy of each segment.
+constexpr double kMaxRepairFill = 0.9;
+constexpr double kMaxNewDomainFill = 0.8;
 
 }  // namespace
 
@@ -25,6 +31,7 @@ DiskBalance::DiskBalance(const rpc::Topology& topology, std::span<const pb::Node
     if (!topology.IsLive(node) || topology.GetMember(node).is_draining()) continue;
     used_bytes += disks_[node].used_bytes = static_cast<double>(usage.disk_bytes());
     limit_bytes += disks_[node].limit_bytes = std::max(1.0, static_cast<double>(usage.disk_limit_bytes()));
+    disks_[node].has_limit = usage.disk_limit_bytes() > 0;
     nodes_by_fill_.emplace(GetFill(node), node);
     mean_fill_ = used_bytes / limit_bytes;
   }
@@ -48,14 +55,20 @@ bool DiskBalance::SharesDomain(rpc::NodeId node, std::span<const rpc::NodeId> ho
                                rpc::NodeId excluded_node) const {
   return std::ranges::any_of(holders, [&](rpc::NodeId holder) {
     return holder != excluded_node && disks_[holder].limit_bytes > 0 &&
-           topology_.GetMember(holder).failure_domain() == topology_.GetMember(node).failure_domain();
+           topology_.GetDomainIndex(holder) == topology_.GetDomainIndex(node);
   });
 }
 
-rpc::NodeId DiskBalance::FindTarget(std::span<const rpc::NodeId> holders, rpc::NodeId source) const {
+bool DiskBalance::HasRoom(rpc::NodeId node, uint64_t byte_count, double max_fill) const {
+  const Disk& disk = disks_[node];
+  return !disk.has_limit || disk.used_bytes + static_cast<double>(byte_count) <= max_fill * disk.limit_bytes;
+}
+
+rpc::NodeId DiskBalance::FindTarget(std::span<const rpc::NodeId> holders, rpc::NodeId source,
+                                    uint64_t byte_count) const {
   rpc::NodeId target = rpc::kNoNode;
   for (const auto& [fill, node] : nodes_by_fill_) {
-    if (std::ranges::count(holders, node) > 0) continue;
+    if (std::ranges::count(holders, node) > 0 || !HasRoom(node, byte_count, kMaxRepairFill)) continue;
     if (!SharesDomain(node, holders, source)) return node;
     if (target == rpc::kNoNode) target = node;
   }
@@ -69,9 +82,34 @@ void DiskBalance::AddBytes(rpc::NodeId node, double byte_count) {
 }
 
 rpc::NodeId DiskBalance::ChooseTarget(std::span<const rpc::NodeId> holders, uint64_t byte_count) {
-  const rpc::NodeId target = FindTarget(holders, rpc::kNoNode);
+  const rpc::NodeId target = FindTarget(holders, rpc::kNoNode, byte_count);
   if (target != rpc::kNoNode) AddBytes(target, static_cast<double>(byte_count));
   return target;
+}
+
+rpc::NodeId DiskBalance::ChooseTargetInNewDomain(std::span<const rpc::NodeId> holders, uint64_t byte_count) {
+  for (const auto& entry : nodes_by_fill_) {
+    const rpc::NodeId target = entry.second;
+    const auto shares_domain = [&](rpc::NodeId holder) {
+      return topology_.GetDomainIndex(holder) == topology_.GetDomainIndex(target);
+    };
+    if (std::ranges::any_of(holders, shares_domain) || !HasRoom(target, byte_count, kMaxNewDomainFill))
+      continue;
+    AddBytes(target, static_cast<double>(byte_count));
+    return target;
+  }
+  return rpc::kNoNode;
+}
+
+rpc::NodeId DiskBalance::ChooseSurplusHolder(std::span<const rpc::NodeId> holders, uint64_t byte_count) {
+  rpc::NodeId surplus_holder = rpc::kNoNode;
+  for (const rpc::NodeId node : holders) {
+    if (storage::CopyRule(topology_).CanRemoveCopy(holders, node) &&
+        (surplus_holder == rpc::kNoNode || GetFill(node) > GetFill(surplus_holder)))
+      surplus_holder = node;
+  }
+  if (surplus_holder != rpc::kNoNode) AddBytes(surplus_holder, -static_cast<double>(byte_count));
+  return surplus_holder;
 }
 
 bool DiskBalance::NeedsMoves() const { return std::ranges::any_of(disks_, &Disk::is_source); }
@@ -83,7 +121,7 @@ std::optional<DiskBalance::Move> DiskBalance::ChooseMove(std::span<const rpc::No
     if (disks_[node].is_source && (source == rpc::kNoNode || GetFill(node) > GetFill(source))) source = node;
   }
   if (source == rpc::kNoNode) return std::nullopt;
-  const rpc::NodeId target = FindTarget(holders, source);
+  const rpc::NodeId target = FindTarget(holders, source, byte_count);
   if (target == rpc::kNoNode) return std::nullopt;
   const auto size = static_cast<double>(byte_count);
   if (disks_[target].used_bytes + size > kAvoidedFill * mean_fill_ * disks_[target].limit_bytes ||

@@ -27,9 +27,14 @@ class DiskBalance {
   // Returns the nodes that writers should avoid, in ascending order.
   std::vector<rpc::NodeId> ListFullNodes() const;
 
-  // Returns the least filled node that is none of `holders`, in a failure domain without a copy if there is
-  // one, or kNoNode.
+  // Returns the least filled node that has room and is none of `holders`, in a failure domain without a copy
+  // if there is one, or kNoNode.
   rpc::NodeId ChooseTarget(std::span<const rpc::NodeId> holders, uint64_t byte_count);
+  // The same for a segment that lacks only a failure domain. The node is in none of the domains of `holders`.
+  rpc::NodeId ChooseTargetInNewDomain(std::span<const rpc::NodeId> holders, uint64_t byte_count);
+  // Returns the fullest of `holders` that satisfies CopyRule::CanRemoveCopy, or kNoNode. All of `holders`
+  // must take part.
+  rpc::NodeId ChooseSurplusHolder(std::span<const rpc::NodeId> holders, uint64_t byte_count);
 
   // Returns whether a disk is so full that copies should move off it.
   bool NeedsMoves() const;
@@ -40,6 +45,7 @@ class DiskBalance {
   struct Disk {
     double used_bytes = 0;
     double limit_bytes = 0;  // It is 0 for a node that takes no part.
+    bool has_limit = false;
     bool is_source = false;
   };
 
@@ -47,7 +53,8 @@ class DiskBalance {
   bool ExceedsFill(rpc::NodeId node, double mean_factor) const;
   // Returns whether a holder other than `excluded_node` is in the failure domain of `node`.
   bool SharesDomain(rpc::NodeId node, std::span<const rpc::NodeId> holders, rpc::NodeId excluded_node) const;
-  rpc::NodeId FindTarget(std::span<const rpc::NodeId> holders, rpc::NodeId source) const;
+  bool HasRoom(rpc::NodeId node, uint64_t byte_count, double max_fill) const;
+  rpc::NodeId FindTarget(std::span<const rpc::NodeId> holders, rpc::NodeId source, uint64_t byte_count) const;
   void AddBytes(rpc::NodeId node, double byte_count);
 
   const rpc::Topology& topology_;

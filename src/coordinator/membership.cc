@@ -7,6 +7,7 @@
 #include "base/probe.h"
 #include "coordinator/cost_model.h"
 #include "protocol/time_limits.h"
+#include "storage/copy_rule.h"
 
 namespace snapknn::coordinator {
 namespace {
@@ -274,14 +275,15 @@ bool Membership::HasJoiningNode() const {
 
 bool Membership::HasEnoughNodes() const {
   uint32_t member_count = 0;
-  uint32_t responsive_count = 0;
+  std::vector<rpc::NodeId> responsive_nodes;
   for (const auto& [name, record] : records_) {
     if (!IsMember(record.member)) continue;
     ++member_count;
-    responsive_count += IsSendingHeartbeats(record) && !record.quarantine;
+    if (IsSendingHeartbeats(record) && !record.quarantine)
+      responsive_nodes.push_back(state_.topology->FindNode(name));
   }
-  return 2 * responsive_count > member_count &&
-         responsive_count >= state_.topology->GetPlacement().schema().copy_count();
+  return 2 * responsive_nodes.size() > member_count &&
+         storage::CopyRule(*state_.topology).CanCommit(responsive_nodes);
 }
 
 // The remaining nodes must hold the data and do the work of the quarantined ones.

@@ -98,8 +98,50 @@ bool Recovery::IsDrained(rpc::NodeId node) const {
   };
   return std::ranges::count(placement.primaries(), node) == 0 &&
          std::ranges::count(placement.backups(), node) == 0 &&
-         std::ranges::none_of(placement.plan().groups(), has_node) &&
-         repair_.CountUnderReplicatedSegments() == 0;
+         std::ranges::none_of(placement.plan().groups(), has_node) && repair_.AreSegmentsRepaired();
+}
+
+bool Recovery::IsResponsive(rpc::NodeId node) const {
+  return membership_.IsResponsive(membership_.GetRecords().at(state_.topology->GetMember(node).name()));
+}
+
+bool Recovery::HasMajorityWithout(std::span<const rpc::NodeId> removed_nodes) const {
+  size_t member_count = 0;
+  size_t responsive_count = 0;
+  for (rpc::NodeId node = 0; const pb::Member& member : state_.topology->GetPlacement().members()) {
+    if (!member.is_retired() && std::ranges::count(removed_nodes, node) == 0) {
+      ++member_count;
+      responsive_count += IsResponsive(node);
+    }
+    ++node;
+  }
+  return 2 * responsive_count > member_count;
+}
+
+std::vector<rpc::NodeId> Recovery::ListDrainingNodes() const {
+  std::vector<rpc::NodeId> nodes;
+  for (rpc::NodeId node = 0; const pb::Member& member : state_.topology->GetPlacement().members()) {
+    if (member.is_draining() && !member.is_retired()) nodes.push_back(node);
+    ++node;
+  }
+  return nodes;
+}
+
+std::vector<rpc::NodeId> Recovery::ListBlockedDrains() const {
+  std::vector<rpc::NodeId> nodes = ListDrainingNodes();
+  if (nodes.empty() || HasMajorityWithout(nodes)) return {};
+  std::erase_if(nodes, [&](rpc::NodeId node) { return !IsResponsive(node); });
+  return nodes;
+}
+
+std::vector<rpc::NodeId> Recovery::ListRetirableNodes() const {
+  std::vector<rpc::NodeId> nodes;
+  for (const rpc::NodeId node : ListDrainingNodes()) {
+    if (!IsDrained(node)) continue;
+    nodes.push_back(node);
+    if (!HasMajorityWithout(nodes)) nodes.pop_back();
+  }
+  return nodes;
 }
 
 bool Recovery::IsPlacementOutdated() {
@@ -107,24 +149,40 @@ bool Recovery::IsPlacementOutdated() {
       shard_moves_.IsSwitchDue(*state_.topology, term_.GetTime(), membership_.GetHeartbeatInterval())) {
     return true;
   }
-  for (rpc::NodeId node = 0; node < static_cast<rpc::NodeId>(state_.topology->GetPlacement().members_size());
-       ++node) {
-    if (IsDrained(node)) return true;
-  }
-  return false;
+  return !ListRetirableNodes().empty();
 }
 
-Task<> Recovery::DrainNode(std::string name, std::function<void()> require_headroom) {
+Task<> Recovery::DrainNode(std::string name, uint32_t min_copy_count,
+                           std::function<void()> require_headroom) {
   co_await term_.CommitTransaction([&](Transaction& transaction) {
     const rpc::NodeId node = state_.topology->FindNode(name);
     if (node == rpc::kNoNode) throw Error(ErrorCode::kInvalid, "no node is named '{}'", name);
     pb::Placement placement = state_.topology->GetPlacement();
-    placement.mutable_members(static_cast<int>(node))->set_is_draining(true);
+    pb::Member& member = *placement.mutable_members(static_cast<int>(node));
+    const bool was_draining = member.is_draining();
+    member.set_is_draining(true);
+    // A new process of a drained node may be about to join, which would end this drain.
+    if (const uint64_t incarnation = membership_.GetRecords().at(name).member.incarnation();
+        member.is_retired() && incarnation != 0)
+      member.set_last_incarnation(incarnation);
     const auto remaining_count = std::ranges::count(placement.members(), false, &pb::Member::is_draining);
-    const uint32_t min_count = std::min(placement.schema().copy_count(), term_.GetConfig().node_count);
+    const uint32_t copy_count = placement.schema().copy_count();
+    const uint32_t min_count = min_copy_count > 0 ? std::min(copy_count, min_copy_count) : copy_count;
     if (remaining_count < min_count) {
-      throw Error(ErrorCode::kInvalid, "draining '{}' would leave {} nodes, but data needs {}", name,
-                  remaining_count, min_count);
+      throw Error(
+          ErrorCode::kInvalid, "draining '{}' would leave {} nodes, but data needs {}: add a node first{}",
+          name, remaining_count, min_count,
+          remaining_count > 0 ? fmt::format(", or accept fewer copies with --copies {}", remaining_count)
+                              : "");
+    }
+    std::vector<rpc::NodeId> removed_nodes = ListDrainingNodes();
+    removed_nodes.push_back(node);
+    if (!was_draining && IsResponsive(node) && !HasMajorityWithout(removed_nodes)) {
+      throw Error(
+          ErrorCode::kInvalid,
+          "draining '{}' would leave no live majority of the {} remaining nodes: first start or drain "
+          "the nodes that are down",
+          name, remaining_count);
     }
     require_headroom();
     placement.mutable_schema()->set_copy_count(
@@ -140,10 +198,9 @@ void Recovery::BuildPlacement(Transaction& transaction) {
   pb::Placement placement = is_new ? CreatePlacement(term_.GetConfig()) : state_.topology->GetPlacement();
   placement.set_epoch(placement.epoch() + 1);
   std::vector<pb::Member> responsive = membership_.ListResponsiveMembers();
-  for (int node = 0; node < placement.members_size(); ++node) {
-    if (!IsDrained(node)) continue;
+  for (const rpc::NodeId node : is_new ? std::vector<rpc::NodeId>() : ListRetirableNodes()) {
     CountProbe("node_retired");
-    pb::Member& member = *placement.mutable_members(node);
+    pb::Member& member = *placement.mutable_members(static_cast<int>(node));
     member.set_is_retired(true);
     if (const uint64_t incarnation = membership_.GetRecords().at(member.name()).member.incarnation())
       member.set_last_incarnation(incarnation);

@@ -31,9 +31,12 @@ class Recovery {
 
   // Returns whether a new placement would improve on the current one.
   bool IsPlacementOutdated();
-  // Throws Error(kInvalid) for an unknown node, or if too few would remain.
+  // Throws Error(kInvalid) for an unknown node, or if too few would remain for a majority or for the
+  // copies. A nonzero `min_copy_count` lets the copy count fall to that value.
   // The transaction calls `require_headroom`, which refuses the drain by throwing.
-  Task<> DrainNode(std::string name, std::function<void()> require_headroom);
+  Task<> DrainNode(std::string name, uint32_t min_copy_count, std::function<void()> require_headroom);
+  // Returns the live draining nodes if the other members lack a live majority.
+  std::vector<rpc::NodeId> ListBlockedDrains() const;
   void RecordSuccessfulRound();
   // Ends the epoch if the process has lost state.
   void RecordCopies(const pb::Member& process, const pb::CopyReport& report);
@@ -57,6 +60,11 @@ class Recovery {
   // Adds the next placement to `transaction`.
   void BuildPlacement(Transaction& transaction);
   bool IsDrained(rpc::NodeId node) const;
+  bool IsResponsive(rpc::NodeId node) const;
+  bool HasMajorityWithout(std::span<const rpc::NodeId> removed_nodes) const;
+  std::vector<rpc::NodeId> ListDrainingNodes() const;
+  // Returns drained nodes that can leave together without taking the majority away.
+  std::vector<rpc::NodeId> ListRetirableNodes() const;
 
   Term& term_;
   const ClusterState& state_;

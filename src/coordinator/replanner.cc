@@ -9,6 +9,7 @@
 #include "coordinator/partition_owners.h"
 #include "engine/size_estimates.h"
 #include "partition/planner.h"
+#include "storage/copy_rule.h"
 
 namespace snapknn::coordinator {
 namespace {
@@ -208,6 +209,13 @@ Task<> Replanner::ComputePlan(Sample sample) {
 }
 
 void Replanner::MoveShards(Transaction& transaction, pb::Placement& placement, bool is_move_complete) {
+  if (new_plan_ && new_plan_->second.has_segment() &&
+      !(storage::CopyRule(*state_.topology).CanCommit(new_plan_->second) &&
+        storage::CopyRule(rpc::Topology(placement)).CanCommit(new_plan_->second))) {
+    spdlog::info("planning again, because a node with the region map has left");
+    new_plan_.reset();
+    RequestPlan();
+  }
   if (new_plan_) {
     placement.clear_moving_shard_count();
     auto [plan, stored] = *std::exchange(new_plan_, std::nullopt);

@@ -2,6 +2,7 @@
 
 #include "coordinator/change_log.h"
 #include "engine/size_estimates.h"
+#include "storage/copy_rule.h"
 
 namespace snapknn::coordinator {
 
@@ -17,8 +18,7 @@ Task<> RoundDriver::DriveRounds() {
     if (steps_.HasEpochEnded()) throw Error(ErrorCode::kTryAgain, "a node has failed");
     last_decision_time_ = term_.GetTime();
     // A round replaces log segments by deltas, which must be as durable.
-    const uint32_t copy_count = state_.topology->GetPlacement().schema().copy_count();
-    const bool can_store = state_.topology->GetLiveNodes().size() >= copy_count;
+    const bool can_store = storage::CopyRule(*state_.topology).CanCommit(state_.topology->GetLiveNodes());
     if (can_store && !is_catching_up() && replanner_.IsPlanDue()) {
       phases_.SetPhase(Phase::kReplan, "a sample of the data");
       spawn_work_([this, sample = co_await replanner_.TakeSample()]() mutable {
@@ -49,7 +49,8 @@ Task<> RoundDriver::DriveRounds() {
     if (moves_page) co_await mover.RunStep();
     if (trims || moves_page) continue;
     if (awaits_nodes) {
-      phases_.SetPhase(Phase::kRecover, fmt::format("{} live nodes, to store the next round", copy_count));
+      phases_.SetPhase(Phase::kRecover, storage::CopyRule(*state_.topology).DescribeCommitRequirement() +
+                                            ", to store the next round");
     } else if (replanner_.IsBusy()) {
       phases_.SetPhase(Phase::kReplan, "the planner");
     } else {

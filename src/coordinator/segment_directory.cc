@@ -20,14 +20,25 @@ std::vector<storage::SegmentId> SegmentDirectory::ListHeldSegments(rpc::NodeId n
   return {ids->second.begin(), ids->second.end()};
 }
 
-uint64_t SegmentDirectory::CountSegmentsBelow(size_t copy_count, const std::vector<bool>& is_counted) const {
+SegmentDirectory::Holders SegmentDirectory::FilterHolders(const Holders& holders,
+                                                          const std::vector<bool>& is_counted) {
+  Holders counted;
+  std::ranges::copy_if(holders, std::back_inserter(counted),
+                       [&](rpc::NodeId node) { return is_counted[node]; });
+  return counted;
+}
+
+uint64_t SegmentDirectory::CountSegments(const std::function<bool(const Holders&)>& predicate) const {
   uint64_t segment_count = 0;
   for (const auto& [holders, count] : counts_by_holders_) {
-    const size_t holder_count =
-        std::ranges::count_if(holders, [&](rpc::NodeId node) { return is_counted[node]; });
-    if (holder_count < copy_count) segment_count += count;
+    if (predicate(holders)) segment_count += count;
   }
   return segment_count;
+}
+
+uint64_t SegmentDirectory::CountSegmentsBelow(size_t copy_count, const std::vector<bool>& is_counted) const {
+  return CountSegments(
+      [&](const Holders& holders) { return FilterHolders(holders, is_counted).size() < copy_count; });
 }
 
 void SegmentDirectory::DecrementCount(const Holders& holders) {

@@ -7,6 +7,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
+#include <functional>
 #include <map>
 
 #include "protocol/peer.pb.h"
@@ -25,13 +26,17 @@ class SegmentDirectory {
     Holders nodes;
   };
 
+  static Holders FilterHolders(const Holders& holders, const std::vector<bool>& is_counted);
+
   // Any change of the directory invalidates the iterators.
   const absl::btree_map<storage::SegmentId, Entry>& GetEntries() const { return entries_; }
   pb::SegmentLocation LocateSegment(const pb::Segment& segment) const;
   // Returns ascending IDs.
   std::vector<storage::SegmentId> ListHeldSegments(rpc::NodeId node) const;
+  // Counts the segments whose holders satisfy `predicate`. The time follows the number of distinct sets of
+  // holders, and not that of the segments.
+  uint64_t CountSegments(const std::function<bool(const Holders&)>& predicate) const;
   // Counts the segments that have fewer than `copy_count` copies on the nodes for which `is_counted` is true.
-  // The time follows the number of distinct sets of holders, and not that of the segments.
   uint64_t CountSegmentsBelow(size_t copy_count, const std::vector<bool>& is_counted) const;
 
   void AddReference(const pb::Segment& segment);

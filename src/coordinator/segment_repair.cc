@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "storage/copy_rule.h"
 #include "storage/inventory.h"
 
 namespace snapknn::coordinator {
@@ -13,12 +14,32 @@ constexpr size_t kSegmentsPerSlice = 2048;
 // A repair waits for the pass in progress, so a pass that only evens out the disks is short.
 constexpr uint64_t kMaxMovedBytesPerPass = 1 << 30;
 constexpr int64_t kYieldingBytesPerSecond = 32 << 20;
+constexpr int kMaxTargetDelay = 4;  // This is a multiple of the failure timeout.
+constexpr size_t kIdsPerRemoval = 256;
+
+using Holders = SegmentDirectory::Holders;
 
 bool IsRepairTarget(const rpc::Topology& topology, rpc::NodeId node) {
   return topology.IsLive(node) && !topology.GetMember(node).is_draining();
 }
 
 }  // namespace
+
+void SegmentRepair::InheritHolders() {
+  unknown_holders_ = {state_.topology->GetLiveNodes().begin(), state_.topology->GetLiveNodes().end()};
+  UpdateAvailability();
+}
+
+uint64_t SegmentRepair::GetTermNumber() const {
+  return state_.term_history.rows.at(0).term_starts().rbegin()->sequence();
+}
+
+pb::Fence SegmentRepair::CreateFence() {
+  pb::Fence fence;
+  fence.set_term(GetTermNumber());
+  fence.set_request_number(++last_request_number_);
+  return fence;
+}
 
 Task<> SegmentRepair::FetchInventory(rpc::NodeId node, std::stop_token stop) {
   const pb::Member member = state_.topology->GetMember(node);
@@ -35,9 +56,11 @@ Task<> SegmentRepair::FetchInventory(rpc::NodeId node, std::stop_token stop) {
   // Copies that are registered during the call may be newer than the listing.
   const std::vector<storage::SegmentId> expected_ids = segments_.ListHeldSegments(node);
   stale_inventories_.erase(node);
-  Result<pb::Inventory> inventory = co_await CatchError(rpc_.Call<pb::Inventory>(
-      rpc::GetDestination(member), rpc::Method::kListSegments, storage::CreateInventoryRequest(expected_ids),
-      {20 * term_.GetConfig().failure_timeout, stop}));
+  pb::InventoryRequest request = storage::CreateInventoryRequest(expected_ids);
+  *request.mutable_fence() = CreateFence();
+  Result<pb::Inventory> inventory =
+      co_await CatchError(rpc_.Call<pb::Inventory>(rpc::GetDestination(member), rpc::Method::kListSegments,
+                                                   request, {20 * term_.GetConfig().failure_timeout, stop}));
   if (!inventory.IsOk()) fail(inventory.GetError().what());
   co_await wait_for_slice();
   const storage::InventoryDifference difference =
@@ -65,6 +88,7 @@ Task<> SegmentRepair::FetchInventory(rpc::NodeId node, std::stop_token stop) {
   });
   co_await visit_ids(difference.missing_ids, [&](storage::SegmentId id) { segments_.RemoveCopy(id, node); });
   inventory_incarnations_[node] = member.incarnation();
+  unknown_holders_.erase(node);
 }
 
 Task<> SegmentRepair::FetchNewInventories(std::stop_token stop, FailureHandler on_failure) {
@@ -96,7 +120,7 @@ bool SegmentRepair::AreInventoriesCurrent() const {
                              [&](rpc::NodeId node) { return IsInventoryCurrent(node); });
 }
 
-uint64_t SegmentRepair::CountUnderReplicatedSegments() const {
+std::vector<bool> SegmentRepair::FindConfirmedHolders() const {
   const rpc::Topology& topology = *state_.topology;
   // A copy counts only if its process is the one that reported it, and is not known to have failed.
   std::vector<bool> is_counted(topology.GetPlacement().members_size());
@@ -106,7 +130,24 @@ uint64_t SegmentRepair::CountUnderReplicatedSegments() const {
     if (incarnation == inventory_incarnations_.end()) continue;
     is_counted[node] = incarnation->second == process.incarnation() && IsRepairTarget(topology, node);
   }
-  return segments_.CountSegmentsBelow(topology.GetPlacement().schema().copy_count(), is_counted);
+  return is_counted;
+}
+
+uint64_t SegmentRepair::CountUnderReplicatedSegments() const {
+  const storage::CopyRule rule(*state_.topology);
+  const std::vector<bool> is_counted = FindConfirmedHolders();
+  return segments_.CountSegments([&](const Holders& holders) {
+    return !rule.IsFullyReplicated(SegmentDirectory::FilterHolders(holders, is_counted));
+  });
+}
+
+bool SegmentRepair::AreSegmentsRepaired() const {
+  const storage::CopyRule rule(*state_.topology);
+  const std::vector<bool> is_counted = FindConfirmedHolders();
+  const auto needs_repair = [&](const Holders& holders) {
+    return !rule.IsRepaired(SegmentDirectory::FilterHolders(holders, is_counted));
+  };
+  return segments_.CountSegments(needs_repair) == 0;
 }
 
 void SegmentRepair::UpdateAvailability() {
@@ -145,10 +186,18 @@ std::string SegmentRepair::DescribeUnavailableSegments() const {
 DiskBalance SegmentRepair::CreateDiskBalance(const std::set<rpc::NodeId>& failed_targets) const {
   std::vector<pb::NodeStatus> usages = membership_.ListLiveUsage();
   // An empty disk that fails every write would otherwise be the target of every repair.
-  for (pb::NodeStatus& usage : usages) {
-    if (failed_targets.contains(state_.topology->FindNode(usage.name()))) usage.set_disk_bytes(UINT64_MAX);
-  }
+  std::erase_if(usages, [&](const pb::NodeStatus& usage) {
+    return failed_targets.contains(state_.topology->FindNode(usage.name()));
+  });
   return {*state_.topology, usages, term_.GetTuning().min_disk_excess_bytes};
+}
+
+std::set<rpc::NodeId> SegmentRepair::ListFailedTargets() const {
+  std::set<rpc::NodeId> nodes;
+  for (const auto& [node, failure] : target_failures_) {
+    if (term_.GetTime() < failure.retry_time) nodes.insert(node);
+  }
+  return nodes;
 }
 
 const std::vector<rpc::NodeId>& SegmentRepair::GetFullNodes() {
@@ -159,53 +208,82 @@ const std::vector<rpc::NodeId>& SegmentRepair::GetFullNodes() {
   return full_nodes_;
 }
 
+Task<> SegmentRepair::VisitSegments(SegmentVisitor visit) {
+  const std::shared_ptr<const rpc::Topology> topology = state_.topology;
+  for (storage::SegmentId next_id; state_.topology == topology;) {
+    auto entry = segments_.GetEntries().lower_bound(next_id);
+    for (size_t count = 0; count < kSegmentsPerSlice && entry != segments_.GetEntries().end();
+         ++count, ++entry)
+      visit(entry->first, entry->second);
+    if (entry == segments_.GetEntries().end()) break;
+    next_id = entry->first;
+    co_await term_.GetTimeSlicer().WaitForSlice();
+  }
+}
+
 Task<std::vector<SegmentRepair::Copy>> SegmentRepair::PlanCopies() {
   const std::shared_ptr<const rpc::Topology> topology = state_.topology;
+  const storage::CopyRule rule(*topology);
   std::vector<bool> is_counted;
   for (rpc::NodeId node = 0; node < static_cast<rpc::NodeId>(topology->GetPlacement().members_size());
        ++node) {
     // A node that went down recently is likely to return with its disk.
     is_counted.push_back(!topology->GetMember(node).is_draining() && !membership_.IsLongDown(node));
   }
-  const uint32_t required_count = topology->GetPlacement().schema().copy_count();
-  const std::set<rpc::NodeId> failed_targets = std::exchange(failed_targets_, {});
+  // If such a node went down with the previous coordinator, it may hold any segment.
+  const bool awaits_holder =
+      std::ranges::any_of(unknown_holders_, [&](rpc::NodeId node) -> bool { return is_counted[node]; });
+  const auto needs_repair = [&](const Holders& holders) {
+    const Holders counted = SegmentDirectory::FilterHolders(holders, is_counted);
+    return !rule.IsRepaired(counted) && (!awaits_holder || counted.size() <= 1) &&
+           std::ranges::any_of(holders, [&](rpc::NodeId node) { return topology->IsLive(node); });
+  };
+  const std::set<rpc::NodeId> failed_targets = ListFailedTargets();
   DiskBalance balance = CreateDiskBalance(failed_targets);
-  const bool needs_repair = segments_.CountSegmentsBelow(required_count, is_counted) > 0;
-  const bool needs_moves =
-      !needs_repair && failed_targets.empty() && balance.NeedsMoves() && CountUnderReplicatedSegments() == 0;
   std::vector<Copy> copies;
-  if (!needs_repair && !needs_moves) co_return copies;
-
+  uint64_t blocked_count = 0;
   uint64_t moved_bytes = 0;
   const auto plan_copy = [&](storage::SegmentId id, const SegmentDirectory::Entry& entry) {
-    if (needs_moves) {
-      if (moved_bytes >= kMaxMovedBytesPerPass) return;
-      const std::optional<DiskBalance::Move> move = balance.ChooseMove(entry.nodes, entry.size);
-      if (!move) return;
-      moved_bytes += entry.size;
-      return copies.push_back({id, entry.size, move->target, false, move->source});
-    }
-    const auto copy_count =
-        std::ranges::count_if(entry.nodes, [&](rpc::NodeId node) { return is_counted[node]; });
-    if (copy_count >= required_count ||
-        std::ranges::none_of(entry.nodes, [&](rpc::NodeId node) { return topology->IsLive(node); })) {
+    if (!needs_repair(entry.nodes)) return;
+    const Holders counted = SegmentDirectory::FilterHolders(entry.nodes, is_counted);
+    // A copy for another failure domain makes one of the old copies a surplus, so it is a move.
+    const bool is_move = counted.size() >= rule.GetCopyCount();
+    if (is_move && moved_bytes >= kMaxMovedBytesPerPass) return;
+    const rpc::NodeId target = is_move ? balance.ChooseTargetInNewDomain(counted, entry.size)
+                                       : balance.ChooseTarget(entry.nodes, entry.size);
+    if (target == rpc::kNoNode) {
+      ++blocked_count;
       return;
     }
-    if (const rpc::NodeId target = balance.ChooseTarget(entry.nodes, entry.size); target != rpc::kNoNode)
-      copies.push_back({id, entry.size, target, copy_count <= 1});
+    if (is_move) moved_bytes += entry.size;
+    copies.push_back({id, entry.size, target, !is_move && counted.size() <= 1});
   };
-  // After a change of the members, `is_counted` is outdated, and the next pass plans the rest.
-  for (storage::SegmentId next_id;
-       state_.topology->GetPlacement().members_size() == topology->GetPlacement().members_size();) {
-    auto entry = segments_.GetEntries().lower_bound(next_id);
-    for (size_t count = 0; count < kSegmentsPerSlice && entry != segments_.GetEntries().end();
-         ++count, ++entry)
-      plan_copy(entry->first, entry->second);
-    if (entry == segments_.GetEntries().end()) break;
-    next_id = entry->first;
-    co_await term_.GetTimeSlicer().WaitForSlice();
-  }
+  if (segments_.CountSegments(needs_repair) > 0) co_await VisitSegments(plan_copy);
+  // With too few nodes, the disks are not the cause.
+  std::vector<rpc::NodeId> targets;
+  std::ranges::copy_if(topology->GetLiveNodes(), std::back_inserter(targets),
+                       [&](rpc::NodeId node) { return IsRepairTarget(*topology, node); });
+  blocked_segment_count_ = rule.IsRepaired(targets) ? blocked_count : 0;
   std::ranges::stable_partition(copies, &Copy::is_urgent);
+  co_return copies;
+}
+
+Task<std::vector<SegmentRepair::Copy>> SegmentRepair::PlanMoves() {
+  const std::shared_ptr<const rpc::Topology> topology = state_.topology;
+  DiskBalance balance = CreateDiskBalance({});
+  std::vector<Copy> copies;
+  // A segment that only lacks a failure domain may do so for good, if that domain's disks are full.
+  if (!ListFailedTargets().empty() || !balance.NeedsMoves() ||
+      segments_.CountSegmentsBelow(storage::CopyRule(*topology).GetCopyCount(), FindConfirmedHolders()) > 0)
+    co_return copies;
+  uint64_t moved_bytes = 0;
+  co_await VisitSegments([&](storage::SegmentId id, const SegmentDirectory::Entry& entry) {
+    if (moved_bytes >= kMaxMovedBytesPerPass) return;
+    const std::optional<DiskBalance::Move> move = balance.ChooseMove(entry.nodes, entry.size);
+    if (!move) return;
+    moved_bytes += entry.size;
+    copies.push_back({id, entry.size, move->target, false, move->source});
+  });
   co_return copies;
 }
 
@@ -219,55 +297,104 @@ Task<> SegmentRepair::CopySegment(const Copy& copy) {
                                 segments_.LocateSegment(segment), options);
   if (state_.topology->GetMember(copy.target).incarnation() != target.incarnation()) co_return;
   CountProbe("segment_repaired");
-  if (segments_.AddCopy(copy.id, copy.target) && copy.replaced_holder != rpc::kNoNode)
-    co_await RemoveReplacedCopy(copy);
+  if (!segments_.AddCopy(copy.id, copy.target) || copy.replaced_holder == rpc::kNoNode) co_return;
+  CountProbe("segment_moved");
+  co_await RemoveCopies(copy.replaced_holder, {&copy.id, 1});
 }
 
-// Only a move removes a copy, and only after it has added one. So no outdated inventory can make a segment
-// lose copies.
-Task<> SegmentRepair::RemoveReplacedCopy(const Copy& copy) {
-  const rpc::NodeId holder = copy.replaced_holder;
-  const auto other_count =
-      std::ranges::count_if(segments_.GetEntries().at(copy.id).nodes, [&](rpc::NodeId node) {
-        return node != holder && IsRepairTarget(*state_.topology, node) && HasInventory(node);
-      });
-  if (other_count < state_.topology->GetPlacement().schema().copy_count() || !HasInventory(holder)) co_return;
-  CountProbe("segment_moved");
-  pb::SegmentIds request;
-  *request.add_ids() = copy.id.ToMessage();
-  segments_.RemoveCopy(copy.id, holder);
+// The request may take effect at any later time, unless the holder has seen a later fence. So the directory
+// forgets the copies first, and learns of them again only from an inventory, which has a later fence.
+Task<> SegmentRepair::RemoveCopies(rpc::NodeId holder, std::span<const storage::SegmentId> ids) {
+  if (!term_.HasLease() || !HasInventory(holder) || awaited_nodes_.contains(holder)) co_return;
+  std::vector<bool> is_counted = FindConfirmedHolders();
+  for (const rpc::NodeId node : stale_inventories_) is_counted[node] = false;
+  for (const rpc::NodeId node : awaited_nodes_) is_counted[node] = false;
+  is_counted[holder] = true;
+  const storage::CopyRule rule(*state_.topology);
+  pb::RemoveSegmentsRequest request;
+  for (const storage::SegmentId id : ids) {
+    const auto entry = segments_.GetEntries().find(id);
+    if (entry == segments_.GetEntries().end() ||
+        !rule.CanRemoveCopy(SegmentDirectory::FilterHolders(entry->second.nodes, is_counted), holder))
+      continue;
+    *request.add_ids() = id.ToMessage();
+    segments_.RemoveCopy(id, holder);
+  }
+  if (request.ids().empty()) co_return;
+  *request.mutable_fence() = CreateFence();
   const Result<pb::Empty> reply = co_await CatchError(
       rpc_.Call<pb::Empty>(state_.topology->GetDestination(holder), rpc::Method::kRemoveSegments, request,
                            {term_.GetConfig().failure_timeout, term_.GetStopToken()}));
-  // An inventory may have listed the copy meanwhile.
-  segments_.RemoveCopy(copy.id, holder);
   if (!reply.IsOk()) stale_inventories_.insert(holder);
+}
+
+// Surplus copies come from a node that returns after their repair, from hedged writes, and from the repair of
+// a missing failure domain.
+Task<> SegmentRepair::RemoveSurplusCopies() {
+  const std::shared_ptr<const rpc::Topology> topology = state_.topology;
+  const size_t copy_count = storage::CopyRule(*topology).GetCopyCount();
+  const std::vector<bool> is_counted = FindConfirmedHolders();
+  const auto has_surplus = [&](const Holders& holders) {
+    return holders.size() > copy_count &&
+           SegmentDirectory::FilterHolders(holders, is_counted).size() > copy_count;
+  };
+  if (segments_.CountSegments(has_surplus) == 0) co_return;
+  DiskBalance balance = CreateDiskBalance({});
+  std::vector<std::vector<storage::SegmentId>> ids_by_holder(is_counted.size());
+  co_await VisitSegments([&](storage::SegmentId id, const SegmentDirectory::Entry& entry) {
+    if (!has_surplus(entry.nodes)) return;
+    CountProbe("surplus_copy");
+    const rpc::NodeId holder =
+        balance.ChooseSurplusHolder(SegmentDirectory::FilterHolders(entry.nodes, is_counted), entry.size);
+    if (holder != rpc::kNoNode) ids_by_holder[holder].push_back(id);
+  });
+  const auto remove_copies = [&](size_t holder) -> Task<> {
+    for (std::span<const storage::SegmentId> ids = ids_by_holder[holder]; !ids.empty();) {
+      const size_t count = std::min(ids.size(), kIdsPerRemoval);
+      co_await RemoveCopies(holder, std::exchange(ids, ids.subspan(count)).first(count));
+      if (stale_inventories_.contains(holder)) break;
+    }
+  };
+  co_await RunConcurrently(term_.GetRuntime(), ids_by_holder.size(), remove_copies, kMaxConcurrency);
 }
 
 // While a round or a recovery runs, each copy first waits for as long as it would take at
 // kYieldingBytesPerSecond. So repair yields to short rounds entirely, and still ends if rounds never pause.
-Task<> SegmentRepair::RunCopies(std::span<const Copy> copies) {
+Task<> SegmentRepair::RunCopies(std::span<const Copy> copies, std::set<rpc::NodeId>& failed_targets) {
   for (const Copy& copy : copies) {
     const Duration max_delay = Duration(1s) * static_cast<int64_t>(copy.size) / kYieldingBytesPerSecond;
     co_await term_.GetChangeSignal().WaitUntil(
         [&] { return copy.is_urgent || phases_.GetPhase() == Phase::kIdle || term_.IsStopped(); }, max_delay);
     if (!state_.topology->IsLive(copy.target)) co_return;
     const std::optional<Error> error = co_await CatchError(CopySegment(copy));
-    if (error) failed_targets_.insert(copy.target);
+    if (error) {
+      failed_targets.insert(copy.target);
+    } else {
+      target_failures_.erase(copy.target);
+    }
     if (error && error->GetCode() == ErrorCode::kUnreachable) co_return;
   }
 }
 
 // Each target receives one segment at a time, which leaves its event loop and its link to the lookups.
 Task<> SegmentRepair::CopySegments() {
-  const std::vector<Copy> copies = co_await PlanCopies();
+  std::vector<Copy> copies = co_await PlanCopies();
+  if (copies.empty()) copies = co_await PlanMoves();
   std::vector<std::vector<Copy>> copies_by_target(state_.topology->GetPlacement().members_size());
   for (const Copy& copy : copies) copies_by_target[copy.target].push_back(copy);
   const size_t concurrency =
       std::clamp<size_t>(state_.topology->GetLiveNodes().size() / 4, 2, kMaxConcurrency);
+  std::set<rpc::NodeId> failed_targets;
   co_await RunConcurrently(
       term_.GetRuntime(), copies_by_target.size(),
-      [&](size_t target) { return RunCopies(copies_by_target[target]); }, concurrency);
+      [&](size_t target) { return RunCopies(copies_by_target[target], failed_targets); }, concurrency);
+  // The delay doubles, so that several failing disks cannot take turns as the target.
+  const Duration timeout = term_.GetConfig().failure_timeout;
+  for (const rpc::NodeId node : failed_targets) {
+    TargetFailure& failure = target_failures_[node];
+    failure.delay = std::clamp<Duration>(2 * failure.delay, timeout / 2, kMaxTargetDelay * timeout);
+    failure.retry_time = term_.GetTime() + failure.delay;
+  }
 }
 
 Task<> SegmentRepair::RunRepairs() {
@@ -280,6 +407,7 @@ Task<> SegmentRepair::RunRepairs() {
     }
     if (phases_.GetPhase() != Phase::kRecover) co_await CatchError(FetchNewInventories(term_.GetStopToken()));
     if (AreInventoriesCurrent()) co_await CopySegments();
+    if (AreInventoriesCurrent()) co_await RemoveSurplusCopies();
     // A pass may scan the whole directory, so a large one is scanned less often.
     const Duration scan_delay = 10us * segments_.GetEntries().size();
     co_await SleepFor(term_.GetRuntime(), term_.GetConfig().failure_timeout / 3 + scan_delay,

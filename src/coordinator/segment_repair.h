@@ -1,4 +1,5 @@
-// Keeps every referenced segment on enough nodes, and finds the files that nothing refers to.
+// Keeps every referenced segment on the nodes that storage::CopyRule requires and on no more, and finds the
+// files that nothing refers to.
 #pragma once
 
 #include "coordinator/disk_balance.h"
@@ -27,6 +28,11 @@ class SegmentRepair {
         membership_(membership),
         rpc_(rpc) {}
 
+  // Call this once if the term starts with a stored placement.
+  void InheritHolders();
+  // Returns the `term` of this coordinator's fences.
+  uint64_t GetTermNumber() const;
+
   using FailureHandler = std::function<void(rpc::NodeId, const Error&)>;
   // Fetches the inventory of each live process that has not given one. Throws the first Error.
   Task<> FetchNewInventories(std::stop_token stop, FailureHandler on_failure = {});
@@ -34,8 +40,12 @@ class SegmentRepair {
   // Compares inventories and copies segments until the term ends.
   Task<> RunRepairs();
 
-  // Returns the number of segments with too few copies on live nodes that are not draining.
+  // These two apply CopyRule::IsFullyReplicated and CopyRule::IsRepaired to the copies on live nodes that are
+  // not draining.
   uint64_t CountUnderReplicatedSegments() const;
+  bool AreSegmentsRepaired() const;
+  // Returns the number of segments for which the last pass found no disk with room for a missing copy.
+  uint64_t GetBlockedSegmentCount() const { return blocked_segment_count_; }
 
   // Call this after each change of the placement. A new inventory calls it too.
   void UpdateAvailability();
@@ -56,6 +66,15 @@ class SegmentRepair {
     rpc::NodeId replaced_holder = rpc::kNoNode;  // It is set if the copy moves off a full disk.
   };
 
+  // A node that has failed a copy is no target until `retry_time`.
+  struct TargetFailure {
+    Duration delay{};
+    Duration retry_time{};
+  };
+
+  using SegmentVisitor = std::function<void(storage::SegmentId, const SegmentDirectory::Entry&)>;
+
+  pb::Fence CreateFence();
   // Returns whether `node` is live, and its current process has given an inventory.
   bool HasInventory(rpc::NodeId node) const;
   bool IsInventoryCurrent(rpc::NodeId node) const {
@@ -63,12 +82,20 @@ class SegmentRepair {
   }
   bool AreInventoriesCurrent() const;
   Task<> FetchInventory(rpc::NodeId node, std::stop_token stop);
+  // Returns for each node whether its copies are known to exist, and will stay in the cluster.
+  std::vector<bool> FindConfirmedHolders() const;
+  // Visits the segments in slices. It stops early if the placement changes.
+  Task<> VisitSegments(SegmentVisitor visit);
   Task<std::vector<Copy>> PlanCopies();
+  Task<std::vector<Copy>> PlanMoves();
   Task<> CopySegment(const Copy& copy);
-  Task<> RunCopies(std::span<const Copy> copies);
+  Task<> RunCopies(std::span<const Copy> copies, std::set<rpc::NodeId>& failed_targets);
   Task<> CopySegments();
-  Task<> RemoveReplacedCopy(const Copy& copy);
+  Task<> RemoveSurplusCopies();
+  // Removes those of the copies that satisfy CopyRule::CanRemoveCopy by current inventories.
+  Task<> RemoveCopies(rpc::NodeId holder, std::span<const storage::SegmentId> ids);
   DiskBalance CreateDiskBalance(const std::set<rpc::NodeId>& failed_targets) const;
+  std::set<rpc::NodeId> ListFailedTargets() const;
 
   Term& term_;
   const ClusterState& state_;
@@ -78,7 +105,11 @@ class SegmentRepair {
   const Membership& membership_;
   rpc::Rpc& rpc_;
   Availability availability_;
-  std::set<rpc::NodeId> failed_targets_;  // A copy to each of these has failed in the last pass.
+  std::map<rpc::NodeId, TargetFailure> target_failures_;
+  // These nodes were live in the previous term, and have given no inventory in this one.
+  std::set<rpc::NodeId> unknown_holders_;
+  uint64_t last_request_number_ = 0;
+  uint64_t blocked_segment_count_ = 0;
   std::vector<rpc::NodeId> full_nodes_;
   Duration full_nodes_expiry_{};
   std::multiset<rpc::NodeId> awaited_nodes_;

@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "protocol/row_counts.h"
+#include "storage/copy_rule.h"
 
 namespace snapknn::coordinator {
 namespace {
@@ -88,6 +89,8 @@ Task<pb::CommitBatchReply> Sequencer::CommitBatch(pb::CommitBatchRequest request
   }
   const pb::LogEntry totals = SummarizeBatch(request);
   Result<pb::CommitBatchReply> reply = co_await CatchError(SequenceBatch(std::move(request)));
+  // The rows stay reserved for the writer's next attempt.
+  if (reply.IsOk() && reply.GetValue().required_epoch() > 0) co_return std::move(reply.GetValue());
   pacer_.ReleaseRows(CreateRowCounts(totals.item_count(), totals.user_count(), totals.exclusion_count()));
   *reply.GetValue().mutable_allowance() = pacer_.GetAllowance();
   co_return std::move(reply.GetValue());
@@ -151,13 +154,18 @@ pb::CommitBatchReply Sequencer::AppendBatch(OpenRecord& open, const PendingBatch
   if (request.batch_number() <= last_batch_number) throw Error(ErrorCode::kBusy, "a later batch came first");
   last_batch_number = request.batch_number();
 
+  pb::CommitBatchReply reply;
+  if (!storage::CopyRule(*state_.topology).CanCommit(request.stored())) {
+    CountProbe("batch_of_old_placement_refused");
+    reply.set_required_epoch(state_.topology->GetEpoch());
+    return reply;
+  }
   pb::Head& head = open.transaction.head;
   pb::LogEntry entry;
   *entry.mutable_segment() = open.transaction.AdoptSegment(request.stored());
   entry.set_first_position(head.last_position() + 1);
   entry.set_request_count(request.writes_size());
   open.backlog.CountEntry(SummarizeBatch(request), 1);
-  pb::CommitBatchReply reply;
   for (int index = 0; index < request.writes_size(); ++index) {
     const uint64_t position = entry.first_position() + index;
     try {

@@ -90,6 +90,18 @@ void StatusReporter::DescribeWork(pb::ClusterStatus& status) const {
 
 void StatusReporter::DescribeSegments(pb::ClusterStatus& status) const {
   status.set_under_replicated_segment_count(repair_.CountUnderReplicatedSegments());
+  if (const uint64_t count = repair_.GetBlockedSegmentCount(); count > 0) {
+    status.add_problems(fmt::format(
+        "{} segments lack a copy or a failure domain, and no working disk there has room for them: add nodes "
+        "to the fullest failure domain, raise --disk-limit, or remove items or users",
+        count));
+  }
+  for (const rpc::NodeId node : recovery_.ListBlockedDrains()) {
+    status.add_problems(fmt::format(
+        "the drain of {} waits, because no majority of the other members is live: start or drain the nodes "
+        "that are down",
+        state_.topology->GetMember(node).name()));
+  }
   const SegmentRepair::Availability& availability = repair_.GetAvailability();
   if (availability.unavailable_count == 0 || !availability.has_all_inventories) return;
   status.set_unavailable_segment_count(availability.unavailable_count);

@@ -24,6 +24,8 @@ class Term {
   Duration GetTime() const { return runtime_.GetMonotonicTime(); }
 
   bool IsStopped() const { return stop_.stop_requested() || session_.IsClosed(); }
+  // Returns whether no other coordinator can have been elected yet.
+  bool HasLease() const { return !IsStopped() && session_.HasLease(); }
   std::stop_token GetStopToken() const { return stop_.get_token(); }
   void RequestStop() {
     stop_.request_stop();

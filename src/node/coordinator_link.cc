@@ -151,11 +151,20 @@ Task<> CoordinatorLink::SendHeartbeat() {
   interval_ = std::chrono::milliseconds(reply.interval_ms());
   if (reply.lease_ms() > 0 && !heartbeat_.is_leaving())
     lease_end_ = send_time + std::chrono::milliseconds(reply.lease_ms());
-  if (reply.garbage_ids().empty()) co_return;
-  std::vector<storage::SegmentId> ids;
-  std::ranges::transform(reply.garbage_ids(), std::back_inserter(ids), storage::SegmentId::FromMessage);
-  SpawnTask(runtime_,
-            [this, ids = std::move(ids)]() -> Task<> { co_await CatchError(store_.RemoveSegments(ids)); });
+  RemoveGarbage(reply);
+}
+
+void CoordinatorLink::RemoveGarbage(const pb::HeartbeatReply& reply) {
+  pb::RemoveSegmentsRequest request;
+  request.mutable_fence()->set_term(reply.term());
+  store_.ObserveFence(request.fence());
+  if (reply.garbage_ids().empty()) return;
+  // Garbage is never referenced again, so no inventory of the same term outdates its removal.
+  request.mutable_fence()->set_request_number(UINT64_MAX);
+  *request.mutable_ids() = reply.garbage_ids();
+  SpawnTask(runtime_, [this, request = std::move(request)]() -> Task<> {
+    co_await CatchError(store_.RemoveSegments(request));
+  });
 }
 
 Task<bool> CoordinatorLink::RunHeartbeat() {

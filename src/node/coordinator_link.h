@@ -95,6 +95,7 @@ class CoordinatorLink {
   void MeasureUsage();
   pb::HeartbeatRequest CreateHeartbeat();
   Task<> SendHeartbeat();
+  void RemoveGarbage(const pb::HeartbeatReply& reply);
   // Sends a heartbeat, and completes the refreshes that wait for it. Returns whether it was answered.
   Task<bool> RunHeartbeat();
 

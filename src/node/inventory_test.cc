@@ -44,6 +44,7 @@ class InventoryTest : public testing::Test {
     placement.add_members()->set_incarnation(1);
     placement.mutable_plan()->add_groups()->add_nodes(0);
     state_.topology = std::make_shared<rpc::Topology>(placement);
+    state_.term_history.rows[0].add_term_starts();
     FetchInventory({}, [] {});
     segment_.mutable_id()->set_gc_generation(1);
     state_.segments.AddReference(segment_);

@@ -142,11 +142,28 @@ Task<pb::StoredSegment> WriteBatcher::StoreBatch(std::string batch) {
   co_return co_await segments_.WriteSegment(engine_.GetPublication().gc_generation(), std::move(sections));
 }
 
+// A holder may leave between its sync and the commit. The batch is then stored again by the new placement.
 Task<pb::CommitBatchReply> WriteBatcher::CommitBatch(pb::CommitBatchRequest commit) {
+  constexpr int kMaxAttemptCount = 3;
+  for (int attempt = 1;; ++attempt) {
+    pb::CommitBatchReply reply = co_await SendCommit(commit);
+    if (reply.required_epoch() == 0) co_return reply;
+    Result<pb::StoredSegment> stored =
+        Error(ErrorCode::kBusy, "the placement changed during {} attempts to store the data", attempt);
+    if (attempt < kMaxAttemptCount)
+      stored = co_await CatchError(segments_.RewriteSegment(commit.stored(), reply.required_epoch()));
+    segments_.DiscardSegment(commit.stored());
+    *commit.mutable_stored() = std::move(stored.GetValue());
+  }
+}
+
+Task<pb::CommitBatchReply> WriteBatcher::SendCommit(pb::CommitBatchRequest& commit) {
+  commit.set_batch_number(++sent_commit_count_);
   commit.set_remote_copy_count(segments_.CountRemoteCopies(commit.stored()));
   Result<pb::CommitBatchReply> reply = co_await CatchError(
       link_.Call<pb::CommitBatchReply>(rpc::Method::kCommitWrites, commit, {3 * failure_timeout_}));
   if (reply.IsOk()) {
+    if (reply.GetValue().required_epoch() > 0) co_return std::move(reply.GetValue());
     if (!reply.GetValue().is_segment_used()) segments_.DiscardSegment(commit.stored());
     admission_.SetAllowance(reply.GetValue().allowance());
     co_return std::move(reply.GetValue());
@@ -160,7 +177,6 @@ Task<pb::CommitBatchReply> WriteBatcher::CommitBatch(pb::CommitBatchRequest comm
 Task<> WriteBatcher::RunBatch(std::vector<PendingWrite> writes, uint64_t batch_number) {
   pb::CommitBatchRequest commit;
   commit.set_writer(writer_id_);
-  commit.set_batch_number(batch_number);
   refusable_batches_[batch_number] = writes;
   std::string batch;
   co_await RunJob(runtime_, Pool::kStorage, [&] { batch = EncodeBatch(writes, commit); });

@@ -36,6 +36,7 @@ class WriteBatcher {
   std::string EncodeBatch(std::vector<PendingWrite>& writes, pb::CommitBatchRequest& commit) const;
   Task<pb::StoredSegment> StoreBatch(std::string batch);
   Task<pb::CommitBatchReply> CommitBatch(pb::CommitBatchRequest commit);
+  Task<pb::CommitBatchReply> SendCommit(pb::CommitBatchRequest& commit);
   void SendReplies(std::vector<PendingWrite>& writes, Result<pb::CommitBatchReply> reply);
   void SendReply(PendingWrite& write, Result<uint64_t> result);
 
@@ -54,6 +55,7 @@ class WriteBatcher {
   size_t accepted_bytes_ = 0;  // The size of all writes that have no reply yet.
   uint64_t started_batch_count_ = 0;
   uint64_t finished_batch_count_ = 0;
+  uint64_t sent_commit_count_ = 0;
   bool is_start_scheduled_ = false;
   bool is_closed_ = false;
   Signal batch_finished_;

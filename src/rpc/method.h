@@ -26,7 +26,7 @@ enum class Method : uint8_t {
   kWriteSegment = 20,            // A segment file -> nothing
   kReadSegment = 21,             // ReadSegmentRequest -> its bytes
   kCopySegment = 22,             // SegmentLocation -> Empty
-  kRemoveSegments = 23,          // SegmentIds -> Empty
+  kRemoveSegments = 23,          // RemoveSegmentsRequest -> Empty
   kListSegments = 24,            // InventoryRequest -> Inventory
   kForwardStep = 25,             // ForwardStepRequest -> ForwardStepReply
   kAnnounceTerm = 26,            // TermAnnouncement -> Empty

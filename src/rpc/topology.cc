@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <set>
 
 namespace snapknn::rpc {
 namespace {
@@ -50,6 +51,7 @@ Topology::Topology(pb::Placement placement) : placement_(std::move(placement)) {
     destinations_.push_back(rpc::GetDestination(GetMember(node)));
     if (IsLive(node)) live_nodes_.push_back(node);
   }
+  IndexDomains();
   if (live_nodes_.empty()) return;
   plans_.push_back(&placement_.plan());
   regions_ = CreateRegions(placement_.plan());
@@ -59,6 +61,21 @@ Topology::Topology(pb::Placement placement) : placement_(std::move(placement)) {
     const bool is_larger = 2 * placement_.moved_shard_count() > GetShardCount();
     plans_.insert(is_larger ? plans_.begin() : plans_.end(), &placement_.next_plan());
   }
+}
+
+void Topology::IndexDomains() {
+  std::unordered_map<std::string_view, uint32_t> indices;
+  std::set<uint32_t> member_domains;
+  std::set<uint32_t> live_domains;
+  for (const pb::Member& member : placement_.members()) {
+    const uint32_t index = indices.try_emplace(member.failure_domain(), indices.size()).first->second;
+    domain_indices_.push_back(index);
+    if (member.is_draining()) continue;
+    member_domains.insert(index);
+    if (member.incarnation() != 0) live_domains.insert(index);
+  }
+  member_domain_count_ = member_domains.size();
+  live_domain_count_ = live_domains.size();
 }
 
 std::vector<Topology::Region> Topology::CreateRegions(const pb::Plan& plan) {

@@ -47,6 +47,12 @@ class Topology {
   // Returns the members that are not live, apart from those that a drain has removed.
   std::vector<NodeId> ListDownNodes() const;
 
+  // Nodes have the same index if they have the same failure domain.
+  uint32_t GetDomainIndex(NodeId node) const { return domain_indices_[node]; }
+  // These two count the failure domains of the members that are not draining, and of the live ones of those.
+  size_t GetMemberDomainCount() const { return member_domain_count_; }
+  size_t GetLiveDomainCount() const { return live_domain_count_; }
+
   uint32_t GetShardCount() const { return placement_.schema().shard_count(); }
   uint32_t GetShard(uint64_t id) const { return GetShardIndex(id, GetShardCount()); }
   NodeId GetPrimary(uint32_t shard) const { return placement_.primaries(static_cast<int>(shard)); }
@@ -125,12 +131,16 @@ class Topology {
     return (plan_id == placement_.plan().id() ? regions_ : next_regions_)[region];
   }
   std::vector<Region> CreateRegions(const pb::Plan& plan);
+  void IndexDomains();
   void AssignRelayGroups();
 
   pb::Placement placement_;
   std::unordered_map<std::string_view, NodeId> nodes_by_name_;
   std::vector<net::Destination> destinations_;
   std::vector<NodeId> live_nodes_;
+  std::vector<uint32_t> domain_indices_;
+  size_t member_domain_count_ = 0;
+  size_t live_domain_count_ = 0;
   std::vector<const pb::Plan*> plans_;
   std::map<uint32_t, std::vector<uint32_t>> shard_positions_by_weight_;
   std::vector<Region> regions_;

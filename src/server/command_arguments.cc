@@ -321,6 +321,7 @@ pb::AdminRequest ParseAdmin(Arguments arguments) {
       throw Error(ErrorCode::kInvalid, "no node is named '{}'", TruncateText(name));
     }
     request.set_drain_node(name);
+    if (reader.Accept("COPIES")) request.set_drain_copy_count(reader.TakeNumber(1, 3));
   } else if (reader.Accept("REPLAN")) {
     request.set_replan(true);
   } else if (reader.Accept("SET")) {
@@ -335,7 +336,8 @@ pb::AdminRequest ParseAdmin(Arguments arguments) {
   }
   if (reader.HasMore() || request.action_case() == pb::AdminRequest::ACTION_NOT_SET) {
     reader.RejectNext(
-        "DRAIN name, REPLAN, SET SNAPSHOT-INTERVAL ms, or ADVANCE [POSITION p] [SNAPSHOT n] [TIME ms]");
+        "DRAIN name [COPIES n], REPLAN, SET SNAPSHOT-INTERVAL ms, or ADVANCE [POSITION p] [SNAPSHOT n] [TIME "
+        "ms]");
   }
   return request;
 }

@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "storage/copy_ring.h"
+#include "storage/copy_rule.h"
 
 namespace snapknn::storage {
 namespace {
@@ -16,18 +17,25 @@ struct WriteProgress {
   std::string last_failure = "too few nodes are live";
 };
 
-// Removes and returns the first candidate in a failure domain without a copy, or else the first one. A
-// draining node is not chosen for its domain, or its drain would never end.
+bool SharesDomain(const rpc::Topology& topology, std::span<const rpc::NodeId> nodes, rpc::NodeId candidate) {
+  return std::ranges::any_of(nodes, [&](rpc::NodeId node) {
+    return topology.GetDomainIndex(node) == topology.GetDomainIndex(candidate);
+  });
+}
+
+// Removes and returns the first candidate in a failure domain without a copy. A draining node is not chosen
+// for that, or its drain would never end. The next choice is a domain that the commit still needs, although a
+// copy to it is running, and the last choice is the first candidate.
 rpc::NodeId TakeCandidate(const rpc::Topology& topology, const WriteProgress& progress,
                           std::vector<rpc::NodeId>& candidates) {
-  auto chosen = std::ranges::find_if(candidates, [&](rpc::NodeId candidate) {
-    const auto shares_domain = [&](rpc::NodeId node) {
-      return topology.GetMember(node).failure_domain() == topology.GetMember(candidate).failure_domain();
-    };
-    return !topology.GetMember(candidate).is_draining() &&
-           std::ranges::none_of(progress.running, shares_domain) &&
-           std::ranges::none_of(progress.synced, shares_domain);
+  const CopyRule rule(topology);
+  const auto adds_domain = [&](rpc::NodeId node) { return !SharesDomain(topology, progress.synced, node); };
+  auto chosen = std::ranges::find_if(candidates, [&](rpc::NodeId node) {
+    return !topology.GetMember(node).is_draining() && adds_domain(node) &&
+           !SharesDomain(topology, progress.running, node);
   });
+  if (chosen == candidates.end() && rule.CountDomains(progress.synced) < rule.GetCommitDomainCount())
+    chosen = std::ranges::find_if(candidates, adds_domain);
   if (chosen == candidates.end()) chosen = candidates.begin();
   const rpc::NodeId node = *chosen;
   candidates.erase(chosen);
@@ -53,6 +61,24 @@ void SegmentClient::SetTopology(std::shared_ptr<const rpc::Topology> topology, r
   topology_ = std::move(topology);
   self_ = self;
   ring_ = BuildCopyRing(*topology_, self);
+  topology_changed_.NotifyAll();
+}
+
+Task<pb::StoredSegment> SegmentClient::RewriteSegment(pb::StoredSegment stored, uint64_t min_epoch) {
+  const auto has_epoch = [&] { return topology_->GetEpoch() >= min_epoch; };
+  if (!co_await topology_changed_.WaitUntil(has_epoch, failure_timeout_)) {
+    throw Error(ErrorCode::kBusy, "this node has the placement of epoch {}, but the cluster is in epoch {}",
+                topology_->GetEpoch(), min_epoch);
+  }
+  pb::SegmentLocation location;
+  *location.mutable_segment() = stored.segment();
+  for (const pb::Holder& holder : stored.holders()) location.add_nodes(holder.node());
+  Result<std::string> contents = co_await CatchError(ReadSegment(std::move(location), 0));
+  if (!contents.IsOk())
+    throw Error(ErrorCode::kBusy, "the nodes that synced the data have left: {}", contents.GetError().what());
+  std::vector<Section> sections(1);
+  sections[0].contents = std::move(contents.GetValue());
+  co_return co_await WriteSegment(stored.segment().id().gc_generation(), std::move(sections));
 }
 
 uint32_t SegmentClient::CountRemoteCopies(const pb::StoredSegment& stored) const {
@@ -86,7 +112,8 @@ Task<pb::StoredSegment> SegmentClient::WriteSegment(uint64_t gc_generation, std:
 
   const std::shared_ptr<const rpc::Topology> topology = topology_;
   std::vector<rpc::NodeId> candidates = ListCandidates();
-  const size_t copy_count = topology->GetPlacement().schema().copy_count();
+  const CopyRule rule(*topology);
+  const size_t copy_count = rule.GetCopyCount();
   const auto progress = std::make_shared<WriteProgress>(WriteProgress{Signal(runtime_)});
   const auto start_copy = [&] {
     const rpc::NodeId node = TakeCandidate(*topology, *progress, candidates);
@@ -109,9 +136,15 @@ Task<pb::StoredSegment> SegmentClient::WriteSegment(uint64_t gc_generation, std:
 
   const Duration hedge_delay = failure_timeout_ / 4 + 100ns * bytes->size();
   const Duration deadline = runtime_.GetMonotonicTime() + 2 * rpc_.GetTransferTimeout(bytes->size());
-  while (progress->synced.size() < copy_count && !stop.stop_requested() &&
+  while (!rule.CanCommit(progress->synced) && !stop.stop_requested() &&
          runtime_.GetMonotonicTime() < deadline) {
-    const size_t missing_count = copy_count - progress->synced.size();
+    // With enough copies, only another failure domain is missing.
+    const bool has_all_copies = progress->synced.size() >= copy_count;
+    if (has_all_copies) {
+      std::erase_if(candidates,
+                    [&](rpc::NodeId node) { return SharesDomain(*topology, progress->synced, node); });
+    }
+    const size_t missing_count = has_all_copies ? 1 : copy_count - progress->synced.size();
     if (progress->running.size() + candidates.size() < missing_count) break;
     while (progress->running.size() < missing_count && !candidates.empty()) start_copy();
     const size_t running_count = progress->running.size();
@@ -133,14 +166,18 @@ Task<pb::StoredSegment> SegmentClient::WriteSegment(uint64_t gc_generation, std:
     holder->set_node(node);
     holder->set_incarnation(topology->GetMember(node).incarnation());
   }
-  if (progress->synced.size() >= copy_count) co_return stored;
+  if (rule.CanCommit(progress->synced)) co_return stored;
   DiscardSegment(stored);
+  if (progress->synced.size() >= copy_count) {
+    throw Error(ErrorCode::kBusy, "{} of the {} required failure domains synced the data: {}",
+                rule.CountDomains(progress->synced), rule.GetCommitDomainCount(), progress->last_failure);
+  }
   throw Error(ErrorCode::kBusy, "{} of the {} required nodes synced the data: {}", progress->synced.size(),
               copy_count, progress->last_failure);
 }
 
 void SegmentClient::DiscardSegment(const pb::StoredSegment& stored) {
-  pb::SegmentIds request;
+  pb::RemoveSegmentsRequest request;
   *request.add_ids() = stored.segment().id();
   for (const pb::Holder& holder : stored.holders()) {
     SpawnTask(runtime_, [this, request, destination = topology_->GetDestination(holder.node())]() -> Task<> {

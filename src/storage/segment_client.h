@@ -19,10 +19,14 @@ class SegmentClient {
   // Returns the bytes of the copies that this node has received from repairs.
   uint64_t GetCopiedBytes() const { return copied_bytes_; }
 
-  // Returns once enough nodes, in distinct failure domains where possible, have synced the segment.
-  // Throws Error(kBusy) if too few do.
+  // Returns once the nodes that have synced the segment satisfy CopyRule::CanCommit. They are in distinct
+  // failure domains where possible. Throws Error(kBusy) if too few sync it.
   Task<pb::StoredSegment> WriteSegment(uint64_t gc_generation, std::vector<Section> sections,
                                        std::stop_token stop = {}, Priority priority = Priority::kForeground);
+
+  // Writes the only section of the uncommitted `stored` as a new segment, by a placement of at least
+  // `min_epoch`. Throws Error(kBusy) if that fails.
+  Task<pb::StoredSegment> RewriteSegment(pb::StoredSegment stored, uint64_t min_epoch);
 
   uint32_t CountRemoteCopies(const pb::StoredSegment& stored) const;
 
@@ -42,6 +46,7 @@ class SegmentClient {
   SegmentStore& store_;
   Duration failure_timeout_;
   std::shared_ptr<const rpc::Topology> topology_;
+  Signal topology_changed_{runtime_};
   rpc::NodeId self_ = rpc::kNoNode;
   // Nodes that were slow or failed are tried last until this time.
   std::map<rpc::NodeId, Duration> avoid_until_;

@@ -16,6 +16,10 @@ uint64_t GetFileBytes(const SegmentHeader& header) {
   return header.extents.empty() ? 0 : header.extents.back().offset + header.extents.back().size;
 }
 
+bool IsEarlier(const pb::Fence& first, const pb::Fence& second) {
+  return std::pair(first.term(), first.request_number()) < std::pair(second.term(), second.request_number());
+}
+
 }  // namespace
 
 SegmentStore::SegmentStore(Runtime& runtime, FileSystem& file_system, rpc::Rpc& rpc)
@@ -32,13 +36,13 @@ SegmentStore::SegmentStore(Runtime& runtime, FileSystem& file_system, rpc::Rpc& 
                                      priority);
     });
   }
-  rpc.Serve<pb::SegmentIds>(rpc::Method::kRemoveSegments, [this](pb::SegmentIds request) -> Task<pb::Empty> {
-    std::vector<SegmentId> ids;
-    std::ranges::transform(request.ids(), std::back_inserter(ids), SegmentId::FromMessage);
-    co_await RemoveSegments(std::move(ids));
-    co_return pb::Empty();
-  });
+  rpc.Serve<pb::RemoveSegmentsRequest>(rpc::Method::kRemoveSegments,
+                                       [this](pb::RemoveSegmentsRequest request) -> Task<pb::Empty> {
+                                         co_await RemoveSegments(std::move(request));
+                                         co_return pb::Empty();
+                                       });
   rpc.Serve<pb::InventoryRequest>(rpc::Method::kListSegments, [this](pb::InventoryRequest request) {
+    ObserveFence(request.fence());
     return RunExclusively(GetInventory(std::move(request)));
   });
 }
@@ -136,8 +140,20 @@ Task<> SegmentStore::RecheckSegment(SegmentId id) {
   }
 }
 
-Task<> SegmentStore::RemoveSegments(std::vector<SegmentId> ids) {
+void SegmentStore::ObserveFence(const pb::Fence& fence) {
+  if (IsEarlier(fence_, fence)) fence_ = fence;
+}
+
+Task<> SegmentStore::RemoveSegments(pb::RemoveSegmentsRequest request) {
+  std::vector<SegmentId> ids;
+  std::ranges::transform(request.ids(), std::back_inserter(ids), SegmentId::FromMessage);
   const auto remove_files = [&]() -> Task<pb::Empty> {
+    if (request.has_fence() && IsEarlier(request.fence(), fence_)) {
+      CountProbe("late_removal_refused");
+      throw Error(
+          ErrorCode::kTryAgain, "the removal is request {} of term {}, but request {} of term {} came first",
+          request.fence().request_number(), request.fence().term(), fence_.request_number(), fence_.term());
+    }
     for (const SegmentId id : ids) SetSize(id, 0);
     co_await RunJob(runtime_, Pool::kStorage, [&] {
       for (const SegmentId id : ids) file_system_.RemoveFile(id.GetFileName());

@@ -32,7 +32,10 @@ class SegmentStore {
   Task<> WriteSegment(SharedBytes bytes, Priority priority);
   // Returns the verified file, or one section of it. An absent section is empty.
   Task<std::string> ReadSegment(SegmentId id, std::optional<uint64_t> section, Priority priority);
-  Task<> RemoveSegments(std::vector<SegmentId> ids);
+  // Throws Error(kTryAgain) if a later fence was observed, since a coordinator may then count these copies.
+  Task<> RemoveSegments(pb::RemoveSegmentsRequest request);
+  // Each inventory request calls this too.
+  void ObserveFence(const pb::Fence& fence);
 
   // Verifies every segment periodically, and faster after a start or a failed read. Never returns.
   Task<> RunScrubber(Tuning tuning);
@@ -66,6 +69,7 @@ class SegmentStore {
   uint64_t corrupt_segment_count_ = 0;
   absl::btree_map<SegmentId, uint64_t> sizes_;
   uint64_t disk_bytes_ = 0;
+  pb::Fence fence_;  // The latest one observed. Calls name an incarnation, so it need not be durable.
   bool has_given_inventory_ = false;
   bool is_scrub_urgent_ = false;
   Signal scrub_requested_;

@@ -273,6 +273,7 @@ SourceOffsets Client::ExportOffsets(const pb::PinRequest& pin) {
 void Client::RunAdminAction(const pb::AdminRequest& request) {
   Command command("KNN.ADMIN");
   if (request.has_drain_node()) command.AddArguments("DRAIN", request.drain_node());
+  if (request.drain_copy_count() > 0) command.AddArguments("COPIES", request.drain_copy_count());
   if (request.has_replan()) command.AddArguments("REPLAN");
   if (request.has_snapshot_interval_ms())
     command.AddArguments("SET", "SNAPSHOT-INTERVAL", request.snapshot_interval_ms());
