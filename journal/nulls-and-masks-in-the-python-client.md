@@ -15,6 +15,9 @@ dictionary-encoded `ChunkedArray` to the dictionary's last value, and NumPy drop
 | A masked row, or a masked integer scalar as an ID, time or offset | The value under the mask | Refused |
 | NaN as `token` or source name | The text `nan`, so different writes shared one token | Refused |
 
+That survey missed the null rows of a polars `Array` column, which another model tester then found. The survey's null rows had null components, which become NaN. After a left join they
+hold zeros, which were stored. Such rows are refused too.
+
 **Fix.** Before NumPy converts anything, one function walks the nested containers, refuses masks, and combines a `ChunkedArray` with nulls into an `Array`, which converts
 correctly. `to_pylist()` was rejected: it turns timestamps without a zone into naive datetimes, which the client refuses, although such columns load as UTC. `import`
 decodes dictionaries with Arrow's own kernel, and is not affected.

@@ -104,3 +104,15 @@ def test_masked_tensor_is_refused():
     torch = pytest.importorskip("torch")
     with pytest.raises(InvalidError, match="item_vectors has masked values"):
         build_blobs(vectors=torch.masked.masked_tensor(torch.ones(2, 2), torch.eye(2) > 0))
+
+
+@pytest.mark.parametrize("is_frame", [False, True])
+def test_null_row_of_a_polars_array_is_missing(is_frame):
+    """After a join, the memory of the null row holds zeros."""
+    polars = pytest.importorskip("polars")
+    column = polars.Series(VECTORS[:1], dtype=polars.Array(polars.Float32, 2))
+    frame = polars.DataFrame({"id": IDS}).join(
+        polars.DataFrame({"id": IDS[:1], "vector": column}), "id", "left"
+    )
+    with pytest.raises(InvalidError, match=r"item_vectors\[1\] is missing"):
+        build_blobs(vectors=frame.sort("id").select("vector") if is_frame else frame.sort("id")["vector"])

@@ -107,6 +107,8 @@ def _unwrap_values(values: Any, name: str) -> Any:
     if hasattr(type(values), "num_chunks") and values.null_count > 0:
         # pyarrow converts a null in a dictionary-encoded ChunkedArray, but not Array, to another row's value.
         return values.combine_chunks()
+    if hasattr(type(values), "to_arrow") and hasattr(type(values), "n_chunks"):
+        _check_polars_rows(values, name)
     is_nested = isinstance(values, Sequence) and not isinstance(values, str | bytes | memoryview | range)
     if is_nested and not all(map(_is_plain_type, set(map(type, values)))):
         return [_unwrap_values(value, f"{name}[{index}]") for index, value in enumerate(values)]
@@ -121,6 +123,13 @@ def _check_unmasked(value: Any, name: str) -> None:
     is_masked_array = isinstance(value, np.ma.MaskedArray) and value.mask.any()
     if is_masked_array or (hasattr(type(value), "get_mask") and not value.get_mask().all()):
         raise InvalidError(f"{name} has masked values")
+
+
+def _check_polars_rows(values: Any, name: str) -> None:
+    """polars converts a null row of an Array column to the values that its memory holds."""
+    for column in values.get_columns() if hasattr(values, "get_columns") else [values]:
+        if column.dtype.is_nested() and column.null_count() > 0:
+            raise InvalidError(f"{name}[{column.is_null().arg_max()}] is missing")
 
 
 def _is_arrow_table(value: object) -> bool:
