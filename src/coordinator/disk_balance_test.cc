@@ -121,6 +121,26 @@ TEST_F(DiskBalanceTest, ChoosesNoDrainingNodeAndNoHolder) {
   EXPECT_EQ(CreateBalance().ChooseTarget(std::vector<NodeId>{0, 1, 2}, 1), rpc::kNoNode);
 }
 
+TEST_F(DiskBalanceTest, RepairLeavesRoomOnTheTargetDisk) {
+  for (int count = 0; count < 4; ++count) AddNode(2, 1000);
+  AddBytes(1, 700);
+  AddBytes(3, 900);
+  const std::vector<NodeId> holders = {0, 2};
+  EXPECT_EQ(CreateBalance().ChooseTarget(holders, 200), 1);
+  EXPECT_EQ(CreateBalance().ChooseTarget(holders, 201), rpc::kNoNode);
+  EXPECT_EQ(CreateBalance().ChooseTargetInNewDomain(holders, 100), 1);
+  EXPECT_EQ(CreateBalance().ChooseTargetInNewDomain(holders, 101), rpc::kNoNode);
+}
+
+TEST_F(DiskBalanceTest, RemovesTheSurplusCopyOfTheFullestDiskThatSharesADomain) {
+  CreateCluster(6, 3);
+  placement_.mutable_schema()->set_copy_count(3);
+  AddBytes(1, 20'000);
+  AddBytes(3, 10'000);
+  EXPECT_EQ(CreateBalance().ChooseSurplusHolder(std::vector<NodeId>{0, 1, 2, 3}, 1), 3);
+  EXPECT_EQ(CreateBalance().ChooseSurplusHolder(std::vector<NodeId>{0, 1, 3}, 1), rpc::kNoNode);
+}
+
 TEST_F(DiskBalanceTest, MovesLessThanAShareToANodeThatJoinsASmallCluster) {
   CreateCluster(4, 5);
   EXPECT_FALSE(CreateBalance().NeedsMoves());

@@ -31,6 +31,7 @@ void Cluster::AddMachine() {
                                      .max_job_duration = scenario_.max_job_duration,
                                      .background_job_delay = scenario_.background_job_delay};
   machines_.push_back({conditions, Disk(scheduler_, machine), nullptr, machine});
+  segment_audit_.AddDisk(GetNodeName(machine), GetDisk(machine));
   active_machines_.insert(machine);
   StartProcess(machine);
 }

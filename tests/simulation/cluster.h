@@ -11,6 +11,7 @@
 #include "simulation/network.h"
 #include "simulation/scenario.h"
 #include "simulation/scratch_file.h"
+#include "simulation/segment_audit.h"
 #include "simulation/violation.h"
 #include "store/row_cache.h"
 
@@ -41,6 +42,7 @@ class Cluster {
   const Scenario& GetScenario() const { return scenario_; }
   Network& GetNetwork() { return network_; }
   MetadataServer& GetMetadata() { return metadata_; }
+  const SegmentAudit& GetSegmentAudit() const { return segment_audit_; }
   // Returns the process of the workload and the faults, which never fails and has true clocks.
   Process& GetClient() { return *client_; }
 
@@ -115,6 +117,7 @@ class Cluster {
   const Scenario& scenario_;
   Network network_;
   MetadataServer metadata_;
+  SegmentAudit segment_audit_{scheduler_, metadata_};
   MachineConditions client_conditions_;
   std::deque<Machine> machines_;
   std::set<size_t> active_machines_;

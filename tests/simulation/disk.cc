@@ -30,6 +30,8 @@ std::string Disk::ReadFile(const std::string& name, uint64_t offset, uint64_t si
 
 void Disk::RemoveFile(const std::string& name) {
   if (DrawFailure()) throw Error(ErrorCode::kStorage, "cannot remove '{}': I/O error", name);
+  if (removal_observer_ && directory_.files.contains(name)) removal_observer_(name);
+  unremoved_names_.erase(name);
   SetFileWithoutSync(name, nullptr);
 }
 
@@ -40,7 +42,10 @@ std::vector<std::string> Disk::ListFiles() {
   return names;
 }
 
-void Disk::RestoreImage(Image image) { directory_ = {.files = std::move(image)}; }
+void Disk::RestoreImage(Image image) {
+  directory_ = {.files = std::move(image)};
+  for (const auto& [name, contents] : directory_.files) unremoved_names_.insert(name);
+}
 
 void Disk::DetachDirectory(Image replacement) {
   detached_directory_ = std::exchange(directory_, {.files = std::move(replacement)});
@@ -48,6 +53,7 @@ void Disk::DetachDirectory(Image replacement) {
 
 void Disk::ReattachDirectory() {
   directory_ = std::exchange(detached_directory_, std::nullopt).value();
+  for (const auto& [name, contents] : directory_.files) unremoved_names_.insert(name);
   reattachment_time_ = scheduler_.GetTime();
 }
 
@@ -79,6 +85,7 @@ std::string Disk::CorruptFile() {
 void Disk::SetFile(const std::string& name, SharedBytes contents) {
   directory_.corrupt_names.erase(name);
   if (contents) {
+    unremoved_names_.insert(name);
     directory_.files[name] = std::move(contents);
   } else {
     directory_.files.erase(name);

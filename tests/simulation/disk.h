@@ -1,6 +1,7 @@
 // The data directory of one machine.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
@@ -32,6 +33,12 @@ class Disk : public FileSystem {
 
   DiskConditions& GetConditions() { return conditions_; }
   const Image& GetImage() const { return directory_.files; }
+  // Returns the names of the files that exist, or that only a fault has taken away.
+  const std::set<std::string>& GetUnremovedNames() const { return unremoved_names_; }
+  // `observer` gets the name of each existing file before RemoveFile removes it.
+  void SetRemovalObserver(std::function<void(const std::string&)> observer) {
+    removal_observer_ = std::move(observer);
+  }
 
   void RestoreImage(Image image);
   // Shows `replacement` instead of the machine's own files, as a wrong path or an unmounted volume does.
@@ -65,6 +72,8 @@ class Disk : public FileSystem {
   DiskConditions conditions_;
   Directory directory_;
   std::optional<Directory> detached_directory_;
+  std::set<std::string> unremoved_names_;
+  std::function<void(const std::string&)> removal_observer_;
   Duration reattachment_time_ = Duration::min();
 };
 

@@ -350,8 +350,11 @@ bool FaultInjector::HasClockMajority(size_t wrong_clock_count, bool is_draining)
 Task<> FaultInjector::CutLinks(Fault fault, size_t target) {
   std::set<size_t> side = {target};
   const double side_probability = is_fault_lasting_ ? 0 : random_.DrawOneOf({0.0, 0.3});
+  const bool cuts_domain = !is_fault_lasting_ && scenario_.failure_domain_count > 1 && random_.DrawBool();
   for (const size_t machine : cluster_.GetMachines()) {
-    if (random_.DrawBool(side_probability)) side.insert(machine);
+    const bool shares_domain =
+        machine % scenario_.failure_domain_count == target % scenario_.failure_domain_count;
+    if (random_.DrawBool(side_probability) || (cuts_domain && shares_domain)) side.insert(machine);
   }
   const bool cuts_outgoing = fault != Fault::kOneWayPartition || random_.DrawBool();
   const bool cuts_incoming = fault != Fault::kOneWayPartition || !cuts_outgoing;
@@ -418,6 +421,7 @@ Task<> FaultInjector::BlockCalls(size_t machine) {
 }
 
 // As an operator would: request the drain, wait until the status omits the node, then discard the machine.
+// Clients may use the drained node for a while before that.
 Task<> FaultInjector::DrainNode(size_t machine) {
   const auto is_listed = [&](const pb::ClusterStatus& status) {
     return std::ranges::any_of(
@@ -432,12 +436,19 @@ Task<> FaultInjector::DrainNode(size_t machine) {
   pb::AdminRequest request;
   request.set_drain_node(GetNodeName(machine));
   bool is_accepted = false;
+  bool keeps_running = random_.DrawBool();
   while (true) {
     if (!is_accepted) is_accepted = co_await client_.RunAdminAction(cluster_.DrawMachine(), request);
     co_await SleepFor(cluster_.GetClient(), 500ms);
     const std::optional<pb::ClusterStatus> status = co_await client_.GetStatus(cluster_.DrawMachine());
     // Before the first epoch, a status lists only the nodes that its coordinator has heard.
-    if (status && status->epoch() > 0 && !is_listed(*status)) break;
+    if (status && status->epoch() > 0 && !is_listed(*status)) {
+      // The entry in stopped_machines_ prevents a restart, after which the node would join again.
+      if (!std::exchange(keeps_running, false) || !stopped_machines_.insert(machine).second) break;
+      CountProbe("fault.drained_node_keeps_running");
+      co_await WaitFaultDuration();
+      stopped_machines_.erase(machine);
+    }
     // A drained name joins again if it returns with an empty disk, as a replacement machine does.
     const auto has_rejoined = [&](const pb::NodeStatus& node) {
       return node.name() == GetNodeName(machine) && node.state() == "live";

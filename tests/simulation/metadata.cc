@@ -53,6 +53,7 @@ std::optional<metadata::CommitReceipt> MetadataServer::ApplyTransaction(
     const metadata::MetadataTransaction& transaction, size_t machine) {
   if (GetHead(GetVersion()) == transaction.expected_head) {
     transactions_.push_back(transaction);
+    if (commit_observer_) commit_observer_(transaction);
     if (!transaction.puts.empty()) scheduler_.PassFaultPoint(machine);
     // Recoveries belong to the faults that make the store unreliable.
     if (Random& random = scheduler_.GetRandom();

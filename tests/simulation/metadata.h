@@ -1,6 +1,7 @@
 // The metadata cluster, and the MetadataStore of each process.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <string>
 #include <vector>
@@ -34,6 +35,10 @@ class MetadataServer {
     was_rolled_back_ = true;
   }
   bool WasRolledBack() const { return was_rolled_back_; }
+  // `observer` gets each transaction once it is applied.
+  void SetCommitObserver(std::function<void(const metadata::MetadataTransaction&)> observer) {
+    commit_observer_ = std::move(observer);
+  }
 
  private:
   friend class SimulatedMetadataStore;
@@ -53,6 +58,7 @@ class MetadataServer {
   MetadataConditions conditions_;
   bool was_rolled_back_ = false;
   std::vector<metadata::MetadataTransaction> transactions_;
+  std::function<void(const metadata::MetadataTransaction&)> commit_observer_;
   uint64_t term_ = 1;
   size_t term_start_version_ = 0;
   std::map<size_t, SimulatedMetadataStore*> stores_;  // Of the newest process of each machine.

@@ -121,12 +121,16 @@ Task<uint64_t> Script::PublishSnapshot() {
 
 Task<> Script::WaitUntilRepaired() {
   BeginPhase("repairing and draining the backlog");
+  Duration request_time{};
   co_await RetryUntil([&](size_t machine) -> Task<bool> {
+    request_time = cluster_.GetScheduler().GetTime();
     const std::optional<pb::ClusterStatus> status = co_await client_.GetStatus(machine);
     if (!status) co_return false;
     co_await faults_.DrainRejoinedNodes();
     co_return faults_.IsHealthy(*status) && status->backlog_bytes() == 0;
   });
+  // The status may predate the newest commits.
+  cluster_.GetSegmentAudit().CheckFullReplication(request_time - scenario_.config.failure_timeout);
 }
 
 // Writes, snapshots and lookups must resume although the fault is never healed.
