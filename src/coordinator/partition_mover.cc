@@ -33,7 +33,8 @@ PartitionTransfer::Options PartitionMover::CreateOptions(bool is_move) const {
       .is_move = is_move,
       .page_row_count = std::max(1.0, page_bytes / GetRowBytes(term_.GetConfig())),
       .shard_row_count = row_count / state_.topology->GetShardCount(),
-      .hot_item_count = static_cast<double>(std::max(totals.hot_item_count(), published.hot_item_count()))};
+      .hot_item_count = static_cast<double>(std::max(totals.hot_item_count(), published.hot_item_count())),
+      .min_run_count = tuning.min_page_run_count};
 }
 
 Task<> PartitionMover::RunTransferStep(PartitionTransfer& transfer, bool sends_page) {

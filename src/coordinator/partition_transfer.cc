@@ -20,18 +20,21 @@ PartitionTransfer::PartitionTransfer(std::shared_ptr<const rpc::Topology> topolo
   }
   for (auto& [shard, shard_partitions] : partitions_) {
     std::ranges::sort(*shard_partitions.mutable_regions());
-    shard_partitions.set_is_restarted(true);
+    // An epoch starts at most one rebuild and one move.
+    shard_partitions.set_transfer_id(2 * topology_->GetEpoch() + (options_.is_move ? 1 : 0));
   }
   loads_.resize(topology_->GetPlacement().members_size());
   worst_row_count_ = ComputeWorstRowCount();
 }
 
+rpc::NodeId PartitionTransfer::GetDestination(uint32_t region, uint32_t shard) const {
+  return options_.is_move ? topology_->GetIncomingOwner(region, shard) : topology_->GetOwner(region, shard);
+}
+
 std::vector<rpc::NodeId> PartitionTransfer::ListDestinations(const pb::Partitions& partitions) const {
   std::vector<rpc::NodeId> nodes;
-  for (const uint32_t region : partitions.regions()) {
-    nodes.push_back(options_.is_move ? topology_->GetIncomingOwner(region, partitions.shard())
-                                     : topology_->GetOwner(region, partitions.shard()));
-  }
+  for (const uint32_t region : partitions.regions())
+    nodes.push_back(GetDestination(region, partitions.shard()));
   return nodes;
 }
 
@@ -43,12 +46,13 @@ void PartitionTransfer::ResumeMove(const PartitionTransfer& previous) {
   bool is_unchanged = !partitions_.empty();
   for (auto& [shard, partitions] : partitions_) {
     const auto found = previous.partitions_.find(shard);
-    const bool is_resumed = found != previous.partitions_.end() && !found->second.is_restarted() &&
+    const bool is_resumed = found != previous.partitions_.end() &&
                             std::ranges::equal(found->second.regions(), partitions.regions()) &&
                             previous.ListDestinations(found->second) == ListDestinations(partitions);
-    if (is_resumed) CountProbe("move_resumed");
-    partitions.set_is_restarted(!is_resumed);
     is_unchanged &= is_resumed;
+    if (!is_resumed) continue;
+    if (previous.page_count_ > 0) CountProbe("move_resumed");
+    partitions.set_transfer_id(found->second.transfer_id());
   }
   if (!is_unchanged) return;
   page_count_ = previous.page_count_;
@@ -90,29 +94,33 @@ uint64_t PartitionTransfer::ChoosePageWidth() const {
 }
 
 std::map<rpc::NodeId, pb::StepRequest> PartitionTransfer::CreateStep(bool sends_page) {
-  // A page has at least this many runs, so that their sizes average out.
-  constexpr double kMinRunCount = 256;
   constexpr double kMaxRunRowCount = 256;
   pb::StepRequest::TransferPartitions transfer;
   if (install_) *transfer.mutable_install() = *std::exchange(install_, std::nullopt);
-  if (!options_.is_move && !HasUnsentPages()) transfer.mutable_install()->set_completes_rebuild(true);
+  if (!options_.is_move && !HasUnsentPages()) {
+    transfer.mutable_install()->set_completes_rebuild(true);
+    *transfer.mutable_install()->mutable_hot_item_digest() = hot_item_digest_;
+  }
   std::map<rpc::NodeId, pb::StepRequest> requests;
   for (const rpc::NodeId node : topology_->GetLiveNodes())
     *requests[node].mutable_transfer_partitions() = transfer;
+  for (pb::PartitionDigest& digest : std::exchange(partition_digests_, {})) {
+    pb::StepRequest& request = requests.at(GetDestination(digest.region(), digest.shard()));
+    *request.mutable_transfer_partitions()->mutable_install()->add_partition_digests() = std::move(digest);
+  }
   if (!sends_page || !HasUnsentPages()) return requests;
 
   pb::StepRequest::TransferPartitions::Send send;
   send.set_is_move(options_.is_move);
   send.set_page_tag(++page_count_ % 2);
   send.set_width(ChoosePageWidth());
-  send.set_run_row_count(std::clamp(options_.page_row_count / kMinRunCount, 1.0, kMaxRunRowCount));
+  send.set_run_row_count(std::clamp(options_.page_row_count / options_.min_run_count, 1.0, kMaxRunRowCount));
   send.mutable_hot_item_destinations()->Assign(options_.hot_item_destinations.begin(),
                                                options_.hot_item_destinations.end());
-  for (auto& [shard, partitions] : partitions_) {
+  for (const auto& [shard, partitions] : partitions_) {
     auto& node_transfer = *requests.at(topology_->GetPrimary(shard)).mutable_transfer_partitions();
     if (!node_transfer.has_send()) *node_transfer.mutable_send() = send;
     *node_transfer.mutable_send()->add_partitions() = partitions;
-    partitions.set_is_restarted(false);
   }
   sent_width_ += send.width();
   install_.emplace();
@@ -138,6 +146,8 @@ void PartitionTransfer::RecordStep(const std::map<rpc::NodeId, pb::StepReply>& r
       partitions_.erase(shard);
       install_->add_completed_shards(shard);
     }
+    std::ranges::copy(page.partition_digests(), std::back_inserter(partition_digests_));
+    engine::RowDigest::DecodeDigest(page.hot_item_digest()).AddToMessage(hot_item_digest_);
   }
 }
 

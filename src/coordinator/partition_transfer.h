@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "protocol/step.pb.h"
+#include "protocol/tuning.h"
 #include "rpc/topology.h"
 
 namespace snapknn::coordinator {
@@ -21,6 +22,7 @@ class PartitionTransfer {
     double page_row_count = 1;   // The limit for each node.
     double shard_row_count = 0;  // The items and users of a shard.
     double hot_item_count = 0;
+    double min_run_count = Tuning().min_page_run_count;
   };
 
   PartitionTransfer(std::shared_ptr<const rpc::Topology> topology, PartitionsByShard partitions,
@@ -46,6 +48,7 @@ class PartitionTransfer {
     double received_row_count = 0;
   };
 
+  rpc::NodeId GetDestination(uint32_t region, uint32_t shard) const;
   std::vector<rpc::NodeId> ListDestinations(const pb::Partitions& partitions) const;
   // Returns the rows of the busiest node if each region holds all rows of each shard.
   double ComputeWorstRowCount() const;
@@ -56,7 +59,9 @@ class PartitionTransfer {
   Options options_;
   double worst_row_count_ = 0;
   std::optional<pb::StepRequest::TransferPartitions::Install>
-      install_;  // This is for the page that was sent last.
+      install_;                                         // This is for the page that was sent last.
+  std::vector<pb::PartitionDigest> partition_digests_;  // Of the shards that this page completes.
+  pb::RowDigest hot_item_digest_;                       // Of all completed shards.
   uint32_t page_count_ = 0;
   uint64_t delivered_row_count_ = 0;
   // These two fields are sums over the pages so far.

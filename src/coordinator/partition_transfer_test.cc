@@ -13,8 +13,10 @@ constexpr uint32_t kShardRowCount = 200'000;
 constexpr double kPageRowCount = 10'000;
 
 // Node i is the only member of region i, and will be that of region i + 1 under the next plan.
-std::shared_ptr<const rpc::Topology> CreateTopology(uint64_t next_plan_id = 2) {
+std::shared_ptr<const rpc::Topology> CreateTopology(uint64_t next_plan_id) {
+  static uint64_t last_epoch = 0;
   pb::Placement placement;
+  placement.set_epoch(++last_epoch);
   placement.mutable_schema()->set_shard_count(kShardCount);
   placement.mutable_next_plan()->set_id(next_plan_id);
   placement.set_moving_shard_count(kShardCount);
@@ -37,10 +39,10 @@ PartitionsByShard CreatePartitions(const std::vector<uint32_t>& regions) {
 }
 
 PartitionTransfer CreateTransfer(const std::vector<uint32_t>& regions, bool is_move,
-                                 uint64_t next_plan_id = 2) {
+                                 uint64_t next_plan_id = 2, double page_row_count = kPageRowCount) {
   return {CreateTopology(next_plan_id),
           CreatePartitions(regions),
-          {.is_move = is_move, .page_row_count = kPageRowCount, .shard_row_count = kShardRowCount}};
+          {.is_move = is_move, .page_row_count = page_row_count, .shard_row_count = kShardRowCount}};
 }
 
 // Plays the primaries. Row i of each shard is in the region get_region(i), whose owner has the same index.
@@ -52,10 +54,7 @@ struct Primaries {
       const auto& send = request.transfer_partitions().send();
       engine::PageMeter meter;
       for (const pb::Partitions& partitions : send.partitions()) {
-        uint64_t& position = positions[partitions.shard()];
-        const uint64_t first_position = partitions.is_restarted() ? 0 : position;
-        position = first_position + send.width();
-        const engine::PartitionPage page{partitions.shard(), first_position, position, send.run_row_count()};
+        const engine::PartitionPage page = cursors[partitions.shard()].TakePage(send, partitions);
         for (const uint32_t row : page.ListRows(kShardRowCount)) {
           ++visit_counts[partitions.shard() * kShardRowCount + row];
           const uint32_t region = get_region(row);
@@ -63,7 +62,7 @@ struct Primaries {
           meter.AddDelivery(region, 1);
           max_received_count = std::max(max_received_count, ++received_counts[region]);
         }
-        if (position >= engine::kPagePositionCount) meter.AddCompletedShard(partitions.shard());
+        if (page.IsLast()) meter.AddCompletedShard(partitions.shard(), {}, {});
       }
       *replies[node].mutable_page() = meter.CreateReport();
     }
@@ -77,7 +76,7 @@ struct Primaries {
   }
 
   uint32_t (*get_region)(uint32_t row) = [](uint32_t row) { return row % kNodeCount; };
-  std::vector<uint64_t> positions = std::vector<uint64_t>(kShardCount);
+  std::array<engine::PageCursor, kShardCount> cursors = {};
   std::vector<uint8_t> visit_counts = std::vector<uint8_t>(size_t{kShardCount} * kShardRowCount);
   size_t max_received_count = 0;
 };
@@ -104,12 +103,10 @@ TEST(PartitionTransferTest, MoveResumesOnlyWithTheSameDestinations) {
   primaries.RunStep(move);
   const auto is_restarted = [&](PartitionTransfer next_move) {
     next_move.ResumeMove(move);
-    return next_move.CreateStep(/*sends_page=*/true)[0]
-        .transfer_partitions()
-        .send()
-        .partitions(0)
-        .is_restarted();
+    const auto send = next_move.CreateStep(/*sends_page=*/true)[0].transfer_partitions().send();
+    return engine::PageCursor(primaries.cursors[0]).TakePage(send, send.partitions(0)).first_position == 0;
   };
+  EXPECT_FALSE(is_restarted(CreateTransfer({0, 1}, /*is_move=*/true)));
   EXPECT_TRUE(is_restarted(CreateTransfer({0, 1, 2}, /*is_move=*/true)));
   EXPECT_TRUE(is_restarted(CreateTransfer({0, 1}, /*is_move=*/true, /*next_plan_id=*/3)));
 
@@ -117,6 +114,33 @@ TEST(PartitionTransferTest, MoveResumesOnlyWithTheSameDestinations) {
   next_move.ResumeMove(move);
   primaries.RunAllSteps(next_move);
   EXPECT_TRUE(primaries.HasVisitedEachRowOnce());
+}
+
+TEST(PartitionTransferTest, MoveThatResumesWithAnotherPageSizeVisitsEachRowOnce) {
+  for (const double ratio : {0.125, 0.9, 8.0}) {
+    PartitionTransfer move = CreateTransfer({0}, /*is_move=*/true);
+    Primaries primaries;
+    for (int page = 0; page < 5; ++page) primaries.RunStep(move);
+    PartitionTransfer next_move =
+        CreateTransfer({0}, /*is_move=*/true, /*next_plan_id=*/2, ratio * kPageRowCount);
+    next_move.ResumeMove(move);
+    primaries.RunAllSteps(next_move);
+    EXPECT_TRUE(primaries.HasVisitedEachRowOnce()) << ratio;
+  }
+}
+
+TEST(PartitionTransferTest, ReturningPrimaryIgnoresItsPositionInAnEarlierTransfer) {
+  PartitionTransfer earlier_move = CreateTransfer({1}, /*is_move=*/true);
+  Primaries returning_primaries;
+  for (int page = 0; page < 5; ++page) returning_primaries.RunStep(earlier_move);
+  PartitionTransfer move = CreateTransfer({0}, /*is_move=*/true);
+  Primaries().RunStep(move);
+
+  PartitionTransfer resumed_move = CreateTransfer({0}, /*is_move=*/true);
+  resumed_move.ResumeMove(move);
+  std::ranges::fill(returning_primaries.visit_counts, 0);
+  returning_primaries.RunAllSteps(resumed_move);
+  EXPECT_TRUE(returning_primaries.HasVisitedEachRowOnce());
 }
 
 }  // namespace

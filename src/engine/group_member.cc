@@ -1,5 +1,7 @@
 #include "engine/group_member.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/probe.h"
 
 namespace snapknn::engine {
@@ -150,6 +152,18 @@ std::map<BatchTarget, std::vector<Role>> FindRoles(const rpc::Topology& topology
   return roles;
 }
 
+// Only a bug or faulty hardware causes a mismatch. The tests fail on this probe and on this log line.
+Error ReportMismatch(std::string_view subject, RowDigest actual, RowDigest expected) {
+  CountProbe("transfer_mismatch");
+  Error error(
+      ErrorCode::kTryAgain,
+      "transfer mismatch in {}: {} rows with checksum {:016x}, expected {} with {:016x}; the transfer "
+      "will be repeated",
+      subject, actual.row_count, actual.checksum, expected.row_count, expected.checksum);
+  spdlog::error("{}", error.what());
+  return error;
+}
+
 }  // namespace
 
 void GroupMember::ApplyTopology(const rpc::Topology& topology, rpc::NodeId self, pb::StepReply& reply) {
@@ -182,14 +196,49 @@ void GroupMember::InstallPage(Inbox& inbox, const pb::StepRequest::TransferParti
   hot_items_.IndexPage(upcoming_ratio * AppendMissingItems(hot_items_, hot_items, runner), runner);
   auto items = GroupByRegion(TakePage<ResidentItems>(inbox, request.page_tag(), next_page_.items));
   auto balls = GroupByRegion(TakePage<Balls>(inbox, request.page_tag(), next_page_.balls));
-  const Role role = request.is_move() ? Role::kIncoming : Role::kOwner;
-  for (auto& [key, region] : regions_) {
+  for (auto& [key, region] : regions_)
     region.InsertPage(std::exchange(items[key], {}), std::exchange(balls[key], {}), upcoming_ratio, runner);
+  CompletePartitions(request, runner);
+  if (!request.completes_rebuild()) return;
+  if (!has_hot_items_) CompleteHotItems(RowDigest::DecodeDigest(request.hot_item_digest()), runner);
+  is_complete_ = true;
+}
+
+void GroupMember::CompletePartitions(const pb::StepRequest::TransferPartitions::Install& request,
+                                     ParallelRunner& runner) {
+  std::map<std::pair<uint32_t, uint32_t>, RowDigest> expected_digests;
+  for (const pb::PartitionDigest& digest : request.partition_digests())
+    expected_digests[{digest.region(), digest.shard()}] = RowDigest::DecodeDigest(digest.rows());
+  const Role role = request.is_move() ? Role::kIncoming : Role::kOwner;
+  std::optional<Error> error;
+  for (auto& [key, region] : regions_) {
+    std::vector<RowDigest> digests;
+    std::vector<uint32_t> mismatched_shards;
     for (const uint32_t shard : request.completed_shards()) {
-      if (region.IsMissing(shard, role)) region.MarkComplete(shard);
+      if (!region.IsMissing(shard, role)) continue;
+      if (digests.empty()) digests = region.ComputeDigests();
+      const RowDigest expected = expected_digests[{key.region, shard}];
+      if (digests[shard] == expected) {
+        region.MarkComplete(shard);
+        continue;
+      }
+      mismatched_shards.push_back(shard);
+      error =
+          ReportMismatch(fmt::format("region {} of shard {}", key.region, shard), digests[shard], expected);
     }
+    std::ranges::sort(mismatched_shards);
+    if (!mismatched_shards.empty()) region.ClearPartitions(mismatched_shards, runner);
   }
-  if (request.completes_rebuild()) has_hot_items_ = is_complete_ = true;
+  if (error) throw Error(*error);
+}
+
+void GroupMember::CompleteHotItems(RowDigest expected, ParallelRunner& runner) {
+  RowDigest digest;
+  hot_items_.VisitEntries([&](uint64_t id, index::ViewSet views) { digest.AddItem(id, views); });
+  has_hot_items_ = digest == expected;
+  if (has_hot_items_) return;
+  hot_items_.RemoveItemsIf([](uint64_t) { return true; }, runner);
+  throw ReportMismatch("the hot items", digest, expected);
 }
 
 bool GroupMember::HasStaleRows() const {

@@ -36,7 +36,9 @@ class GroupMember {
   // Hides the partitions that `self` no longer owns. Lists in `reply` those that it lacks, whether it owns
   // them or they are moving to it.
   void ApplyTopology(const rpc::Topology& topology, rpc::NodeId self, pb::StepReply& reply);
-  // Indexes the rows of the page that `request` names.
+  // Indexes the rows of the page that `request` names. A partition is complete only if it has the digest that
+  // its primary has computed. Otherwise its rows are removed, and the method throws Error(kTryAgain), so that
+  // the next epoch repeats the transfer. The same holds for the hot items.
   void InstallPage(Inbox& inbox, const pb::StepRequest::TransferPartitions::Install& request,
                    ParallelRunner& runner);
   // Drops about `max_count` rows of the partitions that have moved away, and returns whether some remain.
@@ -62,6 +64,9 @@ class GroupMember {
     std::vector<RowBatch<Neighbor>> balls;
   };
 
+  void CompletePartitions(const pb::StepRequest::TransferPartitions::Install& request,
+                          ParallelRunner& runner);
+  void CompleteHotItems(RowDigest expected, ParallelRunner& runner);
   bool HasStaleRows() const;
 
   Space space_;

@@ -1,5 +1,7 @@
 #include "engine/partition_page.h"
 
+#include "base/probe.h"
+
 namespace snapknn::engine {
 
 std::vector<uint32_t> PartitionPage::ListRows(size_t row_limit) const {
@@ -13,6 +15,17 @@ std::vector<uint32_t> PartitionPage::ListRows(size_t row_limit) const {
       rows.push_back(row);
   }
   return rows;
+}
+
+PartitionPage PageCursor::TakePage(const pb::StepRequest::TransferPartitions::Send& request,
+                                   const pb::Partitions& partitions) {
+  if (std::exchange(transfer_id_, partitions.transfer_id()) != partitions.transfer_id()) position_ = 0;
+  if (position_ == 0) run_row_count_ = request.run_row_count();
+  if (run_row_count_ != request.run_row_count()) CountProbe("move_resumed_with_other_page_size");
+  const PartitionPage page{partitions.shard(), position_,
+                           std::min(kPagePositionCount, position_ + request.width()), run_row_count_};
+  position_ = page.IsLast() ? 0 : page.end_position;
+  return page;
 }
 
 void PageMeter::AddTestedRows(size_t row_count) {
@@ -31,9 +44,17 @@ void PageMeter::AddDelivery(rpc::NodeId node, size_t row_count) {
   delivered_row_counts_[node] += row_count;
 }
 
-void PageMeter::AddCompletedShard(uint32_t shard) {
+void PageMeter::AddCompletedShard(uint32_t shard, const std::map<uint32_t, RowDigest>& partition_digests,
+                                  RowDigest hot_item_digest) {
   const MutexLock lock(mutex_);
   report_.add_completed_shards(shard);
+  for (const auto& [region, digest] : partition_digests) {
+    pb::PartitionDigest& message = *report_.add_partition_digests();
+    message.set_shard(shard);
+    message.set_region(region);
+    digest.AddToMessage(*message.mutable_rows());
+  }
+  hot_item_digest.AddToMessage(*report_.mutable_hot_item_digest());
 }
 
 pb::PageReport PageMeter::CreateReport() const {

@@ -1,7 +1,7 @@
 #include "engine/partition_steps.h"
 
 #include "base/probe.h"
-#include "engine/partition_page.h"
+#include "engine/shard_digests.h"
 
 namespace snapknn::engine {
 namespace {
@@ -102,9 +102,7 @@ Rows<index::ItemVersion> ReadItems(const ItemShard& shard, std::span<const store
 void SendShardPage(StepContext& context, Shard& shard,
                    const pb::StepRequest::TransferPartitions::Send& request, const pb::Partitions& partitions,
                    PageMeter& meter) {
-  if (partitions.is_restarted()) shard.page_position = 0;
-  const uint64_t end_position = std::min(kPagePositionCount, shard.page_position + request.width());
-  const PartitionPage page{shard.index, shard.page_position, end_position, request.run_row_count()};
+  const PartitionPage page = shard.page_cursor.TakePage(request, partitions);
   PartitionSender sender(context, shard, request.is_move(), request.page_tag());
   for (const uint32_t region : partitions.regions()) sender.AddRegion(region);
 
@@ -138,8 +136,11 @@ void SendShardPage(StepContext& context, Shard& shard,
     shard.item_regions.SetMasks(sender.GetPlanId(), rows, masks);
     meter.AddReadRows(slots.size() + rows.size());
   }
-  shard.page_position = end_position % kPagePositionCount;
-  if (end_position == kPagePositionCount) meter.AddCompletedShard(shard.index);
+  if (!page.IsLast()) return;
+  const std::span regions(partitions.regions().data(), partitions.regions().size());
+  meter.AddCompletedShard(
+      shard.index, ComputePartitionDigests(context, shard, sender.GetPlanId(), regions),
+      request.hot_item_destinations().empty() ? RowDigest() : ComputeHotItemDigest(*shard.items));
 }
 
 }  // namespace

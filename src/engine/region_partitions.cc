@@ -58,6 +58,19 @@ void RegionPartitions::SetRoles(std::span<const Role> roles) {
   RemoveBallsIf([&](uint32_t shard) -> bool { return has_outdated_balls[shard]; }, {}, SIZE_MAX, runner);
 }
 
+std::vector<RowDigest> RegionPartitions::ComputeDigests() const {
+  std::vector<RowDigest> digests(partitions_.size());
+  items_.VisitEntries([&](uint64_t id, index::ViewSet views) { digests[GetShard(id)].AddItem(id, views); });
+  balls_.VisitEntries([&](uint64_t id, index::ViewSet) { digests[GetShard(id)].AddBall(id); });
+  return digests;
+}
+
+void RegionPartitions::ClearPartitions(std::span<const uint32_t> shards, ParallelRunner& runner) {
+  const auto is_cleared = [&](uint32_t shard) { return std::ranges::binary_search(shards, shard); };
+  RemoveBallsIf(is_cleared, {}, SIZE_MAX, runner);
+  items_.RemoveItemsIf([&](uint64_t id) { return is_cleared(GetShard(id)); }, runner);
+}
+
 bool RegionPartitions::HasOwnedPartition() const {
   return std::ranges::count(partitions_, Role::kOwner, &Partition::role) > 0;
 }

@@ -4,6 +4,7 @@
 
 #include "base/hash.h"
 #include "engine/row_batch.h"
+#include "engine/row_digest.h"
 #include "index/ball_index.h"
 
 namespace snapknn::engine {
@@ -33,6 +34,10 @@ class RegionPartitions {
     return partitions_[shard].role == role && partitions_[shard].content == Content::kPartial;
   }
   void MarkComplete(uint32_t shard) { partitions_[shard].content = Content::kComplete; }
+  // Returns the digest of each shard's rows.
+  std::vector<RowDigest> ComputeDigests() const;
+  // Removes all rows of the ascending `shards`, whose partitions must be missing.
+  void ClearPartitions(std::span<const uint32_t> shards, ParallelRunner& runner);
 
   bool IsOwned(uint64_t id) const { return GetPartition(id).role == Role::kOwner; }
   bool HasOwnedPartition() const;

@@ -3,6 +3,7 @@
 
 #include "engine/exclusion_shard.h"
 #include "engine/item_shard.h"
+#include "engine/partition_page.h"
 #include "engine/region_hints.h"
 #include "engine/user_shard.h"
 #include "protocol/cluster_config.h"
@@ -39,8 +40,7 @@ struct Shard {
   // Only a primary keeps these hints. Their indices are item rows and user slots.
   RegionHints item_regions;
   RegionHints ball_regions;
-  // A primary's next page of partitions starts here (partition_page.h).
-  uint64_t page_position = 0;
+  PageCursor page_cursor;
   bool has_checkpoint_reader = false;
 };
 

@@ -16,6 +16,10 @@ struct StepContext {
 
   // Returns the memory that one task may use for results that follow the hits.
   size_t GetTaskBytes() const { return buffers.GetBudgetBytes() / 2 / runner.GetThreadCount(); }
+  // Returns how many rows of `row_bytes` one task may hold. The count is from 1 to `max_count`.
+  size_t GetTaskRowCount(size_t row_bytes, size_t max_count = 8192) const {
+    return std::clamp<size_t>(GetTaskBytes() / row_bytes, 1, max_count);
+  }
 
   // This method is thread-safe.
   void AddCounters(const pb::Counters& counters) {

@@ -24,6 +24,7 @@ class BallIndex {
 
   size_t GetSize() const { return table_.GetIdCount(); }
   bool ContainsBall(uint64_t id) const { return table_.FindRow(id).has_value(); }
+  void VisitEntries(RowTable::EntryVisitor visit) const { table_.VisitEntries(visit); }
 
   // No ID may be present already.
   void InsertBalls(BallSpan balls, ParallelRunner& runner) {

@@ -41,6 +41,16 @@ ViewSet RowTable::GetViews(RowId row) const {
   return views;
 }
 
+void RowTable::VisitEntries(EntryVisitor visit) const {
+  const auto visit_entry = [&](Entry entry) {
+    CountIterationAndYield();
+    if (entry.views != 0 && entry.views != kSharedRow) visit(uint64_t{entry.id}, entry.views);
+  };
+  for (size_t row = 0; row < row_entries_.GetSize(); ++row) visit_entry(row_entries_[row]);
+  for (size_t index = 0; index < shared_entries_.GetSize(); ++index)
+    visit_entry(shared_entries_[index].entry);
+}
+
 void RowTable::VisitRowsByMinId(absl::FunctionRef<bool(RowId, RowId, uint64_t)> visit) const {
   std::vector<std::pair<uint64_t, RowId>> ranges;
   for (size_t range = 0; range < min_ids_.size(); ++range)

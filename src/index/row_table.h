@@ -70,6 +70,10 @@ class RowTable {
     }
   }
 
+  // Calls `visit` for each entry, in no particular order.
+  using EntryVisitor = absl::FunctionRef<void(uint64_t id, ViewSet views)>;
+  void VisitEntries(EntryVisitor visit) const;
+
   // Calls visit(first_row, end_row, min_id) for ranges that cover all rows, until it returns false. No ID in
   // a searchable view of a range is below its `min_id`, and the ranges ascend by that value.
   void VisitRowsByMinId(absl::FunctionRef<bool(RowId, RowId, uint64_t)> visit) const;

@@ -60,6 +60,8 @@ class VersionedItemIndex {
   bool ContainsVersion(uint64_t id, ItemVersion version) const {
     return table_.ContainsId(id, static_cast<ViewSet>(version));
   }
+  // Calls `visit` for each version of each item.
+  void VisitEntries(RowTable::EntryVisitor visit) const { table_.VisitEntries(visit); }
   // Removes all versions of the matching IDs at once. See RowTable::EraseIdsIf.
   ErasePass RemoveItemsIf(absl::FunctionRef<bool(uint64_t id)> predicate, ParallelRunner& runner,
                           ErasePass pass = {}, size_t max_count = SIZE_MAX);

@@ -5,6 +5,7 @@
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
+#include "base/probe.h"
 #include "simulation/cluster.h"
 
 namespace snapknn::node {
@@ -35,6 +36,9 @@ class ClusterFixture : public testing::TestWithParam<int> {
     const std::string name = GetStatus(0).GetValue().coordinator();
     while (simulation::GetNodeName(coordinator_) != name) ++coordinator_;
   }
+
+  // A node repeats a transfer whose rows differ from the primary's, which would hide the bug behind it.
+  void TearDown() override { EXPECT_EQ(GetProbeCounts()["transfer_mismatch"], expected_mismatch_count_); }
 
   // Returns a machine other than the first coordinator.
   size_t GetPeer(size_t index) const { return (coordinator_ + 1 + index) % kNodeCount; }
@@ -137,6 +141,7 @@ class ClusterFixture : public testing::TestWithParam<int> {
   uint32_t shard_count_ = ClusterConfig().shard_count;
   size_t coordinator_ = 0;
   uint64_t last_id_ = 0;
+  uint64_t expected_mismatch_count_ = GetProbeCounts()["transfer_mismatch"];
 };
 
 }  // namespace snapknn::node

@@ -33,6 +33,8 @@ struct Tuning {
   // The same while no snapshot can be published anyway. Each page waits for the slowest node, so few are
   // faster.
   uint64_t bulk_page_bytes = 64 << 20;
+  // A page has at least this many runs of rows (engine/partition_page.h), so that their sizes average out.
+  double min_page_run_count = 256;
   // A shard's changes in one round, and its checkpoints, are split into deltas of about this size, and small
   // deltas are packed into segments of about this size.
   uint64_t delta_bytes = 32 << 20;

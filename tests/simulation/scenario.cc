@@ -71,7 +71,9 @@ Tuning DrawTuning(Random& random) {
   lower_value(tuning.delta_bytes, {500, 10'000});
   lower_value(tuning.round_buffer_bytes, {2000, 20'000});
   lower_value(tuning.partition_page_bytes, {500, 3000});
-  tuning.bulk_page_bytes = tuning.partition_page_bytes;
+  // As on real nodes, the two page sizes give runs of different lengths.
+  tuning.bulk_page_bytes = 3 * tuning.partition_page_bytes / 2;
+  tuning.min_page_run_count = 4;
   lower_value(tuning.min_replan_count, {16, 128});
   lower_value(tuning.hot_item_factor, {1.5, 4});
   lower_value(tuning.min_recompute_hit_count, {0, 1000});

@@ -3,6 +3,7 @@
 #include <spdlog/pattern_formatter.h>
 #include <spdlog/spdlog.h>
 
+#include "base/probe.h"
 #include "simulation/script.h"
 
 namespace snapknn::simulation {
@@ -43,6 +44,7 @@ SimulationResult RunSimulation(uint64_t seed) {
   const ScopedLogFormat log_format(scheduler);
   const Scenario scenario = DrawScenario(scheduler.GetRandom());
   spdlog::info("seed {}: {}", seed, DescribeScenario(scenario));
+  const uint64_t mismatch_count = GetProbeCounts()["transfer_mismatch"];
   std::string message;
   try {
     Cluster cluster(scheduler, scenario);
@@ -60,6 +62,8 @@ SimulationResult RunSimulation(uint64_t seed) {
   } catch (const Violation& violation) {
     message = violation.what();
   }
+  if (GetProbeCounts()["transfer_mismatch"] > mismatch_count)
+    message = "a transferred partition differed from its shard. " + message;
   return {message, scheduler.GetTraceHash(), scheduler.GetEventCount(), scheduler.GetTime()};
 }
 

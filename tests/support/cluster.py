@@ -29,6 +29,12 @@ def run_snapknn(
     return result
 
 
+def check_transfer_logs(log_directory: Path) -> None:
+    """A node repeats a transfer whose rows differ from the primary's, which would hide the bug behind it."""
+    for path in log_directory.glob("*.log"):
+        assert b"transfer mismatch" not in path.read_bytes(), f"{path} reports a transfer mismatch"
+
+
 def list_group_members(group_id: int) -> list[psutil.Process]:
     """Returns the processes of a process group that have not exited."""
     members = []
@@ -131,6 +137,7 @@ class Cluster:
     def close(self) -> None:
         self.close_clients()
         self.kill()
+        check_transfer_logs(self.directory / "logs")
 
     def wait_until_healthy(self) -> None:
         client = self.connect()
