@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "coordinator/change_log.h"
+#include "coordinator/list_verification.h"
 
 namespace snapknn::coordinator {
 namespace {
@@ -186,8 +187,13 @@ Task<> RoundRunner::ApplyChanges(Round& round) {
   }
   *request.mutable_merge()->mutable_mode() = mode;
   request.mutable_merge()->set_search_limit(GetSearchLimit(round));
+  round.list_verification = GetListVerification(state_);
+  const bool verifies_lists = !round.list_verification.is_complete() && request.merge().search_limit() > 0;
+  if (verifies_lists)
+    request.mutable_merge()->set_first_unverified_user_id(round.list_verification.next_user_id());
   const Duration merge_time = term_.GetTime();
   StepResult merge = co_await RunStep(round, Phase::kMerge, request);
+  if (verifies_lists) round.list_verification = AdvanceListVerification(merge);
   const Duration search_time = term_.GetTime();
   co_await SearchUsers(round, std::move(merge));
 
@@ -240,7 +246,7 @@ Task<> RoundRunner::SearchUsers(Round& round, StepResult merge) {
 
 Task<> RoundRunner::PrepareRound(Round& round) {
   round.publishes = round.cutoff_time_ms && round.counters.pending_search_count() == 0 &&
-                    round.counters.expiring_shard_count() == 0 &&
+                    round.counters.expiring_shard_count() == 0 && round.list_verification.is_complete() &&
                     !replanner_.NeedsInitialPlan(round.counters.record());
   pb::StepRequest request;
   request.mutable_finish();
@@ -297,6 +303,7 @@ Task<> RoundRunner::CommitRound(Round& round) {
     head.mutable_round()->set_epoch(state_.topology->GetEpoch());
     head.set_processed_position(round.last_position);
     head.set_pending_search_count(round.counters.pending_search_count());
+    *head.mutable_list_verification() = round.list_verification;
     AddRecord(*head.mutable_totals(), round.counters.record());
     CopyGauges(*head.mutable_totals(), round.counters.record());
     if (!round.deltas.empty())

@@ -38,6 +38,7 @@ class RoundRunner {
     std::optional<int64_t> cutoff_time_ms;  // Set if the round reaches the pending cutoff.
     pb::Counters counters;
     RoundSample sample;
+    pb::ListVerification list_verification;
     bool publishes = false;
     std::vector<pb::StepReply::Deltas> deltas;
     std::vector<pb::StepReply::Deltas> changed_users;

@@ -9,7 +9,6 @@ namespace {
 
 // A task sends about this many hits, or more.
 constexpr size_t kMinTaskHitCount = 65'536;
-constexpr size_t kMaxQueriesPerThread = 65'536;
 // If a ball may contain more new hot items than this, the user's primary searches them. That costs about as
 // much as this many hits, and spreads a burst over all nodes.
 constexpr uint32_t kMaxHotHitCount = 16;
@@ -286,15 +285,25 @@ void GroupMember::MatchItems(StepContext& context, std::span<const uint64_t> rem
 }
 
 void GroupMember::AnswerQueries(StepContext& context) const {
-  absl::flat_hash_map<uint64_t, std::vector<uint64_t>> excluded_ids_by_user;
-  for (const auto& batch : context.inbox.TakeBatches<QueryExclusions>()) {
-    for (size_t row = 0; row < batch.GetSize(); ++row)
-      excluded_ids_by_user[batch.ids[row]].push_back(batch.attributes[row]);
+  const size_t page_bytes = context.buffers.GetPageBytes();
+  ExcludedIdsByUser excluded_ids_by_user;
+  for (auto& page : context.inbox.TakePages<QueryExclusions>(page_bytes)) {
+    for (const auto& batch : page.TakeBatches()) {
+      for (size_t first = 0, end = 0; first < batch.GetSize(); first = end) {
+        while (end < batch.GetSize() && batch.ids[end] == batch.ids[first]) ++end;
+        std::vector<uint64_t>& item_ids = excluded_ids_by_user[batch.ids[first]];
+        item_ids.insert(item_ids.end(), batch.attributes.begin() + first, batch.attributes.begin() + end);
+      }
+    }
   }
   for (auto& [user_id, item_ids] : excluded_ids_by_user) SortAndDeduplicate(item_ids);
+  for (auto& page : context.inbox.TakePages<Queries>(page_bytes))
+    AnswerQueryPage(context, page.TakeBatches(), excluded_ids_by_user);
+}
 
-  // The queries point into the messages.
-  const std::vector<RowBatch<Neighbor>> batches = context.inbox.TakeBatches<Queries>();
+// The queries point into the messages.
+void GroupMember::AnswerQueryPage(StepContext& context, std::span<const RowBatch<Neighbor>> batches,
+                                  const ExcludedIdsByUser& excluded_ids_by_user) const {
   struct Search {
     std::vector<uint64_t> user_ids;
     std::vector<index::ItemQuery> queries;
@@ -309,13 +318,11 @@ void GroupMember::AnswerQueries(StepContext& context) const {
         queries.back().excluded_ids = found->second;
     }
   }
-  // A search needs several times the memory of its queries, which may come from all nodes.
-  const size_t max_query_count = kMaxQueriesPerThread * context.runner.GetThreadCount();
   for (const auto& [target, search] : searches) {
     const RegionPartitions& region = regions_.at({target.plan, target.region});
     const index::VersionedItemIndex& items = region.GetItems();
-    for (size_t first = 0; first < search.queries.size(); first += max_query_count) {
-      const size_t count = std::min(max_query_count, search.queries.size() - first);
+    for (size_t first = 0, count = 0; first < search.queries.size(); first += count) {
+      count = context.CountSearchableQueries(std::span(search.queries).subspan(first));
       index::SearchResult result = context.CountPairs(
           items.SearchCurrent(std::span(search.queries).subspan(first, count), context.runner, context.stop));
       SendSearchHits(context, region, std::span(search.user_ids).subspan(first, count),

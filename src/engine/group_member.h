@@ -64,6 +64,10 @@ class GroupMember {
     std::vector<RowBatch<Neighbor>> balls;
   };
 
+  using ExcludedIdsByUser = absl::flat_hash_map<uint64_t, std::vector<uint64_t>>;
+
+  void AnswerQueryPage(StepContext& context, std::span<const RowBatch<Neighbor>> batches,
+                       const ExcludedIdsByUser& excluded_ids_by_user) const;
   void CompletePartitions(const pb::StepRequest::TransferPartitions::Install& request,
                           ParallelRunner& runner);
   void CompleteHotItems(RowDigest expected, ParallelRunner& runner);

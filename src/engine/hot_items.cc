@@ -105,16 +105,6 @@ void LimitHotCandidates(RoundChanges& changes, uint64_t quota) {
   }
 }
 
-ReserveCounter::ReserveCounter(Space space, const index::VersionedItemIndex& hot_items,
-                               std::span<const std::vector<Neighbor>> hits)
-    : space_(space) {
-  std::vector<uint64_t> ids;
-  for (const Neighbor& hit : hits | std::views::join) {
-    if (rows_.emplace(hit.item_id, ids.size()).second) ids.push_back(hit.item_id);
-  }
-  vectors_ = hot_items.ReadVectors(ids);
-}
-
 // Two items are nearly identical if the distance between them is small beside the radius of the user's list.
 // An inner product has no radius, so the items' own lengths serve as the scale.
 bool ReserveCounter::AreNearlyIdentical(const float* first, const float* second, double list_distance) const {
@@ -127,19 +117,28 @@ bool ReserveCounter::AreNearlyIdentical(const float* first, const float* second,
 }
 
 Neighbor ReserveCounter::FindBound(std::span<const Neighbor> entries, size_t count) const {
+  constexpr size_t kChunkSize = 64;
   // The items of a topic have similar scores, so each one is compared only with the last few distinct items.
-  std::array<const float*, 4> recent_vectors{};
-  for (const Neighbor& entry : entries) {
-    if (const auto row = rows_.find(entry.item_id); row != rows_.end()) {
-      const float* vector = &vectors_[size_t{row->second} * space_.dimension];
-      const bool is_repeated = std::ranges::any_of(recent_vectors, [&](const float* other) {
-        return other != nullptr && AreNearlyIdentical(vector, other, entries.back().distance);
-      });
-      if (is_repeated) continue;
-      std::shift_right(recent_vectors.begin(), recent_vectors.end(), 1);
-      recent_vectors[0] = vector;
+  std::array<std::vector<float>, 4> recent_vectors;
+  for (size_t first = 0, distinct_hot_count = 0; first < entries.size(); first += kChunkSize) {
+    const std::span chunk = entries.subspan(first, std::min(kChunkSize, entries.size() - first));
+    std::vector<uint64_t> hot_ids;
+    for (const Neighbor& entry : chunk) {
+      if (hot_items_.ContainsItem(entry.item_id)) hot_ids.push_back(entry.item_id);
     }
-    if (--count == 0) return entry;
+    const std::vector<float> vectors = hot_items_.ReadVectors(hot_ids);
+    for (size_t row = 0; const Neighbor& entry : chunk) {
+      if (row < hot_ids.size() && hot_ids[row] == entry.item_id) {
+        const float* vector = &vectors[row++ * space_.dimension];
+        const bool is_repeated = std::ranges::any_of(recent_vectors, [&](const std::vector<float>& other) {
+          return !other.empty() && AreNearlyIdentical(vector, other.data(), entries.back().distance);
+        });
+        if (is_repeated) continue;
+        recent_vectors[distinct_hot_count++ % recent_vectors.size()].assign(vector,
+                                                                            vector + space_.dimension);
+      }
+      if (--count == 0) return entry;
+    }
   }
   return kUnbounded;
 }

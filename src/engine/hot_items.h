@@ -41,19 +41,18 @@ void LimitHotCandidates(RoundChanges& changes, uint64_t quota);
 // a topic may leave together, so near-identical items count only once.
 class ReserveCounter {
  public:
-  // `hits` has the hot entries of all lists.
-  ReserveCounter(Space space, const index::VersionedItemIndex& hot_items,
-                 std::span<const std::vector<Neighbor>> hits);
+  ReserveCounter(Space space, const index::VersionedItemIndex& hot_items)
+      : space_(space), hot_items_(hot_items) {}
 
-  // Returns the entry at which the ascending `entries` have `count` distinct items, or kUnbounded.
+  // Returns the entry at which the ascending `entries` have `count` distinct items, or kUnbounded. It holds
+  // only a few vectors at a time.
   Neighbor FindBound(std::span<const Neighbor> entries, size_t count) const;
 
  private:
   bool AreNearlyIdentical(const float* first, const float* second, double list_distance) const;
 
   Space space_;
-  absl::flat_hash_map<uint64_t, uint32_t> rows_;
-  std::vector<float> vectors_;
+  const index::VersionedItemIndex& hot_items_;
 };
 
 }  // namespace snapknn::engine

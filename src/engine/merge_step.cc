@@ -1,5 +1,7 @@
 #include "engine/merge_step.h"
 
+#include <absl/container/btree_set.h>
+
 #include "base/probe.h"
 #include "engine/shard_merger.h"
 
@@ -49,7 +51,46 @@ void MatchBurst(StepContext& context, const MergeInput& input, std::map<uint32_t
   });
 }
 
-PrimarySlots ChooseSearches(StepContext& context, size_t limit) {
+// Adds the ready users with the lowest IDs from `first_id` on to `slots`, up to the search weight `limit`.
+// Returns their number.
+size_t ChooseUnverifiedUsers(StepContext& context, uint64_t first_id, size_t limit, PrimarySlots& slots) {
+  // An element has a user's ID, the index of its shard in `slots`, and its slot.
+  absl::btree_set<std::tuple<uint64_t, uint32_t, Slot>> lowest_users;
+  size_t unverified_count = 0;
+  for (uint32_t index = 0; index < slots.size(); ++index) {
+    const UserShard& users = *context.primaries[index]->users;
+    for (const Slot slot : users.FindReadySlots()) {
+      CountIterationAndYield();
+      const uint64_t id = users.GetUsers()[slot].id;
+      if (id < first_id) continue;
+      ++unverified_count;
+      if (lowest_users.size() > limit) {
+        if (id > std::get<uint64_t>(*lowest_users.rbegin())) continue;
+        lowest_users.erase(std::prev(lowest_users.end()));
+      }
+      lowest_users.emplace(id, index, slot);
+    }
+  }
+  size_t count = 0;
+  for (size_t weight = 0; const auto& [id, index, slot] : lowest_users) {
+    if (weight >= limit) {
+      CountProbe("list_verification_split");
+      context.reply.set_next_unverified_user_id(id);
+      break;
+    }
+    weight += context.primaries[index]->GetSearchWeight(slot);
+    slots[index].push_back(slot);
+    ++count;
+  }
+  pb::Counters counters;
+  counters.set_unverified_user_count(unverified_count - count);
+  context.AddCounters(counters);
+  return count;
+}
+
+PrimarySlots ChooseSearches(StepContext& context, const pb::StepRequest::Merge& request) {
+  const size_t limit = request.search_limit();
+  size_t weight = 0;
   PrimarySlots slots;
   size_t search_count = 0;
   size_t pending_count = 0;
@@ -57,15 +98,22 @@ PrimarySlots ChooseSearches(StepContext& context, size_t limit) {
   // Each shard gets its share of the limit, since the shards store their new lists in parallel.
   for (size_t seen_count = 0, assigned_count = 0; const Shard* shard : context.primaries) {
     seen_count += shard->users->CountUsers(UserState::kPending);
-    const size_t share = seen_count * limit / std::max<size_t>(pending_count, 1) - assigned_count;
-    assigned_count += share;
+    // The last user of a shard may have exceeded its share, which leaves less for the next shards.
+    const size_t used_count = std::max(assigned_count, weight);
+    assigned_count = seen_count * limit / std::max<size_t>(pending_count, 1);
+    const size_t share = assigned_count - std::min(assigned_count, used_count);
     std::vector<Slot>& shard_slots = slots.emplace_back(shard->users->FindPendingSlots(share));
     shard_slots.resize(shard->CountSearchableSlots(shard_slots, share));
     search_count += shard_slots.size();
+    for (const Slot slot : shard_slots) weight += shard->GetSearchWeight(slot);
   }
 
   pb::Counters counters;
   counters.set_pending_search_count(pending_count - search_count);
+  if (request.has_first_unverified_user_id()) {
+    search_count += ChooseUnverifiedUsers(context, request.first_unverified_user_id(),
+                                          limit - std::min(limit, weight), slots);
+  }
   counters.set_started_search_count(search_count);
   counters.mutable_record()->set_search_count(search_count);
   context.AddCounters(counters);
@@ -101,7 +149,7 @@ PrimarySlots MergeChanges(StepContext& context, const pb::StepRequest::Merge& re
     });
   }
   MatchBurst(context, input, mergers);
-  return ChooseSearches(context, request.search_limit());
+  return ChooseSearches(context, request);
 }
 
 }  // namespace snapknn::engine

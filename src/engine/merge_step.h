@@ -15,7 +15,7 @@ struct MergeInput {
 // Has the slots of some users for each shard of StepContext::primaries, in that order.
 using PrimarySlots = std::vector<std::vector<Slot>>;
 
-// Afterwards every list is proven or its user is kPending. Returns the pending users to search in this round,
+// Afterwards every list is proven or its user is kPending. Returns the users to search in this round,
 // at most request.search_limit().
 PrimarySlots MergeChanges(StepContext& context, const pb::StepRequest::Merge& request, MergeInput input);
 

@@ -69,11 +69,8 @@ struct VectorGroup {
 // Turns the results of the queries into lists.
 class ListBuilder {
  public:
-  ListBuilder(const StepContext& context, const index::VersionedItemIndex& hot_items,
-              std::span<const std::vector<Neighbor>> hot_hits)
-      : policy_(context.policy),
-        hot_items_(hot_items),
-        reserve_counter_(context.space, hot_items, hot_hits) {}
+  ListBuilder(const StepContext& context, const index::VersionedItemIndex& hot_items)
+      : policy_(context.policy), hot_items_(hot_items), reserve_counter_(context.space, hot_items) {}
 
   // `candidates` are all ordinary items up to `bound`, and `hot_hits` are the result of a search with
   // `hot_limit`. `excluded_ids` is ascending.
@@ -97,6 +94,21 @@ class ListBuilder {
     // So many hot items that the search has cut them off are a burst, however much they differ.
     if (list.hot_bound == kUnbounded)
       list.ball = std::min(list.ball, reserve_counter_.FindBound(list.entries, policy_.target_length));
+    policy_.TrimList(list, [&](uint64_t id) { return hot_items_.ContainsItem(id); });
+    return list;
+  }
+
+  // Like BuildList, but the list has the bounds of `old_list`, as far as the search has reached them. It may
+  // be unproven.
+  NeighborList RebuildList(const ListView& old_list, std::span<const Neighbor> candidates, Neighbor bound,
+                           std::span<const Neighbor> hot_hits, uint32_t hot_limit,
+                           std::span<const uint64_t> excluded_ids) const {
+    NeighborList list{
+        {candidates.begin(), candidates.end()}, std::min(bound, old_list.GetBall()), old_list.GetHotBound()};
+    AddHotEntries(list, hot_hits, hot_limit);
+    std::erase_if(list.entries, [&](const Neighbor& entry) {
+      return std::ranges::binary_search(excluded_ids, entry.item_id);
+    });
     policy_.TrimList(list, [&](uint64_t id) { return hot_items_.ContainsItem(id); });
     return list;
   }
@@ -144,6 +156,7 @@ void SearchBatch::CreateQueries(StepContext& context) {
     const Shard& shard = *context.primaries[index];
     for (size_t rank = 0; rank < slots_[index].size(); ++rank) {
       const uint64_t id = shard.users->GetUsers()[slots_[index][rank]].id;
+      verifies_lists_ |= shard.users->GetUsers()[slots_[index][rank]].state == UserState::kReady;
       const size_t exclusion_count = shard.exclusions->GetVersion(id).id_count;
       VectorGroup& group = *user_groups[user++];
       const bool is_shared = group.IsSharedBy(exclusion_count, context.policy.target_length);
@@ -233,25 +246,30 @@ void SearchBatch::SendHomeQueries(StepContext& context, const PrimarySlots& slot
 }
 
 void SearchBatch::CollectHits(StepContext& context) {
-  const std::vector<RowBatch<Neighbor>> batches = context.inbox.TakeBatches<Hits>();
-  std::vector<std::vector<HitRun>> batch_runs(batches.size());
-  context.runner.RunTasks(
-      batches.size(), [&](size_t index) { batch_runs[index] = FindHitRuns(batches[index], rows_by_id_); });
-  std::vector<absl::InlinedVector<std::span<const Neighbor>, 2>> query_runs(queries_.GetSize());
-  for (const std::vector<HitRun>& runs : batch_runs) {
-    CountIterationAndYield();
-    for (const HitRun& run : runs) query_runs[run.row].push_back(run.hits);
-  }
-  for (const RowBatch<Neighbor>& limits : context.inbox.TakeBatches<HitLimits>()) {
-    for (size_t row = 0; row < limits.GetSize(); ++row) {
-      Neighbor& bound = queries_.attributes[rows_by_id_.at(limits.ids[row])];
-      bound = std::min(bound, limits.attributes[row]);
+  const size_t page_bytes = context.buffers.GetPageBytes();
+  for (auto& page : context.inbox.TakePages<HitLimits>(page_bytes)) {
+    for (const RowBatch<Neighbor>& limits : page.TakeBatches()) {
+      for (size_t row = 0; row < limits.GetSize(); ++row) {
+        Neighbor& bound = queries_.attributes[rows_by_id_.at(limits.ids[row])];
+        bound = std::min(bound, limits.attributes[row]);
+      }
     }
   }
-  context.runner.VisitRanges(candidates_.size(), kTaskQueryCount, [&](size_t first, size_t end) {
-    for (size_t row = first; row < end; ++row)
-      MergeRuns(query_runs[row], GetLength(context, row), candidates_[row], queries_.attributes[row]);
-  });
+  for (auto& page : context.inbox.TakePages<Hits>(page_bytes)) {
+    const std::vector<RowBatch<Neighbor>> batches = page.TakeBatches();
+    std::vector<std::vector<HitRun>> batch_runs(batches.size());
+    context.runner.RunTasks(
+        batches.size(), [&](size_t index) { batch_runs[index] = FindHitRuns(batches[index], rows_by_id_); });
+    std::vector<absl::InlinedVector<std::span<const Neighbor>, 2>> query_runs(queries_.GetSize());
+    for (const std::vector<HitRun>& runs : batch_runs) {
+      CountIterationAndYield();
+      for (const HitRun& run : runs) query_runs[run.row].push_back(run.hits);
+    }
+    context.runner.VisitRanges(candidates_.size(), kTaskQueryCount, [&](size_t first, size_t end) {
+      for (size_t row = first; row < end; ++row)
+        MergeRuns(query_runs[row], GetLength(context, row), candidates_[row], queries_.attributes[row]);
+    });
+  }
 }
 
 void SearchBatch::SendRemoteQueries(StepContext& context) {
@@ -287,14 +305,30 @@ void SearchBatch::StoreLists(StepContext& context, const index::VersionedItemInd
                            .bound = queries_.attributes[row],
                            .excluded_ids = excluded_ids_[row]});
   }
-  const std::vector<std::vector<Neighbor>> hot_hits =
-      context.CountPairs(hot_items.SearchCurrent(hot_queries, context.runner, context.stop)).hits;
+  std::vector<std::vector<Neighbor>> hot_hits;
+  for (std::span queries(hot_queries); !queries.empty();) {
+    const size_t count = context.CountSearchableQueries(queries);
+    std::ranges::move(
+        context.CountPairs(hot_items.SearchCurrent(queries.first(count), context.runner, context.stop)).hits,
+        std::back_inserter(hot_hits));
+    queries = queries.subspan(count);
+  }
   if (context.stop.stop_requested()) return;
 
-  const ListBuilder builder(context, hot_items, hot_hits);
+  const ListBuilder builder(context, hot_items);
   const auto build_list = [&](size_t row, std::span<const uint64_t> excluded_ids) {
     return builder.BuildList(candidates_[row], queries_.attributes[row], hot_hits[row],
                              hot_queries[row].limit, excluded_ids);
+  };
+  // Returns false if the user needs a new list.
+  const auto try_verify_list = [&](UserShard& users, Slot slot, size_t row,
+                                   std::span<const uint64_t> excluded_ids) {
+    const PinnedList old_list = users.ReadList(slot);
+    const NeighborList list = builder.RebuildList(old_list, candidates_[row], queries_.attributes[row],
+                                                  hot_hits[row], hot_queries[row].limit, excluded_ids);
+    const bool is_proven = context.policy.IsProven(list);
+    if (is_proven) users.SetList(slot, list, &old_list);
+    return is_proven;
   };
   // The users of a query have one list, unless they must drop their own exclusions.
   std::vector<NeighborList> lists(queries_.GetSize());
@@ -303,7 +337,7 @@ void SearchBatch::StoreLists(StepContext& context, const index::VersionedItemInd
       CountIterationAndYield();
       if (extra_lengths_[row] > 0) continue;
       lists[row] = build_list(row, {});
-      candidates_[row] = std::vector<Neighbor>();
+      if (!verifies_lists_) candidates_[row] = std::vector<Neighbor>();
     }
   });
   context.runner.RunTasks(slots_.size(), [&](size_t index) {
@@ -312,9 +346,12 @@ void SearchBatch::StoreLists(StepContext& context, const index::VersionedItemInd
     for (size_t rank = 0; rank < slots_[index].size(); ++rank) {
       CountIterationAndYield();
       const Slot slot = slots_[index][rank];
+      const User& user = shard.users->GetUsers()[slot];
       const uint32_t row = slot_rows_[index][rank];
-      if (extra_lengths_[row] > 0)
-        own_list = build_list(row, shard.exclusions->ReadSortedIds(shard.users->GetUsers()[slot].id));
+      std::vector<uint64_t> excluded_ids;
+      if (extra_lengths_[row] > 0) excluded_ids = shard.exclusions->ReadSortedIds(user.id);
+      if (user.state == UserState::kReady && try_verify_list(*shard.users, slot, row, excluded_ids)) continue;
+      if (extra_lengths_[row] > 0) own_list = build_list(row, excluded_ids);
       const NeighborList& list = extra_lengths_[row] > 0 ? own_list : lists[row];
       SNAPKNN_CHECK(context.policy.IsProven(list));
       shard.users->SetList(slot, list);

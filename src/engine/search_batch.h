@@ -12,6 +12,8 @@ uint16_t GetHomeLimit(uint32_t target_length, size_t member_count);
 // the bound crosses. No pair is scanned twice. A query that has a seed goes to all regions that the seed
 // crosses at once. Users with one vector share one query, which ignores their exclusions and fetches that
 // many more items instead.
+//
+// The search of a ready user verifies its list. The list keeps its bounds, so a correct one is not edited.
 class SearchBatch {
  public:
   void SendHomeQueries(StepContext& context, const PrimarySlots& slots, const BoundSeeds& seeds);
@@ -25,7 +27,8 @@ class SearchBatch {
 
   // Returns the number of ordinary items that the query at `row` fetches.
   uint16_t GetLength(const StepContext& context, size_t row) const {
-    return context.policy.target_length + extra_lengths_[row];
+    return (verifies_lists_ ? context.policy.GetMaxLength() + 1 : context.policy.target_length) +
+           extra_lengths_[row];
   }
   void CreateQueries(StepContext& context);
   void SendQueries(StepContext& context, const RowsByRegion& rows_by_region,
@@ -38,6 +41,7 @@ class SearchBatch {
   void CollectHits(StepContext& context);
 
   PrimarySlots slots_;
+  bool verifies_lists_ = false;  // Some users are ready, so the queries must reach beyond the longest list.
   std::vector<std::vector<uint32_t>> slot_rows_;  // Each element of slots_ has the row of its query here.
 
   // A query has the ID of its first user. The vectors below have one element per query.

@@ -25,11 +25,15 @@ BallRows Shard::ReadBalls(std::span<const Slot> slots) const {
   return balls;
 }
 
-size_t Shard::CountSearchableSlots(std::span<const Slot> slots, size_t limit) const {
+size_t Shard::GetSearchWeight(Slot slot) const {
   constexpr size_t kExclusionsPerSearch = 64;
+  return 1 + exclusions->GetVersion(users->GetUsers()[slot].id).id_count / kExclusionsPerSearch;
+}
+
+size_t Shard::CountSearchableSlots(std::span<const Slot> slots, size_t limit) const {
   size_t count = 0;
   for (size_t weight = 0; count < slots.size() && weight < limit; ++count)
-    weight += 1 + exclusions->GetVersion(users->GetUsers()[slots[count]].id).id_count / kExclusionsPerSearch;
+    weight += GetSearchWeight(slots[count]);
   return count;
 }
 

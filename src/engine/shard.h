@@ -23,8 +23,10 @@ struct Shard {
   // Returns the IDs, the vectors and the balls of ready users.
   BallRows ReadBalls(std::span<const Slot> slots) const;
 
-  // Returns how many leading users of `slots` need about the memory of `limit` plain searches. A search also
-  // carries its user's exclusions. The count is positive unless `slots` is empty or `limit` is 0.
+  // Returns the memory of the user's search in units of a plain one. A search also carries its exclusions.
+  size_t GetSearchWeight(Slot slot) const;
+  // Returns how many leading users of `slots` have about the search weight `limit`. The count is positive
+  // unless `slots` is empty or `limit` is 0.
   size_t CountSearchableSlots(std::span<const Slot> slots, size_t limit) const;
 
   // Notes that the newest snapshot contains every committed change.

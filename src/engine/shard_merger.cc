@@ -148,10 +148,10 @@ void ShardMerger::MatchBurst(const index::VersionedItemIndex& burst) {
 
 void ShardMerger::AddHotItems(const index::VersionedItemIndex& items, std::span<const Slot> slots,
                               bool is_repair) {
-  // A search has about this much state for each entry that it returns.
-  constexpr size_t kEntryBytes = 96;
-  const size_t batch_size = std::clamp<size_t>(
-      context_.GetTaskBytes() / kEntryBytes / context_.policy.GetMaxHotLength(), 256, 4096);
+  constexpr size_t kMinBatchSize = 48;
+  const size_t batch_size =
+      std::max(kMinBatchSize,
+               context_.GetTaskRowCount(context_.GetQueryBytes(context_.policy.GetMaxHotLength()), 4096));
   while (!slots.empty() && !context_.stop.stop_requested()) {
     const size_t count = shard_.CountSearchableSlots(slots, batch_size);
     SearchHotItems(items, slots.first(count), is_repair);

@@ -21,6 +21,21 @@ struct StepContext {
     return std::clamp<size_t>(GetTaskBytes() / row_bytes, 1, max_count);
   }
 
+  // Returns about the memory that the search of an index needs for one query with `limit`.
+  size_t GetQueryBytes(size_t limit) const {
+    constexpr size_t kHitBytes = 96;
+    return kHitBytes * limit + 3 * sizeof(float) * space.dimension;
+  }
+  // Returns how many leading `queries` one search on all threads may take. It is at least one of them.
+  size_t CountSearchableQueries(std::span<const index::ItemQuery> queries) const {
+    constexpr size_t kMaxQueriesPerThread = 65'536;
+    const size_t max_count = std::min(queries.size(), kMaxQueriesPerThread * runner.GetThreadCount());
+    size_t count = 0;
+    for (size_t byte_count = 0; count < max_count && byte_count / 2 <= buffers.GetBudgetBytes(); ++count)
+      byte_count += GetQueryBytes(queries[count].limit);
+    return count;
+  }
+
   // This method is thread-safe.
   void AddCounters(const pb::Counters& counters) {
     const std::lock_guard lock(reply_mutex);

@@ -135,7 +135,7 @@ TEST_F(StepsTest, CountsHubsTowardTheReserveButATopicOnlyOnce) {
   const index::ItemQuery query{&origin, 10};
   const std::vector<std::vector<Neighbor>> hits = hot_items.SearchCurrent({&query, 1}, runner, {}).hits;
   const std::vector<Neighbor>& entries = hits.front();
-  const ReserveCounter counter(kSpace, hot_items, hits);
+  const ReserveCounter counter(kSpace, hot_items);
   EXPECT_EQ(counter.FindBound(entries, 3).item_id, 4);
   EXPECT_EQ(counter.FindBound(entries, 5), kUnbounded);
 }

@@ -118,6 +118,8 @@ void SimulatedTransport::ServeRequest(CallId call, net::Identity expected_identi
                                                                   : "call_to_other_node_refused");
           return SendReply(call, Error(ErrorCode::kUnreachable, "connection failed: {}", *mismatch));
         }
+        if (network_.is_discarded_ && network_.is_discarded_(machine_, method, *request))
+          return SendReply(call, std::string());
         handler_(method, *request,
                  [this, call](Result<std::string> result) { SendReply(call, std::move(result)); });
       });

@@ -38,6 +38,10 @@ class Network {
   // machine's own calls still get their replies.
   void BlockCalls(size_t machine, Duration failure_delay) { blocked_callees_[machine] = failure_delay; }
   void UnblockCalls(size_t machine) { blocked_callees_.erase(machine); }
+  // Acknowledges the selected requests without serving them. No real network does that, so it stands for a
+  // bug.
+  using RequestPredicate = std::function<bool(size_t callee, uint8_t method, std::string_view request)>;
+  void DiscardRequestsIf(RequestPredicate predicate) { is_discarded_ = std::move(predicate); }
 
  private:
   friend class SimulatedTransport;
@@ -62,6 +66,7 @@ class Network {
   std::map<std::pair<size_t, size_t>, int> cut_counts_;
   std::map<std::pair<size_t, size_t>, size_t> redirections_;
   std::map<size_t, Duration> blocked_callees_;
+  RequestPredicate is_discarded_;
   std::map<size_t, SimulatedTransport*> transports_;  // By machine.
   std::map<net::Transport::CallId, Call> calls_;
   uint64_t last_id_ = 0;
