@@ -73,7 +73,7 @@ test-regression: dependencies build ## Run the real-process tests of fixed bugs 
 	cmake --build build/release --parallel $(JOBS) --target fault_shim
 	$(PYTHON) -m pytest --numprocesses $(TEST_JOBS) -m 'not slow' $(LOAD_TEST_DIRECTORIES)
 
-test-slow: dependencies build ## Run the tests that take over three minutes each
+test-slow: dependencies build ## Run the tests that take over three minutes or dozens of nodes
 	cmake --build build/release --parallel $(JOBS) --target fault_shim
 	$(PYTHON) -m pytest --numprocesses $(TEST_JOBS) -m slow --timeout 3600
 

@@ -1,6 +1,10 @@
 """Marks a test as failing through one check only, so that any other failure, as of its setup, is reported."""
 
+from collections.abc import Callable
+
 import pytest
+
+from tests.support.client import wait_until
 
 
 class KnownIssueError(Exception):
@@ -16,3 +20,10 @@ def check_promise(is_kept: bool, observation: object) -> None:
     """The check that the known issue fails. Preconditions use `assert`."""
     if not is_kept:
         raise KnownIssueError(observation)
+
+
+def check_promise_within(timeout_s: float, predicate: Callable[[], object], description: str) -> None:
+    try:
+        wait_until(predicate, description, timeout_s)
+    except TimeoutError as error:
+        raise KnownIssueError(error) from None

@@ -1,0 +1,85 @@
+"""Files that --disk-limit does not bound, and the disk reserve."""
+
+import contextlib
+import os
+import subprocess
+import threading
+import time
+from pathlib import Path
+
+import numpy as np
+
+import snapknn
+from tests.known_issues.expected_failure import check_promise, expect_failure
+from tests.support.client import wait_until
+from tests.support.cluster import BINARY, Cluster
+from tests.support.write import Write
+
+
+def measure_disk_bytes(node):
+    """Includes the files that the node has open but has unlinked."""
+    sizes = {}
+    paths = [Path(root, name) for root, _, names in os.walk(node.data_directory) for name in names]
+    for path in [*paths, *Path(f"/proc/{node.pid}/fd").iterdir()]:
+        with contextlib.suppress(OSError):
+            if path.resolve().is_relative_to(node.data_directory):
+                sizes[path.stat().st_ino] = path.stat().st_blocks * 512
+    return sum(sizes.values())
+
+
+@expect_failure("the scratch file ignores --disk-limit", is_deterministic=False)
+def test_spilled_rows_stay_within_the_disk_limit(start_limited_cluster):
+    cluster, client = start_limited_cluster(100, ["--disk-limit", "330MB"], node_count=4, dimension=48, k=50)
+    generator = np.random.default_rng(0)
+    client.upsert_items(range(20_000), generator.standard_normal((20_000, 48)))
+    client.wait_until_visible(client.upsert_users(range(75_000), generator.standard_normal((75_000, 48))))
+    client.set_snapshot_interval(3000)
+    client.upsert_items(range(20_000, 20_500), 0.01 * generator.standard_normal((500, 48)))
+    for _ in range(100):
+        time.sleep(0.3)
+        byte_count = max(map(measure_disk_bytes, cluster.list_processes("node")))
+        check_promise(byte_count <= 340e6, f"a node's files have {byte_count} bytes")
+
+
+@contextlib.contextmanager
+def keep_disks_full(directories):
+    is_stopped = threading.Event()
+
+    def append_blocks(directory):
+        (directory / "other").mkdir()
+        with (directory / "other/file").open("wb", buffering=0) as file:
+            while not is_stopped.is_set():
+                with contextlib.suppress(OSError):
+                    file.write(block)
+
+    block = bytes(1 << 20)
+    threads = [threading.Thread(target=append_blocks, args=(path,), daemon=True) for path in directories]
+    for thread in threads:
+        thread.start()
+    try:
+        yield
+    finally:
+        is_stopped.set()
+        for thread in threads:
+            thread.join()
+
+
+@expect_failure("another program takes each released part of the reserve", is_deterministic=False)
+def test_removals_succeed_while_another_program_keeps_filling_the_disk(tmp_path):
+    """The node has a tmpfs, in a mount namespace that ends with the cluster."""
+    script = """mount --mkdir --types tmpfs --options size=200m tmpfs "$1/node-0"
+        "$0" cluster up --directory "$1" --nodes 1 --threads-per-node 1 --dimension 2 --snapshot-interval 0"""
+    with contextlib.closing(Cluster(tmp_path)) as cluster:
+        user_flags = ["--map-root-user"] if os.geteuid() != 0 else []
+        subprocess.run(["unshare", *user_flags, "--mount", "sh", "-ec", script, BINARY, tmp_path], check=True)
+        (node,) = cluster.list_processes("node")
+        with snapknn.Client(cluster.endpoints, lookup_timeout=30) as client:
+            client.wait_until_visible(client.upsert_items(range(100), np.ones((100, 2))))
+            with keep_disks_full([Path(f"/proc/{node.pid}/root{node.data_directory}")]):
+                wait_until(lambda: "is full" in str(client.get_status()["problems"]), "the disk is full")
+                connection = cluster.connect()
+                for item_id in range(100):  # Together, their files need a fraction of the reserve.
+                    (reply,) = connection.execute_pipeline(
+                        [Write(expired_item_ids=[item_id]).build_command()]
+                    )
+                    check_promise(isinstance(reply, int), f"removal {item_id} got {reply}")
