@@ -19,7 +19,6 @@ import hashlib
 import itertools
 import json
 import logging
-import os
 import sqlite3
 import time
 from collections.abc import Iterator
@@ -317,7 +316,6 @@ def main() -> None:
     parser.add_argument("endpoint", metavar="HOST:PORT")
     parser.add_argument(
         "--tls-ca-file",
-        default=os.environ.get("SNAPKNN_TLS_CA_FILE") or None,
         help="the authority of a secured cluster (default: $SNAPKNN_TLS_CA_FILE)",
     )
     commands = parser.add_subparsers(dest="command", required=True)

@@ -9,8 +9,9 @@ system's store, and only then add the file.
 **Fix.** A subclass of `redis.Connection` wraps its socket with `ssl.create_default_context(cafile=...)`, which loads nothing else. One context per pool
 would be cheaper, but a running client would then miss a replaced file, so each connection still reads it. The constructor refuses a file without a certificate.
 
-Two more paths exposed a password. The tools took `--tls-ca-file ""`, as an unset shell variable gives it, for no TLS; they now refuse it. The Kafka example had
-no TLS option, but sent `$SNAPKNN_PASSWORD`; it now has the tools' flag and variable. The C++ contexts never load the system's store.
+Two more paths exposed a password. The tools took `--tls-ca-file ""`, as an unset shell variable gives it, for no TLS; they now refuse it. The Python client read
+`$SNAPKNN_PASSWORD` but not `$SNAPKNN_TLS_CA_FILE`, and the Kafka example had no TLS option; a second tester recorded the password on the wire. Both now read that
+variable. The C++ contexts never load the system's store.
 
 **Tests.** tests/tools/test_certificate_trust.py makes a real cluster's authority the system's store, and gives each client another one. All but its test of the
 host name failed before the fix.

@@ -7,7 +7,7 @@ import sys
 import pytest
 
 import snapknn
-from tests.support.cluster import REPOSITORY_DIRECTORY, run_snapknn
+from tests.support.cluster import BINARY, REPOSITORY_DIRECTORY, run_snapknn
 
 
 @pytest.fixture(scope="module")
@@ -37,6 +37,19 @@ def test_python_client_trusts_only_tls_ca_file(secured_cluster, ca_file, other_c
     for use_tls in (False, True):
         with pytest.raises(snapknn.UnavailableError, match="CERTIFICATE_VERIFY_FAILED"):
             snapknn.Client(secured_cluster.endpoints, tls_ca_file=other_ca_file, use_tls=use_tls)
+
+
+def test_python_client_reads_the_authority_variable(secured_cluster, ca_file, other_ca_file, monkeypatch):
+    """It reads $SNAPKNN_PASSWORD, which it would otherwise send unencrypted."""
+    monkeypatch.setenv("SNAPKNN_TLS_CA_FILE", str(ca_file))
+    snapknn.Client(secured_cluster.endpoints).close()
+    monkeypatch.setenv("SNAPKNN_TLS_CA_FILE", str(other_ca_file))
+    with pytest.raises(snapknn.UnavailableError, match="CERTIFICATE_VERIFY_FAILED"):
+        snapknn.Client(secured_cluster.endpoints)
+    snapknn.Client(secured_cluster.endpoints, use_tls=True).close()
+    monkeypatch.delenv("SNAPKNN_PASSWORD")
+    with snapknn.start_local_cluster(node_count=1, binary=BINARY) as client:
+        assert client.get_offset("events") == 0
 
 
 def test_python_client_checks_the_host_name(secured_cluster, ca_file):

@@ -52,7 +52,8 @@ class Client:
         endpoints: HOST:PORT of one or more nodes, as a sequence or separated by commas.
         password: By default $SNAPKNN_PASSWORD. A byte order mark and surrounding whitespace are ignored.
         use_tls: Verifies the nodes against the system's certificate authorities.
-        tls_ca_file: Verifies the nodes against this certificate authority only. Implies `use_tls`.
+        tls_ca_file: Verifies the nodes against this certificate authority only. Implies `use_tls`. If neither
+            is given, it is $SNAPKNN_TLS_CA_FILE.
         use_routing: Discovers all nodes, and sends each lookup to a node that holds the user. Pass False
             if only `endpoints` are reachable, as behind a load balancer.
         lookup_timeout: Seconds after which a lookup is sent to another node.
@@ -72,7 +73,7 @@ class Client:
         endpoints: str | Sequence[str],
         *,
         password: str | None = None,
-        use_tls: bool = False,
+        use_tls: bool | None = None,
         tls_ca_file: str | os.PathLike[str] | None = None,
         use_routing: bool = True,
         lookup_timeout: float = 2.0,
@@ -87,8 +88,6 @@ class Client:
         self.endpoints = tuple(str(endpoint).strip() for endpoint in endpoints)
         for endpoint in self.endpoints or [""]:
             split_endpoint(endpoint)
-        if tls_ca_file is not None:
-            check_ca_file(os.fspath(tls_ca_file))
         self._pickled_options = {
             "password": password,
             "use_tls": use_tls,
@@ -108,6 +107,10 @@ class Client:
         self._recent_status: dict[str, Any] = {}
         self._status_expire_time = 0.0
         password = password or os.environ.get("SNAPKNN_PASSWORD")
+        if use_tls is None and tls_ca_file is None:
+            tls_ca_file = os.environ.get("SNAPKNN_TLS_CA_FILE") or None
+        if tls_ca_file is not None:
+            check_ca_file(os.fspath(tls_ca_file))
         self._pool = ConnectionPool(
             os.fsdecode(password or "").removeprefix("\ufeff").strip(" \t\r\n") or None,
             use_tls or tls_ca_file is not None,
