@@ -5,6 +5,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "base/runtime.h"
 
@@ -16,12 +17,15 @@ class ClusterClock {
   explicit ClusterClock(Duration failure_timeout) : failure_timeout_(failure_timeout) {}
 
   // Records a time that an earlier coordinator has established.
-  void InheritTime(int64_t unix_time_ms, Duration now) { inherited_time_ = {unix_time_ms, now}; }
+  void InheritTime(int64_t unix_time_ms, Duration now) { established_time_ = {unix_time_ms, now}; }
   void RecordReading(const std::string& name, int64_t unix_time_ms, Duration now);
+  // Records the majority time, and which clocks agree on it. Only these results outlast the readings, because
+  // a clock that was wrong when its node stopped may have been corrected since.
+  void UpdateTime(std::span<const std::string> member_names, Duration now);
 
-  // Returns the latest time that the clocks of a majority of `member_names` have reached, or nothing if no
-  // majority has reported. Members that have not reported count toward the total, so a minority cannot
-  // advance the time, whichever members are down. Nor can a minority stop it: the inherited time keeps
+  // Returns the latest time that the clocks of a majority of `member_names` show together, or nothing if no
+  // majority has reported. Members that are not reporting count toward the total, so a minority cannot
+  // advance the time, whichever members are down. Nor can a minority stop it: the last established time keeps
   // running, up to the latest clock.
   std::optional<int64_t> GetMajorityTimeMs(std::span<const std::string> member_names, Duration now) const;
 
@@ -38,15 +42,28 @@ class ClusterClock {
     int64_t unix_time_ms;
     Duration receive_time;
     Duration series_start_time{};  // The node's readings have arrived without a timeout since then.
+    bool lacks_agreement = false;  // At the last update, no majority showed about the same time.
 
     // The coordinator's monotonic clock may run up to 10% faster or slower than the clock that was read.
     int64_t GetLowerBoundMs(Duration now) const { return unix_time_ms + (now - receive_time) * 9 / 10ms; }
     int64_t GetUpperBoundMs(Duration now) const { return unix_time_ms + (now - receive_time) * 10 / 9ms; }
   };
 
+  bool IsRecent(const Reading& reading, Duration now) const {
+    return now - reading.receive_time <= failure_timeout_;
+  }
+  // A reading from before another clock's jump does not show that the two were ever wrong together.
+  bool IsCurrent(const Reading& reading, Duration now) const {
+    return IsRecent(reading, now) && reading.receive_time >= last_jump_time_;
+  }
+  // Returns the times of the members that have a current reading, in ascending order.
+  std::vector<int64_t> ListCurrentTimesMs(std::span<const std::string> member_names, Duration now) const;
+
   const Duration failure_timeout_;
   std::map<std::string, Reading> readings_;
-  std::optional<Reading> inherited_time_;
+  std::optional<Reading> established_time_;
+  bool has_heard_majority_ = false;
+  Duration last_jump_time_ = Duration::min();
 };
 
 }  // namespace snapknn::coordinator

@@ -107,13 +107,36 @@ TEST(ClusterClockTest, KeepsTheInheritedTimeRunningBesideAClockThatIsBehind) {
   EXPECT_EQ(clock.GetMajorityTimeMs(names, 1000s), kTrueTimeMs + 900'000);
 }
 
-TEST(ClusterClockTest, KeepsCountingTheClockOfAMemberThatWentDown) {
+TEST(ClusterClockTest, KeepsTheMajorityTimeRunningAfterAMemberWentDown) {
   ClusterClock clock(kFailureTimeout);
+  const std::vector<std::string> names{"down", "right", "behind"};
   clock.RecordReading("down", kTrueTimeMs, 0s);
+  clock.RecordReading("right", kTrueTimeMs, 0s);
+  clock.UpdateTime(names, 0s);
   clock.RecordReading("right", kTrueTimeMs + 1'000'000, 1000s);
   clock.RecordReading("behind", kTrueTimeMs - kErrorMs, 1000s);
-  const std::vector<std::string> names{"down", "right", "behind"};
   EXPECT_EQ(clock.GetMajorityTimeMs(names, 1000s), kTrueTimeMs + 900'000);
+}
+
+// The first clock is wrong from 6 s until its node stops at 12 s. The second one is wrong from `gap` later.
+TEST(ClusterClockTest, ClocksThatAreWrongInTurnNeitherExpireItemsNorStartWindowsEarly) {
+  const std::vector<std::string> names{"first", "second", "right"};
+  for (const int64_t error_ms : {kErrorMs, -kErrorMs}) {
+    for (const Duration gap : {0s, 1s, 60s}) {
+      SCOPED_TRACE(testing::Message() << "error_ms " << error_ms << ", gap " << gap / 1s << " s");
+      ClusterClock clock(kFailureTimeout);
+      for (Duration now = 0s; now < 100s; now += 300ms) {
+        const int64_t true_time_ms = kTrueTimeMs + now / 1ms;
+        if (now < 12s) clock.RecordReading("first", true_time_ms + (now >= 6s ? error_ms : 0), now);
+        clock.RecordReading("second", true_time_ms + (now >= 12s + gap ? error_ms : 0), now);
+        clock.RecordReading("right", true_time_ms, now);
+        clock.UpdateTime(names, now);
+        ASSERT_LE(clock.GetMajorityTimeMs(names, now), true_time_ms);
+        ASSERT_GE(clock.GetMajorityTimeMs(names, now), true_time_ms - now / 10ms);
+        if (now > 0s) ASSERT_GE(clock.GetLatestTimeMs(names, now), true_time_ms);
+      }
+    }
+  }
 }
 
 }  // namespace

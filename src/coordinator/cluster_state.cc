@@ -157,6 +157,13 @@ const pb::StoredSnapshot* ClusterState::FindPendingSnapshot() const {
   return row == snapshots.rows.end() ? nullptr : &row->second;
 }
 
+std::optional<pb::Placement> ClusterState::FindPlacement(
+    const std::vector<metadata::KeyValue>& values) const {
+  const auto pair =
+      std::ranges::find(values, Transaction::FormatKey(placement.prefix, 0), &metadata::KeyValue::key);
+  return pair == values.end() ? std::nullopt : std::optional(ParseMessage<pb::Placement>(pair->value));
+}
+
 const pb::StoredSnapshot& ClusterState::GetOldestReadableSnapshot() const {
   const auto newest = snapshots.rows.find(head.published_snapshot());
   return (newest == snapshots.rows.begin() ? newest : std::prev(newest))->second;

@@ -43,6 +43,8 @@ class ClusterState {
   pb::Publication GetPublication() const;
   // Returns whether the published snapshot has both users and items.
   bool ServesLists() const;
+  // Returns the placement if its row is among `values`.
+  std::optional<pb::Placement> FindPlacement(const std::vector<metadata::KeyValue>& values) const;
   // Returns the stored interval if KNN.ADMIN SET has stored one, and otherwise that of `config`. Returns
   // zero while a schedule would remove the items of a replay.
   std::chrono::milliseconds GetSnapshotInterval(const ClusterConfig& config) const;
@@ -173,6 +175,7 @@ class Transaction {
   pb::Head head;
 
  private:
+  friend class ClusterState;
   friend class MetadataSession;
 
   static std::string FormatKey(std::string_view prefix, uint64_t key);

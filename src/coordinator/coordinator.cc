@@ -35,9 +35,13 @@ Task<> Coordinator::LoadState() {
   std::vector<metadata::KeyValue> values = co_await metadata_.ReadAll();
   // If the renewal succeeds, no other coordinator has changed what was read.
   co_await session_.RenewLease();
+  if (state_.head.format_version() < kMetadataFormatVersion)
+    co_await upgrade_gate_.WaitForMajority(state_.FindPlacement(values).value_or(pb::Placement()),
+                                           state_.head.format_version());
   co_await state_.LoadValues(std::move(values), term_.GetTimeSlicer());
   if (state_.topology) CheckSchema(CreateSchema(term_.GetConfig()), state_.topology->GetPlacement().schema());
   co_await term_.CommitTransaction([&](Transaction& transaction) {
+    transaction.head.set_format_version(kMetadataFormatVersion);
     transaction.head.mutable_revision()->set_term_nonce(term_.GetRuntime().GetRandom());
     pb::TermHistory term_history =
         state_.term_history.rows.empty() ? pb::TermHistory() : state_.term_history.rows.at(0);
@@ -60,6 +64,14 @@ Task<> Coordinator::RenewLeases() {
                       session_.GetStopToken());
   }
   StopWork();
+}
+
+Task<> Coordinator::ExpireInheritedLeases() {
+  if (state_.head.inherited_lease_ms() == 0) co_return;
+  co_await SleepFor(term_.GetRuntime(), AddClockMargin(state_.head.inherited_lease_ms() * 1ms),
+                    term_.GetStopToken());
+  co_await CatchError(
+      term_.CommitTransaction([](Transaction& transaction) { transaction.head.clear_inherited_lease_ms(); }));
 }
 
 // The destructor would free the state of a large cluster on the event loop, which serves lookups.
@@ -86,6 +98,7 @@ Task<> Coordinator::RunTerm() {
     repair_.InheritHolders();
   }
   is_loaded_ = true;
+  SpawnWork([this] { return ExpireInheritedLeases(); });
   SpawnWork([this] { return RunEpochs(); });
   SpawnWork([this] { return health_.RunTests(); });
   SpawnWork([this] { return reachability_.RunPings(); });
@@ -99,6 +112,7 @@ Task<> Coordinator::MonitorNodes() {
     co_await health_.SleepAndJudgePause(membership_.GetHeartbeatInterval() / 2, session_.GetStopToken());
     if (term_.IsStopped()) continue;
     if (state_.topology) capacity_.RecordUsage(term_.GetTime(), membership_.ListLiveUsage());
+    membership_.UpdateClusterTime();
     status_.RecordProgress(sequencer_.GetBacklog().byte_count);
     term_.GetChangeSignal().NotifyAll();
     health_.JudgeDisks();
@@ -233,6 +247,7 @@ void Coordinator::CheckHeartbeat(const pb::HeartbeatRequest& request) {
 }
 
 pb::HeartbeatReply Coordinator::HandleHeartbeat(const pb::HeartbeatRequest& request) {
+  upgrade_gate_.CheckHeartbeat(request.member().name());
   // Heartbeats count even while the metadata store is down, so that its outage evicts no node.
   if (!is_confirmed_) RequireLease();
   CheckHeartbeat(request);
@@ -256,6 +271,7 @@ pb::HeartbeatReply Coordinator::HandleHeartbeat(const pb::HeartbeatRequest& requ
   const std::vector<rpc::NodeId>& full_nodes = repair_.GetFullNodes();
   reply.mutable_full_nodes()->Assign(full_nodes.begin(), full_nodes.end());
   reply.set_term(repair_.GetTermNumber());
+  reply.set_monotonic_time_ns(term_.GetTime().count());
   reply.set_interval_ms(membership_.GetHeartbeatInterval() / 1ms);
   if (recovery_.IsBlockedBySegments()) reply.set_missing_data(repair_.DescribeUnavailableSegments());
   for (const storage::SegmentId id :
@@ -307,6 +323,7 @@ Task<pb::RecoveryManifest> Coordinator::GetManifest(pb::ManifestRequest request)
 
 Task<pb::SnapshotRecord> Coordinator::TakeCutoff(pb::SnapshotRequest request) {
   RequireAuthority();
+  term_.CheckDeadline(request.fence(), ErrorCode::kTryAgain);
   co_return co_await schedule_.TakeCutoff(std::move(request));
 }
 
@@ -348,12 +365,14 @@ Task<> Coordinator::AdvanceCounters(pb::AdminRequest::Advance advance) {
 
 Task<pb::Empty> Coordinator::RunAdminAction(pb::AdminRequest request) {
   RequireAuthority();
+  term_.CheckDeadline(request.fence(), ErrorCode::kTryAgain);
   if (request.has_drain_node()) {
     co_await recovery_.DrainNode(request.drain_node(), request.drain_copy_count(), [&] {
       capacity_.RequireHeadroomForDrain(request.drain_node(), sequencer_.GetBacklog());
     });
   } else if (request.has_snapshot_interval_ms()) {
-    co_await schedule_.SetInterval(request.snapshot_interval_ms());
+    co_await schedule_.SetInterval(request.snapshot_interval_ms(),
+                                   Duration(request.fence().heartbeat_time_ns()));
   } else if (request.has_advance()) {
     co_await AdvanceCounters(request.advance());
   } else {

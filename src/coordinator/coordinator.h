@@ -10,6 +10,7 @@
 #include "coordinator/round_driver.h"
 #include "coordinator/status.h"
 #include "coordinator/term_announcer.h"
+#include "coordinator/upgrade_gate.h"
 
 namespace snapknn::coordinator {
 
@@ -66,6 +67,8 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
   void SpawnWork(std::function<Task<>()> work);
 
   Task<> RenewLeases();
+  // Spares the next coordinator the wait for the longer read leases of earlier terms, once those have ended.
+  Task<> ExpireInheritedLeases();
   Task<> MonitorNodes();
   Task<> RunEpochs();
   // Starts the work that needs a placement and runs beside the epochs.
@@ -77,6 +80,7 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
   ClusterState state_;
   MetadataSession session_;
   Term term_;
+  UpgradeGate upgrade_gate_{term_};
   PhaseTracker phases_{term_.GetRuntime()};
   Membership membership_;
   StepCaller steps_{term_, state_, rpc_};

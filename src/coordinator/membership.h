@@ -110,6 +110,8 @@ class Membership {
   // Returns the Unix time that the clocks of a majority of all members have reached. Until a majority has
   // reported, it returns the newest cutoff time.
   int64_t GetClusterTimeMs() const;
+  // Call this at least once per heartbeat interval.
+  void UpdateClusterTime() { clock_.UpdateTime(ListMemberNames(), term_.GetTime()); }
   // Returns the latest Unix time that a right clock may show, or nothing unless a majority is reporting.
   std::optional<int64_t> GetLatestTimeMs() const;
   // Returns the clock of each node that has reported minus that time, by name, or nothing without a majority.

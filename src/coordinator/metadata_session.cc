@@ -54,7 +54,7 @@ Task<> MetadataSession::RenewLease(bool resigns) {
 
 Task<> MetadataSession::SendTransaction(Transaction& transaction) {
   const pb::Placement* placement = state_.topology ? &state_.topology->GetPlacement() : nullptr;
-  const std::optional<pb::Placement> new_placement = FindNewPlacement(transaction);
+  const std::optional<pb::Placement> new_placement = state_.FindPlacement(transaction.changes_.puts);
   if (new_placement) {
     if (placement != nullptr &&
         !co_await witnesses_.AnnouncePlacement(*placement, *new_placement, GetTimeout() / 2)) {
@@ -81,13 +81,6 @@ Task<> MetadataSession::SendTransaction(Transaction& transaction) {
     witnessed_lease_end_ = {};
   }
   transaction.ApplyToState();
-}
-
-std::optional<pb::Placement> MetadataSession::FindNewPlacement(const Transaction& transaction) const {
-  const std::vector<metadata::KeyValue>& puts = transaction.changes_.puts;
-  const auto put =
-      std::ranges::find(puts, Transaction::FormatKey(state_.placement.prefix, 0), &metadata::KeyValue::key);
-  return put == puts.end() ? std::nullopt : std::optional(ParseMessage<pb::Placement>(put->value));
 }
 
 Task<metadata::CommitReceipt> MetadataSession::CommitToStore(Transaction& transaction) {

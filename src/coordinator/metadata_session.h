@@ -39,7 +39,6 @@ class MetadataSession {
  private:
   Task<> RunInTurn(std::function<Task<>()> action);
   Task<> SendTransaction(Transaction& transaction);
-  std::optional<pb::Placement> FindNewPlacement(const Transaction& transaction) const;
   Task<metadata::CommitReceipt> CommitToStore(Transaction& transaction);
   Task<bool> RecordCommit(metadata::CommitReceipt receipt, const pb::Placement& placement, bool is_required);
   Duration GetTimeout() const { return std::chrono::milliseconds(state_.head.failure_timeout_ms()); }

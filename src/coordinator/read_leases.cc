@@ -3,18 +3,14 @@
 #include <algorithm>
 
 namespace snapknn::coordinator {
-namespace {
 
-// The margin covers a holder whose clock runs slower than the coordinator's.
-Duration AddClockMargin(Duration duration) { return duration * 11 / 10; }
+std::chrono::milliseconds GetLongestLease(const pb::Head& head) {
+  return std::chrono::milliseconds(std::max(head.failure_timeout_ms(), head.inherited_lease_ms()));
+}
 
-}  // namespace
-
-// If the previous term was short, leases may date from the one before it, so the longer duration applies.
 ReadLeases::ReadLeases(Duration lease_duration, const PreviousTerm& previous)
     : lease_duration_(lease_duration),
-      previous_lease_duration_(std::max<Duration>(
-          lease_duration, std::chrono::milliseconds(previous.last_head.failure_timeout_ms()))),
+      previous_lease_duration_(std::max<Duration>(lease_duration, GetLongestLease(previous.last_head))),
       previous_(previous) {
   if (!previous.last_head.has_resigned() && previous.last_head.revision().sequence() > 0)
     evicted_node_lease_end_ = previous.head_time + AddClockMargin(previous_lease_duration_);

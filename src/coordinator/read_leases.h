@@ -19,6 +19,12 @@ namespace snapknn::coordinator {
 // Returns the duration of a read lease. A coordinator that commits nothing for this long can be replaced.
 constexpr Duration GetLeaseDuration(Duration failure_timeout) { return failure_timeout * 2 / 3; }
 
+// The margin covers a holder whose clock runs slower than the coordinator's.
+constexpr Duration AddClockMargin(Duration duration) { return duration * 11 / 10; }
+
+// Returns the duration of the longest lease that may remain from the term of `head` or any earlier one.
+std::chrono::milliseconds GetLongestLease(const pb::Head& head);
+
 // Describes the term that an election ended.
 struct PreviousTerm {
   pb::Head last_head;

@@ -149,6 +149,7 @@ void Sequencer::AppendBatches(Transaction& transaction) {
 
 pb::CommitBatchReply Sequencer::AppendBatch(OpenRecord& open, const PendingBatch& batch) {
   const pb::CommitBatchRequest& request = batch.request;
+  term_.CheckDeadline(request.fence(), ErrorCode::kBusy);
   // A batch whose call timed out must not take effect after the writer's next one.
   uint64_t& last_batch_number = last_batch_numbers_[request.writer()];
   if (request.batch_number() <= last_batch_number) throw Error(ErrorCode::kBusy, "a later batch came first");
@@ -218,6 +219,7 @@ uint64_t Sequencer::AcceptWrite(OpenRecord& open, const PendingBatch& batch, con
 }
 
 void Sequencer::CheckWrite(const OpenRecord& open, const pb::WriteSummary& write) const {
+  if (!write.staleness().empty()) throw Error(ErrorCode::kBusy, "{}", write.staleness());
   if (!write.unix_time_error().empty() && state_.IsOnUnixTime(term_.GetConfig()))
     throw Error(ErrorCode::kInvalid, "{}", write.unix_time_error());
   if (write.has_source()) offsets_.CheckOffset(write.source(), open.offsets);

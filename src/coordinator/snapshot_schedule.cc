@@ -60,10 +60,13 @@ void SnapshotSchedule::ExtendInitialLoad(bool has_items, bool has_users) {
   next_due_time_ = std::max(next_due_time_, load_end_time_);
 }
 
-Task<> SnapshotSchedule::SetInterval(uint64_t interval_ms) {
+Task<> SnapshotSchedule::SetInterval(uint64_t interval_ms, Duration request_time) {
   ClusterConfig config = term_.GetConfig();
   config.snapshot_interval = std::chrono::milliseconds(std::min<uint64_t>(interval_ms, INT64_MAX));
   ValidateConfig(config);
+  if (request_time < interval_request_time_)
+    throw Error(ErrorCode::kTryAgain, "a later request to set the snapshot interval came first");
+  interval_request_time_ = request_time;
   co_await term_.CommitTransaction([&](Transaction& transaction) {
     if (interval_ms > 0 && state_.IsUnixTimeRefused()) {
       throw Error(ErrorCode::kInvalid,

@@ -21,7 +21,8 @@ class SnapshotSchedule {
   void ExtendInitialLoad(bool has_items, bool has_users);
 
   // Stores a new interval, which then overrides config.snapshot_interval.
-  Task<> SetInterval(uint64_t interval_ms);
+  // Refuses a request that one with a later `request_time` has overtaken.
+  Task<> SetInterval(uint64_t interval_ms, Duration request_time);
 
   // Commits a cutoff and returns its record, without the counts.
   Task<pb::SnapshotRecord> TakeCutoff(pb::SnapshotRequest request);
@@ -52,6 +53,7 @@ class SnapshotSchedule {
   const ClusterState& state_;
   const Membership& membership_;
   Signal schedule_changed_;  // Notified after a publication, a change of the interval, or a stop.
+  Duration interval_request_time_ = term_.GetTime();
   Duration next_due_time_ = Duration::max();
   Duration load_end_time_ = Duration::min();
 };

@@ -23,6 +23,13 @@ class Term {
   const Tuning& GetTuning() const { return tuning_; }
   Duration GetTime() const { return runtime_.GetMonotonicTime(); }
 
+  // Throws an Error with `code` if the node that made the call may have stopped waiting for it.
+  void CheckDeadline(const pb::CallFence& fence, ErrorCode code) const {
+    if (const Duration delay = GetTime() - Duration(fence.deadline_ns()); delay > 0s)
+      throw Error(code, "the request reached its turn at the coordinator {} ms after its deadline",
+                  delay / 1ms);
+  }
+
   bool IsStopped() const { return stop_.stop_requested() || session_.IsClosed(); }
   // Returns whether no other coordinator can have been elected yet.
   bool HasLease() const { return !IsStopped() && session_.HasLease(); }

@@ -58,6 +58,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   // Valid while IsEstablished.
   TcpSocket& GetTcpSocket() { return socket_->GetTcpSocket(); }
+  // Returns an upper bound on the input that has arrived, without what ConsumeInput has just been offered.
+  size_t CountWaitingBytes() { return backlog_byte_count_ + socket_->CountUnreadBytes(); }
+  // Returns whether the protocol has consumed all input, and the event loop watches the socket for more.
+  bool IsInputDrained() const { return is_waiting_for_input_ && backlog_.empty(); }
   size_t GetBufferedByteCount() const { return backlog_byte_count_ + output_.GetRetainedByteCount(); }
 
   // A client that sends a whole pipeline before it reads would deadlock with a server that stops reading

@@ -2,6 +2,7 @@
 
 #include <netinet/tcp.h>
 #include <openssl/err.h>
+#include <poll.h>
 
 #include <csignal>
 
@@ -62,6 +63,11 @@ Socket::Transfer Socket::Read(std::span<char> buffer) {
   return {Status::kOk, total};
 }
 
+size_t Socket::CountUnreadBytes() {
+  const bool has_tls_input = tls_ && SSL_has_pending(tls_.get());
+  return net::CountUnreadBytes(tcp_) + (has_tls_input ? 2 * SSL3_RT_MAX_PACKET_SIZE : 0);
+}
+
 Socket::Transfer Socket::Write(std::span<const iovec> buffers) {
   if (!tls_) {
     const msghdr message{.msg_iov = const_cast<iovec*>(buffers.data()), .msg_iovlen = buffers.size()};
@@ -108,6 +114,23 @@ Socket::Status Socket::ClassifyTlsError(int return_value) {
       failure_ = DescribeTlsFailure(tls_.get(), ERR_get_error());
       return Status::kFailed;
   }
+}
+
+size_t CountUnreadBytes(TcpSocket& socket) {
+  boost::system::error_code ignored;
+  return socket.available(ignored);
+}
+
+bool HasPeerEndedOutput(TcpSocket& socket) {
+  pollfd descriptor{.fd = socket.native_handle(), .events = POLLRDHUP};
+  return !socket.is_open() || poll(&descriptor, 1, 0) > 0;
+}
+
+std::chrono::milliseconds GetTimeSinceLastSend(TcpSocket& socket) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  getsockopt(socket.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return std::chrono::milliseconds(info.tcpi_last_data_sent);
 }
 
 void SetKeepAlive(TcpSocket& socket, std::chrono::seconds idle_time) {

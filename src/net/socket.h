@@ -38,6 +38,9 @@ class Socket {
   // Unless this fills `buffer`, further input makes the TCP socket readable.
   Transfer Read(std::span<char> buffer);
 
+  // Returns an upper bound on the input that has arrived, but that Read has not returned.
+  size_t CountUnreadBytes();
+
   // After kNeedsWrite, the next call must start with the bytes that were not written.
   Transfer Write(std::span<const iovec> buffers);
 
@@ -54,6 +57,15 @@ class Socket {
   std::unique_ptr<SSL, decltype(&SSL_free)> tls_{nullptr, SSL_free};
   std::string failure_;
 };
+
+// Returns the bytes in the kernel's receive buffer.
+size_t CountUnreadBytes(TcpSocket& socket);
+
+// Returns whether `socket` is closed or its peer has ended its output, even if unread input remains.
+bool HasPeerEndedOutput(TcpSocket& socket);
+
+// For a socket that has sent nothing, this is the time since the kernel established the connection.
+std::chrono::milliseconds GetTimeSinceLastSend(TcpSocket& socket);
 
 // Makes the kernel probe the peer after `idle_time` without traffic.
 void SetKeepAlive(TcpSocket& socket, std::chrono::seconds idle_time);

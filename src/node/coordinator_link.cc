@@ -41,6 +41,7 @@ CoordinatorLink::CoordinatorLink(const NodeOptions& options, NodeEnvironment env
 void CoordinatorLink::ConnectTo(const net::Destination& coordinator) {
   if (std::exchange(coordinator_, coordinator) != coordinator) {
     last_reply_time_ = runtime_.GetMonotonicTime();
+    coordinator_clock_reading_.reset();
     std::exchange(coordinator_stop_, {}).request_stop();
   }
   is_heartbeat_requested_ = true;
@@ -75,17 +76,26 @@ void CoordinatorLink::RefreshPublication(std::function<void(bool)> callback) {
   if (refresh_callbacks_.size() == 1) heartbeat_due_.NotifyAll();
 }
 
-Task<std::string> CoordinatorLink::CallBytes(rpc::Method method, const google::protobuf::MessageLite& request,
+Task<std::string> CoordinatorLink::CallBytes(rpc::Method method, std::function<std::string()> encode_request,
                                              rpc::CallOptions options) {
-  const SharedBytes bytes = ShareBytes(request.SerializeAsString());
   if (!IsInHandover()) {
-    Result<std::string> reply = co_await CatchError(SendCall(method, bytes, options));
+    Result<std::string> reply = co_await CatchError(SendCall(method, ShareBytes(encode_request()), options));
     // A call that the resigning coordinator refused goes to its successor.
     if (reply.IsOk() || reply.GetError().GetCode() != ErrorCode::kTryAgain || !IsInHandover())
       co_return std::move(reply.GetValue());
   }
   co_await WaitForHandover();
-  co_return co_await SendCall(method, bytes, options);
+  co_return co_await SendCall(method, ShareBytes(encode_request()), options);
+}
+
+pb::CallFence CoordinatorLink::CreateFence(Duration deadline) const {
+  if (!coordinator_clock_reading_) throw Error(ErrorCode::kTryAgain, "{}", GetLastFailure());
+  const auto [coordinator_time, receive_time] = *coordinator_clock_reading_;
+  pb::CallFence fence;
+  fence.set_heartbeat_time_ns(coordinator_time.count());
+  // The coordinator's clock may run up to 10% slower.
+  fence.set_deadline_ns((coordinator_time + (deadline - receive_time) * 9 / 10).count());
+  return fence;
 }
 
 Task<std::string> CoordinatorLink::SendCall(rpc::Method method, SharedBytes request,
@@ -127,7 +137,8 @@ pb::HeartbeatRequest CoordinatorLink::CreateHeartbeat() {
   *heartbeat_.mutable_revision() = revision_file_.GetRevision();
   heartbeat_.set_sequence(heartbeat_.sequence() + 1);
   heartbeat_.set_unix_time_ms(runtime_.GetUnixTimeMs());
-  heartbeat_.set_is_missing_replies(now - last_reply_time_ > failure_timeout_);
+  // The interval follows the coordinator's failure timeout, which may be far longer than this node's.
+  heartbeat_.set_is_missing_replies(now - last_reply_time_ > std::max(failure_timeout_, 5 * interval_));
   heartbeat_.set_corrupt_segment_count(store_.GetCorruptSegmentCount());
   *heartbeat_.mutable_copies() = engine_.ReportCopies();
   return heartbeat_;
@@ -135,6 +146,7 @@ pb::HeartbeatRequest CoordinatorLink::CreateHeartbeat() {
 
 Task<> CoordinatorLink::SendHeartbeat() {
   const Duration send_time = runtime_.GetMonotonicTime();
+  const uint64_t coordinator_incarnation = coordinator_.incarnation;
   const SharedBytes request = ShareBytes(CreateHeartbeat().SerializeAsString());
   Result<std::string> bytes =
       co_await CatchError(SendCall(rpc::Method::kHeartbeat, request, {failure_timeout_ / 3}));
@@ -149,6 +161,8 @@ Task<> CoordinatorLink::SendHeartbeat() {
   *heartbeat_.mutable_fault() = reply.fault();
   if (!GetDiskQuarantineCause().empty()) changed_.NotifyAll();
   interval_ = std::chrono::milliseconds(reply.interval_ms());
+  if (coordinator_.incarnation == coordinator_incarnation)
+    coordinator_clock_reading_.emplace(reply.monotonic_time_ns(), runtime_.GetMonotonicTime());
   if (reply.lease_ms() > 0 && !heartbeat_.is_leaving())
     lease_end_ = send_time + std::chrono::milliseconds(reply.lease_ms());
   RemoveGarbage(reply);

@@ -84,12 +84,26 @@ class CoordinatorLink {
   template <typename Reply>
   Task<Reply> Call(rpc::Method method, const google::protobuf::MessageLite& request,
                    rpc::CallOptions options) {
-    co_return ParseMessage<Reply>(co_await CallBytes(method, request, std::move(options)));
+    const auto encode_request = [&] { return request.SerializeAsString(); };
+    co_return ParseMessage<Reply>(co_await CallBytes(method, encode_request, std::move(options)));
+  }
+
+  // Like Call, for a request that changes the cluster. The coordinator refuses it once `timeout` has passed
+  // since `start_time`, at which the caller has checked that it is not stale.
+  template <typename Reply, typename Request>
+  Task<Reply> CallWithFence(rpc::Method method, Request request, Duration start_time, Duration timeout) {
+    const Duration deadline = start_time + std::min(timeout, kMaxFencedCallDelay);
+    const auto encode_request = [&] {
+      *request.mutable_fence() = CreateFence(deadline);
+      return request.SerializeAsString();
+    };
+    co_return ParseMessage<Reply>(co_await CallBytes(method, encode_request, {timeout}));
   }
 
  private:
-  Task<std::string> CallBytes(rpc::Method method, const google::protobuf::MessageLite& request,
+  Task<std::string> CallBytes(rpc::Method method, std::function<std::string()> encode_request,
                               rpc::CallOptions options);
+  pb::CallFence CreateFence(Duration deadline) const;
   Task<std::string> SendCall(rpc::Method method, SharedBytes request, rpc::CallOptions options);
   Task<> WaitForHandover();
   void MeasureUsage();
@@ -130,6 +144,8 @@ class CoordinatorLink {
   std::string missing_data_;
   Duration last_reply_time_;
   Duration interval_;
+  // The last heartbeat reply of the present coordinator: the time on its clock, and when it arrived here.
+  std::optional<std::pair<Duration, Duration>> coordinator_clock_reading_;
   Duration lease_end_ = Duration::min();
   std::vector<std::function<void(bool)>> refresh_callbacks_;
   Signal heartbeat_due_;

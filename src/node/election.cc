@@ -135,8 +135,11 @@ bool Election::IsCandidacyDue(const pb::Head& head) const {
   Duration due_time = head_time_;
   if (!head.has_resigned()) due_time += std::chrono::milliseconds(head.failure_timeout_ms());
   // No peer is known to reach a new process, so the members that have survived the coordinator go first.
-  if (!head.has_resigned() && !head_bytes_->empty() && !link_.WasEverConnected())
-    due_time += dependencies_.config.failure_timeout / 3;
+  if (!head_bytes_->empty() && !link_.WasEverConnected()) {
+    // Members of an earlier release may be running, and any of them must get the chance to go first.
+    const bool is_upgrade = head.format_version() < coordinator::kMetadataFormatVersion;
+    due_time += dependencies_.config.failure_timeout / (is_upgrade ? 1 : 3);
+  }
   if (link_.IsImpaired() || link_.HasAddressConflict()) due_time += dependencies_.config.failure_timeout;
   return !is_stopped_ &&
          dependencies_.runtime.GetMonotonicTime() >= std::max(due_time, earliest_candidacy_time_);
@@ -146,8 +149,11 @@ Task<> Election::BecomeCoordinator(pb::Head head) {
   Runtime& runtime = dependencies_.runtime;
   const Duration failure_timeout = dependencies_.config.failure_timeout;
   const coordinator::PreviousTerm previous{head, head_time_};
-  if (head_bytes_->empty()) head.mutable_revision()->set_cluster_id(runtime.GetRandom());
-  head.set_format_version(coordinator::kMetadataFormatVersion);
+  // An older format stays until the coordinator has passed its UpgradeGate.
+  if (head_bytes_->empty()) {
+    head.mutable_revision()->set_cluster_id(runtime.GetRandom());
+    head.set_format_version(coordinator::kMetadataFormatVersion);
+  }
   head.set_renewal_count(head.renewal_count() + 1);
   const net::Destination& self = dependencies_.rpc.GetSelf();
   head.set_coordinator_address(self.address);
@@ -155,6 +161,9 @@ Task<> Election::BecomeCoordinator(pb::Head head) {
   head.set_coordinator_incarnation(self.incarnation);
   head.set_failure_timeout_ms(
       std::chrono::ceil<std::chrono::milliseconds>(coordinator::GetLeaseDuration(failure_timeout)).count());
+  if (const uint64_t lease_ms = coordinator::GetLongestLease(previous.last_head).count();
+      lease_ms > head.failure_timeout_ms())
+    head.set_inherited_lease_ms(lease_ms);
   head.set_has_resigned(false);
   const metadata::MetadataTransaction transaction{*head_bytes_, head.SerializeAsString()};
   if (!co_await dependencies_.metadata.TryCommit(transaction)) co_return;

@@ -60,8 +60,8 @@ class ClusterNode : public Node {
   }
   Task<Readiness> GetReadiness() override { return readiness_.GetReadiness(); }
 
-  void StartWrite(pb::WriteRequest request, Callback<uint64_t> callback, uint64_t connection_id) override {
-    writes_.StartWrite(std::move(request), std::move(callback), connection_id);
+  void StartWrite(pb::WriteRequest request, Callback<uint64_t> callback, RequestOrigin origin) override {
+    writes_.StartWrite(std::move(request), std::move(callback), DateOrigin(std::move(origin)));
   }
 
   void StartLookup(const LookupRequest& request, Callback<LookupReply> callback) override {
@@ -104,10 +104,16 @@ class ClusterNode : public Node {
     co_return offsets;
   }
 
-  Task<pb::SnapshotRecord> TakeSnapshot(pb::SnapshotRequest request, std::stop_token stop) override {
+  Task<pb::SnapshotRecord> TakeSnapshot(pb::SnapshotRequest request, std::stop_token stop,
+                                        RequestOrigin origin) override {
     const Duration deadline = runtime_.GetMonotonicTime() + ConvertTimeout(request.timeout_ms());
+    origin = DateOrigin(std::move(origin));
+    // The client has allowed for a wait as long as its timeout.
+    const RequestAgeLimits limits{.max_age = std::max(kMaxRequestAge, ConvertTimeout(request.timeout_ms()))};
     const pb::SnapshotRecord cutoff = co_await RetryCall<pb::SnapshotRecord>(deadline, stop, [&] {
-      return link_.Call<pb::SnapshotRecord>(rpc::Method::kTakeSnapshot, request, {GetCallTimeout(deadline)});
+      return link_.CallWithFence<pb::SnapshotRecord>(rpc::Method::kTakeSnapshot, request,
+                                                     RequireRecentRequest(origin, limits),
+                                                     GetCallTimeout(deadline));
     });
     pb::RecordRequest record_request;
     record_request.set_snapshot(cutoff.snapshot());
@@ -176,8 +182,11 @@ class ClusterNode : public Node {
     // The primary must have applied every round that was committed before this call.
     co_await RefreshPublication();
     request.set_min_round(engine_.GetPublication().round().number());
-    co_return co_await RetryCall<pb::InspectReply>(runtime_.GetMonotonicTime() + failure_timeout_, {},
-                                                   inspect);
+    const uint64_t snapshot = engine_.GetPublication().snapshots().rbegin()->snapshot();
+    pb::InspectReply reply =
+        co_await RetryCall<pb::InspectReply>(runtime_.GetMonotonicTime() + failure_timeout_, {}, inspect);
+    reply.set_snapshot(snapshot);
+    co_return reply;
   }
 
   Task<> PinSnapshot(pb::PinRequest request) override {
@@ -192,8 +201,13 @@ class ClusterNode : public Node {
     co_return co_await TranslateErrors(exporter_.ExportShard(std::move(request)));
   }
 
-  Task<> RunAdminAction(pb::AdminRequest request) override {
-    co_await CallCoordinator<pb::Empty>(rpc::Method::kAdminister, request);
+  Task<> RunAdminAction(pb::AdminRequest request, RequestOrigin origin) override {
+    origin = DateOrigin(std::move(origin));
+    // If the client still waits after this heartbeat, any later action of that client has a later heartbeat.
+    co_await RefreshPublication();
+    const Duration now = RequireRecentRequest(origin, {.grace_period = 0s});
+    co_await TranslateErrors(
+        link_.CallWithFence<pb::Empty>(rpc::Method::kAdminister, request, now, failure_timeout_));
   }
 
   Task<> StopGracefully() override {
@@ -203,6 +217,19 @@ class ClusterNode : public Node {
   }
 
  private:
+  RequestOrigin DateOrigin(RequestOrigin origin) const {
+    if (!origin.arrival_time) origin.arrival_time = runtime_.GetMonotonicTime();
+    return origin;
+  }
+
+  // Returns the time of the check.
+  Duration RequireRecentRequest(const RequestOrigin& origin, RequestAgeLimits limits) const {
+    const Duration now = runtime_.GetMonotonicTime();
+    if (const auto staleness = origin.DescribeStaleness(now, limits))
+      throw Error(ErrorCode::kTryAgain, "{}", *staleness);
+    return now;
+  }
+
   // Replaces the internal error codes with kTryAgain.
   template <typename Reply>
   static Task<Reply> TranslateErrors(Task<Reply> call) {
@@ -223,6 +250,7 @@ class ClusterNode : public Node {
                                                         {3 * failure_timeout_, stop});
   }
 
+  // An Error that `call` throws before it returns its task is not retried.
   template <typename Reply>
   Task<Reply> RetryCall(Duration deadline, std::stop_token stop, std::function<Task<Reply>()> call) {
     for (Duration delay = 1ms;; delay = std::min(2 * delay, failure_timeout_ / 30)) {
@@ -239,9 +267,10 @@ class ClusterNode : public Node {
     return std::clamp(deadline - runtime_.GetMonotonicTime(), failure_timeout_ / 3, 3 * failure_timeout_);
   }
 
-  Task<bool> RefreshPublication() {
-    return AwaitCallback<bool>(
+  Task<> RefreshPublication() {
+    const bool is_refreshed = co_await AwaitCallback<bool>(
         runtime_, [this](const Callback<bool>& callback) { link_.RefreshPublication(callback); });
+    if (!is_refreshed) throw Error(ErrorCode::kTryAgain, "{}", link_.GetLastFailure());
   }
 
   // The coordinator's reply may name a snapshot before this node observes its publication. A MINSNAPSHOT
@@ -249,8 +278,7 @@ class ClusterNode : public Node {
   Task<> ObserveSnapshot(uint64_t snapshot) {
     const auto& snapshots = engine_.GetPublication().snapshots();
     const bool is_observed = !snapshots.empty() && snapshots.rbegin()->snapshot() >= snapshot;
-    if (!is_observed && !co_await RefreshPublication())
-      throw Error(ErrorCode::kTryAgain, "{}", link_.GetLastFailure());
+    if (!is_observed) co_await RefreshPublication();
   }
 
   Task<pb::SnapshotRecord> FetchRecord(pb::RecordRequest request, Duration timeout) {

@@ -8,6 +8,7 @@
 
 #include "base/async.h"
 #include "node/lookup_histogram.h"
+#include "node/request_origin.h"
 #include "protocol/api.pb.h"
 #include "protocol/cluster_config.h"
 
@@ -22,6 +23,9 @@ struct LookupRequest {
   enum class Mode : uint8_t { kLatest, kMinSnapshot, kExactSnapshot };
 
   uint32_t GetCount(uint32_t k) const { return count == 0 ? k : count; }
+  void RaiseMinSnapshot(uint64_t minimum) {
+    if (mode == Mode::kMinSnapshot) snapshot = std::max(snapshot, minimum);
+  }
   bool IsLarge() const { return user_ids.size() > kMaxSmallLookupUsers; }
   // Returns an upper bound on the packed IDs and scores of a successful reply, with each entry's framing.
   size_t EstimateReplyBytes(uint32_t k) const {
@@ -62,6 +66,9 @@ struct SearchRequest {
   enum class Subject : uint8_t { kVector, kUser, kItem };
 
   uint32_t GetCount(uint32_t k) const { return count == 0 ? k : count; }
+  void RaiseMinSnapshot(uint64_t minimum) {
+    if (min_snapshot) min_snapshot = std::max(*min_snapshot, minimum);
+  }
 
   std::optional<uint64_t> min_snapshot;
   uint32_t count = 0;  // 0: k.
@@ -101,10 +108,9 @@ class Service {
   // Returns within a failure timeout.
   virtual Task<Readiness> GetReadiness() = 0;
 
-  // Returns the write's position once it is durable. Writes with the same nonzero `connection_id` take effect
-  // in the order of these calls.
+  // Returns the write's position once it is durable.
   virtual void StartWrite(pb::WriteRequest request, Callback<uint64_t> callback,
-                          uint64_t connection_id = 1) = 0;
+                          RequestOrigin origin = {}) = 0;
 
   // Small lookups of one mode other than kExactSnapshot get non-decreasing snapshots in the order of these
   // calls. So does a lookup of any size that starts after another has completed. They also get at least the
@@ -123,7 +129,8 @@ class Service {
   virtual Task<> PinSnapshot(pb::PinRequest request) = 0;
 
   // After `stop`, these two end their wait within a few failure timeouts, whatever request.timeout_ms() is.
-  virtual Task<pb::SnapshotRecord> TakeSnapshot(pb::SnapshotRequest request, std::stop_token stop) = 0;
+  virtual Task<pb::SnapshotRecord> TakeSnapshot(pb::SnapshotRequest request, std::stop_token stop,
+                                                RequestOrigin origin = {}) = 0;
   virtual Task<pb::SnapshotRecord> GetRecord(pb::RecordRequest request, std::stop_token stop) = 0;
   virtual Task<pb::ClusterStatus> GetStatus() = 0;
   // Returns the status without the metadata members, whose probes load etcd and may take a second.
@@ -131,7 +138,7 @@ class Service {
   virtual pb::RoutingTable GetRoutingTable() const = 0;
   virtual Task<pb::InspectReply> InspectId(pb::InspectRequest request) = 0;
   virtual Task<pb::ExportReply> ExportShard(pb::ExportRequest request) = 0;
-  virtual Task<> RunAdminAction(pb::AdminRequest request) = 0;
+  virtual Task<> RunAdminAction(pb::AdminRequest request, RequestOrigin origin = {}) = 0;
 };
 
 }  // namespace snapknn::node

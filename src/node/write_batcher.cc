@@ -50,7 +50,9 @@ WriteBatcher::WriteBatcher(Runtime& runtime, const ClusterConfig& config, storag
       writer_id_(runtime.GetRandom()),
       batch_finished_(runtime) {}
 
-void WriteBatcher::StartWrite(pb::WriteRequest request, Callback<uint64_t> callback, uint64_t connection_id) {
+void WriteBatcher::StartWrite(pb::WriteRequest request, Callback<uint64_t> callback, RequestOrigin origin) {
+  if (const auto staleness = origin.DescribeStaleness(runtime_.GetMonotonicTime()))
+    return callback(Error(ErrorCode::kBusy, "{}", *staleness));
   if (is_closed_) return callback(Error(ErrorCode::kBusy, "the node is shutting down"));
   if (const std::optional<Error> error = FindDiskError()) return callback(*error);
   const size_t byte_count = GetPayloadBytes(request) + kRequestOverheadBytes;
@@ -63,14 +65,15 @@ void WriteBatcher::StartWrite(pb::WriteRequest request, Callback<uint64_t> callb
   }
   accepted_bytes_ += byte_count;
   const pb::WriteSummary counts = CountRows(request);
-  admission_.AdmitWrite(CreateRowCounts(counts.item_count(), counts.user_count(), counts.exclusion_count()),
-                        connection_id,
-                        [this, write = PendingWrite{std::move(request), byte_count, std::move(callback)}](
-                            const std::optional<Error>& refusal) mutable {
-                          if (!refusal) return EnqueueWrite(std::move(write));
-                          SendReply(write, *refusal);
-                          batch_finished_.NotifyAll();
-                        });
+  const uint64_t connection_id = origin.connection_id;
+  admission_.AdmitWrite(
+      CreateRowCounts(counts.item_count(), counts.user_count(), counts.exclusion_count()), connection_id,
+      [this, write = PendingWrite{std::move(request), byte_count, std::move(callback), std::move(origin)}](
+          const std::optional<Error>& refusal) mutable {
+        if (!refusal) return EnqueueWrite(std::move(write));
+        SendReply(write, *refusal);
+        batch_finished_.NotifyAll();
+      });
 }
 
 // A write would wait behind the disk's jobs in the storage pool, while another node could take it.
@@ -143,10 +146,11 @@ Task<pb::StoredSegment> WriteBatcher::StoreBatch(std::string batch) {
 }
 
 // A holder may leave between its sync and the commit. The batch is then stored again by the new placement.
-Task<pb::CommitBatchReply> WriteBatcher::CommitBatch(pb::CommitBatchRequest commit) {
+Task<pb::CommitBatchReply> WriteBatcher::CommitBatch(const std::vector<PendingWrite>& writes,
+                                                     pb::CommitBatchRequest commit) {
   constexpr int kMaxAttemptCount = 3;
   for (int attempt = 1;; ++attempt) {
-    pb::CommitBatchReply reply = co_await SendCommit(commit);
+    pb::CommitBatchReply reply = co_await SendCommit(writes, commit);
     if (reply.required_epoch() == 0) co_return reply;
     Result<pb::StoredSegment> stored =
         Error(ErrorCode::kBusy, "the placement changed during {} attempts to store the data", attempt);
@@ -157,11 +161,17 @@ Task<pb::CommitBatchReply> WriteBatcher::CommitBatch(pb::CommitBatchRequest comm
   }
 }
 
-Task<pb::CommitBatchReply> WriteBatcher::SendCommit(pb::CommitBatchRequest& commit) {
+Task<pb::CommitBatchReply> WriteBatcher::SendCommit(const std::vector<PendingWrite>& writes,
+                                                    pb::CommitBatchRequest& commit) {
   commit.set_batch_number(++sent_commit_count_);
+  const Duration now = runtime_.GetMonotonicTime();
+  for (int index = 0; const PendingWrite& write : writes) {
+    if (!write.validation_error)
+      commit.mutable_writes(index++)->set_staleness(write.origin.DescribeStaleness(now).value_or(""));
+  }
   commit.set_remote_copy_count(segments_.CountRemoteCopies(commit.stored()));
-  Result<pb::CommitBatchReply> reply = co_await CatchError(
-      link_.Call<pb::CommitBatchReply>(rpc::Method::kCommitWrites, commit, {3 * failure_timeout_}));
+  Result<pb::CommitBatchReply> reply = co_await CatchError(link_.CallWithFence<pb::CommitBatchReply>(
+      rpc::Method::kCommitWrites, commit, now, 3 * failure_timeout_));
   if (reply.IsOk()) {
     if (reply.GetValue().required_epoch() > 0) co_return std::move(reply.GetValue());
     if (!reply.GetValue().is_segment_used()) segments_.DiscardSegment(commit.stored());
@@ -188,7 +198,7 @@ Task<> WriteBatcher::RunBatch(std::vector<PendingWrite> writes, uint64_t batch_n
     if (stored.IsOk()) segments_.DiscardSegment(stored.GetValue());
   } else if (stored.IsOk()) {
     *commit.mutable_stored() = stored.GetValue();
-    SendReplies(writes, co_await CatchError(CommitBatch(std::move(commit))));
+    SendReplies(writes, co_await CatchError(CommitBatch(writes, std::move(commit))));
   } else {
     SendReplies(writes, stored.GetError());
   }

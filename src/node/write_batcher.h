@@ -15,7 +15,7 @@ class WriteBatcher {
                engine::Engine& engine, CoordinatorLink& link);
 
   // Writes with the same nonzero `connection_id` get their positions in the order of these calls.
-  void StartWrite(pb::WriteRequest request, Callback<uint64_t> callback, uint64_t connection_id);
+  void StartWrite(pb::WriteRequest request, Callback<uint64_t> callback, RequestOrigin origin);
   // Never returns. While the node is quarantined for its disk, it refuses the writes that wait for that disk.
   Task<> RefuseStalledWrites();
   // Refuses new writes and waits for the accepted ones.
@@ -26,6 +26,7 @@ class WriteBatcher {
     pb::WriteRequest request;
     size_t byte_count;
     Callback<uint64_t> callback;  // Empty after the reply.
+    RequestOrigin origin;
     std::optional<Error> validation_error;
   };
 
@@ -35,8 +36,10 @@ class WriteBatcher {
   Task<> RunBatch(std::vector<PendingWrite> writes, uint64_t batch_number);
   std::string EncodeBatch(std::vector<PendingWrite>& writes, pb::CommitBatchRequest& commit) const;
   Task<pb::StoredSegment> StoreBatch(std::string batch);
-  Task<pb::CommitBatchReply> CommitBatch(pb::CommitBatchRequest commit);
-  Task<pb::CommitBatchReply> SendCommit(pb::CommitBatchRequest& commit);
+  Task<pb::CommitBatchReply> SendCommit(const std::vector<PendingWrite>& writes,
+                                        pb::CommitBatchRequest& commit);
+  Task<pb::CommitBatchReply> CommitBatch(const std::vector<PendingWrite>& writes,
+                                         pb::CommitBatchRequest commit);
   void SendReplies(std::vector<PendingWrite>& writes, Result<pb::CommitBatchReply> reply);
   void SendReply(PendingWrite& write, Result<uint64_t> result);
 

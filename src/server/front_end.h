@@ -5,6 +5,7 @@
 
 #include "net/socket.h"
 #include "node/service.h"
+#include "server/arrival_time.h"
 #include "server/credentials.h"
 
 namespace snapknn::server {
@@ -42,6 +43,14 @@ struct FrontEnd {
                                                    : "";
   }
 
+  // `socket` must outlive the request.
+  node::RequestOrigin CreateOrigin(uint64_t connection_id, Duration arrival_time,
+                                   net::TcpSocket& socket) const {
+    return {connection_id, arrival_time, [this, arrival_time, &socket] {
+              return arrival_clock.HasPausedSince(arrival_time) || net::HasPeerEndedOutput(socket);
+            }};
+  }
+
   Runtime& runtime;
   node::Service& service;
   Credentials credentials;
@@ -59,6 +68,7 @@ struct FrontEnd {
   uint64_t last_connection_id = 0;
   size_t buffered_byte_count = 0;  // The sum of every BufferCharge.
   TrafficCounters counters;
+  ArrivalClock arrival_clock{runtime};
   node::LookupHistogram& lookup_latencies = service.GetLookupHistogram();
 };
 

@@ -83,6 +83,7 @@ Task<HttpReply> LookUpUsers(HttpCall call) {
   node::LookupRequest request;
   co_await RunBySize(call, call.argument.size(),
                      [&] { request = ParseJsonLookup(std::move(call.argument), config); });
+  request.RaiseMinSnapshot(call.status_snapshot);
   const size_t value_count = request.EstimateReplyBytes(config.k) / sizeof(uint64_t);
   ReserveReply(call, value_count);
   const Duration start_time = front_end.runtime.GetMonotonicTime();
@@ -102,6 +103,7 @@ Task<HttpReply> SearchItems(HttpCall call) {
   node::SearchRequest request;
   co_await RunBySize(call, call.argument.size(),
                      [&] { request = ParseJsonSearch(std::move(call.argument), config); });
+  request.RaiseMinSnapshot(call.status_snapshot);
   ReserveReply(call, 2 * request.GetCount(config.k));
   const bool with_scores = request.with_scores;
   const auto reply = co_await AwaitCallback<node::LookupReply>(front_end.runtime, [&](auto callback) {
@@ -119,7 +121,7 @@ Task<HttpReply> WriteChanges(HttpCall call) {
   });
   call.charge.SetByteCount(GetPayloadBytes(request));
   const auto position = co_await AwaitCallback<uint64_t>(front_end.runtime, [&](auto callback) {
-    front_end.service.StartWrite(std::move(request), std::move(callback), /*connection_id=*/0);
+    front_end.service.StartWrite(std::move(request), std::move(callback), call.origin);
   });
   ++front_end.counters.write_count;
   co_return CreateJsonReply({{"position", position}});
@@ -149,14 +151,15 @@ Task<HttpReply> TakeSnapshot(HttpCall call) {
   pb::SnapshotRequest request;
   co_await RunBySize(call, call.argument.size(),
                      [&] { request = ParseJsonSnapshot(std::move(call.argument)); });
-  co_return CreateJsonReply(ConvertToJson(co_await call.front_end.service.TakeSnapshot(request, {})));
+  co_return CreateJsonReply(
+      ConvertToJson(co_await call.front_end.service.TakeSnapshot(request, {}, call.origin)));
 }
 
 Task<HttpReply> ChangeSettings(HttpCall call) {
   pb::AdminRequest request;
   co_await RunBySize(call, call.argument.size(),
                      [&] { request = ParseJsonSettings(std::move(call.argument)); });
-  co_await call.front_end.service.RunAdminAction(request);
+  co_await call.front_end.service.RunAdminAction(request, call.origin);
   co_return CreateJsonReply({{"snapshot_interval_ms", request.snapshot_interval_ms()}});
 }
 
@@ -183,7 +186,8 @@ Task<HttpReply> InspectId(HttpCall call) {
   const std::vector<float> vector = CopyArray<float>(reply.vector());
   json::object body{{"id", std::to_string(id)},
                     {"vector", json::array(vector.begin(), vector.end())},
-                    {"shard", reply.shard()}};
+                    {"shard", reply.shard()},
+                    {"snapshot", reply.snapshot()}};
   if (kIsItem) {
     body["expire_time_ms"] = reply.has_expire_time_ms() ? json::value(reply.expire_time_ms()) : nullptr;
     body["is_hot"] = reply.is_hot();
@@ -195,7 +199,9 @@ Task<HttpReply> InspectId(HttpCall call) {
 }
 
 Task<HttpReply> GetStatus(HttpCall call) {
-  co_return CreateJsonReply(ConvertToJson(co_await call.front_end.service.GetStatus()));
+  const pb::ClusterStatus status = co_await call.front_end.service.GetStatus();
+  call.status_snapshot = std::max(call.status_snapshot, status.snapshot().snapshot());
+  co_return CreateJsonReply(ConvertToJson(status));
 }
 
 Task<HttpReply> GetMetrics(HttpCall call) {

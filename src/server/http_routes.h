@@ -18,6 +18,8 @@ struct HttpCall {
   // The rest of the path if the route's path ends with '/', and otherwise the body.
   std::string argument;
   std::string query;  // What follows '?' in the target.
+  node::RequestOrigin origin;
+  uint64_t& status_snapshot;  // The newest snapshot that a status has named on this connection.
 };
 
 struct HttpRoute {

@@ -24,6 +24,12 @@ constexpr std::chrono::seconds kTransferTimeout = 120s;
 // A body is charged this many times its size, which covers the parser's index and the parsed request.
 constexpr size_t kBodyChargeFactor = 2;
 
+// What a connection keeps between its requests.
+struct ConnectionState {
+  ArrivalTracker arrival;
+  uint64_t status_snapshot = 0;
+};
+
 // Beast's serializer would take a tenth of a lookup's CPU time.
 std::string FormatHeader(const HttpReply& reply, bool keeps_alive) {
   std::string header = fmt::format(
@@ -41,7 +47,8 @@ std::string FormatHeader(const HttpReply& reply, bool keeps_alive) {
 // Returns a refusal if the body is too large, for any node or for this node's free memory.
 template <typename Stream>
 Task<std::optional<HttpReply>> ReadBody(const FrontEnd& front_end, Stream& stream, beast::flat_buffer& buffer,
-                                        RequestParser& parser, BufferCharge& charge) {
+                                        RequestParser& parser, BufferCharge& charge,
+                                        ArrivalTracker& arrival) {
   auto& request = parser.get();
   const uint64_t declared_bytes = parser.content_length().value_or(0);
   const uint64_t max_bytes = request.method() == http::verb::post ? front_end.GetMaxRequestBytes() : 0;
@@ -59,7 +66,8 @@ Task<std::optional<HttpReply>> ReadBody(const FrontEnd& front_end, Stream& strea
   // Beast sizes each read by the buffer's capacity, which is 512 bytes at first.
   if (declared_bytes > kSmallRequestBytes || parser.chunked()) buffer.reserve(kSmallRequestBytes);
   while (!parser.is_done()) {
-    co_await http::async_read_some(stream, buffer, parser, use_awaitable);
+    arrival.RecordDrain(front_end.runtime.GetMonotonicTime(), /*has_partial_request=*/true);
+    arrival.RecordInput(co_await http::async_read_some(stream, buffer, parser, use_awaitable));
     charge.SetByteCount(kBodyChargeFactor * request.body().size());
     if (!charge.HasRoom(request.body().size())) co_return CreateErrorReply(charge.CreateShortageError());
   }
@@ -70,21 +78,24 @@ Task<std::optional<HttpReply>> ReadBody(const FrontEnd& front_end, Stream& strea
 // Reads one request and runs it. After a refusal, `parser` may be incomplete.
 template <typename Stream>
 Task<HttpReply> AnswerRequest(FrontEnd& front_end, HttpClientInfo client, Stream& stream,
-                              beast::flat_buffer& buffer, RequestParser& parser, BufferCharge& charge) {
+                              beast::flat_buffer& buffer, RequestParser& parser, BufferCharge& charge,
+                              ConnectionState& state) {
   parser.body_limit(UINT64_MAX);
-  co_await http::async_read_header(stream, buffer, parser, use_awaitable);
+  state.arrival.RecordInput(co_await http::async_read_header(stream, buffer, parser, use_awaitable));
   auto& request = parser.get();
   const std::string target(request.target());
   const std::string path = target.substr(0, target.find('?'));
   std::string query = target.substr(std::min(path.size() + 1, target.size()));
   const HttpRoute* route = FindHttpRoute(path);
   std::optional<HttpReply> refusal = CheckHttpHeader(front_end.credentials, client, request, route);
-  if (!refusal) refusal = co_await ReadBody(front_end, stream, buffer, parser, charge);
+  if (!refusal) refusal = co_await ReadBody(front_end, stream, buffer, parser, charge, state.arrival);
   if (refusal) co_return *std::move(refusal);
   std::string argument =
       route->path.ends_with('/') ? path.substr(route->path.size()) : std::move(request.body());
-  Result<HttpReply> reply =
-      co_await CatchError(route->run({front_end, charge, std::move(argument), std::move(query)}));
+  const node::RequestOrigin origin = front_end.CreateOrigin(
+      /*connection_id=*/0, state.arrival.GetArrivalTime(), beast::get_lowest_layer(stream).socket());
+  Result<HttpReply> reply = co_await CatchError(
+      route->run({front_end, charge, std::move(argument), std::move(query), origin, state.status_snapshot}));
   co_return reply.IsOk() ? std::move(reply.GetValue()) : CreateErrorReply(reply.GetError());
 }
 
@@ -107,19 +118,29 @@ template <typename Stream>
 Task<> ServeRequests(FrontEnd& front_end, HttpClientInfo client, Stream& stream) {
   beast::tcp_stream& tcp = beast::get_lowest_layer(stream);
   beast::flat_buffer buffer(2 * kSmallRequestBytes);
+  ConnectionState state{
+      ArrivalTracker(front_end.arrival_clock, front_end.arrival_clock.GetBacklogArrivalTime(tcp.socket()))};
   for (bool keeps_alive = true; keeps_alive;) {
     RequestParser parser;
     BufferCharge charge(front_end);
     HttpReply reply;
     tcp.expires_after(client.is_excess ? kExcessConnectionTimeout : kTransferTimeout);
     try {
-      reply = co_await AnswerRequest(front_end, client, stream, buffer, parser, charge);
+      reply = co_await AnswerRequest(front_end, client, stream, buffer, parser, charge, state);
     } catch (const boost::system::system_error& failure) {
       reply = DescribeParseFailure(front_end, failure);
     }
     charge.SetByteCount(reply.body.size());
     if (!reply.error_code.empty()) front_end.counters.CountError(reply.error_code);
     keeps_alive = parser.is_done() && parser.get().keep_alive() && !client.is_excess;
+    // A pipelined request has waited behind this one.
+    const size_t waiting_bytes = buffer.size() + net::CountUnreadBytes(tcp.socket());
+    const Duration now = front_end.runtime.GetMonotonicTime();
+    if (keeps_alive && waiting_bytes > 0) {
+      state.arrival.RecordRequestEnd(now, [&] { return waiting_bytes; });
+    } else {
+      state.arrival.RecordDrain(now, /*has_partial_request=*/false);
+    }
     tcp.expires_after(kTransferTimeout);
     const std::string header = FormatHeader(reply, keeps_alive);
     if (parser.get().method() == http::verb::head) reply.body.clear();

@@ -52,7 +52,8 @@ void RespConnection::RunGet(Arguments arguments) {
   // A large lookup chooses its snapshot late, so a later lookup beside it could read an older one.
   const bool runs_alone = request.IsLarge() && request.mode != node::LookupRequest::Mode::kExactSnapshot;
   const Kind kind = runs_alone ? Kind::kExclusive : static_cast<Kind>(request.mode);
-  StartInOrder(kind, [this, k, format, request = std::move(request)] {
+  StartInOrder(kind, [this, k, format, request = std::move(request)]() mutable {
+    request.RaiseMinSnapshot(status_snapshot_);
     const std::optional<uint64_t> number =
         ReserveReply(format.EstimateEncodedBytes(request.EstimateReplyBytes(k)));
     if (!number) return;
@@ -87,6 +88,7 @@ void RespConnection::RunSearch(Arguments arguments) {
   LookupFormat format;
   node::SearchRequest request = ParseSearch(arguments, format);
   StartInOrder(Kind::kSearch, [this, format, request = std::move(request)]() mutable {
+    request.RaiseMinSnapshot(status_snapshot_);
     const size_t result_bytes = request.GetCount(front_end_.service.GetConfig().k) * sizeof(Neighbor);
     const std::optional<uint64_t> number = ReserveReply(request.vector.size() + request.excluded_ids.size() +
                                                         format.EstimateEncodedBytes(result_bytes));
@@ -122,7 +124,7 @@ void RespConnection::RunOffset(Arguments arguments) {
 }
 
 void RespConnection::RunWrite(Arguments arguments) {
-  StartInOrder(Kind::kWrite, [this, request = ParseWrite(arguments)]() mutable {
+  StartInOrder(Kind::kWrite, [this, request = ParseWrite(arguments), origin = GetOrigin()]() mutable {
     const std::optional<uint64_t> number = ReserveReply(GetPayloadBytes(request));
     if (!number) return;
     const auto complete = [self = GetSelf(), number = *number](Result<uint64_t> position) {
@@ -132,14 +134,16 @@ void RespConnection::RunWrite(Arguments arguments) {
                         : writer.WriteError(position.GetError());
       });
     };
-    front_end_.service.StartWrite(std::move(request), complete, id_);
+    front_end_.service.StartWrite(std::move(request), complete, std::move(origin));
   });
 }
 
 void RespConnection::RunSnapshot(Arguments arguments) {
-  RunExclusively([this, request = ParseSnapshot(arguments)](
-                     node::Service& service) { return service.TakeSnapshot(request, closed_.get_token()); },
-                 WriteRecord);
+  RunExclusively(
+      [this, request = ParseSnapshot(arguments), origin = GetOrigin()](node::Service& service) {
+        return service.TakeSnapshot(request, closed_.get_token(), origin);
+      },
+      WriteRecord);
 }
 
 void RespConnection::RunRecord(Arguments arguments) {
@@ -175,7 +179,8 @@ void RespConnection::RunStatus(Arguments arguments) {
       [skips_probes](node::Service& service) {
         return skips_probes ? service.GetCoordinatorStatus() : service.GetStatus();
       },
-      [](RespWriter& writer, const pb::ClusterStatus& status) {
+      [this](RespWriter& writer, const pb::ClusterStatus& status) {
+        status_snapshot_ = std::max(status_snapshot_, status.snapshot().snapshot());
         writer.WriteBulk(boost::json::serialize(ConvertToJson(status)));
       });
 }
@@ -202,9 +207,9 @@ void RespConnection::RunItem(Arguments arguments) {
   request.set_item_id(ParseOnlyId("KNN.ITEM", arguments));
   RunExclusively([request](node::Service& service) { return service.InspectId(request); },
                  [](RespWriter& writer, const pb::InspectReply& reply) {
-                   reply.is_present()
-                       ? writer.WriteRecord(reply, {"vector", "shard", "expire_time_ms", "is_hot"})
-                       : writer.WriteNil();
+                   reply.is_present() ? writer.WriteRecord(reply, {"vector", "shard", "expire_time_ms",
+                                                                   "is_hot", "snapshot"})
+                                      : writer.WriteNil();
                  });
 }
 
@@ -213,15 +218,16 @@ void RespConnection::RunUser(Arguments arguments) {
   request.set_user_id(ParseOnlyId("KNN.USER", arguments));
   RunExclusively([request](node::Service& service) { return service.InspectId(request); },
                  [](RespWriter& writer, const pb::InspectReply& reply) {
-                   reply.is_present()
-                       ? writer.WriteRecord(reply, {"vector", "shard", "list_length", "ball_score"})
-                       : writer.WriteNil();
+                   reply.is_present() ? writer.WriteRecord(reply, {"vector", "shard", "list_length",
+                                                                   "ball_score", "snapshot"})
+                                      : writer.WriteNil();
                  });
 }
 
 void RespConnection::RunAdmin(Arguments arguments) {
-  const auto run_action = [request = ParseAdmin(arguments)](node::Service& service) -> Task<bool> {
-    co_await service.RunAdminAction(request);
+  const auto run_action = [request = ParseAdmin(arguments),
+                           origin = GetOrigin()](node::Service& service) -> Task<bool> {
+    co_await service.RunAdminAction(request, origin);
     co_return true;
   };
   RunExclusively(run_action, [](RespWriter& writer, bool) { writer.WriteStatus("OK"); });

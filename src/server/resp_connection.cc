@@ -24,7 +24,8 @@ void RequireArgumentCount(std::string_view command, Arguments arguments, size_t 
 
 void RespConnection::AcceptClient(FrontEnd& front_end, net::TcpSocket socket) {
   net::SetKeepAlive(socket, 60s);
-  const auto connection = std::make_shared<RespConnection>(front_end);
+  const auto connection =
+      std::make_shared<RespConnection>(front_end, front_end.arrival_clock.GetBacklogArrivalTime(socket));
   ++connection->GetConnectionCounter();
   if (connection->is_excess_) {
     if (front_end.excess_resp_connection_count > kMaxExcessConnections)
@@ -45,6 +46,7 @@ void RespConnection::HandleClose(std::string_view) {
 }
 
 void RespConnection::HandleEndOfTurn() {
+  if (IsInputDrained()) arrival_.RecordDrain(input_time_, parser_.GetPartialByteCount() > 0);
   if (!answered_lookups_.empty()) {
     const Duration now = front_end_.runtime.GetMonotonicTime();
     for (const auto& [receive_time, count] : answered_lookups_)
@@ -95,7 +97,10 @@ bool RespConnection::CanStart(Kind kind) const {
 }
 
 bool RespConnection::ConsumeInput(std::string_view& input) {
-  if (!input.empty()) input_time_ = front_end_.runtime.GetMonotonicTime();
+  if (!input.empty()) {
+    input_time_ = front_end_.runtime.GetMonotonicTime();
+    arrival_.RecordInput(0);
+  }
   const RespParser::Limits limits{kMaxLookupUsers + kArgumentCountMargin,
                                   front_end_.GetMaxRequestBytes() + kByteCountMargin};
   while (!IsClosing()) {
@@ -106,12 +111,17 @@ bool RespConnection::ConsumeInput(std::string_view& input) {
     }
     if (input.empty()) break;
     if (IsBufferFull()) return false;
-    switch (parser_.ParseCommand(input, role_ == Role::kNone ? kAnonymousLimits : limits)) {
+    const size_t input_size = input.size();
+    const RespParser::Status status =
+        parser_.ParseCommand(input, role_ == Role::kNone ? kAnonymousLimits : limits);
+    arrival_.RecordInput(input_size - input.size());
+    switch (status) {
       case RespParser::Status::kIncomplete:
         break;
       case RespParser::Status::kCommand:
         RunCommand(parser_.GetArguments());
         parser_.DiscardCommand();
+        arrival_.RecordRequestEnd(input_time_, [&] { return input.size() + CountWaitingBytes(); });
         break;
       case RespParser::Status::kTooLarge:
         ReplyError(role_ == Role::kNone

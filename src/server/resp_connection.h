@@ -17,7 +17,8 @@ class RespConnection : public net::Connection {
   // The connection keeps itself alive until it closes.
   static void AcceptClient(FrontEnd& front_end, net::TcpSocket socket);
 
-  explicit RespConnection(FrontEnd& front_end) : front_end_(front_end) {}
+  explicit RespConnection(FrontEnd& front_end, std::optional<Duration> backlog_arrival_time = {})
+      : front_end_(front_end), arrival_(front_end.arrival_clock, backlog_arrival_time) {}
 
  private:
   struct Command {
@@ -90,6 +91,10 @@ class RespConnection : public net::Connection {
     return std::static_pointer_cast<RespConnection>(shared_from_this());
   }
 
+  node::RequestOrigin GetOrigin() {
+    return front_end_.CreateOrigin(id_, arrival_.GetArrivalTime(), GetTcpSocket());
+  }
+
   void RunCommand(std::vector<std::string>& arguments);
   bool Authenticate(std::string_view password);
 
@@ -121,6 +126,7 @@ class RespConnection : public net::Connection {
   void RunMulti(Arguments arguments);
 
   FrontEnd& front_end_;
+  ArrivalTracker arrival_;
   const uint64_t id_ = ++front_end_.last_connection_id;
   const bool is_excess_ = front_end_.connection_count >= kMaxClientConnections;
   BufferCharge charge_{front_end_};
@@ -130,6 +136,8 @@ class RespConnection : public net::Connection {
   Role role_ = front_end_.credentials.GetAnonymousRole();
   bool is_resp3_ = false;
   bool is_in_transaction_ = false;
+  // A status comes from the coordinator, so it may name a snapshot that this node does not know yet.
+  uint64_t status_snapshot_ = 0;
   Duration input_time_{};  // The input that is being parsed had been read by this time.
   // The receive times of the lookups that were answered since the last turn, each with their count.
   absl::InlinedVector<std::pair<Duration, uint64_t>, 2> answered_lookups_;

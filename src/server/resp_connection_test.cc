@@ -5,6 +5,7 @@
 
 #include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
+#include <thread>
 
 #include "base/system_runtime.h"
 #include "net/listener.h"
@@ -23,10 +24,12 @@ class FakeService : public node::Service {
   const ClusterConfig& GetConfig() const override { return config; }
   uint64_t GetClusterId() const override { return 1; }
   Task<node::Readiness> GetReadiness() override { co_return node::Readiness(); }
-  void StartWrite(pb::WriteRequest, Callback<uint64_t> callback, uint64_t) override {
+  void StartWrite(pb::WriteRequest, Callback<uint64_t> callback, node::RequestOrigin origin) override {
+    origins.push_back(std::move(origin));
     writes.push_back(std::move(callback));
   }
-  void StartLookup(const node::LookupRequest&, Callback<node::LookupReply> callback) override {
+  void StartLookup(const node::LookupRequest& request, Callback<node::LookupReply> callback) override {
+    lookup_snapshots.push_back(request.snapshot);
     lookups.push_back(std::move(callback));
   }
   node::LookupHistogram& GetLookupHistogram() override { return histogram; }
@@ -39,23 +42,29 @@ class FakeService : public node::Service {
   Task<std::vector<node::SourceOffset>> ExportOffsets(pb::PinRequest) override {
     co_return std::vector<node::SourceOffset>();
   }
-  Task<pb::SnapshotRecord> TakeSnapshot(pb::SnapshotRequest, std::stop_token) override {
+  Task<pb::SnapshotRecord> TakeSnapshot(pb::SnapshotRequest, std::stop_token, node::RequestOrigin) override {
     co_return pb::SnapshotRecord();
   }
   Task<pb::SnapshotRecord> GetRecord(pb::RecordRequest, std::stop_token) override {
     co_return pb::SnapshotRecord();
   }
-  Task<pb::ClusterStatus> GetStatus() override { co_return pb::ClusterStatus(); }
+  Task<pb::ClusterStatus> GetStatus() override {
+    pb::ClusterStatus status;
+    status.mutable_snapshot()->set_snapshot(7);
+    co_return status;
+  }
   Task<pb::ClusterStatus> GetCoordinatorStatus() override { return GetStatus(); }
   pb::RoutingTable GetRoutingTable() const override { return {}; }
   Task<pb::InspectReply> InspectId(pb::InspectRequest) override { co_return pb::InspectReply(); }
   Task<pb::ExportReply> ExportShard(pb::ExportRequest) override { co_return pb::ExportReply(); }
-  Task<> RunAdminAction(pb::AdminRequest) override { co_return; }
+  Task<> RunAdminAction(pb::AdminRequest, node::RequestOrigin) override { co_return; }
 
   std::string name;
   ClusterConfig config;
   node::LookupHistogram histogram;
   std::vector<Callback<uint64_t>> writes;
+  std::vector<node::RequestOrigin> origins;
+  std::vector<uint64_t> lookup_snapshots;
   std::vector<Callback<node::LookupReply>> lookups;
 };
 
@@ -133,6 +142,41 @@ TEST_F(RespConnectionTest, RunsWritesTogetherAndRepliesInOrder) {
   RunUntil([&] { return service.lookups.size() == 2; });
   service.lookups[1](node::LookupReply{.snapshot = 4});
   EXPECT_EQ(ReceiveAll(), "-BUSY full\r\n:8\r\n*2\r\n:3\r\n*0\r\n*2\r\n:4\r\n*0\r\n+PONG\r\n");
+}
+
+TEST_F(RespConnectionTest, DatesAWriteByItsArrivalInTheListenBacklog) {
+  asio::write(client, asio::buffer(std::string("KNN.WRITE\r\n")));
+  const Duration send_time = runtime.GetMonotonicTime();
+  std::this_thread::sleep_for(300ms);
+  RunUntil([&] { return !service.writes.empty(); });
+  // The kernel measures the age of a connection in ticks of up to 10 ms.
+  EXPECT_LE(service.origins[0].arrival_time, send_time + 20ms);
+  service.writes[0](uint64_t{1});
+}
+
+TEST_F(RespConnectionTest, DatesWritesThatWaitBehindAnotherCommandByTheirArrival) {
+  Send("KNN.GET USERS 1\r\nKNN.WRITE\r\nKNN.WRITE\r\n");
+  RunUntil([&] { return !service.lookups.empty(); });
+  Send("KNN.WRITE\r\n");
+  const Duration send_time = runtime.GetMonotonicTime();
+  RunUntil([&] { return front_end.arrival_clock.GetEarliestArrivalTime() > send_time + 20ms; });
+  service.lookups[0](node::LookupReply());
+  RunUntil([&] { return service.writes.size() == 3; });
+  context.poll();
+  Send("KNN.WRITE\r\n");
+  RunUntil([&] { return service.writes.size() == 4; });
+  for (size_t index = 0; index < 3; ++index) EXPECT_LE(service.origins[index].arrival_time, send_time + 20ms);
+  EXPECT_GT(service.origins[3].arrival_time, send_time + 20ms);
+  client.shutdown(net::TcpSocket::shutdown_send);
+  RunUntil(service.origins[3].may_be_abandoned);
+  for (const auto& complete_write : service.writes) complete_write(uint64_t{1});
+}
+
+TEST_F(RespConnectionTest, RaisesMinSnapshotToTheSnapshotOfAnEarlierStatus) {
+  Send("KNN.STATUS\r\nKNN.GET MINSNAPSHOT 0 USERS 1\r\nKNN.GET MINSNAPSHOT 9 USERS 1\r\n");
+  RunUntil([&] { return service.lookups.size() == 2; });
+  EXPECT_THAT(service.lookup_snapshots, testing::ElementsAre(7, 9));
+  for (const auto& complete_lookup : service.lookups) complete_lookup(node::LookupReply());
 }
 
 TEST_F(RespConnectionTest, OutlivesItsSocketUntilItsLookupsComplete) {

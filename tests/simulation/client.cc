@@ -24,12 +24,30 @@ namespace {
 
 constexpr uint64_t kRequestTimeoutMs = 10'000;
 
+// Stands for the front end's view of one call. The client closes the connection when this object ends.
+class CallConnection {
+ public:
+  explicit CallConnection(Cluster& cluster, size_t machine) {
+    if (cluster.IsRunning(machine)) origin_.arrival_time = cluster.GetProcess(machine).GetMonotonicTime();
+    origin_.may_be_abandoned = [lifetime = std::weak_ptr(lifetime_)] { return lifetime.expired(); };
+  }
+
+  const node::RequestOrigin& GetOrigin() const { return origin_; }
+
+ private:
+  std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
+  node::RequestOrigin origin_;
+};
+
 Task<Reply<uint64_t>> CallWrite(Cluster& cluster, size_t machine, const pb::WriteRequest& request,
                                 bool is_ordered) {
-  const uint64_t connection_id = is_ordered ? 1 : 0;
-  return cluster.CallWithCallback<uint64_t>(machine, [=](node::Node& node, Callback<uint64_t> callback) {
-    node.StartWrite(request, std::move(callback), connection_id);
-  });
+  const CallConnection connection(cluster, machine);
+  node::RequestOrigin origin = connection.GetOrigin();
+  origin.connection_id = is_ordered ? 1 : 0;
+  co_return co_await cluster.CallWithCallback<uint64_t>(
+      machine, [=](node::Node& node, Callback<uint64_t> callback) {
+        node.StartWrite(request, std::move(callback), origin);
+      });
 }
 
 }  // namespace
@@ -172,9 +190,10 @@ Task<std::optional<pb::InspectReply>> Client::InspectId(size_t machine, pb::Insp
 }
 
 Task<bool> Client::RunAdminAction(size_t machine, pb::AdminRequest request) {
-  const Reply<bool> reply =
-      co_await cluster_.CallNode<bool>(machine, [request](node::Node& node) -> Task<bool> {
-        co_await node.RunAdminAction(request);
+  const CallConnection connection(cluster_, machine);
+  const Reply<bool> reply = co_await cluster_.CallNode<bool>(
+      machine, [request, origin = connection.GetOrigin()](node::Node& node) -> Task<bool> {
+        co_await node.RunAdminAction(request, origin);
         co_return true;
       });
   if (!reply.result.IsOk())

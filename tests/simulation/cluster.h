@@ -52,6 +52,8 @@ class Cluster {
   MachineConditions& GetConditions(size_t machine) { return machines_[machine].conditions; }
   Disk& GetDisk(size_t machine) { return machines_[machine].disk; }
   bool IsRunning(size_t machine) const { return machines_[machine].incarnation != nullptr; }
+  // `machine` must be running.
+  Process& GetProcess(size_t machine) { return *machines_[machine].incarnation->process; }
   bool HasRestarted(size_t machine) const { return machines_[machine].start_count > 1; }
 
   void AddMachine();

@@ -124,11 +124,17 @@ Task<> FeedWorkload::ChangeIntervals(TaskGroup& tasks) {
     request.set_snapshot_interval_ms(random_.DrawBool(0.2) ? 0 : random_.DrawInteger(400, 3000));
     if (co_await client_.RunAdminAction(cluster_.DrawMachine(), request)) {
       acknowledged_interval_ms_ = request.snapshot_interval_ms();
+      uncertain_intervals_ms_.clear();  // No earlier attempt may take effect any more.
       CountProbe("client.interval_changed");
     } else {
       uncertain_intervals_ms_.insert(request.snapshot_interval_ms());
+      // The next request follows soon, so that it can overtake this one.
+      co_await tasks.SleepUnlessStopping(random_.DrawDuration(10ms, 1s));
+      continue;
     }
     co_await tasks.SleepUnlessStopping(random_.DrawDuration(1s, 30s));
+    if (const auto status = co_await client_.GetStatus(cluster_.DrawMachine()))
+      CheckInterval(status->snapshot_interval_ms());
   }
 }
 

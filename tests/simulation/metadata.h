@@ -29,6 +29,9 @@ class MetadataServer {
   MetadataConditions& GetConditions() { return conditions_; }
   size_t GetVersion() const { return transactions_.size(); }
   std::vector<metadata::KeyValue> GetEntries(size_t version) const;
+  std::string GetNewestHead() const { return GetHead(GetVersion()); }
+  // Stands for a commit by a coordinator of another release, or with other settings.
+  void ReplaceHead(std::string head) { transactions_.push_back({GetNewestHead(), std::move(head)}); }
   // Erases the transactions after `version`, as etcd can when a member with an old disk votes.
   void RollBackTo(size_t version) {
     transactions_.resize(version);

@@ -1,0 +1,55 @@
+#include "server/arrival_time.h"
+
+#include <algorithm>
+
+namespace snapknn::server {
+namespace {
+
+constexpr Duration kTickPeriod = 100ms;
+constexpr Duration kMinPause = 2s;
+// ArrivalClock errs by less, so older input has really waited for this node.
+constexpr Duration kMaxPromptInputAge = 500ms;
+
+}  // namespace
+
+ArrivalClock::ArrivalClock(Runtime& runtime) : runtime_(runtime) {
+  tick_times_.fill(runtime_.GetMonotonicTime());
+  RecordTick();
+}
+
+void ArrivalClock::RecordTick() {
+  const Duration now = runtime_.GetMonotonicTime();
+  if (now - tick_times_.back() >= kMinPause) pause_end_time_ = now;
+  *std::shift_left(tick_times_.begin(), tick_times_.end(), 1) = now;
+  timer_ = runtime_.StartTimer(kTickPeriod, [this] { RecordTick(); });
+}
+
+std::optional<Duration> ArrivalClock::GetBacklogArrivalTime(net::TcpSocket& socket) const {
+  const Duration now = runtime_.GetMonotonicTime();
+  if (net::CountUnreadBytes(socket) == 0) return std::nullopt;
+  return now - net::GetTimeSinceLastSend(socket);
+}
+
+bool ArrivalClock::HasPausedSince(Duration time) const {
+  return pause_end_time_ > time || runtime_.GetMonotonicTime() - tick_times_.back() >= kMinPause;
+}
+
+void ArrivalTracker::RecordInput(size_t byte_count) {
+  if (!arrival_time_) arrival_time_ = clock_.GetEarliestArrivalTime();
+  if (mark_) mark_->byte_count -= std::min(mark_->byte_count, byte_count);
+}
+
+void ArrivalTracker::RecordDrain(Duration now, bool has_partial_request) {
+  // A slow upload does not age. But the rest of a request that has waited may have been held back by a full
+  // socket buffer.
+  if (has_partial_request && arrival_time_ && now - *arrival_time_ > kMaxPromptInputAge) return;
+  arrival_time_.reset();
+  mark_.reset();
+}
+
+void ArrivalTracker::RecordRequestEnd(Duration now, absl::FunctionRef<size_t()> count_waiting_bytes) {
+  if (mark_ && mark_->byte_count == 0) arrival_time_ = std::exchange(mark_, std::nullopt)->time;
+  if (!mark_ && now - GetArrivalTime() > kMaxPromptInputAge) mark_ = {now, count_waiting_bytes()};
+}
+
+}  // namespace snapknn::server
