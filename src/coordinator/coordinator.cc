@@ -41,6 +41,8 @@ Task<> Coordinator::LoadState() {
   co_await state_.LoadValues(std::move(values), term_.GetTimeSlicer());
   if (state_.topology) CheckSchema(CreateSchema(term_.GetConfig()), state_.topology->GetPlacement().schema());
   co_await term_.CommitTransaction([&](Transaction& transaction) {
+    if (state_.head.format_version() < 4 && state_.head.last_position() > 0)
+      transaction.head.set_may_hold_replay(true);
     transaction.head.set_format_version(kMetadataFormatVersion);
     transaction.head.mutable_revision()->set_term_nonce(term_.GetRuntime().GetRandom());
     pb::TermHistory term_history =

@@ -110,6 +110,7 @@ class Membership {
   // Returns the Unix time that the clocks of a majority of all members have reached. Until a majority has
   // reported, it returns the newest cutoff time.
   int64_t GetClusterTimeMs() const;
+  std::optional<int64_t> GetMajorityTimeMs() const;
   // Call this at least once per heartbeat interval.
   void UpdateClusterTime() { clock_.UpdateTime(ListMemberNames(), term_.GetTime()); }
   // Returns the latest Unix time that a right clock may show, or nothing unless a majority is reporting.
@@ -131,7 +132,6 @@ class Membership {
   bool IsMember(const pb::Member& process) const;
   const pb::Member* FindPlacedMember(const std::string& name) const;
   std::vector<std::string> ListMemberNames() const;
-  std::optional<int64_t> GetMajorityTimeMs() const;
 
   Term& term_;
   ClusterState& state_;

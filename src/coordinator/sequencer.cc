@@ -214,6 +214,8 @@ uint64_t Sequencer::AcceptWrite(OpenRecord& open, const PendingBatch& batch, con
   }
   if (write.has_source()) SourceOffsets::AdvanceOffset(write.source(), open.offsets);
   if (!write.unix_time_error().empty()) open.transaction.head.set_has_replay_expire_times(true);
+  if (write.has_min_expire_time_ms())
+    schedule_.RecordExpireTime(open.transaction, write.min_expire_time_ms());
   if (write.deletes_users()) open.transaction.head.set_last_deletion_position(position);
   return position;
 }

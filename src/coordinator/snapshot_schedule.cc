@@ -83,6 +83,11 @@ Task<> SnapshotSchedule::SetInterval(uint64_t interval_ms, Duration request_time
   });
 }
 
+void SnapshotSchedule::RecordExpireTime(Transaction& transaction, int64_t expire_time_ms) const {
+  if (state_.GetMinCutoffTimeMs() == 0 && expire_time_ms <= membership_.GetClusterTimeMs())
+    transaction.head.set_may_hold_replay(true);
+}
+
 void SnapshotSchedule::ValidateCutoffTime(int64_t cutoff_time_ms) const {
   if (const auto problem = DescribeInvalidCutoffTime(cutoff_time_ms, membership_.GetClusterTimeMs()))
     throw Error(ErrorCode::kInvalid, "{}", *problem);
@@ -114,7 +119,8 @@ SnapshotSchedule::CutoffTime SnapshotSchedule::ChooseCutoffTime(const pb::Snapsh
     const pb::SnapshotRecord& previous = state_.snapshots.rows.rbegin()->second.record();
     if (previous.time_source() == kReplayTime || state_.IsUnixTimeRefused())
       return {kReplayTime, min_time_ms};
-    if (previous.time_source() == kUnknownTime || min_time_ms > previous.cutoff_time_ms())
+    if (previous.time_source() == kUnknownTime || min_time_ms > previous.cutoff_time_ms() ||
+        (min_time_ms == 0 && state_.head.may_hold_replay()))
       return {kUnknownTime, min_time_ms};
   }
   if (state_.IsUnixTimeRefused()) {

@@ -21,6 +21,8 @@ class SnapshotSchedule {
   void ExtendInitialLoad(bool has_items, bool has_users);
 
   // Stores a new interval, which then overrides config.snapshot_interval.
+  // Call this for an accepted expire time. One that has passed may belong to a replay that has yet to start.
+  void RecordExpireTime(Transaction& transaction, int64_t expire_time_ms) const;
   // Refuses a request that one with a later `request_time` has overtaken.
   Task<> SetInterval(uint64_t interval_ms, Duration request_time);
 

@@ -70,10 +70,14 @@ void StatusReporter::DescribeSettings(pb::ClusterStatus& status) const {
 void StatusReporter::DescribeSnapshot(pb::ClusterStatus& status) const {
   const pb::StoredSnapshot& published = state_.GetPublishedSnapshot();
   *status.mutable_snapshot() = published.record();
+  if (membership_.GetMajorityTimeMs()) status.set_cluster_time_ms(membership_.GetClusterTimeMs());
   if (published.due_time_ms() <= 0) return;
   const int64_t publication_time_ms =
       published.due_time_ms() + static_cast<int64_t>(published.record().lag_ms());
-  status.set_snapshot_age_ms(std::max<int64_t>(0, membership_.GetClusterTimeMs() - publication_time_ms));
+  // Without a majority the cluster has no time, but the age must still grow.
+  const int64_t now_ms =
+      status.cluster_time_ms() > 0 ? status.cluster_time_ms() : term_.GetRuntime().GetUnixTimeMs();
+  status.set_snapshot_age_ms(std::max<int64_t>(0, now_ms - publication_time_ms));
 }
 
 void StatusReporter::DescribeWork(pb::ClusterStatus& status) const {

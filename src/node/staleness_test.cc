@@ -129,6 +129,27 @@ TEST_P(StalenessTest, AMinorityOfUpgradedNodesLeavesTheMetadataToTheEarlierRelea
   EXPECT_EQ(ReadHead().format_version(), current_version);
 }
 
+TEST_P(StalenessTest, TheSnapshotAgeGrowsWithoutAMajority) {
+  for (size_t index = 0; index < 3; ++index) cluster_->KillProcess(GetPeer(index));
+  AdvanceTime(1min);
+  std::optional<Result<pb::ClusterStatus>> status;
+  MeasureTimeUntil([&] { return status.emplace(GetStatus(coordinator_)).IsOk(); });
+  EXPECT_GE(status.value().GetValue().snapshot_age_ms(), 60'000);
+}
+
+TEST_P(StalenessTest, ANodeWithAShorterFailureTimeoutStaysLive) {
+  KillAllNodes();
+  scenario_.config.failure_timeout = 60s;
+  StartAllNodes();
+  AdvanceTime(30min);  // An earlier restart would count as a crash loop.
+  const size_t machine = ReadHead().coordinator_name() == simulation::GetNodeName(0) ? 1 : 0;
+  cluster_->KillProcess(machine);
+  scenario_.config.failure_timeout = 3s;
+  cluster_->StartProcess(machine);
+  AdvanceTime(1min);
+  for (int second = 0; second < 180; ++second, AdvanceTime(1s)) ASSERT_EQ(GetNodeState(2, machine), "live");
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, StalenessTest, testing::Range(0, 3));
 
 }  // namespace

@@ -31,6 +31,10 @@ pb::WriteSummary SummarizeWrite(const pb::WriteRequest& request) {
   if (request.has_source()) *summary.mutable_source() = request.source();
   summary.set_removal_count(request.expired_item_ids().size() / sizeof(uint64_t));
   summary.set_is_initial_load(request.is_initial_load());
+  for (const int64_t time_ms : CopyArray<int64_t>(request.expire_times())) {
+    if (time_ms >= 0 && (!summary.has_min_expire_time_ms() || time_ms < summary.min_expire_time_ms()))
+      summary.set_min_expire_time_ms(time_ms);
+  }
   summary.set_deletes_users(!request.deleted_user_ids().empty());
   if (auto error = FindInvalidExpireTime(request, /*is_on_unix_time=*/true))
     summary.set_unix_time_error(*std::move(error));

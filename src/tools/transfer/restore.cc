@@ -1,7 +1,5 @@
 #include "tools/transfer/restore.h"
 
-#include <absl/time/clock.h>
-
 #include <algorithm>
 
 #include "base/error.h"
@@ -40,6 +38,26 @@ void CheckClusterIsEmpty(const pb::ClusterStatus& cluster) {
   throw Error(ErrorCode::kInvalid,
               "the cluster is not empty: snapshot {} has {} items and {} users, and {} positions follow it",
               record.snapshot(), record.item_count(), record.user_count(), pending_count);
+}
+
+// A cutoff time never decreases, so a cluster whose clock has passed that of a replay cannot continue it.
+void CheckReplayClock(const Manifest& manifest, const pb::ClusterStatus& cluster, const ImportPlan& plan) {
+  if (manifest.time_source == kUnixTime) return;
+  const bool has_schedule = cluster.snapshot_interval_ms() > 0;
+  const int64_t cutoff_time_ms = cluster.snapshot().cutoff_time_ms();
+  const bool is_replay = manifest.time_source == kReplayTime || manifest.cutoff_time_ms < kMinUnixTimeMs;
+  const bool expires_items = plan.expired_row_count > 0;
+  if (has_schedule ? !(is_replay && expires_items)
+                   : cutoff_time_ms <= manifest.cutoff_time_ms || !(is_replay || expires_items))
+    return;
+  throw Error(
+      ErrorCode::kInvalid,
+      "the backup {} of a replay at time {}, but the cluster has {}, by which {} of its items have expired. "
+      "Create the cluster with --snapshot-interval 0 and take no snapshot, or accept that with "
+      "--allow-other-settings",
+      is_replay ? "is" : "may be", manifest.cutoff_time_ms,
+      has_schedule ? "a schedule on Unix time" : fmt::format("the cutoff time {}", cutoff_time_ms),
+      plan.expired_row_count);
 }
 
 void CheckOffsetsAreUnused(const client::ClientOptions& connection, const client::SourceOffsets& offsets) {
@@ -91,11 +109,12 @@ pb::SnapshotRequest CreateSnapshotRequest(const Manifest& manifest, int64_t cuto
 }  // namespace
 
 pb::AdminRequest::Advance ComputeAdvance(const Manifest& manifest, int64_t now_ms) {
-  constexpr int64_t kClockErrorMs = 60'000;
-  const uint64_t elapsed_ms = std::max<int64_t>(now_ms - manifest.export_time_ms, 0) + kClockErrorMs;
+  // The numbers of every cluster stay below these multiples of the Unix time, whichever backup it came from.
+  // Only KNN.ADMIN ADVANCE can take them higher.
+  const uint64_t elapsed_ms = std::max<int64_t>(now_ms - manifest.export_time_ms, 1);
   pb::AdminRequest::Advance advance;
-  advance.set_snapshot(manifest.last_snapshot + elapsed_ms);
-  advance.set_position(manifest.last_position + elapsed_ms * 1000);
+  advance.set_snapshot(std::max<uint64_t>(now_ms, manifest.last_snapshot + elapsed_ms));
+  advance.set_position(std::max<uint64_t>(now_ms * 1000, manifest.last_position + elapsed_ms * 1000));
   // A backup of version 1 may have a cutoff time in the wrong unit, which a cluster refuses.
   advance.set_cutoff_time_ms(
       DescribeInvalidCutoffTime(manifest.cutoff_time_ms, now_ms) ? now_ms : manifest.cutoff_time_ms);
@@ -119,6 +138,7 @@ void RunRestore(const RestoreOptions& options) {
   ImportProgress progress(options.send.progress_file, cluster.cluster_id(), plan);
   if (!progress.IsResumed()) {
     CheckClusterIsEmpty(client.GetStatus());
+    if (!options.allow_other_settings) CheckReplayClock(manifest, cluster, plan);
     CheckOffsetsAreUnused(options.send.client, offsets);
   }
   if (options.is_dry_run) {
@@ -128,7 +148,14 @@ void RunRestore(const RestoreOptions& options) {
 
   progress.StartRecording();
   pb::AdminRequest request;
-  *request.mutable_advance() = ComputeAdvance(manifest, absl::ToUnixMillis(absl::Now()));
+  request.mutable_advance();
+  client.RunAdminAction(
+      request);  // This changes nothing, but waits for a majority, which gives the cluster its time.
+  const int64_t now_ms = client.GetStatus().cluster_time_ms();
+  if (now_ms == 0)
+    throw Error(ErrorCode::kTryAgain,
+                "the cluster reports no time: it has no majority, or runs an earlier release");
+  *request.mutable_advance() = ComputeAdvance(manifest, now_ms);
   client.RunAdminAction(request);
   SendBatches(plan, options.send, progress);
   if (has_feed_state) {

@@ -1,0 +1,54 @@
+"""No tool expires the items of a replay, and no sequence of restores lowers a number."""
+
+import pytest
+
+import snapknn
+from tests.tools.rows import generate_vectors, get_error_output, run_command
+
+REPLAY_TIME_MS = 1_600_000_000_000
+ITEM_COUNT = 10
+
+
+def write_items(cluster, expire_time_ms):
+    with snapknn.Client(cluster.endpoints) as client:
+        return client.upsert_items(
+            range(ITEM_COUNT), generate_vectors(ITEM_COUNT), [expire_time_ms] * ITEM_COUNT
+        )
+
+
+@pytest.mark.parametrize("has_started", [False, True])
+def test_backup_and_restore_keep_the_items_of_a_replay(start_cluster, tmp_path, has_started):
+    source = start_cluster(node_count=1)
+    write_items(source, REPLAY_TIME_MS + 5000)
+    if has_started:
+        source.connect().take_snapshot(REPLAY_TIME_MS)
+    run_command(source, "backup", "--directory", tmp_path)
+    assert source.connect().take_snapshot(REPLAY_TIME_MS)["item_count"] == ITEM_COUNT
+
+    for interval_ms, cause in ((0, "the cutoff time"), (1000, "a schedule")):
+        target = start_cluster(node_count=1, snapshot_interval_ms=interval_ms)
+        target.connect().take_snapshot()
+        assert cause in get_error_output(target, "restore", "--directory", tmp_path)
+        assert target.connect().get_status()["last_position"] == 0
+    run_command(target, "restore", "--directory", tmp_path, "--allow-other-settings")
+
+    target = start_cluster(node_count=1)
+    run_command(target, "restore", "--directory", tmp_path)
+    assert target.connect().take_snapshot(REPLAY_TIME_MS)["item_count"] == ITEM_COUNT
+
+
+def test_numbers_rise_through_a_sequence_of_restores(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1)
+    for name in ("older", "newer"):
+        write_items(cluster, snapknn.NEVER)
+        run_command(cluster, "backup", "--directory", tmp_path / name)
+
+    for index, name in enumerate(("older", "newer", "restored-1", "older")):
+        previous = cluster.connect().take_snapshot()
+        cluster.kill()
+        cluster = start_cluster(node_count=1)
+        run_command(cluster, "restore", "--directory", tmp_path / name)
+        record = cluster.connect().get_record()
+        assert record["snapshot"] > previous["snapshot"]
+        assert record["cutoff_position"] > previous["cutoff_position"]
+        run_command(cluster, "backup", "--directory", tmp_path / f"restored-{index}")
