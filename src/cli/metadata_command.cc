@@ -19,7 +19,8 @@ void AddMetadataCommand(CLI::App& app) {
       ->type_name("HOST:PORT")
       ->delimiter(',')
       ->required();
-  AddAddressFlag(*command, "--listen", config->client_address, "etcd's listener for the nodes");
+  AddAddressFlag(*command, "--listen", config->client_address,
+                 "etcd's listener for the nodes and the other members");
   AddAddressFlag(*command, "--peer-listen", config->peer_address, "etcd's listener for the other members");
   AddAddressFlag(*command, "--supervisor-listen", config->supervisor_address,
                  "The listener for the other supervisors");

@@ -35,6 +35,7 @@ Task<> Coordinator::LoadState() {
   std::vector<metadata::KeyValue> values = co_await metadata_.ReadAll();
   // If the renewal succeeds, no other coordinator has changed what was read.
   co_await session_.RenewLease();
+  co_await session_.VerifyRows(values, term_.GetTimeSlicer());
   if (state_.head.format_version() < kMetadataFormatVersion)
     co_await upgrade_gate_.WaitForMajority(state_.FindPlacement(values).value_or(pb::Placement()),
                                            state_.head.format_version());

@@ -5,6 +5,24 @@
 #include "base/probe.h"
 
 namespace snapknn::coordinator {
+namespace {
+
+// Returns the newest revision of `state` that did more than start a term. A term can start on metadata that
+// the other nodes refuse as rolled back, and a stored revision of that term would make the right metadata
+// look so.
+pb::Revision GetLastEffectiveRevision(const ClusterState& state) {
+  pb::Revision revision = state.head.revision();
+  if (state.term_history.rows.empty()) return {};
+  const auto& starts = state.term_history.rows.at(0).term_starts();
+  for (auto start = starts.rbegin(); start != starts.rend(); ++start) {
+    revision.set_term_nonce(start->term_nonce());
+    if (revision.sequence() > start->sequence()) return revision;
+    revision.set_sequence(start->sequence() - 1);
+  }
+  return {};
+}
+
+}  // namespace
 
 MetadataSession::MetadataSession(Runtime& runtime, rpc::Rpc& rpc, metadata::MetadataStore& store,
                                  storage::RevisionFile& revision_file, ClusterState& state, std::string head)
@@ -19,6 +37,23 @@ MetadataSession::MetadataSession(Runtime& runtime, rpc::Rpc& rpc, metadata::Meta
 void MetadataSession::Close() {
   closed_.request_stop();
   turn_ended_.NotifyAll();
+}
+
+Task<> MetadataSession::VerifyRows(const std::vector<metadata::KeyValue>& rows, TimeSlicer& slicer) {
+  constexpr size_t kBytesPerSlice = 64 << 10;
+  size_t byte_count = 0;
+  for (const metadata::KeyValue& row : rows) {
+    row_checksums_.PutRow(row);
+    byte_count += row.key.size() + row.value.size();
+    if (byte_count < kBytesPerSlice) continue;
+    byte_count = 0;
+    co_await slicer.WaitForSlice();
+  }
+  if (!metadata::MatchesValueChecksum(state_.head, row_checksums_.GetChecksum())) {
+    throw Error(ErrorCode::kStorage,
+                "a metadata member returned {} values with a wrong checksum: its database is corrupt",
+                rows.size());
+  }
 }
 
 Task<> MetadataSession::RunInTurn(std::function<Task<>()> action) {
@@ -38,6 +73,9 @@ Task<> MetadataSession::CommitTransaction(std::function<void(Transaction&)> buil
     if (transaction.GetOperationCount() == 0 && transaction.head.SerializeAsString() == head_bytes_)
       co_return;
     transaction.head.mutable_revision()->set_sequence(state_.head.revision().sequence() + 1);
+    pb::Head::ValueChecksum& checksum = *transaction.head.mutable_value_checksum();
+    checksum.set_checksum(row_checksums_.ComputeChecksumAfter(transaction.changes_));
+    checksum.set_sequence(transaction.head.revision().sequence());
     co_await SendTransaction(transaction);
   });
 }
@@ -73,7 +111,8 @@ Task<> MetadataSession::SendTransaction(Transaction& transaction) {
   // A commit is reported only once a disk outside the store could reveal its loss. A failing disk only delays
   // the report. An unwitnessed commit is not persisted, because its loss is legitimate.
   if (is_witnessed) {
-    co_await revision_file_.PersistRevision(revision, GetTimeout() / 10);
+    const pb::Revision effective = is_renewal || starts_term ? GetLastEffectiveRevision(state_) : revision;
+    co_await revision_file_.PersistRevision(effective, GetTimeout() / 10);
     last_witnessed_commit_time_ = last_commit_time_;
     witnessed_lease_end_ = lease_end_;
   } else if (starts_term) {
@@ -105,6 +144,7 @@ Task<metadata::CommitReceipt> MetadataSession::CommitToStore(Transaction& transa
     throw Error(ErrorCode::kUnreachable, "the coordinator changed during the transaction");
   }
   head_bytes_ = changes.new_head;
+  row_checksums_.ApplyTransaction(changes);
   last_commit_time_ = start_time;
   lease_end_ = start_time + GetTimeout() * 9 / 10;  // The margin covers clock rate differences.
   state_.committed_sequence = transaction.head.revision().sequence();

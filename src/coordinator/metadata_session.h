@@ -3,6 +3,7 @@
 
 #include "coordinator/cluster_state.h"
 #include "coordinator/witness_client.h"
+#include "metadata/checksums.h"
 #include "storage/revision_file.h"
 
 namespace snapknn::coordinator {
@@ -29,6 +30,10 @@ class MetadataSession {
   std::stop_token GetStopToken() const { return closed_.get_token(); }
   void Close();
 
+  // Takes all rows of the store, before the first transaction. Throws Error(kStorage) if one of them is not
+  // the version that the head covers.
+  Task<> VerifyRows(const std::vector<metadata::KeyValue>& rows, TimeSlicer& slicer);
+
   // Runs `build` when all earlier transactions are done, and commits its changes, if any. Retries until the
   // store answers. Throws Error(kTryAgain) if nothing was sent, and Error(kUnreachable) if the session closed
   // with the outcome unknown.
@@ -48,6 +53,7 @@ class MetadataSession {
   storage::RevisionFile& revision_file_;
   ClusterState& state_;
   WitnessClient witnesses_;
+  metadata::RowChecksums row_checksums_;
   std::string head_bytes_;
   std::string store_error_;
   std::stop_source closed_;

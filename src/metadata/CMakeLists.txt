@@ -1,2 +1,2 @@
-add_module(metadata snapknn_net Boost::json protobuf::libprotobuf xxhash)
+add_module(metadata snapknn_net snapknn_protocol Boost::json protobuf::libprotobuf xxhash)
 add_proto_sources(metadata)

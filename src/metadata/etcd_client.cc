@@ -43,7 +43,7 @@ Result<json::object> ParseResponse(const net::Address& address, const HttpRespon
   const json::value* field = message != nullptr ? message->if_contains("code") : nullptr;
   const int64_t code = field != nullptr && field->is_int64() ? field->get_int64() : 0;
   Error error(code == kInvalidArgument ? ErrorCode::kInvalid : ErrorCode::kUnreachable,
-              "{}: status {}: {:.300}", net::FormatAddress(address), response.result_int(),
+              "{}: status {}: {:.500}", net::FormatAddress(address), response.result_int(),
               code != 0 ? json::serialize((*message)["message"]) : response.body());
   if (code == kInvalidArgument || code == kNotFound || code == kFailedPrecondition || code == kOutOfRange) {
     return error;
@@ -231,6 +231,17 @@ const json::array& GetRepeatedField(const json::object& message, std::string_vie
   static const json::array kEmpty;
   const json::value* field = message.if_contains(name);
   return field != nullptr && field->is_array() ? field->get_array() : kEmpty;
+}
+
+std::string EncodeBytes(std::string_view bytes) { return absl::Base64Escape({bytes.data(), bytes.size()}); }
+
+uint64_t GetRevision(const json::object& response) {
+  return GetIntegerField(GetMessageField(response, "header"), "revision");
+}
+
+std::string GetPrefixEnd(std::string prefix) {
+  ++prefix.back();
+  return prefix;
 }
 
 }  // namespace snapknn::metadata

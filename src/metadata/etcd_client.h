@@ -18,6 +18,8 @@ class CommitWitness;
 // WitnessQuery in Base64, asks the node to post its WitnessReport to that path.
 constexpr std::string_view kWitnessQueryHeader = "Snapknn-Witness-Query";
 constexpr std::string_view kWitnessReportPath = "/witness-report";
+// That response contains this text if the member has a corrupt replica.
+constexpr std::string_view kCorruptReplicaNotice = "its replica is corrupt";
 
 struct EtcdCallOptions {
   Duration timeout = 4s;
@@ -64,5 +66,12 @@ std::string_view GetStringField(const boost::json::object& message, std::string_
 std::string GetBytesField(const boost::json::object& message, std::string_view name);
 const boost::json::object& GetMessageField(const boost::json::object& message, std::string_view name);
 const boost::json::array& GetRepeatedField(const boost::json::object& message, std::string_view name);
+std::string EncodeBytes(std::string_view bytes);
+
+// Returns the revision of the member that sent `response`.
+uint64_t GetRevision(const boost::json::object& response);
+
+// Returns the first key after all keys that start with `prefix`, which ends in a slash.
+std::string GetPrefixEnd(std::string prefix);
 
 }  // namespace snapknn::metadata

@@ -13,6 +13,7 @@ namespace {
 namespace json = boost::json;
 
 constexpr Duration kMaintenanceTimeout = 15s;
+constexpr uint64_t kMaxLeaseSeconds = 9'000'000'000;  // etcd's limit.
 
 Task<json::object> CallWithMemberId(EtcdClient& cluster, std::string path, uint64_t id,
                                     EtcdCallOptions options) {
@@ -34,8 +35,7 @@ struct EtcdMember {
   }
 };
 
-Task<std::vector<EtcdMember>> ListMembers(EtcdClient& cluster, EtcdCallOptions options) {
-  const json::object response = co_await cluster.CallMethod("/v3/cluster/member/list", {}, options);
+std::vector<EtcdMember> ParseMembers(const json::object& response) {
   std::vector<EtcdMember> members;
   for (const json::value& value : GetRepeatedField(response, "members")) {
     const json::object& member = value.as_object();
@@ -44,17 +44,57 @@ Task<std::vector<EtcdMember>> ListMembers(EtcdClient& cluster, EtcdCallOptions o
                        .peer_url = std::string(GetRepeatedField(member, "peerURLs").at(0).as_string()),
                        .is_learner = GetBooleanField(member, "isLearner")});
   }
-  co_return members;
+  return members;
+}
+
+Task<std::vector<EtcdMember>> ListMembers(EtcdClient& cluster, EtcdCallOptions options) {
+  co_return ParseMembers(co_await cluster.CallMethod("/v3/cluster/member/list", {}, options));
 }
 
 Task<json::object> ReadLinearizably(EtcdClient& cluster, EtcdCallOptions options) {
   return cluster.CallMethod("/v3/kv/range", {{"key", "AA=="}}, options);  // Any key will do.
 }
 
-// etcd lists the members from its local state, which the read brings up to date.
+uint64_t GetResponderId(const json::object& response) {
+  return GetIntegerField(GetMessageField(response, "header"), "member_id");
+}
+
+// etcd answers `path` from its local state, which the read brings up to date.
+Task<json::object> ReadCurrentState(EtcdClient& cluster, std::string path, EtcdCallOptions options) {
+  const uint64_t responder_id = GetResponderId(co_await ReadLinearizably(cluster, options));
+  json::object response = co_await cluster.CallMethod(path, {}, options);
+  if (GetResponderId(response) != responder_id)
+    throw Error(ErrorCode::kUnreachable, "etcd member {:x} did not answer {}", responder_id, path);
+  co_return response;
+}
+
 Task<std::vector<EtcdMember>> ListCurrentMembers(EtcdClient& cluster, EtcdCallOptions options) {
-  co_await ReadLinearizably(cluster, options);
-  co_return co_await ListMembers(cluster, options);
+  co_return ParseMembers(co_await ReadCurrentState(cluster, "/v3/cluster/member/list", options));
+}
+
+// A revocation is an etcd lease without keys, which is replicated but changes no revision. Its ID is signed.
+uint64_t GetRevocationId(uint64_t member_id) { return member_id >> 1; }
+
+Task<bool> IsRevoked(EtcdClient& cluster, uint64_t member_id, EtcdCallOptions options) {
+  const json::object response = co_await ReadCurrentState(cluster, "/v3/lease/leases", options);
+  co_return std::ranges::any_of(GetRepeatedField(response, "leases"), [&](const json::value& lease) {
+    return GetIntegerField(lease.as_object(), "ID") == GetRevocationId(member_id);
+  });
+}
+
+// etcd has no conditional removal, so the request may take effect after a promotion. It is therefore sent
+// only for an ID that was still a learner after its revocation. The owner of such an ID finds the revocation
+// after the promotion and keeps its previous voter, so that the removal cannot shrink the quorum.
+Task<> RemoveLearner(EtcdClient& cluster, uint64_t member_id, EtcdCallOptions options) {
+  if (!co_await IsRevoked(cluster, member_id, options)) {
+    json::object request{{"ID", std::to_string(GetRevocationId(member_id))},
+                         {"TTL", std::to_string(kMaxLeaseSeconds)}};
+    co_await cluster.CallMethod("/v3/lease/grant", std::move(request), options);
+  }
+  for (const EtcdMember& member : co_await ListCurrentMembers(cluster, options)) {
+    if (member.id == member_id && member.is_learner)
+      co_await CallWithMemberId(cluster, "/v3/cluster/member/remove", member_id, options);
+  }
 }
 
 }  // namespace
@@ -62,11 +102,16 @@ Task<std::vector<EtcdMember>> ListCurrentMembers(EtcdClient& cluster, EtcdCallOp
 Task<Learner> AddLearner(EtcdClient& cluster, const MemberState& self, const ClusterView& view,
                          EtcdCallOptions options) {
   for (const EtcdMember& member : co_await ListCurrentMembers(cluster, options)) {
-    // etcd allows one learner at a time, so one whose supervisor is gone must not keep the slot.
-    const bool is_abandoned =
-        std::ranges::none_of(view.states, [&](const MemberState& state) { return member.BelongsTo(state); });
-    if (member.is_learner && (is_abandoned || member.BelongsTo(self))) {
+    // etcd allows one learner at a time, so one whose supervisor is gone or keeps failing must not keep the
+    // slot.
+    const bool has_precedence = std::ranges::any_of(view.states, [&](const MemberState& state) {
+      return member.BelongsTo(state) && state.failed_session_count() <= self.failed_session_count();
+    });
+    if (member.is_learner && member.BelongsTo(self)) {
+      // Its session has ended, so it will never replace a voter.
       co_await CallWithMemberId(cluster, "/v3/cluster/member/remove", member.id, options);
+    } else if (member.is_learner && !has_precedence) {
+      co_await RemoveLearner(cluster, member.id, options);
     } else if (member.BelongsTo(self) && !member.IsRetiredVoterOf(self.address())) {
       // etcd refuses two members with one URL.
       json::object request{{"ID", std::to_string(member.id)},
@@ -83,19 +128,21 @@ Task<Learner> AddLearner(EtcdClient& cluster, const MemberState& self, const Clu
                     .catch_up_index = GetIntegerField(status, "raftIndex")};
 }
 
-Task<LearnerStatus> PromoteLearner(EtcdClient& cluster, EtcdClient& own_etcd, Learner learner,
-                                   EtcdCallOptions options) {
-  if (std::ranges::count(co_await ListCurrentMembers(cluster, options), learner.member_id, &EtcdMember::id) ==
-      0) {
+Task<LearnerStatus> GetLearnerStatus(EtcdClient& cluster, EtcdClient& own_etcd, Learner learner,
+                                     EtcdCallOptions options) {
+  const std::vector<EtcdMember> members = co_await ListCurrentMembers(cluster, options);
+  const auto member = std::ranges::find(members, learner.member_id, &EtcdMember::id);
+  // The revocation must be read after the promotion has been seen.
+  if (member == members.end() || co_await IsRevoked(cluster, learner.member_id, options))
     co_return LearnerStatus::kRemoved;
-  }
+  if (!member->is_learner) co_return LearnerStatus::kPromoted;
   const json::object status = co_await own_etcd.CallMethod("/v3/maintenance/status", {}, options);
-  if (GetIntegerField(status, "raftAppliedIndex") < learner.catch_up_index)
-    co_return LearnerStatus::kCatchingUp;
-  if (GetBooleanField(status, "isLearner")) {
-    co_await CallWithMemberId(cluster, "/v3/cluster/member/promote", learner.member_id, options);
-  }
-  co_return LearnerStatus::kPromoted;
+  co_return GetIntegerField(status, "raftAppliedIndex") < learner.catch_up_index ? LearnerStatus::kCatchingUp
+                                                                                 : LearnerStatus::kCaughtUp;
+}
+
+Task<> PromoteLearner(EtcdClient& cluster, uint64_t member_id, EtcdCallOptions options) {
+  co_await CallWithMemberId(cluster, "/v3/cluster/member/promote", member_id, options);
 }
 
 Task<> RemoveRetiredVoters(EtcdClient& cluster, const MemberState& self, EtcdCallOptions options) {
@@ -120,7 +167,11 @@ Task<MemberHealth> ProbeHealth(EtcdClient& member, EtcdCallOptions options) {
   local_options.requires_leader = false;
   Result<json::object> status =
       co_await CatchError(member.CallMethod("/v3/maintenance/status", {}, local_options));
-  if (!status.IsOk()) co_return MemberHealth::kDown;
+  if (!status.IsOk()) {
+    const bool is_corrupt =
+        std::string_view(status.GetError().what()).find(kCorruptReplicaNotice) != std::string_view::npos;
+    co_return is_corrupt ? MemberHealth::kCorrupt : MemberHealth::kDown;
+  }
   if (GetBooleanField(status.GetValue(), "isLearner")) co_return MemberHealth::kJoining;
   Result<std::vector<EtcdMember>> result = co_await CatchError(ListCurrentMembers(member, options));
   if (!result.IsOk()) co_return MemberHealth::kStalled;

@@ -14,6 +14,7 @@ struct Learner {
   uint64_t member_id = 0;
   uint64_t generation_id = 0;
   uint64_t catch_up_index = 0;  // The cluster's commit index after the learner was added.
+  bool is_verified = false;     // No promotion is requested before.
 };
 
 // Adds a learner for `self`, whose previous etcd process has ended.
@@ -22,13 +23,15 @@ Task<Learner> AddLearner(EtcdClient& cluster, const MemberState& self, const Clu
 
 enum class LearnerStatus : uint8_t {
   kCatchingUp,
+  kCaughtUp,  // Its own etcd has applied catch_up_index. For a promotion, etcd itself needs only 90% of that.
   kPromoted,
-  kRemoved,  // Another member could not reach the learner's supervisor, and took the only learner slot.
+  kRemoved,  // Another member is taking the only learner slot.
 };
 
-// Promotes the learner once its own etcd has applied catch_up_index. etcd itself needs only 90% of that.
-Task<LearnerStatus> PromoteLearner(EtcdClient& cluster, EtcdClient& own_etcd, Learner learner,
-                                   EtcdCallOptions options);
+Task<LearnerStatus> GetLearnerStatus(EtcdClient& cluster, EtcdClient& own_etcd, Learner learner,
+                                     EtcdCallOptions options);
+
+Task<> PromoteLearner(EtcdClient& cluster, uint64_t member_id, EtcdCallOptions options);
 
 // Removes the voters that AddLearner or a recovery has retired for `self`, which must be a voter again.
 Task<> RemoveRetiredVoters(EtcdClient& cluster, const MemberState& self, EtcdCallOptions options);

@@ -1,11 +1,10 @@
 #include "metadata/etcd_store.h"
 
 #include <absl/strings/escaping.h>
-#include <xxhash.h>
 
 #include <algorithm>
 
-#include "base/bytes.h"
+#include "metadata/checksums.h"
 #include "metadata/etcd_membership.h"
 #include "metadata/page_cursor.h"
 #include "metadata/recovery_rules.h"
@@ -15,11 +14,7 @@ namespace {
 
 namespace json = boost::json;
 
-constexpr std::string_view kDefaultKeyPrefix = "snapknn";
 constexpr size_t kMaxKeyPrefixBytes = 128;
-// These follow the prefix. The 1 is the version of the key layout.
-constexpr char kHeadSuffix[] = "/1/head";
-constexpr char kDataSuffix[] = "/1/data/";
 
 std::string NormalizeKeyPrefix(std::string_view key_prefix) {
   if (key_prefix.empty()) return std::string(kDefaultKeyPrefix);
@@ -35,36 +30,14 @@ std::string NormalizeKeyPrefix(std::string_view key_prefix) {
   return prefix;
 }
 
-std::string EncodeBytes(std::string_view bytes) { return absl::Base64Escape({bytes.data(), bytes.size()}); }
-
-// Returns the first key after all keys that start with `prefix`, which ends in a slash.
-std::string GetPrefixEnd(std::string prefix) {
-  ++prefix.back();
-  return prefix;
-}
-
-// etcd does not detect corruption of its database, so each value ends in a checksum of itself and its key.
-std::string AppendChecksum(std::string_view key, std::string value) {
-  const uint64_t checksum =
-      XXH3_64bits_withSeed(value.data(), value.size(), XXH3_64bits(key.data(), key.size()));
-  AppendValue(value, checksum);
-  return value;
-}
-
-std::string RemoveChecksum(std::string stored) {
-  stored.resize(stored.size() - std::min(stored.size(), sizeof(uint64_t)));
-  return stored;
-}
-
 void VerifyChecksums(const json::object& response) {
   for (const json::value& nested : GetRepeatedField(response, "responses"))
     VerifyChecksums(GetMessageField(nested.as_object(), "response_range"));
   for (const json::value& pair : GetRepeatedField(response, "kvs")) {
     const std::string key = GetBytesField(pair.as_object(), "key");
     const std::string stored = GetBytesField(pair.as_object(), "value");
-    if (AppendChecksum(key, RemoveChecksum(stored)) != stored) {
-      throw Error(ErrorCode::kUnreachable,
-                  "key '{}' has a wrong checksum: restart the member with an empty data directory",
+    if (!HasValidChecksum(key, stored)) {
+      throw Error(ErrorCode::kUnreachable, "key '{}' has a wrong checksum: the member's database is corrupt",
                   absl::CEscape(key));
     }
   }
@@ -78,10 +51,6 @@ constexpr EtcdCallOptions kReadHeadOptions{
 constexpr EtcdCallOptions kPageOptions{.hedge_delay = 1s, .validate_response = VerifyChecksums};
 // The first attempt may find its idle connection closed.
 constexpr EtcdCallOptions kProbeOptions{.timeout = 1s, .retry_delay = 0s, .max_attempt_count = 2};
-
-uint64_t GetRevision(const json::object& response) {
-  return GetIntegerField(GetMessageField(response, "header"), "revision");
-}
 
 uint64_t GetTerm(const json::object& response) {
   return GetIntegerField(GetMessageField(response, "header"), "raft_term");

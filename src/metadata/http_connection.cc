@@ -59,6 +59,15 @@ struct HttpConnection::Stream {
     }
   }
 
+  template <typename Body>
+  Task<> Download(std::string target, http::response_parser<Body>& parser, Duration timeout) {
+    co_await Exchange({http::verb::get, target, 11}, parser, timeout, /*renews_timeout=*/true);
+    if (parser.get().result() != http::status::ok) {
+      throw Error(ErrorCode::kUnreachable, "{}: GET {} has status {}", net::FormatAddress(address), target,
+                  parser.get().result_int());
+    }
+  }
+
   net::Address address;
   beast::tcp_stream socket;
   std::optional<asio::ssl::stream<beast::tcp_stream&>> tls_stream;
@@ -85,11 +94,13 @@ Task<> HttpConnection::DownloadFile(std::string target, std::filesystem::path pa
   boost::system::error_code error;
   parser.get().body().open(path.c_str(), beast::file_mode::write, error);
   if (error) throw Error(ErrorCode::kStorage, "cannot create {}: {}", path.string(), error.message());
-  co_await stream_->Exchange({http::verb::get, target, 11}, parser, timeout, /*renews_timeout=*/true);
-  if (parser.get().result() != http::status::ok) {
-    throw Error(ErrorCode::kUnreachable, "{}: GET {} has status {}", net::FormatAddress(stream_->address),
-                target, parser.get().result_int());
-  }
+  co_await stream_->Download(std::move(target), parser, timeout);
+}
+
+Task<std::string> HttpConnection::DownloadBytes(std::string target, Duration timeout) {
+  http::response_parser<http::string_body> parser;
+  co_await stream_->Download(std::move(target), parser, timeout);
+  co_return std::move(parser.get().body());
 }
 
 void HttpConnection::Close() {

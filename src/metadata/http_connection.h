@@ -32,7 +32,8 @@ class HttpConnection {
   // Returns the response, whatever its status. `timeout` covers the whole exchange.
   Task<HttpResponse> SendRequest(HttpRequest request, Duration timeout);
 
-  // Writes the body of GET `target` to `path`, and requires status 200. `timeout` covers each read.
+  // Both read the body of GET `target`, and require status 200. `timeout` covers each read.
+  Task<std::string> DownloadBytes(std::string target, Duration timeout);
   Task<> DownloadFile(std::string target, std::filesystem::path path, Duration timeout);
 
   // Makes the call in progress fail.

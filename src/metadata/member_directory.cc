@@ -8,6 +8,8 @@
 
 #include "base/directories.h"
 #include "base/error.h"
+#include "metadata/checksums.h"
+#include "metadata/database_file.h"
 #include "metadata/raft_log.h"
 
 namespace snapknn::metadata {
@@ -19,16 +21,44 @@ constexpr uint32_t kFormatVersion = 2;  // Version 1 lacks the file that names t
 constexpr std::string_view kMemberFileName = "member.json";
 constexpr std::string_view kReplicaPrefix = "replica-";
 constexpr std::string_view kClusterPrefix = "cluster-";
+constexpr std::string_view kDivergedPrefix = "diverged-";
+constexpr std::string_view kReplicaFileName = "member/supervisor";
 constexpr std::string_view kTemporarySuffix = ".tmp";
 
 std::string FormatName(std::string_view prefix, uint64_t id, std::string_view suffix = "") {
   return fmt::format("{}{:016x}{}", prefix, id, suffix);
 }
 
+// Returns an empty string if the file is missing.
+std::string ReadSmallFile(const fs::path& path) {
+  std::ifstream stream(path, std::ios::binary);
+  return {std::istreambuf_iterator<char>(stream), {}};
+}
+
+void ReplaceFile(const fs::path& path, std::string_view contents) {
+  const fs::path temporary_path = path.parent_path() / ".snapknn-member.tmp";
+  if (!(std::ofstream(temporary_path) << contents).flush()) ThrowSystemError("write", temporary_path);
+  SyncPath(temporary_path);
+  fs::rename(temporary_path, path);
+  SyncPath(path.parent_path());
+}
+
+// A replica whose file is missing or damaged counts as one of an older release.
+ReplicaFile ReadReplicaFile(const fs::path& replica_path) {
+  const std::string stored = ReadSmallFile(replica_path / kReplicaFileName);
+  ReplicaFile file;
+  if (HasValidChecksum(kReplicaFileName, stored) && file.ParseFromString(RemoveChecksum(stored))) return file;
+  if (!stored.empty()) spdlog::error("{} has a wrong checksum", (replica_path / kReplicaFileName).string());
+  return {};
+}
+
+void WriteReplicaFile(const fs::path& replica_path, const ReplicaFile& file) {
+  ReplaceFile(replica_path / kReplicaFileName, AppendChecksum(kReplicaFileName, file.SerializeAsString()));
+}
+
 // Returns version 0 if the file is missing or malformed.
 MemberFile ReadMemberFile(const fs::path& path) {
-  std::ifstream stream(path);
-  const std::string text(std::istreambuf_iterator<char>(stream), {});
+  const std::string text = ReadSmallFile(path);
   google::protobuf::util::JsonParseOptions options;
   options.ignore_unknown_fields = true;
   MemberFile file;
@@ -97,11 +127,7 @@ void MemberDirectory::WriteMemberFile(uint64_t recovery_term, uint64_t full_reco
   file.set_full_recovery_term(full_recovery_term);
   std::string text;
   SNAPKNN_CHECK(google::protobuf::util::MessageToJsonString(file, &text).ok());
-  const fs::path temporary_path = path_ / ".snapknn-member.tmp";
-  if (!(std::ofstream(temporary_path) << text << '\n').flush()) ThrowSystemError("write", temporary_path);
-  SyncPath(temporary_path);
-  fs::rename(temporary_path, path_ / kMemberFileName);
-  SyncPath(path_);
+  ReplaceFile(path_ / kMemberFileName, text + '\n');
   file_ = file;
 }
 
@@ -113,23 +139,51 @@ fs::path MemberDirectory::GetTemporaryPath(uint64_t replica_id) const {
   return path_ / FormatName(kReplicaPrefix, replica_id, kTemporarySuffix);
 }
 
+void MemberDirectory::SummarizeReplica(uint64_t replica_id, const RaftLog& log, DiskSummary& summary) const {
+  const fs::path path = GetReplicaPath(replica_id);
+  const DatabaseSummary database = VerifyDatabaseFile(GetDatabasePath(path, log), log);
+  if (!database.damage.empty()) {
+    spdlog::error("the database of {} is corrupt, but its log has every entry: {}", path.string(),
+                  database.damage);
+    summary.set_damage(database.damage);
+  }
+  const LogPosition position = GetLastPosition(log);
+  const ReplicaFile file = ReadReplicaFile(path);
+  if (!file.is_unverified() && IsBehind(summary.served_position(), position)) {
+    *summary.mutable_served_position() = position;
+    *summary.mutable_served_recovery() =
+        file.full_recoveries().empty() ? FullRecovery() : *file.full_recoveries().rbegin();
+  }
+  if (!IsBehind(summary.position(), position)) return;
+  summary.set_replica_id(replica_id);
+  summary.set_generation_id(log.generation_id());
+  *summary.mutable_position() = position;
+  *summary.mutable_replica_file() = file;
+  summary.set_database_revision(database.revision);
+  summary.set_is_database_damaged(!database.damage.empty());
+}
+
 DiskSummary MemberDirectory::SummarizeReplicas() const {
   DiskSummary summary;
+  bool has_damaged_log = false;
   for (const uint64_t id : ListIds(kReplicaPrefix)) {
+    std::optional<LogPosition> position;
     try {
       const RaftLog log = ReadRaftLog(GetReplicaPath(id));
       summary.set_current_term(std::max(summary.current_term(), log.current_term()));
-      if (const LogPosition position = GetLastPosition(log); IsBehind(summary.position(), position)) {
-        summary.set_replica_id(id);
-        summary.set_generation_id(log.generation_id());
-        *summary.mutable_position() = position;
-      }
+      position = GetLastPosition(log);
+      SummarizeReplica(id, log, summary);
     } catch (const Error& error) {
       if (error.GetCode() != ErrorCode::kInvalid) throw;
       spdlog::error("{} is corrupt: {}", GetReplicaPath(id).string(), error.what());
       summary.add_corrupt_replica_ids(id);
+      summary.set_damage(error.what());
+      has_damaged_log |= !position;
+      if (position && !IsBehind(*position, summary.corrupt_position()))
+        *summary.mutable_corrupt_position() = *position;
     }
   }
+  if (has_damaged_log) summary.clear_corrupt_position();
   return summary;
 }
 
@@ -138,7 +192,8 @@ DiskSummary MemberDirectory::InspectReplicas() {
   const DiskSummary summary = SummarizeReplicas();
   std::vector<uint64_t> obsolete_ids = ListIds(kReplicaPrefix);
   std::erase_if(obsolete_ids, [&](uint64_t id) {
-    return id == summary.replica_id() || std::ranges::count(summary.corrupt_replica_ids(), id) > 0;
+    return id == summary.replica_id() || std::ranges::count(summary.corrupt_replica_ids(), id) > 0 ||
+           !ReadReplicaFile(GetReplicaPath(id)).is_unverified();
   });
   if (!obsolete_ids.empty() && summary.replica_id() != 0) {
     // After a crash of etcd alone, the entries that make this replica the best may not be on the disk yet.
@@ -157,9 +212,12 @@ fs::path MemberDirectory::BeginReplica(uint64_t member_id) {
   return database_path;
 }
 
-void MemberDirectory::CommitReplica(const RaftLog& log, uint64_t member_id, uint64_t generation_id) {
+void MemberDirectory::CommitReplica(const RaftLog& log, uint64_t member_id, uint64_t generation_id,
+                                    ReplicaFile file) {
   const fs::path temporary_path = GetTemporaryPath(member_id);
   WriteRaftLog(temporary_path, log, member_id, generation_id);
+  file.set_is_unverified(true);
+  WriteReplicaFile(temporary_path, file);
   for (const fs::directory_entry& entry : fs::recursive_directory_iterator(temporary_path)) {
     if (entry.is_directory()) fs::permissions(entry, fs::perms::owner_all);  // etcd warns about other modes.
     SyncPath(entry);
@@ -169,7 +227,17 @@ void MemberDirectory::CommitReplica(const RaftLog& log, uint64_t member_id, uint
   SyncPath(path_);
 }
 
-void MemberDirectory::RemoveReplicasExcept(uint64_t replica_id) {
+void MemberDirectory::MarkReplicasDiverged() {
+  for (const uint64_t id : ListIds(kReplicaPrefix))
+    fs::rename(GetReplicaPath(id), path_ / FormatName(kDivergedPrefix, id));
+  SyncPath(path_);
+}
+
+void MemberDirectory::AcceptReplica(uint64_t replica_id) {
+  if (ReplicaFile file = ReadReplicaFile(GetReplicaPath(replica_id)); file.is_unverified()) {
+    file.set_is_unverified(false);
+    WriteReplicaFile(GetReplicaPath(replica_id), file);
+  }
   for (const uint64_t id : ListIds(kReplicaPrefix)) {
     if (id != replica_id) RemoveReplica(id);
   }

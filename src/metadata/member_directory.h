@@ -4,6 +4,7 @@
 //   member.json        the format version and the recovery terms
 //   replica-<id>/      the data directory of the etcd member with that ID. etcd runs on it once, never again.
 //   replica-<id>.tmp/  a replica that is being created or removed
+//   diverged-<id>/     a replica that differed from those of a majority. Only an operator removes it.
 //
 // An ID has 16 hexadecimal digits. Entries with other names are left alone.
 #pragma once
@@ -37,15 +38,20 @@ class MemberDirectory {
 
   std::filesystem::path GetReplicaPath(uint64_t replica_id) const;
 
-  // Finds the most advanced replica and removes the other intact ones. etcd must not be running.
+  // Verifies the replicas, finds the most advanced intact one, and removes the other intact ones that have
+  // never served. etcd must not be running.
   DiskSummary InspectReplicas();
 
   // Begins a new replica. Returns the path at which the caller may put its database.
   std::filesystem::path BeginReplica(uint64_t member_id);
   // Makes the new replica appear atomically and durably.
-  void CommitReplica(const RaftLog& log, uint64_t member_id, uint64_t generation_id);
+  void CommitReplica(const RaftLog& log, uint64_t member_id, uint64_t generation_id, ReplicaFile file);
 
-  void RemoveReplicasExcept(uint64_t replica_id);
+  // Records that the replica is verified and serves, and removes all others.
+  void AcceptReplica(uint64_t replica_id);
+  void RemoveReplica(uint64_t replica_id);
+  // Takes every replica out of use, and keeps its files.
+  void MarkReplicasDiverged();
 
  private:
   void LoadFiles();
@@ -53,7 +59,7 @@ class MemberDirectory {
   DiskSummary SummarizeReplicas() const;
   std::vector<uint64_t> ListIds(std::string_view prefix, std::string_view suffix = "") const;
   std::filesystem::path GetTemporaryPath(uint64_t replica_id) const;
-  void RemoveReplica(uint64_t replica_id);
+  void SummarizeReplica(uint64_t replica_id, const RaftLog& log, DiskSummary& summary) const;
 
   std::filesystem::path path_;
   std::optional<DirectoryLock> lock_;

@@ -32,6 +32,7 @@ enum class MemberHealth : uint8_t {
   kJoining,  // It is still replacing its previous identity.
   kStalled,  // Its etcd runs, but reaches no quorum.
   kDown,     // Its etcd does not answer.
+  kCorrupt,  // Its replica has failed a verification, and it is waiting for a new one.
 };
 
 // Methods run on the event loop and may overlap. They throw Error(kUnreachable) within a few seconds if the

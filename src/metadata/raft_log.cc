@@ -1,5 +1,8 @@
 #include "metadata/raft_log.h"
 
+#include <google/protobuf/io/coded_stream.h>
+#include <google/protobuf/wire_format_lite.h>
+
 #include <algorithm>
 #include <boost/json/serialize.hpp>
 #include <boost/json/value.hpp>
@@ -197,6 +200,33 @@ path GetDatabasePath(const path& etcd_directory, const RaftLog& log) {
   const path received =
       etcd_directory / fmt::format("member/snap/{:016x}.snap.db", log.snapshot_position().index());
   return std::filesystem::exists(received) ? received : etcd_directory / "member/snap/db";
+}
+
+std::string SerializeRaftLog(RaftLog log) {
+  std::string bytes;
+  bytes.reserve(log.ByteSizeLong());
+  for (etcd::Entry& entry : *log.mutable_entries()) {
+    RaftLog part;
+    *part.add_entries() = std::move(entry);
+    SNAPKNN_CHECK(part.AppendToString(&bytes));
+  }
+  log.clear_entries();
+  SNAPKNN_CHECK(log.AppendToString(&bytes));
+  return bytes;
+}
+
+RaftLog ParseRaftLog(std::string_view bytes) {
+  RaftLog log;
+  while (!bytes.empty()) {
+    google::protobuf::io::CodedInputStream stream(reinterpret_cast<const uint8_t*>(bytes.data()),
+                                                  static_cast<int>(std::min<size_t>(bytes.size(), INT_MAX)));
+    if (!google::protobuf::internal::WireFormatLite::SkipField(&stream, stream.ReadTag()) ||
+        !log.MergeFromString(std::string(bytes.substr(0, stream.CurrentPosition())))) {
+      throw Error(ErrorCode::kInvalid, "the Raft log is malformed after {} entries", log.entries_size());
+    }
+    bytes.remove_prefix(stream.CurrentPosition());
+  }
+  return log;
 }
 
 LogPosition GetLastPosition(const RaftLog& log) {

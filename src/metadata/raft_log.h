@@ -20,6 +20,11 @@ void WriteRaftLog(const std::filesystem::path& etcd_directory, const RaftLog& lo
 // Returns the key-value database that belongs to `log`. The file may be absent if there is no snapshot.
 std::filesystem::path GetDatabasePath(const std::filesystem::path& etcd_directory, const RaftLog& log);
 
+// These use protobuf's wire format, but one entry at a time, since its library handles at most 2 GiB.
+// ParseRaftLog throws Error(kInvalid).
+std::string SerializeRaftLog(RaftLog log);
+RaftLog ParseRaftLog(std::string_view bytes);
+
 LogPosition GetLastPosition(const RaftLog& log);
 
 // Returns whether a log that ends at `left` is less advanced than one that ends at `right`.

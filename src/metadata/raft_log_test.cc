@@ -123,5 +123,33 @@ TEST_F(RaftLogTest, ContainsCommitNeedsItsFingerprintOrALaterTerm) {
   EXPECT_FALSE(contains_commit(kTerm + 1, "last"));
 }
 
+RaftLog CreateLog(size_t entry_count, size_t entry_bytes) {
+  RaftLog log;
+  log.set_current_term(kTerm);
+  for (size_t index = 1; index <= entry_count; ++index) {
+    etcd::Entry& entry = *log.add_entries();
+    entry.set_index(index);
+    entry.mutable_data()->resize(entry_bytes, 'x');
+  }
+  return log;
+}
+
+TEST(RaftLogTransferTest, HasTheWireFormatOfOlderReleases) {
+  const RaftLog log = CreateLog(3, 200);
+  const std::string expected = log.SerializeAsString();
+  RaftLog parsed;
+  ASSERT_TRUE(parsed.ParseFromString(SerializeRaftLog(log)));
+  EXPECT_EQ(parsed.SerializeAsString(), expected);
+  EXPECT_EQ(ParseRaftLog(expected).SerializeAsString(), expected);
+  EXPECT_THROW(ParseRaftLog(expected.substr(0, 300)), Error);
+}
+
+TEST(RaftLogTransferTest, KeepsALogAbove2GiB) {
+  const std::string bytes = SerializeRaftLog(CreateLog(33, 64 << 20));
+  const RaftLog log = ParseRaftLog(bytes);
+  EXPECT_EQ(GetLastPosition(log).index(), 33);
+  EXPECT_EQ(log.current_term(), kTerm);
+}
+
 }  // namespace
 }  // namespace snapknn::metadata

@@ -4,6 +4,18 @@
 
 namespace snapknn::metadata {
 
+void RecoveryPlanner::RemoveUnresponsiveMembers(ClusterView& waiting, Duration now, Duration timeout) {
+  std::map<uint64_t, Duration> start_times;
+  std::erase_if(waiting.states, [&](const MemberState& state) {
+    const bool is_following = !state.is_isolated() && state.recovery_term() >= self_.recovery_term();
+    if (is_following || state.address() == self_.address()) return false;
+    const Duration start_time = delay_start_times_.try_emplace(state.session_id(), now).first->second;
+    start_times[state.session_id()] = start_time;
+    return now - start_time >= timeout;
+  });
+  delay_start_times_ = std::move(start_times);
+}
+
 uint64_t RecoveryPlanner::ProposeTerm(const ClusterView& waiting) {
   const uint64_t stored_term = GetHighestTerm(waiting);
   const uint64_t rival_term = tally_ ? tally_->GetRivalTerm() : 0;
@@ -40,18 +52,33 @@ Task<std::optional<std::string>> RecoveryPlanner::FindProofObstacle(const Recove
     tally_.emplace(std::move(query));
   }
   const std::optional<CommitReceipt> last_commit = tally_->FindLastCommit();
-  if (!last_commit) co_return "too few of the node processes that witnessed the last commits have answered";
+  if (!last_commit) {
+    co_return "too few of the node processes that witnessed the last commits have answered: start the absent "
+              "members, with an empty data directory if theirs is lost";
+  }
   if (plan.full_recovery_term() > last_commit->term() &&
       CountLogsBefore(waiting, plan.full_recovery_term()) > 0) {
     co_return "one of their data directories may belong to a copy of this cluster";
   }
-  if (source_replica_id_ != plan.source_replica_id()) {
-    source_log_ = co_await peers_.DownloadLog(plan, download_timeout);
-    source_replica_id_ = plan.source_replica_id();
+  // The source's log is at least as advanced as the others, so it has every commit that they have.
+  for (const MemberState& state : waiting.states) {
+    if (co_await HoldsCommit(state, *last_commit, download_timeout)) co_return std::nullopt;
   }
-  if (ContainsCommit(source_log_, *last_commit)) co_return std::nullopt;
   co_return fmt::format("their logs lack revision {}, which the nodes have witnessed",
                         last_commit->revision());
+}
+
+Task<bool> RecoveryPlanner::HoldsCommit(const MemberState& state, const CommitReceipt& commit,
+                                        Duration download_timeout) {
+  const DiskSummary& disk = state.disk();
+  if (disk.position().term() != commit.term()) co_return disk.position().term() > commit.term();
+  // The log no longer has the entries that its snapshot covers.
+  if (disk.database_revision() >= commit.revision()) co_return true;
+  if (!logs_.contains(disk.replica_id())) {
+    RaftLog log = co_await peers_.DownloadLog(state.address(), disk.replica_id(), download_timeout);
+    logs_[disk.replica_id()] = std::move(log);
+  }
+  co_return ContainsCommit(logs_[disk.replica_id()], commit);
 }
 
 }  // namespace snapknn::metadata

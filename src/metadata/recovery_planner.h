@@ -2,15 +2,21 @@
 // releases a plan once that is proved safe.
 #pragma once
 
+#include <map>
+
 #include "metadata/commit_witness.h"
 #include "metadata/supervisor_client.h"
 
 namespace snapknn::metadata {
 
-// Lives for one WAITING phase. Both methods take the waiting members of the latest poll.
+// Lives for one WAITING phase. The methods take the waiting members of the latest poll.
 class RecoveryPlanner {
  public:
   RecoveryPlanner(const MemberState& self, SupervisorClient& peers) : self_(self), peers_(peers) {}
+
+  // Removes the members that have not followed the recovery for `timeout`, because they can be polled but
+  // cannot poll. They then count as absent.
+  void RemoveUnresponsiveMembers(ClusterView& waiting, Duration now, Duration timeout);
 
   // Returns the term that all waiting members must store. It changes only to exceed a rival's term.
   uint64_t ProposeTerm(const ClusterView& waiting);
@@ -27,14 +33,15 @@ class RecoveryPlanner {
   // Returns why the source of `plan` may lack an acknowledged commit, or nothing if it has them all.
   Task<std::optional<std::string>> FindProofObstacle(const RecoveryPlan& plan, const ClusterView& waiting,
                                                      Duration download_timeout);
+  Task<bool> HoldsCommit(const MemberState& state, const CommitReceipt& commit, Duration download_timeout);
 
   const MemberState& self_;
   SupervisorClient& peers_;
   uint64_t term_ = 0;
   ClusterView previous_view_;
   std::optional<WitnessTally> tally_;
-  uint64_t source_replica_id_ = 0;
-  RaftLog source_log_;  // Of source_replica_id_.
+  std::map<uint64_t, RaftLog> logs_;                // By replica ID.
+  std::map<uint64_t, Duration> delay_start_times_;  // By session ID.
 };
 
 }  // namespace snapknn::metadata

@@ -12,6 +12,17 @@
 namespace snapknn::metadata {
 namespace {
 
+constexpr int kMaxFullRecoveryCount = 16;
+
+// Returns the member with the most advanced log. Among equals, it prefers one whose database is usable.
+const MemberState& ChooseSource(const ClusterView& waiting) {
+  return *std::ranges::max_element(waiting.states, {}, [](const MemberState& state) {
+    const DiskSummary& disk = state.disk();
+    return std::tuple(disk.position().term(), disk.position().index(), !state.has_etcd_failed(),
+                      !disk.is_database_damaged());
+  });
+}
+
 void AddPlanMembers(RecoveryPlan& plan, const ClusterView& waiting) {
   for (const std::string& address : waiting.states.front().members()) {
     const auto state = std::ranges::find(waiting.states, address, &MemberState::address);
@@ -59,6 +70,47 @@ std::optional<std::string> FindForeignHistory(const ClusterView& waiting) {
           state.address());
     }
   }
+  const MemberState& source = ChooseSource(waiting);
+  const ReplicaFile& source_file = source.disk().replica_file();
+  size_t joined_count = 0;
+  for (const MemberState& state : waiting.states) {
+    joined_count += state.cluster_id() != 0;
+    if (ContainsHistory(source_file.full_recoveries(), state.disk())) continue;
+    return fmt::format(
+        "the data directory of {} has entries that the one of {} lacks, so one of them belongs to a copy of "
+        "this "
+        "cluster or was rolled back: start each member with its newest directory or an empty one",
+        state.address(), source.address());
+  }
+  if (!waiting.IsMajority(joined_count) && !source_file.address().empty() &&
+      source_file.address() != source.address()) {
+    return fmt::format(
+        "the data directory of {} was written by member {}, and most others are empty, so it may belong to "
+        "another cluster: empty it, or copy it to a majority of the members to keep its data",
+        source.address(), source_file.address());
+  }
+  return std::nullopt;
+}
+
+// Members whose keys differ need the replicas of all others to find a majority.
+std::optional<std::string> FindOpenDispute(const ClusterView& waiting) {
+  for (const MemberState& state : waiting.states) {
+    const MemberState* opponent = nullptr;
+    bool has_third_replica = false;
+    for (const MemberState& other : waiting.states) {
+      if (&other == &state || other.disk().replica_id() == 0) continue;
+      if (std::ranges::count(state.disputed_addresses(), other.address()) > 0) {
+        opponent = &other;
+      } else {
+        has_third_replica = true;
+      }
+    }
+    if (opponent == nullptr || (waiting.IsComplete() && has_third_replica)) continue;
+    return fmt::format(
+        "the replicas of {} and {} differ, and no majority confirms either; all are kept: start any absent "
+        "member, or start the wrong one with an empty data directory",
+        state.address(), opponent->address());
+  }
   return std::nullopt;
 }
 
@@ -99,22 +151,40 @@ size_t CountLogsBefore(const ClusterView& waiting, uint64_t term) {
   });
 }
 
+bool ContainsHistory(const FullRecoveries& recoveries, const DiskSummary& disk) {
+  const FullRecovery& own = disk.served_recovery();
+  if (recoveries.empty()) return true;
+  if (own.term() >= recoveries[0].term() &&
+      std::ranges::count(recoveries, own.generation_id(), &FullRecovery::generation_id) == 0) {
+    return false;
+  }
+  // Had this disk taken part in the next full recovery, the source would not have been behind it.
+  const uint64_t term = own.term() != 0 ? own.term() : disk.served_position().term();
+  const auto next = std::ranges::upper_bound(recoveries, term, {}, &FullRecovery::term);
+  return next == recoveries.end() || !IsBehind(next->source_position(), disk.served_position());
+}
+
 std::optional<std::string> FindRecoveryObstacle(const ClusterView& waiting) {
   if (!waiting.IsMajority(waiting.states.size())) {
     return fmt::format("only {} of {} members are reachable and have stopped etcd", waiting.states.size(),
                        waiting.member_count);
   }
   if (std::optional<std::string> obstacle = FindForeignHistory(waiting)) return obstacle;
+  if (std::optional<std::string> obstacle = FindOpenDispute(waiting)) return obstacle;
+  const LogPosition& source_position = ChooseSource(waiting).disk().position();
   size_t corrupt_count = 0;
   size_t empty_count = 0;
   for (const MemberState& state : waiting.states) {
-    const bool is_corrupt = !state.disk().corrupt_replica_ids().empty();
-    corrupt_count += is_corrupt;
-    empty_count += !is_corrupt && state.disk().replica_id() == 0;
+    const DiskSummary& disk = state.disk();
+    const bool is_corrupt = !disk.corrupt_replica_ids().empty();
+    // A corrupt database loses nothing if its log is intact and the source's is at least as advanced.
+    corrupt_count +=
+        is_corrupt && (!disk.has_corrupt_position() || IsBehind(source_position, disk.corrupt_position()));
+    empty_count += !is_corrupt && disk.replica_id() == 0;
   }
   if (corrupt_count > 0 && waiting.IsMajority(corrupt_count + empty_count)) {
-    return fmt::format("of {} members, {} have a corrupt replica and {} have none", waiting.member_count,
-                       corrupt_count, empty_count);
+    return fmt::format("of {} members, {} have a corrupt replica and {} have none; all replicas are kept",
+                       waiting.member_count, corrupt_count, empty_count);
   }
   return std::nullopt;
 }
@@ -144,16 +214,25 @@ std::optional<RecoveryPlan> CreateRecoveryPlan(const ClusterView& first, const C
   plan.set_term(term);
   plan.set_generation_id(generation_id);
   plan.set_cluster_id(generation_id);  // A new cluster takes the ID of its first generation.
-  const MemberState* source = &second.states.front();
   for (const MemberState& state : second.states) {
     if (state.recovery_term() != term) return std::nullopt;
     if (state.cluster_id() != 0) plan.set_cluster_id(state.cluster_id());
     plan.set_full_recovery_term(std::max(plan.full_recovery_term(), state.full_recovery_term()));
-    if (IsBehind(source->disk().position(), state.disk().position())) source = &state;
   }
-  if (second.IsComplete()) plan.set_full_recovery_term(term);
-  plan.set_source_address(source->address());
-  plan.set_source_replica_id(source->disk().replica_id());
+  const MemberState& source = ChooseSource(second);
+  plan.set_source_address(source.address());
+  plan.set_source_replica_id(source.disk().replica_id());
+  *plan.mutable_source_position() = source.disk().position();
+  FullRecoveries& recoveries = *plan.mutable_full_recoveries() =
+      source.disk().replica_file().full_recoveries();
+  if (second.IsComplete()) {
+    plan.set_full_recovery_term(term);
+    if (recoveries.size() == kMaxFullRecoveryCount) recoveries.DeleteSubrange(0, 1);
+    FullRecovery& recovery = *recoveries.Add();
+    recovery.set_term(term);
+    recovery.set_generation_id(generation_id);
+    *recovery.mutable_source_position() = plan.source_position();
+  }
   AddPlanMembers(plan, second);
   return plan;
 }
@@ -181,6 +260,15 @@ StallCause GetStallCause(const ClusterView& view, const MemberState& self, size_
   if (!view.IsComplete()) return StallCause::kUnknown;
   return SelectMembers(view, MemberState::WAITING).states.empty() ? StallCause::kNoQuorum
                                                                   : StallCause::kMinorityWaiting;
+}
+
+ReplicaVerdict JudgeReplica(const VerificationResult& result, size_t member_count, bool is_learner) {
+  const ClusterView view{.member_count = member_count};
+  if (!result.damage.empty()) return ReplicaVerdict::kCorrupt;
+  if (view.IsMajority(result.equal_peers.size() + (is_learner ? 0 : 1))) return ReplicaVerdict::kVerified;
+  if (view.IsMajority(std::ranges::count(result.differing_peers, MemberState::SERVING, &MemberState::phase)))
+    return ReplicaVerdict::kDiverged;
+  return result.differing_peers.empty() ? ReplicaVerdict::kUnconfirmed : ReplicaVerdict::kDisputed;
 }
 
 }  // namespace snapknn::metadata

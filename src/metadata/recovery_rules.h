@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/runtime.h"
 #include "metadata/supervisor.pb.h"
 
 namespace snapknn::metadata {
@@ -40,6 +41,12 @@ ClusterView SelectMembers(ClusterView view, MemberState::Phase phase);
 // Returns how many members have only a log from before the full recovery at `term`.
 size_t CountLogsBefore(const ClusterView& waiting, uint64_t term);
 
+using FullRecoveries = google::protobuf::RepeatedPtrField<FullRecovery>;
+
+// Returns false if `disk` has served entries that the history through `recoveries` has provably left out.
+// That happens if all members have recovered from old directories.
+bool ContainsHistory(const FullRecoveries& recoveries, const DiskSummary& disk);
+
 // Returns what keeps the members of `waiting` from starting a generation, if anything.
 std::optional<std::string> FindRecoveryObstacle(const ClusterView& waiting);
 
@@ -70,5 +77,25 @@ enum class StallCause : uint8_t {
 };
 // `voter_count` includes retired voters.
 StallCause GetStallCause(const ClusterView& view, const MemberState& self, size_t voter_count);
+
+// The outcome of reading a running replica at `revision`.
+struct VerificationResult {
+  uint64_t revision = 0;
+  Duration read_duration{};
+  std::string damage;  // Empty if the replica passes its checksums.
+  std::vector<MemberState> equal_peers;
+  std::vector<MemberState> differing_peers;
+  std::string peer_error;  // Why one of the other peers could not be compared.
+};
+
+enum class ReplicaVerdict : uint8_t {
+  kVerified,     // A majority of the members have the same keys.
+  kUnconfirmed,  // Too few peers have answered.
+  kCorrupt,      // The replica fails its checksums.
+  kDiverged,     // A majority of the members serve other keys.
+  kDisputed,     // Peers have other keys, and neither side has a majority.
+};
+// A learner is only a copy of the leader, so it does not count itself.
+ReplicaVerdict JudgeReplica(const VerificationResult& result, size_t member_count, bool is_learner);
 
 }  // namespace snapknn::metadata

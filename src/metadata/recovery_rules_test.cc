@@ -74,5 +74,82 @@ TEST(RecoveryRulesTest, MembersStopOnlyIfTheReachableVotersCannotElect) {
   EXPECT_EQ(GetStallCause(view, view.states[0], 3), StallCause::kUnknown);
 }
 
+LogPosition CreatePosition(uint64_t generation, uint64_t index) {
+  LogPosition position;
+  position.set_term(generation * kTermsPerGeneration + 1);
+  position.set_index(index);
+  return position;
+}
+
+FullRecovery CreateRecovery(uint64_t generation, uint64_t generation_id, const LogPosition& source_position) {
+  FullRecovery recovery;
+  recovery.set_term(generation * kTermsPerGeneration);
+  recovery.set_generation_id(generation_id);
+  *recovery.mutable_source_position() = source_position;
+  return recovery;
+}
+
+TEST(RecoveryRulesTest, HistoryLacksEntriesThatAFullRecoveryLeftOut) {
+  FullRecoveries recoveries;
+  recoveries.Add(CreateRecovery(7, 100, {}));
+  recoveries.Add(CreateRecovery(14, 200, CreatePosition(7, 50)));
+  const auto contains_replica = [&](const FullRecovery& recovery, const LogPosition& position) {
+    DiskSummary disk;
+    *disk.mutable_served_recovery() = recovery;
+    *disk.mutable_served_position() = position;
+    return ContainsHistory(recoveries, disk);
+  };
+  EXPECT_TRUE(contains_replica({}, {}));
+  EXPECT_TRUE(contains_replica(recoveries[0], CreatePosition(7, 50)));
+  EXPECT_TRUE(contains_replica(recoveries[1], CreatePosition(21, 90)));
+  EXPECT_FALSE(contains_replica(recoveries[0], CreatePosition(7, 51)));
+  EXPECT_FALSE(contains_replica(recoveries[0], CreatePosition(21, 90)));
+  EXPECT_FALSE(contains_replica(CreateRecovery(14, 300, CreatePosition(7, 50)), CreatePosition(14, 60)));
+  // An older release has stored no recoveries.
+  EXPECT_TRUE(contains_replica({}, CreatePosition(14, 60)));
+  EXPECT_FALSE(contains_replica({}, CreatePosition(7, 51)));
+}
+
+TEST(RecoveryRulesTest, OneIntactDatabaseSufficesOnlyIfItsLogIsTheMostAdvanced) {
+  ClusterView view = CreateView(3);
+  *view.states[2].mutable_disk()->mutable_position() = CreatePosition(7, 50);
+  for (const size_t index : {0, 1}) {
+    view.states[index].clear_disk();
+    view.states[index].mutable_disk()->add_corrupt_replica_ids(1);
+    *view.states[index].mutable_disk()->mutable_corrupt_position() = CreatePosition(7, 50);
+  }
+  EXPECT_EQ(CreateRecoveryPlan(view, view, 0, 99).value_or(RecoveryPlan()).source_address(), "c:1");
+  view.states[0].mutable_disk()->mutable_corrupt_position()->set_index(51);
+  view.states[1].mutable_disk()->mutable_corrupt_position()->set_index(51);
+  EXPECT_THAT(FindRecoveryObstacle(view), Optional(HasSubstr("all replicas are kept")));
+}
+
+TEST(RecoveryRulesTest, DisputeNeedsAThirdReplica) {
+  ClusterView view = CreateView(3);
+  view.states[0].add_disputed_addresses("b:1");
+  EXPECT_FALSE(FindRecoveryObstacle(view));
+  view.states[2].clear_disk();
+  EXPECT_THAT(FindRecoveryObstacle(view), Optional(HasSubstr("a:1 and b:1 differ")));
+  view.states.pop_back();
+  EXPECT_THAT(FindRecoveryObstacle(view), Optional(HasSubstr("a:1 and b:1 differ")));
+  view.states[1].clear_disk();
+  EXPECT_FALSE(FindRecoveryObstacle(view));
+}
+
+TEST(RecoveryRulesTest, OnlyAMajorityVerifiesOrRefutesAReplica) {
+  MemberState serving;
+  serving.set_phase(MemberState::SERVING);
+  MemberState starting;
+  starting.set_phase(MemberState::STARTING);
+  EXPECT_EQ(JudgeReplica({}, 1, false), ReplicaVerdict::kVerified);
+  EXPECT_EQ(JudgeReplica({}, 3, false), ReplicaVerdict::kUnconfirmed);
+  EXPECT_EQ(JudgeReplica({.damage = "damage", .equal_peers = {serving}}, 3, false), ReplicaVerdict::kCorrupt);
+  const VerificationResult split{.equal_peers = {serving}, .differing_peers = {serving}};
+  EXPECT_EQ(JudgeReplica(split, 3, false), ReplicaVerdict::kVerified);
+  EXPECT_EQ(JudgeReplica(split, 3, true), ReplicaVerdict::kDisputed);
+  EXPECT_EQ(JudgeReplica({.differing_peers = {serving, starting}}, 3, false), ReplicaVerdict::kDisputed);
+  EXPECT_EQ(JudgeReplica({.differing_peers = {serving, serving}}, 3, false), ReplicaVerdict::kDiverged);
+}
+
 }  // namespace
 }  // namespace snapknn::metadata

@@ -6,10 +6,12 @@
 #include <boost/asio/signal_set.hpp>
 
 #include "base/system_runtime.h"
+#include "metadata/database_file.h"
 #include "metadata/etcd_membership.h"
 #include "metadata/etcd_process.h"
 #include "metadata/raft_log.h"
 #include "metadata/recovery_planner.h"
+#include "metadata/replica_verifier.h"
 #include "metadata/supervisor_client.h"
 #include "metadata/supervisor_server.h"
 #include "net/tls.h"
@@ -24,6 +26,9 @@ constexpr Duration kMinPollInterval = 10ms;
 constexpr Duration kMaxPollInterval = 250ms;
 constexpr Duration kSessionRetryDelay = 50ms;
 constexpr Duration kSpacePollInterval = 5s;
+constexpr Duration kMinVerificationInterval = 5s;
+// The pause between two verifications of a serving replica, as a multiple of the duration of the first.
+constexpr int kVerificationPauseFactor = 20;
 constexpr int kMaxBackoffExponent = 6;
 
 // In election timeouts. No timeout affects safety.
@@ -87,10 +92,10 @@ class Supervisor {
         spdlog::error("{}", error.what());
       }
       etcd_.reset();
+      if (!has_served_) state_.set_failed_session_count(state_.failed_session_count() + 1);
       state_.set_phase(MemberState::STOPPED);
       state_.clear_generation_id();
       co_await SleepFor(runtime_, kSessionRetryDelay * GetBackoffFactor());
-      ++failed_session_count_;
     }
   }
 
@@ -100,8 +105,16 @@ class Supervisor {
 
  private:
   void BeginSession() {
-    learner_.reset();
+    has_served_ = false;
+    mismatch_start_time_.reset();
     state_.clear_plan();
+    state_.clear_full_recoveries();
+    // A learner has never voted, so its unverified replica is not needed for any commit.
+    if (const std::optional<Learner> learner = std::exchange(learner_, std::nullopt);
+        learner && !learner->is_verified &&
+        std::filesystem::exists(directory_.GetReplicaPath(learner->member_id))) {
+      directory_.RemoveReplica(learner->member_id);
+    }
     state_.clear_disk();
     *state_.mutable_disk() = directory_.InspectReplicas();
     if (config_.members.size() == 1 && !state_.disk().corrupt_replica_ids().empty()) {
@@ -132,6 +145,7 @@ class Supervisor {
 
     for (const Duration start_time = runtime_.GetMonotonicTime(); state_.phase() == MemberState::WAITING;) {
       ClusterView view = co_await peers_.PollMembers(GetCallTimeout());
+      state_.set_is_isolated(!view.IsMajority(view.states.size()));
       RequireOwnCluster(view);
       const std::optional<std::string> foreign_member = RemoveForeignMembers(view, state_);
       std::optional<std::string> obstacle;
@@ -165,6 +179,14 @@ class Supervisor {
 
   // Creates a learner's replica, or returns the obstacle.
   Task<std::optional<std::string>> TryRejoin(const ClusterView& serving, const ClusterView& view) {
+    // A member of an older release reports no recoveries.
+    const FullRecoveries& recoveries =
+        std::ranges::max_element(serving.states, {}, &MemberState::full_recoveries_size)->full_recoveries();
+    if (!ContainsHistory(recoveries, state_.disk())) {
+      co_return "this data directory has entries that the serving members lack, and is unchanged. If they were "
+                "rolled back, stop all members and start them with their newest directories; if it belongs to a "
+                "copy of this cluster, empty it";
+    }
     EtcdClient cluster(runtime_.GetExecutor(), ListClientEndpoints(serving), tls_);
     Result<Learner> result = co_await CatchError(AddLearner(cluster, state_, view, GetCallOptions()));
     if (!result.IsOk()) co_return result.GetError().what();
@@ -174,13 +196,17 @@ class Supervisor {
     // ID. An empty WAL fixes the ID instead.
     BeginReplica(serving.states.front().cluster_id(), learner.member_id);
     full_recovery_term_ = serving.states.front().full_recovery_term();
-    directory_.CommitReplica(RaftLog(), learner.member_id, learner.generation_id);
+    CommitReplica(RaftLog(), learner.generation_id, recoveries);
     co_return std::nullopt;
   }
 
   // Takes the next step of a recovery, or returns the obstacle.
   Task<std::optional<std::string>> TryRecovery(ClusterView waiting) {
     if (std::optional<std::string> obstacle = FindRecoveryObstacle(waiting)) co_return obstacle;
+    planner_->RemoveUnresponsiveMembers(waiting, runtime_.GetMonotonicTime(),
+                                        kElectionWaitFactor * config_.election_timeout);
+    if (std::optional<std::string> obstacle = FindRecoveryObstacle(waiting))
+      co_return *obstacle + ", without those that cannot poll the others";
     if (const MemberState& first = waiting.states.front(); first.address() != state_.address()) {
       RaiseRecoveryTerm(first.recovery_term());
       co_return first.obstacle().empty() ? std::nullopt : std::optional(first.obstacle());
@@ -208,6 +234,28 @@ class Supervisor {
     return directory_.BeginReplica(member_id);
   }
 
+  void CommitReplica(const RaftLog& log, uint64_t generation_id, const FullRecoveries& recoveries) {
+    ReplicaFile file;
+    file.set_address(state_.address());
+    *file.mutable_full_recoveries() = *state_.mutable_full_recoveries() = recoveries;
+    directory_.CommitReplica(log, member_id_, generation_id, std::move(file));
+  }
+
+  Task<RaftLog> FetchSourceLog(const RecoveryPlan& plan) {
+    RaftLog log;
+    if (plan.source_address() == state_.address()) {
+      log = ReadRaftLog(directory_.GetReplicaPath(plan.source_replica_id()));
+    } else {
+      log = co_await peers_.DownloadLog(plan.source_address(), plan.source_replica_id(), GetStallTimeout());
+    }
+    if (const LogPosition end = GetLastPosition(log);
+        end.index() == 0 || IsBehind(end, plan.source_position())) {
+      throw Error(ErrorCode::kStorage, "the log of {} ends at index {}, before the position that it reported",
+                  plan.source_address(), end.index());
+    }
+    co_return log;
+  }
+
   Task<> FollowPlan(RecoveryPlan plan) {
     const std::filesystem::path database_path = BeginReplica(plan.cluster_id(), state_.session_id());
     *state_.mutable_plan() = plan;
@@ -217,20 +265,23 @@ class Supervisor {
     if (plan.source_replica_id() == 0) {
       spdlog::info("no member has data: creating an empty cluster");
     } else {
-      log = co_await peers_.DownloadLog(plan, GetStallTimeout());
+      log = co_await FetchSourceLog(plan);
       spdlog::info("recovering at term {} from the log of {}, which ends at term {}, index {}", plan.term(),
                    plan.source_address(), GetLastPosition(log).term(), GetLastPosition(log).index());
     }
     AppendMembershipChange(log, plan);
-    if (plan.source_replica_id() != 0 && !ReuseOwnDatabase(log, database_path))
+    if (plan.source_replica_id() != 0 && !ReuseOwnDatabase(log, database_path)) {
       co_await peers_.DownloadDatabase(plan, database_path, GetStallTimeout());
-    directory_.CommitReplica(log, member_id_, plan.generation_id());
+      if (!VerifyDatabaseFile(database_path, log).damage.empty()) std::filesystem::remove(database_path);
+    }
+    CommitReplica(log, plan.generation_id(), plan.full_recoveries());
   }
 
-  // etcd's database has no checksums, so copying the source's would spread its corruption to every member.
+  // Copies of the source's database could not confirm it, so each member keeps its own if it can.
   // On success, `log` starts at this member's own snapshot, which its database covers.
   bool ReuseOwnDatabase(RaftLog& log, const std::filesystem::path& database_path) {
-    if (state_.disk().replica_id() == 0) return false;
+    if (state_.disk().replica_id() == 0 || state_.disk().is_database_damaged() || state_.has_etcd_failed())
+      return false;
     const std::filesystem::path replica_path = directory_.GetReplicaPath(state_.disk().replica_id());
     RaftLog own_log = ReadRaftLog(replica_path);
     if (!ExtendPrefix(own_log, log)) return false;
@@ -244,13 +295,15 @@ class Supervisor {
   // Returns when etcd has exited or must be stopped.
   Task<> MonitorEtcd() {
     const Duration start_time = runtime_.GetMonotonicTime();
+    state_.clear_has_etcd_failed();
+    state_.clear_disputed_addresses();
     Duration stall_start_time = start_time;
     StallCause previous_cause = StallCause::kUnknown;
     while (!etcd_->HasExited()) {
       if (!learner_ && co_await HasQuorum(own_etcd_, GetCallOptions())) {
-        EnterServingPhase();
+        if (co_await VerifyVoter()) EnterServingPhase();
         co_await PollSpaceUsage();
-        co_await SleepFor(runtime_, kMaxPollInterval);
+        co_await SleepFor(runtime_, has_served_ ? kMaxPollInterval : GetPollInterval(start_time));
         stall_start_time = runtime_.GetMonotonicTime();
         previous_cause = StallCause::kUnknown;
         continue;
@@ -261,7 +314,7 @@ class Supervisor {
       }
       ClusterView view = co_await peers_.PollMembers(GetCallTimeout());
       RemoveForeignMembers(view, state_);
-      if (learner_ && co_await TryPromotion(*learner_, SelectMembers(view, MemberState::SERVING))) continue;
+      if (learner_ && co_await TryPromotion(*learner_, view)) continue;
       const StallCause cause = GetStallCause(view, state_, co_await GetVoterCount());
       // A single poll may miss a healthy member, so two in a row must agree.
       const bool is_confirmed = std::exchange(previous_cause, cause) == cause;
@@ -275,6 +328,71 @@ class Supervisor {
       co_await SleepFor(runtime_, GetPollInterval(start_time));
     }
     spdlog::error("etcd has exited");
+    state_.set_has_etcd_failed(state_.has_plan() && !has_served_);
+  }
+
+  // Returns whether the replica may serve. Verifies it before it first does so, and then periodically.
+  Task<bool> VerifyVoter() {
+    if (has_served_ && !mismatch_start_time_ && runtime_.GetMonotonicTime() < next_verification_time_)
+      co_return true;
+    const bool is_verified = co_await VerifyOwnReplica(co_await peers_.PollMembers(GetCallTimeout()));
+    co_return is_verified || has_served_;
+  }
+
+  // Returns whether a majority confirms the running replica. Throws Error if it must not be used any more.
+  Task<bool> VerifyOwnReplica(ClusterView view) {
+    const bool is_learner = learner_.has_value();
+    const uint64_t generation_id = learner_ ? learner_->generation_id : state_.generation_id();
+    std::erase_if(view.states, [&](const MemberState& state) {
+      // A replica that is not verified yet is no evidence against one that is.
+      return state.address() == state_.address() || state.generation_id() != generation_id ||
+             (has_served_ && state.phase() == MemberState::STARTING);
+    });
+    // After a promotion, the rows have just been compared.
+    const VerificationOptions options{.is_learner = is_learner,
+                                      .compares_all_keys = is_learner || (state_.has_plan() && !has_served_),
+                                      .call_options = GetCallOptions()};
+    auto outcome =
+        co_await CatchError(VerifyReplica(runtime_, own_etcd_, std::move(view.states), tls_, options));
+    if (!outcome.IsOk()) {
+      spdlog::warn("cannot verify the replica: {}", outcome.GetError().what());
+      co_return false;
+    }
+    const VerificationResult& result = outcome.GetValue();
+    next_verification_time_ =
+        runtime_.GetMonotonicTime() +
+        std::max(kMinVerificationInterval, kVerificationPauseFactor * result.read_duration);
+    co_return ApplyVerdict(JudgeReplica(result, view.member_count, is_learner), result);
+  }
+
+  bool ApplyVerdict(ReplicaVerdict verdict, const VerificationResult& result) {
+    if (verdict == ReplicaVerdict::kCorrupt) {
+      throw Error(ErrorCode::kStorage, "stopping etcd, because {} is corrupt: {}",
+                  learner_ ? "the database from the leader" : "its database", result.damage);
+    }
+    if (verdict == ReplicaVerdict::kVerified || verdict == ReplicaVerdict::kUnconfirmed) {
+      mismatch_start_time_.reset();
+      if (verdict == ReplicaVerdict::kUnconfirmed && !has_served_ && !result.peer_error.empty())
+        ReportObstacle("cannot compare the replica with that of " + result.peer_error);
+      return verdict == ReplicaVerdict::kVerified;
+    }
+    // etcd's reads can be stale after a pause, so a mismatch must repeat. A dispute also waits for further
+    // peers.
+    const Duration now = runtime_.GetMonotonicTime();
+    if (!mismatch_start_time_) {
+      mismatch_start_time_ = now;
+      return false;
+    }
+    const bool is_disputed = verdict == ReplicaVerdict::kDisputed;
+    if (is_disputed && now - *mismatch_start_time_ < GetCallTimeout() * GetBackoffFactor()) return false;
+    etcd_.reset();
+    if (!learner_ && is_disputed) {
+      for (const MemberState& peer : result.differing_peers) state_.add_disputed_addresses(peer.address());
+    } else if (!learner_) {
+      directory_.MarkReplicasDiverged();
+    }
+    throw Error(ErrorCode::kStorage, "stopping etcd, because its keys at revision {} differ from those of {}",
+                result.revision, result.differing_peers.front().address());
   }
 
   Task<> PollSpaceUsage() {
@@ -293,13 +411,20 @@ class Supervisor {
     co_return count.IsOk() ? count.GetValue() : config_.members.size();
   }
 
-  Task<bool> TryPromotion(Learner learner, ClusterView serving) {
+  // Returns whether the learner has advanced by a step.
+  Task<bool> TryPromotion(Learner& learner, const ClusterView& view) {
+    const ClusterView serving = SelectMembers(view, MemberState::SERVING);
     if (serving.states.empty()) co_return false;
     EtcdClient cluster(runtime_.GetExecutor(), ListClientEndpoints(serving), tls_);
-    auto status = co_await CatchError(PromoteLearner(cluster, own_etcd_, learner, GetCallOptions()));
+    auto status = co_await CatchError(GetLearnerStatus(cluster, own_etcd_, learner, GetCallOptions()));
     if (!status.IsOk() || status.GetValue() == LearnerStatus::kCatchingUp) co_return false;
     if (status.GetValue() == LearnerStatus::kRemoved) {
       throw Error(ErrorCode::kTryAgain, "another member has removed learner {:x}", learner.member_id);
+    }
+    if (status.GetValue() == LearnerStatus::kCaughtUp) {
+      if (!learner.is_verified && !co_await VerifyOwnReplica(view)) co_return false;
+      learner.is_verified = true;
+      co_return !co_await CatchError(PromoteLearner(cluster, learner.member_id, GetCallOptions()));
     }
     state_.set_generation_id(learner.generation_id);
     if (co_await CatchError(RemoveRetiredVoters(cluster, state_, GetCallOptions()))) co_return false;
@@ -314,11 +439,13 @@ class Supervisor {
       state_.set_full_recovery_term(full_recovery_term_);
     }
     spdlog::info("serving as voter {:x}", member_id_);
-    failed_session_count_ = 0;
+    has_served_ = true;
+    state_.clear_failed_session_count();
+    state_.clear_obstacle();
     state_.set_phase(MemberState::SERVING);
     state_.clear_disk();
     // Until now an older replica may have held committed entries that the new one lacked.
-    directory_.RemoveReplicasExcept(member_id_);
+    directory_.AcceptReplica(member_id_);
   }
 
   Duration GetStopDelay(StallCause cause) const {
@@ -332,7 +459,9 @@ class Supervisor {
   Duration GetStallTimeout() const {
     return kStallTimeoutFactor * config_.election_timeout * GetBackoffFactor();
   }
-  int GetBackoffFactor() const { return 1 << std::clamp(failed_session_count_ - 1, 0, kMaxBackoffExponent); }
+  int GetBackoffFactor() const {
+    return 1 << std::clamp(static_cast<int>(state_.failed_session_count()) - 1, 0, kMaxBackoffExponent);
+  }
 
   Duration GetCallTimeout() const { return kCallTimeoutFactor * config_.election_timeout; }
   EtcdCallOptions GetCallOptions() const {
@@ -354,10 +483,12 @@ class Supervisor {
   EtcdClient own_etcd_;
   std::unique_ptr<RecoveryPlanner> planner_;  // While waiting.
   std::optional<EtcdProcess> etcd_;
-  uint64_t member_id_ = 0;           // Of etcd_.
-  uint64_t full_recovery_term_ = 0;  // Stored once etcd_ serves.
-  std::optional<Learner> learner_;   // Until the promotion.
-  int failed_session_count_ = 0;     // Since etcd last served.
+  uint64_t member_id_ = 0;                       // Of etcd_.
+  uint64_t full_recovery_term_ = 0;              // Stored once etcd_ serves.
+  std::optional<Learner> learner_;               // Until the promotion.
+  bool has_served_ = false;                      // In this session.
+  std::optional<Duration> mismatch_start_time_;  // Set while peers have other keys.
+  Duration next_verification_time_{};
   Duration next_space_poll_time_{};
 };
 

@@ -4,6 +4,8 @@
 #include <google/protobuf/util/json_util.h>
 #include <spdlog/spdlog.h>
 
+#include "metadata/raft_log.h"
+
 namespace snapknn::metadata {
 namespace {
 
@@ -88,16 +90,10 @@ Task<MemberState> SupervisorClient::FetchState(size_t index, Duration timeout) {
   co_return state;
 }
 
-Task<RaftLog> SupervisorClient::DownloadLog(RecoveryPlan plan, Duration timeout) {
-  HttpConnection connection(runtime_.GetExecutor(), net::ParseAddress(plan.source_address()), tls_);
-  const std::string target = fmt::format("/replicas/{:x}/log", plan.source_replica_id());
-  const HttpResponse response = co_await connection.SendRequest({http::verb::get, target, 11}, timeout);
-  RaftLog log;
-  if (response.result() != http::status::ok || !log.ParseFromString(response.body())) {
-    throw Error(ErrorCode::kUnreachable, "{}: GET {} has status {}", plan.source_address(), target,
-                response.result_int());
-  }
-  co_return log;
+Task<RaftLog> SupervisorClient::DownloadLog(std::string address, uint64_t replica_id, Duration timeout) {
+  HttpConnection connection(runtime_.GetExecutor(), net::ParseAddress(address), tls_);
+  co_return ParseRaftLog(
+      co_await connection.DownloadBytes(fmt::format("/replicas/{:x}/log", replica_id), timeout));
 }
 
 Task<> SupervisorClient::DownloadDatabase(RecoveryPlan plan, std::filesystem::path path, Duration timeout) {

@@ -21,8 +21,8 @@ class SupervisorClient {
   // A member whose last poll failed is awaited only briefly, so that a lost machine does not slow every poll.
   Task<ClusterView> PollMembers(Duration timeout);
 
-  // Both read the plan's source replica, and throw Error.
-  Task<RaftLog> DownloadLog(RecoveryPlan plan, Duration timeout);
+  // Both throw Error. `timeout` covers each read.
+  Task<RaftLog> DownloadLog(std::string address, uint64_t replica_id, Duration timeout);
   Task<> DownloadDatabase(RecoveryPlan plan, std::filesystem::path path, Duration timeout);
 
  private:

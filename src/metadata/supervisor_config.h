@@ -15,7 +15,7 @@ constexpr size_t kMaxMemberCount = 7;
 struct SupervisorConfig {
   std::filesystem::path data_directory;
   // The ports differ from those of the etcd.service that Debian's package starts.
-  net::Address client_address{"127.0.0.1", 7379};      // etcd's listener for the nodes.
+  net::Address client_address{"127.0.0.1", 7379};      // etcd's listener for the nodes and supervisors.
   net::Address peer_address{"127.0.0.1", 7380};        // etcd's listener for the other members.
   net::Address supervisor_address{"127.0.0.1", 7381};  // The supervisor's listener for the other supervisors.
   std::string advertise_host;                          // Empty: the host of each listener.

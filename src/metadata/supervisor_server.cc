@@ -70,8 +70,9 @@ http::message_generator HandleSupervisorRequest(const HttpRequest& request, cons
     return CreateResponse(http::status::not_found, "");
   }
   const std::filesystem::path replica_path = directory.GetReplicaPath(replica_id);
-  const RaftLog log = ReadRaftLog(replica_path);
-  if (is_log) return CreateResponse(http::status::ok, log.SerializeAsString());
+  RaftLog log = ReadRaftLog(replica_path);
+  if (is_log) return CreateResponse(http::status::ok, SerializeRaftLog(std::move(log)));
+  if (state.disk().is_database_damaged()) return CreateResponse(http::status::ok, "");
   return CreateFileResponse(GetDatabasePath(replica_path, log));
 }
 
@@ -82,9 +83,10 @@ HttpResponse HandleNodeRequest(const HttpRequest& request, const MemberState& st
     if (tally != nullptr) tally->AddReport(report);
     return CreateResponse(http::status::ok, "");
   }
-  HttpResponse response =
-      CreateResponse(http::status::service_unavailable,
-                     "the member is waiting" + (state.obstacle().empty() ? "" : ": " + state.obstacle()));
+  std::string text = "the member is waiting";
+  if (!state.disk().damage().empty()) text += fmt::format(", and {}", kCorruptReplicaNotice);
+  if (!state.obstacle().empty()) text += ": " + state.obstacle();
+  HttpResponse response = CreateResponse(http::status::service_unavailable, std::move(text));
   if (tally != nullptr) {
     response.set(kWitnessQueryHeader, absl::Base64Escape(tally->GetQuery().SerializeAsString()));
   }

@@ -23,7 +23,7 @@ SharedListener OpenListener(const boost::asio::any_io_executor& executor, std::s
 //
 //   GET /state                   MemberState as JSON
 //   GET /replicas/<id>/log       the replica's RaftLog
-//   GET /replicas/<id>/database  the replica's database; empty if it has none
+//   GET /replicas/<id>/database  the replica's database; empty if it has no intact one
 void ServeSupervisors(SharedListener listener, boost::asio::ssl::context* tls, const MemberState& state,
                       const MemberDirectory& directory);
 

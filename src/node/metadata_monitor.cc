@@ -10,7 +10,7 @@ using metadata::MemberHealth;
 constexpr Duration kMaxFailureAge = 3s;
 
 // These are indexed by MemberHealth.
-constexpr std::array kStateNames{"live", "joining", "stalled", "down"};
+constexpr std::array kStateNames{"live", "joining", "stalled", "down", "corrupt"};
 
 }  // namespace
 

@@ -139,3 +139,54 @@ def test_single_member_refuses_a_damaged_log_and_keeps_it(start_member_cluster, 
     shutil.move(original, wal)
     member.start()
     assert member.read_all() == pairs
+
+
+def test_newest_directory_does_not_join_rolled_back_members(start_member_cluster, tmp_path):
+    members = start_member_cluster()
+    wait_for_phase(members)
+    kill_members(members)
+    old_disks = [member.copy_disk(tmp_path / f"old-{member.host}") for member in members]
+    start_members(members)
+    wait_for_phase(members)
+    pairs = members[0].write_keys("key", 3)
+    kill_members(members)
+    newest_disks = [member.copy_disk(tmp_path / f"newest-{member.host}") for member in members]
+    for member, disk in zip(members, old_disks, strict=True):
+        member.replace_disk(disk)
+    start_members(members)
+    wait_for_phase(members)
+
+    for member, disk in zip(members, newest_disks, strict=True):
+        member.kill()
+        member.replace_disk(disk)
+        member.start()
+        if member is members[0]:
+            wait_until(lambda: "rolled back" in get_state(members[0].host)["obstacle"], "the member refuses")
+    for member in members:
+        assert member.read_all() == pairs
+
+
+def test_empty_members_do_not_copy_a_directory_of_another_member(start_member_cluster):
+    foreign_directory = create_foreign_directory(start_member_cluster)
+    members = start_member_cluster()
+    kill_members(members)
+    for member, disk in zip(members, [None, None, foreign_directory], strict=True):
+        member.replace_disk(disk)
+    start_members(members)
+    wait_until(lambda: "another cluster" in get_state(members[0].host)["obstacle"], "the members refuse")
+    assert not list(members[0].data_directory.glob("cluster-*"))
+
+    members[1].kill()
+    members[1].replace_disk(foreign_directory)
+    members[1].start()
+    assert members[0].read_all() == {"foreign/0": "value 0"}
+
+
+def test_single_member_grows_to_three(start_member_cluster, tmp_path):
+    members = start_member_cluster(1)
+    pairs = members[0].write_keys("key", 30)
+    kill_members(members)
+    hosts = [members[0].host, *create_hosts(2)]
+    members[:] = [create_supervised_member(tmp_path, host, hosts) for host in hosts]
+    start_members(members)
+    assert members[2].read_all() == pairs
