@@ -116,6 +116,7 @@ Task<> Election::WatchHead() {
         "transaction {}; start the metadata members with their newest data directories, or restore a backup",
         head.revision().sequence(), std::max<uint64_t>(seen_sequence, 1));
   }
+  co_await dependencies_.revision_file.RequireKnownRevision();
   link_.SetElectionFailure("");
 
   if (IsCandidacyDue(head)) co_await BecomeCoordinator(head);

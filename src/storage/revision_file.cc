@@ -1,5 +1,9 @@
 #include "storage/revision_file.h"
 
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
 #include "protocol/records.h"
 #include "storage/segment_format.h"
 
@@ -19,7 +23,28 @@ Task<> RevisionFile::LoadRevision() {
     const SectionExtent extent = VerifySegment(bytes).extents.at(0);
     ParseMessage(std::string_view(bytes).substr(extent.offset, extent.size), revision);
   };
-  if (!co_await CatchError(RunJob(runtime_, Pool::kStorage, read_file))) revision_ = revision;
+  const std::optional<Error> error = co_await CatchError(RunJob(runtime_, Pool::kStorage, read_file));
+  bool is_missing = false;
+  const auto find_file = [&] { is_missing = std::ranges::count(file_system_.ListFiles(), kFileName) == 0; };
+  if (error) co_await CatchError(RunJob(runtime_, Pool::kStorage, find_file));
+  if (!error && revision.sequence() > revision_.sequence()) revision_ = revision;
+  if (!error || is_missing) {
+    load_error_.clear();
+  } else if (std::exchange(load_error_, error->what()).empty()) {
+    spdlog::error("cannot read the file '{}' in --data-directory: {}", kFileName, load_error_);
+  }
+}
+
+Task<> RevisionFile::RequireKnownRevision() {
+  if (load_error_.empty() || revision_.sequence() > 0) co_return;
+  const std::string cause = load_error_;
+  co_await LoadRevision();
+  throw Error(
+      ErrorCode::kStorage,
+      "this node cannot detect a rollback of the metadata, because the file '{}' in --data-directory is "
+      "unreadable ({}): start another node, or delete the file if the metadata "
+      "members have their newest data directories",
+      kFileName, cause);
 }
 
 void RevisionFile::UpdateRevision(const pb::Revision& revision) {
@@ -40,10 +65,11 @@ Task<> RevisionFile::WriteRevisions() {
   for (uint64_t written_sequence = 0; written_sequence < revision_.sequence();) {
     const uint64_t sequence = revision_.sequence();
     const std::string bytes = EncodeSegment({}, std::array{Section{0, revision_.SerializeAsString()}});
-    if (!co_await CatchError(
-            RunJob(runtime_, Pool::kStorage, [&] { file_system_.WriteFile(kFileName, bytes); }))) {
-      written_sequence = sequence;
-    }
+    const std::optional<Error> error = co_await CatchError(
+        RunJob(runtime_, Pool::kStorage, [&] { file_system_.WriteFile(kFileName, bytes); }));
+    if (!error) written_sequence = sequence;
+    if (!std::exchange(has_write_failed_, error.has_value()) && error)
+      spdlog::warn("cannot store transaction {} in the file '{}': {}", sequence, kFileName, error->what());
     attempted_sequence_ = sequence;
     changed_.NotifyAll();
     co_await changed_.WaitUntil([&] { return urgent_sequence_ > attempted_sequence_; }, 1s);

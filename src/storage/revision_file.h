@@ -13,8 +13,12 @@ class RevisionFile {
   RevisionFile(Runtime& runtime, FileSystem& file_system)
       : runtime_(runtime), file_system_(file_system), changed_(runtime) {}
 
-  // A missing or corrupt file counts as an empty disk.
+  // A missing file counts as an empty disk.
   Task<> LoadRevision();
+  // Throws Error(kStorage) if the file was damaged or unreadable, until a coordinator has sent a revision.
+  // Such a node could not detect a rollback, so it must not become the coordinator. Reads the file again for
+  // the next call.
+  Task<> RequireKnownRevision();
   const pb::Revision& GetRevision() const { return revision_; }
   // Keeps the newer revision and writes it in the background, at most once per second.
   void UpdateRevision(const pb::Revision& revision);
@@ -27,6 +31,8 @@ class RevisionFile {
   Runtime& runtime_;
   FileSystem& file_system_;
   pb::Revision revision_;
+  std::string load_error_;
+  bool has_write_failed_ = false;
   bool is_writing_ = false;
   uint64_t urgent_sequence_ = 0;
   uint64_t attempted_sequence_ = 0;
