@@ -61,6 +61,9 @@ Task<> Script::RunPhases() {
   co_await ReadWholeSnapshot();
   BeginPhase("reading the feed");
   co_await CheckFeed();
+  const bool has_many_pages = scenario_.item_id_count >= scenario_.tuning.partition_page_bytes;
+  if (has_many_pages && cluster_.GetMachines().size() < kMaxMachineCount)
+    co_await ResumeMoveWithOtherPageSize();
   if (scenario_.has_erasure_phase) co_await CheckErasure();
   if (scenario_.has_long_idle_phase) co_await CheckLogTrimming();
   co_await CheckStorageBounds();
@@ -249,6 +252,38 @@ Task<> Script::CheckPacingWithSlowRounds() {
   RequireThat(paced_count == 0, "{} writes of a steady load were paced", paced_count);
   set_job_duration(0s);
   CountProbe("client.steady_load_with_slow_rounds");
+}
+
+// The page size depends on whether the newest snapshot has lists. Here they appear or vanish while partitions
+// move to a new node, and the epoch that switches its shards in resumes that move.
+Task<> Script::ResumeMoveWithOtherPageSize() {
+  BeginPhase("a move while the lists appear or vanish", 60s);
+  co_await workload_.WriteWithRetries(
+      workload_.GetGenerator().DrawItems(client_.GetCutoffClockMs(), scenario_.item_id_count));
+  co_await PublishSnapshot();
+  const size_t slow_machine = cluster_.DrawMachine();
+  pb::WriteRequest deletion;
+  deletion.set_deleted_user_ids(std::string(ViewBytes(workload_.GetUserIds())));
+  const std::array requests = {deletion, workload_.GetGenerator().DrawAllUsers()};
+  const size_t move_index = random_.DrawBool() ? 1 : 0;
+  for (size_t index = 0; index < requests.size(); ++index) {
+    if (index == move_index) {
+      const uint64_t page_count = GetProbeCounts()["paged_move"];
+      cluster_.GetConditions(slow_machine).min_busy_job_duration = 30ms;
+      cluster_.AddMachine();
+      cluster_.GetConditions(*cluster_.GetMachines().rbegin()).background_job_delay = 500ms;
+      for (int poll = 0; poll < 500 && GetProbeCounts()["paged_move"] == page_count; ++poll)
+        co_await SleepFor(cluster_.GetClient(), 10ms);
+    }
+    co_await workload_.WriteWithRetries(requests[index]);
+    co_await PublishSnapshot();
+    cluster_.GetConditions(*cluster_.GetMachines().rbegin()).background_job_delay = 0s;
+  }
+  co_await WaitUntilRepaired();
+  cluster_.GetConditions(slow_machine).min_busy_job_duration = 0s;
+  BeginPhase("reading a whole snapshot after the move");
+  co_await workload_.WriteWithRetries(workload_.GetGenerator().DrawAllUsers());
+  co_await ReadWholeSnapshot();
 }
 
 Task<> Script::ReadWholeSnapshot() {

@@ -27,6 +27,7 @@ class Script {
   // Returns the time from the first attempt of a write on `machine` until a snapshot contains it.
   Task<Duration> MeasureVisibilityDelay(size_t machine);
   Task<> CheckStallBound();
+  Task<> ResumeMoveWithOtherPageSize();
   Task<> ReadWholeSnapshot();
   Task<> RetryLookup(const node::LookupRequest& request, std::optional<size_t> fixed_machine = std::nullopt);
   Task<> CheckFeed();

@@ -197,6 +197,14 @@ pb::WriteRequest WriteGenerator::DrawNewUser() {
   return request;
 }
 
+pb::WriteRequest WriteGenerator::DrawAllUsers() {
+  std::vector<uint64_t> ids = GetUserIds();
+  ids.resize(scenario_.user_id_count);
+  pb::WriteRequest request;
+  AddUsers(request, ids);
+  return request;
+}
+
 pb::WriteRequest WriteGenerator::DrawUniqueUsers(std::span<const uint64_t> user_ids) {
   pb::WriteRequest request;
   for (const uint64_t user_id : user_ids) {

@@ -25,6 +25,8 @@ class WriteGenerator {
   pb::WriteRequest DrawItems(int64_t time_ms, size_t item_count);
   // Returns a write of one user whose ID no other write has.
   pb::WriteRequest DrawNewUser();
+  // Returns a write of every user that DrawWrite may use.
+  pb::WriteRequest DrawAllUsers();
   // Gives each user a vector and an excluded item ID whose bytes occur in no other write.
   pb::WriteRequest DrawUniqueUsers(std::span<const uint64_t> user_ids);
   // Returns a request that is invalid in one row, and would change some lists if its other rows were applied.
