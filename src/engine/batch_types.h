@@ -83,9 +83,10 @@ using DistanceChanges = BatchType<21, double>;
 constexpr size_t kBatchKindCount = 22;
 
 // The volume of these kinds follows a round's hits, which its input does not bound, or all nodes may send
-// them to one group. Their messages are therefore spillable, and their receivers read them in pages.
+// them to the same few. Their messages are therefore spillable, and their receivers read them in pages.
 constexpr uint64_t kSpillableKinds = 1 << Hits::kKind | 1 << HitLimits::kKind | 1 << Balls::kKind |
                                      1 << UserDelta::kKind | 1 << Queries::kKind |
-                                     1 << QueryExclusions::kKind;
+                                     1 << QueryExclusions::kKind | 1 << ScoreRequests::kKind |
+                                     1 << RescoreRequests::kKind;
 
 }  // namespace snapknn::engine

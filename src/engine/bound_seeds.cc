@@ -5,8 +5,7 @@
 namespace snapknn::engine {
 namespace {
 
-// This many entries of a list are scored again. Fewer than the minimum say too little about the variance.
-constexpr size_t kSampleSize = 24;
+// Fewer entries say too little about the variance.
 constexpr size_t kMinSampleSize = 4;
 // A seed exceeds the prediction by this many standard errors of the mean change.
 constexpr double kMarginErrorCount = 1;
@@ -34,7 +33,7 @@ std::vector<BallProfile> RequestDistanceChanges(StepContext& context, const User
     const double doubling_count =
         std::log2(static_cast<double>(context.policy.target_length) / entries.size());
     profiles.push_back({user_id, ball.distance + doubling_count * step, step});
-    const size_t sample_size = std::min(kSampleSize, entries.size());
+    const size_t sample_size = std::min(kSeedSampleSize, entries.size());
     for (size_t sample = 0; sample < sample_size; ++sample) {
       const Neighbor entry = entries[(2 * sample + 1) * entries.size() / (2 * sample_size)];
       sender.GetRows(entry.item_id)

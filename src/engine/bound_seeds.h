@@ -11,6 +11,9 @@
 
 namespace snapknn::engine {
 
+// This many entries of a list are scored again.
+constexpr size_t kSeedSampleSize = 24;
+
 // What a list says about the density of the ordinary items around its user.
 struct BallProfile {
   uint64_t user_id;

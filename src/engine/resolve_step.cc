@@ -10,6 +10,12 @@ namespace {
 // A user that stops excluding more items than this in one round is searched, instead of scoring each item.
 constexpr size_t kMaxScoreRequestCount = 256;
 
+// Each request for a score carries a vector. Returns how many of one kind a shard may send in a round.
+size_t GetRequestBudget(const StepContext& context) {
+  const size_t row_bytes = sizeof(uint64_t) + sizeof(float) * context.space.dimension + sizeof(OldEntry);
+  return 1 + context.buffers.GetBudgetBytes() / row_bytes / context.primaries.size();
+}
+
 struct Operation {
   // The operations of one request on one ID apply in this order.
   enum class Kind : uint8_t { kPut, kUpdate, kRemove, kExclude };
@@ -182,19 +188,24 @@ UserChange ReduceOperations(const UserShard& users, uint64_t id, std::span<const
 }
 
 // An item that is no longer excluded may belong in the list again. Its primary has its vector and scores it.
+// Once the budget for that is spent, the remaining users are searched, which may take several rounds.
 void ResolveExclusions(StepContext& context, Shard& shard, std::span<const UserChange> user_changes,
                        ShardChanges& changes) {
   UserShard& users = *shard.users;
   std::vector<Slot> scored_slots;
   std::vector<std::vector<uint64_t>> scored_ids;
+  const size_t request_budget = GetRequestBudget(context);
+  size_t request_count = 0;
   for (const UserChange& change : user_changes) {
     auto [added_ids, dropped_ids] =
         shard.exclusions->ExcludeItems(change.id, change.clears_exclusions, change.excluded_item_ids);
     if (!change.old_slot || users.GetUsers()[*change.old_slot].state != UserState::kReady) continue;
     for (const uint64_t item_id : added_ids) changes.excluded_entries.push_back({*change.old_slot, item_id});
-    if (dropped_ids.size() > kMaxScoreRequestCount) {
+    if (dropped_ids.empty()) continue;
+    if (dropped_ids.size() > kMaxScoreRequestCount || request_count >= request_budget) {
       users.ResetUser(*change.old_slot, UserState::kPending);
-    } else if (!dropped_ids.empty()) {
+    } else {
+      request_count += dropped_ids.size();
       scored_slots.push_back(*change.old_slot);
       scored_ids.push_back(std::move(dropped_ids));
     }
@@ -241,11 +252,12 @@ void ResolveUsers(StepContext& context, const pb::StepRequest::Resolve& request,
   // A user that is written again with the same vector keeps its list.
   const std::vector<float> old_vectors = users.ReadVectors(rewritten_slots);
   std::vector<MovedUser> seeded_users;
+  const size_t seed_limit = std::min(request.seed_limit(), 1 + GetRequestBudget(context) / kSeedSampleSize);
   for (size_t rewritten_count = 0; UserChange & change : user_changes) {
     if (change.vector == nullptr || !change.old_slot) continue;
     if (IsSameVector(context, change.vector, old_vectors, rewritten_count++)) {
       change.vector = nullptr;
-    } else if (seeded_users.size() < request.seed_limit()) {
+    } else if (seeded_users.size() < seed_limit) {
       seeded_users.push_back({*change.old_slot, {change.vector, context.space.dimension}});
     }
   }

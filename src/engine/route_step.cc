@@ -43,9 +43,9 @@ std::vector<uint32_t> SendToRegions(StepContext& context, const ItemRows& items,
 // Scores each requested item that is live and that the round does not replace, against the request's vector.
 // send_reply(sender, the request's attribute, the item's key) answers the user's primary.
 template <typename Request, typename Reply>
-void AnswerRequests(StepContext& context, const RoundChanges& changes, std::string_view probe,
-                    const auto& send_reply) {
-  const auto batches = context.inbox.TakeBatches<Request>();
+void AnswerRequests(StepContext& context, BatchPage<Request>& page, const RoundChanges& changes,
+                    std::string_view probe, const auto& send_reply) {
+  const auto batches = page.TakeBatches();
   if (batches.empty()) return;
   struct RequestRow {
     uint64_t item_id;
@@ -122,13 +122,19 @@ void RouteChanges(StepContext& context, RoundChanges& changes, const pb::JoinMod
 }
 
 void AnswerScoreRequests(StepContext& context, const RoundChanges& changes) {
-  AnswerRequests<ScoreRequests, Hits>(
-      context, changes, "dropped_exclusion_scored",
-      [](auto& sender, uint64_t user_id, Neighbor key) { sender.GetRows(user_id).AddRow(user_id, {}, key); });
-  AnswerRequests<RescoreRequests, DistanceChanges>(
-      context, changes, "old_entry_rescored", [](auto& sender, OldEntry entry, Neighbor key) {
-        sender.GetRows(entry.user_id).AddRow(entry.user_id, {}, key.distance - entry.distance);
-      });
+  const size_t page_bytes = context.buffers.GetPageBytes();
+  for (auto& page : context.inbox.TakePages<ScoreRequests>(page_bytes)) {
+    AnswerRequests<ScoreRequests, Hits>(context, page, changes, "dropped_exclusion_scored",
+                                        [](auto& sender, uint64_t user_id, Neighbor key) {
+                                          sender.GetRows(user_id).AddRow(user_id, {}, key);
+                                        });
+  }
+  for (auto& page : context.inbox.TakePages<RescoreRequests>(page_bytes)) {
+    AnswerRequests<RescoreRequests, DistanceChanges>(
+        context, page, changes, "old_entry_rescored", [](auto& sender, OldEntry entry, Neighbor key) {
+          sender.GetRows(entry.user_id).AddRow(entry.user_id, {}, key.distance - entry.distance);
+        });
+  }
 }
 
 }  // namespace snapknn::engine
