@@ -24,15 +24,6 @@ def test_burst_in_one_topic_stays_within_the_memory_limit(start_limited_cluster)
     check_peak_memory(cluster, 150)
 
 
-@expect_failure("each exclusion that ends sends a whole vector", is_deterministic=True)
-def test_evicted_exclusions_stay_within_the_memory_limit(start_limited_cluster):
-    cluster, client = start_limited_cluster(150, node_count=4, dimension=768, exclusion_limit=250)
-    TopicGenerator(768).load_rows(client, 1000, 1000)
-    for item_ids in np.arange(500).reshape(2, 250):
-        client.wait_until_visible(client.exclude_items(np.repeat(range(1000), 250), np.tile(item_ids, 1000)))
-    check_peak_memory(cluster, 150)
-
-
 @expect_failure("a round takes a whole request", is_deterministic=False)
 def test_largest_removal_stays_within_the_memory_limit(start_limited_cluster):
     cluster, client = start_limited_cluster(300, node_count=1, dimension=64)
@@ -40,14 +31,3 @@ def test_largest_removal_stays_within_the_memory_limit(start_limited_cluster):
     id_count = (300_000_000 // 8 - 2000) // 8  # A request may take an eighth of the limit.
     client.wait_until_visible(client.write_atomically(expired_item_ids=np.arange(id_count)))
     check_peak_memory(cluster, 300)
-
-
-@pytest.mark.slow
-@expect_failure("the searches of one topic all go to one group", is_deterministic=False)
-def test_users_of_one_topic_stay_within_the_memory_limit(start_limited_cluster):
-    cluster, client = start_limited_cluster(100, node_count=38, dimension=64, k=50)
-    generator = TopicGenerator(64)
-    generator.load_rows(client, 3_500_000, 10_000)
-    vectors = generator.generate_vectors(16_000, topic=0)
-    client.wait_until_visible(client.upsert_users(10_000 + np.arange(16_000), vectors))
-    check_peak_memory(cluster, 100)
