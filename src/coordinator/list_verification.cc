@@ -9,8 +9,9 @@ pb::ListVerification GetListVerification(const ClusterState& state) {
   const pb::Placement& placement = state.topology->GetPlacement();
   const bool may_have_moved =
       placement.members_size() > 1 || placement.plan().id() > 1 || placement.has_next_plan();
-  pb::ListVerification verification = state.head.list_verification();
-  if (!may_have_moved || GetBallCount(state.head) == 0) verification.set_is_complete(true);
+  if (may_have_moved && GetBallCount(state.head) > 0) return state.head.list_verification();
+  pb::ListVerification verification;
+  verification.set_is_complete(true);
   return verification;
 }
 

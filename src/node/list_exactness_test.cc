@@ -142,6 +142,7 @@ TEST_P(ListExactnessTest, FirstSnapshotAfterAnUpgradeRepairsWrongListsDespiteARe
             }),
             1min);
   ASSERT_EQ(LookUpUsers(coordinator_).GetValue().snapshot, old_snapshot);
+  EXPECT_GT(GetStatus(coordinator_).GetValue().pending_search_count(), 0);
   KillAllNodes();
   StartAllNodes();
 
