@@ -8,6 +8,7 @@
 #include "base/byte_size.h"
 #include "base/disk_quota.h"
 #include "base/error.h"
+#include "coordinator/compaction_plan.h"
 
 namespace snapknn::coordinator {
 namespace {
@@ -44,6 +45,10 @@ void Capacity::RecordUsage(Duration now, std::vector<pb::NodeStatus> live_nodes)
   if (now - last_shortage_time_ > kShortageReportTime) last_shortage_.clear();
   required_memory_history_.emplace_back(now, EstimateRowBytes(config_, state_.head).required_memory);
   while (now - required_memory_history_.front().first > kReportDelay) required_memory_history_.pop_front();
+  added_bytes_history_.emplace_back(now, state_.segments.GetAddedBytes());
+  // This period has at least two heartbeats.
+  while (now - added_bytes_history_.front().first > 0.4 * config_.failure_timeout)
+    added_bytes_history_.pop_front();
   reports_ = std::move(live_nodes);
   std::erase_if(reports_, [](const pb::NodeStatus& node) { return node.memory_limit_bytes() == 0; });
   resources_ = SumResources();
@@ -60,6 +65,7 @@ Capacity::Resources Capacity::SumResources(std::string_view drained_name) const 
                                                      &reports_.front());
   for (const pb::NodeStatus& report : reports_) {
     resources.used_disk_bytes += report.disk_bytes();
+    resources.scratch_bytes += report.spilled_bytes();
     if (const rpc::NodeId node = topology.FindNode(report.name()); node != rpc::kNoNode)
       reports_by_node[node] = &report;
   }
@@ -91,10 +97,14 @@ Capacity::Resources Capacity::SumResources(std::string_view drained_name) const 
 
   std::vector<double> limits;
   std::vector<double> free_sizes;
+  std::vector<double> segment_limits;
   for (const pb::NodeStatus* node : nodes) {
     limits.push_back(node->disk_limit_bytes());
     free_sizes.push_back(std::max(0.0, limits.back() - node->disk_bytes()));
+    segment_limits.push_back(std::max(0.0, limits.back() - node->spilled_bytes()));
   }
+  std::ranges::sort(segment_limits);
+  resources.max_segment_bytes = ComputeStorableBytes(segment_limits, GetCopyCount());
   std::ranges::sort(limits);
   std::ranges::sort(free_sizes);
   if (limits.size() > std::max(survivor_count, GetCopyCount())) limits.pop_back();
@@ -140,14 +150,42 @@ Capacity::Demand Capacity::GetMemoryDemand(const Resources& resources, const Bac
       resources.usable_memory_bytes};
 }
 
+const Capacity::SegmentSizes& Capacity::GetSegmentSizes() const {
+  const uint64_t retained_round = state_.head.retained_round();
+  const std::array key = {state_.head.round().number(), retained_round, state_.GetShardSegmentBytes()};
+  if (key != segment_sizes_.key) {
+    segment_sizes_ = {key, EstimateCompactedBytes(config_, state_, retained_round),
+                      SumPendingCheckpointBytes(state_, retained_round)};
+  }
+  return segment_sizes_;
+}
+
+double Capacity::EstimateRequiredFreeBytes(const Resources& resources, const Backlog& backlog,
+                                           double min_compaction_bytes) const {
+  const RowBytes rows = EstimateFutureBytes(backlog, EstimateBallCopies());
+  const double new_row_bytes = rows.checkpoints - EstimateRowBytes(config_, state_.head).checkpoints;
+  const double growth_bytes = std::max<double>(backlog.byte_count, new_row_bytes) + rows.stored_growth;
+  // A pending checkpoint either replaces segments or can be deleted, so it is part of the compaction's room.
+  const SegmentSizes& sizes = GetSegmentSizes();
+  const double compaction_bytes =
+      GetCompactionStepShare(resources.node_count) * (sizes.compacted_bytes + growth_bytes) -
+      sizes.pending_checkpoint_bytes;
+  const double scratch_growth =
+      EstimatePeakScratchBytes(rows, resources.usable_memory_bytes) - resources.scratch_bytes;
+  return growth_bytes * GetCopyCount() + std::max(min_compaction_bytes, compaction_bytes * GetCopyCount()) +
+         std::max(0.0, scratch_growth);
+}
+
 Capacity::Demand Capacity::GetDiskDemand(const Resources& resources, const Backlog& backlog) const {
   const double peak_bytes =
       EstimatePeakDiskBytes(EstimateFutureBytes(backlog, EstimateBallCopies()), resources.usable_memory_bytes,
                             resources.node_count, GetCopyCount());
   // New data must leave the reserves alone. It exists twice, since a round writes its deltas before it
   // deletes the log.
-  const double measured_bytes =
-      (1 + kDiskReserveShare) * resources.used_disk_bytes + 2 * backlog.byte_count * GetCopyCount();
+  const double used_bytes =
+      std::max(resources.used_disk_bytes, resources.scratch_bytes + ComputeReferencedDiskBytes());
+  const double measured_bytes = used_bytes + backlog.byte_count * GetCopyCount() +
+                                EstimateRequiredFreeBytes(resources, backlog, kDiskReserveShare * used_bytes);
   return {std::max(peak_bytes, measured_bytes), kUsableDiskShare * resources.disk_bytes};
 }
 
@@ -207,6 +245,13 @@ void Capacity::DescribeHeadroom(const Backlog& backlog, pb::ClusterStatus& statu
   if (!shortage.empty()) status.add_problems("the cluster is full, and has " + shortage);
   if (const std::string cause = DescribeBlockedReclamation(); !cause.empty())
     status.add_problems("the reclamation of disk space is blocked, because " + cause);
+  if (failed_round_ > state_.head.round().number() && !HasRoomForRound(backlog)) {
+    status.add_problems(fmt::format(
+        "snapshots may stop for lack of disk space: a round has failed, and it may need {}, but {} is free. "
+        "Removals free nothing before the pending snapshots are published. Add nodes, or raise --disk-limit",
+        FormatByteSize(EstimateRequiredFreeBytes(resources_, backlog)),
+        FormatByteSize(GetFreeSegmentBytes() * GetCopyCount())));
+  }
 }
 
 double Capacity::EstimateSpareMemory() const {
@@ -215,13 +260,53 @@ double Capacity::EstimateSpareMemory() const {
   return resources_.usable_memory_bytes / 2 - rows.required_memory - rows.spillable_memory;
 }
 
-bool Capacity::IsCompactionDue() const {
-  if (resources_.disk_bytes == 0) return false;
+double Capacity::ComputeReferencedDiskBytes() const {
+  const double segment_bytes = state_.GetShardSegmentBytes() + state_.log.segment_bytes +
+                               state_.changes.segment_bytes + state_.token_runs.segment_bytes +
+                               state_.placement.segment_bytes;
+  return segment_bytes * GetCopyCount();
+}
+
+double Capacity::ComputeUnreferencedDiskBytes() const {
+  return std::max(0.0, resources_.max_segment_bytes - ComputeReferencedDiskBytes());
+}
+
+double Capacity::GetFreeSegmentBytes() const {
+  if (resources_.disk_bytes == 0) return std::numeric_limits<double>::infinity();
+  const double unreported_bytes = state_.segments.GetAddedBytes() - added_bytes_history_.front().second;
+  return std::clamp(resources_.free_disk_bytes / GetCopyCount() - unreported_bytes, 0.0,
+                    ComputeUnreferencedDiskBytes() / GetCopyCount());
+}
+
+bool Capacity::HasUndeletedSegments() const {
+  return GetFreeSegmentBytes() * GetCopyCount() < 0.9 * ComputeUnreferencedDiskBytes();
+}
+
+bool Capacity::HasRoomForRound(const Backlog& backlog) const {
+  return resources_.disk_bytes == 0 ||
+         GetFreeSegmentBytes() * GetCopyCount() >= EstimateRequiredFreeBytes(resources_, backlog);
+}
+
+double Capacity::GetSpareDiskBytes() const {
+  if (resources_.disk_bytes == 0) return std::numeric_limits<double>::infinity();
+  return kCompactionStartShare * resources_.disk_bytes - resources_.used_disk_bytes -
+         EstimateRequiredFreeBytes(resources_, {});
+}
+
+bool Capacity::HasRoomForAllShards() const {
+  return GetSpareDiskBytes() > state_.GetShardSegmentBytes() * GetCopyCount();
+}
+
+bool Capacity::IsDiskSpaceShort() const { return GetSpareDiskBytes() <= 0; }
+
+bool Capacity::IsCompactionDue() const { return IsDiskSpaceShort() && HasGarbage(); }
+
+bool Capacity::HasGarbage() const {
   const double live_bytes = EstimateRowBytes(config_, state_.head).checkpoints;
-  const double step_bytes =
-      GetCompactionStepShare(state_.topology->GetLiveNodes().size()) * live_bytes * GetCopyCount();
-  if (resources_.used_disk_bytes + step_bytes < kCompactionStartShare * resources_.disk_bytes) return false;
-  const bool has_deltas = state_.GetShardSegmentBytes() > state_.checkpoints.segment_bytes;
+  const bool has_deltas = state_.GetShardSegmentBytes() > state_.checkpoints.segment_bytes ||
+                          std::ranges::any_of(state_.checkpoints.rows, [](const auto& row) {
+                            return !row.second.delta_rounds().empty();
+                          });
   return has_deltas && state_.GetShardSegmentBytes() > (1 + kMinGarbageShare) * live_bytes;
 }
 
@@ -239,8 +324,7 @@ size_t Capacity::CountAllowedCheckpoints() const {
     return row.second.round() > state_.head.retained_round();
   });
   // The nodes report their usage with a delay, so one call takes only half of any space.
-  const double spare_count =
-      (kCompactionStartShare * resources_.disk_bytes - resources_.used_disk_bytes) / 2 / shard_bytes;
+  const double spare_count = GetSpareDiskBytes() / 2 / shard_bytes;
   const double count = std::max(
       spare_count, std::ceil(GetCompactionStepShare(state_.topology->GetLiveNodes().size()) * shard_count) -
                        pending_count);

@@ -5,6 +5,7 @@
 // explain, so memory that removals have left for reuse does not count as data.
 #pragma once
 
+#include <array>
 #include <deque>
 #include <vector>
 
@@ -36,9 +37,25 @@ class Capacity {
   // Returns the mean copies of a ball with which all users fit. It is at least the present mean.
   double ComputeMaxBallCopies() const;
 
+  // Returns whether the disks have room for the largest round that `backlog` and the next cutoff can cause,
+  // and for a compaction after it.
+  bool HasRoomForRound(const Backlog& backlog) const;
+  // Records that `round` has failed without that room, for the status.
+  void RecordFailedRound(uint64_t round) { failed_round_ = round; }
+  // Returns the size of one copy of the further segments that fit on the live nodes.
+  double GetFreeSegmentBytes() const;
+  // Returns whether segments that the metadata does not refer to may take a good part of that space.
+  bool HasUndeletedSegments() const;
+  // Returns whether the disks would stay far from their capacity with a second copy of all shards.
+  bool HasRoomForAllShards() const;
+
+  // Returns whether the disks approach their capacity.
+  bool IsDiskSpaceShort() const;
   // Returns whether disk space is short, and obsolete rows take up a good part of it. Only checkpoints free
   // their space.
   bool IsCompactionDue() const;
+  // Returns whether the shards' segments are a good deal larger than their live rows.
+  bool HasGarbage() const;
   // Returns whether little more than the nodes' reserves is free.
   bool AreDisksFull() const { return 6 * resources_.free_disk_bytes < resources_.used_disk_bytes; }
   // Returns how many more shards have room for a checkpoint beside the segments that it will replace.
@@ -55,12 +72,22 @@ class Capacity {
     double disk_bytes = 0;
     double free_disk_bytes = 0;
     double used_disk_bytes = 0;
+    double scratch_bytes = 0;
+    double max_segment_bytes =
+        0;  // All copies that fit beside the scratch files, without the loss of a node.
   };
   struct Demand {
     bool IsShort() const { return needed_bytes >= available_bytes; }
 
     double needed_bytes;
     double available_bytes;
+  };
+
+  // The sizes of one copy, by compaction_plan.h.
+  struct SegmentSizes {
+    std::array<uint64_t, 3> key{};  // These values of the state change whenever the sizes do.
+    double compacted_bytes = 0;
+    double pending_checkpoint_bytes = 0;
   };
 
   double GetCopyCount() const;
@@ -72,6 +99,17 @@ class Capacity {
   double EstimateBallCopies() const;
   // Assumes that `backlog` has only new IDs, and that every user has been searched and has a full list.
   RowBytes EstimateFutureBytes(const Backlog& backlog, double ball_copies) const;
+
+  const SegmentSizes& GetSegmentSizes() const;
+  // Returns the free disk space that `backlog`, the largest round and a compaction need. The compaction's
+  // part is at least `min_compaction_bytes`.
+  double EstimateRequiredFreeBytes(const Resources& resources, const Backlog& backlog,
+                                   double min_compaction_bytes = 0) const;
+  // Returns how much more the disks can hold before IsDiskSpaceShort.
+  double GetSpareDiskBytes() const;
+  // Returns the free disk space by the metadata, which has no delay but lacks the undeleted segments.
+  double ComputeUnreferencedDiskBytes() const;
+  double ComputeReferencedDiskBytes() const;
 
   Demand GetMemoryDemand(const Resources& resources, const Backlog& backlog) const;
   Demand GetDiskDemand(const Resources& resources, const Backlog& backlog) const;
@@ -87,7 +125,11 @@ class Capacity {
   std::vector<pb::NodeStatus> reports_;
   // RowBytes::required_memory at each recent RecordUsage. The reports include only the oldest for certain.
   std::deque<std::pair<Duration, double>> required_memory_history_;
+  // The same for SegmentDirectory::GetAddedBytes.
+  std::deque<std::pair<Duration, uint64_t>> added_bytes_history_;
   Resources resources_;
+  mutable SegmentSizes segment_sizes_;
+  uint64_t failed_round_ = 0;
   Duration usage_time_{};  // Of the last RecordUsage.
   // Why the last write that adds data was refused. It is empty if that write was accepted, or is long past.
   std::string last_shortage_;

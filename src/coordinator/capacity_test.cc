@@ -201,8 +201,8 @@ class FullSizeCapacityTest : public CapacityTest, public testing::WithParamInter
 };
 
 INSTANTIATE_TEST_SUITE_P(, FullSizeCapacityTest,
-                         testing::Values(Machines{384, 4 * kGibibyte, 23'000 * kMegabyte},
-                                         Machines{12, 128 * kGibibyte, 1'000'000 * kMegabyte}));
+                         testing::Values(Machines{384, 4 * kGibibyte, 80'000 * kMegabyte},
+                                         Machines{12, 128 * kGibibyte, 3'000'000 * kMegabyte}));
 
 TEST_P(FullSizeCapacityTest, AdmitsAllUsersBeforeTheFirstSearch) {
   StoreRows(kItemCount);

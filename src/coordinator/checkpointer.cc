@@ -41,7 +41,8 @@ std::vector<uint32_t> Checkpointer::ChooseCheckpoints() {
     const ShardHistory history(state_, shard);
     const uint64_t covered_round = history.GetCoveredRound(state_.head.round().number());
     if (covered_round > state_.head.retained_round()) continue;
-    if (const auto position = history.FindDelta(covered_round)) candidates.emplace_back(*position, shard);
+    if (const auto position = history.FindOldestDelta(state_.head.round().number()))
+      candidates.emplace_back(*position, shard);
   }
   std::ranges::sort(candidates);
   std::vector<uint32_t> shards(
@@ -122,9 +123,11 @@ std::vector<uint32_t> Checkpointer::ListUncompactedShards() const {
 
 // If snapshots are published regularly, the oldest readable one soon follows the pass's last round, and the
 // request has no interval.
-pb::CompactShardRequest Checkpointer::BuildCompactionRequest(uint32_t shard) const {
+pb::CompactShardRequest Checkpointer::BuildCompactionRequest(uint32_t shard, uint64_t last_round) const {
   const uint64_t base_round = state_.head.retained_round();
-  const uint64_t last_round = std::max(base_round, state_.head.erasure_pass().last_round());
+  const ShardHistory history(state_, shard);
+  // Merged deltas cannot be split at a round that is not readable.
+  last_round = std::max({last_round, base_round, history.GetCoveredRound(base_round)});
   std::set<uint64_t> readable_rounds = {base_round, last_round};
   const auto& snapshots = state_.snapshots.rows;
   for (auto row = std::make_reverse_iterator(snapshots.upper_bound(state_.head.published_snapshot()));
@@ -132,7 +135,6 @@ pb::CompactShardRequest Checkpointer::BuildCompactionRequest(uint32_t shard) con
     readable_rounds.insert(std::min(row->second.round().number(), last_round));
   }
 
-  const ShardHistory history(state_, shard);
   pb::CompactShardRequest request;
   request.set_shard(shard);
   request.set_gc_generation(state_.head.gc_generation());
@@ -145,9 +147,10 @@ pb::CompactShardRequest Checkpointer::BuildCompactionRequest(uint32_t shard) con
   return request;
 }
 
-Task<> Checkpointer::CompactShard(uint32_t shard, net::Destination destination, std::stop_token stop) {
+Task<> Checkpointer::CompactShard(uint32_t shard, uint64_t last_round, net::Destination destination,
+                                  std::stop_token stop) {
   co_await term_.GetTimeSlicer().WaitForSlice();
-  const pb::CompactShardRequest request = BuildCompactionRequest(shard);
+  const pb::CompactShardRequest request = BuildCompactionRequest(shard, last_round);
   const auto reply = co_await rpc_.Call<pb::RewrittenSegments>(
       std::move(destination), rpc::Method::kCompactShard, request, {.stop = std::move(stop)});
   std::vector<BackgroundWork::Output> outputs(1);
@@ -173,10 +176,48 @@ Task<> Checkpointer::CompactShard(uint32_t shard, net::Destination destination, 
   CountProbe("shard_compacted");
 }
 
+CompactionLimits Checkpointer::GetCompactionLimits(uint64_t last_round, double free_bytes,
+                                                   size_t max_count) const {
+  const uint64_t base_round = state_.head.retained_round();
+  return {.last_round = std::max(last_round, base_round),
+          .shard_bytes = EstimateCompactedBytes(term_.GetConfig(), state_, base_round) /
+                         state_.topology->GetShardCount(),
+          .free_bytes = free_bytes,
+          .max_shard_count = max_count};
+}
+
+Task<> Checkpointer::CompactForErasure(std::vector<uint32_t> shards, size_t max_count) {
+  const uint64_t last_round = state_.head.erasure_pass().last_round();
+  max_count = std::min({max_count, shards.size(), kMaxShardsPerBatch});
+  if (capacity_.HasRoomForAllShards()) {
+    // Consecutive shards have different primaries, which work in parallel.
+    shards.resize(max_count);
+  } else {
+    shards = PlanCompactions(state_, std::move(shards),
+                             GetCompactionLimits(last_round, capacity_.GetFreeSegmentBytes(), max_count));
+  }
+  if (shards.empty())
+    throw Error(ErrorCode::kStorage,
+                "the disks have no room for a compaction. Add nodes, or raise --disk-limit");
+  co_await CompactShards(std::move(shards), last_round);
+}
+
+std::vector<uint32_t> Checkpointer::PlanReclamation(double free_bytes) const {
+  if (!capacity_.HasGarbage()) return {};
+  const uint64_t retained_round = state_.head.retained_round();
+  std::vector<uint32_t> shards;
+  for (uint32_t shard = 0; shard < state_.topology->GetShardCount(); ++shard) {
+    const ShardHistory history(state_, shard);
+    const bool has_unmerged_deltas = history.FindDelta(history.GetCoveredRound(retained_round)).has_value();
+    const std::optional<DeltaPosition> oldest = history.FindOldestDelta(retained_round);
+    if (has_unmerged_deltas || (oldest && oldest->round <= retained_round)) shards.push_back(shard);
+  }
+  return PlanCompactions(state_, std::move(shards),
+                         GetCompactionLimits(state_.head.round().number(), free_bytes, kMaxShardsPerBatch));
+}
+
 // A node compacts one shard at a time, which bounds its memory.
-Task<> Checkpointer::CompactShards(std::vector<uint32_t> shards) {
-  shards.resize(std::min(
-      {shards.size(), kMaxShardsPerBatch, std::max<size_t>(capacity_.CountAllowedCheckpoints(), 1)}));
+Task<> Checkpointer::CompactShards(std::vector<uint32_t> shards, uint64_t last_round) {
   const std::shared_ptr<const rpc::Topology> topology = state_.topology;
   const ShardsByNode groups = GroupByPrimary(shards);
   const std::stop_token stop = work_.GetStopToken();
@@ -184,9 +225,10 @@ Task<> Checkpointer::CompactShards(std::vector<uint32_t> shards) {
   const std::optional<Error> error =
       co_await CatchError(RunConcurrently(term_.GetRuntime(), groups.size(), [&](size_t index) -> Task<> {
         for (const uint32_t shard : groups[index].second)
-          co_await CompactShard(shard, topology->GetDestination(groups[index].first), stop);
+          co_await CompactShard(shard, last_round, topology->GetDestination(groups[index].first), stop);
       }));
   is_storing_ = false;
+  ++compaction_count_;
   if (error) throw Error(*error);
 }
 

@@ -3,6 +3,7 @@
 
 #include "coordinator/background_work.h"
 #include "coordinator/capacity.h"
+#include "coordinator/compaction_plan.h"
 #include "coordinator/step_caller.h"
 #include "protocol/write.pb.h"
 
@@ -26,19 +27,29 @@ class Checkpointer {
 
   // Returns the ascending shards that the erasure pass in the head has yet to compact.
   std::vector<uint32_t> ListUncompactedShards() const;
-  // Compacts as many of the first `shards` as the disks allow, and at least one. Throws the first Error.
-  Task<> CompactShards(std::vector<uint32_t> shards);
+  // Compacts as many of `shards` as the disks allow, and at most `max_count`. Throws the first Error, or
+  // Error(kStorage) if there is no room.
+  Task<> CompactForErasure(std::vector<uint32_t> shards, size_t max_count);
+  // Returns the shards whose compaction up to the newest round comes next, if `free_bytes` of one copy
+  // suffice and it may free space.
+  std::vector<uint32_t> PlanReclamation(double free_bytes) const;
+  // Merges the deltas of `shards` at least up to `last_round`. Throws the first Error.
+  Task<> CompactShards(std::vector<uint32_t> shards, uint64_t last_round);
 
   // Returns whether StoreCheckpoints or CompactShards is running.
   bool IsStoring() const { return is_storing_; }
+  // Returns how many calls of CompactShards have ended. Each may leave deltas to trim.
+  uint64_t GetCompactionCount() const { return compaction_count_; }
 
  private:
   using ShardsByNode = std::vector<std::pair<rpc::NodeId, std::vector<uint32_t>>>;
 
   ShardsByNode GroupByPrimary(const std::vector<uint32_t>& shards) const;
   BackgroundWork::Output CreateOutput(uint32_t shard, uint64_t round, const pb::StepReply& reply) const;
-  pb::CompactShardRequest BuildCompactionRequest(uint32_t shard) const;
-  Task<> CompactShard(uint32_t shard, net::Destination destination, std::stop_token stop);
+  CompactionLimits GetCompactionLimits(uint64_t last_round, double free_bytes, size_t max_count) const;
+  pb::CompactShardRequest BuildCompactionRequest(uint32_t shard, uint64_t last_round) const;
+  Task<> CompactShard(uint32_t shard, uint64_t last_round, net::Destination destination,
+                      std::stop_token stop);
 
   Term& term_;
   const ClusterState& state_;
@@ -48,6 +59,7 @@ class Checkpointer {
   BackgroundWork& work_;
   double checkpoint_credit_ = 0;  // In shards.
   bool is_storing_ = false;
+  uint64_t compaction_count_ = 0;
 };
 
 }  // namespace snapknn::coordinator

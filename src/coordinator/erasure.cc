@@ -25,11 +25,13 @@ Task<> Erasure::ContinuePass() {
   next_check_time_ = Duration::max();
   bool has_due_work = false;
   if (!shards.empty()) {
+    const double shard_count = state_.topology->GetShardCount();
     const double due_count =
-        static_cast<double>(elapsed_ms) / pass_duration_ms * state_.topology->GetShardCount();
-    std::erase_if(shards, [&](uint32_t shard) { return shard >= due_count; });
-    has_due_work = !shards.empty();
-    if (has_due_work) error = co_await CatchError(checkpointer_.CompactShards(std::move(shards)));
+        std::ceil(std::min(1.0, static_cast<double>(elapsed_ms) / pass_duration_ms) * shard_count) -
+        (shard_count - shards.size());
+    has_due_work = due_count > 0;
+    if (has_due_work)
+      error = co_await CatchError(checkpointer_.CompactForErasure(std::move(shards), due_count));
   } else if (elapsed_ms >= period_ms) {
     // A pass that starts late gets no more time than one that starts on schedule.
     has_due_work = true;

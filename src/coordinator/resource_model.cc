@@ -19,12 +19,16 @@ RowBytes EstimateRowBytes(const ClusterConfig& config, const pb::Head& head) {
   const double entry_count = (totals.user_count() - head.pending_search_count()) *
                              std::min<double>(GetListLength(config), totals.item_count());
   const double checkpoint_bytes = engine::EstimateCheckpointBytes(config, head);
+  const engine::ListGrowth list_growth = engine::ComputeMaxListGrowth(config);
   return {
       .required_memory = item_count * kShardRowBytes +
                          (item_count + totals.ball_copy_count()) * partition::GetIndexRowBytes(config.space) +
                          totals.user_count() * kUserBytes + entry_count * kReverseEntryBytes,
       .spillable_memory = 2 * checkpoint_bytes + totals.ball_copy_count() * sizeof(float) * dimension,
-      .checkpoints = checkpoint_bytes};
+      .checkpoints = checkpoint_bytes,
+      .stored_growth =
+          totals.user_count() * list_growth.stored_bytes + totals.item_count() * sizeof(uint64_t),
+      .spillable_growth = totals.user_count() * list_growth.spillable_bytes};
 }
 
 double ComputeRowMemoryLimit(double memory_limit_bytes) {
@@ -40,12 +44,17 @@ double GetCompactionStepShare(size_t node_count) {
   return std::clamp(2.0 / node_count, kMinShare, 1.0);
 }
 
+double EstimatePeakScratchBytes(const RowBytes& rows, double usable_memory_bytes) {
+  const double cache_bytes = std::max(0.0, usable_memory_bytes - rows.required_memory);
+  return std::max(0.0, rows.spillable_memory + rows.spillable_growth - cache_bytes);
+}
+
 double EstimatePeakDiskBytes(const RowBytes& rows, double usable_memory_bytes, size_t node_count,
                              double copy_count) {
-  const double cache_bytes =
-      std::clamp(usable_memory_bytes - rows.required_memory, 0.0, rows.spillable_memory);
-  return (1 + kMinGarbageShare + GetCompactionStepShare(node_count)) * rows.checkpoints * copy_count +
-         rows.spillable_memory - cache_bytes;
+  const double segment_bytes =
+      (1 + GetCompactionStepShare(node_count)) * (rows.checkpoints + rows.stored_growth) +
+      kMinGarbageShare * rows.checkpoints;
+  return segment_bytes * copy_count + EstimatePeakScratchBytes(rows, usable_memory_bytes);
 }
 
 }  // namespace snapknn::coordinator

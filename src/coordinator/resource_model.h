@@ -19,6 +19,10 @@ struct RowBytes {
   double required_memory = 0;
   double spillable_memory = 0;
   double checkpoints = 0;  // The size of one copy.
+  // What removals and the rounds of admitted writes can add to `checkpoints` and to `spillable_memory`. They
+  // pass no admission, and no compaction frees these bytes before the next snapshots.
+  double stored_growth = 0;
+  double spillable_growth = 0;
 };
 
 RowBytes EstimateRowBytes(const ClusterConfig& config, const pb::Head& head);
@@ -29,8 +33,11 @@ double ComputeRowMemoryLimit(double memory_limit_bytes);
 // Returns the share of the shards whose new checkpoints exist beside the segments that they replace.
 double GetCompactionStepShare(size_t node_count);
 
-// Returns the disk space that `rows` take during a compaction. The row caches get the part of
+// Returns the size of all scratch files in the largest round. The row caches get the part of
 // `usable_memory_bytes` that is not required.
+double EstimatePeakScratchBytes(const RowBytes& rows, double usable_memory_bytes);
+
+// Returns the disk space that `rows` take during a compaction that follows the largest rounds.
 double EstimatePeakDiskBytes(const RowBytes& rows, double usable_memory_bytes, size_t node_count,
                              double copy_count);
 

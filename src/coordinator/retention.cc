@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/probe.h"
 #include "coordinator/shard_history.h"
 
 namespace snapknn::coordinator {
@@ -9,6 +10,12 @@ namespace snapknn::coordinator {
 uint64_t Retention::GetSnapshotRound(uint64_t snapshot) const {
   state_.RequirePublished(snapshot);
   const auto row = state_.snapshots.rows.find(snapshot);
+  if (row != state_.snapshots.rows.end() && row->second.round().number() < revoked_end_round_) {
+    throw Error(ErrorCode::kGone,
+                "snapshot {} is no longer retained, because later snapshots needed its disk space. "
+                "Add nodes, or raise --disk-limit",
+                snapshot);
+  }
   if (row == state_.snapshots.rows.end() || row->second.round().number() < state_.head.retained_round())
     throw Error(ErrorCode::kGone, "snapshot {} is no longer retained", snapshot);
   return row->second.round().number();
@@ -73,6 +80,23 @@ void Retention::AdvanceRetainedRound(pb::Head& head) {
   head.set_retained_round(std::max(retained_round, head.retained_round()));
 }
 
+void Retention::RevokeOldPins() {
+  const uint64_t readable_round = state_.GetOldestReadableSnapshot().round().number();
+  std::erase_if(load_pins_, [&](const auto& entry) { return entry.second.round < readable_round; });
+  if (!pins_.RemovePinsBefore(readable_round)) return;
+  CountProbe("export_pin_revoked");
+  revoked_end_round_ = readable_round;
+}
+
+bool Retention::DeletePendingCheckpoints(Transaction& transaction) const {
+  for (const auto& [key, checkpoint] : state_.checkpoints.rows) {
+    if (transaction.IsFull()) return false;
+    if (checkpoint.round() > transaction.head.retained_round())
+      transaction.DeleteRows(state_.checkpoints, key, key + 1);
+  }
+  return true;
+}
+
 bool Retention::TrimDeltas(Transaction& transaction) {
   AdvanceRetainedRound(transaction.head);
   DeleteOldCheckpoints(transaction);
@@ -131,7 +155,7 @@ void Retention::DeleteOldRounds(Transaction& transaction) const {
 
   // A whole round becomes obsolete only once every shard has a checkpoint, and the disks may lack the room
   // for that. Rewriting the rounds' rows frees a primary's deltas as soon as its own shards have checkpoints.
-  if (!capacity_.IsCompactionDue()) return;
+  if (capacity_.HasRoomForAllShards()) return;
   for (; row != rows.end() && !transaction.IsFull(); ++row) {
     const auto is_needed = [&](const pb::RoundRecord::Deltas& deltas) {
       return std::ranges::any_of(deltas.shards(),

@@ -26,6 +26,10 @@ class Retention {
   // Deletes the deltas and checkpoints that no retained snapshot needs. Returns false if the transaction
   // is full, so that some of them may remain.
   bool TrimDeltas(Transaction& transaction);
+  // Deletes the checkpoints that replace nothing yet, with the same result.
+  bool DeletePendingCheckpoints(Transaction& transaction) const;
+  // Ends the pins that keep more than the readable snapshots. TrimDeltas must follow in the same transaction.
+  void RevokeOldPins();
 
  private:
   // Throws Error(kTryAgain) for an unpublished snapshot, and Error(kGone) for one that is not loadable.
@@ -45,6 +49,7 @@ class Retention {
   const ClusterState& state_;
   const Capacity& capacity_;
   SnapshotPins pins_;
+  uint64_t revoked_end_round_ = 0;         // RevokeOldPins has ended an export of a round before this one.
   std::map<uint32_t, LoadPin> load_pins_;  // By shard. A load that loses its pin may have to start again.
 };
 

@@ -79,8 +79,9 @@ Task<> RoundRunner::RunStep(Round& round, Phase phase, std::map<rpc::NodeId, pb:
   AddCounters(round.counters, (co_await steps_.RunStep(std::move(requests))).counters);
 }
 
-Task<RoundRunner::Outcome> RoundRunner::RunRound() {
+Task<RoundRunner::Outcome> RoundRunner::RunRound(uint64_t max_search_count) {
   Round round = ChooseRange();
+  round.max_search_count = max_search_count;
   co_await ScatterLog(round);
   co_await ApplyChanges(round);
   co_await PrepareRound(round);
@@ -186,7 +187,8 @@ Task<> RoundRunner::ApplyChanges(Round& round) {
     replanner_.RecordRound(co_await RunStep(round, Phase::kMatch, request), ordinary_count);
   }
   *request.mutable_merge()->mutable_mode() = mode;
-  request.mutable_merge()->set_search_limit(GetSearchLimit(round));
+  request.mutable_merge()->set_search_limit(
+      std::min<uint64_t>(GetSearchLimit(round), round.max_search_count));
   round.list_verification = GetListVerification(state_);
   const bool verifies_lists = !round.list_verification.is_complete() && request.merge().search_limit() > 0;
   if (verifies_lists)

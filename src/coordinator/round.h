@@ -28,14 +28,16 @@ class RoundRunner {
     RoundSample sample;  // Its total duration is left to the caller, which applies the commit.
   };
 
-  // Returns once the round is committed. After an Error the epoch must end.
-  Task<Outcome> RunRound();
+  // Returns once the round is committed. After an Error the epoch must end. A node searches at most
+  // `max_search_count` users.
+  Task<Outcome> RunRound(uint64_t max_search_count);
 
  private:
   struct Round {
     std::vector<pb::LogEntry> entries;
     uint64_t last_position = 0;
     std::optional<int64_t> cutoff_time_ms;  // Set if the round reaches the pending cutoff.
+    uint64_t max_search_count = 0;
     pb::Counters counters;
     RoundSample sample;
     pb::ListVerification list_verification;

@@ -29,10 +29,16 @@ Task<> RoundDriver::DriveRounds() {
     const bool awaits_nodes = !can_store && (sequencer_.GetBacklog().entry_count > 0 ||
                                              sequencer_.GetPacer().GetRoundTime() != Duration::max());
     if (sequencer_.GetBacklog().entry_count == 0) backlog_start_time_ = term_.GetTime();
-    const Duration round_time = awaits_plan || awaits_nodes ? Duration::max() : GetNextRoundTime();
+    Duration round_time =
+        awaits_plan || awaits_nodes || reclaimer_.IsRunning() ? Duration::max() : GetNextRoundTime();
+    if (can_store && round_time <= term_.GetTime() && reclaimer_.TryStartPass()) {
+      spawn_work_([this] { return reclaimer_.RunPass(); });
+      round_time = Duration::max();
+    }
     const bool runs_round = round_time <= term_.GetTime();
     if (runs_round) co_await RunRound();
-    const bool trims = runs_round || IsCollectionDue();
+    const bool trims =
+        runs_round || IsCollectionDue() || trimmed_compaction_count_ < checkpointer_.GetCompactionCount();
     if (trims) co_await TrimMetadata();
     if (can_store) StartDeltaRuns();
     if (!(can_store && is_catching_up()) && recovery_.IsPlacementOutdated() && !steps_.HasEpochEnded()) {
@@ -40,8 +46,9 @@ Task<> RoundDriver::DriveRounds() {
       co_return;
     }
     // A compaction holds back the GC generation like a checkpoint, so it follows the trim.
-    const Duration erasure_time =
-        can_store && !checkpointer_.IsStoring() ? erasure_.GetNextCheckTime() : Duration::max();
+    const Duration erasure_time = can_store && !checkpointer_.IsStoring() && !reclaimer_.IsRunning()
+                                      ? erasure_.GetNextCheckTime()
+                                      : Duration::max();
     if (erasure_time <= term_.GetTime()) spawn_work_([this] { return erasure_.ContinuePass(); });
     // Pages delay the next round, and at least one page runs between two rounds.
     PartitionMover& mover = recovery_.GetPartitionMover();
@@ -51,6 +58,8 @@ Task<> RoundDriver::DriveRounds() {
     if (awaits_nodes) {
       phases_.SetPhase(Phase::kRecover, storage::CopyRule(*state_.topology).DescribeCommitRequirement() +
                                             ", to store the next round");
+    } else if (reclaimer_.IsRunning()) {
+      phases_.SetPhase(Phase::kRebuild, "compactions to free disk space for the next round");
     } else if (replanner_.IsBusy()) {
       phases_.SetPhase(Phase::kReplan, "the planner");
     } else {
@@ -84,7 +93,7 @@ Task<> RoundDriver::RunRound() {
   const uint64_t previous_snapshot = state_.head.published_snapshot();
   const double previous_bytes = engine::EstimateCheckpointBytes(term_.GetConfig(), state_.head);
   sequencer_.GetPacer().BeginRound();
-  const RoundRunner::Outcome round = co_await rounds_.RunRound();
+  const RoundRunner::Outcome round = co_await rounds_.RunRound(reclaimer_.GetSearchLimit());
   recovery_.RecordSuccessfulRound();
   const double added_bytes = engine::EstimateCheckpointBytes(term_.GetConfig(), state_.head) - previous_bytes;
   packer_.RecordRound();
@@ -123,7 +132,8 @@ Duration RoundDriver::GetCollectionInterval() const {
 // free space.
 bool RoundDriver::IsGcGenerationExpired() const {
   Duration interval = GetCollectionInterval();
-  if (retention_.AreDisksFull()) interval = std::min<Duration>(interval, term_.GetConfig().failure_timeout);
+  if (retention_.AreDisksFull() || reclaimer_.IsRunning())
+    interval = std::min<Duration>(interval, term_.GetConfig().failure_timeout);
   return term_.GetTime() - last_collection_time_ >= interval;
 }
 
@@ -134,12 +144,13 @@ bool RoundDriver::IsCollectionDue() const {
 
 // Runs and checkpoints may overlap. Without the first test, they could hold back the GC generation forever.
 void RoundDriver::StartDeltaRuns() {
-  if (IsGcGenerationExpired()) return;
+  if (IsGcGenerationExpired() || reclaimer_.IsRunning()) return;
   if (std::vector<uint32_t> shards = packer_.ChooseShards(); !shards.empty())
     spawn_work_([this, shards = std::move(shards)] { return packer_.WriteRuns(shards); });
 }
 
 Task<> RoundDriver::TrimMetadata() {
+  trimmed_compaction_count_ = checkpointer_.GetCompactionCount();
   for (bool is_complete = false; !is_complete;) {
     co_await term_.CommitTransaction([&](Transaction& transaction) {
       if (round_sample_)

@@ -6,6 +6,7 @@
 #include "coordinator/recovery.h"
 #include "coordinator/retention.h"
 #include "coordinator/round.h"
+#include "coordinator/space_reclaimer.h"
 
 namespace snapknn::coordinator {
 
@@ -17,7 +18,8 @@ class RoundDriver {
   RoundDriver(Term& term, const ClusterState& state, PhaseTracker& phases, StepCaller& steps,
               Sequencer& sequencer, const SnapshotSchedule& schedule, Retention& retention,
               BackgroundWork& background, Checkpointer& checkpointer, DeltaPacker& packer, Erasure& erasure,
-              Replanner& replanner, Recovery& recovery, RoundRunner& rounds, WorkSpawner spawn_work)
+              SpaceReclaimer& reclaimer, Replanner& replanner, Recovery& recovery, RoundRunner& rounds,
+              WorkSpawner spawn_work)
       : term_(term),
         state_(state),
         phases_(phases),
@@ -29,6 +31,7 @@ class RoundDriver {
         checkpointer_(checkpointer),
         packer_(packer),
         erasure_(erasure),
+        reclaimer_(reclaimer),
         replanner_(replanner),
         recovery_(recovery),
         rounds_(rounds),
@@ -61,6 +64,7 @@ class RoundDriver {
   Checkpointer& checkpointer_;
   DeltaPacker& packer_;
   Erasure& erasure_;
+  SpaceReclaimer& reclaimer_;
   Replanner& replanner_;
   Recovery& recovery_;
   RoundRunner& rounds_;
@@ -70,6 +74,7 @@ class RoundDriver {
   // timeout.
   Duration last_decision_time_ = term_.GetTime() - term_.GetConfig().failure_timeout;
   Duration last_collection_time_ = term_.GetTime();
+  uint64_t trimmed_compaction_count_ = 0;  // Checkpointer::GetCompactionCount at the last TrimMetadata.
   CostEstimator cost_estimator_;
   std::optional<RoundSample> round_sample_;  // Of the last round, until TrimMetadata stores it.
 };

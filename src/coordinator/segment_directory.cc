@@ -49,7 +49,9 @@ void SegmentDirectory::DecrementCount(const Holders& holders) {
 void SegmentDirectory::AddReference(const pb::Segment& segment) {
   Entry& entry = entries_[storage::SegmentId::FromMessage(segment.id())];
   entry.size = segment.size();
-  if (entry.reference_count++ == 0) ++counts_by_holders_[entry.nodes];
+  if (entry.reference_count++ > 0) return;
+  ++counts_by_holders_[entry.nodes];
+  added_bytes_ += entry.size;
 }
 
 void SegmentDirectory::RemoveReference(const pb::Segment& segment) {

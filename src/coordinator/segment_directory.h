@@ -39,6 +39,9 @@ class SegmentDirectory {
   // Counts the segments that have fewer than `copy_count` copies on the nodes for which `is_counted` is true.
   uint64_t CountSegmentsBelow(size_t copy_count, const std::vector<bool>& is_counted) const;
 
+  // Returns the total size of all segments that have ever had a reference.
+  uint64_t GetAddedBytes() const { return added_bytes_; }
+
   void AddReference(const pb::Segment& segment);
   // The copies of a segment without references become garbage.
   void RemoveReference(const pb::Segment& segment);
@@ -59,6 +62,7 @@ class SegmentDirectory {
   absl::flat_hash_map<Holders, uint64_t> counts_by_holders_;
   std::map<rpc::NodeId, absl::btree_set<storage::SegmentId>> held_segments_;
   std::map<rpc::NodeId, absl::btree_set<storage::SegmentId>> garbage_;
+  uint64_t added_bytes_ = 0;
 };
 
 }  // namespace snapknn::coordinator

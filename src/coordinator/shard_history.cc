@@ -51,6 +51,12 @@ std::optional<DeltaPosition> ShardHistory::FindDelta(uint64_t after_round) const
   return DeltaPosition{std::max(after_round, runs.front().second.after_round()) + 1};
 }
 
+std::optional<DeltaPosition> ShardHistory::FindOldestDelta(uint64_t round) const {
+  const pb::Checkpoint* checkpoint = FindCheckpoint(round);
+  if (checkpoint == nullptr || checkpoint->delta_rounds().empty()) return FindDelta(GetCoveredRound(round));
+  return DeltaPosition{checkpoint->delta_rounds(0)};
+}
+
 pb::RecoveryManifest::Entry& ShardHistory::AddEntry(pb::RecoveryManifest& manifest, uint64_t round,
                                                     const pb::Segment& segment) const {
   pb::RecoveryManifest::Entry& entry = *manifest.add_entries();

@@ -23,6 +23,8 @@ class ShardHistory {
   std::optional<DeltaPosition> FindUnpackedDelta(uint64_t after_round) const;
   // Also searches the delta runs. For a delta in a run, the result is only a lower bound of its position.
   std::optional<DeltaPosition> FindDelta(uint64_t after_round) const;
+  // Returns the first delta after FindCheckpoint(round), which may be one of that checkpoint's merged deltas.
+  std::optional<DeltaPosition> FindOldestDelta(uint64_t round) const;
 
   // Returns the segments that rebuild the shard as of any readable round from `first_round` to `last_round`.
   pb::RecoveryManifest BuildManifest(uint64_t first_round, uint64_t last_round) const;

@@ -23,6 +23,10 @@ class SnapshotPins {
   // The caller must commit a head that UpdateHead has updated afterwards.
   void AddPin(uint64_t round, const std::string& lease, Duration now);
   void RemovePin(uint64_t round, const std::string& lease) { deadlines_.erase({round, lease}); }
+  // Returns whether there was such a pin.
+  bool RemovePinsBefore(uint64_t round) {
+    return std::erase_if(deadlines_, [&](const auto& entry) { return entry.first.first < round; }) > 0;
+  }
   // Renews a pin that the committed `head` covers already. Returns false if there is none.
   bool TryRenewPin(uint64_t round, const std::string& lease, const pb::Head& head, Duration now);
 

@@ -1,33 +1,80 @@
 #include "engine/delta_merger.h"
 
+#include <algorithm>
+
 #include "base/bytes.h"
 #include "base/probe.h"
 #include "protocol/records.h"
 
 namespace snapknn::engine {
-namespace {
 
-void VisitEdits(std::string_view section, uint32_t dimension,
-                absl::FunctionRef<void(const UserEdit&)> visit) {
-  for (const char* input = section.data(); input < section.data() + section.size();)
-    visit(UserEdit::DecodeEdit(input, dimension));
+DeltaMerger::UserCopy DeltaMerger::ReadStoredUser(uint64_t user_id, size_t version) const {
+  UserCopy user;
+  const bool is_readable = users_.ReadUser(user_id, rounds_[version], [&](const UserView& view) {
+    if (view.state != UserState::kAbsent) user = {view.state, users_.ReadVector(view), view.list.CopyList()};
+  });
+  SNAPKNN_CHECK(is_readable);
+  std::vector<Neighbor>& entries = user.list.entries;
+  if (!IsTruncated(version) || entries.size() <= k_) return user;
+
+  const std::vector<Neighbor> next_entries = ReadStoredUser(user_id, version + 1).list.entries;
+  const auto is_omitted = [&](const Neighbor& entry) {
+    return !std::binary_search(next_entries.begin(), next_entries.end(), entry);
+  };
+  const auto first_omitted = std::find_if(entries.begin() + k_, entries.end(), is_omitted);
+  if (first_omitted == entries.end()) return user;
+  CountProbe("reserve_entries_omitted");
+  user.list.ball = *std::prev(first_omitted);
+  entries.erase(std::remove_if(first_omitted, entries.end(), is_omitted), entries.end());
+  return user;
 }
 
-}  // namespace
+void DeltaMerger::AddUser(uint64_t user_id) {
+  const UserCopy previous = version_ == 0 ? UserCopy() : ReadStoredUser(user_id, version_ - 1);
+  const UserCopy next = ReadStoredUser(user_id, version_);
+  if (next == previous) {
+    if (version_ > 0 && next.state == UserState::kAbsent) CountProbe("deleted_user_edit_omitted");
+    return;
+  }
+  const ListDifference difference(previous.list, previous.list.GetSize(), next.list.entries);
+  UserEdit edit{.user_id = user_id,
+                .state = next.state,
+                .removed_indices = ViewBytes(difference.removed_indices),
+                .added_entries = ViewBytes(difference.added_entries)};
+  if (ViewBounds(next.list) != ViewBounds(previous.list)) edit.bounds = ViewBounds(next.list);
+  if (next.vector != previous.vector) edit.vector = next.vector;
+  edit.AppendTo(user_edits_);
+}
+
+bool DeltaMerger::AddUsers() {
+  const std::vector<User>& users = users_.GetUsers();
+  for (; next_slot_ < users.size() && user_edits_.size() < segment_bytes_; ++next_slot_) {
+    const User& user = users[next_slot_];
+    // A free slot keeps the ID of its last user.
+    if ((version_ == 0 || user.undo.round > rounds_[version_ - 1]) && users_.FindSlot(user.id) == next_slot_)
+      AddUser(user.id);
+  }
+  if (user_edits_.size() >= segment_bytes_) CloseSegment();
+  return next_slot_ == users.size();
+}
+
+void DeltaMerger::AddCheckpointPart(CheckpointReader& reader) {
+  PendingSegment part = reader.ReadSegment(segment_bytes_ - user_edits_.size());
+  PendingSegment segment;
+  segment.AddSection(shard_, GetUserSection(shard_), std::exchange(user_edits_, {}));
+  for (storage::Section& section : part.sections)
+    segment.AddSection(shard_, section.key, std::move(section.contents));
+  if (segment.byte_count > 0) segments_.push_back(std::move(segment));
+}
 
 bool DeltaMerger::WasUserPresent(uint64_t user_id) const {
-  if (const auto found = previous_presence_.find(user_id); found != previous_presence_.end())
-    return found->second;
-  const std::optional<Slot> slot = base_users_.FindSlot(user_id);
-  return slot && base_users_.GetUsers()[*slot].state != UserState::kAbsent;
+  bool was_present = false;
+  users_.ReadUser(user_id, rounds_[version_ - 1],
+                  [&](const UserView& view) { was_present = view.state != UserState::kAbsent; });
+  return was_present;
 }
 
 void DeltaMerger::ScanDelta(const LoadedDelta& delta) {
-  VisitEdits(delta.user_section, dimension_, [&](const UserEdit& edit) {
-    const bool is_deletion = edit.state == UserState::kAbsent;
-    if (is_deletion || !edit.vector.empty()) next_presence_[edit.user_id] = !is_deletion;
-    if (is_deletion && !WasUserPresent(edit.user_id)) ++deletion_counts_[edit.user_id];
-  });
   const auto message = ParseMessage<pb::PrimaryDelta>(delta.primary_section);
   for (const pb::ExclusionEdit& edit : message.exclusion_edits()) {
     if (edit.clears() && !WasUserPresent(edit.user_id())) ++clear_counts_[edit.user_id()];
@@ -35,12 +82,6 @@ void DeltaMerger::ScanDelta(const LoadedDelta& delta) {
 }
 
 void DeltaMerger::AddDelta(const LoadedDelta& delta) {
-  VisitEdits(delta.user_section, dimension_, [&](const UserEdit& edit) {
-    const auto count = deletion_counts_.find(edit.user_id);
-    if (count == deletion_counts_.end()) return edit.AppendTo(user_edits_);
-    CountProbe("deleted_user_edit_omitted");
-    if (edit.state == UserState::kAbsent && --count->second == 0) deletion_counts_.erase(count);
-  });
   const auto message = ParseMessage<pb::PrimaryDelta>(delta.primary_section);
   for (const pb::ExclusionEdit& edit : message.exclusion_edits()) {
     // The last edit that clears the exclusions may also add those of a user that was written again.
@@ -53,15 +94,15 @@ void DeltaMerger::AddDelta(const LoadedDelta& delta) {
         ExclusionShard::EncodeEdit(edit.user_id(), edit.clears(), CopyArray<uint64_t>(edit.item_ids()));
   }
   item_changes_.push_back(ItemChanges::DecodeDelta(message));
-  input_bytes_ += delta.user_section.size() + delta.primary_section.size();
-  if (input_bytes_ >= segment_bytes_ || message.has_window_end_ms()) CloseSegment();
+  primary_bytes_ += delta.primary_section.size();
+  if (user_edits_.size() + primary_bytes_ >= segment_bytes_ || message.has_window_end_ms()) CloseSegment();
 }
 
-void DeltaMerger::EndInterval() {
-  SNAPKNN_CHECK(deletion_counts_.empty() && clear_counts_.empty());
+void DeltaMerger::EndVersion() {
+  SNAPKNN_CHECK(clear_counts_.empty());
   CloseSegment();
-  for (const auto& [user_id, is_present] : std::exchange(next_presence_, {}))
-    previous_presence_[user_id] = is_present;
+  ++version_;
+  next_slot_ = 0;
 }
 
 void DeltaMerger::CloseSegment() {
@@ -72,7 +113,7 @@ void DeltaMerger::CloseSegment() {
   segment.AddSection(shard_, GetUserSection(shard_), std::exchange(user_edits_, {}));
   segment.AddSection(shard_, GetPrimarySection(shard_), item_deltas[0] + std::exchange(exclusion_edits_, {}));
   if (segment.byte_count > 0) segments_.push_back(std::move(segment));
-  input_bytes_ = 0;
+  primary_bytes_ = 0;
 }
 
 }  // namespace snapknn::engine

@@ -1,54 +1,75 @@
-// Merges consecutive deltas of one shard, and omits the users that exist only between the first and the last.
+// Merges the deltas of one shard, so that their size depends on the shard's readable versions and not on the
+// number of rounds between them.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
+#include "engine/checkpoint_reader.h"
 #include "engine/pending_segment.h"
 #include "engine/shard_loader.h"
 
 namespace snapknn::engine {
 
-// An interval is a sequence of deltas within which no snapshot is readable. If a user is absent before it,
-// the edits up to the user's last deletion in it have no effect, and are omitted. For each interval, the
-// caller passes all deltas to ScanDelta, then all of them to AddDelta, and then calls EndInterval.
+// A version is the shard after a readable round, or after the last merged one. A user gets at most one edit
+// per version. For each version in order, the caller calls AddUsers until it returns true, then adds the
+// items and the exclusions, and then calls EndVersion.
 class DeltaMerger {
  public:
-  // `base_users` is the state before the first interval. A merged delta is closed once it has
-  // `segment_bytes`.
-  DeltaMerger(const UserShard& base_users, uint32_t shard, uint32_t dimension, size_t segment_bytes)
-      : base_users_(base_users), shard_(shard), dimension_(dimension), segment_bytes_(segment_bytes) {}
+  // `rounds` has the ascending rounds of the versions. A merged delta is closed once it has `segment_bytes`.
+  DeltaMerger(const UserShard& users, std::vector<uint64_t> rounds, uint32_t shard, uint32_t k,
+              size_t segment_bytes)
+      : users_(users), rounds_(std::move(rounds)), shard_(shard), k_(k), segment_bytes_(segment_bytes) {}
 
+  // `users` must be readable from the previous version up to the one of this index, and hold no later round.
+  size_t GetLastRequiredVersion() const { return IsTruncated(version_) ? rounds_.size() - 1 : version_; }
+
+  // Adds users until a delta is closed. Returns whether the version has no further user.
+  bool AddUsers();
+  // Adds the next items and exclusions of the first version. The shard of `reader` must have no users.
+  void AddCheckpointPart(CheckpointReader& reader);
+  // For a later version, all deltas since the previous one go to ScanDelta, and then all go to AddDelta.
   void ScanDelta(const LoadedDelta& delta);
   void AddDelta(const LoadedDelta& delta);
-  void EndInterval();
+  void EndVersion();
 
   // Returns the merged deltas that were closed since the last call, in order.
   std::vector<PendingSegment> TakeSegments() { return std::exchange(segments_, {}); }
 
  private:
-  using CountsByUser = absl::flat_hash_map<uint64_t, uint32_t>;
+  struct UserCopy {
+    UserState state = UserState::kAbsent;
+    std::string vector;
+    NeighborList list;
 
+    friend bool operator==(const UserCopy&, const UserCopy&) = default;
+  };
+
+  // The two versions before the last one omit the reserve entries that no later version has. Only lookups and
+  // exports read those versions, and both stop after k entries.
+  bool IsTruncated(size_t version) const {
+    return version + 1 < rounds_.size() && version + 3 >= rounds_.size();
+  }
+  UserCopy ReadStoredUser(uint64_t user_id, size_t version) const;
+  void AddUser(uint64_t user_id);
   bool WasUserPresent(uint64_t user_id) const;
   void CloseSegment();
 
-  const UserShard& base_users_;
+  const UserShard& users_;
+  const std::vector<uint64_t> rounds_;
   const uint32_t shard_;
-  const uint32_t dimension_;
+  const uint32_t k_;
   const size_t segment_bytes_;
 
-  // These maps say whether the users that were written or deleted are present: after the earlier intervals,
-  // and after the current one.
-  absl::flat_hash_map<uint64_t, bool> previous_presence_;
-  absl::flat_hash_map<uint64_t, bool> next_presence_;
-  // These maps count the deletions, and the edits that clear exclusions, which AddDelta has yet to reach.
-  // They have only users that were absent before the interval.
-  CountsByUser deletion_counts_;
-  CountsByUser clear_counts_;
+  size_t version_ = 0;
+  Slot next_slot_ = 0;
+  // Counts the edits that clear exclusions, which AddDelta has yet to reach. It has only users that are
+  // absent in the previous version, whose edits up to the last such one have no effect.
+  absl::flat_hash_map<uint64_t, uint32_t> clear_counts_;
 
   std::string user_edits_;
   std::string exclusion_edits_;
   std::vector<ItemChanges> item_changes_;
-  size_t input_bytes_ = 0;
+  size_t primary_bytes_ = 0;
   std::vector<PendingSegment> segments_;
 };
 

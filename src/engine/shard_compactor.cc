@@ -23,6 +23,21 @@ Task<> StoreSegments(const SegmentWriter& writer, std::vector<PendingSegment> se
   }
 }
 
+// Applies the deltas of `interval`, which follows `previous_round`. The readable rounds from `oldest_round`
+// on stay readable.
+Task<> ApplyUserEdits(const ShardLoader& loader, const pb::RecoveryManifest& interval,
+                      uint64_t previous_round, uint64_t oldest_round, const Shard& user_part) {
+  co_await loader.ReadDeltas(interval, user_part, [&](std::span<LoadedDelta> batch) -> Task<> {
+    co_await RunJob(loader.runtime, kPool, [&] {
+      for (const LoadedDelta& delta : batch) {
+        user_part.users->BeginRound(delta.round, previous_round);
+        user_part.users->ApplyDelta(delta.user_section);
+        user_part.users->ReclaimVersions(oldest_round);
+      }
+    });
+  });
+}
+
 }  // namespace
 
 ShardCompactor::ShardCompactor(Runtime& runtime, rpc::Rpc& rpc, storage::SegmentClient& segments,
@@ -43,15 +58,20 @@ Task<pb::RewrittenSegments> ShardCompactor::CompactShard(pb::CompactShardRequest
   Shard shard{request.shard()};
   shard.CreateUsers(row_cache_, config_, request.base().last_round());
   shard.CreatePrimaryState(row_cache_, config_);
+  Shard user_part{request.shard()};
   Result<pb::RewrittenSegments> reply =
-      co_await CatchError(RewriteSegments(request, shard, compaction_stop_.get_token()));
+      co_await CatchError(RewriteSegments(request, shard, user_part, compaction_stop_.get_token()));
   // Freeing a large shard would block the event loop.
-  co_await RunJob(runtime_, kPool, [&] { shard = {}; });
+  co_await RunJob(runtime_, kPool, [&] {
+    shard = {};
+    user_part = {};
+  });
   co_return std::move(reply.GetValue());
 }
 
 Task<pb::RewrittenSegments> ShardCompactor::RewriteSegments(const pb::CompactShardRequest& request,
-                                                            Shard& shard, std::stop_token stop) {
+                                                            Shard& shard, Shard& user_part,
+                                                            std::stop_token stop) {
   pb::RewrittenSegments reply;
   const SegmentWriter writer{runtime_, segments_, request.gc_generation(), stop, kPriority};
 
@@ -59,27 +79,40 @@ Task<pb::RewrittenSegments> ShardCompactor::RewriteSegments(const pb::CompactSha
   const ShardLoader loader{runtime_,   segments_,      stop,  base_round,
                            base_round, segment_bytes_, kPool, kPriority};
   co_await loader.LoadShard(request.base(), shard);
-  std::optional<CheckpointReader> reader;
-  co_await RunJob(runtime_, kPool, [&] { reader.emplace(shard, base_round); });
-  while (!reader->IsFinished()) {
-    std::vector<PendingSegment> segments(1);
-    co_await RunJob(runtime_, kPool, [&] { segments[0] = reader->ReadSegment(segment_bytes_); });
-    if (segments[0].byte_count > 0) co_await StoreSegments(writer, std::move(segments), base_round, reply);
-  }
+  user_part.users = std::move(shard.users);
+  std::vector<uint64_t> rounds = {base_round};
+  for (const pb::RecoveryManifest& interval : request.intervals()) rounds.push_back(interval.last_round());
+  DeltaMerger merger(*user_part.users, rounds, shard.index, config_.k, segment_bytes_);
 
-  DeltaMerger merger(*shard.users, shard.index, config_.space.dimension, segment_bytes_);
-  for (const pb::RecoveryManifest& interval : request.intervals()) {
-    for (const auto visit_delta : {&DeltaMerger::ScanDelta, &DeltaMerger::AddDelta}) {
-      co_await loader.ReadDeltas(interval, shard, [&](std::span<LoadedDelta> batch) -> Task<> {
-        co_await RunJob(runtime_, kPool, [&] {
-          for (const LoadedDelta& delta : batch) (merger.*visit_delta)(delta);
-        });
-        co_await StoreSegments(writer, merger.TakeSegments(), interval.last_round(), reply);
-      });
+  for (size_t version = 0, loaded_version = 0; version < rounds.size(); ++version) {
+    const auto run_and_store = [&](std::function<void()> job) -> Task<> {
+      co_await RunJob(runtime_, kPool, std::move(job));
+      co_await StoreSegments(writer, merger.TakeSegments(), rounds[version], reply);
+    };
+    for (; loaded_version < merger.GetLastRequiredVersion(); ++loaded_version) {
+      co_await ApplyUserEdits(loader, request.intervals(loaded_version), rounds[loaded_version],
+                              rounds[std::max<size_t>(version, 1) - 1], user_part);
     }
-    co_await RunJob(runtime_, kPool, [&] { merger.EndInterval(); });
-    co_await StoreSegments(writer, merger.TakeSegments(), interval.last_round(), reply);
-    CountProbe("deltas_merged");
+    for (bool has_all_users = false; !has_all_users;)
+      co_await run_and_store([&] { has_all_users = merger.AddUsers(); });
+
+    if (version == 0) {
+      shard.CreateUsers(row_cache_, config_, base_round);
+      std::optional<CheckpointReader> reader;
+      co_await RunJob(runtime_, kPool, [&] { reader.emplace(shard, base_round); });
+      while (!reader->IsFinished()) co_await run_and_store([&] { merger.AddCheckpointPart(*reader); });
+      shard.users.reset();
+    } else {
+      for (const auto visit_delta : {&DeltaMerger::ScanDelta, &DeltaMerger::AddDelta}) {
+        co_await loader.ReadDeltas(request.intervals(version - 1), shard, [&](std::span<LoadedDelta> batch) {
+          return run_and_store([&merger, visit_delta, batch] {
+            for (const LoadedDelta& delta : batch) (merger.*visit_delta)(delta);
+          });
+        });
+      }
+      CountProbe("deltas_merged");
+    }
+    co_await run_and_store([&] { merger.EndVersion(); });
   }
   co_return reply;
 }

@@ -19,8 +19,9 @@ class ShardCompactor {
 
  private:
   Task<pb::RewrittenSegments> CompactShard(pb::CompactShardRequest request);
+  // Loads `shard`, and then moves its users to `user_part`.
   Task<pb::RewrittenSegments> RewriteSegments(const pb::CompactShardRequest& request, Shard& shard,
-                                              std::stop_token stop);
+                                              Shard& user_part, std::stop_token stop);
   Task<pb::RewrittenSegments> WriteDeltaRun(pb::DeltaRunRequest request);
 
   Runtime& runtime_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "engine/neighbor_list.h"
+
 namespace snapknn::engine {
 namespace {
 
@@ -23,6 +25,22 @@ double EstimateCheckpointBytes(const ClusterConfig& config, const pb::Head& head
   return totals.item_count() * (GetVectorBytes(config) + kItemHeaderBytes) +
          totals.user_count() * (GetVectorBytes(config) + kUserHeaderBytes) +
          CountSearchedUsers(head) * list_bytes + totals.exclusion_count() * sizeof(uint64_t);
+}
+
+// journal/full-disks-stop-snapshots.md derives these bounds.
+ListGrowth ComputeMaxListGrowth(const ClusterConfig& config) {
+  const ListPolicy policy{config.k, GetListLength(config)};
+  const double max_length =
+      policy.GetMaxLength() + (config.hot_item_limit > 0 ? policy.GetMaxHotLength() : 0);
+  // An entry is added once, and removed by its index.
+  constexpr double kEntryBytes = sizeof(Neighbor) + sizeof(uint16_t);
+  const double compacted_bytes =
+      2 * kUserHeaderBytes + 2 * config.k * kEntryBytes + max_length * sizeof(Neighbor);
+  const double round_bytes = 3 * kUserHeaderBytes + (config.k + max_length) * kEntryBytes;
+  // Both readable snapshots and the last committed round may each keep another row than the open round.
+  const double row_bytes = (4 * max_length - policy.target_length) * sizeof(Neighbor);
+  return {.stored_bytes = compacted_bytes + round_bytes - config.k * sizeof(Neighbor),
+          .spillable_bytes = 2 * (row_bytes + round_bytes)};
 }
 
 double EstimatePartitionBytes(const ClusterConfig& config, const pb::Head& head, uint32_t region_count) {

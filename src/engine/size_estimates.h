@@ -9,6 +9,13 @@ namespace snapknn::engine {
 // Estimates the size of one checkpoint of every shard.
 double EstimateCheckpointBytes(const ClusterConfig& config, const pb::Head& head);
 
+// The most that the list of one user can add to the bytes of a checkpoint, whatever the items are.
+struct ListGrowth {
+  double stored_bytes;     // In the compacted segments, and in the deltas of one more round.
+  double spillable_bytes;  // In the row caches of the primary and of the backup, during that round.
+};
+ListGrowth ComputeMaxListGrowth(const ClusterConfig& config);
+
 // Estimates the bytes that build every partition, if each ball crosses all `region_count` regions.
 double EstimatePartitionBytes(const ClusterConfig& config, const pb::Head& head, uint32_t region_count);
 

@@ -34,6 +34,29 @@ struct UserEdit {
   static UserEdit DecodeEdit(const char*& input, uint32_t dimension);
 };
 
+// The removed_indices and the added_entries of an edit.
+struct ListDifference {
+  // `old_list` is a NeighborList or a ListView of `old_size` entries. It is not read if `entries` is empty.
+  template <typename List>
+  ListDifference(const List& old_list, uint16_t old_size, std::span<const Neighbor> entries) {
+    removed_indices.reserve(old_size);
+    added_entries.reserve(entries.size());
+    auto next = entries.begin();
+    for (uint16_t index = 0; index < old_size; ++index) {
+      while (next != entries.end() && *next < old_list.GetEntry(index)) added_entries.push_back(*next++);
+      if (next != entries.end() && *next == old_list.GetEntry(index)) {
+        ++next;
+      } else {
+        removed_indices.push_back(index);
+      }
+    }
+    added_entries.insert(added_entries.end(), next, entries.end());
+  }
+
+  std::vector<uint16_t> removed_indices;
+  std::vector<Neighbor> added_entries;
+};
+
 // Returns the bytes of list.ball and list.hot_bound.
 std::string_view ViewBounds(const NeighborList& list);
 

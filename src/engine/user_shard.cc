@@ -297,20 +297,7 @@ void UserShard::ReplaceUser(Slot slot, UserState state, const NeighborList& list
   // Unless the user stays ready, the whole list is replaced, and its entries need not be compared.
   const bool stays_ready = user.state == UserState::kReady && state == UserState::kReady;
   const PinnedList old_list = stays_ready ? ReadListUnlessKnown(slot, known_list) : PinnedList();
-  std::vector<uint16_t> removed_indices;
-  std::vector<Neighbor> added_entries;
-  removed_indices.reserve(user.list_size);
-  added_entries.reserve(list.entries.size());
-  auto next = list.entries.begin();
-  for (uint16_t index = 0; index < user.list_size; ++index) {
-    while (next != list.entries.end() && *next < old_list.GetEntry(index)) added_entries.push_back(*next++);
-    if (next != list.entries.end() && *next == old_list.GetEntry(index)) {
-      ++next;
-    } else {
-      removed_indices.push_back(index);
-    }
-  }
-  added_entries.insert(added_entries.end(), next, list.entries.end());
+  const auto [removed_indices, added_entries] = ListDifference(old_list, user.list_size, list.entries);
 
   const bool has_same_ball = stays_ready ? list.ball == old_list.GetBall()
                                          : user.state != UserState::kReady && state != UserState::kReady;

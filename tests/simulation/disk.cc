@@ -10,6 +10,10 @@ void Disk::WriteFile(const std::string& name, std::string_view contents) {
   scheduler_.TraceBytes(name);
   scheduler_.TraceBytes(contents);
   if (conditions_.is_full) throw Error(ErrorCode::kStorage, "cannot write '{}': no space left", name);
+  if (conditions_.limit_bytes > 0 && GetDiskUsage().used_bytes + contents.size() > conditions_.limit_bytes) {
+    ++refused_file_count_;
+    throw Error(ErrorCode::kStorage, "cannot write '{}': it exceeds the disk's limit", name);
+  }
   if (DrawFailure()) {
     if (scheduler_.GetRandom().DrawBool()) SetFileWithoutSync(name, ShareBytes(std::string(contents)));
     throw Error(ErrorCode::kStorage, "cannot sync '{}': I/O error", name);
@@ -40,6 +44,13 @@ std::vector<std::string> Disk::ListFiles() {
   names.reserve(directory_.files.size());
   for (const auto& [name, contents] : directory_.files) names.push_back(name);
   return names;
+}
+
+DiskUsage Disk::GetDiskUsage() const {
+  DiskUsage usage{.limit_bytes = conditions_.limit_bytes};
+  if (usage.limit_bytes == 0) return usage;
+  for (const auto& [name, contents] : directory_.files) usage.used_bytes += contents->size();
+  return usage;
 }
 
 void Disk::RestoreImage(Image image) {

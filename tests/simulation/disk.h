@@ -14,6 +14,7 @@ namespace snapknn::simulation {
 
 struct DiskConditions {
   bool is_full = false;
+  uint64_t limit_bytes = 0;        // Of the data files, like --disk-limit. 0: none.
   bool is_unreadable = false;      // Every read of a data file or of the scratch file fails.
   double failure_probability = 0;  // Each write, read and removal of a data file fails with this probability.
   double scratch_failure_probability = 0;
@@ -30,8 +31,11 @@ class Disk : public FileSystem {
   std::string ReadFile(const std::string& name, uint64_t offset, uint64_t size) override;
   void RemoveFile(const std::string& name) override;
   std::vector<std::string> ListFiles() override;
+  DiskUsage GetDiskUsage() const override;
 
   DiskConditions& GetConditions() { return conditions_; }
+  // Returns how many writes have failed because of limit_bytes.
+  uint64_t GetRefusedFileCount() const { return refused_file_count_; }
   const Image& GetImage() const { return directory_.files; }
   // Returns the names of the files that exist, or that only a fault has taken away.
   const std::set<std::string>& GetUnremovedNames() const { return unremoved_names_; }
@@ -70,6 +74,7 @@ class Disk : public FileSystem {
   Scheduler& scheduler_;
   size_t machine_;
   DiskConditions conditions_;
+  uint64_t refused_file_count_ = 0;
   Directory directory_;
   std::optional<Directory> detached_directory_;
   std::set<std::string> unremoved_names_;

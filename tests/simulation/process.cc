@@ -45,6 +45,7 @@ ResourceUsage Process::GetResourceUsage() {
   if (usage_.compute_job_count > 0 && conditions_.compute_job_delay == 0s)
     usage_.compute_cpu_seconds += seconds;
   usage_.disk_transfer_bytes += static_cast<uint64_t>(seconds * conditions_.disk_bytes_per_second);
+  usage_.memory_limit_bytes = conditions_.memory_limit_bytes;
   return usage_;
 }
 

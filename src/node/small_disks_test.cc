@@ -1,0 +1,288 @@
+// Checks that a cluster near its disk capacity publishes every snapshot, and then frees the space again.
+#include <numeric>
+
+#include "node/cluster_fixture_test.h"
+
+namespace snapknn::node {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+// Item i lies at the coordinate i, and all users lie below 0. So every list has the live items with the
+// lowest IDs, and one small request replaces all entries of all lists.
+class SmallDisksTest : public ClusterFixture {
+ protected:
+  static constexpr uint32_t kNeighborCount = 10;
+  static constexpr uint64_t kLayerSize = 50;  // This exceeds the length of a list.
+  static constexpr uint64_t kUserCount = 1000;
+  static constexpr uint64_t kFirstItemId = 10'000;
+
+  void SetUp() override {
+    spdlog::set_level(spdlog::level::off);
+    scenario_.config = {.space = {.dimension = 1},
+                        .k = kNeighborCount,
+                        .node_count = static_cast<uint32_t>(GetParam()),
+                        .snapshot_interval = 0s};
+    scenario_.config.shard_count = 48;
+    scenario_.config.erase_timeout = erase_timeout_;
+    scenario_.tuning.speed_test_hash_count = 1;
+    scenario_.tuning.min_replan_count = 1'000'000;  // Then only a failure starts an epoch.
+    scenario_.tuning.min_disk_excess_bytes = 0;
+    scenario_.failure_domain_count = GetParam();
+    scenario_.max_network_latency = scenario_.max_job_duration = 1ms;
+    cluster_.emplace(scheduler_, scenario_);
+    SetDiskLimits(1e9);
+    AdvanceTime(2s);
+  }
+
+  void SetDiskLimits(double byte_count) {
+    disk_limit_bytes_ = byte_count;
+    for (const size_t machine : cluster_->GetMachines()) {
+      cluster_->GetDisk(machine).GetConditions().limit_bytes = static_cast<uint64_t>(byte_count);
+      cluster_->GetConditions(machine).memory_limit_bytes = 1'000'000'000;
+    }
+    AdvanceTime(2s);
+  }
+
+  pb::ClusterStatus WaitForStatus() {
+    MeasureTimeUntil([&] { return GetStatus(0).IsOk(); });
+    return GetStatus(0).GetValue();
+  }
+
+  void SetCapacityUsed(double share) {
+    AdvanceTime(5s);
+    SetDiskLimits(disk_limit_bytes_ * WaitForStatus().disk_capacity_used() / share);
+  }
+
+  static pb::WriteRequest CreateItemWrite(uint64_t first_id, uint64_t count, float offset = 0) {
+    pb::WriteRequest request;
+    for (uint64_t id = first_id; id < first_id + count; ++id) {
+      AppendValue(*request.mutable_item_ids(), id);
+      AppendValue(*request.mutable_item_vectors(), id + offset);
+    }
+    return request;
+  }
+
+  void LoadRows(uint64_t user_count, uint64_t item_count) {
+    pb::WriteRequest request = CreateItemWrite(kFirstItemId, item_count);
+    for (uint64_t id = 0; id < user_count; ++id) {
+      AppendValue(*request.mutable_user_ids(), id);
+      AppendValue(*request.mutable_user_vectors(), -1.0F - id);
+    }
+    ASSERT_EQ(DescribeResult(RunCall(SendWrite(0, request))), "OK");
+    ASSERT_TRUE(TakeSnapshot(0).IsOk());
+    SetCapacityUsed(0.97);
+    loaded_epoch_ = WaitForStatus().epoch();
+  }
+
+  void ExpireLayer() {
+    pb::WriteRequest request;
+    for (uint64_t count = 0; count < kLayerSize; ++count)
+      AppendValue(*request.mutable_expired_item_ids(), first_live_id_++);
+    EXPECT_EQ(DescribeResult(RunCall(SendWrite(0, request))), "OK");
+  }
+
+  // Does not wait for the publication.
+  void TakeCutoff() {
+    pb::SnapshotRequest request;
+    request.set_timeout_ms(50);
+    RunCall(cluster_->CallNode<pb::SnapshotRecord>(
+        0, [request](Node& node) { return node.TakeSnapshot(request, {}); }));
+    first_ids_by_snapshot_.push_back(first_live_id_);
+  }
+
+  uint64_t GetLastCutoff() const { return first_ids_by_snapshot_.size() - 1; }
+
+  bool WaitUntil(const std::function<bool(const pb::ClusterStatus&)>& is_expected) {
+    for (int attempt = 0; attempt < 300; ++attempt, AdvanceTime(1s)) {
+      if (is_expected(WaitForStatus())) return true;
+    }
+    ADD_FAILURE() << testing::PrintToString(WaitForStatus().problems());
+    return false;
+  }
+
+  bool WaitForLastCutoff() {
+    return WaitUntil([&](const auto& status) { return status.snapshot().snapshot() == GetLastCutoff(); });
+  }
+
+  void SetRoundDelay(Duration delay) {
+    for (const size_t machine : cluster_->GetMachines())
+      cluster_->GetConditions(machine).compute_job_delay = delay;
+  }
+
+  uint64_t CountRefusedFiles() {
+    uint64_t count = 0;
+    for (const size_t machine : cluster_->GetMachines())
+      count += cluster_->GetDisk(machine).GetRefusedFileCount();
+    return count;
+  }
+
+  // After a restart of all nodes, both readable snapshots come from the segments alone.
+  void ExpectStoredListsExact() {
+    for (const size_t machine : cluster_->GetMachines()) cluster_->KillProcess(machine);
+    for (const size_t machine : cluster_->GetMachines()) cluster_->StartProcess(machine);
+    for (const uint64_t snapshot : {GetLastCutoff() - 1, GetLastCutoff()}) {
+      LookupRequest request{.mode = LookupRequest::Mode::kExactSnapshot,
+                            .snapshot = snapshot,
+                            .user_ids = std::vector<uint64_t>(kUserCount)};
+      std::iota(request.user_ids.begin(), request.user_ids.end(), 0);
+      const auto look_up_users = [&] {
+        return RunCall(
+            cluster_->CallWithCallback<LookupReply>(0, [request](Node& node, Callback<LookupReply> callback) {
+              node.StartLookup(request, std::move(callback));
+            }));
+      };
+      ASSERT_LT(MeasureTimeUntil([&] { return look_up_users().IsOk(); }), 2min);
+      const std::string expected_ids =
+          CreateItemWrite(first_ids_by_snapshot_[snapshot], kNeighborCount).item_ids();
+      EXPECT_EQ(std::ranges::count(look_up_users().GetValue().entries, expected_ids, &LookupEntry::ids),
+                kUserCount);
+    }
+  }
+
+  void ExpectSpaceReclaimedWithoutFailure() {
+    EXPECT_TRUE(WaitUntil([&](const auto& status) {
+      TakeCutoff();
+      AdvanceTime(10s);  // The IDs of each snapshot's changed users are kept for 11 minutes.
+      return status.disk_capacity_used() < 0.999;
+    }));
+    EXPECT_TRUE(WaitForLastCutoff());
+    EXPECT_EQ(WaitForStatus().epoch(), loaded_epoch_);
+  }
+
+  double disk_limit_bytes_ = 0;
+  uint64_t loaded_epoch_ = 0;
+  uint64_t first_live_id_ = kFirstItemId;
+  std::vector<uint64_t> first_ids_by_snapshot_ = {0, kFirstItemId};
+};
+
+TEST_P(SmallDisksTest, PublishesPendingCutoffsThatEachReplaceAllLists) {
+  LoadRows(kUserCount, 2000);
+  SetRoundDelay(200ms);
+  for (int count = 0; count < 16; ++count) {
+    ExpireLayer();
+    TakeCutoff();
+  }
+  ASSERT_LT(WaitForStatus().snapshot().snapshot() + 8, GetLastCutoff());
+  SetRoundDelay(0s);
+  ASSERT_TRUE(WaitForLastCutoff());
+  ExpectSpaceReclaimedWithoutFailure();
+  ExpectStoredListsExact();
+}
+
+// Without a schedule, a round starts a second after each write.
+TEST_P(SmallDisksTest, PublishesAfterRoundsWithoutSnapshotsHaveFilledTheCluster) {
+  LoadRows(kUserCount, 2000);
+  SetCapacityUsed(0.5);
+  std::string result = "OK";
+  for (; result == "OK" && first_live_id_ > kLayerSize; AdvanceTime(3s)) {
+    result = DescribeResult(RunCall(SendWrite(0, CreateItemWrite(first_live_id_ - kLayerSize, kLayerSize))));
+    if (result == "OK") first_live_id_ -= kLayerSize;
+  }
+  EXPECT_THAT(result, HasSubstr("BUSY not enough disk space"));
+  for (int count = 0; count < 3; ++count) {
+    ExpireLayer();
+    TakeCutoff();
+  }
+  ASSERT_TRUE(WaitForLastCutoff());
+  ExpectSpaceReclaimedWithoutFailure();
+  ExpectStoredListsExact();
+}
+
+TEST_P(SmallDisksTest, FreesTheSpaceOfItemsThatWereReplacedWithoutSnapshots) {
+  LoadRows(1, 20'000);
+  SetCapacityUsed(0.85);
+  std::string result = "OK";
+  for (int count = 1; result == "OK" && count < 200; ++count, AdvanceTime(3s))
+    result = DescribeResult(RunCall(SendWrite(0, CreateItemWrite(kFirstItemId, 1000, count))));
+  EXPECT_THAT(result, HasSubstr("BUSY not enough disk space"));
+  ExpectSpaceReclaimedWithoutFailure();
+}
+
+TEST_P(SmallDisksTest, EndsAnExportBeforeSnapshotsStop) {
+  LoadRows(kUserCount, 2000);
+  const auto pin_snapshot = [&] {
+    return DescribeResult(RunCall(cluster_->CallNode<bool>(0, [](Node& node) -> Task<bool> {
+      pb::PinRequest request;
+      request.set_snapshot(1);
+      co_await node.PinSnapshot(request);
+      co_return true;
+    })));
+  };
+  for (int count = 0; count < 24; ++count) {
+    const std::string result = pin_snapshot();
+    if (count < 2) ASSERT_EQ(result, "OK");
+    ExpireLayer();
+    TakeCutoff();
+    ASSERT_TRUE(WaitForLastCutoff());
+  }
+  EXPECT_THAT(pin_snapshot(),
+              HasSubstr("GONE snapshot 1 is no longer retained, because later snapshots needed"));
+  ExpectSpaceReclaimedWithoutFailure();
+  ExpectStoredListsExact();
+}
+
+TEST_P(SmallDisksTest, PublishesPendingCutoffsWhileNodesRestart) {
+  LoadRows(kUserCount, 2000);
+  SetRoundDelay(200ms);
+  for (int count = 0; count < 24; ++count) {
+    ExpireLayer();
+    TakeCutoff();
+  }
+  SetRoundDelay(20ms);
+  for (int count = 0; count < 8; ++count) {
+    const size_t machine = cluster_->DrawMachine();
+    cluster_->KillProcess(machine);
+    cluster_->StartProcess(machine);
+    AdvanceTime(scheduler_.GetRandom().DrawDuration(500ms, 3s));
+  }
+  ASSERT_TRUE(WaitForLastCutoff());
+  ExpectStoredListsExact();
+}
+
+TEST_P(SmallDisksTest, ClusterAboveItsCapacityNamesARemedyThatWorks) {
+  LoadRows(kUserCount, 2000);
+  SetDiskLimits(1.2 * cluster_->GetDisk(0).GetDiskUsage().used_bytes);
+  ExpireLayer();
+  TakeCutoff();
+  ASSERT_TRUE(WaitUntil([](const auto& status) {
+    return testing::Matches(Contains(HasSubstr("pending snapshots are published. Add nodes")))(
+        status.problems());
+  }));
+  for (int count = 0; count < GetParam(); ++count) cluster_->AddMachine();
+  SetDiskLimits(disk_limit_bytes_);
+  ASSERT_TRUE(WaitForLastCutoff());
+  ExpectStoredListsExact();
+}
+
+class SmallDisksErasureTest : public SmallDisksTest {
+ protected:
+  SmallDisksErasureTest() { erase_timeout_ = 60s; }
+};
+
+TEST_P(SmallDisksErasureTest, ErasesAUserAndFreesTheSpace) {
+  constexpr float kErasedVector = -1234.567F;
+  pb::WriteRequest insertion;
+  AppendValue(*insertion.mutable_user_ids(), uint64_t{1});
+  AppendValue(*insertion.mutable_user_vectors(), kErasedVector);
+  ASSERT_TRUE(RunCall(SendWrite(0, insertion)).IsOk());
+  LoadRows(1, 40'000);
+  ASSERT_THAT(cluster_->FindBytes(insertion.user_vectors()), testing::Not(IsEmpty()));
+  pb::WriteRequest deletion;
+  deletion.set_deleted_user_ids(insertion.user_ids());
+  ASSERT_TRUE(RunCall(SendWrite(0, deletion)).IsOk());
+  for (int count = 0; count < 2; ++count) ASSERT_TRUE(TakeSnapshot(0).IsOk());
+  AdvanceTime(erase_timeout_);
+  EXPECT_THAT(cluster_->FindBytes(insertion.user_vectors()), IsEmpty());
+  EXPECT_THAT(WaitForStatus().problems(), IsEmpty());
+  EXPECT_EQ(CountRefusedFiles(), 0);
+}
+
+// The parameter is both the seed and the node count.
+INSTANTIATE_TEST_SUITE_P(NodeCounts, SmallDisksTest, testing::Values(3, 5, 12));
+INSTANTIATE_TEST_SUITE_P(NodeCounts, SmallDisksErasureTest, testing::Values(3, 5, 12));
+
+}  // namespace
+}  // namespace snapknn::node
