@@ -20,7 +20,7 @@ input, so a pipeline that continues through the pause would look new. Closing al
 from a half-closed connection would break `printf ... | nc`, hence the grace period.
 
 **Why the tests missed it.** The simulation accepted any interval that had ever been sent without an acknowledgment, and no fault lasted as long as a token. It now forgets those
-intervals at each acknowledgment, retries at once, and checks after each change. The fault matrix sends only writes with tokens and pauses for seconds, so it cannot see a late write.
+intervals at each acknowledgment, sends first attempts to paused nodes, and checks after each change. Without the fix, 1 of 200 seeds then failed. The fault matrix sends only writes with tokens and pauses for seconds, so it cannot see a late write.
 
 **Tests.** tests/regression/test_paused_node.py, src/node/staleness_test.cc, src/server/arrival_time_test.cc and the `Dates...` cases of resp_connection_test.cc.
 

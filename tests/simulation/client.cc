@@ -189,13 +189,15 @@ Task<std::optional<pb::InspectReply>> Client::InspectId(size_t machine, pb::Insp
                             machine, [request](node::Node& node) { return node.InspectId(request); }));
 }
 
-Task<bool> Client::RunAdminAction(size_t machine, pb::AdminRequest request) {
+Task<bool> Client::RunAdminAction(size_t machine, pb::AdminRequest request, Duration timeout) {
   const CallConnection connection(cluster_, machine);
   const Reply<bool> reply = co_await cluster_.CallNode<bool>(
-      machine, [request, origin = connection.GetOrigin()](node::Node& node) -> Task<bool> {
+      machine,
+      [request, origin = connection.GetOrigin()](node::Node& node) -> Task<bool> {
         co_await node.RunAdminAction(request, origin);
         co_return true;
-      });
+      },
+      timeout);
   if (!reply.result.IsOk())
     spdlog::info("admin [{}]: {}", request.ShortDebugString(), reply.result.GetError().what());
   co_return reply.result.IsOk();

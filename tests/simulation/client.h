@@ -44,7 +44,7 @@ class Client {
   // Requires a successful GetStatus before it.
   Task<std::optional<Error>> ExportShard(size_t machine, pb::ExportRequest request);
   Task<std::optional<pb::InspectReply>> InspectId(size_t machine, pb::InspectRequest request);
-  Task<bool> RunAdminAction(size_t machine, pb::AdminRequest request);
+  Task<bool> RunAdminAction(size_t machine, pb::AdminRequest request, Duration timeout = kClientTimeout);
 
   // Returns the last result of GetStatus, or an empty status.
   const pb::ClusterStatus& GetLastStatus() const { return last_status_; }

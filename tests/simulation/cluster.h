@@ -17,6 +17,8 @@
 
 namespace snapknn::simulation {
 
+constexpr Duration kClientTimeout = 15s;
+
 std::string GetNodeName(size_t machine);
 
 // The order in which calls reached one incarnation of a node.
@@ -76,14 +78,13 @@ class Cluster {
   Task<Reply<T>> CallWithCallback(size_t machine, std::function<void(node::Node&, Callback<T>)> start);
   // The same for a coroutine.
   template <typename T>
-  Task<Reply<T>> CallNode(size_t machine, std::function<Task<T>(node::Node&)> function);
+  Task<Reply<T>> CallNode(size_t machine, std::function<Task<T>(node::Node&)> function,
+                          Duration timeout = kClientTimeout);
 
   // Throws if a running node has left a call unanswered for `max_age`.
   void CheckCallsAnswered(Duration max_age) const;
 
  private:
-  static constexpr Duration kClientTimeout = 15s;
-
   struct Incarnation {
     uint64_t id = 0;
     std::shared_ptr<Process> process;
@@ -113,7 +114,8 @@ class Cluster {
   void DeliverCall(size_t machine,
                    std::function<void(Incarnation&, std::function<CallOrder(const Error*)>)> start);
   template <typename T>
-  Task<Reply<T>> AwaitReply(size_t machine, std::function<void(Incarnation&, Callback<T>)> start);
+  Task<Reply<T>> AwaitReply(size_t machine, std::function<void(Incarnation&, Callback<T>)> start,
+                            Duration timeout = kClientTimeout);
 
   Scheduler& scheduler_;
   const Scenario& scenario_;
@@ -129,7 +131,8 @@ class Cluster {
 };
 
 template <typename T>
-Task<Reply<T>> Cluster::AwaitReply(size_t machine, std::function<void(Incarnation&, Callback<T>)> start) {
+Task<Reply<T>> Cluster::AwaitReply(size_t machine, std::function<void(Incarnation&, Callback<T>)> start,
+                                   Duration timeout) {
   struct State {
     Signal replied;
     std::optional<Reply<T>> reply;
@@ -145,7 +148,7 @@ Task<Reply<T>> Cluster::AwaitReply(size_t machine, std::function<void(Incarnatio
     });
     // A kill closes the connection, which the client notices within a second.
     const uint64_t incarnation = machines_[machine].incarnation->id;
-    for (Duration waited{}; waited < kClientTimeout; waited += 1s) {
+    for (Duration waited{}; waited < timeout; waited += 1s) {
       if (co_await state->replied.WaitUntil([&] { return state->reply.has_value(); }, 1s))
         co_return std::move(*state->reply);
       if (!IsRunning(machine) || machines_[machine].incarnation->id != incarnation) break;
@@ -163,12 +166,16 @@ Task<Reply<T>> Cluster::CallWithCallback(size_t machine,
 }
 
 template <typename T>
-Task<Reply<T>> Cluster::CallNode(size_t machine, std::function<Task<T>(node::Node&)> function) {
-  return AwaitReply<T>(machine, [function](Incarnation& incarnation, Callback<T> callback) {
-    SpawnTask(*incarnation.process, [function, callback, &node = *incarnation.node]() -> Task<> {
-      callback(co_await CatchError(function(node)));
-    });
-  });
+Task<Reply<T>> Cluster::CallNode(size_t machine, std::function<Task<T>(node::Node&)> function,
+                                 Duration timeout) {
+  return AwaitReply<T>(
+      machine,
+      [function](Incarnation& incarnation, Callback<T> callback) {
+        SpawnTask(*incarnation.process, [function, callback, &node = *incarnation.node]() -> Task<> {
+          callback(co_await CatchError(function(node)));
+        });
+      },
+      timeout);
 }
 
 }  // namespace snapknn::simulation

@@ -122,7 +122,12 @@ Task<> FeedWorkload::ChangeIntervals(TaskGroup& tasks) {
   while (!tasks.IsStopping()) {
     pb::AdminRequest request;
     request.set_snapshot_interval_ms(random_.DrawBool(0.2) ? 0 : random_.DrawInteger(400, 3000));
-    if (co_await client_.RunAdminAction(cluster_.DrawMachine(), request)) {
+    // The first attempt goes to a paused node, if there is one, and times out long before most pauses end.
+    size_t machine = cluster_.DrawMachine();
+    for (const size_t other : cluster_.GetMachines()) {
+      if (uncertain_intervals_ms_.empty() && cluster_.GetConditions(other).is_paused) machine = other;
+    }
+    if (co_await client_.RunAdminAction(machine, request, /*timeout=*/1s)) {
       acknowledged_interval_ms_ = request.snapshot_interval_ms();
       uncertain_intervals_ms_.clear();  // No earlier attempt may take effect any more.
       CountProbe("client.interval_changed");
@@ -132,7 +137,7 @@ Task<> FeedWorkload::ChangeIntervals(TaskGroup& tasks) {
       co_await tasks.SleepUnlessStopping(random_.DrawDuration(10ms, 1s));
       continue;
     }
-    co_await tasks.SleepUnlessStopping(random_.DrawDuration(1s, 30s));
+    co_await tasks.SleepUnlessStopping(random_.DrawDuration(1s, random_.DrawOneOf({3s, 30s})));
     if (const auto status = co_await client_.GetStatus(cluster_.DrawMachine()))
       CheckInterval(status->snapshot_interval_ms());
   }
