@@ -16,8 +16,9 @@ struct ConnectOptions {
   std::function<void(TcpSocket&)> configure_socket = [](TcpSocket&) {};
 };
 
-// Tries the IP addresses of `address.host` in order. If the DNS server is slow or fails, it tries the cached
-// ones, and changes over if a different answer arrives meanwhile. Throws Error(kUnreachable) with the cause.
+// Tries the IP addresses of `address.host` in order, without waiting long for any. If the DNS server is slow
+// or fails, it tries the cached ones, and changes over if a different answer arrives meanwhile. Throws
+// Error(kUnreachable) with the cause.
 Task<TcpSocket> ConnectSocket(Address address, ConnectOptions options);
 
 }  // namespace snapknn::net

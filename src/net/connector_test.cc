@@ -60,6 +60,18 @@ class ConnectorTest : public testing::Test {
   const std::shared_future<void> unblocked_ = unblock_.get_future();
 };
 
+TEST_F(ConnectorTest, ReachesTheSecondAddressIfTheFirstDropsPackets) {
+  // The kernel drops the connection requests of a listener whose backlog is full.
+  listener_.listen(0);
+  tcp::socket queued_socket(context_);
+  queued_socket.connect(listener_.local_endpoint());
+  listener_.wait(tcp::acceptor::wait_read);
+  resolver_.SetQueryFunction([](const std::string&) {
+    return IpAddresses{asio::ip::make_address("127.0.0.1"), asio::ip::make_address("127.0.0.2")};
+  });
+  EXPECT_EQ(Connect("member", {.timeout = 20s}), "127.0.0.2");
+}
+
 TEST_F(ConnectorTest, BlockedQueriesDelayNoOtherName) {
   SetAnswer("127.0.0.1", /*is_blocked=*/true);
   for (int index = 0; index < 20; ++index)
