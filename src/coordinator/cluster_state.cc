@@ -2,11 +2,11 @@
 
 #include <absl/functional/function_ref.h>
 #include <absl/strings/numbers.h>
-#include <xxhash.h>
 
 #include <algorithm>
 
 #include "base/probe.h"
+#include "metadata/checksums.h"
 #include "protocol/records.h"
 #include "protocol/time_limits.h"
 #include "storage/copy_rule.h"
@@ -14,7 +14,7 @@
 namespace snapknn::coordinator {
 namespace {
 
-uint64_t HashKey(std::string_view key) { return XXH3_64bits(key.data(), key.size()); }
+using metadata::HashKey;
 
 using SegmentVisitor = absl::FunctionRef<void(const pb::Segment&)>;
 

@@ -108,11 +108,16 @@ Task<> MetadataSession::SendTransaction(Transaction& transaction) {
   // Those two acknowledge nothing, and must succeed after a restart has ended all of the witnesses.
   const bool is_witnessed =
       placement != nullptr && co_await RecordCommit(receipt, *placement, !is_renewal && !starts_term);
-  // A commit is reported only once a disk outside the store could reveal its loss. A failing disk only delays
-  // the report. An unwitnessed commit is not persisted, because its loss is legitimate.
+  // A commit is reported only once a disk outside the store could reveal its loss. Failing disks only delay
+  // the report, since full disks need commits to free their space.
+  // An unwitnessed commit is not persisted, because its loss is legitimate.
   if (is_witnessed) {
-    const pb::Revision effective = is_renewal || starts_term ? GetLastEffectiveRevision(state_) : revision;
-    co_await revision_file_.PersistRevision(effective, GetTimeout() / 10);
+    const Duration timeout = GetTimeout() / 10;
+    if (is_renewal || starts_term) {
+      co_await revision_file_.PersistRevision(GetLastEffectiveRevision(state_), timeout);
+    } else if (!co_await revision_file_.PersistRevision(revision, timeout)) {
+      co_await witnesses_.PersistRevision(revision, *placement, timeout);
+    }
     last_witnessed_commit_time_ = last_commit_time_;
     witnessed_lease_end_ = lease_end_;
   } else if (starts_term) {

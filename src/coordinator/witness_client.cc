@@ -18,12 +18,27 @@ std::vector<const pb::Member*> ListLiveMembers(const pb::Placement& placement) {
   return members;
 }
 
-// The calls of one SendRecord share this, and may outlive it.
+// The calls of one request share this, and may outlive it.
 struct Replies {
   Signal changed;
   std::set<uint64_t> recorded_ids = {};
   size_t failure_count = 0;
 };
+
+void StartCall(Runtime& runtime, rpc::Rpc& rpc, const pb::Member& member, rpc::Method method,
+               const google::protobuf::MessageLite& request, Duration timeout,
+               const std::shared_ptr<Replies>& replies) {
+  SpawnTask(runtime,
+            [&rpc, replies, method, timeout, destination = rpc::GetDestination(member),
+             bytes = ShareBytes(request.SerializeAsString())]() -> Task<> {
+              if ((co_await CatchError(rpc.CallBytes(destination, method, bytes, {timeout}))).IsOk()) {
+                replies->recorded_ids.insert(destination.incarnation);
+              } else {
+                ++replies->failure_count;
+              }
+              replies->changed.NotifyAll();
+            });
+}
 
 }  // namespace
 
@@ -87,6 +102,21 @@ Task<bool> WitnessClient::AnnouncePlacement(const pb::Placement& current, const 
   co_return co_await SendRecord(std::move(witnesses), required_count, timeout);
 }
 
+Task<bool> WitnessClient::PersistRevision(const pb::Revision& revision, const pb::Placement& placement,
+                                          Duration timeout) {
+  constexpr size_t kMaxPeerCount = 3;
+  std::vector<const pb::Member*> peers = ListLiveMembers(placement);
+  std::erase_if(peers,
+                [&](const pb::Member* peer) { return peer->incarnation() == rpc_.GetSelf().incarnation; });
+  peers.resize(std::min(peers.size(), kMaxPeerCount));
+  const auto replies = std::make_shared<Replies>(Replies{Signal(runtime_)});
+  for (const pb::Member* peer : peers)
+    StartCall(runtime_, rpc_, *peer, rpc::Method::kPersistRevision, revision, timeout, replies);
+  co_await replies->changed.WaitUntil(
+      [&] { return !replies->recorded_ids.empty() || replies->failure_count == peers.size(); }, timeout);
+  co_return !replies->recorded_ids.empty();
+}
+
 Task<bool> WitnessClient::SendRecord(std::vector<const pb::Member*> witnesses, size_t required_count,
                                      Duration timeout) {
   std::ranges::stable_partition(
@@ -100,18 +130,7 @@ Task<bool> WitnessClient::SendRecord(std::vector<const pb::Member*> witnesses, s
   *request.mutable_record() = record_;
   const auto start_call = [&](const pb::Member& witness) {
     request.set_witness_id(witness.incarnation());
-    SpawnTask(
-        runtime_,
-        [&rpc = rpc_, replies, timeout, destination = rpc::GetDestination(witness),
-         bytes = ShareBytes(request.SerializeAsString())]() -> Task<> {
-          if ((co_await CatchError(rpc.CallBytes(destination, rpc::Method::kRecordCommit, bytes, {timeout})))
-                  .IsOk()) {
-            replies->recorded_ids.insert(destination.incarnation);
-          } else {
-            ++replies->failure_count;
-          }
-          replies->changed.NotifyAll();
-        });
+    StartCall(runtime_, rpc_, witness, rpc::Method::kRecordCommit, request, timeout, replies);
   };
 
   const auto is_complete = [&] { return replies->recorded_ids.size() >= required_count; };

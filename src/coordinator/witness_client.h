@@ -30,6 +30,9 @@ class WitnessClient {
   // may have seen later commits.
   Task<bool> AnnouncePlacement(const pb::Placement& current, const pb::Placement& next, Duration timeout);
 
+  // Asks a few other live nodes of `placement` to store `revision`, and waits until one has it on its disk.
+  Task<bool> PersistRevision(const pb::Revision& revision, const pb::Placement& placement, Duration timeout);
+
  private:
   Task<bool> SendRecord(std::vector<const pb::Member*> witnesses, size_t required_count, Duration timeout);
 

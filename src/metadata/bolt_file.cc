@@ -144,8 +144,10 @@ void BoltFile::VisitPage(std::string_view page, Traversal& traversal) {
       const auto element = LoadAt<BranchElement>(page, offset);
       const std::string_view first_key = SliceBytes(page, offset + element.key_offset, element.key_size);
       RequireStructure(traversal.last_key < first_key, "keys out of order");
+      const std::string previous_key = traversal.last_key;
       VisitTree(element.page_id, traversal);
-      RequireStructure(first_key <= traversal.last_key, "keys out of order");
+      RequireStructure(traversal.last_key == previous_key || first_key <= traversal.last_key,
+                       "keys out of order");
       continue;
     }
     const auto element = LoadAt<LeafElement>(page, offset);

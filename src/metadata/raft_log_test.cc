@@ -145,6 +145,9 @@ TEST(RaftLogTransferTest, HasTheWireFormatOfOlderReleases) {
 }
 
 TEST(RaftLogTransferTest, KeepsALogAbove2GiB) {
+#if __has_feature(address_sanitizer) || __has_feature(thread_sanitizer)
+  GTEST_SKIP() << "a sanitizer multiplies the 4 GiB that this test needs";
+#endif
   const std::string bytes = SerializeRaftLog(CreateLog(33, 64 << 20));
   const RaftLog log = ParseRaftLog(bytes);
   EXPECT_EQ(GetLastPosition(log).index(), 33);

@@ -24,6 +24,12 @@ Election::Election(coordinator::CoordinatorDependencies dependencies, Coordinato
     HandleAnnouncement(ParseMessage<pb::TermAnnouncement>(request));
     return std::string();
   });
+  dependencies_.rpc.Serve<pb::Revision>(rpc::Method::kPersistRevision,
+                                        [this](pb::Revision revision) -> Task<pb::Empty> {
+                                          co_await dependencies_.revision_file.PersistForCoordinator(
+                                              revision, dependencies_.config.failure_timeout);
+                                          co_return pb::Empty();
+                                        });
   ServeMethod(rpc::Method::kCommitWrites, &coordinator::Coordinator::CommitWrites);
   ServeMethod(rpc::Method::kAdmitWrites, &coordinator::Coordinator::AdmitWrites);
   ServeMethod(rpc::Method::kPinSnapshot, &coordinator::Coordinator::PinSnapshot);

@@ -70,6 +70,18 @@ TEST_P(MetadataIntegrityTest, DamagedRevisionFilesDoNotHideARollback) {
   EXPECT_EQ(TakeSnapshot(0).GetValue().item_count(), item_count);
 }
 
+TEST_P(MetadataIntegrityTest, UnwritableRevisionFileDoesNotHideARollback) {
+  const size_t version = GetVersion();
+  cluster_->GetDisk(coordinator_).GetConditions().is_full = true;
+  ASSERT_TRUE(WriteRows(GetPeer(0)).IsOk());
+  KillAllNodes();
+  cluster_->GetDisk(coordinator_).GetConditions().is_full = false;
+  cluster_->GetMetadata().RollBackTo(version);
+  StartAllNodes();
+  AdvanceTime(15s);
+  EXPECT_THAT(DescribeResult(TakeSnapshot(0)), HasSubstr("the metadata was rolled back"));
+}
+
 TEST_P(MetadataIntegrityTest, OneIntactRevisionFileRepairsTheOthers) {
   KillAllNodes();
   for (size_t machine = 1; machine < kNodeCount; ++machine)

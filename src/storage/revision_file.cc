@@ -27,7 +27,10 @@ Task<> RevisionFile::LoadRevision() {
   bool is_missing = false;
   const auto find_file = [&] { is_missing = std::ranges::count(file_system_.ListFiles(), kFileName) == 0; };
   if (error) co_await CatchError(RunJob(runtime_, Pool::kStorage, find_file));
-  if (!error && revision.sequence() > revision_.sequence()) revision_ = revision;
+  if (!error && revision.sequence() > revision_.sequence()) {
+    revision_ = revision;
+    stored_sequence_ = revision.sequence();
+  }
   if (!error || is_missing) {
     load_error_.clear();
   } else if (std::exchange(load_error_, error->what()).empty()) {
@@ -53,21 +56,30 @@ void RevisionFile::UpdateRevision(const pb::Revision& revision) {
   if (!std::exchange(is_writing_, true)) SpawnTask(runtime_, [this] { return WriteRevisions(); });
 }
 
-Task<> RevisionFile::PersistRevision(const pb::Revision& revision, Duration timeout) {
-  if (revision.sequence() <= revision_.sequence()) co_return;
+Task<bool> RevisionFile::PersistRevision(const pb::Revision& revision, Duration timeout) {
+  if (revision.sequence() <= revision_.sequence()) co_return stored_sequence_ >= revision.sequence();
   urgent_sequence_ = revision.sequence();
   UpdateRevision(revision);
   changed_.NotifyAll();
   co_await changed_.WaitUntil([&] { return attempted_sequence_ >= revision.sequence(); }, timeout);
+  co_return stored_sequence_ >= revision.sequence();
+}
+
+Task<> RevisionFile::PersistForCoordinator(const pb::Revision& revision, Duration timeout) {
+  if (revision.term_nonce() != revision_.term_nonce())
+    throw Error(ErrorCode::kTryAgain, "this node has not joined term {:x}", revision.term_nonce());
+  if (!co_await PersistRevision(revision, timeout))
+    throw Error(ErrorCode::kStorage, "cannot store transaction {} in the file '{}'", revision.sequence(),
+                kFileName);
 }
 
 Task<> RevisionFile::WriteRevisions() {
-  for (uint64_t written_sequence = 0; written_sequence < revision_.sequence();) {
+  while (stored_sequence_ < revision_.sequence()) {
     const uint64_t sequence = revision_.sequence();
     const std::string bytes = EncodeSegment({}, std::array{Section{0, revision_.SerializeAsString()}});
     const std::optional<Error> error = co_await CatchError(
         RunJob(runtime_, Pool::kStorage, [&] { file_system_.WriteFile(kFileName, bytes); }));
-    if (!error) written_sequence = sequence;
+    if (!error) stored_sequence_ = sequence;
     if (!std::exchange(has_write_failed_, error.has_value()) && error)
       spdlog::warn("cannot store transaction {} in the file '{}': {}", sequence, kFileName, error->what());
     attempted_sequence_ = sequence;

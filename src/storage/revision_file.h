@@ -22,8 +22,12 @@ class RevisionFile {
   const pb::Revision& GetRevision() const { return revision_; }
   // Keeps the newer revision and writes it in the background, at most once per second.
   void UpdateRevision(const pb::Revision& revision);
-  // Writes at once, and waits until the write has succeeded or failed, or `timeout` has passed.
-  Task<> PersistRevision(const pb::Revision& revision, Duration timeout);
+  // Writes at once, and waits until the write has succeeded or failed, or `timeout` has passed. Returns
+  // whether the revision is on the disk.
+  Task<bool> PersistRevision(const pb::Revision& revision, Duration timeout);
+  // Does the same for a coordinator whose own disk has failed, or throws Error. The revision must be of the
+  // term of the stored one, since another coordinator may not have checked that one for a rollback.
+  Task<> PersistForCoordinator(const pb::Revision& revision, Duration timeout);
 
  private:
   Task<> WriteRevisions();
@@ -34,6 +38,7 @@ class RevisionFile {
   std::string load_error_;
   bool has_write_failed_ = false;
   bool is_writing_ = false;
+  uint64_t stored_sequence_ = 0;
   uint64_t urgent_sequence_ = 0;
   uint64_t attempted_sequence_ = 0;
   Signal changed_;
