@@ -68,7 +68,8 @@ void Recovery::RecordCopies(const pb::Member& process, const pb::CopyReport& rep
 
 bool Recovery::HoldsShare(const pb::Member& process) const {
   const rpc::NodeId node = settled_topology_ ? settled_topology_->FindNode(process.name()) : rpc::kNoNode;
-  return node != rpc::kNoNode && settled_topology_->GetMember(node).incarnation() == process.incarnation();
+  return node != rpc::kNoNode && settled_topology_->GetMember(node).incarnation() == process.incarnation() &&
+         !repair_.IsRestoringCopies(node);
 }
 
 size_t Recovery::CountMissingBackups() const {
@@ -98,7 +99,7 @@ bool Recovery::IsDrained(rpc::NodeId node) const {
   };
   return std::ranges::count(placement.primaries(), node) == 0 &&
          std::ranges::count(placement.backups(), node) == 0 &&
-         std::ranges::none_of(placement.plan().groups(), has_node) && repair_.AreSegmentsRepaired();
+         std::ranges::none_of(placement.plan().groups(), has_node) && repair_.AreCopiesReplaced(node);
 }
 
 bool Recovery::IsResponsive(rpc::NodeId node) const {

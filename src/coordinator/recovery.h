@@ -43,6 +43,8 @@ class Recovery {
 
   // Returns whether an epoch of this term has loaded the whole share of `process`, and left no shard to copy
   // or move. Every shard then had both copies in memory, so another node can stop without failing a lookup.
+  // A process that has lost segments also waits for their repair, so that a rolling update loses no further
+  // copy.
   bool HoldsShare(const pb::Member& process) const;
   // Counts the shards that await a backup. A new one counts only once its node has switched it in.
   size_t CountMissingBackups() const;

@@ -87,7 +87,12 @@ Task<> SegmentRepair::FetchInventory(rpc::NodeId node, std::stop_token stop) {
     unreadable_holders_.insert(node);
   });
   co_await visit_ids(difference.missing_ids, [&](storage::SegmentId id) { segments_.RemoveCopy(id, node); });
-  inventory_incarnations_[node] = member.incarnation();
+  const bool is_new_process =
+      std::exchange(inventory_incarnations_[node], member.incarnation()) != member.incarnation();
+  const bool is_empty = expected_ids.empty() && difference.unexpected_ids.empty();
+  if (is_new_process && !segments_.GetEntries().empty() &&
+      (is_empty || !difference.missing_ids.empty() || unreadable_holders_.contains(node)))
+    nodes_with_lost_copies_.insert(node);
   unknown_holders_.erase(node);
 }
 
@@ -141,11 +146,15 @@ uint64_t SegmentRepair::CountUnderReplicatedSegments() const {
   });
 }
 
-bool SegmentRepair::AreSegmentsRepaired() const {
+bool SegmentRepair::AreCopiesReplaced(rpc::NodeId node) const {
   const storage::CopyRule rule(*state_.topology);
   const std::vector<bool> is_counted = FindConfirmedHolders();
   const auto needs_repair = [&](const Holders& holders) {
-    return !rule.IsRepaired(SegmentDirectory::FilterHolders(holders, is_counted));
+    Holders counted = SegmentDirectory::FilterHolders(holders, is_counted);
+    if (rule.IsRepaired(counted)) return false;
+    // A failure domain whose disks take no copy delays only the drains that would cost a segment a domain.
+    if (state_.topology->IsLive(node) && std::ranges::binary_search(holders, node)) counted.push_back(node);
+    return !rule.CanRemoveCopy(counted, node);
   };
   return segments_.CountSegments(needs_repair) == 0;
 }
@@ -195,7 +204,7 @@ DiskBalance SegmentRepair::CreateDiskBalance(const std::set<rpc::NodeId>& failed
 std::set<rpc::NodeId> SegmentRepair::ListFailedTargets() const {
   std::set<rpc::NodeId> nodes;
   for (const auto& [node, failure] : target_failures_) {
-    if (term_.GetTime() < failure.retry_time) nodes.insert(node);
+    if (failure.is_from_last_pass || term_.GetTime() < failure.retry_time) nodes.insert(node);
   }
   return nodes;
 }
@@ -241,6 +250,8 @@ Task<std::vector<SegmentRepair::Copy>> SegmentRepair::PlanCopies() {
   const std::set<rpc::NodeId> failed_targets = ListFailedTargets();
   DiskBalance balance = CreateDiskBalance(failed_targets);
   std::vector<Copy> copies;
+  const std::set<rpc::NodeId> nodes_with_lost_copies = nodes_with_lost_copies_;
+  bool restores_copies = false;
   uint64_t blocked_count = 0;
   uint64_t moved_bytes = 0;
   const auto plan_copy = [&](storage::SegmentId id, const SegmentDirectory::Entry& entry) {
@@ -256,9 +267,13 @@ Task<std::vector<SegmentRepair::Copy>> SegmentRepair::PlanCopies() {
       return;
     }
     if (is_move) moved_bytes += entry.size;
+    restores_copies |= !is_move;
     copies.push_back({id, entry.size, target, !is_move && counted.size() <= 1});
   };
   if (segments_.CountSegments(needs_repair) > 0) co_await VisitSegments(plan_copy);
+  if (!restores_copies && state_.topology == topology) {
+    for (const rpc::NodeId node : nodes_with_lost_copies) nodes_with_lost_copies_.erase(node);
+  }
   // With too few nodes, the disks are not the cause.
   std::vector<rpc::NodeId> targets;
   std::ranges::copy_if(topology->GetLiveNodes(), std::back_inserter(targets),
@@ -390,9 +405,11 @@ Task<> SegmentRepair::CopySegments() {
       [&](size_t target) { return RunCopies(copies_by_target[target], failed_targets); }, concurrency);
   // The delay doubles, so that several failing disks cannot take turns as the target.
   const Duration timeout = term_.GetConfig().failure_timeout;
+  for (auto& [node, failure] : target_failures_) failure.is_from_last_pass = false;
   for (const rpc::NodeId node : failed_targets) {
     TargetFailure& failure = target_failures_[node];
     failure.delay = std::clamp<Duration>(2 * failure.delay, timeout / 2, kMaxTargetDelay * timeout);
+    failure.is_from_last_pass = true;
     failure.retry_time = term_.GetTime() + failure.delay;
   }
 }

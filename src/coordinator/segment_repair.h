@@ -40,10 +40,12 @@ class SegmentRepair {
   // Compares inventories and copies segments until the term ends.
   Task<> RunRepairs();
 
-  // These two apply CopyRule::IsFullyReplicated and CopyRule::IsRepaired to the copies on live nodes that are
-  // not draining.
+  // Applies CopyRule::IsFullyReplicated to the copies on live nodes that are not draining.
   uint64_t CountUnderReplicatedSegments() const;
-  bool AreSegmentsRepaired() const;
+  // Returns whether those copies suffice for the draining `node` to leave.
+  bool AreCopiesReplaced(rpc::NodeId node) const;
+  // Returns whether the node's process has started without its copies, and the repair still restores them.
+  bool IsRestoringCopies(rpc::NodeId node) const { return nodes_with_lost_copies_.contains(node); }
   // Returns the number of segments for which the last pass found no disk with room for a missing copy.
   uint64_t GetBlockedSegmentCount() const { return blocked_segment_count_; }
 
@@ -66,10 +68,11 @@ class SegmentRepair {
     rpc::NodeId replaced_holder = rpc::kNoNode;  // It is set if the copy moves off a full disk.
   };
 
-  // A node that has failed a copy is no target until `retry_time`.
+  // A node that has failed a copy is no target in the next pass, nor until `retry_time`.
   struct TargetFailure {
     Duration delay{};
     Duration retry_time{};
+    bool is_from_last_pass = false;
   };
 
   using SegmentVisitor = std::function<void(storage::SegmentId, const SegmentDirectory::Entry&)>;
@@ -108,6 +111,7 @@ class SegmentRepair {
   std::map<rpc::NodeId, TargetFailure> target_failures_;
   // These nodes were live in the previous term, and have given no inventory in this one.
   std::set<rpc::NodeId> unknown_holders_;
+  std::set<rpc::NodeId> nodes_with_lost_copies_;
   uint64_t last_request_number_ = 0;
   uint64_t blocked_segment_count_ = 0;
   std::vector<rpc::NodeId> full_nodes_;

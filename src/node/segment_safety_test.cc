@@ -204,6 +204,46 @@ TEST_P(SegmentSafetyTest, RepairAvoidsSeveralFailingDisks) {
   EXPECT_EQ(GetStatus(coordinator_).GetValue().under_replicated_segment_count(), 0);
 }
 
+TEST_P(SegmentSafetyTest, RepairAndDrainEndIfTheOnlyDiskOfADomainIsFull) {
+  AddMachines(2);
+  SetDomainCount(3);
+  const size_t observer = 0;
+  DrainNode(observer, 5);
+  cluster_->GetDisk(2).GetConditions().is_full = true;
+  ASSERT_LT(MeasureVisibilitySeconds(observer), 10);
+  DrainNode(observer, 4);
+  EXPECT_GT(GetStatus(observer).GetValue().under_replicated_segment_count(), 0);
+  WaitForStatus(observer, [](const pb::ClusterStatus& status) {
+    return testing::Value(status.problems(), testing::Contains(HasSubstr("no working disk")));
+  });
+}
+
+TEST_P(SegmentSafetyTest, NodeWithAnEmptyDiskIsReadyOnlyAfterTheRepair) {
+  for (size_t machine = 0; machine < kNodeCount; ++machine) {
+    cluster_->KillProcess(machine);
+    cluster_->GetDisk(machine).RestoreImage({});
+    cluster_->StartProcess(machine);
+    const auto is_ready = [&] {
+      return RunCall(cluster_->CallNode<Readiness>(machine, &Node::GetReadiness)).GetValue().is_ready;
+    };
+    ASSERT_LT(MeasureTimeUntil(is_ready), 20s);
+    ASSERT_EQ(GetStatus(machine).GetValue().under_replicated_segment_count(), 0);
+  }
+}
+
+TEST_P(SegmentSafetyTest, DrainOfARejoiningNodeTakesEffect) {
+  DrainNode(coordinator_, GetPeer(0));
+  cluster_->KillProcess(GetPeer(0));
+  cluster_->GetNetwork().BlockCalls(GetPeer(0), 1ms);
+  cluster_->StartProcess(GetPeer(0));
+  WaitForStatus(coordinator_,
+                [](const pb::ClusterStatus& status) { return status.nodes_size() == kNodeCount; });
+  ASSERT_EQ(RequestDrain(coordinator_, GetPeer(0)), "OK");
+  cluster_->GetNetwork().UnblockCalls(GetPeer(0));
+  AdvanceTime(30s);
+  EXPECT_EQ(GetStatus(coordinator_).GetValue().nodes_size(), kNodeCount - 1);
+}
+
 // The coordinator is paused between the copy and the removal of a move.
 TEST_P(SegmentSafetyTest, ReplacedCoordinatorRemovesNoCopy) {
   scenario_.tuning.min_disk_excess_bytes = 0;
