@@ -273,14 +273,11 @@ pb::HeartbeatReply Coordinator::HandleHeartbeat(const pb::HeartbeatRequest& requ
   reply.set_holds_share(recovery_.HoldsShare(request.member()));
   const std::vector<rpc::NodeId>& full_nodes = repair_.GetFullNodes();
   reply.mutable_full_nodes()->Assign(full_nodes.begin(), full_nodes.end());
-  reply.set_term(repair_.GetTermNumber());
   reply.set_monotonic_time_ns(term_.GetTime().count());
   reply.set_interval_ms(membership_.GetHeartbeatInterval() / 1ms);
   if (recovery_.IsBlockedBySegments()) reply.set_missing_data(repair_.DescribeUnavailableSegments());
-  for (const storage::SegmentId id :
-       state_.segments.TakeGarbage(state_.topology->FindNode(request.member().name()))) {
-    *reply.add_garbage_ids() = id.ToMessage();
-  }
+  recovery_.AddPlacement(request, reply);
+  repair_.AddGarbage(request, reply);
   return reply;
 }
 
@@ -349,6 +346,7 @@ Task<pb::ClusterStatus> Coordinator::GetStatus(pb::Empty) {
   if (!state_.topology) co_return status;
   capacity_.DescribeHeadroom(sequencer_.GetBacklog(), status);
   erasure_.DescribeDelay(status);
+  repair_.DescribeCollectionDelays(status);
   co_return status;
 }
 

@@ -233,6 +233,21 @@ void Recovery::BuildPlacement(Transaction& transaction) {
   });
 }
 
+pb::StepRequest::Configure Recovery::CreateConfiguration(const rpc::Topology& topology) const {
+  pb::StepRequest::Configure configuration;
+  *configuration.mutable_placement() = topology.GetPlacement();
+  for (const pb::Plan* plan : topology.ListPlansWithNext())
+    *configuration.add_region_maps() = state_.segments.LocateSegment(plan->region_map());
+  return configuration;
+}
+
+void Recovery::AddPlacement(const pb::HeartbeatRequest& request, pb::HeartbeatReply& reply) const {
+  if (membership_.IsLive(request.member()) || request.epoch() >= state_.topology->GetEpoch()) return;
+  pb::StepRequest::Configure configuration = CreateConfiguration(*state_.topology);
+  reply.mutable_placement()->Swap(configuration.mutable_placement());
+  reply.mutable_region_maps()->Swap(configuration.mutable_region_maps());
+}
+
 Task<> Recovery::StartEpoch() {
   const bool is_planned = phases_.GetPhase() != Phase::kRecover && replanner_.HasShardsToMove();
   phases_.SetPhase(is_planned ? Phase::kReplan : Phase::kRecover, "the metadata store");
@@ -249,10 +264,7 @@ Task<> Recovery::StartEpoch() {
   });
   phases_.SetWaitingFor("shards to load");
   pb::StepRequest request;
-  *request.mutable_configure()->mutable_placement() = topology->GetPlacement();
-  for (const pb::Plan* plan : topology->ListPlansWithNext()) {
-    *request.mutable_configure()->add_region_maps() = state_.segments.LocateSegment(plan->region_map());
-  }
+  *request.mutable_configure() = CreateConfiguration(*topology);
   const StepResult configuration = co_await steps_.RunStep(std::move(request));
   are_shards_loaded_ = true;
   loaded_topology_ = topology;

@@ -27,6 +27,8 @@ class Recovery {
   // Waits until it is known which nodes survived whatever ended the last epoch, and until they are a quorum.
   Task<> WaitForNodes();
   Task<> StartEpoch();
+  // Adds the placement to `reply` if the process lacks it, and will get no configure step.
+  void AddPlacement(const pb::HeartbeatRequest& request, pb::HeartbeatReply& reply) const;
   PartitionMover& GetPartitionMover() { return mover_; }
 
   // Returns whether a new placement would improve on the current one.
@@ -61,6 +63,7 @@ class Recovery {
   std::string DescribeMissingNodes() const;
   // Adds the next placement to `transaction`.
   void BuildPlacement(Transaction& transaction);
+  pb::StepRequest::Configure CreateConfiguration(const rpc::Topology& topology) const;
   bool IsDrained(rpc::NodeId node) const;
   bool IsResponsive(rpc::NodeId node) const;
   bool HasMajorityWithout(std::span<const rpc::NodeId> removed_nodes) const;

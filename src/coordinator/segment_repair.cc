@@ -41,6 +41,32 @@ pb::Fence SegmentRepair::CreateFence() {
   return fence;
 }
 
+bool SegmentRepair::IsOrphan(storage::SegmentId id) const {
+  return !state_.IsGcGenerationOpen(id.gc_generation) && !segments_.GetEntries().contains(id);
+}
+
+void SegmentRepair::AddGarbage(const pb::HeartbeatRequest& request, pb::HeartbeatReply& reply) {
+  reply.set_term(GetTermNumber());
+  for (const storage::SegmentId id :
+       segments_.TakeGarbage(state_.topology->FindNode(request.member().name())))
+    *reply.add_garbage_ids() = id.ToMessage();
+  for (const pb::SegmentId& id : request.stored_ids()) {
+    if (IsOrphan(storage::SegmentId::FromMessage(id))) *reply.add_garbage_ids() = id;
+  }
+}
+
+// The compactions may take 5/8 of the timeout.
+void SegmentRepair::DescribeCollectionDelays(pb::ClusterStatus& status) const {
+  if (state_.GetLastDeletionPosition() == 0) return;
+  for (const auto& [name, record] : membership_.GetRecords()) {
+    const Duration delay = record.load.collection_delay_ms() * 1ms;
+    if (delay <= term_.GetConfig().erase_timeout / 4 || !membership_.IsSendingHeartbeats(record)) continue;
+    status.add_problems(fmt::format(
+        "the erasure of deleted users is overdue: {} has been unable to remove obsolete segments for {} s",
+        name, delay / 1s));
+  }
+}
+
 Task<> SegmentRepair::FetchInventory(rpc::NodeId node, std::stop_token stop) {
   const pb::Member member = state_.topology->GetMember(node);
   const auto fail = [&](std::string_view cause) {
@@ -74,7 +100,7 @@ Task<> SegmentRepair::FetchInventory(rpc::NodeId node, std::stop_token stop) {
     }
   };
   const auto collect_orphan = [&](storage::SegmentId id) {
-    if (state_.IsGcGenerationOpen(id.gc_generation)) return;
+    if (!IsOrphan(id)) return;
     CountProbe("orphan_collected");
     segments_.AddGarbage(id, node);
   };

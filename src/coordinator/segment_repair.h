@@ -30,8 +30,10 @@ class SegmentRepair {
 
   // Call this once if the term starts with a stored placement.
   void InheritHolders();
-  // Returns the `term` of this coordinator's fences.
-  uint64_t GetTermNumber() const;
+  // Names the segments that the node of `request` should remove, and the term of that removal.
+  void AddGarbage(const pb::HeartbeatRequest& request, pb::HeartbeatReply& reply);
+  // Adds a problem for each running node whose garbage may outlive the erase timeout.
+  void DescribeCollectionDelays(pb::ClusterStatus& status) const;
 
   using FailureHandler = std::function<void(rpc::NodeId, const Error&)>;
   // Fetches the inventory of each live process that has not given one. Throws the first Error.
@@ -77,7 +79,10 @@ class SegmentRepair {
 
   using SegmentVisitor = std::function<void(storage::SegmentId, const SegmentDirectory::Entry&)>;
 
+  uint64_t GetTermNumber() const;
   pb::Fence CreateFence();
+  // Returns whether no metadata refers to the segment, and none ever can.
+  bool IsOrphan(storage::SegmentId id) const;
   // Returns whether `node` is live, and its current process has given an inventory.
   bool HasInventory(rpc::NodeId node) const;
   bool IsInventoryCurrent(rpc::NodeId node) const {

@@ -23,8 +23,13 @@ class Engine {
 
   Engine(Dependencies dependencies, std::string node_name, const ClusterConfig& config, const Tuning& tuning);
 
-  // The topology is null until the first kConfigure step.
-  const std::shared_ptr<const rpc::Topology>& GetTopology() const { return topology_; }
+  // Adopts a placement that does not list this process: the node drops all of its rows, and only routes
+  // requests. Ignores a placement whose epoch is not newer.
+  void FollowPlacement(pb::StepRequest::Configure request);
+  uint64_t GetEpoch() const { return epoch_; }
+
+  // The topology is null until the first placement is applied.
+  const std::shared_ptr<const rpc::Topology>& GetTopology() const { return routing_topology_; }
   // The maps of a new epoch's plans may still be missing.
   const RegionMaps& GetRegionMaps() const { return region_maps_; }
   rpc::NodeId GetSelf() const { return self_; }
@@ -89,6 +94,10 @@ class Engine {
 
   Task<pb::StepReply> ApplyPlacement(const pb::StepRequest::Configure& request, std::stop_token stop)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_lock_);
+  Task<> ApplyExclusion(const pb::StepRequest::Configure& request, std::stop_token stop)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_lock_);
+  void SetTopology(std::shared_ptr<const rpc::Topology> topology, rpc::NodeId self)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_lock_);
   void DropShards(bool drops_all) ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_lock_);
   Task<> ReplaceMember() ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_lock_);
   // Loads the copies that the rounds need, and starts the background loads of the target copies.
@@ -113,6 +122,7 @@ class Engine {
   uint64_t reported_epoch_ = 0;  // Its configure step has dropped the state that earlier epochs lost.
   uint64_t configured_epoch_ = 0;
   std::shared_ptr<const rpc::Topology> topology_;
+  std::shared_ptr<const rpc::Topology> routing_topology_;  // FollowPlacement sets it before topology_.
   rpc::NodeId self_ = rpc::kNoNode;
   pb::Publication publication_;
 

@@ -4,17 +4,53 @@
 
 namespace snapknn::engine {
 
-// A new epoch is committed after every round of the earlier epochs, so its publication settles the open
-// round.
-Task<pb::StepReply> Engine::ApplyPlacement(const pb::StepRequest::Configure& request, std::stop_token stop) {
-  topology_ = std::make_shared<rpc::Topology>(request.placement());
-  self_ = topology_->FindNode(node_name_);
-  SNAPKNN_CHECK(topology_->IsLive(self_));
-  dependencies_.rpc.ObservePlacement(request.placement());
+void Engine::SetTopology(std::shared_ptr<const rpc::Topology> topology, rpc::NodeId self) {
+  routing_topology_ = topology_ = std::move(topology);
+  self_ = self;
+  dependencies_.rpc.ObservePlacement(topology_->GetPlacement());
   dependencies_.segments.SetTopology(topology_, self_);
   users_by_shard_.resize(topology_->GetShardCount());
   received_messages_.clear();
   inbox_ = {};
+}
+
+void Engine::FollowPlacement(pb::StepRequest::Configure request) {
+  if (request.placement().epoch() <= epoch_) return;
+  CountProbe("placement_followed");
+  epoch_ = request.placement().epoch();
+  std::exchange(epoch_stop_, {}).request_stop();
+  // A step that waits for a hung disk holds the state lock, and the routing must not wait for it.
+  routing_topology_ = std::make_shared<rpc::Topology>(request.placement());
+  dependencies_.segments.SetTopology(routing_topology_, rpc::kNoNode);
+  SpawnTask(
+      dependencies_.runtime,
+      [this, request = std::move(request), stop = epoch_stop_.get_token()]() -> Task<> {
+        const auto apply_exclusion = [&]() -> Task<> {
+          state_lock_.AssertHeld();
+          if (!stop.stop_requested()) co_await ApplyExclusion(request, stop);
+        };
+        // The holders of a region map may be unreachable.
+        while (co_await CatchError(state_lock_.RunExclusively(StateLock::Priority::kStep, apply_exclusion)))
+          co_await SleepFor(dependencies_.runtime, config_.failure_timeout, stop);
+      });
+}
+
+Task<> Engine::ApplyExclusion(const pb::StepRequest::Configure& request, std::stop_token stop) {
+  SetTopology(routing_topology_, rpc::kNoNode);
+  checkpoint_readers_.clear();
+  loads_.RetainLoads({});
+  DropShards(/*drops_all=*/true);
+  ball_count_ = 0;
+  co_await ReplaceMember();
+  co_await LoadRegionMaps(request, stop);
+}
+
+// A new epoch is committed after every round of the earlier epochs, so its publication settles the open
+// round.
+Task<pb::StepReply> Engine::ApplyPlacement(const pb::StepRequest::Configure& request, std::stop_token stop) {
+  const auto topology = std::make_shared<rpc::Topology>(request.placement());
+  SetTopology(topology, topology->FindNode(node_name_));
+  SNAPKNN_CHECK(topology_->IsLive(self_));
   // Only a kStoreCheckpoints step frees the readers, and the end of the epoch may have prevented it.
   if (requested_checkpoint_round_ != checkpoint_round_) checkpoint_readers_.clear();
 

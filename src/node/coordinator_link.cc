@@ -22,6 +22,7 @@ CoordinatorLink::CoordinatorLink(const NodeOptions& options, NodeEnvironment env
       revision_file_(revision_file),
       disk_tester_(disk_tester),
       speed_tests_(runtime_, rpc, options.tuning),
+      garbage_collector_(runtime_, options.config, store),
       failure_timeout_(options.config.failure_timeout),
       last_reply_time_(runtime_.GetMonotonicTime()),
       interval_(failure_timeout_ / (options.config.node_count > 128 ? 10 : 30)),
@@ -141,13 +142,17 @@ pb::HeartbeatRequest CoordinatorLink::CreateHeartbeat() {
   heartbeat_.set_is_missing_replies(now - last_reply_time_ > std::max(failure_timeout_, 5 * interval_));
   heartbeat_.set_corrupt_segment_count(store_.GetCorruptSegmentCount());
   *heartbeat_.mutable_copies() = engine_.ReportCopies();
-  return heartbeat_;
+  heartbeat_.set_epoch(engine_.GetEpoch());
+  pb::HeartbeatRequest request = heartbeat_;
+  garbage_collector_.FillHeartbeat(request);
+  return request;
 }
 
 Task<> CoordinatorLink::SendHeartbeat() {
   const Duration send_time = runtime_.GetMonotonicTime();
   const uint64_t coordinator_incarnation = coordinator_.incarnation;
-  const SharedBytes request = ShareBytes(CreateHeartbeat().SerializeAsString());
+  const pb::HeartbeatRequest heartbeat = CreateHeartbeat();
+  const SharedBytes request = ShareBytes(heartbeat.SerializeAsString());
   Result<std::string> bytes =
       co_await CatchError(SendCall(rpc::Method::kHeartbeat, request, {failure_timeout_ / 3}));
   load_meter_.RecordRoundTrip(runtime_.GetMonotonicTime() - send_time);
@@ -165,20 +170,12 @@ Task<> CoordinatorLink::SendHeartbeat() {
     coordinator_clock_reading_.emplace(reply.monotonic_time_ns(), runtime_.GetMonotonicTime());
   if (reply.lease_ms() > 0 && !heartbeat_.is_leaving())
     lease_end_ = send_time + std::chrono::milliseconds(reply.lease_ms());
-  RemoveGarbage(reply);
-}
-
-void CoordinatorLink::RemoveGarbage(const pb::HeartbeatReply& reply) {
-  pb::RemoveSegmentsRequest request;
-  request.mutable_fence()->set_term(reply.term());
-  store_.ObserveFence(request.fence());
-  if (reply.garbage_ids().empty()) return;
-  // Garbage is never referenced again, so no inventory of the same term outdates its removal.
-  request.mutable_fence()->set_request_number(UINT64_MAX);
-  *request.mutable_ids() = reply.garbage_ids();
-  SpawnTask(runtime_, [this, request = std::move(request)]() -> Task<> {
-    co_await CatchError(store_.RemoveSegments(request));
-  });
+  garbage_collector_.HandleReply(heartbeat, reply);
+  if (!reply.has_placement()) co_return;
+  pb::StepRequest::Configure configuration;
+  *configuration.mutable_placement() = reply.placement();
+  *configuration.mutable_region_maps() = reply.region_maps();
+  engine_.FollowPlacement(std::move(configuration));
 }
 
 Task<bool> CoordinatorLink::RunHeartbeat() {

@@ -3,6 +3,7 @@
 
 #include "engine/engine.h"
 #include "node/disk_tester.h"
+#include "node/garbage_collector.h"
 #include "node/load_meter.h"
 #include "node/node.h"
 #include "rpc/speed_test_service.h"
@@ -109,7 +110,6 @@ class CoordinatorLink {
   void MeasureUsage();
   pb::HeartbeatRequest CreateHeartbeat();
   Task<> SendHeartbeat();
-  void RemoveGarbage(const pb::HeartbeatReply& reply);
   // Sends a heartbeat, and completes the refreshes that wait for it. Returns whether it was answered.
   Task<bool> RunHeartbeat();
 
@@ -123,6 +123,7 @@ class CoordinatorLink {
   storage::RevisionFile& revision_file_;
   const DiskTester& disk_tester_;
   rpc::SpeedTestService speed_tests_;
+  GarbageCollector garbage_collector_;
   const Duration failure_timeout_;
   pb::HeartbeatRequest heartbeat_;
   Duration usage_time_ = -1h;

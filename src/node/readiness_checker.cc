@@ -21,7 +21,7 @@ Task<Readiness> ReadinessChecker::GetReadiness() {
   if (is_shutting_down_) co_return Readiness{.cause = "the node is shutting down"};
   if (!link_.HasHeldShare())
     co_return Readiness{.cause = "the node does not hold its share of the shards yet"};
-  // Such a node is not told where the shards move.
+  // Such a node is faulty, or is about to be stopped.
   if (link_.IsExcluded()) co_return Readiness{.cause = "the cluster continues without this node"};
   if (link_.HasLease()) co_return Readiness{.is_ready = true, .answers_default_lookups = true};
   if (co_await ProbeLookups())

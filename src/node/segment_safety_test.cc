@@ -114,13 +114,12 @@ class SegmentSafetyTest : public ClusterFixture {
   void CheckFullReplication() { cluster_->GetSegmentAudit().CheckFullReplication(scheduler_.GetTime()); }
 };
 
-TEST_P(SegmentSafetyTest, DrainedNodeAcknowledgesOnlyWritesOnMembers) {
+TEST_P(SegmentSafetyTest, DrainedNodeStoresWritesOnMembers) {
   AddMachines(3);
   for (size_t index = 0; index < 4; ++index) DrainNode(coordinator_, GetPeer(index));
-  uint64_t item_count = last_id_;
-  for (int index = 0; index < 30; ++index) item_count += WriteRows(GetPeer(0)).IsOk();
+  for (int index = 0; index < 30; ++index) ASSERT_EQ(DescribeResult(WriteRows(GetPeer(0))), "OK");
   for (size_t index = 0; index < 4; ++index) cluster_->RetireMachine(GetPeer(index));
-  EXPECT_EQ(TakeSnapshot(coordinator_).GetValue().item_count(), item_count);
+  EXPECT_EQ(TakeSnapshot(coordinator_).GetValue().item_count(), last_id_);
 }
 
 TEST_P(SegmentSafetyTest, WriteIsStoredAgainIfAHolderRestartsBeforeItsCommit) {

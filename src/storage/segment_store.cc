@@ -67,6 +67,22 @@ std::vector<SegmentId> SegmentStore::ListKnownIds() const {
   return {ids.begin(), ids.end()};
 }
 
+std::vector<SegmentId> SegmentStore::ReadDirectory() {
+  std::vector<SegmentId> ids;
+  // The order of the names is that of the IDs.
+  for (const std::string& name : file_system_.ListFiles()) {
+    CountIterationAndYield();
+    if (const std::optional<SegmentId> id = SegmentId::FromFileName(name)) ids.push_back(*id);
+  }
+  return ids;
+}
+
+Task<std::vector<SegmentId>> SegmentStore::ListSegments() {
+  std::vector<SegmentId> ids;
+  co_await RunJob(runtime_, Pool::kStorage, [&] { ids = ReadDirectory(); });
+  co_return ids;
+}
+
 Task<> SegmentStore::WriteSegment(SharedBytes bytes, Priority priority) {
   SegmentId id;
   co_await scheduler_.RunDiskJob(priority, bytes->size(), [&] {
@@ -156,7 +172,16 @@ Task<> SegmentStore::RemoveSegments(pb::RemoveSegmentsRequest request) {
     }
     for (const SegmentId id : ids) SetSize(id, 0);
     co_await RunJob(runtime_, Pool::kStorage, [&] {
-      for (const SegmentId id : ids) file_system_.RemoveFile(id.GetFileName());
+      // A file that cannot be removed must not keep the others.
+      std::optional<Error> last_error;
+      for (const SegmentId id : ids) {
+        try {
+          file_system_.RemoveFile(id.GetFileName());
+        } catch (const Error& error) {
+          last_error = error;
+        }
+      }
+      if (last_error) throw Error(*last_error);
     });
     for (const SegmentId id : ids) corrupt_ids_.erase(id);
     co_return pb::Empty();
@@ -201,11 +226,7 @@ Task<pb::Inventory> SegmentStore::GetInventory(pb::InventoryRequest request) {
   std::vector<SegmentId> new_ids;
   std::vector<SegmentId> unlisted_ids;
   co_await RunJob(runtime_, Pool::kStorage, [&] {
-    // The order of the names is that of the IDs.
-    for (const std::string& name : file_system_.ListFiles()) {
-      CountIterationAndYield();
-      if (const std::optional<SegmentId> id = SegmentId::FromFileName(name)) listed_ids.push_back(*id);
-    }
+    listed_ids = ReadDirectory();
     std::ranges::set_difference(listed_ids, known_ids, std::back_inserter(new_ids));
     std::ranges::set_difference(known_ids, listed_ids, std::back_inserter(unlisted_ids));
   });

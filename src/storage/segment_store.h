@@ -34,6 +34,7 @@ class SegmentStore {
   Task<std::string> ReadSegment(SegmentId id, std::optional<uint64_t> section, Priority priority);
   // Throws Error(kTryAgain) if a later fence was observed, since a coordinator may then count these copies.
   Task<> RemoveSegments(pb::RemoveSegmentsRequest request);
+  Task<std::vector<SegmentId>> ListSegments();
   // Each inventory request calls this too.
   void ObserveFence(const pb::Fence& fence);
 
@@ -52,6 +53,8 @@ class SegmentStore {
   Task<T> RunExclusively(Task<T> task);
   Task<pb::Inventory> GetInventory(pb::InventoryRequest request);
   Task<> RegisterFiles(std::span<const SegmentId> ids);
+  // Returns ascending IDs. It runs on the storage pool.
+  std::vector<SegmentId> ReadDirectory();
   std::vector<SegmentId> ListKnownIds() const;
   std::string ReadVerifiedBytes(SegmentId id, std::optional<uint64_t> section);
   SegmentHeader ReadHeader(SegmentId id);
