@@ -15,7 +15,7 @@ class SnapshotPins {
   static constexpr Duration kLeaseLifetime = 30s;
   static constexpr Duration kSharedLifetime = 10min;
 
-  // The head has only the oldest round and the longest lifetime, which together cover every pin.
+  // Continues the pins of `head` for the time that they have left.
   void InheritPins(const pb::Head& head, Duration now);
   // Removes the expired pins, and records the others in `head`.
   void UpdateHead(pb::Head& head, Duration now);
@@ -31,7 +31,12 @@ class SnapshotPins {
   bool TryRenewPin(uint64_t round, const std::string& lease, const pb::Head& head, Duration now);
 
  private:
-  std::map<std::pair<uint64_t, std::string>, Duration> deadlines_;
+  struct Deadline {
+    Duration time;
+    uint64_t expiry_uptime_ns = 0;  // For the head. It is 0 until UpdateHead has derived it.
+  };
+
+  std::map<std::pair<uint64_t, std::string>, Deadline> deadlines_;
 };
 
 }  // namespace snapknn::coordinator

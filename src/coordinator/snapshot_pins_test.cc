@@ -57,7 +57,30 @@ TEST_F(SnapshotPinsTest, SuccessorKeepsAPinWithoutALeaseForTenMinutes) {
   pins_.AddPin(7, "", 0s);
   EXPECT_EQ(GetPinnedRound(0s), 5);
   ReplaceCoordinator(100s);
-  EXPECT_EQ(GetPinnedRound(100s + 10min), 5);
+  EXPECT_EQ(GetPinnedRound(130s), 5);
+  EXPECT_EQ(GetPinnedRound(131s), 7);
+  EXPECT_EQ(GetPinnedRound(100s + 10min), 7);
+}
+
+TEST_F(SnapshotPinsTest, FailoversDoNotExtendAPin) {
+  pins_.AddPin(5, "abandoned", 0s);
+  for (Duration now = 0s; now < 30s; now += 7s) {
+    pins_.AddPin(7, "running", now);
+    EXPECT_EQ(GetPinnedRound(now), 5);
+    head_.set_uptime_ns((now + 7s).count());
+    ReplaceCoordinator(now + 7s);
+  }
+  EXPECT_EQ(GetPinnedRound(35s), 7);
+}
+
+TEST_F(SnapshotPinsTest, PinOfAnEarlierReleaseGetsOneLifetime) {
+  head_.set_export_round(5);
+  ReplaceCoordinator(0s);
+  EXPECT_EQ(GetPinnedRound(0s), 5);
+  head_.set_uptime_ns(Duration(9min).count());
+  ReplaceCoordinator(9min);
+  EXPECT_EQ(GetPinnedRound(10min), 5);
+  EXPECT_EQ(GetPinnedRound(10min + 1s), std::nullopt);
 }
 
 }  // namespace
