@@ -112,6 +112,8 @@ TEST_P(StallTest, KeepsTheLimitOnSlowNodesAcrossAFailover) {
   cluster_->KillProcess(coordinator_);
   cluster_->StartProcess(coordinator_);
   MeasureVisibilitySeconds(GetPeer(1));
+  // The failover has left shards without a backup, which is a problem of its own.
+  MeasureTimeUntil([&] { return GetObservedStatus().problems_size() == 1; });
   slow_down(kNodeCount);
   EXPECT_THAT(GetObservedStatus().problems(),
               testing::UnorderedElementsAre(HasSubstr(fmt::format("node-{} is quarantined", GetPeer(2))),

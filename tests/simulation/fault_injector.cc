@@ -435,10 +435,13 @@ Task<> FaultInjector::DrainNode(size_t machine) {
   is_draining_ = true;
   pb::AdminRequest request;
   request.set_drain_node(GetNodeName(machine));
+  request.set_drain_copy_count(GetCopyCount(scenario_));
   bool is_accepted = false;
   bool keeps_running = random_.DrawBool();
   while (true) {
     if (!is_accepted) is_accepted = co_await client_.RunAdminAction(cluster_.DrawMachine(), request);
+    // A discarded member counts against the majority that the drain must leave.
+    if (!is_accepted) co_await DrainRejoinedNodes();
     co_await SleepFor(cluster_.GetClient(), 500ms);
     const std::optional<pb::ClusterStatus> status = co_await client_.GetStatus(cluster_.DrawMachine());
     // Before the first epoch, a status lists only the nodes that its coordinator has heard.
@@ -468,6 +471,7 @@ Task<> FaultInjector::DrainRejoinedNodes() {
     if (node.state() != "down" || !restarted_retired_names_.contains(node.name())) continue;
     pb::AdminRequest request;
     request.set_drain_node(node.name());
+    request.set_drain_copy_count(GetCopyCount(scenario_));
     co_await client_.RunAdminAction(cluster_.DrawMachine(), request);
   }
 }
