@@ -13,7 +13,8 @@ from dataclasses import dataclass
 from functools import partial
 
 from tests.fault.host import Host
-from tests.fault.testbed import FAILURE_TIMEOUT_S, PEER_PORT, Testbed
+from tests.fault.testbed import DOMAIN_COUNT, FAILURE_TIMEOUT_S, PEER_PORT, PROGRESS_TIMEOUT_S, Testbed
+from tests.support.client import Client, wait_until
 
 Injection = Iterator[None]
 
@@ -255,6 +256,35 @@ def inject_quorum_rollback(
     yield
 
 
+def inject_drain(testbed: Testbed, targets: list[Host]) -> Injection:
+    """Clients keep using the targets after their drains. They return with empty disks."""
+
+    def request_drain(host: Host) -> bool:
+        coordinator = testbed.find_coordinator()
+        testbed.call_node(coordinator, Client.execute, "KNN.ADMIN", "DRAIN", host.name)
+        status = testbed.call_node(coordinator, Client.get_status)
+        return bool(status) and host.name in status["drained_nodes"]
+
+    for host in targets:
+        wait_until(partial(request_drain, host), f"{host} is drained", PROGRESS_TIMEOUT_S)
+    yield
+    for host in targets:
+        host.kill(signal.SIGTERM)
+        host.erase_disk()
+
+
+def inject_domain_change(testbed: Testbed, targets: list[Host]) -> Injection:
+    """Moves the targets into DOMAIN_COUNT failure domains by a rolling restart, for good."""
+    for host in targets:
+        host.kill(signal.SIGTERM)
+        domain = f"domain{testbed.nodes.index(host) % DOMAIN_COUNT}"
+        host.flags[host.flags.index("--failure-domain") + 1] = domain
+        host.start()
+        testbed.wait_for_progress()
+        testbed.wait_until_healthy()
+    yield
+
+
 @dataclass(frozen=True)
 class Fault:
     inject: Callable[[Testbed, list[Host]], Injection]
@@ -319,6 +349,8 @@ FAULTS = {
     "wrong_directory": Fault(inject_wrong_directory, False, duration_s=8, may_end_process=True),
     "foreign_directory": Fault(inject_foreign_directory, False, duration_s=10, may_end_process=True),
     "low_bandwidth": Fault(inject_low_bandwidth, duration_s=10),
+    "drain": Fault(inject_drain, duration_s=10),
+    "set_domains": Fault(inject_domain_change, False, duration_s=0),
     "restart_beside_loss": Fault(inject_restart_beside_loss, False, duration_s=0),
     "quorum_empty_disk": Fault(partial(inject_quorum_rollback, change_disk=Host.erase_disk), False, 0),
     "quorum_old_disk": Fault(partial(inject_quorum_rollback, change_disk=Host.restore_disk), False, 0, True),

@@ -15,7 +15,7 @@ from pathlib import Path
 from tests.fault.checker import check_history_file
 from tests.fault.network import UNSHARE_COMMAND, run_command
 from tests.fault.step import Step, run_step
-from tests.fault.testbed import PROGRESS_TIMEOUT_S, Testbed
+from tests.fault.testbed import NODE_HOST_COUNT, PROGRESS_TIMEOUT_S, Testbed
 from tests.support.cluster import check_transfer_logs
 from tests.support.oracle import METRICS
 
@@ -44,7 +44,7 @@ def run_scenario(arguments: argparse.Namespace) -> bool:
     hosts_directory.mkdir(parents=True)
     run_command("mount", "--types", "tmpfs", "tmpfs", hosts_directory)
     print("seed", seed, *node_flags, flush=True)
-    testbed = Testbed(hosts_directory, output_directory, node_flags, seed, is_secure)
+    testbed = Testbed(hosts_directory, output_directory, node_flags, seed, is_secure, arguments.node_count)
     for host in testbed.hosts:
         host.start()
     testbed.wait_until_healthy()
@@ -78,6 +78,7 @@ def main() -> None:
     parser.add_argument("steps", nargs="*", type=Step.parse_text, metavar="STEP")
     parser.add_argument("--output-directory", type=Path, required=True, help="for the logs and the history")
     parser.add_argument("--seed", type=int, default=0, help="selects the settings, the data and the targets")
+    parser.add_argument("--node-count", type=int, default=NODE_HOST_COUNT, help="the size of the cluster")
     parser.add_argument("--secure", action="store_true", help="use TLS and passwords on every connection")
     parser.add_argument("--setting", action="append", default=[], metavar="NAME=VALUE", help="a node flag")
     parser.add_argument("--require-coverage", action="store_true", help="fail unless every storm occurs")

@@ -130,6 +130,11 @@ _OPTION_SCENARIOS = {
         ]
         for fault in ("hung_disk", "unreadable_disk", "blocked_port")
     },
+    "drain": ["--node-count=9", "drain:node+node+node+node", "drain:coordinator+node+node+node"],
+    "failure_domains": [
+        *("--node-count=9", "set_domains:nodes"),
+        *(f"{fault}:domain{index}" for fault in ("empty_disk", "partition") for index in range(3)),
+    ],
 }
 
 # A scenario's index is its seed, so new scenarios go last.

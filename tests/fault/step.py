@@ -11,7 +11,7 @@ from typing import Any
 
 from tests.fault.faults import FAULTS, send_signal
 from tests.fault.host import Host
-from tests.fault.testbed import MEMBER_HOST_COUNT, NODE_HOST_COUNT, PROGRESS_TIMEOUT_S, Testbed
+from tests.fault.testbed import DOMAIN_COUNT, MEMBER_HOST_COUNT, PROGRESS_TIMEOUT_S, Testbed
 from tests.support.client import Client
 
 ROUND_PHASES = (
@@ -34,7 +34,8 @@ TRIGGER_PERIOD_S = 3
 class Step:
     """Written FAULT:TARGET[+TARGET...][@PHASE], such as pause:coordinator+leader@publish.
 
-    The targets are coordinator, node (another one), leader and follower (of etcd), nodes and members (all).
+    The targets are coordinator, node (another one), leader and follower (of etcd), nodes and members (all),
+    and domain0 to domain2 (every third node).
     """
 
     fault: str
@@ -55,7 +56,7 @@ class Step:
 
 def choose_hosts(testbed: Testbed, targets: tuple[str, ...], coordinator: Host) -> list[Host]:
     leader = testbed.find_metadata_leader()
-    nodes = [node for node in testbed.random.sample(testbed.nodes, NODE_HOST_COUNT) if node != coordinator]
+    nodes = [node for node in testbed.random.sample(testbed.nodes, len(testbed.nodes)) if node != coordinator]
     followers = [
         member for member in testbed.random.sample(testbed.members, MEMBER_HOST_COUNT) if member != leader
     ]
@@ -66,6 +67,7 @@ def choose_hosts(testbed: Testbed, targets: tuple[str, ...], coordinator: Host) 
         "follower": lambda: [followers.pop()],
         "nodes": lambda: testbed.nodes,
         "members": lambda: testbed.members,
+        **{f"domain{index}": partial(testbed.list_domain_nodes, index) for index in range(DOMAIN_COUNT)},
     }
     return [host for target in targets for host in choices[target]()]
 
@@ -123,7 +125,7 @@ def run_step(testbed: Testbed, step: Step) -> str:
     with hold_phase(testbed, step.phase, coordinator, hosts) if step.phase else contextlib.nullcontext():
         next(injection)
     start_time = time.monotonic()
-    is_minority = sum(host.role == "node" for host in hosts) <= NODE_HOST_COUNT // 2
+    is_minority = sum(host.role == "node" for host in hosts) <= len(testbed.nodes) // 2
     is_minority &= sum(host.role == "metadata" for host in hosts) <= MEMBER_HOST_COUNT // 2
     if fault.requires_progress and is_minority:
         testbed.wait_for_progress(hosts)

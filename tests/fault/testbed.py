@@ -20,6 +20,7 @@ from tests.support.client import CONNECTION_ERRORS, Client, is_healthy, wait_unt
 from tests.support.cluster import run_snapknn
 
 NODE_HOST_COUNT, MEMBER_HOST_COUNT = 5, 3
+DOMAIN_COUNT = 3
 NODE_PORT, PEER_PORT, HTTP_PORT = 7001, 7002, 7003
 ETCD_PORT, ETCD_PEER_PORT, SUPERVISOR_PORT = 2379, 2380, 2381
 FAILURE_TIMEOUT_S = 1
@@ -30,7 +31,13 @@ class Testbed:
     """`node_flags` are the cluster's settings. Hosts keep their files in `directory`."""
 
     def __init__(
-        self, directory: Path, log_directory: Path, node_flags: list[object], seed: int, is_secure: bool
+        self,
+        directory: Path,
+        log_directory: Path,
+        node_flags: list[object],
+        seed: int,
+        is_secure: bool,
+        node_count: int = NODE_HOST_COUNT,
     ) -> None:
         self.random = random.Random(seed)
         self.load_process: subprocess.Popen[bytes] | None = None
@@ -40,7 +47,7 @@ class Testbed:
             return [Host(f"{role}-{i}", role, self.network, directory, log_directory) for i in range(count)]
 
         self.nodes, self.members = (
-            create_hosts("node", NODE_HOST_COUNT),
+            create_hosts("node", node_count),
             create_hosts("metadata", MEMBER_HOST_COUNT),
         )
         self.hosts = self.members + self.nodes
@@ -68,7 +75,7 @@ class Testbed:
                 *("--peer-listen", f"{node.address}:{PEER_PORT}"),
                 *("--http-listen", f"{node.address}:{HTTP_PORT}"),
                 *("--metadata", ",".join(f"{member.address}:{ETCD_PORT}" for member in self.members)),
-                *("--name", node.name, "--failure-domain", node.name, "--nodes", NODE_HOST_COUNT),
+                *("--name", node.name, "--failure-domain", node.name, "--nodes", node_count),
                 *("--threads", 2, "--failure-timeout", f"{FAILURE_TIMEOUT_S}s", *node_flags),
             ]
 
@@ -104,6 +111,10 @@ class Testbed:
             "coordinator"
         ]
         return next(node for node in self.nodes if node.name == name)
+
+    def list_domain_nodes(self, index: int) -> list[Host]:
+        """Returns the nodes that the fault `set_domains` puts into failure domain `index`."""
+        return self.nodes[index::DOMAIN_COUNT]
 
     def find_metadata_leader(self) -> Host:
         def is_leader(member: Host) -> bool:
