@@ -27,7 +27,7 @@ DiskUsage DiskQuota::GetUsage() const {
   return {.used_bytes = GetUsedBytes(), .limit_bytes = capacity_bytes_};
 }
 
-void DiskQuota::ChargeFile(uint64_t byte_count) {
+void DiskQuota::ChargeBytes(std::atomic<uint64_t>& total_bytes, uint64_t byte_count) {
   const MutexLock lock(mutex_);
   const uint64_t used_bytes = GetUsedBytes();
   if (used_bytes + byte_count > limit_bytes_) {
@@ -36,7 +36,7 @@ void DiskQuota::ChargeFile(uint64_t byte_count) {
                 FormatByteSize(limit_bytes_));
   }
   if (used_bytes + byte_count + reserve_bytes_ > limit_bytes_) ResizeReserve(0);
-  file_bytes_ += byte_count;
+  total_bytes += byte_count;
 }
 
 void DiskQuota::RefreshCapacity() {

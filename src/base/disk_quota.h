@@ -26,10 +26,12 @@ class DiskQuota {
   DiskUsage GetUsage() const;
 
   // Counts a file that is about to be written. Throws Error(kStorage) if it would exceed the limit.
-  void ChargeFile(uint64_t byte_count);
+  void ChargeFile(uint64_t byte_count) { ChargeBytes(file_bytes_, byte_count); }
   void AddExistingFile(uint64_t byte_count) { file_bytes_ += byte_count; }
   void ReleaseFile(uint64_t byte_count) { file_bytes_ -= byte_count; }
-  void SetScratchBytes(uint64_t byte_count) { scratch_bytes_ = byte_count; }
+  // The same for a part of the scratch file.
+  void ChargeScratch(uint64_t byte_count) { ChargeBytes(scratch_bytes_, byte_count); }
+  void ReleaseScratch(uint64_t byte_count) { scratch_bytes_ -= byte_count; }
 
   // Measures the file system's free space, and resizes the reserve. Call it about once per second.
   void RefreshCapacity();
@@ -38,6 +40,7 @@ class DiskQuota {
   bool ReleaseReserve(uint64_t byte_count);
 
  private:
+  void ChargeBytes(std::atomic<uint64_t>& total_bytes, uint64_t byte_count);
   uint64_t GetUsedBytes() const { return file_bytes_ + scratch_bytes_; }
   uint64_t GetTargetReserveBytes() const;
   void ResizeReserve(uint64_t byte_count) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

@@ -25,7 +25,7 @@ TEST_F(DiskQuotaTest, FilesAndScratchBytesShareTheLimit) {
   PosixFileSystem file_system(directory_, 3 * kMebibyte);
   file_system.WriteFile("a", contents_);
   file_system.WriteFile("a", contents_);
-  file_system.GetQuota().SetScratchBytes(2 * kMebibyte);
+  file_system.GetQuota().ChargeScratch(2 * kMebibyte);
   EXPECT_EQ(file_system.GetDiskUsage().used_bytes, 3 * kMebibyte);
   EXPECT_THAT([&] { file_system.WriteFile("b", "x"); },
               testing::ThrowsMessage<Error>(testing::HasSubstr("--disk-limit")));

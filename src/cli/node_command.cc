@@ -104,7 +104,8 @@ void RunNode(const NodeFlags& flags) {
 
   boost::asio::io_context context(1);
   PosixFileSystem file_system(flags.data_directory, flags.disk_limit_bytes);
-  store::RowCache row_cache(store::CreateScratchFile(flags.data_directory));
+  store::RowCache row_cache(store::CreateScratchFile(flags.data_directory),
+                            store::RowCache::kDefaultChunkBytes, &file_system.GetQuota());
   // The monitor rebalances the cache once per second.
   row_cache.SetErasurePeriod(std::clamp<Duration>(flags.config.erase_timeout / 4, 1s, 1h) / 1s);
   store::ResourceMonitor monitor(flags.memory_limit_bytes, flags.thread_count, row_cache,

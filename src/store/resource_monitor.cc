@@ -89,7 +89,6 @@ bool ResourceMonitor::UpdateBudget(double resident_bytes) {
       std::min(burst_bytes_ - kBufferShare * limit_bytes_ - required_bytes_, burst_bytes_ - uncached_bytes));
   const double step_budget_bytes = std::max(budget_bytes, cached_bytes - kSpillStepBytes);
   cache_.SetBudget(static_cast<uint64_t>(step_budget_bytes));
-  disk_quota_.SetScratchBytes(cache_.GetSpilledBytes());
   if (resident_bytes > burst_bytes_) PurgeFreedMemory();
   return step_budget_bytes > budget_bytes && cache_.GetResidentBytes() < cached_bytes;
 }

@@ -83,8 +83,11 @@ RowCache& GetUnlimitedRowCache() {
   return *cache;
 }
 
-RowCache::RowCache(std::unique_ptr<ScratchFile> file, size_t chunk_bytes)
-    : file_(std::move(file)), chunk_bytes_(chunk_bytes), extents_(std::min(chunk_bytes, kPageBytes)) {
+RowCache::RowCache(std::unique_ptr<ScratchFile> file, size_t chunk_bytes, DiskQuota* quota)
+    : file_(std::move(file)),
+      chunk_bytes_(chunk_bytes),
+      quota_(quota),
+      extents_(std::min(chunk_bytes, kPageBytes)) {
   SNAPKNN_CHECK(chunk_bytes > 0);
 }
 
@@ -212,6 +215,7 @@ void RowCache::DiscardFreeExtents(absl::FunctionRef<bool()> has_time_left) {
     extents_.FreeRun(run, is_discarded ? kNothing : contents);
     spilled_bytes_ = extents_.GetDiskBytes();
     if (!is_discarded) break;
+    if (quota_ != nullptr) quota_->ReleaseScratch(run.range.size);
   }
 }
 
@@ -317,15 +321,23 @@ void RowCache::SpillChunk(CacheEntry& entry) {
     UnregisterChunk(chunk);
   } else {
     entry.unlink();
+    const uint64_t previous_bytes = extents_.GetDiskBytes();
     const FileRange extent{extents_.AllocateExtent(chunk.GetBytes()), chunk.GetBytes()};
-    spilled_bytes_ = extents_.GetDiskBytes();
-    if (TryFileOperation([&] { chunk.SpillRows(*file_, extent.offset); })) {
+    uint64_t uncharged_bytes = quota_ != nullptr ? extents_.GetDiskBytes() - previous_bytes : 0;
+    const bool is_spilled = TryFileOperation([&] {
+      if (uncharged_bytes > 0) quota_->ChargeScratch(uncharged_bytes);
+      uncharged_bytes = 0;
+      chunk.SpillRows(*file_, extent.offset);
+    });
+    if (is_spilled) {
       ++spilled_chunk_count_;
     } else {
       has_spill_failed_ = true;
       // The extent may still hold the rows of its previous chunk.
-      extents_.FreeExtent(extent, ExtentAllocator::kRowsToErase);
+      extents_.FreeExtent(extent,
+                          uncharged_bytes > 0 ? ExtentAllocator::kNothing : ExtentAllocator::kRowsToErase);
     }
+    spilled_bytes_ = extents_.GetDiskBytes();
     UpdateEntry(entry);
   }
   chunk.latch.Unlock();

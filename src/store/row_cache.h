@@ -6,6 +6,7 @@
 #include <deque>
 #include <vector>
 
+#include "base/disk_quota.h"
 #include "base/mutex.h"
 #include "base/parallel.h"
 #include "store/chunk_ranking.h"
@@ -33,7 +34,9 @@ class RowCache {
   // A cache without a file keeps every row in memory, whatever its budget.
   RowCache() : RowCache(nullptr) {}
   // The budget is unlimited until SetBudget. A chunk has at most `chunk_bytes`, but at least one row.
-  explicit RowCache(std::unique_ptr<ScratchFile> file, size_t chunk_bytes = kDefaultChunkBytes);
+  // The file grows only as far as `quota` allows, which must outlive the cache. A refusal is a failed write.
+  explicit RowCache(std::unique_ptr<ScratchFile> file, size_t chunk_bytes = kDefaultChunkBytes,
+                    DiskQuota* quota = nullptr);
   ~RowCache();
 
   // These three methods never block.
@@ -98,6 +101,7 @@ class RowCache {
 
   const std::unique_ptr<ScratchFile> file_;
   const size_t chunk_bytes_;
+  DiskQuota* const quota_;
   std::atomic<uint64_t> resident_bytes_ = 0;
   std::atomic<uint64_t> spilled_bytes_ = 0;
   std::atomic<uint64_t> file_read_row_count_ = 0;

@@ -49,6 +49,25 @@ class RowStoreTest : public testing::Test {
   RowStore store{cache, sizeof(Row)};
 };
 
+TEST(RowCacheTest, ScratchFileStaysWithinTheDiskQuota) {
+  DiskQuota quota(testing::TempDir(), 10 * kChunkBytes);
+  quota.ChargeFile(6 * kChunkBytes);
+  RowCache cache(std::make_unique<MemoryScratchFile>(), kChunkBytes, &quota);
+  {
+    RowStore store(cache, sizeof(Row));
+    const std::vector<RowId> rows = FillStore(store, 20 * kChunkRowCount);
+    const std::vector<Row> expected_rows = ReadAll(store, rows);
+    cache.SetBudget(0);
+    EXPECT_EQ(cache.GetSpilledBytes(), 4 * kChunkBytes);
+    quota.ReleaseFile(6 * kChunkBytes);
+    cache.RebalanceChunks();
+    EXPECT_EQ(cache.GetSpilledBytes(), 10 * kChunkBytes);
+    EXPECT_EQ(ReadAll(store, rows), expected_rows);
+  }
+  cache.RebalanceChunks();
+  EXPECT_EQ(quota.GetUsage().used_bytes, 0);
+}
+
 TEST_F(RowStoreTest, EqualsAMapUnderAChangingBudget) {
   std::mt19937_64 generator(1);
   std::map<RowId, Row> expected;

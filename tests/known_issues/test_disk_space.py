@@ -1,10 +1,9 @@
-"""Files that --disk-limit does not bound, and the disk reserve."""
+"""The disk reserve."""
 
 import contextlib
 import os
 import subprocess
 import threading
-import time
 from pathlib import Path
 
 import numpy as np
@@ -14,31 +13,6 @@ from tests.known_issues.expected_failure import check_promise, expect_failure
 from tests.support.client import wait_until
 from tests.support.cluster import BINARY, Cluster
 from tests.support.write import Write
-
-
-def measure_disk_bytes(node):
-    """Includes the files that the node has open but has unlinked."""
-    sizes = {}
-    paths = [Path(root, name) for root, _, names in os.walk(node.data_directory) for name in names]
-    for path in [*paths, *Path(f"/proc/{node.pid}/fd").iterdir()]:
-        with contextlib.suppress(OSError):
-            if path.resolve().is_relative_to(node.data_directory):
-                sizes[path.stat().st_ino] = path.stat().st_blocks * 512
-    return sum(sizes.values())
-
-
-@expect_failure("the scratch file ignores --disk-limit", is_deterministic=False)
-def test_spilled_rows_stay_within_the_disk_limit(start_limited_cluster):
-    cluster, client = start_limited_cluster(100, ["--disk-limit", "330MB"], node_count=4, dimension=48, k=50)
-    generator = np.random.default_rng(0)
-    client.upsert_items(range(20_000), generator.standard_normal((20_000, 48)))
-    client.wait_until_visible(client.upsert_users(range(75_000), generator.standard_normal((75_000, 48))))
-    client.set_snapshot_interval(3000)
-    client.upsert_items(range(20_000, 20_500), 0.01 * generator.standard_normal((500, 48)))
-    for _ in range(100):
-        time.sleep(0.3)
-        byte_count = max(map(measure_disk_bytes, cluster.list_processes("node")))
-        check_promise(byte_count <= 340e6, f"a node's files have {byte_count} bytes")
 
 
 @contextlib.contextmanager
