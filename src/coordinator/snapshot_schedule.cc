@@ -14,6 +14,19 @@ constexpr int64_t kWindowToleranceMs = 500;
 // An initial load ends this long after its last write. It outlasts the failure of a node.
 constexpr Duration kInitialLoadTimeout = 10s;
 
+// An export needs the record of its snapshot, and a compaction those of all retained snapshots.
+void DeleteOldRecords(const ClusterState& state, Transaction& transaction) {
+  constexpr size_t kMaxRecordCount = kRetainedRecordCount + kMaxPendingCount + 1;
+  const auto& rows = state.snapshots.rows;
+  auto end = rows.begin();
+  for (size_t count = 0; count < Transaction::kMaxRowCount && rows.size() - count > kMaxRecordCount &&
+                         end->second.round().number() < state.head.retained_round();
+       ++count) {
+    ++end;
+  }
+  transaction.DeleteRows(state.snapshots, 0, end->first);
+}
+
 }  // namespace
 
 Task<> SnapshotSchedule::RunSchedule() {
@@ -185,9 +198,7 @@ void SnapshotSchedule::PublishSnapshot(Transaction& transaction) {
   *stored.mutable_round() = transaction.head.round();
   transaction.head.set_published_snapshot(record.snapshot());
   transaction.PutRow(state_.snapshots, transaction.head.published_snapshot(), std::move(stored));
-  if (state_.snapshots.rows.size() > kRetainedRecordCount + kMaxPendingCount + 1) {
-    transaction.DeleteRows(state_.snapshots, 0, state_.snapshots.rows.begin()->first + 1);
-  }
+  DeleteOldRecords(state_, transaction);
   transaction.RunAfterCommit([this, served_lists = state_.ServesLists()] {
     // The initial join may take hours, which are no part of the next snapshot's lag.
     if (!served_lists && state_.ServesLists() && GetInterval() > 0s)
