@@ -22,6 +22,8 @@ constexpr double kCompactionStartShare = 0.8;
 constexpr Duration kReportDelay = kRequiredMemoryWindow + 1s;
 // A refused write may need more than the headroom that remains, so a refusal alone marks the cluster as full.
 constexpr Duration kShortageReportTime = 30s;
+constexpr std::string_view kNoUsageMessage =
+    "the coordinator is waiting for the memory and disk usage of the nodes";
 
 // Returns how many bytes of segments, all copies included, fit on disks of the ascending `sizes`. A segment
 // goes to any nodes that have space, so the sizes add up. But its copies need distinct nodes: if the largest
@@ -49,9 +51,15 @@ void Capacity::RecordUsage(Duration now, std::vector<pb::NodeStatus> live_nodes)
   // This period has at least two heartbeats.
   while (now - added_bytes_history_.front().first > 0.4 * config_.failure_timeout)
     added_bytes_history_.pop_front();
+  has_usage_ = !live_nodes.empty();
   reports_ = std::move(live_nodes);
   std::erase_if(reports_, [](const pb::NodeStatus& node) { return node.memory_limit_bytes() == 0; });
   resources_ = SumResources();
+}
+
+bool Capacity::EnsureUsage() const {
+  if (!has_usage_ && record_usage_) record_usage_();
+  return has_usage_ || !record_usage_;
 }
 
 double Capacity::GetCopyCount() const { return state_.topology->GetPlacement().schema().copy_count(); }
@@ -64,10 +72,12 @@ Capacity::Resources Capacity::SumResources(std::string_view drained_name) const 
   std::vector<const pb::NodeStatus*> reports_by_node(topology.GetPlacement().members_size(),
                                                      &reports_.front());
   for (const pb::NodeStatus& report : reports_) {
-    resources.used_disk_bytes += report.disk_bytes();
-    resources.scratch_bytes += report.spilled_bytes();
     if (const rpc::NodeId node = topology.FindNode(report.name()); node != rpc::kNoNode)
       reports_by_node[node] = &report;
+  }
+  for (const rpc::NodeId node : topology.GetLiveNodes()) {
+    resources.used_disk_bytes += reports_by_node[node]->disk_bytes();
+    resources.scratch_bytes += reports_by_node[node]->spilled_bytes();
   }
   size_t member_count = 0;
   std::vector<const pb::NodeStatus*> nodes;
@@ -114,12 +124,13 @@ Capacity::Resources Capacity::SumResources(std::string_view drained_name) const 
 }
 
 // The first plan that knows any ball is limited by ComputeMaxBallCopies, so one copy suffices until then. A
-// plan that exists already may have the copies of a square grid.
+// plan that exists already may have the copies of a square grid, but only one per region.
 double Capacity::EstimateBallCopies() const {
   const pb::SnapshotRecord& totals = state_.head.totals();
   const double list_count = totals.user_count() - state_.head.pending_search_count();
-  if (list_count > 0 && totals.item_count() > 0) return totals.ball_copy_count() / list_count;
-  return state_.topology->GetPlacement().plan().ball_count() == 0 ? 1 : std::sqrt(resources_.node_count);
+  if (list_count > 0) return totals.ball_copy_count() / list_count;
+  const pb::Plan& plan = state_.topology->GetPlacement().plan();
+  return plan.ball_count() == 0 ? 1 : std::min<double>(std::sqrt(resources_.node_count), plan.groups_size());
 }
 
 RowBytes Capacity::EstimateFutureBytes(const Backlog& backlog, double ball_copies) const {
@@ -135,13 +146,22 @@ double Capacity::ComputeMaxBallCopies() const {
   if (resources_.node_count == 0) return std::numeric_limits<double>::infinity();
   const auto do_copies_fit = [&](double ball_copies) {
     const RowBytes rows = EstimateFutureBytes({}, ball_copies);
-    return rows.required_memory < resources_.usable_memory_bytes &&
+    if (rows.required_memory >= resources_.usable_memory_bytes) return false;
+    return ball_copies <= EstimateBallCopies() ||
            EstimatePeakDiskBytes(rows, resources_.usable_memory_bytes, resources_.node_count,
                                  GetCopyCount()) < kUsableDiskShare * resources_.disk_bytes;
   };
   double ball_copies = state_.topology->GetLiveNodes().size();
   while (ball_copies > 1 && !do_copies_fit(ball_copies)) ball_copies *= 0.95;
-  return std::max({1.0, ball_copies, EstimateBallCopies()});
+  return std::max({1.0, ball_copies, DoBallCopiesExceedMemory() ? 1 : EstimateBallCopies()});
+}
+
+bool Capacity::DoBallCopiesExceedMemory() const {
+  // Below this mean, a plan would lose its regions for little memory.
+  constexpr double kMinBallCopies = 1.1;
+  const double ball_copies = EstimateBallCopies();
+  return resources_.node_count > 0 && ball_copies > kMinBallCopies &&
+         EstimateFutureBytes({}, ball_copies).required_memory >= resources_.usable_memory_bytes;
 }
 
 Capacity::Demand Capacity::GetMemoryDemand(const Resources& resources, const Backlog& backlog) const {
@@ -210,11 +230,36 @@ void Capacity::RequireHeadroomForDrain(std::string_view name, const Backlog& bac
   // The data of a node that is down or draining has to fit on the others in any case.
   const rpc::NodeId node = state_.topology->FindNode(name);
   if (!state_.topology->IsLive(node) || state_.topology->GetMember(node).is_draining()) return;
+  if (!EnsureUsage()) throw Error(ErrorCode::kTryAgain, "{}", kNoUsageMessage);
   if (const std::string shortage = DescribeShortage(SumResources(name), backlog); !shortage.empty())
     throw Error(ErrorCode::kInvalid, "draining '{}' would leave {}", name, shortage);
 }
 
+void Capacity::RequireMemoryToJoin(std::string_view name, uint64_t memory_limit_bytes) const {
+  if (!state_.topology || memory_limit_bytes == 0) return;
+  // A member's disk may be needed, whatever its memory is.
+  const rpc::NodeId node = state_.topology->FindNode(name);
+  if (node != rpc::kNoNode && !state_.topology->GetMember(node).is_retired()) return;
+  // The new node is the one whose loss the cluster keeps room for.
+  const auto survivor_count =
+      std::ranges::count(state_.topology->GetPlacement().members(), false, &pb::Member::is_draining);
+  const double share_bytes = EstimateFutureBytes({}, EstimateBallCopies()).required_memory / survivor_count;
+  if (share_bytes < ComputeRowMemoryLimit(memory_limit_bytes)) return;
+  if (!EnsureUsage() || reports_.empty()) throw Error(ErrorCode::kTryAgain, "{}", kNoUsageMessage);
+  // A full cluster must be able to grow, also by machines whose default limits differ slightly.
+  const uint64_t min_limit_bytes =
+      std::ranges::min(reports_, {}, &pb::NodeStatus::memory_limit_bytes).memory_limit_bytes();
+  if (memory_limit_bytes >= 0.99 * min_limit_bytes) return;
+  throw Error(
+      ErrorCode::kInvalid,
+      "'{}' cannot join: its share of the rows needs {}, but its --memory-limit of {} has room for {}. "
+      "Raise it to the {} of the other nodes",
+      name, FormatByteSize(share_bytes), FormatByteSize(memory_limit_bytes),
+      FormatByteSize(ComputeRowMemoryLimit(memory_limit_bytes)), FormatByteSize(min_limit_bytes));
+}
+
 void Capacity::RequireHeadroom(const Backlog& backlog) {
+  if (!EnsureUsage()) throw Error(ErrorCode::kBusy, "{}", kNoUsageMessage);
   last_shortage_ = DescribeShortage(resources_, backlog);
   last_shortage_time_ = usage_time_;
   if (!last_shortage_.empty()) throw Error(ErrorCode::kBusy, "{}", last_shortage_);
@@ -283,7 +328,7 @@ bool Capacity::HasUndeletedSegments() const {
 }
 
 bool Capacity::HasRoomForRound(const Backlog& backlog) const {
-  return resources_.disk_bytes == 0 ||
+  return !EnsureUsage() || resources_.disk_bytes == 0 ||
          GetFreeSegmentBytes() * GetCopyCount() >= EstimateRequiredFreeBytes(resources_, backlog);
 }
 

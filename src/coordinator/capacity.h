@@ -7,6 +7,7 @@
 
 #include <array>
 #include <deque>
+#include <functional>
 #include <vector>
 
 #include "base/runtime.h"
@@ -18,24 +19,34 @@ namespace snapknn::coordinator {
 
 class Capacity {
  public:
-  // Both arguments must outlive this object.
-  Capacity(const ClusterConfig& config, const ClusterState& state) : config_(config), state_(state) {}
+  // `config` and `state` must outlive this object. `record_usage` must call RecordUsage. It runs before a
+  // decision for which no usage is recorded yet, as at the start of a term.
+  Capacity(const ClusterConfig& config, const ClusterState& state, std::function<void()> record_usage = {})
+      : config_(config), state_(state), record_usage_(std::move(record_usage)) {}
 
   // Takes the name and the latest reported usage of each live node. Call it several times per second.
   void RecordUsage(Duration now, std::vector<pb::NodeStatus> live_nodes);
 
   // Throws Error(kBusy), naming the resource, if the cluster has no room for `backlog`. Takes constant time.
   void RequireHeadroom(const Backlog& backlog);
-  // Throws Error(kInvalid) if the cluster would be full after a drain of the node `name`.
+  // Throws Error(kInvalid) if the cluster would be full after a drain of the node `name`, and
+  // Error(kTryAgain) if that is not known yet.
   void RequireHeadroomForDrain(std::string_view name, const Backlog& backlog) const;
+  // Throws Error(kInvalid) if `name` is a new node whose even share of the rows exceeds its memory, and whose
+  // limit is below that of the others.
+  void RequireMemoryToJoin(std::string_view name, uint64_t memory_limit_bytes) const;
   // Also adds the problems of a full cluster, and of disk space that cannot be reclaimed.
   void DescribeHeadroom(const Backlog& backlog, pb::ClusterStatus& status) const;
 
   // Returns how far all rows, spillable ones included, are below half of the memory capacity. The planner may
   // spend this on ball copies. It may be negative, and is 0 if no node has reported a limit.
   double EstimateSpareMemory() const;
-  // Returns the mean copies of a ball with which all users fit. It is at least the present mean.
+  // Returns the mean copies of a ball with which all users fit. It is at least the present mean, unless
+  // DoBallCopiesExceedMemory.
   double ComputeMaxBallCopies() const;
+  // Returns whether the rows do not fit into the memory once every ball has the present mean of the copies,
+  // and fewer regions would need less. Removals widen the balls, and pass no admission.
+  bool DoBallCopiesExceedMemory() const;
 
   // Returns whether the disks have room for the largest round that `backlog` and the next cutoff can cause,
   // and for a compaction after it.
@@ -90,6 +101,8 @@ class Capacity {
     double pending_checkpoint_bytes = 0;
   };
 
+  // Returns false if no live node has sent a heartbeat to this coordinator.
+  bool EnsureUsage() const;
   double GetCopyCount() const;
   // Leaves out the nodes that are draining, and the node `drained_name`.
   Resources SumResources(std::string_view drained_name = "") const;
@@ -121,7 +134,9 @@ class Capacity {
 
   const ClusterConfig& config_;
   const ClusterState& state_;
+  const std::function<void()> record_usage_;
 
+  bool has_usage_ = false;
   std::vector<pb::NodeStatus> reports_;
   // RowBytes::required_memory at each recent RecordUsage. The reports include only the oldest for certain.
   std::deque<std::pair<Duration, double>> required_memory_history_;

@@ -242,7 +242,51 @@ TEST_F(CapacityTest, UsersOfAPlanForBallsMayGetTheCopiesOfASquareGrid) {
   state_.head.set_pending_search_count(1'000'000);
   const double first_share = RecordAndDescribe().memory_capacity_used();
   EditPlacement([](pb::Placement& placement) { placement.mutable_plan()->set_ball_count(1'000'000); });
+  EXPECT_EQ(RecordAndDescribe().memory_capacity_used(), first_share);
+  EditPlacement([](pb::Placement& placement) {
+    pb::Plan& plan = *placement.mutable_plan();
+    plan.mutable_groups(0)->mutable_nodes()->RemoveLast();
+    plan.add_groups()->add_nodes(3);
+  });
   EXPECT_GT(RecordAndDescribe().memory_capacity_used(), 1.1 * first_share);
+}
+
+TEST_F(CapacityTest, BallsWithoutItemsGetAsFewCopiesAsFit) {
+  EditPlacement([](pb::Placement& placement) { placement.mutable_plan()->set_ball_count(1'000'000); });
+  StoreRows(0, 1'800'000, 2);
+  EXPECT_GT(RecordAndDescribe().memory_capacity_used(), 1);
+  const double ball_copies = capacity_.ComputeMaxBallCopies();
+  EXPECT_LT(ball_copies, 2);
+  StoreRows(0, 1'800'000, ball_copies);
+  EXPECT_LT(RecordAndDescribe(1min).memory_capacity_used(), 1);
+}
+
+TEST_F(CapacityTest, NewCoordinatorAdmitsNothingWithoutTheUsage) {
+  StoreRows(CountItems(1.1));
+  std::vector<pb::NodeStatus> reports;
+  Capacity capacity(config_, state_, [&] { capacity.RecordUsage(0s, reports); });
+  const auto drain_node = [&] { capacity.RequireHeadroomForDrain("node-3", {}); };
+  EXPECT_THAT(drain_node, ThrowsMessage<Error>(HasSubstr("is waiting")));
+  EXPECT_THAT([&] { capacity.RequireHeadroom({}); }, ThrowsMessage<Error>(HasSubstr("is waiting")));
+  reports = nodes_;
+  EXPECT_THAT(drain_node, ThrowsMessage<Error>(HasSubstr("not enough memory")));
+}
+
+TEST_F(CapacityTest, DisksThatHaveNotReportedAreAsFullAsTheOthers) {
+  for (pb::NodeStatus& node : nodes_) node.set_disk_bytes(90'000 * kMegabyte);
+  nodes_.resize(2);
+  EXPECT_GT(RecordAndDescribe().disk_capacity_used(), 1);
+}
+
+TEST_F(CapacityTest, NewNodeNeedsMemoryForItsShareOrTheLimitOfTheOthers) {
+  StoreRows(CountItems(0.5));
+  RecordAndDescribe();
+  EXPECT_NO_THROW(capacity_.RequireMemoryToJoin("added", 600 * kMegabyte));
+  EXPECT_THAT([&] { capacity_.RequireMemoryToJoin("added", 400 * kMegabyte); },
+              ThrowsMessage<Error>(HasSubstr("--memory-limit")));
+  EXPECT_NO_THROW(capacity_.RequireMemoryToJoin("node-1", 400 * kMegabyte));
+  StoreRows(CountItems(2));
+  EXPECT_NO_THROW(capacity_.RequireMemoryToJoin("added", 1000 * kMegabyte));
 }
 
 TEST_F(CapacityTest, SpillableRowsUseUpSpareMemory) {

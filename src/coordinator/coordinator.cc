@@ -238,6 +238,7 @@ void Coordinator::CheckHeartbeat(const pb::HeartbeatRequest& request) {
     throw Error(ErrorCode::kInvalid, "the data directory belongs to another cluster than the metadata");
   }
   CheckSchema(request.schema(), CreateSchema(term_.GetConfig()));
+  capacity_.RequireMemoryToJoin(request.member().name(), request.usage().memory_limit_bytes());
   // Without the lease, a newer revision may be that of the next coordinator.
   if (session_.HasLease() && !state_.ContainsRevision(request.revision())) {
     CountProbe("rollback_detected");

@@ -84,7 +84,8 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
   PhaseTracker phases_{term_.GetRuntime()};
   Membership membership_;
   StepCaller steps_{term_, state_, rpc_};
-  Capacity capacity_{term_.GetConfig(), state_};
+  Capacity capacity_{term_.GetConfig(), state_,
+                     [this] { capacity_.RecordUsage(term_.GetTime(), membership_.ListLiveUsage()); }};
   SnapshotSchedule schedule_{term_, state_, membership_};
   Sequencer sequencer_{term_, state_, capacity_, schedule_, segment_client_};
   SegmentRepair repair_{term_, state_, phases_, membership_, rpc_};

@@ -105,6 +105,23 @@ bool Replanner::HasTooManyCopies() const {
          (may_plan_use_spare_memory_ && is_memory_short);
 }
 
+// The planner's sample may underestimate the copies. An attempt is repeated only if something has changed.
+bool Replanner::NeedsFewerRegions() const {
+  const pb::Head& head = state_.head;
+  const uint64_t min_ball_count = std::min(head.totals().user_count(), term_.GetTuning().min_replan_count);
+  if (GetBallCount(head) < std::max<uint64_t>(min_ball_count, 1) || !capacity_.DoBallCopiesExceedMemory())
+    return false;
+  // Until the next round, the totals are those of the previous plan.
+  return head.round().number() > plan_change_round_ &&
+         (state_.topology->GetPlacement().plan().groups_size() != oversized_region_count_ ||
+          EstimateFutureCopies() > 1.1 * oversized_copy_count_);
+}
+
+double Replanner::EstimateFutureCopies() const {
+  const pb::SnapshotRecord& totals = state_.head.totals();
+  return static_cast<double>(totals.ball_copy_count()) * totals.user_count() / GetBallCount(state_.head);
+}
+
 double Replanner::GetCopiesPerGridSide() const {
   return state_.head.totals().ball_copy_count() / std::sqrt(state_.topology->GetLiveNodes().size());
 }
@@ -119,11 +136,13 @@ uint64_t Replanner::GetSpareMemoryBytes() const {
 
 bool Replanner::IsPlanDue() {
   const pb::Head& head = state_.head;
+  if (!IsBusy()) is_plan_for_memory_ = false;
+  if (!capacity_.DoBallCopiesExceedMemory()) oversized_region_count_ = 0;
   const bool has_ball_sample =
       GetBallCount(head) >= std::min(head.totals().user_count(), GetBallSampleSize());
   return !IsBusy() &&
          (is_requested_ || (ExceedsGrowthThreshold(head.totals()) && has_ball_sample) || HasDrifted() ||
-          ((HaveNodesChanged() || HasTooManyCopies()) && !HasRecentlyLostNode()));
+          NeedsFewerRegions() || ((HaveNodesChanged() || HasTooManyCopies()) && !HasRecentlyLostNode()));
 }
 
 Task<Replanner::Sample> Replanner::TakeSample() {
@@ -138,6 +157,12 @@ Task<Replanner::Sample> Replanner::TakeSample() {
                                            std::max<uint64_t>(sample.ball_count, 1));
   sample.step = co_await steps_.RunStep(request);
   is_requested_ = false;
+  is_plan_for_memory_ = NeedsFewerRegions();
+  if (is_plan_for_memory_) {
+    CountProbe("replan_for_memory");
+    oversized_region_count_ = state_.topology->GetPlacement().plan().groups_size();
+    oversized_copy_count_ = EstimateFutureCopies();
+  }
   sampled_copies_per_grid_side_ = GetCopiesPerGridSide();
   new_item_count_ = 0;
   matched_pair_counts_.clear();
@@ -239,6 +264,7 @@ void Replanner::MoveShards(Transaction& transaction, pb::Placement& placement, b
     }
   }
   if (placement.next_plan().id() != placement.plan().id()) CountProbe("replan");
+  plan_change_round_ = state_.head.round().number();
   placement.mutable_plan()->Swap(placement.mutable_next_plan());
   placement.clear_next_plan();
   placement.clear_moved_shard_count();

@@ -40,6 +40,12 @@ class Replanner {
   }
   uint64_t GetBallSampleSize() const;
   bool IsPlanDue();
+  // Returns whether the balls have so many copies that they will not fit into the memory under this plan.
+  bool NeedsFewerRegions() const;
+  // Returns whether the remaining searches must wait for the plan that NeedsFewerRegions has caused.
+  bool IsReducingRegions() const {
+    return is_plan_for_memory_ && IsBusy() && state_.head.pending_search_count() > 0;
+  }
   // Returns whether a plan is being computed or moved to.
   bool IsBusy() const { return is_computing_ || HasShardsToMove(); }
   bool HasShardsToMove() const { return new_plan_ || state_.topology->GetPlacement().has_next_plan(); }
@@ -67,6 +73,8 @@ class Replanner {
   // Returns the ball copies of a square grid of the live nodes, which needs no spare memory.
   double CountGridCopies() const;
   bool HasTooManyCopies() const;
+  // Returns the count of ball copies once all users are searched. There must be a ball.
+  double EstimateFutureCopies() const;
   // Returns the count of ball copies over the square root of the live node count.
   double GetCopiesPerGridSide() const;
   uint64_t GetSpareMemoryBytes() const;
@@ -83,7 +91,12 @@ class Replanner {
 
   bool may_plan_use_spare_memory_ = true;  // This is unknown for the plan of an earlier coordinator.
   double sampled_copies_per_grid_side_ = 0;
-  uint64_t checked_epoch_ = 0;  // needs_new_regions_ describes this epoch.
+  bool is_plan_for_memory_ = false;
+  // These two describe the last plan that was replaced because of NeedsFewerRegions.
+  int oversized_region_count_ = 0;
+  double oversized_copy_count_ = 0;
+  uint64_t plan_change_round_ = 0;  // The last round before the current plan served all shards.
+  uint64_t checked_epoch_ = 0;      // needs_new_regions_ describes this epoch.
   bool needs_new_regions_ = false;
   // These two count the rounds since the last sample.
   uint64_t new_item_count_ = 0;

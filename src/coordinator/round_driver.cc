@@ -13,7 +13,10 @@ Task<> RoundDriver::DriveRounds() {
   // Late snapshots may use as much time as they have just lost, before a replan or a new placement interrupts
   // the rounds again. Neither can then starve the other.
   const Duration catch_up_end_time = term_.GetTime() + (term_.GetTime() - last_decision_time_);
-  const auto is_catching_up = [&] { return term_.GetTime() < catch_up_end_time && IsSnapshotDue(); };
+  const auto is_catching_up = [&] {
+    return term_.GetTime() < catch_up_end_time && IsSnapshotDue() && !replanner_.NeedsFewerRegions() &&
+           !replanner_.IsReducingRegions();
+  };
   while (true) {
     if (steps_.HasEpochEnded()) throw Error(ErrorCode::kTryAgain, "a node has failed");
     last_decision_time_ = term_.GetTime();
@@ -25,7 +28,8 @@ Task<> RoundDriver::DriveRounds() {
         return replanner_.ComputePlan(std::move(sample));
       });
     }
-    const bool awaits_plan = replanner_.IsBusy() && replanner_.NeedsInitialPlan(state_.head.totals());
+    const bool awaits_plan = replanner_.IsReducingRegions() ||
+                             (replanner_.IsBusy() && replanner_.NeedsInitialPlan(state_.head.totals()));
     const bool awaits_nodes = !can_store && (sequencer_.GetBacklog().entry_count > 0 ||
                                              sequencer_.GetPacer().GetRoundTime() != Duration::max());
     if (sequencer_.GetBacklog().entry_count == 0) backlog_start_time_ = term_.GetTime();
