@@ -1,0 +1,27 @@
+# A damaged revision file hid a rollback
+
+## How it showed
+
+A model tester of the metadata members rolled back a single member, and flipped a bit in the only node's `revision` file. Snapshot 2 followed snapshot 3.
+That a failed write of the file was ignored was found by reading.
+
+## Cause
+
+Every error of the read counted as an empty disk.
+
+## Fix
+
+A node whose file is unreadable does not become the coordinator until it has joined one. It reads the file again at each attempt, since the error may
+pass. Refusing to start was rejected: the other nodes can repair the file.
+
+A coordinator whose own write fails asks up to three other nodes to store the revision before it replies. They do so only within a term that they have
+joined; otherwise they could overwrite the evidence of a rollback.
+
+## Tests
+
+`MetadataIntegrityTest.DamagedRevisionFilesDoNotHideARollback` and `UnwritableRevisionFileDoesNotHideARollback`.
+
+## Cost and limits
+
+One new peer call. If no node has an intact file, an operator must delete one. If none of the four disks stores a revision, the commit is still reported,
+because full disks need commits to free their space.
