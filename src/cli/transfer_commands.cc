@@ -29,6 +29,8 @@ void AddSendFlags(CLI::App& command, transfer::SendOptions& options) {
       .add_option("--progress-file", options.progress_file,
                   "Record progress here, so that the same command resumes after an interruption")
       ->type_name("FILE");
+  command.add_flag("--resend-unacknowledged", options.may_resend,
+                   "Resume even if requests without an acknowledgment may be applied twice");
 }
 
 void AddQuotingFlag(CLI::App& command, formats::TableOptions& options) {
@@ -71,8 +73,16 @@ void AddImportCommand(CLI::App& app) {
   CLI::Option* const vector_column =
       add_column("--vector-column", input.table.vector_column, "The column of vectors")
           ->capture_default_str();
-  add_column("--user-id-column", input.users.id_column, "Replaces --id-column for --users")->needs(users);
-  add_column("--item-id-column", input.items.id_column, "Replaces --id-column for --items")->needs(items);
+  // CLI11 would read an empty name, which selects an unnamed index, as nullopt.
+  const auto add_id_column = [&](const char* flag, transfer::InputFiles& files, const char* description) {
+    return command
+        .add_option_function<std::string>(
+            flag, [&files](const std::string& name) { files.id_column = name; }, description)
+        ->type_name("NAME")
+        ->group("Tables");
+  };
+  add_id_column("--user-id-column", input.users, "Replaces --id-column for --users")->needs(users);
+  add_id_column("--item-id-column", input.items, "Replaces --id-column for --items")->needs(items);
   add_column("--user-vector-column", input.users.vector_column, "Replaces --vector-column for --users")
       ->needs(users);
   add_column("--item-vector-column", input.items.vector_column, "Replaces --vector-column for --items")
@@ -82,6 +92,10 @@ void AddImportCommand(CLI::App& app) {
           ->capture_default_str();
   add_column("--ignore-column", input.ignored_columns,
              "Do not read this column, even if it looks like expire times");
+  add_column("--user-ignore-column", input.users.ignored_columns, "Like --ignore-column, only for --users")
+      ->needs(users);
+  add_column("--item-ignore-column", input.items.ignored_columns, "Like --ignore-column, only for --items")
+      ->needs(items);
   command
       .add_flag("!--no-header", input.table.has_header,
                 "CSV files have no header, and the column flags take positions (default: ID 1, vector 2)")
@@ -102,6 +116,7 @@ void AddImportCommand(CLI::App& app) {
   command.callback([=] {
     if (!*users && !*items) throw CLI::RequiredError("--users or --items");
     options->input.requires_expire_column = expire_column->count() > 0;
+    options->input.table.may_infer_ids = id_column->count() == 0;
     if (formats::TableOptions& table = options->input.table; !table.has_header) {
       if (!*id_column) table.id_column = "1";
       if (!*vector_column) table.vector_column = "2";

@@ -146,7 +146,8 @@ def test_csv_layouts_give_the_same_rows(empty_cluster, client, tmp_path, name, c
 
 @pytest.mark.parametrize("file_format", ["parquet", "csv"])
 @pytest.mark.parametrize(
-    ("ids", "index_name"), [(IDS, "id"), (IDS, None), (range(3), "id"), (range(5, 11, 2), None)]
+    ("ids", "index_name"),
+    [(IDS, "id"), ([2**40, 0, 7], None), (range(3), "id"), (range(5, 11, 2), "id")],
 )
 def test_pandas_index_holds_the_ids(empty_cluster, client, tmp_path, file_format, ids, index_name):
     frame = pytest.importorskip("pandas").DataFrame({"vector": LISTS}, index=ids).rename_axis(index_name)
@@ -297,4 +298,71 @@ def test_expire_time_in_a_map_is_not_dropped(empty_cluster, client, tmp_path):
 def test_flag_selects_a_named_vector(empty_cluster, client, tmp_path):
     path = write_table(tmp_path / "a.parquet", vector=[{"text": [1.0], "image": row} for row in LISTS])
     run_command(empty_cluster, "import", "--items", path, "--vector-column=vector.image", "--wait")
+    assert_items(client, IDS, VECTORS, EXPECTED_TIMES)
+
+
+@pytest.mark.parametrize("file_format", ["parquet", "csv"])
+@pytest.mark.parametrize("index_name", [None, "__null_dask_index__", "index"])
+@pytest.mark.parametrize("ids", [IDS, range(5, 11, 2)])
+def test_row_numbers_become_ids_only_on_request(
+    empty_cluster, client, tmp_path, file_format, index_name, ids
+):
+    frame = pytest.importorskip("pandas").DataFrame({"vector": LISTS}, index=ids).rename_axis(index_name)
+    getattr(frame, f"to_{file_format}")(path := tmp_path / f"a.{file_format}")
+    arguments = [empty_cluster, "import", "--items", path, "--wait"]
+    assert "--id-column" in get_error_output(*arguments)
+    run_command(
+        *arguments, "--id-column", index_name or {"parquet": "__index_level_0__", "csv": ""}[file_format]
+    )
+    assert_items(client, ids, VECTORS)
+
+
+def test_index_does_not_replace_a_requested_or_partition_column(module_cluster, tmp_path):
+    frame = pytest.importorskip("pandas").DataFrame({"vector": LISTS}, index=IDS).rename_axis("author")
+    (tmp_path / "id=5").mkdir()
+    for name, flags in (("a.parquet", ["--id-column=clip"]), ("id=5/a.parquet", [])):
+        frame.to_parquet(tmp_path / name)
+        assert "has no column" in get_error_output(
+            module_cluster, "import", "--items", tmp_path / name, *flags
+        )
+
+
+@pytest.mark.parametrize(
+    ("name", "columns"),
+    [
+        ("meta.ttl", {"expire_time_ms": None, "meta": ["a", '{"b": 1}', '{"ttl": 60}']}),
+        ("meta.ttl", {"meta": pa.array(["a", '{"ttl": 60}', None]).dictionary_encode()}),
+        ("meta.ttl", {"expire_time_ms": None, "meta": [[], [{"ttl": None}], [{"ttl": 60}]]}),
+        ("meta.ttl", {"meta": pa.array([{}, {"ttl": 60}, None], pa.map_(pa.string(), pa.int64()))}),
+        ("expires_at", {"expires_at": TIMESTAMPS.take([0, 0, 0])}),
+        ("end_ts", {"end_ts": TIMESTAMPS.take([1, 0, 1])}),
+    ],
+)
+def test_expire_time_in_an_unread_column_is_not_dropped(module_cluster, tmp_path, name, columns):
+    arguments = [
+        module_cluster,
+        "import",
+        "--items",
+        write_table(tmp_path / "a.parquet", **columns),
+        "--dry-run",
+    ]
+    assert f'"{name}" looks like an expire time' in get_error_output(*arguments)
+    run_command(*arguments, "--ignore-column", name)
+
+
+def test_other_times_beside_the_expire_column_are_accepted(empty_cluster, client, tmp_path):
+    columns = {
+        "ttl": [60, None, 60],
+        "created_at": TIMESTAMPS.take([0, 0, 0]),
+        "tags": pa.array([["a"], ["[b]"], None], pa.list_(pa.string_view())),
+    }
+    run_command(empty_cluster, "import", "--items", write_table(tmp_path / "a.parquet", **columns), "--wait")
+    assert_items(client, IDS, VECTORS, EXPECTED_TIMES)
+
+
+def test_int96_in_a_map_of_another_case(empty_cluster, client, tmp_path):
+    tags = pa.array([{"expires_at": time} for time in TIMES], pa.map_(pa.string(), TIMESTAMPS.type))
+    options = {"use_deprecated_int96_timestamps": True, "store_schema": False}
+    path = write_table(tmp_path / "a.parquet", options, expire_time_ms=None, TAGS=tags)
+    run_command(empty_cluster, "import", "--items", path, "--expire-column=tags.expires_at", "--wait")
     assert_items(client, IDS, VECTORS, EXPECTED_TIMES)

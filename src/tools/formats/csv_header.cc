@@ -45,14 +45,22 @@ Names ListNames(const CsvRecord& record, bool has_header) {
   return names;
 }
 
+// The first line break outside quotes ends every row. `dialect` has the terminator LF.
+char DetectTerminator(std::string_view text, CsvDialect dialect) {
+  const size_t line_size = SplitFirstRecord(text.substr(0, kMaxFirstRowBytes), dialect).text.size();
+  dialect.terminator = '\r';
+  const size_t break_index = SplitFirstRecord(text.substr(0, line_size), dialect).text.size();
+  const size_t next_index = text.find_first_not_of('\r', break_index);
+  return break_index < line_size && (next_index == std::string_view::npos || text[next_index] != '\n') ? '\r'
+                                                                                                       : '\n';
+}
+
 // Prefers a separator that yields the vector column, then the ID column, and then the most columns.
 CsvDialect DetectDialect(std::string_view text, const TableOptions& options) {
-  const size_t break_index = text.find_first_of("\r\n");
-  const size_t next_index = text.find_first_not_of('\r', break_index);
-  const bool has_only_cr = break_index != std::string_view::npos &&
-                           (next_index == std::string_view::npos || text[next_index] != '\n');
   const auto create_dialect = [&](char separator) {
-    return CsvDialect{separator, has_only_cr ? '\r' : '\n', options.quoting.value_or(CsvQuoting::kRfc4180)};
+    CsvDialect dialect{separator, '\n', options.quoting.value_or(CsvQuoting::kRfc4180)};
+    dialect.terminator = DetectTerminator(text, dialect);
+    return dialect;
   };
   const auto compute_rank = [&](char separator) {
     const CsvRecord record = SplitFirstRecord(text, create_dialect(separator));
@@ -126,7 +134,8 @@ CsvHeader ParseCsvHeader(std::string_view text, const TableOptions& options) {
   const std::optional<size_t> vector_index = find_unique_column(options.vector_column);
   if (!options.expire_column.empty()) header.expire_index = find_unique_column(options.expire_column);
   // The index of a pandas table holds the IDs if no other column can.
-  header.has_inferred_ids = !id_index && names[0].empty() && names.size() == (header.expire_index ? 3 : 2);
+  header.has_inferred_ids =
+      options.may_infer_ids && !id_index && names[0].empty() && names.size() == (header.expire_index ? 3 : 2);
   if (header.has_inferred_ids) id_index = 0;
   if (!options.has_header && id_index && vector_index) CheckFirstLineIsNoHeader(record);
   if (options.has_header && !(id_index && vector_index)) CheckFirstLineIsNoRow(text, header.dialect);

@@ -11,6 +11,8 @@
 
 namespace snapknn::formats {
 
+constexpr size_t kMaxFirstRowBytes = 8 << 20;
+
 struct CsvHeader {
   CsvDialect dialect;
   std::vector<std::string> names;  // In a file without a header, the names are the positions from 1.

@@ -29,12 +29,21 @@ size_t FindClosingQuote(std::string_view text, size_t start, CsvQuoting quoting)
   return text.size();
 }
 
+bool EndsWithinBackslashValue(const CsvRecord& record, CsvDialect dialect) {
+  if (dialect.quoting != CsvQuoting::kRfc4180 || !HasBackslashQuote(record)) return false;
+  dialect.quoting = CsvQuoting::kBackslash;
+  std::string_view text = record.text;
+  CsvRecord other;
+  TakeCsvRecord(text, dialect, other);
+  return other.has_open_quote;
+}
+
 }  // namespace
 
 void TakeCsvRecord(std::string_view& text, const CsvDialect& dialect, CsvRecord& record) {
   record.fields.clear();
   record.line_count = 1;
-  record.has_open_quote = record.has_text_after_quote = false;
+  record.has_open_quote = record.has_text_after_quote = record.has_unquoted_quote = false;
   size_t line_end = FindOrEnd(text, dialect.terminator, 0);
   for (size_t start = 0; start <= line_end;) {
     const size_t opening_index = text.find_first_not_of(' ', start);
@@ -56,6 +65,7 @@ void TakeCsvRecord(std::string_view& text, const CsvDialect& dialect, CsvRecord&
       }
     }
     while (field.ends_with('\r')) field.remove_suffix(1);
+    record.has_unquoted_quote |= !is_quoted && field.ends_with('"');
     record.fields.push_back(field);
     start = end + 1;
   }
@@ -82,12 +92,17 @@ void CsvBlockReader::SkipRecord(const CsvDialect& dialect) {
   unread_.first_line_number += record.line_count;
 }
 
-CsvBlock CsvBlockReader::ReadBlock(const CsvDialect& dialect, size_t min_size) {
+CsvBlock CsvBlockReader::ReadBlock(const CsvDialect& dialect, size_t min_size, size_t max_record_count) {
+  constexpr size_t kLookaheadBytes = 1 << 20;
   bool has_more_text = unread_.text.size() > min_size || ExtendUnreadText(min_size);
   CsvRecord record;
   size_t size = 0;
   uint64_t line_count = 0;
-  while (size < unread_.text.size() && size <= min_size) {
+  size_t record_count = 0;
+  size_t lookahead_end = 0;
+  const auto is_within_limits = [&] { return size <= min_size && record_count < max_record_count; };
+  while (is_within_limits() || size < lookahead_end) {
+    if (size == unread_.text.size() && (size >= lookahead_end || !ExtendUnreadText(kLookaheadBytes))) break;
     std::string_view rest = unread_.text.substr(size);
     TakeCsvRecord(rest, dialect, record);
     if (record.has_open_quote && has_more_text && record.text.size() <= kMaxLineBytes) {
@@ -95,7 +110,10 @@ CsvBlock CsvBlockReader::ReadBlock(const CsvDialect& dialect, size_t min_size) {
       has_more_text = ExtendUnreadText(record.text.size());
       continue;
     }
+    if (is_within_limits() && EndsWithinBackslashValue(record, dialect))
+      lookahead_end = size + kLookaheadBytes;
     size = unread_.text.size() - rest.size();
+    ++record_count;
     line_count += record.line_count;
   }
   CsvBlock block{{unread_.owner, unread_.text.substr(0, size)}, unread_.first_line_number};

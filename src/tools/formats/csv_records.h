@@ -29,10 +29,15 @@ struct CsvRecord {
   uint64_t line_count = 0;
   bool has_open_quote = false;        // The text ends within a quoted value.
   bool has_text_after_quote = false;  // A closing quote does not end its field.
+  bool has_unquoted_quote = false;    // A field that does not start with a quote ends with one.
 };
 
 // Removes the first record from `text`, and stores it in `record`, whose memory is reused.
 void TakeCsvRecord(std::string_view& text, const CsvDialect& dialect, CsvRecord& record);
+
+inline bool HasBackslashQuote(const CsvRecord& record) {
+  return record.text.find("\\\"") != std::string_view::npos;
+}
 
 struct CsvBlock : TextBuffer {
   uint64_t first_line_number = 1;
@@ -48,8 +53,10 @@ class CsvBlockReader {
   const CsvBlock& PeekStart(size_t min_size);
   void SkipRecord(const CsvDialect& dialect);
 
-  // Returns an empty block at the end of the file. A record whose quote is never closed ends its block.
-  CsvBlock ReadBlock(const CsvDialect& dialect, size_t min_size);
+  // Returns an empty block at the end of the file. A record whose quote is never closed ends its block. A
+  // block exceeds both limits by up to 1 MiB rather than end within what backslash escapes would make a
+  // quoted value.
+  CsvBlock ReadBlock(const CsvDialect& dialect, size_t min_size, size_t max_record_count = SIZE_MAX);
 
  private:
   bool ExtendUnreadText(size_t min_size) { return unread_.AppendBlock(lines_.ReadBlock(min_size)); }

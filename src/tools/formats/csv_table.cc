@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "tools/formats/column_errors.h"
 #include "tools/formats/csv_header.h"
 #include "tools/formats/csv_records.h"
 #include "tools/formats/field_text.h"
@@ -18,6 +19,7 @@ struct CsvFile {
   std::string path;
   TableOptions options;
   CsvHeader header;
+  uint64_t first_line_number = 1;
 };
 
 template <typename... Arguments>
@@ -27,21 +29,23 @@ template <typename... Arguments>
               fmt::format(format, std::forward<Arguments>(arguments)...));
 }
 
-bool HasBackslashQuote(const CsvRecord& record) { return record.text.find("\\\"") != std::string_view::npos; }
-
 bool IsBlank(std::string_view text) { return std::ranges::all_of(text, absl::ascii_isspace); }
 
 // A writer that does not quote, or that escapes with backslashes, can produce valid RFC 4180 text by chance:
 // one title starts with a quote, and a later one ends with a quote. Returns whether the text of `record`
-// has several rows when it is read with `quoting`.
-bool HasSeveralRows(const CsvRecord& record, const CsvHeader& header, CsvQuoting quoting) {
+// has several rows when it is read with `quoting`. `sets_column_count` says that `header` has its column
+// count from `record`.
+bool HasSeveralRows(const CsvRecord& record, const CsvHeader& header, CsvQuoting quoting,
+                    bool sets_column_count) {
   CsvDialect dialect = header.dialect;
   dialect.quoting = quoting;
   std::vector<RowFields> rows;
   CsvRecord other;
   for (std::string_view text = record.text; !text.empty();) {
     TakeCsvRecord(text, dialect, other);
-    if (other.fields.size() != header.names.size()) continue;
+    if (sets_column_count ? other.fields.size() <= std::max(header.id_index, header.vector_index)
+                          : other.fields.size() != header.names.size())
+      continue;
     rows.push_back({.id = other.fields[header.id_index], .vector = other.fields[header.vector_index]});
   }
   if (rows.size() < 2) return false;
@@ -56,6 +60,12 @@ bool HasSeveralRows(const CsvRecord& record, const CsvHeader& header, CsvQuoting
   return std::ranges::count_if(rows, has_vector) > 1 || std::ranges::count_if(rows, has_id) > 1;
 }
 
+bool HaveDifferentValues(const CsvRecord& record, const CsvRecord& other, const CsvHeader& header) {
+  const auto is_different = [&](size_t index) { return other.fields[index] != record.fields[index]; };
+  return is_different(header.id_index) || is_different(header.vector_index) ||
+         (header.expire_index && is_different(*header.expire_index));
+}
+
 // Text after a closing quote is harmless in a value such as "Night" train or "a \"b\" c". Returns whether it
 // may have moved the end of the record or the columns that are read.
 bool MayHaveShiftedFields(const CsvRecord& record, const CsvHeader& header) {
@@ -65,10 +75,35 @@ bool MayHaveShiftedFields(const CsvRecord& record, const CsvHeader& header) {
   std::string_view text = record.text;
   CsvRecord other;
   TakeCsvRecord(text, dialect, other);
-  const auto is_different = [&](size_t index) { return other.fields[index] != record.fields[index]; };
   return other.has_open_quote || other.fields.size() != record.fields.size() ||
-         is_different(header.id_index) || is_different(header.vector_index) ||
-         (header.expire_index && is_different(*header.expire_index));
+         HaveDifferentValues(record, other, header);
+}
+
+CsvRecord StripFields(CsvRecord record) {
+  std::ranges::transform(record.fields, record.fields.begin(), StripWhitespace);
+  return record;
+}
+
+// Returns whether backslash escapes also make a valid row of `record`, but one with other values, or one that
+// includes lines that would otherwise become rows. `text` starts with the record.
+bool HasOtherBackslashReading(const CsvRecord& record, const CsvHeader& header, std::string_view text) {
+  CsvDialect dialect = header.dialect;
+  dialect.quoting = CsvQuoting::kBackslash;
+  CsvRecord other;
+  TakeCsvRecord(text, dialect, other);
+  if (other.has_open_quote || other.has_text_after_quote || other.fields.size() != record.fields.size() ||
+      !ResemblesId(other.fields[header.id_index]) ||
+      CountVectorValues(other.fields[header.vector_index]) == 0)
+    return false;
+  if (other.text.size() <= record.text.size())
+    return HaveDifferentValues(StripFields(record), StripFields(other), header);
+  // An RFC 4180 writer leaves no quote in an unquoted value, so such a quote closes the longer row's value.
+  CsvRecord next;
+  for (std::string_view lines = other.text.substr(record.text.size() + 1); !lines.empty();) {
+    TakeCsvRecord(lines, header.dialect, next);
+    if (next.has_unquoted_quote) return true;
+  }
+  return false;
 }
 
 void CheckRecord(const CsvFile& file, const CsvRecord& record, uint64_t line_number) {
@@ -93,9 +128,11 @@ void CheckRecord(const CsvFile& file, const CsvRecord& record, uint64_t line_num
         "text follows a closing quote in the row that ends on line {}, so its values may be merged; {}",
         last_line_number, kQuotingRemedy);
   }
+  const bool sets_column_count = line_number == file.first_line_number;
   if (record.line_count > 1 && !file.options.quoting &&
-      (HasSeveralRows(record, file.header, CsvQuoting::kNone) ||
-       (HasBackslashQuote(record) && HasSeveralRows(record, file.header, CsvQuoting::kBackslash)))) {
+      (HasSeveralRows(record, file.header, CsvQuoting::kNone, sets_column_count) ||
+       (HasBackslashQuote(record) &&
+        HasSeveralRows(record, file.header, CsvQuoting::kBackslash, sets_column_count)))) {
     ThrowAtLine(
         file, line_number,
         "a quoted value continues to line {}, but these lines are also rows; {}, or --quoting rfc4180 "
@@ -120,10 +157,13 @@ bool IsRepeatedHeader(const CsvFile& file, const CsvRecord& record, uint64_t lin
 void VisitRecords(const std::shared_ptr<const CsvFile>& file, const CsvBlock& block, RowVisitor visit) {
   const CsvHeader& header = file->header;
   std::vector<std::string_view> unread_columns;
+  std::vector<size_t> unread_indices;
   for (size_t index = 0; index < header.names.size(); ++index) {
-    if (index != header.id_index && index != header.vector_index && index != header.expire_index)
-      unread_columns.push_back(header.names[index]);
+    if (index == header.id_index || index == header.vector_index || index == header.expire_index) continue;
+    unread_columns.push_back(header.names[index]);
+    unread_indices.push_back(index);
   }
+  std::vector<UnreadValue> unread_values;
   RowDecoder decoder(file->options,
                      {.path = file->path,
                       .has_expire_column = header.expire_index.has_value(),
@@ -138,13 +178,20 @@ void VisitRecords(const std::shared_ptr<const CsvFile>& file, const CsvBlock& bl
         (record.line_count == 1 && IsRepeatedHeader(*file, record, line_number)))
       continue;
     CheckRecord(*file, record, line_number);
+    if (!file->options.quoting && HasBackslashQuote(record) &&
+        HasOtherBackslashReading(record, header, {record.text.begin(), block.text.end()})) {
+      ThrowAtLine(
+          *file, line_number,
+          "the row is valid with both kinds of escapes, but has other values with each; pass --quoting "
+          "backslash if Spark wrote the file, or --quoting rfc4180 if quotes are doubled");
+    }
+    unread_values.clear();
+    for (const size_t index : unread_indices)
+      unread_values.push_back({header.names[index], record.fields[index]});
     const RowFields fields{.id = record.fields[header.id_index],
                            .expire_time = header.expire_index ? record.fields[*header.expire_index] : "",
-                           .vector = record.fields[header.vector_index]};
-    // A spreadsheet may keep a note in a row without data. With a quote, it may be the end of a merged row.
-    if (fields.id.empty() && fields.expire_time.empty() && fields.vector.empty() &&
-        (file->options.quoting || record.text.find('"') == std::string_view::npos))
-      continue;
+                           .vector = record.fields[header.vector_index],
+                           .unread_values = unread_values};
     try {
       decoder.VisitRow(fields, line_number, visit);
     } catch (const Error& error) {
@@ -155,26 +202,24 @@ void VisitRecords(const std::shared_ptr<const CsvFile>& file, const CsvBlock& bl
   }
 }
 
-// Throws if the IDs of the first rows are 0, 1, 2 and so on.
+// Filtered or shuffled row numbers look like IDs. Throws unless the first ID is too long to be a row number.
 void CheckIndexHasIds(const CsvFile& file) {
-  constexpr size_t kCheckedRowCount = 1000;
   CsvBlockReader blocks(file.path);
   blocks.PeekStart(/*min_size=*/0);
   blocks.SkipRecord(file.header.dialect);
   CsvRecord record;
-  size_t row_count = 0;
-  while (row_count < kCheckedRowCount) {
-    CsvBlock block = blocks.ReadBlock(file.header.dialect, /*min_size=*/0);
-    if (block.text.empty()) break;
+  CsvBlock block;
+  while (IsBlank(record.text)) {
+    block = blocks.ReadBlock(file.header.dialect, /*min_size=*/0);
+    if (block.text.empty()) return;
     TakeCsvRecord(block.text, file.header.dialect, record);
-    if (!IsBlank(record.text) && record.fields[0] != std::to_string(row_count++)) return;
   }
-  if (row_count == 0) return;
+  if (record.fields[0].size() > kMaxRowNumberDigitCount) return;
   throw Error(
       ErrorCode::kInvalid,
-      "{}: no column has the IDs, and the pandas index only numbers the rows; add a column \"id\", or "
-      "pass --id-column '' to use the index",
-      file.path);
+      "{}: no column has the IDs, and the unnamed index may only number the rows; add a column \"id\", "
+      "or pass {} '' to use the index",
+      file.path, GetColumnFlag(file.options, ColumnRole::kId));
 }
 
 class CsvTableReader : public TableReader {
@@ -182,9 +227,9 @@ class CsvTableReader : public TableReader {
   CsvTableReader(const std::filesystem::path& path, const TableOptions& options, ChunkSize chunk_size)
       : file_(std::make_shared<CsvFile>(path, options)), chunk_size_(chunk_size), blocks_(path) {
     // A header is one line, but the first row may have several.
-    constexpr size_t kMaxFirstRowBytes = 8 << 20;
     const CsvBlock& start = blocks_.PeekStart(options.has_header ? 0 : kMaxFirstRowBytes);
     if (start.text.empty()) return;
+    file_->first_line_number = start.first_line_number;
     try {
       file_->header = ParseCsvHeader(start.text, options);
     } catch (const Error& error) {
@@ -195,7 +240,8 @@ class CsvTableReader : public TableReader {
   }
 
   TableChunk ReadChunk() override {
-    const CsvBlock block = blocks_.ReadBlock(file_->header.dialect, chunk_size_.text_bytes);
+    const CsvBlock block =
+        blocks_.ReadBlock(file_->header.dialect, chunk_size_.text_bytes, chunk_size_.text_row_count);
     if (block.text.empty()) return {};
     return std::bind_front(VisitRecords, file_, block);
   }

@@ -76,6 +76,11 @@ def encode_times(array: pa.Array, name: str) -> Frame:
             f'column "{name}" has type {array.type}; '
             "write expire times as timestamps with a time zone, or as int64 Unix milliseconds"
         )
+    if pa.types.is_float64(array.type):
+        # Arrow prints 1.9e+12, which would look like rounded text.
+        is_in_range = pc.and_(pc.greater_equal(array, 0.0), pc.less(array, 2.0**63))
+        integers = pc.if_else(is_in_range, array, 0.0).cast(pa.int64(), safe=False)
+        array = pc.if_else(is_in_range, integers.cast(pa.string()), array.cast(pa.string()))
     return encode_text(array)
 
 

@@ -17,12 +17,6 @@
 namespace snapknn::formats {
 namespace {
 
-std::string_view StripWhitespace(std::string_view text) {
-  while (!text.empty() && absl::ascii_isspace(text.front())) text.remove_prefix(1);
-  while (!text.empty() && absl::ascii_isspace(text.back())) text.remove_suffix(1);
-  return text;
-}
-
 template <typename Number>
 std::optional<Number> ParseNumber(std::string_view text) {
   Number number{};
@@ -86,6 +80,12 @@ float TakeVectorValue(std::string_view& text, size_t index) {
 
 }  // namespace
 
+std::string_view StripWhitespace(std::string_view text) {
+  while (!text.empty() && absl::ascii_isspace(text.front())) text.remove_prefix(1);
+  while (!text.empty() && absl::ascii_isspace(text.back())) text.remove_suffix(1);
+  return text;
+}
+
 std::string QuoteText(std::string_view text) {
   constexpr size_t kMaxQuotedBytes = 60;
   size_t size = std::min(text.size(), kMaxQuotedBytes);
@@ -127,7 +127,8 @@ std::optional<int64_t> ParseExpireTime(std::string_view text) {
   // pandas stores an integer column with missing values as float64, which represents a time exactly.
   const std::optional<double> number = ParseNumber<double>(text);
   if (!number || (*number != kNeverExpires && !(*number >= 0 && *number < 0x1p63))) return ParseIsoTime(text);
-  if (text.find("E+") != std::string_view::npos) {
+  // An exact mantissa has a decimal point and every digit.
+  if (text.find("E+") <= fmt::format_int(static_cast<int64_t>(*number)).size()) {
     throw Error(ErrorCode::kInvalid,
                 "the expire time {} is in the rounded notation of a spreadsheet; save it with all digits",
                 text);

@@ -14,6 +14,8 @@ namespace snapknn::formats {
 
 constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 
+std::string_view StripWhitespace(std::string_view text);
+
 // Returns the start of `text` in double quotes, with control characters escaped, for an error message.
 std::string QuoteText(std::string_view text);
 

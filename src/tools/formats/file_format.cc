@@ -6,6 +6,8 @@
 #include <string>
 
 #include "base/error.h"
+#include "tools/formats/field_text.h"
+#include "tools/formats/line_reader.h"
 #include "tools/formats/mapped_file.h"
 
 namespace snapknn::formats {
@@ -53,10 +55,13 @@ Compression DetectCompression(std::string_view contents) {
   return Compression::kNone;
 }
 
+bool HasCompressionExtension(const std::filesystem::path& path) {
+  static const std::set<std::string> kExtensions = {".gz", ".gzip", ".zst", ".zstd", ".bz2", ".xz"};
+  return kExtensions.contains(GetExtension(path));
+}
+
 FileFormat DetectFormat(const std::filesystem::path& path) {
   using enum FileFormat;
-  static const std::set<std::string> kCompressionExtensions = {".gz",   ".gzip", ".zst",
-                                                               ".zstd", ".bz2",  ".xz"};
   static const std::map<std::string, FileFormat> kTextFormats = {
       {".jsonl", kJsonLines}, {".ndjson", kJsonLines}, {".json", kJsonLines}, {".csv", kCsv}, {".tsv", kCsv}};
 
@@ -66,7 +71,7 @@ FileFormat DetectFormat(const std::filesystem::path& path) {
   if (extension == ".fvecs" || extension == ".fbin" || contents.starts_with("\x93NUMPY")) return kArray;
   if (contents.starts_with("PAR1")) return kParquet;
 
-  const bool is_compressed = kCompressionExtensions.contains(extension);
+  const bool is_compressed = HasCompressionExtension(path);
   if (is_compressed) extension = GetExtension(path.stem());
   const auto make_error = [&](std::string_view description) {
     return Error(ErrorCode::kInvalid,
@@ -81,6 +86,16 @@ FileFormat DetectFormat(const std::filesystem::path& path) {
     }
   }
   if (const auto entry = kTextFormats.find(extension); entry != kTextFormats.end()) return entry->second;
+  // Hadoop names its part files part-00000 or part-00000.gz.
+  if (extension.empty() && (is_compressed || DetectCompression(contents) != Compression::kNone)) {
+    const LineBlock start = LineReader(path).ReadBytes(4096);
+    if (start.text.find('\0') != std::string_view::npos)
+      throw make_error("a compressed file that is not UTF-8 text");
+    const size_t index = start.text.find_first_not_of(fmt::format(" \t\r\n{}", kByteOrderMark));
+    return index == std::string_view::npos || start.text[index] == '{' || start.text[index] == '['
+               ? kJsonLines
+               : kCsv;
+  }
   if (const Compression compression = DetectCompression(contents);
       !is_compressed && compression != Compression::kNone) {
     constexpr auto kNames = std::to_array<std::string_view>({"", "gzip", "zstd", "bzip2", "xz"});
@@ -92,9 +107,7 @@ FileFormat DetectFormat(const std::filesystem::path& path) {
   // The readers of these two formats describe a damaged file.
   if (!is_compressed && extension == ".npy") return kArray;
   if (!is_compressed && extension == ".parquet") return kParquet;
-  // Hadoop names its part files part-00000 or part-00000.gz.
-  if (contents.starts_with('{') || (extension.empty() && (is_compressed || contents.empty())))
-    return kJsonLines;
+  if (contents.starts_with('{') || (extension.empty() && contents.empty())) return kJsonLines;
   throw make_error(extension.empty()
                        ? "a file of unknown format without an extension"
                        : fmt::format("a {}{} file", is_compressed ? "compressed " : "", extension));

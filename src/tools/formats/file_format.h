@@ -17,4 +17,6 @@ Compression DetectCompression(std::string_view contents);
 // compression. Throws Error(kInvalid) for any other file, naming its format if it is a known one.
 FileFormat DetectFormat(const std::filesystem::path& path);
 
+bool HasCompressionExtension(const std::filesystem::path& path);
+
 }  // namespace snapknn::formats

@@ -28,6 +28,14 @@ std::string_view GetText(json::value value) {
                                 : token.substr(0, token.find_first_of(kWhitespace));
 }
 
+// Returns the text of a value without validating it. A string loses its quotes, but keeps its escapes.
+std::string_view GetRawText(json::value value) {
+  std::string_view token = value.raw_json_token();
+  if (token.starts_with('[')) return value.get_array().value().raw_json();
+  token = token.substr(0, token.find_last_not_of(kWhitespace) + 1);
+  return token.starts_with('"') ? token.substr(1, token.size() - 2) : token;
+}
+
 // Parses one object at a time, and reuses its buffers.
 class RowParser {
  public:
@@ -56,6 +64,7 @@ class RowParser {
     row_ = {.path = path_};
     has_id_ = has_vector_ = false;
     unread_fields_.clear();
+    unread_values_.clear();
     nested_name_count_ = 0;
     ParseFields(object, /*parent=*/{}, /*depth=*/0);
     constexpr std::string_view kSubject = "the object has no field";
@@ -63,31 +72,37 @@ class RowParser {
     if (!has_vector_) ThrowMissingColumn(kSubject, options_, ColumnRole::kVector, unread_fields_);
     row_.vector = vector_;
     row_.unread_columns = unread_fields_;
+    row_.unread_values = unread_values_;
     return row_;
   }
 
-  // NOLINTNEXTLINE(misc-no-recursion): kMaxDepth bounds the recursion.
+  // NOLINTBEGIN(misc-no-recursion): kMaxDepth bounds the recursion.
   void ParseFields(json::object object, std::string_view parent, size_t depth) {
-    constexpr size_t kMaxDepth = 16;
     for (json::field field : object) {
-      std::string_view name = field.unescaped_key();
-      if (depth > 0) name = JoinNames(parent, name);
-      const auto match_name = [name](std::string_view column, bool& has_column) {
-        if (column.empty() || name != column) return false;
-        if (!std::exchange(has_column, true)) return true;
-        throw Error(ErrorCode::kInvalid, "the field {} occurs twice", QuoteText(name));
-      };
-      if (match_name(options_.id_column, has_id_)) {
-        row_.id = ParseId(GetScalarText(field.value(), ColumnRole::kId), options_.has_signed_ids);
-      } else if (match_name(options_.vector_column, has_vector_)) {
-        ParseVectorField(field.value());
-      } else if (match_name(options_.expire_column, row_.has_expire_column)) {
-        row_.expire_time_ms = ParseExpireTime(GetScalarText(field.value(), ColumnRole::kExpireTime));
-      } else if (depth < kMaxDepth && field.value().raw_json_token().starts_with('{')) {
-        ParseFields(field.value().get_object(), name, depth + 1);
-      } else {
-        unread_fields_.push_back(name);
-      }
+      const std::string_view key = field.unescaped_key();
+      ParseField(depth > 0 ? JoinNames(parent, key) : key, field.value(), depth);
+    }
+  }
+
+  void ParseField(std::string_view name, json::value value, size_t depth) {
+    constexpr size_t kMaxDepth = 16;
+    const auto match_name = [name](std::string_view column, bool& has_column) {
+      if (column.empty() || name != column) return false;
+      if (!std::exchange(has_column, true)) return true;
+      throw Error(ErrorCode::kInvalid, "the field {} occurs twice", QuoteText(name));
+    };
+    if (match_name(options_.id_column, has_id_)) {
+      row_.id = ParseId(GetScalarText(value, ColumnRole::kId), options_.has_signed_ids);
+    } else if (match_name(options_.vector_column, has_vector_)) {
+      ParseVectorField(value, depth);
+    } else if (match_name(options_.expire_column, row_.has_expire_column)) {
+      row_.expire_text = GetScalarText(value, ColumnRole::kExpireTime);
+      row_.expire_time_ms = ParseExpireTime(row_.expire_text);
+    } else if (depth < kMaxDepth && value.raw_json_token().starts_with('{')) {
+      ParseFields(value.get_object(), name, depth + 1);
+    } else {
+      unread_fields_.push_back(name);
+      unread_values_.push_back({name, GetRawText(value)});
     }
   }
 
@@ -104,10 +119,10 @@ class RowParser {
     ThrowNestedColumn(options_, role, names);
   }
 
-  void ParseVectorField(json::value value) {
+  void ParseVectorField(json::value value, size_t depth) {
     const std::string_view token = value.raw_json_token();
     if (token.starts_with('[')) return ParseValues(value.get_array());
-    if (token.starts_with('{')) return ParseVectorObject(value.get_object());
+    if (token.starts_with('{')) return ParseVectorObject(value.get_object(), depth);
     if (token.starts_with('"')) return ParseVector(value.get_string(), vector_);
     throw Error(ErrorCode::kInvalid, "{} is {}, but must be an array of numbers; fill or drop the row",
                 QuoteText(options_.vector_column), QuoteText(GetText(value)));
@@ -128,13 +143,17 @@ class RowParser {
   }
 
   // Spark's dense vector has only `values`. A sparse one also has `size` and `indices`.
-  void ParseVectorObject(json::object object) {
+  void ParseVectorObject(json::object object, size_t depth) {
     std::optional<uint64_t> size;
     std::vector<uint64_t> indices;
     std::vector<std::string_view> names;
     vector_.clear();
     for (json::field field : object) {
       const std::string_view name = names.emplace_back(field.unescaped_key());
+      if (name != "type" && name != "values" && name != "size" && name != "indices") {
+        ParseField(JoinNames(options_.vector_column, name), field.value(), depth + 1);
+        continue;
+      }
       if (field.value().is_null()) continue;
       if (name == "values") ParseValues(field.value().get_array());
       if (name == "size") size = field.value().get_uint64().value();
@@ -154,6 +173,7 @@ class RowParser {
     const std::vector<float> values = std::exchange(vector_, std::vector<float>(*size));
     for (size_t entry = 0; entry < values.size(); ++entry) vector_[indices[entry]] = values[entry];
   }
+  // NOLINTEND(misc-no-recursion)
 
   std::string_view path_;
   const TableOptions& options_;
@@ -166,6 +186,7 @@ class RowParser {
   std::deque<std::string> nested_names_;
   size_t nested_name_count_ = 0;
   std::vector<std::string_view> unread_fields_;
+  std::vector<UnreadValue> unread_values_;
 };
 
 void VisitLines(const std::filesystem::path& path, const TableOptions& options, const LineBlock& block,
@@ -206,23 +227,43 @@ class JsonReader : public TableReader {
     if (IsJsonArray(path)) array_.emplace(path);
   }
 
-  TableChunk ReadChunk() override {
-    if (array_) {
-      JsonObjects block = array_->ReadObjects(chunk_size_.text_bytes);
-      if (block.objects.empty()) return {};
-      return std::bind_front(VisitObjects, path_, options_, std::move(block));
+  TableChunk ReadChunk() override { return array_ ? ReadObjects(*array_) : ReadLines(); }
+
+ private:
+  TableChunk ReadObjects(JsonArrayReader& array) {
+    if (unread_objects_.empty()) {
+      objects_ = array.ReadObjects(chunk_size_.text_bytes);
+      unread_objects_ = objects_.objects;
     }
-    const LineBlock block = lines_.ReadBlock(chunk_size_.text_bytes);
-    if (block.text.empty()) return {};
+    const auto objects = unread_objects_.first(std::min(unread_objects_.size(), chunk_size_.text_row_count));
+    if (objects.empty()) return {};
+    const uint64_t first_row = objects_.first_row + objects_.objects.size() - unread_objects_.size();
+    unread_objects_ = unread_objects_.subspan(objects.size());
+    return std::bind_front(VisitObjects, path_, options_,
+                           JsonObjects{objects_.owner, {objects.begin(), objects.end()}, first_row});
+  }
+
+  TableChunk ReadLines() {
+    std::string_view& text = unread_lines_.text;
+    if (text.empty()) unread_lines_ = lines_.ReadBlock(chunk_size_.text_bytes);
+    if (text.empty()) return {};
+    size_t size = 0;
+    for (size_t line_count = 0; line_count < chunk_size_.text_row_count && size < text.size(); ++line_count)
+      size = std::min(text.find('\n', size), text.size() - 1) + 1;
+    LineBlock block = unread_lines_;
+    block.text = text.substr(0, size);
+    text.remove_prefix(size);
     return std::bind_front(VisitLines, path_, options_, block);
   }
 
- private:
   std::filesystem::path path_;
   TableOptions options_;
   ChunkSize chunk_size_;
   LineReader lines_;
   std::optional<JsonArrayReader> array_;
+  LineBlock unread_lines_;
+  JsonObjects objects_;
+  std::span<const std::string_view> unread_objects_;  // It is the end of `objects_`.
 };
 
 }  // namespace

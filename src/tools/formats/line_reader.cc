@@ -3,11 +3,11 @@
 #include <zstd.h>
 
 #include <algorithm>
+#include <boost/iostreams/concepts.hpp>
 #include <boost/iostreams/device/array.hpp>
 #include <boost/iostreams/filter/bzip2.hpp>
 #include <boost/iostreams/filter/gzip.hpp>
 #include <boost/iostreams/filter/lzma.hpp>
-#include <boost/iostreams/filter/zstd.hpp>
 #include <boost/iostreams/filtering_stream.hpp>
 
 #include "base/error.h"
@@ -25,14 +25,33 @@ constexpr std::streamsize kBufferBytes = 256 << 10;
               file.GetPath().string());
 }
 
-// Boost's zstd filter ends without an error in the middle of a frame.
-void CheckZstdFramesAreComplete(const MappedFile& file) {
-  for (std::string_view frames = file.GetBytes(); !frames.empty();) {
-    const size_t frame_size = ZSTD_findFrameCompressedSize(frames.data(), frames.size());
-    if (ZSTD_isError(frame_size) != 0) ThrowDamaged(file);
-    frames.remove_prefix(frame_size);
+// Boost's zstd filter refuses the windows of `zstd --long`, and ends without an error within a frame.
+class ZstdSource : public iostreams::source {
+ public:
+  explicit ZstdSource(std::string_view frames) : input_{frames.data(), frames.size(), 0} {
+    ZSTD_DCtx_setParameter(context_.get(), ZSTD_d_windowLogMax,
+                           ZSTD_dParam_getBounds(ZSTD_d_windowLogMax).upperBound);
   }
-}
+
+  // NOLINTNEXTLINE(readability-identifier-naming,readability-non-const-parameter): Boost defines it.
+  std::streamsize read(char* data, std::streamsize size) {
+    ZSTD_outBuffer output{data, static_cast<size_t>(size), 0};
+    while (output.pos == 0) {
+      const bool has_input = input_.pos < input_.size;
+      if (!has_input && is_frame_complete_) return -1;
+      const size_t result = ZSTD_decompressStream(context_.get(), &output, &input_);
+      is_frame_complete_ = result == 0;
+      if (ZSTD_isError(result) != 0 || (!has_input && output.pos == 0 && !is_frame_complete_))
+        throw std::ios::failure("invalid zstd frame");
+    }
+    return static_cast<std::streamsize>(output.pos);
+  }
+
+ private:
+  std::shared_ptr<ZSTD_DCtx> context_{ZSTD_createDCtx(), ZSTD_freeDCtx};
+  ZSTD_inBuffer input_;
+  bool is_frame_complete_ = false;
+};
 
 std::unique_ptr<std::istream> CreateDecompressor(const MappedFile& file) {
   auto stream = std::make_unique<iostreams::filtering_istream>();
@@ -44,8 +63,7 @@ std::unique_ptr<std::istream> CreateDecompressor(const MappedFile& file) {
                    kBufferBytes);
       break;
     case Compression::kZstd:
-      CheckZstdFramesAreComplete(file);
-      stream->push(iostreams::zstd_decompressor(kBufferBytes), kBufferBytes);
+      stream->push(ZstdSource(file.GetBytes()), kBufferBytes);
       break;
     case Compression::kBzip2:
       stream->push(iostreams::bzip2_decompressor(), kBufferBytes);
@@ -54,7 +72,8 @@ std::unique_ptr<std::istream> CreateDecompressor(const MappedFile& file) {
       stream->push(iostreams::lzma_decompressor(), kBufferBytes);
       break;
   }
-  stream->push(iostreams::array_source(file.GetBytes().data(), file.GetBytes().size()));
+  if (!stream->is_complete())
+    stream->push(iostreams::array_source(file.GetBytes().data(), file.GetBytes().size()));
   stream->exceptions(std::ios::badbit);
   return stream;
 }

@@ -8,7 +8,8 @@
 
 namespace snapknn::formats {
 
-// Copies share the mapping. The file must not be truncated while it is mapped.
+// Copies share the mapping. A read from a part that was truncated since ends the process with an error
+// message.
 class MappedFile {
  public:
   // Throws Error(kInvalid) unless `path` is a readable regular file.

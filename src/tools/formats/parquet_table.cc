@@ -11,13 +11,17 @@
 namespace snapknn::formats {
 namespace {
 
-constexpr std::string_view kModule =
+constexpr std::string_view kEncodingModule =
 #include "encode_columns.py.inc"
     ;
+constexpr std::string_view kSamplingModule =
+#include "sample_values.py.inc"
+    ;
 
-// The script's first line defines the module that it imports, whose source is the last argument.
+// The script's first line defines the modules that it imports, whose sources are the last arguments.
 constexpr std::string_view kScript =
-    "exec(sys.argv.pop(), vars(sys.modules.setdefault('encode_columns', type(sys)('encode_columns'))))\n"
+    "for name in 'encode_columns', 'sample_values': "
+    "exec(sys.argv.pop(), vars(sys.modules.setdefault(name, type(sys)(name))))\n"
 #include "read_parquet.py.inc"
     ;
 
@@ -33,6 +37,11 @@ enum BufferIndex : uint8_t {
   kTimes,
   kVectorSizes,
   kVectors,
+  kSampleRows,
+  kSampleNameSizes,
+  kSampleNames,
+  kSampleSizes,
+  kSamples,
   kBufferCount
 };
 using TableFrame = std::array<std::string, kBufferCount>;
@@ -91,10 +100,18 @@ void VisitFrame(const std::shared_ptr<const TableFrame>& frame_owner, const Tabl
   RowDecoder decoder(
       options,
       {.path = frame[kPath], .has_expire_column = times.HasValue(), .unread_columns = unread_columns}, "row");
+  const std::vector<uint64_t> sample_rows = CopyArray<uint64_t>(frame[kSampleRows]);
+  ValueCursor sample_names(frame[kSampleNameSizes], frame[kSampleNames]);
+  ValueCursor samples(frame[kSampleSizes], frame[kSamples]);
+  auto sample_row = sample_rows.begin();
+  std::vector<UnreadValue> unread_values;
   for (uint64_t row_index = header.first_row; ids.HasValue(); ++row_index) {
-    decoder.VisitRow(
-        {ids.TakeValue(), times.TakeValue(), vectors.TakeValue(), header.kind == FrameKind::kTextVectors},
-        row_index, visit);
+    unread_values.clear();
+    for (; sample_row != sample_rows.end() && header.first_row + *sample_row == row_index; ++sample_row)
+      unread_values.push_back({sample_names.TakeValue(), samples.TakeValue()});
+    decoder.VisitRow({ids.TakeValue(), times.TakeValue(), vectors.TakeValue(),
+                      header.kind == FrameKind::kTextVectors, unread_values},
+                     row_index, visit);
   }
 }
 
@@ -105,7 +122,10 @@ class ParquetTableReader : public TableReader {
       : options_(options),
         process_("reading the Parquet file " + paths.front().string(), kScript,
                  {options.id_column, options.vector_column, options.expire_column,
-                  std::to_string(chunk_size.row_count), std::string(kModule)}) {
+                  std::to_string(chunk_size.row_count),
+                  options.may_infer_ids ? GetColumnFlag(options, ColumnRole::kId) : "",
+                  std::to_string(kMaxRowNumberDigitCount), std::string(kSamplingModule),
+                  std::string(kEncodingModule)}) {
     // A directory can have more paths than a command line may hold. Each path is sent with its final NUL.
     for (const std::filesystem::path& path : paths)
       process_.WriteInput({path.c_str(), path.native().size() + 1});

@@ -1,13 +1,15 @@
 """Decodes Parquet files for parquet_table.cc, which embeds this script and validates the rows.
 
-The arguments are ID_COLUMN VECTOR_COLUMN EXPIRE_COLUMN CHUNK_ROW_COUNT. Standard input has the paths, each
-followed by NUL. A failure is one line on standard error.
+The arguments are ID_COLUMN VECTOR_COLUMN EXPIRE_COLUMN CHUNK_ROW_COUNT ID_FLAG ROW_NUMBER_DIGIT_COUNT.
+ID_FLAG is the flag that selects an index, or is empty if no index may replace ID_COLUMN. Standard input has
+the paths, each followed by NUL. A failure is one line on standard error.
 
-Standard output is a sequence of frames. A frame is the sizes of ten buffers as uint64, and then the
+Standard output is a sequence of frames. A frame is the sizes of 15 buffers as uint64, and then the
 buffers: the path; the index of the first row and the FrameKind, as uint64; and two buffers
 each for the names of the unread columns, the IDs, the expire times and the vectors. The first of such a
 pair has each value's size in bytes as int32, and the second has the concatenated values. A null has size 0.
 IDs and times are always text, so that they are parsed by the same code as those of every other format.
+The last five buffers are those of sample_values.py.
 """
 
 import collections
@@ -18,6 +20,7 @@ import enum
 import itertools
 import os
 import queue
+import re
 import struct
 import sys
 from collections.abc import Iterable, Iterator
@@ -34,11 +37,24 @@ from encode_columns import (
     is_spark_vector,
     is_text,
 )
+from sample_values import encode_samples, may_be_time, may_have_fields
 
-# Each decoding thread runs at most this many frames, or about 128 MiB, ahead of the output.
+# Each decoding thread runs at most this far ahead of the output.
 QUEUE_SIZE = 32
+QUEUE_BYTES = 32 << 20
+# A frame has fewer rows than requested if their stored columns are larger than this.
+MAX_BATCH_BYTES = 12 << 20
 MAX_THREAD_COUNT = 8
+INT96_TYPE = pa.timestamp("ms", "UTC")  # Spark writes INT96 in UTC.
+# pyarrow 14 cannot verify page checksums.
+CHECKSUM_OPTIONS = {"page_checksum_verification": True} if pa.cpp_version_info.major >= 15 else {}
 PANDAS_INDEX_COLUMN = "__index_level_0__"
+# pandas, Dask and their users give these names to an index that has no meaning.
+ROW_NUMBER_PATTERN = re.compile(
+    r"__index_level_\d+__|__null_dask_index__|unnamed: \d+|level_\d+|index|idx|"
+    r"row_?(n[or]|num|number|index|idx)?|",
+    re.I,
+)
 
 # A section is the path of a file, and the lazily decoded frames of one row group.
 Section = tuple[str, Iterator[Frame]]
@@ -64,6 +80,26 @@ class Columns:
 
     def list_read_names(self) -> list[str]:
         return [self.id, self.vector, *([self.expire_time] if self.expire_time else [])]
+
+
+@dataclasses.dataclass(frozen=True)
+class Settings:
+    chunk_row_count: int
+    id_flag: str
+    row_number_digit_count: int
+
+
+def check_index_has_ids(name: str, index: pa.Array, settings: Settings) -> None:
+    """Filtered or shuffled row numbers look like IDs, so only a name, a type or a size can rule them out."""
+    if (
+        ROW_NUMBER_PATTERN.fullmatch(name)
+        and pa.types.is_integer(index.type)
+        and len(str(index[0].as_py())) <= settings.row_number_digit_count
+    ):
+        raise ValueError(
+            "no column has the IDs, and the pandas index may only number the rows; "
+            f"add a column \"id\", or pass {settings.id_flag} '{name}' to use the index"
+        )
 
 
 def match_name(name: str, names: list[str]) -> str:
@@ -106,13 +142,15 @@ def list_leaf_columns(
 
 
 def expand_map(
-    name: str, expire_column: str | None, columns: Columns, arrays: dict[str, pa.Array]
+    name: str, expire_column: str | None, columns: Columns, arrays: dict[str, pa.Array], has_int96: bool
 ) -> Columns:
     """Treats the keys of the map `name` as nested columns. Adds `expire_column` to `arrays` if it is one."""
     array = arrays[name]
-    keys = {f"{name}.{key}": key for key in pc.unique(array.keys).to_pylist() if isinstance(key, str)}
+    keys = {f"{name}.{key}": key for key in pc.unique(array.keys).to_pylist()}
+    expire_column = expire_column and match_name(expire_column, list(keys))
     if expire_column is not None and expire_column in keys:
-        arrays[expire_column] = pc.map_lookup(array, keys.pop(expire_column), "last")
+        times = pc.map_lookup(array, pa.scalar(keys.pop(expire_column), array.type.key_type), "last")
+        arrays[expire_column] = times.cast(INT96_TYPE) if has_int96 else times
         columns = dataclasses.replace(columns, expire_time=expire_column)
     unread = [other for other in columns.unread if other != name or not keys]
     return dataclasses.replace(columns, unread=(*unread, *keys))
@@ -131,7 +169,7 @@ def encode_frame_start(path: str, first_row: int, kind: FrameKind, names: Iterab
 
 
 def encode_error_frame(path: str, kind: FrameKind, names: Iterable[str]) -> Frame:
-    return [*encode_frame_start(path, 0, kind, names), *[b""] * 6]
+    return [*encode_frame_start(path, 0, kind, names), *[b""] * 11]
 
 
 def encode_frame(path: str, first_row: int, columns: Columns, arrays: dict[str, pa.Array]) -> Frame:
@@ -140,13 +178,6 @@ def encode_frame(path: str, first_row: int, columns: Columns, arrays: dict[str, 
     if pa.types.is_struct(vectors.type) and not is_spark_vector(vectors.type):
         return encode_error_frame(path, FrameKind.NAMED_VECTORS, [field.name for field in vectors.type])
     encoded_ids = encode_ids(ids, columns.id)
-    if columns.is_id_inferred and columns.id == PANDAS_INDEX_COLUMN and first_row == 0:
-        first_ids = ids[:1000].cast(pa.string()).to_pylist()
-        if first_ids and first_ids == [str(row) for row in range(len(first_ids))]:
-            raise ValueError(
-                "no column has the IDs, and the pandas index only numbers the rows; "
-                f"add a column \"id\", or pass --id-column '{columns.id}' to use the index"
-            )
     kind = FrameKind.TEXT_VECTORS if is_text(vectors.type) else FrameKind.FLOAT_VECTORS
     return [
         *encode_frame_start(path, first_row, kind, columns.unread),
@@ -157,10 +188,14 @@ def encode_frame(path: str, first_row: int, columns: Columns, arrays: dict[str, 
             else [b"", b""]
         ),
         *encode_vectors(vectors, columns.vector, first_row),
+        *encode_samples(
+            {name: array for name, array in arrays.items() if name not in columns.list_read_names()},
+            arrays[columns.expire_time] if columns.expire_time else pa.nulls(len(ids)),
+        ),
     ]
 
 
-def split_parquet_file(path: str, requested: Columns, chunk_row_count: int) -> Iterator[Section]:
+def split_parquet_file(path: str, requested: Columns, settings: Settings) -> Iterator[Section]:
     from pyarrow.parquet import ParquetFile
 
     def open_file(metadata: object = None) -> ParquetFile:
@@ -171,7 +206,7 @@ def split_parquet_file(path: str, requested: Columns, chunk_row_count: int) -> I
             buffer_size=1 << 20,
             pre_buffer=False,
             coerce_int96_timestamp_unit="ms",
-            page_checksum_verification=True,
+            **CHECKSUM_OPTIONS,
         )
 
     file = open_file()
@@ -179,11 +214,10 @@ def split_parquet_file(path: str, requested: Columns, chunk_row_count: int) -> I
     leaves = list(list_leaf_columns(file.schema_arrow, read_names))
     column_paths = [column_path for column_path, _ in leaves]
     metadata, names = file.metadata, [".".join(column_path) for column_path in column_paths]
-    map_names = [".".join(column_path) for column_path, data_type in leaves if pa.types.is_map(data_type)]
-    # Spark writes INT96 in UTC. Older versions of pyarrow read JSON as binary.
-    casts = {
-        column.path: pa.timestamp("ms", "UTC") for column in file.schema if column.physical_type == "INT96"
-    }
+    types = {".".join(column_path): data_type for column_path, data_type in leaves}
+    int96_paths = [column.path for column in file.schema if column.physical_type == "INT96"]
+    casts = dict.fromkeys(int96_paths, INT96_TYPE)
+    # Older versions of pyarrow read JSON as binary.
     casts |= {column.path: pa.string() for column in file.schema if column.logical_type.type == "JSON"}
     # pandas stores an index as a column, except that it describes a RangeIndex in the metadata.
     index_levels = (file.schema_arrow.pandas_metadata or {}).get("index_columns", [])
@@ -196,29 +230,45 @@ def split_parquet_file(path: str, requested: Columns, chunk_row_count: int) -> I
         if index_name in names or len(index_range) != metadata.num_rows:
             index_name = index_range = None
     range_names = [index_name] if index_name and index_range is not None else []
-    columns = select_columns(requested, names + range_names, index_name)
+    columns = select_columns(requested, names + range_names, index_name if settings.id_flag else None)
     for name, kind in ((columns.id, FrameKind.MISSING_ID), (columns.vector, FrameKind.MISSING_VECTOR)):
         if name not in names + range_names:
             yield path, iter([encode_error_frame(path, kind, names + range_names)])
             return
     columns = dataclasses.replace(columns, unread=tuple(name for name in columns.unread if name in names))
+    # pyarrow cannot select a column whose name is not unique.
+    sampled_names = [
+        name
+        for name in columns.unread
+        if (may_have_fields(types[name]) or (columns.expire_time and may_be_time(types[name])))
+        and names.count(name) == 1
+    ]
+    stored_names = [name for name in columns.list_read_names() if name in names] + sampled_names
+    # The keys of a map are not in the schema, and one of them may hold the expire times.
+    map_names = [name for name in sampled_names if pa.types.is_map(types[name]) and not columns.expire_time]
+    prefixes = tuple(f"{name}." for name in stored_names)
+    stored_indices = [
+        index for index, column in enumerate(file.schema) if f"{column.path}.".startswith(prefixes)
+    ]
 
     def decode_row_group(group_index: int, first_row: int) -> Iterator[Frame]:
-        stored_names = [name for name in columns.list_read_names() if name in names]
-        # The keys of a map are not in the schema, and one of them may hold the expire times.
-        searched_names = [] if columns.expire_time else map_names
-        stored_names += searched_names
+        group = metadata.row_group(group_index)
+        byte_count = sum(group.column(index).total_uncompressed_size for index in stored_indices)
+        row_count = min(settings.chunk_row_count, MAX_BATCH_BYTES * group.num_rows // max(byte_count, 1) + 1)
         for batch in open_file(metadata).iter_batches(
-            chunk_row_count, [group_index], stored_names, use_threads=False
+            row_count, [group_index], stored_names, use_threads=False
         ):
             arrays = {name: get_column(batch, column_paths[names.index(name)]) for name in stored_names}
             if columns.id not in names and index_range is not None:
                 arrays[columns.id] = pa.array(index_range[first_row : first_row + len(batch)], pa.int64())
             for name in casts.keys() & arrays.keys():
                 arrays[name] = get_plain_array(arrays[name]).cast(casts[name])
+            if columns.is_id_inferred and first_row == 0:
+                check_index_has_ids(columns.id, get_plain_array(arrays[columns.id]), settings)
             batch_columns = columns
-            for name in searched_names:
-                batch_columns = expand_map(name, requested.expire_time, batch_columns, arrays)
+            for name in map_names:
+                has_int96 = any(other.startswith(f"{name}.") for other in int96_paths)
+                batch_columns = expand_map(name, requested.expire_time, batch_columns, arrays, has_int96)
             yield encode_frame(path, first_row, batch_columns, arrays)
             first_row += len(batch)
 
@@ -246,6 +296,7 @@ def write_sections(sections: Iterable[Section]) -> None:
     def fill_queue(frames: Iterator[Frame], output: "queue.Queue[Frame | None]") -> None:
         try:
             for frame in frames:
+                output.maxsize = min(QUEUE_SIZE, QUEUE_BYTES // sum(map(len, frame)) or 1)
                 output.put(frame)
         finally:
             output.put(None)
@@ -264,7 +315,7 @@ def write_sections(sections: Iterable[Section]) -> None:
         path, output, result = running.popleft()
         with exit_on_error(path):
             while frame := output.get():
-                sys.stdout.buffer.writelines([struct.pack("<10Q", *map(len, frame)), *frame])
+                sys.stdout.buffer.writelines([struct.pack("<15Q", *map(len, frame)), *frame])
                 sys.stdout.buffer.flush()
             result.result()
         running.extend(itertools.islice(remaining, 1))
@@ -280,13 +331,14 @@ class PandasBlocker:
 
 def main() -> None:
     sys.meta_path.insert(0, PandasBlocker())
-    id_column, vector_column, expire_column, chunk_row_count = sys.argv[1:]
+    id_column, vector_column, expire_column, chunk_row_count, id_flag, digit_count = sys.argv[1:]
+    settings = Settings(int(chunk_row_count), id_flag, int(digit_count))
     requested = Columns(id_column, vector_column, expire_column or None)
 
     def list_sections() -> Iterator[Section]:
         for path in map(os.fsdecode, sys.stdin.buffer.read().split(b"\0")[:-1]):
             with exit_on_error(path):
-                yield from split_parquet_file(path, requested, int(chunk_row_count))
+                yield from split_parquet_file(path, requested, settings)
 
     write_sections(list_sections())
     os._exit(0)  # Arrow's own threads may still hold Python objects, which is unsafe during a normal exit.

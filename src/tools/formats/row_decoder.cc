@@ -35,6 +35,8 @@ void RowDecoder::VisitRow(const RowFields& fields, uint64_t number, RowVisitor v
                   fields.id);
     }
     row_.vector = values_;
+    row_.unread_values = fields.unread_values;
+    row_.expire_text = fields.expire_time;
     column = nullptr;
     visit(row_);
     row_.unread_columns = {};

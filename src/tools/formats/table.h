@@ -12,6 +12,9 @@
 
 namespace snapknn::formats {
 
+// An unnamed index whose first value is longer holds IDs, not row numbers.
+constexpr size_t kMaxRowNumberDigitCount = 10;
+
 // How a CSV file writes a value that contains a double quote.
 enum class CsvQuoting : uint8_t {
   kRfc4180,    // The value is enclosed in quotes, and its own quotes are doubled.
@@ -28,12 +31,19 @@ struct TableOptions {
   bool has_signed_ids = false;
   bool has_header = true;             // Without one, the names of CSV columns are their positions from 1.
   std::optional<CsvQuoting> quoting;  // If it is unset, kRfc4180 is assumed and ambiguous rows are refused.
+  bool may_infer_ids = true;          // A pandas index may replace a missing `id_column`.
 };
 
-// Limits the size of a chunk. Binary formats count rows, and text formats count bytes.
+// Limits the size of a chunk. Binary formats count rows, and text formats count both bytes and rows.
 struct ChunkSize {
   size_t row_count = 1;
   size_t text_bytes = 1;
+  size_t text_row_count = SIZE_MAX;
+};
+
+struct UnreadValue {
+  std::string_view column;
+  std::string_view text;  // It may have the escapes of its format.
 };
 
 // The spans are valid only during the visit of the row.
@@ -45,6 +55,8 @@ struct TableRow {
   bool has_expire_column = false;         // It is also true if the value is null.
   // A format whose rows all have the same columns reports these names only with the first row of a chunk.
   std::span<const std::string_view> unread_columns;
+  std::span<const UnreadValue> unread_values;  // Parquet reports only those that sample_values.py selects.
+  std::string_view expire_text;                // It is empty for arrays.
 };
 
 using RowVisitor = absl::FunctionRef<void(const TableRow&)>;

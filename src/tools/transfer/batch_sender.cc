@@ -13,9 +13,6 @@
 namespace snapknn::transfer {
 namespace {
 
-// A chunk of very short lines can have more rows than one request may hold.
-constexpr size_t kMaxSliceBytes = 16 << 20;
-
 // Returns a range of the rows of a request that has `row_count` items or `row_count` users.
 pb::WriteRequest SliceRequest(const pb::WriteRequest& request, uint64_t row_count, RowRange range) {
   const auto slice_blob = [&](const std::string& blob) {
@@ -54,6 +51,7 @@ class BatchSender {
   BatchSender(const ImportPlan& plan, const SendOptions& options, ImportProgress& progress,
               uint64_t row_count)
       : plan_(plan),
+        connection_(options.client),
         progress_(progress),
         progress_bar_("Sending", row_count),
         clients_(client::CreateClients(options.client, options.connection_count)) {}
@@ -95,22 +93,22 @@ class BatchSender {
       if (range.end == range.begin) {
         const client::RequestLimits limits = client.GetRequestLimits();
         const bool has_items = plan_.sources[batch.source_index].kind == RowKind::kItem;
-        range.end +=
-            std::min({batch.row_count - range.begin, has_items ? limits.item_count : limits.user_count,
-                      kMaxSliceBytes / ComputeRowBytes(plan_.rules.space.dimension)});
+        range.end += std::min(
+            {batch.row_count - range.begin, has_items ? limits.item_count : limits.user_count,
+             std::max<uint64_t>(plan_.batch_bytes / ComputeRowBytes(plan_.rules.space.dimension), 1)});
       }
       pb::WriteRequest slice;
       const bool is_whole_batch = range.end - range.begin == batch.row_count;
       if (!is_whole_batch) slice = SliceRequest(all_rows, batch.row_count, range);
       pb::WriteRequest& request = is_whole_batch ? all_rows : slice;
       request.set_is_initial_load(plan_.item_count + plan_.user_count >= client::kMinInitialLoadRowCount);
-      request.set_token(progress_.StartRequest(batch, range));
-      progress_.RecordAcknowledgment(batch, range, client.SendWrite(request));
+      SendRecordedRequest(client, connection_, progress_, batch, range, request);
       progress_bar_.AddProgress(range.end - range.begin);
     }
   }
 
   const ImportPlan& plan_;
+  const client::ClientOptions& connection_;
   ImportProgress& progress_;
   ProgressBar progress_bar_;
   std::vector<client::Client> clients_;
@@ -124,6 +122,20 @@ uint64_t CountAcknowledgedRows(const ImportPlan& plan, const ImportProgress& pro
 }
 
 }  // namespace
+
+void SendRecordedRequest(client::Client& client, const client::ClientOptions& connection,
+                         ImportProgress& progress, const PlannedBatch& batch, RowRange range,
+                         pb::WriteRequest& request) {
+  std::optional<client::Client> resend_client;
+  if (progress.GetPendingRange(batch).end > range.begin) {
+    // The retries of an earlier run's request must end while the cluster remembers its token.
+    client::ClientOptions options = connection;
+    options.retry_timeout = std::min(options.retry_timeout, progress.GetResendTimeout(batch));
+    resend_client.emplace(std::move(options));
+  }
+  request.set_token(progress.StartRequest(batch, range));
+  progress.RecordAcknowledgment(batch, range, (resend_client ? *resend_client : client).SendWrite(request));
+}
 
 void SendBatches(const ImportPlan& plan, const SendOptions& options, ImportProgress& progress) {
   const uint64_t row_count = plan.item_count + plan.user_count;

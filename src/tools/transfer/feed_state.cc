@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "base/hash.h"
 #include "base/thread_pool.h"
 #include "tools/formats/output_file.h"
 #include "tools/transfer/job_streams.h"
@@ -56,23 +57,40 @@ client::SourceOffsets ReadOffsetsFile(const std::filesystem::path& path) {
   return offsets;
 }
 
-void SendExclusions(const formats::ArrayFile& user_ids, const formats::ArrayFile& item_ids,
-                    const SendOptions& options) {
+std::vector<PlannedBatch> PlanExclusions(const formats::ArrayFile& user_ids, size_t batch_bytes) {
   const uint64_t pair_count = user_ids.GetRowCount();
-  const uint64_t batch_pair_count = options.batch_bytes / (2 * sizeof(uint64_t)) + 1;
-  std::vector<client::Client> clients = client::CreateClients(options.client, options.connection_count);
-  ProgressBar progress_bar("Excluding", pair_count);
-  uint64_t end = 0;
-  const JobStream stream = [&]() -> Job {
-    if (end == pair_count) return {};
+  const uint64_t batch_pair_count = batch_bytes / (2 * sizeof(uint64_t)) + 1;
+  std::vector<PlannedBatch> batches;
+  for (uint64_t end = 0; end < pair_count;) {
     const uint64_t begin = std::exchange(end, std::min(end + batch_pair_count, pair_count));
     // Requests take effect in any order, so all pairs of a user must be in one request.
     while (end < pair_count && ReadIds(user_ids, end, 1) == ReadIds(user_ids, end - 1, 1)) ++end;
-    return [&, begin, count = end - begin](size_t worker_index) {
-      pb::WriteRequest request;
-      request.set_excluded_user_ids(std::string(ViewBytes(ReadIds(user_ids, begin, count))));
-      request.set_excluded_item_ids(std::string(ViewBytes(ReadIds(item_ids, begin, count))));
-      clients[worker_index].SendWrite(request);
+    const uint64_t key = MixBits(MixBits(end) + begin);
+    batches.push_back({.content_hash = key,
+                       .is_superseded = std::vector<bool>(end - begin),
+                       .row_count = end - begin,
+                       .key = key});
+  }
+  return batches;
+}
+
+void SendExclusions(const formats::ArrayFile& user_ids, const formats::ArrayFile& item_ids,
+                    std::span<const PlannedBatch> batches, const SendOptions& options,
+                    ImportProgress& progress) {
+  std::vector<client::Client> clients = client::CreateClients(options.client, options.connection_count);
+  ProgressBar progress_bar("Excluding", user_ids.GetRowCount());
+  uint64_t end = 0;
+  const JobStream stream = [&]() -> Job {
+    if (batches.empty()) return {};
+    const PlannedBatch* const batch = std::exchange(batches, batches.subspan(1)).data();
+    const uint64_t count = batch->row_count;
+    return [&, batch, count, begin = std::exchange(end, end + count)](size_t worker_index) {
+      if (progress.GetPendingRange(*batch).begin < count) {
+        pb::WriteRequest request;
+        request.set_excluded_user_ids(std::string(ViewBytes(ReadIds(user_ids, begin, count))));
+        request.set_excluded_item_ids(std::string(ViewBytes(ReadIds(item_ids, begin, count))));
+        SendRecordedRequest(clients[worker_index], options.client, progress, *batch, {0, count}, request);
+      }
       progress_bar.AddProgress(count);
     };
   };

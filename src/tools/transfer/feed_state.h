@@ -19,8 +19,12 @@ client::SourceOffsets ReadOffsetsFile(const std::filesystem::path& path);
 
 // The files form pairs. Each user's pairs are adjacent, oldest first, and the user must exist.
 void SendExclusions(const formats::ArrayFile& user_ids, const formats::ArrayFile& item_ids,
-                    const SendOptions& options);
+                    std::span<const PlannedBatch> batches, const SendOptions& options,
+                    ImportProgress& progress);
 // The stored offset of each source must be 0 or already equal its entry.
 void SendOffsets(const client::SourceOffsets& offsets, const SendOptions& options);
+
+// Divides the pairs into the consecutive batches of SendExclusions, which are identified by their ranges.
+std::vector<PlannedBatch> PlanExclusions(const formats::ArrayFile& user_ids, size_t batch_bytes);
 
 }  // namespace snapknn::transfer

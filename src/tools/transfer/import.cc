@@ -3,6 +3,8 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_join.h>
 
+#include <algorithm>
+
 #include "base/error.h"
 #include "base/thread_pool.h"
 #include "tools/client/client.h"
@@ -38,7 +40,7 @@ void RunImport(const ImportOptions& options) {
   client.CheckEndpoints();
   const ImportPlan plan = CheckInput(options, client.GetStatus());
   const pb::ClusterStatus cluster = client.GetStatus();  // Other clients may have written meanwhile.
-  ImportProgress progress(options.send.progress_file, cluster.cluster_id(), plan);
+  ImportProgress progress(options.send.progress_file, cluster.cluster_id(), plan, options.send.may_resend);
   if (!options.may_replace_rows) CheckRowIndicesAreUnused(plan, progress, cluster);
   if (options.is_dry_run) {
     fmt::print("Checked {} items and {} users. Nothing was sent (--dry-run).\n", plan.item_count,
@@ -53,7 +55,9 @@ void RunImport(const ImportOptions& options) {
 }
 
 ImportPlan CheckInput(const ImportOptions& options, const pb::ClusterStatus& cluster) {
-  ThreadPool pool(CountUsableCores());
+  // Each thread holds up to about 50 MB of text and decoded rows.
+  constexpr size_t kMaxThreadCount = 16;
+  ThreadPool pool(std::min<size_t>(CountUsableCores(), kMaxThreadCount));
   ImportPlan plan = PlanImport(options.input, options.send.batch_bytes, options.cache_bytes, cluster, pool);
   if (plan.superseded_row_count > 0) {
     fmt::print(stderr, "warning: {} rows are skipped because a later row has the same ID\n",

@@ -18,7 +18,7 @@ struct ImportOptions {
 // Sends nothing unless every row is valid.
 void RunImport(const ImportOptions& options);
 
-// Runs PlanImport on all cores, and prints its warnings.
+// Runs PlanImport in parallel, and prints its warnings.
 ImportPlan CheckInput(const ImportOptions& options, const pb::ClusterStatus& cluster);
 
 }  // namespace snapknn::transfer

@@ -15,7 +15,6 @@
 #include "base/hash.h"
 #include "base/mutex.h"
 #include "protocol/time_limits.h"
-#include "tools/formats/field_text.h"
 #include "tools/transfer/job_streams.h"
 #include "tools/transfer/progress_bar.h"
 
@@ -28,6 +27,8 @@ constexpr uint64_t kRowsPerDeduplicationPass = 50'000'000;
 // A float32 typically takes 12 to 20 bytes of text.
 constexpr size_t kTextBytesPerByte = 4;
 constexpr size_t kMaxTextBytes = 16 << 20;
+// Bounds the decoded size of a chunk of short text, such as sparse vectors.
+constexpr size_t kMaxDecodedTextBytes = 8 << 20;
 
 using IdBatch = std::vector<uint64_t>;
 
@@ -44,7 +45,10 @@ formats::TableOptions SelectTableOptions(const ImportInput& input, RowKind kind,
   formats::TableOptions table = input.table;
   table.id_column = files.id_column.value_or(table.id_column);
   table.vector_column = files.vector_column.value_or(table.vector_column);
-  if (input.ignored_columns.contains(table.expire_column)) table.expire_column.clear();
+  if (files.id_column) table.may_infer_ids = false;
+  if (input.ignored_columns.contains(table.expire_column) ||
+      files.ignored_columns.contains(table.expire_column))
+    table.expire_column.clear();
   if (!input.items.vectors.empty() && !input.users.vectors.empty())
     table.flag_prefix = fmt::format("--{}-", GetKindName(kind));
   return table;
@@ -103,7 +107,8 @@ class SourceValidator {
 
     const MutexLock lock(mutex_);
     plan_.expired_row_count += expired_row_count;
-    if (source.kind == RowKind::kItem) plan_.has_expire_column_by_path[rows.path] |= rows.has_expire_column;
+    (source.kind == RowKind::kItem ? plan_.item_time_summaries[rows.path] : plan_.user_time_summary)
+        .MergeFrom(std::exchange(rows.time_summary, {}));
     if (plan_.unread_columns.size() < kMaxUnreadColumnCount) plan_.unread_columns.merge(rows.unread_columns);
     if (!source.is_array && byte_count <= free_cache_bytes_) {
       free_cache_bytes_ -= byte_count;
@@ -121,25 +126,6 @@ class SourceValidator {
   size_t free_cache_bytes_ ABSL_GUARDED_BY(mutex_);
   std::map<std::pair<size_t, size_t>, ValidatedChunk> results_;
 };
-
-// The items of a file without the column would never expire, although the column may only have been renamed.
-void CheckEveryFileHasExpireColumn(const ImportPlan& plan, bool is_required) {
-  const auto& files = plan.has_expire_column_by_path;
-  const auto has_column = [](const auto& entry) { return entry.second; };
-  const auto file_without = std::ranges::find_if_not(files, has_column);
-  if (file_without == files.end()) return;
-  const std::string column = formats::QuoteText(plan.rules.expire_column);
-  if (const auto file_with = std::ranges::find_if(files, has_column); file_with != files.end()) {
-    throw Error(ErrorCode::kInvalid,
-                "{}: no row has the column {}, but {} has it; add it (-1: never), or import the files "
-                "without it in a separate command",
-                file_without->first, column, file_with->first);
-  }
-  if (is_required) {
-    throw Error(ErrorCode::kInvalid, "{}: no row has the column {}; correct or omit --expire-column",
-                file_without->first, column);
-  }
-}
 
 bool AreIdsIncreasing(std::span<const IdBatch> batches) {
   std::optional<uint64_t> previous_id;
@@ -195,10 +181,12 @@ ImportPlan PlanImport(const ImportInput& input, size_t batch_bytes, size_t cache
                   .batch_bytes = batch_bytes};
   const formats::ChunkSize chunk_size{
       .row_count = std::max<size_t>(batch_bytes / ComputeRowBytes(cluster.dimension()), 1),
-      .text_bytes = std::clamp<size_t>(kTextBytesPerByte * batch_bytes, 1, kMaxTextBytes)};
+      .text_bytes = std::clamp<size_t>(kTextBytesPerByte * batch_bytes, 1, kMaxTextBytes),
+      .text_row_count = std::max(batch_bytes, kMaxDecodedTextBytes) / ComputeRowBytes(cluster.dimension())};
   const auto list_sources = [&](RowKind kind, const InputFiles& files) {
-    return ListRowSources(kind, files, SelectTableOptions(input, kind, files), chunk_size,
-                          plan.skipped_files);
+    const formats::TableOptions table = SelectTableOptions(input, kind, files);
+    if (input.is_restore) return std::vector{CreateBackupSource(kind, files, table, chunk_size)};
+    return ListRowSources(kind, files, table, chunk_size, plan.skipped_files);
   };
   plan.sources = list_sources(RowKind::kItem, input.items);
   const size_t item_source_count = plan.sources.size();
@@ -216,7 +204,8 @@ ImportPlan PlanImport(const ImportInput& input, size_t batch_bytes, size_t cache
   const size_t item_batch_count =
       std::ranges::lower_bound(plan.batches, item_source_count, {}, &PlannedBatch::source_index) -
       plan.batches.begin();
-  CheckEveryFileHasExpireColumn(plan, input.requires_expire_column);
+  CheckExpireTimeSummaries(plan.item_time_summaries, plan.user_time_summary, input.table.expire_column,
+                           input.requires_expire_column);
 
   MarkSupersededRows(std::span(plan.batches).first(item_batch_count), std::span(ids).first(item_batch_count));
   MarkSupersededRows(std::span(plan.batches).subspan(item_batch_count),
@@ -235,7 +224,6 @@ ImportPlan PlanImport(const ImportInput& input, size_t batch_bytes, size_t cache
     (plan.sources[batch.source_index].kind == RowKind::kItem ? plan.item_count : plan.user_count) +=
         batch.row_count;
   }
-  std::erase_if(plan.batches, [](const PlannedBatch& batch) { return batch.row_count == 0; });
   return plan;
 }
 

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -23,14 +22,15 @@ struct ImportInput {
   bool is_restore = false;
 };
 
-// The rows of one chunk. They form one write request, unless the cluster paces writes.
+// The rows of one chunk. They form one write request, unless they exceed the batch size or the cluster paces
+// writes.
 struct PlannedBatch {
   size_t source_index = 0;
   size_t chunk_index = 0;
   std::optional<RowBatch> cached_rows;
   uint64_t content_hash = 0;
   std::vector<bool> is_superseded;  // Each entry says whether a later row has that row's ID.
-  uint64_t row_count = 0;           // It counts the rows that are not superseded.
+  uint64_t row_count = 0;           // It counts the rows that are not superseded, and may be 0.
   uint64_t key = 0;                 // It identifies the contents of those rows.
 };
 
@@ -40,12 +40,14 @@ struct ImportPlan {
   size_t batch_bytes = 0;
   // Items precede users, so that each user is searched once, against all items.
   std::vector<RowSource> sources;
-  std::vector<PlannedBatch> batches;  // They are ordered by source and chunk.
+  std::vector<PlannedBatch> batches;            // They are ordered by source and chunk.
+  std::vector<PlannedBatch> exclusion_batches;  // Only a restore has them.
   uint64_t item_count = 0;
   uint64_t user_count = 0;
   uint64_t superseded_row_count = 0;
-  uint64_t expired_row_count = 0;                         // The next snapshot removes these items.
-  std::map<std::string, bool> has_expire_column_by_path;  // It has an entry for each file with items.
+  uint64_t expired_row_count = 0;       // The next snapshot removes these items.
+  SummariesByPath item_time_summaries;  // It has an entry for each file with items.
+  ExpireTimeSummary user_time_summary;
   NameSet unread_columns;
   std::vector<std::string> empty_sources;
   PathList skipped_files;  // They describe a data set, and have no rows.

@@ -1,5 +1,6 @@
 #include "tools/transfer/import_plan.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
@@ -154,11 +155,65 @@ TEST_F(ImportTest, ChangesTheTokenOfARequestThatAnotherRunMayHaveOverwritten) {
   std::vector<std::string> tokens;
   for (const int16_t value : {1, 2, 1}) {
     const ImportPlan plan = PlanItems({{{1, value}}});
-    ImportProgress progress(progress_file, "cluster", plan);
+    if (!tokens.empty()) {
+      EXPECT_THAT([&] { ImportProgress(progress_file, "cluster", plan); },
+                  ThrowsMessage<Error>(HasSubstr("--resend-unacknowledged")));
+    }
+    ImportProgress progress(progress_file, "cluster", plan, /*may_resend=*/true);
     progress.StartRecording();
     tokens.push_back(StartFirstRequest(progress, plan));
   }
   EXPECT_NE(tokens[0], tokens[2]);
+}
+
+TEST_F(ImportTest, ResumesWithAFileThatSupersedesSentRows) {
+  const Rows rows = {{1, 1}, {2, 2}, {3, 3}, {4, 4}, {5, 5}};
+  const ImportPlan plan = PlanItems({rows}, /*batch_bytes=*/1000);
+  ImportProgress progress(progress_file, "cluster", plan);
+  progress.StartRecording();
+  progress.RecordAcknowledgment(plan.batches[0], {0, 2}, 7);
+  const std::string token = progress.StartRequest(plan.batches[0], {2, 4});
+
+  const ImportPlan extended_plan = PlanItems({rows, {{1, 9}, {3, 9}}}, /*batch_bytes=*/1000);
+  ImportProgress(progress_file, "cluster", extended_plan).StartRecording();
+  ImportProgress resumed(progress_file, "cluster", extended_plan);
+  EXPECT_THAT(resumed.GetPendingRange(extended_plan.batches[0]), ::testing::FieldsAre(1, 2));
+  EXPECT_EQ(resumed.StartRequest(extended_plan.batches[0], {1, 2}), token);
+  EXPECT_THAT([&] { ImportProgress(progress_file, "cluster", plan); },
+              ThrowsMessage<Error>(HasSubstr("no longer has the batches that were acknowledged")));
+}
+
+TEST_F(ImportTest, RefusesAPendingRequestWithoutASendTime) {
+  const ImportPlan plan = PlanItems({{{1, 1}}});
+  directory.WriteFile("progress",
+                      fmt::format("snapknn-progress 3 cluster hash prefix 1\n{} 0 1\n", plan.batches[0].key));
+  EXPECT_THAT([&] { ImportProgress(progress_file, "cluster", plan); },
+              ThrowsMessage<Error>(HasSubstr("--resend-unacknowledged")));
+  ImportProgress progress(progress_file, "cluster", plan, /*may_resend=*/true);
+  EXPECT_EQ(StartFirstRequest(progress, plan), fmt::format("prefix-{:016x}", plan.batches[0].key));
+}
+
+TEST_F(ImportTest, BoundsTheDecodedSizeOfAChunkOfShortText) {
+  constexpr size_t kRowCount = 5000;
+  std::vector<std::string> objects;
+  std::string csv_text = "id,vector\n";
+  const std::string zeros = fmt::to_string(fmt::join(std::vector<int>(1024), " "));
+  for (size_t id = 0; id < kRowCount; ++id) {
+    objects.push_back(fmt::format(R"({{"id":{},"vector":{{"size":1024,"indices":[3],"values":[1]}}}})", id));
+    csv_text += fmt::format("{},{}\n", id, zeros);
+  }
+  pb::ClusterStatus cluster;
+  cluster.set_dimension(1024);
+  cluster.set_metric("l2");
+  ParallelRunner runner;
+  for (const auto& path : {directory.WriteFile("a.jsonl", fmt::to_string(fmt::join(objects, "\n"))),
+                           directory.WriteFile("a.json", fmt::format("[{}]", fmt::join(objects, ","))),
+                           directory.WriteFile("a.csv", csv_text)}) {
+    const ImportPlan plan = PlanImport({.items = {{path}}}, 4 << 20, /*cache_bytes=*/0, cluster, runner);
+    EXPECT_EQ(plan.item_count, kRowCount) << path;
+    for (const PlannedBatch& batch : plan.batches)
+      EXPECT_LE(batch.row_count * ComputeRowBytes(1024), 8 << 20) << path;
+  }
 }
 
 TEST_F(ImportTest, RefusesAnotherClustersProgressAndOtherFiles) {

@@ -5,11 +5,13 @@
 #include <algorithm>
 #include <functional>
 #include <map>
+#include <regex>
 #include <set>
 #include <string>
 #include <utility>
 
 #include "base/error.h"
+#include "tools/formats/file_format.h"
 #include "tools/transfer/transaction_logs.h"
 
 namespace snapknn::transfer {
@@ -28,7 +30,8 @@ NameKey SplitName(std::string_view name) {
   for (const char* start = name.begin(); start != name.end();) {
     const bool is_number = absl::ascii_isdigit(*start);
     const char* const end = std::find_if(start, name.end(), [&](char character) {
-      return absl::ascii_ispunct(character) || absl::ascii_isdigit(character) != is_number;
+      return absl::ascii_ispunct(character) || absl::ascii_isspace(character) ||
+             absl::ascii_isdigit(character) != is_number;
     });
     if (end != start)
       key.push_back(fmt::format("{:0>{}}", std::string_view(start, end), is_number ? kNumberWidth : 0));
@@ -44,8 +47,21 @@ bool IsMarkerFile(const fs::path& path) {
          name.ends_with("_$folder$");
 }
 
+using SortKey = std::vector<std::pair<NameKey, std::string>>;
+
+// Compares paths by component and without extensions, so that a name precedes every name that extends it.
+SortKey ComputeSortKey(fs::path path) {
+  if (formats::HasCompressionExtension(path)) path.replace_extension();
+  if (std::ranges::none_of(path.extension().native(), absl::ascii_isdigit)) path.replace_extension();
+  // A Parquet file's codec precedes its extension.
+  if (formats::HasCompressionExtension(path) || path.extension() == ".snappy") path.replace_extension();
+  SortKey key;
+  for (const fs::path& component : path) key.emplace_back(SplitName(component.native()), component);
+  return key;
+}
+
 PathList ListPartFiles(const fs::path& directory) {
-  std::set<std::pair<NameKey, fs::path>> sorted_files;
+  std::set<std::pair<SortKey, fs::path>> sorted_files;
   for (fs::recursive_directory_iterator entry(directory, fs::directory_options::follow_directory_symlink),
        end;
        entry != end; ++entry) {
@@ -56,7 +72,7 @@ PathList ListPartFiles(const fs::path& directory) {
         IsMarkerFile(path)) {
       entry.disable_recursion_pending();
     } else if (!entry->is_directory()) {
-      sorted_files.emplace(SplitName(path.native()), path);
+      sorted_files.emplace(ComputeSortKey(path), path);
     }
   }
   if (sorted_files.empty())
@@ -66,13 +82,25 @@ PathList ListPartFiles(const fs::path& directory) {
   return files;
 }
 
-// Returns the key of each path, without its extension and the first and last tokens that all paths share.
-std::vector<NameKey> ExtractVaryingTokens(const PathList& paths, bool keeps_only_numbers) {
-  std::vector<NameKey> keys;
-  for (fs::path path : paths) {
-    keys.push_back(SplitName(path.replace_extension().native()));
-    if (keeps_only_numbers) std::erase_if(keys.back(), std::not_fn(IsNumber));
+// The unit in which names are compared. Numbers are whole in each.
+enum class TokenKind : uint8_t { kWords, kLetters, kNumbers };
+
+NameKey SplitStem(fs::path path, TokenKind kind) {
+  NameKey key;
+  for (const std::string& token : SplitName(path.replace_extension().native())) {
+    if (IsNumber(token) || kind == TokenKind::kWords) {
+      key.push_back(token);
+    } else if (kind == TokenKind::kLetters) {
+      for (const char letter : token) key.emplace_back(1, absl::ascii_tolower(letter));
+    }
   }
+  return key;
+}
+
+// Returns the key of each path, without its extension and the first and last tokens that all paths share.
+std::vector<NameKey> ExtractVaryingTokens(const PathList& paths, TokenKind kind) {
+  std::vector<NameKey> keys;
+  for (const fs::path& path : paths) keys.push_back(SplitStem(path, kind));
   // Each pass removes the common suffix and reverses the keys.
   for (int pass = 0; pass < 2; ++pass) {
     while (std::ranges::all_of(
@@ -98,6 +126,41 @@ PathList MatchKeys(const std::vector<NameKey>& vector_keys, const std::vector<Na
   return matches;
 }
 
+// Maps each word, and each word with the number after it, to the indices of the paths that have it. Omits
+// those that all paths have.
+std::map<std::string, std::set<size_t>> IndexVaryingLabels(const PathList& paths) {
+  static const std::regex kCaseChange("([a-z])([A-Z])");
+  std::map<std::string, std::set<size_t>> indices;
+  for (size_t index = 0; index < paths.size(); ++index) {
+    std::string word;
+    for (const std::string& token :
+         SplitStem(std::regex_replace(paths[index].native(), kCaseChange, "$1_$2"), TokenKind::kWords)) {
+      if (!IsNumber(token)) {
+        word = absl::AsciiStrToLower(token);
+        indices[word].insert(index);
+      } else if (!word.empty()) {
+        indices[std::exchange(word, {}) + token].insert(index);
+      }
+    }
+  }
+  std::erase_if(indices, [&](const auto& entry) { return entry.second.size() == paths.size(); });
+  return indices;
+}
+
+// Throws if a label that varies in both lists is in only one file of a pair.
+void CheckLabelsAgree(const PathList& vector_files, const PathList& matches, std::string_view flag) {
+  const auto companion_labels = IndexVaryingLabels(matches);
+  for (const auto& [label, indices] : IndexVaryingLabels(vector_files)) {
+    const auto entry = companion_labels.find(label);
+    if (entry == companion_labels.end() || entry->second == indices) continue;
+    throw Error(
+        ErrorCode::kInvalid,
+        "the names do not show which {} file belongs to {}; give the files of each pair the same words "
+        "and numbers, in the same order",
+        flag, vector_files[*indices.begin()].string());
+  }
+}
+
 }  // namespace
 
 PathList ExpandDirectories(const PathList& paths) {
@@ -115,16 +178,23 @@ PathList ExpandDirectories(const PathList& paths) {
   return files;
 }
 
-PathList PairFiles(const PathList& vector_files, const PathList& companion_files, std::string_view flag) {
-  const auto vector_numbers = ExtractVaryingTokens(vector_files, /*keeps_only_numbers=*/true);
-  const auto companion_numbers = ExtractVaryingTokens(companion_files, /*keeps_only_numbers=*/true);
-  const PathList name_matches =
-      MatchKeys(ExtractVaryingTokens(vector_files, /*keeps_only_numbers=*/false),
-                ExtractVaryingTokens(companion_files, /*keeps_only_numbers=*/false), companion_files);
+PathList PairFiles(const PathList& vector_files, const PathList& companion_files, std::string_view flag,
+                   bool has_given_order) {
+  const auto match_tokens = [&](TokenKind kind) {
+    return MatchKeys(ExtractVaryingTokens(vector_files, kind), ExtractVaryingTokens(companion_files, kind),
+                     companion_files);
+  };
+  const PathList name_matches = match_tokens(TokenKind::kWords);
   if (std::ranges::none_of(name_matches, &fs::path::empty)) return name_matches;
-  const PathList number_matches = MatchKeys(vector_numbers, companion_numbers, companion_files);
-  if (std::ranges::none_of(number_matches, &fs::path::empty)) return number_matches;
+  const PathList number_matches = match_tokens(TokenKind::kNumbers);
+  for (const PathList& matches : {match_tokens(TokenKind::kLetters), number_matches}) {
+    if (std::ranges::any_of(matches, &fs::path::empty)) continue;
+    CheckLabelsAgree(vector_files, matches, flag);
+    return matches;
+  }
 
+  const auto vector_numbers = ExtractVaryingTokens(vector_files, TokenKind::kNumbers);
+  const auto companion_numbers = ExtractVaryingTokens(companion_files, TokenKind::kNumbers);
   const auto is_unnumbered = [](const std::vector<NameKey>& numbers) {
     return std::ranges::all_of(numbers, &NameKey::empty);
   };
@@ -134,7 +204,12 @@ PathList PairFiles(const PathList& vector_files, const PathList& companion_files
   if ((is_unnumbered(vector_numbers) || is_unnumbered(companion_numbers)) &&
       std::ranges::is_sorted(vector_numbers) && std::ranges::is_sorted(companion_numbers) &&
       std::ranges::equal(name_matches, companion_files, is_consistent_with_order)) {
-    return companion_files;
+    CheckLabelsAgree(vector_files, companion_files, flag);
+    if (has_given_order) return companion_files;
+    throw Error(ErrorCode::kInvalid,
+                "the names do not show which {} file belongs to {}; give the files of each pair the same "
+                "number, or list the files in matching order instead of their directory",
+                flag, vector_files[0].string());
   }
   const size_t index = std::ranges::find_if(number_matches, &fs::path::empty) - number_matches.begin();
   throw Error(

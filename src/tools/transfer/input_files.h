@@ -16,8 +16,9 @@ PathList ExpandDirectories(const PathList& paths);
 
 // Returns `companion_files`, which `flag` named, in the order of the `vector_files` that they belong to. A
 // shell sorts 1.npy before 10.npy, but 10_ids.npy before 1_ids.npy, so the files are paired by the parts of
-// their paths that vary within each list. If the lists have unrelated names, their order pairs them. Both
-// lists have the same size. Throws Error(kInvalid) if the names are related but do not pair all files.
-PathList PairFiles(const PathList& vector_files, const PathList& companion_files, std::string_view flag);
+// their paths that vary within each list. If the lists have unrelated names, their order pairs them, provided
+// that the user has given it. Both lists have the same size. Throws Error(kInvalid) in every other case.
+PathList PairFiles(const PathList& vector_files, const PathList& companion_files, std::string_view flag,
+                   bool has_given_order = true);
 
 }  // namespace snapknn::transfer

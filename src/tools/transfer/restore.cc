@@ -130,12 +130,15 @@ void RunRestore(const RestoreOptions& options) {
   if (!exists(options.send.progress_file)) CheckClusterIsEmpty(cluster);
 
   VerifyChecksums(options.directory, manifest);
-  const ImportPlan plan =
-      CheckInput({.send = options.send, .input = ListRowFiles(options.directory)}, cluster);
+  ImportPlan plan = CheckInput({.send = options.send, .input = ListRowFiles(options.directory)}, cluster);
   const bool has_feed_state = manifest.format_version > 1;
   const client::SourceOffsets offsets =
       has_feed_state ? ReadOffsetsFile(options.directory / kOffsetsFile) : client::SourceOffsets();
-  ImportProgress progress(options.send.progress_file, cluster.cluster_id(), plan);
+  if (has_feed_state) {
+    plan.exclusion_batches = PlanExclusions(formats::ArrayFile(options.directory / kExcludedUserIdsFile),
+                                            options.send.batch_bytes);
+  }
+  ImportProgress progress(options.send.progress_file, cluster.cluster_id(), plan, options.send.may_resend);
   if (!progress.IsResumed()) {
     CheckClusterIsEmpty(client.GetStatus());
     if (!options.allow_other_settings) CheckReplayClock(manifest, cluster, plan);
@@ -160,7 +163,8 @@ void RunRestore(const RestoreOptions& options) {
   SendBatches(plan, options.send, progress);
   if (has_feed_state) {
     SendExclusions(formats::ArrayFile(options.directory / kExcludedUserIdsFile),
-                   formats::ArrayFile(options.directory / kExcludedItemIdsFile), options.send);
+                   formats::ArrayFile(options.directory / kExcludedItemIdsFile), plan.exclusion_batches,
+                   options.send, progress);
     SendOffsets(offsets, options.send);  // A consumer that sees its offset may rely on all rows before it.
   }
   // The empty write follows all others, and gives even a backup without rows a snapshot with an advanced

@@ -9,13 +9,9 @@
 #include "base/space.h"
 #include "tools/formats/table.h"
 #include "tools/transfer/row_source.h"
+#include "tools/transfer/unread_times.h"
 
 namespace snapknn::transfer {
-
-using NameSet = std::set<std::string, std::less<>>;
-
-// The names of unread columns are collected up to this count, since JSON rows can have any number of them.
-constexpr size_t kMaxUnreadColumnCount = 1000;
 
 // Returns the size of an item with an expire time in a write request.
 constexpr size_t ComputeRowBytes(size_t dimension) {
@@ -36,8 +32,8 @@ struct RowBatch {
   std::vector<float> vectors;
   std::vector<int64_t> expire_times;  // It is empty, or has one time per row.
   std::string path;                   // It names the file of the rows.
-  bool has_expire_column = false;
-  NameSet unread_columns;  // It omits RowRules::ignored_columns.
+  ExpireTimeSummary time_summary;
+  NameSet unread_columns;  // It omits the ignored columns.
 };
 
 // Throws Error(kInvalid), naming the file and the first invalid row. `row_count_hint` only saves

@@ -1,5 +1,7 @@
 #include "tools/transfer/row_source.h"
 
+#include <absl/strings/match.h>
+
 #include <algorithm>
 #include <regex>
 
@@ -55,7 +57,31 @@ PathList ListDataFiles(const PathList& arguments, const formats::TableOptions& o
   return data_files;
 }
 
+// Returns false if a directory among `arguments` stands for several of `files`.
+bool HasGivenOrder(const PathList& arguments, const PathList& files) {
+  return files.size() <= arguments.size();
+}
+
+// If the IDs are in the directory names, an index cannot hold them.
+formats::TableOptions RestrictIdInference(formats::TableOptions options, const RowSource& source) {
+  for (const std::string& column : source.partition_columns) {
+    if (absl::EqualsIgnoreCase(column, options.id_column)) options.may_infer_ids = false;
+  }
+  return options;
+}
+
 }  // namespace
+
+RowSource CreateBackupSource(RowKind kind, const InputFiles& files, const formats::TableOptions& options,
+                             formats::ChunkSize chunk_size) {
+  const formats::ArrayPaths paths{
+      files.vectors.at(0), files.ids.at(0),
+      files.expire_times.empty() ? std::filesystem::path() : files.expire_times[0]};
+  return {.kind = kind,
+          .name = paths.vectors,
+          .is_array = true,
+          .open_reader = std::bind_front(formats::OpenArrayTable, paths, options, chunk_size)};
+}
 
 std::vector<RowSource> ListRowSources(RowKind kind, const InputFiles& files,
                                       const formats::TableOptions& options, formats::ChunkSize chunk_size,
@@ -76,7 +102,8 @@ std::vector<RowSource> ListRowSources(RowKind kind, const InputFiles& files,
       throw Error(ErrorCode::kInvalid, "{} names {} files, but --{}s names {}", flag, companions.size(),
                   GetKindName(kind), paths.size());
     }
-    return PairFiles(paths, companions, flag);
+    return PairFiles(paths, companions, flag,
+                     HasGivenOrder(files.vectors, paths) && HasGivenOrder(arguments, companions));
   };
   const PathList id_paths = pair_files(files.ids, fmt::format("--{}-ids", GetKindName(kind)));
   const PathList time_paths = pair_files(files.expire_times, "--expire-times");
@@ -92,6 +119,8 @@ std::vector<RowSource> ListRowSources(RowKind kind, const InputFiles& files,
     RowSource& source =
         sources.emplace_back(RowSource{.kind = kind, .name = paths[index], .is_array = is_array(format)});
     source.partition_columns = ListPartitionColumns(paths[index]);
+    source.ignored_columns = files.ignored_columns;
+    source.ignore_flag = options.flag_prefix + "ignore-column";
     if (source.is_array) {
       source.has_ids = !files.ids.empty();
       source.open_reader = std::bind_front(
@@ -100,13 +129,15 @@ std::vector<RowSource> ListRowSources(RowKind kind, const InputFiles& files,
     } else if (format == FileFormat::kJsonLines) {
       source.open_reader = std::bind_front(formats::OpenJsonLines, paths[index], options, chunk_size);
     } else if (format == FileFormat::kCsv) {
-      source.open_reader = std::bind_front(formats::OpenCsvTable, paths[index], options, chunk_size);
+      source.open_reader = std::bind_front(formats::OpenCsvTable, paths[index],
+                                           RestrictIdInference(options, source), chunk_size);
     } else {
       PathList group = {paths[index]};
       while (index + 1 < paths.size() && file_formats[index + 1] == format) group.push_back(paths[++index]);
       for (const auto& path : group) source.partition_columns.merge(ListPartitionColumns(path));
       if (group.size() > 1) source.name += " to " + group.back().string();
-      source.open_reader = std::bind_front(formats::OpenParquetTables, group, options, chunk_size);
+      source.open_reader = std::bind_front(formats::OpenParquetTables, group,
+                                           RestrictIdInference(options, source), chunk_size);
     }
   }
   return sources;

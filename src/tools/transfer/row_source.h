@@ -15,6 +15,8 @@
 
 namespace snapknn::transfer {
 
+using NameSet = std::set<std::string, std::less<>>;
+
 enum class RowKind : uint8_t { kItem, kUser };
 
 constexpr std::string_view GetKindName(RowKind kind) { return kind == RowKind::kItem ? "item" : "user"; }
@@ -27,6 +29,7 @@ struct InputFiles {
   // These replace the columns of TableOptions for this kind of row.
   std::optional<std::string> id_column;
   std::optional<std::string> vector_column;
+  NameSet ignored_columns;  // They are ignored for this kind of row only.
 };
 
 // One input file, or consecutive files that share a reader.
@@ -37,9 +40,15 @@ struct RowSource {
   bool has_ids = true;  // Otherwise the row indices are the IDs.
   // Spark and Hive store these columns in directory names such as day=1, and not in the files.
   std::set<std::string> partition_columns;
+  NameSet ignored_columns;  // It is InputFiles::ignored_columns.
+  std::string ignore_flag;  // Errors advise it for dropping a column.
   // Every reader returns the same chunks, unless the files change.
   std::function<std::unique_ptr<formats::TableReader>()> open_reader;
 };
+
+// Returns the source of a backup's arrays, whose directory names mean nothing.
+RowSource CreateBackupSource(RowKind kind, const InputFiles& files, const formats::TableOptions& options,
+                             formats::ChunkSize chunk_size);
 
 // Returns the sources in the order of their rows. Throws Error(kInvalid) if a file has an unknown format, or
 // the lists of `files` do not match each other. Appends the files that only describe a data set, such as

@@ -50,20 +50,29 @@ void CheckHasNoTransactionLog(const fs::path& file) {
   }
 }
 
-// A Spark job writes below _temporary in the table's directory, which is above the partitions' directories.
+bool IsStagingDirectory(const std::string& name) {
+  return name == "_temporary" || name.starts_with(".spark-staging-");
+}
+
+// A Spark job stages its output in the table's directory, which is above the partitions' directories.
+// _SUCCESS proves nothing, because an appending job keeps that of the previous job.
 void CheckJobIsFinished(const fs::path& file) {
   bool is_in_table = true;
   for (fs::path directory = file.parent_path(); directory.has_relative_path();
        directory = directory.parent_path()) {
-    if (directory.filename() == "_temporary") {
+    if (IsStagingDirectory(directory.filename())) {
       throw Error(ErrorCode::kInvalid,
                   "{} is uncommitted output of a Spark job; pass the table's directory, {}", file.string(),
                   directory.parent_path().string());
     }
-    if (is_in_table && exists(directory / "_temporary") && !exists(directory / "_SUCCESS")) {
-      throw Error(ErrorCode::kInvalid,
-                  "{} exists without _SUCCESS, so part files may be missing; let the job finish first",
-                  (directory / "_temporary").string());
+    if (!is_in_table) continue;
+    for (const std::string& name : ListReadableNames(directory)) {
+      if (!IsStagingDirectory(name)) continue;
+      throw Error(
+          ErrorCode::kInvalid,
+          "{} exists, so a Spark job has not finished; let it finish, or if it has failed, delete its "
+          "part files and that directory",
+          (directory / name).string());
     }
     is_in_table &= directory.filename().native().find('=') != std::string::npos;
   }
@@ -93,10 +102,11 @@ class DatabricksMarkers {
     std::string cause;
     if (const auto removal = removing_markers_.find(name); removal != removing_markers_.end()) {
       cause = removal->second + " removed it";
-    } else if (open_marker != open_markers_.end()) {
-      cause = fmt::format("{} has no {}{}", open_marker->second, kCommitPrefix, open_marker->first);
     } else if (added_files_.contains(id) && !added_files_.at(id).contains(name)) {
       cause = fmt::format("{}{} does not list it", kCommitPrefix, id);
+    } else if (open_marker != open_markers_.end()) {
+      cause = fmt::format("{} has no {}{} that is complete", open_marker->second, kCommitPrefix,
+                          open_marker->first);
     } else {
       return;
     }
@@ -112,9 +122,7 @@ class DatabricksMarkers {
   static constexpr std::string_view kCommitPrefix = "_committed_";
 
   void ReadCommit(const fs::path& path, const std::string& id) {
-    open_markers_.erase(id);
     const formats::MappedFile file(path);
-    if (file.GetBytes().empty()) return;
     try {
       const json::object commit = json::parse(file.GetBytes()).as_object();
       if (const json::value* added = commit.if_contains("added"))
@@ -123,6 +131,7 @@ class DatabricksMarkers {
         for (const std::string& name : json::value_to<std::vector<std::string>>(*removed))
           removing_markers_[name] = path.filename();
       }
+      open_markers_.erase(id);
     } catch (const std::exception&) {
       added_files_[id] = {};  // A marker that is not written completely commits no file.
     }

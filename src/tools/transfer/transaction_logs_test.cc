@@ -51,9 +51,9 @@ TEST_F(TransactionLogsTest, AcceptsFilesBesideATable) {
 TEST_F(TransactionLogsTest, RefusesTheFilesOfAnUnfinishedSparkJob) {
   const auto file = CreateFile("day=1/part-0.parquet");
   const auto temporary_file = CreateFile("_temporary/0/day=1/part-1.parquet");
-  ExpectRefusal(file, "_temporary exists without _SUCCESS");
+  ExpectRefusal(file, "_temporary exists");
   CreateFile("_SUCCESS");
-  EXPECT_EQ(ExpandDirectories({directory.GetPath()}), PathList{file});
+  ExpectRefusal(directory.GetPath(), "_temporary exists");
   ExpectRefusal(temporary_file, "is uncommitted output");
 }
 

@@ -1,0 +1,20 @@
+# ID files were paired with the wrong vectors
+
+A model tester of the importer loaded `news vectors.npy` and `news local vectors.npy`. Every ID got a vector of the other file.
+
+## Cause
+
+Spaces did not separate words, so the names counted as unrelated and were paired in the order of two directories that sort differently.
+
+## Fix
+
+Names are compared by words, then by letters, and then by numbers. Except for a match by words, a pair is refused if a word or a labeled number that varies
+in both lists is in only one of its files. The order of a directory pairs nothing.
+
+## Tests
+
+The tests of pairs in tests/tools/test_ambiguous_imports.py.
+
+## Cost and limits
+
+A shell's glob cannot be told from a typed list, so wholly unrelated names from a glob are still paired in order.
