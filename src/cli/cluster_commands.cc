@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "cli/config_flags.h"
+#include "tools/client/client.h"
 #include "tools/launcher/certificates.h"
 #include "tools/launcher/local_cluster.h"
 
@@ -40,6 +41,26 @@ void PrintCluster(const launcher::LaunchOptions& options, const launcher::Cluste
   }
 }
 
+// An interval that `snapknn set` has stored overrides the nodes' flag.
+void ApplySnapshotInterval(const launcher::LaunchOptions& options, const launcher::ClusterFile& cluster,
+                           uint64_t interval_ms) {
+  if (!options.waits_for_answers) {
+    fmt::print(stderr,
+               "warning: with --no-wait, an interval of `snapknn set` overrides --snapshot-interval\n");
+    return;
+  }
+  client::Client client(launcher::GetClientOptions(cluster));
+  if (client.GetStatus().snapshot_interval_ms() == interval_ms) return;
+  pb::AdminRequest request;
+  request.set_snapshot_interval_ms(interval_ms);
+  try {
+    client.RunAdminAction(request);
+  } catch (const Error& error) {
+    if (error.GetCode() != ErrorCode::kInvalid) throw;
+    fmt::print(stderr, "warning: --snapshot-interval is not in effect: {}\n", error.what());
+  }
+}
+
 void AddUpCommand(CLI::App& parent) {
   CLI::App* command = parent.add_subcommand(
       "up", "Start the nodes and three metadata members, or whichever of them are not running");
@@ -66,7 +87,11 @@ void AddUpCommand(CLI::App& parent) {
           .push_back(std::move(argument));
     }
     options->report_progress = [](const std::string& message) { fmt::print(stderr, "{}\n", message); };
-    PrintCluster(*options, launcher::StartLocalCluster(*options));
+    const bool is_new = !launcher::ReadClusterFile(options->directory);
+    const launcher::ClusterFile cluster = launcher::StartLocalCluster(*options);
+    if (!is_new && command->count("--snapshot-interval") > 0)
+      ApplySnapshotInterval(*options, cluster, config->snapshot_interval.count());
+    PrintCluster(*options, cluster);
   });
 }
 

@@ -1,5 +1,8 @@
 #include "tools/client/channel.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
 #include <boost/asio/co_spawn.hpp>
 #include <deque>
@@ -17,7 +20,6 @@ constexpr milliseconds kEndpointCheckTimeout = 1s;
 constexpr milliseconds kFirstBackoff = 5ms;
 constexpr milliseconds kMaxBackoff = 500ms;
 constexpr milliseconds kRetryReportDelay = 3s;
-constexpr milliseconds kUnlimited = std::chrono::years(100);
 
 void SleepWithJitter(milliseconds backoff) {
   thread_local std::minstd_rand random(std::random_device{}());
@@ -26,19 +28,24 @@ void SleepWithJitter(milliseconds backoff) {
 
 }  // namespace
 
+std::optional<uint64_t> ParseUnpublishedNumber(const RespReply& reply) {
+  if (reply.type != RespReply::Type::kError) return std::nullopt;
+  const std::vector<std::string> parts = absl::StrSplit(reply.text, absl::MaxSplits(' ', 3));
+  uint64_t number = 0;
+  const bool matches = parts.size() == 4 && parts[0] == "TRYAGAIN" && absl::SimpleAtoi(parts[2], &number) &&
+                       parts[3].starts_with("is not published");
+  return matches ? std::optional(number) : std::nullopt;
+}
+
 ClientChannel::ClientChannel(ClientOptions options) : options_(std::move(options)) {
   if (options_.endpoints.empty())
     throw Error(ErrorCode::kInvalid, "endpoints is empty, but needs at least 1");
 }
 
-RespReply ClientChannel::RunCommand(const std::vector<std::string_view>& arguments,
-                                    std::optional<milliseconds> wait_timeout) {
+RespReply ClientChannel::RunCommand(const std::vector<std::string_view>& arguments, const CallOptions& call) {
   std::string command;
   AppendCommand(command, arguments);
-  const milliseconds attempt_timeout =
-      options_.request_timeout + (wait_timeout == 0ms ? kUnlimited : wait_timeout.value_or(0ms));
   std::optional<Clock::time_point> deadline;
-  if (wait_timeout > 0ms) deadline = Clock::now() + *wait_timeout;
   Clock::time_point report_time = Clock::now() + kRetryReportDelay;
   bool may_be_applied = false;
   milliseconds backoff = kFirstBackoff;
@@ -50,18 +57,18 @@ RespReply ClientChannel::RunCommand(const std::vector<std::string_view>& argumen
       if (!connection_) Connect();
       is_sent = true;
       RespReply reply;
-      RunOperation(ExchangeCommand(command, reply), attempt_timeout);
-      reply.ThrowIfError();
+      RunOperation(ExchangeCommand(command, reply), options_.request_timeout);
+      if (!(call.returns_unpublished && ParseUnpublishedNumber(reply))) reply.ThrowIfError();
       return reply;
     } catch (const Error& error) {
       const ErrorCode code = error.GetCode();
-      // A refused connection says nothing about the earlier attempts.
-      if (code == ErrorCode::kInvalid && may_be_applied && !is_sent)
+      // A refused connection or request says nothing about the earlier attempts.
+      if (code == ErrorCode::kInvalid && may_be_applied)
         throw Error(ErrorCode::kUnknown, "KNN.WRITE cannot be retried: {}", error.what());
       if (code == ErrorCode::kInvalid || code == ErrorCode::kGone || code == ErrorCode::kConflict) throw;
-      if (!has_connected_ && attempt_count >= options_.endpoints.size()) throw;
+      if (!options_.identity->HasConnected() && attempt_count >= options_.endpoints.size()) throw;
       may_be_applied |= is_sent && code != ErrorCode::kBusy && arguments.front() == "KNN.WRITE";
-      if (!deadline) deadline = Clock::now() + options_.retry_timeout;
+      if (!deadline) deadline = Clock::now() + call.retry_timeout.value_or(options_.retry_timeout);
       if (may_be_applied) deadline = std::min(*deadline, start_time + options_.unknown_write_retry_timeout);
       if (Clock::now() >= *deadline) {
         throw Error(may_be_applied ? ErrorCode::kUnknown : code, "{} failed after {} attempts: {}",
@@ -74,9 +81,9 @@ RespReply ClientChannel::RunCommand(const std::vector<std::string_view>& argumen
             std::chrono::ceil<std::chrono::seconds>(*deadline - Clock::now()).count(), error.what()));
       }
     }
-    if (options_.endpoints.size() > 1) connection_.reset();
+    connection_.reset();  // Behind a load balancer, only a new connection reaches another node.
     endpoint_index_ = (endpoint_index_ + 1) % options_.endpoints.size();
-    if (!has_connected_) continue;
+    if (!options_.identity->HasConnected()) continue;
     SleepWithJitter(backoff);
     backoff = std::min(2 * backoff, kMaxBackoff);
   }
@@ -109,7 +116,7 @@ void ClientChannel::Connect() {
   connection_ = std::make_unique<ClientConnection>(event_loop_.get_executor(),
                                                    options_.endpoints[endpoint_index_], options_);
   RunOperation(connection_->OpenSession(), std::min(kConnectTimeout, options_.request_timeout));
-  has_connected_ = true;
+  options_.identity->RecordConnection();
   RunOperation(connection_->CheckClusterId(), options_.request_timeout);
 }
 

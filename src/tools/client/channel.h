@@ -1,6 +1,7 @@
 // Blocking command execution with timeouts, retries and failover.
 #pragma once
 
+#include <algorithm>
 #include <boost/asio/io_context.hpp>
 #include <chrono>
 #include <memory>
@@ -13,6 +14,14 @@
 
 namespace snapknn::client {
 
+struct CallOptions {
+  std::optional<std::chrono::milliseconds> retry_timeout;  // Replaces that of ClientOptions.
+  bool returns_unpublished = false;  // A reply that ParseUnpublishedNumber accepts is not retried.
+};
+
+// Returns the snapshot or the position of the coordinator's reply that it is not published yet.
+std::optional<uint64_t> ParseUnpublishedNumber(const RespReply& reply);
+
 // Connects on first use. Not thread-safe.
 class ClientChannel {
  public:
@@ -21,12 +30,12 @@ class ClientChannel {
   // Returns the reply to a command that is safe to repeat. Retries BUSY, UNKNOWN, TRYAGAIN, timeouts and lost
   // connections on the next endpoint, with backoff. Throws Error with the last code once the retry timeout
   // has passed; kUnknown if the command is a write and any attempt may have been applied. Throws at once for
-  // other error replies, and if no endpoint has ever accepted a connection.
-  //
-  // `wait_timeout` is the TIMEOUT argument of a command that blocks in the server. It replaces the retry
-  // timeout and extends the request timeout; 0 is unlimited.
-  RespReply RunCommand(const std::vector<std::string_view>& arguments,
-                       std::optional<std::chrono::milliseconds> wait_timeout = std::nullopt);
+  // other error replies, and if no endpoint has ever accepted a connection of these options or their copies.
+  RespReply RunCommand(const std::vector<std::string_view>& arguments, const CallOptions& call = {});
+
+  // Returns the TIMEOUT for a command that blocks in the server. A working node then answers well within the
+  // request timeout, so silence means that it has failed.
+  uint64_t GetWaitTimeoutMs() const { return std::max<int64_t>(options_.request_timeout.count() / 2, 1); }
 
   // Connects to all endpoints at once, and throws Error(kInvalid) if they belong to several clusters or one
   // refuses the credentials. An endpoint that does not answer within a second is checked when it is used.
@@ -42,7 +51,6 @@ class ClientChannel {
   boost::asio::io_context event_loop_{1};
   std::unique_ptr<ClientConnection> connection_;
   size_t endpoint_index_ = 0;
-  bool has_connected_ = false;
 };
 
 }  // namespace snapknn::client

@@ -6,14 +6,13 @@
 #include <algorithm>
 #include <deque>
 #include <random>
+#include <thread>
 
 #include "base/bytes.h"
 #include "tools/client/channel.h"
 
 namespace snapknn::client {
 namespace {
-
-using std::chrono::milliseconds;
 
 // The arguments of a command. Strings are borrowed; numbers are formatted and owned.
 class Command {
@@ -90,7 +89,7 @@ uint64_t CountCompletedWork(ClientChannel& channel) {
   uint64_t completed_count = 0;
   try {
     const pb::ClusterStatus status =
-        ParseStatus(channel.RunCommand({"KNN.STATUS", "NOPROBE"}, 1ms).GetString());
+        ParseStatus(channel.RunCommand({"KNN.STATUS", "NOPROBE"}, {.retry_timeout = 0ms}).GetString());
     for (const pb::ClusterStatus::Progress& progress : status.progress()) {
       // A cluster that is full still processes the removals of other clients.
       if (progress.task() != "load") completed_count += progress.completed_count();
@@ -99,6 +98,14 @@ uint64_t CountCompletedWork(ClientChannel& channel) {
     return 0;
   }
   return completed_count;
+}
+
+pb::SnapshotRecord WaitForRecord(ClientChannel& channel, const Command& command) {
+  while (true) {
+    RespReply reply = channel.RunCommand(command.GetArguments(), {.returns_unpublished = true});
+    if (!ParseUnpublishedNumber(reply)) return ConvertRecord<pb::SnapshotRecord>(std::move(reply));
+    std::this_thread::sleep_for(50ms);
+  }
 }
 
 }  // namespace
@@ -202,20 +209,21 @@ pb::SnapshotRecord Client::TakeSnapshot(const pb::SnapshotRequest& request) {
   if (request.has_cutoff_time_ms()) command.AddArguments("TIME", request.cutoff_time_ms());
   if (request.is_unix_time()) command.AddArguments("NOREPLAY");
   if (request.keeps_replay_time()) command.AddArguments("KEEPTIME");
-  command.AddArguments("TIMEOUT", request.timeout_ms());
-  return ConvertRecord<pb::SnapshotRecord>(
-      channel_->RunCommand(command.GetArguments(), milliseconds(request.timeout_ms())));
+  command.AddArguments("TIMEOUT", channel_->GetWaitTimeoutMs());
+  RespReply reply = channel_->RunCommand(command.GetArguments(), {.returns_unpublished = true});
+  if (const std::optional<uint64_t> snapshot = ParseUnpublishedNumber(reply))
+    return WaitForRecord(*channel_, Command("KNN.INFO").AddArguments("SNAPSHOT", *snapshot));
+  return ConvertRecord<pb::SnapshotRecord>(std::move(reply));
 }
 
 pb::SnapshotRecord Client::GetRecord(const pb::RecordRequest& request) {
   Command command("KNN.INFO");
-  std::optional<milliseconds> wait_timeout;
-  if (request.has_snapshot()) command.AddArguments("SNAPSHOT", request.snapshot());
   if (request.has_position()) {
-    command.AddArguments("POSITION", request.position(), "TIMEOUT", request.timeout_ms());
-    wait_timeout = milliseconds(request.timeout_ms());
+    command.AddArguments("POSITION", request.position(), "TIMEOUT", channel_->GetWaitTimeoutMs());
+    return WaitForRecord(*channel_, command);
   }
-  return ConvertRecord<pb::SnapshotRecord>(channel_->RunCommand(command.GetArguments(), wait_timeout));
+  if (request.has_snapshot()) command.AddArguments("SNAPSHOT", request.snapshot());
+  return ConvertRecord<pb::SnapshotRecord>(channel_->RunCommand(command.GetArguments()));
 }
 
 std::string Client::GetStatusJson(bool probes_members) {

@@ -91,6 +91,7 @@ class Client {
   std::vector<uint64_t> GetChangedUsers(uint64_t snapshot, uint32_t shard);
   uint64_t GetOffset(std::string_view source_name);
 
+  // These two ignore `timeout_ms`, and wait for a cutoff or a position for as long as a coordinator answers.
   // A retry takes another cutoff, so one call may publish several snapshots.
   pb::SnapshotRecord TakeSnapshot(const pb::SnapshotRequest& request = {});
   pb::SnapshotRecord GetRecord(const pb::RecordRequest& request = {});

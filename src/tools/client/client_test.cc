@@ -198,6 +198,48 @@ TEST(ClientTest, ComparesTheClusterIdOnAReconnection) {
               testing::ThrowsMessage<Error>(testing::HasSubstr("belongs to cluster b")));
 }
 
+constexpr const char* kRecord = "*2\r\n+snapshot\r\n:4\r\n";
+
+TEST(ClientTest, WaitsForASnapshotInBoundedCallsAndTakesOneCutoff) {
+  const std::string unpublished = "-TRYAGAIN snapshot 4 is not published; the newest snapshot is 3\r\n";
+  ScriptedServer server(
+      {unpublished, unpublished, kRecord, "-TRYAGAIN position 9 is not published\r\n", kRecord});
+  Client client({.endpoints = {server.GetEndpoint()}, .retry_timeout = 0ms});
+  EXPECT_EQ(client.TakeSnapshot().snapshot(), 4);
+  pb::RecordRequest request;
+  request.set_position(9);
+  EXPECT_EQ(client.GetRecord(request).snapshot(), 4);
+  const Arguments by_snapshot{"KNN.INFO", "SNAPSHOT", "4"};
+  const Arguments by_position{"KNN.INFO", "POSITION", "9", "TIMEOUT", "15000"};
+  EXPECT_THAT(server.GetCommands(), ElementsAre(ElementsAre("KNN.SNAPSHOT", "TIMEOUT", "15000"), by_snapshot,
+                                                by_snapshot, by_position, by_position));
+}
+
+TEST(ClientTest, EndsAWaitAfterTheRetryTimeoutWithoutACoordinator) {
+  ScriptedServer server({"-TRYAGAIN no coordinator\r\n"});
+  EXPECT_THROW(Client({.endpoints = {server.GetEndpoint()}, .retry_timeout = 20ms}).TakeSnapshot(), Error);
+}
+
+TEST(ClientTest, RetriesOnANewConnectionToItsOnlyEndpoint) {
+  ScriptedServer server({"+OK\r\n", "-BUSY cut off\r\n", ":7\r\n"});
+  EXPECT_EQ(GetWriteError({.endpoints = {server.GetEndpoint()}, .password = "secret"}), std::nullopt);
+  EXPECT_EQ(std::ranges::count(server.GetCommands(), Arguments{"AUTH", "secret"}), 2);
+}
+
+TEST(ClientTest, ReportsUnknownIfTheRetryOfAWriteIsInvalid) {
+  ScriptedServer server({kDisconnect, "-INVALID too large\r\n"});
+  EXPECT_EQ(GetWriteError({.endpoints = {server.GetEndpoint()}}), ErrorCode::kUnknown);
+}
+
+TEST(ClientTest, RetriesARefusedConnectionOnceAnyClientOfTheJobHasConnected) {
+  auto server = std::make_unique<ScriptedServer>(std::deque<std::string>{":7\r\n"});
+  const ClientOptions options{.endpoints = {server->GetEndpoint()}, .retry_timeout = 100ms};
+  Client(options).GetOffset("events");
+  server.reset();
+  EXPECT_THAT([&] { Client(options).GetOffset("events"); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("KNN.OFFSET failed after")));
+}
+
 TEST(ClientTest, ConvertsListsAndRecords) {
   const UserList expected{{UINT64_MAX}, {-0.5}};
   ScriptedServer server({fmt::format("*2\r\n:3\r\n*2\r\n$-1\r\n*2\r\n$8\r\n{}\r\n$8\r\n{}\r\n",

@@ -53,7 +53,9 @@ Task<> ClientConnection::OpenSession() {
   CheckResult(error);
   CheckResult(std::get<0>(co_await asio::async_connect(streams_->socket, addresses, kAsTuple)));
   streams_->socket.set_option(tcp::no_delay(true));
-  // A wait for a snapshot has no timeout, so only these probes end it if the node's machine vanishes.
+  // Closing discards unsent bytes, so an abandoned request does not arrive after a partition.
+  streams_->socket.set_option(tcp::socket::linger(/*e=*/true, /*t=*/0));
+  // These probes find a vanished machine before the request timeout.
   net::SetKeepAlive(streams_->socket, kKeepAliveTime);
   net::SetSilenceTimeout(streams_->socket, options_.silence_timeout);
   if (!options_.tls_ca_file.empty()) co_await StartTls(host);

@@ -127,7 +127,11 @@ void AddMissingProcesses(ClusterFile& cluster) {
     }
   }
   const std::span added = std::span(cluster.processes).subspan(old_count);
-  const std::vector<std::string> endpoints = AllocateEndpoints(kEndpointsPerProcess * added.size());
+  std::set<std::string> old_endpoints;  // Those of a stopped process are free.
+  for (const ProcessEntry& entry : std::span(cluster.processes).first(old_count))
+    old_endpoints.insert({entry.endpoint, entry.peer_endpoint, entry.http_endpoint});
+  const std::vector<std::string> endpoints =
+      AllocateEndpoints(kEndpointsPerProcess * added.size(), old_endpoints);
   for (auto next = endpoints.begin(); ProcessEntry & entry : added) {
     entry.endpoint = *next++;
     entry.peer_endpoint = *next++;

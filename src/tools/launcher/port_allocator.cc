@@ -32,7 +32,7 @@ std::vector<uint16_t> ListCandidatePorts() {
 
 }  // namespace
 
-std::vector<std::string> AllocateEndpoints(size_t count) {
+std::vector<std::string> AllocateEndpoints(size_t count, const std::set<std::string>& reserved_endpoints) {
   // Ports belong to the machine, so the cursor ignores $TMPDIR. Without the file, the start is random.
   const std::string cursor_path = fmt::format("/tmp/snapknn-port-cursor-{}", getuid());
   const int descriptor = open(cursor_path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600);
@@ -49,7 +49,8 @@ std::vector<std::string> AllocateEndpoints(size_t count) {
                   endpoints.size());
     }
     std::string endpoint = net::FormatAddress({"127.0.0.1", ports[cursor++ % ports.size()]});
-    if (IsEndpointFree(endpoint)) endpoints.push_back(std::move(endpoint));
+    if (!reserved_endpoints.contains(endpoint) && IsEndpointFree(endpoint))
+      endpoints.push_back(std::move(endpoint));
   }
   std::ignore = pwrite(descriptor, &cursor, sizeof(cursor), 0);
   return endpoints;
