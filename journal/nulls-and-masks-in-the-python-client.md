@@ -19,7 +19,7 @@ That survey missed the null rows of a polars `Array` column, which another model
 hold zeros, which were stored. Such rows are refused too.
 
 **Fix.** Before NumPy converts anything, one function walks the nested containers, refuses masks, and combines a `ChunkedArray` with nulls into an `Array`, which converts
-correctly. `to_pylist()` was rejected: it turns timestamps without a zone into naive datetimes, which the client refuses, although such columns load as UTC. `import`
+correctly. `import`
 decodes dictionaries with Arrow's own kernel, and is not affected.
 
 **Tests.** The `test_null_*` and `*masked*` tests in clients/python/tests, which failed before the fix.

@@ -104,3 +104,18 @@ def test_local_cluster_keeps_its_directory(tmp_path):
         snapknn.Client(client.endpoints)
     with snapknn.start_local_cluster(tmp_path, binary=BINARY) as client:
         assert len(client.get_neighbors(0).item_ids) == 50
+
+
+def test_refused_local_cluster_leaves_the_running_one(start_cluster):
+    cluster = start_cluster(node_count=1)
+    with pytest.raises(snapknn.SnapknnError, match="--dimension"):
+        snapknn.start_local_cluster(cluster.directory, dimension=3, binary=BINARY).__enter__()
+    assert all(process.is_running() for process in cluster.list_processes())
+
+
+def test_client_recognizes_the_reply_for_an_unpublished_position(client):
+    position = client.expire_items([1]) + 1000
+    with pytest.raises(
+        snapknn.UnavailableError, match=f"the timeout has passed: .*position {position} is not published"
+    ):
+        client.wait_until_visible(position, timeout=10)

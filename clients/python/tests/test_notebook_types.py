@@ -75,7 +75,7 @@ def test_null_in_a_dictionary_is_no_other_id(encode_dictionary, convert_id):
         IdFormat().convert_ids(encode_dictionary([convert_id(101), None]), "user_ids")
 
 
-@pytest.mark.parametrize("time", [TIME, TIME.replace(tzinfo=None), TIME_MS])
+@pytest.mark.parametrize("time", [TIME, TIME_MS])
 def test_null_in_a_dictionary_is_no_other_expire_time(encode_dictionary, time):
     blobs = build_blobs(expire_times=encode_dictionary([None, time]))
     assert blobs == build_blobs(expire_times=[NEVER, TIME_MS])
@@ -116,3 +116,15 @@ def test_null_row_of_a_polars_array_is_missing(is_frame):
     )
     with pytest.raises(InvalidError, match=r"item_vectors\[1\] is missing"):
         build_blobs(vectors=frame.sort("id").select("vector") if is_frame else frame.sort("id")["vector"])
+
+
+def test_column_of_times_without_a_zone_is_refused(create_column):
+    column = create_column([None, TIME.replace(tzinfo=None)])
+    table = (
+        column.to_frame()
+        if hasattr(column, "to_frame")
+        else pytest.importorskip("pyarrow").table({"a": column})
+    )
+    for expire_times in (column, table):
+        with pytest.raises(InvalidError, match=r"expire_times\[1\] is .*, which has no time zone"):
+            build_blobs(expire_times=expire_times)

@@ -1,5 +1,6 @@
 """Retries, routing and snapshot tracking, against scripted nodes on loopback."""
 
+import contextlib
 import json
 import pickle
 import socketserver
@@ -24,6 +25,13 @@ def encode_reply(value):
     return b":%d\r\n" % value
 
 
+@contextlib.contextmanager
+def suppress_reset():
+    """The client closes its connections with a reset."""
+    with contextlib.suppress(ConnectionError):
+        yield
+
+
 class ScriptedNodes:
     """Two nodes that answer KNN.WRITE and KNN.GET from one queue of replies. Node i owns shard i."""
 
@@ -39,6 +47,7 @@ class ScriptedNodes:
         answer_command = self._answer_command
 
         class Handler(socketserver.StreamRequestHandler):
+            @suppress_reset()
             def handle(self):
                 while line := self.rfile.readline():
                     command = [

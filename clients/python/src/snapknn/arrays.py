@@ -41,16 +41,26 @@ def convert_array(values: Any, name: str, *, keeps_objects: bool = False) -> NDA
 
 def convert_column(values: Any, name: str) -> NDArray[Any]:
     """Returns a one-dimensional array in which no integer is rounded."""
-    if _is_arrow_table(values) and values.num_columns == 1:
-        values = values.column(0)
+    values = get_single_column(values)
     # NumPy would infer float64 for a list such as [1, 2**63].
     array = convert_array(values, name, keeps_objects=True)
     if array.dtype.kind == "f" and is_frame_column(values):
         # An integer column with a missing value also converts itself to float64.
-        array = np.array(values.to_pylist() if hasattr(values, "to_pylist") else values.to_list(), object)
+        array = np.array(list_values(values), object)
     if array.shape[1:] not in ((), (1,)):
         raise InvalidError(f"{name} has shape {array.shape}; expected one column")
     return array.reshape(-1)
+
+
+def get_single_column(values: Any) -> Any:
+    """Returns the column of a pandas, polars or pyarrow table that has only one, and otherwise `values`."""
+    if not hasattr(type(values), "columns") or getattr(values, "shape", ())[1:] != (1,):
+        return values
+    return values.column(0) if _is_arrow_table(values) else values[values.columns[0]]
+
+
+def list_values(column: Any) -> list[Any]:
+    return list(column.to_pylist() if hasattr(column, "to_pylist") else column.to_list())
 
 
 def is_frame_column(values: object) -> bool:

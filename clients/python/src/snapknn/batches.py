@@ -1,17 +1,19 @@
 """Sends a section of any size as a series of requests."""
 
-import collections
-import concurrent.futures
+import contextlib
+import itertools
 from collections.abc import Callable, Iterator
 
 from snapknn.connections import Argument
-from snapknn.errors import SnapknnError
+from snapknn.errors import AccessDeniedError, InvalidError, SnapknnError, UnknownOutcomeError
+from snapknn.threads import map_concurrently
 from snapknn.writes import Section
 
 ProgressCallback = Callable[[int], object]
 
 _MAX_BATCH_BYTES = 4 << 20
 _CONCURRENT_BATCH_COUNT = 4
+_REFUSALS = (InvalidError, AccessDeniedError)
 
 
 def send_batches(
@@ -27,6 +29,7 @@ def send_batches(
     """
     row_count = len(section.ids)
     max_batch_row_count = _MAX_BATCH_BYTES // section.get_row_bytes()
+    unrefused_starts: set[int] = set()  # The first row of each batch that may be applied.
 
     def split_rows() -> Iterator[slice]:
         """Yields at least one range, so that an empty section is also a request with a position."""
@@ -37,7 +40,12 @@ def send_batches(
             start = end
 
     def send_batch(rows: slice) -> tuple[slice, int]:
-        return rows, send_write(section.build_arguments(rows))
+        unrefused_starts.add(rows.start)
+        try:
+            return rows, send_write(section.build_arguments(rows))
+        except _REFUSALS:
+            unrefused_starts.remove(rows.start)
+            raise
 
     def report_batch(rows: slice, position: int) -> int:
         if on_progress is not None:
@@ -51,15 +59,15 @@ def send_batches(
 
     # A user keeps its newest exclusions, so those batches must apply in order.
     thread_count = 1 if section.keyword == "EXCLUDE" else _CONCURRENT_BATCH_COUNT
-    position = 0
-    with concurrent.futures.ThreadPoolExecutor(thread_count) as executor:
-        futures = collections.deque([executor.submit(send_batch, first_rows)])
-        try:
-            for rows in batches:
-                if len(futures) == thread_count:
-                    position = max(position, report_batch(*futures.popleft().result()))
-                futures.append(executor.submit(send_batch, rows))
-            return max(position, *(report_batch(*future.result()) for future in futures))
-        except SnapknnError as error:
-            error.add_note("Other batches of this call may be applied. Repeating the call is safe.")
+    try:
+        with contextlib.closing(
+            map_concurrently(send_batch, itertools.chain([first_rows], batches), thread_count)
+        ) as outcomes:
+            return max(itertools.starmap(report_batch, outcomes))
+    except SnapknnError as error:
+        if not unrefused_starts:
             raise
+        if isinstance(error, _REFUSALS):
+            raise UnknownOutcomeError(f"a batch was refused, but others may be applied: {error}") from error
+        error.add_note("Other batches of this call may be applied. Repeating the call is safe.")
+        raise

@@ -1,12 +1,10 @@
 """The client of one cluster."""
 
-import concurrent.futures
 import functools
 import itertools
 import json
 import os
 import secrets
-import threading
 import time
 from collections.abc import Iterator, Sequence
 from datetime import datetime
@@ -17,12 +15,13 @@ import numpy as np
 from snapknn import arrays, results, times, vectors
 from snapknn.arrays import Values
 from snapknn.batches import ProgressCallback, send_batches
-from snapknn.connections import Argument, ConnectionPool, check_ca_file
+from snapknn.connections import Argument, ConnectionPool, UnpublishedError, check_ca_file
 from snapknn.dispatcher import Dispatcher
-from snapknn.errors import InvalidError
+from snapknn.errors import InvalidError, UnavailableError
 from snapknn.ids import Id, IdFormat
 from snapknn.results import Changes, NeighborBatch, Neighbors, SnapshotRecord, StoredItem
 from snapknn.routing import split_endpoint
+from snapknn.threads import STATE_LOCK, map_concurrently
 from snapknn.writes import Section, SectionFactory, Source
 
 _MAX_REQUEST_BYTES = 64 << 20
@@ -102,7 +101,9 @@ class Client:
         self._request_timeout = request_timeout
         self._retry_timeout = retry_timeout
         self._min_snapshot = min_snapshot
-        self._min_snapshot_lock = threading.Lock()
+        # Old records also set _min_snapshot, so it does not tell whether a lookup has read the newest one.
+        self._requires_newest = min_snapshot is None
+        self._section_factory: SectionFactory | None = None
         self._id_format = IdFormat(signed_ids)
         self._recent_status: dict[str, Any] = {}
         self._status_expire_time = 0.0
@@ -121,7 +122,8 @@ class Client:
 
     def __reduce__(self) -> tuple[Any, ...]:
         state = {"min_snapshot": self.min_snapshot, "cluster_id": self.cluster_id}
-        return functools.partial(type(self), **self._pickled_options, **state), (self.endpoints,)
+        create_client = functools.partial(type(self), **self._pickled_options, **state)
+        return create_client, (self.endpoints,), {"_requires_newest": self._requires_newest}
 
     def __enter__(self) -> Self:
         return self
@@ -160,6 +162,8 @@ class Client:
         or one for all.
         """
         section = self._sections.create_upsert("ITEMS", item_ids, item_vectors, expire_times)
+        if section.expire_times is not None and len(section.ids) > _MAX_UNSPLIT_ROW_COUNT:
+            times.check_unit(section.expire_times, "expire_times", self._is_on_unix_time)
         return self._send_batches(section, on_progress)
 
     def upsert_users(
@@ -237,23 +241,24 @@ class Client:
 
         Takes the snapshot if the cluster's snapshot interval is 0, without advancing the time of a replay.
         """
-        record = self.get_snapshot_record()
+        deadline = time.monotonic() + timeout
+        record = self._parse_record(self._run_until(deadline, "KNN.INFO"))
         if record.cutoff_position >= position:
             return record
-        if self.get_status()["snapshot_interval_ms"] == 0:
-            self._request_snapshot(["KEEPTIME"], timeout)
-        # Each attempt ends with TRYAGAIN before its connection times out.
-        wait_ms = max(int(min(timeout, self._request_timeout / 2) * 1000), 1)
-        command: list[Argument] = ["KNN.INFO", "POSITION", int(position), "TIMEOUT", wait_ms]
-        return self._parse_record(self._dispatcher.run_command(command, self._request_timeout, timeout))
+        if json.loads(self._run_until(deadline, "KNN.STATUS", "NOPROBE"))["snapshot_interval_ms"] == 0:
+            self._request_snapshot(["KEEPTIME"], deadline)
+        return self._wait_for_record("POSITION", int(position), deadline)
 
     def take_snapshot(
         self, cutoff_time_ms: int | datetime | None = None, timeout: float = 3600.0
     ) -> SnapshotRecord:
         """Takes a cutoff now and waits for its publication. A retry may publish more than one snapshot."""
+        deadline = time.monotonic() + timeout
         if cutoff_time_ms is None:
-            return self._request_snapshot([], timeout)
-        return self._request_snapshot(["TIME", times.convert_time(cutoff_time_ms, "cutoff_time_ms")], timeout)
+            return self._request_snapshot([], deadline)
+        return self._request_snapshot(
+            ["TIME", times.convert_time(cutoff_time_ms, "cutoff_time_ms")], deadline
+        )
 
     def get_snapshot_record(self, snapshot: int | None = None) -> SnapshotRecord:
         """Returns the record of `snapshot`, or by default of the newest one."""
@@ -334,7 +339,7 @@ class Client:
         if sum(query is not None for query in (vector, user_id, item_id)) != 1:
             raise InvalidError("expected exactly one of vector, user_id and item_id")
         command: list[Argument] = ["KNN.SEARCH", "FORMAT", "BLOB", "WITHSCORES", "WITHCUTOFF"]
-        if self._min_snapshot is not None:
+        if self._min_snapshot is not None and not self._requires_newest:
             command += ["MINSNAPSHOT", self._min_snapshot]
         if count is not None:
             command += ["COUNT", int(count)]
@@ -356,6 +361,7 @@ class Client:
             command += ["ITEM", self._id_format.convert_to_unsigned(item_id, "item_id")]
         neighbors = results.parse_search_result(self._run_command(*command), self._id_format)
         self._observe_snapshot(neighbors.snapshot)
+        self._requires_newest = False
         return neighbors
 
     # The change feed.
@@ -371,8 +377,7 @@ class Client:
 
         if shards is None:
             shards = range(self._get_recent_status()["shard_count"])
-        with concurrent.futures.ThreadPoolExecutor(_CONCURRENT_SHARD_COUNT) as executor:
-            blob = b"".join(executor.map(fetch_user_ids, shards))
+        blob = b"".join(map_concurrently(fetch_user_ids, shards, _CONCURRENT_SHARD_COUNT))
         self._observe_snapshot(int(snapshot))
         return Changes(int(snapshot), self._id_format.parse_blob(blob))
 
@@ -402,10 +407,20 @@ class Client:
         status: dict[str, Any] = json.loads(self._run_command("KNN.STATUS"))
         return status
 
-    @functools.cached_property
+    @property
     def _sections(self) -> SectionFactory:
-        status = self._get_recent_status()
-        return SectionFactory(status["dimension"], status["metric"], self._id_format)
+        # On Python 3.11, a cached_property would hold a lock during this request, which a fork inherits.
+        if self._section_factory is None:
+            status = self._get_recent_status()
+            self._section_factory = SectionFactory(status["dimension"], status["metric"], self._id_format)
+        return self._section_factory
+
+    def _is_on_unix_time(self) -> bool:
+        status = json.loads(self._run_command("KNN.STATUS", "NOPROBE"))
+        return bool(
+            status["snapshot_interval_ms"]
+            or int(status["snapshot"]["cutoff_time_ms"]) >= times.MIN_UNIX_TIME_MS
+        )
 
     def _get_recent_status(self) -> dict[str, Any]:
         if time.monotonic() >= self._status_expire_time:
@@ -433,11 +448,34 @@ class Client:
             section, lambda arguments: self._send_write(flags + arguments), get_paced_row_count, on_progress
         )
 
-    def _request_snapshot(self, time_arguments: list[Argument], timeout: float) -> SnapshotRecord:
-        command: list[Argument] = ["KNN.SNAPSHOT", "TIMEOUT", max(int(timeout * 1000), 1), *time_arguments]
-        return self._parse_record(
-            self._dispatcher.run_command(command, timeout + self._request_timeout, timeout)
+    def _run_until(self, deadline: float, *command: Argument) -> Any:
+        return self._dispatcher.run_command(
+            command, self._request_timeout, deadline - time.monotonic(), wait_deadline=deadline
         )
+
+    def _build_wait_clause(self, deadline: float) -> list[Argument]:
+        """A working node answers well within `request_timeout`, so silence means that it has failed."""
+        return ["TIMEOUT", max(int(min(deadline - time.monotonic(), self._request_timeout / 2) * 1000), 1)]
+
+    def _request_snapshot(self, time_arguments: list[Argument], deadline: float) -> SnapshotRecord:
+        try:
+            arguments = [*self._build_wait_clause(deadline), *time_arguments]
+            return self._parse_record(self._run_until(deadline, "KNN.SNAPSHOT", *arguments))
+        except UnpublishedError as error:
+            snapshot = error.number
+        return self._wait_for_record("SNAPSHOT", snapshot, deadline)
+
+    def _wait_for_record(self, selector: str, number: int, deadline: float) -> SnapshotRecord:
+        while True:
+            wait_clause = self._build_wait_clause(deadline) if selector == "POSITION" else []
+            try:
+                return self._parse_record(
+                    self._run_until(deadline, "KNN.INFO", selector, number, *wait_clause)
+                )
+            except UnpublishedError as error:
+                if time.monotonic() >= deadline:
+                    raise UnavailableError(f"the timeout has passed: {error}") from None
+            time.sleep(_SNAPSHOT_POLL_INTERVAL)
 
     def _send_lookup(
         self,
@@ -450,7 +488,7 @@ class Client:
         command: list[Argument] = ["KNN.GET"]
         if snapshot is not None:
             command += ["SNAPSHOT", int(snapshot)]
-        elif self._min_snapshot is not None and not require_newest:
+        elif self._min_snapshot is not None and not (require_newest or self._requires_newest):
             command += ["MINSNAPSHOT", self._min_snapshot]
         if count is not None:
             command += ["COUNT", int(count)]
@@ -461,6 +499,8 @@ class Client:
             command, self._lookup_timeout, self._retry_timeout, user_ids[0]
         )
         self._observe_snapshot(reply[0])
+        if snapshot is None:
+            self._requires_newest = False
         return reply
 
     def _parse_record(self, reply: list[Any]) -> SnapshotRecord:
@@ -469,5 +509,5 @@ class Client:
         return record
 
     def _observe_snapshot(self, snapshot: int) -> None:
-        with self._min_snapshot_lock:
+        with STATE_LOCK:
             self._min_snapshot = max(self._min_snapshot or 0, snapshot)

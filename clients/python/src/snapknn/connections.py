@@ -1,10 +1,13 @@
 """Pooled redis-py connections, and the translation of their exceptions."""
 
 import collections
+import contextlib
 import os
 import re
+import socket
 import ssl
-import threading
+import struct
+import sys
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
@@ -20,9 +23,14 @@ from snapknn.errors import (
     WrongClusterError,
 )
 from snapknn.routing import split_endpoint
+from snapknn.threads import STATE_LOCK
 
 Argument = bytes | memoryview | str | int | list[int]
 """A list may only be last. Each of its IDs is an argument."""
+
+_MAX_CONNECT_TIMEOUT = 5.0
+# SO_LINGER with no delay: closing discards unsent bytes, so an abandoned request does not arrive later.
+_DISCARD_ON_CLOSE = struct.pack("HH" if sys.platform == "win32" else "ii", 1, 0)
 
 
 class TransientError(Exception):
@@ -34,17 +42,31 @@ class TransientError(Exception):
         self.is_outcome_unknown = is_outcome_unknown
 
 
-class _TlsConnection(redis.Connection):  # type: ignore[misc]
-    """Trusts only `ca_file`, if it is set. redis.SSLConnection would add it to the system's authorities."""
+class UnpublishedError(TransientError):
+    """The coordinator has answered that the snapshot or the position `number` is not published yet."""
 
-    def __init__(self, ca_file: str | None, **options: Any) -> None:
+    def __init__(self, message: str, number: int) -> None:
+        super().__init__(message)
+        self.number = number
+
+
+class _Connection(redis.Connection):  # type: ignore[misc]
+    """Uses TLS with `tls_context`. redis.SSLConnection would always trust the system's authorities too."""
+
+    def __init__(self, tls_context: ssl.SSLContext | None, **options: Any) -> None:
         super().__init__(**options)
-        self._ca_file = ca_file
+        self._tls_context = tls_context
 
-    def _connect(self) -> ssl.SSLSocket:
-        context = ssl.create_default_context(cafile=self._ca_file)
-        with super()._connect() as plain_socket:  # wrap_socket takes over its descriptor.
-            return context.wrap_socket(plain_socket, server_hostname=self.host)
+    def set_timeout(self, timeout: float) -> None:
+        if timeout != self._socket.gettimeout():
+            self._socket.settimeout(timeout)
+
+    def _connect(self) -> socket.socket:
+        self._socket: socket.socket = super()._connect()
+        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _DISCARD_ON_CLOSE)
+        if self._tls_context is not None:
+            self._socket = self._tls_context.wrap_socket(self._socket, server_hostname=self.host)
+        return self._socket
 
 
 def check_ca_file(path: str) -> None:
@@ -69,31 +91,34 @@ class ConnectionPool:
     ) -> None:
         self.cluster_id = cluster_id
         self._cluster_id_origin = "cluster_id is"
-        self._cluster_id_lock = threading.Lock()
         self._password = password
         self._use_tls = use_tls
         self._tls_ca_file = tls_ca_file
         self._has_received = False
         self._process_id = os.getpid()
-        # By endpoint and timeout, because redis-py cannot change the timeout of an open connection.
-        self._idle: dict[tuple[str, float], collections.deque[Any]] = {}
+        self._idle: dict[str, collections.deque[_Connection]] = {}
 
-    def send_command(self, endpoint: str, command: Sequence[Argument], timeout: float) -> Any:
-        """Makes one attempt. Raises TransientError or a SnapknnError."""
+    def send_command(
+        self, endpoint: str, command: Sequence[Argument], timeout: float, *, reconnects: bool = False
+    ) -> Any:
+        """Makes one attempt, with `reconnects` on a new connection. Raises TransientError or SnapknnError."""
         if self._process_id != os.getpid():
-            self._process_id, self._idle = os.getpid(), {}
-        idle = self._idle.setdefault((endpoint, timeout), collections.deque())
+            self._idle, self._process_id = {}, os.getpid()
+        idle = self._idle.setdefault(endpoint, collections.deque())
         connection = None
         try:
-            try:
-                connection = idle.pop()
-            except IndexError:
-                connection = self._open_connection(endpoint, timeout)
+            with contextlib.suppress(IndexError):
+                connection = None if reconnects else idle.pop()
+            connection = connection or self._open_connection(endpoint, timeout)
+            connection.set_timeout(timeout)
             reply = _exchange_command(connection, command)
         except (redis.ResponseError, redis.AuthenticationError) as error:
-            if connection is not None:
+            failure = _translate_error_reply(error, endpoint)
+            if connection is not None and type(failure) in (TransientError, AccessDeniedError):
+                connection.disconnect()  # Behind a load balancer, only a new connection reaches another node.
+            elif connection is not None:
                 idle.append(connection)
-            raise _translate_error_reply(error, endpoint) from None
+            raise failure from None
         except redis.RedisError as error:
             idle.clear()  # After a restart of the node, its other connections are closed too.
             may_need_tls = not (self._use_tls or self._has_received) and "closed by server" in str(error)
@@ -113,17 +138,15 @@ class ConnectionPool:
             for connection in connections:
                 connection.disconnect()
 
-    def _open_connection(self, endpoint: str, timeout: float) -> Any:
+    def _open_connection(self, endpoint: str, timeout: float) -> _Connection:
         host, port = split_endpoint(endpoint)
-        options: dict[str, Any] = {
-            "host": host,
-            "port": port,
-            "password": self._password,
-            "socket_timeout": timeout,
-            "socket_connect_timeout": min(timeout, 5),
-        }
-        connection = (
-            _TlsConnection(self._tls_ca_file, **options) if self._use_tls else redis.Connection(**options)
+        connection = _Connection(
+            ssl.create_default_context(cafile=self._tls_ca_file) if self._use_tls else None,
+            host=host,
+            port=port,
+            password=self._password,
+            socket_timeout=timeout,
+            socket_connect_timeout=min(timeout, _MAX_CONNECT_TIMEOUT),
         )
         connection.connect()
         try:
@@ -138,7 +161,7 @@ class ConnectionPool:
             raise WrongClusterError(f"{endpoint} is not a snapknn node")
         if (match := re.search(r"^cluster_id:(\w+)", info, re.MULTILINE)) is None:
             raise TransientError(f"{endpoint}: the node has not joined a cluster yet")
-        with self._cluster_id_lock:
+        with STATE_LOCK:
             if self.cluster_id is None:
                 self.cluster_id, self._cluster_id_origin = match[1], f"{endpoint} belongs to cluster"
         if match[1] != self.cluster_id:
@@ -169,6 +192,8 @@ def _translate_error_reply(error: Exception, endpoint: str) -> Exception:
         or code == "WRONGPASS"
     ):
         return AccessDeniedError(f"{endpoint}: {error}")
+    if match := re.match(r"(?:TRYAGAIN )?(?:snapshot|position) (\d+) is not published", str(error)):
+        return UnpublishedError(f"{endpoint}: {error}", int(match[1]))
     if isinstance(error, redis.exceptions.TryAgainError) or code in ("BUSY", "TRYAGAIN", "UNKNOWN"):
         return TransientError(f"{endpoint}: {error}", is_outcome_unknown=code == "UNKNOWN")
     if code == "INVALID":

@@ -1,7 +1,6 @@
 """Chooses the node for each command, and retries on other nodes."""
 
 import collections
-import concurrent.futures
 import contextlib
 import itertools
 import random
@@ -9,14 +8,24 @@ import time
 from collections.abc import Collection, Sequence
 from typing import Any
 
-from snapknn.connections import Argument, ConnectionPool, TransientError
-from snapknn.errors import SnapknnError, UnavailableError, UnknownOutcomeError, WrongClusterError
+from snapknn.connections import Argument, ConnectionPool, TransientError, UnpublishedError
+from snapknn.errors import (
+    AccessDeniedError,
+    InvalidError,
+    SnapknnError,
+    UnavailableError,
+    UnknownOutcomeError,
+    WrongClusterError,
+)
 from snapknn.routing import RoutingTable, parse_routing_table
+from snapknn.threads import map_concurrently
 
 _ROUTING_TABLE_LIFETIME = 10.0
 _DOWN_NODE_EXCLUSION_TIME = 10.0
 _MAX_BACKOFF = 1.0
 _CONCURRENT_PING_COUNT = 32
+# After this many nodes in a row were down, the routing table may be stale, so the seeds come first.
+_MAX_DOWN_NODE_COUNT = 2
 # The cluster remembers a request token for 600 s. A later retry could be applied a second time.
 _MAX_WRITE_RETRY_TIME = 500.0
 
@@ -37,9 +46,9 @@ class Dispatcher:
         self._table = RoutingTable()
         self._table_expire_time = 0.0
         self._exclusion_end_times: dict[str, float] = {}
+        self._down_node_count = 0
 
-        with concurrent.futures.ThreadPoolExecutor(_CONCURRENT_PING_COUNT) as executor:
-            failures = list(executor.map(self._ping_node, seed_endpoints))
+        failures = list(map_concurrently(self._ping_node, seed_endpoints, _CONCURRENT_PING_COUNT))
         if all(failures):
             raise UnavailableError("no node answers: " + "; ".join(failures))
         self._refresh_table(seed_endpoints[failures.index("")])
@@ -50,24 +59,36 @@ class Dispatcher:
         attempt_timeout: float,
         retry_timeout: float,
         user_id: int | None = None,
+        *,
+        wait_deadline: float | None = None,
     ) -> Any:
-        """Retries `command` for up to `retry_timeout`. Prefers the nodes that hold `user_id`."""
+        """Retries `command` for up to `retry_timeout`. Prefers the nodes that hold `user_id`.
+
+        A `wait_deadline`, in monotonic time, also shortens the attempts, and lets UnpublishedError pass.
+        """
         deadline = time.monotonic() + retry_timeout
         is_write_in_doubt = False
         failed_endpoints: collections.deque[str] = collections.deque(maxlen=2)
         for attempt_index in itertools.count():
             endpoint = self._select_endpoint(user_id, failed_endpoints)
             start_time = time.monotonic()
+            if wait_deadline is not None:
+                attempt_timeout = min(
+                    attempt_timeout, max(wait_deadline - start_time, 0) + self._routing_timeout
+                )
             try:
-                reply = self._send_command(endpoint, command, attempt_timeout)
-            except WrongClusterError as error:
+                reply = self._send_command(endpoint, command, attempt_timeout, endpoint in failed_endpoints)
+            except (InvalidError, AccessDeniedError) as error:
                 if is_write_in_doubt:
                     raise UnknownOutcomeError(f"KNN.WRITE cannot be retried: {error}") from None
                 raise
             except TransientError as error:
+                if wait_deadline is not None and isinstance(error, UnpublishedError):
+                    raise
                 failed_endpoints.append(endpoint)
                 if error.is_node_down:
                     self._exclude_node(endpoint)
+                    self._down_node_count += 1
                 if error.is_outcome_unknown and command[0] == "KNN.WRITE":
                     is_write_in_doubt = True
                     deadline = min(deadline, start_time + _MAX_WRITE_RETRY_TIME)
@@ -81,7 +102,8 @@ class Dispatcher:
                         min(_MAX_BACKOFF, 0.005 * 2 ** min(attempt_index, 10)) * random.uniform(0.5, 1)
                     )
             else:
-                if start_time >= self._table_expire_time:
+                down_node_count, self._down_node_count = self._down_node_count, 0
+                if start_time >= self._table_expire_time or down_node_count >= _MAX_DOWN_NODE_COUNT:
                     self._refresh_table(endpoint)
                 return reply
 
@@ -95,9 +117,11 @@ class Dispatcher:
                 return str(error)
         return ""
 
-    def _send_command(self, endpoint: str, command: Sequence[Argument], timeout: float) -> Any:
+    def _send_command(
+        self, endpoint: str, command: Sequence[Argument], timeout: float, reconnects: bool
+    ) -> Any:
         try:
-            return self._pool.send_command(endpoint, command, timeout)
+            return self._pool.send_command(endpoint, command, timeout, reconnects=reconnects)
         except WrongClusterError as error:
             if endpoint in self._seed_endpoints:
                 raise
@@ -108,7 +132,8 @@ class Dispatcher:
         now = time.monotonic()
         table = self._table
         owners = () if user_id is None else table.get_owners(user_id)
-        for endpoints in (owners, table.endpoints, self._seed_endpoints):
+        preferred_seeds = self._seed_endpoints if self._down_node_count >= _MAX_DOWN_NODE_COUNT else ()
+        for endpoints in (preferred_seeds, owners, table.endpoints, self._seed_endpoints):
             candidates = [
                 endpoint
                 for endpoint in endpoints

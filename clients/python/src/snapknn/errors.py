@@ -37,4 +37,4 @@ class UnavailableError(SnapknnError):
 
 
 class UnknownOutcomeError(SnapknnError):
-    """The write request may or may not be applied, and no node could tell before the timeout."""
+    """The write may be applied, or some of its batches."""

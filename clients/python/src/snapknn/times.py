@@ -1,5 +1,6 @@
-"""Converts times to Unix milliseconds. The server refuses integers that are in another unit."""
+"""Converts times to Unix milliseconds."""
 
+from collections.abc import Callable
 from datetime import UTC, datetime, timedelta
 from typing import Any
 
@@ -17,6 +18,8 @@ TimeValues = arrays.Values | datetime
 
 _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 _MAX_TIME_MS = 2**63 - 1
+# As in src/protocol/time_limits.h: September 2001, and the end of the year 9999.
+MIN_UNIX_TIME_MS, _MAX_EXPIRE_TIME_MS = 10**12, 253_402_300_799_999
 
 
 def convert_time(value: object, name: str) -> int:
@@ -36,13 +39,19 @@ def convert_time(value: object, name: str) -> int:
 def convert_expire_times(values: TimeValues, name: str, row_count: int) -> Times:
     """Accepts what convert_time does, and NEVER or a missing value. A scalar applies to every row."""
     arrays.check_ordered(values, name)
-    array = arrays.convert_column(values, name)
+    column = arrays.get_single_column(values)
+    array = arrays.convert_column(column, name)
     if array.dtype.kind == "M":
         is_never = np.isnat(array)
+        if arrays.is_frame_column(column) and not is_never.all():
+            row = int(is_never.argmin())
+            # The conversion to datetime64 hides whether the column has a time zone.
+            if isinstance(value := arrays.list_values(column[row : row + 1])[0], datetime):
+                convert_time(value, f"{name}[{row}]")
         array = array.astype("M8[ms]").astype(np.int64)
     else:
         if array.dtype == object:
-            array = _convert_objects(array, name, accepts_floats=arrays.is_frame_column(values))
+            array = _convert_objects(array, name, accepts_floats=arrays.is_frame_column(column))
         if array.dtype.kind not in "iu" and array.size > 0:
             raise InvalidError(
                 f"{name} has dtype {array.dtype}; expected integer Unix milliseconds or datetime64"
@@ -58,6 +67,19 @@ def convert_expire_times(values: TimeValues, name: str, row_count: int) -> Times
     if len(times) != row_count:
         raise InvalidError(f"{name} has {len(times)} rows, but there are {row_count} IDs")
     return times
+
+
+def check_unit(expire_times: Times, name: str, is_on_unix_time: Callable[[], bool]) -> None:
+    """Applies the server's rule to all rows, of which the server sees only one batch at a time."""
+    is_wrong = (expire_times != NEVER) & (expire_times < MIN_UNIX_TIME_MS)
+    is_wrong &= is_wrong.any() and is_on_unix_time()
+    is_wrong |= (expire_times != _MAX_TIME_MS) & (expire_times > _MAX_EXPIRE_TIME_MS)
+    if is_wrong.any():
+        row = is_wrong.argmax()
+        raise InvalidError(
+            f"{name}[{row}] is {expire_times[row]}, which is in another unit or a duration; "
+            "expected Unix milliseconds"
+        )
 
 
 def _convert_objects(array: NDArray[Any], name: str, *, accepts_floats: bool) -> Times:
