@@ -82,7 +82,7 @@ test-clients: dependencies build ## Test with current redis-py, pyarrow, Node.js
 	@tools/install-conda-tools
 	$(WITH_CONDA) npm ci --prefix examples/node --no-audit --no-fund
 	$(WITH_CONDA) python -m pytest clients/python tests/server/test_{alerts,monitoring}.py \
-	  tests/tools/test_{certificate_trust,deployment,examples,python_client,python_feed,tables}.py
+	  tests/tools/test_{certificate_trust,deployment,examples,kafka_example,python_client,python_feed,tables}.py
 
 test-debug: dependencies build/debug/build.ninja ## Run the simulation and a cluster in an unoptimized build
 	cmake --build build/debug --parallel $(JOBS) --target simulate snapknn

@@ -5,7 +5,7 @@ Each message has one of these forms. The key keeps the events of one user or ite
     Key      Value
     user:7   {"type": "user", "id": 7, "vector": [0.5, 1]}
     user:7   null (a tombstone), which deletes the user
-    item:42  {"type": "item", "id": 42, "vector": [1, 0.25]}
+    item:42  {"type": "item", "id": 42, "vector": [1, 0.25]}, optionally with "expire_time_ms"
     item:42  {"type": "takedown", "id": 42}, or a tombstone
 
 Any other message is committed to --invalid-message-database, and then skipped. The cluster stores each
@@ -19,14 +19,18 @@ import hashlib
 import itertools
 import json
 import logging
+import re
+import socket
 import sqlite3
+import struct
 import time
+import urllib.parse
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
-from confluent_kafka import OFFSET_BEGINNING, Consumer, KafkaException, Message, TopicPartition
+from confluent_kafka import OFFSET_BEGINNING, Consumer, KafkaError, KafkaException, Message, TopicPartition
 from numpy.typing import NDArray
 
 import snapknn
@@ -35,7 +39,13 @@ BATCH_SIZE = 1000
 BATCH_TIMEOUT = 0.1
 PAGE_SIZE = 10
 MAX_SOURCE_OFFSET = 2**53 - 1
+CHECKPOINT_HASH_COUNT = 2**15  # A checkpoint has a message's offset in its other 38 bits.
+EXPIRE_TIMES_MS = range(10**12, 253_402_300_800_000)  # From September 2001 to the year 9999.
+EXPIRE_FIELD_PATTERN = re.compile(r"expir|(^|_)ttl(_|$)", re.IGNORECASE)
+OFFSET_ERRORS = (KafkaError.OFFSET_OUT_OF_RANGE, KafkaError._AUTO_OFFSET_RESET)
 ENTITY_TYPES = {"user": "user", "item": "item", "takedown": "item"}
+NEW_PREFIX_TEXT = "a new --source-prefix to consume the topic from its start"
+RECREATED_TEXT = f"so the topic has been recreated. Pass {NEW_PREFIX_TEXT}"
 
 Vector = NDArray[np.float32]
 
@@ -44,11 +54,20 @@ class ConsumerError(Exception):
     """The consumer cannot continue without losing messages."""
 
 
+class OffsetError(ConsumerError):
+    """Kafka lacks the offset at which the consumer reads `partition`."""
+
+    def __init__(self, message: str, partition: int) -> None:
+        super().__init__(message)
+        self.partition = partition
+
+
 class Event(NamedTuple):
     entity_type: str
     entity_id: int
     vector: Vector | None  # None removes the user or the item.
     offset: int
+    expire_time_ms: int | None = None  # With None, the window of the cluster applies.
 
 
 def parse_id(value: object) -> int:
@@ -71,6 +90,26 @@ def parse_vector(values: Any, dimension: int, metric: str) -> Vector:
     return vector
 
 
+def check_no_expire_field(fields: dict[str, Any]) -> None:
+    for name, value in fields.items():
+        if value is not None and EXPIRE_FIELD_PATTERN.search(name):
+            raise ValueError(f"{name!r:.40} looks like an expire time; expected a top-level expire_time_ms")
+        if isinstance(value, dict):
+            check_no_expire_field(value)
+
+
+def parse_expire_time(fields: dict[str, Any]) -> int | None:
+    if "expire_time_ms" not in fields:
+        check_no_expire_field(fields)
+        return None
+    value = fields["expire_time_ms"]
+    if value is None or (text := str(value)) in ("-1", str(2**63 - 1)):
+        return snapknn.NEVER
+    if not (text.isascii() and text.isdigit() and int(text) in EXPIRE_TIMES_MS):
+        raise ValueError(f"expire_time_ms is {value!r:.40}; expected integer Unix milliseconds, or -1")
+    return int(text)
+
+
 def parse_event(message: Message, dimension: int, metric: str) -> Event:
     """Raises ValueError, or RecursionError for deeply nested JSON, if `message` is invalid."""
     if message.value() is None:
@@ -82,7 +121,8 @@ def parse_event(message: Message, dimension: int, metric: str) -> Event:
     if not isinstance(fields, dict) or str(fields.get("type")) not in ENTITY_TYPES:
         raise ValueError("the value is not a JSON object whose type is user, item or takedown")
     vector = None if fields["type"] == "takedown" else parse_vector(fields.get("vector"), dimension, metric)
-    return Event(ENTITY_TYPES[fields["type"]], parse_id(fields.get("id")), vector, message.offset())
+    time_ms = parse_expire_time(fields) if fields["type"] == "item" else None
+    return Event(ENTITY_TYPES[fields["type"]], parse_id(fields.get("id")), vector, message.offset(), time_ms)
 
 
 def get_timestamp(message: Message) -> int:
@@ -94,6 +134,30 @@ def compute_fingerprint(message: Message) -> int:
     """Returns a hash from 1 to MAX_SOURCE_OFFSET."""
     fields = (message.offset(), message.timestamp()[1], message.key(), message.value())
     return int.from_bytes(hashlib.sha256(repr(fields).encode()).digest()) % MAX_SOURCE_OFFSET + 1
+
+
+def compute_checkpoint(message: Message) -> int:
+    hash_value = compute_fingerprint(message) % CHECKPOINT_HASH_COUNT
+    return int(message.offset() + 1) * CHECKPOINT_HASH_COUNT + hash_value
+
+
+def get_auxiliary_name(kind: str, source_name: str) -> str:
+    return f"kafka-{kind}/{hashlib.sha256(source_name.encode()).hexdigest()}"  # A name has at most 128 bytes.
+
+
+def advance_source(client: snapknn.Client, name: str, value: int) -> None:
+    while (stored_value := client.get_offset(name)) < value:
+        with contextlib.suppress(snapknn.ConflictError):
+            client.write_atomically(source=(name, stored_value, value))
+            return
+
+
+def initialize_source(client: snapknn.Client, name: str, value: int) -> int:
+    """Stores `value` unless the source has one, and returns the source's value."""
+    if value > 0 and client.get_offset(name) == 0:
+        with contextlib.suppress(snapknn.ConflictError):
+            client.write_atomically(source=(name, 0, value))
+    return client.get_offset(name)
 
 
 def store_invalid_messages(path: Path, source_name: str, failures: list[tuple[Message, str]]) -> None:
@@ -116,17 +180,28 @@ def store_invalid_messages(path: Path, source_name: str, failures: list[tuple[Me
         )
 
 
-def write_events(client: snapknn.Client, events: list[Event], source: snapknn.Source) -> None:
-    """Sends a user's deletion even if a later event inserts that user, because it ends the exclusions."""
+def write_events(
+    client: snapknn.Client, events: list[Event], source: snapknn.Source, has_window: bool
+) -> None:
+    """Has the same effect as one request per event."""
     request_events: list[Event] = []
-    deleted_user_ids = set()
+    deleted_user_ids: set[int] = set()
+    has_times: bool | None = None
     for event in events:
-        if event.entity_type == "user" and event.vector is None:
-            deleted_user_ids.add(event.entity_id)
-        elif event.entity_type == "user" and event.entity_id in deleted_user_ids:
+        is_user, is_insert = event.entity_type == "user", event.vector is not None
+        has_time = event.expire_time_ms is not None
+        # A deletion ends a user's exclusions, so no insert replaces it. A window applies to a whole request.
+        differs = (
+            event.entity_id in deleted_user_ids if is_user else has_window and has_times == (not has_time)
+        )
+        if is_insert and differs:
             send_request(client, request_events, source._replace(next_offset=event.offset))
             source = source._replace(expected_offset=event.offset)
-            request_events, deleted_user_ids = [], set()
+            request_events, deleted_user_ids, has_times = [], set(), None
+        if is_user and not is_insert:
+            deleted_user_ids.add(event.entity_id)
+        elif is_insert and not is_user:
+            has_times = has_time
         request_events.append(event)
     send_request(client, request_events, source)
 
@@ -137,12 +212,14 @@ def send_request(client: snapknn.Client, events: list[Event], source: snapknn.So
     items = {event.entity_id: event.vector for event in events if event.entity_type == "item"}
     live_users = {user_id: vector for user_id, vector in users.items() if vector is not None}
     live_items = {item_id: vector for item_id, vector in items.items() if vector is not None}
+    times = {event.entity_id: event.expire_time_ms for event in events if event.entity_type == "item"}
     client.write_atomically(
         user_ids=live_users.keys(),
         user_vectors=live_users.values(),
         deleted_user_ids=users.keys() - live_users.keys(),
         item_ids=live_items.keys(),
         item_vectors=live_items.values(),
+        expire_times=[times[item_id] for item_id in live_items] if any(times.values()) else None,
         expired_item_ids=items.keys() - live_items.keys(),
         source=source,
     )
@@ -151,9 +228,9 @@ def send_request(client: snapknn.Client, events: list[Event], source: snapknn.So
 class PartitionWriter:
     """Applies the messages of one partition.
 
-    Two more sources identify the log to which the stored offset belongs. One holds the fingerprint of the
-    log's first message. The other holds an upper bound of the applied messages' timestamps, which remains
-    usable after retention or compaction has deleted that message.
+    Three more sources identify the log to which the stored offset belongs, if the broker has no topic IDs.
+    They hold the fingerprint of the log's first message, a checkpoint with the offset and a hash of the last
+    applied message, and an upper bound of the applied messages' timestamps.
     """
 
     def __init__(self, client: snapknn.Client, source_name: str, database_path: Path, status: Any) -> None:
@@ -161,56 +238,67 @@ class PartitionWriter:
         self.source_name = source_name
         self.database_path = database_path
         self.dimension, self.metric = status["dimension"], status["metric"]
-        name_hash = hashlib.sha256(source_name.encode()).hexdigest()  # A name has at most 128 bytes.
-        self.fingerprint_source_name = f"kafka-fingerprint/{name_hash}"
-        self.timestamp_source_name = f"kafka-timestamp/{name_hash}"
+        self.has_window = status["window_ms"] > 0
+        self.fingerprint_source_name = get_auxiliary_name("fingerprint", source_name)
+        self.timestamp_source_name = get_auxiliary_name("timestamp", source_name)
+        self.checkpoint_source_name = get_auxiliary_name("checkpoint", source_name)
+        self.checkpoint = client.get_offset(self.checkpoint_source_name)
+        self.next_offset: int | None = None  # Set once messages have arrived from the verified offset.
 
     def verify_log(self, consumer: Consumer, first_message: Message) -> int:
-        """Returns the stored offset, if it belongs to the log that now starts with `first_message`."""
+        """Returns the offset to read from, if the stored one belongs to the log of `first_message`."""
         offset = self.client.get_offset(self.source_name)
         fingerprint = compute_fingerprint(first_message)
-        if self.client.get_offset(self.fingerprint_source_name) == 0:
-            if offset > 0:  # A consumer that recorded no timestamps has stored the offset.
-                partition = TopicPartition(first_message.topic(), first_message.partition())
-                _, end_offset = consumer.get_watermark_offsets(partition)
-                if end_offset < offset:
-                    raise self.create_log_error(offset, f"the partition ends at offset {end_offset}")
-                self.advance_timestamp(max(time.time_ns() // 10**6, get_timestamp(first_message)))
-            with contextlib.suppress(snapknn.ConflictError):
-                self.client.write_atomically(source=(self.fingerprint_source_name, 0, fingerprint))
-        stored_fingerprint = self.client.get_offset(self.fingerprint_source_name)
+        # An earlier version of this program, or store_start_offsets, has stored such an offset.
+        if offset > 0 and self.client.get_offset(self.fingerprint_source_name) == 0:
+            partition = TopicPartition(first_message.topic(), first_message.partition())
+            _, end_offset = consumer.get_watermark_offsets(partition)
+            if end_offset < offset:
+                raise self.create_log_error(offset, f"the partition ends at offset {end_offset}")
+            timestamp = max(time.time_ns() // 10**6, get_timestamp(first_message))
+            advance_source(self.client, self.timestamp_source_name, timestamp)
+        stored_fingerprint = initialize_source(self.client, self.fingerprint_source_name, fingerprint)
         max_timestamp = self.client.get_offset(self.timestamp_source_name)
         is_replaced = first_message.offset() == 0 and fingerprint != stored_fingerprint
         is_too_new = first_message.offset() < offset and get_timestamp(first_message) > max_timestamp
         if is_replaced or is_too_new:
             evidence = f"it has not applied the message at offset {first_message.offset()}"
             raise self.create_log_error(offset, evidence)
-        return offset
+        checkpoint_offset = self.checkpoint // CHECKPOINT_HASH_COUNT - 1
+        return checkpoint_offset if first_message.offset() <= checkpoint_offset < offset else offset
 
     def create_log_error(self, offset: int, evidence: str) -> ConsumerError:
         return ConsumerError(
-            f"source {self.source_name} has offset {offset}, but {evidence}, so the topic has been "
-            "recreated. Pass a new --source-prefix to consume the topic from its start"
+            f"source {self.source_name} has offset {offset}, but {evidence}, {RECREATED_TEXT}"
         )
 
-    def advance_timestamp(self, timestamp: int) -> None:
-        name = self.timestamp_source_name
-        while (stored_timestamp := self.client.get_offset(name)) < timestamp:
-            with contextlib.suppress(snapknn.ConflictError):
-                self.client.write_atomically(source=(name, stored_timestamp, timestamp))
-                return
+    def ingest_messages(self, messages: list[Message], next_offset: int) -> None:
+        """Applies those of the consecutive `messages` that the cluster has not applied yet.
 
-    def ingest_messages(self, messages: list[Message]) -> None:
-        """Applies those of the consecutive `messages` that the cluster has not applied yet."""
-        self.advance_timestamp(max(map(get_timestamp, messages)))
+        `next_offset` is the consumer's position, which has also passed transaction markers.
+        """
+        self.next_offset = next_offset
         offset = self.client.get_offset(self.source_name)
-        while messages := [message for message in messages if message.offset() >= offset]:
-            source = snapknn.Source(self.source_name, offset, messages[-1].offset() + 1)
+        if messages:
+            is_checkpoint = messages[0].offset() + 1 == self.checkpoint // CHECKPOINT_HASH_COUNT
+            if is_checkpoint and compute_checkpoint(messages[0]) != self.checkpoint:
+                evidence = f"it has applied another message at offset {messages[0].offset()}"
+                raise self.create_log_error(offset, evidence)
+            advance_source(self.client, self.timestamp_source_name, max(map(get_timestamp, messages)))
+        while offset < next_offset:
+            events = self.extract_events([message for message in messages if message.offset() >= offset])
             try:
-                write_events(self.client, self.extract_events(messages), source)
-                return
+                write_events(
+                    self.client,
+                    events,
+                    snapknn.Source(self.source_name, offset, next_offset),
+                    self.has_window,
+                )
+                break
             except snapknn.ConflictError as conflict:  # Another consumer has applied some of the messages.
                 offset = conflict.stored_offset
+        if messages and (checkpoint := compute_checkpoint(messages[-1])) <= MAX_SOURCE_OFFSET:
+            advance_source(self.client, self.checkpoint_source_name, checkpoint)
 
     def extract_events(self, messages: list[Message]) -> list[Event]:
         """Returns the events of the valid messages, once the invalid ones are stored durably."""
@@ -238,6 +326,54 @@ def list_partitions(consumer: Consumer, topic: str) -> list[int]:
     return list(metadata.partitions)
 
 
+def fetch_topic_id(brokers: str, topic: str) -> int:
+    """Returns the topic's UUID, or 0 if no broker reports one, as before Kafka 2.8.
+
+    confluent-kafka has no call for it before release 2.3, so this sends a Metadata request of version 10.
+    """
+    size = len(topic.encode()) + 1
+    name = bytes([size] if size < 128 else [size % 128 + 128, size // 128]) + topic.encode()
+    # The header, a list of one topic without an ID, and three flags. Each part ends with no tagged fields.
+    request = struct.pack(">hhihB", 3, 10, 0, -1, 0) + b"\2" + bytes(16) + name + b"\0" + bytes(4)
+    for broker in brokers.split(","):
+        address = urllib.parse.urlsplit("//" + broker.strip().rpartition("/")[2])
+        with (
+            contextlib.suppress(OSError),
+            socket.create_connection((address.hostname, address.port or 9092), 10) as connection,
+            connection.makefile("rb") as stream,
+        ):
+            connection.sendall(struct.pack(">i", len(request)) + request)
+            reply = stream.read(int.from_bytes(stream.read(4)))
+            # The ID follows the list's length, the error code 0 and the name.
+            if topic_id := int.from_bytes(reply.partition(b"\2\0\0" + name)[2][:16]):
+                return topic_id
+    return 0
+
+
+def verify_topic_id(client: snapknn.Client, brokers: str, topic: str, source_prefix: str) -> int:
+    """Returns the ID as a source's value, or 0. Once an ID is stored, waits until a broker reports one."""
+    while True:
+        topic_id = fetch_topic_id(brokers, topic) % MAX_SOURCE_OFFSET
+        if client.get_offset(get_auxiliary_name("topic", source_prefix)) in (0, topic_id):
+            return topic_id
+        if topic_id != 0:
+            raise ConsumerError(
+                f"the offsets of {source_prefix} belong to another topic ID, {RECREATED_TEXT}"
+            )
+        logging.warning("no broker reports the ID of topic %s; retrying", topic)
+        time.sleep(1)
+
+
+def store_start_offsets(client: snapknn.Client, consumer: Consumer, topic: str, source_prefix: str) -> None:
+    """Starts a new prefix at the oldest messages. Afterwards, even a stored offset 0 must be in the log."""
+    marker_name = get_auxiliary_name("start", source_prefix)
+    if client.get_offset(marker_name) == 0:
+        for partition in list_partitions(consumer, topic):
+            start_offset, _ = consumer.get_watermark_offsets(TopicPartition(topic, partition))
+            initialize_source(client, f"{source_prefix}/{partition}", start_offset)
+        initialize_source(client, marker_name, 1)
+
+
 def poll_batches(consumer: Consumer) -> dict[int, list[Message]]:
     """Returns the next messages by partition."""
     batches: dict[int, list[Message]] = {}
@@ -246,11 +382,12 @@ def poll_batches(consumer: Consumer) -> dict[int, list[Message]]:
         # After a seek, consume() of librdkafka 1.x would discard messages of the other partitions.
         if (message := consumer.poll(max(deadline - time.monotonic(), 0))) is None:
             break
-        if message.error():
-            raise ConsumerError(
-                f"cannot read partition {message.partition()} of {message.topic()}: {message.error().str()}. "
-                "If Kafka no longer has the stored offset, pass a new --source-prefix to consume the topic "
-                "from its start"
+        if error := message.error():
+            text = f"cannot read partition {message.partition()} of {message.topic()}: {error.str()}"
+            raise (
+                OffsetError(text, message.partition())
+                if error.code() in OFFSET_ERRORS
+                else ConsumerError(text)
             )
         batches.setdefault(message.partition(), []).append(message)
     return batches
@@ -269,44 +406,94 @@ def consume_topic(client: snapknn.Client, arguments: argparse.Namespace) -> None
     source_prefix = arguments.source_prefix or topic
     database_path = arguments.invalid_message_database.absolute()
     partitions = list_partitions(consumer, topic)
-    while True:
-        # Each partition is read from its start, verified, and then continued at its stored offset.
+
+    def consume_until_refresh(topic_id: int) -> None:
+        """Each partition is read from its start, verified, and then continued at its stored offset."""
         consumer.assign([TopicPartition(topic, partition, OFFSET_BEGINNING) for partition in partitions])
         writers: dict[int, PartitionWriter] = {}
         refresh_time = time.monotonic() + arguments.refresh_interval
         while time.monotonic() < refresh_time:
-            for partition, messages in poll_batches(consumer).items():
-                if partition not in writers:
-                    source_name = f"{source_prefix}/{partition}"
-                    writers[partition] = PartitionWriter(client, source_name, database_path, status)
-                    offset = writers[partition].verify_log(consumer, messages[0])
-                    # A slow verification must not use up the time for ingestion.
-                    refresh_time = time.monotonic() + arguments.refresh_interval
-                    if offset > 0:
-                        consumer.seek(TopicPartition(topic, partition, offset))
-                        continue
-                writers[partition].ingest_messages(messages)
+            batches = poll_batches(consumer)
+            for position in consumer.position([TopicPartition(topic, partition) for partition in writers]):
+                writer = writers[position.partition]
+                if messages := batches.pop(position.partition, []):
+                    writer.ingest_messages(messages, max(position.offset, messages[-1].offset() + 1))
+                # Until a message follows the seek, the position is still that of the verification.
+                elif writer.next_offset is not None and position.offset > writer.next_offset:
+                    writer.ingest_messages([], position.offset)
+            for partition, messages in batches.items():
+                writers[partition] = PartitionWriter(
+                    client, f"{source_prefix}/{partition}", database_path, status
+                )
+                consumer.seek(
+                    TopicPartition(topic, partition, writers[partition].verify_log(consumer, messages[0]))
+                )
+                initialize_source(client, get_auxiliary_name("topic", source_prefix), topic_id)
+                # A slow verification must not use up the time for ingestion.
+                refresh_time = time.monotonic() + arguments.refresh_interval
+
+    store_start_offsets(client, consumer, topic, source_prefix)
+    while True:
+        try:
+            consume_until_refresh(verify_topic_id(client, arguments.brokers, topic, source_prefix))
+        except OffsetError as error:  # It is harmless if retention has deleted only applied messages.
+            offset = client.get_offset(f"{source_prefix}/{error.partition}")
+            start_offset, end_offset = consumer.get_watermark_offsets(TopicPartition(topic, error.partition))
+            if not start_offset <= offset <= end_offset:
+                raise ConsumerError(
+                    f"{error}. Kafka lacks the stored offset {offset}: pass {NEW_PREFIX_TEXT}"
+                ) from None
         try:
             partitions = list_partitions(consumer, topic)
         except KafkaException as error:
             logging.warning("cannot list the partitions of %s, and will retry: %s", topic, error)
 
 
-def generate_pages(client: snapknn.Client, user_id: int) -> Iterator[list[int]]:
-    """Yields the pages of one session. An item that a page shows is excluded from the user's later lists."""
-    shown_ids: set[int] = set()  # An exclusion takes effect only in the next snapshot.
-    while True:
-        item_ids = client.get_neighbors(user_id).item_ids.tolist()
-        page = [item_id for item_id in item_ids if item_id not in shown_ids][:PAGE_SIZE]
-        if len(page) < PAGE_SIZE:
-            page = client.search_items(
-                user_id=user_id, count=PAGE_SIZE, excluded_item_ids=shown_ids
-            ).item_ids.tolist()
-        if not page:
-            return
-        client.exclude_items(user_id, page)
-        shown_ids.update(page)
-        yield page
+def select_page(client: snapknn.Client, user_id: int, shown_ids: set[int]) -> list[int]:
+    item_ids = client.get_neighbors(user_id).item_ids.tolist()
+    page = [item_id for item_id in item_ids if item_id not in shown_ids][:PAGE_SIZE]
+    if len(page) < PAGE_SIZE:
+        page = client.search_items(
+            user_id=user_id, count=PAGE_SIZE, excluded_item_ids=shown_ids
+        ).item_ids.tolist()
+    return page
+
+
+def generate_pages(client: snapknn.Client, user_id: int, database_path: Path) -> Iterator[list[int]]:
+    """Yields the pages of one session. An item that a page shows is excluded from the user's later lists.
+
+    An exclusion takes effect only in the next snapshot, so the SQLite database holds it until then.
+    """
+    shown_ids: set[int] = set()
+    with contextlib.closing(sqlite3.connect(database_path, timeout=600)) as database:
+        database.execute(
+            "CREATE TABLE IF NOT EXISTS shown_items (cluster_id, user_id, item_id, position,"
+            " PRIMARY KEY (cluster_id, user_id, item_id))"
+        )
+        while True:
+            with database:
+                database.execute("BEGIN IMMEDIATE")  # Concurrent sessions take turns.
+                # The client's later lookups read this snapshot or a newer one.
+                position, key = (
+                    client.get_snapshot_record().cutoff_position,
+                    (client.cluster_id, str(user_id)),
+                )
+                database.execute(
+                    "DELETE FROM shown_items WHERE cluster_id = ? AND position <= ?", (key[0], position)
+                )
+                rows = database.execute(
+                    "SELECT item_id FROM shown_items WHERE (cluster_id, user_id) = (?, ?)", key
+                )
+                shown_ids.update(int(item_id) for (item_id,) in rows)
+                if not (page := select_page(client, user_id, shown_ids)):
+                    return
+                position = client.exclude_items(user_id, page)
+                database.executemany(
+                    "INSERT INTO shown_items VALUES (?, ?, ?, ?)",
+                    [(*key, str(item_id), position) for item_id in page],
+                )
+            shown_ids.update(page)
+            yield page
 
 
 def main() -> None:
@@ -340,6 +527,12 @@ def main() -> None:
     feed_command = commands.add_parser("feed", help="print pages of a user's feed")
     feed_command.add_argument("user_id", type=int)
     feed_command.add_argument("page_count", type=int)
+    feed_command.add_argument(
+        "--shown-item-database",
+        type=Path,
+        default="shown-items.sqlite",
+        help="an SQLite file that all requests of a user share (default: %(default)s)",
+    )
     arguments = parser.parse_args()
     if arguments.command == "consume" and not arguments.refresh_interval >= 1:
         parser.error(f"--refresh-interval is {arguments.refresh_interval}; expected at least 1 second")
@@ -350,7 +543,8 @@ def main() -> None:
             except ConsumerError as error:
                 parser.exit(1, f"error: {error}\n")
         else:
-            for page in itertools.islice(generate_pages(client, arguments.user_id), arguments.page_count):
+            pages = generate_pages(client, arguments.user_id, arguments.shown_item_database)
+            for page in itertools.islice(pages, arguments.page_count):
                 print(*page)
 
 

@@ -80,7 +80,9 @@ def test_kafka_example_trusts_only_tls_ca_file(secured_cluster, ca_file, other_c
         example = REPOSITORY_DIRECTORY / "examples/kafka_feed.py"
         command = [sys.executable, example, *flags, secured_cluster.endpoints[0], "feed", "7", "1"]
         variables["PYTHONPATH"] = str(REPOSITORY_DIRECTORY / "clients/python/src")
-        return subprocess.run(command, env=os.environ | variables, capture_output=True, text=True)
+        return subprocess.run(
+            command, env=os.environ | variables, cwd=other_ca_file.parent, capture_output=True, text=True
+        )
 
     assert run_feed(SNAPKNN_TLS_CA_FILE=str(ca_file)).returncode == 0
     assert run_feed("--tls-ca-file", ca_file).returncode == 0

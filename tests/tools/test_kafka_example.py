@@ -1,11 +1,14 @@
 """Runs examples/kafka_feed.py against librdkafka's mock cluster, a Kafka broker on loopback."""
 
 import contextlib
+import itertools
 import json
 import os
 import random
 import runpy
+import socket
 import sqlite3
+import struct
 import subprocess
 import sys
 import time
@@ -18,6 +21,7 @@ from tests.support.client import wait_until
 from tests.support.cluster import REPOSITORY_DIRECTORY
 
 PARTITION_COUNT = 4  # The mock cluster creates a topic with this many.
+HAS_TOPIC_IDS = confluent_kafka.libversion()[1] >= 0x02040000
 LARGE_MESSAGE = ("item:999", {"type": "takedown", "id": 999, "padding": "x" * 900_000})
 COMMAND = [sys.executable, REPOSITORY_DIRECTORY / "examples/kafka_feed.py"]
 ENVIRONMENT = os.environ | {"PYTHONPATH": str(REPOSITORY_DIRECTORY / "clients/python/src")}
@@ -70,6 +74,16 @@ class Feed:
     def consume_until(self, topic, offset, *flags, source_name="events/0"):
         with self.run_consumer(topic, *flags):
             wait_until(lambda: self.client.get_offset(source_name) == offset, f"the offset is {offset}")
+
+    def wait_for_checkpoint(self, topic):
+        """A consumer stores the last message's hash after its offset, and before the next batch."""
+        with self.run_consumer(topic):
+            for _ in range(2):
+                offset = self.client.get_offset("events/0") + 1
+                topic.produce_messages([("item:999", None)], timestamp=1000)
+                wait_until(
+                    lambda offset=offset: self.client.get_offset("events/0") == offset, "it is applied"
+                )
 
     def consume_until_error(self, topic, *flags):
         command = [*COMMAND, *self.build_arguments(topic, *flags)]
@@ -144,6 +158,31 @@ def test_killed_consumers_apply_each_message_once(start_cluster, tmp_path):
     remove_applied_items()
     record = client.take_snapshot()
     assert (record.item_count, record.user_count) == (0, len(removed_ids))
+
+
+def test_position_before_a_seek_skips_no_message(feed, monkeypatch):
+    """The verification reads all 50 messages, and the polls after its seek return them one at a time."""
+    topic = Topic()
+    topic.produce_items(range(50))
+    results = itertools.cycle([True, False])
+
+    class SlowConsumer(confluent_kafka.Consumer):
+        has_sought = False
+
+        def seek(self, partition):
+            self.has_sought = True
+            super().seek(partition)
+
+        def poll(self, timeout):
+            if self.has_sought and feed.client.get_offset("events/0") == 50:
+                raise SystemExit
+            return None if self.has_sought and next(results) else super().poll(timeout)
+
+    monkeypatch.setattr(confluent_kafka, "Consumer", SlowConsumer)
+    monkeypatch.setattr(sys, "argv", ["", *feed.build_arguments(topic)])
+    with pytest.raises(SystemExit):
+        runpy.run_path(str(COMMAND[1]), run_name="__main__")
+    assert feed.list_items() == list(range(50))
 
 
 def test_invalid_messages_are_stored_and_skipped(feed):
@@ -272,6 +311,104 @@ def test_recreated_topic_is_refused_after_retention(feed):
     assert "the topic has been recreated" in error and "message at offset 0" not in error
 
 
+@pytest.mark.parametrize("has_lost_its_start", [False, True])
+def test_replayed_topic_with_other_messages_is_refused(feed, has_lost_its_start):
+    old_topic, new_topic = Topic(), Topic()
+    old_topic.produce_items(range(20), timestamp=1000)
+    feed.consume_until(old_topic, 20)
+    feed.wait_for_checkpoint(old_topic)
+    new_topic.produce_items([0], timestamp=1000)
+    for _ in range(8 if has_lost_its_start else 0):
+        new_topic.produce_messages([LARGE_MESSAGE], timestamp=1000)
+    new_topic.produce_items(range(30, 60), timestamp=1000)
+    assert "the topic has been recreated" in feed.consume_until_error(new_topic)
+    assert feed.list_items() == list(range(20))
+
+
+@pytest.mark.skipif(not HAS_TOPIC_IDS, reason="needs the mock broker of librdkafka 2.4")
+def test_topic_id_reveals_a_replay_that_differs_in_one_message(feed):
+    old_topic, new_topic = Topic(), Topic()
+    old_topic.produce_items([1, 2, 3], timestamp=1000)
+    feed.consume_until(old_topic, 3)
+    new_topic.produce_items([1, 9, 3], timestamp=1000)
+    assert "another topic ID" in feed.consume_until_error(new_topic)
+
+
+def test_retention_before_a_partitions_first_applied_message_is_reported(feed):
+    topic = Topic()
+    topic.produce_items([1], partition=1)
+    feed.consume_until(topic, 1, source_name="events/1")
+    topic.produce_items([2])
+    topic.exceed_retention()
+    assert "cannot read partition 0 of events" in feed.consume_until_error(topic)
+    feed.consume_until(topic, 9, "--source-prefix", "second", source_name="second/0")
+
+
+def append_commit_marker(topic):
+    """The mock broker writes no transaction markers, so this sends a control batch in a Produce request."""
+    record = b"\0\0\0\x08" + struct.pack(">hh", 0, 1) + b"\x0c" + struct.pack(">hi", 0, 0) + b"\0"
+    body = struct.pack(">hiqqqhii", 0x30, 0, 1, 1, -1, -1, -1, 1) + bytes([2 * len(record)]) + record
+    batch = struct.pack(">qiibI", 0, len(body) + 9, 0, 2, 0) + body  # By default, no client checks the CRC.
+    request = (
+        struct.pack(">hhihhhiih6siii", 0, 3, 1, -1, -1, 1, 5000, 1, 6, b"events", 1, 0, len(batch)) + batch
+    )
+    with socket.create_connection(topic.address.split(":")) as connection:
+        connection.sendall(struct.pack(">i", len(request)) + request)
+        assert struct.unpack_from(">h", connection.recv(1000), 28) == (0,)
+
+
+def test_stored_offset_passes_a_transaction_marker(feed):
+    """Otherwise, retention of the marker would look like the loss of an unapplied message."""
+    topic = Topic()
+    topic.produce_items([1])
+    feed.consume_until(topic, 1)
+    append_commit_marker(topic)
+    feed.consume_until(topic, 2)
+
+
+def test_retention_of_applied_messages_during_a_refresh_is_no_error(feed, monkeypatch):
+    """The proxy lets the first read start at an offset that retention has deleted, as in that race."""
+    topic = Topic()
+    topic.exceed_retention()
+    feed.consume_until(topic, 8)
+    topic.produce_items([1])
+    deleted_offsets = [0]
+
+    class RacingConsumer(confluent_kafka.Consumer):
+        def assign(self, partitions):
+            if deleted_offsets:
+                partitions = [confluent_kafka.TopicPartition("events", 0, deleted_offsets.pop())]
+            super().assign(partitions)
+
+        def poll(self, timeout):
+            if feed.client.get_offset("events/0") == 9:
+                raise SystemExit
+            return super().poll(timeout)
+
+    monkeypatch.setattr(confluent_kafka, "Consumer", RacingConsumer)
+    monkeypatch.setattr(sys, "argv", ["", *feed.build_arguments(topic)])
+    with pytest.raises(SystemExit):
+        runpy.run_path(str(COMMAND[1]), run_name="__main__")
+    assert feed.list_items() == [1]
+
+
+def test_expire_times_of_messages_apply(start_cluster, tmp_path):
+    feed = Feed(start_cluster(node_count=1, dimension=1, k=1, window_ms=10**9).endpoints[0], tmp_path)
+    time_ms = 4 * 10**12
+    fields = [{"expire_time_ms": time_ms}, {}, {"expire_time_ms": None}, {"expire_time_ms": str(time_ms)}]
+    fields += [{"expire_time_ms": value} for value in (time_ms // 1000, time_ms * 1000, 4e12, True, [1])]
+    fields += [{"expires_at": time_ms}, {"metadata": {"expire_time_ms": time_ms}}, {"ttl": 60}]
+    topic = Topic()
+    topic.produce_messages(
+        [(None, create_upsert("item", index)[1] | extra) for index, extra in enumerate(fields)]
+    )
+    feed.consume_until(topic, len(fields))
+    window_end_ms = feed.client.take_snapshot().statistics["window_start_ms"] + 10**9
+    times = [feed.client.get_item(item_id).expire_time_ms for item_id in feed.list_items()]
+    assert times == [time_ms, window_end_ms, snapknn.NEVER, time_ms]
+    assert [row[0] for row in feed.read_invalid_messages()] == list(range(4, len(fields)))
+
+
 def test_retention_stops_the_consumer_only_if_it_deletes_unapplied_messages(feed):
     topic = Topic()
     topic.produce_items([1])
@@ -332,15 +469,17 @@ def test_running_consumer_finds_new_partition_and_recreated_topic(feed, monkeypa
     assert feed.list_items() == [1, 2]
 
 
-def test_feed_has_no_repeats(start_cluster):
+@pytest.mark.parametrize("has_snapshot_between_requests", [False, True])
+def test_feed_has_no_repeats(start_cluster, tmp_path, has_snapshot_between_requests):
     (endpoint,) = start_cluster(node_count=1, dimension=1, k=15).endpoints
     shown_ids = []
     with snapknn.Client(endpoint) as client:
         client.upsert_users([7], [[0]])
         client.upsert_items(range(55), [[item_id] for item_id in range(55)])
-        for _ in range(2):
-            client.take_snapshot()
+        for takes_snapshot in (True, has_snapshot_between_requests):
+            if takes_snapshot:
+                client.take_snapshot()
             shown_ids += subprocess.check_output(
-                [*COMMAND, endpoint, "feed", "7", "3"], env=ENVIRONMENT
+                [*COMMAND, endpoint, "feed", "7", "3"], env=ENVIRONMENT, cwd=tmp_path
             ).split()
     assert list(map(int, shown_ids)) == list(range(55))
