@@ -3,7 +3,7 @@ import contextlib
 import pytest
 
 import snapknn
-from tests.known_issues.processes import LONG_FAILURE_TIMEOUT
+from tests.support.processes import LONG_FAILURE_TIMEOUT
 
 
 @pytest.fixture

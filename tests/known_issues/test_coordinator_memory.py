@@ -5,10 +5,10 @@ import time
 import numpy as np
 import pytest
 
-from tests.known_issues.expected_failure import check_promise, expect_failure
+from tests.known_issues.expected_failure import check_peak_memory, check_promise, expect_failure
 from tests.known_issues.loads import TopicGenerator
-from tests.known_issues.processes import check_peak_memory, find_coordinator
 from tests.support.cluster import run_snapknn
+from tests.support.processes import find_coordinator
 
 
 @expect_failure("the export of offsets is not paged", is_deterministic=False)

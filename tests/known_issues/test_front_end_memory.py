@@ -7,9 +7,8 @@ import resource
 import ssl
 import time
 
-from tests.known_issues.expected_failure import check_promise, expect_failure
+from tests.known_issues.expected_failure import check_peak_memory, check_promise, expect_failure
 from tests.known_issues.loads import TopicGenerator, pipeline_lookups
-from tests.known_issues.processes import check_peak_memory
 
 
 @expect_failure("TLS connections are not counted", is_deterministic=True)

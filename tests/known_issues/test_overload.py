@@ -12,7 +12,7 @@ import pytest
 import snapknn
 from tests.known_issues.expected_failure import check_promise, expect_failure
 from tests.known_issues.loads import TopicGenerator, pipeline_lookups
-from tests.known_issues.processes import find_coordinator
+from tests.support.processes import find_coordinator
 
 
 def pin_to_one_core(nodes):

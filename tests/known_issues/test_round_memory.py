@@ -3,9 +3,8 @@
 import numpy as np
 import pytest
 
-from tests.known_issues.expected_failure import expect_failure
+from tests.known_issues.expected_failure import check_peak_memory, expect_failure
 from tests.known_issues.loads import TopicGenerator
-from tests.known_issues.processes import check_peak_memory
 
 
 @pytest.mark.slow

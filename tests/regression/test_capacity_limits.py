@@ -9,9 +9,9 @@ from pathlib import Path
 import numpy as np
 
 import snapknn
-from tests.known_issues.processes import LONG_FAILURE_TIMEOUT, find_coordinator
 from tests.support.client import wait_until
 from tests.support.cluster import run_snapknn
+from tests.support.processes import LONG_FAILURE_TIMEOUT, find_coordinator
 from tests.support.write import Write
 from tests.tools.rows import assert_exact_lists, generate_vectors
 

@@ -1,4 +1,4 @@
-"""Restarts single processes of a local cluster, and checks their memory."""
+"""Finds and restarts single processes of a local cluster."""
 
 import json
 import os
@@ -6,7 +6,6 @@ import signal
 
 import psutil
 
-from tests.known_issues.expected_failure import check_promise
 from tests.support.client import call_with_retries, wait_until
 from tests.support.cluster import BINARY, Cluster, Process
 
@@ -37,8 +36,3 @@ def start_process(cluster: Cluster, process: Process, command: list[str]) -> Non
         redirections = [(os.POSIX_SPAWN_DUP2, log.fileno(), descriptor) for descriptor in (1, 2)]
         entry["pid"] = os.posix_spawn(BINARY, command, os.environ, file_actions=redirections, setsid=True)
     path.write_text(json.dumps(description))
-
-
-def check_peak_memory(cluster: Cluster, limit_mb: int) -> None:
-    peaks_mb = sorted(node.read_peak_resident_bytes() / 1e6 for node in cluster.list_processes("node"))
-    check_promise(peaks_mb[-1] <= limit_mb, f"the largest peaks are {peaks_mb[-4:]} of {limit_mb} MB")
