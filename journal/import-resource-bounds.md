@@ -13,9 +13,10 @@ A SIGBUS handler names the file and exits with status 1. The file of 57 MB now t
 
 ## Tests
 
-`BoundsTheDecodedSizeOfAChunkOfShortText` in import_plan_test.cc, and the tests of request sizes and truncation in tests/tools/test_transfer_faults.py.
+`BoundsTheDecodedSizeOfAChunkOfShortText` in import_plan_test.cc, `test_long_text_is_decoded_in_small_frames` in test_tables.py,
+and the tests of request sizes and truncation in tests/tools/test_transfer_faults.py.
 
 ## Cost and limits
 
-The check pass uses at most 16 cores. The error for a truncated file has no count of acknowledged rows. The size of a Parquet frame is estimated from its row group,
-which understates long dictionary-encoded text. The Parquet bound has no test.
+The check pass uses at most 16 cores. The error for a truncated file has no count of acknowledged rows. The size of a Parquet frame is estimated from its row group's
+stored size and first 256 rows.

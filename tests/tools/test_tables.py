@@ -5,6 +5,7 @@ import datetime
 import gzip
 import io
 import os
+import subprocess
 import sys
 import uuid
 from decimal import Decimal
@@ -366,3 +367,18 @@ def test_int96_in_a_map_of_another_case(empty_cluster, client, tmp_path):
     path = write_table(tmp_path / "a.parquet", options, expire_time_ms=None, TAGS=tags)
     run_command(empty_cluster, "import", "--items", path, "--expire-column=tags.expires_at", "--wait")
     assert_items(client, IDS, VECTORS, EXPECTED_TIMES)
+
+
+def test_long_text_is_decoded_in_small_frames(module_cluster, tmp_path):
+    row_count = 80_000
+    vectors = pa.DictionaryArray.from_arrays([0] * row_count, [str(LISTS[0]).ljust(10_000)])
+    path = tmp_path / "a.parquet"
+    parquet.write_table(pa.table({"id": range(row_count), "vector": vectors}), path, store_schema=False)
+    # A child's peak memory starts at that of its parent, so a new process starts the import.
+    script = (
+        "import resource, subprocess, sys; subprocess.check_call(sys.argv[1:]); "
+        "print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss)"
+    )
+    command = [BINARY, "import", "--endpoint", module_cluster.endpoints[0], "--items", path, "--dry-run"]
+    peak_kib = int(subprocess.check_output([sys.executable, "-c", script, *command]).split()[-1])
+    assert peak_kib * 1024 < 1e9

@@ -44,6 +44,7 @@ QUEUE_SIZE = 32
 QUEUE_BYTES = 32 << 20
 # A frame has fewer rows than requested if their stored columns are larger than this.
 MAX_BATCH_BYTES = 12 << 20
+MEASURED_ROW_COUNT = 256
 MAX_THREAD_COUNT = 8
 INT96_TYPE = pa.timestamp("ms", "UTC")  # Spark writes INT96 in UTC.
 # pyarrow 14 cannot verify page checksums.
@@ -251,13 +252,26 @@ def split_parquet_file(path: str, requested: Columns, settings: Settings) -> Ite
         index for index, column in enumerate(file.schema) if f"{column.path}.".startswith(prefixes)
     ]
 
-    def decode_row_group(group_index: int, first_row: int) -> Iterator[Frame]:
+    def read_batches(group_index: int, row_count: int) -> Iterator[pa.RecordBatch]:
+        yield from open_file(metadata).iter_batches(row_count, [group_index], stored_names, use_threads=False)
+
+    def estimate_row_bytes(group_index: int) -> int:
+        """The stored size understates dictionary-encoded text, so the first rows are also measured."""
         group = metadata.row_group(group_index)
-        byte_count = sum(group.column(index).total_uncompressed_size for index in stored_indices)
-        row_count = min(settings.chunk_row_count, MAX_BATCH_BYTES * group.num_rows // max(byte_count, 1) + 1)
-        for batch in open_file(metadata).iter_batches(
-            row_count, [group_index], stored_names, use_threads=False
-        ):
+        chunks = [group.column(index) for index in stored_indices]
+        row_bytes: int = sum(chunk.total_uncompressed_size for chunk in chunks) // max(group.num_rows, 1)
+        if any(chunk.physical_type == "BYTE_ARRAY" for chunk in chunks):
+            for batch in itertools.islice(read_batches(group_index, MEASURED_ROW_COUNT), 1):
+                row_bytes = max(
+                    row_bytes,
+                    sum(get_plain_array(array).get_total_buffer_size() for array in batch.columns)
+                    // len(batch),
+                )
+        return max(row_bytes, 1)
+
+    def decode_row_group(group_index: int, first_row: int) -> Iterator[Frame]:
+        row_count = min(settings.chunk_row_count, MAX_BATCH_BYTES // estimate_row_bytes(group_index) + 1)
+        for batch in read_batches(group_index, row_count):
             arrays = {name: get_column(batch, column_paths[names.index(name)]) for name in stored_names}
             if columns.id not in names and index_range is not None:
                 arrays[columns.id] = pa.array(index_range[first_row : first_row + len(batch)], pa.int64())
