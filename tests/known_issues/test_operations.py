@@ -8,21 +8,9 @@ import pytest
 import redis
 
 from tests.known_issues.expected_failure import check_promise, expect_failure
-from tests.known_issues.loads import TopicGenerator
 from tests.support.client import call_with_retries
 from tests.support.cluster import run_snapknn
 from tests.support.write import Write
-
-
-@expect_failure("verify takes a short sample for missing users", is_deterministic=True)
-def test_verify_passes_with_slightly_more_users_than_its_sample(start_limited_cluster):
-    cluster, client = start_limited_cluster(300, node_count=1)
-    TopicGenerator(cluster.dimension).load_rows(client, 500, 1100)
-    run_snapknn("verify", "--endpoint", cluster.endpoints[0], "--sample-size", 1100)
-    for seed in range(30):
-        result = run_snapknn("verify", "--endpoint", cluster.endpoints[0], "--seed", seed, check=False)
-        check_promise("sampled users" not in result.stderr, result.stderr.splitlines()[-1])
-        assert result.returncode == 0, result.stderr
 
 
 @pytest.mark.slow

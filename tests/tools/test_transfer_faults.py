@@ -3,6 +3,7 @@
 import re
 import subprocess
 
+import snapknn
 from tests.support.client import wait_until
 from tests.support.cluster import BINARY
 from tests.tools.rows import (
@@ -86,3 +87,13 @@ def test_truncated_input_is_named(empty_cluster, tmp_path):
         path.write_bytes(b"")
         assert f"{path}: the file was truncated" in process.communicate()[1]
     assert process.returncode == 1
+
+
+def test_verify_completes_its_sample_from_slightly_more_users(start_cluster):
+    cluster = start_cluster(node_count=1, thread_count=1)
+    with snapknn.Client(cluster.endpoints) as client:
+        client.upsert_items(range(500), generate_vectors(500))
+        client.upsert_users(range(1100), generate_vectors(1100))
+        client.take_snapshot()
+    for seed in range(30):
+        assert "1000" in run_command(cluster, "verify", "--seed", seed).stdout

@@ -5,6 +5,7 @@
 #include <map>
 #include <numeric>
 #include <random>
+#include <set>
 
 #include "base/bytes.h"
 #include "base/error.h"
@@ -54,15 +55,16 @@ std::vector<size_t> ComputeListOffsets(const pb::ExportReply& reply, size_t user
   return offsets;
 }
 
-// Adds random users of `page` until the sample has `quota` users.
+// Adds random users of `page` until the sample has `quota` users. It skips `skipped_ids`.
 void SamplePage(const pb::ExportReply& page, size_t vector_bytes, size_t quota, std::mt19937_64& random,
-                ListSample& sample) {
+                const std::set<uint64_t>& skipped_ids, ListSample& sample) {
   const size_t user_count = page.user_ids().size() / sizeof(uint64_t);
   RequireBlobSize("user_vectors", page.user_vectors(), user_count * vector_bytes);
   const std::vector<size_t> list_offsets = ComputeListOffsets(page, user_count);
   std::map<uint64_t, std::vector<uint64_t>> exclusions = GroupExclusionsByUser(page);
   for (const size_t row : ShuffleIndices(user_count, random)) {
     if (sample.user_ids.size() >= quota) break;
+    if (skipped_ids.contains(LoadValue<uint64_t>(page.user_ids(), row))) continue;
     const auto get_list = [&](std::string_view blob) {
       return blob.substr(list_offsets[row], list_offsets[row + 1] - list_offsets[row]);
     };
@@ -105,7 +107,17 @@ ListSample SampleUsers(client::Client& client, const pb::ClusterStatus& status,
       SamplePage(
           page, vector_bytes,
           takes_all ? quota : first_count + static_cast<size_t>((quota - first_count) * share + offset),
-          random, sample);
+          random, /*skipped_ids=*/{}, sample);
+    });
+  }
+  // If the last shards had too few users, a second pass adds users that the quotas left out.
+  const size_t expected_count = std::min<uint64_t>(options.sample_size, record.user_count());
+  const std::set<uint64_t> sampled_ids(sample.user_ids.begin(), sample.user_ids.end());
+  for (const size_t shard : ShuffleIndices(status.shard_count(), random)) {
+    if (sample.user_ids.size() >= expected_count) break;
+    request.set_shard(shard);
+    lease.ReadPages(client, request, [&](const pb::ExportReply& page) {
+      SamplePage(page, vector_bytes, expected_count, random, sampled_ids, sample);
     });
   }
   return sample;
