@@ -40,7 +40,8 @@ The proof assumes the following. Where an assumption fails, the room for a lost 
 
 - Hits that are merged in several pages can edit one list several times in a round, so 3 is not strict for inserts near the mean of the data.
 - The segments of many different placements can chain more than two nodes' shards. The planner computes the real peak, and starts no sequence that does not fit.
-- The log of removals is bounded only by the backlog's limit, and the change records only by their 11 minutes. Both count as measured usage, and both go away without a compaction.
+- In a full cluster, the backlog's limit is the last 5% of the disks. The requests that arrive just below it can exceed it by their own size.
+- The change records are bounded only by their 11 minutes. They count as measured usage, and go away without a round or a compaction.
 - The free space is that of all disks together. A writer that finds one disk full takes another.
 
 Above its capacity, a cluster cannot get the room of 6. It then runs its rounds anyway, lets their searches take an eighth of the free space, and compacts whenever a quarter of it is gone.

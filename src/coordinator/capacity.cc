@@ -332,6 +332,11 @@ bool Capacity::HasRoomForRound(const Backlog& backlog) const {
          GetFreeSegmentBytes() * GetCopyCount() >= EstimateRequiredFreeBytes(resources_, backlog);
 }
 
+double Capacity::GetLogShare(const Backlog& backlog) const {
+  if (resources_.disk_bytes == 0 || !GetDiskDemand(resources_, backlog).IsShort()) return 0;
+  return backlog.byte_count * GetCopyCount() / ((1 - kUsableDiskShare) * resources_.disk_bytes);
+}
+
 double Capacity::GetSpareDiskBytes() const {
   if (resources_.disk_bytes == 0) return std::numeric_limits<double>::infinity();
   return kCompactionStartShare * resources_.disk_bytes - resources_.used_disk_bytes -

@@ -51,6 +51,9 @@ class Capacity {
   // Returns whether the disks have room for the largest round that `backlog` and the next cutoff can cause,
   // and for a compaction after it.
   bool HasRoomForRound(const Backlog& backlog) const;
+  // Returns the size of `backlog` over the disk space that a full cluster keeps for the log of removals, or 0
+  // if the cluster has headroom. A longer log would take the room of the rounds that consume it.
+  double GetLogShare(const Backlog& backlog) const;
   // Records that `round` has failed without that room, for the status.
   void RecordFailedRound(uint64_t round) { failed_round_ = round; }
   // Returns the size of one copy of the further segments that fit on the live nodes.

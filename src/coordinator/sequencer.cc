@@ -63,7 +63,8 @@ double Sequencer::GetBacklogShare() const {
   const auto node_count = static_cast<double>(state_.topology->GetLiveNodes().size());
   return std::max({backlog_.byte_count / (node_count * term_.GetTuning().backlog_bytes_per_node),
                    static_cast<double>(backlog_.entry_count) / kMaxBacklogEntryCount,
-                   static_cast<double>(backlog_.request_count) / term_.GetTuning().backlog_request_count});
+                   static_cast<double>(backlog_.request_count) / term_.GetTuning().backlog_request_count,
+                   capacity_.GetLogShare(backlog_)});
 }
 
 void Sequencer::DescribeWrites(pb::ClusterStatus& status) const {

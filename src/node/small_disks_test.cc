@@ -109,7 +109,7 @@ class SmallDisksTest : public ClusterFixture {
 
   void SetRoundDelay(Duration delay) {
     for (const size_t machine : cluster_->GetMachines())
-      cluster_->GetConditions(machine).compute_job_delay = delay;
+      cluster_->GetConditions(machine).min_busy_job_duration = delay;
   }
 
   uint64_t CountRefusedFiles() {
@@ -198,6 +198,20 @@ TEST_P(SmallDisksTest, FreesTheSpaceOfItemsThatWereReplacedWithoutSnapshots) {
   for (int count = 1; result == "OK" && count < 200; ++count, AdvanceTime(3s))
     result = DescribeResult(RunCall(SendWrite(0, CreateItemWrite(kFirstItemId, 1000, count))));
   EXPECT_THAT(result, HasSubstr("BUSY not enough disk space"));
+  ExpectSpaceReclaimedWithoutFailure();
+}
+
+TEST_P(SmallDisksTest, LogOfRemovalsLeavesRoomForTheirRounds) {
+  LoadRows(1, 20'000);
+  SetRoundDelay(200ms);
+  TakeCutoff();
+  pb::WriteRequest request;
+  request.set_expired_item_ids(CreateItemWrite(kFirstItemId, 1000).item_ids());
+  for (int count = 0; count < 200; ++count) {
+    ASSERT_THAT(DescribeResult(RunCall(SendWrite(0, request))),
+                testing::AnyOf("OK", HasSubstr("BUSY the backlog")));
+  }
+  SetRoundDelay(0s);
   ExpectSpaceReclaimedWithoutFailure();
 }
 
