@@ -7,6 +7,6 @@ next snapshot may need, and on fewer than 16 nodes less than a compaction needs.
 
 **Fix.** The measured usage now has to leave the same room as the model, for the [largest round and a compaction](full-disks-stop-snapshots.md).
 
-**Tests.** `SmallDisksTest.PublishesAfterRoundsWithoutSnapshotsHaveFilledTheCluster` and `FreesTheSpaceOfItemsThatWereReplacedWithoutSnapshots`. They check the disks, and not the memory.
+**Tests.** `SmallDisksTest.PublishesAfterRoundsWithoutSnapshotsHaveFilledTheCluster` and `FreesTheSpaceOfItemsThatWereReplacedWithoutSnapshots`. Only the first fails without the fix. They check the disks, and not the memory.
 
 **Cost.** `BUSY` comes earlier.

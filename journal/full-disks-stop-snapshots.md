@@ -42,7 +42,7 @@ The proof assumes the following. Where an assumption fails, the room for a lost 
 - The segments of many different placements can chain more than two nodes' shards. The planner computes the real peak, and starts no sequence that does not fit.
 - In a full cluster, the backlog's limit is the last 5% of the disks. The requests that arrive just below it can exceed it by their own size.
 - The change records are bounded only by their 11 minutes. They count as measured usage, and go away without a round or a compaction.
-- The free space is that of all disks together. A writer that finds one disk full takes another.
+- The free space is that of all disks together, as far as their [failure domains](small-domains-fill-first.md) allow. A writer that finds one disk full takes another.
 
 Above its capacity, a cluster cannot get the room of 6. It then runs its rounds anyway, lets their searches take an eighth of the free space, and compacts whenever a quarter of it is gone.
 

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <map>
 #include <numeric>
+#include <set>
 
 #include "base/byte_size.h"
 #include "base/disk_quota.h"
@@ -38,6 +40,38 @@ double ComputeStorableBytes(const std::vector<double>& sizes, size_t copy_count)
   }
   return bytes_per_copy * copy_count;
 }
+
+// One size of each live disk.
+class DiskSizes {
+ public:
+  void AddDisk(std::string_view domain, double byte_count) {
+    sizes_.push_back(std::max(0.0, byte_count));
+    sizes_by_domain_[domain] += sizes_.back();
+  }
+
+  std::string_view FindSmallestDomain() const {
+    return std::ranges::min_element(sizes_by_domain_, {}, [](const auto& entry) { return entry.second; })
+        ->first;
+  }
+
+  // Returns ComputeStorableBytes of the `disk_count` smallest disks, if each segment also needs copies in
+  // `domain_count` failure domains, or in all if there are fewer.
+  double ComputeCapacity(size_t copy_count, size_t domain_count, size_t disk_count = SIZE_MAX) const {
+    std::vector<double> sizes = sizes_;
+    std::ranges::sort(sizes);
+    sizes.resize(std::min(sizes.size(), disk_count));
+    std::vector<double> domain_sizes;
+    for (const auto& [domain, size] : sizes_by_domain_) domain_sizes.push_back(size);
+    std::ranges::sort(domain_sizes);
+    domain_count = std::min({domain_count, copy_count, domain_sizes.size()});
+    return std::min(ComputeStorableBytes(sizes, copy_count),
+                    ComputeStorableBytes(domain_sizes, domain_count) / domain_count * copy_count);
+  }
+
+ private:
+  std::vector<double> sizes_;
+  std::map<std::string_view, double> sizes_by_domain_;
+};
 
 }  // namespace
 
@@ -80,11 +114,22 @@ Capacity::Resources Capacity::SumResources(std::string_view drained_name) const 
     resources.scratch_bytes += reports_by_node[node]->spilled_bytes();
   }
   size_t member_count = 0;
+  std::set<uint32_t> member_domains;
   std::vector<const pb::NodeStatus*> nodes;
+  DiskSizes limits;
+  DiskSizes free_sizes;
+  DiskSizes segment_limits;
   for (rpc::NodeId node = 0; node < static_cast<rpc::NodeId>(reports_by_node.size()); ++node) {
     if (topology.GetMember(node).is_draining() || topology.GetMember(node).name() == drained_name) continue;
     ++member_count;
-    if (topology.IsLive(node)) nodes.push_back(reports_by_node[node]);
+    member_domains.insert(topology.GetDomainIndex(node));
+    if (!topology.IsLive(node)) continue;
+    const pb::NodeStatus& report = *nodes.emplace_back(reports_by_node[node]);
+    const std::string& domain = topology.GetMember(node).failure_domain();
+    const double limit_bytes = report.disk_limit_bytes();
+    limits.AddDisk(domain, limit_bytes);
+    free_sizes.AddDisk(domain, limit_bytes - report.disk_bytes());
+    segment_limits.AddDisk(domain, limit_bytes - report.spilled_bytes());
   }
   if (nodes.empty()) return {};
   resources.node_count = nodes.size();
@@ -105,21 +150,17 @@ Capacity::Resources Capacity::SumResources(std::string_view drained_name) const 
   resources.unusable_memory_bytes = survivor_count * get_unusable_bytes(fullest_node);
   resources.fullest_node_name = fullest_node->name();
 
-  std::vector<double> limits;
-  std::vector<double> free_sizes;
-  std::vector<double> segment_limits;
-  for (const pb::NodeStatus* node : nodes) {
-    limits.push_back(node->disk_limit_bytes());
-    free_sizes.push_back(std::max(0.0, limits.back() - node->disk_bytes()));
-    segment_limits.push_back(std::max(0.0, limits.back() - node->spilled_bytes()));
-  }
-  std::ranges::sort(segment_limits);
-  resources.max_segment_bytes = ComputeStorableBytes(segment_limits, GetCopyCount());
-  std::ranges::sort(limits);
-  std::ranges::sort(free_sizes);
-  if (limits.size() > std::max(survivor_count, GetCopyCount())) limits.pop_back();
-  resources.disk_bytes = ComputeStorableBytes(limits, GetCopyCount());
-  resources.free_disk_bytes = ComputeStorableBytes(free_sizes, GetCopyCount());
+  // With three domains, a commit needs two (storage/copy_rule.h). The capacity counts on three, because
+  // writers use three if they can, and because the loss of one must leave room in two.
+  const size_t commit_domain_count = member_domains.size() >= 3 ? 2 : 1;
+  const size_t copy_count = GetCopyCount();
+  const size_t disk_count = std::max<size_t>(survivor_count, copy_count);
+  resources.disk_bytes =
+      limits.ComputeCapacity(copy_count, commit_domain_count > 1 ? copy_count : 1, disk_count);
+  if (resources.disk_bytes + 1 < limits.ComputeCapacity(copy_count, 1, disk_count))
+    resources.smallest_domain = limits.FindSmallestDomain();
+  resources.free_disk_bytes = free_sizes.ComputeCapacity(copy_count, commit_domain_count);
+  resources.max_segment_bytes = segment_limits.ComputeCapacity(copy_count, commit_domain_count);
   return resources;
 }
 
@@ -223,7 +264,11 @@ std::string Capacity::DescribeShortage(const Resources& resources, const Backlog
         "--memory-limit");
   }
   const Demand disk = GetDiskDemand(resources, backlog);
-  return disk.IsShort() ? describe_demand(disk, "disk space", "--disk-limit") : "";
+  if (!disk.IsShort()) return "";
+  const std::optional<std::string>& domain = resources.smallest_domain;
+  return describe_demand(
+      disk, domain ? fmt::format("disk space in the failure domain '{}'", *domain) : "disk space",
+      "--disk-limit");
 }
 
 void Capacity::RequireHeadroomForDrain(std::string_view name, const Backlog& backlog) const {

@@ -84,6 +84,7 @@ class Capacity {
     double unusable_memory_bytes = 0;
     std::string fullest_node_name;
     double disk_bytes = 0;
+    std::optional<std::string> smallest_domain;  // It is set if the failure domains limit disk_bytes.
     double free_disk_bytes = 0;
     double used_disk_bytes = 0;
     double scratch_bytes = 0;

@@ -304,6 +304,26 @@ TEST_F(CapacityTest, CopiesNeedDistinctDisks) {
   EXPECT_NEAR(RecordAndDescribe().disk_headroom_bytes(), 285 * kMegabyte, kMegabyte);
 }
 
+TEST_F(CapacityTest, CopiesNeedDistinctFailureDomains) {
+  const auto get_headroom_megabytes = [&](std::string_view domains) {
+    CreateCluster(domains.size(), 1000 * kMegabyte, 100 * kMegabyte);
+    EditPlacement([&](pb::Placement& placement) {
+      for (size_t index = 0; index < domains.size(); ++index)
+        placement.mutable_members(index)->set_failure_domain(std::string(1, domains[index]));
+    });
+    return RecordAndDescribe().disk_headroom_bytes() / 1e6;
+  };
+  EXPECT_NEAR(get_headroom_megabytes("aaabbbccc"), 8 * 95, 1);
+  EXPECT_NEAR(get_headroom_megabytes("aaaaaaaab"), 8 * 95, 1);
+  EXPECT_NEAR(get_headroom_megabytes("aaaabbbbc"), 3 * 95, 1);
+  EXPECT_THAT([&] { capacity_.RequireHeadroom({.item_count = 400'000}); },
+              ThrowsMessage<Error>(HasSubstr("disk space in the failure domain 'c'")));
+  EXPECT_NEAR(get_headroom_megabytes("aaaaaaabc"), 3 * 95, 1);
+  for (const size_t index : {7, 8}) nodes_[index].set_disk_bytes(100 * kMegabyte);
+  RecordAndDescribe();
+  EXPECT_FALSE(capacity_.HasRoomForRound({}));
+}
+
 TEST_F(CapacityTest, UsersNeedDiskSpaceForTheirFutureLists) {
   SetDiskLimits({100, 100, 100, 100});
   RecordAndDescribe();
