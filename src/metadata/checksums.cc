@@ -31,6 +31,11 @@ bool HasValidChecksum(std::string_view key, std::string_view stored) {
   return HashKeyValue(key, stored.substr(0, value_size)) == LoadValue<uint64_t>(stored.substr(value_size));
 }
 
+uint64_t GetHeadClusterId(std::string stored_head) {
+  pb::Head head;
+  return head.ParseFromString(RemoveChecksum(std::move(stored_head))) ? head.revision().cluster_id() : 0;
+}
+
 bool MatchesValueChecksum(const pb::Head& head, uint64_t checksum) {
   return !head.has_value_checksum() || head.value_checksum().sequence() != head.revision().sequence() ||
          head.value_checksum().checksum() == checksum;

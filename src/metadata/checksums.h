@@ -27,6 +27,9 @@ std::string AppendChecksum(std::string_view key, std::string value);
 std::string RemoveChecksum(std::string stored);
 bool HasValidChecksum(std::string_view key, std::string_view stored);
 
+// Returns the cluster ID in a head with its checksum, or 0 if that is empty or malformed.
+uint64_t GetHeadClusterId(std::string stored_head);
+
 // Returns false only if `head` has a current value_checksum, and that differs from `checksum`.
 bool MatchesValueChecksum(const pb::Head& head, uint64_t checksum);
 

@@ -29,6 +29,7 @@ void CommitWitness::RecordCommit(const RecordCommitRequest& request) {
 }
 
 const WitnessReport& CommitWitness::AnswerQuery(const WitnessQuery& query) {
+  if (query.cluster_id() != 0 && query.cluster_id() != cluster_id_) return WitnessReport::default_instance();
   if (query.term() > report_.promise().term()) *report_.mutable_promise() = query;
   return report_;
 }

@@ -14,14 +14,19 @@ class CommitWitness {
  public:
   // `id` is the incarnation of this process, as the placement lists it.
   void SetId(uint64_t id) { report_.set_witness_id(id); }
+  // The ID is that of the head, and 0 until the node has joined a cluster.
+  void SetClusterId(uint64_t cluster_id) { cluster_id_ = cluster_id; }
+  uint64_t GetClusterId() const { return cluster_id_; }
 
   // Throws Error(kTryAgain) if the request is for another process, or its term is below the promised one.
   void RecordCommit(const RecordCommitRequest& request);
 
+  // Returns an empty report to the members of another cluster, and promises them nothing.
   const WitnessReport& AnswerQuery(const WitnessQuery& query);
 
  private:
   WitnessReport report_;
+  uint64_t cluster_id_ = 0;
 };
 
 // Collects the answers to one query.

@@ -83,5 +83,20 @@ TEST_F(CommitWitnessTest, TwoSessionsCannotRecoverAtOneTerm) {
   EXPECT_EQ(rival.GetRivalTerm(), 2);
 }
 
+TEST_F(CommitWitnessTest, AnotherClusterGetsNeitherAReportNorAPromise) {
+  for (const uint64_t cluster_id : {8, 7}) {
+    WitnessQuery query;
+    query.set_term(2);
+    query.set_cluster_id(cluster_id);
+    WitnessTally tally(query);
+    for (const uint64_t id : {0, 1}) {
+      witnesses_[id].SetClusterId(7);
+      RecordCommit(id, 10, {{0, 1, 2}});
+      tally.AddReport(witnesses_[id].AnswerQuery(query));
+    }
+    EXPECT_EQ(tally.FindLastCommit().has_value(), cluster_id == 7);
+  }
+}
+
 }  // namespace
 }  // namespace snapknn::metadata

@@ -87,12 +87,26 @@ void RequireCurrentHead(const std::string& stored_head, uint64_t applied_index, 
   }
 }
 
+// For a log that starts at its first entry: the second transaction of a cluster expects its first head.
+uint64_t FindHeadClusterId(const RaftLog& log) {
+  for (const etcd::Entry& entry : log.entries()) {
+    etcd::Request request;
+    if (!request.ParseFromString(entry.data())) continue;
+    for (const etcd::Request::Comparison& comparison : request.transaction().comparisons()) {
+      if (HasValidChecksum(GetDefaultHeadKey(), comparison.value()))
+        return GetHeadClusterId(comparison.value());
+    }
+  }
+  return 0;
+}
+
 }  // namespace
 
 DatabaseSummary VerifyDatabaseFile(const std::filesystem::path& path, const RaftLog& log) {
   const uint64_t snapshot_index = log.snapshot_position().index();
   const uint64_t last_index = GetLastPosition(log).index();
-  if (snapshot_index == 0 && (!std::filesystem::exists(path) || std::filesystem::is_empty(path))) return {};
+  if (snapshot_index == 0 && (!std::filesystem::exists(path) || std::filesystem::is_empty(path)))
+    return {.head_cluster_id = FindHeadClusterId(log)};
   uint64_t applied_index = 0;
   try {
     BoltFile file(path);
@@ -107,10 +121,12 @@ DatabaseSummary VerifyDatabaseFile(const std::filesystem::path& path, const Raft
     const uint64_t revision = ReadCurrentPairs(file, verifier);
     verifier.VerifyRows();
     RequireCurrentHead(verifier.GetStoredHead(), applied_index, log);
-    return {.revision = revision};
+    const std::string& head = verifier.GetStoredHead();
+    return {.revision = revision,
+            .head_cluster_id = head.empty() ? FindHeadClusterId(log) : GetHeadClusterId(head)};
   } catch (const Error& error) {
     if (error.GetCode() != ErrorCode::kInvalid || snapshot_index > 0 || applied_index > last_index) throw;
-    return {.damage = error.what()};
+    return {.head_cluster_id = FindHeadClusterId(log), .damage = error.what()};
   }
 }
 

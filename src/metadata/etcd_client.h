@@ -32,7 +32,7 @@ struct EtcdCallOptions {
   // A member without a leader then refuses the request at once instead of holding it.
   bool requires_leader = true;
   // If this throws Error for a response, the next member is asked.
-  void (*validate_response)(const boost::json::object&) = nullptr;
+  std::function<void(const boost::json::object&)> validate_response;
 };
 
 // Used on the thread of `executor` only. Calls may overlap.

@@ -162,7 +162,7 @@ Task<bool> HasQuorum(EtcdClient& member, EtcdCallOptions options) {
   co_return (co_await CatchError(ReadLinearizably(member, options))).IsOk();
 }
 
-Task<MemberHealth> ProbeHealth(EtcdClient& member, EtcdCallOptions options) {
+Task<MemberHealth> ProbeHealth(EtcdClient& member, EtcdCallOptions options, size_t& voter_count) {
   EtcdCallOptions local_options = options;
   local_options.requires_leader = false;
   Result<json::object> status =
@@ -176,6 +176,9 @@ Task<MemberHealth> ProbeHealth(EtcdClient& member, EtcdCallOptions options) {
   Result<std::vector<EtcdMember>> result = co_await CatchError(ListCurrentMembers(member, options));
   if (!result.IsOk()) co_return MemberHealth::kStalled;
   const std::vector<EtcdMember>& members = result.GetValue();
+  voter_count = std::ranges::count_if(members, [](const EtcdMember& other) {
+    return !other.is_learner && other.peer_url.starts_with("http");
+  });
   const uint64_t id = GetIntegerField(GetMessageField(status.GetValue(), "header"), "member_id");
   const auto self = std::ranges::find(members, id, &EtcdMember::id);
   // Until its retired voter is removed, the quorum is one larger, and cannot spare another member.

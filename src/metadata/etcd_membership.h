@@ -42,8 +42,9 @@ Task<size_t> CountVoters(EtcdClient& member, EtcdCallOptions options);
 // Returns whether `member` answers a linearizable read, which needs a quorum.
 Task<bool> HasQuorum(EtcdClient& member, EtcdCallOptions options);
 
-// Tests the one etcd that `member` calls. This function throws nothing.
-Task<MemberHealth> ProbeHealth(EtcdClient& member, EtcdCallOptions options);
+// Tests the one etcd that `member` calls. This function throws nothing. If that etcd has a quorum, sets
+// `voter_count` to the number of voters that are not retired.
+Task<MemberHealth> ProbeHealth(EtcdClient& member, EtcdCallOptions options, size_t& voter_count);
 
 // Once a database has reached its quota, etcd refuses all writes until the alarm is cleared, also after a
 // restart. If that alarm is set or the database of `member` is near the quota, discards the history, shrinks

@@ -30,9 +30,10 @@ std::string NormalizeKeyPrefix(std::string_view key_prefix) {
   return prefix;
 }
 
-void VerifyChecksums(const json::object& response) {
+// A stale address can lead to a member of another cluster. A `cluster_id` of 0 accepts every head.
+void VerifyResponse(const json::object& response, const std::string& head_key, uint64_t cluster_id) {
   for (const json::value& nested : GetRepeatedField(response, "responses"))
-    VerifyChecksums(GetMessageField(nested.as_object(), "response_range"));
+    VerifyResponse(GetMessageField(nested.as_object(), "response_range"), head_key, cluster_id);
   for (const json::value& pair : GetRepeatedField(response, "kvs")) {
     const std::string key = GetBytesField(pair.as_object(), "key");
     const std::string stored = GetBytesField(pair.as_object(), "value");
@@ -40,17 +41,15 @@ void VerifyChecksums(const json::object& response) {
       throw Error(ErrorCode::kUnreachable, "key '{}' has a wrong checksum: the member's database is corrupt",
                   absl::CEscape(key));
     }
+    if (key == head_key && cluster_id != 0 && GetHeadClusterId(stored) != cluster_id) {
+      throw Error(
+          ErrorCode::kUnreachable,
+          "an address in --metadata belongs to another cluster: it has cluster {:016x}, but this node has "
+          "{:016x}",
+          GetHeadClusterId(stored), cluster_id);
+    }
   }
 }
-
-constexpr EtcdCallOptions kTransactionOptions{.validate_response = VerifyChecksums};
-// Every node may call ReadHead at once, so it retries less often than the coordinator's calls do.
-constexpr EtcdCallOptions kReadHeadOptions{
-    .timeout = 2s, .retry_delay = 500ms, .validate_response = VerifyChecksums};
-
-constexpr EtcdCallOptions kPageOptions{.hedge_delay = 1s, .validate_response = VerifyChecksums};
-// The first attempt may find its idle connection closed.
-constexpr EtcdCallOptions kProbeOptions{.timeout = 1s, .retry_delay = 0s, .max_attempt_count = 2};
 
 uint64_t GetTerm(const json::object& response) {
   return GetIntegerField(GetMessageField(response, "header"), "raft_term");
@@ -106,7 +105,15 @@ EtcdStore::EtcdStore(const boost::asio::any_io_executor& executor, std::vector<s
 }
 
 Task<MemberHealth> EtcdStore::ProbeMember(size_t index) {
-  return ProbeHealth(member_clients_[index], kProbeOptions);
+  // The first attempt may find its idle connection closed.
+  const EtcdCallOptions options{.timeout = 1s, .retry_delay = 0s, .max_attempt_count = 2};
+  return ProbeHealth(member_clients_[index], options, voter_count_);
+}
+
+EtcdCallOptions EtcdStore::AddValidation(EtcdCallOptions options) {
+  options.validate_response = [head_key = head_key_, id = GetWitness().GetClusterId()](
+                                  const json::object& response) { VerifyResponse(response, head_key, id); };
+  return options;
 }
 
 // Only a supervisor raises etcd's term to kTermsPerGeneration. A member that has just loaded a snapshot
@@ -129,8 +136,9 @@ void EtcdStore::CheckOwner(uint64_t term) const {
 // The read is linearizable so that a member that is cut off, or still a learner, fails it.
 Task<std::string> EtcdStore::ReadHead() {
   json::object request{{"key", EncodeBytes(head_key_)}};
-  const json::object response =
-      co_await client_.CallMethod("/v3/kv/range", std::move(request), kReadHeadOptions);
+  // Every node may call this at once, so it retries less often than the coordinator's calls do.
+  const EtcdCallOptions options = AddValidation({.timeout = 2s, .retry_delay = 500ms});
+  const json::object response = co_await client_.CallMethod("/v3/kv/range", std::move(request), options);
   CheckOwner(GetTerm(response));
   co_return GetHead(response);
 }
@@ -142,7 +150,7 @@ Task<std::optional<CommitReceipt>> EtcdStore::TryCommit(MetadataTransaction tran
   SNAPKNN_CHECK(!transaction.new_head.empty());
   if (!transaction.puts.empty()) is_last_read_unused_ = false;
   const json::object response =
-      co_await client_.CallMethod("/v3/kv/txn", CreateTransactionRequest(transaction), kTransactionOptions);
+      co_await client_.CallMethod("/v3/kv/txn", CreateTransactionRequest(transaction), AddValidation({}));
   last_commit_revision_ = GetRevision(response);
   if (!GetBooleanField(response, "succeeded")) {
     const json::object& failure = GetRepeatedField(response, "responses").at(0).as_object();
@@ -169,7 +177,8 @@ Task<std::vector<KeyValue>> EtcdStore::ReadAll() {
                                                               : EncodeBytes(data_prefix_ + cursor.end_key)},
                          {"limit", std::to_string(cursor.max_key_count)},
                          {"revision", std::to_string(revision)}};
-    const json::object page = co_await client_.CallMethod("/v3/kv/range", std::move(request), kPageOptions);
+    const json::object page =
+        co_await client_.CallMethod("/v3/kv/range", std::move(request), AddValidation({.hedge_delay = 1s}));
     if (revision == 0) revision = GetRevision(page);
     if (revision < min_revision) {
       throw Error(ErrorCode::kUnreachable,

@@ -25,9 +25,11 @@ class EtcdStore : public MetadataStore {
   Task<std::vector<KeyValue>> ReadAll() override;
   std::vector<std::string> ListMemberEndpoints() const override { return endpoints_; }
   Task<MemberHealth> ProbeMember(size_t index) override;
+  size_t GetMinMemberCount() const override { return has_key_prefix_ ? 0 : voter_count_; }
 
  private:
   boost::json::object CreateTransactionRequest(const MetadataTransaction& transaction) const;
+  EtcdCallOptions AddValidation(EtcdCallOptions options);
   void CheckOwner(uint64_t term) const;
 
   const bool has_key_prefix_;
@@ -36,6 +38,7 @@ class EtcdStore : public MetadataStore {
   const std::vector<std::string> endpoints_;
   EtcdClient client_;
   std::vector<EtcdClient> member_clients_;  // Each calls one of endpoints_.
+  size_t voter_count_ = 0;
   uint64_t last_commit_revision_ = 0;
   bool is_last_read_unused_ = false;  // No key has been put since the last ReadAll.
 };

@@ -11,6 +11,7 @@
 #include "metadata/checksums.h"
 #include "metadata/database_file.h"
 #include "metadata/raft_log.h"
+#include "metadata/recovery_rules.h"
 
 namespace snapknn::metadata {
 namespace {
@@ -156,7 +157,10 @@ void MemberDirectory::SummarizeReplica(uint64_t replica_id, const RaftLog& log, 
   }
   if (!IsBehind(summary.position(), position)) return;
   summary.set_replica_id(replica_id);
-  summary.set_generation_id(log.generation_id());
+  const bool is_learner = (file.began_as_learner() && file.is_unverified()) ||
+                          position.term() / kTermsPerGeneration < log.current_term() / kTermsPerGeneration;
+  summary.set_generation_id(is_learner ? 0 : log.generation_id());
+  summary.set_head_cluster_id(database.head_cluster_id);
   *summary.mutable_position() = position;
   *summary.mutable_replica_file() = file;
   summary.set_database_revision(database.revision);

@@ -56,6 +56,8 @@ class MetadataStore {
   virtual std::vector<std::string> ListMemberEndpoints() const { return {}; }
   // Asks the member with that index alone. It throws nothing, and returns within a few seconds.
   virtual Task<MemberHealth> ProbeMember(size_t) { co_return MemberHealth::kDown; }
+  // Returns how many members ListMemberEndpoints should have at least, according to the last probe.
+  virtual size_t GetMinMemberCount() const { return 0; }
 
   // Returns this process's witness. A store that is recovering queries it during the calls above.
   CommitWitness& GetWitness() { return witness_; }

@@ -43,12 +43,20 @@ Task<std::optional<std::string>> RecoveryPlanner::FindProofObstacle(const Recove
                                                                     const ClusterView& waiting,
                                                                     Duration download_timeout) {
   if (plan.source_replica_id() == 0) co_return "none of them has a log";
+  uint64_t cluster_id = 0;
+  for (const MemberState& state : waiting.states)
+    cluster_id = std::max(cluster_id, state.disk().head_cluster_id());
+  const MemberState& source =
+      *std::ranges::find(waiting.states, plan.source_address(), &MemberState::address);
+  // A member of an older release reports neither field.
+  if (cluster_id == 0 && source.disk().has_replica_file()) co_return "none of them has a commit of the nodes";
   // The query makes witnesses refuse the commits of earlier generations, so it waits for a plan, which shows
   // that those have ended.
   if (!tally_) {
     WitnessQuery query;
     query.set_term(plan.term());
     query.set_session_id(self_.session_id());
+    query.set_cluster_id(cluster_id);
     tally_.emplace(std::move(query));
   }
   const std::optional<CommitReceipt> last_commit = tally_->FindLastCommit();

@@ -53,6 +53,7 @@ bool HaveSeparateHistories(const MemberState& left, const MemberState& right) {
   const uint64_t generation = left.disk().position().term() / kTermsPerGeneration;
   return left.cluster_id() != right.cluster_id() ||
          (generation == right.disk().position().term() / kTermsPerGeneration && generation != 0 &&
+          left.disk().generation_id() != 0 && right.disk().generation_id() != 0 &&
           left.disk().generation_id() != right.disk().generation_id());
 }
 

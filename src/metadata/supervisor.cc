@@ -237,6 +237,7 @@ class Supervisor {
   void CommitReplica(const RaftLog& log, uint64_t generation_id, const FullRecoveries& recoveries) {
     ReplicaFile file;
     file.set_address(state_.address());
+    file.set_began_as_learner(learner_.has_value());
     *file.mutable_full_recoveries() = *state_.mutable_full_recoveries() = recoveries;
     directory_.CommitReplica(log, member_id_, generation_id, std::move(file));
   }

@@ -84,6 +84,7 @@ void Election::BindToCluster(const pb::Head& head) {
                 head.format_version(), coordinator::kMetadataFormatVersion);
   }
   directory_.BindToCluster(head.revision().cluster_id(), dependencies_.revision_file.GetRevision());
+  dependencies_.metadata.GetWitness().SetClusterId(head.revision().cluster_id());
   dependencies_.rpc.SetClusterId(head.revision().cluster_id());
 }
 

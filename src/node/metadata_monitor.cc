@@ -48,6 +48,10 @@ Task<> MetadataMonitor::DescribeMembers(pb::ClusterStatus& status) {
     status.add_problems(fmt::format("the metadata member {} is {}; stop no other member until it is live",
                                     member.endpoint(), member.state()));
   }
+  if (store_.GetMinMemberCount() > endpoints_.size()) {
+    status.add_problems(fmt::format("the metadata has {} members, but --metadata of this node lists only {}",
+                                    store_.GetMinMemberCount(), endpoints_.size()));
+  }
 }
 
 }  // namespace snapknn::node
