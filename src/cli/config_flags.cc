@@ -102,7 +102,7 @@ void AddConfigFlags(CLI::App& app, ClusterConfig& config) {
            add_integer("--region-count", config.region_count, "Spatial regions; 0: chosen by the planner"),
            AddParsedFlag(app, "--hot-item-limit", config.hot_item_limit, ParseHotItemLimit,
                          "Most items that every node may hold to absorb viral topics; 0: none; auto: from "
-                         "the item count")
+                         "the item count and the memory limit")
                ->type_name("COUNT")
                ->default_str(config.hot_item_limit == kAutomaticHotItemLimit
                                  ? "auto"

@@ -5,6 +5,7 @@
 #include "base/probe.h"
 #include "coordinator/change_log.h"
 #include "coordinator/list_verification.h"
+#include "partition/planner.h"
 
 namespace snapknn::coordinator {
 namespace {
@@ -19,17 +20,6 @@ pb::RoundRecord AdoptSegments(Transaction& transaction, std::span<const pb::Step
   return record;
 }
 
-// The bytes beside an entry's vectors and exclusions are taken for removed IDs, which reach every node.
-uint64_t EstimateRoundBytes(const pb::LogEntry& entry, const ClusterConfig& config, size_t node_count) {
-  const uint64_t vector_count = entry.item_count() + entry.user_count();
-  const uint64_t row_bytes =
-      std::min(entry.segment().size(), vector_count * sizeof(float) * config.space.dimension +
-                                           (vector_count + entry.exclusion_count()) * 2 * sizeof(uint64_t));
-  // An exclusion may displace an older one, whose score request carries the user's vector.
-  return row_bytes + (entry.segment().size() - row_bytes) * node_count +
-         entry.exclusion_count() * sizeof(float) * config.space.dimension;
-}
-
 // The entries that other removals cost are left out, because the insertions of other rounds make up for them.
 double CountLostReserves(const pb::Counters& counters, const ClusterConfig& config) {
   if (counters.replaced_item_count() == 0) return 0;
@@ -41,30 +31,6 @@ double CountLostReserves(const pb::Counters& counters, const ClusterConfig& conf
 
 }  // namespace
 
-RoundRunner::Round RoundRunner::ChooseRange() const {
-  const ClusterState& state = state_;
-  const pb::StoredSnapshot* pending = state.FindPendingSnapshot();
-  const uint64_t end_position =
-      pending != nullptr ? pending->record().cutoff_position() : state.head.last_position();
-  const uint64_t max_bytes = term_.GetTuning().round_bytes_per_node * state_.topology->GetLiveNodes().size();
-  Round round{.last_position = state.head.processed_position()};
-  uint64_t byte_count = 0;
-  for (auto row = state.log.rows.upper_bound(round.last_position);
-       round.last_position < end_position && byte_count < max_bytes; ++row) {
-    SNAPKNN_CHECK(row != state.log.rows.end());
-    for (const pb::LogEntry& entry : row->second.entries()) {
-      SNAPKNN_CHECK(entry.first_position() == round.last_position + 1);
-      round.last_position += entry.request_count();
-      byte_count += EstimateRoundBytes(entry, term_.GetConfig(), state_.topology->GetLiveNodes().size());
-      round.sample.match.row_count += entry.item_count();
-      round.entries.push_back(entry);
-    }
-  }
-  if (pending != nullptr && round.last_position == end_position)
-    round.cutoff_time_ms = pending->record().cutoff_time_ms();
-  return round;
-}
-
 Task<StepResult> RoundRunner::RunStep(Round& round, Phase phase, pb::StepRequest request,
                                       std::optional<std::vector<rpc::NodeId>> nodes) {
   phases_.SetPhase(phase, "the step to finish");
@@ -74,28 +40,45 @@ Task<StepResult> RoundRunner::RunStep(Round& round, Phase phase, pb::StepRequest
   co_return result;
 }
 
-Task<> RoundRunner::RunStep(Round& round, Phase phase, std::map<rpc::NodeId, pb::StepRequest> requests) {
+Task<StepResult> RoundRunner::RunStep(Round& round, Phase phase,
+                                      std::map<rpc::NodeId, pb::StepRequest> requests) {
   phases_.SetPhase(phase, "the step to finish");
-  AddCounters(round.counters, (co_await steps_.RunStep(std::move(requests))).counters);
+  StepResult result = co_await steps_.RunStep(std::move(requests));
+  AddCounters(round.counters, result.counters);
+  co_return result;
 }
 
 Task<RoundRunner::Outcome> RoundRunner::RunRound(uint64_t max_search_count) {
-  Round round = ChooseRange();
-  round.max_search_count = max_search_count;
-  co_await ScatterLog(round);
+  Round round{.max_search_count = max_search_count};
+  co_await ConsumeLog(round);
   co_await ApplyChanges(round);
   co_await PrepareRound(round);
   co_await CommitRound(round);
   co_return Outcome{round.counters.delta_bytes(), round.sample};
 }
 
+Task<> RoundRunner::ConsumeLog(Round& round) {
+  uint64_t end_position = state_.head.last_position();
+  if (const pb::StoredSnapshot* pending = state_.FindPendingSnapshot()) {
+    end_position = pending->record().cutoff_position();
+    round.cutoff_time_ms = pending->record().cutoff_time_ms();
+  }
+  const LogRange range = ChooseLogRange(state_, term_.GetConfig(), term_.GetTuning(), end_position);
+  const std::optional<uint64_t> next_row = co_await ScatterLog(round, range);
+  // A cutoff follows every record that a round has started, so no snapshot has a part of a record.
+  SNAPKNN_CHECK(!range.entries.empty() || state_.head.record_progress().ByteSizeLong() == 0);
+  round.log = AdvanceLog(state_, range.entries.size() - (next_row ? 1 : 0), next_row.value_or(0));
+  if (next_row) CountProbe("log_entry_split");
+  if (round.log.processed_position != end_position) round.cutoff_time_ms.reset();
+}
+
 // Each segment is read by the least loaded of its live holders.
-Task<> RoundRunner::ScatterLog(Round& round) {
+Task<std::optional<uint64_t>> RoundRunner::ScatterLog(Round& round, const LogRange& range) {
   const rpc::Topology& topology = *state_.topology;
   std::map<rpc::NodeId, pb::StepRequest> requests;
   std::map<rpc::NodeId, uint64_t> byte_counts;
   uint64_t item_delivery_count = 0;
-  for (const pb::LogEntry& entry : round.entries) {
+  for (const pb::LogEntry& entry : range.entries) {
     if (!entry.has_segment()) continue;
     pb::SegmentLocation location = state_.segments.LocateSegment(entry.segment());
     rpc::NodeId reader = rpc::kNoNode;
@@ -108,13 +91,23 @@ Task<> RoundRunner::ScatterLog(Round& round) {
                   entry.first_position());
     }
     byte_counts[reader] += entry.segment().size();
-    item_delivery_count += entry.item_delivery_count();
     pb::StepRequest::Scatter::Input* input = requests[reader].mutable_scatter()->add_inputs();
     *input->mutable_entry() = entry;
     *input->mutable_location() = std::move(location);
+    if (range.slice && &entry == &range.entries.back()) {
+      *input->mutable_slice() = *range.slice;
+    } else {
+      round.sample.match.row_count += entry.item_count();
+    }
+    if (input->slice().first_row() == 0) item_delivery_count += entry.item_delivery_count();
   }
   round.counters.mutable_record()->set_item_delivery_count(item_delivery_count);
-  co_await RunStep(round, Phase::kScatter, std::move(requests));
+  std::optional<uint64_t> next_row;
+  for (const auto& [node, reply] : (co_await RunStep(round, Phase::kScatter, std::move(requests))).replies) {
+    round.sample.match.row_count += reply.scattered_slice().item_count();
+    if (reply.scattered_slice().has_next_row()) next_row = reply.scattered_slice().next_row();
+  }
+  co_return next_row;
 }
 
 uint32_t RoundRunner::GetSearchLimit(const Round& round) const {
@@ -127,11 +120,15 @@ uint32_t RoundRunner::GetSearchLimit(const Round& round) const {
     return 0;
   }
   // Where nothing prunes, each node receives the queries of all nodes. It has memory for this many full
-  // shares.
+  // shares. The queries arrive at once, before any of them can spill, so their bytes are limited too.
   constexpr uint64_t kMaxSenderCount = 40;
   const uint64_t node_count = state_.topology->GetLiveNodes().size();
+  const Tuning& tuning = term_.GetTuning();
+  const uint64_t query_bytes =
+      sizeof(uint64_t) + sizeof(float) * term_.GetConfig().space.dimension + sizeof(Neighbor);
   const uint64_t limit = std::max<uint64_t>(
-      1, term_.GetTuning().searches_per_round * kMaxSenderCount / std::max(node_count, kMaxSenderCount));
+      1, std::min(tuning.searches_per_round * kMaxSenderCount / std::max(node_count, kMaxSenderCount),
+                  2 * tuning.max_round_load_bytes / query_bytes / node_count));
   if (!replanner_.NeedsInitialPlan(round.counters.record())) return limit;
   return std::min(limit, 1 + replanner_.GetBallSampleSize() / node_count);
 }
@@ -169,8 +166,13 @@ Task<> RoundRunner::ApplyChanges(Round& round) {
   const StepResult resolved = co_await RunStep(round, Phase::kResolve, request);
 
   pb::SnapshotRecord& gauges = *round.counters.mutable_record();
-  const uint64_t hot_item_limit =
+  uint64_t hot_item_limit =
       GetHotItemLimit(term_.GetConfig(), gauges.item_count(), state_.topology->GetLiveNodes().size());
+  // Every node keeps the codes of all hot items in memory.
+  if (term_.GetConfig().hot_item_limit == kAutomaticHotItemLimit) {
+    hot_item_limit = std::min(hot_item_limit, term_.GetTuning().max_hot_index_bytes /
+                                                  partition::GetIndexRowBytes(term_.GetConfig().space));
+  }
   const uint64_t hot_count = std::min(resolved.counters.hot_candidate_count(),
                                       hot_item_limit - std::min(hot_item_limit, gauges.hot_item_count()));
   if (hot_count > 0) CountProbe("hot_items");
@@ -303,7 +305,8 @@ Task<> RoundRunner::CommitRound(Round& round) {
     pb::Head& head = transaction.head;
     head.mutable_round()->set_number(head.round().number() + 1);
     head.mutable_round()->set_epoch(state_.topology->GetEpoch());
-    head.set_processed_position(round.last_position);
+    head.set_processed_position(round.log.processed_position);
+    *head.mutable_record_progress() = round.log.record_progress;
     head.set_pending_search_count(round.counters.pending_search_count());
     *head.mutable_list_verification() = round.list_verification;
     AddRecord(*head.mutable_totals(), round.counters.record());
@@ -316,7 +319,7 @@ Task<> RoundRunner::CommitRound(Round& round) {
       schedule_.PublishSnapshot(transaction);
     }
     transaction.RunAfterCommit([&] {
-      for (const pb::LogEntry& entry : round.entries) sequencer_.RemoveFromBacklog(entry);
+      for (const pb::LogEntry& entry : round.log.finished_entries) sequencer_.RemoveFromBacklog(entry);
     });
   });
 

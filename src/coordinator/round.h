@@ -1,6 +1,7 @@
 // Runs rounds: each one consumes a range of the log, and may publish a snapshot.
 #pragma once
 
+#include "coordinator/log_range.h"
 #include "coordinator/phase.h"
 #include "coordinator/replanner.h"
 #include "coordinator/sequencer.h"
@@ -34,8 +35,7 @@ class RoundRunner {
 
  private:
   struct Round {
-    std::vector<pb::LogEntry> entries;
-    uint64_t last_position = 0;
+    LogProgress log;
     std::optional<int64_t> cutoff_time_ms;  // Set if the round reaches the pending cutoff.
     uint64_t max_search_count = 0;
     pb::Counters counters;
@@ -47,11 +47,12 @@ class RoundRunner {
     std::map<uint32_t, std::string> changed_user_ids;  // By shard. These are in no segment yet.
   };
 
-  Round ChooseRange() const;
   Task<StepResult> RunStep(Round& round, Phase phase, pb::StepRequest request,
                            std::optional<std::vector<rpc::NodeId>> nodes = std::nullopt);
-  Task<> RunStep(Round& round, Phase phase, std::map<rpc::NodeId, pb::StepRequest> requests);
-  Task<> ScatterLog(Round& round);
+  Task<StepResult> RunStep(Round& round, Phase phase, std::map<rpc::NodeId, pb::StepRequest> requests);
+  Task<> ConsumeLog(Round& round);
+  // Returns the first row of the last entry that the round leaves, if there is one.
+  Task<std::optional<uint64_t>> ScatterLog(Round& round, const LogRange& range);
   Task<> ApplyChanges(Round& round);
   // Of the candidates that `resolved` reports, `hot_count` become hot.
   Task<> RouteChanges(Round& round, const StepResult& resolved, const pb::JoinMode& mode, uint64_t hot_count);

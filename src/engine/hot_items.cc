@@ -60,9 +60,15 @@ void HotItemTest::DemoteItems(RoundChanges& changes, int64_t cutoff_time_ms) con
   uint64_t hot_count = 0;
   for (const Shard* shard : context_.primaries) hot_count += shard->items->GetHotCount();
   if (hot_count == 0) return;
+  const size_t budget_count =
+      context_.buffers.GetBudgetBytes() / 2 / GetStoredItemBytes(context_.space.dimension);
+  const size_t test_count = std::min(kMaxTestCount, budget_count);
+  // The demoted items of all nodes may go to one group.
+  const size_t max_demoted_count = 1 + budget_count / context_.topology.GetLiveNodes().size();
+  std::atomic<size_t> failed_count = 0;
   context_.VisitPrimaries([&](Shard& shard) {
     std::vector<store::RowId> rows =
-        shard.items->TakeNextHotRows(1 + kMaxTestCount * shard.items->GetHotCount() / hot_count);
+        shard.items->TakeNextHotRows(1 + test_count * shard.items->GetHotCount() / hot_count);
     if (rows.empty()) return;
     ShardChanges& shard_changes = changes.at(shard.index);
     ItemChanges& item_changes = shard_changes.items;
@@ -81,7 +87,7 @@ void HotItemTest::DemoteItems(RoundChanges& changes, int64_t cutoff_time_ms) con
     uint64_t demoted_count = 0;
     const std::vector<bool> are_hot = TestItems(ViewItems(items));
     for (size_t row = 0; row < items.GetSize(); ++row) {
-      if (are_hot[row]) continue;
+      if (are_hot[row] || ++failed_count > max_demoted_count) continue;
       item_changes.removed_ids.push_back(items.ids[row]);
       item_changes.inserted.CopyRow(items.GetSpan(), row);
       ++demoted_count;

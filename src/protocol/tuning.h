@@ -19,6 +19,11 @@ struct Tuning {
   // CreateTuning raises both for a node of many threads.
   uint64_t round_bytes_per_node = 32 << 20;
   uint64_t backlog_bytes_per_node = 128 << 20;
+  // The writes of a round send at most this many bytes to any one node, however skewed they are
+  // (engine/row_loads.h). CreateTuning sets it to a fixed share of the memory limit.
+  uint64_t max_round_load_bytes = 128 << 20;
+  // The automatic hot item limit admits at most this many bytes of codes. CreateTuning sets it too.
+  uint64_t max_hot_index_bytes = 512 << 20;
   // A round that adds over half as many items as exist searches every user again, if its hits and item
   // copies would exceed this.
   double min_recompute_hit_count = 1e7;

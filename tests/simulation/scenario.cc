@@ -66,6 +66,7 @@ Tuning DrawTuning(Random& random) {
   };
   lower_value(tuning.max_direct_node_count, {2, 4, 64});
   lower_value(tuning.round_bytes_per_node, {500, 5000});
+  tuning.max_round_load_bytes = 20 * tuning.round_bytes_per_node;
   lower_value(tuning.backlog_bytes_per_node, {4000, 40'000});
   lower_value(tuning.searches_per_round, {8, 40});
   lower_value(tuning.delta_bytes, {500, 10'000});
@@ -141,6 +142,7 @@ Scenario DrawScenario(Random& random) {
     // A snapshot must fit into one round, and replans must be rare, or no schedule could carry the load.
     scenario.tuning.min_replan_count = Tuning().min_replan_count;
     scenario.tuning.round_bytes_per_node = Tuning().round_bytes_per_node;
+    scenario.tuning.max_round_load_bytes = Tuning().max_round_load_bytes;
     scenario.tuning.backlog_bytes_per_node = Tuning().backlog_bytes_per_node;
     scenario.tuning.searches_per_round = Tuning().searches_per_round;
   }
