@@ -15,12 +15,15 @@
 
 The coordinator looks up the token before it refuses a stale write, so a slow retry still gets its position.
 
+**A gap in the first fix.** A model tester of the fix pipelined 1 MB to a paused node. The part that the full TCP window had held back arrived after the pause, and 169 of 200 writes
+were applied. Nothing marks the end of such input, so a connection whose stale input could have filled the buffer now stays stale, and closes after its next refusal.
+
 **Rejected.** A send time in the request protects no stock client. The time of the read is wrong by exactly the pause. `tcpi_last_data_recv` dates only the newest
 input, so a pipeline that continues through the pause would look new. Closing all connections after a pause misses a write that waits behind `KNN.SNAPSHOT`. Refusing every write
 from a half-closed connection would break `printf ... | nc`, hence the grace period.
 
 **Why the tests missed it.** The simulation accepted any interval that had ever been sent without an acknowledgment, and no fault lasted as long as a token. It now forgets those
-intervals at each acknowledgment, sends first attempts to paused nodes, and checks after each change. Without the fix, 1 of 200 seeds then failed. The fault matrix sends only writes with tokens and pauses for seconds, so it cannot see a late write.
+intervals at each acknowledgment, sends first attempts to paused nodes, and checks after each change. Without the fix, 1 of 200 seeds then failed. The fault matrix changed no setting, and paused for seconds. It now has `pause_with_request`.
 
 **Tests.** tests/regression/test_paused_node.py, src/node/staleness_test.cc, src/server/arrival_time_test.cc and the `Dates...` cases of resp_connection_test.cc.
 

@@ -8,6 +8,8 @@
 the tool's machine would otherwise outrank all later restores. The margin of one minute is gone: added to every restore it protects nothing, and added to the numbers of
 a restored cluster's backup it overtakes the restore that follows.
 
+A model tester of that fix ran `backup` on a machine whose clock was an hour behind, which made the backup look an hour older. Its time is now at least the cluster's.
+
 **Test.** `test_numbers_rise_through_a_sequence_of_restores` in tests/tools/test_replay_clock.py.
 
 **Cost.** Restored snapshot numbers have 13 digits, and positions 16. They stay below 2^52 until the year 2112.

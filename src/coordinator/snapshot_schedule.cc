@@ -27,6 +27,12 @@ void DeleteOldRecords(const ClusterState& state, Transaction& transaction) {
   transaction.DeleteRows(state.snapshots, 0, end->first);
 }
 
+bool HasItems(const ClusterState& state) {
+  return state.head.totals().item_count() > 0 || std::ranges::any_of(state.log.rows, [](const auto& row) {
+           return std::ranges::any_of(row.second.entries(), &pb::LogEntry::item_count);
+         });
+}
+
 }  // namespace
 
 Task<> SnapshotSchedule::RunSchedule() {
@@ -135,6 +141,8 @@ SnapshotSchedule::CutoffTime SnapshotSchedule::ChooseCutoffTime(const pb::Snapsh
     if (previous.time_source() == kUnknownTime || min_time_ms > previous.cutoff_time_ms() ||
         (min_time_ms == 0 && state_.head.may_hold_replay()))
       return {kUnknownTime, min_time_ms};
+    // The items of a replay may follow its users.
+    if (min_time_ms == 0 && !HasItems(state_)) return {kUnixTime, 0};
   }
   if (state_.IsUnixTimeRefused()) {
     throw Error(

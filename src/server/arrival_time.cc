@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "node/request_origin.h"
+
 namespace snapknn::server {
 namespace {
 
@@ -9,6 +11,7 @@ constexpr Duration kTickPeriod = 100ms;
 constexpr Duration kMinPause = 2s;
 // ArrivalClock errs by less, so older input has really waited for this node.
 constexpr Duration kMaxPromptInputAge = 500ms;
+constexpr size_t kMinSocketBufferBytes = 4 << 10;
 
 }  // namespace
 
@@ -36,18 +39,29 @@ bool ArrivalClock::HasPausedSince(Duration time) const {
 
 void ArrivalTracker::RecordInput(size_t byte_count) {
   if (!arrival_time_) arrival_time_ = clock_.GetEarliestArrivalTime();
+  undrained_byte_count_ += byte_count;
   if (mark_) mark_->byte_count -= std::min(mark_->byte_count, byte_count);
 }
 
+bool ArrivalTracker::UpdateStaleness(Duration now) {
+  const Duration age = now - arrival_time_.value_or(now);
+  if (age > kMaxPromptInputAge && undrained_byte_count_ >= kMinSocketBufferBytes)
+    is_permanently_stale_ |= age > node::kMaxRequestAge || clock_.HasPausedSince(now - age);
+  return is_permanently_stale_;
+}
+
 void ArrivalTracker::RecordDrain(Duration now, bool has_partial_request) {
+  if (UpdateStaleness(now)) return;
   // A slow upload does not age. But the rest of a request that has waited may have been held back by a full
   // socket buffer.
   if (has_partial_request && arrival_time_ && now - *arrival_time_ > kMaxPromptInputAge) return;
   arrival_time_.reset();
   mark_.reset();
+  undrained_byte_count_ = 0;
 }
 
 void ArrivalTracker::RecordRequestEnd(Duration now, absl::FunctionRef<size_t()> count_waiting_bytes) {
+  if (UpdateStaleness(now)) return;
   if (mark_ && mark_->byte_count == 0) arrival_time_ = std::exchange(mark_, std::nullopt)->time;
   if (!mark_ && now - GetArrivalTime() > kMaxPromptInputAge) mark_ = {now, count_waiting_bytes()};
 }

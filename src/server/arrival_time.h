@@ -53,8 +53,14 @@ class ArrivalTracker {
 
   // Returns a lower bound on when the current request arrived. Valid from RecordInput until RecordDrain.
   Duration GetArrivalTime() const { return arrival_time_.value(); }
+  // Returns whether input has become stale that may have filled the socket's buffer. The client may then hold
+  // any amount of equally old input, so every later request of the connection counts as stale too.
+  bool IsPermanentlyStale() const { return is_permanently_stale_; }
 
  private:
+  // Returns the new value of IsPermanentlyStale.
+  bool UpdateStaleness(Duration now);
+
   // All input after the next `byte_count` bytes has arrived after `time`.
   struct Mark {
     Duration time;
@@ -64,6 +70,8 @@ class ArrivalTracker {
   const ArrivalClock& clock_;
   std::optional<Duration> arrival_time_;
   std::optional<Mark> mark_;
+  size_t undrained_byte_count_ = 0;  // Consumed since the connection was last drained.
+  bool is_permanently_stale_ = false;
 };
 
 }  // namespace snapknn::server

@@ -141,6 +141,7 @@ Task<> ServeRequests(FrontEnd& front_end, HttpClientInfo client, Stream& stream)
     } else {
       state.arrival.RecordDrain(now, /*has_partial_request=*/false);
     }
+    keeps_alive &= !state.arrival.IsPermanentlyStale();
     tcp.expires_after(kTransferTimeout);
     const std::string header = FormatHeader(reply, keeps_alive);
     if (parser.get().method() == http::verb::head) reply.body.clear();

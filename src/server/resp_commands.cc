@@ -124,7 +124,7 @@ void RespConnection::RunOffset(Arguments arguments) {
 }
 
 void RespConnection::RunWrite(Arguments arguments) {
-  StartInOrder(Kind::kWrite, [this, request = ParseWrite(arguments), origin = GetOrigin()]() mutable {
+  StartInOrder(Kind::kWrite, [this, request = ParseWrite(arguments), origin = CreateOrigin()]() mutable {
     const std::optional<uint64_t> number = ReserveReply(GetPayloadBytes(request));
     if (!number) return;
     const auto complete = [self = GetSelf(), number = *number](Result<uint64_t> position) {
@@ -140,7 +140,7 @@ void RespConnection::RunWrite(Arguments arguments) {
 
 void RespConnection::RunSnapshot(Arguments arguments) {
   RunExclusively(
-      [this, request = ParseSnapshot(arguments), origin = GetOrigin()](node::Service& service) {
+      [this, request = ParseSnapshot(arguments), origin = CreateOrigin()](node::Service& service) {
         return service.TakeSnapshot(request, closed_.get_token(), origin);
       },
       WriteRecord);
@@ -226,7 +226,7 @@ void RespConnection::RunUser(Arguments arguments) {
 
 void RespConnection::RunAdmin(Arguments arguments) {
   const auto run_action = [request = ParseAdmin(arguments),
-                           origin = GetOrigin()](node::Service& service) -> Task<bool> {
+                           origin = CreateOrigin()](node::Service& service) -> Task<bool> {
     co_await service.RunAdminAction(request, origin);
     co_return true;
   };

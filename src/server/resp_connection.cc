@@ -109,7 +109,8 @@ bool RespConnection::ConsumeInput(std::string_view& input) {
       running_kind_ = deferred_->first;
       std::exchange(deferred_, std::nullopt)->second();
     }
-    if (input.empty()) break;
+    if (is_last_command_) CloseAfterReplies();
+    if (input.empty() || IsClosing()) break;
     if (IsBufferFull()) return false;
     const size_t input_size = input.size();
     const RespParser::Status status =

@@ -91,7 +91,9 @@ class RespConnection : public net::Connection {
     return std::static_pointer_cast<RespConnection>(shared_from_this());
   }
 
-  node::RequestOrigin GetOrigin() {
+  // Call this for each command that changes the cluster.
+  node::RequestOrigin CreateOrigin() {
+    is_last_command_ = arrival_.IsPermanentlyStale();
     return front_end_.CreateOrigin(id_, arrival_.GetArrivalTime(), GetTcpSocket());
   }
 
@@ -136,6 +138,7 @@ class RespConnection : public net::Connection {
   Role role_ = front_end_.credentials.GetAnonymousRole();
   bool is_resp3_ = false;
   bool is_in_transaction_ = false;
+  bool is_last_command_ = false;  // The client must reconnect, since no later write could succeed.
   // A status comes from the coordinator, so it may name a snapshot that this node does not know yet.
   uint64_t status_snapshot_ = 0;
   Duration input_time_{};  // The input that is being parsed had been read by this time.

@@ -52,6 +52,25 @@ def inject_pause(_: Testbed, targets: list[Host]) -> Injection:
     send_signal(targets, signal.SIGCONT)
 
 
+def inject_pause_with_request(testbed: Testbed, targets: list[Host]) -> Injection:
+    """A request to end the schedule times out at each paused node, and a later request keeps the schedule."""
+    command = ("KNN.ADMIN", "SET", "SNAPSHOT-INTERVAL")
+    interval_ms = testbed.wait_for_status(bool, "a node returns the status")["snapshot_interval_ms"]
+    testbed.wait_for_progress()  # This connects to every node.
+    send_signal(targets, signal.SIGSTOP)
+    for host in targets:
+        testbed.call_node(host, Client.execute, *command, "0")
+    other_node = next(node for node in testbed.nodes if node not in targets)
+    set_interval = partial(testbed.call_node, other_node, Client.execute, *command, str(interval_ms))
+    wait_until(set_interval, "the interval is set again", PROGRESS_TIMEOUT_S)
+    yield
+    send_signal(targets, signal.SIGCONT)
+    testbed.wait_until_healthy()
+    status = testbed.wait_for_status(bool, "a node returns the status")
+    if status["snapshot_interval_ms"] != interval_ms:
+        raise RuntimeError(f"snapshot_interval_ms is {status['snapshot_interval_ms']}, not {interval_ms}")
+
+
 def drop_unsynced_writes(host: Host) -> None:
     if host.role == "node":
         host.shim.drop_unsynced_writes()
@@ -303,6 +322,7 @@ FAULTS = {
     "quick_restart": Fault(inject_kill, requires_progress=False, duration_s=0),
     "terminate": Fault(inject_termination, may_end_process=True),
     "pause": Fault(inject_pause),
+    "pause_with_request": Fault(inject_pause_with_request),
     "short_pause": Fault(inject_pause, requires_progress=False, duration_s=FAILURE_TIMEOUT_S),
     "slow_process": Fault(inject_slowness),
     "partition": Fault(partial(inject_partition, direction="both")),

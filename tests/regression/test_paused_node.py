@@ -1,11 +1,13 @@
 """A node that resumes after a pause runs no request that has waited in its sockets."""
 
+import concurrent.futures
 import contextlib
 import json
 import signal
 import socket
 import time
 
+import psutil
 import pytest
 
 from tests.support.client import call_with_retries, wait_until
@@ -69,3 +71,25 @@ def test_requests_that_waited_through_a_pause_are_refused(start_cluster, connect
         0,
     )
     assert call_with_retries(lambda: cluster.connect(0).send_write(later_write, "after")) > position
+
+
+def test_a_pipeline_that_exceeds_the_socket_buffer_of_a_paused_node_is_refused(start_cluster):
+    cluster = start_cluster(node_count=1, dimension=1, flags=["--failure-timeout", "30s"])
+    node = cluster.list_processes("node")[0]
+    command = f"KNN.WRITE FORMAT TEXT EXPIRE {','.join(map(str, range(1000)))}\r\n".encode()
+    with open_connection(node.endpoint) as connection, concurrent.futures.ThreadPoolExecutor() as executor:
+        node.send_signal(signal.SIGSTOP)
+        wait_until(lambda: psutil.Process(node.pid).status() == psutil.STATUS_STOPPED, "the node stops")
+
+        def send_pipeline():
+            connection.sendall(command * 4000)
+            time.sleep(1)  # The client's link is slow, so the node drains its socket meanwhile.
+            connection.sendall(command + b"QUIT\r\n")
+
+        sender = executor.submit(send_pipeline)
+        time.sleep(PAUSE_S)
+        node.send_signal(signal.SIGCONT)
+        replies = connection.makefile("rb").readlines()
+        sender.result()
+    assert replies[0].startswith(b"-BUSY")
+    assert call_with_retries(cluster.connect().get_status)["last_position"] == 0

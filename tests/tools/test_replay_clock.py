@@ -52,3 +52,11 @@ def test_numbers_rise_through_a_sequence_of_restores(start_cluster, tmp_path):
         assert record["snapshot"] > previous["snapshot"]
         assert record["cutoff_position"] > previous["cutoff_position"]
         run_command(cluster, "backup", "--directory", tmp_path / f"restored-{index}")
+
+
+def test_a_replay_may_load_its_users_first(start_cluster):
+    cluster = start_cluster(node_count=1)
+    with snapknn.Client(cluster.endpoints) as client:
+        client.wait_until_visible(client.upsert_users([1], generate_vectors(1)))
+        client.wait_until_visible(write_items(cluster, REPLAY_TIME_MS + 5000))
+        assert client.take_snapshot(REPLAY_TIME_MS).item_count == ITEM_COUNT

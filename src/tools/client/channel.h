@@ -27,6 +27,8 @@ class ClientChannel {
  public:
   explicit ClientChannel(ClientOptions options);
 
+  const ClientOptions& GetOptions() const { return options_; }
+
   // Returns the reply to a command that is safe to repeat. Retries BUSY, UNKNOWN, TRYAGAIN, timeouts and lost
   // connections on the next endpoint, with backoff. Throws Error with the last code once the retry timeout
   // has passed; kUnknown if the command is a write and any attempt may have been applied. Throws at once for

@@ -147,7 +147,7 @@ uint64_t Client::SendWrite(const pb::WriteRequest& request) {
     try {
       return channel_->RunCommand(command.GetArguments()).GetInteger();
     } catch (const Error& error) {
-      if (error.GetCode() != ErrorCode::kBusy) throw;
+      if (error.GetCode() != ErrorCode::kBusy || !channel_->GetOptions().waits_for_join) throw;
       const uint64_t previous_count = std::exchange(completed_count, CountCompletedWork(*channel_));
       if (completed_count == 0 || completed_count == previous_count) throw;
     }

@@ -107,7 +107,8 @@ std::optional<ErrorCode> GetWriteError(const ClientOptions& options) {
 }
 
 TEST(ClientTest, RetriesBusyBeyondTheTimeoutOnlyWhileAJoinAdvances) {
-  const auto get_error = [](std::string_view task, int first_count, int second_count) {
+  const auto get_error = [](std::string_view task, int first_count, int second_count,
+                            bool waits_for_join = true) {
     const auto format_status = [task](int completed_count) {
       const std::string json =
           fmt::format(R"({{"progress":[{{"task":"{}","completed_count":{}}}]}})", task, completed_count);
@@ -115,9 +116,11 @@ TEST(ClientTest, RetriesBusyBeyondTheTimeoutOnlyWhileAJoinAdvances) {
     };
     ScriptedServer server(
         {"-BUSY x\r\n", format_status(first_count), "-BUSY x\r\n", format_status(second_count), ":7\r\n"});
-    return GetWriteError({.endpoints = {server.GetEndpoint()}, .retry_timeout = 0ms});
+    return GetWriteError(
+        {.endpoints = {server.GetEndpoint()}, .retry_timeout = 0ms, .waits_for_join = waits_for_join});
   };
   EXPECT_EQ(get_error("join", 5, 6), std::nullopt);
+  EXPECT_EQ(get_error("join", 5, 6, /*waits_for_join=*/false), ErrorCode::kBusy);
   EXPECT_EQ(get_error("join", 5, 5), ErrorCode::kBusy);
   EXPECT_EQ(get_error("load", 5, 6), ErrorCode::kBusy);
 }

@@ -131,6 +131,7 @@ void SendRecordedRequest(client::Client& client, const client::ClientOptions& co
     // The retries of an earlier run's request must end while the cluster remembers its token.
     client::ClientOptions options = connection;
     options.retry_timeout = std::min(options.retry_timeout, progress.GetResendTimeout(batch));
+    options.waits_for_join = false;
     resend_client.emplace(std::move(options));
   }
   request.set_token(progress.StartRequest(batch, range));

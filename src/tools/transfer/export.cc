@@ -29,7 +29,8 @@ Manifest CreateManifest(const pb::ClusterStatus& cluster, const pb::SnapshotReco
           .time_source = record.time_source(),
           .user_count = record.user_count(),
           .item_count = record.item_count(),
-          .export_time_ms = absl::ToUnixMillis(absl::Now()),
+          // An early time would make a restore skip ahead of later restores.
+          .export_time_ms = std::max(cluster.cluster_time_ms(), absl::ToUnixMillis(absl::Now())),
           .last_snapshot = std::max(cluster.snapshot().snapshot(), record.snapshot()),
           .last_position = std::max(cluster.last_position(), record.cutoff_position())};
 }
