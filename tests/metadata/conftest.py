@@ -1,3 +1,5 @@
+import shutil
+
 import pytest
 
 from tests.metadata.members import (
@@ -9,9 +11,10 @@ from tests.metadata.members import (
 
 
 @pytest.fixture
-def start_member_cluster(tmp_path):
+def start_member_cluster(tmp_path, request):
     """Starts members without nodes. Whichever members the returned list holds after the test are killed."""
     clusters = []
+    failure_count = request.session.testsfailed
 
     def start_cluster(member_count=3, is_supervised=True, etcd_directory=None):
         hosts = create_hosts(member_count)
@@ -24,3 +27,8 @@ def start_member_cluster(tmp_path):
     yield start_cluster
     for members in clusters:
         kill_members(members)
+    # etcd preallocates 128 MB for each replica. The logs stay.
+    if request.session.testsfailed == failure_count:
+        for path in tmp_path.iterdir():
+            if path.is_dir():
+                shutil.rmtree(path)
