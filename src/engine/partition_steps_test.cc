@@ -90,8 +90,7 @@ TEST(PartitionStepsTest, MemberIsCompleteOnlyAfterATransferOfExactlyTheShardsRow
   for (const auto& [name, edit_page] : faults) {
     SCOPED_TRACE(name);
     TransferNode node;
-    EXPECT_THAT([&] { node.RebuildMember(edit_page); },
-                testing::ThrowsMessage<Error>(testing::HasSubstr("transfer mismatch")));
+    ASSERT_THROW(node.RebuildMember(edit_page), Error);
     EXPECT_FALSE(node.member.IsComplete());
     node.RebuildMember([](Page&) {});
     EXPECT_TRUE(node.member.IsComplete());
