@@ -56,3 +56,4 @@ changed, and the head has a new field. The first snapshot after the upgrade took
 |---|---|---|
 | Damaged by the bug: 202,000 items, 32,000 users, dimension 256 | 1.2 s | Of 5,750 lists, 727 differed from brute force before, and none after |
 | At 96% of its memory capacity: 110,000 items, of which 50,000 were hot, and 75,000 users | 12 s | A peak of 135 of 150 MB. The disks held 2,078 MB before and 2,064 MB after |
+| The same at 105% of its disk capacity | 21 s | A peak of 137 MB. In both runs, 100 sampled lists equaled brute force |
