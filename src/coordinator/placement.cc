@@ -71,13 +71,15 @@ bool ImproveAssignment(pb::Placement& placement, double min_donor_share) {
       if (is_live(node) && (takes_draining || !get_member(node).is_draining())) nodes.push_back(node);
     }
   }
-  const bool has_domains = std::ranges::any_of(nodes, [&](rpc::NodeId node) {
-    return get_member(node).failure_domain() != get_member(nodes[0]).failure_domain();
-  });
+  // A domain with most of the nodes may hold both copies. Its loss takes the majority anyway, and the few
+  // other nodes would need the memory for one copy of every shard.
+  std::map<std::string_view, size_t> domain_sizes;
+  for (const rpc::NodeId node : nodes) ++domain_sizes[get_member(node).failure_domain()];
   const auto are_separate = [&](rpc::NodeId node, rpc::NodeId other) {
-    return !is_live(other) ||
-           (has_domains ? get_member(node).failure_domain() != get_member(other).failure_domain()
-                        : node != other);
+    if (!is_live(other)) return true;
+    const std::string& domain = get_member(node).failure_domain();
+    return domain != get_member(other).failure_domain() ||
+           (node != other && 2 * domain_sizes[domain] > nodes.size());
   };
 
   std::vector<rpc::NodeId> primaries(placement.primaries().begin(), placement.primaries().end());

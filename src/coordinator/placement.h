@@ -19,8 +19,8 @@ pb::Placement CreatePlacement(const ClusterConfig& config);
 // Makes exactly the processes in `responsive` live, adding those that are no members yet.
 void SetLiveMembers(pb::Placement& placement, std::span<const pb::Member> responsive);
 
-// Gives every shard a live primary and a live backup, in distinct failure domains where possible, and evens
-// out the nodes' loads. It assumes that copies cost nothing; ShardMoves makes them.
+// Gives every shard a live primary and a live backup, in distinct failure domains unless one has most nodes,
+// and evens out the nodes' loads. It assumes that copies cost nothing; ShardMoves makes them.
 void AssignShards(pb::Placement& placement);
 
 }  // namespace snapknn::coordinator

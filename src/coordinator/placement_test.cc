@@ -59,6 +59,23 @@ TEST(PlacementTest, FollowsFailuresReturnsAndDrains) {
   }
 }
 
+TEST(PlacementTest, GivesTheFirstNodesOfANewDomainOnlyTheirShare) {
+  std::vector<pb::Member> members = CreateMembers(32, 1);
+  for (pb::Member& member : std::span(members).subspan(16)) member.set_failure_domain("new");
+  pb::Placement placement = CreatePlacement({.node_count = 16});
+  for (size_t node_count = 16; node_count <= members.size(); ++node_count) {
+    SetLiveMembers(placement, std::span(members).first(node_count));
+    AssignShards(placement);
+    for (rpc::NodeId node = 0; node < node_count; ++node) {
+      ASSERT_NEAR(
+          std::ranges::count(placement.primaries(), node) + std::ranges::count(placement.backups(), node),
+          2.0 * placement.primaries_size() / node_count, 4)
+          << node_count;
+    }
+  }
+  ExpectBalancedAndSeparate(placement, members.size());
+}
+
 TEST(PlacementTest, SpreadsALostNodesShardsOverManyPeers) {
   pb::Placement placement = CreatePlacement({.node_count = 16});
   SetLiveMembers(placement, CreateMembers(16, 16));

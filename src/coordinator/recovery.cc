@@ -160,12 +160,14 @@ Task<> Recovery::DrainNode(std::string name, uint32_t min_copy_count,
     if (node == rpc::kNoNode) throw Error(ErrorCode::kInvalid, "no node is named '{}'", name);
     pb::Placement placement = state_.topology->GetPlacement();
     pb::Member& member = *placement.mutable_members(static_cast<int>(node));
-    const bool was_draining = member.is_draining();
     member.set_is_draining(true);
     // A new process of a drained node may be about to join, which would end this drain.
     if (const uint64_t incarnation = membership_.GetRecords().at(name).member.incarnation();
         member.is_retired() && incarnation != 0)
       member.set_last_incarnation(incarnation);
+    // A new epoch interrupts the moves, so a client that repeats its request could keep the drain from
+    // ending.
+    if (member.SerializeAsString() == state_.topology->GetMember(node).SerializeAsString()) return;
     const auto remaining_count = std::ranges::count(placement.members(), false, &pb::Member::is_draining);
     const uint32_t copy_count = placement.schema().copy_count();
     const uint32_t min_count = min_copy_count > 0 ? std::min(copy_count, min_copy_count) : copy_count;
@@ -178,7 +180,7 @@ Task<> Recovery::DrainNode(std::string name, uint32_t min_copy_count,
     }
     std::vector<rpc::NodeId> removed_nodes = ListDrainingNodes();
     removed_nodes.push_back(node);
-    if (!was_draining && IsResponsive(node) && !HasMajorityWithout(removed_nodes)) {
+    if (!member.is_retired() && IsResponsive(node) && !HasMajorityWithout(removed_nodes)) {
       throw Error(
           ErrorCode::kInvalid,
           "draining '{}' would leave no live majority of the {} remaining nodes: first start or drain "

@@ -26,6 +26,7 @@ bool IsRepairTarget(const rpc::Topology& topology, rpc::NodeId node) {
 }  // namespace
 
 void SegmentRepair::InheritHolders() {
+  inherited_topology_ = state_.topology;
   unknown_holders_ = {state_.topology->GetLiveNodes().begin(), state_.topology->GetLiveNodes().end()};
   UpdateAvailability();
 }
@@ -39,6 +40,15 @@ pb::Fence SegmentRepair::CreateFence() {
   fence.set_term(GetTermNumber());
   fence.set_request_number(++last_request_number_);
   return fence;
+}
+
+bool SegmentRepair::HasRestartedAloneBeforeTerm(rpc::NodeId node) const {
+  const auto is_same_process = [&](rpc::NodeId other) {
+    return inherited_topology_->GetMember(other).incarnation() ==
+           state_.topology->GetMember(other).incarnation();
+  };
+  return unknown_holders_.contains(node) && !is_same_process(node) &&
+         std::ranges::any_of(inherited_topology_->GetLiveNodes(), is_same_process);
 }
 
 bool SegmentRepair::IsOrphan(storage::SegmentId id) const {
@@ -117,7 +127,8 @@ Task<> SegmentRepair::FetchInventory(rpc::NodeId node, std::stop_token stop) {
       std::exchange(inventory_incarnations_[node], member.incarnation()) != member.incarnation();
   const bool is_empty = expected_ids.empty() && difference.unexpected_ids.empty();
   if (is_new_process && !segments_.GetEntries().empty() &&
-      (is_empty || !difference.missing_ids.empty() || unreadable_holders_.contains(node)))
+      (is_empty || !difference.missing_ids.empty() || unreadable_holders_.contains(node) ||
+       HasRestartedAloneBeforeTerm(node)))
     nodes_with_lost_copies_.insert(node);
   unknown_holders_.erase(node);
 }

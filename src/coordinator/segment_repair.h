@@ -81,6 +81,8 @@ class SegmentRepair {
 
   uint64_t GetTermNumber() const;
   pb::Fence CreateFence();
+  // Returns whether the node has restarted while others ran on, before this term learned what it held.
+  bool HasRestartedAloneBeforeTerm(rpc::NodeId node) const;
   // Returns whether no metadata refers to the segment, and none ever can.
   bool IsOrphan(storage::SegmentId id) const;
   // Returns whether `node` is live, and its current process has given an inventory.
@@ -114,6 +116,7 @@ class SegmentRepair {
   rpc::Rpc& rpc_;
   Availability availability_;
   std::map<rpc::NodeId, TargetFailure> target_failures_;
+  std::shared_ptr<const rpc::Topology> inherited_topology_;
   // These nodes were live in the previous term, and have given no inventory in this one.
   std::set<rpc::NodeId> unknown_holders_;
   std::set<rpc::NodeId> nodes_with_lost_copies_;

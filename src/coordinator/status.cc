@@ -119,7 +119,9 @@ void StatusReporter::DescribeNodes(pb::ClusterStatus& status) const {
   std::map<rpc::NodeId, uint64_t> shard_counts;
   for (uint32_t shard = 0; topology != nullptr && shard < topology->GetShardCount(); ++shard)
     ++shard_counts[topology->GetPrimary(shard)];
-  if (const size_t missing_backup_count = recovery_.CountMissingBackups(); missing_backup_count > 0)
+  const size_t missing_backup_count = recovery_.CountMissingBackups();
+  status.set_missing_backup_count(missing_backup_count);
+  if (missing_backup_count > 0)
     status.add_problems(
         fmt::format("{} of the shards have no backup until a new one is loaded", missing_backup_count));
   std::map<std::string, int64_t> clock_offsets_ms = membership_.GetClockOffsetsMs();

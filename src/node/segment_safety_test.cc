@@ -52,6 +52,10 @@ class SegmentSafetyTest : public ClusterFixture {
     WaitUntilDrained(observer, machine);
   }
 
+  bool IsReady(size_t machine) {
+    return RunCall(cluster_->CallNode<Readiness>(machine, &Node::GetReadiness)).GetValue().is_ready;
+  }
+
   void AddMachines(int count) {
     for (int index = 0; index < count; ++index) cluster_->AddMachine();
     WaitUntilHealthy(0, static_cast<int>(cluster_->GetMachines().size()));
@@ -222,12 +226,42 @@ TEST_P(SegmentSafetyTest, NodeWithAnEmptyDiskIsReadyOnlyAfterTheRepair) {
     cluster_->KillProcess(machine);
     cluster_->GetDisk(machine).RestoreImage({});
     cluster_->StartProcess(machine);
-    const auto is_ready = [&] {
-      return RunCall(cluster_->CallNode<Readiness>(machine, &Node::GetReadiness)).GetValue().is_ready;
-    };
-    ASSERT_LT(MeasureTimeUntil(is_ready), 20s);
+    ASSERT_LT(MeasureTimeUntil([&] { return IsReady(machine); }), 20s);
     ASSERT_EQ(GetStatus(machine).GetValue().under_replicated_segment_count(), 0);
   }
+}
+
+TEST_P(SegmentSafetyTest, FormerCoordinatorWithAnOldDiskIsReadyOnlyAfterTheRepair) {
+  const simulation::Disk::Image image = cluster_->GetDisk(coordinator_).GetImage();
+  for (int index = 0; index < 20; ++index) ASSERT_LT(MeasureVisibilitySeconds(coordinator_), 10);
+  cluster_->KillProcess(coordinator_);
+  cluster_->GetDisk(coordinator_).RestoreImage(image);
+  for (size_t machine = 0; machine < kNodeCount; ++machine)
+    cluster_->GetConditions(machine).storage_job_delay = 1ms;
+  cluster_->StartProcess(coordinator_);
+  ASSERT_LT(MeasureTimeUntil([&] { return IsReady(coordinator_); }), 20s);
+  EXPECT_EQ(GetStatus(coordinator_).GetValue().under_replicated_segment_count(), 0);
+}
+
+TEST_P(SegmentSafetyTest, StatusCountsTheShardsWithoutABackup) {
+  for (size_t machine = 0; machine < kNodeCount; ++machine)
+    cluster_->GetConditions(machine).background_job_delay = 200ms;
+  cluster_->KillProcess(GetPeer(0));
+  WaitForStatus(coordinator_,
+                [](const pb::ClusterStatus& status) { return status.missing_backup_count() > 0; });
+  WaitForStatus(coordinator_,
+                [](const pb::ClusterStatus& status) { return status.missing_backup_count() == 0; });
+  cluster_->KillProcess(GetPeer(1));
+  EXPECT_EQ(DescribeResult(LookUpUsers(coordinator_)), "OK");
+}
+
+TEST_P(SegmentSafetyTest, RepeatedDrainRequestStartsNoEpoch) {
+  DrainNode(coordinator_, GetPeer(0));
+  AdvanceTime(5s);
+  const uint64_t epoch = GetStatus(coordinator_).GetValue().epoch();
+  ASSERT_EQ(RequestDrain(coordinator_, GetPeer(0)), "OK");
+  AdvanceTime(5s);
+  EXPECT_EQ(GetStatus(coordinator_).GetValue().epoch(), epoch);
 }
 
 TEST_P(SegmentSafetyTest, DrainOfARejoiningNodeTakesEffect) {
