@@ -26,5 +26,5 @@ domains and audits the copies; with release 0.3.0, 4 of 300 seeds report full re
 
 **Tests.** The cases of `SegmentSafetyTest` with `Domain` or `Disk` in their names.
 
-**Cost.** With three or more domains, writes stop while only one works. With two or three, each domain stores a copy of everything, so a small one fills first; the repair stops
-at 0.8 of its disks, and the segments then stay under-replicated. The capacity does not model that.
+**Cost.** With three or more domains, writes stop while only one works. With two or three, each domain stores a copy of everything, so a small one fills first. Writers and the repair skip it
+from 0.8 of its disks, and segments then stay under-replicated. The first version let writers fill it, and a tester showed that commits then found no second domain after the loss of a large one.

@@ -272,8 +272,7 @@ pb::HeartbeatReply Coordinator::HandleHeartbeat(const pb::HeartbeatRequest& requ
   reply.set_lease_ms(membership_.GrantLease(request.member(), session_.GetLastWitnessedCommitTime()) / 1ms);
   reply.set_is_excluded(!membership_.IsLive(request.member()));
   reply.set_holds_share(recovery_.HoldsShare(request.member()));
-  const std::vector<rpc::NodeId>& full_nodes = repair_.GetFullNodes();
-  reply.mutable_full_nodes()->Assign(full_nodes.begin(), full_nodes.end());
+  repair_.AddFullNodes(reply);
   reply.set_monotonic_time_ns(term_.GetTime().count());
   reply.set_interval_ms(membership_.GetHeartbeatInterval() / 1ms);
   if (recovery_.IsBlockedBySegments()) reply.set_missing_data(repair_.DescribeUnavailableSegments());

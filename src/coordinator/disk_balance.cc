@@ -51,6 +51,16 @@ std::vector<rpc::NodeId> DiskBalance::ListFullNodes() const {
   return nodes;
 }
 
+std::vector<rpc::NodeId> DiskBalance::ListReservedNodes() const {
+  std::vector<rpc::NodeId> nodes = ListFullNodes();
+  std::erase_if(nodes, [&](rpc::NodeId node) { return !IsReserved(node); });
+  return nodes;
+}
+
+bool DiskBalance::IsReserved(rpc::NodeId node) const {
+  return ExceedsFill(node, kAvoidedFill) && !HasRoom(node, 0, kMaxNewDomainFill);
+}
+
 bool DiskBalance::SharesDomain(rpc::NodeId node, std::span<const rpc::NodeId> holders,
                                rpc::NodeId excluded_node) const {
   return std::ranges::any_of(holders, [&](rpc::NodeId holder) {
@@ -69,7 +79,7 @@ rpc::NodeId DiskBalance::FindTarget(std::span<const rpc::NodeId> holders, rpc::N
   rpc::NodeId target = rpc::kNoNode;
   for (const auto& [fill, node] : nodes_by_fill_) {
     if (std::ranges::count(holders, node) > 0 || !HasRoom(node, byte_count, kMaxRepairFill)) continue;
-    if (!SharesDomain(node, holders, source)) return node;
+    if (!SharesDomain(node, holders, source) && !IsReserved(node)) return node;
     if (target == rpc::kNoNode) target = node;
   }
   return target;

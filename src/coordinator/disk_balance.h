@@ -26,6 +26,8 @@ class DiskBalance {
 
   // Returns the nodes that writers should avoid, in ascending order.
   std::vector<rpc::NodeId> ListFullNodes() const;
+  // Returns those of them that are too full to get a copy merely for their failure domain.
+  std::vector<rpc::NodeId> ListReservedNodes() const;
 
   // Returns the least filled node that has room and is none of `holders`, in a failure domain without a copy
   // if there is one, or kNoNode.
@@ -53,6 +55,7 @@ class DiskBalance {
   bool ExceedsFill(rpc::NodeId node, double mean_factor) const;
   // Returns whether a holder other than `excluded_node` is in the failure domain of `node`.
   bool SharesDomain(rpc::NodeId node, std::span<const rpc::NodeId> holders, rpc::NodeId excluded_node) const;
+  bool IsReserved(rpc::NodeId node) const;
   bool HasRoom(rpc::NodeId node, uint64_t byte_count, double max_fill) const;
   rpc::NodeId FindTarget(std::span<const rpc::NodeId> holders, rpc::NodeId source, uint64_t byte_count) const;
   void AddBytes(rpc::NodeId node, double byte_count);

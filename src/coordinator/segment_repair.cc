@@ -246,12 +246,15 @@ std::set<rpc::NodeId> SegmentRepair::ListFailedTargets() const {
   return nodes;
 }
 
-const std::vector<rpc::NodeId>& SegmentRepair::GetFullNodes() {
+void SegmentRepair::AddFullNodes(pb::HeartbeatReply& reply) {
   if (term_.GetTime() >= full_nodes_expiry_) {
-    full_nodes_ = CreateDiskBalance({}).ListFullNodes();
+    const DiskBalance balance = CreateDiskBalance({});
+    full_nodes_ = balance.ListFullNodes();
+    reserved_nodes_ = balance.ListReservedNodes();
     full_nodes_expiry_ = term_.GetTime() + membership_.GetHeartbeatInterval();
   }
-  return full_nodes_;
+  reply.mutable_full_nodes()->Assign(full_nodes_.begin(), full_nodes_.end());
+  reply.mutable_reserved_nodes()->Assign(reserved_nodes_.begin(), reserved_nodes_.end());
 }
 
 Task<> SegmentRepair::VisitSegments(SegmentVisitor visit) {

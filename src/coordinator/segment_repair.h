@@ -58,8 +58,8 @@ class SegmentRepair {
   // if every member is live, and can read all of its copies, so that none can have the segments.
   std::string DescribeUnavailableSegments() const;
 
-  // Returns the nodes whose disks are fuller than the others, and that writers should therefore avoid.
-  const std::vector<rpc::NodeId>& GetFullNodes();
+  // Names the nodes whose disks are fuller than the others, and that writers should therefore avoid.
+  void AddFullNodes(pb::HeartbeatReply& reply);
 
  private:
   struct Copy {
@@ -123,6 +123,7 @@ class SegmentRepair {
   uint64_t last_request_number_ = 0;
   uint64_t blocked_segment_count_ = 0;
   std::vector<rpc::NodeId> full_nodes_;
+  std::vector<rpc::NodeId> reserved_nodes_;
   Duration full_nodes_expiry_{};
   std::multiset<rpc::NodeId> awaited_nodes_;
   std::set<rpc::NodeId> unreadable_holders_;  // Their last inventories list copies that they cannot read.

@@ -160,7 +160,8 @@ Task<> CoordinatorLink::SendHeartbeat() {
   engine_.ObservePublication(reply.publication());
   election_failure_.clear();
   missing_data_ = reply.missing_data();
-  segments_.SetFullNodes({reply.full_nodes().begin(), reply.full_nodes().end()});
+  segments_.SetFullNodes({reply.full_nodes().begin(), reply.full_nodes().end()},
+                         {reply.reserved_nodes().begin(), reply.reserved_nodes().end()});
   is_excluded_ = reply.is_excluded();
   has_held_share_ |= reply.holds_share();
   *heartbeat_.mutable_fault() = reply.fault();

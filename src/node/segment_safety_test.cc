@@ -221,6 +221,22 @@ TEST_P(SegmentSafetyTest, RepairAndDrainEndIfTheOnlyDiskOfADomainIsFull) {
   });
 }
 
+TEST_P(SegmentSafetyTest, WritersKeepRoomInASmallDomainForTheLossOfAnother) {
+  scenario_.tuning.min_disk_excess_bytes = 0;
+  AddMachines(2);
+  SetDomainCount(3);
+  DrainNode(0, 5);
+  for (const size_t machine : cluster_->GetMachines())
+    cluster_->GetDisk(machine).GetConditions().limit_bytes = 10'000'000;
+  simulation::Disk& small_disk = cluster_->GetDisk(2);
+  small_disk.GetConditions().limit_bytes = 2 * small_disk.GetDiskUsage().used_bytes;
+  for (int index = 0; index < 300; ++index, AdvanceTime(100ms)) ASSERT_TRUE(WriteRows(0).IsOk());
+  EXPECT_EQ(small_disk.GetRefusedFileCount(), 0);
+  for (const size_t machine : {1, 4}) cluster_->KillProcess(machine);
+  AdvanceTime(8s);
+  EXPECT_EQ(DescribeResult(WriteRows(0)), "OK");
+}
+
 TEST_P(SegmentSafetyTest, NodeWithAnEmptyDiskIsReadyOnlyAfterTheRepair) {
   for (size_t machine = 0; machine < kNodeCount; ++machine) {
     cluster_->KillProcess(machine);

@@ -23,16 +23,16 @@ bool SharesDomain(const rpc::Topology& topology, std::span<const rpc::NodeId> no
   });
 }
 
-// Removes and returns the first candidate in a failure domain without a copy. A draining node is not chosen
-// for that, or its drain would never end. The next choice is a domain that the commit still needs, although a
-// copy to it is running, and the last choice is the first candidate.
+// Removes and returns the first candidate in a failure domain without a copy. A reserved node is not chosen
+// for that, nor a draining one, whose drain would never end. The next choice is a domain that the commit
+// still needs, and the last choice is the first candidate.
 rpc::NodeId TakeCandidate(const rpc::Topology& topology, const WriteProgress& progress,
-                          std::vector<rpc::NodeId>& candidates) {
+                          std::span<const rpc::NodeId> reserved_nodes, std::vector<rpc::NodeId>& candidates) {
   const CopyRule rule(topology);
   const auto adds_domain = [&](rpc::NodeId node) { return !SharesDomain(topology, progress.synced, node); };
   auto chosen = std::ranges::find_if(candidates, [&](rpc::NodeId node) {
-    return !topology.GetMember(node).is_draining() && adds_domain(node) &&
-           !SharesDomain(topology, progress.running, node);
+    return !topology.GetMember(node).is_draining() && !std::ranges::binary_search(reserved_nodes, node) &&
+           adds_domain(node) && !SharesDomain(topology, progress.running, node);
   });
   if (chosen == candidates.end() && rule.CountDomains(progress.synced) < rule.GetCommitDomainCount())
     chosen = std::ranges::find_if(candidates, adds_domain);
@@ -116,7 +116,7 @@ Task<pb::StoredSegment> SegmentClient::WriteSegment(uint64_t gc_generation, std:
   const size_t copy_count = rule.GetCopyCount();
   const auto progress = std::make_shared<WriteProgress>(WriteProgress{Signal(runtime_)});
   const auto start_copy = [&] {
-    const rpc::NodeId node = TakeCandidate(*topology, *progress, candidates);
+    const rpc::NodeId node = TakeCandidate(*topology, *progress, reserved_nodes_, candidates);
     progress->running.push_back(node);
     SpawnTask(runtime_,
               [this, progress, node, destination = topology->GetDestination(node), bytes, stop,

@@ -15,7 +15,11 @@ class SegmentClient {
   void SetTopology(std::shared_ptr<const rpc::Topology> topology, rpc::NodeId self);
 
   // Copies go to these nodes, this one included, only if no other neighbor can take them. They are ascending.
-  void SetFullNodes(std::vector<rpc::NodeId> nodes) { full_nodes_ = std::move(nodes); }
+  // Those in `reserved_nodes` are chosen for their failure domain only if the commit needs it.
+  void SetFullNodes(std::vector<rpc::NodeId> nodes, std::vector<rpc::NodeId> reserved_nodes) {
+    full_nodes_ = std::move(nodes);
+    reserved_nodes_ = std::move(reserved_nodes);
+  }
   // Returns the bytes of the copies that this node has received from repairs.
   uint64_t GetCopiedBytes() const { return copied_bytes_; }
 
@@ -52,6 +56,7 @@ class SegmentClient {
   std::map<rpc::NodeId, Duration> avoid_until_;
   std::vector<rpc::NodeId> ring_;
   std::vector<rpc::NodeId> full_nodes_;
+  std::vector<rpc::NodeId> reserved_nodes_;
   uint64_t copied_bytes_ = 0;
 };
 
