@@ -32,6 +32,7 @@ Times ComputeTimes(int member_count, unsigned heard_mask, unsigned wrong_mask, i
       RecordSeries(clock, names.back(), kTrueTimeMs + (wrong_mask >> member & 1) * error_ms, 0s);
   }
   clock.RecordReading("not a member", kTrueTimeMs + error_ms, 0s);
+  clock.UpdateTime(names, 0s);
   return {clock.GetMajorityTimeMs(names, 0s), clock.GetLatestTimeMs(names, 0s)};
 }
 

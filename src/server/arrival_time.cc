@@ -54,7 +54,7 @@ void ArrivalTracker::RecordDrain(Duration now, bool has_partial_request) {
   if (UpdateStaleness(now)) return;
   // A slow upload does not age. But the rest of a request that has waited may have been held back by a full
   // socket buffer.
-  if (has_partial_request && arrival_time_ && now - *arrival_time_ > kMaxPromptInputAge) return;
+  if (has_partial_request && arrival_time_ && now - *arrival_time_ >= kMinPause) return;
   arrival_time_.reset();
   mark_.reset();
   undrained_byte_count_ = 0;

@@ -9,9 +9,9 @@ import numpy as np
 import pytest
 
 import snapknn
-from tests.fault.measure_outages.py tests.support.processes.py tests.tools.test_operations import start_process, stop_process
 from tests.support.client import call_with_retries, is_healthy, wait_until
 from tests.support.cluster import run_snapknn
+from tests.support.processes import start_process, stop_process
 from tests.support.write import Write
 
 DIMENSION, K, ITEM_COUNT, USER_COUNT = 256, 10, 200_000, 30_000
