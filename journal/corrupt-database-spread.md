@@ -26,6 +26,9 @@ These ways to keep an unverified etcd from answering were rejected by argument:
 So the supervisor reads etcd's B+ tree itself. It checks only the current version of each key: a single member would otherwise refuse to start for harmless
 damage in its history. The first plan kept using the log of a member whose database is corrupt. That is needless, since an intact member has every commit.
 
+The first version checked a learner only through etcd's reads. A model tester then flipped a flag of a page, which etcd ignores. It reached all members, and
+the next start refused all three. Now the supervisor pauses the learner and checks its files. If they are damaged, the serving members check theirs.
+
 ## Tests
 
 `test_rejoin_does_not_copy_a_corrupt_leader`, `test_lagging_member_does_not_copy_a_corrupt_source` and others in `tests/metadata/test_verification.py`.

@@ -17,6 +17,10 @@ would not have been behind it. A member whose served log goes further waits, and
 A list of all generations would give false alarms: a recovery of a majority may drop commits that no node has witnessed. So would replicas that never
 served, because a recovery can be abandoned. The list is in a new file, since 0.3.0 treats unknown fields of `member.json` as damage.
 
+A model tester found two mistakes in the first version. It compared the end of the log, so one uncommitted entry kept an old directory out and blocked the
+others. Now only committed entries count, and a replica with later ones is kept as `diverged-ID`. And after a rolling upgrade the list is empty, so a rejoin
+also compares the generation of the disk with that of the serving members.
+
 ## Tests
 
 `test_newest_directory_does_not_join_rolled_back_members` and `RecoveryRulesTest.HistoryLacksEntriesThatAFullRecoveryLeftOut`.

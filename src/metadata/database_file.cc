@@ -130,4 +130,13 @@ DatabaseSummary VerifyDatabaseFile(const std::filesystem::path& path, const Raft
   }
 }
 
+std::string FindReplicaDamage(const std::filesystem::path& replica_path) {
+  try {
+    const RaftLog log = ReadRaftLog(replica_path);
+    return VerifyDatabaseFile(GetDatabasePath(replica_path, log), log).damage;
+  } catch (const std::exception& error) {
+    return error.what();
+  }
+}
+
 }  // namespace snapknn::metadata

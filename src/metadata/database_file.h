@@ -20,4 +20,7 @@ struct DatabaseSummary {
 // cannot replace it, and Error(kStorage) if it cannot be read.
 DatabaseSummary VerifyDatabaseFile(const std::filesystem::path& path, const RaftLog& log);
 
+// Checks the log and the database of a replica. Returns what is wrong, or an empty string.
+std::string FindReplicaDamage(const std::filesystem::path& replica_path);
+
 }  // namespace snapknn::metadata

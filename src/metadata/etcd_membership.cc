@@ -99,6 +99,14 @@ Task<> RemoveLearner(EtcdClient& cluster, uint64_t member_id, EtcdCallOptions op
 
 }  // namespace
 
+Task<bool> IsBehindDisk(EtcdClient& cluster, const DiskSummary& disk, EtcdCallOptions options) {
+  const json::object status = co_await ReadCurrentState(cluster, "/v3/maintenance/status", options);
+  // A member that has just loaded a snapshot reports term 0.
+  const uint64_t term = GetIntegerField(status, "raftTerm");
+  co_return term != 0 &&
+      IsOutsideGeneration(disk, term, GetIntegerField(GetMessageField(status, "header"), "cluster_id"));
+}
+
 Task<Learner> AddLearner(EtcdClient& cluster, const MemberState& self, const ClusterView& view,
                          EtcdCallOptions options) {
   for (const EtcdMember& member : co_await ListCurrentMembers(cluster, options)) {

@@ -17,6 +17,9 @@ struct Learner {
   bool is_verified = false;     // No promotion is requested before.
 };
 
+// Returns whether the generation of `cluster` cannot be a successor of that of `disk`.
+Task<bool> IsBehindDisk(EtcdClient& cluster, const DiskSummary& disk, EtcdCallOptions options);
+
 // Adds a learner for `self`, whose previous etcd process has ended.
 Task<Learner> AddLearner(EtcdClient& cluster, const MemberState& self, const ClusterView& view,
                          EtcdCallOptions options);

@@ -27,6 +27,7 @@ constexpr int kHeartbeatsPerElectionTimeout = 10;
 // a WAL record of 10 MiB.
 constexpr uint64_t kMaxRequestBytes = 8 << 20;
 constexpr Duration kExitTimeout = 300ms;
+constexpr Duration kPauseTimeout = 10s;
 constexpr Duration kExitPollInterval = 5ms;
 
 std::vector<std::string> CreateArguments(const SupervisorConfig& config,
@@ -146,6 +147,24 @@ EtcdProcess::~EtcdProcess() {
 bool EtcdProcess::HasExited() {
   if (pid_ != 0 && waitpid(pid_, nullptr, WNOHANG) != 0) pid_ = 0;
   return pid_ == 0;
+}
+
+void EtcdProcess::PauseProcess() {
+  if (HasExited()) return;
+  kill(pid_, SIGSTOP);
+  // Another process may resume the child first.
+  for (Duration waited{}; waited < kPauseTimeout; waited += kExitPollInterval) {
+    siginfo_t event{};
+    waitid(P_PID, pid_, &event, WSTOPPED | WEXITED | WNOWAIT | WNOHANG);
+    if (event.si_pid != 0) return;
+    std::this_thread::sleep_for(kExitPollInterval);
+    kill(pid_, SIGSTOP);
+  }
+  throw Error(ErrorCode::kStorage, "etcd has not stopped within {} s of SIGSTOP", kPauseTimeout / 1s);
+}
+
+void EtcdProcess::ResumeProcess() {
+  if (!HasExited()) kill(pid_, SIGCONT);
 }
 
 void EtcdProcess::RequestExit() {

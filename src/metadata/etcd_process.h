@@ -27,6 +27,10 @@ class EtcdProcess {
 
   bool HasExited();
 
+  // Returns once the child has stopped or exited. Its files are then as after a crash.
+  void PauseProcess();
+  void ResumeProcess();
+
   // Sends SIGTERM, on which a leader hands over its leadership, and blocks briefly for the exit.
   void RequestExit();
 

@@ -140,7 +140,8 @@ fs::path MemberDirectory::GetTemporaryPath(uint64_t replica_id) const {
   return path_ / FormatName(kReplicaPrefix, replica_id, kTemporarySuffix);
 }
 
-void MemberDirectory::SummarizeReplica(uint64_t replica_id, const RaftLog& log, DiskSummary& summary) const {
+void MemberDirectory::SummarizeReplica(uint64_t replica_id, const RaftLog& log, const LogPosition& committed,
+                                       DiskSummary& summary) const {
   const fs::path path = GetReplicaPath(replica_id);
   const DatabaseSummary database = VerifyDatabaseFile(GetDatabasePath(path, log), log);
   if (!database.damage.empty()) {
@@ -150,8 +151,9 @@ void MemberDirectory::SummarizeReplica(uint64_t replica_id, const RaftLog& log, 
   }
   const LogPosition position = GetLastPosition(log);
   const ReplicaFile file = ReadReplicaFile(path);
-  if (!file.is_unverified() && IsBehind(summary.served_position(), position)) {
-    *summary.mutable_served_position() = position;
+  if (!file.is_unverified() && IsBehind(summary.served_end_position(), position)) {
+    *summary.mutable_served_position() = committed;
+    *summary.mutable_served_end_position() = position;
     *summary.mutable_served_recovery() =
         file.full_recoveries().empty() ? FullRecovery() : *file.full_recoveries().rbegin();
   }
@@ -173,10 +175,11 @@ DiskSummary MemberDirectory::SummarizeReplicas() const {
   for (const uint64_t id : ListIds(kReplicaPrefix)) {
     std::optional<LogPosition> position;
     try {
-      const RaftLog log = ReadRaftLog(GetReplicaPath(id));
+      LogPosition committed;
+      const RaftLog log = ReadRaftLog(GetReplicaPath(id), &committed);
       summary.set_current_term(std::max(summary.current_term(), log.current_term()));
       position = GetLastPosition(log);
-      SummarizeReplica(id, log, summary);
+      SummarizeReplica(id, log, committed, summary);
     } catch (const Error& error) {
       if (error.GetCode() != ErrorCode::kInvalid) throw;
       spdlog::error("{} is corrupt: {}", GetReplicaPath(id).string(), error.what());
@@ -231,9 +234,10 @@ void MemberDirectory::CommitReplica(const RaftLog& log, uint64_t member_id, uint
   SyncPath(path_);
 }
 
-void MemberDirectory::MarkReplicasDiverged() {
-  for (const uint64_t id : ListIds(kReplicaPrefix))
-    fs::rename(GetReplicaPath(id), path_ / FormatName(kDivergedPrefix, id));
+void MemberDirectory::MarkReplicasDiverged(uint64_t excepted_id) {
+  for (const uint64_t id : ListIds(kReplicaPrefix)) {
+    if (id != excepted_id) fs::rename(GetReplicaPath(id), path_ / FormatName(kDivergedPrefix, id));
+  }
   SyncPath(path_);
 }
 

@@ -50,8 +50,8 @@ class MemberDirectory {
   // Records that the replica is verified and serves, and removes all others.
   void AcceptReplica(uint64_t replica_id);
   void RemoveReplica(uint64_t replica_id);
-  // Takes every replica out of use, and keeps its files.
-  void MarkReplicasDiverged();
+  // Takes every other replica out of use, and keeps its files.
+  void MarkReplicasDiverged(uint64_t excepted_id = 0);
 
  private:
   void LoadFiles();
@@ -59,7 +59,8 @@ class MemberDirectory {
   DiskSummary SummarizeReplicas() const;
   std::vector<uint64_t> ListIds(std::string_view prefix, std::string_view suffix = "") const;
   std::filesystem::path GetTemporaryPath(uint64_t replica_id) const;
-  void SummarizeReplica(uint64_t replica_id, const RaftLog& log, DiskSummary& summary) const;
+  void SummarizeReplica(uint64_t replica_id, const RaftLog& log, const LogPosition& committed,
+                        DiskSummary& summary) const;
 
   std::filesystem::path path_;
   std::optional<DirectoryLock> lock_;

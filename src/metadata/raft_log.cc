@@ -68,9 +68,10 @@ class RaftLogBuilder {
       while (!entries_.empty() && entries_.back().index() >= entry.index()) entries_.pop_back();
       if (entry.index() > log_.snapshot_position().index()) entries_.push_back(std::move(entry));
     } else if (record.type() == WalRecord::HARD_STATE) {
-      const uint64_t term = ParseMessage<etcd::HardState>(record.data()).term();
-      require_plausible(term >= log_.current_term());
-      log_.set_current_term(term);
+      const auto state = ParseMessage<etcd::HardState>(record.data());
+      require_plausible(state.term() >= log_.current_term());
+      log_.set_current_term(state.term());
+      commit_index_ = state.commit_index();
     } else if (record.type() == WalRecord::SNAPSHOT) {
       ApplySnapshot(ParseMessage<etcd::WalSnapshot>(record.data()));
     } else if (record.type() == WalRecord::METADATA) {
@@ -81,6 +82,8 @@ class RaftLogBuilder {
       require_plausible(record.type() == WalRecord::CHECKSUM && record.data().empty());
     }
   }
+
+  uint64_t GetCommitIndex() const { return commit_index_; }
 
   RaftLog TakeLog() {
     if (log_.generation_id() == 0) throw Error(ErrorCode::kInvalid, "the WAL is missing or empty");
@@ -114,6 +117,7 @@ class RaftLogBuilder {
   std::deque<etcd::Entry> covered_entries_;
   std::deque<etcd::Entry> entries_;
   RaftLog log_;
+  uint64_t commit_index_ = 0;
 };
 
 std::string ReadSnapshotFile(const path& etcd_directory, const RaftLog& log) {
@@ -150,7 +154,7 @@ std::set<uint64_t> ListMemberIds(const RaftLog& log) {
 
 }  // namespace
 
-RaftLog ReadRaftLog(const path& etcd_directory) {
+RaftLog ReadRaftLog(const path& etcd_directory, LogPosition* committed) {
   const path wal_directory = etcd_directory / "member/wal";
   if (!std::filesystem::exists(wal_directory)) {
     throw Error(ErrorCode::kInvalid, "{} is missing", wal_directory.string());
@@ -167,6 +171,13 @@ RaftLog ReadRaftLog(const path& etcd_directory) {
   }
   RaftLog log = builder.TakeLog();
   if (log.snapshot_position().index() > 0) log.set_snapshot_file(ReadSnapshotFile(etcd_directory, log));
+  if (committed == nullptr) return log;
+  *committed = log.snapshot_position();
+  for (const etcd::Entry& entry : log.entries()) {
+    if (entry.index() > builder.GetCommitIndex()) break;
+    committed->set_term(entry.term());
+    committed->set_index(entry.index());
+  }
   return log;
 }
 

@@ -9,8 +9,9 @@
 namespace snapknn::metadata {
 
 // Returns the newest snapshot and every later entry, including those beyond the commit index. Throws
-// Error(kInvalid) if the files are corrupt, and Error(kStorage) if they cannot be read.
-RaftLog ReadRaftLog(const std::filesystem::path& etcd_directory);
+// Error(kInvalid) if the files are corrupt, and Error(kStorage) if they cannot be read. Sets `committed`,
+// unless it is null, to the last entry that is stored as committed; later ones may be committed too.
+RaftLog ReadRaftLog(const std::filesystem::path& etcd_directory, LogPosition* committed = nullptr);
 
 // Creates the WAL and the snapshot file, with every entry committed, for a member with the given identity.
 // Does not sync them. Throws Error(kStorage).

@@ -165,6 +165,22 @@ bool ContainsHistory(const FullRecoveries& recoveries, const DiskSummary& disk) 
   return next == recoveries.end() || !IsBehind(next->source_position(), disk.served_position());
 }
 
+bool MayLackEntries(const FullRecoveries& recoveries, const DiskSummary& disk) {
+  DiskSummary whole_log = disk;
+  *whole_log.mutable_served_position() = disk.served_end_position();
+  // A replica that lists no recoveries cannot show that it descends from an earlier one.
+  const bool has_unknown_descent = disk.served_recovery().term() == 0 && !recoveries.empty() &&
+                                   recoveries[0].term() <= disk.served_end_position().term();
+  return has_unknown_descent || !ContainsHistory(recoveries, whole_log);
+}
+
+bool IsOutsideGeneration(const DiskSummary& disk, uint64_t term, uint64_t generation_id) {
+  const uint64_t generation = term / kTermsPerGeneration;
+  return disk.served_position().term() / kTermsPerGeneration > generation ||
+         (disk.position().term() / kTermsPerGeneration == generation && disk.generation_id() != 0 &&
+          disk.generation_id() != generation_id);
+}
+
 std::optional<std::string> FindRecoveryObstacle(const ClusterView& waiting) {
   if (!waiting.IsMajority(waiting.states.size())) {
     return fmt::format("only {} of {} members are reachable and have stopped etcd", waiting.states.size(),

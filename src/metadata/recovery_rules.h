@@ -43,9 +43,15 @@ size_t CountLogsBefore(const ClusterView& waiting, uint64_t term);
 
 using FullRecoveries = google::protobuf::RepeatedPtrField<FullRecovery>;
 
-// Returns false if `disk` has served entries that the history through `recoveries` has provably left out.
+// Returns false if `disk` has committed entries that the history through `recoveries` has provably left out.
 // That happens if all members have recovered from old directories.
 bool ContainsHistory(const FullRecoveries& recoveries, const DiskSummary& disk);
+
+// Returns whether that history may have left out any entry of `disk`, committed or not.
+bool MayLackEntries(const FullRecoveries& recoveries, const DiskSummary& disk);
+
+// Returns whether `disk` has served after, or instead of, the generation that serves now.
+bool IsOutsideGeneration(const DiskSummary& disk, uint64_t term, uint64_t generation_id);
 
 // Returns what keeps the members of `waiting` from starting a generation, if anything.
 std::optional<std::string> FindRecoveryObstacle(const ClusterView& waiting);

@@ -182,12 +182,14 @@ class Supervisor {
     // A member of an older release reports no recoveries.
     const FullRecoveries& recoveries =
         std::ranges::max_element(serving.states, {}, &MemberState::full_recoveries_size)->full_recoveries();
-    if (!ContainsHistory(recoveries, state_.disk())) {
+    EtcdClient cluster(runtime_.GetExecutor(), ListClientEndpoints(serving), tls_);
+    Result<bool> is_behind = co_await CatchError(IsBehindDisk(cluster, state_.disk(), GetCallOptions()));
+    if (!is_behind.IsOk()) co_return is_behind.GetError().what();
+    if (is_behind.GetValue() || !ContainsHistory(recoveries, state_.disk())) {
       co_return "this data directory has entries that the serving members lack, and is unchanged. If they were "
                 "rolled back, stop all members and start them with their newest directories; if it belongs to a "
                 "copy of this cluster, empty it";
     }
-    EtcdClient cluster(runtime_.GetExecutor(), ListClientEndpoints(serving), tls_);
     Result<Learner> result = co_await CatchError(AddLearner(cluster, state_, view, GetCallOptions()));
     if (!result.IsOk()) co_return result.GetError().what();
     const Learner& learner = learner_.emplace(result.GetValue());
@@ -330,14 +332,41 @@ class Supervisor {
     }
     spdlog::error("etcd has exited");
     state_.set_has_etcd_failed(state_.has_plan() && !has_served_);
+    if (learner_) co_await VerifyOwnFiles();
   }
 
   // Returns whether the replica may serve. Verifies it before it first does so, and then periodically.
   Task<bool> VerifyVoter() {
     if (has_served_ && !mismatch_start_time_ && runtime_.GetMonotonicTime() < next_verification_time_)
       co_return true;
-    const bool is_verified = co_await VerifyOwnReplica(co_await peers_.PollMembers(GetCallTimeout()));
+    const ClusterView view = co_await peers_.PollMembers(GetCallTimeout());
+    const bool is_verified = co_await VerifyOwnReplica(view);
+    if (has_served_ && std::ranges::any_of(view.states, &MemberState::has_received_corrupt_file)) {
+      const Duration start_time = runtime_.GetMonotonicTime();
+      co_await VerifyOwnFiles();
+      next_verification_time_ += kVerificationPauseFactor * (runtime_.GetMonotonicTime() - start_time);
+    }
     co_return is_verified || has_served_;
+  }
+
+  // Applies the checks of the next start, which also find damage that etcd's reads do not show. Throws Error.
+  Task<> VerifyOwnFiles() {
+    const auto damage = std::make_shared<std::string>();
+    const auto find_damage = [damage, path = directory_.GetReplicaPath(member_id_)] {
+      *damage = FindReplicaDamage(path);
+    };
+    // etcd's writes can look like damage, but a voter is paused only to rule that out.
+    if (!learner_) {
+      co_await RunJob(runtime_, Pool::kStorage, find_damage);
+      if (damage->empty()) co_return;
+    }
+    if (etcd_) etcd_->PauseProcess();
+    co_await RunJob(runtime_, Pool::kStorage, find_damage);
+    if (!damage->empty()) {
+      state_.set_has_received_corrupt_file(learner_.has_value());
+      ApplyVerdict(ReplicaVerdict::kCorrupt, {.damage = *damage});
+    }
+    if (etcd_) etcd_->ResumeProcess();
   }
 
   // Returns whether a majority confirms the running replica. Throws Error if it must not be used any more.
@@ -423,7 +452,10 @@ class Supervisor {
       throw Error(ErrorCode::kTryAgain, "another member has removed learner {:x}", learner.member_id);
     }
     if (status.GetValue() == LearnerStatus::kCaughtUp) {
-      if (!learner.is_verified && !co_await VerifyOwnReplica(view)) co_return false;
+      if (!learner.is_verified) {
+        if (!co_await VerifyOwnReplica(view)) co_return false;
+        co_await VerifyOwnFiles();
+      }
       learner.is_verified = true;
       co_return !co_await CatchError(PromoteLearner(cluster, learner.member_id, GetCallOptions()));
     }
@@ -443,7 +475,9 @@ class Supervisor {
     has_served_ = true;
     state_.clear_failed_session_count();
     state_.clear_obstacle();
+    state_.clear_has_received_corrupt_file();
     state_.set_phase(MemberState::SERVING);
+    if (MayLackEntries(state_.full_recoveries(), state_.disk())) directory_.MarkReplicasDiverged(member_id_);
     state_.clear_disk();
     // Until now an older replica may have held committed entries that the new one lacked.
     directory_.AcceptReplica(member_id_);

@@ -146,6 +146,11 @@ class Member:
         }
 
 
+def is_leader(member: Member) -> bool:
+    status = member.call_etcd("maintenance/status", {}, 30)
+    return bool(status.get("leader") == status["header"]["member_id"])
+
+
 def copy_directory(source: Path, destination: Path) -> None:
     # etcd preallocates its WAL files.
     subprocess.run(["cp", "--archive", "--sparse=always", source, destination], check=True)

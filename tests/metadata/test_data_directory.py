@@ -1,6 +1,7 @@
 """A member changes only its own cluster's files, and keeps the ones that it cannot use."""
 
 import shutil
+import signal
 
 import pytest
 
@@ -8,6 +9,7 @@ from tests.metadata.members import (
     create_hosts,
     create_supervised_member,
     get_state,
+    is_leader,
     kill_members,
     start_members,
     wait_for_phase,
@@ -141,15 +143,20 @@ def test_single_member_refuses_a_damaged_log_and_keeps_it(start_member_cluster, 
     assert member.read_all() == pairs
 
 
-def test_newest_directory_does_not_join_rolled_back_members(start_member_cluster, tmp_path):
+@pytest.mark.parametrize("lists_recoveries", [True, False])
+def test_newest_directory_does_not_join_rolled_back_members(start_member_cluster, tmp_path, lists_recoveries):
     members = start_member_cluster()
     wait_for_phase(members)
     kill_members(members)
     old_disks = [member.copy_disk(tmp_path / f"old-{member.host}") for member in members]
-    start_members(members)
-    wait_for_phase(members)
-    pairs = members[0].write_keys("key", 3)
-    kill_members(members)
+    for _ in range(1 if lists_recoveries else 4):  # Each restart raises the term.
+        start_members(members)
+        wait_for_phase(members)
+        pairs = members[0].write_keys("key", 3)
+        kill_members(members)
+    if not lists_recoveries:  # As in release 0.3.0.
+        for path in list(tmp_path.rglob("member/supervisor")):
+            path.unlink()
     newest_disks = [member.copy_disk(tmp_path / f"newest-{member.host}") for member in members]
     for member, disk in zip(members, old_disks, strict=True):
         member.replace_disk(disk)
@@ -190,3 +197,27 @@ def test_single_member_grows_to_three(start_member_cluster, tmp_path):
     members[:] = [create_supervised_member(tmp_path, host, hosts) for host in hosts]
     start_members(members)
     assert members[2].read_all() == pairs
+
+
+def test_old_directory_with_an_uncommitted_entry_rejoins_and_is_kept(start_member_cluster, tmp_path):
+    members = start_member_cluster()
+    wait_for_phase(members)
+    pairs = members[0].write_keys("key", 3)
+    leader = wait_until(lambda: next(filter(is_leader, members), None), "a member leads")
+    for member in members:
+        if member is not leader:
+            member.send_signal(signal.SIGKILL)
+    assert not leader.try_write("uncommitted", "value")
+    kill_members(members)
+    old_disk = leader.copy_disk(tmp_path / "old")
+    # On a loaded machine, the leader may have stepped down before the write.
+    has_entry = any(b"uncommitted" in path.read_bytes() for path in old_disk.rglob("*.wal"))
+    leader.replace_disk(None)
+    start_members(members)
+    wait_for_phase(members)
+    leader.kill()
+    leader.replace_disk(old_disk)
+    leader.start()
+    wait_for_phase(members)
+    assert leader.read_all() == pairs
+    assert list(leader.data_directory.glob("diverged-*")) or not has_entry

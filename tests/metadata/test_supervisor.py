@@ -40,6 +40,7 @@ def test_plain_etcd_loses_the_writes(start_member_cluster, tmp_path):
 @pytest.mark.parametrize("disk", ["old", "empty"])
 def test_stale_majority_waits_and_loses_nothing(start_member_cluster, tmp_path, disk):
     members = start_member_cluster()[::-1]  # The member that writes the recovery plan is a stale one.
+    wait_for_phase(members)  # Until then, files are renamed, which fails the copy of a disk.
     pairs = write_behind_stale_majority(members, disk, tmp_path)
     start_members(members[1:])
     wait_for_phase(members[1:], "WAITING")

@@ -11,6 +11,7 @@ from tests.metadata.members import (
     create_hosts,
     encode_text,
     get_state,
+    is_leader,
     kill_members,
     start_members,
     wait_for_phase,
@@ -79,11 +80,6 @@ def read_row(member):
     return base64.b64decode(
         member.call_etcd("kv/range", {"key": encode_text(ROW_KEY)}, 30)["kvs"][0]["value"]
     )
-
-
-def is_leader(member):
-    status = member.call_etcd("maintenance/status", {}, 30)
-    return status.get("leader") == status["header"]["member_id"]
 
 
 def test_rejoin_does_not_copy_a_corrupt_leader(start_member_cluster, tmp_path):
@@ -187,4 +183,22 @@ def test_members_without_a_majority_for_any_replica_keep_all(start_member_cluste
     for member in members[:2]:
         member.replace_disk(None)
     start_members(members[:2])
+    assert members[0].read_all() == pairs
+
+
+def test_rejoin_does_not_copy_damage_that_reads_do_not_show(start_member_cluster):
+    members = start_member_cluster()
+    members[0].write_keys("key", 300)
+    pairs = stop_members(members)
+    start_members(members)
+    wait_for_phase(members)
+    leader = wait_until(lambda: next(filter(is_leader, members), None), "a member leads")
+    offset = find_database(leader).read_bytes().index(b"value 100")
+    flip_bits(leader, [offset - offset % os.sysconf("SC_PAGESIZE") + 9])  # An unused flag of that page.
+    for member in sorted(members, key=lambda member: member is leader):
+        member.kill()
+        member.start()
+        wait_for_phase(members)
+    kill_members(members)
+    start_members(members)
     assert members[0].read_all() == pairs
