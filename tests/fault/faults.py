@@ -53,22 +53,21 @@ def inject_pause(_: Testbed, targets: list[Host]) -> Injection:
 
 
 def inject_pause_with_request(testbed: Testbed, targets: list[Host]) -> Injection:
-    """A request to end the schedule times out at each paused node, and a later request keeps the schedule."""
+    """Needs interval 0. A request for a schedule times out at each paused node, and is then revoked."""
     command = ("KNN.ADMIN", "SET", "SNAPSHOT-INTERVAL")
-    interval_ms = testbed.wait_for_status(bool, "a node returns the status")["snapshot_interval_ms"]
     testbed.wait_for_progress()  # This connects to every node.
     send_signal(targets, signal.SIGSTOP)
     for host in targets:
-        testbed.call_node(host, Client.execute, *command, "0")
+        testbed.call_node(host, Client.execute, *command, "3600000")
     other_node = next(node for node in testbed.nodes if node not in targets)
-    set_interval = partial(testbed.call_node, other_node, Client.execute, *command, str(interval_ms))
+    set_interval = partial(testbed.call_node, other_node, Client.execute, *command, "0")
     wait_until(set_interval, "the interval is set again", PROGRESS_TIMEOUT_S)
     yield
     send_signal(targets, signal.SIGCONT)
     testbed.wait_until_healthy()
     status = testbed.wait_for_status(bool, "a node returns the status")
-    if status["snapshot_interval_ms"] != interval_ms:
-        raise RuntimeError(f"snapshot_interval_ms is {status['snapshot_interval_ms']}, not {interval_ms}")
+    if status["snapshot_interval_ms"] != 0:
+        raise RuntimeError(f"snapshot_interval_ms is {status['snapshot_interval_ms']}, not 0")
 
 
 def drop_unsynced_writes(host: Host) -> None:

@@ -135,7 +135,11 @@ _OPTION_SCENARIOS = {
         *("--node-count=9", "set_domains:nodes"),
         *(f"{fault}:domain{index}" for fault in ("empty_disk", "partition") for index in range(3)),
     ],
-    "pause_with_request": [f"pause_with_request:{targets}" for targets in ("node", "coordinator+node")],
+    "pause_with_request": [
+        "--setting=snapshot-interval=0",
+        "pause_with_request:node",
+        "pause_with_request:coordinator+node",
+    ],
 }
 
 # A scenario's index is its seed, so new scenarios go last.

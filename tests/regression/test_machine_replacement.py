@@ -67,6 +67,11 @@ def test_lists_stay_exact_and_no_write_is_lost(start_cluster):
                 "the initial join is ending",
             )
             add_nodes(OLD_NODE_COUNT)
+            wait_for_status(lambda status: status["phase"] == "idle", "the new node has its partitions")
+            # Each of these items belongs into a list, so a ball that the move has skipped shows.
+            write = Write(item_ids=np.arange(ITEM_COUNT - 2000, ITEM_COUNT), item_vectors=users[:2000])
+            call_with_retries(lambda: connection.send_write(write, "near users"))
+            call_with_retries(connection.take_snapshot)
             call_with_retries(lambda: connection.execute("KNN.ADMIN", "SET", "SNAPSHOT-INTERVAL", 2000))
             add_nodes(OLD_NODE_COUNT + NEW_NODE_COUNT)
             for clients in writer_clients:
@@ -83,7 +88,7 @@ def test_lists_stay_exact_and_no_write_is_lost(start_cluster):
             for node in nodes[:OLD_NODE_COUNT]:
                 run_snapknn("drain", "--endpoint", nodes[-1].endpoint, node.name)
             for lost_nodes in (nodes[:OLD_NODE_COUNT], nodes[OLD_NODE_COUNT::DOMAIN_COUNT]):
-                position = call_with_retries(connection.get_status)["last_position"] + 60
+                position = call_with_retries(connection.get_status)["last_position"] + 600
                 wait_for_status(lambda status: status["last_position"] > position, "writes continue")  # noqa: B023
                 cluster.kill(lost_nodes)
                 for node in lost_nodes:
