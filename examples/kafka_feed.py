@@ -41,7 +41,13 @@ PAGE_SIZE = 10
 MAX_SOURCE_OFFSET = 2**53 - 1
 CHECKPOINT_HASH_COUNT = 2**15  # A checkpoint has a message's offset in its other 38 bits.
 EXPIRE_TIMES_MS = range(10**12, 253_402_300_800_000)  # From September 2001 to the year 9999.
-EXPIRE_FIELD_PATTERN = re.compile(r"expir|(^|_)ttl(_|$)", re.IGNORECASE)
+# The names that `snapknn import` takes for expire times, and text that is a number, a duration or a date.
+EXPIRE_FIELD_PATTERN = re.compile(
+    r"expir|deadline|time.?to.?live|not.?after|(^|[^a-z])ttl([^a-z]|$)|(^|\.)exp([^a-z]?(at|date|time|ts|ms))?$"
+    r"|(valid|available|visible|live).?(until|till|to|thru|through)([^a-z]|$)",
+    re.IGNORECASE,
+)
+TIME_TEXT_PATTERN = re.compile(r"^\s*(PT?)?\d|\d{4}")
 OFFSET_ERRORS = (KafkaError.OFFSET_OUT_OF_RANGE, KafkaError._AUTO_OFFSET_RESET)
 ENTITY_TYPES = {"user": "user", "item": "item", "takedown": "item"}
 NEW_PREFIX_TEXT = "a new --source-prefix to consume the topic from its start"
@@ -90,20 +96,36 @@ def parse_vector(values: Any, dimension: int, metric: str) -> Vector:
     return vector
 
 
-def check_no_expire_field(fields: dict[str, Any]) -> None:
-    for name, value in fields.items():
-        if value is not None and EXPIRE_FIELD_PATTERN.search(name):
-            raise ValueError(f"{name!r:.40} looks like an expire time; expected a top-level expire_time_ms")
-        if isinstance(value, dict):
-            check_no_expire_field(value)
+def check_no_expire_time(value: Any, name: str) -> None:
+    """Raises ValueError if a field within `value` has the name of an expire time, and holds a time."""
+    if isinstance(value, str) and value.lstrip().startswith(("{", "[")):
+        with contextlib.suppress(ValueError):
+            value = json.loads(value)
+    match value:
+        case {"key": str(key), "value": entry, **others} if not others:
+            check_no_expire_time(entry, f"{name}.{key}")
+        case dict():
+            for key, entry in value.items():
+                check_no_expire_time(entry, f"{name}.{key}")
+        case [str(key), entry]:  # A map may be a list of pairs.
+            check_no_expire_time(key, name)
+            check_no_expire_time(entry, f"{name}.{key}")
+        case list():
+            for entry in value:
+                check_no_expire_time(entry, name)
+        case _ if value and TIME_TEXT_PATTERN.search(str(value)):
+            if EXPIRE_FIELD_PATTERN.search(re.sub("([a-z])([A-Z])", r"\1_\2", name)):
+                raise ValueError(
+                    f"{name!r:.60} looks like an expire time; expected a top-level expire_time_ms"
+                )
 
 
 def parse_expire_time(fields: dict[str, Any]) -> int | None:
-    if "expire_time_ms" not in fields:
-        check_no_expire_field(fields)
-        return None
-    value = fields["expire_time_ms"]
-    if value is None or (text := str(value)) in ("-1", str(2**63 - 1)):
+    if (value := fields.get("expire_time_ms")) is None:
+        for name in fields.keys() - {"type", "id", "vector"}:
+            check_no_expire_time(fields[name], name)
+        return snapknn.NEVER if "expire_time_ms" in fields else None
+    if (text := str(value)) in ("-1", str(2**63 - 1)):
         return snapknn.NEVER
     if not (text.isascii() and text.isdigit() and int(text) in EXPIRE_TIMES_MS):
         raise ValueError(f"expire_time_ms is {value!r:.40}; expected integer Unix milliseconds, or -1")
@@ -326,31 +348,36 @@ def list_partitions(consumer: Consumer, topic: str) -> list[int]:
     return list(metadata.partitions)
 
 
-def fetch_topic_id(brokers: str, topic: str) -> int:
+def fetch_topic_id(brokers: list[str], topic: str) -> int:
     """Returns the topic's UUID, or 0 if no broker reports one, as before Kafka 2.8.
 
     confluent-kafka has no call for it before release 2.3, so this sends a Metadata request of version 10.
+    A broker that times out moves to the end of `brokers`, so that it does not delay every refresh.
     """
     size = len(topic.encode()) + 1
     name = bytes([size] if size < 128 else [size % 128 + 128, size // 128]) + topic.encode()
     # The header, a list of one topic without an ID, and three flags. Each part ends with no tagged fields.
     request = struct.pack(">hhihB", 3, 10, 0, -1, 0) + b"\2" + bytes(16) + name + b"\0" + bytes(4)
-    for broker in brokers.split(","):
+    for broker in list(brokers):
         address = urllib.parse.urlsplit("//" + broker.strip().rpartition("/")[2])
-        with (
-            contextlib.suppress(OSError),
-            socket.create_connection((address.hostname, address.port or 9092), 10) as connection,
-            connection.makefile("rb") as stream,
-        ):
-            connection.sendall(struct.pack(">i", len(request)) + request)
-            reply = stream.read(int.from_bytes(stream.read(4)))
-            # The ID follows the list's length, the error code 0 and the name.
-            if topic_id := int.from_bytes(reply.partition(b"\2\0\0" + name)[2][:16]):
-                return topic_id
+        try:
+            with (
+                socket.create_connection((address.hostname, address.port or 9092), 10) as connection,
+                connection.makefile("rb") as stream,
+            ):
+                connection.sendall(struct.pack(">i", len(request)) + request)
+                reply = stream.read(int.from_bytes(stream.read(4)))
+        except OSError as error:
+            if not isinstance(error, ConnectionError):  # An older broker closes the connection.
+                brokers.append(brokers.pop(brokers.index(broker)))
+            continue
+        # The ID follows the list's length, the error code 0 and the name.
+        if topic_id := int.from_bytes(reply.partition(b"\2\0\0" + name)[2][:16]):
+            return topic_id
     return 0
 
 
-def verify_topic_id(client: snapknn.Client, brokers: str, topic: str, source_prefix: str) -> int:
+def verify_topic_id(client: snapknn.Client, brokers: list[str], topic: str, source_prefix: str) -> int:
     """Returns the ID as a source's value, or 0. Once an ID is stored, waits until a broker reports one."""
     while True:
         topic_id = fetch_topic_id(brokers, topic) % MAX_SOURCE_OFFSET
@@ -402,7 +429,7 @@ def consume_topic(client: snapknn.Client, arguments: argparse.Namespace) -> None
             "auto.offset.reset": "error",  # Messages that Kafka has already deleted must not be skipped.
         }
     )
-    topic, status = arguments.topic, client.get_status()
+    topic, brokers, status = arguments.topic, arguments.brokers.split(","), client.get_status()
     source_prefix = arguments.source_prefix or topic
     database_path = arguments.invalid_message_database.absolute()
     partitions = list_partitions(consumer, topic)
@@ -435,7 +462,7 @@ def consume_topic(client: snapknn.Client, arguments: argparse.Namespace) -> None
     store_start_offsets(client, consumer, topic, source_prefix)
     while True:
         try:
-            consume_until_refresh(verify_topic_id(client, arguments.brokers, topic, source_prefix))
+            consume_until_refresh(verify_topic_id(client, brokers, topic, source_prefix))
         except OffsetError as error:  # It is harmless if retention has deleted only applied messages.
             offset = client.get_offset(f"{source_prefix}/{error.partition}")
             start_offset, end_offset = consumer.get_watermark_offsets(TopicPartition(topic, error.partition))

@@ -11,7 +11,7 @@
 
 `AdminClient.describe_topics` was tried for the ID. Debian's confluent-kafka 1.7 lacks it, and on librdkafka's mock broker it waits for a controller until its timeout. The example sends the Metadata
 request itself instead. It was tested against the mock broker of librdkafka 2.14, and not against Apache Kafka. A first version stored the ID before the other checks, so one start on a wrong topic
-made the right one look recreated.
+made the right one look recreated. It also asked a silent broker first at every refresh, which stopped the ingestion for 10 s each time.
 
 The hash is stored after the offset, because a request has only one source. Stored before, it could name a message that a resumed consumer reaches only after it has applied others.
 

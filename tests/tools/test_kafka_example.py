@@ -409,6 +409,46 @@ def test_expire_times_of_messages_apply(start_cluster, tmp_path):
     assert [row[0] for row in feed.read_invalid_messages()] == list(range(4, len(fields)))
 
 
+def test_only_fields_with_a_time_make_an_item_invalid(feed):
+    time_ms = 4 * 10**12
+    harmless = [
+        {"is_expired": False},
+        {"expiry_policy": "v2"},
+        {"expires_at": ""},
+        {"bottle": 5, "title": "[1"},
+    ]
+    unread = [
+        {"ttlSeconds": 60},
+        {"ttl-ms": "6s"},
+        {"valid_until": "2030-01-01"},
+        {"expiry": {"ms": time_ms}},
+    ]
+    unread += [{"expire_time_ms": None, "expires_at": time_ms}, {"licenses": [{"expire_time_ms": time_ms}]}]
+    unread += [
+        {"metadata": value} for value in (json.dumps({"ttl": 6}), [["ttl", 6]], [{"key": "ttl", "value": 6}])
+    ]
+    topic = Topic()
+    topic.produce_messages(
+        [(None, create_upsert("item", index)[1] | extra) for index, extra in enumerate(harmless + unread)]
+    )
+    feed.consume_until(topic, len(harmless + unread))
+    assert feed.list_items() == list(range(len(harmless)))
+    assert len(feed.read_invalid_messages()) == len(unread)
+
+
+def test_broker_that_gave_no_topic_id_is_asked_last(monkeypatch):
+    topic, create_connection = Topic(), socket.create_connection
+
+    def connect(address, timeout):
+        if address[0] == "silent":
+            raise TimeoutError
+        return create_connection(address, timeout)
+
+    monkeypatch.setattr(socket, "create_connection", connect)
+    runpy.run_path(str(COMMAND[1]))["fetch_topic_id"](brokers := ["silent:9092", topic.address], "events")
+    assert brokers == [topic.address, "silent:9092"]
+
+
 def test_retention_stops_the_consumer_only_if_it_deletes_unapplied_messages(feed):
     topic = Topic()
     topic.produce_items([1])

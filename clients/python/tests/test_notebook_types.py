@@ -128,3 +128,18 @@ def test_column_of_times_without_a_zone_is_refused(create_column):
     for expire_times in (column, table):
         with pytest.raises(InvalidError, match=r"expire_times\[1\] is .*, which has no time zone"):
             build_blobs(expire_times=expire_times)
+
+
+def test_inexact_expire_times_are_refused():
+    pandas, polars, pyarrow = map(pytest.importorskip, ("pandas", "polars", "pyarrow"))
+    rounded_times, dates = np.full(2, TIME_MS, np.float32), [TIME.date()] * 2
+    naive_times = pandas.Series([TIME.replace(tzinfo=None)] * 2).array
+    columns = [
+        create(values)
+        for create in (pandas.Series, polars.Series, pyarrow.array)
+        for values in (rounded_times, dates)
+    ]
+    for expire_times in (*columns, naive_times, pandas.Series([None, TIME_MS], dtype="Float32")):
+        with pytest.raises(InvalidError):
+            build_blobs(expire_times=expire_times)
+    assert build_blobs(expire_times=naive_times.tz_localize("UTC")) == build_blobs(expire_times=TIME_MS)

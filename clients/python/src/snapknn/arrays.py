@@ -60,7 +60,7 @@ def get_single_column(values: Any) -> Any:
 
 
 def list_values(column: Any) -> list[Any]:
-    return list(column.to_pylist() if hasattr(column, "to_pylist") else column.to_list())
+    return list(column.to_pylist() if hasattr(column, "to_pylist") else column)
 
 
 def is_frame_column(values: object) -> bool:

@@ -43,15 +43,18 @@ def convert_expire_times(values: TimeValues, name: str, row_count: int) -> Times
     array = arrays.convert_column(column, name)
     if array.dtype.kind == "M":
         is_never = np.isnat(array)
-        if arrays.is_frame_column(column) and not is_never.all():
+        if (arrays.is_frame_column(column) or hasattr(column, "tz")) and not is_never.all():
+            # The conversion to datetime64 hides whether the column has a time zone, or only dates.
             row = int(is_never.argmin())
-            # The conversion to datetime64 hides whether the column has a time zone.
-            if isinstance(value := arrays.list_values(column[row : row + 1])[0], datetime):
-                convert_time(value, f"{name}[{row}]")
+            convert_time(arrays.list_values(column[row : row + 1])[0], f"{name}[{row}]")
         array = array.astype("M8[ms]").astype(np.int64)
     else:
         if array.dtype == object:
-            array = _convert_objects(array, name, accepts_floats=arrays.is_frame_column(column))
+            # A narrower float has already rounded a Unix time by about a minute.
+            accepts_floats = (
+                arrays.is_frame_column(column) and arrays.convert_array(column, name).itemsize == 8
+            )
+            array = _convert_objects(array, name, accepts_floats=accepts_floats)
         if array.dtype.kind not in "iu" and array.size > 0:
             raise InvalidError(
                 f"{name} has dtype {array.dtype}; expected integer Unix milliseconds or datetime64"
