@@ -11,11 +11,12 @@
 | A client never returned to its endpoint once all nodes of its routing table dropped packets | Exclusions expired before every entry had failed | After two nodes in a row are down, the endpoints come first, and the table is read again |
 | `restore` failed at once if a later phase's first connection was refused | Each channel took that for a wrong endpoint | The channels of one job share whether any has connected |
 | An abandoned request could arrive after a partition | The kernel keeps sending after `close` | `SO_LINGER` 0 |
+| Behind a load balancer, a new client gave up if its first connection reached a paused node | Each endpoint got one attempt | It gets three, so an endpoint that drops packets takes three times as long to report |
 
 Repeating `KNN.SNAPSHOT` with a short timeout was rejected, because a join of hours would collect hundreds of cutoffs. A clause that returns the cutoff without a wait would be
 cleaner than reading the error's text, but is a new interface. docs/api.md now states that text.
 
-**Tests.** clients/python/tests/test_failover.py has one for each row but the sixth, and src/tools/client/client_test.cc for the first, fourth and sixth. They failed before. The C++
+**Tests.** clients/python/tests/test_failover.py has one for each row but the sixth, and src/tools/client/client_test.cc for the first, fourth, sixth and last. They failed before. The C++
 client's `SO_LINGER` has no test.
 
 **Cost.** Each retry opens a connection, with a handshake under TLS. Connections end with a reset. A snapshot that takes over 15 s is noticed up to 100 ms late. The tools give up a wait

@@ -201,3 +201,9 @@ def write_rows():
 threading.Thread(target=write_rows).start()
 """
     assert subprocess.check_output([sys.executable, "-c", program], text=True) == "7 3\n"
+
+
+def test_first_connection_to_a_load_balancer_is_repeated(nodes):
+    replies = [DISCONNECT, DISCONNECT, "PONG"]
+    nodes.handlers[b"PING"], nodes.replies = lambda *_: replies.pop(0), [7]
+    assert snapknn.Client(nodes.endpoints[0], use_routing=False).expire_items([1]) == 7

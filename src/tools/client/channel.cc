@@ -20,6 +20,8 @@ constexpr milliseconds kEndpointCheckTimeout = 1s;
 constexpr milliseconds kFirstBackoff = 5ms;
 constexpr milliseconds kMaxBackoff = 500ms;
 constexpr milliseconds kRetryReportDelay = 3s;
+// Per endpoint. Behind a load balancer, each attempt may reach another node.
+constexpr size_t kFirstConnectionAttemptCount = 3;
 
 void SleepWithJitter(milliseconds backoff) {
   thread_local std::minstd_rand random(std::random_device{}());
@@ -66,7 +68,9 @@ RespReply ClientChannel::RunCommand(const std::vector<std::string_view>& argumen
       if (code == ErrorCode::kInvalid && may_be_applied)
         throw Error(ErrorCode::kUnknown, "KNN.WRITE cannot be retried: {}", error.what());
       if (code == ErrorCode::kInvalid || code == ErrorCode::kGone || code == ErrorCode::kConflict) throw;
-      if (!options_.identity->HasConnected() && attempt_count >= options_.endpoints.size()) throw;
+      if (!options_.identity->HasConnected() &&
+          attempt_count >= kFirstConnectionAttemptCount * options_.endpoints.size())
+        throw;
       may_be_applied |= is_sent && code != ErrorCode::kBusy && arguments.front() == "KNN.WRITE";
       if (!deadline) deadline = Clock::now() + call.retry_timeout.value_or(options_.retry_timeout);
       if (may_be_applied) deadline = std::min(*deadline, start_time + options_.unknown_write_retry_timeout);

@@ -243,6 +243,11 @@ TEST(ClientTest, RetriesARefusedConnectionOnceAnyClientOfTheJobHasConnected) {
               testing::ThrowsMessage<Error>(testing::HasSubstr("KNN.OFFSET failed after")));
 }
 
+TEST(ClientTest, RepeatsItsFirstConnectionToALoadBalancer) {
+  ScriptedServer server({kDisconnect, kDisconnect, "+OK\r\n", ":7\r\n"});
+  EXPECT_EQ(GetWriteError({.endpoints = {server.GetEndpoint()}, .password = "secret"}), std::nullopt);
+}
+
 TEST(ClientTest, ConvertsListsAndRecords) {
   const UserList expected{{UINT64_MAX}, {-0.5}};
   ScriptedServer server({fmt::format("*2\r\n:3\r\n*2\r\n$-1\r\n*2\r\n$8\r\n{}\r\n$8\r\n{}\r\n",

@@ -24,6 +24,8 @@ _ROUTING_TABLE_LIFETIME = 10.0
 _DOWN_NODE_EXCLUSION_TIME = 10.0
 _MAX_BACKOFF = 1.0
 _CONCURRENT_PING_COUNT = 32
+# Behind a load balancer, each attempt may reach another node.
+_FIRST_CONNECTION_ATTEMPT_COUNT = 3
 # After this many nodes in a row were down, the routing table may be stale, so the seeds come first.
 _MAX_DOWN_NODE_COUNT = 2
 # The cluster remembers a request token for 600 s. A later retry could be applied a second time.
@@ -48,8 +50,11 @@ class Dispatcher:
         self._exclusion_end_times: dict[str, float] = {}
         self._down_node_count = 0
 
-        failures = list(map_concurrently(self._ping_node, seed_endpoints, _CONCURRENT_PING_COUNT))
-        if all(failures):
+        for _ in range(_FIRST_CONNECTION_ATTEMPT_COUNT):
+            failures = list(map_concurrently(self._ping_node, seed_endpoints, _CONCURRENT_PING_COUNT))
+            if not all(failures):
+                break
+        else:
             raise UnavailableError("no node answers: " + "; ".join(failures))
         self._refresh_table(seed_endpoints[failures.index("")])
 
