@@ -13,7 +13,7 @@ none. The download had one timeout in total.
 ## Fix
 
 A member that has not stored the term, or reaches no majority, counts as absent after five election timeouts. Foreign and corrupt directories are checked
-first, so that this timeout cannot skip those checks. Any waiting member's log or database revision proves a commit. The download's timeout covers each read.
+first, so that this timeout cannot skip those checks. Any waiting member's log or stored head proves a commit. The download's timeout covers each read.
 
 ## Tests
 

@@ -20,6 +20,11 @@ A member that differs from a serving majority keeps its files as `diverged-ID` a
 
 Confirming each commit at a second member was rejected: it adds a round trip to every write.
 
+A model tester found two mistakes in the first version. A member with a damaged compaction number answered once with a huge revision, which outranked all
+later records of the witnesses, and a later recovery lost a write. Records are now ordered by counters in the head, and that number is checked. And a
+damaged version counter on a follower kept learners out, because only they compared it. Now only keys and values are compared, and the serving members
+compare all of them once a learner has failed.
+
 ## Tests
 
 `test_earlier_version_of_a_key_is_never_served`, `test_diverged_replica_is_replaced_and_kept` and `test_members_without_a_majority_for_any_replica_keep_all`.

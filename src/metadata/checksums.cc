@@ -36,6 +36,12 @@ uint64_t GetHeadClusterId(std::string stored_head) {
   return head.ParseFromString(RemoveChecksum(std::move(stored_head))) ? head.revision().cluster_id() : 0;
 }
 
+uint64_t GetHeadPosition(std::string stored_head) {
+  pb::Head head;
+  if (!head.ParseFromString(RemoveChecksum(std::move(stored_head)))) return 0;
+  return head.revision().sequence() + head.renewal_count();
+}
+
 bool MatchesValueChecksum(const pb::Head& head, uint64_t checksum) {
   return !head.has_value_checksum() || head.value_checksum().sequence() != head.revision().sequence() ||
          head.value_checksum().checksum() == checksum;

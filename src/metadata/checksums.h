@@ -30,6 +30,9 @@ bool HasValidChecksum(std::string_view key, std::string_view stored);
 // Returns the cluster ID in a head with its checksum, or 0 if that is empty or malformed.
 uint64_t GetHeadClusterId(std::string stored_head);
 
+// The same for CommitReceipt.head_position.
+uint64_t GetHeadPosition(std::string stored_head);
+
 // Returns false only if `head` has a current value_checksum, and that differs from `checksum`.
 bool MatchesValueChecksum(const pb::Head& head, uint64_t checksum);
 

@@ -10,7 +10,8 @@ namespace {
 
 void KeepNewerRecord(CommitRecord& kept, const CommitRecord& candidate) {
   const auto get_order = [](const CommitRecord& record) {
-    return std::tuple(record.receipt().term(), record.receipt().revision(), record.index());
+    return std::tuple(record.receipt().term(), record.receipt().head_position(), record.receipt().revision(),
+                      record.index());
   };
   if (get_order(kept) < get_order(candidate)) kept = candidate;
 }

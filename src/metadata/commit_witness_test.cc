@@ -98,5 +98,15 @@ TEST_F(CommitWitnessTest, AnotherClusterGetsNeitherAReportNorAPromise) {
   }
 }
 
+TEST_F(CommitWitnessTest, WrongRevisionOfOneMemberHidesNoLaterCommit) {
+  for (const auto& [head_position, revision] : {std::pair(10, 1 << 24), std::pair(11, 12)}) {
+    RecordCommitRequest request;
+    request.mutable_record()->mutable_receipt()->set_head_position(head_position);
+    request.mutable_record()->mutable_receipt()->set_revision(revision);
+    witnesses_[0].RecordCommit(request);
+  }
+  EXPECT_EQ(witnesses_[0].AnswerQuery({}).newest_record().receipt().head_position(), 11);
+}
+
 }  // namespace
 }  // namespace snapknn::metadata

@@ -71,6 +71,17 @@ uint64_t ReadCurrentPairs(BoltFile& file, ContentVerifier& verifier) {
   return revision;
 }
 
+// etcd raises its revision to these numbers. Both exceed that of the newest record if that was a deletion.
+void RequirePlausibleCompaction(BoltFile& file, uint64_t newest_revision) {
+  const uint64_t scheduled = ReadMetaNumber(file, "scheduledCompactRev");
+  const uint64_t finished = ReadMetaNumber(file, "finishedCompactRev");
+  if (finished == scheduled || (finished < scheduled && scheduled <= std::max<uint64_t>(newest_revision, 1)))
+    return;
+  throw Error(ErrorCode::kInvalid,
+              "the database ends at revision {}, but has compactions at revisions {} and {}", newest_revision,
+              finished, scheduled);
+}
+
 // No head recurs, so a transaction that expects a head is the end of that head.
 void RequireCurrentHead(const std::string& stored_head, uint64_t applied_index, const RaftLog& log) {
   if (stored_head.empty()) return;
@@ -118,11 +129,11 @@ DatabaseSummary VerifyDatabaseFile(const std::filesystem::path& path, const Raft
     if (applied_index > 0 && !file.HasBucket("key"))
       throw Error(ErrorCode::kInvalid, "the database lacks the bucket of the keys");
     ContentVerifier verifier;
-    const uint64_t revision = ReadCurrentPairs(file, verifier);
+    RequirePlausibleCompaction(file, ReadCurrentPairs(file, verifier));
     verifier.VerifyRows();
     RequireCurrentHead(verifier.GetStoredHead(), applied_index, log);
     const std::string& head = verifier.GetStoredHead();
-    return {.revision = revision,
+    return {.head_position = GetHeadPosition(head),
             .head_cluster_id = head.empty() ? FindHeadClusterId(log) : GetHeadClusterId(head)};
   } catch (const Error& error) {
     if (error.GetCode() != ErrorCode::kInvalid || snapshot_index > 0 || applied_index > last_index) throw;

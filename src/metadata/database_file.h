@@ -9,7 +9,7 @@
 namespace snapknn::metadata {
 
 struct DatabaseSummary {
-  uint64_t revision = 0;  // etcd's revision of the newest change.
+  uint64_t head_position = 0;  // As in CommitReceipt.
   uint64_t head_cluster_id = 0;
   // If not empty, the file has this damage and must not be used, but etcd can rebuild it from the log.
   std::string damage;

@@ -159,9 +159,10 @@ Task<std::optional<CommitReceipt>> EtcdStore::TryCommit(MetadataTransaction tran
   CommitReceipt receipt;
   receipt.set_term(GetTerm(response));
   receipt.set_revision(GetRevision(response));
+  const std::string stored_head = AppendChecksum(head_key_, transaction.new_head);
+  receipt.set_head_position(GetHeadPosition(stored_head));
   // No head recurs, so the checksum that is stored with it identifies the transaction.
-  receipt.set_fingerprint(
-      AppendChecksum(head_key_, transaction.new_head).substr(transaction.new_head.size()));
+  receipt.set_fingerprint(stored_head.substr(transaction.new_head.size()));
   co_return receipt;
 }
 

@@ -165,7 +165,7 @@ void MemberDirectory::SummarizeReplica(uint64_t replica_id, const RaftLog& log, 
   summary.set_head_cluster_id(database.head_cluster_id);
   *summary.mutable_position() = position;
   *summary.mutable_replica_file() = file;
-  summary.set_database_revision(database.revision);
+  summary.set_head_position(database.head_position);
   summary.set_is_database_damaged(!database.damage.empty());
 }
 

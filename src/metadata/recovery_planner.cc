@@ -81,7 +81,7 @@ Task<bool> RecoveryPlanner::HoldsCommit(const MemberState& state, const CommitRe
   const DiskSummary& disk = state.disk();
   if (disk.position().term() != commit.term()) co_return disk.position().term() > commit.term();
   // The log no longer has the entries that its snapshot covers.
-  if (disk.database_revision() >= commit.revision()) co_return true;
+  if (commit.head_position() != 0 && disk.head_position() >= commit.head_position()) co_return true;
   if (!logs_.contains(disk.replica_id())) {
     RaftLog log = co_await peers_.DownloadLog(state.address(), disk.replica_id(), download_timeout);
     logs_[disk.replica_id()] = std::move(log);

@@ -65,9 +65,7 @@ class RevisionReader {
       if (pair.key < first_key || (end_key[0] != '\0' && pair.key >= end_key))
         damage_ = "a read has returned a key outside its range";
       RecordDamage([&] { verifier_.AddPair(pair.key, pair.value); });
-      const uint64_t hash =
-          HashKey(fmt::format("{} {} {}", HashKeyValue(pair.key, pair.value),
-                              GetIntegerField(fields, "mod_revision"), GetIntegerField(fields, "version")));
+      const uint64_t hash = HashKeyValue(pair.key, pair.value);
       digests_.all_keys ^= hash;
       if (pair.key == head_key_) digests_.head = hash;
       page.pairs.push_back(std::move(pair));

@@ -341,7 +341,7 @@ class Supervisor {
       co_return true;
     const ClusterView view = co_await peers_.PollMembers(GetCallTimeout());
     const bool is_verified = co_await VerifyOwnReplica(view);
-    if (has_served_ && std::ranges::any_of(view.states, &MemberState::has_received_corrupt_file)) {
+    if (has_served_ && std::ranges::any_of(view.states, &MemberState::has_refused_copy)) {
       const Duration start_time = runtime_.GetMonotonicTime();
       co_await VerifyOwnFiles();
       next_verification_time_ += kVerificationPauseFactor * (runtime_.GetMonotonicTime() - start_time);
@@ -363,7 +363,6 @@ class Supervisor {
     if (etcd_) etcd_->PauseProcess();
     co_await RunJob(runtime_, Pool::kStorage, find_damage);
     if (!damage->empty()) {
-      state_.set_has_received_corrupt_file(learner_.has_value());
       ApplyVerdict(ReplicaVerdict::kCorrupt, {.damage = *damage});
     }
     if (etcd_) etcd_->ResumeProcess();
@@ -372,6 +371,7 @@ class Supervisor {
   // Returns whether a majority confirms the running replica. Throws Error if it must not be used any more.
   Task<bool> VerifyOwnReplica(ClusterView view) {
     const bool is_learner = learner_.has_value();
+    const bool is_suspected = std::ranges::any_of(view.states, &MemberState::has_refused_copy);
     const uint64_t generation_id = learner_ ? learner_->generation_id : state_.generation_id();
     std::erase_if(view.states, [&](const MemberState& state) {
       // A replica that is not verified yet is no evidence against one that is.
@@ -379,9 +379,10 @@ class Supervisor {
              (has_served_ && state.phase() == MemberState::STARTING);
     });
     // After a promotion, the rows have just been compared.
-    const VerificationOptions options{.is_learner = is_learner,
-                                      .compares_all_keys = is_learner || (state_.has_plan() && !has_served_),
-                                      .call_options = GetCallOptions()};
+    const VerificationOptions options{
+        .is_learner = is_learner,
+        .compares_all_keys = is_learner || is_suspected || (state_.has_plan() && !has_served_),
+        .call_options = GetCallOptions()};
     auto outcome =
         co_await CatchError(VerifyReplica(runtime_, own_etcd_, std::move(view.states), tls_, options));
     if (!outcome.IsOk()) {
@@ -397,6 +398,7 @@ class Supervisor {
 
   bool ApplyVerdict(ReplicaVerdict verdict, const VerificationResult& result) {
     if (verdict == ReplicaVerdict::kCorrupt) {
+      state_.set_has_refused_copy(learner_.has_value());
       throw Error(ErrorCode::kStorage, "stopping etcd, because {} is corrupt: {}",
                   learner_ ? "the database from the leader" : "its database", result.damage);
     }
@@ -416,6 +418,7 @@ class Supervisor {
     const bool is_disputed = verdict == ReplicaVerdict::kDisputed;
     if (is_disputed && now - *mismatch_start_time_ < GetCallTimeout() * GetBackoffFactor()) return false;
     etcd_.reset();
+    state_.set_has_refused_copy(learner_.has_value());
     if (!learner_ && is_disputed) {
       for (const MemberState& peer : result.differing_peers) state_.add_disputed_addresses(peer.address());
     } else if (!learner_) {
@@ -475,7 +478,7 @@ class Supervisor {
     has_served_ = true;
     state_.clear_failed_session_count();
     state_.clear_obstacle();
-    state_.clear_has_received_corrupt_file();
+    state_.clear_has_refused_copy();
     state_.set_phase(MemberState::SERVING);
     if (MayLackEntries(state_.full_recoveries(), state_.disk())) directory_.MarkReplicasDiverged(member_id_);
     state_.clear_disk();

@@ -202,3 +202,30 @@ def test_rejoin_does_not_copy_damage_that_reads_do_not_show(start_member_cluster
     kill_members(members)
     start_members(members)
     assert members[0].read_all() == pairs
+
+
+@pytest.mark.parametrize("name", [b"finishedCompactRev", b"scheduledCompactRev"])
+def test_wrong_revision_is_refused_before_etcd_starts(start_member_cluster, name):
+    (member,) = start_member_cluster(1)
+    member.write_keys("key", 50)
+    member.call_etcd("kv/compaction", {"revision": "10", "physical": True}, 60)
+    stop_members([member])
+    flip_bits(member, [match.end() + 4 for match in re.finditer(name, find_database(member).read_bytes())])
+    member.start()
+    assert "is corrupt" in member.wait_for_refusal()
+
+
+def test_diverged_follower_does_not_keep_another_member_out(start_member_cluster):
+    members = start_member_cluster()
+    members[0].write_keys("key", 300)
+    pairs = stop_members(members)
+    start_members(members)
+    wait_for_phase(members)
+    diverged, restarted, _ = sorted(members, key=is_leader)
+    damage_value(diverged, b"value 100")
+    restarted.kill()
+    restarted.start()
+    wait_for_phase([restarted])
+    wait_until(
+        lambda: all(member.read_all() == pairs for member in members), "all members have the right keys"
+    )
