@@ -20,4 +20,5 @@ The CSV tests in tests/tools/test_ambiguous_imports.py.
 
 ## Cost and limits
 
-Notes below a table must be deleted. The second reading ends with its block, which is extended by up to 1 MiB for it.
+Notes below a table must be deleted. The reader buffers the text after a block until the second reading ends, up to the row limit of 64 MiB per file.
+Extending the block by 1 MiB instead missed longer values, and those that started within the extension.

@@ -17,4 +17,5 @@ The tests of pairs in tests/tools/test_ambiguous_imports.py.
 
 ## Cost and limits
 
-A shell's glob cannot be told from a typed list, so wholly unrelated names from a glob are still paired in order.
+A shell's glob cannot be told from a typed list that is sorted, so unrelated names are refused if both lists may be sorted, even if their order was right.
+A list that is not sorted counts as typed, although several globs in a row can also produce it.

@@ -147,6 +147,20 @@ def test_text_with_backslash_escapes_does_not_become_a_row(empty_cluster, client
     assert_items(client, [0], VECTORS[:1])
 
 
+@pytest.mark.parametrize("compress", [bytes, gzip.compress])
+def test_long_text_with_backslash_escapes_does_not_become_rows(empty_cluster, client, tmp_path, compress):
+    lines = f"1,{TEXTS[1]},{'b' * 1000}\n" * 3000
+    text = f'id,vector,title\n0,{TEXTS[0]},"a\\"\n{lines}'
+    (path := tmp_path / "a.csv").write_bytes(compress(f'{text}1,{TEXTS[1]},c"\n'.encode()))
+    arguments = [empty_cluster, "import", "--items", path, "--batch-size=16KiB", "--wait"]
+    assert "--quoting backslash" in get_error_output(*arguments)
+    run_command(*arguments, "--quoting=backslash")
+    assert_items(client, [0], VECTORS[:1])
+    path.write_bytes(compress(text.encode()))
+    run_command(*arguments)
+    assert_items(client, range(2), VECTORS)
+
+
 def save_pairs(directory, vector_names, id_names):
     for kind in ("vectors", "ids"):
         (directory / kind).mkdir()
@@ -178,6 +192,15 @@ def test_pairs_that_contradict_the_names_are_refused(module_cluster, tmp_path, n
     assert "the names do not show" in get_error_output(
         module_cluster, "import", *save_pairs(tmp_path, *names), "--dry-run"
     )
+
+
+@pytest.mark.parametrize("id_names", [["a", "b"], ["a", "B"], ["B", "a"], ["é", "z"]])
+def test_globs_with_unrelated_names_are_not_paired(module_cluster, tmp_path, id_names):
+    arguments = save_pairs(tmp_path, ["old", "new"], id_names)[:4]
+    id_paths = [tmp_path / f"ids/{name}.npy" for name in id_names]
+    assert "a glob" in get_error_output(module_cluster, "import", *arguments, *id_paths, "--dry-run")
+    arguments[1:3] = reversed(arguments[1:3])
+    run_command(module_cluster, "import", *arguments, *id_paths, "--dry-run")
 
 
 def test_directories_with_unrelated_names_are_not_paired(module_cluster, tmp_path):

@@ -43,7 +43,10 @@ def test_last_row_of_an_id_wins_across_formats(empty_cluster, tmp_path):
         np.lib.format.write_array(file, vectors[:30], version=(3, 0))
     np.hstack([np.full((30, 1), 8, "i4"), vectors[30:60].view("i4")]).tofile(files[1])
     files[2].write_bytes(np.array([30, 8], "u4").tobytes() + vectors[60:].tobytes())
-    id_files = [save_array(tmp_path / f"{index}.npy", part) for index, part in enumerate(np.split(ids, 3))]
+    id_files = [
+        save_array(tmp_path / f"{path.stem}_ids.npy", part)
+        for path, part in zip(files, np.split(ids, 3), strict=True)
+    ]
 
     users_file = save_array(tmp_path / "u.npy", USERS)
     arguments = [

@@ -369,16 +369,69 @@ def test_int96_in_a_map_of_another_case(empty_cluster, client, tmp_path):
     assert_items(client, IDS, VECTORS, EXPECTED_TIMES)
 
 
-def test_long_text_is_decoded_in_small_frames(module_cluster, tmp_path):
-    row_count = 80_000
-    vectors = pa.DictionaryArray.from_arrays([0] * row_count, [str(LISTS[0]).ljust(10_000)])
-    path = tmp_path / "a.parquet"
-    parquet.write_table(pa.table({"id": range(row_count), "vector": vectors}), path, store_schema=False)
+def measure_peak_bytes(cluster, path):
     # A child's peak memory starts at that of its parent, so a new process starts the import.
     script = (
         "import resource, subprocess, sys; subprocess.check_call(sys.argv[1:]); "
         "print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss)"
     )
-    command = [BINARY, "import", "--endpoint", module_cluster.endpoints[0], "--items", path, "--dry-run"]
+    command = [BINARY, "import", "--endpoint", cluster.endpoints[0], "--items", path, "--dry-run"]
     peak_kib = int(subprocess.check_output([sys.executable, "-c", script, *command]).split()[-1])
-    assert peak_kib * 1024 < 1e9
+    return peak_kib * 1024
+
+
+def test_long_text_is_decoded_in_small_frames(module_cluster, tmp_path):
+    row_count = 80_000
+    vectors = pa.DictionaryArray.from_arrays([0] * row_count, [str(LISTS[0]).ljust(10_000)])
+    path = tmp_path / "a.parquet"
+    parquet.write_table(pa.table({"id": range(row_count), "vector": vectors}), path, store_schema=False)
+    assert measure_peak_bytes(module_cluster, path) < 1e9
+
+
+def write_long_table(path, columns, **options):
+    row_count = len(next(iter(columns.values())))
+    vectors = pa.FixedSizeListArray.from_arrays(np.ones(8 * row_count, np.float32), 8)
+    parquet.write_table(pa.table({"id": np.arange(row_count), "vector": vectors} | columns), path, **options)
+    return path
+
+
+@pytest.mark.parametrize("layout", ["wide", "leading_nulls", "dictionary"])
+def test_unread_columns_need_little_memory(module_cluster, tmp_path, layout):
+    if layout == "wide":
+        text = pa.array([f"{row:0200}" for row in range(5000)])
+        columns = {f"feature_{index}": text for index in range(500)}
+    else:
+        indices = pa.array(np.zeros(60_000, np.int32), mask=np.arange(60_000) < 1000)
+        columns = {"license": pa.DictionaryArray.from_arrays(indices, ["text " * 3000])}
+    path = write_long_table(
+        tmp_path / "a.parquet", columns, compression="zstd", store_schema=layout == "dictionary"
+    )
+    assert measure_peak_bytes(module_cluster, path) < 700e6
+
+
+@pytest.mark.parametrize("is_dictionary", [False, True])
+def test_samples_are_aligned_with_the_expire_times(module_cluster, tmp_path, is_dictionary):
+    rows = np.arange(30_000)
+    has_time = rows % 7 > 0
+    meta = pa.array([f'{{"{"ttl" if flag else "age"}": 60}}{" " * 500}' for flag in has_time])
+    arguments = [
+        module_cluster,
+        "import",
+        "--items",
+        tmp_path / "a.parquet",
+        "--batch-size=50KiB",
+        "--dry-run",
+    ]
+
+    def write_rows():
+        columns = {
+            "expire_time_ms": pa.array(rows + TIMES[0], mask=~has_time),
+            "meta": meta.dictionary_encode() if is_dictionary else meta,
+        }
+        write_long_table(tmp_path / "a.parquet", columns, row_group_size=15_000)
+
+    write_rows()
+    run_command(*arguments)
+    has_time[29_000] = False
+    write_rows()
+    assert 'row 29000: "meta.ttl" looks like an expire time' in get_error_output(*arguments)

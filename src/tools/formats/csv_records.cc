@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "tools/formats/field_text.h"
 
@@ -27,15 +28,6 @@ size_t FindClosingQuote(std::string_view text, size_t start, CsvQuoting quoting)
     }
   }
   return text.size();
-}
-
-bool EndsWithinBackslashValue(const CsvRecord& record, CsvDialect dialect) {
-  if (dialect.quoting != CsvQuoting::kRfc4180 || !HasBackslashQuote(record)) return false;
-  dialect.quoting = CsvQuoting::kBackslash;
-  std::string_view text = record.text;
-  CsvRecord other;
-  TakeCsvRecord(text, dialect, other);
-  return other.has_open_quote;
 }
 
 }  // namespace
@@ -92,17 +84,25 @@ void CsvBlockReader::SkipRecord(const CsvDialect& dialect) {
   unread_.first_line_number += record.line_count;
 }
 
+void CsvBlockReader::BufferBackslashRecord(size_t start, CsvDialect dialect) {
+  dialect.quoting = CsvQuoting::kBackslash;
+  for (CsvRecord record;;) {
+    std::string_view text = unread_.text.substr(start);
+    TakeCsvRecord(text, dialect, record);
+    const size_t size = record.text.size();
+    if (!record.has_open_quote || size > kMaxLineBytes ||
+        !ExtendUnreadText(std::min(size, kMaxLineBytes - size)))
+      return;
+  }
+}
+
 CsvBlock CsvBlockReader::ReadBlock(const CsvDialect& dialect, size_t min_size, size_t max_record_count) {
-  constexpr size_t kLookaheadBytes = 1 << 20;
   bool has_more_text = unread_.text.size() > min_size || ExtendUnreadText(min_size);
   CsvRecord record;
   size_t size = 0;
   uint64_t line_count = 0;
   size_t record_count = 0;
-  size_t lookahead_end = 0;
-  const auto is_within_limits = [&] { return size <= min_size && record_count < max_record_count; };
-  while (is_within_limits() || size < lookahead_end) {
-    if (size == unread_.text.size() && (size >= lookahead_end || !ExtendUnreadText(kLookaheadBytes))) break;
+  while (size <= min_size && record_count < max_record_count && size < unread_.text.size()) {
     std::string_view rest = unread_.text.substr(size);
     TakeCsvRecord(rest, dialect, record);
     if (record.has_open_quote && has_more_text && record.text.size() <= kMaxLineBytes) {
@@ -110,13 +110,14 @@ CsvBlock CsvBlockReader::ReadBlock(const CsvDialect& dialect, size_t min_size, s
       has_more_text = ExtendUnreadText(record.text.size());
       continue;
     }
-    if (is_within_limits() && EndsWithinBackslashValue(record, dialect))
-      lookahead_end = size + kLookaheadBytes;
-    size = unread_.text.size() - rest.size();
+    const size_t start = std::exchange(size, unread_.text.size() - rest.size());
+    if (dialect.quoting == CsvQuoting::kRfc4180 && HasBackslashQuote(record))
+      BufferBackslashRecord(start, dialect);
     ++record_count;
     line_count += record.line_count;
   }
-  CsvBlock block{{unread_.owner, unread_.text.substr(0, size)}, unread_.first_line_number};
+  CsvBlock block{
+      {unread_.owner, unread_.text.substr(0, size)}, unread_.first_line_number, unread_.text.size() - size};
   unread_.text.remove_prefix(size);
   unread_.first_line_number += line_count;
   return block;

@@ -41,6 +41,9 @@ inline bool HasBackslashQuote(const CsvRecord& record) {
 
 struct CsvBlock : TextBuffer {
   uint64_t first_line_number = 1;
+  // This many bytes after `text` are valid too. With backslash escapes, each record of `text` ends within
+  // them, is never closed, or exceeds kMaxLineBytes.
+  size_t lookahead_size = 0;
 };
 
 // Divides a file, which may be compressed, into blocks of whole records.
@@ -53,13 +56,13 @@ class CsvBlockReader {
   const CsvBlock& PeekStart(size_t min_size);
   void SkipRecord(const CsvDialect& dialect);
 
-  // Returns an empty block at the end of the file. A record whose quote is never closed ends its block. A
-  // block exceeds both limits by up to 1 MiB rather than end within what backslash escapes would make a
-  // quoted value.
+  // Returns an empty block at the end of the file. A record whose quote is never closed ends its block.
   CsvBlock ReadBlock(const CsvDialect& dialect, size_t min_size, size_t max_record_count = SIZE_MAX);
 
  private:
   bool ExtendUnreadText(size_t min_size) { return unread_.AppendBlock(lines_.ReadBlock(min_size)); }
+  // Reads until the record at `start` of the unread text is complete with backslash escapes.
+  void BufferBackslashRecord(size_t start, CsvDialect dialect);
 
   LineReader lines_;
   CsvBlock unread_;

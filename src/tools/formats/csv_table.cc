@@ -179,7 +179,9 @@ void VisitRecords(const std::shared_ptr<const CsvFile>& file, const CsvBlock& bl
       continue;
     CheckRecord(*file, record, line_number);
     if (!file->options.quoting && HasBackslashQuote(record) &&
-        HasOtherBackslashReading(record, header, {record.text.begin(), block.text.end()})) {
+        HasOtherBackslashReading(
+            record, header,
+            {record.text.begin(), block.text.data() + block.text.size() + block.lookahead_size})) {
       ThrowAtLine(
           *file, line_number,
           "the row is valid with both kinds of escapes, but has other values with each; pass --quoting "

@@ -37,9 +37,9 @@ enum BufferIndex : uint8_t {
   kTimes,
   kVectorSizes,
   kVectors,
+  kSampleName,
   kSampleRows,
-  kSampleNameSizes,
-  kSampleNames,
+  kSampleTimeFlags,
   kSampleSizes,
   kSamples,
   kBufferCount
@@ -47,7 +47,15 @@ enum BufferIndex : uint8_t {
 using TableFrame = std::array<std::string, kBufferCount>;
 
 // read_parquet.py describes these values.
-enum class FrameKind : uint8_t { kFloatVectors, kTextVectors, kMissingId, kMissingVector, kNamedVectors };
+enum class FrameKind : uint8_t {
+  kFloatVectors,
+  kTextVectors,
+  kMissingId,
+  kMissingVector,
+  kNamedVectors,
+  kSamples,
+  kSamplesWithExpireColumn
+};
 
 struct FrameHeader {
   uint64_t first_row;
@@ -75,6 +83,29 @@ class ValueCursor {
   std::string_view values_;
 };
 
+void VisitSamples(const TableFrame& frame, FrameHeader header,
+                  std::span<const std::string_view> unread_columns, RowVisitor visit) {
+  UnreadValue value{.column = frame[kSampleName]};
+  TableRow row{.path = frame[kPath],
+               .has_expire_column = header.kind == FrameKind::kSamplesWithExpireColumn,
+               .unread_columns = unread_columns,
+               .unread_values = {&value, 1},
+               .is_sample = true};
+  const std::vector<uint64_t> row_offsets = CopyArray<uint64_t>(frame[kSampleRows]);
+  ValueCursor samples(frame[kSampleSizes], frame[kSamples]);
+  for (size_t index = 0; index < row_offsets.size(); ++index) {
+    value.text = samples.TakeValue();
+    row.expire_time_ms = frame[kSampleTimeFlags].at(index) != 0 ? std::optional<int64_t>(-1) : std::nullopt;
+    try {
+      visit(row);
+    } catch (const Error& error) {
+      throw Error(ErrorCode::kInvalid, "{}: row {}: {}", row.path, header.first_row + row_offsets[index],
+                  error.what());
+    }
+    row.unread_columns = {};
+  }
+}
+
 void VisitFrame(const std::shared_ptr<const TableFrame>& frame_owner, const TableOptions& options,
                 RowVisitor visit) {
   const TableFrame& frame = *frame_owner;
@@ -93,6 +124,10 @@ void VisitFrame(const std::shared_ptr<const TableFrame>& frame_owner, const Tabl
   } catch (const Error& error) {
     throw Error(ErrorCode::kInvalid, "{}: {}", frame[kPath], error.what());
   }
+  if (header.kind == FrameKind::kSamples || header.kind == FrameKind::kSamplesWithExpireColumn) {
+    VisitSamples(frame, header, unread_columns, visit);
+    return;
+  }
   ValueCursor ids(frame[kIdSizes], frame[kIds]);
   ValueCursor times(frame[kTimeSizes], frame[kTimes]);
   ValueCursor vectors(frame[kVectorSizes], frame[kVectors]);
@@ -100,18 +135,10 @@ void VisitFrame(const std::shared_ptr<const TableFrame>& frame_owner, const Tabl
   RowDecoder decoder(
       options,
       {.path = frame[kPath], .has_expire_column = times.HasValue(), .unread_columns = unread_columns}, "row");
-  const std::vector<uint64_t> sample_rows = CopyArray<uint64_t>(frame[kSampleRows]);
-  ValueCursor sample_names(frame[kSampleNameSizes], frame[kSampleNames]);
-  ValueCursor samples(frame[kSampleSizes], frame[kSamples]);
-  auto sample_row = sample_rows.begin();
-  std::vector<UnreadValue> unread_values;
   for (uint64_t row_index = header.first_row; ids.HasValue(); ++row_index) {
-    unread_values.clear();
-    for (; sample_row != sample_rows.end() && header.first_row + *sample_row == row_index; ++sample_row)
-      unread_values.push_back({sample_names.TakeValue(), samples.TakeValue()});
-    decoder.VisitRow({ids.TakeValue(), times.TakeValue(), vectors.TakeValue(),
-                      header.kind == FrameKind::kTextVectors, unread_values},
-                     row_index, visit);
+    decoder.VisitRow(
+        {ids.TakeValue(), times.TakeValue(), vectors.TakeValue(), header.kind == FrameKind::kTextVectors},
+        row_index, visit);
   }
 }
 

@@ -9,7 +9,8 @@ buffers: the path; the index of the first row and the FrameKind, as uint64; and 
 each for the names of the unread columns, the IDs, the expire times and the vectors. The first of such a
 pair has each value's size in bytes as int32, and the second has the concatenated values. A null has size 0.
 IDs and times are always text, so that they are parsed by the same code as those of every other format.
-The last five buffers are those of sample_values.py.
+The last five buffers are those of sample_values.py. Frames with samples have no rows, and follow the rows of
+their row group. Each covers one column, so that memory does not grow with the number of unread columns.
 """
 
 import collections
@@ -37,7 +38,7 @@ from encode_columns import (
     is_spark_vector,
     is_text,
 )
-from sample_values import encode_samples, may_be_time, may_have_fields
+from sample_values import coalesce_arrays, encode_samples, find_filled_rows, may_be_time, may_have_fields
 
 # Each decoding thread runs at most this far ahead of the output.
 QUEUE_SIZE = 32
@@ -45,6 +46,11 @@ QUEUE_BYTES = 32 << 20
 # A frame has fewer rows than requested if their stored columns are larger than this.
 MAX_BATCH_BYTES = 12 << 20
 MEASURED_ROW_COUNT = 256
+# No metadata bounds the decoded size of repeated text, so unread columns are decoded in small steps.
+SAMPLE_STEP_ROW_COUNT = 512
+SAMPLE_BATCH_BYTES = 2 << 20
+# Each batch of a dictionary type has a copy of the dictionary, but only an index per row.
+DICTIONARY_BATCH_ROW_COUNT = 1 << 18
 MAX_THREAD_COUNT = 8
 INT96_TYPE = pa.timestamp("ms", "UTC")  # Spark writes INT96 in UTC.
 # pyarrow 14 cannot verify page checksums.
@@ -62,13 +68,15 @@ Section = tuple[str, Iterator[Frame]]
 
 
 class FrameKind(enum.IntEnum):
-    """The last three kinds have no rows. They carry the names that the error message offers instead."""
+    """Kinds 2 to 4 have no rows. They carry the names that the error message offers instead."""
 
     FLOAT_VECTORS = 0
     TEXT_VECTORS = 1
     MISSING_ID = 2
     MISSING_VECTOR = 3
     NAMED_VECTORS = 4
+    SAMPLES = 5
+    SAMPLES_WITH_EXPIRE_COLUMN = 6
 
 
 @dataclasses.dataclass(frozen=True)
@@ -142,12 +150,17 @@ def list_leaf_columns(
             yield path, field.type
 
 
+def list_map_columns(name: str, array: pa.Array) -> dict[str, str]:
+    """Returns the keys of the map `name` by their names as nested columns."""
+    return {f"{name}.{key}": key for key in pc.unique(array.keys).to_pylist()}
+
+
 def expand_map(
     name: str, expire_column: str | None, columns: Columns, arrays: dict[str, pa.Array], has_int96: bool
 ) -> Columns:
     """Treats the keys of the map `name` as nested columns. Adds `expire_column` to `arrays` if it is one."""
     array = arrays[name]
-    keys = {f"{name}.{key}": key for key in pc.unique(array.keys).to_pylist()}
+    keys = list_map_columns(name, array)
     expire_column = expire_column and match_name(expire_column, list(keys))
     if expire_column is not None and expire_column in keys:
         times = pc.map_lookup(array, pa.scalar(keys.pop(expire_column), array.type.key_type), "last")
@@ -189,10 +202,7 @@ def encode_frame(path: str, first_row: int, columns: Columns, arrays: dict[str, 
             else [b"", b""]
         ),
         *encode_vectors(vectors, columns.vector, first_row),
-        *encode_samples(
-            {name: array for name, array in arrays.items() if name not in columns.list_read_names()},
-            arrays[columns.expire_time] if columns.expire_time else pa.nulls(len(ids)),
-        ),
+        *[b""] * 5,
     ]
 
 
@@ -244,9 +254,17 @@ def split_parquet_file(path: str, requested: Columns, settings: Settings) -> Ite
         if (may_have_fields(types[name]) or (columns.expire_time and may_be_time(types[name])))
         and names.count(name) == 1
     ]
-    stored_names = [name for name in columns.list_read_names() if name in names] + sampled_names
     # The keys of a map are not in the schema, and one of them may hold the expire times.
     map_names = [name for name in sampled_names if pa.types.is_map(types[name]) and not columns.expire_time]
+    expire_name = (requested.expire_time or "").lower()
+    read_map_names = [name for name in map_names if expire_name.startswith(f"{name.lower()}.")]
+    # The samples of these maps report their keys as the unread columns.
+    unread_map_names = set(map_names) - set(read_map_names)
+    columns = dataclasses.replace(
+        columns, unread=tuple(name for name in columns.unread if name not in unread_map_names)
+    )
+    stored_names = [name for name in columns.list_read_names() if name in names] + read_map_names
+    paths_by_name = dict(zip(names, column_paths, strict=True))
     prefixes = tuple(f"{name}." for name in stored_names)
     stored_indices = [
         index for index, column in enumerate(file.schema) if f"{column.path}.".startswith(prefixes)
@@ -269,22 +287,59 @@ def split_parquet_file(path: str, requested: Columns, settings: Settings) -> Ite
                 )
         return max(row_bytes, 1)
 
+    def extract_column(batch: pa.RecordBatch, name: str) -> pa.Array:
+        array = get_column(batch, paths_by_name[name])
+        return get_plain_array(array).cast(casts[name]) if name in casts else array
+
+    def read_unread_column(reader: ParquetFile, group_index: int, name: str) -> Iterator[pa.Array]:
+        group = metadata.row_group(group_index)
+        step = min(
+            SAMPLE_STEP_ROW_COUNT, MAX_BATCH_BYTES * group.num_rows // max(group.total_byte_size, 1) + 1
+        )
+        row_count = DICTIONARY_BATCH_ROW_COUNT if pa.types.is_dictionary(types[name]) else step
+        for batch in reader.iter_batches(row_count, [group_index], [name], use_threads=False):
+            array = extract_column(batch, name)
+            yield from (array.slice(start, step) for start in range(0, len(array), step))
+
+    def sample_row_group(
+        group_index: int, first_row: int, kind: FrameKind, has_time: pa.Array
+    ) -> Iterator[Frame]:
+        reader = open_file(metadata)
+        for name in sampled_names:
+            offset = 0
+            for array in coalesce_arrays(read_unread_column(reader, group_index, name), SAMPLE_BATCH_BYTES):
+                keys = (list(list_map_columns(name, array)) or [name]) if name in unread_map_names else []
+                yield [
+                    *encode_frame_start(path, first_row + offset, kind, keys),
+                    *[b""] * 6,
+                    *encode_samples(name, array, has_time.slice(offset, len(array))),
+                ]
+                offset += len(array)
+
     def decode_row_group(group_index: int, first_row: int) -> Iterator[Frame]:
         row_count = min(settings.chunk_row_count, MAX_BATCH_BYTES // estimate_row_bytes(group_index) + 1)
+        group_first_row, sample_kind, time_masks = first_row, FrameKind.SAMPLES, []
         for batch in read_batches(group_index, row_count):
-            arrays = {name: get_column(batch, column_paths[names.index(name)]) for name in stored_names}
+            arrays = {name: extract_column(batch, name) for name in stored_names}
             if columns.id not in names and index_range is not None:
                 arrays[columns.id] = pa.array(index_range[first_row : first_row + len(batch)], pa.int64())
-            for name in casts.keys() & arrays.keys():
-                arrays[name] = get_plain_array(arrays[name]).cast(casts[name])
             if columns.is_id_inferred and first_row == 0:
                 check_index_has_ids(columns.id, get_plain_array(arrays[columns.id]), settings)
             batch_columns = columns
-            for name in map_names:
+            for name in read_map_names:
                 has_int96 = any(other.startswith(f"{name}.") for other in int96_paths)
                 batch_columns = expand_map(name, requested.expire_time, batch_columns, arrays, has_int96)
             yield encode_frame(path, first_row, batch_columns, arrays)
             first_row += len(batch)
+            if sampled_names and batch_columns.expire_time:
+                sample_kind = FrameKind.SAMPLES_WITH_EXPIRE_COLUMN
+                time_masks.append(find_filled_rows(get_plain_array(arrays[batch_columns.expire_time])))
+            elif sampled_names:
+                time_masks.append(pa.repeat(False, len(batch)))
+        if time_masks:
+            yield from sample_row_group(
+                group_index, group_first_row, sample_kind, pa.concat_arrays(time_masks)
+            )
 
     first_row = 0
     for group_index in range(metadata.num_row_groups):

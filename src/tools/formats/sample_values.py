@@ -4,14 +4,15 @@ Sending every value would be slow. For each column, the sample has its first val
 time, its first in a row without one, and all text that may be JSON in the rows without one.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 import pyarrow as pa
 import pyarrow.compute as pc
 from encode_columns import Frame, encode_text, get_plain_array, get_values_buffer, is_text
 
-# A sample is a column name, row indices and the text of those rows.
-Sample = tuple[str, pa.Array, pa.Array]
+# A sample is row indices and the text of those rows.
+Sample = tuple[pa.Array, pa.Array]
+SEARCHED_PREFIX_ROW_COUNT = 256
 
 
 def is_list(data_type: pa.DataType) -> bool:
@@ -47,14 +48,29 @@ def format_values(array: pa.Array) -> pa.Array:
     return (array.cast(pa.int64()) if pa.types.is_duration(array.type) else array).cast(pa.string())
 
 
-def sample_scalars(name: str, array: pa.Array, mask: pa.Array, with_json: bool) -> Iterator[Sample]:
+def find_first_filled_row(array: pa.Array, mask: pa.Array) -> pa.Array:
+    """Returns at most one index. Most columns need only the search of a prefix."""
+    for row_count in (SEARCHED_PREFIX_ROW_COUNT, len(array)):
+        rows = pc.indices_nonzero(pc.and_(mask[:row_count], find_filled_rows(array[:row_count])))
+        if len(rows) > 0:
+            break
+    return rows[:1]
+
+
+def has_opening_bracket(array: pa.Array) -> bool:
+    """This search of all text at once is much faster than a regular expression per value."""
+    text = bytes(array.buffers()[2] or b"")
+    return b"{" in text or b"[" in text
+
+
+def sample_scalars(array: pa.Array, mask: pa.Array, with_json: bool) -> Iterator[Sample]:
     if not pc.any(mask).as_py():
         return
-    rows = pc.indices_nonzero(pc.and_(mask, find_filled_rows(array)))[:1]
-    yield name, rows, format_values(array.take(rows))
-    if with_json and is_text(array.type):
+    rows = find_first_filled_row(array, mask)
+    yield rows, format_values(array.take(rows))
+    if with_json and is_text(array.type) and has_opening_bracket(array):
         rows = pc.indices_nonzero(pc.and_(mask, pc.match_substring_regex(array, r'^[\s"]*[\[{]')))
-        yield name, rows, array.take(rows)
+        yield rows, array.take(rows)
 
 
 def list_nested_values(array: pa.Array, mask: pa.Array) -> Iterator[pa.Array]:
@@ -79,7 +95,7 @@ def list_nested_values(array: pa.Array, mask: pa.Array) -> Iterator[pa.Array]:
             for text in list_nested_values(child, mask):
                 yield pc.binary_join_element_wise('{"', field.name, '": ', text, "}", "")
     elif may_be_time(array.type):
-        for _, _, text in sample_scalars("", array, mask, with_json=True):
+        for _, text in sample_scalars(array, mask, with_json=True):
             yield text
 
 
@@ -88,28 +104,36 @@ def get_searchable_array(array: pa.Array) -> pa.Array:
     return array.cast(pa.string()) if is_text(array.type) else array
 
 
-def encode_samples(arrays: dict[str, pa.Array], times: pa.Array) -> Frame:
-    """Returns the ascending row indices as uint64, and a buffer pair each for the names and the values."""
-    has_time = find_filled_rows(times)
+def coalesce_arrays(arrays: Iterable[pa.Array], min_bytes: int) -> Iterator[pa.Array]:
+    """Concatenates consecutive `arrays` until they have `min_bytes`."""
+    pending: list[pa.Array] = []
+    byte_count = 0
+    for array in map(get_searchable_array, arrays):
+        pending.append(array)
+        byte_count += array.get_total_buffer_size()
+        if byte_count >= min_bytes:
+            yield pa.concat_arrays(pending)
+            pending, byte_count = [], 0
+    if pending:
+        yield pa.concat_arrays(pending)
+
+
+def encode_samples(name: str, array: pa.Array, has_time: pa.Array) -> Frame:
+    """Returns `name`, the row indices as uint64, their `has_time` as uint8, and a buffer pair of values."""
     has_no_time = pc.invert(has_time)
-    rows_without_time = pc.indices_nonzero(has_no_time)
     samples: list[Sample] = []
-    for name, stored_array in arrays.items():
-        array = get_searchable_array(stored_array)
-        if may_be_time(array.type):
-            samples += sample_scalars(name, array, has_time, with_json=False)
-            samples += sample_scalars(name, array, has_no_time, with_json=True)
-        elif len(rows_without_time) > 0:
-            for text in list_nested_values(array, has_no_time):
-                samples.append((name, pa.repeat(rows_without_time[0], len(text)), text))
-    if not samples:
-        return [b""] * 5
-    rows = pa.concat_arrays([rows for _, rows, _ in samples])
-    names = pa.concat_arrays([pa.repeat(name, len(rows)) for name, rows, _ in samples])
-    values = pa.concat_arrays([text for _, _, text in samples])
-    order = pc.sort_indices(rows)
+    if may_be_time(array.type):
+        samples += sample_scalars(array, has_time, with_json=False)
+        samples += sample_scalars(array, has_no_time, with_json=True)
+    elif len(rows_without_time := pc.indices_nonzero(has_no_time)) > 0:
+        for text in list_nested_values(array, has_no_time):
+            samples.append((pa.repeat(rows_without_time[0], len(text)), text))
+    # The importer gets a frame's column names with its first sample, so there is always one.
+    samples.append((pa.array([0], pa.uint64()), pa.array([""])))
+    rows = pa.concat_arrays([rows for rows, _ in samples])
     return [
-        get_values_buffer(rows.take(order)),
-        *encode_text(names.take(order)),
-        *encode_text(values.take(order)),
+        name.encode(),
+        get_values_buffer(rows),
+        get_values_buffer(has_time.take(rows).cast(pa.uint8())),
+        *encode_text(pa.concat_arrays([text for _, text in samples])),
     ]

@@ -55,8 +55,11 @@ struct TableRow {
   bool has_expire_column = false;         // It is also true if the value is null.
   // A format whose rows all have the same columns reports these names only with the first row of a chunk.
   std::span<const std::string_view> unread_columns;
-  std::span<const UnreadValue> unread_values;  // Parquet reports only those that sample_values.py selects.
+  std::span<const UnreadValue> unread_values;  // Parquet reports them only in samples.
   std::string_view expire_text;                // It is empty for arrays.
+  // A sample adds unread columns and values to a row of an earlier chunk. It has no ID or vector, and its
+  // `expire_time_ms` is -1 if that row has any expire time.
+  bool is_sample = false;
 };
 
 using RowVisitor = absl::FunctionRef<void(const TableRow&)>;

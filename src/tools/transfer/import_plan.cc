@@ -91,9 +91,17 @@ class SourceValidator {
     };
   }
 
+  void MergeSummaries(RowKind kind, RowBatch& rows) {
+    const MutexLock lock(mutex_);
+    (kind == RowKind::kItem ? plan_.item_time_summaries[rows.path] : plan_.user_time_summary)
+        .MergeFrom(std::exchange(rows.time_summary, {}));
+    if (plan_.unread_columns.size() < kMaxUnreadColumnCount) plan_.unread_columns.merge(rows.unread_columns);
+  }
+
   void ValidateChunk(const formats::TableChunk& chunk, PlannedBatch batch) {
     const RowSource& source = plan_.sources[batch.source_index];
     RowBatch rows = ReadRowBatch(source, chunk, plan_.rules, row_count_hint_);
+    if (!rows.path.empty()) MergeSummaries(source.kind, rows);
     if (rows.ids.empty()) return;
     progress_bar_.AddProgress(rows.ids.size());
     batch.content_hash = HashRows(source.kind, rows);
@@ -107,9 +115,6 @@ class SourceValidator {
 
     const MutexLock lock(mutex_);
     plan_.expired_row_count += expired_row_count;
-    (source.kind == RowKind::kItem ? plan_.item_time_summaries[rows.path] : plan_.user_time_summary)
-        .MergeFrom(std::exchange(rows.time_summary, {}));
-    if (plan_.unread_columns.size() < kMaxUnreadColumnCount) plan_.unread_columns.merge(rows.unread_columns);
     if (!source.is_array && byte_count <= free_cache_bytes_) {
       free_cache_bytes_ -= byte_count;
       batch.cached_rows = std::move(rows);

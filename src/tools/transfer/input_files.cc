@@ -161,6 +161,20 @@ void CheckLabelsAgree(const PathList& vector_files, const PathList& matches, std
   }
 }
 
+// Returns whether `left` follows `right` in the C locale, in locales that ignore case, and by numeric value.
+// Locales disagree about characters other than ASCII letters and digits.
+bool IsDescendingInEveryLocale(const fs::path& left, const fs::path& right) {
+  const auto [left_end, right_end] = std::ranges::mismatch(left.native(), right.native());
+  return left_end != left.native().end() && right_end != right.native().end() &&
+         absl::ascii_isalnum(*left_end) && absl::ascii_isalnum(*right_end) && *left_end > *right_end &&
+         absl::ascii_tolower(*left_end) > absl::ascii_tolower(*right_end) &&
+         SplitName(left.native()) > SplitName(right.native());
+}
+
+bool MayBeGlobExpansion(const PathList& paths) {
+  return std::ranges::adjacent_find(paths, IsDescendingInEveryLocale) == paths.end();
+}
+
 }  // namespace
 
 PathList ExpandDirectories(const PathList& paths) {
@@ -205,10 +219,12 @@ PathList PairFiles(const PathList& vector_files, const PathList& companion_files
       std::ranges::is_sorted(vector_numbers) && std::ranges::is_sorted(companion_numbers) &&
       std::ranges::equal(name_matches, companion_files, is_consistent_with_order)) {
     CheckLabelsAgree(vector_files, companion_files, flag);
-    if (has_given_order) return companion_files;
+    if (has_given_order && !(MayBeGlobExpansion(vector_files) && MayBeGlobExpansion(companion_files)))
+      return companion_files;
     throw Error(ErrorCode::kInvalid,
                 "the names do not show which {} file belongs to {}; give the files of each pair the same "
-                "number, or list the files in matching order instead of their directory",
+                "number, import each pair separately, or list the files in matching order, which must not be "
+                "the alphabetical order of a directory or a glob",
                 flag, vector_files[0].string());
   }
   const size_t index = std::ranges::find_if(number_matches, &fs::path::empty) - number_matches.begin();

@@ -59,14 +59,9 @@ RowBatch ReadRowBatch(const RowSource& source, const formats::TableChunk& chunk,
   UnreadTimeChecker time_checker(source, rules.expire_column, rules.ignored_columns, batch.time_summary);
   batch.vectors.reserve(row_count_hint * rules.space.dimension);
   chunk([&](const formats::TableRow& row) {
-    checker.CheckVector(row.vector);
+    if (!row.is_sample) checker.CheckVector(row.vector);
     time_checker.CheckRow(row);
-    const int64_t expire_time_ms = checker.ResolveExpireTime(row);
-    if (batch.ids.empty()) batch.path = row.path;
-    batch.ids.push_back(row.id);
-    batch.vectors.insert(batch.vectors.end(), row.vector.begin(), row.vector.end());
-    if (source.is_array ? row.has_expire_column : source.kind == RowKind::kItem)
-      batch.expire_times.push_back(expire_time_ms);
+    if (batch.path.empty()) batch.path = row.path;
     for (const std::string_view column : row.unread_columns) {
       if (batch.unread_columns.size() < kMaxUnreadColumnCount && !batch.unread_columns.contains(column) &&
           FindEnclosingName(rules.ignored_columns, column) == nullptr &&
@@ -74,6 +69,12 @@ RowBatch ReadRowBatch(const RowSource& source, const formats::TableChunk& chunk,
         batch.unread_columns.emplace(column);
       }
     }
+    if (row.is_sample) return;
+    const int64_t expire_time_ms = checker.ResolveExpireTime(row);
+    batch.ids.push_back(row.id);
+    batch.vectors.insert(batch.vectors.end(), row.vector.begin(), row.vector.end());
+    if (source.is_array ? row.has_expire_column : source.kind == RowKind::kItem)
+      batch.expire_times.push_back(expire_time_ms);
   });
   return batch;
 }

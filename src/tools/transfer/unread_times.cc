@@ -4,6 +4,7 @@
 #include <absl/strings/match.h>
 
 #include <algorithm>
+#include <array>
 #include <charconv>
 #include <regex>
 #include <utility>
@@ -16,16 +17,40 @@ namespace {
 
 using formats::QuoteText;
 
+std::string ConvertToSnakeCase(std::string_view name) {
+  std::string result;
+  char previous = 0;
+  for (const char character : name) {
+    if (absl::ascii_islower(previous) && absl::ascii_isupper(character)) result += '_';
+    result += absl::ascii_tolower(character);
+    previous = character;
+  }
+  return result;
+}
+
 bool ResemblesExpireTime(std::string_view column) {
   constexpr size_t kMaxMatchedBytes = 200;
-  static const std::regex kCaseChange("([a-z])([A-Z])");
+  // std::regex is too slow for every key of JSON text. Each match of kPattern starts at one of kStems, or one
+  // character before it.
+  constexpr std::array<std::string_view, 9> kStems = {"exp",       "deadline", "time", "not", "valid",
+                                                      "available", "visible",  "live", "ttl"};
   static const std::regex kPattern(
       "expir|deadline|time.?to.?live|not.?after|(valid|available|visible|live).?(until|till|to|thru|through)("
       "[^a-z]|$)|"
-      "(^|[^a-z])ttl([^a-z]|$)|(^|[.])exp([^a-z]?(at|date|time|ts|ms)([^a-z]|$)|$)",
-      std::regex::icase);
-  return std::regex_search(
-      std::regex_replace(std::string(column.substr(0, kMaxMatchedBytes)), kCaseChange, "$1_$2"), kPattern);
+      "(^|[^a-z])ttl([^a-z]|$)|(^|[.])exp([^a-z]?(at|date|time|ts|ms)([^a-z]|$)|$)");
+  const std::string name = ConvertToSnakeCase(column.substr(0, kMaxMatchedBytes));
+  const auto matches_at = [&](size_t start) {
+    namespace flags = std::regex_constants;
+    return std::regex_search(
+        name.data() + start, name.data() + name.size(), kPattern,
+        flags::match_continuous | (start > 0 ? flags::match_not_bol : flags::match_default));
+  };
+  for (const std::string_view stem : kStems) {
+    for (size_t start = name.find(stem); start != std::string::npos; start = name.find(stem, start + 1)) {
+      if (matches_at(start) || (start > 0 && matches_at(start - 1))) return true;
+    }
+  }
+  return false;
 }
 
 // Every time or duration has a digit near its start, unlike a Boolean or any spelling of null.
@@ -113,7 +138,7 @@ bool UnreadTimeChecker::IsUnreadExpireColumn(std::string_view column) {
     if (name == nullptr) return true;
     summary_.dropping_names.insert(*name);
   }
-  checked_columns_.emplace(column);
+  InsertName(checked_columns_, column);
   return false;
 }
 
