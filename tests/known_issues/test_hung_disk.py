@@ -24,8 +24,10 @@ def test_node_with_a_hung_disk_answers_an_export(tmp_path):
 
     def send_writes(endpoint):
         with contextlib.suppress(redis.RedisError):
-            for _ in range(5):
-                Client(endpoint, timeout_s=2).send_write(Write(range(50_000), np.ones((50_000, 2))))
+            for _ in range(2):
+                Client(endpoint, timeout_s=2).send_write(
+                    Write(np.arange(500_000), np.ones((500_000, 2), "f4"))
+                )
 
     with concurrent.futures.ThreadPoolExecutor(20) as executor:  # Only concurrent writes block all threads.
         list(executor.map(send_writes, bed.endpoints * 4))

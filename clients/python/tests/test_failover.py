@@ -7,6 +7,7 @@ import subprocess
 import sys
 import threading
 import time
+import types
 
 import numpy as np
 import pytest
@@ -207,3 +208,15 @@ def test_first_connection_to_a_load_balancer_is_repeated(nodes):
     replies = [DISCONNECT, DISCONNECT, "PONG"]
     nodes.handlers[b"PING"], nodes.replies = lambda *_: replies.pop(0), [7]
     assert snapknn.Client(nodes.endpoints[0], use_routing=False).expire_items([1]) == 7
+
+
+@pytest.mark.parametrize("clock_name", ["monotonic", "time"])
+def test_write_in_doubt_is_not_resent_after_a_suspension(nodes, monkeypatch, clock_name):
+    """The monotonic clock stops while a machine is suspended, and the wall clock may be set back."""
+    clocks = types.SimpleNamespace(monotonic=time.monotonic, time=time.time)
+    clocks.sleep = lambda _: setattr(clocks, clock_name, lambda: getattr(time, clock_name)() + 720)
+    monkeypatch.setattr("snapknn.dispatcher.time", clocks)
+    nodes.replies = [DISCONNECT, Exception("BUSY full"), 7]
+    with pytest.raises(snapknn.UnknownOutcomeError, match="token"):
+        snapknn.Client(nodes.endpoints).expire_items([1])
+    assert len(nodes.requests) == 2

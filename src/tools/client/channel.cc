@@ -13,6 +13,7 @@ namespace snapknn::client {
 namespace {
 
 using Clock = std::chrono::steady_clock;
+using WallClock = std::chrono::system_clock;
 using std::chrono::milliseconds;
 
 constexpr milliseconds kConnectTimeout = 5s;
@@ -50,13 +51,19 @@ RespReply ClientChannel::RunCommand(const std::vector<std::string_view>& argumen
   std::optional<Clock::time_point> deadline;
   Clock::time_point report_time = Clock::now() + kRetryReportDelay;
   bool may_be_applied = false;
+  // The monotonic clock stops while the machine is suspended, and the wall clock may be set back.
+  Clock::time_point resend_deadline = Clock::time_point::max();
+  WallClock::time_point wall_resend_deadline = options_.resend_deadline;
   milliseconds backoff = kFirstBackoff;
 
   for (size_t attempt_count = 1;; ++attempt_count) {
     const Clock::time_point start_time = Clock::now();
+    const WallClock::time_point wall_start_time = WallClock::now();
     bool is_sent = false;
     try {
       if (!connection_) Connect();
+      if (Clock::now() >= resend_deadline || WallClock::now() >= wall_resend_deadline)
+        throw Error(ErrorCode::kInvalid, "the cluster may have forgotten the token of an earlier attempt");
       is_sent = true;
       RespReply reply;
       RunOperation(ExchangeCommand(command, reply), options_.request_timeout);
@@ -73,7 +80,12 @@ RespReply ClientChannel::RunCommand(const std::vector<std::string_view>& argumen
         throw;
       may_be_applied |= is_sent && code != ErrorCode::kBusy && arguments.front() == "KNN.WRITE";
       if (!deadline) deadline = Clock::now() + call.retry_timeout.value_or(options_.retry_timeout);
-      if (may_be_applied) deadline = std::min(*deadline, start_time + options_.unknown_write_retry_timeout);
+      if (may_be_applied) {
+        resend_deadline = std::min(resend_deadline, start_time + options_.unknown_write_retry_timeout);
+        wall_resend_deadline =
+            std::min(wall_resend_deadline, wall_start_time + options_.unknown_write_retry_timeout);
+        deadline = std::min(*deadline, resend_deadline);
+      }
       if (Clock::now() >= *deadline) {
         throw Error(may_be_applied ? ErrorCode::kUnknown : code, "{} failed after {} attempts: {}",
                     arguments.front(), attempt_count, error.what());

@@ -28,6 +28,8 @@ struct ClientOptions {
   // How long after an attempt that may have been applied a write is still retried. The cluster remembers a
   // request token for 600 s, so a later retry could apply the write twice.
   std::chrono::milliseconds unknown_write_retry_timeout{500'000};
+  // No command is sent after this time. It is for a write that an earlier process may have sent.
+  std::chrono::system_clock::time_point resend_deadline = std::chrono::system_clock::time_point::max();
   // If set, it receives a message, at most once per call, when a call has been failing for several seconds.
   std::function<void(const std::string&)> report_retries;
 

@@ -248,6 +248,16 @@ TEST(ClientTest, RepeatsItsFirstConnectionToALoadBalancer) {
   EXPECT_EQ(GetWriteError({.endpoints = {server.GetEndpoint()}, .password = "secret"}), std::nullopt);
 }
 
+TEST(ClientTest, DoesNotResendAWriteIfItsTokenMayHaveExpiredDuringTheBackoff) {
+  // After seven failures, the backoff is at least 160 ms.
+  std::deque<std::string> replies(6, "-BUSY x\r\n");
+  replies.insert(replies.end(), {"-UNKNOWN x\r\n", ":7\r\n"});
+  ScriptedServer server(replies);
+  EXPECT_EQ(GetWriteError({.endpoints = {server.GetEndpoint()}, .unknown_write_retry_timeout = 100ms}),
+            ErrorCode::kUnknown);
+  EXPECT_EQ(server.GetCommands().size(), 7);
+}
+
 TEST(ClientTest, ConvertsListsAndRecords) {
   const UserList expected{{UINT64_MAX}, {-0.5}};
   ScriptedServer server({fmt::format("*2\r\n:3\r\n*2\r\n$-1\r\n*2\r\n$8\r\n{}\r\n$8\r\n{}\r\n",

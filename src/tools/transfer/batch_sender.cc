@@ -130,7 +130,11 @@ void SendRecordedRequest(client::Client& client, const client::ClientOptions& co
   if (progress.GetPendingRange(batch).end > range.begin) {
     // The retries of an earlier run's request must end while the cluster remembers its token.
     client::ClientOptions options = connection;
-    options.retry_timeout = std::min(options.retry_timeout, progress.GetResendTimeout(batch));
+    const auto start_time = std::chrono::system_clock::now();
+    const std::chrono::milliseconds resend_timeout = progress.GetResendTimeout(batch);
+    options.retry_timeout = std::min(options.retry_timeout, resend_timeout);
+    if (resend_timeout != std::chrono::milliseconds::max())
+      options.resend_deadline = start_time + resend_timeout;
     options.waits_for_join = false;
     resend_client.emplace(std::move(options));
   }

@@ -8,7 +8,7 @@ import socket
 import ssl
 import struct
 import sys
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -99,7 +99,13 @@ class ConnectionPool:
         self._idle: dict[str, collections.deque[_Connection]] = {}
 
     def send_command(
-        self, endpoint: str, command: Sequence[Argument], timeout: float, *, reconnects: bool = False
+        self,
+        endpoint: str,
+        command: Sequence[Argument],
+        timeout: float,
+        *,
+        reconnects: bool = False,
+        before_send: Callable[[], None] | None = None,
     ) -> Any:
         """Makes one attempt, with `reconnects` on a new connection. Raises TransientError or SnapknnError."""
         if self._process_id != os.getpid():
@@ -111,6 +117,8 @@ class ConnectionPool:
                 connection = None if reconnects else idle.pop()
             connection = connection or self._open_connection(endpoint, timeout)
             connection.set_timeout(timeout)
+            if before_send is not None:
+                before_send()
             reply = _exchange_command(connection, command)
         except (redis.ResponseError, redis.AuthenticationError) as error:
             failure = _translate_error_reply(error, endpoint)

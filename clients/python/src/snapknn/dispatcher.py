@@ -2,6 +2,7 @@
 
 import collections
 import contextlib
+import functools
 import itertools
 import random
 import time
@@ -30,6 +31,12 @@ _FIRST_CONNECTION_ATTEMPT_COUNT = 3
 _MAX_DOWN_NODE_COUNT = 2
 # The cluster remembers a request token for 600 s. A later retry could be applied a second time.
 _MAX_WRITE_RETRY_TIME = 500.0
+
+
+def _check_token_age(start_time: float, unix_start_time: float) -> None:
+    """The monotonic clock stops while the machine is suspended, and the wall clock may be set back."""
+    if max(time.monotonic() - start_time, time.time() - unix_start_time) >= _MAX_WRITE_RETRY_TIME:
+        raise UnknownOutcomeError("KNN.WRITE cannot be retried: the cluster may have forgotten its token")
 
 
 class Dispatcher:
@@ -73,16 +80,23 @@ class Dispatcher:
         """
         deadline = time.monotonic() + retry_timeout
         is_write_in_doubt = False
+        check_token_age = None
         failed_endpoints: collections.deque[str] = collections.deque(maxlen=2)
         for attempt_index in itertools.count():
             endpoint = self._select_endpoint(user_id, failed_endpoints)
-            start_time = time.monotonic()
+            start_time, unix_start_time = time.monotonic(), time.time()
             if wait_deadline is not None:
                 attempt_timeout = min(
                     attempt_timeout, max(wait_deadline - start_time, 0) + self._routing_timeout
                 )
             try:
-                reply = self._send_command(endpoint, command, attempt_timeout, endpoint in failed_endpoints)
+                reply = self._send_command(
+                    endpoint,
+                    command,
+                    attempt_timeout,
+                    reconnects=endpoint in failed_endpoints,
+                    before_send=check_token_age,
+                )
             except (InvalidError, AccessDeniedError) as error:
                 if is_write_in_doubt:
                     raise UnknownOutcomeError(f"KNN.WRITE cannot be retried: {error}") from None
@@ -94,7 +108,8 @@ class Dispatcher:
                 if error.is_node_down:
                     self._exclude_node(endpoint)
                     self._down_node_count += 1
-                if error.is_outcome_unknown and command[0] == "KNN.WRITE":
+                if error.is_outcome_unknown and command[0] == "KNN.WRITE" and not is_write_in_doubt:
+                    check_token_age = functools.partial(_check_token_age, start_time, unix_start_time)
                     is_write_in_doubt = True
                     deadline = min(deadline, start_time + _MAX_WRITE_RETRY_TIME)
                 if time.monotonic() >= deadline:
@@ -123,10 +138,10 @@ class Dispatcher:
         return ""
 
     def _send_command(
-        self, endpoint: str, command: Sequence[Argument], timeout: float, reconnects: bool
+        self, endpoint: str, command: Sequence[Argument], timeout: float, **options: Any
     ) -> Any:
         try:
-            return self._pool.send_command(endpoint, command, timeout, reconnects=reconnects)
+            return self._pool.send_command(endpoint, command, timeout, **options)
         except WrongClusterError as error:
             if endpoint in self._seed_endpoints:
                 raise
