@@ -11,7 +11,7 @@ request changed nothing, and the join then cleared the mark.
 **Fix.** The request is refused if the remaining members have no live majority. That alone is too little, because nodes can fail during a drain: a node is also retired only while the
 others have a majority, and `problems` names a drain that waits. A drain of a retired member retires its newest process.
 
-The fault scenario `drain` repeats its request until the node has left, and so found a third fault. Each request started an epoch, which interrupted the moves, and a drain under load
+A first version of the fault scenario `drain` repeated its request until the node had left, and so found a third fault. Each request started an epoch, which interrupted the moves, and a drain under load
 took over 60 s. A request that changes nothing now commits nothing (`RepeatedDrainRequestStartsNoEpoch`).
 
 **Tests.** `SegmentSafetyTest.DrainThatWouldRemoveTheMajorityIsRefused`, `AcceptedDrainWaitsWhileTheMajorityNeedsTheNode` and `DrainOfARejoiningNodeTakesEffect`.

@@ -19,7 +19,7 @@ placement of that transaction. Nodes outside the placement [get it in heartbeat 
 
 **Why the tests missed it.** The simulation discarded a machine as soon as its drain ended, and the fault matrix had no drain. Both noticed a missing copy only if further
 faults took all others, which their limits on faults nearly rule out. The simulation now compares each commit with the disks (`tests/simulation/segment_audit.h`), and lets
-drained nodes run on. With release 0.3.0, 80 of 300 seeds then commit a segment with one or two copies on live members. The scenario `drain` does the replacement on real processes.
+drained nodes run on. With release 0.3.0, 80 of 300 seeds then commit a segment with one or two copies on live members. The scenario `drain` does the replacement on real processes. Release 0.3.0 survives its drains of four of nine nodes, and loses segments at six.
 
 **Tests.** `SegmentSafetyTest.DrainedNodeStoresWritesOnMembers` and `WriteIsStoredAgainIfAHolderRestartsBeforeItsCommit`. The first version of the latter let the commit
 precede the new placement. No rule can refuse that commit: it equals a failure just after the acknowledgment.

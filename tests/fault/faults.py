@@ -277,14 +277,14 @@ def inject_quorum_rollback(
 def inject_drain(testbed: Testbed, targets: list[Host]) -> Injection:
     """Clients keep using the targets after their drains. They return with empty disks."""
 
-    def request_drain(host: Host) -> bool:
-        coordinator = testbed.find_coordinator()
-        testbed.call_node(coordinator, Client.execute, "KNN.ADMIN", "DRAIN", host.name)
-        status = testbed.call_node(coordinator, Client.get_status)
-        return bool(status) and host.name in status["drained_nodes"]
+    def request_drain(host: Host) -> object:
+        return testbed.call_node(testbed.find_coordinator(), Client.execute, "KNN.ADMIN", "DRAIN", host.name)
 
     for host in targets:
-        wait_until(partial(request_drain, host), f"{host} is drained", PROGRESS_TIMEOUT_S)
+        wait_until(partial(request_drain, host), f"the drain of {host} is accepted", PROGRESS_TIMEOUT_S)
+        testbed.wait_for_status(
+            lambda status, host=host: host.name in status["drained_nodes"], f"{host} is drained"
+        )
     yield
     for host in targets:
         host.kill(signal.SIGTERM)

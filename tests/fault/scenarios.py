@@ -130,7 +130,12 @@ _OPTION_SCENARIOS = {
         ]
         for fault in ("hung_disk", "unreadable_disk", "blocked_port")
     },
-    "drain": ["--node-count=9", "drain:node+node+node+node", "drain:coordinator+node+node+node"],
+    "drain": [
+        "--node-count=9",
+        "drain:node+node+node+node",
+        "drain:coordinator+node+node+node",
+        "drain:domain0+domain1",
+    ],
     "failure_domains": [
         *("--node-count=9", "set_domains:nodes"),
         *(f"{fault}:domain{index}" for fault in ("empty_disk", "partition") for index in range(3)),
