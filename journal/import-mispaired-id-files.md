@@ -11,9 +11,12 @@ Spaces did not separate words, so the names counted as unrelated and were paired
 Names are compared by words, then by letters, and then by numbers. Except for a match by words, a pair is refused if a word or a labeled number that varies
 in both lists is in only one of its files. The order of a directory pairs nothing.
 
+A model tester of the tools then paired `day1_shard2.npy` with `ids_s1_d2.npy`. A match by numbers now needs agreeing labels if two numbers take the same values.
+Names whose varying parts are identical, such as `v_1_2.npy` and `ids_1_2.npy`, are still a pair.
+
 ## Tests
 
-The tests of pairs in tests/tools/test_ambiguous_imports.py.
+The tests of pairs in tests/tools/test_ambiguous_imports.py and input_files_test.cc.
 
 ## Cost and limits
 

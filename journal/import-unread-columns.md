@@ -15,6 +15,8 @@ The regular expression runs only where a name has one of its stems.
 
 `read_dictionary` was not tried as a way to bound repeated text, since a column chunk can fall back to plain pages, whose values it would all hash.
 
+A manual run with pyarrow 14 showed that columns of the JSON type, which it reads as binary, were not sampled. They now are.
+
 ## Tests
 
 `test_unread_columns_need_little_memory` and `test_samples_are_aligned_with_the_expire_times` in tests/tools/test_tables.py.

@@ -147,17 +147,66 @@ std::map<std::string, std::set<size_t>> IndexVaryingLabels(const PathList& paths
   return indices;
 }
 
+[[noreturn]] void ThrowLabelMismatch(std::string_view flag, const fs::path& vector_file) {
+  throw Error(ErrorCode::kInvalid,
+              "the names do not show which {} file belongs to {}; give the files of each pair the same words "
+              "and numbers, in the same order",
+              flag, vector_file.string());
+}
+
 // Throws if a label that varies in both lists is in only one file of a pair.
 void CheckLabelsAgree(const PathList& vector_files, const PathList& matches, std::string_view flag) {
   const auto companion_labels = IndexVaryingLabels(matches);
   for (const auto& [label, indices] : IndexVaryingLabels(vector_files)) {
     const auto entry = companion_labels.find(label);
     if (entry == companion_labels.end() || entry->second == indices) continue;
-    throw Error(
-        ErrorCode::kInvalid,
-        "the names do not show which {} file belongs to {}; give the files of each pair the same words "
-        "and numbers, in the same order",
-        flag, vector_files[*indices.begin()].string());
+    ThrowLabelMismatch(flag, vector_files[*indices.begin()]);
+  }
+}
+
+// The numbers at one position of several paths.
+struct NumberColumn {
+  std::string label;  // It is the lower-case token before the number in the first path that has it.
+  NameKey values;
+};
+
+std::vector<NumberColumn> ListVaryingNumbers(const PathList& paths) {
+  std::vector<NumberColumn> columns;
+  for (const fs::path& path : paths) {
+    size_t index = 0;
+    std::string label;
+    for (const std::string& token : SplitStem(path, TokenKind::kWords)) {
+      if (IsNumber(token)) {
+        if (index == columns.size()) columns.push_back({.label = label});
+        columns[index++].values.push_back(token);
+      }
+      label = absl::AsciiStrToLower(token);
+    }
+  }
+  std::erase_if(columns, [](const NumberColumn& column) {
+    return std::ranges::adjacent_find(column.values, std::not_equal_to()) == column.values.end();
+  });
+  return columns;
+}
+
+// Two numbers that take the same values also match if one list has them in the other order. Throws unless
+// their labels, which may be abbreviated, show that the order is the same.
+void CheckNumberOrder(const PathList& vector_files, const PathList& matches, std::string_view flag) {
+  const std::vector<NumberColumn> vectors = ListVaryingNumbers(vector_files);
+  const std::vector<NumberColumn> companions = ListVaryingNumbers(matches);
+  const auto score_labels = [&](size_t vector_index, size_t companion_index) {
+    const auto [prefix, label] = std::minmax(vectors[vector_index].label, companions[companion_index].label);
+    return !prefix.empty() && label.starts_with(prefix) ? 1 : 0;
+  };
+  for (size_t second = 1; second < std::min(vectors.size(), companions.size()); ++second) {
+    for (size_t first = 0; first < second; ++first) {
+      if (score_labels(first, first) + score_labels(second, second) >
+              score_labels(first, second) + score_labels(second, first) ||
+          vectors[first].values == vectors[second].values ||
+          !std::ranges::is_permutation(vectors[first].values, vectors[second].values))
+        continue;
+      ThrowLabelMismatch(flag, vector_files[0]);
+    }
   }
 }
 
@@ -204,6 +253,7 @@ PathList PairFiles(const PathList& vector_files, const PathList& companion_files
   for (const PathList& matches : {match_tokens(TokenKind::kLetters), number_matches}) {
     if (std::ranges::any_of(matches, &fs::path::empty)) continue;
     CheckLabelsAgree(vector_files, matches, flag);
+    CheckNumberOrder(vector_files, matches, flag);
     return matches;
   }
 

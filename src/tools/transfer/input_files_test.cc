@@ -29,6 +29,24 @@ TEST(PairFilesTest, PairsSortedGlobsByTheirNumbers) {
   }
 }
 
+TEST(PairFilesTest, RefusesNumbersThatMayBeSwapped) {
+  const auto list_files = [](const char* pattern, int shard_count = 2) {
+    PathList files;
+    for (int day = 1; day <= 2; ++day) {
+      for (int shard = 1; shard <= shard_count; ++shard)
+        files.emplace_back(fmt::format(fmt::runtime(pattern), day, shard));
+    }
+    return files;
+  };
+  const PathList vector_files = list_files("day{}_shard{}.npy");
+  for (const char* pattern : {"ids_s{1}_d{0}.npy", "ids_{1}_{0}.npy", "part{1}/date{0}.npy"})
+    EXPECT_THROW(PairFiles(vector_files, list_files(pattern), "--item-ids"), Error) << pattern;
+  for (const char* pattern : {"ids_d{}_s{}.npy", "day{}/ids_{}.npy"})
+    EXPECT_EQ(PairFiles(vector_files, list_files(pattern), "--item-ids"), list_files(pattern));
+  const PathList id_files = list_files("ids_{}_{}.npy", 3);
+  EXPECT_EQ(PairFiles(list_files("day{}_shard{}.npy", 3), id_files, "--item-ids"), id_files);
+}
+
 TEST(PairFilesTest, PairsNamesWithoutNumbers) {
   EXPECT_THAT(PairFiles({"eu.npy", "eu_east.npy"}, {"eu_east_ids.npy", "eu_ids.npy"}, "--item-ids"),
               ElementsAre("eu_ids.npy", "eu_east_ids.npy"));
