@@ -10,7 +10,7 @@ The only cluster ID among the members became everyone's.
 
 ## Fix
 
-A replica records its member's address. If most directories are empty, the source must have been written under its present address.
+A replica records its member's address; for those of 0.3.0, etcd's log has it. If most directories are empty, the source must have been written under its present address.
 
 Always requiring a majority with data would have broken the growth from one member to three. A flag is not needed: copying the directory to a majority
 states the same intent.
@@ -21,4 +21,4 @@ states the same intent.
 
 ## Cost and limits
 
-A foreign directory is still accepted if 0.3.0 wrote it last, or if its member had the same address.
+A foreign directory is still accepted if its member had the same address.

@@ -150,7 +150,8 @@ void MemberDirectory::SummarizeReplica(uint64_t replica_id, const RaftLog& log, 
     summary.set_damage(database.damage);
   }
   const LogPosition position = GetLastPosition(log);
-  const ReplicaFile file = ReadReplicaFile(path);
+  ReplicaFile file = ReadReplicaFile(path);
+  if (file.address().empty()) file.set_address(FindMemberName(log, replica_id));
   if (!file.is_unverified() && IsBehind(summary.served_end_position(), position)) {
     *summary.mutable_served_position() = committed;
     *summary.mutable_served_end_position() = position;

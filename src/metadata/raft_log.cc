@@ -248,6 +248,20 @@ LogPosition GetLastPosition(const RaftLog& log) {
   return position;
 }
 
+// An entry has the key and then {"name":"NAME",...}. A snapshot has the same with escaped quotes.
+std::string FindMemberName(const RaftLog& log, uint64_t member_id) {
+  const std::string key = fmt::format("/0/members/{:x}/attributes", member_id);
+  const auto find_name = [&](const std::string& bytes) -> std::string {
+    const size_t start =
+        bytes.find_first_not_of(R"(:\")", bytes.find(':', bytes.find("\"name", bytes.find(key))));
+    return start == std::string::npos ? "" : bytes.substr(start, bytes.find_first_of(R"(\")", start) - start);
+  };
+  for (const etcd::Entry& entry : log.entries()) {
+    if (std::string name = find_name(entry.data()); !name.empty()) return name;
+  }
+  return find_name(log.snapshot_file());
+}
+
 bool IsBehind(const LogPosition& left, const LogPosition& right) {
   return std::pair(left.term(), left.index()) < std::pair(right.term(), right.index());
 }

@@ -28,6 +28,9 @@ RaftLog ParseRaftLog(std::string_view bytes);
 
 LogPosition GetLastPosition(const RaftLog& log);
 
+// Returns the name that the etcd member has published, which is its supervisor's address, or an empty string.
+std::string FindMemberName(const RaftLog& log, uint64_t member_id);
+
 // Returns whether a log that ends at `left` is less advanced than one that ends at `right`.
 bool IsBehind(const LogPosition& left, const LogPosition& right);
 

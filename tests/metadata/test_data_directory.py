@@ -21,6 +21,12 @@ def read_files(directory):
     return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
 
 
+def remove_replica_files(directory):
+    """Leaves the replicas as release 0.3.0 writes them."""
+    for path in list(directory.rglob("member/supervisor")):
+        path.unlink()
+
+
 def create_foreign_directory(start_member_cluster):
     """Returns the directory of another cluster's member, whose log outranks that of a new cluster."""
     (member,) = start_member_cluster(1)
@@ -154,9 +160,8 @@ def test_newest_directory_does_not_join_rolled_back_members(start_member_cluster
         wait_for_phase(members)
         pairs = members[0].write_keys("key", 3)
         kill_members(members)
-    if not lists_recoveries:  # As in release 0.3.0.
-        for path in list(tmp_path.rglob("member/supervisor")):
-            path.unlink()
+    if not lists_recoveries:
+        remove_replica_files(tmp_path)
     newest_disks = [member.copy_disk(tmp_path / f"newest-{member.host}") for member in members]
     for member, disk in zip(members, old_disks, strict=True):
         member.replace_disk(disk)
@@ -173,8 +178,17 @@ def test_newest_directory_does_not_join_rolled_back_members(start_member_cluster
         assert member.read_all() == pairs
 
 
-def test_empty_members_do_not_copy_a_directory_of_another_member(start_member_cluster):
-    foreign_directory = create_foreign_directory(start_member_cluster)
+@pytest.mark.parametrize("is_older_release", [False, True])
+@pytest.mark.parametrize("key_count", [1, 50])  # Without and with a Raft snapshot.
+def test_empty_members_do_not_copy_a_directory_of_another_member(
+    start_member_cluster, is_older_release, key_count
+):
+    (foreign,) = start_member_cluster(1)
+    pairs = foreign.write_keys("foreign", key_count)
+    foreign.kill()
+    foreign_directory = foreign.data_directory
+    if is_older_release:
+        remove_replica_files(foreign_directory)
     members = start_member_cluster()
     kill_members(members)
     for member, disk in zip(members, [None, None, foreign_directory], strict=True):
@@ -186,13 +200,17 @@ def test_empty_members_do_not_copy_a_directory_of_another_member(start_member_cl
     members[1].kill()
     members[1].replace_disk(foreign_directory)
     members[1].start()
-    assert members[0].read_all() == {"foreign/0": "value 0"}
+    assert members[0].read_all() == pairs
 
 
-def test_single_member_grows_to_three(start_member_cluster, tmp_path):
+@pytest.mark.parametrize("is_older_release", [False, True])
+@pytest.mark.parametrize("key_count", [1, 50])
+def test_single_member_grows_to_three(start_member_cluster, tmp_path, is_older_release, key_count):
     members = start_member_cluster(1)
-    pairs = members[0].write_keys("key", 30)
+    pairs = members[0].write_keys("key", key_count)
     kill_members(members)
+    if is_older_release:
+        remove_replica_files(tmp_path)
     hosts = [members[0].host, *create_hosts(2)]
     members[:] = [create_supervised_member(tmp_path, host, hosts) for host in hosts]
     start_members(members)
