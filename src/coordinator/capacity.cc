@@ -237,10 +237,26 @@ double Capacity::EstimateRequiredFreeBytes(const Resources& resources, const Bac
          std::max(0.0, scratch_growth);
 }
 
+double Capacity::EstimateFuturePeakDiskBytes(const Resources& resources, const Backlog& backlog) const {
+  return EstimatePeakDiskBytes(EstimateFutureBytes(backlog, EstimateBallCopies()),
+                               resources.usable_memory_bytes, resources.node_count, GetCopyCount());
+}
+
+bool Capacity::DoRowsExceedDisks(const Backlog& backlog) const {
+  return resources_.disk_bytes > 0 && EstimateFuturePeakDiskBytes(resources_, backlog) >
+                                          resources_.max_segment_bytes + resources_.scratch_bytes;
+}
+
+bool Capacity::MaySnapshotsStop(const Backlog& backlog) const {
+  if (HasRoomForRound(backlog)) return false;
+  // While a second version of all shards fits, the usual snapshots do too.
+  return failed_round_ > state_.head.round().number() ||
+         (state_.FindPendingSnapshot() != nullptr && DoRowsExceedDisks(backlog) &&
+          GetUnreferencedSegmentBytes() < state_.GetShardSegmentBytes());
+}
+
 Capacity::Demand Capacity::GetDiskDemand(const Resources& resources, const Backlog& backlog) const {
-  const double peak_bytes =
-      EstimatePeakDiskBytes(EstimateFutureBytes(backlog, EstimateBallCopies()), resources.usable_memory_bytes,
-                            resources.node_count, GetCopyCount());
+  const double peak_bytes = EstimateFuturePeakDiskBytes(resources, backlog);
   // New data must leave the reserves alone. It exists twice, since a round writes its deltas before it
   // deletes the log.
   const double used_bytes =
@@ -252,11 +268,12 @@ Capacity::Demand Capacity::GetDiskDemand(const Resources& resources, const Backl
 
 std::string Capacity::DescribeShortage(const Resources& resources, const Backlog& backlog) const {
   if (resources.node_count == 0) return "";
-  const auto describe_demand = [](const Demand& demand, std::string_view resource, std::string_view flag) {
+  const auto describe_demand = [&](const Demand& demand, std::string_view resource, std::string_view flag) {
     return fmt::format(
         "not enough {}: the data needs {}, but {} is usable if the cluster is to survive the loss of a node. "
-        "Remove items or users, add nodes, or raise {}",
-        resource, FormatByteSize(demand.needed_bytes), FormatByteSize(demand.available_bytes), flag);
+        "{} nodes, or raise {}",
+        resource, FormatByteSize(demand.needed_bytes), FormatByteSize(demand.available_bytes),
+        MaySnapshotsStop(backlog) ? "Add" : "Remove items or users, add", flag);
   };
   if (const Demand memory = GetMemoryDemand(resources, backlog); memory.IsShort()) {
     return describe_demand(
@@ -266,9 +283,15 @@ std::string Capacity::DescribeShortage(const Resources& resources, const Backlog
   const Demand disk = GetDiskDemand(resources, backlog);
   if (!disk.IsShort()) return "";
   const std::optional<std::string>& domain = resources.smallest_domain;
-  return describe_demand(
+  std::string shortage = describe_demand(
       disk, domain ? fmt::format("disk space in the failure domain '{}'", *domain) : "disk space",
       "--disk-limit");
+  const double change_bytes = state_.changes.segment_bytes * GetCopyCount();
+  if (change_bytes > (1 - kUsableDiskShare) * resources.disk_bytes) {
+    shortage += fmt::format(". The records of KNN.CHANGES take {}, which a longer snapshot interval reduces",
+                            FormatByteSize(change_bytes));
+  }
+  return shortage;
 }
 
 void Capacity::RequireHeadroomForDrain(std::string_view name, const Backlog& backlog) const {
@@ -317,7 +340,7 @@ std::string Capacity::DescribeBlockedReclamation() const {
     return "an export, a backup or a verification keeps the segments of an old snapshot";
   if (resources_.free_disk_bytes < 2 * EstimateShardDiskBytes())
     return "the disks have no room for a checkpoint. Free disk space, add nodes, or raise --disk-limit";
-  if (state_.GetSnapshotInterval(config_) == 0s)
+  if (state_.GetSnapshotInterval(config_) == 0s && state_.FindPendingSnapshot() == nullptr)
     return "obsolete segments are deleted two snapshots later, and the interval is 0. Request snapshots";
   return "";
 }
@@ -335,9 +358,9 @@ void Capacity::DescribeHeadroom(const Backlog& backlog, pb::ClusterStatus& statu
   if (!shortage.empty()) status.add_problems("the cluster is full, and has " + shortage);
   if (const std::string cause = DescribeBlockedReclamation(); !cause.empty())
     status.add_problems("the reclamation of disk space is blocked, because " + cause);
-  if (failed_round_ > state_.head.round().number() && !HasRoomForRound(backlog)) {
+  if (MaySnapshotsStop(backlog)) {
     status.add_problems(fmt::format(
-        "snapshots may stop for lack of disk space: a round has failed, and it may need {}, but {} is free. "
+        "snapshots may stop for lack of disk space: a round may need {}, but {} is free. "
         "Removals free nothing before the pending snapshots are published. Add nodes, or raise --disk-limit",
         FormatByteSize(EstimateRequiredFreeBytes(resources_, backlog)),
         FormatByteSize(GetFreeSegmentBytes() * GetCopyCount())));

@@ -51,6 +51,8 @@ class Capacity {
   // Returns whether the disks have room for the largest round that `backlog` and the next cutoff can cause,
   // and for a compaction after it.
   bool HasRoomForRound(const Backlog& backlog) const;
+  // Returns whether the rows alone need more than all live disks, so that no compaction can make that room.
+  bool DoRowsExceedDisks(const Backlog& backlog) const;
   // Returns the size of `backlog` over the disk space that a full cluster keeps for the log of removals, or 0
   // if the cluster has headroom. A longer log would take the room of the rounds that consume it.
   double GetLogShare(const Backlog& backlog) const;
@@ -58,6 +60,8 @@ class Capacity {
   void RecordFailedRound(uint64_t round) { failed_round_ = round; }
   // Returns the size of one copy of the further segments that fit on the live nodes.
   double GetFreeSegmentBytes() const;
+  // Returns the same once the nodes have deleted all segments that the metadata does not refer to.
+  double GetUnreferencedSegmentBytes() const { return ComputeUnreferencedDiskBytes() / GetCopyCount(); }
   // Returns whether segments that the metadata does not refer to may take a good part of that space.
   bool HasUndeletedSegments() const;
   // Returns whether the disks would stay far from their capacity with a second copy of all shards.
@@ -127,6 +131,10 @@ class Capacity {
   // Returns the free disk space by the metadata, which has no delay but lacks the undeleted segments.
   double ComputeUnreferencedDiskBytes() const;
   double ComputeReferencedDiskBytes() const;
+
+  double EstimateFuturePeakDiskBytes(const Resources& resources, const Backlog& backlog) const;
+  // Returns whether a round has failed without its room, or a pending snapshot may not fit.
+  bool MaySnapshotsStop(const Backlog& backlog) const;
 
   Demand GetMemoryDemand(const Resources& resources, const Backlog& backlog) const;
   Demand GetDiskDemand(const Resources& resources, const Backlog& backlog) const;

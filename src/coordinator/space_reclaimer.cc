@@ -7,8 +7,12 @@
 
 namespace snapknn::coordinator {
 
+double SpaceReclaimer::GetPendingCheckpointBytes() const {
+  return SumPendingCheckpointBytes(state_, state_.head.retained_round());
+}
+
 double SpaceReclaimer::GetAvailableBytes() const {
-  return capacity_.GetFreeSegmentBytes() + SumPendingCheckpointBytes(state_, state_.head.retained_round());
+  return capacity_.GetUnreferencedSegmentBytes() + GetPendingCheckpointBytes();
 }
 
 bool SpaceReclaimer::TryStartPass() {
@@ -21,10 +25,20 @@ bool SpaceReclaimer::TryStartPass() {
     return false;
   }
   if (is_retry) capacity_.RecordFailedRound(round);
+  const bool do_rows_exceed_disks = capacity_.DoRowsExceedDisks(backlog_);
+  if (!exhausted_bytes_ && failed_pass_count_ == 0 && do_rows_exceed_disks) {
+    exhausted_bytes_ = capacity_.GetUnreferencedSegmentBytes() + state_.GetShardSegmentBytes() -
+                       EstimateRowBytes(term_.GetConfig(), state_.head).checkpoints;
+  }
   if (exhausted_bytes_ && !is_retry) {
     const double available_bytes = GetAvailableBytes();
     exhausted_bytes_ = std::max(*exhausted_bytes_, available_bytes);
     if (available_bytes >= kRepeatShare * *exhausted_bytes_) return false;
+    // Such a pass only preserves the room of later compactions, so it can wait while twice that is free.
+    const double min_free_share =
+        std::max(1.0, 2 * GetCompactionStepShare(state_.topology->GetLiveNodes().size()));
+    const double shard_bytes = state_.GetShardSegmentBytes() - GetPendingCheckpointBytes();
+    if (do_rows_exceed_disks && available_bytes >= min_free_share * shard_bytes) return false;
   }
   started_round_.reset();
   exhausted_bytes_.reset();
@@ -88,7 +102,8 @@ Task<> SpaceReclaimer::ReclaimSpace() {
       co_await changed.WaitUntil(
           [&] { return !capacity_.HasUndeletedSegments() || HasRoom() || stop.stop_requested(); },
           5 * term_.GetConfig().failure_timeout);
-    } else if (!checkpointer_.PlanReclamation(GetAvailableBytes()).empty()) {
+    } else if (!checkpointer_.PlanReclamation(capacity_.GetFreeSegmentBytes() + GetPendingCheckpointBytes())
+                    .empty()) {
       CountProbe("pending_checkpoints_deleted");
       co_await CommitDeletions(std::bind_front(&Retention::DeletePendingCheckpoints, &retention_));
       has_awaited_deletions = false;

@@ -33,6 +33,9 @@ class SpaceReclaimer {
 
  private:
   bool HasRoom() const { return capacity_.HasRoomForRound(backlog_); }
+  double GetPendingCheckpointBytes() const;
+  // Returns the free space by the metadata, including that of pending checkpoints. The nodes' reports would
+  // add a dip for each batch of checkpoints, whose obsolete segments are deleted without a pass.
   double GetAvailableBytes() const;
   Task<> ReclaimSpace();
   // Repeats `delete_rows` in new transactions until it returns true.
@@ -49,7 +52,7 @@ class SpaceReclaimer {
   std::optional<uint64_t> started_round_;  // The number of the last round since the last pass.
   // GetAvailableBytes after a pass that has not made enough room, or any higher value since. Only a cluster
   // above its capacity gets there. Its rounds run nevertheless, because few take the space that they may
-  // need.
+  // need. If no pass can make enough room, it starts as an estimate of a pass's result.
   std::optional<double> exhausted_bytes_;
   int failed_pass_count_ = 0;
 };

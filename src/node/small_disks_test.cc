@@ -112,6 +112,15 @@ class SmallDisksTest : public ClusterFixture {
       cluster_->GetConditions(machine).min_busy_job_duration = delay;
   }
 
+  std::string PinFirstSnapshot() {
+    return DescribeResult(RunCall(cluster_->CallNode<bool>(0, [](Node& node) -> Task<bool> {
+      pb::PinRequest request;
+      request.set_snapshot(1);
+      co_await node.PinSnapshot(request);
+      co_return true;
+    })));
+  }
+
   uint64_t CountRefusedFiles() {
     uint64_t count = 0;
     for (const size_t machine : cluster_->GetMachines())
@@ -217,22 +226,14 @@ TEST_P(SmallDisksTest, LogOfRemovalsLeavesRoomForTheirRounds) {
 
 TEST_P(SmallDisksTest, EndsAnExportBeforeSnapshotsStop) {
   LoadRows(kUserCount, 2000);
-  const auto pin_snapshot = [&] {
-    return DescribeResult(RunCall(cluster_->CallNode<bool>(0, [](Node& node) -> Task<bool> {
-      pb::PinRequest request;
-      request.set_snapshot(1);
-      co_await node.PinSnapshot(request);
-      co_return true;
-    })));
-  };
   for (int count = 0; count < 24; ++count) {
-    const std::string result = pin_snapshot();
+    const std::string result = PinFirstSnapshot();
     if (count < 2) ASSERT_EQ(result, "OK");
     ExpireLayer();
     TakeCutoff();
     ASSERT_TRUE(WaitForLastCutoff());
   }
-  EXPECT_THAT(pin_snapshot(),
+  EXPECT_THAT(PinFirstSnapshot(),
               HasSubstr("GONE snapshot 1 is no longer retained, because later snapshots needed"));
   ExpectSpaceReclaimedWithoutFailure();
   ExpectStoredListsExact();
@@ -269,6 +270,60 @@ TEST_P(SmallDisksTest, ClusterAboveItsCapacityNamesARemedyThatWorks) {
   SetDiskLimits(disk_limit_bytes_);
   ASSERT_TRUE(WaitForLastCutoff());
   ExpectStoredListsExact();
+}
+
+// A pass would delay the rounds and revoke the pin, and could not make room for the largest round.
+TEST_P(SmallDisksTest, ClusterAboveItsCapacityRunsNoPassForLittleGarbage) {
+  LoadRows(kUserCount, 2000);
+  for (int count = 0; count < 6; ++count) {
+    if (count == 3) SetCapacityUsed(2.5);
+    ASSERT_EQ(PinFirstSnapshot(), "OK");
+    pb::WriteRequest request;
+    AppendValue(*request.mutable_expired_item_ids(), first_live_id_++);
+    ASSERT_TRUE(RunCall(SendWrite(0, request)).IsOk());
+    TakeCutoff();
+    ASSERT_TRUE(WaitForLastCutoff());
+  }
+  ExpectStoredListsExact();
+}
+
+TEST_P(SmallDisksTest, PendingSnapshotWithoutDiskSpaceIsReportedBeforeARoundFails) {
+  LoadRows(kUserCount, 2000);
+  ExpireLayer();
+  TakeCutoff();
+  ASSERT_TRUE(WaitForLastCutoff());
+  AdvanceTime(5s);
+  double used_bytes = 0;
+  for (const size_t machine : cluster_->GetMachines())
+    used_bytes += cluster_->GetDisk(machine).GetDiskUsage().used_bytes;
+  SetDiskLimits(1.3 * used_bytes / GetParam());
+  SetRoundDelay(500ms);
+  ExpireLayer();
+  TakeCutoff();
+  AdvanceTime(200ms);
+  const pb::ClusterStatus status = WaitForStatus();
+  ASSERT_EQ(status.epoch(), loaded_epoch_);
+  ASSERT_LT(status.snapshot().snapshot(), GetLastCutoff());
+  EXPECT_THAT(status.problems(), Contains(HasSubstr("snapshots may stop for lack of disk space")));
+  EXPECT_THAT(
+      status.problems(),
+      testing::Not(Contains(testing::AnyOf(HasSubstr("Request snapshots"), HasSubstr("Remove items")))));
+  SetRoundDelay(0s);
+  SetDiskLimits(3 * disk_limit_bytes_);
+  ASSERT_TRUE(WaitForLastCutoff());
+  ExpectStoredListsExact();
+}
+
+TEST_P(SmallDisksTest, FullClusterNamesTheChangeRecordsThatFillIt) {
+  LoadRows(kUserCount, 2000);
+  for (int count = 0; count < 40; ++count) {
+    pb::WriteRequest request;
+    AppendValue(*request.mutable_expired_item_ids(), first_live_id_++);
+    ASSERT_TRUE(RunCall(SendWrite(0, request)).IsOk());
+    TakeCutoff();
+    ASSERT_TRUE(WaitForLastCutoff());
+  }
+  EXPECT_THAT(WaitForStatus().problems(), Contains(HasSubstr("KNN.CHANGES")));
 }
 
 class SmallDisksErasureTest : public SmallDisksTest {
