@@ -16,21 +16,22 @@ from tests.support.write import Write
 @run_in_namespaces
 def test_node_with_a_hung_disk_answers_an_export(tmp_path):
     start_hosts(bed := create_testbed(tmp_path))
-    healthy_client = Client(bed.endpoints[bed.nodes.index(bed.find_coordinator())])
-    index = bed.endpoints.index(healthy_client.endpoint) - 1
-    call_with_retries(lambda: healthy_client.send_write(Write(range(1000), [[1, 2]] * 1000)))
-    snapshot = call_with_retries(healthy_client.take_snapshot)["snapshot"]
+    index = bed.nodes.index(bed.find_coordinator())
+    healthy_client = Client(bed.endpoints[index - 1])
+    for _ in range(10):  # The node then holds copies of some segments.
+        call_with_retries(lambda: healthy_client.send_write(Write(range(1000), np.random.rand(1000, 2))))
+        call_with_retries(healthy_client.take_snapshot)
     bed.nodes[index].shim.control["is_disk_hung"] = 1
 
     def send_writes(endpoint):
         with contextlib.suppress(redis.RedisError):
-            for _ in range(2):
-                Client(endpoint, timeout_s=2).send_write(
-                    Write(np.arange(500_000), np.ones((500_000, 2), "f4"))
-                )
+            for _ in range(20):
+                Client(endpoint, timeout_s=2).send_write(Write([1], [[1, 2]]))
 
     with concurrent.futures.ThreadPoolExecutor(20) as executor:  # Only concurrent writes block all threads.
         list(executor.map(send_writes, bed.endpoints * 4))
+    bed.wait_for_status(lambda status: "quarantined" in str(status["problems"]), "the node is quarantined")
+    snapshot = call_with_retries(healthy_client.take_snapshot)["snapshot"]
     client = Client(bed.endpoints[index], timeout_s=20)
     for shard in range(20):
         try:

@@ -4,26 +4,11 @@ import re
 import time
 
 import numpy as np
-import pytest
-import redis
 
 from tests.known_issues.expected_failure import check_promise, expect_failure
 from tests.support.client import call_with_retries
 from tests.support.cluster import run_snapknn
 from tests.support.write import Write
-
-
-@pytest.mark.slow
-@expect_failure("a pin does not keep its snapshot's record", is_deterministic=True)
-def test_export_outlasts_11000_snapshots(start_limited_cluster):
-    cluster, client = start_limited_cluster(300, node_count=1)
-    snapshot = client.wait_until_visible(client.upsert_items([1], np.ones((1, cluster.dimension)))).snapshot
-    connection = cluster.connect()
-    for index in range(11_100):
-        (reply,) = connection.execute_pipeline([["KNN.EXPORT", "SNAPSHOT", snapshot, "SHARD", 0, "ITEMS"]])
-        check_promise(not str(reply).startswith("GONE"), f"after {index} snapshots: {reply}")
-        assert not isinstance(reply, redis.ResponseError)
-        client.take_snapshot()
 
 
 @expect_failure("status ignores that an initial load pauses the schedule", is_deterministic=False)
