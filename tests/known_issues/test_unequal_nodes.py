@@ -50,3 +50,13 @@ def test_lost_node_in_three_failure_domains_keeps_the_disk_capacity(start_limite
         time.sleep(0.5)
         share = read_used_share()
         check_promise(share < 1.3 * initial_share, f"disk_capacity_used rose from {initial_share} to {share}")
+
+
+@expect_failure("a domain with most of the nodes may hold both copies of a shard", is_deterministic=False)
+def test_smaller_failure_domain_has_a_copy_of_every_shard(start_limited_cluster):
+    cluster, client = start_limited_cluster(300, node_count=5)
+    restart_nodes(cluster, "--failure-domain", "aabbb")
+    TopicGenerator(cluster.dimension).load_rows(client, 100, 100)
+    cluster.kill(cluster.list_processes("node")[2:])
+    (reply,) = cluster.connect().execute_pipeline([["KNN.GET", "MINSNAPSHOT", 0, "USERS", *range(100)]])
+    check_promise(isinstance(reply, list), reply)
