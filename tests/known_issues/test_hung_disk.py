@@ -1,6 +1,5 @@
 """A node reads its own copy of a segment without a timeout."""
 
-import concurrent.futures
 import contextlib
 
 import numpy as np
@@ -12,7 +11,7 @@ from tests.support.client import Client, call_with_retries
 from tests.support.write import Write
 
 
-@expect_failure("hung writes occupy the threads of local reads", is_deterministic=False)
+@expect_failure("a local read that starts before the quarantine never ends", is_deterministic=False)
 @run_in_namespaces
 def test_node_with_a_hung_disk_answers_an_export(tmp_path):
     start_hosts(bed := create_testbed(tmp_path))
@@ -22,16 +21,6 @@ def test_node_with_a_hung_disk_answers_an_export(tmp_path):
         call_with_retries(lambda: healthy_client.send_write(Write(range(1000), np.random.rand(1000, 2))))
         call_with_retries(healthy_client.take_snapshot)
     bed.nodes[index].shim.control["is_disk_hung"] = 1
-
-    def send_writes(endpoint):
-        with contextlib.suppress(redis.RedisError):
-            for _ in range(20):
-                Client(endpoint, timeout_s=2).send_write(Write([1], [[1, 2]]))
-
-    with concurrent.futures.ThreadPoolExecutor(20) as executor:  # Only concurrent writes block all threads.
-        list(executor.map(send_writes, bed.endpoints * 4))
-    bed.wait_for_status(lambda status: "quarantined" in str(status["problems"]), "the node is quarantined")
-    snapshot = call_with_retries(healthy_client.take_snapshot)["snapshot"]
     client = Client(bed.endpoints[index], timeout_s=20)
     for shard in range(20):
         try:
