@@ -96,8 +96,9 @@ void AddConfigFlags(CLI::App& app, ClusterConfig& config) {
                            "Time between snapshots; 0: only on KNN.SNAPSHOT"),
            AddDurationFlag(app, "--failure-timeout", config.failure_timeout,
                            "Silence after which a node is replaced"),
-           AddDurationFlag(app, "--erase-timeout", config.erase_timeout,
-                           "Time within which a deleted user's data leaves every file"),
+           AddDurationFlag(
+               app, "--erase-timeout", config.erase_timeout,
+               "Time within which running nodes erase a deleted user, once no readable snapshot has it"),
            add_integer("--shard-count", config.shard_count, "Hash shards; 0: derived from the node count"),
            add_integer("--region-count", config.region_count, "Spatial regions; 0: chosen by the planner"),
            AddParsedFlag(app, "--hot-item-limit", config.hot_item_limit, ParseHotItemLimit,
