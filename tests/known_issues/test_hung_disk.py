@@ -19,7 +19,7 @@ def test_node_with_a_hung_disk_answers_an_export(tmp_path):
     healthy_client = Client(bed.endpoints[index - 1])
     for _ in range(10):  # The node then holds copies of some segments.
         call_with_retries(lambda: healthy_client.send_write(Write(range(1000), np.random.rand(1000, 2))))
-        call_with_retries(healthy_client.take_snapshot)
+        snapshot = call_with_retries(healthy_client.take_snapshot)["snapshot"]
     bed.nodes[index].shim.control["is_disk_hung"] = 1
     client = Client(bed.endpoints[index], timeout_s=20)
     for shard in range(20):
