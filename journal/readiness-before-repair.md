@@ -12,6 +12,8 @@ whose former copies are unknown. The status has `missing_backup_count`, which th
 
 Letting every new process wait until no segment is under-replicated was rejected. After a restart of all nodes with one disk missing, no node would be ready until the end of the repair.
 
-**Tests.** `SegmentSafetyTest.NodeWithAnEmptyDiskIsReadyOnlyAfterTheRepair`, `FormerCoordinatorWithAnOldDiskIsReadyOnlyAfterTheRepair` and `StatusCountsTheShardsWithoutABackup`.
+A model tester of that fix replaced the coordinator during the repair, and its successor knew of no loss. Heartbeats now carry that state over, as they do a quarantine.
+
+**Tests.** `NodeWithAnEmptyDiskAwaitsTheRepairThroughAFailover`, `SegmentSafetyTest.NodeWithAnEmptyDiskIsReadyOnlyAfterTheRepair`, `FormerCoordinatorWithAnOldDiskIsReadyOnlyAfterTheRepair` and `StatusCountsTheShardsWithoutABackup`.
 
 **Cost.** An added node and a restarted coordinator wait for one more pass of the repair, about a second. Readiness does not wait for a repair that no disk has room for.

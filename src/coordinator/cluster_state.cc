@@ -214,6 +214,7 @@ pb::Publication ClusterState::GetPublication() const {
   *publication.mutable_revision() = head.revision();
   *publication.mutable_round() = head.round();
   publication.set_gc_generation(head.gc_generation());
+  publication.set_has_partial_write(head.record_progress().row_count() > 0);
   const auto newest = snapshots.rows.find(head.published_snapshot());
   for (auto row = newest == snapshots.rows.begin() ? newest : std::prev(newest); row != std::next(newest);
        ++row) {

@@ -238,7 +238,8 @@ void Coordinator::CheckHeartbeat(const pb::HeartbeatRequest& request) {
     throw Error(ErrorCode::kInvalid, "the data directory belongs to another cluster than the metadata");
   }
   CheckSchema(request.schema(), CreateSchema(term_.GetConfig()));
-  capacity_.RequireMemoryToJoin(request.member().name(), request.usage().memory_limit_bytes());
+  if (!membership_.IsRetired(request.member()))
+    capacity_.RequireMemoryToJoin(request.member().name(), request.usage().memory_limit_bytes());
   // Without the lease, a newer revision may be that of the next coordinator.
   if (session_.HasLease() && !state_.ContainsRevision(request.revision())) {
     CountProbe("rollback_detected");
@@ -271,6 +272,11 @@ pb::HeartbeatReply Coordinator::HandleHeartbeat(const pb::HeartbeatRequest& requ
   *reply.mutable_publication() = state_.GetPublication();
   reply.set_lease_ms(membership_.GrantLease(request.member(), session_.GetLastWitnessedCommitTime()) / 1ms);
   reply.set_is_excluded(!membership_.IsLive(request.member()));
+  if (!reply.is_excluded()) {
+    const rpc::NodeId node = state_.topology->FindNode(request.member().name());
+    repair_.InheritRestoration(node, request.is_restoring_copies());
+    reply.set_is_restoring_copies(repair_.IsRestoringCopies(node));
+  }
   reply.set_holds_share(recovery_.HoldsShare(request.member()));
   repair_.AddFullNodes(reply);
   reply.set_monotonic_time_ns(term_.GetTime().count());

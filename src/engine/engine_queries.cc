@@ -30,6 +30,8 @@ Task<pb::InspectReply> Engine::InspectStoredId(pb::InspectRequest request) {
     state_lock_.AssertHeld();
     if (committed_round_.number() < request.min_round())
       throw Error(ErrorCode::kTryAgain, "{} does not hold round {}", node_name_, request.min_round());
+    if (publication_.has_partial_write() || publication_.round().number() != committed_round_.number())
+      throw Error(ErrorCode::kTryAgain, "{} may have applied only a part of a write", node_name_);
     const Shard& shard = GetPrimaryShard(request.has_item_id() ? request.item_id() : request.user_id());
     co_await RunStateJob([&](ParallelRunner&) {
       reply = InspectShard(shard, request, config_.space.metric, committed_round_.number());

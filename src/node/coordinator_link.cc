@@ -163,6 +163,7 @@ Task<> CoordinatorLink::SendHeartbeat() {
   segments_.SetFullNodes({reply.full_nodes().begin(), reply.full_nodes().end()},
                          {reply.reserved_nodes().begin(), reply.reserved_nodes().end()});
   is_excluded_ = reply.is_excluded();
+  heartbeat_.set_is_restoring_copies(reply.is_restoring_copies());
   has_held_share_ |= reply.holds_share();
   *heartbeat_.mutable_fault() = reply.fault();
   if (!GetDiskQuarantineCause().empty()) changed_.NotifyAll();

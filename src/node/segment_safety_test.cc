@@ -247,6 +247,40 @@ TEST_P(SegmentSafetyTest, NodeWithAnEmptyDiskIsReadyOnlyAfterTheRepair) {
   }
 }
 
+TEST_P(SegmentSafetyTest, NodeWithAnEmptyDiskAwaitsTheRepairThroughAFailover) {
+  for (int index = 0; index < 40; ++index) ASSERT_LT(MeasureVisibilitySeconds(coordinator_), 10);
+  const size_t machine = GetPeer(0);
+  for (size_t other = 0; other < kNodeCount; ++other)
+    cluster_->GetConditions(other).background_job_delay = 200ms;
+  for (size_t other = 0; other < kNodeCount; ++other)
+    cluster_->GetConditions(other).storage_job_delay = 200ms;
+  cluster_->KillProcess(machine);
+  cluster_->GetDisk(machine).RestoreImage({});
+  cluster_->StartProcess(machine);
+  WaitForStatus(coordinator_,
+                [](const pb::ClusterStatus& status) { return status.under_replicated_segment_count() > 0; });
+  AdvanceTime(1s);
+  cluster_->SetPaused(coordinator_, true);
+  AdvanceTime(2800ms);
+  cluster_->SetPaused(coordinator_, false);
+  ASSERT_LT(MeasureTimeUntil([&] { return IsReady(machine); }), 2min);
+  const pb::ClusterStatus status = GetStatus(machine).GetValue();
+  EXPECT_NE(status.coordinator(), simulation::GetNodeName(coordinator_));
+  EXPECT_EQ(status.under_replicated_segment_count(), 0);
+}
+
+// The simulation fails if a node exits.
+TEST_P(SegmentSafetyTest, DrainedNodeKeepsRunningWithTooLittleMemoryToJoin) {
+  const size_t machine = GetPeer(0);
+  for (size_t other = 0; other < kNodeCount; ++other)
+    cluster_->GetConditions(other).memory_limit_bytes = 1 << 30;
+  AdvanceTime(5s);
+  DrainNode(coordinator_, machine);
+  cluster_->GetConditions(machine).memory_limit_bytes = 1;
+  AdvanceTime(10s);
+  EXPECT_EQ(DescribeResult(LookUpUsers(machine)), "OK");
+}
+
 TEST_P(SegmentSafetyTest, FormerCoordinatorWithAnOldDiskIsReadyOnlyAfterTheRepair) {
   const simulation::Disk::Image image = cluster_->GetDisk(coordinator_).GetImage();
   for (int index = 0; index < 20; ++index) ASSERT_LT(MeasureVisibilitySeconds(coordinator_), 10);

@@ -42,6 +42,25 @@ TEST_P(SplitRecordTest, SnapshotHasWholeWritesAlthoughARestartInterruptsThem) {
   EXPECT_EQ(GetStatus(0).GetValue().backlog_bytes(), 0);
 }
 
+TEST_P(SplitRecordTest, InspectionShowsNoPartOfARequest) {
+  const uint64_t first_id = last_id_ + 1;
+  pb::WriteRequest write;
+  for (int row = 0; row < 1000; ++row) {
+    AppendValue(*write.mutable_item_ids(), ++last_id_);
+    AppendValue(*write.mutable_item_vectors(), static_cast<float>(last_id_));
+  }
+  ASSERT_TRUE(RunCall(SendWrite(0, write)).IsOk());
+  const auto is_present = [&](uint64_t item_id) {
+    pb::InspectRequest request;
+    request.set_item_id(item_id);
+    Result<pb::InspectReply> reply = RunCall(
+        cluster_->CallNode<pb::InspectReply>(0, [request](Node& node) { return node.InspectId(request); }));
+    return reply.IsOk() && reply.GetValue().is_present();
+  };
+  ASSERT_LT(MeasureTimeUntil([&] { return is_present(first_id); }), 1min);
+  EXPECT_TRUE(is_present(last_id_));
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, SplitRecordTest, testing::Range(0, 3));
 
 }  // namespace
