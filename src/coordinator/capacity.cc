@@ -116,6 +116,7 @@ Capacity::Resources Capacity::SumResources(std::string_view drained_name) const 
   size_t member_count = 0;
   std::set<uint32_t> member_domains;
   std::vector<const pb::NodeStatus*> nodes;
+  DiskSizes member_limits;
   DiskSizes limits;
   DiskSizes free_sizes;
   DiskSizes segment_limits;
@@ -123,10 +124,11 @@ Capacity::Resources Capacity::SumResources(std::string_view drained_name) const 
     if (topology.GetMember(node).is_draining() || topology.GetMember(node).name() == drained_name) continue;
     ++member_count;
     member_domains.insert(topology.GetDomainIndex(node));
+    const std::string& domain = topology.GetMember(node).failure_domain();
+    const double limit_bytes = reports_by_node[node]->disk_limit_bytes();
+    member_limits.AddDisk(domain, limit_bytes);
     if (!topology.IsLive(node)) continue;
     const pb::NodeStatus& report = *nodes.emplace_back(reports_by_node[node]);
-    const std::string& domain = topology.GetMember(node).failure_domain();
-    const double limit_bytes = report.disk_limit_bytes();
     limits.AddDisk(domain, limit_bytes);
     free_sizes.AddDisk(domain, limit_bytes - report.disk_bytes());
     segment_limits.AddDisk(domain, limit_bytes - report.spilled_bytes());
@@ -151,12 +153,18 @@ Capacity::Resources Capacity::SumResources(std::string_view drained_name) const 
   resources.fullest_node_name = fullest_node->name();
 
   // With three domains, a commit needs two (storage/copy_rule.h). The capacity counts on three, because
-  // writers use three if they can, and because the loss of one must leave room in two.
+  // writers use three if they can, and because the loss of one must leave room in two. The three include the
+  // members that are down, so that a loss stops no writes.
   const size_t commit_domain_count = member_domains.size() >= 3 ? 2 : 1;
   const size_t copy_count = GetCopyCount();
   const size_t disk_count = std::max<size_t>(survivor_count, copy_count);
-  resources.disk_bytes =
-      limits.ComputeCapacity(copy_count, commit_domain_count > 1 ? copy_count : 1, disk_count);
+  resources.disk_bytes = limits.ComputeCapacity(copy_count, commit_domain_count, disk_count);
+  if (commit_domain_count > 1)
+    resources.disk_bytes =
+        std::min(resources.disk_bytes, member_limits.ComputeCapacity(copy_count, copy_count));
+  const pb::NodeStatus* smallest_disk_node = std::ranges::min(nodes, {}, &pb::NodeStatus::disk_limit_bytes);
+  resources.max_scratch_bytes = survivor_count * smallest_disk_node->disk_limit_bytes();
+  resources.smallest_disk_node_name = smallest_disk_node->name();
   if (resources.disk_bytes + 1 < limits.ComputeCapacity(copy_count, 1, disk_count))
     resources.smallest_domain = limits.FindSmallestDomain();
   resources.free_disk_bytes = free_sizes.ComputeCapacity(copy_count, commit_domain_count);
@@ -263,7 +271,12 @@ Capacity::Demand Capacity::GetDiskDemand(const Resources& resources, const Backl
       std::max(resources.used_disk_bytes, resources.scratch_bytes + ComputeReferencedDiskBytes());
   const double measured_bytes = used_bytes + backlog.byte_count * GetCopyCount() +
                                 EstimateRequiredFreeBytes(resources, backlog, kDiskReserveShare * used_bytes);
-  return {std::max(peak_bytes, measured_bytes), kUsableDiskShare * resources.disk_bytes};
+  const Demand total{std::max(peak_bytes, measured_bytes), kUsableDiskShare * resources.disk_bytes};
+  const Demand scratch{EstimatePeakScratchBytes(EstimateFutureBytes(backlog, EstimateBallCopies()),
+                                                resources.usable_memory_bytes),
+                       kUsableDiskShare * resources.max_scratch_bytes, /*is_for_scratch_files=*/true};
+  return scratch.needed_bytes * total.available_bytes > total.needed_bytes * scratch.available_bytes ? scratch
+                                                                                                     : total;
 }
 
 std::string Capacity::DescribeShortage(const Resources& resources, const Backlog& backlog) const {
@@ -282,6 +295,9 @@ std::string Capacity::DescribeShortage(const Resources& resources, const Backlog
   }
   const Demand disk = GetDiskDemand(resources, backlog);
   if (!disk.IsShort()) return "";
+  if (disk.is_for_scratch_files)
+    return describe_demand(disk, "disk space for spilled rows on " + resources.smallest_disk_node_name,
+                           "--disk-limit");
   const std::optional<std::string>& domain = resources.smallest_domain;
   std::string shortage = describe_demand(
       disk, domain ? fmt::format("disk space in the failure domain '{}'", *domain) : "disk space",

@@ -92,6 +92,9 @@ class Capacity {
     double free_disk_bytes = 0;
     double used_disk_bytes = 0;
     double scratch_bytes = 0;
+    double max_scratch_bytes =
+        0;  // Rows spill evenly, and only to the local disk, so the smallest one limits this.
+    std::string smallest_disk_node_name;
     double max_segment_bytes =
         0;  // All copies that fit beside the scratch files, without the loss of a node.
   };
@@ -100,6 +103,7 @@ class Capacity {
 
     double needed_bytes;
     double available_bytes;
+    bool is_for_scratch_files = false;
   };
 
   // The sizes of one copy, by compaction_plan.h.

@@ -304,6 +304,28 @@ TEST_F(CapacityTest, CopiesNeedDistinctDisks) {
   EXPECT_NEAR(RecordAndDescribe().disk_headroom_bytes(), 285 * kMegabyte, kMegabyte);
 }
 
+TEST_F(CapacityTest, ThreeEqualFailureDomainsKeepTheirCapacityWithoutOneNode) {
+  CreateCluster(6, 1000 * kMegabyte, 100 * kMegabyte);
+  EditPlacement([](pb::Placement& placement) {
+    for (int index = 0; index < 6; ++index)
+      placement.mutable_members(index)->set_failure_domain(std::to_string(index % 3));
+  });
+  const int64_t headroom_bytes = RecordAndDescribe().disk_headroom_bytes();
+  LoseLastNode();
+  EXPECT_NEAR(RecordAndDescribe().disk_headroom_bytes(), headroom_bytes, kMegabyte);
+}
+
+TEST_F(CapacityTest, EveryDiskMustHoldItsOwnSpilledRows) {
+  CreateCluster(8, 1000 * kMegabyte, 100'000 * kMegabyte);
+  const Backlog backlog{.item_count = CountItems(0.9, 7)};
+  RecordAndDescribe();
+  EXPECT_NO_THROW(capacity_.RequireHeadroom(backlog));
+  nodes_[2].set_disk_limit_bytes(100 * kMegabyte);
+  RecordAndDescribe();
+  EXPECT_THAT([&] { capacity_.RequireHeadroom(backlog); },
+              ThrowsMessage<Error>(HasSubstr("spilled rows on node-2")));
+}
+
 TEST_F(CapacityTest, CopiesNeedDistinctFailureDomains) {
   const auto get_headroom_megabytes = [&](std::string_view domains) {
     CreateCluster(domains.size(), 1000 * kMegabyte, 100 * kMegabyte);

@@ -272,10 +272,10 @@ TEST_P(SegmentSafetyTest, NodeWithAnEmptyDiskAwaitsTheRepairThroughAFailover) {
 // The simulation fails if a node exits.
 TEST_P(SegmentSafetyTest, DrainedNodeKeepsRunningWithTooLittleMemoryToJoin) {
   const size_t machine = GetPeer(0);
+  DrainNode(coordinator_, machine);
   for (size_t other = 0; other < kNodeCount; ++other)
     cluster_->GetConditions(other).memory_limit_bytes = 1 << 30;
   AdvanceTime(5s);
-  DrainNode(coordinator_, machine);
   cluster_->GetConditions(machine).memory_limit_bytes = 1;
   AdvanceTime(10s);
   EXPECT_EQ(DescribeResult(LookUpUsers(machine)), "OK");
