@@ -361,6 +361,52 @@ def test_other_times_beside_the_expire_column_are_accepted(empty_cluster, client
     assert_items(client, IDS, VECTORS, EXPECTED_TIMES)
 
 
+@pytest.mark.parametrize(
+    "values",
+    [
+        pa.array([["a", "b"], None, ["c", "d"]], pa.list_(pa.string(), 2)),
+        pa.array([{"a": ["a"]}, None, {"a": None}], pa.struct({"a": pa.list_(pa.string(), 1)})),
+        [912345678, 2012345678, 3012345678],
+        ["912345678", "2012345678", "3012345678"],
+        [Decimal(912345678), Decimal(2012345678), Decimal(3012345678)],
+        pa.array([2**64 - 1, 2012345678, 3012345678], pa.uint64()),
+        ["a", '[4K] "Expired film": 35mm test', "b"],
+        [b"\xff1", b'{"\xff": 1}', None],
+    ],
+)
+def test_unread_column_without_expire_times_is_accepted(empty_cluster, client, tmp_path, values):
+    path = write_table(tmp_path / "a.parquet", {"row_group_size": 3}, other=values)
+    run_command(empty_cluster, "import", "--items", path, "--wait")
+    assert_items(client, IDS, VECTORS, EXPECTED_TIMES)
+
+
+def test_corrupt_unread_column_can_be_ignored(empty_cluster, client, tmp_path):
+    path = write_table(tmp_path / "a.parquet", title=["a", "b", "c"])
+    offset = parquet.read_metadata(path).row_group(0).column(3).data_page_offset
+    with path.open("r+b") as file:
+        file.seek(offset)
+        file.write(b"\xff" * 8)
+    arguments = [empty_cluster, "import", "--items", path, "--wait"]
+    assert '--ignore-column "title"' in get_error_output(*arguments)
+    run_command(*arguments, "--ignore-column=title")
+    assert_items(client, IDS, VECTORS, EXPECTED_TIMES)
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        [None, [{"key": "ttl", "value": 60}], []],
+        [None, b'{"ttl": 60}', b"\xff"],
+        [None, '"ttl"=>"60"', ""],
+        pa.array([None, ['{"ttl": 60}'], ["a"]], pa.list_(pa.string(), 1)),
+    ],
+)
+def test_nested_expire_time_is_not_dropped(module_cluster, tmp_path, values):
+    arguments = [module_cluster, "import", "--items", write_table(tmp_path / "a.parquet", meta=values)]
+    assert '"meta.ttl" looks like an expire time' in get_error_output(*arguments, "--dry-run")
+    run_command(*arguments, "--dry-run", "--ignore-column=meta.ttl")
+
+
 def test_int96_in_a_map_of_another_case(empty_cluster, client, tmp_path):
     tags = pa.array([{"expires_at": time} for time in TIMES], pa.map_(pa.string(), TIMESTAMPS.type))
     options = {"use_deprecated_int96_timestamps": True, "store_schema": False}

@@ -142,17 +142,24 @@ void VisitFrame(const std::shared_ptr<const TableFrame>& frame_owner, const Tabl
   }
 }
 
+std::vector<std::string> BuildScriptArguments(const TableOptions& options, ChunkSize chunk_size) {
+  std::vector<std::string> arguments = options.ignored_columns;
+  arguments.insert(arguments.begin(), {options.id_column, options.vector_column, options.expire_column,
+                                       std::to_string(chunk_size.row_count),
+                                       options.may_infer_ids ? GetColumnFlag(options, ColumnRole::kId) : "",
+                                       std::to_string(kMaxRowNumberDigitCount)});
+  arguments.emplace_back(kSamplingModule);
+  arguments.emplace_back(kEncodingModule);
+  return arguments;
+}
+
 class ParquetTableReader : public TableReader {
  public:
   ParquetTableReader(const std::vector<std::filesystem::path>& paths, const TableOptions& options,
                      ChunkSize chunk_size)
       : options_(options),
         process_("reading the Parquet file " + paths.front().string(), kScript,
-                 {options.id_column, options.vector_column, options.expire_column,
-                  std::to_string(chunk_size.row_count),
-                  options.may_infer_ids ? GetColumnFlag(options, ColumnRole::kId) : "",
-                  std::to_string(kMaxRowNumberDigitCount), std::string(kSamplingModule),
-                  std::string(kEncodingModule)}) {
+                 BuildScriptArguments(options, chunk_size)) {
     // A directory can have more paths than a command line may hold. Each path is sent with its final NUL.
     for (const std::filesystem::path& path : paths)
       process_.WriteInput({path.c_str(), path.native().size() + 1});

@@ -1,6 +1,7 @@
 """Decodes Parquet files for parquet_table.cc, which embeds this script and validates the rows.
 
-The arguments are ID_COLUMN VECTOR_COLUMN EXPIRE_COLUMN CHUNK_ROW_COUNT ID_FLAG ROW_NUMBER_DIGIT_COUNT.
+The arguments are ID_COLUMN VECTOR_COLUMN EXPIRE_COLUMN CHUNK_ROW_COUNT ID_FLAG ROW_NUMBER_DIGIT_COUNT,
+and then the names of the ignored columns.
 ID_FLAG is the flag that selects an index, or is empty if no index may replace ID_COLUMN. Standard input has
 the paths, each followed by NUL. A failure is one line on standard error.
 
@@ -96,6 +97,7 @@ class Settings:
     chunk_row_count: int
     id_flag: str
     row_number_digit_count: int
+    ignored_columns: list[str]
 
 
 def check_index_has_ids(name: str, index: pa.Array, settings: Settings) -> None:
@@ -206,6 +208,16 @@ def encode_frame(path: str, first_row: int, columns: Columns, arrays: dict[str, 
     ]
 
 
+def remove_arrow_schema(metadata: "pa.parquet.FileMetaData") -> object:
+    """Makes pyarrow read fixed-size lists as plain lists, since it cannot decode a null fixed-size list."""
+    from pyarrow.parquet import read_metadata
+
+    footer = pa.BufferOutputStream()
+    metadata.write_metadata_file(footer)
+    # FileMetaData is immutable. A key of the same length keeps the serialized footer valid.
+    return read_metadata(pa.BufferReader(bytes(footer.getvalue()).replace(b"ARROW:schema", b"ARROW:unused")))
+
+
 def split_parquet_file(path: str, requested: Columns, settings: Settings) -> Iterator[Section]:
     from pyarrow.parquet import ParquetFile
 
@@ -267,6 +279,8 @@ def split_parquet_file(path: str, requested: Columns, settings: Settings) -> Ite
         columns, unread=tuple(name for name in columns.unread if name not in unread_map_names)
     )
     stored_names = [name for name in columns.list_read_names() if name in names] + read_map_names
+    fixed_list_names = {name for name in sampled_names if "fixed_size_list" in str(types[name])}
+    plain_metadata = remove_arrow_schema(metadata) if fixed_list_names else None
     paths_by_name = dict(zip(names, column_paths, strict=True))
     prefixes = tuple(f"{name}." for name in stored_names)
     stored_indices = [
@@ -300,9 +314,17 @@ def split_parquet_file(path: str, requested: Columns, settings: Settings) -> Ite
             SAMPLE_STEP_ROW_COUNT, MAX_BATCH_BYTES * group.num_rows // max(group.total_byte_size, 1) + 1
         )
         row_count = DICTIONARY_BATCH_ROW_COUNT if pa.types.is_dictionary(types[name]) else step
-        for batch in reader.iter_batches(row_count, [group_index], [name], use_threads=False):
-            array = extract_column(batch, name)
-            yield from (array.slice(start, step) for start in range(0, len(array), step))
+        if name in fixed_list_names:
+            reader = open_file(plain_metadata)
+        try:
+            for batch in reader.iter_batches(row_count, [group_index], [name], use_threads=False):
+                array = extract_column(batch, name)
+                yield from (array.slice(start, step) for start in range(0, len(array), step))
+        except (pa.ArrowException, OSError) as error:
+            if not any(f"{name}.".startswith(f"{ignored}.") for ignored in settings.ignored_columns):
+                raise ValueError(
+                    f'column "{name}": {error}; pass --ignore-column "{name}" if it has no expire times'
+                ) from error
 
     def sample_row_group(
         group_index: int, first_row: int, kind: FrameKind, has_time: pa.Array
@@ -403,8 +425,8 @@ class PandasBlocker:
 
 def main() -> None:
     sys.meta_path.insert(0, PandasBlocker())
-    id_column, vector_column, expire_column, chunk_row_count, id_flag, digit_count = sys.argv[1:]
-    settings = Settings(int(chunk_row_count), id_flag, int(digit_count))
+    id_column, vector_column, expire_column, chunk_row_count, id_flag, digit_count, *ignored = sys.argv[1:]
+    settings = Settings(int(chunk_row_count), id_flag, int(digit_count), ignored)
     requested = Columns(id_column, vector_column, expire_column or None)
 
     def list_sections() -> Iterator[Section]:

@@ -1,10 +1,10 @@
 """Selects the values of unread Parquet columns in which the importer looks for expire times.
 
-Sending every value would be slow. For each column, the sample has its first value in a row with an expire
-time, its first in a row without one, and all text that may be JSON in the rows without one.
+Sending every value would be slow. For each column, the sample has its first value and its first time, both
+among the rows with an expire time and among those without one, and all text that may be JSON in the latter.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -19,6 +19,10 @@ def is_list(data_type: pa.DataType) -> bool:
     return isinstance(data_type, (pa.ListType, pa.LargeListType, pa.FixedSizeListType))
 
 
+def is_binary(data_type: pa.DataType) -> bool:
+    return str(data_type) in ("binary", "large_binary", "binary_view")
+
+
 def may_have_fields(data_type: pa.DataType) -> bool:
     """Returns whether a value of this type can be a map, a struct or JSON text, or can contain one."""
     data_type = getattr(data_type, "storage_type", data_type)
@@ -26,7 +30,7 @@ def may_have_fields(data_type: pa.DataType) -> bool:
         return is_text(data_type.key_type)
     if is_list(data_type) or pa.types.is_dictionary(data_type):
         return may_have_fields(data_type.value_type)
-    return is_text(data_type) or bool(pa.types.is_struct(data_type))
+    return is_text(data_type) or is_binary(data_type) or bool(pa.types.is_struct(data_type))
 
 
 def may_be_time(data_type: pa.DataType) -> bool:
@@ -42,35 +46,68 @@ def find_filled_rows(array: pa.Array) -> pa.Array:
     return pc.invert(pc.is_null(array, nan_is_null=True))
 
 
+def find_time_rows(array: pa.Array) -> pa.Array:
+    """Returns a mask of the values that ResemblesTimeValue in unread_times.cc accepts."""
+    if is_text(array.type):
+        pattern = r"^\s*(\d{4}-..-..|[1-9](\d{9}(\d{3})?(\.\d*)?|(\.\d*)?[eE]\+?(0?9|12))\s*$)"
+        return pc.match_substring_regex(array, pattern)
+    if pa.types.is_timestamp(array.type) or pa.types.is_date(array.type):
+        return pc.is_valid(array)
+    numbers = array.cast(pa.int64()) if pa.types.is_duration(array.type) else array
+    numbers = numbers.cast(pa.float64(), safe=False)
+    return pc.or_(
+        *(
+            pc.and_(pc.greater_equal(numbers, minimum), pc.less(numbers, 10 * minimum))
+            for minimum in (1e9, 1e12)
+        )
+    )
+
+
 def format_values(array: pa.Array) -> pa.Array:
     if pa.types.is_timestamp(array.type):
         array = array.cast(pa.timestamp(array.type.unit))  # Without a zone, no time zone database is needed.
     return (array.cast(pa.int64()) if pa.types.is_duration(array.type) else array).cast(pa.string())
 
 
-def find_first_filled_row(array: pa.Array, mask: pa.Array) -> pa.Array:
+def find_first_row(array: pa.Array, mask: pa.Array, predicate: Callable[[pa.Array], pa.Array]) -> pa.Array:
     """Returns at most one index. Most columns need only the search of a prefix."""
     for row_count in (SEARCHED_PREFIX_ROW_COUNT, len(array)):
-        rows = pc.indices_nonzero(pc.and_(mask[:row_count], find_filled_rows(array[:row_count])))
+        rows = pc.indices_nonzero(pc.and_(mask[:row_count], predicate(array[:row_count])))
         if len(rows) > 0:
             break
     return rows[:1]
 
 
-def has_opening_bracket(array: pa.Array) -> bool:
+def has_field_syntax(array: pa.Array) -> bool:
     """This search of all text at once is much faster than a regular expression per value."""
     text = bytes(array.buffers()[2] or b"")
-    return b"{" in text or b"[" in text
+    return b"{" in text or b"[" in text or b"=>" in text
 
 
 def sample_scalars(array: pa.Array, mask: pa.Array, with_json: bool) -> Iterator[Sample]:
     if not pc.any(mask).as_py():
         return
-    rows = find_first_filled_row(array, mask)
-    yield rows, format_values(array.take(rows))
-    if with_json and is_text(array.type) and has_opening_bracket(array):
-        rows = pc.indices_nonzero(pc.and_(mask, pc.match_substring_regex(array, r'^[\s"]*[\[{]')))
+    for predicate in (find_filled_rows, find_time_rows):
+        rows = find_first_row(array, mask, predicate)
+        yield rows, format_values(array.take(rows))
+    if with_json and is_text(array.type) and has_field_syntax(array):
+        rows = pc.indices_nonzero(pc.and_(mask, pc.match_substring_regex(array, r'^([\s"]*[\[{]|"[^"]*"=>)')))
         yield rows, array.take(rows)
+
+
+def sample_entries(keys: pa.Array, items: pa.Array, mask: pa.Array, template: str) -> Iterator[pa.Array]:
+    """Replaces the two %s of `template` with each distinct key and its first value."""
+    keys, items = get_searchable_array(keys), get_searchable_array(items)
+    if is_text(keys.type) and pa.types.is_struct(items.type):
+        for child in items.flatten():
+            yield from sample_entries(keys, child, mask, template)
+    elif is_text(keys.type) and may_be_time(items.type):
+        mask = pc.and_(pc.and_(mask, pc.is_valid(keys)), find_filled_rows(items))
+        keys, items = keys.filter(mask), items.filter(mask)
+        unique_keys = pc.unique(keys)
+        text = format_values(items.take(pc.index_in(unique_keys, keys)))
+        prefix, separator, suffix = template.split("%s")
+        yield pc.binary_join_element_wise(prefix, unique_keys, separator, text, suffix, "")
 
 
 def list_nested_values(array: pa.Array, mask: pa.Array) -> Iterator[pa.Array]:
@@ -81,16 +118,15 @@ def list_nested_values(array: pa.Array, mask: pa.Array) -> Iterator[pa.Array]:
         mask = mask.take(pc.list_parent_indices(entries))
         keys, items = map(get_searchable_array, entries.flatten().flatten())
         yield from list_nested_values(items, mask)
-        if is_text(keys.type) and may_be_time(items.type):
-            mask = pc.and_(mask, find_filled_rows(items))
-            keys, items = keys.filter(mask), items.filter(mask)
-            unique_keys = pc.unique(keys)
-            text = format_values(items.take(pc.index_in(unique_keys, keys)))
-            yield pc.binary_join_element_wise('{"', unique_keys, '": ', text, "}", "")
+        yield from sample_entries(keys, items, mask, '{"%s": %s}')
     elif is_list(array.type):
         mask = mask.take(pc.list_parent_indices(array))
         yield from list_nested_values(array.flatten(), mask)
     elif pa.types.is_struct(array.type):
+        # polars and BigQuery write a map as a list of such structs.
+        children = dict(zip((field.name.lower() for field in array.type), array.flatten(), strict=True))
+        if "value" in children and (keys := children.get("key", children.get("name"))) is not None:
+            yield from sample_entries(keys, children["value"], mask, '{"key": "%s", "value": %s}')
         for field, child in zip(array.type, array.flatten(), strict=True):
             for text in list_nested_values(child, mask):
                 yield pc.binary_join_element_wise('{"', field.name, '": ', text, "}", "")
@@ -101,6 +137,8 @@ def list_nested_values(array: pa.Array, mask: pa.Array) -> Iterator[pa.Array]:
 
 def get_searchable_array(array: pa.Array) -> pa.Array:
     array = get_plain_array(array)
+    if is_binary(array.type):  # It may be text. A cast would refuse invalid UTF-8.
+        return array.cast(pa.binary()).view(pa.string())
     return array.cast(pa.string()) if is_text(array.type) else array
 
 

@@ -9,6 +9,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace snapknn::formats {
 
@@ -32,6 +33,7 @@ struct TableOptions {
   bool has_header = true;             // Without one, the names of CSV columns are their positions from 1.
   std::optional<CsvQuoting> quoting;  // If it is unset, kRfc4180 is assumed and ambiguous rows are refused.
   bool may_infer_ids = true;          // A pandas index may replace a missing `id_column`.
+  std::vector<std::string> ignored_columns;  // A failure to decode one of these is no error.
 };
 
 // Limits the size of a chunk. Binary formats count rows, and text formats count both bytes and rows.

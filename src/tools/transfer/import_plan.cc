@@ -46,6 +46,8 @@ formats::TableOptions SelectTableOptions(const ImportInput& input, RowKind kind,
   table.id_column = files.id_column.value_or(table.id_column);
   table.vector_column = files.vector_column.value_or(table.vector_column);
   if (files.id_column) table.may_infer_ids = false;
+  for (const NameSet* names : {&input.ignored_columns, &files.ignored_columns})
+    table.ignored_columns.insert(table.ignored_columns.end(), names->begin(), names->end());
   if (input.ignored_columns.contains(table.expire_column) ||
       files.ignored_columns.contains(table.expire_column))
     table.expire_column.clear();

@@ -174,13 +174,32 @@ TEST_F(ImportTest, ResumesWithAFileThatSupersedesSentRows) {
   progress.RecordAcknowledgment(plan.batches[0], {0, 2}, 7);
   const std::string token = progress.StartRequest(plan.batches[0], {2, 4});
 
-  const ImportPlan extended_plan = PlanItems({rows, {{1, 9}, {3, 9}}}, /*batch_bytes=*/1000);
+  const ImportPlan extended_plan = PlanItems({rows, {{1, 9}, {5, 9}}}, /*batch_bytes=*/1000);
   ImportProgress(progress_file, "cluster", extended_plan).StartRecording();
   ImportProgress resumed(progress_file, "cluster", extended_plan);
-  EXPECT_THAT(resumed.GetPendingRange(extended_plan.batches[0]), ::testing::FieldsAre(1, 2));
-  EXPECT_EQ(resumed.StartRequest(extended_plan.batches[0], {1, 2}), token);
+  EXPECT_THAT(resumed.GetPendingRange(extended_plan.batches[0]), ::testing::FieldsAre(1, 3));
+  EXPECT_EQ(resumed.StartRequest(extended_plan.batches[0], {1, 3}), token);
   EXPECT_THAT([&] { ImportProgress(progress_file, "cluster", plan); },
               ThrowsMessage<Error>(HasSubstr("no longer has the batches that were acknowledged")));
+}
+
+TEST_F(ImportTest, ChangesTheTokenOfAPendingRequestWithSupersededRows) {
+  const Rows rows = {{1, 1}, {2, 2}, {3, 3}, {4, 4}, {5, 5}};
+  const ImportPlan plan = PlanItems({rows}, /*batch_bytes=*/1000);
+  ImportProgress progress(progress_file, "cluster", plan);
+  progress.StartRecording();
+  progress.StartRequest(plan.batches[0], {0, 2});
+  progress.RecordAcknowledgment(plan.batches[0], {0, 2}, 7);
+  const std::string token = progress.StartRequest(plan.batches[0], {2, 4});
+  EXPECT_NO_THROW(ImportProgress(progress_file, "cluster",
+                                 PlanItems({rows, {{1, 9}, {3, 9}, {4, 9}}}, /*batch_bytes=*/1000)));
+
+  const ImportPlan extended_plan = PlanItems({rows, {{1, 9}, {3, 9}}}, /*batch_bytes=*/1000);
+  EXPECT_THAT([&] { ImportProgress(progress_file, "cluster", extended_plan); },
+              ThrowsMessage<Error>(HasSubstr("--resend-unacknowledged")));
+  ImportProgress resumed(progress_file, "cluster", extended_plan, /*may_resend=*/true);
+  EXPECT_THAT(resumed.GetPendingRange(extended_plan.batches[0]), ::testing::FieldsAre(1, 1));
+  EXPECT_NE(resumed.StartRequest(extended_plan.batches[0], {1, 2}), token);
 }
 
 TEST_F(ImportTest, RefusesAPendingRequestWithoutASendTime) {

@@ -120,6 +120,7 @@ void ImportProgress::ReadFile(const ImportPlan& plan) {
   for (const PlannedBatch* batch : ListBatches(plan))
     batches[version > 3 ? batch->content_hash : batch->key] = batch;
   absl::flat_hash_map<uint64_t, std::string> masks;
+  absl::flat_hash_map<uint64_t, RowRange> recorded_ranges;
   const MutexLock lock(mutex_);
   for (uint64_t key = 0, position = 0; stream >> key >> position;) {
     uint64_t recorded_end_row = UINT64_MAX;
@@ -136,6 +137,9 @@ void ImportProgress::ReadFile(const ImportPlan& plan) {
                     : std::min(recorded_end_row, batch->row_count);
     }
     if (end_row) {
+      RowRange& recorded_range = recorded_ranges[batch->key];
+      recorded_range.end = version > 3 ? recorded_end_row : *end_row;
+      if (position > 0) recorded_range.begin = recorded_range.end;
       BatchProgress& progress = AddEntry(*batch, position, *end_row);
       if (progress.pending_rows.begin == progress.pending_rows.end) continue;
       progress.send_time_ms = send_time_ms;
@@ -146,8 +150,19 @@ void ImportProgress::ReadFile(const ImportPlan& plan) {
       dropped_send_time_ms = std::min(send_time_ms, dropped_send_time_ms.value_or(INT64_MAX));
     }
   }
+  // A pending request with newly superseded rows has other contents, so the cluster would refuse its token.
+  for (auto& [key, progress] : batches_by_key_) {
+    const RowRange recorded_range = recorded_ranges.at(key);
+    const uint64_t row_count = progress.pending_rows.end - progress.pending_rows.begin;
+    if (row_count == 0 || row_count == recorded_range.end - recorded_range.begin) continue;
+    dropped_send_time_ms =
+        std::min(std::exchange(progress.send_time_ms, 0), dropped_send_time_ms.value_or(INT64_MAX));
+    progress.pending_rows.end = progress.pending_rows.begin;
+    progress.token.clear();
+  }
   if (dropped_send_time_ms && !may_resend_)
-    ThrowUnknownOutcome("its rows or --batch-size have changed", *dropped_send_time_ms);
+    ThrowUnknownOutcome("its rows or --batch-size have changed, or added rows repeat its IDs",
+                        *dropped_send_time_ms);
   // This plan may overwrite the rows of a dropped request. If the input later changes back, that request's
   // token must not suppress them.
   if (!dropped_send_time_ms) token_prefix_ = token_prefix;

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
 
 #include <algorithm>
 #include <array>
@@ -66,6 +67,84 @@ bool ResemblesTimeValue(std::string_view text) {
   const char* const end = std::from_chars(text.begin(), text.end(), number).ptr;
   if (end == text.end()) return (number >= 1e9 && number < 1e10) || (number >= 1e12 && number < 1e13);
   return text.size() >= 10 && end == text.begin() + 4 && text[4] == '-' && text[7] == '-';
+}
+
+constexpr std::string_view kQuotes = "\"'";
+constexpr std::string_view kPadding = "\"'\\ \t\r\n";
+// This limit on the search around each key keeps the time linear in the size of the text.
+constexpr size_t kMaxFieldBytes = 256;
+
+std::string_view SkipPadding(std::string_view text) {
+  return text.substr(std::min(text.find_first_not_of(kPadding), text.size()));
+}
+
+std::string_view StripTrailingPadding(std::string_view text) {
+  return text.substr(0, text.find_last_not_of(kPadding) + 1);
+}
+
+// Returns whether `text` starts with an object or a list that contains a number.
+bool HasNestedNumber(std::string_view text) {
+  int depth = 0;
+  char previous = 0;
+  for (const char character : SkipPadding(text)) {
+    if (character == '{' || character == '[') ++depth;
+    if (character == '}' || character == ']') --depth;
+    if (depth <= 0) return false;
+    if (absl::ascii_isdigit(character) && !absl::ascii_isalnum(previous)) return true;
+    previous = character;
+  }
+  return false;
+}
+
+// Is stricter than HasDigit, for syntax that also holds tags such as "35mm" and scores such as 0.9.
+bool StartsWithTimeOrDuration(std::string_view text) {
+  text = SkipPadding(text);
+  text = StripTrailingPadding(text.substr(0, text.find_first_of("\"',)]}")));
+  double number = 0;
+  return (std::from_chars(text.begin(), text.end(), number).ptr == text.end() && number >= 1) ||
+         ResemblesTimeValue(text) || text.starts_with("datetime.") || text.starts_with("Timestamp(");
+}
+
+// Returns KEY if the text around a colon is {"key": "KEY", "value": TIME}, in either order of the fields.
+std::string_view FindEntryKey(std::string_view before, std::string_view after) {
+  after = SkipPadding(after);
+  const std::string_view key = after.substr(0, after.find_first_of(kQuotes));
+  after.remove_prefix(key.size());
+  for (const std::string_view fields :
+       {after.substr(0, after.find('}')), before.substr(before.rfind('{') + 1)}) {
+    for (size_t colon = fields.find(':'); colon != std::string_view::npos;
+         colon = fields.find(':', colon + 1)) {
+      if (absl::EndsWithIgnoreCase(std::string(StripTrailingPadding(fields.substr(0, colon))), "value") &&
+          StartsWithTimeOrDuration(fields.substr(colon + 1)))
+        return key;
+    }
+  }
+  return {};
+}
+
+// Returns the key of the field that `separator` divides, or an empty string if its value cannot be a time.
+std::string_view FindTimeKey(std::string_view before, char separator, std::string_view after) {
+  const std::string_view prefix = StripTrailingPadding(before);
+  const bool is_quoted = before.find_first_of(kQuotes, prefix.size()) != std::string_view::npos;
+  if (!is_quoted && separator != '=') return {};
+  const std::string_view key = prefix.substr(prefix.find_last_of(is_quoted ? kQuotes : "\"'{, ") + 1);
+  std::string_view context = StripTrailingPadding(prefix.substr(0, prefix.size() - key.size()));
+  if (separator == ':') {
+    if (key == "key" || key == "Key" || key == "name" || key == "Name") return FindEntryKey(before, after);
+    return HasDigit(after) || HasNestedNumber(after) ? key : "";
+  }
+  if (separator == ',') {
+    // Only a pair within a list is a map entry.
+    if (!context.ends_with('[') && !context.ends_with('(')) return {};
+    context = StripTrailingPadding(context.substr(0, context.size() - 1));
+    if (!context.ends_with('[') && !context.ends_with(',')) return {};
+  } else if (after.starts_with('>')) {
+    after.remove_prefix(1);
+  } else if ((!context.ends_with('{') && !context.ends_with(',')) ||
+             key.find_first_of("?&/") != std::string_view::npos) {
+    return {};  // It is prose, or a parameter of a URL.
+  }
+  return StartsWithTimeOrDuration(after) ? key : "";
 }
 
 void InsertName(NameSet& names, std::string_view name) {
@@ -153,21 +232,28 @@ void UnreadTimeChecker::CheckPartitionColumns() {
 }
 
 // A JSON parser would reject the text of a Python dict, and text that still has the escapes of its CSV file.
-// A key is therefore any quoted text before a colon.
+// A field is therefore recognized by its separator: {"KEY": 1}, [("KEY", 1)], {KEY=1} or hstore's "KEY"=>"1".
 void UnreadTimeChecker::CheckEmbeddedFields(const formats::UnreadValue& value) {
-  constexpr std::string_view kQuotes = "\"'";
-  constexpr std::string_view kPadding = "\"'\\ \t\r\n";
-  const std::string_view text = value.text;
-  const size_t start = text.find_first_not_of(kPadding);
-  if (start == std::string_view::npos || (text[start] != '{' && text[start] != '[')) return;
+  std::string_view text = value.text;
+  std::string unescaped_text;
+  if (text.find('\\') != std::string_view::npos) {
+    unescaped_text = absl::StrReplaceAll(
+        std::string(text),
+        {{"\\n", " "}, {"\\r", " "}, {"\\t", " "}, {"\\u0022", "\""}, {"\\u0027", "'"}, {"\\", ""}});
+    text = unescaped_text;
+  }
+  text = SkipPadding(text);
+  if (!text.starts_with('{') && !text.starts_with('[') && text.find("\"=>") == std::string_view::npos) return;
+  const size_t object_start = text.find('{');
   std::string column;
-  for (size_t colon = text.find(':'); colon != std::string_view::npos; colon = text.find(':', colon + 1)) {
-    const size_t key_end = text.find_last_not_of(kPadding, colon - 1) + 1;
-    if (text.substr(key_end, colon - key_end).find_first_of(kQuotes) == std::string_view::npos ||
-        !HasDigit(text.substr(colon + 1)))
-      continue;
-    const size_t key_start = text.find_last_of(kQuotes, key_end - 1) + 1;
-    column.assign(value.column).append(1, '.').append(text.substr(key_start, key_end - key_start));
+  for (size_t index = 0; index < text.size(); ++index) {
+    const char separator = text[index];
+    if (separator != ',' && separator != '=' && (separator != ':' || index < object_start)) continue;
+    const size_t prefix_size = std::min(index, kMaxFieldBytes);
+    const std::string_view key = FindTimeKey(text.substr(index - prefix_size, prefix_size), separator,
+                                             text.substr(index + 1, kMaxFieldBytes));
+    if (key.empty()) continue;
+    column.assign(value.column).append(1, '.').append(key);
     if (IsUnreadExpireColumn(column))
       ThrowUnreadExpireTime(column, "it is within text or a list, so write it as a column of its own");
   }
