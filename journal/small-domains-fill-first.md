@@ -7,7 +7,7 @@ A model tester that attacked the fix for [full disks](full-disks-stop-snapshots.
 **Fix.** With three or more domains, the capacity requires a domain per copy, and the room for a round requires two. Two would not do for the capacity: writers fill a small third domain with their optional copies, and after the loss of a large domain,
 no commit would fit. With two domains, a commit needs only one, and nothing changes.
 
-A model tester of that fix stopped one of six nodes in three domains, and the share rose from 0.71 to 1.24. The three domains now include the members that are down, and the live ones need room in two.
+A model tester of that fix stopped one of six nodes in three domains, and the share rose from 0.71 to 1.24. The three domains now include the members that are down, and the live ones need room in two. The next tester showed that a down member must keep its own disk size, and not take that of the first live node.
 
 **Tests.** `ThreeEqualFailureDomainsKeepTheirCapacityWithoutOneNode` and `CapacityTest.CopiesNeedDistinctFailureDomains`.
 

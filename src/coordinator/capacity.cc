@@ -88,7 +88,14 @@ void Capacity::RecordUsage(Duration now, std::vector<pb::NodeStatus> live_nodes)
   has_usage_ = !live_nodes.empty();
   reports_ = std::move(live_nodes);
   std::erase_if(reports_, [](const pb::NodeStatus& node) { return node.memory_limit_bytes() == 0; });
+  for (const pb::NodeStatus& node : reports_) disk_limits_by_name_[node.name()] = node.disk_limit_bytes();
   resources_ = SumResources();
+}
+
+uint64_t Capacity::GetLastDiskLimit(const std::string& name) const {
+  const auto entry = disk_limits_by_name_.find(name);
+  if (entry != disk_limits_by_name_.end()) return entry->second;
+  return std::ranges::max_element(reports_, {}, &pb::NodeStatus::disk_limit_bytes)->disk_limit_bytes();
 }
 
 bool Capacity::EnsureUsage() const {
@@ -126,7 +133,8 @@ Capacity::Resources Capacity::SumResources(std::string_view drained_name) const 
     member_domains.insert(topology.GetDomainIndex(node));
     const std::string& domain = topology.GetMember(node).failure_domain();
     const double limit_bytes = reports_by_node[node]->disk_limit_bytes();
-    member_limits.AddDisk(domain, limit_bytes);
+    member_limits.AddDisk(
+        domain, topology.IsLive(node) ? limit_bytes : GetLastDiskLimit(topology.GetMember(node).name()));
     if (!topology.IsLive(node)) continue;
     const pb::NodeStatus& report = *nodes.emplace_back(reports_by_node[node]);
     limits.AddDisk(domain, limit_bytes);

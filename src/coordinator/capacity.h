@@ -8,6 +8,7 @@
 #include <array>
 #include <deque>
 #include <functional>
+#include <map>
 #include <vector>
 
 #include "base/runtime.h"
@@ -116,6 +117,8 @@ class Capacity {
   // Returns false if no live node has sent a heartbeat to this coordinator.
   bool EnsureUsage() const;
   double GetCopyCount() const;
+  // A node that has never reported to this coordinator is assumed to have the largest disk.
+  uint64_t GetLastDiskLimit(const std::string& name) const;
   // Leaves out the nodes that are draining, and the node `drained_name`.
   Resources SumResources(std::string_view drained_name = "") const;
 
@@ -154,6 +157,7 @@ class Capacity {
 
   bool has_usage_ = false;
   std::vector<pb::NodeStatus> reports_;
+  std::map<std::string, uint64_t> disk_limits_by_name_;
   // RowBytes::required_memory at each recent RecordUsage. The reports include only the oldest for certain.
   std::deque<std::pair<Duration, double>> required_memory_history_;
   // The same for SegmentDirectory::GetAddedBytes.

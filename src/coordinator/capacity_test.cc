@@ -315,6 +315,18 @@ TEST_F(CapacityTest, ThreeEqualFailureDomainsKeepTheirCapacityWithoutOneNode) {
   EXPECT_NEAR(RecordAndDescribe().disk_headroom_bytes(), headroom_bytes, kMegabyte);
 }
 
+TEST_F(CapacityTest, ThreeFailureDomainsKeepTheirCapacityWithoutALargeDisk) {
+  CreateCluster(9, 1000 * kMegabyte, 100 * kMegabyte);
+  for (int index = 0; index < 6; ++index) nodes_[index].set_disk_limit_bytes(20 * kMegabyte);
+  EditPlacement([](pb::Placement& placement) {
+    for (int index = 0; index < 9; ++index)
+      placement.mutable_members(index)->set_failure_domain(std::to_string(index % 3));
+  });
+  const int64_t headroom_bytes = RecordAndDescribe().disk_headroom_bytes();
+  LoseLastNode();
+  EXPECT_NEAR(RecordAndDescribe().disk_headroom_bytes(), headroom_bytes, kMegabyte);
+}
+
 TEST_F(CapacityTest, EveryDiskMustHoldItsOwnSpilledRows) {
   CreateCluster(8, 1000 * kMegabyte, 100'000 * kMegabyte);
   const Backlog backlog{.item_count = CountItems(0.9, 7)};

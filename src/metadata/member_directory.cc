@@ -162,7 +162,8 @@ void MemberDirectory::SummarizeReplica(uint64_t replica_id, const RaftLog& log, 
   summary.set_replica_id(replica_id);
   const bool is_learner = (file.began_as_learner() && file.is_unverified()) ||
                           position.term() / kTermsPerGeneration < log.current_term() / kTermsPerGeneration;
-  summary.set_generation_id(is_learner ? 0 : log.generation_id());
+  summary.set_generation_id(log.generation_id());
+  summary.set_is_learner(is_learner);
   summary.set_head_cluster_id(database.head_cluster_id);
   *summary.mutable_position() = position;
   *summary.mutable_replica_file() = file;

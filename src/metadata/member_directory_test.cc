@@ -51,6 +51,7 @@ TEST_F(MemberDirectoryTest, LearnerThatEndsInAnEarlierGenerationIsNoCopyOfTheClu
   *view.states.emplace_back().mutable_disk() = directory_.InspectReplicas();
   for (MemberState& state : view.states) state.set_cluster_id(7);
   EXPECT_EQ(FindRecoveryObstacle(view), std::nullopt);
+  EXPECT_EQ(view.states.back().disk().generation_id(), 200);  // Members of release 0.3.0 compare this field.
 
   CreateReplica(3, 200, 7, false);
   *view.states.back().mutable_disk() = directory_.InspectReplicas();

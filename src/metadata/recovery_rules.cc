@@ -12,6 +12,8 @@
 namespace snapknn::metadata {
 namespace {
 
+bool HasKnownGeneration(const DiskSummary& disk) { return disk.generation_id() != 0 && !disk.is_learner(); }
+
 constexpr int kMaxFullRecoveryCount = 16;
 
 // Returns the member with the most advanced log. Among equals, it prefers one whose database is usable.
@@ -53,7 +55,7 @@ bool HaveSeparateHistories(const MemberState& left, const MemberState& right) {
   const uint64_t generation = left.disk().position().term() / kTermsPerGeneration;
   return left.cluster_id() != right.cluster_id() ||
          (generation == right.disk().position().term() / kTermsPerGeneration && generation != 0 &&
-          left.disk().generation_id() != 0 && right.disk().generation_id() != 0 &&
+          HasKnownGeneration(left.disk()) && HasKnownGeneration(right.disk()) &&
           left.disk().generation_id() != right.disk().generation_id());
 }
 
@@ -177,7 +179,7 @@ bool MayLackEntries(const FullRecoveries& recoveries, const DiskSummary& disk) {
 bool IsOutsideGeneration(const DiskSummary& disk, uint64_t term, uint64_t generation_id) {
   const uint64_t generation = term / kTermsPerGeneration;
   return disk.served_position().term() / kTermsPerGeneration > generation ||
-         (disk.position().term() / kTermsPerGeneration == generation && disk.generation_id() != 0 &&
+         (disk.position().term() / kTermsPerGeneration == generation && HasKnownGeneration(disk) &&
           disk.generation_id() != generation_id);
 }
 
