@@ -13,3 +13,6 @@ Admitting items while balls are unbounded was rejected, because it leaves the me
 **Tests.** `CapacityTest.BallsWithoutItemsGetAsFewCopiesAsFit`, and `test_items_can_be_written_again_after_all_have_expired` on real processes. In the tester's scenario, the gauge now falls to 0.59, and the peak is 87 MB.
 
 **Cost.** That snapshot waits for a replan, and new items reach more nodes until their growth causes the next one.
+
+**Open.** That test failed now and then. In 16 runs, the peak was at most 89 MB through the expiry, but 95 to 101 MB once the items had been written again, and above the limit in 4. That stage
+matches unbounded balls and replans from one region to three. Which of the two takes the memory is not known. `tests/known_issues/test_rewritten_items.py` checks that stage.
