@@ -10,6 +10,7 @@ import pytest
 pytest.register_assert_rewrite("tests.support")
 
 from tests.support.cluster import Cluster  # noqa: E402
+from tests.support.crashes import check_child_processes  # noqa: E402
 
 ClusterFactory = Callable[..., Cluster]
 
@@ -19,7 +20,8 @@ def _create_clusters(
 ) -> Iterator[ClusterFactory]:
     failure_count = request.session.testsfailed
 
-    def remove_directory(cluster: Cluster) -> None:
+    def close_cluster(cluster: Cluster) -> None:
+        cluster.close()
         if request.session.testsfailed == failure_count:  # After a failure, the logs and the data are kept.
             shutil.rmtree(cluster.directory)
 
@@ -28,12 +30,17 @@ def _create_clusters(
         def start(**options: Any) -> Cluster:
             cluster = Cluster(factory.mktemp("cluster"), **options)
             print(f"cluster directory: {cluster.directory}")
-            stack.callback(remove_directory, cluster)
-            stack.callback(cluster.close)
+            stack.callback(close_cluster, cluster)
             cluster.start()
             return cluster
 
         yield start
+
+
+@pytest.fixture(autouse=True)
+def fail_on_crashed_child() -> Iterator[None]:
+    with check_child_processes():
+        yield
 
 
 @pytest.fixture

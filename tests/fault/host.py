@@ -12,6 +12,7 @@ from tests.fault.network import Network, run_command
 from tests.fault.shim import Shim
 from tests.support.client import wait_until
 from tests.support.cluster import BINARY, list_group_members
+from tests.support.crashes import CRASH_EXIT_CODES
 
 DISK_SIZE = "2g"
 
@@ -59,13 +60,14 @@ class Host:
                 os.killpg(self._process.pid, signal_number)
 
     def kill(self, signal_number: int = signal.SIGKILL) -> None:
-        """Returns once the process and its children have exited."""
+        """Returns once the process and its children have exited. Raises RuntimeError if it has crashed."""
         if process := self._process:
             self.send_signal(signal_number)
             self.send_signal(signal.SIGCONT)
             wait_until(lambda: not list_group_members(process.pid), f"{self.name} exits")
-            process.wait()
             self._process = None
+            if process.wait() in CRASH_EXIT_CODES:
+                raise RuntimeError(f"{self.name} crashed with exit code {process.returncode}")
 
     def destroy_sockets(self) -> None:
         command = [*self._command_prefix, "ss", "--kill", "--tcp", "state", "connected"]

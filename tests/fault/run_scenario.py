@@ -16,7 +16,7 @@ from tests.fault.checker import check_history_file
 from tests.fault.network import UNSHARE_COMMAND, run_command
 from tests.fault.step import Step, run_step
 from tests.fault.testbed import NODE_HOST_COUNT, PROGRESS_TIMEOUT_S, Testbed
-from tests.support.cluster import check_transfer_logs
+from tests.support.crashes import check_logs
 from tests.support.oracle import METRICS
 
 MAX_LOAD_DURATION_S = 1800
@@ -69,7 +69,7 @@ def run_scenario(arguments: argparse.Namespace) -> bool:
     is_successful &= check_history_file(history_path, requires_coverage=arguments.require_coverage)
     for node in () if is_successful else testbed.nodes:
         node.copy_disk(output_directory / node.name)
-    check_transfer_logs(output_directory)
+    check_logs(output_directory)
     return is_successful
 
 

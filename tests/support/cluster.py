@@ -12,6 +12,7 @@ from pathlib import Path
 import psutil
 
 from tests.support.client import Client, call_with_retries, is_healthy, wait_until
+from tests.support.crashes import check_logs, expected_exit_pids
 from tests.support.oracle import DEFAULT_EXCLUSION_LIMIT
 
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
@@ -23,16 +24,18 @@ def run_snapknn(
 ) -> subprocess.CompletedProcess[str]:
     """Runs the binary and captures its output. With `check`, asserts that the exit code is 0."""
     command = [str(BINARY), *map(str, arguments)]
+    # `cluster up` replaces a process that has crashed, and `cluster down` ends the others too.
+    cluster = None
+    if command[1:2] == ["cluster"] and "--directory" in command:
+        cluster = Cluster(Path(command[command.index("--directory") + 1]))
+        cluster.check_processes()
     result = subprocess.run(command, capture_output=True, text=True, timeout=timeout_s, check=False)
+    # A failed `cluster up` reports the exits that it has seen.
+    if cluster and (command[2] == "down" or result.returncode != 0):
+        cluster.expect_exits(process for process in cluster.list_processes() if not process.is_running())
     if check:
         assert result.returncode == 0, f"{command} exited with {result.returncode}:\n{result.stderr}"
     return result
-
-
-def check_transfer_logs(log_directory: Path) -> None:
-    """A node repeats a transfer whose rows differ from the primary's, which would hide the bug behind it."""
-    for path in log_directory.glob("*.log"):
-        assert b"transfer mismatch" not in path.read_bytes(), f"{path} reports a transfer mismatch"
 
 
 def list_group_members(group_id: int) -> list[psutil.Process]:
@@ -137,7 +140,21 @@ class Cluster:
     def close(self) -> None:
         self.close_clients()
         self.kill()
-        check_transfer_logs(self.directory / "logs")
+        self.check_processes()
+        check_logs(self.directory / "logs")
+
+    def expect_exits(self, processes: Iterable[Process]) -> None:
+        """Lets `processes` exit without a signal from the test."""
+        expected_exit_pids.update(process.pid for process in processes)
+
+    def check_processes(self) -> None:
+        """Asserts that every process is running, unless the test has ended it or expects its exit."""
+        for process in self.list_processes():
+            # The processes of an unpacked archive have no log until they start.
+            log_path = self.directory / f"logs/{process.name}.log"
+            if log_path.exists() and process.pid not in expected_exit_pids and not process.is_running():
+                log = log_path.read_text(errors="replace")
+                raise AssertionError(f"{process.name} has exited by itself. Its log ends with:\n{log[-2000:]}")
 
     def wait_until_healthy(self) -> None:
         client = self.connect()

@@ -29,6 +29,7 @@ def stop_process(process: Process) -> list[str]:
 
 def start_process(cluster: Cluster, process: Process, command: list[str]) -> None:
     """Records the new process in cluster.json, so that it is killed with the cluster."""
+    cluster.check_processes()
     path = cluster.directory / "cluster.json"
     description = json.loads(path.read_text())
     entry = next(entry for entry in description["processes"] if entry["name"] == process.name)
