@@ -61,10 +61,17 @@ void RunDrain(client::Client& client, const Flags& flags) {
   // balancer.
   std::ranges::copy(flags.connection.endpoints, std::back_inserter(remaining_nodes.endpoints));
   client::Client observer(remaining_nodes);
-  while (std::ranges::count(observer.GetStatus().nodes(), flags.node_name, &pb::NodeStatus::name) > 0) {
+  while (std::ranges::count(observer.GetStatus().drained_nodes(), flags.node_name) == 0) {
     std::this_thread::sleep_for(kDrainPollPeriod);
   }
   fmt::print("{} has left the cluster, and its process can be stopped\n", flags.node_name);
+}
+
+void RunUndrain(client::Client& client, const Flags& flags) {
+  pb::AdminRequest request;
+  request.set_undrain_node(flags.node_name);
+  client.RunAdminAction(request);
+  fmt::print("{} is a member, and will hold data until it is drained again\n", flags.node_name);
 }
 
 void RunReplan(client::Client& client, const Flags&) {
@@ -109,6 +116,9 @@ void AddOperatorCommands(CLI::App& app) {
       ->add_option("--copies", flags->copy_count,
                    "Accept as few copies of the data as this, if fewer than 3 nodes remain")
       ->check(CLI::Range(1, 3));
+
+  command = add_command("undrain", "Let a drained node that is running join the cluster again", RunUndrain);
+  command->add_option("NODE", flags->node_name, "The node's name")->required();
 
   add_command("replan", "Request a new partition of the vector space", RunReplan);
 

@@ -1,4 +1,4 @@
-// The commands that inspect and administer a running cluster: status, verify, drain, replan and set.
+// The commands that inspect and administer a running cluster: status, verify, drain, undrain, replan and set.
 #pragma once
 
 #include <CLI/App.hpp>

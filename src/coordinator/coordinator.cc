@@ -377,6 +377,12 @@ Task<pb::Empty> Coordinator::RunAdminAction(pb::AdminRequest request) {
     co_await recovery_.DrainNode(request.drain_node(), request.drain_copy_count(), [&] {
       capacity_.RequireHeadroomForDrain(request.drain_node(), sequencer_.GetBacklog());
     });
+  } else if (request.has_undrain_node()) {
+    co_await recovery_.UndrainNode(request.undrain_node(), Duration(request.fence().heartbeat_time_ns()),
+                                   [&](uint64_t memory_limit_bytes) {
+                                     capacity_.RequireMemoryToJoin(request.undrain_node(),
+                                                                   memory_limit_bytes);
+                                   });
   } else if (request.has_snapshot_interval_ms()) {
     co_await schedule_.SetInterval(request.snapshot_interval_ms(),
                                    Duration(request.fence().heartbeat_time_ns()));

@@ -179,7 +179,7 @@ bool Membership::IsMember(const pb::Member& process) const {
 
 bool Membership::IsRetired(const pb::Member& process) const {
   const pb::Member* placed = FindPlacedMember(process.name());
-  return placed != nullptr && placed->is_retired() && placed->last_incarnation() == process.incarnation();
+  return placed != nullptr && placed->is_retired();
 }
 
 bool Membership::IsSendingHeartbeats(const NodeRecord& record) const {

@@ -69,7 +69,7 @@ class Membership {
   bool IsCoordinator(const pb::Member& process) const {
     return process.incarnation() == state_.head.coordinator_incarnation();
   }
-  // Returns whether a drain has removed `process`. A new process with its name joins again.
+  // Returns whether a drain has removed the node with the name of `process`, whichever process that was.
   bool IsRetired(const pb::Member& process) const;
   // Returns whether the node has been out of the placement for so long that it is unlikely to return soon.
   bool IsLongDown(rpc::NodeId node) const;
@@ -95,6 +95,8 @@ class Membership {
   // none, if too few nodes would remain.
   bool QuarantineNodes(const std::vector<std::string>& names, const pb::NodeFault& fault);
   void AdmitNode(const std::string& name);
+  // Makes the process of a node that is a member again pass the tests, like one that has just arrived.
+  void ScreenUndrainedNode(const std::string& name) { ScreenProcess(records_.at(name), {}); }
   // Returns whether rounds can run without the quarantined nodes, if the unheard nodes prove to be
   // responsive.
   bool HasEnoughNodes() const;

@@ -186,7 +186,7 @@ void SetLiveMembers(pb::Placement& placement, std::span<const pb::Member> respon
   for (const pb::Member& process : responsive) {
     pb::Member& member =
         members.contains(process.name()) ? *members[process.name()] : *placement.add_members();
-    const bool is_draining = member.is_draining() && !member.is_retired();
+    const bool is_draining = member.is_draining();
     member = process;
     member.set_is_draining(is_draining);
     member.set_last_incarnation(process.incarnation());

@@ -153,21 +153,23 @@ bool Recovery::IsPlacementOutdated() {
   return !ListRetirableNodes().empty();
 }
 
+rpc::NodeId Recovery::GetNodeByName(const std::string& name) const {
+  const rpc::NodeId node = state_.topology->FindNode(name);
+  if (node == rpc::kNoNode) throw Error(ErrorCode::kInvalid, "no node is named '{}'", name);
+  return node;
+}
+
 Task<> Recovery::DrainNode(std::string name, uint32_t min_copy_count,
                            std::function<void()> require_headroom) {
   co_await term_.CommitTransaction([&](Transaction& transaction) {
-    const rpc::NodeId node = state_.topology->FindNode(name);
-    if (node == rpc::kNoNode) throw Error(ErrorCode::kInvalid, "no node is named '{}'", name);
+    const rpc::NodeId node = GetNodeByName(name);
     pb::Placement placement = state_.topology->GetPlacement();
     pb::Member& member = *placement.mutable_members(static_cast<int>(node));
     member.set_is_draining(true);
-    // A new process of a drained node may be about to join, which would end this drain.
-    if (const uint64_t incarnation = membership_.GetRecords().at(name).member.incarnation();
-        member.is_retired() && incarnation != 0)
-      member.set_last_incarnation(incarnation);
+    last_drain_time_ = term_.GetTime();
     // A new epoch interrupts the moves, so a client that repeats its request could keep the drain from
     // ending.
-    if (member.SerializeAsString() == state_.topology->GetMember(node).SerializeAsString()) return;
+    if (state_.topology->GetMember(node).is_draining()) return;
     const auto remaining_count = std::ranges::count(placement.members(), false, &pb::Member::is_draining);
     const uint32_t copy_count = placement.schema().copy_count();
     const uint32_t min_count = min_copy_count > 0 ? std::min(copy_count, min_copy_count) : copy_count;
@@ -180,7 +182,7 @@ Task<> Recovery::DrainNode(std::string name, uint32_t min_copy_count,
     }
     std::vector<rpc::NodeId> removed_nodes = ListDrainingNodes();
     removed_nodes.push_back(node);
-    if (!member.is_retired() && IsResponsive(node) && !HasMajorityWithout(removed_nodes)) {
+    if (IsResponsive(node) && !HasMajorityWithout(removed_nodes)) {
       throw Error(
           ErrorCode::kInvalid,
           "draining '{}' would leave no live majority of the {} remaining nodes: first start or drain "
@@ -195,6 +197,29 @@ Task<> Recovery::DrainNode(std::string name, uint32_t min_copy_count,
   });
 }
 
+Task<> Recovery::UndrainNode(std::string name, Duration request_time,
+                             std::function<void(uint64_t)> require_memory) {
+  co_await term_.CommitTransaction([&](Transaction& transaction) {
+    pb::Placement placement = state_.topology->GetPlacement();
+    pb::Member& member = *placement.mutable_members(static_cast<int>(GetNodeByName(name)));
+    if (!member.is_draining()) return;
+    if (request_time < last_drain_time_)
+      throw Error(ErrorCode::kTryAgain, "a later drain request came first");
+    if (!member.is_retired())
+      throw Error(ErrorCode::kInvalid, "'{}' is still draining: wait until it has left the cluster", name);
+    // A member that is down would count against the majority.
+    const Membership::NodeRecord& record = membership_.GetRecords().at(name);
+    if (!record.has_heartbeat || !membership_.IsSendingHeartbeats(record))
+      throw Error(ErrorCode::kTryAgain, "the drained node '{}' sends no heartbeats: start it first", name);
+    require_memory(record.usage.memory_limit_bytes());
+    member.set_is_draining(false);
+    member.set_is_retired(false);
+    member.set_failure_domain(record.member.failure_domain());
+    transaction.PutRow(state_.placement, 0, std::move(placement));
+    transaction.RunAfterAllChanges([this, name] { membership_.ScreenUndrainedNode(name); });
+  });
+}
+
 void Recovery::BuildPlacement(Transaction& transaction) {
   if (!membership_.HasQuorum()) throw Error(ErrorCode::kTryAgain, "too few nodes respond");
   const bool is_new = !state_.topology;
@@ -205,8 +230,6 @@ void Recovery::BuildPlacement(Transaction& transaction) {
     CountProbe("node_retired");
     pb::Member& member = *placement.mutable_members(static_cast<int>(node));
     member.set_is_retired(true);
-    if (const uint64_t incarnation = membership_.GetRecords().at(member.name()).member.incarnation())
-      member.set_last_incarnation(incarnation);
     std::erase_if(responsive, [&](const pb::Member& process) { return process.name() == member.name(); });
   }
   SetLiveMembers(placement, responsive);

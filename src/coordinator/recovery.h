@@ -37,6 +37,10 @@ class Recovery {
   // copies. A nonzero `min_copy_count` lets the copy count fall to that value.
   // The transaction calls `require_headroom`, which refuses the drain by throwing.
   Task<> DrainNode(std::string name, uint32_t min_copy_count, std::function<void()> require_headroom);
+  // Makes a drained node a member again. Throws Error(kInvalid) for an unknown node or an unfinished drain,
+  // and Error(kTryAgain) unless the node is running and `request_time` follows the last drain request.
+  // `require_memory` gets the node's memory limit, and may throw.
+  Task<> UndrainNode(std::string name, Duration request_time, std::function<void(uint64_t)> require_memory);
   // Returns the live draining nodes if the other members lack a live majority.
   std::vector<rpc::NodeId> ListBlockedDrains() const;
   void RecordSuccessfulRound();
@@ -64,6 +68,8 @@ class Recovery {
   // Adds the next placement to `transaction`.
   void BuildPlacement(Transaction& transaction);
   pb::StepRequest::Configure CreateConfiguration(const rpc::Topology& topology) const;
+  // Throws Error(kInvalid) if no member has `name`.
+  rpc::NodeId GetNodeByName(const std::string& name) const;
   bool IsDrained(rpc::NodeId node) const;
   bool IsResponsive(rpc::NodeId node) const;
   bool HasMajorityWithout(std::span<const rpc::NodeId> removed_nodes) const;
@@ -83,6 +89,7 @@ class Recovery {
   PartitionMover mover_;
   bool has_new_placement_ = false;  // One was committed after the last call of WaitForNodes.
   bool are_shards_loaded_ = false;
+  Duration last_drain_time_{};
   bool has_new_drain_ = false;  // The shards' targets predate it.
   ShardMoves shard_moves_;
   std::shared_ptr<const rpc::Topology> loaded_topology_;   // Of the newest epoch that has loaded its shards.

@@ -174,6 +174,12 @@ Task<> CoordinatorLink::SendHeartbeat() {
     lease_end_ = send_time + std::chrono::milliseconds(reply.lease_ms());
   garbage_collector_.HandleReply(heartbeat, reply);
   if (!reply.has_placement()) co_return;
+  const bool is_drained = std::ranges::any_of(reply.placement().members(), [&](const pb::Member& member) {
+    return member.is_retired() && member.name() == heartbeat.member().name();
+  });
+  if (!std::exchange(is_drained_, is_drained) && is_drained)
+    spdlog::warn("this node is drained, and joins only after `snapknn undrain {}`",
+                 heartbeat.member().name());
   pb::StepRequest::Configure configuration;
   *configuration.mutable_placement() = reply.placement();
   *configuration.mutable_region_maps() = reply.region_maps();

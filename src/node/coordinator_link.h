@@ -49,6 +49,8 @@ class CoordinatorLink {
   bool HasAddressConflict() const { return has_address_conflict_; }
   // Returns whether the last reply said that the placement does not list this process.
   bool IsExcluded() const { return is_excluded_; }
+  // Returns whether the last placement in a reply says that a drain has removed this node.
+  bool IsDrained() const { return is_excluded_ && is_drained_; }
   // Returns whether any reply has said that this process holds its share of the shards.
   bool HasHeldShare() const { return has_held_share_; }
   // The signal is notified when IsConnected changes, when IsCoordinatorInDoubt becomes true, and after each
@@ -134,6 +136,7 @@ class CoordinatorLink {
   std::stop_source coordinator_stop_;  // Cancels the calls to a former coordinator.
   bool is_connected_ = false;
   bool is_excluded_ = false;
+  bool is_drained_ = false;
   bool has_held_share_ = false;
   bool has_address_conflict_ = false;
   bool is_heartbeat_late_ = false;

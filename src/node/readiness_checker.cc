@@ -19,6 +19,8 @@ Task<Readiness> ReadinessChecker::GetReadiness() {
         runtime_, [this](const Callback<bool>& callback) { link_.RefreshPublication(callback); });
   }
   if (is_shutting_down_) co_return Readiness{.cause = "the node is shutting down"};
+  if (link_.IsDrained())
+    co_return Readiness{.cause = "the node is drained, and joins only after `snapknn undrain`"};
   if (!link_.HasHeldShare())
     co_return Readiness{.cause = "the node does not hold its share of the shards yet"};
   // Such a node is faulty, or is about to be stopped.

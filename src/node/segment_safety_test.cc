@@ -41,6 +41,12 @@ class SegmentSafetyTest : public ClusterFixture {
     return RunAdminAction(observer, request);
   }
 
+  std::string RequestUndrain(size_t observer, size_t machine) {
+    pb::AdminRequest request;
+    request.set_undrain_node(GetNodeName(machine));
+    return RunAdminAction(observer, request);
+  }
+
   void WaitUntilDrained(size_t observer, size_t machine) {
     WaitForStatus(observer, [&](const pb::ClusterStatus& status) {
       return std::ranges::count(status.nodes(), GetNodeName(machine), &pb::NodeStatus::name) == 0;
@@ -314,11 +320,59 @@ TEST_P(SegmentSafetyTest, RepeatedDrainRequestStartsNoEpoch) {
   EXPECT_EQ(GetStatus(coordinator_).GetValue().epoch(), epoch);
 }
 
+TEST_P(SegmentSafetyTest, DrainedNodeStaysOutAfterRestarts) {
+  const size_t machine = GetPeer(0);
+  DrainNode(coordinator_, machine);
+  for (const bool restarts_all : {false, true}) {
+    for (const bool erases_disk : {false, true}) {
+      const std::set<size_t> machines = restarts_all ? cluster_->GetMachines() : std::set{machine};
+      for (const size_t restarted : machines) cluster_->KillProcess(restarted);
+      if (erases_disk) cluster_->GetDisk(machine).RestoreImage({});
+      // Starting first lets the drained node win the election.
+      cluster_->StartProcess(machine);
+      AdvanceTime(5s);
+      for (const size_t restarted : machines) cluster_->StartProcess(restarted);
+      AdvanceTime(30s);
+      const pb::ClusterStatus status = GetStatus(coordinator_).GetValue();
+      ASSERT_EQ(status.nodes_size(), kNodeCount - 1);
+      ASSERT_THAT(status.drained_nodes(), testing::ElementsAre(GetNodeName(machine)));
+      EXPECT_LT(MeasureVisibilitySeconds(machine), 10);
+      EXPECT_FALSE(IsReady(machine));
+    }
+  }
+}
+
+TEST_P(SegmentSafetyTest, UndrainNeedsAFinishedDrainAndARunningProcess) {
+  const size_t machine = GetPeer(0);
+  ASSERT_EQ(RequestDrain(coordinator_, machine), "OK");
+  EXPECT_THAT(RequestUndrain(coordinator_, machine), HasSubstr("is still draining"));
+  WaitUntilDrained(coordinator_, machine);
+  cluster_->KillProcess(machine);
+  AdvanceTime(10s);
+  EXPECT_THAT(RequestUndrain(coordinator_, machine), HasSubstr("start it first"));
+  cluster_->StartProcess(machine);
+  AdvanceTime(5s);
+  for (int attempt = 0; attempt < 2; ++attempt) EXPECT_EQ(RequestUndrain(machine, machine), "OK");
+  WaitUntilHealthy(coordinator_, kNodeCount);
+}
+
+TEST_P(SegmentSafetyTest, DrainedProcessJoinsAfterAnUndrain) {
+  for (const size_t machine : {GetPeer(0), coordinator_}) {
+    DrainNode(coordinator_, machine);
+    ASSERT_LT(MeasureVisibilitySeconds(machine), 10);
+    ASSERT_EQ(RequestUndrain(coordinator_, machine), "OK");
+    WaitUntilHealthy(coordinator_, kNodeCount);
+    EXPECT_LT(MeasureVisibilitySeconds(machine), 10);
+    EXPECT_LT(MeasureTimeUntil([&] { return IsReady(machine); }), 5s);
+  }
+}
+
 TEST_P(SegmentSafetyTest, DrainOfARejoiningNodeTakesEffect) {
   DrainNode(coordinator_, GetPeer(0));
   cluster_->KillProcess(GetPeer(0));
   cluster_->GetNetwork().BlockCalls(GetPeer(0), 1ms);
   cluster_->StartProcess(GetPeer(0));
+  ASSERT_LT(MeasureTimeUntil([&] { return RequestUndrain(coordinator_, GetPeer(0)) == "OK"; }), 10s);
   WaitForStatus(coordinator_,
                 [](const pb::ClusterStatus& status) { return status.nodes_size() == kNodeCount; });
   ASSERT_EQ(RequestDrain(coordinator_, GetPeer(0)), "OK");

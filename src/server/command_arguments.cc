@@ -315,13 +315,18 @@ ExportArguments ParseExport(Arguments arguments) {
 pb::AdminRequest ParseAdmin(Arguments arguments) {
   pb::AdminRequest request;
   OptionReader reader(arguments);
-  if (reader.Accept("DRAIN")) {
-    const std::string name = reader.TakeValue();
+  const auto take_node_name = [&] {
+    std::string name = reader.TakeValue();
     if (!std::ranges::all_of(name, [](char byte) { return byte >= ' ' && byte <= '~'; })) {
       throw Error(ErrorCode::kInvalid, "no node is named '{}'", TruncateText(name));
     }
-    request.set_drain_node(name);
+    return name;
+  };
+  if (reader.Accept("DRAIN")) {
+    request.set_drain_node(take_node_name());
     if (reader.Accept("COPIES")) request.set_drain_copy_count(reader.TakeNumber(1, 3));
+  } else if (reader.Accept("UNDRAIN")) {
+    request.set_undrain_node(take_node_name());
   } else if (reader.Accept("REPLAN")) {
     request.set_replan(true);
   } else if (reader.Accept("SET")) {
@@ -336,8 +341,8 @@ pb::AdminRequest ParseAdmin(Arguments arguments) {
   }
   if (reader.HasMore() || request.action_case() == pb::AdminRequest::ACTION_NOT_SET) {
     reader.RejectNext(
-        "DRAIN name [COPIES n], REPLAN, SET SNAPSHOT-INTERVAL ms, or ADVANCE [POSITION p] [SNAPSHOT n] [TIME "
-        "ms]");
+        "DRAIN name [COPIES n], UNDRAIN name, REPLAN, SET SNAPSHOT-INTERVAL ms, or ADVANCE [POSITION p] "
+        "[SNAPSHOT n] [TIME ms]");
   }
   return request;
 }

@@ -277,11 +277,16 @@ def inject_quorum_rollback(
 def inject_drain(testbed: Testbed, targets: list[Host]) -> Injection:
     """Clients keep using the targets after their drains. They return with empty disks."""
 
-    def request_drain(host: Host) -> object:
-        return testbed.call_node(testbed.find_coordinator(), Client.execute, "KNN.ADMIN", "DRAIN", host.name)
+    def request_action(action: str, host: Host) -> None:
+        command = ("KNN.ADMIN", action, host.name)
+        wait_until(
+            lambda: testbed.call_node(testbed.find_coordinator(), Client.execute, *command),
+            f"{action} {host} is accepted",
+            PROGRESS_TIMEOUT_S,
+        )
 
     for host in targets:
-        wait_until(partial(request_drain, host), f"the drain of {host} is accepted", PROGRESS_TIMEOUT_S)
+        request_action("DRAIN", host)
         testbed.wait_for_status(
             lambda status, host=host: host.name in status["drained_nodes"], f"{host} is drained"
         )
@@ -289,6 +294,9 @@ def inject_drain(testbed: Testbed, targets: list[Host]) -> Injection:
     for host in targets:
         host.kill(signal.SIGTERM)
         host.erase_disk()
+    for host in targets:
+        host.start()
+        request_action("UNDRAIN", host)
 
 
 def inject_domain_change(testbed: Testbed, targets: list[Host]) -> Injection:

@@ -45,7 +45,6 @@ void Cluster::StartProcess(size_t machine) {
   if (IsRunning(machine) || !active_machines_.contains(machine)) return;
   spdlog::info("starting {}", GetNodeName(machine));
   Incarnation& incarnation = *(machines_[machine].incarnation = std::make_unique<Incarnation>());
-  ++machines_[machine].start_count;
   incarnation.id = ++last_incarnation_;
   auto scratch_file =
       std::make_unique<SimulatedScratchFile>(scheduler_.GetRandom(), GetDisk(machine).GetConditions());

@@ -56,7 +56,6 @@ class Cluster {
   bool IsRunning(size_t machine) const { return machines_[machine].incarnation != nullptr; }
   // `machine` must be running.
   Process& GetProcess(size_t machine) { return *machines_[machine].incarnation->process; }
-  bool HasRestarted(size_t machine) const { return machines_[machine].start_count > 1; }
 
   void AddMachine();
   // The later processes of `machine` advertise the peer address of `owner`.
@@ -102,7 +101,6 @@ class Cluster {
     Disk disk;
     std::unique_ptr<Incarnation> incarnation;
     size_t address_owner = 0;
-    size_t start_count = 0;
   };
 
   // Stands for the memory monitor: it changes the cache's budget now and about once per second.

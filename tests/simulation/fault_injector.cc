@@ -420,8 +420,8 @@ Task<> FaultInjector::BlockCalls(size_t machine) {
   cluster_.GetNetwork().UnblockCalls(machine);
 }
 
-// As an operator would: request the drain, wait until the status omits the node, then discard the machine.
-// Clients may use the drained node for a while before that.
+// As an operator would: request the drain, wait until the status calls the node drained, then discard the
+// machine. Before that, clients may use the node, and it may restart, or be undrained and drained again.
 Task<> FaultInjector::DrainNode(size_t machine) {
   const auto is_listed = [&](const pb::ClusterStatus& status) {
     return std::ranges::any_of(
@@ -436,43 +436,36 @@ Task<> FaultInjector::DrainNode(size_t machine) {
   pb::AdminRequest request;
   request.set_drain_node(GetNodeName(machine));
   request.set_drain_copy_count(GetCopyCount(scenario_));
-  bool is_accepted = false;
-  bool keeps_running = random_.DrawBool();
-  while (true) {
-    if (!is_accepted) is_accepted = co_await client_.RunAdminAction(cluster_.DrawMachine(), request);
-    // A discarded member counts against the majority that the drain must leave.
-    if (!is_accepted) co_await DrainRejoinedNodes();
-    co_await SleepFor(cluster_.GetClient(), 500ms);
-    const std::optional<pb::ClusterStatus> status = co_await client_.GetStatus(cluster_.DrawMachine());
-    // Before the first epoch, a status lists only the nodes that its coordinator has heard.
-    if (status && status->epoch() > 0 && !is_listed(*status)) {
-      // The entry in stopped_machines_ prevents a restart, after which the node would join again.
-      if (!std::exchange(keeps_running, false) || !stopped_machines_.insert(machine).second) break;
-      CountProbe("fault.drained_node_keeps_running");
-      co_await WaitFaultDuration();
-      stopped_machines_.erase(machine);
-    }
-    // A drained name joins again if it returns with an empty disk, as a replacement machine does.
-    const auto has_rejoined = [&](const pb::NodeStatus& node) {
-      return node.name() == GetNodeName(machine) && node.state() == "live";
-    };
-    if (status && std::ranges::any_of(status->nodes(), has_rejoined)) is_accepted = false;
+  const auto is_drained = [&](const pb::ClusterStatus& status) {
+    return std::ranges::count(status.drained_nodes(), GetNodeName(machine)) > 0;
+  };
+  co_await CompleteAdminAction(request, is_drained);
+  if (random_.DrawBool()) {
+    CountProbe("fault.drained_node_keeps_running");
+    if (random_.DrawBool()) co_await StopProcess(machine, Fault::kKill, 1s);
+    co_await WaitFaultDuration();
+  }
+  if (random_.DrawBool(0.2) && !tasks_.IsStopping()) {
+    pb::AdminRequest undrain;
+    undrain.set_undrain_node(GetNodeName(machine));
+    co_await CompleteAdminAction(undrain, is_listed);
+    CountProbe("fault.node_undrained");
+    co_await WaitFaultDuration();
+    co_await CompleteAdminAction(request, is_drained);
   }
   spdlog::info("retiring {}", GetNodeName(machine));
   CountProbe("fault.node_retired");
   cluster_.RetireMachine(machine);
-  if (cluster_.HasRestarted(machine)) restarted_retired_names_.insert(GetNodeName(machine));
   is_draining_ = false;
 }
 
-Task<> FaultInjector::DrainRejoinedNodes() {
-  const pb::ClusterStatus status = client_.GetLastStatus();
-  for (const pb::NodeStatus& node : status.nodes()) {
-    if (node.state() != "down" || !restarted_retired_names_.contains(node.name())) continue;
-    pb::AdminRequest request;
-    request.set_drain_node(node.name());
-    request.set_drain_copy_count(GetCopyCount(scenario_));
-    co_await client_.RunAdminAction(cluster_.DrawMachine(), request);
+Task<> FaultInjector::CompleteAdminAction(pb::AdminRequest request,
+                                          std::function<bool(const pb::ClusterStatus&)> is_done) {
+  for (bool is_accepted = false;;) {
+    if (!is_accepted) is_accepted = co_await client_.RunAdminAction(cluster_.DrawMachine(), request);
+    co_await SleepFor(cluster_.GetClient(), 500ms);
+    const std::optional<pb::ClusterStatus> status = co_await client_.GetStatus(cluster_.DrawMachine());
+    if (is_accepted && status && is_done(*status)) co_return;
   }
 }
 

@@ -20,10 +20,6 @@ class FaultInjector {
   // Undoes every fault. Returns once all machines run and the drained ones are retired.
   Task<> HealFaults() { return tasks_.StopTasks(); }
 
-  // A drained node joins again if it restarts, which may show only after its machine was discarded. This
-  // drains such a node again if the last status lists it.
-  Task<> DrainRejoinedNodes();
-
   // Returns whether `status` shows every machine live, no other node and no under-replicated segment.
   bool IsHealthy(const pb::ClusterStatus& status) const;
 
@@ -45,6 +41,8 @@ class FaultInjector {
   Task<> StartWithDuplicateAddress(size_t machine);
   Task<> BlockCalls(size_t machine);
   Task<> DrainNode(size_t machine);
+  // Sends `request` until it is accepted, and then waits for a status that satisfies `is_done`.
+  Task<> CompleteAdminAction(pb::AdminRequest request, std::function<bool(const pb::ClusterStatus&)> is_done);
   // Injects a fault once `observer` reports that partitions are moving.
   Task<> InterruptMove(size_t observer);
   // Sets `condition` to `value` for the duration of a fault, unless another fault has changed it.
@@ -69,7 +67,6 @@ class FaultInjector {
   Duration last_damage_time_{};
   std::map<size_t, Disk::Image> old_images_;
   std::set<size_t> wrong_clock_machines_;
-  std::set<std::string> restarted_retired_names_;
   bool is_draining_ = false;
   bool is_fault_lasting_ = false;
 };

@@ -129,7 +129,6 @@ Task<> Script::WaitUntilRepaired() {
     request_time = cluster_.GetScheduler().GetTime();
     const std::optional<pb::ClusterStatus> status = co_await client_.GetStatus(machine);
     if (!status) co_return false;
-    co_await faults_.DrainRejoinedNodes();
     co_return faults_.IsHealthy(*status) && status->backlog_bytes() == 0;
   });
   // The status may predate the newest commits.
@@ -466,7 +465,6 @@ Task<> Script::CheckStorageBounds() {
         byte_count += name.ends_with(".segment") ? contents->size() : 0;
     }
     co_await client_.GetStatus(cluster_.DrawMachine());
-    co_await faults_.DrainRejoinedNodes();
     uint64_t reported_bytes = 0;
     for (const pb::NodeStatus& node : client_.GetLastStatus().nodes()) reported_bytes += node.disk_bytes();
     // A row of changes has at most one segment per node, and a row of a token run has one segment.

@@ -94,7 +94,7 @@ def test_adding_and_draining_a_node(start_cluster):
         assert first_node.name not in count_shards()
 
 
-def test_drained_node_rejoins_when_it_starts_again(start_cluster):
+def test_drained_node_rejoins_only_after_undrain(start_cluster):
     cluster = start_cluster(node_count=4)
     with snapknn.Client(cluster.endpoints) as client:
         client.upsert_items(range(100), ITEMS[:100])
@@ -105,5 +105,9 @@ def test_drained_node_rejoins_when_it_starts_again(start_cluster):
         client.wait_until_visible(client.expire_items(range(50, 100)))
         cluster.stop()
         cluster.start()
+        wait_until_healthy(client, 3)
+        assert client.get_status()["drained_nodes"] == ["node-3"]
+        assert "no node is named" in run_command(cluster, "undrain", "node-9", check=False).stderr
+        run_command(cluster, "undrain", "node-3")
         wait_until_healthy(client, 4)
     assert_contents(cluster, range(len(USERS)), USERS, range(50), ITEMS[:50])

@@ -109,8 +109,7 @@ class Launch {
     for (const ProcessEntry* entry : ListInStartOrder()) {
       while (GetProcessState(entry->id) != ProcessState::kPaused) {
         const std::optional<std::string> reason = ProbeProcess(cluster_, *entry);
-        const bool was_running = !log_offsets_.contains(entry->name);
-        if (!reason || (was_running && IsNodeDrained(cluster_, *entry))) break;
+        if (!reason || IsNodeDrained(cluster_, *entry)) break;
         StartExitedProcesses();
         if (Clock::now() >= deadline) {
           throw Error(

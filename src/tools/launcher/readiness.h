@@ -12,7 +12,7 @@ namespace snapknn::launcher {
 // voter in a quorum.
 std::optional<std::string> ProbeProcess(const ClusterFile& cluster, const ProcessEntry& entry);
 
-// Returns whether the node reports that a drain has removed it. Only a new process of that node rejoins.
+// Returns whether the node reports that a drain has removed it.
 bool IsNodeDrained(const ClusterFile& cluster, const ProcessEntry& entry);
 
 // Returns the last lines of the process's log after byte `offset`, indented.
