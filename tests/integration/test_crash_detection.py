@@ -13,7 +13,9 @@ from tests.support.crashes import check_child_processes
 @pytest.mark.parametrize("signal_number", [signal.SIGABRT, signal.SIGKILL])
 def test_exit_without_a_signal_from_the_test_is_reported(cluster, signal_number):
     node = cluster.list_processes("node")[0]
-    subprocess.run(f"prlimit --core=0 --pid {node.pid} && kill -{signal_number:d} {node.pid}", shell=True, check=True)
+    subprocess.run(
+        f"prlimit --core=0 --pid {node.pid} && kill -{signal_number:d} {node.pid}", shell=True, check=True
+    )
     wait_until(lambda: not node.is_running(), "the node exits")
     for action in (cluster.start, cluster.stop, cluster.close):
         with pytest.raises(AssertionError, match=f"{node.name} has exited by itself"):

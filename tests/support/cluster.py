@@ -154,7 +154,9 @@ class Cluster:
             log_path = self.directory / f"logs/{process.name}.log"
             if log_path.exists() and process.pid not in expected_exit_pids and not process.is_running():
                 log = log_path.read_text(errors="replace")
-                raise AssertionError(f"{process.name} has exited by itself. Its log ends with:\n{log[-2000:]}")
+                raise AssertionError(
+                    f"{process.name} has exited by itself. Its log ends with:\n{log[-2000:]}"
+                )
 
     def wait_until_healthy(self) -> None:
         client = self.connect()

@@ -14,10 +14,19 @@ import psutil
 
 CRASH_EXIT_CODES = {
     -number
-    for number in (signal.SIGABRT, signal.SIGBUS, signal.SIGFPE, signal.SIGILL, signal.SIGSEGV, signal.SIGTRAP)
+    for number in (
+        signal.SIGABRT,
+        signal.SIGBUS,
+        signal.SIGFPE,
+        signal.SIGILL,
+        signal.SIGSEGV,
+        signal.SIGTRAP,
+    )
 }
 # A node repeats a transfer whose rows differ from the primary's, which would hide the bug behind it.
-_BUG_PATTERN = re.compile(rb"transfer mismatch|:\d+: check failed: |terminate called|Sanitizer: |: runtime error: ")
+_BUG_PATTERN = re.compile(
+    rb"transfer mismatch|:\d+: check failed: |terminate called|Sanitizer: |: runtime error: "
+)
 
 # The IDs of the processes whose exit is not a crash.
 expected_exit_pids: set[int] = set()
