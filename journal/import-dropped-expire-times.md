@@ -33,4 +33,4 @@ alternating runs on a loaded machine.
 | CSV | 0.32, 0.31, 0.30 | 0.45, 0.37, 0.38 |
 | JSON Lines | 0.26, 0.37, 0.46 | 0.46, 0.67, 0.66 |
 
-If no row has an expire time, a column with an unrecognized name cannot be told from a creation time, and only the warning lists it.
+import-future-times.md covers columns with other names.

@@ -21,4 +21,5 @@ The tests of pairs in tests/tools/test_ambiguous_imports.py and input_files_test
 ## Cost and limits
 
 A shell's glob cannot be told from a typed list that is sorted, so unrelated names are refused if both lists may be sorted, even if their order was right.
-A list that is not sorted counts as typed, although several globs in a row can also produce it.
+The first fix took every unsorted list as typed, although several globs in a row also produce one. The order now counts as given only if one of the lists descends
+at every index (`test_several_globs_with_unrelated_names_are_not_paired`).

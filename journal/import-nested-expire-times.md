@@ -10,4 +10,4 @@ Those syntaxes also hold tags and scores, so their value must be a time or a num
 The tests are `test_nested_expire_time_is_not_dropped` in tests/tools/test_tables.py and `test_expire_time_in_an_unread_column_is_not_dropped` in
 tests/tools/test_ambiguous_imports.py.
 
-Unread binary columns are now decoded, at a cost that was not measured. Other syntaxes, such as XML, remain a known issue.
+Unread binary columns are now decoded, at a cost that was not measured. import-future-times.md covers other syntaxes.

@@ -4,6 +4,7 @@ import csv
 import gzip
 import json
 import subprocess
+import time
 
 import pytest
 
@@ -66,6 +67,18 @@ def test_ignoring_the_users_expire_times_keeps_those_of_the_items(empty_cluster,
         ("meta.ttl", {"meta": ["", r"{\u0022ttl\u0022: 60}"]}),
         ("meta.ttl", {"meta": ["", "{a=b, ttl=60}"]}),
         ("meta.ttl", {"meta": ["", '"ttl"=>"60", "a"=>"b"']}),
+        ("meta.ttl", {"meta": ["", "<ttl>60</ttl>"]}),
+        ("meta.ns:Expiry", {"meta": ["", '<a><ns:Expiry zone="UTC">\n 2096-10-02</ns:Expiry></a>']}),
+        ("meta.expires", {"meta": ["", f'<clip id="1" expires="{TIME_MS}"/>']}),
+        ("meta.expires", {"meta": ["", "title: a\nexpires: 2096-10-02T07:06:40Z\n"]}),
+        ("meta.validUntil", {"meta": ["", f"{{a: 1, validUntil: {TIME_MS}}}"]}),
+        ("meta.ttl", {"meta": ["", "lang=en&ttl=7d"]}),
+        ("meta.expires_at", {"meta": ["", f"Row(lang='en', expires_at={TIME_MS})"]}),
+        ("meta.ttl", {"meta": ["", "Map(a -> b, ttl -> 60)"]}),
+        ("end_ts", {"end_ts": [1_500_000_000_000, TIME_MS]}),
+        ("meta.removeAt", {"meta.removeAt": [None, TIME_MS * 1000]}),
+        ("ablauf", {"ablauf": ["2096-10-02 07:06:40+02", "2096-10-03"]}),
+        ("c3", {"c3": [int(time.time()) + 7 * 86400] * 2}),
         ("meta.expiry", {"meta": ["", json.dumps({"expiry": {"kind": "absolute", "ms": TIME_MS}})]}),
         ("expires_at", {"expire_time_ms": [TIME_MS, ""], "expires_at": [TIME_MS] * 2}),
         ("end_ts", {"expire_time_ms": [TIME_MS, None], "end_ts": [None, TIME_MS]}),
@@ -92,6 +105,20 @@ def test_other_times_and_text_are_accepted(empty_cluster, client, write_table):
     )
     run_command(empty_cluster, "import", "--items", path, "--wait")
     assert_items(client, range(2), VECTORS, [TIME_MS, -1])
+
+
+def test_table_without_expire_times_is_accepted(empty_cluster, client, write_table):
+    path = write_table(
+        timestamp=[int(time.time() * 1000)] * 2,
+        release_date=["2096-10-02"] * 2,
+        end_date=["2020-01-01", "9999-12-31"],
+        barcode=[4006381333931] * 2,
+        deleted_by=[3_000_000_000] * 2,
+        description=["Application deadline: 2096-10-02", "Offer expires: 2096-10-02"],
+        url=["https://example.com/a?Expires=1900000000", "/a?b=c&expires_at=1900000000"],
+    )
+    run_command(empty_cluster, "import", "--items", path, "--wait")
+    assert_items(client, range(2), VECTORS)
 
 
 def test_expire_time_in_a_vector_object_is_not_dropped(empty_cluster, client, tmp_path):
@@ -213,6 +240,15 @@ def test_globs_with_unrelated_names_are_not_paired(module_cluster, tmp_path, id_
     assert "a glob" in get_error_output(module_cluster, "import", *arguments, *id_paths, "--dry-run")
     arguments[1:3] = reversed(arguments[1:3])
     run_command(module_cluster, "import", *arguments, *id_paths, "--dry-run")
+
+
+def test_several_globs_with_unrelated_names_are_not_paired(module_cluster, tmp_path):
+    # A shell expands `o*.npy n*.npy` and `?.npy` to these lists.
+    vector_paths = [save_array(tmp_path / f"{name}.npy", VECTORS[:1]) for name in ("old", "other", "new")]
+    id_paths = [save_array(tmp_path / f"{name}.npy", [index]) for index, name in enumerate("abc")]
+    arguments = [module_cluster, "import", "--dry-run", "--item-ids", *id_paths, "--items"]
+    assert "descending alphabetical order" in get_error_output(*arguments, *vector_paths)
+    run_command(*arguments, *sorted(vector_paths, reverse=True))
 
 
 def test_directories_with_unrelated_names_are_not_paired(module_cluster, tmp_path):

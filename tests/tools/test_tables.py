@@ -398,6 +398,7 @@ def test_corrupt_unread_column_can_be_ignored(empty_cluster, client, tmp_path):
         [None, [{"key": "ttl", "value": 60}], []],
         [None, b'{"ttl": 60}', b"\xff"],
         [None, '"ttl"=>"60"', ""],
+        ["a1", "<ttl>60</ttl>", ""],
         pa.array([None, ['{"ttl": 60}'], ["a"]], pa.list_(pa.string(), 1)),
     ],
 )
@@ -405,6 +406,22 @@ def test_nested_expire_time_is_not_dropped(module_cluster, tmp_path, values):
     arguments = [module_cluster, "import", "--items", write_table(tmp_path / "a.parquet", meta=values)]
     assert '"meta.ttl" looks like an expire time' in get_error_output(*arguments, "--dry-run")
     run_command(*arguments, "--dry-run", "--ignore-column=meta.ttl")
+
+
+@pytest.mark.parametrize(
+    ("name", "values"),
+    [
+        ("end_ts", [1_500_000_000_000] * 1999 + [TIMES[0]]),
+        ("end_ts", [0] * 1999 + [TIMES[0] * 1000]),
+        ("ablauf", pa.array([1_500_000_000_000] * 900 + [TIMES[0]] * 1100, TIMESTAMPS.type)),
+        ("meta", ["a1"] * 1999 + ["ttl: 60"]),
+    ],
+)
+def test_expire_times_in_late_rows_are_not_dropped(module_cluster, tmp_path, name, values):
+    path = write_long_table(tmp_path / "a.parquet", {name: values})
+    arguments = [module_cluster, "import", "--items", path, "--dry-run"]
+    assert "looks like an expire time" in get_error_output(*arguments)
+    run_command(*arguments, "--ignore-column", name)
 
 
 def test_int96_in_a_map_of_another_case(empty_cluster, client, tmp_path):

@@ -263,10 +263,7 @@ def split_parquet_file(path: str, requested: Columns, settings: Settings) -> Ite
     sampled_names = [
         name
         for name in columns.unread
-        if (
-            may_have_fields(casts.get(name, types[name]))
-            or (columns.expire_time and may_be_time(types[name]))
-        )
+        if (may_have_fields(casts.get(name, types[name])) or may_be_time(types[name]))
         and names.count(name) == 1
     ]
     # The keys of a map are not in the schema, and one of them may hold the expire times.

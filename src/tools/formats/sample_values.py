@@ -1,9 +1,11 @@
 """Selects the values of unread Parquet columns in which the importer looks for expire times.
 
 Sending every value would be slow. For each column, the sample has its first value and its first time, both
-among the rows with an expire time and among those without one, and all text that may be JSON in the latter.
+among the rows with an expire time and among those without one. Of the latter, it also has all text that may
+have fields, and all values if one may be a time.
 """
 
+import functools
 from collections.abc import Callable, Iterable, Iterator
 
 import pyarrow as pa
@@ -13,6 +15,7 @@ from encode_columns import Frame, encode_text, get_plain_array, get_values_buffe
 # A sample is row indices and the text of those rows.
 Sample = tuple[pa.Array, pa.Array]
 SEARCHED_PREFIX_ROW_COUNT = 256
+FIELD_PATTERN = r"""^[\s"]*[\[{]|^"[^"]*"=>|[=:>][\s"'\\]*\d"""
 
 
 def is_list(data_type: pa.DataType) -> bool:
@@ -47,19 +50,20 @@ def find_filled_rows(array: pa.Array) -> pa.Array:
 
 
 def find_time_rows(array: pa.Array) -> pa.Array:
-    """Returns a mask of the values that ResemblesTimeValue in unread_times.cc accepts."""
+    """Returns a mask of the values that ParseApproximateTime in time_columns.cc accepts."""
     if is_text(array.type):
-        pattern = r"^\s*(\d{4}-..-..|[1-9](\d{9}(\d{3})?(\.\d*)?|(\.\d*)?[eE]\+?(0?9|12))\s*$)"
+        pattern = r"^\s*(\d{4}-..-..|[1-9](\d{9}(\d{3}){0,3}(\.\d*)?|(\.\d*)?[eE]\+?(0?9|1[258]))\s*$)"
         return pc.match_substring_regex(array, pattern)
     if pa.types.is_timestamp(array.type) or pa.types.is_date(array.type):
         return pc.is_valid(array)
     numbers = array.cast(pa.int64()) if pa.types.is_duration(array.type) else array
     numbers = numbers.cast(pa.float64(), safe=False)
-    return pc.or_(
-        *(
+    return functools.reduce(
+        pc.or_,
+        (
             pc.and_(pc.greater_equal(numbers, minimum), pc.less(numbers, 10 * minimum))
-            for minimum in (1e9, 1e12)
-        )
+            for minimum in (1e9, 1e12, 1e15, 1e18)
+        ),
     )
 
 
@@ -81,17 +85,21 @@ def find_first_row(array: pa.Array, mask: pa.Array, predicate: Callable[[pa.Arra
 def has_field_syntax(array: pa.Array) -> bool:
     """This search of all text at once is much faster than a regular expression per value."""
     text = bytes(array.buffers()[2] or b"")
-    return b"{" in text or b"[" in text or b"=>" in text
+    return any(character in text for character in b"{[=:>")
 
 
-def sample_scalars(array: pa.Array, mask: pa.Array, with_json: bool) -> Iterator[Sample]:
+def sample_scalars(array: pa.Array, mask: pa.Array, lacks_expire_time: bool) -> Iterator[Sample]:
     if not pc.any(mask).as_py():
+        return
+    if lacks_expire_time and len(find_first_row(array, mask, find_time_rows)) > 0:
+        rows = pc.indices_nonzero(pc.and_(mask, pc.is_valid(array)))
+        yield rows, format_values(array.take(rows))
         return
     for predicate in (find_filled_rows, find_time_rows):
         rows = find_first_row(array, mask, predicate)
         yield rows, format_values(array.take(rows))
-    if with_json and is_text(array.type) and has_field_syntax(array):
-        rows = pc.indices_nonzero(pc.and_(mask, pc.match_substring_regex(array, r'^([\s"]*[\[{]|"[^"]*"=>)')))
+    if lacks_expire_time and is_text(array.type) and has_field_syntax(array):
+        rows = pc.indices_nonzero(pc.and_(mask, pc.match_substring_regex(array, FIELD_PATTERN)))
         yield rows, array.take(rows)
 
 
@@ -131,7 +139,7 @@ def list_nested_values(array: pa.Array, mask: pa.Array) -> Iterator[pa.Array]:
             for text in list_nested_values(child, mask):
                 yield pc.binary_join_element_wise('{"', field.name, '": ', text, "}", "")
     elif may_be_time(array.type):
-        for _, text in sample_scalars(array, mask, with_json=True):
+        for _, text in sample_scalars(array, mask, lacks_expire_time=True):
             yield text
 
 
@@ -161,8 +169,8 @@ def encode_samples(name: str, array: pa.Array, has_time: pa.Array) -> Frame:
     has_no_time = pc.invert(has_time)
     samples: list[Sample] = []
     if may_be_time(array.type):
-        samples += sample_scalars(array, has_time, with_json=False)
-        samples += sample_scalars(array, has_no_time, with_json=True)
+        samples += sample_scalars(array, has_time, lacks_expire_time=False)
+        samples += sample_scalars(array, has_no_time, lacks_expire_time=True)
     elif len(rows_without_time := pc.indices_nonzero(has_no_time)) > 0:
         for text in list_nested_values(array, has_no_time):
             samples.append((pa.repeat(rows_without_time[0], len(text)), text))

@@ -220,8 +220,14 @@ bool IsDescendingInEveryLocale(const fs::path& left, const fs::path& right) {
          SplitName(left.native()) > SplitName(right.native());
 }
 
-bool MayBeGlobExpansion(const PathList& paths) {
-  return std::ranges::adjacent_find(paths, IsDescendingInEveryLocale) == paths.end();
+// Returns whether two consecutive pairs may owe their order to a glob in each list.
+bool MayBeOrderedByGlobs(const PathList& left, const PathList& right) {
+  for (size_t index = 1; index < left.size(); ++index) {
+    if (!IsDescendingInEveryLocale(left[index - 1], left[index]) &&
+        !IsDescendingInEveryLocale(right[index - 1], right[index]))
+      return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -269,12 +275,11 @@ PathList PairFiles(const PathList& vector_files, const PathList& companion_files
       std::ranges::is_sorted(vector_numbers) && std::ranges::is_sorted(companion_numbers) &&
       std::ranges::equal(name_matches, companion_files, is_consistent_with_order)) {
     CheckLabelsAgree(vector_files, companion_files, flag);
-    if (has_given_order && !(MayBeGlobExpansion(vector_files) && MayBeGlobExpansion(companion_files)))
-      return companion_files;
+    if (has_given_order && !MayBeOrderedByGlobs(vector_files, companion_files)) return companion_files;
     throw Error(ErrorCode::kInvalid,
                 "the names do not show which {} file belongs to {}; give the files of each pair the same "
-                "number, import each pair separately, or list the files in matching order, which must not be "
-                "the alphabetical order of a directory or a glob",
+                "number, import each pair separately, or list the files in matching order, with the vector "
+                "files in descending alphabetical order, which a directory or a glob cannot produce",
                 flag, vector_files[0].string());
   }
   const size_t index = std::ranges::find_if(number_matches, &fs::path::empty) - number_matches.begin();

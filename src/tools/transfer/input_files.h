@@ -17,8 +17,8 @@ PathList ExpandDirectories(const PathList& paths);
 // Returns `companion_files`, which `flag` named, in the order of the `vector_files` that they belong to. A
 // shell sorts 1.npy before 10.npy, but 10_ids.npy before 1_ids.npy, so the files are paired by the parts of
 // their paths that vary within each list. If the lists have unrelated names, their order pairs them, provided
-// that the user has given it, which two sorted lists do not show. Both lists have the same size. Throws
-// Error(kInvalid) in every other case.
+// that the user has given it, which lists that ascend at the same index do not show. Both lists have the same
+// size. Throws Error(kInvalid) in every other case.
 PathList PairFiles(const PathList& vector_files, const PathList& companion_files, std::string_view flag,
                    bool has_given_order = true);
 

@@ -7,6 +7,7 @@
 
 #include "tools/formats/table.h"
 #include "tools/transfer/row_source.h"
+#include "tools/transfer/time_columns.h"
 
 namespace snapknn::transfer {
 
@@ -23,6 +24,7 @@ struct ExpireTimeSummary {
   // These unread columns hold a time in a row with an expire time, and in a row without one.
   NameSet columns_with_time;
   NameSet columns_without_time;
+  std::map<std::string, FutureTimeCounter, std::less<>> future_times;  // It counts the rows without one.
   std::string abbreviated_time;  // It is an expire time such as 1.9e+12, which lacks digits.
   bool has_full_mantissa =
       false;  // An expire time in that notation has all digits, so the writer does not round.
@@ -51,6 +53,8 @@ class UnreadTimeChecker {
   bool IsUnreadExpireColumn(std::string_view column);
   void CheckPartitionColumns();
   void CheckEmbeddedFields(const formats::UnreadValue& value);
+  bool IsIgnored(std::string_view column) const;
+  void CountFutureTime(std::string_view column, std::string_view text);
   void SummarizeRow(const formats::TableRow& row);
   [[noreturn]] void ThrowUnreadExpireTime(std::string_view column, std::string_view remedy = {}) const;
 

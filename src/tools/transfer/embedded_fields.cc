@@ -1,0 +1,166 @@
+#include "tools/transfer/embedded_fields.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
+
+#include <algorithm>
+#include <charconv>
+#include <string>
+
+#include "tools/transfer/time_columns.h"
+
+namespace snapknn::transfer {
+namespace {
+
+constexpr std::string_view kQuotes = "\"'";
+constexpr std::string_view kPadding = "\"'\\ \t\r\n";
+// This limit on the search around each key keeps the time linear in the size of the text.
+constexpr size_t kMaxFieldBytes = 256;
+
+std::string_view SkipPadding(std::string_view text) {
+  return text.substr(std::min(text.find_first_not_of(kPadding), text.size()));
+}
+
+std::string_view StripTrailingPadding(std::string_view text) {
+  return text.substr(0, text.find_last_not_of(kPadding) + 1);
+}
+
+// Returns whether `text` starts with an object or a list that contains a number.
+bool HasNestedNumber(std::string_view text) {
+  int depth = 0;
+  char previous = 0;
+  for (const char character : SkipPadding(text)) {
+    if (character == '{' || character == '[') ++depth;
+    if (character == '}' || character == ']') --depth;
+    if (depth <= 0) return false;
+    if (absl::ascii_isdigit(character) && !absl::ascii_isalnum(previous)) return true;
+    previous = character;
+  }
+  return false;
+}
+
+// Is stricter than HasDigit, for syntax that also holds tags such as "35mm" and scores such as 0.9.
+bool StartsWithTimeOrDuration(std::string_view text) {
+  text = SkipPadding(text);
+  text = StripTrailingPadding(text.substr(0, text.find_first_of("\"',)]}")));
+  double number = 0;
+  return (std::from_chars(text.begin(), text.end(), number).ptr == text.end() && number >= 1) ||
+         ResemblesTimeValue(text) || text.starts_with("datetime.") || text.starts_with("Timestamp(");
+}
+
+// Returns KEY if the text around a colon is {"key": "KEY", "value": TIME}, in either order of the fields.
+std::string_view FindEntryKey(std::string_view before, std::string_view after) {
+  after = SkipPadding(after);
+  const std::string_view key = after.substr(0, after.find_first_of(kQuotes));
+  after.remove_prefix(key.size());
+  for (const std::string_view fields :
+       {after.substr(0, after.find('}')), before.substr(before.rfind('{') + 1)}) {
+    for (size_t colon = fields.find(':'); colon != std::string_view::npos;
+         colon = fields.find(':', colon + 1)) {
+      if (absl::EndsWithIgnoreCase(std::string(StripTrailingPadding(fields.substr(0, colon))), "value") &&
+          StartsWithTimeOrDuration(fields.substr(colon + 1)))
+        return key;
+    }
+  }
+  return {};
+}
+
+// Returns the key of the field that `separator` divides, or an empty string if its value cannot be a time.
+std::string_view FindTimeKey(std::string_view before, char separator, std::string_view after) {
+  const std::string_view prefix = StripTrailingPadding(before);
+  const bool is_quoted = before.find_first_of(kQuotes, prefix.size()) != std::string_view::npos;
+  if (!is_quoted && separator != '=') return {};
+  const std::string_view key = prefix.substr(prefix.find_last_of(is_quoted ? kQuotes : "\"'{, ") + 1);
+  std::string_view context = StripTrailingPadding(prefix.substr(0, prefix.size() - key.size()));
+  if (separator == ':') {
+    if (key == "key" || key == "Key" || key == "name" || key == "Name") return FindEntryKey(before, after);
+    return HasDigit(after) || HasNestedNumber(after) ? key : "";
+  }
+  if (separator == ',') {
+    // Only a pair within a list is a map entry.
+    if (!context.ends_with('[') && !context.ends_with('(')) return {};
+    context = StripTrailingPadding(context.substr(0, context.size() - 1));
+    if (!context.ends_with('[') && !context.ends_with(',')) return {};
+  } else if (after.starts_with('>')) {
+    after.remove_prefix(1);
+  } else if ((!context.ends_with('{') && !context.ends_with(',')) ||
+             key.find_first_of("?&/") != std::string_view::npos) {
+    return {};  // It is prose, or a parameter of a URL.
+  }
+  return StartsWithTimeOrDuration(after) ? key : "";
+}
+
+bool IsKeyCharacter(char character) {
+  return absl::ascii_isalnum(character) || character == '_' || character == '-';
+}
+
+// Is FindTimeKey for <KEY>1, KEY=1 and KEY: 1, which need no enclosing brackets and so must be told from
+// prose.
+std::string_view FindBareTimeKey(std::string_view before, char separator, std::string_view after) {
+  after = SkipPadding(after);
+  after = after.substr(0, after.find_first_of("\"',)]}<;&| \t\r\n"));
+  if (after.empty() || !absl::ascii_isdigit(after.front())) return {};
+  if (std::string_view("smhd").find(after.back()) != std::string_view::npos) after.remove_suffix(1);
+  if (!StartsWithTimeOrDuration(after)) return {};
+  if (separator == '>' && !before.ends_with('=') && !before.ends_with('-')) {
+    const size_t tag_start = before.find_last_of("<>");
+    if (tag_start == std::string_view::npos || before[tag_start] != '<') return {};
+    const std::string_view tag = before.substr(tag_start + 1);
+    return tag.substr(0, tag.find_first_of("/ \t\r\n"));
+  }
+  if (separator == '>') before.remove_suffix(1);
+  before = StripTrailingPadding(before);
+  const std::string_view context(before.begin(),
+                                 std::find_if_not(before.rbegin(), before.rend(), IsKeyCharacter).base());
+  const std::string_view key = before.substr(context.size());
+  if (key.empty() || !absl::ascii_isalpha(key.front())) return {};
+  const bool is_identifier =
+      key == "ttl" || key.find('_') != std::string_view::npos ||
+      (absl::ascii_islower(key.front()) && std::ranges::any_of(key, absl::ascii_isupper));
+  const bool starts_line = SkipPadding(context.substr(context.rfind('\n') + 1)).empty();
+  return separator != ':' || is_identifier ||
+                 (starts_line && absl::ascii_islower(key.front()) && ResemblesTimeValue(after))
+             ? key
+             : "";
+}
+
+}  // namespace
+
+// A JSON parser would reject the text of a Python dict, and text that still has the escapes of its CSV file.
+// A field is therefore recognized by its separator: {"KEY": 1}, [("KEY", 1)], {KEY=1} or hstore's "KEY"=>"1".
+void VisitTimeKeys(std::string_view text, absl::FunctionRef<void(std::string_view)> visit_key) {
+  std::string unescaped_text;
+  if (text.find('\\') != std::string_view::npos) {
+    unescaped_text = absl::StrReplaceAll(std::string(text), {{"\\n", "\n"},
+                                                             {"\\r", " "},
+                                                             {"\\t", " "},
+                                                             {"\\u0022", "\""},
+                                                             {"\\u0027", "'"},
+                                                             {"\\u003c", "<"},
+                                                             {"\\u003e", ">"},
+                                                             {"\\", ""}});
+    text = unescaped_text;
+  }
+  text = SkipPadding(text);
+  const bool is_container =
+      text.starts_with('{') || text.starts_with('[') || text.find("\"=>") != std::string_view::npos;
+  const size_t object_start = text.find('{');
+  bool is_in_url = false;  // A signed URL has an expire time of its own among its parameters.
+  for (size_t index = 0; index < text.size(); ++index) {
+    const char separator = text[index];
+    if (separator == '?') is_in_url = true;
+    if (absl::ascii_isspace(separator) || separator == '"' || separator == '<') is_in_url = false;
+    if (separator != ',' && separator != '=' && separator != ':' && separator != '>') continue;
+    const size_t prefix_size = std::min(index, kMaxFieldBytes);
+    const std::string_view before = text.substr(index - prefix_size, prefix_size);
+    const std::string_view after = text.substr(index + 1, kMaxFieldBytes);
+    std::string_view key;
+    if (is_container && separator != '>' && (separator != ':' || index >= object_start))
+      key = FindTimeKey(before, separator, after);
+    if (key.empty() && separator != ',' && !is_in_url) key = FindBareTimeKey(before, separator, after);
+    if (!key.empty()) visit_key(key);
+  }
+}
+
+}  // namespace snapknn::transfer

@@ -1,0 +1,135 @@
+#include "tools/transfer/time_columns.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+#include <absl/time/civil_time.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+#include <optional>
+#include <regex>
+#include <string>
+#include <vector>
+
+namespace snapknn::transfer {
+namespace {
+
+std::string ConvertToSnakeCase(std::string_view name) {
+  std::string result;
+  char previous = 0;
+  for (const char character : name) {
+    if (absl::ascii_islower(previous) && absl::ascii_isupper(character)) result += '_';
+    result += absl::ascii_tolower(character);
+    previous = character;
+  }
+  return result;
+}
+
+std::optional<double> ParseNumber(std::string_view text) {
+  double number = 0;
+  if (std::from_chars(text.begin(), text.end(), number).ptr != text.end()) return std::nullopt;
+  return number;
+}
+
+bool StartsWithDate(std::string_view text) {
+  return text.size() >= 10 && text[4] == '-' && text[7] == '-' && ParseNumber(text.substr(0, 4));
+}
+
+// Parses an ISO 8601 time to the hour, as UTC, or a Unix time from the year 2001 to 2286 in any unit.
+std::optional<absl::Time> ParseApproximateTime(std::string_view text) {
+  if (StartsWithDate(text)) {
+    absl::CivilHour hour;
+    if (!absl::ParseCivilTime(
+            fmt::format("{}T{}", text.substr(0, 10), text.size() >= 13 ? text.substr(11, 2) : "00"), &hour))
+      return std::nullopt;
+    return absl::FromCivil(hour, absl::UTCTimeZone());
+  }
+  const double number = ParseNumber(text).value_or(0);
+  for (const double units_per_second : {1.0, 1e3, 1e6, 1e9}) {
+    const double seconds = number / units_per_second;
+    if (seconds >= 1e9 && seconds < 1e10) return absl::FromUnixSeconds(static_cast<int64_t>(seconds));
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+bool ResemblesExpireTime(std::string_view column) {
+  constexpr size_t kMaxMatchedBytes = 200;
+  // std::regex is too slow for every key of JSON text. Each match of kPattern starts at one of kStems, or one
+  // character before it.
+  constexpr std::array<std::string_view, 9> kStems = {"exp",       "deadline", "time", "not", "valid",
+                                                      "available", "visible",  "live", "ttl"};
+  static const std::regex kPattern(
+      "expir|deadline|time.?to.?live|not.?after|(valid|available|visible|live).?(until|till|to|thru|through)("
+      "[^a-z]|$)|"
+      "(^|[^a-z])ttl([^a-z]|$)|(^|[.])exp([^a-z]?(at|date|time|ts|ms)([^a-z]|$)|$)");
+  const std::string name = ConvertToSnakeCase(column.substr(0, kMaxMatchedBytes));
+  const auto matches_at = [&](size_t start) {
+    namespace flags = std::regex_constants;
+    return std::regex_search(
+        name.data() + start, name.data() + name.size(), kPattern,
+        flags::match_continuous | (start > 0 ? flags::match_not_bol : flags::match_default));
+  };
+  for (const std::string_view stem : kStems) {
+    for (size_t start = name.find(stem); start != std::string::npos; start = name.find(stem, start + 1)) {
+      if (matches_at(start) || (start > 0 && matches_at(start - 1))) return true;
+    }
+  }
+  return false;
+}
+
+bool HasDigit(std::string_view text) {
+  constexpr size_t kSearchedBytes = 40;
+  text = text.substr(0, kSearchedBytes);
+  return std::ranges::any_of(text.substr(0, text.find_first_of(",}")), absl::ascii_isdigit);
+}
+
+bool ResemblesTimeValue(std::string_view text) {
+  const double number = ParseNumber(text).value_or(0);
+  return (number >= 1e9 && number < 1e10) || (number >= 1e12 && number < 1e13) || StartsWithDate(text);
+}
+
+FutureTimeCounter::FutureTimeCounter(std::string_view column) {
+  constexpr std::array kTimeWords = {"at",   "on",   "after",    "until",     "till", "end", "ends",
+                                     "date", "time", "datetime", "timestamp", "ts",   "dt",  "ms",
+                                     "us",   "ns",   "millis",   "epoch",     "unix", "utc"};
+  constexpr std::array kStartStems = {"creat",  "updat", "modif", "upload", "publi",  "post",
+                                      "releas", "start", "begin", "launch", "schedul"};
+  constexpr std::array kEndStems = {"end",    "until",  "till",   "stop",    "clos",    "delet",
+                                    "remov",  "purg",   "drop",   "evict",   "unpubli", "retir",
+                                    "retain", "retent", "sunset", "takedown"};
+  const std::vector<std::string> words =
+      absl::StrSplit(ConvertToSnakeCase(column.substr(column.rfind('.') + 1)), absl::ByAnyChar("_- "));
+  const auto has_stem = [&](const char* stem) {
+    return std::ranges::any_of(words, [&](const std::string& word) { return word.starts_with(stem); });
+  };
+  has_time_name_ = std::ranges::find(kTimeWords, words.back()) != kTimeWords.end();
+  has_start_name_ = std::ranges::any_of(kStartStems, has_stem);
+  has_end_name_ = has_time_name_ && std::ranges::any_of(kEndStems, has_stem);
+}
+
+void FutureTimeCounter::AddValue(std::string_view text) {
+  constexpr absl::Duration kMaxZoneOffset = absl::Hours(14);
+  // Few product codes, telephone numbers or random IDs are Unix times within this distance.
+  constexpr absl::Duration kMaxDistanceOfNumbers = absl::Hours(5 * 365 * 24);
+  // Tables use dates from the year 2099 on for "never".
+  constexpr absl::Time kNever = absl::FromUnixSeconds(4'070'908'800);
+  ++value_count_;
+  const std::optional<absl::Time> time = ParseApproximateTime(text);
+  const absl::Time end = has_time_name_ || StartsWithDate(text) ? kNever : now_ + kMaxDistanceOfNumbers;
+  if (time && *time > now_ + kMaxZoneOffset && *time < end) ++future_count_;
+}
+
+void FutureTimeCounter::MergeFrom(const FutureTimeCounter& other) {
+  value_count_ += other.value_count_;
+  future_count_ += other.future_count_;
+}
+
+bool FutureTimeCounter::SuggestsExpireTimes() const {
+  return has_end_name_ ? future_count_ > 0 : !has_start_name_ && 2 * future_count_ > value_count_;
+}
+
+}  // namespace snapknn::transfer

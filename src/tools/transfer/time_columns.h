@@ -1,0 +1,38 @@
+// Judges by its name and its values whether a column holds expire times.
+#pragma once
+
+#include <absl/time/clock.h>
+
+#include <cstdint>
+#include <string_view>
+
+namespace snapknn::transfer {
+
+bool ResemblesExpireTime(std::string_view column);
+
+// Every time or duration has a digit near its start, unlike a Boolean or any spelling of null.
+bool HasDigit(std::string_view text);
+
+// Recognizes ISO 8601 dates, and Unix seconds or milliseconds from the year 2001 to 2286.
+bool ResemblesTimeValue(std::string_view text);
+
+// Counts the values of one column that lie in the future, which no creation time does.
+class FutureTimeCounter {
+ public:
+  explicit FutureTimeCounter(std::string_view column);
+
+  void AddValue(std::string_view text);
+  void MergeFrom(const FutureTimeCounter& other);
+  bool SuggestsExpireTimes() const;
+
+ private:
+  absl::Time now_ = absl::Now();
+  // The column's name denotes a time, as `last_ts` does, a start, as `release` does, or an end.
+  bool has_time_name_ = false;
+  bool has_start_name_ = false;
+  bool has_end_name_ = false;
+  uint64_t value_count_ = 0;
+  uint64_t future_count_ = 0;
+};
+
+}  // namespace snapknn::transfer
