@@ -17,6 +17,9 @@ struct IndexTuning {
   // A match replaces near-identical items with a sphere (index/query_cover.h) if there are at least this
   // many.
   size_t min_queries_per_sphere = 256;
+  // The sample of a fit, the codes of an insertion batch and those of the rebalanced subtrees each take at
+  // most this much. CreateTuning sets it to a fixed share of the memory limit.
+  size_t max_buffer_bytes = size_t{1} << 30;
 };
 
 }  // namespace snapknn

@@ -63,4 +63,9 @@ uint64_t GetUsableMemoryBytes() {
   return static_cast<uint64_t>(std::min(0.9 * machine_bytes, ReadCgroupLimits().memory_bytes));
 }
 
+uint32_t LimitThreadCount(uint32_t thread_count, uint64_t memory_limit_bytes) {
+  constexpr uint64_t kLimitBytesPerThread = 50'000'000;
+  return std::min<uint64_t>(thread_count, std::max<uint64_t>(1, memory_limit_bytes / kLimitBytesPerThread));
+}
+
 }  // namespace snapknn

@@ -22,4 +22,8 @@ uint32_t CountUsableCores();
 // Returns 90% of the machine's memory, or the cgroup's limit if that is less.
 uint64_t GetUsableMemoryBytes();
 
+// Returns `thread_count`, or fewer if the buffers of that many compute threads, which take a few megabytes
+// each, would not fit into the margin of `memory_limit_bytes`.
+uint32_t LimitThreadCount(uint32_t thread_count, uint64_t memory_limit_bytes);
+
 }  // namespace snapknn

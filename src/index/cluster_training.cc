@@ -14,6 +14,7 @@ namespace {
 constexpr size_t kMinMeasuredGroupSize = 8;
 // A sphere's radius plus a typical query's radius is about this multiple of the median residual.
 constexpr float kReachPerRadius = 2.5F;
+constexpr size_t kSampleRowsPerCluster = 16;
 
 size_t GetMaxClusterCount(size_t row_count) {
   constexpr size_t kMinMeanClusterSize = 96;
@@ -165,7 +166,6 @@ Cluster CreateCluster(ResidualSample residuals, float max_distance, bool has_sam
 }  // namespace
 
 size_t GetTrainingSampleSize(size_t row_count) {
-  constexpr size_t kSampleRowsPerCluster = 16;
   // The larger minimum lets the coordinate transform fit a rotation.
   const size_t min_size = row_count > 8192 ? 2048 : 64;
   return std::min(row_count, std::max(kSampleRowsPerCluster * GetMaxClusterCount(row_count), min_size));
@@ -175,9 +175,12 @@ std::vector<Cluster> TrainClusters(const RowPoints& sample, size_t row_count, co
                                    ParallelRunner& runner) {
   constexpr uint32_t kMaxClusterWidth = 64;
   const size_t width = options.shape.GetWidth();
+  const size_t sample_size = sample.tolerances.size();
+  const size_t cluster_count =
+      std::clamp<size_t>(sample_size / kSampleRowsPerCluster, 1, GetMaxClusterCount(row_count));
   const std::vector<float> centers =
       TrainCoveringCentroids(width, sample.points,
-                             {.cluster_count = static_cast<uint32_t>(GetMaxClusterCount(row_count)),
+                             {.cluster_count = static_cast<uint32_t>(cluster_count),
                               .points_per_cell = SIZE_MAX,
                               .limits_clusters = true,
                               .max_cluster_width = kMaxClusterWidth},
@@ -188,7 +191,6 @@ std::vector<Cluster> TrainClusters(const RowPoints& sample, size_t row_count, co
   // Outliers go to the background cluster, so that they widen no bounding sphere.
   const float max_distance = 1.4F * FindOverallQuantile(groups, &ResidualSample::lengths, 0.995);
 
-  const size_t sample_size = sample.tolerances.size();
   const auto has_sample = [&](size_t sampled_count) {
     return options.needs_sample_trees && sampled_count * row_count >= kMinSampledClusterSize * sample_size;
   };

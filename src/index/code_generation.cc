@@ -29,6 +29,11 @@ ClusterOptions GetClusterOptions(const GenerationOptions& options) {
           options.kind == RowKind::kItem};
 }
 
+size_t GetMaxBufferedRowCount(const GenerationOptions& options) {
+  constexpr size_t kBytesBesideCodes = 128;
+  return options.tuning.max_buffer_bytes / (options.space.dimension + kBytesBesideCodes) + 1;
+}
+
 }  // namespace
 
 std::unique_ptr<CodeGeneration> CodeGeneration::FitSample(
@@ -59,8 +64,9 @@ float CodeGeneration::InsertRows(const RowTable& table, std::span<const RowId> r
   std::ranges::sort(runs, {}, MixBits);
   // A large index needs large batches, so that the rows of a leaf share the cache misses of their appends.
   const size_t batch_size =
-      std::max({kMinBatchRowCount, rows.size() / kMaxBatchCount,
-                std::min(CountRows() / 4, kMinBatchRowCount * runner.GetThreadCount())});
+      std::min(GetMaxBufferedRowCount(options_),
+               std::max({kMinBatchRowCount, rows.size() / kMaxBatchCount,
+                         std::min(CountRows() / 4, kMinBatchRowCount * runner.GetThreadCount())}));
   RowInserter inserter(table, transform_, GetKernel(), cluster_set_, *locator_);
   std::vector<RowId> batch;
   std::vector<float> distances;
@@ -72,9 +78,12 @@ float CodeGeneration::InsertRows(const RowTable& table, std::span<const RowId> r
     RebuildStaleNodes(runner);
     // The budget spreads the work if many clusters become large at once.
     batch = RotateClusters(table, kRotatedRowsPerInsertedRow * batch.size(), runner);
-    if (batch.empty()) continue;
-    inserter.InsertBatch(batch, runner);
-    RebuildStaleNodes(runner);
+    for (std::span<const RowId> remainder = batch; !remainder.empty();) {
+      const size_t count = std::min(remainder.size(), GetMaxBufferedRowCount(options_));
+      inserter.InsertBatch(remainder.first(count), runner);
+      RebuildStaleNodes(runner);
+      remainder = remainder.subspan(count);
+    }
     batch.clear();
   }
   return FindQuantile(distances, 0.5);
@@ -149,8 +158,10 @@ void CodeGeneration::RebuildStaleNodes(ParallelRunner& runner) {
       if (tree.GetRoot().is_stale) trees.push_back({cluster, &tree});
     }
   }
-  runner.RunTasks(trees.size(),
-                  [&](size_t index) { trees[index].nodes = trees[index].tree->RefreshNodes(runner); });
+  const size_t max_row_count = GetMaxBufferedRowCount(options_) / runner.GetThreadCount();
+  runner.RunTasks(trees.size(), [&](size_t index) {
+    trees[index].nodes = trees[index].tree->RefreshNodes(max_row_count, runner);
+  });
   RebuildNodes(trees, runner);
   for (const TreeNodes& entry : trees) {
     Cluster& cluster = clusters[entry.cluster];

@@ -114,7 +114,12 @@ void CodeIndex::IndexPage(const RowTable& table, size_t upcoming_count, Parallel
 
 size_t CodeIndex::GetFitRowCount(size_t row_count) const {
   const size_t final_count = row_count + upcoming_row_count_;
-  return row_count >= GetTrainingSampleSize(final_count) ? final_count : row_count;
+  return row_count >= GetSampleSize(final_count) ? final_count : row_count;
+}
+
+size_t CodeIndex::GetSampleSize(size_t row_count) const {
+  const size_t row_bytes = GetStoredRowBytes(options_.space, options_.kind);
+  return std::min(GetTrainingSampleSize(row_count), options_.tuning.max_buffer_bytes / row_bytes + 1);
 }
 
 bool CodeIndex::NeedsFit(size_t row_count) const {
@@ -136,7 +141,7 @@ void CodeIndex::StartGeneration(const RowTable& table, ParallelRunner& runner) {
   const size_t row_count = GetFitRowCount(table.GetStore().GetRowCount());
   const size_t row_id_limit = table.GetStore().GetRowIdLimit();
   std::vector<RowId> sampled_rows;
-  const size_t sample_size = GetTrainingSampleSize(row_count);
+  const size_t sample_size = GetSampleSize(row_count);
   for (RowPermutation candidates(row_id_limit, 1); sampled_rows.size() < sample_size;) {
     CountIterationAndYield();
     if (const RowId row = candidates.TakeRow(); table.IsLive(row)) sampled_rows.push_back(row);

@@ -52,6 +52,7 @@ class CodeIndex {
 
   // Returns the number of rows that a fit is made for, if `row_count` rows are present.
   size_t GetFitRowCount(size_t row_count) const;
+  size_t GetSampleSize(size_t row_count) const;
   bool NeedsFit(size_t row_count) const;
   void StartGeneration(const RowTable& table, ParallelRunner& runner);
   // Removes the indexed ones among the next `row_id_count` row IDs of the migration, and returns them.

@@ -18,14 +18,15 @@ constexpr size_t kMaxNewLeafSize = kMaxLeafSize - 2 * kBlockRowCount;
 // A rebuild copies its rows, so a larger subtree stays unbalanced until the index is fitted again.
 constexpr size_t kMaxRebalancedRowCount = 1 << 16;
 
-bool NeedsRebuild(const TreeNode& node) {
+bool NeedsRebuild(const TreeNode& node, size_t max_row_count) {
   if (node.IsLeaf()) return node.end_position > std::min(kMaxLeafSize, 2 * node.row_count + kBlockRowCount);
   const size_t smaller_count = std::min(node.children[0]->row_count, node.children[1]->row_count);
   return node.row_count <= kMaxLeafSize * 3 / 4 ||
-         (node.row_count <= kMaxRebalancedRowCount && 5 * smaller_count < node.row_count);
+         (node.row_count <= max_row_count && 5 * smaller_count < node.row_count);
 }
 
-void RefreshSubtree(TreeNode& node, ParallelRunner& runner, std::vector<TreeNode*>& rebuilt_nodes) {
+void RefreshSubtree(TreeNode& node, size_t max_row_count, ParallelRunner& runner,
+                    std::vector<TreeNode*>& rebuilt_nodes) {
   constexpr size_t kMaxSerialRowCount = 1 << 20;
   if (!node.is_stale) return;
   node.is_stale.store(false, std::memory_order_relaxed);
@@ -33,17 +34,18 @@ void RefreshSubtree(TreeNode& node, ParallelRunner& runner, std::vector<TreeNode
   if (!node.IsLeaf()) {
     if (node.row_count > kMaxSerialRowCount) {
       std::vector<TreeNode*> child_nodes[2];
-      runner.RunTasks(2,
-                      [&](size_t side) { RefreshSubtree(*node.children[side], runner, child_nodes[side]); });
+      runner.RunTasks(2, [&](size_t side) {
+        RefreshSubtree(*node.children[side], max_row_count, runner, child_nodes[side]);
+      });
       std::ranges::copy(child_nodes | std::views::join, std::back_inserter(rebuilt_nodes));
     } else {
-      for (const auto& child : node.children) RefreshSubtree(*child, runner, rebuilt_nodes);
+      for (const auto& child : node.children) RefreshSubtree(*child, max_row_count, runner, rebuilt_nodes);
     }
     node.row_count = node.children[0]->row_count + node.children[1]->row_count;
     node.box = node.children[0]->box;
     ExtendBox(node.box, node.children[1]->box);
   }
-  if (!NeedsRebuild(node)) return;
+  if (!NeedsRebuild(node, max_row_count)) return;
   rebuilt_nodes.resize(old_size);
   rebuilt_nodes.push_back(&node);
 }
@@ -137,9 +139,9 @@ void CodeTree::AppendRow(TreeNode& leaf, TreeRow row, const uint32_t* codes) {
   ++leaf.row_count;
 }
 
-std::vector<TreeNode*> CodeTree::RefreshNodes(ParallelRunner& runner) {
+std::vector<TreeNode*> CodeTree::RefreshNodes(size_t max_row_count, ParallelRunner& runner) {
   std::vector<TreeNode*> rebuilt_nodes;
-  RefreshSubtree(root_, runner, rebuilt_nodes);
+  RefreshSubtree(root_, std::min(max_row_count, kMaxRebalancedRowCount), runner, rebuilt_nodes);
   return rebuilt_nodes;
 }
 

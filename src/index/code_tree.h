@@ -49,7 +49,8 @@ class CodeTree {
 
   // Updates the boxes and the row counts of the stale nodes. Returns disjoint subtrees that need RebuildNode,
   // because they are too large, too sparse or unbalanced.
-  std::vector<TreeNode*> RefreshNodes(ParallelRunner& runner);
+  // A subtree of more than `max_row_count` rows stays unbalanced.
+  std::vector<TreeNode*> RefreshNodes(size_t max_row_count, ParallelRunner& runner);
   // Returns unsorted leaves for RebuildNode until their rows have used up `row_budget`, which it lowers.
   std::vector<TreeNode*> TakeUnsortedLeaves(size_t& row_budget);
   void MarkChangedLeavesUnsorted();
