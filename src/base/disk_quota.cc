@@ -35,7 +35,10 @@ void DiskQuota::ChargeBytes(std::atomic<uint64_t>& total_bytes, uint64_t byte_co
                 FormatByteSize(byte_count), directory_.string(), FormatByteSize(used_bytes),
                 FormatByteSize(limit_bytes_));
   }
-  if (used_bytes + byte_count + reserve_bytes_ > limit_bytes_) ResizeReserve(0);
+  if (used_bytes + byte_count + reserve_bytes_ + spare_files_.GetTotalBytes() > limit_bytes_) {
+    ResizeReserve(0);
+    spare_files_.RemoveFiles();
+  }
   total_bytes += byte_count;
 }
 
@@ -52,6 +55,8 @@ void DiskQuota::RefreshCapacity() {
   const uint64_t target_bytes = GetTargetReserveBytes();
   if (target_bytes < reserve_bytes_ || (target_bytes > reserve_bytes_ && unused_bytes >= 2 * target_bytes))
     ResizeReserve(target_bytes);
+  if (has_spare_files_ && unused_bytes >= 2 * (target_bytes + SpareFiles::ComputeTargetBytes(file_bytes_)))
+    spare_files_.AdjustFiles(file_bytes_);
 }
 
 // Half of the reserve is freed at once, for the scratch file and a metadata member on the same file system.

@@ -6,6 +6,7 @@
 
 #include "base/file_system.h"
 #include "base/mutex.h"
+#include "base/spare_files.h"
 
 namespace snapknn {
 
@@ -13,7 +14,8 @@ constexpr double kDiskReserveShare = 0.125;
 
 // The quota also holds a reserve: an unlinked file of kDiskReserveShare of the data's size. If another
 // program fills the file system, the reserve's space lets the cluster store removals, and the checkpoints
-// that free more. All methods are thread-safe.
+// that free more. If that program also takes the released space, the spare files remain. All methods are
+// thread-safe.
 class DiskQuota {
  public:
   // `directory` must exist. Throws Error(kStorage).
@@ -33,11 +35,17 @@ class DiskQuota {
   void ChargeScratch(uint64_t byte_count) { ChargeBytes(scratch_bytes_, byte_count); }
   void ReleaseScratch(uint64_t byte_count) { scratch_bytes_ -= byte_count; }
 
-  // Measures the file system's free space, and resizes the reserve. Call it about once per second.
+  // Measures the file system's free space, and resizes the reserve and the spare files. Call it about once
+  // per second.
   void RefreshCapacity();
   // Frees at least `byte_count` bytes of the reserve, or all of it. Returns whether another call can free
   // more.
   bool ReleaseReserve(uint64_t byte_count);
+  // Call this once the directory is known to belong to the cluster. No spare file is created before.
+  void EnableSpareFiles() {
+    if (!has_spare_files_.exchange(true)) RefreshCapacity();
+  }
+  SpareFiles& GetSpareFiles() { return spare_files_; }
 
  private:
   void ChargeBytes(std::atomic<uint64_t>& total_bytes, uint64_t byte_count);
@@ -48,6 +56,8 @@ class DiskQuota {
   const std::filesystem::path directory_;
   const uint64_t limit_bytes_;
   const int reserve_descriptor_;
+  SpareFiles spare_files_{directory_ / ".spare"};
+  std::atomic<bool> has_spare_files_ = false;
   std::atomic<uint64_t> file_bytes_ = 0;
   std::atomic<uint64_t> scratch_bytes_ = 0;
   std::atomic<uint64_t> capacity_bytes_ = limit_bytes_;

@@ -1,5 +1,6 @@
 #include "base/posix_file_system.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -8,7 +9,7 @@
 
 #include "base/directories.h"
 #include "base/error.h"
-#include "base/scheduling.h"
+#include "base/posix_file.h"
 
 namespace snapknn {
 namespace {
@@ -17,8 +18,6 @@ using std::filesystem::path;
 
 constexpr std::string_view kTemporaryPrefix = ".temporary-";
 constexpr int kDirectoryFlags = O_RDONLY | O_DIRECTORY;
-// The kernel may not be preemptible while it copies to or from the page cache.
-constexpr size_t kMaxTransferBytes = 256 << 10;
 
 bool IsTemporaryName(std::string_view name) {
   return name.starts_with(kTemporaryPrefix) && name.size() > kTemporaryPrefix.size() &&
@@ -43,11 +42,12 @@ std::vector<std::string> ListRegularFiles(const path& directory) {
 }
 
 // Any system call can be the one that finds the file system full: XFS refuses the open, and ext4 the write.
-// `operation` writes `byte_count` bytes. It is repeated even if the reserve was empty, since another thread
-// may have just released it.
+// `operation` writes `byte_count` bytes. It gets three attempts even if the reserve is empty, since another
+// thread may have just released it.
 void RunWithReserve(DiskQuota& quota, uint64_t byte_count, const auto& operation) {
   constexpr uint64_t kMetadataBytes = 64 << 10;  // For the inode and the directory entry.
-  for (bool has_reserve = true; has_reserve;) {
+  bool has_reserve = true;
+  for (int attempt_count = 0; has_reserve || attempt_count < 2; ++attempt_count) {
     try {
       return operation();
     } catch (const NoSpaceError&) {
@@ -58,49 +58,6 @@ void RunWithReserve(DiskQuota& quota, uint64_t byte_count, const auto& operation
 }
 
 }  // namespace
-
-PosixFileSystem::File::File(path path, int flags)
-    : path_(std::move(path)), descriptor_(open(path_.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR)) {
-  if (descriptor_ < 0) ThrowSystemError("open", path_);
-}
-
-PosixFileSystem::File::~File() { close(descriptor_); }
-
-void PosixFileSystem::File::Write(std::string_view contents) const {
-  while (!contents.empty()) {
-    YieldIfDue();
-    const ssize_t count =
-        TEMP_FAILURE_RETRY(write(descriptor_, contents.data(), std::min(contents.size(), kMaxTransferBytes)));
-    if (count < 0) ThrowSystemError("write", path_);
-    contents.remove_prefix(count);
-  }
-}
-
-std::string PosixFileSystem::File::Read(uint64_t offset, uint64_t size) const {
-  struct stat status{};
-  if (fstat(descriptor_, &status) != 0) ThrowSystemError("stat", path_);
-  const uint64_t file_size = status.st_size;
-  std::string contents(std::min(size, file_size - std::min(offset, file_size)), '\0');
-  for (size_t filled = 0; filled < contents.size();) {
-    YieldIfDue();
-    const ssize_t count =
-        TEMP_FAILURE_RETRY(pread(descriptor_, &contents[filled],
-                                 std::min(contents.size() - filled, kMaxTransferBytes), offset + filled));
-    if (count < 0) ThrowSystemError("read", path_);
-    if (count == 0) contents.resize(filled);
-    filled += count;
-  }
-  return contents;
-}
-
-// Never retried: after a failure Linux marks the pages clean, so a second fsync succeeds without writing
-// them.
-void PosixFileSystem::File::Sync() const {
-  if (fsync(descriptor_) != 0) ThrowSystemError("sync", path_);
-}
-
-// Most segments are never read, and the next write can reuse their pages.
-void PosixFileSystem::File::DropCache() const { posix_fadvise(descriptor_, 0, 0, POSIX_FADV_DONTNEED); }
 
 PosixFileSystem::PosixFileSystem(const path& directory, uint64_t limit_bytes)
     : directory_(CreateDirectory(directory)),
@@ -144,25 +101,39 @@ void PosixFileSystem::SetChargedBytes(const std::string& name, uint64_t byte_cou
 }
 
 void PosixFileSystem::WriteFile(const std::string& name, std::string_view contents) {
-  RunWithReserve(quota_, contents.size(), [&] { ReplaceFile(name, contents); });
+  quota_.EnableSpareFiles();
+  // If the second attempt fails too, another program has taken the space that the first one has released.
+  int attempt_count = 0;
+  RunWithReserve(quota_, contents.size(), [&] {
+    ReplaceFile(name, contents,
+                ++attempt_count == 3 ? quota_.GetSpareFiles().TakeFile(contents.size()) : std::nullopt);
+  });
 }
 
-void PosixFileSystem::ReplaceFile(const std::string& name, std::string_view contents) {
+void PosixFileSystem::ReplaceFile(const std::string& name, std::string_view contents,
+                                  const std::optional<path>& spare_file) {
   const path target = GetPath(name);
   const bool is_new_name = access(target.c_str(), F_OK) != 0 && errno == ENOENT;
-  const path temporary = directory_ / fmt::format("{}{}", kTemporaryPrefix, ++temporary_file_count_);
+  const path temporary =
+      spare_file.value_or(directory_ / fmt::format("{}{}", kTemporaryPrefix, ++temporary_file_count_));
+  absl::Cleanup remove_temporary = [&] { unlink(temporary.c_str()); };
+  // The replaced file becomes the spare one, so files that are rewritten every second use none up.
+  const bool exchanges_files = spare_file && !is_new_name;
   // Each open file reports a writeback failure once, so concurrent writers must not share this one.
-  const File directory(directory_, kDirectoryFlags);
+  const PosixFile directory(directory_, kDirectoryFlags);
   const uint64_t byte_count = RoundUpToBlocks(contents.size());
   quota_.ChargeFile(byte_count);
   try {
-    const File file(temporary, O_WRONLY | O_CREAT | O_TRUNC);
+    const PosixFile file(temporary, spare_file ? O_WRONLY : O_WRONLY | O_CREAT | O_TRUNC);
     file.Write(contents);
+    if (spare_file) file.LimitSize(contents.size());
     file.Sync();
     file.DropCache();
-    if (rename(temporary.c_str(), target.c_str()) != 0) ThrowSystemError("replace", target);
+    const int result = exchanges_files
+                           ? renameat2(AT_FDCWD, temporary.c_str(), AT_FDCWD, target.c_str(), RENAME_EXCHANGE)
+                           : rename(temporary.c_str(), target.c_str());
+    if (result != 0) ThrowSystemError("replace", target);
   } catch (const Error&) {
-    unlink(temporary.c_str());
     quota_.ReleaseFile(byte_count);
     throw;
   }
@@ -174,15 +145,18 @@ void PosixFileSystem::ReplaceFile(const std::string& name, std::string_view cont
     if (is_new_name && unlink(target.c_str()) == 0) SetChargedBytes(name, 0);
     throw;
   }
+  std::move(remove_temporary).Cancel();
+  if (exchanges_files) quota_.GetSpareFiles().AddFile(temporary);
 }
 
 std::string PosixFileSystem::ReadFile(const std::string& name, uint64_t offset, uint64_t size) {
-  return File(GetPath(name), O_RDONLY).Read(offset, size);
+  return PosixFile(GetPath(name), O_RDONLY).Read(offset, size);
 }
 
 void PosixFileSystem::RemoveFile(const std::string& name) {
   const path file = GetPath(name);
   RunWithReserve(quota_, 0, [&] {
+    if (quota_.GetSpareFiles().TryRecycleFile(file)) return;
     if (unlink(file.c_str()) != 0 && errno != ENOENT) ThrowSystemError("remove", file);
   });
   SetChargedBytes(name, 0);

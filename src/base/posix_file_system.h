@@ -30,29 +30,13 @@ class PosixFileSystem : public FileSystem {
   DiskUsage GetDiskUsage() const override { return quota_.GetUsage(); }
 
  private:
-  // An open file. Methods throw Error(kStorage).
-  class File {
-   public:
-    File(std::filesystem::path path, int flags);
-    File(const File&) = delete;
-    File& operator=(const File&) = delete;
-    ~File();
-
-    void Write(std::string_view contents) const;
-    std::string Read(uint64_t offset, uint64_t size) const;
-    void Sync() const;
-    void DropCache() const;
-
-   private:
-    std::filesystem::path path_;
-    int descriptor_;
-  };
-
   static std::filesystem::path CreateDirectory(const std::filesystem::path& directory);
   // Returns `directory`.
   static std::filesystem::path RemoveTemporaryFiles(const std::filesystem::path& directory);
   std::filesystem::path GetPath(const std::string& name) const;
-  void ReplaceFile(const std::string& name, std::string_view contents);
+  // Writes into `spare_file` if it is given, and otherwise into a new file.
+  void ReplaceFile(const std::string& name, std::string_view contents,
+                   const std::optional<std::filesystem::path>& spare_file);
   // Records the bytes that the quota counts for `name`, and releases those that it counted before.
   void SetChargedBytes(const std::string& name, uint64_t byte_count);
 

@@ -1,5 +1,6 @@
 #include "base/posix_file_system.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <gmock/gmock.h>
 #include <sys/resource.h>
@@ -21,6 +22,7 @@ std::vector<std::filesystem::path>* synced_paths = nullptr;
 struct FullDisk {
   std::string_view failing_call;
   int code = 0;
+  bool is_permanent = false;  // Another program takes the space that a truncation frees.
 } full_disk;
 
 bool InjectFailure(std::string_view call) {
@@ -49,7 +51,9 @@ extern "C" int unlink(const char* path) noexcept {
 }
 
 extern "C" int ftruncate(int descriptor, off_t size) noexcept {
-  if (struct stat status{}; fstat(descriptor, &status) == 0 && size < status.st_size) full_disk = {};
+  if (struct stat status{};
+      fstat(descriptor, &status) == 0 && size < status.st_size && !full_disk.is_permanent)
+    full_disk = {};
   return static_cast<int>(syscall(SYS_ftruncate, descriptor, size));
 }
 
@@ -77,7 +81,9 @@ class PosixFileSystemTest : public testing::Test {
  protected:
   ~PosixFileSystemTest() override { std::filesystem::remove_all(root); }
 
-  auto CountEntries() const { return std::distance(std::filesystem::directory_iterator(directory), {}); }
+  auto CountEntries() const {
+    return std::distance(std::filesystem::directory_iterator(directory), {}) - exists(directory / ".spare");
+  }
 
   const std::filesystem::path root = testing::TempDir() + fmt::format("posix_file_system_test.{}", getpid());
   const std::filesystem::path directory = root / "nested" / "data";
@@ -135,6 +141,8 @@ TEST_F(PosixFileSystemTest, EveryCallThatFindsNoSpaceReleasesTheReserve) {
 
 TEST_F(PosixFileSystemTest, ReserveServesSeveralWritesWhileAnotherProgramTakesTheFreeSpace) {
   PosixFileSystem file_system(directory);
+  file_system.GetQuota().EnableSpareFiles();
+  file_system.GetQuota().GetSpareFiles().RemoveFiles();
   const auto write_to_full_disk = [&] {
     full_disk = {"open", ENOSPC};
     file_system.WriteFile("a", "contents");
@@ -143,6 +151,28 @@ TEST_F(PosixFileSystemTest, ReserveServesSeveralWritesWhileAnotherProgramTakesTh
   for (int index = 0; index < 9; ++index) EXPECT_NO_THROW(write_to_full_disk());
   EXPECT_THAT(write_to_full_disk, ThrowsMessage<Error>(HasSubstr("No space left")));
   full_disk = {};
+}
+
+TEST_F(PosixFileSystemTest, SpareFilesAreReusedIfNoFileCanBeCreated) {
+  PosixFileSystem(directory).WriteFile("replaced", "");
+  PosixFileSystem file_system(directory);
+  full_disk = {"open", ENOSPC, /*is_permanent=*/true};
+  const absl::Cleanup end_failures = [] { full_disk = {}; };
+  // This exceeds the number of spare files of each size.
+  for (size_t index = 0; index < 140; ++index) {
+    const std::string contents((index % 16 == 0 ? 32'000 : 200) - index, 'x');
+    for (const char* name : {"replaced", "removed"}) {
+      ASSERT_NO_THROW(file_system.WriteFile(name, contents)) << index;
+      ASSERT_EQ(file_system.ReadFile(name, 0, UINT64_MAX), contents);
+    }
+    file_system.RemoveFile("removed");
+  }
+  EXPECT_THAT(file_system.ListFiles(), ElementsAre("replaced"));
+  EXPECT_EQ(file_system.GetDiskUsage().used_bytes, 4096);
+  for (const auto& entry : std::filesystem::directory_iterator(directory / ".spare")) {
+    std::ifstream file(entry.path());
+    EXPECT_EQ(std::count(std::istreambuf_iterator(file), {}, 'x'), 0) << entry;
+  }
 }
 
 TEST_F(PosixFileSystemTest, RemovesTemporaryFilesAndOmitsSubdirectories) {

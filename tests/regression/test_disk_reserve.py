@@ -9,7 +9,6 @@ from pathlib import Path
 import numpy as np
 
 import snapknn
-from tests.known_issues.expected_failure import check_promise, expect_failure
 from tests.support.client import wait_until
 from tests.support.cluster import BINARY, Cluster
 from tests.support.write import Write
@@ -38,7 +37,6 @@ def keep_disks_full(directories):
             thread.join()
 
 
-@expect_failure("another program takes each released part of the reserve", is_deterministic=False)
 def test_removals_succeed_while_another_program_keeps_filling_the_disk(tmp_path):
     """The node has a tmpfs, in a mount namespace that ends with the cluster."""
     script = """mount --mkdir --types tmpfs --options size=200m tmpfs "$1/node-0"
@@ -56,4 +54,5 @@ def test_removals_succeed_while_another_program_keeps_filling_the_disk(tmp_path)
                     (reply,) = connection.execute_pipeline(
                         [Write(expired_item_ids=[item_id]).build_command()]
                     )
-                    check_promise(isinstance(reply, int), f"removal {item_id} got {reply}")
+                    assert isinstance(reply, int), f"removal {item_id} got {reply}"
+                assert client.take_snapshot().item_count == 0
