@@ -25,11 +25,30 @@ later records of the witnesses, and a later recovery lost a write. Records are n
 damaged version counter on a follower kept learners out, because only they compared it. Now only keys and values are compared, and the serving members
 compare all of them once a learner has failed.
 
+## The seconds before the comparison
+
+That left a window: etcd answered while its supervisor was still comparing. An expected failure showed it, and a model developer closed it.
+
+| Option | Result |
+|---|---|
+| A "verified" lease that nodes check | Rejected by argument. Members of earlier releases grant none, earlier nodes check none, and nodes cannot reach the supervisor's port |
+| Run etcd on a private port first, and restart it | Rejected: etcd never runs twice under one identity |
+| The supervisor owns the client port | Chosen. It already did so while waiting. It passes on only the comparison's reads, which it recognizes by their form, so members of 0.4.0 can still compare. After the verification it copies bytes on a thread of its own, so TLS and gRPC are unchanged |
+
+Reading the code for this found two more gaps, and both showed on 0.4.0:
+
+- **A copy confirmed its source.** A lagging member downloads the source's database in a recovery. The two then formed a majority against the only intact member. A replica now records that its
+  database is a copy until it has served, and such copies count as one against another database. They wait up to 25 election timeouts for a member that is still starting, and also count one that has
+  already stopped to dispute them.
+- **An existing etcd lost an acknowledged write.** One member had the previous head, and a node won an election there alone. A member that diverges while it runs could do the same between two
+  comparisons. Only a candidate, or a coordinator whose lease has ended, can expect a head that the others have replaced. So only such a commit is confirmed at most members, and ordinary writes need no further round trip.
+
 ## Tests
 
+tests/regression/test_metadata_replicas.py, whose cases fail on 0.4.0, `CopiesOfADatabaseDoNotOutvoteAnotherOne`,
 `test_earlier_version_of_a_key_is_never_served`, `test_diverged_replica_is_replaced_and_kept` and `test_members_without_a_majority_for_any_replica_keep_all`.
 
 ## Cost and limits
 
-The members need each other's client ports in a recovery too. A database that passes all checks of the file, and still differs, can answer for the few
-seconds of the comparison. An etcd without `snapknn metadata` gets none of these checks.
+The members need each other's client ports in a recovery too, and answer no node without them. Each call passes through the supervisor, so a paused supervisor now makes its member
+unavailable. Two databases that differ, beside a member that had to copy one, wait for an operator. A node that lists only one or two addresses confirms nothing.

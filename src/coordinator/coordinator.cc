@@ -308,7 +308,9 @@ Task<pb::Empty> Coordinator::AdmitWrites(pb::RowCounts rows) {
 
 Task<pb::Offsets> Coordinator::GetOffsets(pb::OffsetsRequest request) {
   RequireAuthority();
-  co_return sequencer_.GetOffsets(request);
+  pb::Offsets offsets = sequencer_.GetOffsets(request);
+  co_await term_.WaitForStoredRevision(ErrorCode::kTryAgain);
+  co_return offsets;
 }
 
 Task<pb::Empty> Coordinator::PinSnapshot(pb::PinRequest request) {
@@ -392,6 +394,7 @@ Task<pb::Empty> Coordinator::RunAdminAction(pb::AdminRequest request) {
     replanner_.RequestPlan();
     term_.GetChangeSignal().NotifyAll();
   }
+  co_await term_.WaitForStoredRevision(ErrorCode::kTryAgain);
   co_return pb::Empty();
 }
 

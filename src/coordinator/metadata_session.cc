@@ -108,16 +108,10 @@ Task<> MetadataSession::SendTransaction(Transaction& transaction) {
   // Those two acknowledge nothing, and must succeed after a restart has ended all of the witnesses.
   const bool is_witnessed =
       placement != nullptr && co_await RecordCommit(receipt, *placement, !is_renewal && !starts_term);
-  // A commit is reported only once a disk outside the store could reveal its loss. Failing disks only delay
-  // the report, since full disks need commits to free their space.
   // An unwitnessed commit is not persisted, because its loss is legitimate.
   if (is_witnessed) {
-    const Duration timeout = GetTimeout() / 10;
-    if (is_renewal || starts_term) {
-      co_await revision_file_.PersistRevision(GetLastEffectiveRevision(state_), timeout);
-    } else if (!co_await revision_file_.PersistRevision(revision, timeout)) {
-      co_await witnesses_.PersistRevision(revision, *placement, timeout);
-    }
+    const pb::Revision effective = is_renewal || starts_term ? GetLastEffectiveRevision(state_) : revision;
+    co_await StoreRevision(effective, *placement);
     last_witnessed_commit_time_ = last_commit_time_;
     witnessed_lease_end_ = lease_end_;
   } else if (starts_term) {
@@ -127,6 +121,49 @@ Task<> MetadataSession::SendTransaction(Transaction& transaction) {
   transaction.ApplyToState();
 }
 
+// A failure does not fail the transaction, since full disks need commits to free their space. Each renewal
+// tries again.
+Task<> MetadataSession::StoreRevision(pb::Revision revision, const pb::Placement& placement) {
+  if (revision.sequence() <= stored_sequence_) co_return;
+  const Duration timeout = GetTimeout() / 10;
+  bool is_stored = co_await revision_file_.PersistRevision(revision, timeout);
+  if (!is_stored) is_stored = co_await witnesses_.PersistRevision(revision, placement, timeout);
+  if (is_stored) stored_sequence_ = revision.sequence();
+}
+
+// A write of this node's file may end after its timeout.
+uint64_t MetadataSession::GetStoredSequence() const {
+  return std::max(stored_sequence_, revision_file_.GetStoredSequence());
+}
+
+uint64_t MetadataSession::GetEffectiveSequence() const { return GetLastEffectiveRevision(state_).sequence(); }
+
+// After an undetected rollback of the metadata, a snapshot's number would get another cutoff.
+bool MetadataSession::IsPendingCutoffStored() {
+  const pb::StoredSnapshot* pending = state_.FindPendingSnapshot();
+  if (pending == nullptr) return true;
+  if (std::exchange(pending_snapshot_, pending->record().snapshot()) != pending->record().snapshot())
+    pending_cutoff_sequence_ = GetEffectiveSequence();
+  return GetStoredSequence() >= pending_cutoff_sequence_;
+}
+
+Task<> MetadataSession::WaitForStoredRevision(ErrorCode code) {
+  constexpr Duration kStoreTimeout = 5s;
+  const uint64_t sequence = GetEffectiveSequence();
+  co_await turn_ended_.WaitUntil([&] { return GetStoredSequence() >= sequence || IsClosed(); },
+                                 kStoreTimeout);
+  if (GetStoredSequence() < sequence)
+    throw Error(code, "no node has stored transaction {} in its file 'revision': check the disks", sequence);
+}
+
+// No candidate replaces the head within the lease, so until then no member can have missed that.
+Task<std::optional<metadata::CommitReceipt>> MetadataSession::TryCommit(
+    const metadata::MetadataTransaction& changes) {
+  std::optional<metadata::CommitReceipt> receipt = co_await store_.TryCommit(changes);
+  if (receipt && !IsClosed() && !HasLease()) co_await store_.ConfirmHead(changes.new_head);
+  co_return receipt;
+}
+
 Task<metadata::CommitReceipt> MetadataSession::CommitToStore(Transaction& transaction) {
   const Duration start_time = runtime_.GetMonotonicTime();
   if (last_commit_time_ != Duration{}) transaction.AdvanceUptime(start_time - last_commit_time_);
@@ -134,13 +171,13 @@ Task<metadata::CommitReceipt> MetadataSession::CommitToStore(Transaction& transa
   changes.expected_head = head_bytes_;
   changes.new_head = transaction.head.SerializeAsString();
   // No head value ever recurs, so a retry can apply at most once and recognizes an earlier success.
-  auto result = co_await CatchError(store_.TryCommit(changes));
+  auto result = co_await CatchError(TryCommit(changes));
   while (!result.IsOk() && !IsClosed()) {
     CountProbe("transaction_retried");
     store_error_ = result.GetError().what();
     spdlog::warn("retrying a metadata transaction: {}", store_error_);
     co_await SleepFor(runtime_, GetTimeout() / 20, GetStopToken());
-    result = co_await CatchError(store_.TryCommit(changes));
+    result = co_await CatchError(TryCommit(changes));
   }
   store_error_.clear();
   std::optional<metadata::CommitReceipt> receipt = IsClosed() ? std::nullopt : std::move(result.GetValue());

@@ -41,11 +41,21 @@ class MetadataSession {
   // With `resigns`, also closes the session and lets a candidate take over at once.
   Task<> RenewLease(bool resigns = false);
 
+  // Returns once a node's disk could reveal the loss of any transaction that has taken effect. Clients must
+  // not learn of it before. Throws an Error with `code` if that takes long.
+  Task<> WaitForStoredRevision(ErrorCode code);
+  // Returns false while that does not hold for the cutoff of the next snapshot.
+  bool IsPendingCutoffStored();
+
  private:
   Task<> RunInTurn(std::function<Task<>()> action);
   Task<> SendTransaction(Transaction& transaction);
   Task<metadata::CommitReceipt> CommitToStore(Transaction& transaction);
+  Task<std::optional<metadata::CommitReceipt>> TryCommit(const metadata::MetadataTransaction& changes);
+  Task<> StoreRevision(pb::Revision revision, const pb::Placement& placement);
   Task<bool> RecordCommit(metadata::CommitReceipt receipt, const pb::Placement& placement, bool is_required);
+  uint64_t GetEffectiveSequence() const;
+  uint64_t GetStoredSequence() const;
   Duration GetTimeout() const { return std::chrono::milliseconds(state_.head.failure_timeout_ms()); }
 
   Runtime& runtime_;
@@ -61,6 +71,9 @@ class MetadataSession {
   Duration witnessed_lease_end_{};
   Duration last_commit_time_{};
   Duration last_witnessed_commit_time_{};
+  uint64_t stored_sequence_ = 0;  // Of the newest revision that is known to be on a disk.
+  uint64_t pending_snapshot_ = 0;
+  uint64_t pending_cutoff_sequence_ = 0;  // At or after the transaction of the cutoff of pending_snapshot_.
   uint64_t next_ticket_ = 0;
   uint64_t current_ticket_ = 0;
   Signal turn_ended_;

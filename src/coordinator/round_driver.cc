@@ -33,8 +33,10 @@ Task<> RoundDriver::DriveRounds() {
     const bool awaits_nodes = !can_store && (sequencer_.GetBacklog().entry_count > 0 ||
                                              sequencer_.GetPacer().GetRoundTime() != Duration::max());
     if (sequencer_.GetBacklog().entry_count == 0) backlog_start_time_ = term_.GetTime();
-    Duration round_time =
-        awaits_plan || awaits_nodes || reclaimer_.IsRunning() ? Duration::max() : GetNextRoundTime();
+    const bool awaits_disk = !term_.IsPendingCutoffStored();
+    Duration round_time = awaits_plan || awaits_disk || awaits_nodes || reclaimer_.IsRunning()
+                              ? Duration::max()
+                              : GetNextRoundTime();
     if (can_store && round_time <= term_.GetTime() && reclaimer_.TryStartPass()) {
       spawn_work_([this] { return reclaimer_.RunPass(); });
       round_time = Duration::max();
@@ -62,6 +64,8 @@ Task<> RoundDriver::DriveRounds() {
     if (awaits_nodes) {
       phases_.SetPhase(Phase::kRecover, storage::CopyRule(*state_.topology).DescribeCommitRequirement() +
                                             ", to store the next round");
+    } else if (awaits_disk) {
+      phases_.SetPhase(Phase::kRecover, "a node with a writable disk, to store the revision of the cutoff");
     } else if (reclaimer_.IsRunning()) {
       phases_.SetPhase(Phase::kRebuild, "compactions to free disk space for the next round");
     } else if (replanner_.IsBusy()) {

@@ -121,6 +121,7 @@ Task<pb::CommitBatchReply> Sequencer::SequenceBatch(pb::CommitBatchRequest reque
     std::erase(queue_, batch);
     throw Error(batch->is_sent ? ErrorCode::kUnknown : ErrorCode::kBusy, "{}", error->what());
   }
+  if (batch->result->IsOk()) co_await term_.WaitForStoredRevision(ErrorCode::kUnknown);
   co_return std::move(batch->result->GetValue());
 }
 

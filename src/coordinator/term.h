@@ -52,6 +52,10 @@ class Term {
     changed_.NotifyAll();
   }
 
+  // See MetadataSession.
+  Task<> WaitForStoredRevision(ErrorCode code) { return session_.WaitForStoredRevision(code); }
+  bool IsPendingCutoffStored() { return session_.IsPendingCutoffStored(); }
+
  private:
   Runtime& runtime_;
   const ClusterConfig config_;

@@ -108,12 +108,16 @@ Task<bool> WitnessClient::PersistRevision(const pb::Revision& revision, const pb
   std::vector<const pb::Member*> peers = ListLiveMembers(placement);
   std::erase_if(peers,
                 [&](const pb::Member* peer) { return peer->incarnation() == rpc_.GetSelf().incarnation; });
+  if (peers.empty()) co_return false;
+  std::ranges::rotate(peers,
+                      peers.begin() + static_cast<ptrdiff_t>(first_revision_peer_index_ % peers.size()));
   peers.resize(std::min(peers.size(), kMaxPeerCount));
   const auto replies = std::make_shared<Replies>(Replies{Signal(runtime_)});
   for (const pb::Member* peer : peers)
     StartCall(runtime_, rpc_, *peer, rpc::Method::kPersistRevision, revision, timeout, replies);
   co_await replies->changed.WaitUntil(
       [&] { return !replies->recorded_ids.empty() || replies->failure_count == peers.size(); }, timeout);
+  if (replies->recorded_ids.empty()) first_revision_peer_index_ += kMaxPeerCount;
   co_return !replies->recorded_ids.empty();
 }
 

@@ -31,6 +31,7 @@ class WitnessClient {
   Task<bool> AnnouncePlacement(const pb::Placement& current, const pb::Placement& next, Duration timeout);
 
   // Asks a few other live nodes of `placement` to store `revision`, and waits until one has it on its disk.
+  // After a failure, the next call asks the next few.
   Task<bool> PersistRevision(const pb::Revision& revision, const pb::Placement& placement, Duration timeout);
 
  private:
@@ -40,6 +41,7 @@ class WitnessClient {
   rpc::Rpc& rpc_;
   metadata::CommitRecord record_;
   std::set<uint64_t> preferred_ids_;  // The witnesses that answered first last time.
+  size_t first_revision_peer_index_ = 0;
 };
 
 }  // namespace snapknn::coordinator

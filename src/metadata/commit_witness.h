@@ -15,8 +15,11 @@ class CommitWitness {
   // `id` is the incarnation of this process, as the placement lists it.
   void SetId(uint64_t id) { report_.set_witness_id(id); }
   // The ID is that of the head, and 0 until the node has joined a cluster.
-  void SetClusterId(uint64_t cluster_id) { cluster_id_ = cluster_id; }
+  void SetClusterId(uint64_t cluster_id) { directory_cluster_id_ = cluster_id_ = cluster_id; }
   uint64_t GetClusterId() const { return cluster_id_; }
+  // The same ID as the node's data directory has it, which is known before the metadata answers.
+  void SetDirectoryClusterId(uint64_t cluster_id) { directory_cluster_id_ = cluster_id; }
+  uint64_t GetDirectoryClusterId() const { return directory_cluster_id_; }
 
   // Throws Error(kTryAgain) if the request is for another process, or its term is below the promised one.
   void RecordCommit(const RecordCommitRequest& request);
@@ -27,6 +30,7 @@ class CommitWitness {
  private:
   WitnessReport report_;
   uint64_t cluster_id_ = 0;
+  uint64_t directory_cluster_id_ = 0;
 };
 
 // Collects the answers to one query.

@@ -109,6 +109,13 @@ struct EtcdClient::Call {
           throw;
         }
       }
+      if (outcome.IsOk()) {
+        call->responder_indices.insert(member_index);
+        if (call->responder_indices.size() < call->options.min_response_count) {
+          throw Error(ErrorCode::kUnreachable, "{}: it has answered, but {} members must",
+                      net::FormatAddress(member.address), call->options.min_response_count);
+        }
+      }
       call->outcome = std::move(outcome);
       call->members->preferred_index = member_index;
       if (response.keep_alive() && member.idle_connections.size() < kMaxIdleConnectionsPerMember) {
@@ -142,6 +149,7 @@ struct EtcdClient::Call {
   EtcdCallOptions options;
   asio::steady_timer wakeup;
   std::set<std::shared_ptr<HttpConnection>> active_connections;
+  std::set<size_t> responder_indices;
   std::map<size_t, std::string> errors;  // By member index.
   std::optional<Result<json::object>> outcome;
   bool is_finished = false;
@@ -165,6 +173,8 @@ Task<json::object> EtcdClient::CallMethod(std::string path, json::object request
                                             options,
                                             asio::steady_timer(members_->executor)});
   if (options.requires_leader) call->request.set("Grpc-Metadata-hasleader", "true");
+  if (members_->witness != nullptr && members_->witness->GetDirectoryClusterId() != 0)
+    call->request.set(kClusterIdHeader, std::to_string(members_->witness->GetDirectoryClusterId()));
 
   const Clock::time_point deadline = Clock::now() + options.timeout;
   const size_t member_count = members_->list.size();

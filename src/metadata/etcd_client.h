@@ -20,6 +20,10 @@ constexpr std::string_view kWitnessQueryHeader = "Snapknn-Witness-Query";
 constexpr std::string_view kWitnessReportPath = "/witness-report";
 // That response contains this text if the member has a corrupt replica.
 constexpr std::string_view kCorruptReplicaNotice = "its replica is corrupt";
+// Each response contains this text from the start of etcd until its replica is verified.
+constexpr std::string_view kUnverifiedReplicaNotice = "the member's replica is not verified yet";
+// A node that belongs to a cluster sends that cluster's decimal ID in this header.
+constexpr std::string_view kClusterIdHeader = "Snapknn-Cluster-Id";
 
 struct EtcdCallOptions {
   Duration timeout = 4s;
@@ -29,6 +33,8 @@ struct EtcdCallOptions {
   // The pause after each pass over the members, if the last one refused the request.
   Duration retry_delay = 100ms;
   size_t max_attempt_count = SIZE_MAX;
+  // The call succeeds once this many members have sent a valid response, and returns the last one.
+  size_t min_response_count = 1;
   // A member without a leader then refuses the request at once instead of holding it.
   bool requires_leader = true;
   // If this throws Error for a response, the next member is asked.

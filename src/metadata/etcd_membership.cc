@@ -176,8 +176,9 @@ Task<MemberHealth> ProbeHealth(EtcdClient& member, EtcdCallOptions options, size
   Result<json::object> status =
       co_await CatchError(member.CallMethod("/v3/maintenance/status", {}, local_options));
   if (!status.IsOk()) {
-    const bool is_corrupt =
-        std::string_view(status.GetError().what()).find(kCorruptReplicaNotice) != std::string_view::npos;
+    const std::string_view message = status.GetError().what();
+    if (message.find(kUnverifiedReplicaNotice) != std::string_view::npos) co_return MemberHealth::kJoining;
+    const bool is_corrupt = message.find(kCorruptReplicaNotice) != std::string_view::npos;
     co_return is_corrupt ? MemberHealth::kCorrupt : MemberHealth::kDown;
   }
   if (GetBooleanField(status.GetValue(), "isLearner")) co_return MemberHealth::kJoining;

@@ -30,14 +30,14 @@ constexpr Duration kExitTimeout = 300ms;
 constexpr Duration kPauseTimeout = 10s;
 constexpr Duration kExitPollInterval = 5ms;
 
-std::vector<std::string> CreateArguments(const SupervisorConfig& config,
+std::vector<std::string> CreateArguments(const SupervisorConfig& config, const net::Address& client_address,
                                          const std::filesystem::path& replica_path) {
   const std::string client_scheme = config.tls_directory.empty() ? "http://" : "https://";
   std::vector<std::string> arguments{
       "etcd",
       "--name=" + GetAdvertisedAddress(config, config.supervisor_address),
       "--data-dir=" + replica_path.string(),
-      "--listen-client-urls=" + client_scheme + net::FormatAddress(config.client_address),
+      "--listen-client-urls=" + client_scheme + net::FormatAddress(client_address),
       "--advertise-client-urls=" + client_scheme + GetAdvertisedAddress(config, config.client_address),
       "--listen-peer-urls=https://" + net::FormatAddress(config.peer_address),
       "--initial-advertise-peer-urls=" + GetPeerUrl(config),
@@ -111,9 +111,9 @@ void RequireSupportedEtcd() {
   }
 }
 
-EtcdProcess::EtcdProcess(const SupervisorConfig& config, const std::filesystem::path& replica_path,
-                         int lock_descriptor) {
-  std::vector<std::string> arguments = CreateArguments(config, replica_path);
+EtcdProcess::EtcdProcess(const SupervisorConfig& config, const net::Address& client_address,
+                         const std::filesystem::path& replica_path, int lock_descriptor) {
+  std::vector<std::string> arguments = CreateArguments(config, client_address, replica_path);
   // No other variable is passed on, since etcd would read ETCD_* and the proxy settings. More Go threads only
   // add idle CPU time.
   std::vector<std::string> environment{

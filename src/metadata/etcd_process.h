@@ -18,8 +18,10 @@ void RequireSupportedEtcd();
 // The child stays in the parent's process group, writes to its standard error, and dies with it.
 class EtcdProcess {
  public:
-  // Starts etcd on a replica that already has a WAL. The child inherits `lock_descriptor`.
-  EtcdProcess(const SupervisorConfig& config, const std::filesystem::path& replica_path, int lock_descriptor);
+  // Starts etcd on a replica that already has a WAL. It listens on `client_address` instead of
+  // config.client_address. The child inherits `lock_descriptor`.
+  EtcdProcess(const SupervisorConfig& config, const net::Address& client_address,
+              const std::filesystem::path& replica_path, int lock_descriptor);
   EtcdProcess(const EtcdProcess&) = delete;
   EtcdProcess& operator=(const EtcdProcess&) = delete;
   // Kills the child and waits for its exit.

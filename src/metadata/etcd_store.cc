@@ -99,7 +99,8 @@ EtcdStore::EtcdStore(const boost::asio::any_io_executor& executor, std::vector<s
       head_key_(NormalizeKeyPrefix(key_prefix) + kHeadSuffix),
       data_prefix_(NormalizeKeyPrefix(key_prefix) + kDataSuffix),
       endpoints_(std::move(endpoints)),
-      client_(executor, endpoints_, tls, &GetWitness()) {
+      client_(executor, endpoints_, tls, &GetWitness()),
+      head_positions_(endpoints_.size()) {
   for (const std::string& endpoint : endpoints_)
     member_clients_.emplace_back(executor, std::vector{endpoint}, tls);
 }
@@ -107,7 +108,29 @@ EtcdStore::EtcdStore(const boost::asio::any_io_executor& executor, std::vector<s
 Task<MemberHealth> EtcdStore::ProbeMember(size_t index) {
   // The first attempt may find its idle connection closed.
   const EtcdCallOptions options{.timeout = 1s, .retry_delay = 0s, .max_attempt_count = 2};
-  return ProbeHealth(member_clients_[index], options, voter_count_);
+  const MemberHealth health = co_await ProbeHealth(member_clients_[index], options, voter_count_);
+  // A supervisor compares its member with the others itself.
+  if (health != MemberHealth::kLive || !has_key_prefix_) co_return health;
+  // One read can be stale after a pause of etcd.
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    Result<bool> is_outdated = co_await CatchError(HasOutdatedHead(index, options));
+    if (!is_outdated.IsOk()) co_return MemberHealth::kStalled;
+    if (!is_outdated.GetValue()) co_return MemberHealth::kLive;
+  }
+  co_return MemberHealth::kCorrupt;
+}
+
+// Returns whether the member's head is older than those that most members had at their previous probes.
+Task<bool> EtcdStore::HasOutdatedHead(size_t index, EtcdCallOptions options) {
+  const std::vector<uint64_t> previous_positions = head_positions_;
+  json::object request{{"key", EncodeBytes(head_key_)}};
+  const json::object response =
+      co_await member_clients_[index].CallMethod("/v3/kv/range", std::move(request), options);
+  const uint64_t position = head_positions_[index] =
+      GetHeadPosition(AppendChecksum(head_key_, GetHead(response)));
+  const size_t newer_count =
+      std::ranges::count_if(previous_positions, [&](uint64_t other) { return other > position; });
+  co_return 2 * newer_count > endpoints_.size();
 }
 
 EtcdCallOptions EtcdStore::AddValidation(EtcdCallOptions options) {
@@ -118,7 +141,7 @@ EtcdCallOptions EtcdStore::AddValidation(EtcdCallOptions options) {
 
 // Only a supervisor raises etcd's term to kTermsPerGeneration. A member that has just loaded a snapshot
 // reports term 0.
-void EtcdStore::CheckOwner(uint64_t term) const {
+void EtcdStore::CheckOwner(uint64_t term, bool has_head) const {
   if (has_key_prefix_ && term >= kTermsPerGeneration) {
     // The witnesses of one cluster know nothing of another cluster's commits.
     throw Error(ErrorCode::kInvalid,
@@ -126,6 +149,13 @@ void EtcdStore::CheckOwner(uint64_t term) const {
                 "one cluster only: remove the prefix");
   }
   if (!has_key_prefix_ && term > 0 && term < kTermsPerGeneration) {
+    if (has_head) {
+      throw Error(ErrorCode::kInvalid,
+                  "--metadata names metadata members of release 0.1.0: stop all members, and start them with "
+                  "this release. Only if it is an etcd that you run yourself, pass --metadata-prefix {} to "
+                  "keep its data",
+                  kDefaultKeyPrefix);
+    }
     throw Error(
         ErrorCode::kInvalid,
         "--metadata names an etcd that this release of `snapknn metadata` does not supervise, so other "
@@ -139,7 +169,7 @@ Task<std::string> EtcdStore::ReadHead() {
   // Every node may call this at once, so it retries less often than the coordinator's calls do.
   const EtcdCallOptions options = AddValidation({.timeout = 2s, .retry_delay = 500ms});
   const json::object response = co_await client_.CallMethod("/v3/kv/range", std::move(request), options);
-  CheckOwner(GetTerm(response));
+  CheckOwner(GetTerm(response), !GetHead(response).empty());
   co_return GetHead(response);
 }
 
@@ -164,6 +194,21 @@ Task<std::optional<CommitReceipt>> EtcdStore::TryCommit(MetadataTransaction tran
   // No head recurs, so the checksum that is stored with it identifies the transaction.
   receipt.set_fingerprint(stored_head.substr(transaction.new_head.size()));
   co_return receipt;
+}
+
+Task<> EtcdStore::ConfirmHead(std::string head) {
+  EtcdCallOptions options{
+      .timeout = 2s, .hedge_delay = 50ms, .min_response_count = (endpoints_.size() + 1) / 2};
+  if (options.min_response_count == 1) co_return;
+  options.validate_response = [head = std::move(head)](const json::object& response) {
+    if (GetHead(response) != head)
+      throw Error(ErrorCode::kUnreachable, "a member lacks the head that another member has committed");
+  };
+  json::object request{{"key", EncodeBytes(head_key_)}};
+  const auto response = co_await CatchError(client_.CallMethod("/v3/kv/range", std::move(request), options));
+  if (response.IsOk()) co_return;
+  client_.SkipPreferredMember();
+  throw Error(response.GetError());
 }
 
 Task<std::vector<KeyValue>> EtcdStore::ReadAll() {

@@ -22,6 +22,7 @@ class EtcdStore : public MetadataStore {
 
   Task<std::string> ReadHead() override;
   Task<std::optional<CommitReceipt>> TryCommit(MetadataTransaction transaction) override;
+  Task<> ConfirmHead(std::string head) override;
   Task<std::vector<KeyValue>> ReadAll() override;
   std::vector<std::string> ListMemberEndpoints() const override { return endpoints_; }
   Task<MemberHealth> ProbeMember(size_t index) override;
@@ -30,7 +31,8 @@ class EtcdStore : public MetadataStore {
  private:
   boost::json::object CreateTransactionRequest(const MetadataTransaction& transaction) const;
   EtcdCallOptions AddValidation(EtcdCallOptions options);
-  void CheckOwner(uint64_t term) const;
+  void CheckOwner(uint64_t term, bool has_head) const;
+  Task<bool> HasOutdatedHead(size_t index, EtcdCallOptions options);
 
   const bool has_key_prefix_;
   const std::string head_key_;
@@ -38,6 +40,7 @@ class EtcdStore : public MetadataStore {
   const std::vector<std::string> endpoints_;
   EtcdClient client_;
   std::vector<EtcdClient> member_clients_;  // Each calls one of endpoints_.
+  std::vector<uint64_t> head_positions_;    // Of each member, at its last probe.
   size_t voter_count_ = 0;
   uint64_t last_commit_revision_ = 0;
   bool is_last_read_unused_ = false;  // No key has been put since the last ReadAll.

@@ -29,7 +29,7 @@ struct MetadataTransaction {
 
 enum class MemberHealth : uint8_t {
   kLive,     // The member is a voter in a quorum, so it counts when another one is to be stopped.
-  kJoining,  // It is still replacing its previous identity.
+  kJoining,  // It is still replacing its previous identity, or its replica is not verified yet.
   kStalled,  // Its etcd runs, but reaches no quorum.
   kDown,     // Its etcd does not answer.
   kCorrupt,  // Its replica has failed a verification, and it is waiting for a new one.
@@ -47,6 +47,10 @@ class MetadataStore {
   // Applies `transaction` atomically if the head equals its expected_head. Returns a receipt if the head is
   // new_head afterwards, also if an earlier attempt wrote it. The result is never stale.
   virtual Task<std::optional<CommitReceipt>> TryCommit(MetadataTransaction transaction) = 0;
+
+  // Throws Error(kUnreachable) unless most members have `head` now. Each member evaluates a transaction
+  // alone, so one that has missed a change of the head accepts a transaction that the others refuse.
+  virtual Task<> ConfirmHead(std::string /*head*/) { co_return; }
 
   // Returns every key except the head, ascending, from one state that is at least as new as the result of
   // this client's last TryCommit.

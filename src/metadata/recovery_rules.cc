@@ -92,6 +92,15 @@ std::optional<std::string> FindForeignHistory(const ClusterView& waiting) {
         "another cluster: empty it, or copy it to a majority of the members to keep its data",
         source.address(), source_file.address());
   }
+  // Another cluster may have had the same addresses, so only the nodes know whose directory it is.
+  const uint64_t head_cluster_id = source.disk().head_cluster_id();
+  if (!waiting.IsMajority(joined_count) && head_cluster_id != 0 &&
+      std::ranges::count(waiting.states, head_cluster_id, &MemberState::confirmed_head_cluster_id) == 0) {
+    return fmt::format(
+        "most data directories are empty, and that of {} may belong to another cluster, because no node with "
+        "the file cluster-{:016x} has called it: start such a node to keep its data, or empty the directory",
+        source.address(), head_cluster_id);
+  }
   return std::nullopt;
 }
 
@@ -104,7 +113,7 @@ std::optional<std::string> FindOpenDispute(const ClusterView& waiting) {
       if (&other == &state || other.disk().replica_id() == 0) continue;
       if (std::ranges::count(state.disputed_addresses(), other.address()) > 0) {
         opponent = &other;
-      } else {
+      } else if (!HasCopiedDatabase(other.disk())) {
         has_third_replica = true;
       }
     }
@@ -117,7 +126,22 @@ std::optional<std::string> FindOpenDispute(const ClusterView& waiting) {
   return std::nullopt;
 }
 
+// Returns whether more independent databases agree with the replica than differ, or may still do so.
+bool HasIndependentPlurality(const VerificationResult& result) {
+  if (std::ranges::count(result.equal_peers, MemberState::SERVING, &MemberState::phase) > 0) return true;
+  const auto count_databases = [](const std::vector<MemberState>& peers) -> size_t {
+    return std::ranges::count(peers, false, &MemberState::has_copied_database);
+  };
+  const size_t equal_count = count_databases(result.equal_peers) + (result.has_copied_database ? 0 : 1);
+  return std::max<size_t>(equal_count, 1) >
+         count_databases(result.differing_peers) + result.pending_peer_count;
+}
+
 }  // namespace
+
+bool HasCopiedDatabase(const DiskSummary& disk) {
+  return disk.replica_file().is_unverified() && disk.replica_file().has_copied_database();
+}
 
 std::string FormatRetiredUrl(const std::string& address, uint64_t member_id) {
   return fmt::format("unix://retired-{:x}-{:x}:0", XXH3_64bits(address.data(), address.size()), member_id);
@@ -281,10 +305,34 @@ StallCause GetStallCause(const ClusterView& view, const MemberState& self, size_
                                                                   : StallCause::kMinorityWaiting;
 }
 
+void AddRecoveryEvidence(VerificationResult& result, const ClusterView& view, const MemberState& self,
+                         bool awaits_pending_peers) {
+  result.has_copied_database = self.has_copied_database();
+  std::vector<MemberState> equal_members = result.equal_peers;
+  equal_members.push_back(self);
+  if (std::ranges::none_of(equal_members, &MemberState::has_copied_database)) return;
+  const auto is_equal = [&](const std::string& address) {
+    return std::ranges::count(equal_members, address, &MemberState::address) > 0;
+  };
+  for (const MemberState& state : view.states) {
+    if (is_equal(state.address()) || state.has_copied_database() ||
+        std::ranges::count(result.differing_peers, state.address(), &MemberState::address) > 0) {
+      continue;
+    }
+    if (state.phase() != MemberState::STOPPED &&
+        std::ranges::count(self.plan().members(), state.session_id(), &RecoveryPlan::Member::id) > 0) {
+      result.pending_peer_count += awaits_pending_peers && state.disk().replica_id() != 0;
+    } else if (std::ranges::any_of(state.disputed_addresses(), is_equal)) {
+      result.differing_peers.push_back(state);  // It has found the difference first, and stopped its etcd.
+    }
+  }
+}
+
 ReplicaVerdict JudgeReplica(const VerificationResult& result, size_t member_count, bool is_learner) {
   const ClusterView view{.member_count = member_count};
   if (!result.damage.empty()) return ReplicaVerdict::kCorrupt;
-  if (view.IsMajority(result.equal_peers.size() + (is_learner ? 0 : 1))) return ReplicaVerdict::kVerified;
+  if (view.IsMajority(result.equal_peers.size() + (is_learner ? 0 : 1)) && HasIndependentPlurality(result))
+    return ReplicaVerdict::kVerified;
   if (view.IsMajority(std::ranges::count(result.differing_peers, MemberState::SERVING, &MemberState::phase)))
     return ReplicaVerdict::kDiverged;
   return result.differing_peers.empty() ? ReplicaVerdict::kUnconfirmed : ReplicaVerdict::kDisputed;

@@ -24,6 +24,9 @@ struct ClusterView {
   std::vector<MemberState> states;  // Of those that answered, in ascending order of address.
 };
 
+// Returns whether the replica of `disk` has another member's database, and has never been verified.
+bool HasCopiedDatabase(const DiskSummary& disk);
+
 // Returns the peer URL for a voter of the member at `address` that will never run again. No process listens
 // there. The voter still counts toward the size of a quorum.
 std::string FormatRetiredUrl(const std::string& address, uint64_t member_id);
@@ -91,8 +94,16 @@ struct VerificationResult {
   std::string damage;  // Empty if the replica passes its checksums.
   std::vector<MemberState> equal_peers;
   std::vector<MemberState> differing_peers;
-  std::string peer_error;  // Why one of the other peers could not be compared.
+  std::string peer_error;            // Why one of the other peers could not be compared.
+  bool has_copied_database = false;  // As in MemberState.
+  size_t pending_peer_count =
+      0;  // The peers that may have their own database, and have not been compared yet.
 };
+
+// Completes the `result` of a replica that a recovery has created, with the members of `view` that it does
+// not list. With `awaits_pending_peers`, these include the members of the plan that are still starting.
+void AddRecoveryEvidence(VerificationResult& result, const ClusterView& view, const MemberState& self,
+                         bool awaits_pending_peers);
 
 enum class ReplicaVerdict : uint8_t {
   kVerified,     // A majority of the members have the same keys.
@@ -101,7 +112,8 @@ enum class ReplicaVerdict : uint8_t {
   kDiverged,     // A majority of the members serve other keys.
   kDisputed,     // Peers have other keys, and neither side has a majority.
 };
-// A learner is only a copy of the leader, so it does not count itself.
+// A learner is only a copy of the leader, so it does not count itself. The copies of one database never
+// outvote another database before they have served.
 ReplicaVerdict JudgeReplica(const VerificationResult& result, size_t member_count, bool is_learner);
 
 }  // namespace snapknn::metadata

@@ -151,5 +151,33 @@ TEST(RecoveryRulesTest, OnlyAMajorityVerifiesOrRefutesAReplica) {
   EXPECT_EQ(JudgeReplica({.differing_peers = {serving, serving}}, 3, false), ReplicaVerdict::kDiverged);
 }
 
+TEST(RecoveryRulesTest, CopiesOfADatabaseDoNotOutvoteAnotherOne) {
+  ClusterView view{.member_count = 3, .states = std::vector<MemberState>(3)};
+  MemberState& source = view.states[0];
+  for (uint64_t id = 1; MemberState & state : view.states) {
+    state.set_address(std::to_string(id));
+    state.set_phase(MemberState::STARTING);
+    state.set_session_id(id);
+    state.mutable_disk()->set_replica_id(id);
+    source.mutable_plan()->add_members()->set_id(id++);
+  }
+  view.states[1].set_has_copied_database(true);
+  MemberState& other = view.states[2];
+  const auto judge_source = [&](std::vector<MemberState> differing_peers, bool awaits_pending_peers) {
+    VerificationResult result{.equal_peers = {view.states[1]}, .differing_peers = std::move(differing_peers)};
+    AddRecoveryEvidence(result, view, source, awaits_pending_peers);
+    return JudgeReplica(result, 3, false);
+  };
+  EXPECT_EQ(judge_source({other}, false), ReplicaVerdict::kDisputed);
+  EXPECT_EQ(judge_source({}, true), ReplicaVerdict::kUnconfirmed);
+  EXPECT_EQ(judge_source({}, false), ReplicaVerdict::kVerified);
+  other.set_phase(MemberState::STOPPED);
+  EXPECT_EQ(judge_source({}, true), ReplicaVerdict::kVerified);
+  other.add_disputed_addresses(view.states[1].address());
+  EXPECT_EQ(judge_source({}, false), ReplicaVerdict::kDisputed);
+  view.states[1].clear_has_copied_database();
+  EXPECT_EQ(judge_source({other}, true), ReplicaVerdict::kVerified);
+}
+
 }  // namespace
 }  // namespace snapknn::metadata

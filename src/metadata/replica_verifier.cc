@@ -1,5 +1,7 @@
 #include "metadata/replica_verifier.h"
 
+#include <boost/json/parse.hpp>
+
 #include "metadata/checksums.h"
 #include "metadata/page_cursor.h"
 
@@ -161,6 +163,16 @@ Task<VerificationResult> VerifyReplica(Runtime& runtime, EtcdClient& own_etcd, s
     (is_equal ? result.equal_peers : result.differing_peers).push_back(std::move(peers[index]));
   }
   co_return result;
+}
+
+bool IsComparisonRead(std::string_view path, std::string_view body) {
+  if (path != "/v3/kv/range") return false;
+  boost::system::error_code error;
+  const json::value value = json::parse(body, error);
+  const json::object* request = value.if_object();
+  if (request == nullptr) return false;
+  return (GetStringField(*request, "key") == "AA==" && !request->contains("range_end")) ||
+         (GetBooleanField(*request, "serializable") && GetIntegerField(*request, "revision") != 0);
 }
 
 }  // namespace snapknn::metadata

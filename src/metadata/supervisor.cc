@@ -6,6 +6,7 @@
 #include <boost/asio/signal_set.hpp>
 
 #include "base/system_runtime.h"
+#include "metadata/client_port.h"
 #include "metadata/database_file.h"
 #include "metadata/etcd_membership.h"
 #include "metadata/etcd_process.h"
@@ -47,11 +48,6 @@ MemberState CreateInitialState(const SupervisorConfig& config) {
   return state;
 }
 
-std::string GetLocalEndpoint(net::Address address) {
-  if (net::IsWildcardHost(address.host)) address.host = address.host == "0.0.0.0" ? "127.0.0.1" : "::1";
-  return net::FormatAddress(address);
-}
-
 std::vector<std::string> ListClientEndpoints(const ClusterView& view) {
   std::vector<std::string> endpoints;
   std::ranges::transform(view.states, std::back_inserter(endpoints), &MemberState::client_endpoint);
@@ -75,7 +71,9 @@ class Supervisor {
         tls_(tls),
         state_(CreateInitialState(config)),
         peers_(runtime, state_, tls),
-        own_etcd_(runtime.GetExecutor(), {GetLocalEndpoint(config.client_address)}, tls) {}
+        client_port_(runtime.GetExecutor(), tls, state_,
+                     [this] { return planner_ ? planner_->FindTally() : nullptr; }),
+        own_etcd_(runtime.GetExecutor(), {net::FormatAddress(client_port_.GetEtcdAddress())}, tls) {}
 
   const MemberState& GetState() const { return state_; }
 
@@ -83,8 +81,13 @@ class Supervisor {
     while (true) {
       try {
         BeginSession();
+        const SharedListener listener =
+            OpenListener(runtime_.GetExecutor(), "--listen", config_.client_address);
+        const absl::Cleanup close_listener = [&] { listener->close(); };
+        client_port_.ServeClients(listener);
         co_await WaitForCluster();
-        etcd_.emplace(config_, directory_.GetReplicaPath(member_id_), directory_.GetLockDescriptor());
+        etcd_.emplace(config_, client_port_.GetEtcdAddress(), directory_.GetReplicaPath(member_id_),
+                      directory_.GetLockDescriptor());
         co_await MonitorEtcd();
       } catch (const UnusableDirectoryError&) {
         throw;
@@ -108,6 +111,7 @@ class Supervisor {
     has_served_ = false;
     mismatch_start_time_.reset();
     state_.clear_plan();
+    state_.clear_has_copied_database();
     state_.clear_full_recoveries();
     // A learner has never voted, so its unverified replica is not needed for any commit.
     if (const std::optional<Learner> learner = std::exchange(learner_, std::nullopt);
@@ -132,16 +136,13 @@ class Supervisor {
                  state_.disk().position().term(), state_.disk().position().index());
   }
 
-  // Returns once the replica of member_id_ exists and the client port is free for etcd.
+  // Returns once the replica of member_id_ exists.
   Task<> WaitForCluster() {
     planner_ = std::make_unique<RecoveryPlanner>(state_, peers_);
-    const SharedListener listener = OpenListener(runtime_.GetExecutor(), "--listen", config_.client_address);
     const absl::Cleanup stop_waiting = [&] {
-      listener->close();
       planner_.reset();
       state_.clear_obstacle();
     };
-    ServeWaitingNodes(listener, tls_, state_, [this] { return planner_ ? planner_->FindTally() : nullptr; });
 
     for (const Duration start_time = runtime_.GetMonotonicTime(); state_.phase() == MemberState::WAITING;) {
       ClusterView view = co_await peers_.PollMembers(GetCallTimeout());
@@ -239,6 +240,7 @@ class Supervisor {
   void CommitReplica(const RaftLog& log, uint64_t generation_id, const FullRecoveries& recoveries) {
     ReplicaFile file;
     file.set_address(state_.address());
+    file.set_has_copied_database(state_.has_copied_database());
     file.set_began_as_learner(learner_.has_value());
     *file.mutable_full_recoveries() = *state_.mutable_full_recoveries() = recoveries;
     directory_.CommitReplica(log, member_id_, generation_id, std::move(file));
@@ -274,6 +276,7 @@ class Supervisor {
     }
     AppendMembershipChange(log, plan);
     if (plan.source_replica_id() != 0 && !ReuseOwnDatabase(log, database_path)) {
+      state_.set_has_copied_database(true);
       co_await peers_.DownloadDatabase(plan, database_path, GetStallTimeout());
       if (!VerifyDatabaseFile(database_path, log).damage.empty()) std::filesystem::remove(database_path);
     }
@@ -292,12 +295,14 @@ class Supervisor {
     if (std::filesystem::exists(own_database_path))
       std::filesystem::copy_file(own_database_path, database_path);
     log = std::move(own_log);
+    state_.set_has_copied_database(HasCopiedDatabase(state_.disk()));
     return true;
   }
 
   // Returns when etcd has exited or must be stopped.
   Task<> MonitorEtcd() {
     const Duration start_time = runtime_.GetMonotonicTime();
+    peer_wait_end_time_ = start_time + GetStallTimeout();
     state_.clear_has_etcd_failed();
     state_.clear_disputed_addresses();
     Duration stall_start_time = start_time;
@@ -373,7 +378,8 @@ class Supervisor {
     const bool is_learner = learner_.has_value();
     const bool is_suspected = std::ranges::any_of(view.states, &MemberState::has_refused_copy);
     const uint64_t generation_id = learner_ ? learner_->generation_id : state_.generation_id();
-    std::erase_if(view.states, [&](const MemberState& state) {
+    std::vector<MemberState> peers = view.states;
+    std::erase_if(peers, [&](const MemberState& state) {
       // A replica that is not verified yet is no evidence against one that is.
       return state.address() == state_.address() || state.generation_id() != generation_id ||
              (has_served_ && state.phase() == MemberState::STARTING);
@@ -383,13 +389,14 @@ class Supervisor {
         .is_learner = is_learner,
         .compares_all_keys = is_learner || is_suspected || (state_.has_plan() && !has_served_),
         .call_options = GetCallOptions()};
-    auto outcome =
-        co_await CatchError(VerifyReplica(runtime_, own_etcd_, std::move(view.states), tls_, options));
+    auto outcome = co_await CatchError(VerifyReplica(runtime_, own_etcd_, std::move(peers), tls_, options));
     if (!outcome.IsOk()) {
       spdlog::warn("cannot verify the replica: {}", outcome.GetError().what());
       co_return false;
     }
-    const VerificationResult& result = outcome.GetValue();
+    VerificationResult& result = outcome.GetValue();
+    if (state_.has_plan() && !has_served_)
+      AddRecoveryEvidence(result, view, state_, runtime_.GetMonotonicTime() < peer_wait_end_time_);
     next_verification_time_ =
         runtime_.GetMonotonicTime() +
         std::max(kMinVerificationInterval, kVerificationPauseFactor * result.read_duration);
@@ -518,6 +525,7 @@ class Supervisor {
   asio::ssl::context* tls_;
   MemberState state_;
   SupervisorClient peers_;
+  ClientPort client_port_;
   EtcdClient own_etcd_;
   std::unique_ptr<RecoveryPlanner> planner_;  // While waiting.
   std::optional<EtcdProcess> etcd_;
@@ -526,6 +534,7 @@ class Supervisor {
   std::optional<Learner> learner_;               // Until the promotion.
   bool has_served_ = false;                      // In this session.
   std::optional<Duration> mismatch_start_time_;  // Set while peers have other keys.
+  Duration peer_wait_end_time_{};  // Until then, a member that is still starting can delay the verification.
   Duration next_verification_time_{};
   Duration next_space_poll_time_{};
 };

@@ -1,6 +1,5 @@
 #include "metadata/supervisor_server.h"
 
-#include <absl/strings/escaping.h>
 #include <google/protobuf/util/json_util.h>
 
 #include <boost/asio/as_tuple.hpp>
@@ -13,12 +12,9 @@
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/core/tcp_stream.hpp>
 #include <boost/beast/http/file_body.hpp>
-#include <boost/beast/http/message_generator.hpp>
 #include <boost/beast/http/read.hpp>
 #include <optional>
 
-#include "metadata/etcd_client.h"
-#include "metadata/http_connection.h"
 #include "metadata/raft_log.h"
 
 namespace snapknn::metadata {
@@ -30,17 +26,9 @@ namespace http = beast::http;
 using asio::use_awaitable;
 using asio::ip::tcp;
 
-using RequestHandler = std::function<http::message_generator(const HttpRequest&)>;
-
 constexpr std::string_view kStatePath = "/state";
 constexpr Duration kIdleTimeout = 30s;
 constexpr Duration kAcceptRetryDelay = 100ms;
-
-HttpResponse CreateResponse(http::status status, std::string body) {
-  HttpResponse response(status, 11, std::move(body));
-  response.prepare_payload();
-  return response;
-}
 
 http::message_generator CreateFileResponse(const std::filesystem::path& path) {
   if (!std::filesystem::exists(path)) return CreateResponse(http::status::ok, "");
@@ -76,25 +64,27 @@ http::message_generator HandleSupervisorRequest(const HttpRequest& request, cons
   return CreateFileResponse(GetDatabasePath(replica_path, log));
 }
 
-HttpResponse HandleNodeRequest(const HttpRequest& request, const MemberState& state, WitnessTally* tally) {
-  if (request.target() == kWitnessReportPath) {
-    WitnessReport report;
-    if (!report.ParseFromString(request.body())) return CreateResponse(http::status::bad_request, "");
-    if (tally != nullptr) tally->AddReport(report);
-    return CreateResponse(http::status::ok, "");
+Task<> AcceptConnections(SharedListener listener, ConnectionHandler handler) {
+  while (listener->is_open()) {
+    auto [error, socket] = co_await listener->async_accept(asio::as_tuple(use_awaitable));
+    if (error) {
+      co_await asio::steady_timer(listener->get_executor(), kAcceptRetryDelay).async_wait(use_awaitable);
+      continue;
+    }
+    asio::co_spawn(listener->get_executor(), handler(std::move(socket)), asio::detached);
   }
-  std::string text = "the member is waiting";
-  if (!state.disk().damage().empty()) text += fmt::format(", and {}", kCorruptReplicaNotice);
-  if (!state.obstacle().empty()) text += ": " + state.obstacle();
-  HttpResponse response = CreateResponse(http::status::service_unavailable, std::move(text));
-  if (tally != nullptr) {
-    response.set(kWitnessQueryHeader, absl::Base64Escape(tally->GetQuery().SerializeAsString()));
-  }
+}
+
+}  // namespace
+
+HttpResponse CreateResponse(http::status status, std::string body) {
+  HttpResponse response(status, 11, std::move(body));
+  response.prepare_payload();
   return response;
 }
 
-// Any exception closes the connection.
-Task<> ServeConnection(beast::tcp_stream socket, asio::ssl::context* tls, RequestHandler handler) {
+Task<> ServeHttpConnection(tcp::socket accepted_socket, asio::ssl::context* tls, RequestHandler handler) {
+  beast::tcp_stream socket(std::move(accepted_socket));
   socket.socket().set_option(tcp::no_delay(true));
   socket.expires_after(kIdleTimeout);
   std::optional<asio::ssl::stream<beast::tcp_stream&>> tls_stream;
@@ -107,8 +97,9 @@ Task<> ServeConnection(beast::tcp_stream socket, asio::ssl::context* tls, Reques
                          : http::async_read(socket, buffer, request, use_awaitable));
     const bool is_allowed =
         tls != nullptr || request[http::field::host] == kInternalHost || request.target() == kStatePath;
-    http::message_generator response =
-        is_allowed ? handler(request) : CreateResponse(http::status::misdirected_request, "");
+    const bool is_last_request = !request.keep_alive();
+    http::message_generator response = CreateResponse(http::status::misdirected_request, "");
+    if (is_allowed) response = co_await handler(std::move(request));
     while (!response.is_done()) {
       boost::system::error_code error;
       const auto buffers = response.prepare(error);
@@ -117,28 +108,14 @@ Task<> ServeConnection(beast::tcp_stream socket, asio::ssl::context* tls, Reques
       response.consume(co_await (tls_stream ? tls_stream->async_write_some(buffers, use_awaitable)
                                             : socket.async_write_some(buffers, use_awaitable)));
     }
-    if (!request.keep_alive()) co_return;
+    if (is_last_request || !response.keep_alive()) co_return;
   }
 }
 
-Task<> AcceptConnections(SharedListener listener, asio::ssl::context* tls, RequestHandler handler) {
-  while (listener->is_open()) {
-    auto [error, socket] = co_await listener->async_accept(asio::as_tuple(use_awaitable));
-    if (error) {
-      co_await asio::steady_timer(listener->get_executor(), kAcceptRetryDelay).async_wait(use_awaitable);
-      continue;
-    }
-    asio::co_spawn(listener->get_executor(),
-                   ServeConnection(beast::tcp_stream(std::move(socket)), tls, handler), asio::detached);
-  }
-}
-
-void StartServer(SharedListener listener, asio::ssl::context* tls, RequestHandler handler) {
+void StartServer(SharedListener listener, ConnectionHandler handler) {
   const asio::any_io_executor executor = listener->get_executor();
-  asio::co_spawn(executor, AcceptConnections(std::move(listener), tls, std::move(handler)), asio::detached);
+  asio::co_spawn(executor, AcceptConnections(std::move(listener), std::move(handler)), asio::detached);
 }
-
-}  // namespace
 
 SharedListener OpenListener(const asio::any_io_executor& executor, std::string_view flag,
                             const net::Address& address) {
@@ -153,16 +130,12 @@ SharedListener OpenListener(const asio::any_io_executor& executor, std::string_v
 
 void ServeSupervisors(SharedListener listener, asio::ssl::context* tls, const MemberState& state,
                       const MemberDirectory& directory) {
-  StartServer(std::move(listener), tls,
-              [&](const HttpRequest& request) { return HandleSupervisorRequest(request, state, directory); });
-}
-
-void ServeWaitingNodes(SharedListener listener, asio::ssl::context* tls, const MemberState& state,
-                       std::function<WitnessTally*()> find_tally) {
-  StartServer(std::move(listener), tls,
-              [&state, find_tally = std::move(find_tally)](const HttpRequest& request) {
-                return HandleNodeRequest(request, state, find_tally());
-              });
+  const RequestHandler handler = [&](HttpRequest request) -> Task<http::message_generator> {
+    co_return HandleSupervisorRequest(request, state, directory);
+  };
+  StartServer(std::move(listener), [tls, handler](tcp::socket socket) {
+    return ServeHttpConnection(std::move(socket), tls, handler);
+  });
 }
 
 }  // namespace snapknn::metadata

@@ -17,6 +17,8 @@ class DataDirectory : public FileSystem {
 
   // Returns whether the directory belongs to some cluster already.
   bool IsInUse() const { return is_bound_ || has_data_ || !stored_cluster_ids_.empty(); }
+  // Returns the ID in the marker that the process found at its start, or 0.
+  uint64_t GetStoredClusterId() const { return stored_cluster_ids_.size() == 1 ? stored_cluster_ids_[0] : 0; }
   bool IsBoundTo(uint64_t cluster_id) const { return is_bound_ && cluster_id_ == cluster_id; }
 
   // Throws Error(kInvalid) unless the directory is unused or belongs to `cluster_id`. `stored_revision` is

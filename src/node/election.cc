@@ -17,6 +17,7 @@ void Election::ServeMethod(rpc::Method method, Task<Reply> (coordinator::Coordin
 Election::Election(coordinator::CoordinatorDependencies dependencies, CoordinatorLink& link,
                    DataDirectory& directory)
     : dependencies_(dependencies), link_(link), directory_(directory) {
+  dependencies_.metadata.GetWitness().SetDirectoryClusterId(directory_.GetStoredClusterId());
   dependencies_.rpc.ServeInline(rpc::Method::kHeartbeat, [this](const std::string& request) {
     return GetCoordinator()->HandleHeartbeat(ParseMessage<pb::HeartbeatRequest>(request)).SerializeAsString();
   });

@@ -1,5 +1,6 @@
 // Checks that nodes use neither stale rows nor rolled-back metadata, and resume on the right metadata.
 #include "node/cluster_fixture_test.h"
+#include "protocol/records.h"
 
 namespace snapknn::node {
 namespace {
@@ -80,6 +81,31 @@ TEST_P(MetadataIntegrityTest, UnwritableRevisionFileDoesNotHideARollback) {
   StartAllNodes();
   AdvanceTime(15s);
   EXPECT_THAT(DescribeResult(TakeSnapshot(0)), HasSubstr("the metadata was rolled back"));
+}
+
+TEST_P(MetadataIntegrityTest, PublishesNoSnapshotUntilADiskHasTheRevisionOfItsCutoff) {
+  const uint64_t snapshot = TakeSnapshot(0).GetValue().snapshot();
+  for (size_t machine = 0; machine < kNodeCount; ++machine)
+    cluster_->GetDisk(machine).GetConditions().is_full = true;
+  EXPECT_THAT(DescribeResult(TakeSnapshot(0)), HasSubstr("to store the revision of the cutoff"));
+  EXPECT_EQ(ParseMessage<pb::Head>(cluster_->GetMetadata().GetNewestHead()).published_snapshot(), snapshot);
+
+  cluster_->GetDisk(GetPeer(kNodeCount - 2)).GetConditions().is_full = false;
+  EXPECT_GT(TakeSnapshot(0).GetValue().snapshot(), snapshot);
+}
+
+TEST_P(MetadataIntegrityTest, AcknowledgesNoWriteUntilADiskHasItsRevision) {
+  const auto get_last_position = [&] {
+    return ParseMessage<pb::Head>(cluster_->GetMetadata().GetNewestHead()).last_position();
+  };
+  const uint64_t position = get_last_position();
+  // The disks fail between the sync of the segment and the reply.
+  SpawnTask(cluster_->GetClient(), [&]() -> Task<> {
+    while (get_last_position() == position) co_await SleepFor(cluster_->GetClient(), 10us);
+    for (size_t machine = 0; machine < kNodeCount; ++machine)
+      cluster_->GetDisk(machine).GetConditions().is_full = true;
+  });
+  EXPECT_THAT(DescribeResult(WriteRows(0)), HasSubstr("no node has stored transaction"));
 }
 
 TEST_P(MetadataIntegrityTest, OneIntactRevisionFileRepairsTheOthers) {

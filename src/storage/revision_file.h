@@ -20,6 +20,8 @@ class RevisionFile {
   // the next call.
   Task<> RequireKnownRevision();
   const pb::Revision& GetRevision() const { return revision_; }
+  // Returns the sequence number of the revision that is on the disk.
+  uint64_t GetStoredSequence() const { return stored_sequence_; }
   // Keeps the newer revision and writes it in the background, at most once per second.
   void UpdateRevision(const pb::Revision& revision);
   // Writes at once, and waits until the write has succeeded or failed, or `timeout` has passed. Returns

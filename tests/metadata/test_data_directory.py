@@ -59,6 +59,21 @@ def test_directory_of_another_cluster_is_refused(start_member_cluster, foreign_i
     assert foreign.read_all() == pairs
 
 
+def run_and_write(members, prefix, count):
+    """Returns the pairs and the generation."""
+    start_members(members)
+    wait_for_phase(members)
+    pairs = members[0].write_keys(prefix, count)
+    term = int(members[0].call_etcd("maintenance/status", {})["raftTerm"])
+    kill_members(members)
+    return pairs, term >> 32
+
+
+def replace_disks(members, disks):
+    for member, disk in zip(members, disks, strict=True):
+        member.replace_disk(disk)
+
+
 @pytest.mark.parametrize("min_generation_lead", [0, 1])
 def test_directory_of_a_copy_of_the_cluster_is_refused(start_member_cluster, tmp_path, min_generation_lead):
     members = start_member_cluster()
@@ -66,31 +81,41 @@ def test_directory_of_a_copy_of_the_cluster_is_refused(start_member_cluster, tmp
     kill_members(members)
     common_disks = [member.copy_disk(tmp_path / f"common-{member.host}") for member in members]
 
-    def run_and_write(prefix, count):
-        """Returns the pairs and the generation."""
-        start_members(members)
-        wait_for_phase(members)
-        pairs = members[0].write_keys(prefix, count)
-        term = int(members[0].call_etcd("maintenance/status", {})["raftTerm"])
-        kill_members(members)
-        return pairs, term >> 32
-
-    def replace_disks(disks):
-        for member, disk in zip(members, disks, strict=True):
-            member.replace_disk(disk)
-
-    pairs, generation = run_and_write("key", 1)
+    pairs, generation = run_and_write(members, "key", 1)
     original_disks = [member.copy_disk(tmp_path / f"original-{member.host}") for member in members]
-    replace_disks(common_disks)
-    # A start may skip generations, and a copy of an earlier generation is merely an old disk.
-    while run_and_write("copy", 10)[1] < generation + min_generation_lead:
+    replace_disks(members, common_disks)
+    # A start may skip generations.
+    while run_and_write(members, "copy", 10)[1] < generation + min_generation_lead:
         pass
     copy_disk = members[0].copy_disk(tmp_path / "copy")
-    replace_disks(original_disks)
+    replace_disks(members, original_disks)
 
     members[0].replace_disk(copy_disk)
     start_members(members)
     wait_until(lambda: "a copy of" in get_state(members[1].host)["obstacle"], "the members refuse to recover")
+    members[0].kill()
+    members[0].replace_disk(None)
+    members[0].start()
+    assert members[0].read_all() == pairs
+
+
+def test_directory_of_a_copy_with_an_earlier_generation_is_refused(start_member_cluster, tmp_path):
+    members = start_member_cluster()
+    wait_for_phase(members)
+    kill_members(members)
+    common_disks = [member.copy_disk(tmp_path / f"common-{member.host}") for member in members]
+    _, copy_generation = run_and_write(members, "copy", 10)
+    copy_disk = members[0].copy_disk(tmp_path / "copy")
+    replace_disks(members, common_disks)
+    pairs, generation = run_and_write(members, "key", 1)
+    while generation <= copy_generation:
+        pairs, generation = run_and_write(members, "key", 1)
+
+    members[0].replace_disk(copy_disk)
+    (replica,) = members[0].data_directory.glob("replica-*/member")
+    start_members(members)
+    wait_until(lambda: "a copy of" in get_state(members[1].host)["obstacle"], "the members refuse to recover")
+    assert replica.is_dir()
     members[0].kill()
     members[0].replace_disk(None)
     members[0].start()

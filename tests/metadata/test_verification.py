@@ -47,7 +47,7 @@ def stop_members(members):
 
 
 def find_database(member):
-    (path,) = member.data_directory.glob("replica-*/member/snap/db")
+    (path,) = member.data_directory.rglob("member/snap/db")
     return path
 
 
