@@ -14,6 +14,9 @@ in both lists is in only one of its files. The order of a directory pairs nothin
 A model tester of the tools then paired `day1_shard2.npy` with `ids_s1_d2.npy`. A match by numbers now needs agreeing labels if two numbers take the same values.
 Names whose varying parts are identical, such as `v_1_2.npy` and `ids_1_2.npy`, are still a pair.
 
+A model tester of the clients then paired `day=1/2.npy` with `shard=1/2.npy`: the labels were removed as common prefixes, and a match by words had no check. Numbers that may be
+swapped are now refused in every kind of match if their labels differ, unless a label only names the contents, as `ids` does.
+
 ## Tests
 
 The tests of pairs in tests/tools/test_ambiguous_imports.py and input_files_test.cc.

@@ -151,6 +151,20 @@ TEST_F(CodeIndexTest, BoundsEveryRowOfRotatedClustersDuringARefit) {
   EXPECT_EQ(row_count, next_id_);
 }
 
+TEST_F(CodeIndexTest, BoundsEveryRowWithSmallBuffers) {
+  CreateIndex({.min_rows_per_component = 64, .max_buffer_bytes = 200'000});
+  const CodeGeneration& generation = *codes_->ListGenerations().front();
+  const std::span<const Cluster> clusters = generation.GetClusterSet().GetClusters();
+  EXPECT_TRUE(
+      std::ranges::any_of(clusters, [](const Cluster& cluster) { return cluster.rotation.has_value(); }));
+  size_t row_count = 0;
+  for (const Cluster& cluster : clusters) {
+    for (const auto& [key, tree] : cluster.trees)
+      row_count += CountBoundedRows(generation, cluster, tree.GetRoot());
+  }
+  EXPECT_EQ(row_count, next_id_);
+}
+
 TEST_F(CodeIndexTest, DropsBothGenerationsWithTheLastRow) {
   CreateIndex({.max_turnover = 0.001, .migrated_rows_per_thread = 1000});
   InsertRows(200);

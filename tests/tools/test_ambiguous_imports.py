@@ -75,6 +75,11 @@ def test_ignoring_the_users_expire_times_keeps_those_of_the_items(empty_cluster,
         ("meta.ttl", {"meta": ["", "lang=en&ttl=7d"]}),
         ("meta.expires_at", {"meta": ["", f"Row(lang='en', expires_at={TIME_MS})"]}),
         ("meta.ttl", {"meta": ["", "Map(a -> b, ttl -> 60)"]}),
+        ("meta.expires_at", {"meta": ["", json.dumps({"expires_at": "Sun, 17 Mar 2030 17:46:40 GMT"})]}),
+        ("meta.expires_at", {"meta": ["", "{expires_at=Sun Mar 17 17:46:40 UTC 2030}"]}),
+        ("meta.expires_at", {"meta": ["", f"[('expires_at', np.int64({TIME_MS}))]"]}),
+        ("expires_at", {"expire_time_ms": [TIME_MS, None], "expires_at": [None, "Sun, 17 Mar 2030"]}),
+        ("plan.end_ts", {"expire_time_ms": [TIME_MS, None], "plan.end_ts": [None, TIME_MS * 1000]}),
         ("end_ts", {"end_ts": [1_500_000_000_000, TIME_MS]}),
         ("meta.removeAt", {"meta.removeAt": [None, TIME_MS * 1000]}),
         ("ablauf", {"ablauf": ["2096-10-02 07:06:40+02", "2096-10-03"]}),
@@ -283,6 +288,16 @@ def test_unfinished_append_is_refused(module_cluster, tmp_path, marker):
     assert marker.split("/")[0] in get_error_output(
         module_cluster, "import", "--items", tmp_path, "--dry-run"
     )
+
+
+@pytest.mark.parametrize("path", ["../latest", "../latest.json", ".", "part-0.json"])
+def test_partition_by_expire_times_is_refused_under_any_path(module_cluster, tmp_path, monkeypatch, path):
+    (partition := tmp_path / f"expire_time_ms={TIME_MS}").mkdir()
+    (partition / "part-0.json").write_bytes(format_json_lines(range(2), VECTORS))
+    (tmp_path / "latest").symlink_to(partition)
+    (tmp_path / "latest.json").symlink_to(partition / "part-0.json")
+    monkeypatch.chdir(partition)
+    assert "directory names" in get_error_output(module_cluster, "import", "--items", path, "--dry-run")
 
 
 @pytest.mark.parametrize("name", ["part-00000.gz", "000000_0"])

@@ -371,6 +371,10 @@ def test_other_times_beside_the_expire_column_are_accepted(empty_cluster, client
         [Decimal(912345678), Decimal(2012345678), Decimal(3012345678)],
         pa.array([2**64 - 1, 2012345678, 3012345678], pa.uint64()),
         ["a", '[4K] "Expired film": 35mm test', "b"],
+        pa.array([{"created_at": "2026-01-01"}] * 3, pa.map_(pa.string(), pa.string())),
+        pa.array([{1: "a"}] * 3, pa.map_(pa.int64(), pa.string())),
+        [["2026-01-01", "1234567890"]] * 3,
+        [[["a"]], [], None],
         [b"\xff1", b'{"\xff": 1}', None],
     ],
 )
@@ -399,6 +403,10 @@ def test_corrupt_unread_column_can_be_ignored(empty_cluster, client, tmp_path):
         [None, b'{"ttl": 60}', b"\xff"],
         [None, '"ttl"=>"60"', ""],
         ["a1", "<ttl>60</ttl>", ""],
+        [None, [{"key": "ttl", "value": value} for value in (-1, 0, 60)], []],
+        [None, [{"key": "ttl", "value": "7d"}], []],
+        [None, [["a"], None, ["ttl", "60"]], []],
+        pa.array([None, {1: {"ttl": 60}}, {}], pa.map_(pa.int64(), pa.struct({"ttl": pa.int64()}))),
         pa.array([None, ['{"ttl": 60}'], ["a"]], pa.list_(pa.string(), 1)),
     ],
 )

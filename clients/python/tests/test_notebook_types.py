@@ -143,3 +143,27 @@ def test_inexact_expire_times_are_refused():
         with pytest.raises(InvalidError):
             build_blobs(expire_times=expire_times)
     assert build_blobs(expire_times=naive_times.tz_localize("UTC")) == build_blobs(expire_times=TIME_MS)
+
+
+def test_pyarrow_scalars_keep_their_values():
+    pyarrow = pytest.importorskip("pyarrow")
+    texts = pyarrow.array(["1", "2", "1234"])
+    assert build_blobs(list(texts[:2]), list(pyarrow.array(VECTORS))) == build_blobs(ids=[1, 2])
+    assert build_blobs(texts[2], VECTORS[:1]) == build_blobs([1234], VECTORS[:1])
+    with pytest.raises(InvalidError, match="item_ids"):
+        build_blobs(ids=pyarrow.scalar(b"12"))
+
+
+@pytest.mark.parametrize("ids", [bytearray(b"12"), memoryview(b"12"), [bytearray(b"1"), bytearray(b"2")]])
+def test_bytes_do_not_become_ids(ids):
+    with pytest.raises(InvalidError, match="of bytes"):
+        build_blobs(ids=ids)
+
+
+def test_polars_ids_of_128_bits():
+    """polars.read_csv infers this type for an ID of 2**63 or more."""
+    polars = pytest.importorskip("polars")
+    assert build_blobs(ids=polars.Series([1, 2**63], dtype=polars.Int128)) == build_blobs(ids=[1, 2**63])
+    for value in (2**64, None):
+        with pytest.raises(InvalidError, match=r"item_ids\[1\]"):
+            build_blobs(ids=polars.Series([1, value], dtype=polars.Int128))

@@ -246,6 +246,14 @@ def test_invalid_connection_arguments_are_named(nodes, endpoints, options, messa
         snapknn.Client(endpoints or nodes.endpoints[0], **options)
 
 
+def test_argument_of_another_type_is_not_retried(nodes):
+    with (
+        snapknn.Client(nodes.endpoints, retry_timeout=1) as client,
+        pytest.raises(snapknn.InvalidError, match="int32"),
+    ):
+        client.write_atomically(deleted_user_ids=[1], token=np.int32(7))
+
+
 @pytest.mark.parametrize("value", [float("nan"), np.ma.masked, np.ma.array(7, mask=True)], ids=repr)
 def test_missing_or_masked_scalar_is_not_sent(nodes, value):
     nodes.replies = [1]

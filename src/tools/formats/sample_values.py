@@ -30,7 +30,7 @@ def may_have_fields(data_type: pa.DataType) -> bool:
     """Returns whether a value of this type can be a map, a struct or JSON text, or can contain one."""
     data_type = getattr(data_type, "storage_type", data_type)
     if pa.types.is_map(data_type):
-        return is_text(data_type.key_type)
+        return is_text(data_type.key_type) or may_have_fields(data_type.item_type)
     if is_list(data_type) or pa.types.is_dictionary(data_type):
         return may_have_fields(data_type.value_type)
     return is_text(data_type) or is_binary(data_type) or bool(pa.types.is_struct(data_type))
@@ -104,7 +104,7 @@ def sample_scalars(array: pa.Array, mask: pa.Array, lacks_expire_time: bool) -> 
 
 
 def sample_entries(keys: pa.Array, items: pa.Array, mask: pa.Array, template: str) -> Iterator[pa.Array]:
-    """Replaces the two %s of `template` with each distinct key and its first value."""
+    """Replaces the two %s of `template` with each key and its first value, and its first from 1 on."""
     keys, items = get_searchable_array(keys), get_searchable_array(items)
     if is_text(keys.type) and pa.types.is_struct(items.type):
         for child in items.flatten():
@@ -112,10 +112,13 @@ def sample_entries(keys: pa.Array, items: pa.Array, mask: pa.Array, template: st
     elif is_text(keys.type) and may_be_time(items.type):
         mask = pc.and_(pc.and_(mask, pc.is_valid(keys)), find_filled_rows(items))
         keys, items = keys.filter(mask), items.filter(mask)
-        unique_keys = pc.unique(keys)
-        text = format_values(items.take(pc.index_in(unique_keys, keys)))
         prefix, separator, suffix = template.split("%s")
-        yield pc.binary_join_element_wise(prefix, unique_keys, separator, text, suffix, "")
+        values = format_values(items)
+        is_large = pc.match_substring_regex(values, r"^\s*[^\s0-]")
+        for key_array, value_array in ((keys, values), (keys.filter(is_large), values.filter(is_large))):
+            unique_keys = pc.unique(key_array)
+            text = value_array.take(pc.index_in(unique_keys, key_array))
+            yield pc.binary_join_element_wise(prefix, unique_keys, separator, text, suffix, "")
 
 
 def list_nested_values(array: pa.Array, mask: pa.Array) -> Iterator[pa.Array]:
@@ -129,7 +132,13 @@ def list_nested_values(array: pa.Array, mask: pa.Array) -> Iterator[pa.Array]:
         yield from sample_entries(keys, items, mask, '{"%s": %s}')
     elif is_list(array.type):
         mask = mask.take(pc.list_parent_indices(array))
-        yield from list_nested_values(array.flatten(), mask)
+        elements = get_searchable_array(array.flatten())
+        yield from list_nested_values(elements, mask)
+        if is_list(elements.type) and is_text(elements.type.value_type):
+            is_pair = pc.and_(mask, pc.equal(pc.list_value_length(elements), 2))
+            texts = get_searchable_array(elements.flatten())
+            texts = texts.filter(is_pair.take(pc.list_parent_indices(elements)))
+            yield from sample_entries(texts[::2], texts[1::2], pc.is_valid(texts[::2]), '[["%s", %s]]')
     elif pa.types.is_struct(array.type):
         # polars and BigQuery write a map as a list of such structs.
         children = dict(zip((field.name.lower() for field in array.type), array.flatten(), strict=True))
@@ -173,7 +182,9 @@ def encode_samples(name: str, array: pa.Array, has_time: pa.Array) -> Frame:
         samples += sample_scalars(array, has_no_time, lacks_expire_time=True)
     elif len(rows_without_time := pc.indices_nonzero(has_no_time)) > 0:
         for text in list_nested_values(array, has_no_time):
-            samples.append((pa.repeat(rows_without_time[0], len(text)), text))
+            # The brackets keep an element from counting as a value of the column itself.
+            elements = pc.binary_join_element_wise("[", text, "]", "")
+            samples.append((pa.repeat(rows_without_time[0], len(text)), elements))
     # The importer gets a frame's column names with its first sample, so there is always one.
     samples.append((pa.array([0], pa.uint64()), pa.array([""])))
     rows = pa.concat_arrays([rows for rows, _ in samples])

@@ -5,6 +5,7 @@
 #include <absl/strings/str_replace.h>
 
 #include <algorithm>
+#include <array>
 #include <charconv>
 #include <string>
 
@@ -42,11 +43,15 @@ bool HasNestedNumber(std::string_view text) {
 
 // Is stricter than HasDigit, for syntax that also holds tags such as "35mm" and scores such as 0.9.
 bool StartsWithTimeOrDuration(std::string_view text) {
+  constexpr std::array kUnits = {"", "ms", "s", "m", "min", "h", "d", "w"};
   text = SkipPadding(text);
+  if (StartsWithWeekdayDate(text)) return true;
+  if (text.starts_with("np.")) text = SkipPadding(text.substr(text.find('(') + 1));
   text = StripTrailingPadding(text.substr(0, text.find_first_of("\"',)]}")));
   double number = 0;
-  return (std::from_chars(text.begin(), text.end(), number).ptr == text.end() && number >= 1) ||
-         ResemblesTimeValue(text) || text.starts_with("datetime.") || text.starts_with("Timestamp(");
+  const std::string_view unit(std::from_chars(text.begin(), text.end(), number).ptr, text.end());
+  return (number >= 1 && std::ranges::find(kUnits, unit) != kUnits.end()) || ResemblesTimeValue(text) ||
+         text.starts_with("datetime.") || text.starts_with("Timestamp(");
 }
 
 // Returns KEY if the text around a colon is {"key": "KEY", "value": TIME}, in either order of the fields.
@@ -101,7 +106,6 @@ std::string_view FindBareTimeKey(std::string_view before, char separator, std::s
   after = SkipPadding(after);
   after = after.substr(0, after.find_first_of("\"',)]}<;&| \t\r\n"));
   if (after.empty() || !absl::ascii_isdigit(after.front())) return {};
-  if (std::string_view("smhd").find(after.back()) != std::string_view::npos) after.remove_suffix(1);
   if (!StartsWithTimeOrDuration(after)) return {};
   if (separator == '>' && !before.ends_with('=') && !before.ends_with('-')) {
     const size_t tag_start = before.find_last_of("<>");

@@ -189,21 +189,48 @@ std::vector<NumberColumn> ListVaryingNumbers(const PathList& paths) {
   return columns;
 }
 
+bool IsAbbreviation(const std::string& left, const std::string& right) {
+  const auto [prefix, label] = std::minmax(left, right);
+  return !prefix.empty() && label.starts_with(prefix);
+}
+
+bool MayBeSwapped(const NumberColumn& first, const NumberColumn& second) {
+  return first.values != second.values && std::ranges::is_permutation(first.values, second.values);
+}
+
+// Returns whether `label` says what a number counts, as "day" does, and not what the file contains.
+bool DescribesNumber(const std::string& label) {
+  static const std::regex kContents(
+      "|[0-9]+|[vxy]|(vec|emb|feat|item|user|data|key|label|ind|exp|time|ttl).*|.*id[sx]?");
+  return !std::regex_match(label, kContents);
+}
+
+// Throws if a number that may be swapped with another has different meanings in the two lists.
+void CheckNumberLabels(const PathList& vector_files, const PathList& matches, std::string_view flag) {
+  const std::vector<NumberColumn> vectors = ListVaryingNumbers(vector_files);
+  const std::vector<NumberColumn> companions = ListVaryingNumbers(matches);
+  for (size_t index = 0; index < std::min(vectors.size(), companions.size()); ++index) {
+    const std::string& label = vectors[index].label;
+    if (DescribesNumber(label) && DescribesNumber(companions[index].label) &&
+        !IsAbbreviation(label, companions[index].label) &&
+        std::ranges::any_of(vectors, std::bind_front(MayBeSwapped, std::cref(vectors[index]))))
+      ThrowLabelMismatch(flag, vector_files[0]);
+  }
+}
+
 // Two numbers that take the same values also match if one list has them in the other order. Throws unless
 // their labels, which may be abbreviated, show that the order is the same.
 void CheckNumberOrder(const PathList& vector_files, const PathList& matches, std::string_view flag) {
   const std::vector<NumberColumn> vectors = ListVaryingNumbers(vector_files);
   const std::vector<NumberColumn> companions = ListVaryingNumbers(matches);
   const auto score_labels = [&](size_t vector_index, size_t companion_index) {
-    const auto [prefix, label] = std::minmax(vectors[vector_index].label, companions[companion_index].label);
-    return !prefix.empty() && label.starts_with(prefix) ? 1 : 0;
+    return IsAbbreviation(vectors[vector_index].label, companions[companion_index].label) ? 1 : 0;
   };
   for (size_t second = 1; second < std::min(vectors.size(), companions.size()); ++second) {
     for (size_t first = 0; first < second; ++first) {
       if (score_labels(first, first) + score_labels(second, second) >
               score_labels(first, second) + score_labels(second, first) ||
-          vectors[first].values == vectors[second].values ||
-          !std::ranges::is_permutation(vectors[first].values, vectors[second].values))
+          !MayBeSwapped(vectors[first], vectors[second]))
         continue;
       ThrowLabelMismatch(flag, vector_files[0]);
     }
@@ -254,11 +281,15 @@ PathList PairFiles(const PathList& vector_files, const PathList& companion_files
                      companion_files);
   };
   const PathList name_matches = match_tokens(TokenKind::kWords);
-  if (std::ranges::none_of(name_matches, &fs::path::empty)) return name_matches;
+  if (std::ranges::none_of(name_matches, &fs::path::empty)) {
+    CheckNumberLabels(vector_files, name_matches, flag);
+    return name_matches;
+  }
   const PathList number_matches = match_tokens(TokenKind::kNumbers);
   for (const PathList& matches : {match_tokens(TokenKind::kLetters), number_matches}) {
     if (std::ranges::any_of(matches, &fs::path::empty)) continue;
     CheckLabelsAgree(vector_files, matches, flag);
+    CheckNumberLabels(vector_files, matches, flag);
     CheckNumberOrder(vector_files, matches, flag);
     return matches;
   }

@@ -43,6 +43,11 @@ TEST(PairFilesTest, RefusesNumbersThatMayBeSwapped) {
     EXPECT_THROW(PairFiles(vector_files, list_files(pattern), "--item-ids"), Error) << pattern;
   for (const char* pattern : {"ids_d{}_s{}.npy", "day{}/ids_{}.npy"})
     EXPECT_EQ(PairFiles(vector_files, list_files(pattern), "--item-ids"), list_files(pattern));
+  for (const char* pattern : {"ids/shard={1}/{0}.npy", "ids_shard{1}_{0}_of_2.npy"})
+    EXPECT_THROW(PairFiles(list_files("emb/day={}/{}.npy"), list_files(pattern), "--item-ids"), Error)
+        << pattern;
+  EXPECT_EQ(PairFiles(list_files("part_{}_{}.npy"), list_files("ids_{}_{}.npy"), "--item-ids"),
+            list_files("ids_{}_{}.npy"));
   const PathList id_files = list_files("ids_{}_{}.npy", 3);
   EXPECT_EQ(PairFiles(list_files("day{}_shard{}.npy", 3), id_files, "--item-ids"), id_files);
 }

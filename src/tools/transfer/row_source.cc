@@ -19,8 +19,12 @@ using formats::FileFormat;
 
 std::set<std::string> ListPartitionColumns(const std::filesystem::path& path) {
   std::set<std::string> columns;
-  for (const std::string name : path.parent_path()) {
-    if (const size_t size = name.find('='); size != std::string::npos) columns.insert(name.substr(0, size));
+  for (const std::filesystem::path& directory :
+       {absolute(path).parent_path(), canonical(absolute(path).parent_path()),
+        canonical(path).parent_path()}) {
+    for (const std::string name : directory) {
+      if (const size_t size = name.find('='); size != std::string::npos) columns.insert(name.substr(0, size));
+    }
   }
   return columns;
 }

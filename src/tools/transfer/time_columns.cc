@@ -54,6 +54,17 @@ std::optional<absl::Time> ParseApproximateTime(std::string_view text) {
   return std::nullopt;
 }
 
+std::vector<std::string> SplitFieldName(std::string_view column) {
+  return absl::StrSplit(ConvertToSnakeCase(column.substr(column.rfind('.') + 1)), absl::ByAnyChar("_- "));
+}
+
+bool DenotesTime(const std::vector<std::string>& words) {
+  constexpr std::array kTimeWords = {"at",   "on",   "after",    "until",     "till", "end", "ends",
+                                     "date", "time", "datetime", "timestamp", "ts",   "dt",  "ms",
+                                     "us",   "ns",   "millis",   "epoch",     "unix", "utc"};
+  return std::ranges::find(kTimeWords, words.back()) != kTimeWords.end();
+}
+
 }  // namespace
 
 bool ResemblesExpireTime(std::string_view column) {
@@ -84,7 +95,21 @@ bool ResemblesExpireTime(std::string_view column) {
 bool HasDigit(std::string_view text) {
   constexpr size_t kSearchedBytes = 40;
   text = text.substr(0, kSearchedBytes);
-  return std::ranges::any_of(text.substr(0, text.find_first_of(",}")), absl::ascii_isdigit);
+  return std::ranges::any_of(text.substr(0, text.find_first_of(",}")), absl::ascii_isdigit) ||
+         StartsWithWeekdayDate(text);
+}
+
+bool StartsWithWeekdayDate(std::string_view text) {
+  constexpr std::array kWeekdays = {"Mon", "Tue", "Wed", "Thu", "Fri", "Sat", "Sun"};
+  constexpr size_t kMatchedBytes = 24;
+  static const std::regex kPattern("^[A-Za-z]+,? ([A-Za-z]+ +)?[0-9]");
+  text = text.substr(std::min(text.size(), text.find_first_not_of("\"' ")), kMatchedBytes);
+  return std::ranges::find(kWeekdays, text.substr(0, 3)) != kWeekdays.end() &&
+         std::regex_search(text.begin(), text.end(), kPattern);
+}
+
+bool IsTimeByNameAndValue(std::string_view column, std::string_view text) {
+  return ParseApproximateTime(text) && DenotesTime(SplitFieldName(column));
 }
 
 bool ResemblesTimeValue(std::string_view text) {
@@ -93,20 +118,16 @@ bool ResemblesTimeValue(std::string_view text) {
 }
 
 FutureTimeCounter::FutureTimeCounter(std::string_view column) {
-  constexpr std::array kTimeWords = {"at",   "on",   "after",    "until",     "till", "end", "ends",
-                                     "date", "time", "datetime", "timestamp", "ts",   "dt",  "ms",
-                                     "us",   "ns",   "millis",   "epoch",     "unix", "utc"};
   constexpr std::array kStartStems = {"creat",  "updat", "modif", "upload", "publi",  "post",
                                       "releas", "start", "begin", "launch", "schedul"};
   constexpr std::array kEndStems = {"end",    "until",  "till",   "stop",    "clos",    "delet",
                                     "remov",  "purg",   "drop",   "evict",   "unpubli", "retir",
                                     "retain", "retent", "sunset", "takedown"};
-  const std::vector<std::string> words =
-      absl::StrSplit(ConvertToSnakeCase(column.substr(column.rfind('.') + 1)), absl::ByAnyChar("_- "));
+  const std::vector<std::string> words = SplitFieldName(column);
   const auto has_stem = [&](const char* stem) {
     return std::ranges::any_of(words, [&](const std::string& word) { return word.starts_with(stem); });
   };
-  has_time_name_ = std::ranges::find(kTimeWords, words.back()) != kTimeWords.end();
+  has_time_name_ = DenotesTime(words);
   has_start_name_ = std::ranges::any_of(kStartStems, has_stem);
   has_end_name_ = has_time_name_ && std::ranges::any_of(kEndStems, has_stem);
 }

@@ -16,6 +16,12 @@ bool HasDigit(std::string_view text);
 // Recognizes ISO 8601 dates, and Unix seconds or milliseconds from the year 2001 to 2286.
 bool ResemblesTimeValue(std::string_view text);
 
+// Recognizes "Sun, 17 Mar 2030" and "Sun Mar 17", also in quotes.
+bool StartsWithWeekdayDate(std::string_view text);
+
+// Returns whether the name of `column` denotes a time, and `text` is one in any unit.
+bool IsTimeByNameAndValue(std::string_view column, std::string_view text);
+
 // Counts the values of one column that lie in the future, which no creation time does.
 class FutureTimeCounter {
  public:

@@ -137,7 +137,8 @@ void UnreadTimeChecker::SummarizeRow(const formats::TableRow& row) {
     // The keys of another object may be data, such as one user ID per timestamp.
     const bool is_sibling = expire_column_.starts_with(column.substr(0, column.rfind('.') + 1));
     const std::string_view value = formats::StripWhitespace(text);
-    if (is_sibling && ResemblesTimeValue(value) && !IsIgnored(column))
+    if (((is_sibling && ResemblesTimeValue(value)) || IsTimeByNameAndValue(column, value)) &&
+        !IsIgnored(column))
       InsertName(row.expire_time_ms ? summary_.columns_with_time : summary_.columns_without_time, column);
     if (!row.expire_time_ms) CountFutureTime(column, value);
   }

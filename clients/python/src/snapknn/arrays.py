@@ -5,6 +5,7 @@ other than by rounding to float32. `name` is the caller's parameter, for the err
 """
 
 import math
+import mmap
 import operator
 from collections.abc import Iterable, Iterator, Sequence, Set, ValuesView
 from typing import Any
@@ -110,6 +111,13 @@ def convert_integer(value: Any, name: str, minimum: int, maximum: int) -> int:
 def _unwrap_values(values: Any, name: str) -> Any:
     """Returns what np.asarray converts without replacing a null. Refuses masked values at any depth."""
     _check_unmasked(values, name)
+    # NumPy reads a pyarrow string, and any other buffer of bytes, as one integer per byte.
+    if hasattr(type(values), "as_py"):
+        return values.as_py()
+    if _is_byte_buffer(values):
+        raise InvalidError(
+            f"{name} is a {type(values).__name__} of bytes; decode it, as with numpy.frombuffer"
+        )
     if _is_tensor(values):
         return _convert_tensor(values)[()]
     if _is_arrow_table(values) and any(column.null_count for column in values.columns):
@@ -119,6 +127,8 @@ def _unwrap_values(values: Any, name: str) -> Any:
         return values.combine_chunks()
     if hasattr(type(values), "to_arrow") and hasattr(type(values), "n_chunks"):
         _check_polars_rows(values, name)
+        if str(getattr(values, "dtype", "")) in ("Int128", "UInt128"):  # NumPy has no such dtype.
+            return np.array(values.to_list(), object)
     is_nested = isinstance(values, Sequence) and not isinstance(values, str | bytes | memoryview | range)
     if is_nested and not all(map(_is_plain_type, set(map(type, values)))):
         return [_unwrap_values(value, f"{name}[{index}]") for index, value in enumerate(values)]
@@ -140,6 +150,12 @@ def _check_polars_rows(values: Any, name: str) -> None:
     for column in values.get_columns() if hasattr(values, "get_columns") else [values]:
         if column.dtype.is_nested() and column.null_count() > 0:
             raise InvalidError(f"{name}[{column.is_null().arg_max()}] is missing")
+
+
+def _is_byte_buffer(value: Any) -> bool:
+    if isinstance(value, memoryview):
+        return value.itemsize == 1 and (isinstance(value.obj, bytes) or _is_byte_buffer(value.obj))
+    return isinstance(value, bytearray | mmap.mmap) or hasattr(type(value), "to_pybytes")
 
 
 def _is_arrow_table(value: object) -> bool:

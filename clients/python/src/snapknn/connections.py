@@ -127,6 +127,8 @@ class ConnectionPool:
             elif connection is not None:
                 idle.append(connection)
             raise failure from None
+        except redis.DataError as error:  # redis-py encodes the whole command before it sends any of it.
+            raise InvalidError(f"an argument of {command[0]!s} cannot be sent: {error}") from None
         except redis.RedisError as error:
             idle.clear()  # After a restart of the node, its other connections are closed too.
             may_need_tls = not (self._use_tls or self._has_received) and "closed by server" in str(error)
