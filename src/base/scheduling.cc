@@ -16,6 +16,8 @@ using Clock = std::chrono::steady_clock;
 
 constexpr Clock::duration kShortestSlice = 100us;
 constexpr Clock::duration kYieldPeriod = 200us;
+constexpr Clock::duration kMaxYieldPeriod = 1s;
+constexpr int kMinRunToYieldRatio = 4;
 constexpr Clock::duration kYieldRequestLifetime = 100ms;
 
 // struct sched_attr of sched_setattr(2), which glibc declares only since 2.41.
@@ -79,7 +81,8 @@ void YieldIfDue() {
   if (state.is_requested) sched_yield();
   // A yield forfeits the rest of the time slice. Beside a busy thread, a fixed period would starve this one.
   const Clock::time_point end_time = Clock::now();
-  state.due_time = end_time + std::max(kYieldPeriod, (end_time - start_time) / 8);
+  state.due_time =
+      end_time + std::clamp(kMinRunToYieldRatio * (end_time - start_time), kYieldPeriod, kMaxYieldPeriod);
 }
 
 }  // namespace snapknn

@@ -10,9 +10,11 @@
 
 namespace snapknn {
 
-constexpr int kBackgroundNiceness = 15;
-constexpr int kComputeNiceness = 10;
-constexpr int kStorageNiceness = 5;
+// A nice value sets a share of the CPU, and must therefore be small. Beside a saturated event loop or another
+// program's thread, these three get 25%, 39% and 44% of a core (journal/lookups-starve-rounds.md).
+constexpr int kBackgroundNiceness = 5;
+constexpr int kComputeNiceness = 2;
+constexpr int kStorageNiceness = 1;
 
 // Adds `niceness` to the calling thread's nice value, and makes its yield points take effect.
 void MarkBackgroundThread(int niceness);
@@ -24,8 +26,8 @@ void MarkLatencySensitiveThread();
 // Makes the background threads of this process yield during the next 100 ms. Costs one store.
 void RequestYields();
 
-// A yield point: a background thread yields here about every 200 us, on request. It then costs one clock
-// read. The caller must not hold a lock that an event loop takes.
+// A yield point: a background thread yields here about every 200 us, on request, and less often if that takes
+// long. It then costs one clock read. The caller must not hold a lock that an event loop takes.
 void YieldIfDue();
 
 // Returns whether the calling thread is a background thread whose last yield point found a request.

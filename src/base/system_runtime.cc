@@ -6,6 +6,7 @@
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/post.hpp>
 #include <ctime>
+#include <fstream>
 
 #include "base/allocator.h"
 #include "base/clock.h"
@@ -25,6 +26,14 @@ std::mt19937_64 CreateGenerator() {
   return std::mt19937_64(seed);
 }
 
+// Returns the second field of the calling thread's schedstat. See sched-stats in the kernel's documentation.
+Duration ReadRunQueueTime() {
+  int64_t running_ns = 0;
+  int64_t waiting_ns = 0;
+  std::ifstream("/proc/thread-self/schedstat") >> running_ns >> waiting_ns;
+  return Duration(waiting_ns);
+}
+
 }  // namespace
 
 SystemRuntime::SystemRuntime(boost::asio::io_context& context, size_t compute_thread_count)
@@ -34,7 +43,7 @@ SystemRuntime::SystemRuntime(boost::asio::io_context& context, size_t compute_th
       storage_pool_(std::max(kMinStorageThreadCount, compute_thread_count / 2), kStorageNiceness),
       background_pool_(compute_thread_count / 2 + 1, kBackgroundNiceness),
       lookup_pool_(std::max(kMinLookupThreadCount, compute_thread_count), MarkLatencySensitiveThread),
-      speed_test_pool_(1, kComputeNiceness) {}
+      speed_test_pool_(std::min<size_t>(compute_thread_count, CountUsableCores()), kComputeNiceness) {}
 
 void SystemRuntime::SetMemoryLimit(uint64_t limit_bytes, std::function<uint64_t()> get_required_bytes) {
   memory_limit_bytes_ = limit_bytes;
@@ -63,15 +72,20 @@ ResourceUsage SystemRuntime::GetResourceUsage() {
           .required_memory_bytes = get_required_bytes_(),
           .compute_cpu_seconds = compute_pool_.GetCpuSeconds(),
           .compute_job_count = compute_job_count_,
-          .disk_transfer_bytes = kBlockBytes * (usage.ru_inblock + usage.ru_oublock)};
+          .disk_transfer_bytes = kBlockBytes * (usage.ru_inblock + usage.ru_oublock),
+          .loop_wait_time = ReadRunQueueTime(),
+          .loop_delay_time = GetLoopDelayTime()};
 }
 
 Runtime::TimerId SystemRuntime::StartTimer(Duration delay, std::function<void()> callback) {
   const TimerId timer = ++last_timer_;
+  const Duration start_time = GetMonotonicTime();
   timers_.try_emplace(timer, context_, delay)
       .first->second.async_wait(
-          [this, timer, callback = std::move(callback)](boost::system::error_code error) {
-            if (!error && timers_.erase(timer) > 0) callback();
+          [this, timer, start_time, delay, callback = std::move(callback)](boost::system::error_code error) {
+            if (error || timers_.erase(timer) == 0) return;
+            RecordTimerDelay(start_time + std::max<Duration>(delay, 0s));
+            callback();
           });
   return timer;
 }

@@ -18,6 +18,7 @@ constexpr size_t kMaxCandidateCount = 2;
 // It also includes this many random nodes that the current step waits for, and as many that it does not.
 constexpr size_t kSampleSize = 3;
 constexpr int kMinTestCount = 2;
+constexpr Duration kHeartbeatReadTime = 5ms;
 // The nodes of one set of tests check about this many links together, and each at least kSampleSize.
 constexpr size_t kMaxLinkCount = 512;
 
@@ -54,19 +55,30 @@ void HealthMonitor::JudgeDisks() {
 
 Task<> HealthMonitor::SleepAndJudgePause(Duration duration, std::stop_token stop) {
   Runtime& runtime = term_.GetRuntime();
-  // A delay during which the process uses CPU time comes from its own work.
+  // A delay during which the process uses or awaits the CPU may come from the coordinator's own work. The
+  // speed test shows whether it gets less CPU time than its peers.
   const auto get_idle_time = [&] {
-    return term_.GetTime() - ConvertToDuration(runtime.GetResourceUsage().cpu_seconds);
+    const ResourceUsage usage = runtime.GetResourceUsage();
+    return term_.GetTime() - ConvertToDuration(usage.cpu_seconds) - usage.loop_wait_time;
   };
   const Duration expected_idle_time = get_idle_time() + duration;
-  co_await SleepFor(runtime, duration, std::move(stop));
+  const Duration due_time = term_.GetTime() + duration;
+  co_await SleepFor(runtime, duration, stop);
   // A single pause of any length is left to the election.
   const Duration pause = std::clamp<Duration>(get_idle_time() - expected_idle_time, 0s, min_fault_duration_);
   excess_pause_duration_ =
       std::clamp<Duration>(excess_pause_duration_ + pause - duration, 0s, failure_timeout_);
   const std::string& name = rpc_.GetSelf().name;
-  if (excess_pause_duration_ == failure_timeout_ && state_.topology &&
-      membership_.GetRecords().contains(name))
+  if (excess_pause_duration_ < failure_timeout_ || !state_.topology ||
+      !membership_.GetRecords().contains(name))
+    co_return;
+  // The heartbeats that the peers have sent during the pause show whether they were paused too.
+  co_await SleepFor(runtime, kHeartbeatReadTime, stop);
+  const Records records = ListRunningNodes();
+  const auto was_running = [&](const Membership::NodeRecord* record) {
+    return record->last_heartbeat > due_time && !IsLoopDelayed(record->load);
+  };
+  if (2 * std::ranges::count_if(records, was_running) > std::ssize(records))
     membership_.QuarantineNodes(
         {name}, CreateFault("its process is paused most of the time", pb::NodeFault::SLOWNESS));
 }
@@ -99,6 +111,12 @@ Task<> HealthMonitor::AttributeFailedCalls(const FailedCalls& calls) {
 }
 
 Task<> HealthMonitor::RunTests() {
+  return RunConcurrently(term_.GetRuntime(), 2, [this](size_t task) {
+    return task == 0 ? RunSpeedTests() : packet_loss_.RunTests();
+  });
+}
+
+Task<> HealthMonitor::RunSpeedTests() {
   while (!term_.IsStopped()) {
     if (IsTestDue()) {
       last_test_time_ = term_.GetTime();
@@ -224,15 +242,18 @@ Task<bool> HealthMonitor::TestNodes() {
   });
 }
 
-// If most nodes' heartbeats are delayed too, the slow machine is the coordinator's own.
+// If most nodes' heartbeats are delayed too, although the event loops are prompt, the slow link is the
+// coordinator's own.
 void HealthMonitor::RecordFailedCall(Duration start_time) {
+  if (IsLoopDelayed(median_load_)) return;
   const Records records = ListRunningNodes();
   const auto is_delayed = [&](const auto* record) {
     return membership_.GetHeartbeatDelay(*record) > kMaxNormalDuration;
   };
   if (2 * std::ranges::count_if(records, is_delayed) <= std::ssize(records)) return;
   for (const Membership::NodeRecord* record : records) {
-    if (membership_.IsCoordinator(record->member) && !IsBusy(record->load, median_load_))
+    if (membership_.IsCoordinator(record->member) && !IsBusy(record->load, median_load_) &&
+        !IsLoopDelayed(record->load))
       RecordResult(record->member, DescribeFault(Speed::kSlow, {term_.GetTime() - start_time, record->load}),
                    start_time);
   }
@@ -247,8 +268,14 @@ Task<> HealthMonitor::TestAdmission(const pb::Member& process, Speed speed, cons
   if (fault.cause().empty())
     fault = co_await links_.FindLinkFault(process, ChoosePeers(process, max_peer_count));
   if (fault.cause().empty()) fault = DescribeFault(speed, sample);
+  const bool is_on_probation = record.quarantine && record.quarantine->probation > 0s;
+  if (fault.cause().empty()) {
+    fault = co_await links_.FindPacketLoss(
+        process, ChoosePeers(process, LinkTester::kLossTestPeerCount),
+        is_on_probation ? LinkTester::kProbationLossLimits : LinkTester::kArrivalLossLimits);
+  }
   // A cluster of one or two nodes cannot compare speeds, and must still admit a new node.
-  const bool needs_speed = record.quarantine && record.quarantine->probation > 0s;
+  const bool needs_speed = is_on_probation && ListRunningNodes().size() > 2;
   if (!fault.cause().empty() || speed == Speed::kNormal || !needs_speed)
     RecordResult(process, fault, start_time);
 }

@@ -5,7 +5,8 @@
 // | Its disk test fails or is slow                | Every heartbeat                                |
 // | Its speed test fails or is slow               | A peer times a few nodes while work is late    |
 // | Its compute jobs are blocked                  | Its heartbeats, confirmed by a fast speed test |
-// | As the coordinator, it is mostly paused       | Its own timers                                 |
+// | As the coordinator, it is mostly paused       | Its own timers, compared with its peers'       |
+// | Its link loses packets                        | PacketLossMonitor                              |
 // | Calls to it or from it have ended some epochs | StepCaller                                     |
 //
 // ReachabilityMonitor finds most unreachable nodes sooner than these tests do.
@@ -16,6 +17,7 @@
 
 #include "coordinator/link_tester.h"
 #include "coordinator/membership.h"
+#include "coordinator/packet_loss_monitor.h"
 #include "coordinator/speed_comparison.h"
 #include "coordinator/step_caller.h"
 
@@ -31,9 +33,9 @@ class HealthMonitor {
   Task<> RunTests();
   // Compares the disk tests in the newest heartbeats. Call it at least once per heartbeat interval.
   void JudgeDisks();
-  // Sleeps for `duration`, and quarantines the coordinator if it keeps waking far too late. A coordinator
-  // that is paused most of the time cannot rely on the other tests, because it runs them while it is not
-  // paused.
+  // Sleeps for `duration`, and quarantines the coordinator if it keeps waking far too late, unlike its peers.
+  // A coordinator that is paused most of the time cannot rely on the other tests, because it runs them while
+  // it is not paused.
   Task<> SleepAndJudgePause(Duration duration, std::stop_token stop);
   // Charges `calls`, which must have a link and no other explanation, to a node.
   Task<> AttributeFailedCalls(const FailedCalls& calls);
@@ -50,6 +52,7 @@ class HealthMonitor {
     int test_count = 0;
   };
 
+  Task<> RunSpeedTests();
   bool IsTestDue() const;
   // Returns whether the node is not quarantined yet, although its recent tests have failed.
   bool IsSuspect(const Membership::NodeRecord& record) const;
@@ -75,9 +78,9 @@ class HealthMonitor {
   Membership& membership_;
   rpc::Rpc& rpc_;
   const Duration failure_timeout_ = term_.GetConfig().failure_timeout;
-  // A fault must last this long to count.
-  const Duration min_fault_duration_ = failure_timeout_ * 2 / 3;
+  const Duration min_fault_duration_ = GetMinFaultDuration(failure_timeout_);
   LinkTester links_{term_.GetRuntime(), rpc_, term_.GetStopToken()};
+  PacketLossMonitor packet_loss_{term_, membership_, rpc_, links_};
   FailureScores failure_scores_;
 
   Duration last_test_time_ = term_.GetTime() - failure_timeout_;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "coordinator/speed_comparison.h"
+#include "rpc/loss_test_service.h"
 #include "rpc/speed_test_service.h"
 
 namespace snapknn::coordinator {
@@ -37,6 +39,36 @@ Task<pb::NodeFault> LinkTester::FindLinkFault(pb::Member process, std::vector<pb
       cause = fmt::format("{} cannot reach it: {}", peers[index].name(), inbound.GetValue()[0]);
   });
   co_return CreateFault(std::move(cause));
+}
+
+Task<pb::NodeFault> LinkTester::FindPacketLoss(pb::Member process, std::vector<pb::Member> peers,
+                                               LossLimits limits) {
+  constexpr uint32_t kMaxLossCount = 3;
+  if (peers.size() < kLossTestPeerCount) co_return pb::NodeFault();
+  // The first element counts the pings to `process`, and the second those between the peers.
+  std::array<uint32_t, 2> ping_counts{};
+  std::array<uint32_t, 2> loss_counts{};
+  size_t lossy_link_count = 0;
+  co_await CatchError(RunConcurrently(runtime_, kLossTestPeerCount, [&](size_t peer_index) -> Task<> {
+    pb::LossTestsRequest request;
+    *request.add_destinations() = rpc::EncodeDestination(rpc::GetDestination(process));
+    *request.add_destinations() = rpc::EncodeDestination(rpc::GetDestination(peers[1 - peer_index]));
+    request.set_max_ping_count(limits.max_ping_count);
+    request.set_max_loss_count(kMaxLossCount);
+    const auto reply = co_await rpc_.Call<pb::LossTestsReply>(rpc::GetDestination(peers[peer_index]),
+                                                              rpc::Method::kRunLossTests, request,
+                                                              {2 * rpc::kLossTestTimeout, stop_});
+    lossy_link_count += reply.tests().at(0).loss_count() == kMaxLossCount;
+    for (int index = 0; index < std::ssize(ping_counts); ++index) {
+      ping_counts[index] += reply.tests().at(index).ping_count();
+      loss_counts[index] += reply.tests().at(index).loss_count();
+    }
+  }));
+  if (lossy_link_count < limits.min_lossy_link_count ||
+      loss_counts[0] * ping_counts[1] < kMaxPeerRatio * loss_counts[1] * ping_counts[0])
+    co_return pb::NodeFault();
+  co_return CreateFault(fmt::format("its link loses packets: {} of {} pings, and {} of {} between its peers",
+                                    loss_counts[0], ping_counts[0], loss_counts[1], ping_counts[1]));
 }
 
 Task<std::vector<rpc::NodeId>> LinkTester::FindSmallerSide(const rpc::Topology& topology, FailedLink link) {

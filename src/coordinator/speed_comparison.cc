@@ -8,18 +8,18 @@ namespace snapknn::coordinator {
 namespace {
 
 constexpr size_t kMinSampleCount = 3;
-constexpr int kMaxDurationRatio = 6;
 // A busy link exceeds the rate of the median node by this ratio. A busy link or disk also exceeds the
 // minimum.
 constexpr double kMinBusyRatio = 1.5;
 constexpr double kMinBusyBytesPerSecond = 8e6;
-// A process that gets this share of its threads cannot be kMaxDurationRatio times slower than any peer for
+// A process that gets this share of its threads cannot be kMaxPeerRatio times slower than any peer for
 // lack of CPU time. Its speed test can, because its other threads and the kernel's work for it outrank that
 // test.
-constexpr double kMinBusyCpuShare = 1.0 / kMaxDurationRatio;
+constexpr double kMinBusyCpuShare = 1.0 / kMaxPeerRatio;
 // Heartbeats that take longer point to the link, and only a much higher share then explains a long test.
 constexpr double kMaxNormalRoundTripSeconds = 0.25;
 constexpr double kMinSaturatedCpuShare = 0.5;
+constexpr double kMaxNormalLoopDelayShare = 0.1;
 
 template <typename Range, typename Getter>
 auto GetMedian(const Range& elements, Getter get_value) {
@@ -31,7 +31,7 @@ auto GetMedian(const Range& elements, Getter get_value) {
 
 // A slow link or disk is saturated too, but at a rate far below the one that its peers have reached.
 double GetMinBusyByteRate(double median_peak_bytes_per_second) {
-  return std::max(kMinBusyBytesPerSecond, median_peak_bytes_per_second / kMaxDurationRatio);
+  return std::max(kMinBusyBytesPerSecond, median_peak_bytes_per_second / kMaxPeerRatio);
 }
 
 }  // namespace
@@ -39,6 +39,7 @@ double GetMinBusyByteRate(double median_peak_bytes_per_second) {
 pb::NodeLoad GetMedianLoad(std::span<const pb::NodeLoad* const> loads) {
   pb::NodeLoad median;
   median.set_round_trip_seconds(GetMedian(loads, &pb::NodeLoad::round_trip_seconds));
+  median.set_loop_delay_share(GetMedian(loads, &pb::NodeLoad::loop_delay_share));
   median.set_bytes_per_second(GetMedian(loads, &pb::NodeLoad::bytes_per_second));
   median.set_peak_bytes_per_second(GetMedian(loads, &pb::NodeLoad::peak_bytes_per_second));
   median.set_peak_disk_bytes_per_second(GetMedian(loads, &pb::NodeLoad::peak_disk_bytes_per_second));
@@ -56,6 +57,8 @@ bool IsBusy(const pb::NodeLoad& load, const pb::NodeLoad& median_load) {
                                              kMinBusyRatio * median_load.bytes_per_second());
 }
 
+bool IsLoopDelayed(const pb::NodeLoad& load) { return load.loop_delay_share() > kMaxNormalLoopDelayShare; }
+
 std::vector<Speed> CompareSpeeds(std::span<const SpeedSample> samples, const pb::NodeLoad& median_load) {
   std::vector<Speed> speeds(samples.size(), Speed::kUnknown);
   std::vector<SpeedSample> completed(samples.begin(), samples.end());
@@ -68,8 +71,8 @@ std::vector<Speed> CompareSpeeds(std::span<const SpeedSample> samples, const pb:
   if (completed.size() < kMinSampleCount) return speeds;
 
   const Duration median_duration = GetMedian(completed, &SpeedSample::test_duration);
-  const Duration max_duration = std::max(kMaxNormalDuration, kMaxDurationRatio * median_duration);
-  const bool are_disks_fast = kMaxDurationRatio * median_load.disk_test().seconds() <= kMaxNormalDiskSeconds;
+  const Duration max_duration = std::max(kMaxNormalDuration, kMaxPeerRatio * median_duration);
+  const bool are_disks_fast = kMaxPeerRatio * median_load.disk_test().seconds() <= kMaxNormalDiskSeconds;
   std::ranges::transform(samples, speeds, speeds.begin(), [&](const SpeedSample& sample, Speed speed) {
     if (sample.test_duration == 0s) return speed;
     if (sample.test_duration <= kMaxNormalDuration && are_disks_fast && sample.load.blocked_seconds() > 0)
@@ -96,7 +99,9 @@ pb::NodeFault FindDiskFault(const pb::NodeLoad& load, const pb::NodeLoad& median
   const double median_seconds = median_load.disk_test().seconds();
   const pb::DiskTest& test = load.disk_test();
   if (!test.error().empty()) return CreateFault("its disk fails reads: " + test.error());
-  if (test.seconds() <= std::max(kMaxNormalDiskSeconds, kMaxDurationRatio * median_seconds) ||
+  // The test includes several waits for the CPU.
+  const double max_seconds = kMaxNormalDiskSeconds * (IsLoopDelayed(load) ? kMaxPeerRatio : 1);
+  if (test.seconds() <= std::max(max_seconds, kMaxPeerRatio * median_seconds) ||
       load.disk_bytes_per_second() >= GetMinBusyByteRate(median_load.peak_disk_bytes_per_second()))
     return {};
   return CreateFault(

@@ -10,6 +10,8 @@
 
 namespace snapknn::coordinator {
 
+// A node is faulty only if it does this many times worse than its peers.
+constexpr int kMaxPeerRatio = 6;
 // A shorter test is never slow.
 constexpr Duration kMaxNormalDuration = 120ms;
 // A shorter disk test is never slow.
@@ -33,6 +35,9 @@ enum class Speed : uint8_t {
 pb::NodeLoad GetMedianLoad(std::span<const pb::NodeLoad* const> loads);
 // Returns whether the node's own use of the CPU or the network explains a long speed test.
 bool IsBusy(const pb::NodeLoad& load, const pb::NodeLoad& median_load);
+
+// Returns whether the node's event loop is often late, so that everything that it times or answers is too.
+bool IsLoopDelayed(const pb::NodeLoad& load);
 
 // A node is slow if its test took several times as long as the median one, unless it is busy. If all nodes
 // are overloaded alike, none is slow, and if the median disk test takes long, none is blocked.

@@ -50,6 +50,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Call ScheduleTurn after appending. Output that is appended before the turn shares one write.
   OutputQueue& GetOutput() { return output_; }
   void ScheduleTurn();
+  // Runs a turn at once. Must not be called inside one.
+  void RunTurn();
 
   // Discards further input, and ends the output after the pending replies. The socket stays open until the
   // peer closes it, since closing it with unread input would reset the connection and lose the last reply.
@@ -72,7 +74,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   enum class State : uint8_t { kCreated, kHandshaking, kOpen, kClosed };
 
   void ContinueHandshake();
-  void RunTurn();
   void HandleReadable();
   bool CanRead() const;
   std::string_view ReadInput();

@@ -47,6 +47,7 @@ class PeerConnection : public Connection {
   Channel GetChannel() const { return channel_; }
   bool IsOutgoing() const { return is_outgoing_; }
   bool HasReceivedHello() const { return has_received_hello_; }
+  uint64_t CountRetransmissions() { return IsEstablished() ? net::CountRetransmissions(GetTcpSocket()) : 0; }
 
  private:
   bool ConsumeInput(std::string_view& input) override;

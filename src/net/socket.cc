@@ -17,6 +17,13 @@ void SetOption(TcpSocket& socket, int level, int name, int value) {
   setsockopt(socket.native_handle(), level, name, &value, sizeof(value));
 }
 
+tcp_info ReadTcpInfo(TcpSocket& socket) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  getsockopt(socket.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
+
 }  // namespace
 
 Socket::Socket(TcpSocket tcp, TlsContext* tls, Side side) : tcp_(std::move(tcp)) {
@@ -127,11 +134,10 @@ bool HasPeerEndedOutput(TcpSocket& socket) {
 }
 
 std::chrono::milliseconds GetTimeSinceLastSend(TcpSocket& socket) {
-  tcp_info info{};
-  socklen_t size = sizeof(info);
-  getsockopt(socket.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size);
-  return std::chrono::milliseconds(info.tcpi_last_data_sent);
+  return std::chrono::milliseconds(ReadTcpInfo(socket).tcpi_last_data_sent);
 }
+
+uint64_t CountRetransmissions(TcpSocket& socket) { return ReadTcpInfo(socket).tcpi_total_retrans; }
 
 void SetKeepAlive(TcpSocket& socket, std::chrono::seconds idle_time) {
   SetOption(socket, IPPROTO_TCP, TCP_KEEPIDLE, idle_time.count());

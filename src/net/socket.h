@@ -67,6 +67,9 @@ bool HasPeerEndedOutput(TcpSocket& socket);
 // For a socket that has sent nothing, this is the time since the kernel established the connection.
 std::chrono::milliseconds GetTimeSinceLastSend(TcpSocket& socket);
 
+// Returns the segments that the kernel has sent again on this connection.
+uint64_t CountRetransmissions(TcpSocket& socket);
+
 // Makes the kernel probe the peer after `idle_time` without traffic.
 void SetKeepAlive(TcpSocket& socket, std::chrono::seconds idle_time);
 

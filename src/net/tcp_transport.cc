@@ -80,6 +80,12 @@ uint64_t TcpTransport::GetTransferredByteCount() const {
   return byte_count;
 }
 
+uint64_t TcpTransport::CountRetransmissions(const Destination& destination, Channel channel) {
+  const auto& peers = outgoing_peers_[static_cast<size_t>(channel)];
+  const auto entry = peers.find(destination);
+  return entry == peers.end() ? 0 : entry->second->connection->CountRetransmissions();
+}
+
 void TcpTransport::HandleFrame(PeerConnection& connection, Frame frame) {
   const CallId call = frame.header.call_id;
   if (frame.header.type == FrameType::kRequest) {

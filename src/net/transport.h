@@ -13,8 +13,9 @@ namespace snapknn::net {
 
 // Each channel has its own connection to a peer, so that a bulk transfer cannot delay a heartbeat.
 // kBackground carries checkpoints and repairs, and queues few bytes in front of the other channels.
-enum class Channel : uint8_t { kControl, kBulk, kLookup, kBackground };
-constexpr size_t kChannelCount = 4;
+// kHeartbeat carries only the small calls that prove a node alive, so no client's request queues before them.
+enum class Channel : uint8_t { kControl, kBulk, kLookup, kBackground, kHeartbeat };
+constexpr size_t kChannelCount = 5;
 
 constexpr size_t kMaxPeerMessageBytes = size_t{1} << 30;
 
@@ -53,6 +54,8 @@ class Transport {
   virtual uint64_t GetSentByteCount() const = 0;
   // Returns the bytes that have passed this node's sockets so far, in both directions and on all channels.
   virtual uint64_t GetTransferredByteCount() const { return GetSentByteCount(); }
+  // Returns the packets that the current connection to `destination` has sent again, or 0 without one.
+  virtual uint64_t CountRetransmissions(const Destination& /*destination*/, Channel /*channel*/) { return 0; }
 
  private:
   Identity identity_;

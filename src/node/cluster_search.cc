@@ -15,8 +15,31 @@ pb::SearchView CreateView(const ClusterSearchContext& context) {
   return view;
 }
 
-rpc::CallOptions GetCallOptions(const ClusterSearchContext& context) {
-  return {SearchExecutor::kMaxRequestTime + SearchExecutor::kMaxCallTime + context.config.failure_timeout};
+// A busy node may need many seconds for a call, but answers pings meanwhile. A paused or cut-off one does
+// not.
+template <typename Reply>
+Task<Reply> CallNode(const ClusterSearchContext& context, rpc::NodeId node, rpc::Method method,
+                     const google::protobuf::MessageLite& request) {
+  const Duration failure_timeout = context.config.failure_timeout;
+  const net::Destination destination = context.topology->GetDestination(node);
+  std::stop_source stop;
+  SpawnTask(context.runtime, [=, &runtime = context.runtime, &rpc = context.rpc]() mutable -> Task<> {
+    const rpc::CallOptions options{failure_timeout / 3, stop.get_token()};
+    while (true) {
+      co_await SleepFor(runtime, failure_timeout / 6, options.stop);
+      if (stop.stop_requested()) co_return;
+      const auto reply =
+          co_await CatchError(rpc.Call<pb::Empty>(destination, rpc::Method::kPing, pb::Empty(), options));
+      if (!reply.IsOk()) stop.request_stop();
+    }
+  });
+  const Duration timeout = SearchExecutor::kMaxRequestTime + SearchExecutor::kMaxCallTime + failure_timeout;
+  Result<Reply> reply =
+      co_await CatchError(context.rpc.Call<Reply>(destination, method, request, {timeout, stop.get_token()}));
+  const bool has_ping_failed = !stop.request_stop();
+  if (has_ping_failed && !reply.IsOk())
+    throw Error(ErrorCode::kUnreachable, "{} does not answer", context.topology->GetMember(node).name());
+  co_return std::move(reply.GetValue());
 }
 
 // Returns each request's vector, which is empty for an absent user or item, and a user's exclusions.
@@ -42,8 +65,8 @@ Task<std::vector<Subject>> ReadSubjects(const ClusterSearchContext& context,
       subject.set_id(requests[index].subject_id);
       subject.set_is_item(requests[index].subject == SearchRequest::Subject::kItem);
     }
-    auto reply = co_await context.rpc.Call<pb::SearchSubjectsReply>(
-        topology.GetDestination(primary), rpc::Method::kReadSearchSubjects, request, GetCallOptions(context));
+    auto reply = co_await CallNode<pb::SearchSubjectsReply>(context, primary,
+                                                            rpc::Method::kReadSearchSubjects, request);
     SNAPKNN_CHECK(reply.subjects_size() == std::ssize(indices));
     for (int row = 0; row < reply.subjects_size(); ++row)
       subjects[indices[row]] = std::move(*reply.mutable_subjects(row));
@@ -102,8 +125,8 @@ Task<> SearchNode(const ClusterSearchContext& context, SearchQuery::Pass pass, r
     sent_queries.push_back(&query);
   }
   if (sent_queries.empty()) co_return;
-  const auto reply = co_await context.rpc.Call<pb::SearchItemsReply>(
-      context.topology->GetDestination(node), rpc::Method::kSearchItems, request, GetCallOptions(context));
+  const auto reply =
+      co_await CallNode<pb::SearchItemsReply>(context, node, rpc::Method::kSearchItems, request);
   SNAPKNN_CHECK(reply.neighbors_size() == request.queries_size());
   for (int index = 0; index < reply.neighbors_size(); ++index)
     sent_queries[index]->AddAnswer(pass, CopyArray<Neighbor>(reply.neighbors(index)));

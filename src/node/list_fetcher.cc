@@ -64,7 +64,17 @@ ListFetcher::ListFetcher(Runtime& runtime, net::Transport& transport, rpc::Rpc& 
       metric_(config.space.metric),
       k_(config.k),
       failure_timeout_(config.failure_timeout) {
-  rpc.ServeWithCallback(rpc::Method::kLookup, std::bind_front(&ListFetcher::AnswerQueries, this));
+  rpc.ServeWithCallback(rpc::Method::kLookup, std::bind_front(&ListFetcher::ServePeer, this));
+}
+
+void ListFetcher::ServePeer(std::string bytes, Callback<std::string> callback) {
+  // The peers replace the batches that time out, so the queue would otherwise grow without a bound.
+  const Duration deadline = runtime_.GetMonotonicTime() + failure_timeout_;
+  peer_scheduler_.RunWork([this, deadline, bytes = std::move(bytes), callback = std::move(callback)] {
+    if (runtime_.GetMonotonicTime() <= deadline) return AnswerQueries(bytes, callback);
+    callback(
+        Error(ErrorCode::kBusy, "the lookup has waited over {} ms behind others", failure_timeout_ / 1ms));
+  });
 }
 
 void ListFetcher::AnswerQueries(std::string_view bytes, const Callback<std::string>& callback) {

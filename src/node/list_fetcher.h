@@ -1,6 +1,7 @@
 // Reads users' lists as of a committed round, from this node's shards or from the nodes that hold them.
 #pragma once
 
+#include "base/request_scheduler.h"
 #include "node/coordinator_link.h"
 #include "node/list_reader.h"
 
@@ -63,6 +64,7 @@ class ListFetcher {
   void ScheduleFlush();
   void ReadQueuedLookups();
   void ForwardLookup(QueuedLookup lookup, std::span<const ListQuery> queries);
+  void ServePeer(std::string bytes, Callback<std::string> callback);
   // Takes packed ListQuery values, and replies with their lists in the wire format.
   void AnswerQueries(std::string_view bytes, const Callback<std::string>& callback);
 
@@ -85,6 +87,7 @@ class ListFetcher {
   const Metric metric_;
   const uint32_t k_;
   const Duration failure_timeout_;
+  RequestScheduler peer_scheduler_{runtime_};
   bool is_flush_scheduled_ = false;
   std::vector<QueuedLookup> queued_lookups_;
   std::vector<ListQuery> queued_queries_;  // These belong to queued_lookups_, in order.

@@ -22,6 +22,8 @@ void LoadMeter::RecordCounters(Duration now, const ResourceUsage& usage, uint64_
     };
     const double cpu_seconds = usage.cpu_seconds - previous.cpu_seconds;
     load_.set_cpu_share(average_rate(load_.cpu_share(), cpu_seconds / compute_thread_count_, 1));
+    load_.set_loop_delay_share(
+        average_rate(load_.loop_delay_share(), (usage.loop_delay_time - previous.loop_delay_time) / 1.0s, 3));
     load_.set_bytes_per_second(
         average_rate(load_.bytes_per_second(), network_bytes - counters_->network_bytes, 1));
     load_.set_peak_bytes_per_second(std::max(load_.peak_bytes_per_second(), load_.bytes_per_second()));

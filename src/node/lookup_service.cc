@@ -8,7 +8,8 @@ LookupService::LookupService(Runtime& runtime, uint32_t k, engine::Engine& engin
       engine_(engine),
       link_(link),
       fetcher_(fetcher),
-      slicer_(runtime, std::bind_front(&LookupService::StartSmallLookup, this)) {}
+      slicer_(runtime, std::bind_front(&LookupService::StartSmallLookup, this)),
+      refresh_scheduler_(runtime) {}
 
 std::optional<Error> LookupService::ValidateRequest(const LookupRequest& request) const {
   if (request.count > k_)
@@ -40,14 +41,21 @@ void LookupService::StartSmallLookup(const LookupRequest& request, Callback<Look
   }
   ++waiting_count;
   link_.RefreshPublication(
-      [this, is_latest, &waiting_count, request, callback = std::move(callback)](bool is_refreshed) mutable {
-        --waiting_count;
-        if (is_latest && !is_refreshed && !link_.IsPublicationCurrent()) {
-          return callback(
-              Error(ErrorCode::kTryAgain, "the newest snapshot is unknown: {}", link_.GetLastFailure()));
-        }
-        AnswerRequest(request, std::move(callback));
+      [this, request = request, callback = std::move(callback)](bool is_refreshed) mutable {
+        refresh_scheduler_.RunWork(
+            [this, is_refreshed, request = std::move(request), callback = std::move(callback)]() mutable {
+              ResumeLookup(request, is_refreshed, std::move(callback));
+            });
       });
+}
+
+void LookupService::ResumeLookup(const LookupRequest& request, bool is_refreshed,
+                                 Callback<LookupReply>&& callback) {
+  --waiting_counts_[static_cast<size_t>(request.mode)];
+  if (request.mode == LookupRequest::Mode::kLatest && !is_refreshed && !link_.IsPublicationCurrent())
+    return callback(
+        Error(ErrorCode::kTryAgain, "the newest snapshot is unknown: {}", link_.GetLastFailure()));
+  AnswerRequest(request, std::move(callback));
 }
 
 void LookupService::AnswerRequest(const LookupRequest& request, Callback<LookupReply>&& callback) {

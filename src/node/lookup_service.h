@@ -19,6 +19,7 @@ class LookupService {
   // Returns whether the node knows of a snapshot at least as new as request.snapshot.
   bool IsSnapshotKnown(const LookupRequest& request) const;
   void StartSmallLookup(const LookupRequest& request, Callback<LookupReply>&& callback);
+  void ResumeLookup(const LookupRequest& request, bool is_refreshed, Callback<LookupReply>&& callback);
   void AnswerRequest(const LookupRequest& request, Callback<LookupReply>&& callback);
 
   const uint32_t k_;
@@ -26,6 +27,7 @@ class LookupService {
   CoordinatorLink& link_;
   ListFetcher& fetcher_;
   LookupSlicer slicer_;
+  RequestScheduler refresh_scheduler_;  // One heartbeat may release any number of lookups.
   // The lookups of each mode that wait for the coordinator. Later ones must not overtake them.
   std::array<size_t, 3> waiting_counts_{};
 };

@@ -144,6 +144,44 @@ TEST_P(StallTest, ReplacesACoordinatorThatIsPausedMostOfTheTime) {
   EXPECT_EQ(GetNodeState(GetPeer(1), coordinator_), "quarantined");
 }
 
+TEST_P(StallTest, KeepsTheCoordinatorIfAllNodesArePausedAlike) {
+  const uint64_t quarantine_count = GetProbeCounts()["node_quarantined"];
+  for (int index = 0; index < 40; ++index) {
+    const bool is_paused = index % 2 == 0;
+    for (size_t machine = 0; machine < kNodeCount; ++machine) cluster_->SetPaused(machine, is_paused);
+    AdvanceTime(is_paused ? 400ms + GetParam() * 200ms : 50ms);
+  }
+  AdvanceTime(5s);
+  EXPECT_EQ(GetProbeCounts()["node_quarantined"], quarantine_count);
+  EXPECT_THAT(GetObservedStatus().problems(), testing::IsEmpty());
+}
+
+TEST_P(StallTest, QuarantinesANodeThatLosesPackets) {
+  cluster_->GetNetwork().SetLossProbability(GetTarget(), GetParam() < 2 ? 0.3 : 0.1);
+  ExpectOneDelay(GetTarget(), "(its link loses packets|its CPU or network|.*cannot reach)",
+                 [&] { cluster_->GetNetwork().SetLossProbability(GetTarget(), 0); });
+}
+
+TEST_P(StallTest, KeepsAllNodesIfAllLinksLosePacketsAlike) {
+  const uint64_t epoch = GetObservedStatus().epoch();
+  for (size_t machine = 0; machine < kNodeCount; ++machine)
+    cluster_->GetNetwork().SetLossProbability(machine, 0.004 * (1 + GetParam()));
+  AdvanceTime(1min);
+  EXPECT_EQ(GetObservedStatus().epoch(), epoch);
+}
+
+TEST_P(StallTest, EndsASearchBesideAPausedNodeWithinAboutTheFailureTimeout) {
+  const auto search_items = [&] {
+    return RunCall(
+        cluster_->CallWithCallback<LookupReply>(GetPeer(1), [](Node& node, Callback<LookupReply> callback) {
+          node.StartSearch({.subject = SearchRequest::Subject::kUser, .subject_id = 1}, std::move(callback));
+        }));
+  };
+  ASSERT_EQ(DescribeResult(search_items()), "OK");
+  cluster_->SetPaused(GetTarget(), true);
+  EXPECT_LT(MeasureTimeUntil([&] { return search_items().IsOk(); }) / 1.0s, 5);
+}
+
 TEST_P(StallTest, KeepsOutANodeThatCrashesInALoop) {
   const Duration restart_delay = GetParam() < 4 ? 100ms : 4s;
   const auto crash_target = [&] {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/system_limits.h"
+
 namespace snapknn {
 
 Tuning CreateTuning(uint64_t memory_limit_bytes, size_t thread_count) {
@@ -32,6 +34,7 @@ Tuning CreateTuning(uint64_t memory_limit_bytes, size_t thread_count) {
   tuning.max_unpacked_segment_count = std::min(tuning.max_unpacked_segment_count, memory_limit_bytes / 4000);
   tuning.client_buffer_bytes = std::min(tuning.client_buffer_bytes, memory_limit_bytes / 16);
   tuning.max_export_reply_bytes = memory_limit_bytes / 16;
+  tuning.speed_test_thread_count = std::min<size_t>(thread_count, CountUsableCores());
   return tuning;
 }
 

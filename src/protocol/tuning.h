@@ -71,6 +71,8 @@ struct Tuning {
   uint64_t backlog_request_count = 1 << 20;
   // The dependent hash operations of a node's speed test, which take about 20 ms.
   uint32_t speed_test_hash_count = 6'000'000;
+  // The threads that each run them. CreateTuning sets it to the compute threads that can run at once.
+  uint32_t speed_test_thread_count = 1;
   // The bytes of requests and replies that a node buffers for all of its clients.
   uint64_t client_buffer_bytes = 1 << 30;
   // The largest reply to a KNN.EXPORT without a cursor.

@@ -36,6 +36,7 @@ enum class Method : uint8_t {
   kSearchItems = 30,             // SearchItemsRequest -> SearchItemsReply
   kPing = 31,                    // Empty -> Empty
   kRecordCommit = 32,            // metadata::RecordCommitRequest -> nothing
+  kRunLossTests = 35,            // LossTestsRequest -> LossTestsReply
   kPersistRevision = 39,         // Revision -> Empty
   kWriteBackgroundSegment = 40,  // Like kWriteSegment, but yields to it
   kReadBackgroundSegment = 41,   // Like kReadSegment, but yields to it

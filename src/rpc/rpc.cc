@@ -9,8 +9,11 @@ net::Channel GetChannel(Method method) {
     case Method::kInspect:
     case Method::kReadSearchSubjects:
     case Method::kSearchItems:
-    case Method::kPing:  // It must not wait behind the large reply of a step.
       return net::Channel::kLookup;
+    case Method::kHeartbeat:
+    case Method::kPing:
+    case Method::kRecordCommit:
+      return net::Channel::kHeartbeat;
     case Method::kGetManifest:
     case Method::kDeliverRows:
     case Method::kWriteSegment:
@@ -45,6 +48,10 @@ void Rpc::SetClusterId(uint64_t cluster_id) {
 Duration Rpc::GetTransferTimeout(uint64_t byte_count) const {
   constexpr Duration kTimePerByte = 500ns;
   return 3 * failure_timeout_ + kTimePerByte * byte_count;
+}
+
+uint64_t Rpc::CountRetransmissions(const net::Destination& destination, Method method) {
+  return transport_.CountRetransmissions(destination, GetChannel(method));
 }
 
 void Rpc::ObservePlacement(const pb::Placement& placement) {

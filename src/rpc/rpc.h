@@ -28,6 +28,8 @@ class Rpc {
 
   // Returns a timeout that a healthy peer meets for a call that moves `byte_count` bytes.
   Duration GetTransferTimeout(uint64_t byte_count) const;
+  // Returns Transport::CountRetransmissions for the connection that carries `method`.
+  uint64_t CountRetransmissions(const net::Destination& destination, Method method);
 
   // Closes the idle connections to each member that has failed, returned or restarted. A power loss or a
   // partition can leave them half-open, and the next call on each would fail.

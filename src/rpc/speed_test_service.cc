@@ -1,6 +1,9 @@
 #include "rpc/speed_test_service.h"
 
+#include <atomic>
+
 #include "base/hash.h"
+#include "rpc/loss_test_service.h"
 
 namespace snapknn::rpc {
 namespace {
@@ -11,7 +14,11 @@ constexpr size_t kPayloadBytes = 64 << 10;
 }  // namespace
 
 SpeedTestService::SpeedTestService(Runtime& runtime, Rpc& rpc, const Tuning& tuning)
-    : runtime_(runtime), rpc_(rpc), hash_count_(tuning.speed_test_hash_count) {
+    : runtime_(runtime),
+      rpc_(rpc),
+      hash_count_(tuning.speed_test_hash_count),
+      thread_count_(tuning.speed_test_thread_count) {
+  ServeLossTests(runtime, rpc);
   rpc.ServeInline(Method::kPing, [](const std::string&) { return std::string(); });
   rpc.ServeBytes(Method::kRunSpeedTest, [this](std::string payload) { return RunTest(std::move(payload)); });
   rpc.Serve<pb::TimeSpeedTestsRequest>(Method::kTimeSpeedTests, [this](pb::TimeSpeedTestsRequest request) {
@@ -21,11 +28,20 @@ SpeedTestService::SpeedTestService(Runtime& runtime, Rpc& rpc, const Tuning& tun
 
 Task<std::string> SpeedTestService::RunTest(std::string payload) {
   if (payload.empty()) co_return payload;
-  co_await RunJob(runtime_, Pool::kSpeedTest, [&] {
+  // Without this, the tests of a node that is short of CPU time would queue up and take all of it.
+  std::atomic<bool> has_timed_out = false;
+  const Runtime::TimerId timer = runtime_.StartTimer(kSpeedTestTimeout, [&] { has_timed_out = true; });
+  std::atomic<uint64_t> hash_sum = 0;
+  const auto compute_hash = [&] {
     uint64_t hash = payload.size();
-    for (uint32_t index = 0; index < hash_count_; ++index) hash = MixBits(hash);
-    AppendValue(payload, hash);
-  });
+    for (uint32_t index = 0; index < hash_count_ && (index % 4096 != 0 || !has_timed_out); ++index)
+      hash = MixBits(hash);
+    hash_sum += hash;
+  };
+  co_await RunConcurrently(runtime_, thread_count_,
+                           [&](size_t) { return RunJob(runtime_, Pool::kSpeedTest, compute_hash); });
+  runtime_.CancelTimer(timer);
+  AppendValue(payload, hash_sum.load());
   co_return payload;
 }
 

@@ -10,8 +10,8 @@ namespace snapknn::rpc {
 
 constexpr Duration kSpeedTestTimeout = 1s;
 
-// Serves Method::kPing, Method::kRunSpeedTest, and Method::kTimeSpeedTests, which calls the latter on other
-// nodes.
+// Serves Method::kPing, Method::kRunLossTests, Method::kRunSpeedTest, and Method::kTimeSpeedTests, which
+// calls the latter on other nodes.
 class SpeedTestService {
  public:
   SpeedTestService(Runtime& runtime, Rpc& rpc, const Tuning& tuning);
@@ -23,6 +23,7 @@ class SpeedTestService {
   Runtime& runtime_;
   Rpc& rpc_;
   const uint32_t hash_count_;
+  const uint32_t thread_count_;
 };
 
 }  // namespace snapknn::rpc

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "base/request_scheduler.h"
 #include "net/socket.h"
 #include "node/service.h"
 #include "server/arrival_time.h"
@@ -67,6 +68,8 @@ struct FrontEnd {
   size_t excess_http_connection_count = 0;
   uint64_t last_connection_id = 0;
   size_t buffered_byte_count = 0;  // The sum of every BufferCharge.
+  size_t running_user_count = 0;   // The users of the running lookups of all RESP connections.
+  RequestScheduler scheduler{runtime};
   TrafficCounters counters;
   ArrivalClock arrival_clock{runtime};
   node::LookupHistogram& lookup_latencies = service.GetLookupHistogram();

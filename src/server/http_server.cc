@@ -90,6 +90,7 @@ Task<HttpReply> AnswerRequest(FrontEnd& front_end, HttpClientInfo client, Stream
   std::optional<HttpReply> refusal = CheckHttpHeader(front_end.credentials, client, request, route);
   if (!refusal) refusal = co_await ReadBody(front_end, stream, buffer, parser, charge, state.arrival);
   if (refusal) co_return *std::move(refusal);
+  if (route->purpose == HttpRoute::kService) co_await front_end.scheduler.WaitForTime();
   std::string argument =
       route->path.ends_with('/') ? path.substr(route->path.size()) : std::move(request.body());
   const node::RequestOrigin origin = front_end.CreateOrigin(

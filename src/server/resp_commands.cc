@@ -59,6 +59,8 @@ void RespConnection::RunGet(Arguments arguments) {
     if (!number) return;
     replies_.back().format = format;
     replies_.back().receive_time = *request.receive_time;
+    replies_.back().user_count = request.user_ids.size();
+    front_end_.running_user_count += request.user_ids.size();
     ++running_lookup_count_;
     front_end_.service.StartLookup(request, [this, number = *number](Result<node::LookupReply> result) {
       CompleteLookup(number, result);
@@ -68,11 +70,12 @@ void RespConnection::RunGet(Arguments arguments) {
 
 void RespConnection::CompleteLookup(uint64_t number, Result<node::LookupReply>& result) {
   --running_lookup_count_;
+  const PendingReply& reply = replies_[number - first_reply_number_];
+  front_end_.running_user_count -= reply.user_count;
   if (IsClosed()) {
     if (running_lookup_count_ == 0) closed_self_.reset();
     return;
   }
-  const PendingReply& reply = replies_[number - first_reply_number_];
   if (answered_lookups_.empty() || answered_lookups_.back().first != reply.receive_time)
     answered_lookups_.emplace_back(reply.receive_time, 0);
   ++answered_lookups_.back().second;

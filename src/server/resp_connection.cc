@@ -4,6 +4,9 @@ namespace snapknn::server {
 namespace {
 
 constexpr size_t kMaxPendingReplies = 8192;
+// With this many users in a node's running lookups, pipelines wait for their replies. Peers answer that many
+// in some milliseconds, so a longer queue would only add latency.
+constexpr size_t kMaxRunningUserCount = 16'384;
 constexpr size_t kReplyOverheadBytes = 256;  // Covers a PendingReply and the text of an error.
 constexpr size_t kPipelineShareDivisor = 16;
 constexpr size_t kMaxOutputBytes = 4 << 20;
@@ -92,6 +95,18 @@ bool RespConnection::IsBufferFull() {
          GetOutput().GetByteCount() >= std::min(share_bytes, kMaxOutputBytes);
 }
 
+bool RespConnection::TryAcquireLoopTime() {
+  if (is_waiting_for_slice_) return false;
+  if (running_lookup_count_ > 0 && front_end_.running_user_count >= kMaxRunningUserCount) return false;
+  if (parser_.GetPartialByteCount() > 0 || front_end_.scheduler.HasTime()) return true;
+  is_waiting_for_slice_ = true;
+  front_end_.scheduler.DeferWork([self = GetSelf()] {
+    self->is_waiting_for_slice_ = false;
+    self->RunTurn();
+  });
+  return false;
+}
+
 bool RespConnection::CanStart(Kind kind) const {
   return replies_.empty() || (kind == running_kind_ && kind != Kind::kExclusive);
 }
@@ -111,7 +126,7 @@ bool RespConnection::ConsumeInput(std::string_view& input) {
     }
     if (is_last_command_) CloseAfterReplies();
     if (input.empty() || IsClosing()) break;
-    if (IsBufferFull()) return false;
+    if (IsBufferFull() || !TryAcquireLoopTime()) return false;
     const size_t input_size = input.size();
     const RespParser::Status status =
         parser_.ParseCommand(input, role_ == Role::kNone ? kAnonymousLimits : limits);

@@ -41,9 +41,10 @@ class RespConnection : public net::Connection {
   struct PendingReply {
     size_t byte_count;  // What the request or its expected reply is charged.
     std::optional<std::string> bytes;
-    // Only lookups use these two.
+    // Only lookups use these three.
     LookupFormat format;
     Duration receive_time;
+    size_t user_count;
   };
 
   bool ConsumeInput(std::string_view& input) override;
@@ -58,6 +59,8 @@ class RespConnection : public net::Connection {
   void StartStallTimer();
   void UpdateCharge();
   bool IsBufferFull();
+  // Returns false if the next command must wait for its share of the event loop. A turn then follows.
+  bool TryAcquireLoopTime();
   bool CanStart(Kind kind) const;
   // Calls `start` now, or once the earlier commands allow it. No further input is read until then.
   template <typename Function>
@@ -136,6 +139,7 @@ class RespConnection : public net::Connection {
   std::stop_source closed_;
   RespParser parser_;
   Role role_ = front_end_.credentials.GetAnonymousRole();
+  bool is_waiting_for_slice_ = false;
   bool is_resp3_ = false;
   bool is_in_transaction_ = false;
   bool is_last_command_ = false;  // The client must reconnect, since no later write could succeed.

@@ -33,7 +33,8 @@ void Network::TransmitMessage(size_t source, size_t destination, net::Transport:
       cut_counts_.contains({source, destination}) || random.DrawBool(conditions_.straggler_probability);
   const Duration latency =
       is_slow ? random.DrawDuration(50ms, 5s) : random.DrawDuration(10us, conditions_.max_latency);
-  scheduler_.ScheduleEvent(latency, [=, this, &random, deliver = std::move(deliver)]() mutable {
+  const Duration delay = latency + DrawRetransmissionDelay(destination, call);
+  scheduler_.ScheduleEvent(delay, [=, this, &random, deliver = std::move(deliver)]() mutable {
     if (cut_counts_.contains({source, destination})) {
       if (random.DrawBool(0.3)) return FailCall(call, DrawFailureDelay());
       return TransmitMessage(source, destination, call, std::move(deliver));
@@ -46,6 +47,20 @@ void Network::TransmitMessage(size_t source, size_t destination, net::Transport:
     }
     deliver();
   });
+}
+
+// A reply carries the acknowledgment of its request, so the caller retransmits after either is lost.
+Duration Network::DrawRetransmissionDelay(size_t destination, net::Transport::CallId call) {
+  const double probability = loss_probabilities_[destination];
+  Duration delay{};
+  for (Duration timeout = 200ms; probability > 0 && scheduler_.GetRandom().DrawBool(probability);
+       timeout *= 2)
+    delay += timeout;
+  const auto entry = delay > 0s ? calls_.find(call) : calls_.end();
+  if (entry != calls_.end() && transports_.contains(entry->second.caller))
+    ++transports_[entry->second.caller]
+          ->retransmission_counts_[{entry->second.callee, entry->second.channel}];
+  return delay;
 }
 
 // A reset arrives at once; without one, only a keepalive timeout ends the connection.
@@ -103,6 +118,10 @@ net::Transport::CallId SimulatedTransport::StartCall(const net::Destination& des
                              if (channel == net::Channel::kBulk) network.scheduler_.PassFaultPoint(callee);
                            });
   return call;
+}
+
+uint64_t SimulatedTransport::CountRetransmissions(const net::Destination& destination, net::Channel channel) {
+  return retransmission_counts_[{ParseMachineAddress(destination.address), channel}];
 }
 
 void SimulatedTransport::ServeRequest(CallId call, net::Identity expected_identity, uint8_t method,

@@ -38,6 +38,8 @@ class Network {
   // machine's own calls still get their replies.
   void BlockCalls(size_t machine, Duration failure_delay) { blocked_callees_[machine] = failure_delay; }
   void UnblockCalls(size_t machine) { blocked_callees_.erase(machine); }
+  // Drops each packet to `machine` with `probability`. As in TCP, it is sent again after a doubling timeout.
+  void SetLossProbability(size_t machine, double probability) { loss_probabilities_[machine] = probability; }
   // Acknowledges the selected requests without serving them. No real network does that, so it stands for a
   // bug.
   using RequestPredicate = std::function<bool(size_t callee, uint8_t method, std::string_view request)>;
@@ -57,6 +59,7 @@ class Network {
   // Runs `deliver` when a message arrives, or fails `call`. Messages wait at a cut, as with TCP.
   void TransmitMessage(size_t source, size_t destination, net::Transport::CallId call,
                        std::function<void()> deliver);
+  Duration DrawRetransmissionDelay(size_t destination, net::Transport::CallId call);
   void FailCall(net::Transport::CallId call, Duration delay);
   void CompleteCall(net::Transport::CallId call, Result<std::string> result);
   Duration DrawFailureDelay();
@@ -66,6 +69,7 @@ class Network {
   std::map<std::pair<size_t, size_t>, int> cut_counts_;
   std::map<std::pair<size_t, size_t>, size_t> redirections_;
   std::map<size_t, Duration> blocked_callees_;
+  std::map<size_t, double> loss_probabilities_;
   RequestPredicate is_discarded_;
   std::map<size_t, SimulatedTransport*> transports_;  // By machine.
   std::map<net::Transport::CallId, Call> calls_;
@@ -84,6 +88,7 @@ class SimulatedTransport : public net::Transport {
   void CloseIdleConnections(const net::Destination& /*destination*/) override {
   }  // Calls share no connection.
   uint64_t GetSentByteCount() const override { return sent_byte_count_; }
+  uint64_t CountRetransmissions(const net::Destination& destination, net::Channel channel) override;
 
   // Drops the handler and the callbacks, and fails the calls that this process is serving.
   void Disconnect();
@@ -101,6 +106,7 @@ class SimulatedTransport : public net::Transport {
   Handler handler_;
   std::map<CallId, Callback<std::string>> callbacks_;
   uint64_t sent_byte_count_ = 0;
+  std::map<std::pair<size_t, net::Channel>, uint64_t> retransmission_counts_;  // By callee and channel.
 };
 
 }  // namespace snapknn::simulation

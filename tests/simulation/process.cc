@@ -46,13 +46,18 @@ ResourceUsage Process::GetResourceUsage() {
     usage_.compute_cpu_seconds += seconds;
   usage_.disk_transfer_bytes += static_cast<uint64_t>(seconds * conditions_.disk_bytes_per_second);
   usage_.memory_limit_bytes = conditions_.memory_limit_bytes;
+  usage_.loop_delay_time = GetLoopDelayTime();
   return usage_;
 }
 
 Runtime::TimerId Process::StartTimer(Duration delay, std::function<void()> callback) {
   const TimerId timer = ++last_id_;
   if (is_halted_) return timer;
-  callbacks_.emplace(timer, std::move(callback));
+  const Duration due_time = GetMonotonicTime() + std::clamp<Duration>(delay, 0s, kMaxTimerDelay);
+  callbacks_.emplace(timer, [this, due_time, callback = std::move(callback)] {
+    RecordTimerDelay(due_time);
+    callback();
+  });
   const auto true_delay =
       std::chrono::ceil<Duration>(std::min(delay, kMaxTimerDelay) / conditions_.clock_rate);
   scheduler_.ScheduleEvent(true_delay, [weak_process = weak_from_this(), timer] {
