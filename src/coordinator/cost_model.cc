@@ -43,13 +43,14 @@ void UpdateRowCost(pb::RowCost& cost, const RoundSample::Step& step, double seco
   const double sample = std::clamp(estimate, seconds / std::max(step.row_count, step.computed_row_count),
                                    seconds / step.computed_row_count);
   // A long round with few rows has stalled or has a large fixed cost. Only many rows can show that a row
-  // costs more than an unmeasured one, and up to that cost the estimate can always rise by a bounded factor.
+  // costs more than an unmeasured one, and up to that cost the estimate can rise by a bounded factor if
+  // the rows could explain a significant time.
   double signal_seconds = predicted_seconds;
   if (sample > estimate)
     signal_seconds = std::min(signal_seconds, step.computed_row_count * kUnmeasuredRowSeconds);
   const double signal_ratio = std::min(1.0, signal_seconds / noise_seconds);
   double seconds_per_row = std::lerp(estimate, sample, signal_ratio * signal_ratio);
-  if (seconds > noise_seconds)
+  if (seconds > noise_seconds && step.computed_row_count * kUnmeasuredRowSeconds > kMinWorkSeconds)
     seconds_per_row =
         std::max(seconds_per_row, std::min({sample, kBudgetRatio * estimate, kUnmeasuredRowSeconds}));
   // An estimate that is too low delays a snapshot, so it falls only halfway to each sample.

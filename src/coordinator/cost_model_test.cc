@@ -27,11 +27,11 @@ TEST_F(CostModelTest, ACostRisesAtOnceAndFallsHalfway) {
   EXPECT_NEAR(RecordSearches(10'000, 10'000, 1s).per_search, 300e-6, 1e-6);
 }
 
-TEST_F(CostModelTest, ASmallRoundThatStallsRaisesTheCostOfARowByABoundedFactor) {
+TEST_F(CostModelTest, ASmallRoundThatStallsHardlyChangesTheCostOfARow) {
   RecordSearches(10'000, 10'000, 1s);
-  EXPECT_NEAR(RecordSearches(3, 3, 5s).per_search, 400e-6, 1e-6);
+  EXPECT_NEAR(RecordSearches(3, 3, 5s).per_search, 100e-6, 1e-6);
   for (int round = 0; round < 20; ++round) RecordSearches(3, 3, 5s);
-  EXPECT_LT(EstimateRoundCosts(head_).per_search, 2e-3);
+  EXPECT_LT(EstimateRoundCosts(head_).per_search, 110e-6);
 }
 
 TEST_F(CostModelTest, RecoversFromAnEstimateThatMakesEveryRoundLookSmall) {
@@ -80,7 +80,10 @@ TEST_F(CostModelTest, ARefreshProceedsInSmallStepsIfRefillingAllListsWouldBeExpe
     cost->set_joined_row_count(100'000);
   }
   EXPECT_LT(RecordSearches(100'000, 100'000, 500ms).per_item * kItemCount, 1);
-  EXPECT_GT(RecordSearches(100'000, 100'000, 10s).per_item * kItemCount, 9);
+  const double refresh_seconds = RecordSearches(100'000, 100'000, 10s).per_item * kItemCount;
+  // A third of the items may exhaust the reserves. The round of a cutoff gets at most half of that.
+  EXPECT_LE(kMinBudgetSeconds / refresh_seconds, 1.0 / 6);
+  EXPECT_NEAR(kMaxDeferredSeconds / refresh_seconds, 0.5, 1e-3);
 }
 
 TEST_F(CostModelTest, AnItemPaysForTheReservesThatItUsesBeforeAnyListNeedsARefill) {

@@ -39,6 +39,7 @@ PartitionTransfer::Options PartitionMover::CreateOptions(bool is_move) const {
 
 Task<> PartitionMover::RunTransferStep(PartitionTransfer& transfer, bool sends_page) {
   transfer.RecordStep((co_await steps_.RunStep(transfer.CreateStep(sends_page))).replies);
+  CountProbe("transfer_step");
 }
 
 void PartitionMover::LogTransfer(std::string_view verb, const PartitionTransfer& transfer,

@@ -51,8 +51,8 @@ class WritePacerTest : public ::testing::Test {
 TEST_F(WritePacerTest, ItemsKeepTheirShareWhileUsersWait) {
   StartWrite("first users", 0, 1500);
   StartWrite("second users", 0, 1500);
-  StartWrite("first items", 190, 0);
-  StartWrite("second items", 190, 0);
+  StartWrite("first items", 200, 0);
+  StartWrite("second items", 200, 0);
   EXPECT_THAT(admitted_names_, ElementsAre("first users", "first items", "second items"));
   EXPECT_EQ(pacer_.GetAllowance().user_count(), 0);
 

@@ -107,6 +107,16 @@ TEST_P(FailoverTest, EndsAQuarantineWhenTooFewOtherNodesRemain) {
   EXPECT_EQ(GetNodeState(coordinator_, GetPeer(0)), "live");
 }
 
+TEST_P(FailoverTest, NodeOnProbationIsSoonLiveWhenTooFewOtherNodesRemain) {
+  SetSlow(GetPeer(0), true);
+  MeasureVisibilitySeconds(coordinator_);
+  ASSERT_EQ(GetNodeState(coordinator_, GetPeer(0)), "quarantined");
+  SetSlow(GetPeer(0), false);  // Its probation would take 9 s.
+  cluster_->KillProcess(GetPeer(1));
+  cluster_->KillProcess(GetPeer(2));
+  EXPECT_LT(MeasureTimeUntil([&] { return GetNodeState(coordinator_, GetPeer(0)) == "live"; }) / 1.0s, 6);
+}
+
 TEST_P(FailoverTest, QuarantinesOneSideOfAPartialPartitionAtOnce) {
   for (const size_t first : {GetPeer(0), GetPeer(1)}) {
     for (const size_t second : {GetPeer(2), GetPeer(3)}) ChangeCutCount(first, second, 1);

@@ -20,6 +20,9 @@ void Disk::WriteFile(const std::string& name, std::string_view contents) {
   }
   SetFile(name, ShareBytes(std::string(contents)));
   directory_.durable_states.erase(name);
+  // This write has synced the directory. Only corrupt files rely on that, since they count as a lost disk.
+  for (const auto& [corrupt_name, size] : std::exchange(directory_.durable_corrupt_files, {}))
+    directory_.durable_states.erase(corrupt_name);
   scheduler_.PassFaultPoint(machine_);
 }
 
@@ -71,9 +74,17 @@ void Disk::ReattachDirectory() {
 void Disk::LosePower() {
   Random& random = scheduler_.GetRandom();
   const double undo_probability = random.DrawOneOf({0.05, 0.5, 1.0});
+  auto corrupt_files = std::exchange(directory_.durable_corrupt_files, {});
   for (auto& [name, contents] : std::exchange(directory_.durable_states, {})) {
-    if (random.DrawBool(undo_probability)) SetFile(name, std::move(contents));
+    if (!random.DrawBool(undo_probability)) continue;
+    SetFile(name, std::move(contents));
+    directory_.corrupt_files.insert(corrupt_files.extract(name));
   }
+}
+
+std::optional<uint64_t> Disk::GetOriginalSize(const std::string& name) const {
+  const auto file = directory_.corrupt_files.find(name);
+  return file == directory_.corrupt_files.end() ? std::nullopt : std::optional(file->second);
 }
 
 std::string Disk::CorruptFile() {
@@ -82,6 +93,7 @@ std::string Disk::CorruptFile() {
   const std::string name = random.DrawElement(directory_.files).first;
   std::string contents = *directory_.files[name];
   if (contents.empty()) return "";
+  directory_.corrupt_files.try_emplace(name, contents.size());
   const size_t offset = random.DrawIndex(contents.size());
   if (random.DrawBool(0.2)) {
     contents.resize(offset);
@@ -89,12 +101,11 @@ std::string Disk::CorruptFile() {
     contents[offset] = static_cast<char>(contents[offset] ^ (1 << random.DrawIndex(8)));
   }
   directory_.files[name] = ShareBytes(std::move(contents));
-  directory_.corrupt_names.insert(name);
   return name;
 }
 
 void Disk::SetFile(const std::string& name, SharedBytes contents) {
-  directory_.corrupt_names.erase(name);
+  directory_.corrupt_files.erase(name);
   if (contents) {
     unremoved_names_.insert(name);
     directory_.files[name] = std::move(contents);
@@ -103,13 +114,11 @@ void Disk::SetFile(const std::string& name, SharedBytes contents) {
   }
 }
 
-// A corrupt version is not restored, since the fault limits no longer account for it. Its replacement then
-// survives, because undoing a rename never removes a name that was durable before.
 void Disk::SetFileWithoutSync(const std::string& name, SharedBytes contents) {
   const auto file = directory_.files.find(name);
   const SharedBytes old_contents = file == directory_.files.end() ? nullptr : file->second;
-  directory_.durable_states.try_emplace(name,
-                                        directory_.corrupt_names.contains(name) ? contents : old_contents);
+  if (directory_.durable_states.try_emplace(name, old_contents).second)
+    directory_.durable_corrupt_files.insert(directory_.corrupt_files.extract(name));
   SetFile(name, std::move(contents));
 }
 

@@ -55,15 +55,21 @@ class Disk : public FileSystem {
   void LosePower();
   // Flips a bit of a random file, or truncates it. Returns the file's name, or "" if there is no file.
   std::string CorruptFile();
-  // Returns whether a corrupted file has been neither removed nor replaced.
-  bool HasCorruptFiles() const { return !directory_.corrupt_names.empty(); }
+  // Returns whether a corrupted file exists, or a power loss could restore one.
+  bool HasCorruptFiles() const {
+    return !directory_.corrupt_files.empty() || !directory_.durable_corrupt_files.empty();
+  }
+  // Returns the size before the corruption, or nothing if the file is intact.
+  std::optional<uint64_t> GetOriginalSize(const std::string& name) const;
 
  private:
   struct Directory {
     Image files;
     Image durable_states;  // These are the synced contents of the files with an unsynced change, or null if
                            // absent.
-    std::set<std::string> corrupt_names;
+    // These map the names of the corrupt entries of `files` and of `durable_states` to their original sizes.
+    std::map<std::string, uint64_t> corrupt_files;
+    std::map<std::string, uint64_t> durable_corrupt_files;
   };
 
   // Null `contents` remove the file.

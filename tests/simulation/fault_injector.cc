@@ -36,16 +36,25 @@ void FaultInjector::StartFaults() {
   tasks_.StartPeriodicTask(2s, [this] { return TrackRepairs(); });
 }
 
+// The status omits corruption that no read has found, so up to two disks may still be damaged.
+size_t FaultInjector::DrawLastingTarget() {
+  std::vector<size_t> machines;
+  std::ranges::copy_if(cluster_.GetMachines(), std::back_inserter(machines),
+                       [this](size_t machine) { return cluster_.GetDisk(machine).HasCorruptFiles(); });
+  if (!machines.empty()) CountProbe("fault.lasting_beside_corruption");
+  return machines.size() < 2 ? DrawTarget() : random_.DrawElement(machines);
+}
+
 void FaultInjector::StartLastingFault() {
   const Fault fault = random_.DrawOneOf(
       {Fault::kKill, Fault::kPause, Fault::kPartition, Fault::kOneWayPartition, Fault::kCutLinks,
        Fault::kFullDisk, Fault::kMetadataOutage, Fault::kSteadilySlowMachine,
        random_.DrawElement(kStallingFaults), random_.DrawElement(kStallingFaults)});
-  StartLastingFault(fault, DrawTarget());
+  StartLastingFault(fault, DrawLastingTarget());
 }
 
 size_t FaultInjector::StartStallingFault() {
-  const size_t target = DrawTarget();
+  const size_t target = DrawLastingTarget();
   StartLastingFault(random_.DrawElement(kStallingFaults), target);
   return target;
 }

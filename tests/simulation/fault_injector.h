@@ -13,6 +13,8 @@ class FaultInjector {
   FaultInjector(Cluster& cluster, const History& history, Client& client);
 
   void StartFaults();
+  // Returns a machine without which every segment still has an intact copy.
+  size_t DrawLastingTarget();
   // Starts one fault of one machine that lasts until HealFaults.
   void StartLastingFault();
   // Like StartLastingFault, but the fault leaves the node's heartbeats intact. Returns the machine.

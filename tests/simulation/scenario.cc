@@ -128,8 +128,12 @@ Scenario DrawScenario(Random& random) {
   }
   scenario.mean_fault_gap = random.DrawOneOf({1s, 3s, 6s});
   scenario.fault_phase_duration = random.DrawOneOf({10s, 25s, 45s});
-  // An export keeps its snapshot readable, and the 4 bytes of a single dimension can occur by chance.
-  scenario.has_erasure_phase = scenario.config.erase_timeout < 1h && !scenario.has_exports &&
+  // The phase outlasts the pins of exports, which would take a thousand snapshots at a short interval.
+  const bool has_short_interval = scenario.has_interval_changes || (scenario.config.snapshot_interval > 0s &&
+                                                                    scenario.config.snapshot_interval < 3s);
+  // The 4 bytes of a single dimension can occur by chance.
+  scenario.has_erasure_phase = scenario.config.erase_timeout < 1h &&
+                               !(scenario.has_exports && has_short_interval) &&
                                scenario.config.space.dimension > 1 && random.DrawBool();
   scenario.has_long_idle_phase =
       scenario.config.snapshot_interval == 0ms && scenario.config.node_count <= 4 && random.DrawBool(0.2);

@@ -15,11 +15,6 @@ constexpr Duration kProgressTimeout = 120s;
 // Longer than every timeout in the client's requests.
 constexpr Duration kMaxCallDuration = 90s;
 
-bool HasCorruptFiles(Cluster& cluster) {
-  return std::ranges::any_of(cluster.GetMachines(),
-                             [&](size_t machine) { return cluster.GetDisk(machine).HasCorruptFiles(); });
-}
-
 // Returns whether the position of a stored cutoff is strictly between the two positions.
 bool HasCutoffBetween(const MetadataServer& metadata, uint64_t start_position, uint64_t end_position) {
   return std::ranges::any_of(
@@ -137,8 +132,6 @@ Task<> Script::WaitUntilRepaired() {
 
 // Writes, snapshots and lookups must resume although the fault is never healed.
 Task<> Script::SurviveLastingFault() {
-  // The status omits corruption that no read has found. With it, this fault could exceed the limit of two.
-  if (HasCorruptFiles(cluster_)) co_return;
   // Each call to a paused node costs the client a timeout.
   BeginPhase("progress under a lasting fault", 120s);
   workload_.StartTraffic(true);
@@ -172,7 +165,6 @@ Task<Duration> Script::MeasureVisibilityDelay(size_t machine) {
 Task<> Script::CheckStallBound() {
   constexpr Duration kMaxDelay = 10s;
   constexpr Duration kFaultDuration = 45s;  // This outlasts several probations.
-  if (HasCorruptFiles(cluster_)) co_return;
   BeginPhase("bounded delay under a stalling fault", kFaultDuration);
   Duration usual_delay{};
   for (int index = 0; index < 3; ++index)
@@ -188,6 +180,11 @@ Task<> Script::CheckStallBound() {
     });
   };
   // Lowered thresholds split the transfer of a few shards into hundreds of steps, as on a far larger node.
+  // Their time is exempt, up to what that many steps take on working machines, with relays.
+  const Duration max_step_duration = 3 * scenario_.max_job_duration + 8 * scenario_.max_network_latency;
+  const auto count_transfer_steps = [] {
+    return static_cast<int64_t>(GetProbeCounts()["transfer_step"] + GetProbeCounts()["paged_drop"]);
+  };
   const auto get_transfer_duration = [&] {
     Duration duration{};
     for (const auto& [phase, seconds] : client_.GetLastStatus().phase_seconds()) {
@@ -202,12 +199,15 @@ Task<> Script::CheckStallBound() {
   while (cluster_.GetScheduler().GetTime() < start_time + kFaultDuration) {
     const std::string coordinator = client_.GetLastStatus().coordinator();
     const Duration previous_transfer_duration = get_transfer_duration();
+    const int64_t previous_step_count = count_transfer_steps();
     const Duration delay = co_await MeasureVisibilityDelay(observer);
+    const int64_t step_count = count_transfer_steps() - previous_step_count;
     co_await RetryUntil(
         [&](size_t) -> Task<bool> { co_return (co_await client_.GetStatus(observer)).has_value(); });
     const pb::ClusterStatus& status = client_.GetLastStatus();
-    const Duration transfer_duration =
-        get_transfer_duration() - (status.coordinator() == coordinator ? previous_transfer_duration : 0s);
+    const Duration transfer_duration = std::min<Duration>(
+        step_count * max_step_duration,
+        get_transfer_duration() - (status.coordinator() == coordinator ? previous_transfer_duration : 0s));
     spdlog::info("visibility delay {:.3f} s, usual {:.3f} s, transfers {:.3f} s", ConvertToSeconds(delay),
                  ConvertToSeconds(usual_delay), ConvertToSeconds(transfer_duration));
     longest_delay = std::max(longest_delay, delay - usual_delay - transfer_duration);
@@ -234,8 +234,7 @@ Task<> Script::CheckPacingWithSlowRounds() {
     for (const size_t machine : cluster_.GetMachines())
       cluster_.GetConditions(machine).min_busy_job_duration = duration;
   };
-  // Longer jobs would make a round exceed the snapshot interval.
-  set_job_duration(random_.DrawDuration(30ms, 50ms));
+  set_job_duration(random_.DrawDuration(30ms, 80ms));
   uint64_t paced_count = 0;
   // The first stage lets the coordinator measure the rounds.
   for (const Duration stage_duration : {90s, 30s}) {
@@ -302,7 +301,10 @@ Task<> Script::ReadWholeSnapshot() {
     const node::LookupRequest request{.with_scores = true, .user_ids = workload_.GetUserIds()};
     co_await RetryLookup(request, machine);
   }
-  if (!scenario_.has_exports) co_return;
+  if (scenario_.has_exports) co_await ExportShards();
+}
+
+Task<> Script::ExportShards() {
   pb::ExportRequest request;
   request.set_with_users(true);
   request.set_with_items(true);
@@ -349,6 +351,7 @@ Task<> Script::WriteAndDeleteUsers(bool may_publish, UserTraces& traces) {
       co_await WaitForStatus([](const pb::ClusterStatus& status) { return status.backlog_bytes() == 0; });
     } else if (random_.DrawBool()) {
       co_await PublishSnapshot();
+      if (scenario_.has_exports) co_await ExportShards();
     }
   }
   co_await workload_.WriteWithRetries(deletion);
@@ -358,7 +361,9 @@ Task<> Script::WriteAndDeleteUsers(bool may_publish, UserTraces& traces) {
 // often it restarts.
 Task<> Script::CheckErasure() {
   const Duration timeout = scenario_.config.erase_timeout;
-  BeginPhase("erasing deleted users", 2 * timeout);
+  // An export keeps its snapshot and all later ones readable for this long.
+  const Duration pin_lifetime = scenario_.has_exports ? 10min : 0min;
+  BeginPhase("erasing deleted users", 2 * timeout + pin_lifetime);
   UserTraces traces;
   co_await WriteAndDeleteUsers(/*may_publish=*/true, traces);
   // The two newest snapshots are readable.
@@ -374,13 +379,13 @@ Task<> Script::CheckErasure() {
     }
   }
 
+  co_await SleepFor(cluster_.GetClient(), pin_lifetime);
+
   const std::vector<size_t> machines(cluster_.GetMachines().begin(), cluster_.GetMachines().end());
   // A compaction needs three live nodes, and an intact copy of each segment among them.
   std::optional<size_t> down_machine;
-  if (machines.size() > 3 && random_.DrawBool(0.3) && std::ranges::none_of(machines, [&](size_t machine) {
-        return cluster_.GetDisk(machine).HasCorruptFiles();
-      })) {
-    down_machine = random_.DrawElement(machines);
+  if (machines.size() > 3 && random_.DrawBool(0.3)) {
+    down_machine = faults_.DrawLastingTarget();
     cluster_.KillProcess(*down_machine);
   }
   Duration remaining_time = timeout;
@@ -399,7 +404,7 @@ Task<> Script::CheckErasure() {
   }
   const std::vector<std::string> findings = traces.FindTraces(cluster_);
   RequireThat(findings.empty(), "deleted users are stored after the erase timeout: {}", findings);
-  CountProbe("client.users_erased");
+  CountProbe(scenario_.has_exports ? "client.users_erased_after_export" : "client.users_erased");
 }
 
 size_t Script::CountMetadataRows(std::string_view key_prefix) const {
@@ -448,7 +453,7 @@ Task<> Script::CheckStorageBounds() {
     constexpr Duration kPromisedTokenLifetime = 10min;
     co_await RetryTokenAfter(kPromisedTokenLifetime);
     co_await SleepFor(cluster_.GetClient(), kRetentionTime - kPromisedTokenLifetime);
-  } else if (scenario_.has_exports) {
+  } else if (scenario_.has_exports && !scenario_.has_erasure_phase) {
     co_return;
   }
   const size_t token_row_count = scenario_.has_long_idle_phase ? 0 : history_.GetWrites().size();
@@ -456,13 +461,15 @@ Task<> Script::CheckStorageBounds() {
     const uint64_t snapshot = co_await PublishSnapshot();
     size_t file_count = 0;
     uint64_t byte_count = 0;
-    bool has_corrupt_files = false;  // A node counts a truncated file with its original size.
+    uint64_t corrupt_byte_count = 0;  // A node counts such a file with its original size, or not at all.
     for (const size_t machine : cluster_.GetMachines()) {
       const Disk::Image& files = cluster_.GetDisk(machine).GetImage();
       file_count = std::max(file_count, files.size());
-      has_corrupt_files |= cluster_.GetDisk(machine).HasCorruptFiles();
-      for (const auto& [name, contents] : files)
-        byte_count += name.ends_with(".segment") ? contents->size() : 0;
+      for (const auto& [name, contents] : files) {
+        if (!name.ends_with(".segment")) continue;
+        const std::optional<uint64_t> original_size = cluster_.GetDisk(machine).GetOriginalSize(name);
+        (original_size ? corrupt_byte_count : byte_count) += original_size.value_or(contents->size());
+      }
     }
     co_await client_.GetStatus(cluster_.DrawMachine());
     uint64_t reported_bytes = 0;
@@ -478,7 +485,8 @@ Task<> Script::CheckStorageBounds() {
     spdlog::info("a disk has {} files, limit {}; the metadata has {} rows, limit {}", file_count,
                  max_file_count, row_count, max_row_count);
     const bool are_counts_bounded = file_count <= max_file_count && row_count <= max_row_count;
-    co_return (has_corrupt_files || reported_bytes == byte_count) && are_counts_bounded;
+    co_return byte_count <= reported_bytes&& reported_bytes <=
+        byte_count + corrupt_byte_count&& are_counts_bounded;
   });
   CountProbe(scenario_.has_long_idle_phase ? "client.tokens_freed" : "client.storage_freed");
 }

@@ -29,6 +29,8 @@ class Script {
   Task<> CheckStallBound();
   Task<> ResumeMoveWithOtherPageSize();
   Task<> ReadWholeSnapshot();
+  // Exports some shards of the newest snapshot, without a lease.
+  Task<> ExportShards();
   Task<> RetryLookup(const node::LookupRequest& request, std::optional<size_t> fixed_machine = std::nullopt);
   Task<> CheckFeed();
   // Adds the bytes that must then be erased to `traces`.

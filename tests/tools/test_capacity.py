@@ -14,10 +14,14 @@ DIMENSION = 64
 BATCH_SIZE = 8000
 
 
-def start_small_nodes(start_cluster, memory_limit):
-    return start_cluster(
-        node_count=4, dimension=DIMENSION, snapshot_interval_ms=300, flags=["--memory-limit", memory_limit]
-    )
+def start_small_nodes(start_cluster, limit_mb):
+    flags = ["--memory-limit", f"{limit_mb}MB"]
+    return start_cluster(node_count=4, dimension=DIMENSION, snapshot_interval_ms=300, flags=flags)
+
+
+def assert_peak_memory(cluster, limit_mb):
+    for node in cluster.list_processes("node"):
+        assert node.read_peak_resident_bytes() < limit_mb * 10**6
 
 
 def get_used_share(client):
@@ -33,14 +37,16 @@ def expire_batches(client, first_index, end_index):
     return client.expire_items(np.arange(first_index * BATCH_SIZE, end_index * BATCH_SIZE))
 
 
-def test_capacity_follows_the_live_items(start_cluster):
-    cluster = start_small_nodes(start_cluster, "150MB")
-    batch_count = 110  # These take 80% of the capacity, and do not fit on two nodes.
+# The batches take 80 to 90% of the capacity, and do not fit on two nodes.
+@pytest.mark.parametrize(("limit_mb", "batch_count"), [(100, 55), (150, 110)])
+def test_capacity_follows_the_live_items(start_cluster, limit_mb, batch_count):
+    cluster = start_small_nodes(start_cluster, limit_mb)
     with snapknn.Client(cluster.endpoints, retry_timeout=120) as client:
         for batch_index in range(batch_count):
             position = insert_batch(client, batch_index)
         client.wait_until_visible(position)
-        assert get_used_share(client) > 0.75
+        full_share = get_used_share(client)
+        assert full_share > 0.75
         assert "draining 'node-3' would leave not enough memory" in get_error_output(
             cluster, "drain", "node-3"
         )
@@ -48,7 +54,10 @@ def test_capacity_follows_the_live_items(start_cluster):
 
         first_index = batch_count * 3 // 10
         client.wait_until_visible(expire_batches(client, 0, first_index))
-        wait_until(lambda: get_used_share(client) < 0.7, "the removals free their share of the capacity")
+        max_share = 0.75 * max(full_share, 0.8)  # 70% of the items remain.
+        wait_until(
+            lambda: get_used_share(client) < max_share, "the removals free their share of the capacity"
+        )
         for batch_index in range(batch_count, batch_count + first_index):
             insert_batch(client, batch_index)
 
@@ -61,6 +70,7 @@ def test_capacity_follows_the_live_items(start_cluster):
         wait_until(
             lambda: run_command(cluster, "drain", "node-3", check=False).returncode == 0, "the drain fits"
         )
+    assert_peak_memory(cluster, limit_mb)
 
 
 @pytest.mark.parametrize("kind", ["tokens", "sources"])
@@ -70,7 +80,7 @@ def test_tokens_and_sources_leave_the_capacity_to_the_data(start_cluster, kind):
             return Write(expired_item_ids=[1]).build_command(f"token-{index}")
         return Write(source=(f"kafka/clip-events/partition-{index}", 0, 1)).build_command(f"token-{index}")
 
-    cluster = start_small_nodes(start_cluster, "100MB")
+    cluster = start_small_nodes(start_cluster, 100)
     connection = cluster.connect()
     positions = []
     request_count = 250_000 if kind == "tokens" else 100_000
@@ -84,7 +94,6 @@ def test_tokens_and_sources_leave_the_capacity_to_the_data(start_cluster, kind):
     for index in range(0, request_count, 997):
         assert call_with_retries(partial(connection.execute, *build_command(index))) == positions[index]
     with snapknn.Client(cluster.endpoints) as client:
-        wait_until(lambda: get_used_share(client) < 0.5, "the coordinator's memory leaves the capacity free")
+        wait_until(lambda: get_used_share(client) < 0.35, "the coordinator's memory leaves the capacity free")
         client.wait_until_visible(insert_batch(client, 0))
-    for node in cluster.list_processes("node"):
-        assert node.read_peak_resident_bytes() < 100_000_000
+    assert_peak_memory(cluster, 100)
