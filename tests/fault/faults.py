@@ -13,6 +13,7 @@ from dataclasses import dataclass
 from functools import partial
 
 from tests.fault.host import Host
+from tests.fault.packet_delay import delay_packets
 from tests.fault.testbed import DOMAIN_COUNT, FAILURE_TIMEOUT_S, PEER_PORT, PROGRESS_TIMEOUT_S, Testbed
 from tests.support.client import Client, wait_until
 
@@ -230,6 +231,11 @@ def inject_low_bandwidth(_: Testbed, targets: list[Host]) -> Injection:
         host.set_send_rate(None)
 
 
+def inject_packet_delay(_: Testbed, targets: list[Host], delay_s: float) -> Injection:
+    with delay_packets([host.address for host in targets], delay_s):
+        yield
+
+
 def inject_restart_beside_loss(testbed: Testbed, targets: list[Host]) -> Injection:
     """Cuts off all targets but the last one, which restarts. The cluster must resume without the others."""
     *lost_hosts, restarted_host = targets
@@ -376,6 +382,8 @@ FAULTS = {
     "wrong_directory": Fault(inject_wrong_directory, False, duration_s=8, may_end_process=True),
     "foreign_directory": Fault(inject_foreign_directory, False, duration_s=10, may_end_process=True),
     "low_bandwidth": Fault(inject_low_bandwidth, duration_s=10),
+    "short_packet_delay": Fault(partial(inject_packet_delay, delay_s=0.02), duration_s=5),
+    "packet_delay": Fault(partial(inject_packet_delay, delay_s=0.3), duration_s=10),
     "drain": Fault(inject_drain, duration_s=10),
     "set_domains": Fault(inject_domain_change, False, duration_s=0),
     "restart_beside_loss": Fault(inject_restart_beside_loss, False, duration_s=0),

@@ -33,6 +33,7 @@ from tests.fault.write_source import WriteSource, convert_indices_to_ids
 from tests.support.client import MAX_LOOKUP_USER_COUNT, call_with_retries
 from tests.support.write import Write
 
+DEFAULT_USER_COUNT = 1400
 WRITER_COUNT = 4
 SNAPSHOT_CALLER_COUNT = 2
 CONNECTIONS_PER_READER = 4  # Some stay open through a pause, and carry the first requests after it.
@@ -66,6 +67,7 @@ class Load:
         self.settings, self.security, self.history = settings, security, history
         self.seed, self._storm_period_s = arguments.seed, arguments.storm_period_s
         self.user_ids = convert_indices_to_ids(np.arange(arguments.user_count)).tolist()
+        self._bulk_item_count, self._toggles_users = arguments.bulk_item_count, arguments.toggle_users
         self.actor_numbers = itertools.count()
         self.stop_event = threading.Event()
         self._token_numbers = itertools.count()
@@ -84,6 +86,12 @@ class Load:
         tasks += [partial(self._run_reader, endpoint) for endpoint in self.settings.endpoints]
         tasks += [self._run_pipelines, self._run_consumer, self._run_searcher, self._run_change_follower]
         tasks += [self._run_source_writer] * SOURCE_WRITER_COUNT + [self._run_interval_setter]
+        if self._toggles_users:
+            tasks = [self._run_user_toggler, self._run_record_reader]
+        if self._bulk_item_count:
+            actor = Actor(self, FINAL_TIMEOUT_S)
+            for write in actor.source.create_bulk_items(self._bulk_item_count):
+                self._send_new_write(actor, write, attempt_count=1000)
         with ThreadPoolExecutor(len(tasks)) as pool:
             for future in [pool.submit(task, Actor(self)) for task in tasks]:
                 future.result()
@@ -160,6 +168,24 @@ class Load:
             if self.stop_event.wait(pause_s):
                 return
             self._send_new_write(actor, write, attempt_count=1000)
+
+    def _run_user_toggler(self, actor: Actor) -> None:
+        """Publishes snapshots with and without lists in turn, which changes the page size of a move."""
+        for write in actor.source.create_population():
+            self._send_new_write(actor, write, attempt_count=1000)
+        read_time = 0.0
+        for toggle in actor.source.create_user_toggles():
+            for write in (toggle, actor.source.create_new_item()):
+                self._send_new_write(actor, write, attempt_count=1000)
+            self._note_snapshot(actor.draw_client().take_snapshot(timeout_ms=1000))
+            if toggle.user_ids is None:
+                continue
+            if self.stop_event.is_set():
+                return
+            # Brute force over the bulk items is too slow for every snapshot.
+            if time.monotonic() > read_time:
+                actor.draw_client().get_lists(user_ids=self.user_ids)
+                read_time = time.monotonic() + self._storm_period_s
 
     def _run_retries(self, actor: Actor) -> None:
         """Retries unsettled and acknowledged writes, and reuses acknowledged tokens for other contents."""
@@ -318,10 +344,12 @@ def main() -> None:
     parser.add_argument("--history", type=Path, required=True, help="the output file")
     parser.add_argument("--duration-s", type=float, default=60)
     parser.add_argument("--recovery-timeout-s", type=float, default=120, help="for the final requests")
-    parser.add_argument("--user-count", type=int, default=1400)
+    parser.add_argument("--user-count", type=int, default=DEFAULT_USER_COUNT)
     parser.add_argument(
         "--storm-period-s", type=float, default=1, help="about 3 snapshots are requested in each period"
     )
+    parser.add_argument("--bulk-item-count", type=int, default=0, help="further items, written first")
+    parser.add_argument("--toggle-users", action="store_true", help="only delete and write all users in turn")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--security-directory", type=Path, help="the output of `snapknn certificates`")
     arguments = parser.parse_args()

@@ -77,6 +77,11 @@ def _build_matrix() -> dict[str, list[str]]:
 
 # Without a reserve every removal causes refills, and with this interval some rounds do not publish.
 _REFILL_OPTIONS = ("--setting=reserve=0", "--setting=snapshot-interval=2s")
+# 150 MB of vectors, with as few users and snapshots as brute force allows.
+_BULK_OPTIONS = (
+    *("--node-count=4", "--user-count=32", "--setting=dimension=256", "--setting=metric=l2"),
+    *("--bulk-item-count=150000", "--load-flag=storm-period-s=8"),
+)
 _OPTION_SCENARIOS = {
     "ci_secure_refills": [
         *("--secure", *_REFILL_OPTIONS),
@@ -144,6 +149,23 @@ _OPTION_SCENARIOS = {
         "--setting=snapshot-interval=0",
         "pause_with_request:node",
         "pause_with_request:coordinator+node",
+    ],
+    **_combine(("short_packet_delay",), (*_SINGLE_TARGETS, "nodes+members")),
+    **_combine(("packet_delay",), _SINGLE_TARGETS),
+    # With these limits, the pages of a move have 9.4 MB without lists, and 8.4 MB with them.
+    "resumed_move": [
+        *(*_BULK_OPTIONS, "--setting=memory-limit=600MB", "--thread-count=1"),
+        *("--setting=snapshot-interval=0", "--load-flag=toggle-users", *["terminate:node"] * 8),
+    ],
+    "spilled_rows": [
+        *(
+            *_BULK_OPTIONS,
+            "--setting=memory-limit=150MB",
+            "--setting=snapshot-interval=3s",
+            "--require-spills",
+        ),
+        *(f"{fault}:node" for fault in ("kill", "pause", "unreadable_disk", "full_disk", "partition")),
+        *("kill:coordinator", "power_loss:nodes"),
     ],
 }
 

@@ -84,6 +84,12 @@ def hold_phase(testbed: Testbed, phase: str, coordinator: Host, hosts: list[Host
         status = testbed.call_node(coordinator, Client.get_status, "NOPROBE")
         return status and status["phase"]
 
+    def restart_node() -> None:
+        # A node that crashes in quarantine causes no recovery. SIGTERM ends the quarantine.
+        restarted.kill(signal.SIGTERM if testbed.count_crashes(restarted) else signal.SIGKILL)
+        restarted.start()
+
+    interrupts_recovery = phase == "rebuild"
     deadline, trigger_time = time.monotonic() + PROGRESS_TIMEOUT_S, 0.0
     while (now := time.monotonic()) < deadline:
         if now > trigger_time:
@@ -91,12 +97,13 @@ def hold_phase(testbed: Testbed, phase: str, coordinator: Host, hosts: list[Host
             if phase == "replan":
                 testbed.call_node(coordinator, Client.execute, "KNN.ADMIN", "REPLAN")
             elif phase in ("recover", "rebuild"):
-                testbed.restart_crash_looping_nodes()
-                restarted.kill()
-                restarted.start()
+                restart_node()
         current_phase = get_phase()
-        if current_phase == "recover":  # Another restart would keep it from reaching the rebuild.
+        if current_phase == "recover":  # Periodic restarts would keep it from reaching the rebuild.
             trigger_time = now + TRIGGER_PERIOD_S
+            if interrupts_recovery:
+                interrupts_recovery = False
+                restart_node()
         if current_phase == phase:
             send_signal(blockers, signal.SIGSTOP)
             if get_phase() == phase:
@@ -140,8 +147,7 @@ def run_step(testbed: Testbed, step: Step) -> str:
     for host in testbed.hosts:
         host.start()
     testbed.wait_for_progress()
-    # The first two probations of a node are short, and must end without an operator.
-    testbed.restart_crash_looping_nodes(min_crash_count=4)
+    testbed.wait_for_probations()
     testbed.wait_until_healthy()
     fault_s, recovery_s = heal_time - start_time, time.monotonic() - heal_time
     return f"{hosts} failed for {fault_s:.1f} s, and the cluster was healthy {recovery_s:.1f} s later"

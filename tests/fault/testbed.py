@@ -5,7 +5,6 @@ import http.client
 import json
 import random
 import re
-import signal
 import subprocess
 from collections.abc import Callable, Collection
 from pathlib import Path
@@ -38,6 +37,7 @@ class Testbed:
         seed: int,
         is_secure: bool,
         node_count: int = NODE_HOST_COUNT,
+        thread_count: int = 2,
     ) -> None:
         self.random = random.Random(seed)
         self.load_process: subprocess.Popen[bytes] | None = None
@@ -76,7 +76,7 @@ class Testbed:
                 *("--http-listen", f"{node.address}:{HTTP_PORT}"),
                 *("--metadata", ",".join(f"{member.address}:{ETCD_PORT}" for member in self.members)),
                 *("--name", node.name, "--failure-domain", node.name, "--nodes", node_count),
-                *("--threads", 2, "--failure-timeout", f"{FAILURE_TIMEOUT_S}s", *node_flags),
+                *("--threads", thread_count, "--failure-timeout", f"{FAILURE_TIMEOUT_S}s", *node_flags),
             ]
 
     def request_json(self, member: Host, port: int, method: str, path: str) -> dict[str, Any]:
@@ -98,13 +98,13 @@ class Testbed:
         return None
 
     def wait_for_status(
-        self, predicate: Callable[[dict[str, Any]], bool], description: str
+        self, predicate: Callable[[dict[str, Any]], bool], description: str, extra_time_s: float = 0
     ) -> dict[str, Any]:
         def find_status() -> dict[str, Any] | None:
             status = self.call_node(self.random.choice(self.nodes), Client.get_status)
             return status if status and predicate(status) else None
 
-        return wait_until(find_status, description, PROGRESS_TIMEOUT_S)
+        return wait_until(find_status, description, PROGRESS_TIMEOUT_S + extra_time_s)
 
     def find_coordinator(self) -> Host:
         name = self.wait_for_status(lambda status: status["coordinator"], "a coordinator exists")[
@@ -153,20 +153,21 @@ class Testbed:
         wait_until(are_members_serving, "every metadata member serves", PROGRESS_TIMEOUT_S)
         self.wait_for_status(is_healthy, "every node is live and every segment is fully replicated")
 
-    def restart_crash_looping_nodes(self, min_crash_count: int = 2) -> None:
-        """Ends the probation of each node with `min_crash_count` or more crashes, as an operator would.
-
-        The probation doubles with each kill, and so would exceed any timeout in a long scenario.
-        """
+    def count_crashes(self, node: Host) -> int:
+        """Returns the crashes in a row for which `node` is quarantined, or 0."""
         problems = "\n".join(self.wait_for_status(bool, "a node returns the status")["problems"])
+        match = re.search(rf"{node} is quarantined, because it has crashed (\d+) times", problems)
+        crash_count = int(match[1]) if match else 0
+        if crash_count >= node.start_count:
+            raise RuntimeError(f"{node} has started {node.start_count} times, but: {problems}")
+        return crash_count
+
+    def wait_for_probations(self) -> None:
+        """A probation lasts 3 failure timeouts after the second crash, and doubles with each further one."""
         for node in self.nodes:
-            match = re.search(rf"{node} is quarantined, because it has crashed (\d+) times", problems)
-            crash_count = int(match[1]) if match else 0
-            if crash_count >= node.start_count:
-                raise RuntimeError(f"{node} has started {node.start_count} times, but: {problems}")
-            if crash_count >= min_crash_count:
-                node.kill(signal.SIGTERM)
-                node.start()
+            if crash_count := self.count_crashes(node):
+                timeout_s = 3 * FAILURE_TIMEOUT_S * 2 ** min(crash_count - 2, 8) + PROGRESS_TIMEOUT_S
+                wait_until(lambda node=node: not self.count_crashes(node), f"{node} is readmitted", timeout_s)
 
     def check_processes(self, excluded_hosts: Collection[Host] = ()) -> None:
         for host in self.hosts:

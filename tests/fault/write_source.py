@@ -13,6 +13,7 @@ from tests.support.write import MAX_ID, NEVER, Write
 Ids = NDArray[np.uint64]
 
 ITEMS_PER_USER = 4
+BULK_WRITE_SIZE = 1000
 VIRAL_USER_PERIOD = 8  # Every eighth user has the viral topic inside its ball.
 
 
@@ -40,6 +41,23 @@ class WriteSource:
                 user_ids=convert_indices_to_ids(user_indices),
                 user_vectors=self._draw_users(user_indices),
             )
+
+    def create_bulk_items(self, count: int) -> Iterator[Write]:
+        """No later write changes these items."""
+        for start in range(0, count, BULK_WRITE_SIZE):
+            ids = self._draw_new_ids(min(BULK_WRITE_SIZE, count - start))
+            yield Write(ids, self._vectors.draw_vectors(len(ids)), np.full(len(ids), NEVER))
+
+    def create_user_toggles(self) -> Iterator[Write]:
+        """Deletes and writes all users in turn."""
+        indices = np.arange(self._user_count)
+        user_ids = convert_indices_to_ids(indices)
+        while True:
+            yield Write(deleted_user_ids=user_ids)
+            yield Write(user_ids=user_ids, user_vectors=self._draw_users(indices))
+
+    def create_new_item(self) -> Write:
+        return Write(self._draw_new_ids(1), self._vectors.draw_vectors(1))
 
     def create_change(self) -> Write:
         """Includes an item with a new ID, so that the loss of any write changes a record's counts."""
