@@ -16,9 +16,8 @@ REPORT_PREFIX := $(CURDIR)/build/sanitizer-report
 FIRST_SEED ?= 0
 SEED_COUNT ?= 10000
 SANITIZERS ?= asan tsan
-# Each commit selects one share of the fault matrix, so successive commits cover all of it.
-FAULT_SHARE_COUNT ?= 24
-FAULT_SHARE_INDEX ?= $(shell echo $$(( 0x$$(git rev-parse --short=8 HEAD) % $(FAULT_SHARE_COUNT) )))
+# A pytest -k expression that selects scenarios of the fault matrix. Empty: all.
+SCENARIOS ?=
 RUFF ?= build/conda/bin/ruff
 WITH_CONDA := PATH="$(CURDIR)/build/conda/bin:$$PATH"
 
@@ -32,7 +31,7 @@ TYPED_PYTHON_FILES = $(call list_files,'*.py' ':!:tests/*' ':!:*/tests/*')
 SHELL_FILES = $(shell git grep --untracked -lE '^.!/bin/(ba)?sh')
 
 .PHONY: help dependencies build demo package test test-clients simulate sanitize sanitize-cluster fuzz
-.PHONY: test-regression test-slow test-debug test-planted-bugs test-fault-share
+.PHONY: test-regression test-slow test-debug test-planted-bugs test-faults test-etcd-upgrade
 .PHONY: lint format clean build-tools sanitizer-tools lint-tools
 
 help: ## List the targets
@@ -93,12 +92,15 @@ test-planted-bugs: dependencies ## Check that the fault scenarios detect deliber
 	rm -rf build/planted-bugs
 	$(PYTHON) -m tests.fault.check_planted_bugs --output-directory build/planted-bugs --jobs $(JOBS)
 
-test-fault-share: export SNAPKNN_FAULT_MATRIX := full
-test-fault-share: dependencies build ## Run share FAULT_SHARE_INDEX of FAULT_SHARE_COUNT of the fault scenarios
+test-faults: dependencies build ## Run the whole fault matrix, or those scenarios that match SCENARIOS
 	cmake --build build/release --parallel $(JOBS) --target fault_shim
-	$(PYTHON) -m pytest --collect-only --quiet tests/fault/test_faults.py | grep :: | \
-	  awk 'NR % $(FAULT_SHARE_COUNT) == $(FAULT_SHARE_INDEX)' | \
-	  xargs --no-run-if-empty $(PYTHON) -m pytest --numprocesses $(TEST_JOBS)
+	SNAPKNN_FAULT_MATRIX=full $(PYTHON) -m pytest --numprocesses $(TEST_JOBS) tests/fault/test_faults.py -k '$(SCENARIOS)'
+
+test-etcd-upgrade: dependencies build ## Upgrade metadata members from Debian 12's etcd to Debian 13's (downloads both)
+	tools/download-etcd bookworm
+	tools/download-etcd trixie
+	SNAPKNN_ETCD_DIRECTORIES=$(CURDIR)/build/etcd/bookworm/usr/bin:$(CURDIR)/build/etcd/trixie/usr/bin \
+	  $(PYTHON) -m pytest tests/metadata/test_etcd_versions.py
 
 simulate: build ## Run the simulation for SEED_COUNT seeds from FIRST_SEED
 	cmake --build build/release --parallel $(JOBS) --target simulate

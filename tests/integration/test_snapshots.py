@@ -1,7 +1,6 @@
 """KNN.SNAPSHOT, KNN.INFO and the snapshot schedule."""
 
 import itertools
-import os
 import re
 import signal
 import socket
@@ -223,7 +222,7 @@ def test_scheduled_snapshots_contain_exactly_the_writes_up_to_their_cutoff(start
     assert client.take_snapshot()["snapshot"] > max(lookups)
 
 
-@pytest.mark.skipif(os.environ.get("SNAPKNN_FAULT_MATRIX") != "full", reason="takes minutes")
+@pytest.mark.slow
 def test_last_10000_records_are_kept(start_cluster):
     client = start_cluster(node_count=1).connect()
     records = [client.take_snapshot() for _ in range(11_500)][-10_000:]
