@@ -12,7 +12,9 @@ groups:
         annotations:
           summary: The newest snapshot is {{ $value | humanizeDuration }} old. `snapknn status` names the cause.
       - alert: SnapknnClusterUnavailable
-        expr: count by (job) (up{job="snapknn"}) unless count by (job) (snapknn_default_lookups_ready == 1)
+        expr: >-
+          count by (job) (up{job="snapknn"}) unless count by (job) (snapknn_default_lookups_ready == 1)
+          or absent(up{job="snapknn"})
         for: 1m
         labels: {severity: page}
         annotations:

@@ -43,11 +43,14 @@ CHECKPOINT_HASH_COUNT = 2**15  # A checkpoint has a message's offset in its othe
 EXPIRE_TIMES_MS = range(10**12, 253_402_300_800_000)  # From September 2001 to the year 9999.
 # The names that `snapknn import` takes for expire times, and text that is a number, a duration or a date.
 EXPIRE_FIELD_PATTERN = re.compile(
-    r"expir|deadline|time.?to.?live|not.?after|(^|[^a-z])ttl([^a-z]|$)|(^|\.)exp([^a-z]?(at|date|time|ts|ms))?$"
+    r"expir|deadline|time.?to.?live|not.?after|(^|[^a-z])ttl([^a-z]|$)"
+    r"|(^|\.)exp([^a-z]?(at|date|time|ts|ms)([^a-z]|$)|$)"
     r"|(valid|available|visible|live).?(until|till|to|thru|through)([^a-z]|$)",
     re.IGNORECASE,
 )
 TIME_TEXT_PATTERN = re.compile(r"^\s*(PT?)?\d|\d{4}")
+# Lists of pairs also hold tags such as "35mm" and scores such as 0.9.
+ENTRY_TIME_PATTERN = re.compile(r"^\s*(PT?\d|[1-9][\d.]*(ms|s|m|min|h|d|w)?\s*$)|\d{4}")
 OFFSET_ERRORS = (KafkaError.OFFSET_OUT_OF_RANGE, KafkaError._AUTO_OFFSET_RESET)
 ENTITY_TYPES = {"user": "user", "item": "item", "takedown": "item"}
 NEW_PREFIX_TEXT = "a new --source-prefix to consume the topic from its start"
@@ -102,22 +105,31 @@ def check_no_expire_time(value: Any, name: str) -> None:
         with contextlib.suppress(ValueError):
             value = json.loads(value)
     match value:
-        case {"key": str(key), "value": entry, **others} if not others:
-            check_no_expire_time(entry, f"{name}.{key}")
         case dict():
+            match {key.lower(): entry for key, entry in value.items()}:
+                case {"key": str(key), "value": entry} | {"name": str(key), "value": entry}:
+                    check_map_entry(entry, f"{name}.{key}")
             for key, entry in value.items():
                 check_no_expire_time(entry, f"{name}.{key}")
-        case [str(key), entry]:  # A map may be a list of pairs.
-            check_no_expire_time(key, name)
-            check_no_expire_time(entry, f"{name}.{key}")
         case list():
             for entry in value:
+                if isinstance(entry, list) and len(entry) == 2 and isinstance(entry[0], str):
+                    check_map_entry(entry[1], f"{name}.{entry[0]}")
                 check_no_expire_time(entry, name)
         case _ if value and TIME_TEXT_PATTERN.search(str(value)):
-            if EXPIRE_FIELD_PATTERN.search(re.sub("([a-z])([A-Z])", r"\1_\2", name)):
-                raise ValueError(
-                    f"{name!r:.60} looks like an expire time; expected a top-level expire_time_ms"
-                )
+            check_field_name(name)
+
+
+def check_map_entry(value: Any, name: str) -> None:
+    """The caller searches nested values itself, so only the first level is checked under the entry's key."""
+    for entry in value.values() if isinstance(value, dict) else [value]:
+        if isinstance(entry, str | int | float) and ENTRY_TIME_PATTERN.search(str(entry)):
+            check_field_name(name)
+
+
+def check_field_name(name: str) -> None:
+    if EXPIRE_FIELD_PATTERN.search(re.sub("([a-z])([A-Z])", r"\1_\2", name)):
+        raise ValueError(f"{name!r:.60} looks like an expire time; expected a top-level expire_time_ms")
 
 
 def parse_expire_time(fields: dict[str, Any]) -> int | None:
@@ -182,14 +194,24 @@ def initialize_source(client: snapknn.Client, name: str, value: int) -> int:
     return client.get_offset(name)
 
 
-def store_invalid_messages(path: Path, source_name: str, failures: list[tuple[Message, str]]) -> None:
-    """Returns once the messages and their errors are synced to the SQLite database at `path`."""
+@contextlib.contextmanager
+def open_invalid_messages(path: Path) -> Iterator[sqlite3.Connection]:
     with contextlib.closing(sqlite3.connect(path, timeout=60)) as database, database:
         database.execute("PRAGMA synchronous = EXTRA")
+        database.execute("PRAGMA secure_delete = ON")
         database.execute(
             "CREATE TABLE IF NOT EXISTS invalid_messages (source, offset, fingerprint, timestamp, key, value,"
             " error, PRIMARY KEY (source, offset, fingerprint))"
         )
+        database.execute(
+            "CREATE INDEX IF NOT EXISTS invalid_message_keys ON invalid_messages (key, source, offset)"
+        )
+        yield database
+
+
+def store_invalid_messages(path: Path, source_name: str, failures: list[tuple[Message, str]]) -> None:
+    """Returns once the messages and their errors are synced to the SQLite database at `path`."""
+    with open_invalid_messages(path) as database:
         for message, error in failures:
             identity = (source_name, message.offset(), compute_fingerprint(message))
             database.execute(
@@ -199,6 +221,19 @@ def store_invalid_messages(path: Path, source_name: str, failures: list[tuple[Me
     for message, error in failures:
         logging.warning(
             "%s: offset %d is invalid, and is in %s: %s", source_name, message.offset(), path, error
+        )
+
+
+def erase_invalid_messages(path: Path, source_name: str, tombstones: list[Event]) -> None:
+    """Overwrites the messages that precede a tombstone with their key, also under other source prefixes."""
+    with open_invalid_messages(path) as database:
+        database.executemany(
+            "DELETE FROM invalid_messages WHERE key = :key AND fingerprint IN (SELECT fingerprint FROM"
+            " invalid_messages WHERE key = :key AND source = :source AND offset < :offset)",
+            [
+                {"key": b"user:%d" % event.entity_id, "source": source_name, "offset": event.offset}
+                for event in tombstones
+            ],
         )
 
 
@@ -336,6 +371,15 @@ class PartitionWriter:
         except sqlite3.Error as error:
             raise ConsumerError(
                 f"{self.source_name}: offset {failures[0][0].offset()} is invalid, and cannot be stored in "
+                f"--invalid-message-database {self.database_path}: {error}"
+            ) from error
+        tombstones = [event for event in events if event.entity_type == "user" and event.vector is None]
+        try:
+            if tombstones and self.database_path.exists():
+                erase_invalid_messages(self.database_path, self.source_name, tombstones)
+        except sqlite3.Error as error:
+            raise ConsumerError(
+                f"{self.source_name}: user {tombstones[0].entity_id} cannot be erased from "
                 f"--invalid-message-database {self.database_path}: {error}"
             ) from error
         return events

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.compatibility import stored_clocks, stored_data
+from tests.compatibility import stored_clocks, stored_crash_loop, stored_data
 from tests.fault.network import UNSHARE_COMMAND
 from tests.support.cluster import REPOSITORY_DIRECTORY
 
@@ -25,3 +25,7 @@ def test_stored_data_opens_whole(name):
 @pytest.mark.parametrize("name", stored_clocks.ARCHIVE_NAMES)
 def test_upgrade_keeps_the_clock_of_a_replay_and_the_windows_of_other_clusters(name):
     check_archive(stored_clocks, name)
+
+
+def test_upgrade_ends_a_crash_loop():
+    check_archive(stored_crash_loop, "0.3.0-crash-loop")

@@ -18,10 +18,16 @@ pytestmark = pytest.mark.skipif(shutil.which("prometheus") is None, reason="need
 def list_pages(cluster, tmp_path):
     """Returns a function that lists the active alerts that page within a minute. Initially there is none."""
     targets = [node.http_endpoint for node in cluster.list_processes("node")]
+    (tmp_path / "targets.json").write_text(json.dumps([{"targets": targets}]))
     config = {
         "global": {"scrape_interval": "5s", "evaluation_interval": "1s"},
         "rule_files": [str(REPOSITORY_DIRECTORY / "deploy/alerts.yml")],
-        "scrape_configs": [{"job_name": "snapknn", "static_configs": [{"targets": targets}]}],
+        "scrape_configs": [
+            {
+                "job_name": "snapknn",
+                "file_sd_configs": [{"files": ["targets.json"], "refresh_interval": "5s"}],
+            }
+        ],
     }
     (tmp_path / "prometheus.yml").write_text(json.dumps(config))
     prometheus = psutil.Popen(
@@ -57,4 +63,11 @@ def is_listener(connection, process):
 @pytest.mark.parametrize(("role", "survivor_count"), [(None, 0), ("node", 1), ("metadata", 1)])
 def test_outage_pages_within_a_minute(cluster, list_pages, role, survivor_count):
     cluster.kill(cluster.list_processes(role)[survivor_count:])
+    wait_until(lambda: "SnapknnClusterUnavailable" in list_pages(), "the alert is active")
+
+
+def test_cluster_without_scrape_targets_pages(list_pages, tmp_path):
+    """Service discovery removes the targets of deleted pods."""
+    (tmp_path / "empty.json").write_text("[]")
+    (tmp_path / "empty.json").replace(tmp_path / "targets.json")
     wait_until(lambda: "SnapknnClusterUnavailable" in list_pages(), "the alert is active")

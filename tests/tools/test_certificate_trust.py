@@ -1,6 +1,7 @@
 """A client sends its password only to a node whose certificate comes from the authority that it was given."""
 
 import os
+import pickle
 import subprocess
 import sys
 
@@ -37,6 +38,20 @@ def test_python_client_trusts_only_tls_ca_file(secured_cluster, ca_file, other_c
     for use_tls in (False, True):
         with pytest.raises(snapknn.UnavailableError, match="CERTIFICATE_VERIFY_FAILED"):
             snapknn.Client(secured_cluster.endpoints, tls_ca_file=other_ca_file, use_tls=use_tls)
+
+
+def test_pickled_client_keeps_the_authority_of_the_variable(
+    secured_cluster, ca_file, other_ca_file, monkeypatch
+):
+    monkeypatch.setenv("SNAPKNN_TLS_CA_FILE", str(ca_file))
+    with snapknn.Client(secured_cluster.endpoints) as client:
+        data = pickle.dumps(client)
+    monkeypatch.delenv("SNAPKNN_TLS_CA_FILE")
+    with pickle.loads(data) as client:
+        assert client.get_status()["k"] == secured_cluster.k
+    monkeypatch.setenv("SNAPKNN_TLS_CA_FILE", str(other_ca_file))
+    with pytest.raises(snapknn.UnavailableError, match="CERTIFICATE_VERIFY_FAILED"):
+        pickle.loads(data)
 
 
 def test_python_client_reads_the_authority_variable(secured_cluster, ca_file, other_ca_file, monkeypatch):

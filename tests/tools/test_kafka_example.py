@@ -220,6 +220,16 @@ def test_invalid_messages_are_stored_and_skipped(feed):
     assert feed.read_invalid_messages() == [*expected_rows, (end_offset, b"5", None)]
 
 
+def test_tombstone_erases_the_earlier_invalid_messages_of_its_user(feed, tmp_path):
+    topic = Topic()
+    topic.produce_messages([(b"user:7", b"private 1"), (b"user:8", b"a")])
+    feed.consume_until(topic, 2)
+    topic.produce_messages([(b"user:7", b"private 2"), (b"user:7", None), (b"user:7", b"b")])
+    feed.consume_until(topic, 5)
+    assert feed.read_invalid_messages() == [(1, b"user:8", b"a"), (4, b"user:7", b"b")]
+    assert b"private" not in (tmp_path / "invalid-messages.sqlite").read_bytes()
+
+
 def test_invalid_message_is_not_skipped_until_it_is_stored(feed):
     topic = Topic()
     topic.produce_messages([(b"5", None)])
@@ -413,12 +423,17 @@ def test_only_fields_with_a_time_make_an_item_invalid(feed):
     time_ms = 4 * 10**12
     harmless = [
         {"is_expired": False},
+        {"hashtags": ["deadline", "2027"]},
+        {"labels": [["expired film", 0.9], ["expired film", "35mm"]]},
         {"expiry_policy": "v2"},
         {"expires_at": ""},
         {"bottle": 5, "title": "[1"},
     ]
     unread = [
         {"ttlSeconds": 60},
+        {"expTimeMs": time_ms},
+        {"tags": [{"Key": "ttl", "Value": "60"}]},
+        {"tags": [{"name": "expires_at", "value": time_ms, "type": "int"}]},
         {"ttl-ms": "6s"},
         {"valid_until": "2030-01-01"},
         {"expiry": {"ms": time_ms}},

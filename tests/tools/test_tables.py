@@ -480,6 +480,20 @@ def test_unread_columns_need_little_memory(module_cluster, tmp_path, layout):
     assert measure_peak_bytes(module_cluster, path) < 700e6
 
 
+@pytest.mark.parametrize("is_list", [False, True])
+def test_large_repeated_unread_value_needs_little_memory(module_cluster, tmp_path, is_list):
+    column = pa.DictionaryArray.from_arrays(np.repeat([0, 1], 700), [b"", b"a" * 900_000])
+    column = pa.ListArray.from_arrays(range(len(column) + 1), column) if is_list else column
+    path = write_long_table(tmp_path / "a.parquet", {"thumbnail": column}, store_schema=False)
+    assert measure_peak_bytes(module_cluster, path) < 700e6
+
+
+def test_large_unread_dictionary_needs_little_memory(module_cluster, tmp_path):
+    column = pa.array([f"{row:01000}" for row in range(80_000)]).dictionary_encode()
+    path = write_long_table(tmp_path / "a.parquet", {"category": column}, row_group_size=20_000)
+    assert measure_peak_bytes(module_cluster, path) < 1e9
+
+
 @pytest.mark.parametrize("is_dictionary", [False, True])
 def test_samples_are_aligned_with_the_expire_times(module_cluster, tmp_path, is_dictionary):
     rows = np.arange(30_000)

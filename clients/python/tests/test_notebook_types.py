@@ -167,3 +167,7 @@ def test_polars_ids_of_128_bits():
     for value in (2**64, None):
         with pytest.raises(InvalidError, match=r"item_ids\[1\]"):
             build_blobs(ids=polars.Series([1, value], dtype=polars.Int128))
+
+
+def test_set_of_ids_has_the_same_order_in_every_process():
+    assert IdFormat().convert_ids(set(map(str, range(100))), "ids").tolist() == list(range(100))

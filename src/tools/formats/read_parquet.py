@@ -52,6 +52,8 @@ SAMPLE_STEP_ROW_COUNT = 512
 SAMPLE_BATCH_BYTES = 2 << 20
 # Each batch of a dictionary type has a copy of the dictionary, but only an index per row.
 DICTIONARY_BATCH_ROW_COUNT = 1 << 18
+# Decoding copies such a dictionary several times, so this limits those of the concurrent sections.
+MAX_DICTIONARY_BYTES = 64 << 20
 MAX_THREAD_COUNT = 8
 INT96_TYPE = pa.timestamp("ms", "UTC")  # Spark writes INT96 in UTC.
 # pyarrow 14 cannot verify page checksums.
@@ -64,8 +66,8 @@ ROW_NUMBER_PATTERN = re.compile(
     re.I,
 )
 
-# A section is the path of a file, and the lazily decoded frames of one row group.
-Section = tuple[str, Iterator[Frame]]
+# A section is the path of a file, the lazily decoded frames of one row group, and its dictionaries' bytes.
+Section = tuple[str, Iterator[Frame], int]
 
 
 class FrameKind(enum.IntEnum):
@@ -218,14 +220,24 @@ def remove_arrow_schema(metadata: "pa.parquet.FileMetaData") -> object:
     return read_metadata(pa.BufferReader(bytes(footer.getvalue()).replace(b"ARROW:schema", b"ARROW:unused")))
 
 
+def measure_longest_entry(array: pa.Array) -> int:
+    """Returns the size of the longest value in the dictionaries within `array`."""
+    if pa.types.is_dictionary(array.type):
+        return int(pc.max(pc.binary_length(array.dictionary)).as_py() or 0)
+    if pa.types.is_struct(array.type):
+        return max(map(measure_longest_entry, array.flatten()), default=0)
+    return measure_longest_entry(array.values) if hasattr(array, "values") else 0
+
+
 def split_parquet_file(path: str, requested: Columns, settings: Settings) -> Iterator[Section]:
     from pyarrow.parquet import ParquetFile
 
-    def open_file(metadata: object = None) -> ParquetFile:
+    def open_file(metadata: object = None, dictionary_paths: list[str] | None = None) -> ParquetFile:
         # The default unit, nanoseconds, would silently overflow after the year 2262.
         return ParquetFile(
             pa.OSFile(os.fsencode(path)),
             metadata=metadata,
+            read_dictionary=dictionary_paths,
             buffer_size=1 << 20,
             pre_buffer=False,
             coerce_int96_timestamp_unit="ms",
@@ -256,7 +268,7 @@ def split_parquet_file(path: str, requested: Columns, settings: Settings) -> Ite
     columns = select_columns(requested, names + range_names, index_name if settings.id_flag else None)
     for name, kind in ((columns.id, FrameKind.MISSING_ID), (columns.vector, FrameKind.MISSING_VECTOR)):
         if name not in names + range_names:
-            yield path, iter([encode_error_frame(path, kind, names + range_names)])
+            yield path, iter([encode_error_frame(path, kind, names + range_names)]), 0
             return
     columns = dataclasses.replace(columns, unread=tuple(name for name in columns.unread if name in names))
     # pyarrow cannot select a column whose name is not unique.
@@ -279,10 +291,17 @@ def split_parquet_file(path: str, requested: Columns, settings: Settings) -> Ite
     fixed_list_names = {name for name in sampled_names if "fixed_size_list" in str(types[name])}
     plain_metadata = remove_arrow_schema(metadata) if fixed_list_names else None
     paths_by_name = dict(zip(names, column_paths, strict=True))
-    prefixes = tuple(f"{name}." for name in stored_names)
-    stored_indices = [
-        index for index, column in enumerate(file.schema) if f"{column.path}.".startswith(prefixes)
-    ]
+    leaf_paths = [f"{column.path}." for column in file.schema]
+
+    def list_leaf_indices(*parent_names: str) -> list[int]:
+        prefixes = tuple(f"{name}." for name in parent_names)
+        return [index for index, leaf_path in enumerate(leaf_paths) if leaf_path.startswith(prefixes)]
+
+    stored_indices = list_leaf_indices(*stored_names)
+    sampled_indices = {name: list_leaf_indices(name) for name in sampled_names}
+    dictionary_indices = list_leaf_indices(
+        *(name for name in stored_names + sampled_names if "dictionary<" in str(types[name]))
+    )
 
     def read_batches(group_index: int, row_count: int) -> Iterator[pa.RecordBatch]:
         yield from open_file(metadata).iter_batches(row_count, [group_index], stored_names, use_threads=False)
@@ -305,15 +324,30 @@ def split_parquet_file(path: str, requested: Columns, settings: Settings) -> Ite
         array = get_column(batch, paths_by_name[name])
         return get_plain_array(array).cast(casts[name]) if name in casts else array
 
+    def measure_repeated_bytes(group_index: int, name: str) -> int:
+        """Returns the size of the longest value in a large dictionary page, which any row comes with."""
+        dictionary_paths = [
+            chunk.path_in_schema
+            for chunk in map(metadata.row_group(group_index).column, sampled_indices[name])
+            if chunk.physical_type == "BYTE_ARRAY"
+            and chunk.total_uncompressed_size * SAMPLE_STEP_ROW_COUNT > MAX_BATCH_BYTES
+        ]
+        if not dictionary_paths:
+            return 0
+        reader = open_file(plain_metadata or metadata, dictionary_paths)
+        batch = next(reader.iter_batches(1, [group_index], [name], use_threads=False))
+        return measure_longest_entry(batch.column(0))
+
     def read_unread_column(reader: ParquetFile, group_index: int, name: str) -> Iterator[pa.Array]:
         group = metadata.row_group(group_index)
-        step = min(
-            SAMPLE_STEP_ROW_COUNT, MAX_BATCH_BYTES * group.num_rows // max(group.total_byte_size, 1) + 1
-        )
-        row_count = DICTIONARY_BATCH_ROW_COUNT if pa.types.is_dictionary(types[name]) else step
         if name in fixed_list_names:
             reader = open_file(plain_metadata)
         try:
+            row_bytes = max(
+                group.total_byte_size // group.num_rows, measure_repeated_bytes(group_index, name), 1
+            )
+            step = min(SAMPLE_STEP_ROW_COUNT, MAX_BATCH_BYTES // row_bytes + 1)
+            row_count = DICTIONARY_BATCH_ROW_COUNT if pa.types.is_dictionary(types[name]) else step
             for batch in reader.iter_batches(row_count, [group_index], [name], use_threads=False):
                 array = extract_column(batch, name)
                 yield from (array.slice(start, step) for start in range(0, len(array), step))
@@ -365,8 +399,10 @@ def split_parquet_file(path: str, requested: Columns, settings: Settings) -> Ite
 
     first_row = 0
     for group_index in range(metadata.num_row_groups):
-        yield path, decode_row_group(group_index, first_row)
-        first_row += metadata.row_group(group_index).num_rows
+        group = metadata.row_group(group_index)
+        dictionary_bytes = sum(group.column(index).total_uncompressed_size for index in dictionary_indices)
+        yield path, decode_row_group(group_index, first_row), dictionary_bytes
+        first_row += group.num_rows
 
 
 @contextlib.contextmanager
@@ -392,24 +428,28 @@ def write_sections(sections: Iterable[Section]) -> None:
         finally:
             output.put(None)
 
-    def start_section(
-        path: str, frames: Iterator[Frame]
-    ) -> tuple[str, "queue.Queue[Frame | None]", "concurrent.futures.Future[None]"]:
-        output: queue.Queue[Frame | None] = queue.Queue(QUEUE_SIZE)
-        return path, output, executor.submit(fill_queue, frames, output)
-
-    thread_count = min(len(os.sched_getaffinity(0)), MAX_THREAD_COUNT)
-    executor = concurrent.futures.ThreadPoolExecutor(thread_count)
-    remaining = itertools.starmap(start_section, sections)
-    running = collections.deque(itertools.islice(remaining, thread_count))
-    while running:
+    def write_oldest_section() -> None:
         path, output, result = running.popleft()
         with exit_on_error(path):
             while frame := output.get():
                 sys.stdout.buffer.writelines([struct.pack("<15Q", *map(len, frame)), *frame])
                 sys.stdout.buffer.flush()
             result.result()
-        running.extend(itertools.islice(remaining, 1))
+        dictionary_sizes.popleft()
+
+    thread_count = min(len(os.sched_getaffinity(0)), MAX_THREAD_COUNT)
+    executor = concurrent.futures.ThreadPoolExecutor(thread_count)
+    running: collections.deque[tuple[str, queue.Queue[Frame | None], concurrent.futures.Future[None]]]
+    running = collections.deque()
+    dictionary_sizes: collections.deque[int] = collections.deque()
+    for path, frames, dictionary_bytes in sections:
+        dictionary_sizes.append(dictionary_bytes)
+        while running and (len(running) >= thread_count or sum(dictionary_sizes) > MAX_DICTIONARY_BYTES):
+            write_oldest_section()
+        output: queue.Queue[Frame | None] = queue.Queue(QUEUE_SIZE)
+        running.append((path, output, executor.submit(fill_queue, frames, output)))
+    while running:
+        write_oldest_section()
 
 
 class PandasBlocker:

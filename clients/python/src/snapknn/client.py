@@ -6,7 +6,7 @@ import json
 import os
 import secrets
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from datetime import datetime
 from typing import Any, Self
 
@@ -108,8 +108,9 @@ class Client:
         self._recent_status: dict[str, Any] = {}
         self._status_expire_time = 0.0
         password = password or os.environ.get("SNAPKNN_PASSWORD")
+        self._variable_ca_file: str | None = None
         if use_tls is None and tls_ca_file is None:
-            tls_ca_file = os.environ.get("SNAPKNN_TLS_CA_FILE") or None
+            tls_ca_file = self._variable_ca_file = os.environ.get("SNAPKNN_TLS_CA_FILE") or None
         if tls_ca_file is not None:
             check_ca_file(os.fspath(tls_ca_file))
         self._pool = ConnectionPool(
@@ -122,8 +123,12 @@ class Client:
 
     def __reduce__(self) -> tuple[Any, ...]:
         state = {"min_snapshot": self.min_snapshot, "cluster_id": self.cluster_id}
-        create_client = functools.partial(type(self), **self._pickled_options, **state)
-        return create_client, (self.endpoints,), {"_requires_newest": self._requires_newest}
+        create_client = functools.partial(type(self), self.endpoints, **self._pickled_options, **state)
+        return (
+            _load_client,
+            (create_client, self._variable_ca_file),
+            {"_requires_newest": self._requires_newest},
+        )
 
     def __enter__(self) -> Self:
         return self
@@ -511,3 +516,10 @@ class Client:
     def _observe_snapshot(self, snapshot: int) -> None:
         with STATE_LOCK:
             self._min_snapshot = max(self._min_snapshot or 0, snapshot)
+
+
+def _load_client(create_client: Callable[..., Client], variable_ca_file: str | None) -> Client:
+    """A client whose TLS came from $SNAPKNN_TLS_CA_FILE keeps it in a process without that variable."""
+    if variable_ca_file is None:
+        return create_client()
+    return create_client(tls_ca_file=os.environ.get("SNAPKNN_TLS_CA_FILE") or variable_ca_file)

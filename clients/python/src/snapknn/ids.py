@@ -31,7 +31,9 @@ class IdFormat:
     def convert_ids(self, values: arrays.Values, name: str) -> Ids:
         array = arrays.convert_column(values, name)
         if array.dtype.kind in "OU":
-            return self._convert_objects(array, name)
+            ids = self._convert_objects(array, name)
+            # The order of a set differs between processes, and a token's contents must not.
+            return np.sort(ids) if isinstance(values, set | frozenset) else ids
         if array.size > 0:
             if array.dtype.kind not in "iu":
                 raise InvalidError(f"{name} has dtype {array.dtype}; expected integers")
