@@ -1,4 +1,5 @@
-// Checks the recovery from steps that do not reach a node which passes every test.
+// Checks the recovery from steps that are lost or late, on a node which passes every test.
+#include "engine/engine.h"
 #include "node/cluster_fixture_test.h"
 #include "protocol/step.pb.h"
 #include "rpc/method.h"
@@ -69,6 +70,36 @@ TEST_P(LostStepTest, NodeThatFailsItsStepsReplacesASlowOneInQuarantine) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LostStepTest, testing::Range(0, 3));
+
+TEST(LateStepTest, StepIsRefusedOnceALaterRoundIsCommitted) {
+  simulation::Scheduler scheduler(0);
+  simulation::MachineConditions conditions;
+  const auto process = std::make_shared<simulation::Process>(
+      scheduler, "node", conditions, [](const Error& error) { ADD_FAILURE() << error.what(); });
+  simulation::Network network(scheduler);
+  simulation::SimulatedTransport transport(network, 0, *process);
+  simulation::Disk disk(scheduler, 0);
+  rpc::Rpc rpc(*process, transport, {"address", "node", 1}, 3s);
+  storage::SegmentStore store(*process, disk, rpc);
+  storage::SegmentClient segments(*process, rpc, store, 3s);
+  store::RowCache row_cache;
+  const ClusterConfig config{.space = {.dimension = 1}, .k = 1};
+  const Tuning tuning;
+  engine::Engine engine({*process, transport, rpc, segments, nullptr, row_cache}, "node", config, tuning);
+
+  pb::Publication publication;
+  publication.mutable_revision()->set_sequence(1);
+  publication.mutable_round()->set_number(1);
+  engine.ObservePublication(publication);
+  pb::StepRequest step;
+  step.mutable_resolve();
+  std::string message;
+  SpawnTask(*process,
+            [&]() -> Task<> { message = (co_await CatchError(engine.RunStep(step))).GetError().what(); });
+  process->ResumeProcess();
+  while (message.empty() && scheduler.RunNextEvent()) continue;
+  EXPECT_EQ(message, "the step follows round 0, but round 1 is committed");
+}
 
 }  // namespace
 }  // namespace snapknn::node
