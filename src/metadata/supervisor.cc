@@ -151,7 +151,7 @@ class Supervisor {
       const std::optional<std::string> foreign_member = RemoveForeignMembers(view, state_);
       std::optional<std::string> obstacle;
       if (const RecoveryPlan* plan = FindOwnPlan(view, state_)) {
-        co_await FollowPlan(*plan);
+        co_await FollowPlan(*plan, /*is_planner=*/false);
       } else if (const ClusterView serving = SelectMembers(view, MemberState::SERVING);
                  !serving.states.empty()) {
         obstacle = co_await TryRejoin(serving, view);
@@ -218,7 +218,8 @@ class Supervisor {
     auto result =
         co_await CatchError(planner_->TryCreatePlan(std::move(waiting), CreateId(), GetStallTimeout()));
     if (!result.IsOk()) co_return result.GetError().what();
-    if (const std::optional<RecoveryPlan>& plan = result.GetValue()) co_await FollowPlan(*plan);
+    if (const std::optional<RecoveryPlan>& plan = result.GetValue())
+      co_await FollowPlan(*plan, /*is_planner=*/true);
     co_return std::nullopt;
   }
 
@@ -226,6 +227,8 @@ class Supervisor {
     if (term <= state_.recovery_term()) return;
     directory_.WriteMemberFile(term, state_.full_recovery_term());
     state_.set_recovery_term(term);
+    // A plan of the previous term may have this ID, and etcd never adds an ID a second time.
+    state_.set_session_id(CreateId());
   }
 
   // Returns the path of the replica's database.
@@ -261,11 +264,24 @@ class Supervisor {
     co_return log;
   }
 
-  Task<> FollowPlan(RecoveryPlan plan) {
+  // Creating a replica blocks this thread, and members that cannot poll the plan meanwhile choose another
+  // term.
+  Task<> WaitForFollowers(const RecoveryPlan& plan) {
+    for (const Duration deadline = runtime_.GetMonotonicTime() + GetCallTimeout();
+         runtime_.GetMonotonicTime() < deadline;) {
+      const ClusterView waiting =
+          SelectMembers(co_await peers_.PollMembers(GetCallTimeout()), MemberState::WAITING);
+      if (std::ranges::count(waiting.states, plan.term(), &MemberState::recovery_term) == 0) co_return;
+      co_await SleepFor(runtime_, kMinPollInterval);
+    }
+  }
+
+  Task<> FollowPlan(RecoveryPlan plan, bool is_planner) {
     const std::filesystem::path database_path = BeginReplica(plan.cluster_id(), state_.session_id());
     *state_.mutable_plan() = plan;
     state_.set_generation_id(plan.generation_id());
     full_recovery_term_ = plan.full_recovery_term();
+    if (is_planner) co_await WaitForFollowers(plan);
     RaftLog log;
     if (plan.source_replica_id() == 0) {
       spdlog::info("no member has data: creating an empty cluster");
@@ -344,6 +360,7 @@ class Supervisor {
   Task<bool> VerifyVoter() {
     if (has_served_ && !mismatch_start_time_ && runtime_.GetMonotonicTime() < next_verification_time_)
       co_return true;
+    if (state_.has_plan() && !has_served_ && !co_await HasAllVoters()) co_return false;
     const ClusterView view = co_await peers_.PollMembers(GetCallTimeout());
     const bool is_verified = co_await VerifyOwnReplica(view);
     if (has_served_ && std::ranges::any_of(view.states, &MemberState::has_refused_copy)) {
@@ -352,6 +369,18 @@ class Supervisor {
       next_verification_time_ += kVerificationPauseFactor * (runtime_.GetMonotonicTime() - start_time);
     }
     co_return is_verified || has_served_;
+  }
+
+  // A member of an earlier release may take part in two plans with one ID, whose second addition etcd
+  // ignores. Throws Error in that case.
+  Task<bool> HasAllVoters() {
+    Result<size_t> count = co_await CatchError(CountVoters(own_etcd_, GetCallOptions()));
+    if (count.IsOk() && count.GetValue() < config_.members.size()) {
+      throw Error(ErrorCode::kTryAgain,
+                  "stopping etcd, because the recovery has left {} voters for {} members", count.GetValue(),
+                  config_.members.size());
+    }
+    co_return count.IsOk();
   }
 
   // Applies the checks of the next start, which also find damage that etcd's reads do not show. Throws Error.

@@ -1,6 +1,8 @@
 """Neither members nor nodes use a replica of the metadata without proof."""
 
 import contextlib
+import signal
+import time
 
 import pytest
 
@@ -140,3 +142,47 @@ def test_node_advises_the_upgrade_of_members_of_release_0_1_0(start_member_clust
     message = run_snapknn(*build_node_arguments(tmp_path, host, etcd.host), check=False).stderr
     assert "members of release 0.1.0: stop all members" in message
     assert "of its own" not in message
+
+
+def test_member_offers_each_id_to_one_plan_only(start_member_cluster):
+    planner, follower, _ = members = sorted(start_member_cluster(), key=lambda member: f"{member.host}:")
+    stop_members(members)
+
+    def wait_for_next_term(term):
+        def find_state():
+            state = get_state(follower.host)
+            return int(state.get("recovery_term", 0)) > term and state
+
+        return wait_until(find_state, "the member stores a recovery term")
+
+    follower.start()
+    states = [wait_for_next_term(0)]
+    for _ in range(2):  # Without witnesses, two members choose a term but do not recover.
+        planner.start()
+        states.append(wait_for_next_term(int(states[-1]["recovery_term"])))
+        planner.kill()
+    assert len({state["session_id"] for state in states}) == 3
+
+
+def test_all_members_vote_after_the_planner_of_a_recovery_has_stalled(start_member_cluster):
+    members = sorted(start_member_cluster(), key=lambda member: f"{member.host}:")
+    planner = members[0]
+    planner.write_keys("key", 30)
+    pairs = stop_members(members)
+    recovery_count = planner.log_file.read_text().count("recovering at term")
+    start_members(members)
+    while planner.log_file.read_text().count("recovering at term") == recovery_count:
+        time.sleep(0.0002)
+    planner.send_signal(signal.SIGSTOP)
+    term = wait_until(lambda: get_state(members[1].host).get("recovery_term"), "the member answers")
+
+    def has_left_the_plan():
+        state = get_state(members[1].host)
+        return state["phase"] == "SERVING" or state.get("recovery_term", term) != term
+
+    wait_until(has_left_the_plan, "the other members go on without the planner")
+    time.sleep(0.5)
+    planner.send_signal(signal.SIGCONT)
+    assert planner.read_all() == pairs
+    wait_for_phase(members)
+    assert not any("voters for 3 members" in member.log_file.read_text() for member in members)
