@@ -27,12 +27,16 @@ These designs were rejected by argument:
 | Option | Why not |
 |---|---|
 | Sum what the pages have sent | Both sides would have agreed on the skipped rows |
-| Include the vectors in the checksum | Both sides would read all spilled rows in one step, which stops the rounds. The check uses the region hints instead, so it would miss a wrong hint, or a row with the right ID and an outdated vector |
+| Read the vectors for the checksum | Both sides would read all spilled rows in one step, which stops the rounds. The check uses the region hints instead, so it would miss a wrong hint |
 | Make every user pending at the upgrade | That rewrites all lists, while the published snapshots keep the old ones. A nearly full cluster has no room for it |
 
 So the upgrade searches users that stay ready, in the order of their IDs, and the head stores the next ID with each round. The search fetches one item more than the longest
 list, and the list keeps its old bounds. A correct list then produces no edit. Only a cluster without lists, or one that has only ever had one node and one region, is exempt.
 Releases 0.1.0 and 0.2.0 never resumed a move, but their clusters are searched too: the head does not keep its earlier format version.
+
+The first checksum covered only IDs and versions, so a row with an outdated vector or bound passed. Since 0.5.0, each copy hashes a row when it stores it, and keeps 16 bits in memory:
+2 bytes per index row and item, and 4 per copy of a user. 32 bits would double that, for little: a mistake in the code affects many rows, and the sum hides it only if it misses each of them.
+A user's checksums are stored by row instead of in its version, which has no padding, and an aborted round then needs no further undo. No such mistake showed in the simulation.
 
 ## Why the tests missed it
 

@@ -233,7 +233,9 @@ void GroupMember::CompletePartitions(const pb::StepRequest::TransferPartitions::
 
 void GroupMember::CompleteHotItems(RowDigest expected, ParallelRunner& runner) {
   RowDigest digest;
-  hot_items_.VisitEntries([&](uint64_t id, index::ViewSet views) { digest.AddItem(id, views); });
+  hot_items_.VisitEntries([&](uint64_t id, index::ViewSet views, index::RowChecksum checksum) {
+    digest.AddItem(id, views, checksum);
+  });
   has_hot_items_ = digest == expected;
   if (has_hot_items_) return;
   hot_items_.RemoveItemsIf([](uint64_t) { return true; }, runner);

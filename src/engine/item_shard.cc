@@ -112,9 +112,12 @@ std::vector<store::RowId> ItemShard::ApplyChanges(const ItemChanges& changes, Pa
     const uint64_t id = changes.inserted.ids[index];
     const ItemState& state = changes.inserted.attributes[index];
     items_[rows[index]] = {
-        id, state.expire_time_ms,
-        state.is_published ? index::ItemVersion::kPublished : index::ItemVersion::kUnpublished, state.is_hot,
-        true};
+        id,
+        state.expire_time_ms,
+        state.is_published ? index::ItemVersion::kPublished : index::ItemVersion::kUnpublished,
+        state.is_hot,
+        true,
+        index::ComputeVectorChecksum({sources[index], vectors_.GetRowBytes()})};
     ++item_count_;
     LowerBlockTime(rows[index]);
     hot_count_ += state.is_hot;

@@ -26,6 +26,7 @@ class ItemShard {
     index::ItemVersion version = index::ItemVersion::kUnpublished;
     bool is_hot = false;
     bool is_live = false;
+    index::RowChecksum vector_checksum = 0;
   };
 
   ItemShard(store::RowCache& cache, uint32_t dimension)

@@ -85,6 +85,12 @@ TEST(PartitionStepsTest, MemberIsCompleteOnlyAfterATransferOfExactlyTheShardsRow
        [&](Page& page) { page.hot_items.AddRow(kRowCount, vector, ItemVersion::kPublished); }},
       {"other item ID", [](Page& page) { page.items.ids[0] = kRowCount; }},
       {"other user ID", [](Page& page) { page.balls.ids[0] = kRowCount; }},
+      {"other item vector", [](Page& page) { page.items.vectors[0] += 1; }},
+      {"other hot item vector", [](Page& page) { page.hot_items.vectors[0] += 1; }},
+      {"other user vector", [](Page& page) { page.balls.vectors[0] += 1; }},
+      {"swapped user vectors", [](Page& page) { std::swap(page.balls.vectors[0], page.balls.vectors[4]); }},
+      {"other bound distance", [](Page& page) { page.balls.attributes[0].distance = 8; }},
+      {"other bound ID", [](Page& page) { page.balls.attributes[0].item_id = 1; }},
       {"swapped versions",
        [](Page& page) { std::swap(page.items.attributes[0], page.items.attributes[1]); }}};
   for (const auto& [name, edit_page] : faults) {
@@ -113,7 +119,7 @@ TEST(PartitionStepsTest, DigestsAreTheSameWithAndWithoutHints) {
     std::vector<uint32_t> item_masks;
     for (const uint32_t region : region_map.LocateItems(shard.items->ReadVectors(rows), node.runner)) {
       const ItemShard::Item item = shard.items->GetItem(rows[item_masks.size()]);
-      expected[region].AddItem(item.id, static_cast<index::ViewSet>(item.version));
+      expected[region].AddItem(item.id, static_cast<index::ViewSet>(item.version), item.vector_checksum);
       item_masks.push_back(RegionHints::GetMask(region));
     }
     const std::vector<Slot> slots = shard.users->FindReadySlots();
@@ -122,7 +128,7 @@ TEST(PartitionStepsTest, DigestsAreTheSameWithAndWithoutHints) {
     const auto indices_by_region = region_map.FindCrossingBalls(ViewBalls(balls), node.runner);
     for (uint32_t region = 0; region < region_count; ++region) {
       for (const uint32_t index : indices_by_region[region]) {
-        expected[region].AddBall(balls.ids[index]);
+        expected[region].AddBall(balls.ids[index], shard.users->GetBallChecksum(slots[index]));
         ball_masks[index] |= RegionHints::GetMask(region);
       }
     }

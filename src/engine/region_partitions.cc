@@ -60,8 +60,12 @@ void RegionPartitions::SetRoles(std::span<const Role> roles) {
 
 std::vector<RowDigest> RegionPartitions::ComputeDigests() const {
   std::vector<RowDigest> digests(partitions_.size());
-  items_.VisitEntries([&](uint64_t id, index::ViewSet views) { digests[GetShard(id)].AddItem(id, views); });
-  balls_.VisitEntries([&](uint64_t id, index::ViewSet) { digests[GetShard(id)].AddBall(id); });
+  items_.VisitEntries([&](uint64_t id, index::ViewSet views, index::RowChecksum checksum) {
+    digests[GetShard(id)].AddItem(id, views, checksum);
+  });
+  balls_.VisitEntries([&](uint64_t id, index::ViewSet, index::RowChecksum checksum) {
+    digests[GetShard(id)].AddBall(id, checksum);
+  });
   return digests;
 }
 

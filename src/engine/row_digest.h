@@ -7,7 +7,7 @@
 
 namespace snapknn::engine {
 
-// Covers the IDs of the rows, in any order, so neither side reads a vector. An item counts once in each
+// Covers the IDs, vectors and bounds of the rows, in any order. An item counts once in each
 // searchable view, because a shard stores a renewed item as two rows, and an index may store it as one.
 struct RowDigest {
   static RowDigest DecodeDigest(const pb::RowDigest& message) {
@@ -18,12 +18,14 @@ struct RowDigest {
     message.set_checksum(message.checksum() + checksum);
   }
 
-  void AddItem(uint64_t id, index::ViewSet views) {
+  void AddItem(uint64_t id, index::ViewSet views, index::RowChecksum row_checksum) {
     for (size_t view = 0; view < index::kSearchableViewCount; ++view) {
-      if ((views & index::GetViewBit(view)) != 0) AddRow(id, view);
+      if ((views & index::GetViewBit(view)) != 0) AddRow(id, view, row_checksum);
     }
   }
-  void AddBall(uint64_t id) { AddRow(id, index::kSearchableViewCount); }
+  void AddBall(uint64_t id, index::RowChecksum row_checksum) {
+    AddRow(id, index::kSearchableViewCount, row_checksum);
+  }
 
   friend bool operator==(const RowDigest&, const RowDigest&) = default;
 
@@ -31,9 +33,9 @@ struct RowDigest {
   uint64_t checksum = 0;
 
  private:
-  void AddRow(uint64_t id, size_t kind) {
+  void AddRow(uint64_t id, size_t kind, index::RowChecksum row_checksum) {
     ++row_count;
-    checksum += MixBits(MixBits(id) + kind + 1);
+    checksum += MixBits(MixBits(id) + (uint64_t{row_checksum} << 8) + kind + 1);
   }
 };
 

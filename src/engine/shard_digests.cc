@@ -27,7 +27,7 @@ std::vector<uint32_t> VisitHintedRows(const RegionHints& hints, uint64_t plan_id
 }
 
 void AddItem(RowDigest& digest, const ItemShard::Item& item) {
-  digest.AddItem(item.id, static_cast<index::ViewSet>(item.version));
+  digest.AddItem(item.id, static_cast<index::ViewSet>(item.version), item.vector_checksum);
 }
 
 }  // namespace
@@ -43,7 +43,7 @@ std::map<uint32_t, RowDigest> ComputePartitionDigests(const StepContext& context
     AddItem(digests[region], shard.items->GetItem(row));
   };
   const auto add_ball = [&](Slot slot, uint32_t region) {
-    digests[region].AddBall(shard.users->GetUsers()[slot].id);
+    digests[region].AddBall(shard.users->GetUsers()[slot].id, shard.users->GetBallChecksum(slot));
   };
   const std::vector<store::RowId> unknown_rows = VisitHintedRows(
       shard.item_regions, plan_id, digests.size(), region_mask,

@@ -5,6 +5,7 @@
 #include "base/bytes.h"
 #include "base/error.h"
 #include "engine/list_patch.h"
+#include "engine/vector_growth.h"
 
 namespace snapknn::engine {
 namespace {
@@ -235,6 +236,10 @@ void UserShard::EditCopy(Slot slot, const UserEdit& edit, uint16_t list_size, co
     next.vector_row =
         edit.vector.empty() ? user.vector_row : vectors_.AddRow(std::as_bytes(std::span(edit.vector)));
   }
+  if (edit.state != UserState::kAbsent && !edit.vector.empty()) {
+    GrowVector(vector_checksums_, size_t{next.vector_row} + 1);
+    vector_checksums_[next.vector_row] = index::ComputeVectorChecksum(std::as_bytes(std::span(edit.vector)));
+  }
   LookupEffect effect = LookupEffect::kUnknown;
   if (edit.state == UserState::kReady) {
     const PinnedList old_list = ReadListUnlessKnown(slot, known_list);
@@ -248,10 +253,19 @@ void UserShard::EditCopy(Slot slot, const UserEdit& edit, uint16_t list_size, co
     list.CopyEntries(old_list, edit.removed_indices);
     list.AddEntries(edit.added_entries);
     next.list_row = lists_.AddRow(row_buffer_);
+    GrowVector(bound_checksums_, size_t{next.list_row.size_class} + 1);
+    std::vector<index::RowChecksum>& checksums = bound_checksums_[next.list_row.size_class];
+    GrowVector(checksums, size_t{next.list_row.id} + 1);
+    checksums[next.list_row.id] = index::ComputeBoundChecksum(list.GetBall());
     if (user.state == UserState::kReady)
       effect = list.HasSamePrefix(old_list, k_) ? LookupEffect::kUnchanged : LookupEffect::kChanged;
   }
   AddVersion(slot, next, effect);
+}
+
+index::RowChecksum UserShard::GetBallChecksum(Slot slot) const {
+  const User& user = users_[slot];
+  return vector_checksums_[user.vector_row] ^ bound_checksums_[user.list_row.size_class][user.list_row.id];
 }
 
 void UserShard::AddVersion(Slot slot, const UserVersion& next, LookupEffect effect) {

@@ -15,6 +15,7 @@
 #include "engine/reverse_table.h"
 #include "engine/slot_set.h"
 #include "engine/undo_log.h"
+#include "index/row_checksum.h"
 #include "store/id_table.h"
 
 namespace snapknn::engine {
@@ -101,6 +102,8 @@ class UserShard {
   // Returns the row-major vectors of users that are not absent.
   std::vector<float> ReadVectors(std::span<const Slot> slots) const;
   PinnedList ReadList(Slot slot) const;
+  // The user must be kReady. This reads no row.
+  index::RowChecksum GetBallChecksum(Slot slot) const;
   // Calls visit(index) for each index of `slots` in order, after starting to load the first `list_bytes` of
   // that user's list from the disk or from memory. `visit` may edit users.
   template <typename Visitor>
@@ -185,6 +188,9 @@ class UserShard {
   store::RowStore vectors_;
   store::RowStore patches_;
   SizeClassStore lists_;
+  // By vector row, and by size class and list row. No edit changes the bounds within a list row.
+  std::vector<index::RowChecksum> vector_checksums_;
+  std::vector<std::vector<index::RowChecksum>> bound_checksums_;
 
   // A user's mutex guards its fields and its rows. The table mutex guards the next three members, and nobody
   // holds it while waiting for the disk or for a user's mutex. The writer locks only what it changes.

@@ -18,7 +18,8 @@ class BallIndex {
   explicit BallIndex(Space space, store::RowCache& cache = store::GetUnlimitedRowCache(),
                      const kernel::FilterKernel& kernel = kernel::GetDefaultFilterKernel(),
                      const IndexTuning& tuning = {})
-      : table_(cache, GetStoredRowBytes(space, RowKind::kUser), {.erases_freed_rows = true}),
+      : table_(cache, GetStoredRowBytes(space, RowKind::kUser), {.erases_freed_rows = true},
+               /*has_bounds=*/true),
         codes_(space, RowKind::kUser, kernel, tuning),
         min_queries_per_sphere_(tuning.min_queries_per_sphere) {}
 

@@ -44,7 +44,8 @@ ViewSet RowTable::GetViews(RowId row) const {
 void RowTable::VisitEntries(EntryVisitor visit) const {
   const auto visit_entry = [&](Entry entry) {
     CountIterationAndYield();
-    if (entry.views != 0 && entry.views != kSharedRow) visit(uint64_t{entry.id}, entry.views);
+    if (entry.views != 0 && entry.views != kSharedRow)
+      visit(uint64_t{entry.id}, entry.views, RowChecksum{entry.checksum});
   };
   for (size_t row = 0; row < row_entries_.GetSize(); ++row) visit_entry(row_entries_[row]);
   for (size_t index = 0; index < shared_entries_.GetSize(); ++index)
@@ -70,6 +71,14 @@ void RowTable::AddEntries(std::span<const NewEntry> entries, ParallelRunner& run
   const size_t batch_size = GetBatchSize(runner);
   for (size_t first = 0; first < entries.size(); first += batch_size)
     AddEntryBatch(entries.subspan(first, std::min(batch_size, entries.size() - first)), runner);
+}
+
+RowChecksum RowTable::ComputeChecksum(const std::byte* row_bytes) const {
+  if (!has_bounds_) return ComputeVectorChecksum({row_bytes, store_.GetRowBytes()});
+  const size_t vector_bytes = store_.GetRowBytes() - sizeof(Neighbor);
+  Neighbor bound;
+  std::memcpy(&bound, row_bytes + vector_bytes, sizeof(bound));
+  return ComputeVectorChecksum({row_bytes, vector_bytes}) ^ ComputeBoundChecksum(bound);
 }
 
 void RowTable::AddEntryBatch(std::span<const NewEntry> entries, ParallelRunner& runner) {
@@ -134,6 +143,10 @@ std::vector<RowId> RowTable::AddUnsharedEntries(std::span<const NewEntry> entrie
     SetViews(rows[position], entry.views);
     tasks[id_table_.GetStripeIndex(entry.id) * tasks.size() / kStripeCount].push_back(rows[position]);
   }
+  runner.VisitRanges(rows.size(), kTaskEntryCount, [&](size_t first, size_t end) {
+    for (size_t position = first; position < end; ++position)
+      row_entries_[rows[position]].checksum = ComputeChecksum(sources[position]);
+  });
   runner.RunTasks(tasks.size(), [&](size_t task) {
     const std::vector<RowId>& task_rows = tasks[task];
     for (size_t position = 0; position < task_rows.size(); ++position) {
@@ -159,7 +172,7 @@ bool RowTable::AddSharedEntry(const NewEntry& entry, uint64_t hash, RowId candid
     id_count_ -= HasView(first_entry.views, kCurrentView) ? 1 : 0;
     CreateSharedEntry(shared_row->second, first_entry);
   }
-  CreateSharedEntry(shared_row->second, {entry.id, entry.views});
+  CreateSharedEntry(shared_row->second, {entry.id, entry.views, ComputeChecksum(entry.row_bytes)});
   return true;
 }
 
@@ -170,7 +183,7 @@ void RowTable::CreateSharedEntry(SharedRow& shared_row, Entry entry) {
   }
   const EntryIndex index = free_shared_entries_.back();
   free_shared_entries_.pop_back();
-  shared_entries_[index - kFirstSharedEntry] = {{entry.id, 0}, shared_row.row};
+  shared_entries_[index - kFirstSharedEntry] = {{entry.id, 0, entry.checksum}, shared_row.row};
   ++shared_row.entry_count;
   SetViews(index, entry.views);
   InsertIntoIdTable(index);

@@ -4,6 +4,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
+#include "index/row_checksum.h"
 #include "store/id_table.h"
 #include "store/paged_vector.h"
 #include "store/row_store.h"
@@ -41,8 +42,9 @@ struct ErasePass {
 // it once. Const methods may run concurrently.
 class RowTable {
  public:
-  RowTable(store::RowCache& cache, size_t row_bytes, store::RowStoreOptions options)
-      : store_(cache, row_bytes, options) {}
+  // A row is a vector. With `has_bounds`, the bound of a ball follows.
+  RowTable(store::RowCache& cache, size_t row_bytes, store::RowStoreOptions options, bool has_bounds = false)
+      : store_(cache, row_bytes, options), has_bounds_(has_bounds) {}
 
   const store::RowStore& GetStore() const { return store_; }
 
@@ -71,7 +73,7 @@ class RowTable {
   }
 
   // Calls `visit` for each entry, in no particular order.
-  using EntryVisitor = absl::FunctionRef<void(uint64_t id, ViewSet views)>;
+  using EntryVisitor = absl::FunctionRef<void(uint64_t id, ViewSet views, RowChecksum checksum)>;
   void VisitEntries(EntryVisitor visit) const;
 
   // Calls visit(first_row, end_row, min_id) for ranges that cover all rows, until it returns false. No ID in
@@ -116,6 +118,7 @@ class RowTable {
   struct [[gnu::packed]] Entry {
     uint64_t id;
     ViewSet views;
+    RowChecksum checksum;
   };
   struct SharedEntry {
     Entry entry;
@@ -156,6 +159,7 @@ class RowTable {
   RecentRow& GetRecentRow(uint64_t hash) { return recent_rows_[hash >> 32 & (recent_rows_.size() - 1)]; }
   std::optional<EntryIndex> FindEntry(uint64_t id, ViewSet views) const;
 
+  RowChecksum ComputeChecksum(const std::byte* row_bytes) const;
   void AddEntryBatch(std::span<const NewEntry> entries, ParallelRunner& runner);
   // Gives each entry at `indices` its own row, and returns these rows.
   std::vector<RowId> AddUnsharedEntries(std::span<const NewEntry> entries, std::span<const uint32_t> indices,
@@ -175,6 +179,7 @@ class RowTable {
   void RecomputeMinIds();
 
   store::RowStore store_;
+  bool has_bounds_;
   store::StripedIdTable<kStripeCount> id_table_;
   size_t id_count_ = 0;
   store::PagedVector<Entry> row_entries_;  // The index is the RowId.
