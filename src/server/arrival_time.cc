@@ -39,6 +39,11 @@ bool ArrivalClock::HasPausedSince(Duration time) const {
 
 void ArrivalTracker::RecordInput(size_t byte_count) {
   if (!arrival_time_) arrival_time_ = clock_.GetEarliestArrivalTime();
+  // The client may have been suspended after its last check of the token's age.
+  if (const std::optional<Duration> time = std::exchange(silence_start_time_, std::nullopt);
+      time && *arrival_time_ - *time > node::kMaxRequestAge) {
+    arrival_time_ = time;
+  }
   undrained_byte_count_ += byte_count;
   if (mark_) mark_->byte_count -= std::min(mark_->byte_count, byte_count);
 }
@@ -55,6 +60,7 @@ void ArrivalTracker::RecordDrain(Duration now, bool has_partial_request) {
   // A slow upload does not age. But the rest of a request that has waited may have been held back by a full
   // socket buffer.
   if (has_partial_request && arrival_time_ && now - *arrival_time_ >= kMinPause) return;
+  if (has_partial_request && !silence_start_time_) silence_start_time_ = now;
   arrival_time_.reset();
   mark_.reset();
   undrained_byte_count_ = 0;

@@ -69,6 +69,7 @@ class ArrivalTracker {
 
   const ArrivalClock& clock_;
   std::optional<Duration> arrival_time_;
+  std::optional<Duration> silence_start_time_;  // Set while the client owes the rest of a request.
   std::optional<Mark> mark_;
   size_t undrained_byte_count_ = 0;  // Consumed since the connection was last drained.
   bool is_permanently_stale_ = false;

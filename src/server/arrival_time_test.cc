@@ -55,6 +55,18 @@ TEST_F(ArrivalTimeTest, ASlowUploadDoesNotAgeUnlessItHasWaitedForTheNode) {
   EXPECT_EQ(tracker.GetArrivalTime(), pause_time - 200ms);
 }
 
+TEST_F(ArrivalTimeTest, ALongSilenceOfTheClientAgesOnlyAPartialRequest) {
+  const ArrivalClock clock(*this);
+  for (const bool has_partial_request : {false, true}) {
+    ArrivalTracker tracker(clock, std::nullopt);
+    tracker.RecordInput(100);
+    tracker.RecordDrain(now_, has_partial_request);
+    RunFor(50s);
+    tracker.RecordInput(1);
+    EXPECT_EQ(now_ - tracker.GetArrivalTime(), has_partial_request ? Duration(50s) : Duration(200ms));
+  }
+}
+
 TEST_F(ArrivalTimeTest, AStreamThatNeverDrainsIsAtMostTwiceAsOldAsItsWait) {
   constexpr Duration kWait = 5s;
   const ArrivalClock clock(*this);

@@ -220,3 +220,22 @@ def test_write_in_doubt_is_not_resent_after_a_suspension(nodes, monkeypatch, clo
     with pytest.raises(snapknn.UnknownOutcomeError, match="token"):
         snapknn.Client(nodes.endpoints).expire_items([1])
     assert len(nodes.requests) == 2
+
+
+def test_write_in_doubt_is_not_completed_after_a_suspension_before_its_first_byte(nodes, monkeypatch):
+    clocks = types.SimpleNamespace(monotonic=time.monotonic, time=time.time, sleep=time.sleep)
+    monkeypatch.setattr("snapknn.dispatcher.time", clocks)
+    send_bytes = socket.socket.sendall
+    retry_chunks = []
+
+    def suspend_and_send(connection, chunk):
+        if retry_chunks or (nodes.requests and b"KNN.WRITE" in chunk):
+            clocks.time = lambda: time.time() + 720
+            retry_chunks.append((connection, chunk))
+        send_bytes(connection, chunk)
+
+    monkeypatch.setattr(socket.socket, "sendall", suspend_and_send)
+    nodes.replies = [DISCONNECT, 7]
+    with pytest.raises(snapknn.UnknownOutcomeError, match="token"):
+        snapknn.Client(nodes.endpoints).expire_items([1])
+    assert b"".join(chunk for sender, chunk in retry_chunks if sender is retry_chunks[0][0]).endswith(b"\r")

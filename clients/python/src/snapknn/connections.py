@@ -117,9 +117,7 @@ class ConnectionPool:
                 connection = None if reconnects else idle.pop()
             connection = connection or self._open_connection(endpoint, timeout)
             connection.set_timeout(timeout)
-            if before_send is not None:
-                before_send()
-            reply = _exchange_command(connection, command)
+            reply = _exchange_command(connection, command, before_send)
         except (redis.ResponseError, redis.AuthenticationError) as error:
             failure = _translate_error_reply(error, endpoint)
             if connection is not None and type(failure) in (TransientError, AccessDeniedError):
@@ -180,8 +178,21 @@ class ConnectionPool:
             )
 
 
-def _exchange_command(connection: Any, command: Sequence[Argument]) -> Any:
-    connection.send_packed_command(_pack_command(connection, command))
+def _exchange_command(
+    connection: Any, command: Sequence[Argument], before_send: Callable[[], None] | None = None
+) -> Any:
+    """Calls `before_send` before the first and the last byte. A node refuses a command that pauses long."""
+    chunks = _pack_command(connection, command)
+    if before_send is not None:
+        try:
+            before_send()
+            connection.send_packed_command([*chunks[:-1], chunks[-1][:-1]])
+            before_send()
+        except SnapknnError:
+            connection.disconnect()
+            raise
+        chunks = [chunks[-1][-1:]]
+    connection.send_packed_command(chunks)
     return connection.read_response()
 
 
