@@ -30,7 +30,7 @@ Let M be the longest list: k plus two reserves of ordinary entries, and k plus a
 3. **A round is bounded.** It removes at most M entries of a list. It then adds either at most M, or fewer than k and the result of one search. Call that W, for all users.
 4. **A compaction needs bounded room.** A round's segment has only shards of one primary, and the merged form of a shard is no larger than what it replaces. Compacting shards that share segments one after the other
    (`coordinator/compaction_plan.cc`) therefore needs a share s of the compacted size: two nodes' shards, and at least an eighth.
-5. **Admission** requires P + W + s (P + W), times the copies, plus the scratch files of such a round, to fit into 95% of the disks less one node (`Capacity::GetDiskDemand`).
+5. **Admission** requires P + W + s (P + W), times the copies, plus the scratch files of such a round, to fit into 95% of the disks less one node or [domain](lost-domain-stops-inserts.md) (`Capacity::GetDiskDemand`).
 6. **A round starts** only if W + s (P + W) is free (`coordinator/space_reclaimer.cc`).
 
 By 3 and 6, every round fits, and leaves the room of 4. If the next round lacks its room, the old pins end and compactions run, which by 4 can finish. They need no snapshot. By 2 and 5, the round then has its room.
@@ -41,8 +41,8 @@ The proof assumes the following. Where an assumption fails, the room for a lost 
 - Hits that are merged in several pages can edit one list several times in a round, so 3 is not strict for inserts near the mean of the data.
 - The segments of many different placements can chain more than two nodes' shards. The planner computes the real peak, and starts no sequence that does not fit.
 - In a full cluster, the backlog's limit is the last 5% of the disks. The requests that arrive just below it can exceed it by their own size.
-- The change records are bounded only by their 11 minutes. They count as measured usage, and go away without a round or a compaction.
-- The free space is that of all disks together, as far as their [failure domains](small-domains-fill-first.md) allow. A writer that finds one disk full takes another.
+- The [change records](change-records-fill-disks.md) stay within a budget R, which 5 includes. Their headers and padding can exceed it if there are few users.
+- The free space is that of all disks together, as far as their [failure domains](small-domains-fill-first.md) allow. A [change of the domains](added-domains-stop-snapshots.md) passes admission too. A writer that finds one disk full takes another.
 
 Above its capacity, a cluster cannot get the room of 6. It then runs its rounds anyway, lets their searches take an eighth of the free space, and compacts whenever a quarter of it is gone.
 

@@ -11,4 +11,4 @@ relies on records without gaps, and a compaction takes the readable rounds from 
 
 **Cost.** One record per snapshot in the metadata and in the coordinator's memory, for as long as an export runs.
 
-The [retries of an export](paged-export.md) after a delta run or an abandoned call are unchanged.
+Exports had [further ways to fail](exports-fail-without-a-fault.md).

@@ -60,7 +60,7 @@ a batch had at most 32 deltas, and waited for two background jobs in sequence, e
 The limit of 32 now bounds only the concurrent reads. A batch keeps growing, up to the same number of bytes, while the previous one is applied, and runs are unpacked beside the reads.
 A limit by bytes alone would be simpler, but nearly every load in the simulation would then have one batch. In `TransferProgressTest`, an export of 300 segments waits for 4 jobs instead of 12.
 
-The seed showed two more weaknesses, which remain:
+The seed showed two more weaknesses, which were [fixed later](exports-fail-without-a-fault.md):
 
 - A pin keeps a snapshot's data, but not its segments. If a delta run replaces segments that an export has yet to read, the call fails with a retryable error, and the retry loads the shard again.
 - An export without `CURSOR` whose client has gone still finishes its load, and the retry waits for that.

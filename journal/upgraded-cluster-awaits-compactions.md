@@ -32,7 +32,4 @@ The status also warns while a snapshot is pending and less is free than the shar
 
 A mass expiry above the capacity still waits for passes, also where 0.3.0 had just enough space without them. Disks of 75 MB are marginal: the snapshot came within 50 s in two of three runs before the fix, and not in one run after it.
 
-## Open: change records
-
-The same tester filled a cluster with the records of `KNN.CHANGES`, at five snapshots per second. The status now names them, but the capacity keeps no room for them. Their worst case is 79 KB per user at that rate, and
-requested snapshots have no bounded rate. Skipping the passes would let the records fill the disks. `tests/known_issues/test_change_records.py` shows the fault.
+The same tester filled a cluster with the [records of `KNN.CHANGES`](change-records-fill-disks.md).

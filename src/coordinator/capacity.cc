@@ -4,13 +4,13 @@
 #include <cmath>
 #include <limits>
 #include <map>
-#include <numeric>
 #include <set>
 
 #include "base/byte_size.h"
 #include "base/disk_quota.h"
 #include "base/error.h"
 #include "coordinator/compaction_plan.h"
+#include "coordinator/disk_sizes.h"
 
 namespace snapknn::coordinator {
 namespace {
@@ -26,52 +26,31 @@ constexpr Duration kReportDelay = kRequiredMemoryWindow + 1s;
 constexpr Duration kShortageReportTime = 30s;
 constexpr std::string_view kNoUsageMessage =
     "the coordinator is waiting for the memory and disk usage of the nodes";
+// Snapshots are paced once the change records have only this share of their budget left.
+constexpr double kPacedChangeShare = 0.25;
 
-// Returns how many bytes of segments, all copies included, fit on disks of the ascending `sizes`. A segment
-// goes to any nodes that have space, so the sizes add up. But its copies need distinct nodes: if the largest
-// disks each hold a copy of everything, the other disks must hold the remaining copies.
-double ComputeStorableBytes(const std::vector<double>& sizes, size_t copy_count) {
-  double remaining_bytes = std::reduce(sizes.begin(), sizes.end());
-  double bytes_per_copy = remaining_bytes;
-  auto largest_size = sizes.rbegin();
-  for (size_t remaining_count = std::min(copy_count, sizes.size()); remaining_count > 0; --remaining_count) {
-    bytes_per_copy = std::min(bytes_per_copy, remaining_bytes / remaining_count);
-    remaining_bytes -= *largest_size++;
+// Returns the rows of the backlog that rounds have applied for certain. They belong to its first record.
+Backlog CountAppliedRows(const ClusterState& state) {
+  Backlog applied;
+  const pb::RecordProgress& progress = state.head.record_progress();
+  const auto row = state.log.rows.upper_bound(state.head.processed_position());
+  if (row == state.log.rows.end()) return applied;
+  for (uint64_t index = 0; const pb::LogEntry& entry : row->second.entries()) {
+    if (index++ < progress.entry_count()) {
+      applied.CountEntry(entry, 1);
+      continue;
+    }
+    // An entry does not count its deleted users. They follow the new rows of their own request.
+    if (entry.request_count() > 1 && state.GetLastDeletionPosition() >= entry.first_position()) break;
+    const uint64_t row_count =
+        entry.item_count() + entry.removal_count() + entry.user_count() + entry.exclusion_count();
+    const uint64_t remaining_count = row_count - std::min(row_count, progress.row_count());
+    applied.item_count += entry.item_count() - std::min(entry.item_count(), remaining_count);
+    applied.user_count += entry.user_count() - std::min(entry.user_count(), remaining_count);
+    break;
   }
-  return bytes_per_copy * copy_count;
+  return applied;
 }
-
-// One size of each live disk.
-class DiskSizes {
- public:
-  void AddDisk(std::string_view domain, double byte_count) {
-    sizes_.push_back(std::max(0.0, byte_count));
-    sizes_by_domain_[domain] += sizes_.back();
-  }
-
-  std::string_view FindSmallestDomain() const {
-    return std::ranges::min_element(sizes_by_domain_, {}, [](const auto& entry) { return entry.second; })
-        ->first;
-  }
-
-  // Returns ComputeStorableBytes of the `disk_count` smallest disks, if each segment also needs copies in
-  // `domain_count` failure domains, or in all if there are fewer.
-  double ComputeCapacity(size_t copy_count, size_t domain_count, size_t disk_count = SIZE_MAX) const {
-    std::vector<double> sizes = sizes_;
-    std::ranges::sort(sizes);
-    sizes.resize(std::min(sizes.size(), disk_count));
-    std::vector<double> domain_sizes;
-    for (const auto& [domain, size] : sizes_by_domain_) domain_sizes.push_back(size);
-    std::ranges::sort(domain_sizes);
-    domain_count = std::min({domain_count, copy_count, domain_sizes.size()});
-    return std::min(ComputeStorableBytes(sizes, copy_count),
-                    ComputeStorableBytes(domain_sizes, domain_count) / domain_count * copy_count);
-  }
-
- private:
-  std::vector<double> sizes_;
-  std::map<std::string_view, double> sizes_by_domain_;
-};
 
 }  // namespace
 
@@ -145,7 +124,9 @@ Capacity::Resources Capacity::SumResources(std::string_view drained_name) const 
   resources.node_count = nodes.size();
   // A cluster that already lacks a node keeps no room for a second loss, so that the first stops no writes. A
   // cluster of two nodes cannot continue without one.
-  const double survivor_count = std::min(nodes.size(), member_count > 2 ? member_count - 1 : member_count);
+  const size_t lost_count = std::max<size_t>(member_count > 2, member_limits.GetMaxMinorityDiskCount());
+  resources.survives_domain_loss = lost_count > 1;
+  const double survivor_count = std::min(nodes.size(), member_count - lost_count);
 
   // The node `drained_name` still holds its rows.
   const double row_bytes = required_memory_history_.front().second / (nodes.size() + !drained_name.empty());
@@ -161,11 +142,11 @@ Capacity::Resources Capacity::SumResources(std::string_view drained_name) const 
   resources.fullest_node_name = fullest_node->name();
 
   // With three domains, a commit needs two (storage/copy_rule.h). The capacity counts on three, because
-  // writers use three if they can, and because the loss of one must leave room in two. The three include the
-  // members that are down, so that a loss stops no writes.
+  // writers use three if they can, and on the two that a loss leaves. Both include the members that are down,
+  // so that a loss stops no writes.
   const size_t commit_domain_count = member_domains.size() >= 3 ? 2 : 1;
   const size_t copy_count = GetCopyCount();
-  const size_t disk_count = std::max<size_t>(survivor_count, copy_count);
+  const size_t disk_count = resources.disk_count = std::max<size_t>(survivor_count, copy_count);
   resources.disk_bytes = limits.ComputeCapacity(copy_count, commit_domain_count, disk_count);
   if (commit_domain_count > 1)
     resources.disk_bytes =
@@ -175,6 +156,12 @@ Capacity::Resources Capacity::SumResources(std::string_view drained_name) const 
   resources.smallest_disk_node_name = smallest_disk_node->name();
   if (resources.disk_bytes + 1 < limits.ComputeCapacity(copy_count, 1, disk_count))
     resources.smallest_domain = limits.FindSmallestDomain();
+  if (const std::optional<std::string_view> domain = member_limits.FindLargestMinorityDomain();
+      domain && resources.survives_domain_loss) {
+    member_limits.RemoveDomain(*domain);
+    resources.disk_bytes =
+        std::min(resources.disk_bytes, member_limits.ComputeCapacity(copy_count, commit_domain_count));
+  }
   resources.free_disk_bytes = free_sizes.ComputeCapacity(copy_count, commit_domain_count);
   resources.max_segment_bytes = segment_limits.ComputeCapacity(copy_count, commit_domain_count);
   return resources;
@@ -193,8 +180,11 @@ double Capacity::EstimateBallCopies() const {
 RowBytes Capacity::EstimateFutureBytes(const Backlog& backlog, double ball_copies) const {
   pb::Head future;
   pb::SnapshotRecord& totals = *future.mutable_totals() = state_.head.totals();
-  totals.set_user_count(totals.user_count() + backlog.user_count);
-  totals.set_item_count(std::max<uint64_t>(totals.item_count() + backlog.item_count, GetListLength(config_)));
+  const Backlog applied = backlog.entry_count > 0 ? CountAppliedRows(state_) : Backlog();
+  const uint64_t user_count = backlog.user_count - std::min(backlog.user_count, applied.user_count);
+  const uint64_t item_count = backlog.item_count - std::min(backlog.item_count, applied.item_count);
+  totals.set_user_count(totals.user_count() + user_count);
+  totals.set_item_count(std::max<uint64_t>(totals.item_count() + item_count, GetListLength(config_)));
   totals.set_ball_copy_count(static_cast<uint64_t>(totals.user_count() * ball_copies));
   return EstimateRowBytes(config_, future);
 }
@@ -205,7 +195,7 @@ double Capacity::ComputeMaxBallCopies() const {
     const RowBytes rows = EstimateFutureBytes({}, ball_copies);
     if (rows.required_memory >= resources_.usable_memory_bytes) return false;
     return ball_copies <= EstimateBallCopies() ||
-           EstimatePeakDiskBytes(rows, resources_.usable_memory_bytes, resources_.node_count,
+           EstimatePeakDiskBytes(rows, resources_.usable_memory_bytes, resources_.disk_count,
                                  GetCopyCount()) < kUsableDiskShare * resources_.disk_bytes;
   };
   double ball_copies = state_.topology->GetLiveNodes().size();
@@ -245,7 +235,7 @@ double Capacity::EstimateRequiredFreeBytes(const Resources& resources, const Bac
   // A pending checkpoint either replaces segments or can be deleted, so it is part of the compaction's room.
   const SegmentSizes& sizes = GetSegmentSizes();
   const double compaction_bytes =
-      GetCompactionStepShare(resources.node_count) * (sizes.compacted_bytes + growth_bytes) -
+      GetCompactionStepShare(resources.disk_count) * (sizes.compacted_bytes + growth_bytes) -
       sizes.pending_checkpoint_bytes;
   const double scratch_growth =
       EstimatePeakScratchBytes(rows, resources.usable_memory_bytes) - resources.scratch_bytes;
@@ -255,11 +245,37 @@ double Capacity::EstimateRequiredFreeBytes(const Resources& resources, const Bac
 
 double Capacity::EstimateFuturePeakDiskBytes(const Resources& resources, const Backlog& backlog) const {
   return EstimatePeakDiskBytes(EstimateFutureBytes(backlog, EstimateBallCopies()),
-                               resources.usable_memory_bytes, resources.node_count, GetCopyCount());
+                               resources.usable_memory_bytes, resources.disk_count, GetCopyCount());
+}
+
+double Capacity::GetChangeRecordBytes() const {
+  return state_.changes.segment_bytes + kDiskBlockBytes * state_.changes.segment_count;
+}
+
+// The other half of the headroom is left to the inserts.
+double Capacity::ComputeChangeRecordBudget(const Backlog& backlog) const {
+  if (resources_.disk_bytes == 0) return std::numeric_limits<double>::infinity();
+  const double headroom_bytes =
+      kUsableDiskShare * resources_.disk_bytes - EstimateFuturePeakDiskBytes(resources_, backlog);
+  // The records of few users consist of headers and padding, which take a part of the unusable share.
+  const double min_bytes = std::max(kReservedChangeRecordCount * kDiskBlockBytes,
+                                    0.2 * (1 - kUsableDiskShare) * resources_.disk_bytes / GetCopyCount());
+  return std::max(min_bytes, EstimateFutureBytes(backlog, 1).change_records +
+                                 std::max(0.0, headroom_bytes) / 2 / GetCopyCount());
+}
+
+// At this pace, the records of one retention period take the last part of the budget. The reserved room makes
+// the longest delay suffice even if every user changes.
+Duration Capacity::ComputeSnapshotDelay(double added_record_bytes, const Backlog& backlog) const {
+  const double budget_bytes = ComputeChangeRecordBudget(backlog);
+  if (GetChangeRecordBytes() <= (1 - kPacedChangeShare) * budget_bytes) return {};
+  const double budget_share = std::min(added_record_bytes / budget_bytes, 1 / kReservedChangeRecordCount);
+  return std::chrono::duration_cast<Duration>(kRetentionPeriod * budget_share / kPacedChangeShare);
 }
 
 bool Capacity::DoRowsExceedDisks(const Backlog& backlog) const {
-  return resources_.disk_bytes > 0 && EstimateFuturePeakDiskBytes(resources_, backlog) >
+  const double reserved_bytes = EstimateFutureBytes(backlog).change_records * GetCopyCount();
+  return resources_.disk_bytes > 0 && EstimateFuturePeakDiskBytes(resources_, backlog) - reserved_bytes >
                                           resources_.max_segment_bytes + resources_.scratch_bytes;
 }
 
@@ -291,9 +307,10 @@ std::string Capacity::DescribeShortage(const Resources& resources, const Backlog
   if (resources.node_count == 0) return "";
   const auto describe_demand = [&](const Demand& demand, std::string_view resource, std::string_view flag) {
     return fmt::format(
-        "not enough {}: the data needs {}, but {} is usable if the cluster is to survive the loss of a node. "
+        "not enough {}: the data needs {}, but {} is usable if the cluster is to survive the loss of a {}. "
         "{} nodes, or raise {}",
         resource, FormatByteSize(demand.needed_bytes), FormatByteSize(demand.available_bytes),
+        resources.survives_domain_loss ? "failure domain" : "node",
         MaySnapshotsStop(backlog) ? "Add" : "Remove items or users, add", flag);
   };
   if (const Demand memory = GetMemoryDemand(resources, backlog); memory.IsShort()) {
@@ -311,7 +328,8 @@ std::string Capacity::DescribeShortage(const Resources& resources, const Backlog
       disk, domain ? fmt::format("disk space in the failure domain '{}'", *domain) : "disk space",
       "--disk-limit");
   const double change_bytes = state_.changes.segment_bytes * GetCopyCount();
-  if (change_bytes > (1 - kUsableDiskShare) * resources.disk_bytes) {
+  if (change_bytes > EstimateFutureBytes(backlog, 1).change_records * GetCopyCount() +
+                         (1 - kUsableDiskShare) * resources.disk_bytes) {
     shortage += fmt::format(". The records of KNN.CHANGES take {}, which a longer snapshot interval reduces",
                             FormatByteSize(change_bytes));
   }

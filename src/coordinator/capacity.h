@@ -1,5 +1,5 @@
 // Decides whether the cluster can take more data, and still have the memory and the disk space to lose a
-// node. docs/limits.md describes the rules.
+// node or a failure domain. docs/limits.md describes the rules.
 //
 // The demand follows from the counts of the live rows. The nodes' measurements only add what the model cannot
 // explain, so memory that removals have left for reuse does not count as data.
@@ -39,6 +39,11 @@ class Capacity {
   // Also adds the problems of a full cluster, and of disk space that cannot be reclaimed.
   void DescribeHeadroom(const Backlog& backlog, pb::ClusterStatus& status) const;
 
+  // Assumes that `backlog` has only new IDs, and that every user has been searched and has a full list.
+  RowBytes EstimateFutureBytes(const Backlog& backlog) const {
+    return EstimateFutureBytes(backlog, EstimateBallCopies());
+  }
+
   // Returns how far all rows, spillable ones included, are below half of the memory capacity. The planner may
   // spend this on ball copies. It may be negative, and is 0 if no node has reported a limit.
   double EstimateSpareMemory() const;
@@ -68,6 +73,12 @@ class Capacity {
   // Returns whether the disks would stay far from their capacity with a second copy of all shards.
   bool HasRoomForAllShards() const;
 
+  // Returns the disk space of one copy of the records of KNN.CHANGES, at most.
+  double GetChangeRecordBytes() const;
+  // Returns how long the next snapshot must wait after one that has added `added_record_bytes` to those, so
+  // that they stay within their budget. It is 0 while they are far from that, and at most 11 s.
+  Duration ComputeSnapshotDelay(double added_record_bytes, const Backlog& backlog) const;
+
   // Returns whether the disks approach their capacity.
   bool IsDiskSpaceShort() const;
   // Returns whether disk space is short, and obsolete rows take up a good part of it. Only checkpoints free
@@ -81,9 +92,11 @@ class Capacity {
   size_t CountAllowedCheckpoints() const;
 
  private:
-  // The totals of a set of nodes. The usable sizes are those after the loss of a node.
+  // The totals of a set of nodes. The usable sizes are those after the loss of a node or of a failure domain.
   struct Resources {
-    size_t node_count = 0;  // It is 0 if no node has reported a limit.
+    size_t node_count = 0;              // It is 0 if no node has reported a limit.
+    size_t disk_count = 0;              // Rounds continue on this many nodes.
+    bool survives_domain_loss = false;  // The sizes allow for the loss of several nodes.
     double usable_memory_bytes = 0;
     // Shards are spread evenly, so what the fullest node lacks beside its rows is unusable on every node.
     double unusable_memory_bytes = 0;
@@ -125,8 +138,9 @@ class Capacity {
   // Returns the size of all copies of one shard's checkpoint.
   double EstimateShardDiskBytes() const;
   double EstimateBallCopies() const;
-  // Assumes that `backlog` has only new IDs, and that every user has been searched and has a full list.
   RowBytes EstimateFutureBytes(const Backlog& backlog, double ball_copies) const;
+  // Returns the size that one copy of the change records may reach.
+  double ComputeChangeRecordBudget(const Backlog& backlog) const;
 
   const SegmentSizes& GetSegmentSizes() const;
   // Returns the free disk space that `backlog`, the largest round and a compaction need. The compaction's

@@ -327,6 +327,45 @@ TEST_F(CapacityTest, ThreeFailureDomainsKeepTheirCapacityWithoutALargeDisk) {
   EXPECT_NEAR(RecordAndDescribe().disk_headroom_bytes(), headroom_bytes, kMegabyte);
 }
 
+TEST_F(CapacityTest, LossOfAMinorityDomainRaisesNeitherShare) {
+  for (const std::string_view domains :
+       {"abcd", "aabbcc", "aaabbbccc", "aabbbcccc", "aaaaaabbcc", "abcdeeffff"}) {
+    SCOPED_TRACE(domains);
+    CreateCluster(domains.size(), 1000 * kMegabyte, 10'000 * kMegabyte);
+    nodes_.back().set_disk_limit_bytes(30'000 * kMegabyte);
+    EditPlacement([&](pb::Placement& placement) {
+      for (size_t index = 0; index < domains.size(); ++index)
+        placement.mutable_members(index)->set_failure_domain(std::string(1, domains[index]));
+    });
+    StoreRows(1'000'000, 100'000);
+    const pb::ClusterStatus initial = RecordAndDescribe();
+    while (domains[nodes_.size() - 1] == domains.back()) {
+      LoseLastNode();
+      StoreRows(1'000'000, 100'000);
+      EXPECT_LE(RecordAndDescribe().memory_capacity_used(), initial.memory_capacity_used());
+      EXPECT_LE(RecordAndDescribe().disk_capacity_used(), initial.disk_capacity_used());
+    }
+  }
+}
+
+TEST_F(CapacityTest, RowsOfAPartlyAppliedRecordCountOnce) {
+  Backlog backlog;
+  for (const uint64_t position : {1, 2}) {
+    pb::LogEntry& entry = *state_.log.rows[1].add_entries();
+    entry.set_first_position(position);
+    entry.set_request_count(1);
+    entry.set_item_count(CountItems(0.45));
+    backlog.CountEntry(entry, 1);
+  }
+  state_.head.mutable_record_progress()->set_entry_count(1);
+  state_.head.mutable_record_progress()->set_row_count(CountItems(0.3));
+  StoreRows(CountItems(0.75));
+  RecordAndDescribe();
+  pb::ClusterStatus status;
+  capacity_.DescribeHeadroom(backlog, status);
+  EXPECT_NEAR(status.memory_capacity_used(), 0.9, 1e-4);
+}
+
 TEST_F(CapacityTest, EveryDiskMustHoldItsOwnSpilledRows) {
   CreateCluster(8, 1000 * kMegabyte, 100'000 * kMegabyte);
   const Backlog backlog{.item_count = CountItems(0.9, 7)};
@@ -347,7 +386,7 @@ TEST_F(CapacityTest, CopiesNeedDistinctFailureDomains) {
     });
     return RecordAndDescribe().disk_headroom_bytes() / 1e6;
   };
-  EXPECT_NEAR(get_headroom_megabytes("aaabbbccc"), 8 * 95, 1);
+  EXPECT_NEAR(get_headroom_megabytes("aaabbbccc"), 6 * 95, 1);
   EXPECT_NEAR(get_headroom_megabytes("aaaaaaaab"), 8 * 95, 1);
   EXPECT_NEAR(get_headroom_megabytes("aaaabbbbc"), 3 * 95, 1);
   EXPECT_THAT([&] { capacity_.RequireHeadroom({.item_count = 400'000}); },

@@ -81,6 +81,7 @@ void ClusterState::PutRow(Table<Message>& table, uint64_t key, Message message) 
   VisitSegments(message, [&](const pb::Segment& segment) {
     segments.AddReference(segment);
     table.segment_bytes += segment.size();
+    ++table.segment_count;
   });
   DeleteRows(table, key, key + 1);
   if constexpr (std::is_same_v<Message, pb::RoundRecord>) delta_index.AddRound(key, message);
@@ -94,6 +95,7 @@ void ClusterState::DeleteRows(Table<Message>& table, uint64_t first_key, uint64_
     VisitSegments(row->second, [&](const pb::Segment& segment) {
       segments.RemoveReference(segment);
       table.segment_bytes -= segment.size();
+      --table.segment_count;
     });
     if constexpr (std::is_same_v<Message, pb::RoundRecord>) delta_index.RemoveRound(row->first, row->second);
     row = table.rows.erase(row);

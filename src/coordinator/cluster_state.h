@@ -23,6 +23,7 @@ struct Table {
   std::string_view prefix;
   std::map<uint64_t, Message> rows = {};
   uint64_t segment_bytes = 0;  // The total size of the segments that the rows refer to.
+  uint64_t segment_count = 0;
 };
 
 // Returns the key of a checkpoint or of a delta run.

@@ -264,6 +264,7 @@ pb::HeartbeatReply Coordinator::HandleHeartbeat(const pb::HeartbeatRequest& requ
         membership_.HasQuorum() && (membership_.HasHeardLiveNode() || membership_.HasAllHeartbeatsSince({}));
   RequireAuthority();
 
+  retention_.AdvancePinTime();
   recovery_.RecordCopies(request.member(), request.copies());
   const Membership::NodeRecord& record = membership_.GetRecords().at(request.member().name());
 
@@ -353,6 +354,7 @@ Task<pb::ClusterStatus> Coordinator::GetStatus(pb::Empty) {
   down_nodes_.DescribeDownNodes(status);
   if (!state_.topology) co_return status;
   capacity_.DescribeHeadroom(sequencer_.GetBacklog(), status);
+  domains_.DescribeDomains(status);
   erasure_.DescribeDelay(status);
   repair_.DescribeCollectionDelays(status);
   co_return status;

@@ -99,13 +99,29 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
   Replanner replanner_{term_, state_, membership_, capacity_, steps_, segment_client_};
   HealthMonitor health_{term_, state_, phases_, steps_, membership_, rpc_};
   ReachabilityMonitor reachability_{term_, membership_, rpc_};
-  Recovery recovery_{term_, state_, phases_, rpc_, membership_, steps_, repair_, replanner_, health_};
+  DomainPolicy domains_{term_.GetConfig(), state_, sequencer_.GetBacklog(), capacity_,
+                        membership_.GetRecords()};
+  Recovery recovery_{term_,  state_,  phases_,    rpc_,    membership_,
+                     steps_, repair_, replanner_, health_, domains_};
   RoundRunner rounds_{term_,      state_,    phases_,    membership_,    steps_,
                       sequencer_, schedule_, replanner_, segment_client_};
-  RoundDriver driver_{term_,         state_,    phases_,    steps_,
-                      sequencer_,    schedule_, retention_, background_,
-                      checkpointer_, packer_,   erasure_,   reclaimer_,
-                      replanner_,    recovery_, rounds_,    std::bind_front(&Coordinator::SpawnWork, this)};
+  RoundDriver driver_{term_,
+                      state_,
+                      phases_,
+                      steps_,
+                      sequencer_,
+                      schedule_,
+                      capacity_,
+                      retention_,
+                      background_,
+                      checkpointer_,
+                      packer_,
+                      erasure_,
+                      reclaimer_,
+                      replanner_,
+                      recovery_,
+                      rounds_,
+                      std::bind_front(&Coordinator::SpawnWork, this)};
   StatusReporter status_{term_, state_, phases_, membership_, steps_, repair_, recovery_};
   DownNodeProber down_nodes_{term_, state_, membership_, rpc_};
   TermAnnouncer announcer_{term_.GetRuntime(), state_, membership_, rpc_};

@@ -56,7 +56,7 @@ class LoadOrder {
 
 // Moves at most one live copy of each shard, and returns whether anything changed. A node gives up a copy for
 // the sake of balance only if it has more than `min_donor_share` times the mean.
-bool ImproveAssignment(pb::Placement& placement, double min_donor_share) {
+bool ImproveAssignment(pb::Placement& placement, double min_donor_share, bool separates_all_copies) {
   const auto node_count = static_cast<rpc::NodeId>(placement.members_size());
   const auto get_member = [&](rpc::NodeId node) -> const pb::Member& {
     return placement.members(static_cast<int>(node));
@@ -71,15 +71,15 @@ bool ImproveAssignment(pb::Placement& placement, double min_donor_share) {
       if (is_live(node) && (takes_draining || !get_member(node).is_draining())) nodes.push_back(node);
     }
   }
-  // A domain with most of the nodes may hold both copies. Its loss takes the majority anyway, and the few
-  // other nodes would need the memory for one copy of every shard.
+  // A domain with this many nodes may hold both copies.
+  const size_t min_shared_domain_size = separates_all_copies ? nodes.size() : nodes.size() / 2 + 1;
   std::map<std::string_view, size_t> domain_sizes;
   for (const rpc::NodeId node : nodes) ++domain_sizes[get_member(node).failure_domain()];
   const auto are_separate = [&](rpc::NodeId node, rpc::NodeId other) {
     if (!is_live(other)) return true;
     const std::string& domain = get_member(node).failure_domain();
     return domain != get_member(other).failure_domain() ||
-           (node != other && 2 * domain_sizes[domain] > nodes.size());
+           (node != other && domain_sizes[domain] >= min_shared_domain_size);
   };
 
   std::vector<rpc::NodeId> primaries(placement.primaries().begin(), placement.primaries().end());
@@ -197,11 +197,11 @@ void SetLiveMembers(pb::Placement& placement, std::span<const pb::Member> respon
       std::max(placement.schema().copy_count(), std::min(kMaxCopyCount, member_count)));
 }
 
-void AssignShards(pb::Placement& placement) {
+void AssignShards(pb::Placement& placement, bool separates_all_copies) {
   // The copies of lost and draining nodes move first, and then those of nodes above the mean. In any other
   // order, a node would give up copies only to receive others.
   for (const double min_donor_share : {static_cast<double>(placement.members_size()), 1.0, 0.0}) {
-    while (ImproveAssignment(placement, min_donor_share)) continue;
+    while (ImproveAssignment(placement, min_donor_share, separates_all_copies)) continue;
   }
 }
 

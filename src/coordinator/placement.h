@@ -19,8 +19,9 @@ pb::Placement CreatePlacement(const ClusterConfig& config);
 // Makes exactly the processes in `responsive` live, adding those that are no members yet.
 void SetLiveMembers(pb::Placement& placement, std::span<const pb::Member> responsive);
 
-// Gives every shard a live primary and a live backup, in distinct failure domains unless one has most nodes,
-// and evens out the nodes' loads. It assumes that copies cost nothing; ShardMoves makes them.
-void AssignShards(pb::Placement& placement);
+// Gives every shard a live primary and a live backup, and evens out the nodes' loads. The two are in distinct
+// failure domains, unless one has most nodes and `separates_all_copies` is false. It assumes that copies cost
+// nothing; ShardMoves makes them.
+void AssignShards(pb::Placement& placement, bool separates_all_copies = false);
 
 }  // namespace snapknn::coordinator

@@ -76,6 +76,21 @@ TEST(PlacementTest, GivesTheFirstNodesOfANewDomainOnlyTheirShare) {
   ExpectBalancedAndSeparate(placement, members.size());
 }
 
+TEST(PlacementTest, SeparatesAllCopiesBesideADomainWithMostNodes) {
+  for (const std::string_view domains : {"aab", "aabbb", "aaaab", "aaaaaabc", "aaaaaaaaaaaaaaaabb"}) {
+    SCOPED_TRACE(domains);
+    std::vector<pb::Member> members = CreateMembers(domains.size(), 1);
+    for (size_t node = 0; node < domains.size(); ++node)
+      members[node].set_failure_domain(std::string(1, domains[node]));
+    pb::Placement placement = CreatePlacement({.node_count = static_cast<uint32_t>(domains.size())});
+    SetLiveMembers(placement, std::span(members).first(domains.size() - 1));
+    AssignShards(placement, /*separates_all_copies=*/true);
+    SetLiveMembers(placement, members);
+    AssignShards(placement, /*separates_all_copies=*/true);
+    ExpectBalancedAndSeparate(placement, domains.size());
+  }
+}
+
 TEST(PlacementTest, SpreadsALostNodesShardsOverManyPeers) {
   pb::Placement placement = CreatePlacement({.node_count = 16});
   SetLiveMembers(placement, CreateMembers(16, 16));

@@ -76,8 +76,12 @@ size_t Recovery::CountMissingBackups() const {
   size_t count = 0;
   for (uint32_t shard = 0; state_.topology && shard < state_.topology->GetShardCount(); ++shard) {
     const auto lacks_backup = [&](const rpc::Topology& topology) {
-      return topology.GetBackup(shard) == topology.GetPrimary(shard) &&
-             topology.GetTargetBackup(shard) != topology.GetTargetPrimary(shard);
+      const auto rate_separation = [&](rpc::NodeId primary, rpc::NodeId backup) {
+        return std::pair(primary != backup,
+                         topology.GetDomainIndex(primary) != topology.GetDomainIndex(backup));
+      };
+      return rate_separation(topology.GetPrimary(shard), topology.GetBackup(shard)) <
+             rate_separation(topology.GetTargetPrimary(shard), topology.GetTargetBackup(shard));
     };
     count += lacks_backup(*state_.topology) || (loaded_topology_ && lacks_backup(*loaded_topology_));
   }
@@ -150,7 +154,7 @@ bool Recovery::IsPlacementOutdated() {
       shard_moves_.IsSwitchDue(*state_.topology, term_.GetTime(), membership_.GetHeartbeatInterval())) {
     return true;
   }
-  return !ListRetirableNodes().empty();
+  return !ListRetirableNodes().empty() || domains_.IsPlacementOutdated(term_.GetTime());
 }
 
 rpc::NodeId Recovery::GetNodeByName(const std::string& name) const {
@@ -215,6 +219,7 @@ Task<> Recovery::UndrainNode(std::string name, Duration request_time,
     member.set_is_draining(false);
     member.set_is_retired(false);
     member.set_failure_domain(record.member.failure_domain());
+    domains_.AssignDomains(placement);
     transaction.PutRow(state_.placement, 0, std::move(placement));
     transaction.RunAfterAllChanges([this, name] { membership_.ScreenUndrainedNode(name); });
   });
@@ -233,9 +238,12 @@ void Recovery::BuildPlacement(Transaction& transaction) {
     std::erase_if(responsive, [&](const pb::Member& process) { return process.name() == member.name(); });
   }
   SetLiveMembers(placement, responsive);
+  domains_.AssignDomains(placement);
+  const bool separates_all_copies = domains_.DoesSeparateAllCopies();
   // Before the first round, the copies are empty.
-  state_.head.round().number() == 0 ? AssignShards(placement)
-                                    : shard_moves_.PlaceShards(*state_.topology, placement);
+  state_.head.round().number() == 0
+      ? AssignShards(placement, separates_all_copies)
+      : shard_moves_.PlaceShards(*state_.topology, placement, separates_all_copies);
   has_new_drain_ = false;
   if (is_new) {
     pb::Plan::Group* group = placement.mutable_plan()->add_groups();

@@ -1,6 +1,7 @@
 // Starts an epoch: commits a placement, and brings every live node to the newest committed round under it.
 #pragma once
 
+#include "coordinator/domain_policy.h"
 #include "coordinator/health_monitor.h"
 #include "coordinator/partition_mover.h"
 #include "coordinator/replanner.h"
@@ -12,7 +13,8 @@ namespace snapknn::coordinator {
 class Recovery {
  public:
   Recovery(Term& term, const ClusterState& state, PhaseTracker& phases, rpc::Rpc& rpc, Membership& membership,
-           StepCaller& steps, SegmentRepair& repair, Replanner& replanner, HealthMonitor& health)
+           StepCaller& steps, SegmentRepair& repair, Replanner& replanner, HealthMonitor& health,
+           DomainPolicy& domains)
       : term_(term),
         state_(state),
         phases_(phases),
@@ -22,6 +24,7 @@ class Recovery {
         repair_(repair),
         replanner_(replanner),
         health_(health),
+        domains_(domains),
         mover_(term, state, phases, steps) {}
 
   // Waits until it is known which nodes survived whatever ended the last epoch, and until they are a quorum.
@@ -52,7 +55,8 @@ class Recovery {
   // A process that has lost segments also waits for their repair, so that a rolling update loses no further
   // copy.
   bool HoldsShare(const pb::Member& process) const;
-  // Counts the shards that await a backup. A new one counts only once its node has switched it in.
+  // Counts the shards that await a backup, or one in another failure domain. A new one counts only once its
+  // node has switched it in.
   size_t CountMissingBackups() const;
 
   // Returns whether live nodes are known to hold every segment that the next rounds need. Until then a new
@@ -86,6 +90,7 @@ class Recovery {
   SegmentRepair& repair_;
   Replanner& replanner_;
   HealthMonitor& health_;
+  DomainPolicy& domains_;
   PartitionMover mover_;
   bool has_new_placement_ = false;  // One was committed after the last call of WaitForNodes.
   bool are_shards_loaded_ = false;

@@ -6,11 +6,15 @@
 #include "partition/planner.h"
 
 namespace snapknn::coordinator {
+namespace {
+
+constexpr double kUserBytes = 330;  // A user's fields on the primary and the backup.
+
+}  // namespace
 
 // The sizes are those after a turnover of the items. A new load takes a tenth less.
 RowBytes EstimateRowBytes(const ClusterConfig& config, const pb::Head& head) {
   constexpr double kShardRowBytes = 40;  // An item's ID, expire time and hash table entry.
-  constexpr double kUserBytes = 330;     // A user's fields on the primary and the backup.
   constexpr double kReverseEntryBytes = 6;
   const pb::SnapshotRecord& totals = head.totals();
   const double dimension = config.space.dimension;
@@ -28,7 +32,15 @@ RowBytes EstimateRowBytes(const ClusterConfig& config, const pb::Head& head) {
       .checkpoints = checkpoint_bytes,
       .stored_growth =
           totals.user_count() * list_growth.stored_bytes + totals.item_count() * sizeof(uint64_t),
-      .spillable_growth = totals.user_count() * list_growth.spillable_bytes};
+      .spillable_growth = totals.user_count() * list_growth.spillable_bytes,
+      .change_records = totals.user_count() * sizeof(uint64_t) * kReservedChangeRecordCount};
+}
+
+RowBytes EstimateBackupBytes(const ClusterConfig& config, uint64_t user_count) {
+  const double row_bytes = sizeof(float) * config.space.dimension + sizeof(Neighbor) * GetListLength(config);
+  return {.required_memory = user_count * kUserBytes / 2,
+          .spillable_memory = user_count * row_bytes,
+          .spillable_growth = user_count * engine::ComputeMaxListGrowth(config).spillable_bytes / 2};
 }
 
 double ComputeRowMemoryLimit(double memory_limit_bytes) {
@@ -53,7 +65,7 @@ double EstimatePeakDiskBytes(const RowBytes& rows, double usable_memory_bytes, s
                              double copy_count) {
   const double segment_bytes =
       (1 + GetCompactionStepShare(node_count)) * (rows.checkpoints + rows.stored_growth) +
-      kMinGarbageShare * rows.checkpoints;
+      kMinGarbageShare * rows.checkpoints + rows.change_records;
   return segment_bytes * copy_count + EstimatePeakScratchBytes(rows, usable_memory_bytes);
 }
 

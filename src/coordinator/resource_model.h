@@ -13,6 +13,9 @@ constexpr double kProcessBytes = 32e6;
 constexpr double kUsableDiskShare = 0.95;
 // Obsolete rows may always amount to this share of the live ones, which bounds the rate of checkpoints.
 constexpr double kMinGarbageShare = 0.125;
+// The disks keep room for the records of KNN.CHANGES of this many snapshots that change every user.
+constexpr double kReservedChangeRecordCount = 256;
+constexpr double kDiskBlockBytes = 4096;
 
 // The sizes of all rows of a cluster.
 struct RowBytes {
@@ -23,9 +26,12 @@ struct RowBytes {
   // pass no admission, and no compaction frees these bytes before the next snapshots.
   double stored_growth = 0;
   double spillable_growth = 0;
+  double change_records = 0;  // The reserved room for one copy.
 };
 
 RowBytes EstimateRowBytes(const ClusterConfig& config, const pb::Head& head);
+// Returns the part of those sizes that the backups of the shards take.
+RowBytes EstimateBackupBytes(const ClusterConfig& config, uint64_t user_count);
 
 // Returns how much of RowBytes::required_memory a node can hold.
 double ComputeRowMemoryLimit(double memory_limit_bytes);

@@ -7,6 +7,24 @@
 
 namespace snapknn::coordinator {
 
+Duration Retention::GetPinTime() const {
+  return pin_time_ +
+         std::min<Duration>(term_.GetTime() - pin_advance_time_, term_.GetConfig().failure_timeout / 2);
+}
+
+void Retention::AdvancePinTime() {
+  pin_time_ = GetPinTime();
+  pin_advance_time_ = term_.GetTime();
+}
+
+// The uptime that dated a pin may have lagged by one step of 10 s. It may also have advanced while no
+// coordinator served calls, and this time suffices for a renewal.
+void Retention::InheritExports() {
+  AdvancePinTime();
+  pins_.InheritPins(state_.head, pin_time_);
+  pins_.ExtendPins(pin_time_, 10s);
+}
+
 uint64_t Retention::GetSnapshotRound(uint64_t snapshot) const {
   state_.RequirePublished(snapshot);
   const auto row = state_.snapshots.rows.find(snapshot);
@@ -25,15 +43,15 @@ uint64_t Retention::GetSnapshotRound(uint64_t snapshot) const {
 Task<> Retention::PinSnapshot(pb::PinRequest request) {
   const uint64_t snapshot = request.snapshot();
   if (!request.releases() &&
-      pins_.TryRenewPin(GetSnapshotRound(snapshot), request.lease(), state_.head, term_.GetTime()))
+      pins_.TryRenewPin(GetSnapshotRound(snapshot), request.lease(), state_.head, GetPinTime()))
     co_return;
   co_await term_.CommitTransaction([&](Transaction& transaction) {
     if (!request.releases()) {
-      pins_.AddPin(GetSnapshotRound(snapshot), request.lease(), term_.GetTime());
+      pins_.AddPin(GetSnapshotRound(snapshot), request.lease(), GetPinTime());
     } else if (const auto row = state_.snapshots.rows.find(snapshot); row != state_.snapshots.rows.end()) {
       pins_.RemovePin(row->second.round().number(), request.lease());
     }
-    pins_.UpdateHead(transaction.head, term_.GetTime());
+    pins_.UpdateHead(transaction.head, GetPinTime());
   });
 }
 
@@ -70,7 +88,7 @@ Task<pb::RecoveryManifest> Retention::GetManifest(pb::ManifestRequest request) {
 }
 
 void Retention::AdvanceRetainedRound(pb::Head& head) {
-  pins_.UpdateHead(head, term_.GetTime());
+  pins_.UpdateHead(head, GetPinTime());
   uint64_t retained_round = state_.GetOldestReadableSnapshot().round().number();
   std::erase_if(load_pins_, [&](const auto& entry) {
     return entry.second.deadline < term_.GetTime() || !state_.topology->IsShardMoving(entry.first);

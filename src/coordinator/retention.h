@@ -19,7 +19,10 @@ class Retention {
   // Keeps a snapshot loadable, or releases it. Throws Error(kGone) if it can no longer be kept.
   Task<> PinSnapshot(pb::PinRequest request);
   // Takes over the oldest pin of the previous coordinator.
-  void InheritExports() { pins_.InheritPins(state_.head, term_.GetTime()); }
+  void InheritExports();
+  // Call this several times per failure timeout while the coordinator serves calls. Pins age only then,
+  // because they cannot be renewed otherwise.
+  void AdvancePinTime();
 
   bool AreDisksFull() const { return capacity_.AreDisksFull(); }
 
@@ -32,6 +35,7 @@ class Retention {
   void RevokeOldPins();
 
  private:
+  Duration GetPinTime() const;
   // Throws Error(kTryAgain) for an unpublished snapshot, and Error(kGone) for one that is not loadable.
   uint64_t GetSnapshotRound(uint64_t snapshot) const;
   void AdvanceRetainedRound(pb::Head& head);
@@ -49,6 +53,8 @@ class Retention {
   const ClusterState& state_;
   const Capacity& capacity_;
   SnapshotPins pins_;
+  Duration pin_time_{};
+  Duration pin_advance_time_ = term_.GetTime();
   uint64_t revoked_end_round_ = 0;         // RevokeOldPins has ended an export of a round before this one.
   std::map<uint32_t, LoadPin> load_pins_;  // By shard. A load that loses its pin may have to start again.
 };

@@ -34,9 +34,11 @@ Task<> RoundDriver::DriveRounds() {
                                              sequencer_.GetPacer().GetRoundTime() != Duration::max());
     if (sequencer_.GetBacklog().entry_count == 0) backlog_start_time_ = term_.GetTime();
     const bool awaits_disk = !term_.IsPendingCutoffStored();
+    const bool is_paced = state_.FindPendingSnapshot() != nullptr && term_.GetTime() < next_snapshot_time_;
     Duration round_time = awaits_plan || awaits_disk || awaits_nodes || reclaimer_.IsRunning()
                               ? Duration::max()
                               : GetNextRoundTime();
+    if (is_paced) round_time = std::max(round_time, next_snapshot_time_);
     if (can_store && round_time <= term_.GetTime() && reclaimer_.TryStartPass()) {
       spawn_work_([this] { return reclaimer_.RunPass(); });
       round_time = Duration::max();
@@ -68,6 +70,10 @@ Task<> RoundDriver::DriveRounds() {
       phases_.SetPhase(Phase::kRecover, "a node with a writable disk, to store the revision of the cutoff");
     } else if (reclaimer_.IsRunning()) {
       phases_.SetPhase(Phase::kRebuild, "compactions to free disk space for the next round");
+    } else if (is_paced) {
+      phases_.SetPhase(
+          Phase::kIdle,
+          "disk space for the records of KNN.CHANGES: take fewer snapshots, or raise --disk-limit");
     } else if (replanner_.IsBusy()) {
       phases_.SetPhase(Phase::kReplan, "the planner");
     } else {
@@ -100,9 +106,13 @@ Task<> RoundDriver::RunRound() {
   backlog_start_time_ = start_time;
   const uint64_t previous_snapshot = state_.head.published_snapshot();
   const double previous_bytes = engine::EstimateCheckpointBytes(term_.GetConfig(), state_.head);
+  const double previous_change_bytes = capacity_.GetChangeRecordBytes();
   sequencer_.GetPacer().BeginRound();
   const RoundRunner::Outcome round = co_await rounds_.RunRound(reclaimer_.GetSearchLimit());
   recovery_.RecordSuccessfulRound();
+  next_snapshot_time_ =
+      start_time + capacity_.ComputeSnapshotDelay(capacity_.GetChangeRecordBytes() - previous_change_bytes,
+                                                  sequencer_.GetBacklog());
   const double added_bytes = engine::EstimateCheckpointBytes(term_.GetConfig(), state_.head) - previous_bytes;
   packer_.RecordRound();
   checkpointer_.RecordRound(static_cast<double>(round.delta_bytes) - added_bytes);

@@ -16,16 +16,17 @@ class RoundDriver {
   using WorkSpawner = std::function<void(std::function<Task<>()> work)>;
 
   RoundDriver(Term& term, const ClusterState& state, PhaseTracker& phases, StepCaller& steps,
-              Sequencer& sequencer, const SnapshotSchedule& schedule, Retention& retention,
-              BackgroundWork& background, Checkpointer& checkpointer, DeltaPacker& packer, Erasure& erasure,
-              SpaceReclaimer& reclaimer, Replanner& replanner, Recovery& recovery, RoundRunner& rounds,
-              WorkSpawner spawn_work)
+              Sequencer& sequencer, const SnapshotSchedule& schedule, const Capacity& capacity,
+              Retention& retention, BackgroundWork& background, Checkpointer& checkpointer,
+              DeltaPacker& packer, Erasure& erasure, SpaceReclaimer& reclaimer, Replanner& replanner,
+              Recovery& recovery, RoundRunner& rounds, WorkSpawner spawn_work)
       : term_(term),
         state_(state),
         phases_(phases),
         steps_(steps),
         sequencer_(sequencer),
         schedule_(schedule),
+        capacity_(capacity),
         retention_(retention),
         background_(background),
         checkpointer_(checkpointer),
@@ -59,6 +60,7 @@ class RoundDriver {
   StepCaller& steps_;
   Sequencer& sequencer_;
   const SnapshotSchedule& schedule_;
+  const Capacity& capacity_;
   Retention& retention_;
   BackgroundWork& background_;
   Checkpointer& checkpointer_;
@@ -75,6 +77,7 @@ class RoundDriver {
   Duration last_decision_time_ = term_.GetTime() - term_.GetConfig().failure_timeout;
   Duration last_collection_time_ = term_.GetTime();
   uint64_t trimmed_compaction_count_ = 0;  // Checkpointer::GetCompactionCount at the last TrimMetadata.
+  Duration next_snapshot_time_{};          // Until then, no round starts for a pending snapshot.
   CostEstimator cost_estimator_;
   std::optional<RoundSample> round_sample_;  // Of the last round, until TrimMetadata stores it.
 };

@@ -28,14 +28,15 @@ bool ShardMoves::IsSwitchDue(const rpc::Topology& topology, Duration now, Durati
   return true;
 }
 
-void ShardMoves::PlaceShards(const rpc::Topology& previous, pb::Placement& placement) const {
+void ShardMoves::PlaceShards(const rpc::Topology& previous, pb::Placement& placement,
+                             bool separates_all_copies) const {
   // The targets follow from the previous ones, so a load is wasted only if the members change.
   pb::Placement target = placement;
   if (previous.HasMovingShards()) {
     *target.mutable_primaries() = placement.target_primaries();
     *target.mutable_backups() = placement.target_backups();
   }
-  AssignShards(target);
+  AssignShards(target, separates_all_copies);
 
   const auto is_same_process = [&](rpc::NodeId node) {
     return previous.IsLive(node) &&

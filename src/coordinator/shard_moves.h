@@ -22,7 +22,8 @@ class ShardMoves {
 
   // Sets the holders and the targets of the shards in `placement`, which follows `previous` and has its live
   // members. A shard keeps one of its live copies, which serves lookups while the nodes learn of the others.
-  void PlaceShards(const rpc::Topology& previous, pb::Placement& placement) const;
+  void PlaceShards(const rpc::Topology& previous, pb::Placement& placement,
+                   bool separates_all_copies = false) const;
 
  private:
   using Copies = std::set<std::pair<rpc::NodeId, uint32_t>>;

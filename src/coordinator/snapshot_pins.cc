@@ -30,6 +30,10 @@ void SnapshotPins::InheritPins(const pb::Head& head, Duration now) {
     deadlines_[{head.export_round(), inherited_lease}] = {now + GetLifetime(head.are_exports_leased())};
 }
 
+void SnapshotPins::ExtendPins(Duration now, Duration extension) {
+  for (auto& [key, deadline] : deadlines_) deadline.time = std::max(deadline.time, now) + extension;
+}
+
 void SnapshotPins::UpdateHead(pb::Head& head, Duration now) {
   std::erase_if(deadlines_, [&](const auto& entry) { return entry.second.time < now; });
   head.clear_export_round();

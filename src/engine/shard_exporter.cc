@@ -1,5 +1,7 @@
 #include "engine/shard_exporter.h"
 
+#include <ranges>
+
 #include "base/probe.h"
 
 namespace snapknn::engine {
@@ -9,6 +11,15 @@ constexpr Pool kPool = Pool::kBackground;
 // The event loop encodes a page in about a millisecond.
 constexpr size_t kMaxPageBytes = 2 << 20;
 constexpr Duration kMaxIdleTimeout = 1min;
+
+bool HaveSamePrefix(const pb::RecoveryManifest& first, const pb::RecoveryManifest& second, int entry_count) {
+  const auto get_key = [](const pb::RecoveryManifest::Entry& entry) {
+    return std::tuple(storage::SegmentId::FromMessage(entry.location().segment().id()), entry.round(),
+                      entry.after_round());
+  };
+  return std::ranges::equal(first.entries() | std::views::take(entry_count),
+                            second.entries() | std::views::take(entry_count), {}, get_key, get_key);
+}
 
 }  // namespace
 
@@ -24,18 +35,9 @@ ShardExporter::ShardExporter(Runtime& runtime, storage::SegmentClient& segments,
       idle_timeout_(std::min<Duration>(kMaxIdleTimeout, config.erase_timeout / 4)),
       load_lock_(runtime) {}
 
-Task<std::shared_ptr<const ExportBuckets>> ShardExporter::LoadBuckets(const pb::ExportRequest& request) {
-  pb::ManifestRequest manifest_request;
-  manifest_request.set_shard(request.shard());
-  manifest_request.set_snapshot(request.snapshot());
-  const pb::RecoveryManifest manifest = co_await fetch_manifest_(manifest_request, {});
-  size_t total_bytes = 0;
-  for (const pb::RecoveryManifest::Entry& entry : manifest.entries())
-    total_bytes += entry.location().segment().size();
-  auto buckets = std::make_shared<ExportBuckets>(row_cache_, config_, request, total_bytes,
-                                                 std::min(kMaxPageBytes, tuning_.round_buffer_bytes / 4),
-                                                 tuning_.round_buffer_bytes);
-
+Task<> ShardExporter::AddEntries(const pb::ExportRequest& request, pb::RecoveryManifest manifest,
+                                 ExportBuckets& buckets, int& added_count) {
+  manifest.mutable_entries()->DeleteSubrange(0, added_count);
   // The parts of this shard stay empty. They select the sections that the loader reads.
   Shard shard{request.shard()};
   if (request.with_users() || request.with_lists()) shard.CreateUsers(row_cache_, config_, 0);
@@ -44,82 +46,123 @@ Task<std::shared_ptr<const ExportBuckets>> ShardExporter::LoadBuckets(const pb::
                            .client = segments_,
                            .batch_bytes = tuning_.delta_bytes,
                            .priority = storage::Priority::kBackground};
-  const std::optional<Error> error =
-      co_await CatchError(loader.ReadDeltas(manifest, shard, [&](std::span<LoadedDelta> batch) -> Task<> {
-        co_await RunJob(runtime_, kPool, [&] {
-          for (LoadedDelta& delta : batch) buckets->AddDelta(LoadedDelta(std::move(delta)));
-        });
-      }));
+  co_await loader.ReadDeltas(manifest, shard, [&](std::span<LoadedDelta> batch) -> Task<> {
+    // If the job fails, the buckets are unusable, and the count says that they hold nothing.
+    int entry_count = std::exchange(added_count, 0);
+    for (size_t index = 0; index < batch.size(); ++index)
+      entry_count += index == 0 || batch[index].entry != batch[index - 1].entry;
+    co_await RunJob(runtime_, kPool, [&] {
+      for (LoadedDelta& delta : batch) buckets.AddDelta(LoadedDelta(std::move(delta)));
+    });
+    added_count = entry_count;
+  });
+}
+
+// A pin keeps a snapshot's data, but a delta run or a compaction may replace its segments during the load.
+// The load then continues by the new manifest, or starts again if segments that it has read were replaced
+// too.
+Task<std::unique_ptr<ExportBuckets>> ShardExporter::LoadBuckets(const pb::ExportRequest& request) {
+  pb::ManifestRequest manifest_request;
+  manifest_request.set_shard(request.shard());
+  manifest_request.set_snapshot(request.snapshot());
+  pb::RecoveryManifest manifest = co_await fetch_manifest_(manifest_request, {});
+  std::unique_ptr<ExportBuckets> buckets;
+  std::optional<Error> error;
+  for (int added_count = 0;;) {
+    if (added_count == 0) {
+      if (buckets) co_await RunJob(runtime_, kPool, [&] { buckets.reset(); });
+      size_t total_bytes = 0;
+      for (const pb::RecoveryManifest::Entry& entry : manifest.entries())
+        total_bytes += entry.location().segment().size();
+      buckets = std::make_unique<ExportBuckets>(row_cache_, config_, request, total_bytes,
+                                                std::min(kMaxPageBytes, tuning_.round_buffer_bytes / 4),
+                                                tuning_.round_buffer_bytes);
+    }
+    error = co_await CatchError(AddEntries(request, manifest, *buckets, added_count));
+    if (!error) break;
+    Result<pb::RecoveryManifest> next = co_await CatchError(fetch_manifest_(manifest_request, {}));
+    if (!next.IsOk()) error = next.GetError();
+    if (!next.IsOk() || HaveSamePrefix(manifest, next.GetValue(), manifest.entries_size())) break;
+    CountProbe("export_segments_replaced");
+    if (!HaveSamePrefix(manifest, next.GetValue(), added_count)) added_count = 0;
+    manifest = std::move(next.GetValue());
+  }
   // Freeing the buckets of a large shard would block the event loop.
   co_await RunJob(runtime_, kPool, [&] { error ? buckets.reset() : buckets->Finish(); });
   if (error) throw Error(*error);
   co_return buckets;
 }
 
-Task<pb::ExportReply> ShardExporter::ReadAllPages(const pb::ExportRequest& request) {
-  pb::ExportReply reply;
-  co_await load_lock_.RunExclusively(StateLock::Priority::kBackground, [&]() -> Task<> {
-    std::shared_ptr<const ExportBuckets> buckets = co_await LoadBuckets(request);
-    co_await RunJob(runtime_, kPool, [&] {
-      const std::shared_ptr<const ExportBuckets> owned_buckets = std::move(buckets);
-      do {
-        owned_buckets->AppendPage(reply.next_cursor(), reply);
-        if (reply.ByteSizeLong() > tuning_.max_export_reply_bytes) {
-          reply = {};
-          throw Error(ErrorCode::kInvalid,
-                      "the export of shard {} exceeds the limit of {} bytes per reply, a sixteenth of "
-                      "--memory-limit. Read it in pages, with CURSOR 0",
-                      request.shard(), tuning_.max_export_reply_bytes);
-        }
-      } while (reply.next_cursor() != 0);
+Task<pb::ExportReply> ShardExporter::ReadPages(const pb::ExportRequest& request, CachedShard& cached) {
+  if (!cached.buckets) {
+    co_await load_lock_.RunExclusively(StateLock::Priority::kBackground, [&]() -> Task<> {
+      // A retry may have waited for the load of its first attempt.
+      if (cached.buckets) co_return;
+      if (request.cursor() != 0) CountProbe("export_resumed");
+      cached.buckets = co_await LoadBuckets(request);
     });
-  });
+  }
+  pb::ExportReply reply;
+  const auto append_pages = [&] {
+    if (request.has_cursor()) return cached.buckets->AppendPage(request.cursor(), reply);
+    do {
+      cached.buckets->AppendPage(reply.next_cursor(), reply);
+      if (reply.ByteSizeLong() > tuning_.max_export_reply_bytes) {
+        reply = {};
+        throw Error(ErrorCode::kInvalid,
+                    "the export of shard {} exceeds the limit of {} bytes per reply, a sixteenth of "
+                    "--memory-limit. Read it in pages, with CURSOR 0",
+                    request.shard(), tuning_.max_export_reply_bytes);
+      }
+    } while (reply.next_cursor() != 0);
+  };
+  const auto run_job = [&] { return RunJob(runtime_, kPool, append_pages); };
+  if (request.has_cursor()) {
+    co_await run_job();
+  } else {
+    co_await whole_reply_lock_.RunExclusively(StateLock::Priority::kBackground, run_job);
+  }
   co_return reply;
 }
 
 Task<pb::ExportReply> ShardExporter::ExportShard(pb::ExportRequest request) {
-  if (!request.has_cursor()) co_return co_await ReadAllPages(request);
   const Key key{request.snapshot(), request.shard(), request.with_users(), request.with_lists(),
                 request.with_items()};
-  std::shared_ptr<const ExportBuckets> buckets;
-  const auto find_buckets = [&] {
-    const auto cached = cached_shards_.find(key);
-    if (cached == cached_shards_.end() || !cached->second.buckets) return false;
-    cached->second.expire_time = runtime_.GetMonotonicTime() + idle_timeout_;
-    buckets = cached->second.buckets;
-    return true;
-  };
-  if (!find_buckets()) {
-    co_await load_lock_.RunExclusively(StateLock::Priority::kBackground, [&]() -> Task<> {
-      // A retry may have waited for the load of its first attempt.
-      if (find_buckets()) co_return;
-      if (request.cursor() != 0) CountProbe("export_resumed");
-      buckets = co_await LoadBuckets(request);
-      const CachedShard cached{buckets, runtime_.GetMonotonicTime() + idle_timeout_};
-      if (cached_shards_.insert_or_assign(key, cached).second)
-        SpawnTask(runtime_, [this, key] { return DropWhenIdle(key); });
-    });
-  }
+  const auto [entry, is_new] = cached_shards_.try_emplace(key, std::make_shared<CachedShard>());
+  const std::shared_ptr<CachedShard> cached = entry->second;
+  ++cached->call_count;
+  if (is_new) SpawnTask(runtime_, [this, key, cached] { return DropWhenIdle(key, cached); });
 
-  pb::ExportReply reply;
-  const std::optional<Error> error =
-      co_await CatchError(RunJob(runtime_, kPool, [&] { buckets->AppendPage(request.cursor(), reply); }));
-  // After an unreadable row, the retry must load the shard again.
-  if (error || reply.next_cursor() == 0) {
-    const auto cached = cached_shards_.find(key);
-    if (cached != cached_shards_.end() && cached->second.buckets == buckets) cached->second.buckets.reset();
+  const Duration start_time = runtime_.GetMonotonicTime();
+  Result<pb::ExportReply> reply = co_await CatchError(ReadPages(request, *cached));
+  const Duration now = runtime_.GetMonotonicTime();
+  --cached->call_count;
+  call_ended_.NotifyAll();
+  if (!reply.IsOk()) {
+    // After an unreadable row, the retry must load the shard again.
+    ForgetShard(key, *cached);
+    cached->expire_time = now;
+  } else if (reply.GetValue().next_cursor() != 0) {
+    cached->expire_time = now + idle_timeout_;
+  } else {
+    // The longer the call took, the likelier has its client timed out, and will repeat it.
+    cached->expire_time = now + std::min(now - start_time, idle_timeout_);
   }
-  if (buckets.use_count() == 1) co_await RunJob(runtime_, kPool, [&] { buckets.reset(); });
-  if (error) throw Error(*error);
-  co_return reply;
+  co_return std::move(reply.GetValue());
 }
 
-Task<> ShardExporter::DropWhenIdle(Key key) {
-  const CachedShard& cached = cached_shards_.at(key);
-  while (cached.expire_time > runtime_.GetMonotonicTime())
-    co_await SleepFor(runtime_, cached.expire_time - runtime_.GetMonotonicTime());
-  auto entry = cached_shards_.extract(key);
-  co_await RunJob(runtime_, kPool, [&] { entry.mapped().buckets.reset(); });
+void ShardExporter::ForgetShard(const Key& key, const CachedShard& cached) {
+  const auto entry = cached_shards_.find(key);
+  if (entry != cached_shards_.end() && entry->second.get() == &cached) cached_shards_.erase(entry);
+}
+
+Task<> ShardExporter::DropWhenIdle(Key key, std::shared_ptr<CachedShard> cached) {
+  while (cached->call_count > 0 || cached->expire_time > runtime_.GetMonotonicTime()) {
+    co_await call_ended_.Wait(cached->call_count > 0 ? kNoTimeout
+                                                     : cached->expire_time - runtime_.GetMonotonicTime());
+  }
+  ForgetShard(key, *cached);
+  if (cached->buckets) co_await RunJob(runtime_, kPool, [&] { cached->buckets.reset(); });
 }
 
 }  // namespace snapknn::engine

@@ -8,8 +8,8 @@
 namespace snapknn::engine {
 
 // The first request for a shard reads its segments into ExportBuckets. Those serve the following pages, and
-// are dropped after the last page or an idle timeout. They are only a cache, so any node serves any cursor.
-// The methods run on the event loop.
+// are dropped soon after the last page, or after an idle timeout. They are only a cache, so any node serves
+// any cursor. The methods run on the event loop.
 class ShardExporter {
  public:
   using ManifestFetcher = std::function<Task<pb::RecoveryManifest>(pb::ManifestRequest, std::stop_token)>;
@@ -24,14 +24,20 @@ class ShardExporter {
  private:
   // The key has the snapshot, the shard and the three selections.
   using Key = std::tuple<uint64_t, uint32_t, bool, bool, bool>;
+  // All calls for one key share this, so a retry takes over the load of a call whose client has gone.
   struct CachedShard {
-    std::shared_ptr<const ExportBuckets> buckets;
-    Duration expire_time;
+    std::unique_ptr<ExportBuckets> buckets;
+    size_t call_count = 0;
+    Duration expire_time{};
   };
 
-  Task<std::shared_ptr<const ExportBuckets>> LoadBuckets(const pb::ExportRequest& request);
-  Task<pb::ExportReply> ReadAllPages(const pb::ExportRequest& request);
-  Task<> DropWhenIdle(Key key);
+  Task<std::unique_ptr<ExportBuckets>> LoadBuckets(const pb::ExportRequest& request);
+  // Adds the entries of `manifest` from `added_count` on to `buckets`, and counts them there.
+  Task<> AddEntries(const pb::ExportRequest& request, pb::RecoveryManifest manifest, ExportBuckets& buckets,
+                    int& added_count);
+  Task<pb::ExportReply> ReadPages(const pb::ExportRequest& request, CachedShard& cached);
+  Task<> DropWhenIdle(Key key, std::shared_ptr<CachedShard> cached);
+  void ForgetShard(const Key& key, const CachedShard& cached);
 
   Runtime& runtime_;
   storage::SegmentClient& segments_;
@@ -43,7 +49,9 @@ class ShardExporter {
   const Duration idle_timeout_;
   // One shard loads at a time, which bounds the memory and the threads that exports take.
   StateLock load_lock_;
-  std::map<Key, CachedShard> cached_shards_;
+  StateLock whole_reply_lock_{runtime_};  // The same for the replies without a cursor.
+  std::map<Key, std::shared_ptr<CachedShard>> cached_shards_;
+  Signal call_ended_{runtime_};
 };
 
 }  // namespace snapknn::engine

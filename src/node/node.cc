@@ -81,7 +81,8 @@ class ClusterNode : public Node {
     const auto location = co_await CallCoordinator<pb::SegmentLocation>(rpc::Method::kLocateChanges, request);
     co_await ObserveSnapshot(snapshot);
     if (!location.has_segment()) co_return "";
-    co_return co_await TranslateErrors(segments_.ReadSegment(location, shard));
+    co_return co_await TranslateErrors(
+        disk_tester_.RunUnlessDiskHangs(segments_.ReadSegment(location, shard), failure_timeout_));
   }
 
   Task<uint64_t> GetOffset(std::string source_name) override {
@@ -198,7 +199,8 @@ class ClusterNode : public Node {
     pin.set_snapshot(request.snapshot());
     pin.set_lease(request.lease());
     co_await PinSnapshot(std::move(pin));
-    co_return co_await TranslateErrors(exporter_.ExportShard(std::move(request)));
+    co_return co_await TranslateErrors(
+        disk_tester_.RunUnlessDiskHangs(exporter_.ExportShard(std::move(request)), failure_timeout_));
   }
 
   Task<> RunAdminAction(pb::AdminRequest request, RequestOrigin origin) override {

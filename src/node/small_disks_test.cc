@@ -314,16 +314,85 @@ TEST_P(SmallDisksTest, PendingSnapshotWithoutDiskSpaceIsReportedBeforeARoundFail
   ExpectStoredListsExact();
 }
 
-TEST_P(SmallDisksTest, FullClusterNamesTheChangeRecordsThatFillIt) {
-  LoadRows(kUserCount, 2000);
-  for (int count = 0; count < 40; ++count) {
+using SmallDisksChangesTest = SmallDisksTest;
+
+// Each snapshot changes every list. Without a delay, the records of all would exceed the disks.
+TEST_P(SmallDisksChangesTest, ChangeRecordsLeaveRoomForTheLargestRounds) {
+  LoadRows(kUserCount, 4000);
+  for (const Duration end_time = scheduler_.GetTime() + 3min; scheduler_.GetTime() < end_time;) {
     pb::WriteRequest request;
     AppendValue(*request.mutable_expired_item_ids(), first_live_id_++);
-    ASSERT_TRUE(RunCall(SendWrite(0, request)).IsOk());
-    TakeCutoff();
-    ASSERT_TRUE(WaitForLastCutoff());
+    ASSERT_EQ(DescribeResult(RunCall(SendWrite(0, request))), "OK");
+    ASSERT_EQ(DescribeResult(TakeSnapshot(0)), "OK");
+    first_ids_by_snapshot_.push_back(first_live_id_);
   }
-  EXPECT_THAT(WaitForStatus().problems(), Contains(HasSubstr("KNN.CHANGES")));
+  for (int count = 0; count < 8; ++count) {
+    ExpireLayer();
+    TakeCutoff();
+  }
+  EXPECT_THAT(WaitForStatus().waiting_for(), HasSubstr("KNN.CHANGES"));
+  ASSERT_TRUE(WaitForLastCutoff());
+  ExpectSpaceReclaimedWithoutFailure();
+  ExpectStoredListsExact();
+}
+
+class SmallDisksDomainsTest : public SmallDisksTest {
+ protected:
+  // Each machine i from `first_machine` to `last_machine` restarts in the domain i % `domain_count`.
+  void SetDomains(size_t first_machine, size_t last_machine, size_t domain_count) {
+    scenario_.failure_domain_count = domain_count;
+    for (size_t machine = first_machine; machine <= last_machine; ++machine) {
+      cluster_->KillProcess(machine);
+      cluster_->StartProcess(machine);
+    }
+    AdvanceTime(30s);
+  }
+
+  size_t CountDomains() {
+    std::set<std::string> domains;
+    for (const pb::ClusterStatus status = WaitForStatus(); const pb::NodeStatus& node : status.nodes())
+      domains.insert(node.failure_domain());
+    return domains.size();
+  }
+
+  void ReplaceAllListsWithoutFailure() {
+    const uint64_t epoch = WaitForStatus().epoch();
+    for (int count = 0; count < 12; ++count) {
+      ExpireLayer();
+      TakeCutoff();
+    }
+    ASSERT_TRUE(WaitForLastCutoff());
+    EXPECT_EQ(WaitForStatus().epoch(), epoch);
+  }
+
+  std::string InsertItem() { return DescribeResult(RunCall(SendWrite(0, CreateItemWrite(1'000'000, 1)))); }
+};
+
+TEST_P(SmallDisksDomainsTest, NewDomainsTakeEffectOnceTheyHaveRoom) {
+  SetDomains(0, 8, 1);
+  LoadRows(kUserCount, 60'000);
+  SetCapacityUsed(0.9);
+  SetDomains(1, 2, 3);
+  EXPECT_THAT(WaitForStatus().problems(), Contains(HasSubstr("is not in effect yet")));
+  EXPECT_EQ(InsertItem(), "OK");
+  ReplaceAllListsWithoutFailure();
+  SetDomains(3, 8, 3);
+  EXPECT_EQ(CountDomains(), 3);
+  EXPECT_TRUE(WaitUntil([](const auto& status) { return status.under_replicated_segment_count() == 0; }));
+  cluster_->GetSegmentAudit().CheckFullReplication(scheduler_.GetTime());
+  ExpectStoredListsExact();
+}
+
+TEST_P(SmallDisksDomainsTest, WritesAndSnapshotsContinueWithoutOneOfThreeDomains) {
+  SetDomains(0, 8, 3);
+  LoadRows(kUserCount, 20'000);
+  for (const size_t machine : {2, 5, 8}) cluster_->KillProcess(machine);
+  AdvanceTime(15s);
+  EXPECT_EQ(InsertItem(), "OK");
+  AdvanceTime(1min);  // The repair has then restored all copies.
+  EXPECT_EQ(InsertItem(), "OK");
+  ReplaceAllListsWithoutFailure();
+  ExpectStoredListsExact();
 }
 
 class SmallDisksErasureTest : public SmallDisksTest {
@@ -351,6 +420,8 @@ TEST_P(SmallDisksErasureTest, ErasesAUserAndFreesTheSpace) {
 
 // The parameter is both the seed and the node count.
 INSTANTIATE_TEST_SUITE_P(NodeCounts, SmallDisksTest, testing::Values(3, 5, 12));
+INSTANTIATE_TEST_SUITE_P(NodeCounts, SmallDisksChangesTest, testing::Values(3));
+INSTANTIATE_TEST_SUITE_P(NodeCounts, SmallDisksDomainsTest, testing::Values(9));
 INSTANTIATE_TEST_SUITE_P(NodeCounts, SmallDisksErasureTest, testing::Values(3, 5, 12));
 
 }  // namespace

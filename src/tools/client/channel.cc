@@ -55,6 +55,7 @@ RespReply ClientChannel::RunCommand(const std::vector<std::string_view>& argumen
   Clock::time_point resend_deadline = Clock::time_point::max();
   WallClock::time_point wall_resend_deadline = options_.resend_deadline;
   milliseconds backoff = kFirstBackoff;
+  milliseconds request_timeout = options_.request_timeout;
 
   for (size_t attempt_count = 1;; ++attempt_count) {
     const Clock::time_point start_time = Clock::now();
@@ -66,7 +67,7 @@ RespReply ClientChannel::RunCommand(const std::vector<std::string_view>& argumen
         throw Error(ErrorCode::kInvalid, "the cluster may have forgotten the token of an earlier attempt");
       is_sent = true;
       RespReply reply;
-      RunOperation(ExchangeCommand(command, reply), options_.request_timeout);
+      RunOperation(ExchangeCommand(command, reply), request_timeout);
       if (!(call.returns_unpublished && ParseUnpublishedNumber(reply))) reply.ThrowIfError();
       return reply;
     } catch (const Error& error) {
@@ -79,6 +80,8 @@ RespReply ClientChannel::RunCommand(const std::vector<std::string_view>& argumen
           attempt_count >= kFirstConnectionAttemptCount * options_.endpoints.size())
         throw;
       may_be_applied |= is_sent && code != ErrorCode::kBusy && arguments.front() == "KNN.WRITE";
+      if (call.doubles_request_timeout && is_sent && Clock::now() - start_time >= request_timeout)
+        request_timeout *= 2;
       if (!deadline) deadline = Clock::now() + call.retry_timeout.value_or(options_.retry_timeout);
       if (may_be_applied) {
         resend_deadline = std::min(resend_deadline, start_time + options_.unknown_write_retry_timeout);

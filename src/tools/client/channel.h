@@ -17,6 +17,9 @@ namespace snapknn::client {
 struct CallOptions {
   std::optional<std::chrono::milliseconds> retry_timeout;  // Replaces that of ClientOptions.
   bool returns_unpublished = false;  // A reply that ParseUnpublishedNumber accepts is not retried.
+  // Each attempt that times out doubles the timeout of the next. This is for a command whose work grows with
+  // the data.
+  bool doubles_request_timeout = false;
 };
 
 // Returns the snapshot or the position of the coordinator's reply that it is not published yet.

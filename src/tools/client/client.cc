@@ -263,7 +263,8 @@ pb::ExportReply Client::ExportShard(const pb::ExportRequest& request) {
   if (request.with_users()) command.AddArguments("USERS");
   if (request.with_lists()) command.AddArguments("LISTS");
   if (request.with_items()) command.AddArguments("ITEMS");
-  return ConvertRecord<pb::ExportReply>(channel_->RunCommand(command.GetArguments()));
+  return ConvertRecord<pb::ExportReply>(
+      channel_->RunCommand(command.GetArguments(), {.doubles_request_timeout = true}));
 }
 
 SourceOffsets Client::ExportOffsets(const pb::PinRequest& pin) {

@@ -3,11 +3,9 @@
 import numpy as np
 
 import snapknn
-from tests.known_issues.expected_failure import check_promise, expect_failure
 from tests.support.processes import LONG_FAILURE_TIMEOUT
 
 
-@expect_failure("the disk capacity keeps no room for future change records", is_deterministic=False)
 def test_expiries_with_frequent_snapshots_do_not_fill_the_cluster(start_cluster):
     flags = ["--disk-limit", "10MB", *LONG_FAILURE_TIMEOUT]
     cluster = start_cluster(node_count=3, dimension=1, k=5, thread_count=1, flags=flags)
@@ -21,5 +19,4 @@ def test_expiries_with_frequent_snapshots_do_not_fill_the_cluster(start_cluster)
         for item_id in range(100):  # Each item is the nearest one of all users.
             client.expire_items([item_id])
             client.take_snapshot()
-            status = client.get_status()
-            check_promise("KNN.CHANGES" not in str(status["problems"]), status["problems"])
+            assert "KNN.CHANGES" not in str(client.get_status()["problems"])

@@ -1,17 +1,15 @@
-"""A node reads its own copy of a segment without a timeout."""
+"""A read that starts before the quarantine of a node with a hung disk never ends."""
 
 import contextlib
 
 import numpy as np
 import redis
 
-from tests.known_issues.expected_failure import KnownIssueError, expect_failure
 from tests.known_issues.namespaces import create_testbed, run_in_namespaces, start_hosts
 from tests.support.client import Client, call_with_retries
 from tests.support.write import Write
 
 
-@expect_failure("a local read that starts before the quarantine never ends", is_deterministic=False)
 @run_in_namespaces
 def test_node_with_a_hung_disk_answers_an_export(tmp_path):
     start_hosts(bed := create_testbed(tmp_path))
@@ -23,8 +21,5 @@ def test_node_with_a_hung_disk_answers_an_export(tmp_path):
     bed.nodes[index].shim.control["is_disk_hung"] = 1
     client = Client(bed.endpoints[index], timeout_s=20)
     for shard in range(20):
-        try:
-            with contextlib.suppress(redis.ResponseError):  # TRYAGAIN keeps the promise.
-                client.execute("KNN.EXPORT", "SNAPSHOT", snapshot, "SHARD", shard, "ITEMS")
-        except redis.TimeoutError:
-            raise KnownIssueError(f"shard {shard} got no reply in 20 s") from None
+        with contextlib.suppress(redis.ResponseError):  # TRYAGAIN keeps the promise, and a timeout raises.
+            client.execute("KNN.EXPORT", "SNAPSHOT", snapshot, "SHARD", shard, "ITEMS")

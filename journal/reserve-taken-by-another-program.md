@@ -1,0 +1,23 @@
+# Another program took each released part of the reserve
+
+**Found by** a model reviewer of [the reserve's design](data-directory.md), and then shown on a tmpfs beside a thread that appends in a tight loop. Removals got `BUSY`.
+
+**Cause.** The node freed blocks and then allocated them again. Any other writer could come between the two calls.
+
+**Fix.** A write that fails again after a release goes into a preallocated spare file, which is then renamed (`base/spare_files.cc`). A replaced file is exchanged with the spare one, and a removed file
+refills a size that is short. Both are overwritten with zeros first, because they may hold a deleted user. The released reserve stays, for the scratch file, a metadata member and the largest segments.
+
+| Option | Verdict |
+|---|---|
+| Retry the release more often | Only lowers the probability |
+| Store files as extents inside the reserve | Wastes no block, but is a second file system with its own format and recovery |
+| Spare files of one size | A short file frees the rest when it is truncated, and a long one does not fit |
+| Powers of two, allocated with `FALLOC_FL_KEEP_SIZE` | Chosen. A new spare file needs no truncation, and a reused one frees only what it had more |
+
+The first version created the files with the next measurement of the free space. The test filled the disk before that, so the first write now creates them.
+
+**Tests.** `tests/regression/test_disk_reserve.py` and `PosixFileSystemTest.SpareFilesAreReusedIfNoFileCanBeCreated`.
+
+**Cost.** 1.2 to 650 MB per node. Under `--disk-limit`, the files are removed before the data needs their space.
+
+**Limit.** The space is finite: the other program gets every freed block that refills no spare file, and the removals' deltas stay until a compaction fits.

@@ -1,0 +1,174 @@
+// Checks that an export completes through rewrites of its segments, timeouts of its client and outages.
+#include "base/hash.h"
+#include "node/cluster_fixture_test.h"
+#include "protocol/records.h"
+
+namespace snapknn::node {
+namespace {
+
+using testing::AnyOf;
+using testing::StartsWith;
+
+class ExportRecoveryTest : public ClusterFixture {
+ protected:
+  void RestartNodes() {
+    KillAllNodes();
+    StartAllNodes();
+    MeasureTimeUntil([&] { return LookUpUsers(0).IsOk(); });
+    ASSERT_LT(MeasureTimeUntil([&] { return LookUpUsers(0).IsOk(); }), 2min);
+  }
+
+  void WriteItemsToFirstShard(size_t item_count) {
+    const uint32_t shard_count = GetStatus(0).GetValue().shard_count();
+    pb::WriteRequest write;
+    while (write.item_ids().size() < item_count * sizeof(uint64_t)) {
+      if (GetShardIndex(++last_id_, shard_count) != 0) continue;
+      AppendValue(*write.mutable_item_ids(), last_id_);
+      AppendValue(*write.mutable_item_vectors(), static_cast<float>(last_id_));
+    }
+    ASSERT_EQ(DescribeResult(RunCall(SendWrite(0, write))), "OK");
+  }
+
+  void TakeExportedSnapshot() { snapshot_ = TakeSnapshot(0).GetValue().snapshot(); }
+
+  Task<simulation::Reply<pb::ExportReply>> StartExport(size_t machine, Duration timeout, uint32_t shard = 0) {
+    pb::ExportRequest request;
+    request.set_snapshot(snapshot_);
+    request.set_shard(shard);
+    request.set_with_items(true);
+    return cluster_->CallNode<pb::ExportReply>(
+        machine, [request](Node& node) { return node.ExportShard(request); }, timeout);
+  }
+
+  std::string RenewLease(size_t machine) {
+    pb::PinRequest request;
+    request.set_snapshot(snapshot_);
+    request.set_lease("lease");
+    return DescribeResult(RunCall(cluster_->CallNode<bool>(machine, [request](Node& node) -> Task<bool> {
+      co_await node.PinSnapshot(request);
+      co_return true;
+    })));
+  }
+
+  // Only a lease keeps the exported snapshot afterwards.
+  void PublishTwoSnapshots(size_t machine) {
+    for (int count = 0; count < 2; ++count) ASSERT_LT(MeasureVisibilitySeconds(machine), 120);
+    AdvanceTime(200ms);
+  }
+
+  size_t FindCoordinator() {
+    const std::string name = GetStatus(0).GetValue().coordinator();
+    size_t machine = 0;
+    while (simulation::GetNodeName(machine) != name) ++machine;
+    return machine;
+  }
+
+  uint64_t snapshot_ = 0;
+};
+
+TEST_P(ExportRecoveryTest, CallSucceedsWhileDeltaRunsReplaceItsSegments) {
+  scenario_.tuning.delta_bytes = 1;  // Each item then gets a segment of its own.
+  scenario_.tuning.max_unpacked_segment_count = 8 * 4;
+  RestartNodes();
+  WriteItemsToFirstShard(400);
+  TakeExportedSnapshot();
+  const pb::ExportReply expected = RunCall(StartExport(0, 1min)).GetValue();
+
+  // The export is paused after its first reads, as a large one is delayed by its size.
+  const size_t exporter = (FindCoordinator() + 1) % kNodeCount;
+  for (const size_t machine : cluster_->GetMachines())
+    cluster_->GetConditions(machine).storage_job_delay = 50ms;
+  std::optional<Result<pb::ExportReply>> reply;
+  SpawnTask(cluster_->GetClient(),
+            [&]() -> Task<> { reply = (co_await StartExport(exporter, 5min)).result; });
+  cluster_->GetClient().ResumeProcess();
+  AdvanceTime(80ms + GetParam() * 70ms);
+  ASSERT_FALSE(reply);
+  cluster_->SetPaused(exporter, true);
+  for (const size_t machine : cluster_->GetMachines())
+    cluster_->GetConditions(machine).storage_job_delay = 0s;
+  const uint64_t run_count = GetProbeCounts()["delta_run_written"];
+  for (int count = 0; count < 4; ++count, AdvanceTime(2s)) PublishTwoSnapshots((exporter + 1) % kNodeCount);
+  ASSERT_GT(GetProbeCounts()["delta_run_written"], run_count);
+  cluster_->SetPaused(exporter, false);
+  while (!reply) AdvanceTime(1s);
+  ASSERT_EQ(DescribeResult(*reply), "OK");
+  EXPECT_THAT(CopyArray<uint64_t>(reply->GetValue().item_ids()),
+              testing::UnorderedElementsAreArray(CopyArray<uint64_t>(expected.item_ids())));
+}
+
+TEST_P(ExportRecoveryTest, RetryTakesOverTheLoadOfACallThatTimedOut) {
+  WriteItemsToFirstShard(1);
+  TakeExportedSnapshot();
+  cluster_->GetConditions(0).background_job_delay = 2s;
+  ASSERT_FALSE(RunCall(StartExport(0, 5s)).IsOk());
+  EXPECT_EQ(DescribeResult(RunCall(StartExport(0, 5s))), "OK");
+}
+
+TEST_P(ExportRecoveryTest, NodeWithAHungDiskAnswersExportsAndChanges) {
+  for (int count = 0; count < 60; ++count) ASSERT_TRUE(WriteRows(0).IsOk());
+  TakeExportedSnapshot();
+  ASSERT_TRUE(RunCall(StartExport(0, 15s)).IsOk());
+  // The coordinator has stored the changes, so it holds a copy.
+  cluster_->GetConditions(coordinator_).storage_job_delay = Duration::max();
+  std::vector<std::string> results;
+  for (uint32_t shard = 0; shard < 20; ++shard) {
+    SpawnTask(cluster_->GetClient(), [&, shard]() -> Task<> {
+      results.push_back(DescribeResult((co_await StartExport(coordinator_, 15s, shard)).result));
+    });
+    SpawnTask(cluster_->GetClient(), [&, shard]() -> Task<> {
+      const auto get_changes = [this, shard](Node& node) { return node.GetChanges(snapshot_, shard); };
+      results.push_back(
+          DescribeResult((co_await cluster_->CallNode<std::string>(coordinator_, get_changes)).result));
+    });
+  }
+  cluster_->GetClient().ResumeProcess();
+  while (results.size() < 40) AdvanceTime(1s);
+  EXPECT_THAT(results, testing::Each(AnyOf("OK", testing::HasSubstr("TRYAGAIN the disk of this node"))));
+}
+
+TEST_P(ExportRecoveryTest, LeaseOutlastsAnOutageOfMostNodes) {
+  TakeExportedSnapshot();
+  ASSERT_EQ(RenewLease(0), "OK");
+  PublishTwoSnapshots(0);
+  for (size_t index = 0; index < 3; ++index) cluster_->KillProcess(GetPeer(index));
+  AdvanceTime(70s);
+  for (size_t index = 0; index < 3; ++index) cluster_->StartProcess(GetPeer(index));
+  PublishTwoSnapshots(0);
+  EXPECT_EQ(RenewLease(0), "OK");
+  AdvanceTime(45s);
+  PublishTwoSnapshots(0);
+  EXPECT_THAT(RenewLease(0), StartsWith("GONE"));
+}
+
+TEST_P(ExportRecoveryTest, FailoverDoesNotShortenALease) {
+  // The stored uptime then advances in steps of almost 10 s.
+  scenario_.config.failure_timeout = 57s;
+  RestartNodes();
+  PublishTwoSnapshots(0);
+  for (int count = 0; count < 4; ++count) {
+    const size_t coordinator = FindCoordinator();
+    const size_t peer = (coordinator + 1) % kNodeCount;
+    TakeExportedSnapshot();
+    AdvanceTime(9s);
+    const Duration renewal_time = scheduler_.GetTime();
+    ASSERT_EQ(RenewLease(peer), "OK");
+    RunCall(cluster_->CallNode<bool>(coordinator, [](Node& node) -> Task<bool> {
+      co_await node.StopGracefully();
+      co_return true;
+    }));
+    cluster_->KillProcess(coordinator);
+    AdvanceTime(renewal_time + 29s - scheduler_.GetTime());
+    PublishTwoSnapshots(peer);
+    ASSERT_LT(scheduler_.GetTime() - renewal_time, 30s);
+    ASSERT_EQ(RenewLease(peer), "OK");
+    cluster_->StartProcess(coordinator);
+    AdvanceTime(2min + 3s);
+    PublishTwoSnapshots(peer);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ExportRecoveryTest, testing::Range(0, 2));
+
+}  // namespace
+}  // namespace snapknn::node
