@@ -52,6 +52,22 @@ Backlog CountAppliedRows(const ClusterState& state) {
   return applied;
 }
 
+uint64_t GetMedianLimit(const Capacity::UsagesByName& usages, uint64_t (pb::NodeStatus::*get_limit)() const) {
+  std::vector<uint64_t> limits;
+  for (const auto& [name, usage] : usages) limits.push_back((usage->*get_limit)());
+  const auto median = limits.begin() + limits.size() / 2;
+  std::ranges::nth_element(limits, median);
+  return *median;
+}
+
+std::string DescribeSmallMemory(double share_bytes, uint64_t limit_bytes, uint64_t other_limit_bytes) {
+  return fmt::format(
+      "its share of the rows needs {}, but its --memory-limit of {} has room for {}. Raise it to the {} of "
+      "the other nodes",
+      FormatByteSize(share_bytes), FormatByteSize(limit_bytes),
+      FormatByteSize(ComputeRowMemoryLimit(limit_bytes)), FormatByteSize(other_limit_bytes));
+}
+
 }  // namespace
 
 void Capacity::RecordUsage(Duration now, std::vector<pb::NodeStatus> live_nodes) {
@@ -84,7 +100,8 @@ bool Capacity::EnsureUsage() const {
 
 double Capacity::GetCopyCount() const { return state_.topology->GetPlacement().schema().copy_count(); }
 
-Capacity::Resources Capacity::SumResources(std::string_view drained_name) const {
+Capacity::Resources Capacity::SumResources(std::string_view drained_name,
+                                           const UsagesByName& assumed_usages) const {
   if (reports_.empty()) return {};
   const rpc::Topology& topology = *state_.topology;
   Resources resources;
@@ -111,11 +128,15 @@ Capacity::Resources Capacity::SumResources(std::string_view drained_name) const 
     ++member_count;
     member_domains.insert(topology.GetDomainIndex(node));
     const std::string& domain = topology.GetMember(node).failure_domain();
-    const double limit_bytes = reports_by_node[node]->disk_limit_bytes();
-    member_limits.AddDisk(
-        domain, topology.IsLive(node) ? limit_bytes : GetLastDiskLimit(topology.GetMember(node).name()));
-    if (!topology.IsLive(node)) continue;
-    const pb::NodeStatus& report = *nodes.emplace_back(reports_by_node[node]);
+    const auto assumed = assumed_usages.find(topology.GetMember(node).name());
+    const bool is_assumed = assumed != assumed_usages.end();
+    if (is_assumed ? assumed->second == nullptr : !topology.IsLive(node)) {
+      member_limits.AddDisk(domain, GetLastDiskLimit(is_assumed ? "" : topology.GetMember(node).name()));
+      continue;
+    }
+    const pb::NodeStatus& report = *nodes.emplace_back(is_assumed ? assumed->second : reports_by_node[node]);
+    const double limit_bytes = report.disk_limit_bytes();
+    member_limits.AddDisk(domain, limit_bytes);
     limits.AddDisk(domain, limit_bytes);
     free_sizes.AddDisk(domain, limit_bytes - report.disk_bytes());
     segment_limits.AddDisk(domain, limit_bytes - report.spilled_bytes());
@@ -353,19 +374,64 @@ void Capacity::RequireMemoryToJoin(std::string_view name, uint64_t memory_limit_
   // The new node is the one whose loss the cluster keeps room for.
   const auto survivor_count =
       std::ranges::count(state_.topology->GetPlacement().members(), false, &pb::Member::is_draining);
-  const double share_bytes = EstimateFutureBytes({}, EstimateBallCopies()).required_memory / survivor_count;
+  const double share_bytes = EstimateMemoryShareBytes(survivor_count);
   if (share_bytes < ComputeRowMemoryLimit(memory_limit_bytes)) return;
   if (!EnsureUsage() || reports_.empty()) throw Error(ErrorCode::kTryAgain, "{}", kNoUsageMessage);
   // A full cluster must be able to grow, also by machines whose default limits differ slightly.
   const uint64_t min_limit_bytes =
       std::ranges::min(reports_, {}, &pb::NodeStatus::memory_limit_bytes).memory_limit_bytes();
   if (memory_limit_bytes >= 0.99 * min_limit_bytes) return;
-  throw Error(
-      ErrorCode::kInvalid,
-      "'{}' cannot join: its share of the rows needs {}, but its --memory-limit of {} has room for {}. "
-      "Raise it to the {} of the other nodes",
-      name, FormatByteSize(share_bytes), FormatByteSize(memory_limit_bytes),
-      FormatByteSize(ComputeRowMemoryLimit(memory_limit_bytes)), FormatByteSize(min_limit_bytes));
+  throw Error(ErrorCode::kInvalid, "'{}' cannot join: {}", name,
+              DescribeSmallMemory(share_bytes, memory_limit_bytes, min_limit_bytes));
+}
+
+double Capacity::EstimateMemoryShareBytes(size_t node_count) const {
+  return EstimateFutureBytes({}).required_memory / node_count;
+}
+
+std::string Capacity::DescribeLoweredMemory(std::string_view name, const UsagesByName& usages) const {
+  const uint64_t limit_bytes = usages.at(name)->memory_limit_bytes();
+  const double share_bytes = EstimateMemoryShareBytes(
+      std::ranges::count(state_.topology->GetPlacement().members(), false, &pb::Member::is_draining));
+  if (limit_bytes == 0 || share_bytes < ComputeRowMemoryLimit(limit_bytes)) return "";
+  const uint64_t median_bytes = GetMedianLimit(usages, &pb::NodeStatus::memory_limit_bytes);
+  if (limit_bytes >= 0.99 * median_bytes) return "";
+  return DescribeSmallMemory(share_bytes, limit_bytes, median_bytes);
+}
+
+std::vector<std::string_view> Capacity::FindUndersizedDisks(const UsagesByName& usages,
+                                                            const Backlog& backlog) {
+  if (usages.empty() || resources_.node_count == 0) return {};
+  const uint64_t median_bytes = GetMedianLimit(usages, &pb::NodeStatus::disk_limit_bytes);
+  std::vector<std::string_view> names;
+  UsagesByName assumed_usages;
+  for (const auto& [name, usage] : usages) {
+    if (usage->disk_limit_bytes() == 0 || usage->disk_limit_bytes() >= median_bytes / 2) continue;
+    const rpc::NodeId node = state_.topology->FindNode(name);
+    if (node == rpc::kNoNode || state_.topology->GetMember(node).is_draining()) continue;
+    names.push_back(name);
+    assumed_usages[name] = usage;
+  }
+  std::ranges::stable_sort(names, {},
+                           [&](std::string_view name) { return usages.at(name)->disk_limit_bytes(); });
+  // Many small disks are a property of the machines, and no fault. The limit also bounds the time.
+  constexpr size_t kMaxCount = 8;
+  size_t best_count = 0;
+  double best_share = std::numeric_limits<double>::infinity();
+  for (size_t count = 0; !names.empty() && count <= std::min(names.size(), kMaxCount) && best_share >= 1;
+       ++count) {
+    if (count > 0) assumed_usages[names[count - 1]] = nullptr;
+    const Resources resources = SumResources("", assumed_usages);
+    if (resources.node_count < GetCopyCount() || GetMemoryDemand(resources, backlog).IsShort()) break;
+    const Demand demand = GetDiskDemand(resources, backlog);
+    if (demand.IsShort() && demand.needed_bytes >= 0.8 * best_share * demand.available_bytes) continue;
+    best_count = count;
+    best_share = demand.needed_bytes / demand.available_bytes;
+  }
+  names.resize(best_count);
+  // Their sizes must not limit their failure domains either.
+  for (const std::string_view name : names) disk_limits_by_name_.erase(std::string(name));
+  return names;
 }
 
 void Capacity::RequireHeadroom(const Backlog& backlog) {

@@ -36,6 +36,14 @@ class Capacity {
   // Throws Error(kInvalid) if `name` is a new node whose even share of the rows exceeds its memory, and whose
   // limit is below that of the others.
   void RequireMemoryToJoin(std::string_view name, uint64_t memory_limit_bytes) const;
+  // The newest usage of each running process, by the name of its node.
+  using UsagesByName = std::map<std::string_view, const pb::NodeStatus*>;
+  // Returns why the member `name` must not take its share with the memory limit of its new process, or an
+  // empty string.
+  std::string DescribeLoweredMemory(std::string_view name, const UsagesByName& usages) const;
+  // Returns the members whose disks are so much smaller than the others' that the cluster is full with them,
+  // and has more room without them.
+  std::vector<std::string_view> FindUndersizedDisks(const UsagesByName& usages, const Backlog& backlog);
   // Also adds the problems of a full cluster, and of disk space that cannot be reclaimed.
   void DescribeHeadroom(const Backlog& backlog, pb::ClusterStatus& status) const;
 
@@ -132,8 +140,10 @@ class Capacity {
   double GetCopyCount() const;
   // A node that has never reported to this coordinator is assumed to have the largest disk.
   uint64_t GetLastDiskLimit(const std::string& name) const;
-  // Leaves out the nodes that are draining, and the node `drained_name`.
-  Resources SumResources(std::string_view drained_name = "") const;
+  // Leaves out the nodes that are draining, and the node `drained_name`. A node in `assumed_usages` counts as
+  // live with that usage, or as down if it is null.
+  Resources SumResources(std::string_view drained_name = "", const UsagesByName& assumed_usages = {}) const;
+  double EstimateMemoryShareBytes(size_t node_count) const;
 
   // Returns the size of all copies of one shard's checkpoint.
   double EstimateShardDiskBytes() const;

@@ -119,6 +119,7 @@ Task<> Coordinator::MonitorNodes() {
     status_.RecordProgress(sequencer_.GetBacklog().byte_count);
     term_.GetChangeSignal().NotifyAll();
     health_.JudgeDisks();
+    health_.JudgeLimits(capacity_, sequencer_.GetBacklog());
     if (!membership_.HasEnoughNodes() || recovery_.IsBlockedBySegments()) membership_.EndQuarantines();
     if (membership_.HasFailedNode()) steps_.EndEpoch();
     if (!state_.topology || membership_.HasQuorum()) quorum_time = term_.GetTime();
@@ -256,7 +257,11 @@ pb::HeartbeatReply Coordinator::HandleHeartbeat(const pb::HeartbeatRequest& requ
   // Heartbeats count even while the metadata store is down, so that its outage evicts no node.
   if (!is_confirmed_) RequireLease();
   CheckHeartbeat(request);
+  const auto previous = membership_.GetRecords().find(request.member().name());
+  const bool has_restarted = previous != membership_.GetRecords().end() &&
+                             previous->second.member.incarnation() != request.member().incarnation();
   membership_.RecordHeartbeat(request);
+  if (has_restarted && is_confirmed_) health_.JudgeLimits(capacity_, sequencer_.GetBacklog());
   // After a restart of all nodes, perhaps only the last coordinator has the newest revision, so it gets time
   // to send a heartbeat.
   if (!is_confirmed_)

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/byte_size.h"
 #include "base/probe.h"
 #include "coordinator/cost_model.h"
 #include "rpc/speed_test_service.h"
@@ -51,6 +52,38 @@ void HealthMonitor::JudgeDisks() {
     if (record->last_heartbeat - start_time >= min_fault_duration_)
       membership_.QuarantineNodes({name}, fault);
   }
+}
+
+void HealthMonitor::JudgeLimits(Capacity& capacity, const Backlog& backlog) {
+  if (!state_.topology) return;
+  Capacity::UsagesByName usages;
+  std::vector<std::string> entering_names;
+  for (const auto& [name, record] : membership_.GetRecords()) {
+    if (!record.has_heartbeat || !membership_.IsSendingHeartbeats(record) ||
+        membership_.IsRetired(record.member))
+      continue;
+    usages[name] = &record.usage;
+    if (!membership_.IsLive(record.member) && state_.topology->FindNode(name) != rpc::kNoNode)
+      entering_names.push_back(name);
+  }
+  limit_faults_.clear();
+  for (const std::string& name : entering_names) {
+    if (std::string cause = capacity.DescribeLoweredMemory(name, usages); !cause.empty())
+      limit_faults_[name] = CreateFault(std::move(cause));
+  }
+  const std::map<std::string, Duration> previous_times = std::exchange(small_disk_times_, {});
+  for (const std::string_view name_view : capacity.FindUndersizedDisks(usages, backlog)) {
+    const std::string name(name_view);
+    const Duration start_time = small_disk_times_[name] =
+        previous_times.contains(name) ? previous_times.at(name) : term_.GetTime();
+    // Nodes that share a file system report its loss of space one after the other.
+    if (term_.GetTime() - start_time < min_fault_duration_ && !membership_.GetRecords().at(name).quarantine)
+      continue;
+    limit_faults_[name] = CreateFault(fmt::format(
+        "its {} of disk space would make the cluster full. Free space there, or raise its --disk-limit",
+        FormatByteSize(usages.at(name)->disk_limit_bytes())));
+  }
+  for (const auto& [name, fault] : limit_faults_) membership_.QuarantineNodes({name}, fault);
 }
 
 Task<> HealthMonitor::SleepAndJudgePause(Duration duration, std::stop_token stop) {
@@ -262,6 +295,7 @@ void HealthMonitor::RecordFailedCall(Duration start_time) {
 Task<> HealthMonitor::TestAdmission(const pb::Member& process, Speed speed, const SpeedSample& sample,
                                     size_t max_peer_count, Duration start_time) {
   const Membership::NodeRecord& record = membership_.GetRecords().at(process.name());
+  if (limit_faults_.contains(process.name())) co_return;
   pb::NodeFault fault = FindDiskFault(record.load, median_load_);
   // If the speed test has failed, the pings name the link.
   if (fault.cause().empty() && sample.error.empty()) fault = DescribeFault(speed, sample);

@@ -3,6 +3,7 @@
 //
 // | Evidence                                      | Source                                         |
 // | Its disk test fails or is slow                | Every heartbeat                                |
+// | Its memory or disk is far too small           | Every heartbeat                                |
 // | Its speed test fails or is slow               | A peer times a few nodes while work is late    |
 // | Its compute jobs are blocked                  | Its heartbeats, confirmed by a fast speed test |
 // | As the coordinator, it is mostly paused       | Its own timers, compared with its peers'       |
@@ -15,6 +16,7 @@
 // its senders (journal/slow-nodes.md).
 #pragma once
 
+#include "coordinator/capacity.h"
 #include "coordinator/link_tester.h"
 #include "coordinator/membership.h"
 #include "coordinator/packet_loss_monitor.h"
@@ -33,6 +35,9 @@ class HealthMonitor {
   Task<> RunTests();
   // Compares the disk tests in the newest heartbeats. Call it at least once per heartbeat interval.
   void JudgeDisks();
+  // Keeps out the members whose limits would do more harm than their loss. Call it as often as JudgeDisks,
+  // and before a new process can enter the placement.
+  void JudgeLimits(Capacity& capacity, const Backlog& backlog);
   // Sleeps for `duration`, and quarantines the coordinator if it keeps waking far too late, unlike its peers.
   // A coordinator that is paused most of the time cannot rely on the other tests, because it runs them while
   // it is not paused.
@@ -91,6 +96,8 @@ class HealthMonitor {
   // Both maps are indexed by node name. The second has the start of each current disk fault.
   std::map<std::string, Series> series_;
   std::map<std::string, Duration> disk_fault_times_;
+  std::map<std::string, Duration> small_disk_times_;   // The same for the undersized disks.
+  std::map<std::string, pb::NodeFault> limit_faults_;  // From the last call of JudgeLimits, by node name.
 };
 
 }  // namespace snapknn::coordinator

@@ -120,6 +120,8 @@ void Membership::RecordHeartbeat(const pb::HeartbeatRequest& request) {
     ScreenProcess(record, had_heartbeat ? pb::NodeFault() : GetEarlierFault(record, request));
   record.usage = request.usage();
   record.load = request.load();
+  // An inherited record has the domain that is in effect, which may differ (domain_policy.h).
+  record.member.set_failure_domain(request.member().failure_domain());
   record.is_leaving |= request.is_leaving();
   if (record.is_leaving) leases_.ReleaseLease(record.member.incarnation());
   clock_.RecordReading(record.member.name(), request.unix_time_ms(), record.last_heartbeat);

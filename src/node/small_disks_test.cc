@@ -395,6 +395,40 @@ TEST_P(SmallDisksDomainsTest, WritesAndSnapshotsContinueWithoutOneOfThreeDomains
   ExpectStoredListsExact();
 }
 
+TEST_P(SmallDisksDomainsTest, NodeWhoseDiskWouldFillTheClusterIsQuarantined) {
+  SetDomains(0, 8, 3);
+  LoadRows(kUserCount, 20'000);
+  SetCapacityUsed(0.9);
+  for (const size_t machine : {1, 4}) {
+    simulation::Disk& disk = cluster_->GetDisk(machine);
+    disk.GetConditions().limit_bytes = disk.GetDiskUsage().used_bytes + 1000;
+  }
+  AdvanceTime(20s);
+  const uint64_t quarantine_count = GetProbeCounts()["node_quarantined"];
+  for (int count = 0; count < 10; ++count, AdvanceTime(10s)) ASSERT_EQ(InsertItem(), "OK");
+  EXPECT_EQ(GetProbeCounts()["node_quarantined"], quarantine_count);
+  EXPECT_THAT(WaitForStatus().problems(), Contains(HasSubstr("of disk space would make the cluster full")));
+  SetDiskLimits(disk_limit_bytes_);
+  EXPECT_TRUE(WaitUntil([](const auto& status) {
+    return std::ranges::count(status.nodes(), "live", &pb::NodeStatus::state) == GetParam();
+  }));
+}
+
+TEST_P(SmallDisksDomainsTest, MemberThatRestartsWithTooLittleMemoryGetsNoShare) {
+  LoadRows(kUserCount, 20'000);
+  const auto restart_node = [&](uint64_t memory_limit_bytes) {
+    cluster_->KillProcess(1);
+    cluster_->GetConditions(1).memory_limit_bytes = memory_limit_bytes;
+    cluster_->StartProcess(1);
+    AdvanceTime(1min);
+  };
+  restart_node(49'500'000);  // This leaves 0.2 MB for rows.
+  EXPECT_THAT(WaitForStatus().problems(), Contains(HasSubstr("node-1 is quarantined, because its share")));
+  EXPECT_EQ(InsertItem(), "OK");
+  restart_node(500'000'000);
+  EXPECT_EQ(GetNodeState(0, 1), "live");
+}
+
 class SmallDisksErasureTest : public SmallDisksTest {
  protected:
   SmallDisksErasureTest() { erase_timeout_ = 60s; }

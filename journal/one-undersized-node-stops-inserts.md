@@ -1,0 +1,15 @@
+# One filled disk stopped all inserts
+
+**Found by** a model tester of the operator's procedures. Another program filled the file system of one of six nodes, and `disk_capacity_used` rose from 0.17 to over 30. Killing that node cured it.
+
+**Cause.** The node reports its own files as its limit. The smallest disk limits the [spilled rows](spills-on-a-small-disk.md), and in a small cluster also the segments. A member that restarted with a lower `--memory-limit`
+had the same effect, and also loaded more than that limit.
+
+**Fix.** Such a node is quarantined (`HealthMonitor::JudgeLimits`). A disk qualifies if it has under half of the median, the cluster is full with it, and the share is below 1 or a fifth lower without it. That is computed alike for live and for
+quarantined nodes, so a node returns only once it fits. A quarantine keeps the node's segments, and ends if the cluster needs them or its vote.
+
+Only leaving the disk out of the capacity was rejected: its node would get rows that it cannot spill. Refusing the heartbeat, as for a new node, would take a member's disk away.
+
+**Tests.** `NodeWhoseDiskWouldFillTheClusterIsQuarantined` and `MemberThatRestartsWithTooLittleMemoryGetsNoShare` in `src/node/small_disks_test.cc`.
+
+**Cost.** Like a node that is down, the quarantined one uses up the room for a loss. A cluster of three nodes cannot spare one, and still refuses inserts.
