@@ -11,7 +11,7 @@
 | Stop snapshots until records expire | A pause of up to 11 minutes |
 | Reserve room, and pace snapshots before it ends | Chosen |
 
-**The bound.** The budget R is the room of 256 records of all users, which admission reserves, plus half of the headroom. Up to 3R/4, nothing waits. Above that, a record of b bytes delays the next snapshot by
+**The bound.** The budget R is the room of 256 records of all users, which admission reserves, plus half of the headroom, plus 1% of the disks and at least 1 MiB for padding. Up to 3R/4, nothing waits. Above that, a record of b bytes delays the next snapshot by
 11 minutes times 4b/R (`Capacity::ComputeSnapshotDelay`). Take the last time at which the records were within 3R/4: those added since then, and not yet expired, have at most R/4 plus one record. A record has at most R/256, so no delay exceeds 10.3 s.
 
 Inserts may take the headroom and so lower R. They count the present records as usage, and the excess expires. A failover forgets one delay.

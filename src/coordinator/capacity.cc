@@ -278,11 +278,12 @@ double Capacity::ComputeChangeRecordBudget(const Backlog& backlog) const {
   if (resources_.disk_bytes == 0) return std::numeric_limits<double>::infinity();
   const double headroom_bytes =
       kUsableDiskShare * resources_.disk_bytes - EstimateFuturePeakDiskBytes(resources_, backlog);
-  // The records of few users consist of headers and padding, which take a part of the unusable share.
-  const double min_bytes = std::max(kReservedChangeRecordCount * kDiskBlockBytes,
-                                    0.2 * (1 - kUsableDiskShare) * resources_.disk_bytes / GetCopyCount());
-  return std::max(min_bytes, EstimateFutureBytes(backlog, 1).change_records +
-                                 std::max(0.0, headroom_bytes) / 2 / GetCopyCount());
+  // The segments' headers and padding take a part of the unusable share.
+  const double overhead_bytes =
+      std::max(kReservedChangeRecordCount * kDiskBlockBytes,
+               0.2 * (1 - kUsableDiskShare) * resources_.disk_bytes / GetCopyCount());
+  return EstimateFutureBytes(backlog).change_records + overhead_bytes +
+         std::max(0.0, headroom_bytes) / 2 / GetCopyCount();
 }
 
 // At this pace, the records of one retention period take the last part of the budget. The reserved room makes
