@@ -2,6 +2,8 @@
 
 #include <absl/container/btree_set.h>
 
+#include <bit>
+
 #include "base/probe.h"
 #include "engine/shard_merger.h"
 
@@ -72,15 +74,18 @@ size_t ChooseUnverifiedUsers(StepContext& context, uint64_t first_id, size_t lim
     }
   }
   size_t count = 0;
+  uint64_t last_id = 0;
   for (size_t weight = 0; const auto& [id, index, slot] : lowest_users) {
     if (weight >= limit) {
       CountProbe("list_verification_split");
-      context.reply.set_next_unverified_user_id(id);
+      // The metadata stores this bound and is never erased, so it omits the low bits of the ID.
+      context.reply.set_next_unverified_user_id(count == 0 ? first_id : id & -std::bit_floor(id ^ last_id));
       break;
     }
     weight += context.primaries[index]->GetSearchWeight(slot);
     slots[index].push_back(slot);
     ++count;
+    last_id = id;
   }
   pb::Counters counters;
   counters.set_unverified_user_count(unverified_count - count);

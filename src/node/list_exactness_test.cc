@@ -168,6 +168,28 @@ TEST_P(ListExactnessTest, UsersAreSearchedOnceAfterAnUpgradeAndNotAfterARestart)
   }
 }
 
+TEST_P(ListExactnessTest, SearchesAfterAnUpgradeStoreNoUserIdInTheMetadata) {
+  std::set<uint64_t> user_ids;
+  pb::WriteRequest request;
+  for (uint64_t index = 1; index <= 200; ++index) {
+    AppendValue(*request.mutable_user_ids(), *user_ids.insert(MixBits(index)).first);
+    AppendValue(*request.mutable_user_vectors(), static_cast<float>(index));
+  }
+  ASSERT_EQ(DescribeResult(RunCall(SendWrite(coordinator_, request))), "OK");
+  PublishSnapshot();
+  UpgradeCluster();
+  // Each merge step gets the bound that the head stores.
+  const auto bounds = std::make_shared<std::set<uint64_t>>();
+  cluster_->GetNetwork().DiscardRequestsIf([bounds](size_t, uint8_t method, std::string_view bytes) {
+    if (method == static_cast<uint8_t>(rpc::Method::kRunStep))
+      bounds->insert(ParseMessage<pb::StepRequest>(bytes).merge().first_unverified_user_id());
+    return false;
+  });
+  EXPECT_GE(PublishSnapshot().search_count(), user_ids.size());
+  EXPECT_GT(bounds->size(), 2);
+  for (const uint64_t bound : *bounds) EXPECT_FALSE(user_ids.contains(bound));
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, ListExactnessTest, testing::Range(0, 2));
 
 }  // namespace

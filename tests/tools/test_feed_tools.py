@@ -1,13 +1,22 @@
 """The feed commands of the command line, and exclusions and offsets in export, verify, backup and restore."""
 
 import json
+import subprocess
 
 import numpy as np
 import pytest
 
-from tests.support.cluster import run_snapknn
+from tests.support.client import call_with_retries, wait_until
+from tests.support.cluster import BINARY, run_snapknn
 from tests.support.oracle import compute_scores
-from tests.tools.rows import generate_vectors, get_error_output, run_command, save_array
+from tests.support.write import Write
+from tests.tools.rows import (
+    count_acknowledged_requests,
+    generate_vectors,
+    get_error_output,
+    run_command,
+    save_array,
+)
 
 USERS, ITEMS = generate_vectors(3, 1), generate_vectors(8)
 USER_IDS, ITEM_IDS = [-1, 0, 1], np.arange(-4, 4)
@@ -127,3 +136,35 @@ def test_password_may_have_a_byte_order_mark_and_a_newline(start_cluster, tmp_pa
     assert "snapshot 0" in run_snapknn(*arguments, "--password-file", path).stdout
     monkeypatch.setenv("SNAPKNN_PASSWORD", password)
     assert "snapshot 0" in run_snapknn(*arguments).stdout
+
+
+def test_restore_does_not_resume_with_other_exclusions(start_cluster, tmp_path):
+    source, target = start_cluster(**SETTINGS), start_cluster(**SETTINGS)
+    client, user_ids = source.connect(), np.arange(500)
+    client.send_write(Write(user_ids=user_ids, user_vectors=generate_vectors(len(user_ids))))
+    for index in range(2):
+        item_ids = np.tile(5 * index + np.arange(5), len(user_ids))
+        client.send_write(Write(excluded_user_ids=user_ids.repeat(5), excluded_item_ids=item_ids))
+        run_command(source, "backup", "--directory", tmp_path / str(index))
+    progress_file = tmp_path / "progress"
+    flags = ["--progress-file", progress_file, "--batch-size=48", "--connections=1", "--directory"]
+    with subprocess.Popen(
+        [BINARY, "restore", "--endpoint", target.endpoints[0], *flags, tmp_path / "0"]
+    ) as process:
+        wait_until(lambda: count_acknowledged_requests(progress_file) > len(user_ids), "exclusions are sent")
+        process.kill()
+    assert "no longer has the batches" in get_error_output(target, "restore", *flags, tmp_path / "1")
+
+
+def test_restore_divides_the_exclusions_of_one_user_for_a_small_node(start_cluster, tmp_path):
+    source = start_cluster(node_count=1, exclusion_limit=2**20)
+    target = start_cluster(node_count=1, exclusion_limit=2**20, flags=["--memory-limit", "100MB"])
+    item_ids = np.arange(800_000)[::-1]
+    exclusions = {"excluded_user_ids": np.zeros(len(item_ids)), "excluded_item_ids": item_ids}
+    call_with_retries(
+        lambda: source.connect().send_write(Write(user_ids=[0], user_vectors=USERS[:1], **exclusions))
+    )
+    run_command(source, "backup", "--directory", tmp_path / "source")
+    run_command(target, "restore", "--directory", tmp_path / "source")
+    run_command(target, "backup", "--directory", tmp_path / "target")
+    assert np.array_equal(np.load(tmp_path / "target/excluded_item_ids.npy"), item_ids)

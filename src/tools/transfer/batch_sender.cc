@@ -93,9 +93,11 @@ class BatchSender {
       if (range.end == range.begin) {
         const client::RequestLimits limits = client.GetRequestLimits();
         const bool has_items = plan_.sources[batch.source_index].kind == RowKind::kItem;
-        range.end += std::min(
-            {batch.row_count - range.begin, has_items ? limits.item_count : limits.user_count,
-             std::max<uint64_t>(plan_.batch_bytes / ComputeRowBytes(plan_.rules.space.dimension), 1)});
+        range.end +=
+            std::min({batch.row_count - range.begin, has_items ? limits.item_count : limits.user_count,
+                      std::max<uint64_t>(std::min(plan_.batch_bytes, kMaxRequestRowBytes) /
+                                             ComputeRowBytes(plan_.rules.space.dimension),
+                                         1)});
       }
       pb::WriteRequest slice;
       const bool is_whole_batch = range.end - range.begin == batch.row_count;

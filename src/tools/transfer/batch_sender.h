@@ -10,6 +10,9 @@
 
 namespace snapknn::transfer {
 
+// A node with the smallest --memory-limit accepts a request with this many bytes of rows.
+constexpr size_t kMaxRequestRowBytes = 8 << 20;
+
 struct SendOptions {
   client::ClientOptions client;
   size_t connection_count = 4;

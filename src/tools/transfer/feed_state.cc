@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <xxhash.h>
 
 #include "base/bytes.h"
 #include "base/error.h"
@@ -17,6 +18,7 @@ namespace {
 
 // A request stores only one offset, so many must share each sync of the log.
 constexpr size_t kOffsetConnectionCount = 64;
+constexpr size_t kPairBytes = 2 * sizeof(uint64_t);
 
 // An export may have been written with --signed-ids.
 std::vector<uint64_t> ReadIds(const formats::ArrayFile& file, uint64_t first_row, uint64_t row_count) {
@@ -57,15 +59,20 @@ client::SourceOffsets ReadOffsetsFile(const std::filesystem::path& path) {
   return offsets;
 }
 
-std::vector<PlannedBatch> PlanExclusions(const formats::ArrayFile& user_ids, size_t batch_bytes) {
+std::vector<PlannedBatch> PlanExclusions(const formats::ArrayFile& user_ids,
+                                         const formats::ArrayFile& item_ids, size_t batch_bytes) {
   const uint64_t pair_count = user_ids.GetRowCount();
-  const uint64_t batch_pair_count = batch_bytes / (2 * sizeof(uint64_t)) + 1;
+  const uint64_t batch_pair_count = batch_bytes / kPairBytes + 1;
   std::vector<PlannedBatch> batches;
   for (uint64_t end = 0; end < pair_count;) {
     const uint64_t begin = std::exchange(end, std::min(end + batch_pair_count, pair_count));
-    // Requests take effect in any order, so all pairs of a user must be in one request.
+    // Batches take effect in any order, so all pairs of a user must be in one batch.
     while (end < pair_count && ReadIds(user_ids, end, 1) == ReadIds(user_ids, end - 1, 1)) ++end;
-    const uint64_t key = MixBits(MixBits(end) + begin);
+    uint64_t key = MixBits(begin);
+    for (const formats::ArrayFile* file : {&user_ids, &item_ids}) {
+      const std::vector<uint64_t> ids = ReadIds(*file, begin, end - begin);
+      key = XXH3_64bits_withSeed(ids.data(), ViewBytes(ids).size(), key);
+    }
     batches.push_back({.content_hash = key,
                        .is_superseded = std::vector<bool>(end - begin),
                        .row_count = end - begin,
@@ -85,11 +92,16 @@ void SendExclusions(const formats::ArrayFile& user_ids, const formats::ArrayFile
     const PlannedBatch* const batch = std::exchange(batches, batches.subspan(1)).data();
     const uint64_t count = batch->row_count;
     return [&, batch, count, begin = std::exchange(end, end + count)](size_t worker_index) {
-      if (progress.GetPendingRange(*batch).begin < count) {
+      for (RowRange range = progress.GetPendingRange(*batch); range.begin < count; range.begin = range.end) {
+        if (range.end == range.begin)
+          range.end = std::min(count, range.begin + kMaxRequestRowBytes / kPairBytes);
+        const auto read_blob = [&](const formats::ArrayFile& file) {
+          return std::string(ViewBytes(ReadIds(file, begin + range.begin, range.end - range.begin)));
+        };
         pb::WriteRequest request;
-        request.set_excluded_user_ids(std::string(ViewBytes(ReadIds(user_ids, begin, count))));
-        request.set_excluded_item_ids(std::string(ViewBytes(ReadIds(item_ids, begin, count))));
-        SendRecordedRequest(clients[worker_index], options.client, progress, *batch, {0, count}, request);
+        request.set_excluded_user_ids(read_blob(user_ids));
+        request.set_excluded_item_ids(read_blob(item_ids));
+        SendRecordedRequest(clients[worker_index], options.client, progress, *batch, range, request);
       }
       progress_bar.AddProgress(count);
     };

@@ -24,7 +24,8 @@ void SendExclusions(const formats::ArrayFile& user_ids, const formats::ArrayFile
 // The stored offset of each source must be 0 or already equal its entry.
 void SendOffsets(const client::SourceOffsets& offsets, const SendOptions& options);
 
-// Divides the pairs into the consecutive batches of SendExclusions, which are identified by their ranges.
-std::vector<PlannedBatch> PlanExclusions(const formats::ArrayFile& user_ids, size_t batch_bytes);
+// Divides the pairs into the consecutive batches of SendExclusions.
+std::vector<PlannedBatch> PlanExclusions(const formats::ArrayFile& user_ids,
+                                         const formats::ArrayFile& item_ids, size_t batch_bytes);
 
 }  // namespace snapknn::transfer

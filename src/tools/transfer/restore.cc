@@ -136,6 +136,7 @@ void RunRestore(const RestoreOptions& options) {
       has_feed_state ? ReadOffsetsFile(options.directory / kOffsetsFile) : client::SourceOffsets();
   if (has_feed_state) {
     plan.exclusion_batches = PlanExclusions(formats::ArrayFile(options.directory / kExcludedUserIdsFile),
+                                            formats::ArrayFile(options.directory / kExcludedItemIdsFile),
                                             options.send.batch_bytes);
   }
   ImportProgress progress(options.send.progress_file, cluster.cluster_id(), plan, options.send.may_resend);
