@@ -300,6 +300,7 @@ def inject_drain(testbed: Testbed, targets: list[Host]) -> Injection:
     for host in targets:
         host.kill(signal.SIGTERM)
         host.erase_disk()
+    testbed.wait_for_progress(targets)
     for host in targets:
         host.start()
         request_action("UNDRAIN", host)

@@ -79,7 +79,7 @@ def _build_matrix() -> dict[str, list[str]]:
 _REFILL_OPTIONS = ("--setting=reserve=0", "--setting=snapshot-interval=2s")
 # 150 MB of vectors, with as few users and snapshots as brute force allows.
 _BULK_OPTIONS = (
-    *("--node-count=4", "--user-count=32", "--setting=dimension=256", "--setting=metric=l2"),
+    *("--node-count=4", "--setting=dimension=256", "--setting=metric=l2"),
     *("--bulk-item-count=150000", "--load-flag=storm-period-s=8"),
 )
 _OPTION_SCENARIOS = {
@@ -154,7 +154,7 @@ _OPTION_SCENARIOS = {
     **_combine(("packet_delay",), _SINGLE_TARGETS),
     # With these limits, the pages of a move have 9.4 MB without lists, and 8.4 MB with them.
     "resumed_move": [
-        *(*_BULK_OPTIONS, "--setting=memory-limit=600MB", "--thread-count=1"),
+        *(*_BULK_OPTIONS, "--setting=memory-limit=600MB", "--thread-count=1", "--user-count=32"),
         *("--setting=snapshot-interval=0", "--load-flag=toggle-users", *["terminate:node"] * 8),
     ],
     "spilled_rows": [
@@ -163,6 +163,7 @@ _OPTION_SCENARIOS = {
             "--setting=memory-limit=150MB",
             "--setting=snapshot-interval=3s",
             "--require-spills",
+            "--user-count=8",
         ),
         *(f"{fault}:node" for fault in ("kill", "pause", "unreadable_disk", "full_disk", "partition")),
         *("kill:coordinator", "power_loss:nodes"),
