@@ -222,6 +222,7 @@ TEST_P(FullSizeCapacityTest, AdmitsWritesAfterTheJoinOfSeparatedTopics) {
   const pb::ClusterStatus status = RecordAndDescribe();
   EXPECT_LT(status.memory_capacity_used(), 0.9);
   EXPECT_LT(status.disk_capacity_used(), 0.85);
+  EXPECT_GT(status.disk_capacity_used(), 0.75) << "larger disks would hide a growth of the estimate";
 }
 
 TEST_P(FullSizeCapacityTest, PlanMayHaveAsManyCopiesAsFit) {
