@@ -49,10 +49,10 @@ of an entry reads its whole segment again. A burst beyond the lower hot item lim
 
 ## What is not bounded
 
+The path before the rounds has [its own entry](large-writes-in-parts.md).
+
 | Allocation | Size |
 |---|---|
-| A request at its writer and at the holders of its copies, before any round | Several copies of each concurrent request |
-| The segment of a split entry, during the scatter step | Two copies |
 | The training sample and the insertion batch of an index | Up to 32,768 rows each, whatever the dimension |
-| Messages in flight, and the open ones of each sender | They follow the node count and the thread count |
+| The open messages of each sender | They follow the node count and the thread count |
 | The IDs of a user's ended exclusions or of its search | They follow `--exclusion-limit` |

@@ -2,10 +2,13 @@
 
 #include <fmt/core.h>
 #include <jemalloc/jemalloc.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <fstream>
+#include <memory>
 
 // The function is null in a program that does not link jemalloc.
 #pragma weak mallctl
@@ -20,6 +23,8 @@ const char* malloc_conf =
 
 namespace snapknn {
 namespace {
+
+std::atomic<AllocatorMode> current_mode = AllocatorMode::kCompact;
 
 template <typename T>
 T ReadSetting(const std::string& name) {
@@ -47,6 +52,7 @@ void WriteSetting(const std::string& name, void* value, size_t size) {
 }  // namespace
 
 void SetAllocatorMode(AllocatorMode mode) {
+  current_mode = mode;
   prctl(PR_SET_THP_DISABLE, mode == AllocatorMode::kCompact ? 1L : 0L, 0L, 0L, 0L);
   const auto arena_count = ReadSetting<unsigned>("arenas.narenas");
   for (unsigned arena = 0; arena < arena_count; ++arena) {
@@ -73,5 +79,13 @@ uint64_t ReadFreedBytes() {
 }
 
 void PurgeFreedMemory() { WriteSetting(fmt::format("arena.{}.purge", MALLCTL_ARENAS_ALL), nullptr, 0); }
+
+void ReleasePages(std::span<char> bytes) {
+  const size_t page_bytes = getpagesize();
+  void* start = bytes.data();
+  size_t size = bytes.size();
+  if (current_mode == AllocatorMode::kCompact && std::align(page_bytes, page_bytes, start, size) != nullptr)
+    madvise(start, size - size % page_bytes, MADV_DONTNEED);
+}
 
 }  // namespace snapknn

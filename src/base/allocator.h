@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 
 namespace snapknn {
 
@@ -20,5 +21,9 @@ uint64_t ReadFreedBytes();
 
 // Returns that part to the operating system.
 void PurgeFreedMemory();
+
+// Returns the whole pages within `bytes` to the operating system, unless the mode is kFast. `bytes` stays
+// allocated, and its contents become unspecified.
+void ReleasePages(std::span<char> bytes);
 
 }  // namespace snapknn

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <string>
 #include <string_view>
@@ -14,6 +15,17 @@ struct DiskUsage {
   uint64_t limit_bytes = 0;  // 0: none.
 };
 
+// Writes one file in parts. The file gets its name only in CommitFile, and the destructor discards it before
+// that. All three may block, and the methods throw Error(kStorage), after which only the destructor may run.
+class FileWriter {
+ public:
+  virtual ~FileWriter() = default;
+
+  virtual void AppendBytes(std::string_view bytes) = 0;
+  // Has the guarantees of FileSystem::WriteFile.
+  virtual void CommitFile() = 0;
+};
+
 // Methods block, are thread-safe, and throw Error(kStorage).
 class FileSystem {
  public:
@@ -22,6 +34,9 @@ class FileSystem {
   // Creates or replaces `name` atomically, and returns once the contents and the name are durable. After a
   // failure or a power loss the file has either its previous state or all of `contents`.
   virtual void WriteFile(const std::string& name, std::string_view contents) = 0;
+
+  // Starts a file of `size` bytes. The default writer collects them in memory and calls WriteFile.
+  virtual std::unique_ptr<FileWriter> CreateWriter(const std::string& name, uint64_t size);
 
   // Returns up to `size` bytes from `offset`; fewer only at the end of the file.
   virtual std::string ReadFile(const std::string& name, uint64_t offset, uint64_t size) = 0;

@@ -1,6 +1,5 @@
 #include "base/posix_file_system.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -100,53 +99,95 @@ void PosixFileSystem::SetChargedBytes(const std::string& name, uint64_t byte_cou
   if (byte_count == 0) charged_bytes_.erase(name);
 }
 
-void PosixFileSystem::WriteFile(const std::string& name, std::string_view contents) {
+// Writes into `spare_file` if it is given, and otherwise into a new temporary file. Then renames that file.
+class PosixFileSystem::Writer : public FileWriter {
+ public:
+  Writer(PosixFileSystem& files, const std::string& name, uint64_t size,
+         const std::optional<path>& spare_file)
+      : files_(files),
+        target_(files.GetPath(name)),
+        temporary_(spare_file.value_or(files.directory_ /
+                                       fmt::format("{}{}", kTemporaryPrefix, ++files.temporary_file_count_))),
+        size_(size),
+        is_spare_(spare_file.has_value()) {}
+
+  ~Writer() override {
+    file_.reset();
+    if (!is_committed_) unlink(temporary_.c_str());
+    files_.quota_.ReleaseFile(charged_bytes_);
+  }
+
+  void OpenFile() {
+    directory_.emplace(files_.directory_, kDirectoryFlags);
+    files_.quota_.ChargeFile(RoundUpToBlocks(size_));
+    charged_bytes_ = RoundUpToBlocks(size_);
+    file_.emplace(temporary_, is_spare_ ? O_WRONLY : O_WRONLY | O_CREAT | O_TRUNC);
+  }
+
+  void AllocateBlocks() { file_->AllocateBlocks(size_); }
+  void AppendBytes(std::string_view bytes) override { file_->Write(bytes); }
+
+  void CommitFile() override {
+    if (is_spare_) file_->LimitSize(size_);
+    file_->Sync();
+    file_->DropCache();
+    const bool is_new_name = access(target_.c_str(), F_OK) != 0 && errno == ENOENT;
+    // The replaced file becomes the spare one, so files that are rewritten every second use none up.
+    const bool exchanges_files = is_spare_ && !is_new_name;
+    const int result =
+        exchanges_files ? renameat2(AT_FDCWD, temporary_.c_str(), AT_FDCWD, target_.c_str(), RENAME_EXCHANGE)
+                        : rename(temporary_.c_str(), target_.c_str());
+    if (result != 0) ThrowSystemError("replace", target_);
+    files_.SetChargedBytes(target_.filename(), std::exchange(charged_bytes_, 0));
+    try {
+      directory_->Sync();
+    } catch (const Error&) {
+      // The name may not be durable, so an inventory must not count it. A later write syncs its own name.
+      if (is_new_name && unlink(target_.c_str()) == 0) files_.SetChargedBytes(target_.filename(), 0);
+      throw;
+    }
+    is_committed_ = true;
+    if (exchanges_files) files_.quota_.GetSpareFiles().AddFile(temporary_);
+  }
+
+ private:
+  PosixFileSystem& files_;
+  const path target_;
+  const path temporary_;
+  const uint64_t size_;
+  const bool is_spare_;
+  // Each open file reports a writeback failure once, so concurrent writers must not share this one.
+  std::optional<PosixFile> directory_;
+  std::optional<PosixFile> file_;
+  uint64_t charged_bytes_ = 0;  // The quota counts these for the temporary name.
+  bool is_committed_ = false;
+};
+
+std::unique_ptr<PosixFileSystem::Writer> PosixFileSystem::OpenWriter(
+    const std::string& name, uint64_t size, absl::FunctionRef<void(Writer&)> fill_file) {
   quota_.EnableSpareFiles();
+  std::unique_ptr<Writer> filled_writer;
   // If the second attempt fails too, another program has taken the space that the first one has released.
   int attempt_count = 0;
-  RunWithReserve(quota_, contents.size(), [&] {
-    ReplaceFile(name, contents,
-                ++attempt_count == 3 ? quota_.GetSpareFiles().TakeFile(contents.size()) : std::nullopt);
+  RunWithReserve(quota_, size, [&] {
+    auto writer = std::make_unique<Writer>(
+        *this, name, size, ++attempt_count == 3 ? quota_.GetSpareFiles().TakeFile(size) : std::nullopt);
+    writer->OpenFile();
+    fill_file(*writer);
+    filled_writer = std::move(writer);
+  });
+  return filled_writer;
+}
+
+void PosixFileSystem::WriteFile(const std::string& name, std::string_view contents) {
+  OpenWriter(name, contents.size(), [&](Writer& writer) {
+    writer.AppendBytes(contents);
+    writer.CommitFile();
   });
 }
 
-void PosixFileSystem::ReplaceFile(const std::string& name, std::string_view contents,
-                                  const std::optional<path>& spare_file) {
-  const path target = GetPath(name);
-  const bool is_new_name = access(target.c_str(), F_OK) != 0 && errno == ENOENT;
-  const path temporary =
-      spare_file.value_or(directory_ / fmt::format("{}{}", kTemporaryPrefix, ++temporary_file_count_));
-  absl::Cleanup remove_temporary = [&] { unlink(temporary.c_str()); };
-  // The replaced file becomes the spare one, so files that are rewritten every second use none up.
-  const bool exchanges_files = spare_file && !is_new_name;
-  // Each open file reports a writeback failure once, so concurrent writers must not share this one.
-  const PosixFile directory(directory_, kDirectoryFlags);
-  const uint64_t byte_count = RoundUpToBlocks(contents.size());
-  quota_.ChargeFile(byte_count);
-  try {
-    const PosixFile file(temporary, spare_file ? O_WRONLY : O_WRONLY | O_CREAT | O_TRUNC);
-    file.Write(contents);
-    if (spare_file) file.LimitSize(contents.size());
-    file.Sync();
-    file.DropCache();
-    const int result = exchanges_files
-                           ? renameat2(AT_FDCWD, temporary.c_str(), AT_FDCWD, target.c_str(), RENAME_EXCHANGE)
-                           : rename(temporary.c_str(), target.c_str());
-    if (result != 0) ThrowSystemError("replace", target);
-  } catch (const Error&) {
-    quota_.ReleaseFile(byte_count);
-    throw;
-  }
-  SetChargedBytes(name, byte_count);
-  try {
-    directory.Sync();
-  } catch (const Error&) {
-    // The name may not be durable, so an inventory must not count it. A later write syncs its own name.
-    if (is_new_name && unlink(target.c_str()) == 0) SetChargedBytes(name, 0);
-    throw;
-  }
-  std::move(remove_temporary).Cancel();
-  if (exchanges_files) quota_.GetSpareFiles().AddFile(temporary);
+std::unique_ptr<FileWriter> PosixFileSystem::CreateWriter(const std::string& name, uint64_t size) {
+  return OpenWriter(name, size, [](Writer& writer) { writer.AllocateBlocks(); });
 }
 
 std::string PosixFileSystem::ReadFile(const std::string& name, uint64_t offset, uint64_t size) {

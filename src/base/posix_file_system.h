@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <atomic>
 #include <filesystem>
@@ -24,19 +25,23 @@ class PosixFileSystem : public FileSystem {
   // If the final sync of the directory fails, a new file is removed again, and a replaced one may have either
   // contents after a power loss.
   void WriteFile(const std::string& name, std::string_view contents) override;
+  // Allocates all blocks at once, so that no later part finds the file system full.
+  std::unique_ptr<FileWriter> CreateWriter(const std::string& name, uint64_t size) override;
   std::string ReadFile(const std::string& name, uint64_t offset, uint64_t size) override;
   void RemoveFile(const std::string& name) override;
   std::vector<std::string> ListFiles() override;
   DiskUsage GetDiskUsage() const override { return quota_.GetUsage(); }
 
  private:
+  class Writer;
+
   static std::filesystem::path CreateDirectory(const std::filesystem::path& directory);
   // Returns `directory`.
   static std::filesystem::path RemoveTemporaryFiles(const std::filesystem::path& directory);
   std::filesystem::path GetPath(const std::string& name) const;
-  // Writes into `spare_file` if it is given, and otherwise into a new file.
-  void ReplaceFile(const std::string& name, std::string_view contents,
-                   const std::optional<std::filesystem::path>& spare_file);
+  // Opens a writer and passes it to `fill_file`. Both are repeated if the file system is full.
+  std::unique_ptr<Writer> OpenWriter(const std::string& name, uint64_t size,
+                                     absl::FunctionRef<void(Writer&)> fill_file);
   // Records the bytes that the quota counts for `name`, and releases those that it counted before.
   void SetChargedBytes(const std::string& name, uint64_t byte_count);
 

@@ -7,6 +7,7 @@
 #include <boost/asio/signal_set.hpp>
 
 #include "base/byte_size.h"
+#include "base/memory_pressure.h"
 #include "base/posix_file_system.h"
 #include "base/scheduling.h"
 #include "base/system_limits.h"
@@ -76,6 +77,13 @@ node::NodeOptions CreateNodeOptions(const NodeFlags& flags) {
           .tuning = tuning};
 }
 
+// Anyone who reaches the peer port can start a handshake, and each holds up to 64 KiB with TLS.
+size_t GetMaxPeerHandshakeCount(const NodeFlags& flags) {
+  const size_t handshake_bytes = flags.tls_directory.empty() ? 4 << 10 : 64 << 10;
+  return std::max<size_t>(flags.memory_limit_bytes / 32 / handshake_bytes,
+                          net::kChannelCount * flags.config.node_count);
+}
+
 // Compute jobs may run for minutes, and everything that must survive is durable, so the process does not
 // unwind.
 [[noreturn]] void ExitProcess(int exit_code) {
@@ -112,10 +120,12 @@ void RunNode(const NodeFlags& flags) {
                                  file_system.GetQuota());
   SystemRuntime runtime(context, flags.thread_count);
   runtime.SetMemoryLimit(flags.memory_limit_bytes, [&] { return monitor.GetRequiredBytes(); });
+  SetProcessMemoryLimit(flags.memory_limit_bytes);
   net::TcpTransport transport(
       runtime, {.listen_address = flags.peer_address,
                 .tls = peer_tls ? &*peer_tls : nullptr,
-                .silence_timeout = std::max<std::chrono::milliseconds>(flags.config.failure_timeout, 3s)});
+                .silence_timeout = std::max<std::chrono::milliseconds>(flags.config.failure_timeout, 3s),
+                .max_handshake_count = GetMaxPeerHandshakeCount(flags)});
   MetadataConnection metadata(context.get_executor(), flags.metadata, peer_tls ? &*peer_tls : nullptr);
   const node::NodeOptions options = CreateNodeOptions(flags);
   const std::unique_ptr<node::Node> node =
@@ -124,13 +134,15 @@ void RunNode(const NodeFlags& flags) {
   server::FrontEnd front_end{runtime, *node, std::move(credentials), client_tls ? &*client_tls : nullptr,
                              options.tuning.client_buffer_bytes};
   if (client_tls) front_end.certificate_expiry_times = net::ReadCertificateExpiryTimes(flags.tls_directory);
-  const net::Listener resp_listener(context.get_executor(), flags.client_address, [&](net::TcpSocket socket) {
+  net::Listener resp_listener(context.get_executor(), flags.client_address, [&](net::TcpSocket socket) {
     server::RespConnection::AcceptClient(front_end, std::move(socket));
   });
 
-  const net::Listener http_listener(context.get_executor(), flags.http_address, [&](net::TcpSocket socket) {
+  net::Listener http_listener(context.get_executor(), flags.http_address, [&](net::TcpSocket socket) {
     server::AcceptHttpClient(front_end, std::move(socket));
   });
+  for (net::Listener* listener : {&resp_listener, &http_listener})
+    listener->LimitReceiveBuffers(front_end.GetReceiveBufferBytes());
 
   boost::asio::signal_set signals(context, SIGTERM, SIGINT);
   signals.async_wait([&](boost::system::error_code, int) {
@@ -169,8 +181,9 @@ void AddNodeCommand(CLI::App& app) {
   command->add_option("--advertise-host", flags->advertise_host, "How others reach this machine")
       ->type_name("HOST");
   command
-      ->add_option("--threads", flags->thread_count,
-                   "Compute threads (default: one per core of the CPU quota)")
+      ->add_option(
+          "--threads", flags->thread_count,
+          "Compute threads, at most one per 50MB of --memory-limit (default: one per core of the CPU quota)")
       ->check(CLI::Range(1, 4096));
   AddLimitFlags(*command, flags->memory_limit_bytes, flags->disk_limit_bytes);
   command->add_option("--failure-domain", flags->failure_domain,
@@ -185,7 +198,10 @@ void AddNodeCommand(CLI::App& app) {
   command->add_option("--refit-turnover", flags->refit_turnover)->check(CLI::PositiveNumber)->group("");
   AddConfigFlags(*command, flags->config);
   AddSettingsSources(*command);
-  command->callback([flags] { RunNode(*flags); });
+  command->callback([flags] {
+    flags->thread_count = LimitThreadCount(flags->thread_count, flags->memory_limit_bytes);
+    RunNode(*flags);
+  });
 }
 
 }  // namespace snapknn::cli

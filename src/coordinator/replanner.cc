@@ -48,7 +48,8 @@ void Replanner::RecordRound(const StepResult& match, uint64_t new_item_count) {
 
 uint64_t Replanner::GetBallSampleSize() const {
   return partition::GetSampleSizes(term_.GetConfig().space,
-                                   ListEligibleNodes(state_.topology->GetPlacement()).size())
+                                   ListEligibleNodes(state_.topology->GetPlacement()).size(),
+                                   term_.GetTuning().max_sample_bytes)
       .ball_count;
 }
 
@@ -148,8 +149,8 @@ bool Replanner::IsPlanDue() {
 Task<Replanner::Sample> Replanner::TakeSample() {
   Sample sample{ListEligibleNodes(state_.topology->GetPlacement()), state_.head.totals().item_count(),
                 GetBallCount(state_.head)};
-  const partition::SampleSizes sizes =
-      partition::GetSampleSizes(term_.GetConfig().space, sample.nodes.size());
+  const partition::SampleSizes sizes = partition::GetSampleSizes(term_.GetConfig().space, sample.nodes.size(),
+                                                                 term_.GetTuning().max_sample_bytes);
   pb::StepRequest request;
   request.mutable_sample()->set_item_share(static_cast<double>(sizes.item_count) /
                                            std::max<uint64_t>(sample.item_count, 1));
@@ -210,7 +211,8 @@ Task<> Replanner::ComputePlan(Sample sample) {
   plan.set_item_count(sample.item_count);
   // A full sample of balls also stands for the users that still await their first search.
   const bool is_full_sample =
-      sample.ball_count >= partition::GetSampleSizes(input.space, input.node_count).ball_count;
+      sample.ball_count >=
+      partition::GetSampleSizes(input.space, input.node_count, term_.GetTuning().max_sample_bytes).ball_count;
   plan.set_ball_count(is_full_sample ? std::max(input.user_count, sample.ball_count) : sample.ball_count);
   for (auto node = sample.nodes.begin(); const uint32_t group_size : group_sizes) {
     plan.add_groups()->mutable_nodes()->Assign(node, node + group_size);

@@ -39,6 +39,10 @@ Task<> RoundDriver::DriveRounds() {
                               ? Duration::max()
                               : GetNextRoundTime();
     if (is_paced) round_time = std::max(round_time, next_snapshot_time_);
+    change_record_budget_.ObserveRecords(term_.GetTime());
+    const Duration record_time = change_record_budget_.GetNextSnapshotTime();
+    const bool awaits_memory = state_.FindPendingSnapshot() != nullptr && term_.GetTime() < record_time;
+    if (awaits_memory) round_time = std::max(round_time, record_time);
     if (can_store && round_time <= term_.GetTime() && reclaimer_.TryStartPass()) {
       spawn_work_([this] { return reclaimer_.RunPass(); });
       round_time = Duration::max();
@@ -74,6 +78,10 @@ Task<> RoundDriver::DriveRounds() {
       phases_.SetPhase(
           Phase::kIdle,
           "disk space for the records of KNN.CHANGES: take fewer snapshots, or raise --disk-limit");
+    } else if (awaits_memory) {
+      phases_.SetPhase(
+          Phase::kIdle,
+          "memory for the records of KNN.CHANGES: take fewer snapshots, or raise --memory-limit");
     } else if (replanner_.IsBusy()) {
       phases_.SetPhase(Phase::kReplan, "the planner");
     } else {

@@ -1,6 +1,7 @@
 // Decides when rounds, replans, checkpoints, delta runs, erasure and trims run within an epoch.
 #pragma once
 
+#include "coordinator/change_record_budget.h"
 #include "coordinator/delta_packer.h"
 #include "coordinator/erasure.h"
 #include "coordinator/recovery.h"
@@ -78,6 +79,7 @@ class RoundDriver {
   Duration last_collection_time_ = term_.GetTime();
   uint64_t trimmed_compaction_count_ = 0;  // Checkpointer::GetCompactionCount at the last TrimMetadata.
   Duration next_snapshot_time_{};          // Until then, no round starts for a pending snapshot.
+  ChangeRecordBudget change_record_budget_{state_, term_.GetTuning().change_record_memory_bytes};
   CostEstimator cost_estimator_;
   std::optional<RoundSample> round_sample_;  // Of the last round, until TrimMetadata stores it.
 };

@@ -32,7 +32,7 @@ class Sequencer {
   void SkipPositions(Transaction& transaction, uint64_t position);
 
   WritePacer& GetPacer() { return pacer_; }
-  pb::Offsets GetOffsets(const pb::OffsetsRequest& request) const { return offsets_.GetOffsets(request); }
+  pb::Offsets GetOffsets(const pb::OffsetsRequest& request) { return offsets_.GetOffsets(request); }
   // Sets the fields of `status` that describe the backlog and the pacing.
   void DescribeWrites(pb::ClusterStatus& status) const;
 

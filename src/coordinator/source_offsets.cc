@@ -113,7 +113,29 @@ void SourceOffsets::AppendUpdates(const Updates& updates, pb::LogRecord& record)
   }
 }
 
-pb::Offsets SourceOffsets::GetOffsets(const pb::OffsetsRequest& request) const {
+const std::vector<uint64_t>& SourceOffsets::CaptureOffsets(uint64_t snapshot, bool is_first_page) {
+  constexpr size_t kMaxCaptureCount = 3;
+  const auto capture =
+      std::ranges::find(captured_offsets_, snapshot, [](const auto& entry) { return entry.first; });
+  const bool is_captured = capture != captured_offsets_.end();
+  state_.RequirePublished(snapshot);
+  const uint64_t oldest_snapshot = state_.GetOldestReadableSnapshot().record().snapshot();
+  if ((is_first_page || !is_captured) && snapshot != oldest_snapshot &&
+      snapshot != state_.head.published_snapshot()) {
+    throw Error(ErrorCode::kGone,
+                "the offsets of snapshot {} are not retained; the oldest are of snapshot {}", snapshot,
+                oldest_snapshot);
+  }
+  if (is_captured) return capture->second;
+  if (captured_offsets_.size() == kMaxCaptureCount) captured_offsets_.pop_front();
+  std::vector<uint64_t> offsets(end_index_);
+  for (SourceIndex index = 0; index < end_index_; ++index)
+    offsets[index] = GetOffsetAt(ReadSource(index), snapshot);
+  return captured_offsets_.emplace_back(snapshot, std::move(offsets)).second;
+}
+
+pb::Offsets SourceOffsets::GetOffsets(const pb::OffsetsRequest& request) {
+  constexpr int kMaxEntryCount = 1024;
   pb::Offsets offsets;
   const auto add_entry = [&](const std::string& name, uint64_t offset) {
     pb::Offsets::Entry& entry = *offsets.add_entries();
@@ -124,16 +146,17 @@ pb::Offsets SourceOffsets::GetOffsets(const pb::OffsetsRequest& request) const {
     add_entry(request.name(), GetOffset(request.name()));
     return offsets;
   }
-  state_.RequirePublished(request.snapshot());
-  const uint64_t oldest_snapshot = state_.GetOldestReadableSnapshot().record().snapshot();
-  if (request.snapshot() != oldest_snapshot && request.snapshot() != state_.head.published_snapshot()) {
-    throw Error(ErrorCode::kGone,
-                "the offsets of snapshot {} are not retained; the oldest are of snapshot {}",
-                request.snapshot(), oldest_snapshot);
+  const uint64_t term_nonce = state_.head.revision().term_nonce();
+  if (request.has_cursor() && request.cursor().term_nonce() != term_nonce)
+    throw Error(ErrorCode::kTryAgain, "the coordinator changed during the export of the offsets");
+  const std::vector<uint64_t>& values = CaptureOffsets(request.snapshot(), !request.has_cursor());
+  SourceIndex index = request.cursor().source_index();
+  for (; index < values.size() && offsets.entries_size() < kMaxEntryCount; ++index) {
+    if (values[index] > 0) add_entry(ReadSource(index).name(), values[index]);
   }
-  for (SourceIndex index = 0; index < end_index_; ++index) {
-    const pb::StoredSource source = ReadSource(index);
-    if (const uint64_t offset = GetOffsetAt(source, request.snapshot())) add_entry(source.name(), offset);
+  if (index < values.size()) {
+    offsets.mutable_next_cursor()->set_term_nonce(term_nonce);
+    offsets.mutable_next_cursor()->set_source_index(index);
   }
   return offsets;
 }

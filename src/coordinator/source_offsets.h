@@ -7,6 +7,8 @@
 
 #include <absl/container/btree_map.h>
 
+#include <deque>
+
 #include "coordinator/cluster_state.h"
 #include "protocol/write.pb.h"
 #include "store/id_table.h"
@@ -34,7 +36,7 @@ class SourceOffsets {
   void AppendUpdates(const Updates& updates, pb::LogRecord& record) const;
 
   // Throws Error(kTryAgain) for an unpublished snapshot, and Error(kGone) for one before the two newest.
-  pb::Offsets GetOffsets(const pb::OffsetsRequest& request) const;
+  pb::Offsets GetOffsets(const pb::OffsetsRequest& request);
 
   // `name` must be in a record that was added.
   uint64_t GetPageNumber(const std::string& name) const;
@@ -50,12 +52,16 @@ class SourceOffsets {
   std::optional<SourceIndex> FindSource(const std::string& name) const;
   void IndexSource(const std::string& name, SourceIndex index);
   uint64_t GetOffset(const std::string& name) const;
+  // Returns each source's offset as of `snapshot`, by its index. The result is valid until the next call.
+  const std::vector<uint64_t>& CaptureOffsets(uint64_t snapshot, bool is_first_page);
 
   const ClusterState& state_;
   store::IdTable indices_;  // By the hash of the name.
   SourceIndex end_index_ = 0;
   // The sources that the log has changed since their page was saved.
   absl::btree_map<SourceIndex, std::string> unsaved_sources_;
+  // The offsets of the snapshots that were exported last, since new snapshots may follow between two pages.
+  std::deque<std::pair<uint64_t, std::vector<uint64_t>>> captured_offsets_;
 };
 
 }  // namespace snapknn::coordinator

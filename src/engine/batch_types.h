@@ -83,10 +83,11 @@ using DistanceChanges = BatchType<21, double>;
 constexpr size_t kBatchKindCount = 22;
 
 // The volume of these kinds follows a round's hits, which its input does not bound, or all nodes may send
-// them to the same few. Their messages are therefore spillable, and their receivers read them in pages.
+// them to the same few. Their messages are therefore spillable, and their receivers read them in pages. One
+// node may also scatter the users of a whole round, of which each receiver gets only its share.
 constexpr uint64_t kSpillableKinds = 1 << Hits::kKind | 1 << HitLimits::kKind | 1 << Balls::kKind |
                                      1 << UserDelta::kKind | 1 << Queries::kKind |
                                      1 << QueryExclusions::kKind | 1 << ScoreRequests::kKind |
-                                     1 << RescoreRequests::kKind;
+                                     1 << RescoreRequests::kKind | 1 << UserWrites::kKind;
 
 }  // namespace snapknn::engine

@@ -5,6 +5,7 @@
 #include "base/probe.h"
 #include "engine/partition_steps.h"
 #include "engine/scatter_step.h"
+#include "rpc/backpressure.h"
 
 namespace snapknn::engine {
 
@@ -19,7 +20,9 @@ Engine::Engine(Dependencies dependencies, std::string node_name, const ClusterCo
              dependencies_.row_cache, config, tuning),
       state_lock_(dependencies_.runtime),
       member_(std::make_unique<GroupMember>(config.space, dependencies_.row_cache, tuning.index)) {
-  dependencies_.rpc.ServeBytes(rpc::Method::kDeliverRows, std::bind_front(&Engine::ReceiveMessage, this));
+  rpc::ServeWithinBudget(dependencies_.rpc, rpc::Method::kDeliverRows,
+                         std::max(tuning.round_buffer_bytes, kMinDeliveryBudgetBytes),
+                         std::bind_front(&Engine::ReceiveMessage, this));
 }
 
 // The sender waits for the reply, so the disk's speed limits the messages in memory.
@@ -127,20 +130,31 @@ Task<pb::StepReply> Engine::RunStep(pb::StepRequest request) {
   co_return reply;
 }
 
-Task<std::vector<std::string>> Engine::ReadWriteBatches(const pb::StepRequest::Scatter& request,
-                                                        std::stop_token stop) {
+Task<std::vector<WriteBatchParts>> Engine::ReadWriteBatches(const pb::StepRequest::Scatter& request,
+                                                            std::stop_token stop) {
   constexpr size_t kConcurrency = 8;
-  std::vector<std::string> batches(request.inputs_size());
+  std::vector<WriteBatchParts> batches(request.inputs_size());
   const auto read_batch = [&](size_t index) -> Task<> {
-    batches[index] = co_await dependencies_.segments.ReadSegment(
-        request.inputs(static_cast<int>(index)).location(), 0, stop);
+    const pb::SegmentLocation& location = request.inputs(static_cast<int>(index)).location();
+    WriteBatchParts& parts = batches[index];
+    if (!dependencies_.segments.TravelsInParts(location.segment())) {
+      parts.emplace_back(ShareBytes(co_await dependencies_.segments.ReadSegment(location, 0, stop)));
+      co_return;
+    }
+    const auto store_part = [&](storage::SegmentClient::Part part) -> Task<> {
+      co_await RunJob(dependencies_.runtime, Pool::kStorage, [&] {
+        if (part.offset == 0) parts.clear();
+        parts.push_back(buffers_.StoreBytes(std::string(part.contents)));
+      });
+    };
+    co_await dependencies_.segments.ReadParts(location, store_part, stop);
   };
   co_await RunConcurrently(dependencies_.runtime, batches.size(), read_batch, kConcurrency);
   co_return batches;
 }
 
 std::vector<PendingSegment> Engine::DispatchStep(StepContext& context, const pb::StepRequest& request,
-                                                 std::span<std::string> write_batches) {
+                                                 std::span<WriteBatchParts> write_batches) {
   switch (request.step_case()) {
     case pb::StepRequest::kTransferPartitions:
       SendPartitionPage(context, request.transfer_partitions().send());
@@ -182,7 +196,7 @@ Task<pb::StepReply> Engine::RunComputeStep(const pb::StepRequest& request, std::
     id.set_epoch(request.epoch());
     round_ = std::make_unique<NodeRound>(id, published_round_, tuning_, shards_, *member_);
   }
-  std::vector<std::string> write_batches;
+  std::vector<WriteBatchParts> write_batches;
   if (request.has_scatter()) write_batches = co_await ReadWriteBatches(request.scatter(), stop);
 
   std::vector<Shard*> primaries;

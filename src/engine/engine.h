@@ -6,6 +6,7 @@
 #include "engine/node_round.h"
 #include "engine/shard_loads.h"
 #include "engine/state_lock.h"
+#include "engine/write_batch_reader.h"
 
 namespace snapknn::engine {
 
@@ -81,12 +82,12 @@ class Engine {
   void CheckStep(const pb::StepRequest& request) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_lock_);
   Task<pb::StepReply> RunComputeStep(const pb::StepRequest& request, std::stop_token stop)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_lock_);
-  Task<std::vector<std::string>> ReadWriteBatches(const pb::StepRequest::Scatter& request,
-                                                  std::stop_token stop)
+  Task<std::vector<WriteBatchParts>> ReadWriteBatches(const pb::StepRequest::Scatter& request,
+                                                      std::stop_token stop)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_lock_);
   // This method runs on the compute pool.
   std::vector<PendingSegment> DispatchStep(StepContext& context, const pb::StepRequest& request,
-                                           std::span<std::string> write_batches)
+                                           std::span<WriteBatchParts> write_batches)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_lock_);
   Task<> CommitRound() ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_lock_);
   Task<> AbortRound() ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_lock_);

@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "base/probe.h"
+#include "rpc/backpressure.h"
 
 namespace snapknn::engine {
 namespace {
@@ -65,7 +66,16 @@ Message Message::StoreBytes(std::string bytes, const BufferStore& buffers) {
 
 void Message::VisitBatches(size_t kind,
                            absl::FunctionRef<void(const RawBatch&, const SharedBytes&)> visit) const {
-  const SharedBytes bytes = buffer.ReadBytes();
+  SharedBytes bytes = buffer.ReadBytes();
+  // A kind that cannot spill is read all at once, so its batches must not keep spilled ones in memory.
+  if (!buffer.IsOnHeap() && kind != kRelayedKind && (kSpillableKinds >> kind & 1) == 0) {
+    std::string selected_bytes = bytes->substr(0, sizeof(MessageHeader));
+    for (auto remainder = std::string_view(*bytes).substr(sizeof(MessageHeader)); !remainder.empty();) {
+      const RawBatch batch = RawBatch::ParseBatch(remainder);
+      if (GetMessageKind(batch) == kind) batch.AppendTo(selected_bytes);
+    }
+    bytes = ShareBytes(std::move(selected_bytes));
+  }
   for (auto remainder = std::string_view(*bytes).substr(sizeof(MessageHeader)); !remainder.empty();) {
     const RawBatch batch = RawBatch::ParseBatch(remainder);
     if (GetMessageKind(batch) == kind) visit(batch, bytes);
@@ -174,6 +184,9 @@ Task<> Outbox::DeliverMessages(Runtime& runtime, rpc::Rpc& rpc, std::stop_token 
   }
   // The messages share this node's bandwidth, and the receiver's with as many from other nodes.
   const rpc::CallOptions options{rpc.GetTransferTimeout(total_bytes), stop};
+  const size_t max_loaded_bytes = std::max(buffers_.GetBudgetBytes(), kMinDeliveryBudgetBytes);
+  size_t loaded_bytes = 0;
+  Signal message_delivered(runtime);
   co_await RunConcurrently(runtime, nodes.size(), [&](size_t node_index) -> Task<> {
     const rpc::NodeId node = nodes[node_index];
     std::vector<Message>& messages = links_[node].messages;
@@ -183,14 +196,24 @@ Task<> Outbox::DeliverMessages(Runtime& runtime, rpc::Rpc& rpc, std::stop_token 
       const auto take_bytes = [&] { bytes = Buffer(std::move(messages[index].buffer)).ReadBytes(); };
       if (is_on_heap) take_bytes();
       if (!is_on_heap) co_await RunJob(runtime, Pool::kStorage, take_bytes);
-      co_await rpc.CallBytes(topology_.GetDestination(node), rpc::Method::kDeliverRows, std::move(bytes),
-                             options);
+      co_await rpc::CallUntilAdmitted(runtime, rpc, topology_.GetDestination(node), rpc::Method::kDeliverRows,
+                                      std::move(bytes), options);
+    };
+    const auto send_within_budget = [&](size_t index) -> Task<> {
+      if (messages[index].buffer.IsOnHeap()) co_return co_await send_message(index);
+      co_await message_delivered.WaitUntil([&] { return loaded_bytes < max_loaded_bytes; });
+      const size_t byte_count = messages[index].buffer.GetSize();
+      loaded_bytes += byte_count;
+      const std::optional<Error> error = co_await CatchError(send_message(index));
+      loaded_bytes -= byte_count;
+      message_delivered.NotifyAll();
+      if (error) throw Error(*error);
     };
     const size_t concurrency = std::ranges::all_of(messages, &Buffer::IsOnHeap, &Message::buffer)
                                    ? kMessagesPerLink
                                    : kSpillableMessagesPerLink;
     const std::optional<Error> error =
-        co_await CatchError(RunConcurrently(runtime, messages.size(), send_message, concurrency));
+        co_await CatchError(RunConcurrently(runtime, messages.size(), send_within_budget, concurrency));
     // An unreadable message is a fault of this node, not of the link.
     if (error && error->GetCode() == ErrorCode::kStorage) throw Error(*error);
     if (error) reply.add_unreachable_nodes(node);

@@ -11,6 +11,10 @@
 
 namespace snapknn::engine {
 
+// The messages that a node has read from its row cache to send them, and those that wait to enter it, each
+// take about the budget of its BufferStore, and at least this much.
+constexpr size_t kMinDeliveryBudgetBytes = 64 << 10;
+
 // The batches that a node sends to one next hop in one call.
 struct Message {
   // Both take bytes that an Outbox sent. The first one never blocks, and fails if they must leave the heap.

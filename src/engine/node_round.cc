@@ -157,7 +157,7 @@ std::vector<PendingSegment> NodeRound::FinishRound(StepContext& context,
     change_segment.AddSection(shard, shard, std::string(ViewBytes(changed_user_ids[index])));
   }
   // The coordinator stores the few changes of all nodes together, which must not exceed one segment's size.
-  constexpr size_t kMaxReportedBytes = 1024;
+  constexpr size_t kMaxReportedBytes = 32 << 10;
   if (change_segment.byte_count >
       std::min(kMaxReportedBytes, tuning_.delta_bytes / context.topology.GetLiveNodes().size())) {
     segments.push_back(std::move(change_segment));

@@ -10,13 +10,14 @@ class RequestScatterer {
  public:
   explicit RequestScatterer(StepContext& context) : context_(context) {}
 
-  void AddInput(const pb::StepRequest::Scatter::Input& input, const pb::WriteBatch& batch) {
+  void AddInput(const pb::StepRequest::Scatter::Input& input, WriteBatchReader& reader) {
+    std::vector<WriteBatchReader::RequestFields> requests = reader.ListRequests();
     const pb::LogEntry& entry = input.entry();
-    SNAPKNN_CHECK(static_cast<uint64_t>(batch.requests_size()) == entry.request_count());
+    SNAPKNN_CHECK(requests.size() == entry.request_count());
     slice_ = {input.slice().first_row(), input.has_slice() ? input.slice().max_bytes() : HUGE_VAL};
-    for (int index = 0; index < batch.requests_size(); ++index) {
-      if (!std::ranges::binary_search(entry.skipped_indices(), static_cast<uint32_t>(index)))
-        AddRequest(batch.requests(index), entry.first_position() + index);
+    for (uint32_t index = 0; index < requests.size(); ++index) {
+      if (!std::ranges::binary_search(entry.skipped_indices(), index))
+        AddRequest(reader, requests[index], entry.first_position() + index);
     }
     if (!input.has_slice()) return;
     pb::StepReply::ScatteredSlice& reply = *context_.reply.mutable_scattered_slice();
@@ -42,41 +43,72 @@ class RequestScatterer {
     uint64_t item_count = 0;
   };
 
+  // The columns of one kind of rows. `values` has 8 bytes per row, and it and `vectors` may be empty.
+  struct Columns {
+    WriteBatchReader::Range ids;
+    WriteBatchReader::Range vectors = {};
+    WriteBatchReader::Range values = {};
+  };
+
   // The order of the sections is that of their effects, and pb::RecordProgress relies on it.
-  void AddRequest(const pb::WriteRequest& request, uint64_t position) {
+  void AddRequest(WriteBatchReader& reader, WriteBatchReader::RequestFields& fields, uint64_t position) {
+    using Request = pb::WriteRequest;
+    const Columns items{fields[Request::kItemIdsFieldNumber], fields[Request::kItemVectorsFieldNumber],
+                        fields[Request::kExpireTimesFieldNumber]};
+    const Columns updates{fields[Request::kUpdatedItemIdsFieldNumber],
+                          fields[Request::kUpdatedItemVectorsFieldNumber]};
+    const Columns expiries{fields[Request::kExpiredItemIdsFieldNumber]};
+    const Columns users{fields[Request::kUserIdsFieldNumber], fields[Request::kUserVectorsFieldNumber]};
+    const Columns deletions{fields[Request::kDeletedUserIdsFieldNumber]};
+    const Columns exclusions{.ids = fields[Request::kExcludedUserIdsFieldNumber],
+                             .values = fields[Request::kExcludedItemIdsFieldNumber]};
+
     const bool has_window = context_.topology.GetPlacement().schema().window_ms() > 0;
     slice_.item_count +=
-        AddRows(item_inserts_, loads_.item, request.item_ids(), request.item_vectors(), [&](size_t row) {
-          if (request.has_expire_times())
-            return ItemInsert{position, LoadValue<int64_t>(request.expire_times(), row)};
+        AddRows(item_inserts_, loads_.item, reader, items, [&](size_t, std::string_view time) {
+          if (!time.empty()) return ItemInsert{position, LoadValue<int64_t>(time)};
           return ItemInsert{position, has_window ? kWindowNotStarted : kNeverExpires};
         });
-    const auto get_position = [&](size_t) { return Position{position}; };
-    slice_.item_count += AddRows(item_updates_, loads_.item, request.updated_item_ids(),
-                                 request.updated_item_vectors(), get_position);
-    AddRows(item_expiries_, loads_.removal, request.expired_item_ids(), {}, get_position);
-    AddRows(user_writes_, loads_.user, request.user_ids(), request.user_vectors(), get_position);
-    AddRows(user_deletions_, loads_.removal, request.deleted_user_ids(), {}, get_position);
-    AddRows(exclusions_, loads_.exclusion, request.excluded_user_ids(), {}, [&](size_t row) {
-      return Exclusion{position, row, LoadValue<uint64_t>(request.excluded_item_ids(), row)};
+    const auto get_position = [&](size_t, std::string_view) { return Position{position}; };
+    slice_.item_count += AddRows(item_updates_, loads_.item, reader, updates, get_position);
+    AddRows(item_expiries_, loads_.removal, reader, expiries, get_position);
+    AddRows(user_writes_, loads_.user, reader, users, get_position);
+    AddRows(user_deletions_, loads_.removal, reader, deletions, get_position);
+    AddRows(exclusions_, loads_.exclusion, reader, exclusions, [&](size_t row, std::string_view item_id) {
+      return Exclusion{position, row, LoadValue<uint64_t>(item_id)};
     });
   }
 
-  // Adds the rows that belong to the slice, and returns their number.
-  size_t AddRows(auto& sender, double row_load, std::string_view ids, std::string_view vectors,
+  // Adds the rows that belong to the slice, and returns their number. `get_attribute` takes the index and the
+  // value of a row.
+  size_t AddRows(auto& sender, double row_load, WriteBatchReader& reader, const Columns& columns,
                  auto get_attribute) {
-    const size_t row_bytes = vectors.empty() ? 0 : context_.space.dimension * sizeof(float);
-    const size_t row_count = ids.size() / sizeof(uint64_t);
+    constexpr size_t kPageBytes = 64 << 10;
+    const size_t vector_bytes = columns.vectors.size == 0 ? 0 : context_.space.dimension * sizeof(float);
+    const size_t value_bytes = columns.values.size == 0 ? 0 : sizeof(uint64_t);
+    const size_t row_count = columns.ids.size / sizeof(uint64_t);
     const uint64_t section_start =
         std::exchange(slice_.visited_row_count, slice_.visited_row_count + row_count);
     const uint64_t first_added_row = slice_.next_row;
-    for (; slice_.next_row < slice_.visited_row_count && slice_.free_bytes > 0;
-         slice_.free_bytes -= row_load) {
-      const size_t row = slice_.next_row++ - section_start;
-      const auto id = LoadValue<uint64_t>(ids, row);
-      auto& rows = sender.GetRows(id);
-      rows.AddRow(id, {}, get_attribute(row));
-      AppendArray(rows.vectors, vectors.substr(row * row_bytes, row_bytes));
+    while (slice_.next_row < slice_.visited_row_count && slice_.free_bytes > 0) {
+      const size_t first_row = slice_.next_row - section_start;
+      const size_t page_row_count =
+          std::min(row_count - first_row, kPageBytes / (sizeof(uint64_t) + vector_bytes));
+      const auto read_page = [&](WriteBatchReader::Range column, size_t row_bytes) {
+        return reader.ReadRange({column.offset + first_row * row_bytes, page_row_count * row_bytes});
+      };
+      const std::string ids = read_page(columns.ids, sizeof(uint64_t));
+      const std::string vectors = read_page(columns.vectors, vector_bytes);
+      const std::string values = read_page(columns.values, value_bytes);
+      for (size_t row = 0; row < page_row_count && slice_.free_bytes > 0; ++row) {
+        const auto id = LoadValue<uint64_t>(ids, row);
+        auto& rows = sender.GetRows(id);
+        rows.AddRow(id, {},
+                    get_attribute(first_row + row, std::string_view(values).substr(row * value_bytes)));
+        AppendArray(rows.vectors, std::string_view(vectors).substr(row * vector_bytes, vector_bytes));
+        ++slice_.next_row;
+        slice_.free_bytes -= row_load;
+      }
     }
     return slice_.next_row - first_added_row;
   }
@@ -95,13 +127,13 @@ class RequestScatterer {
 }  // namespace
 
 void ScatterWrites(StepContext& context, const pb::StepRequest::Scatter& request,
-                   std::span<std::string> write_batches) {
+                   std::span<WriteBatchParts> write_batches) {
   std::atomic<size_t> next_input = 0;
   context.runner.RunTasks(std::min(write_batches.size(), context.runner.GetThreadCount()), [&](size_t) {
     RequestScatterer scatterer(context);
     for (size_t input = 0; (input = next_input++) < write_batches.size();) {
-      const auto batch = ParseMessage<pb::WriteBatch>(std::exchange(write_batches[input], {}));
-      scatterer.AddInput(request.inputs(static_cast<int>(input)), batch);
+      WriteBatchReader reader(std::exchange(write_batches[input], {}));
+      scatterer.AddInput(request.inputs(static_cast<int>(input)), reader);
     }
     scatterer.SendRows();
   });

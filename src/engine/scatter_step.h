@@ -2,12 +2,13 @@
 #pragma once
 
 #include "engine/step_context.h"
+#include "engine/write_batch_reader.h"
 
 namespace snapknn::engine {
 
 // Sends the operations of the log segments to the primaries of their IDs. `write_batches` has the contents of
 // each input of `request`, and is emptied.
 void ScatterWrites(StepContext& context, const pb::StepRequest::Scatter& request,
-                   std::span<std::string> write_batches);
+                   std::span<WriteBatchParts> write_batches);
 
 }  // namespace snapknn::engine

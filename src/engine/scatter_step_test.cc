@@ -49,9 +49,13 @@ TEST(ScatterStepTest, SlicesOfAnySizeSendEachOperationOnceAndInOrder) {
     if (max_bytes) input.mutable_slice()->set_max_bytes(*max_bytes);
     std::vector<Operation> operations;
     for (size_t slice_count = 1;; ++slice_count) {
-      std::string bytes = batch.SerializeAsString();
+      const std::string bytes = batch.SerializeAsString();
+      const size_t part_bytes = max_bytes ? 1 + static_cast<size_t>(*max_bytes) % 100 : bytes.size();
+      WriteBatchParts parts;
+      for (size_t offset = 0; offset < bytes.size(); offset += part_bytes)
+        parts.emplace_back(ShareBytes(bytes.substr(offset, part_bytes)));
       node.reply.Clear();
-      ScatterWrites(node.context, request, {&bytes, 1});
+      ScatterWrites(node.context, request, {&parts, 1});
       node.inbox.AddMessages(node.outbox.TakeLocalMessages());
       TakeOperations<ItemInserts, ItemUpdates, ItemExpiries, UserWrites, UserDeletions, Exclusions>(
           node.inbox, operations);

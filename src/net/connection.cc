@@ -89,6 +89,10 @@ void Connection::HandleReadable() {
   ScheduleTurn();
 }
 
+void Connection::SetReadAheadLimit(size_t byte_count) {
+  if (std::exchange(read_ahead_limit_, byte_count) < byte_count && CanRead()) ScheduleTurn();
+}
+
 bool Connection::CanRead() const {
   return !is_waiting_for_input_ && !has_input_ended_ &&
          (backlog_.empty() || (is_waiting_for_output_ && backlog_byte_count_ < read_ahead_limit_));
@@ -97,7 +101,7 @@ bool Connection::CanRead() const {
 std::string_view Connection::ReadInput() {
   thread_local const auto shared_buffer = std::make_unique_for_overwrite<char[]>(kMaxReadBytes);
   std::span<char> buffer = backlog_.empty() ? GetPayloadSpace() : std::span<char>();
-  if (buffer.empty()) buffer = {shared_buffer.get(), kMaxReadBytes};
+  if (buffer.empty()) buffer = {shared_buffer.get(), std::min(kMaxReadBytes, GetMaxReadBytes())};
   const auto [status, byte_count] = socket_->Read(buffer);
   if (status == Socket::Status::kFailed) {
     Close(socket_->GetFailure());

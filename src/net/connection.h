@@ -42,6 +42,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Returns where the next input belongs, if it is part of a large payload, so that the socket writes it
   // there.
   virtual std::span<char> GetPayloadSpace() { return {}; }
+  // Returns the size of any other read. What the protocol does not consume of it stays buffered.
+  virtual size_t GetMaxReadBytes() const { return SIZE_MAX; }
   virtual void HandleClose(std::string_view reason) = 0;
   virtual void HandleEndOfTurn() {}
   // While this holds, the end of the input does not close the connection.
@@ -64,11 +66,13 @@ class Connection : public std::enable_shared_from_this<Connection> {
   size_t CountWaitingBytes() { return backlog_byte_count_ + socket_->CountUnreadBytes(); }
   // Returns whether the protocol has consumed all input, and the event loop watches the socket for more.
   bool IsInputDrained() const { return is_waiting_for_input_ && backlog_.empty(); }
+  bool IsOutputBlocked() const { return is_waiting_for_output_; }
+  size_t GetBacklogByteCount() const { return backlog_byte_count_; }
   size_t GetBufferedByteCount() const { return backlog_byte_count_ + output_.GetRetainedByteCount(); }
 
   // A client that sends a whole pipeline before it reads would deadlock with a server that stops reading
   // while its output is blocked. So in that state, up to `byte_count` bytes of input are still buffered.
-  void SetReadAheadLimit(size_t byte_count) { read_ahead_limit_ = byte_count; }
+  void SetReadAheadLimit(size_t byte_count);
 
  private:
   enum class State : uint8_t { kCreated, kHandshaking, kOpen, kClosed };

@@ -4,6 +4,7 @@ namespace snapknn::net {
 namespace {
 
 constexpr uint64_t kHelloMagic = 0x006e6e6b70616e73;
+constexpr size_t kMaxHelloBytes = 16 << 10;
 
 }  // namespace
 
@@ -51,9 +52,10 @@ void FrameParser::ValidateHeader() const {
     throw Error(ErrorCode::kInvalid, "unexpected frame of type {} with code {}",
                 static_cast<int>(header.type), header.code);
   }
-  if (header.payload_size > kMaxPeerMessageBytes) {
+  const size_t max_bytes = has_hello_ ? kMaxPeerMessageBytes : kMaxHelloBytes;
+  if (header.payload_size > max_bytes) {
     throw Error(ErrorCode::kInvalid, "frame payload has {} bytes, but the limit is {}", header.payload_size,
-                kMaxPeerMessageBytes);
+                max_bytes);
   }
 }
 

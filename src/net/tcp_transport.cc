@@ -19,9 +19,8 @@ Error CreateSizeError(std::string_view name, size_t size) {
 TcpTransport::TcpTransport(Runtime& runtime, TcpTransportOptions options)
     : runtime_(runtime),
       options_(std::move(options)),
-      listener_(runtime.GetExecutor(), options_.listen_address, [this](TcpSocket socket) {
-        std::shared_ptr(AddPeer().connection)->Accept(std::move(socket), GetIdentity());
-      }) {
+      listener_(runtime.GetExecutor(), options_.listen_address,
+                [this](TcpSocket socket) { AcceptPeer(std::move(socket)); }) {
   SweepConnections();
 }
 
@@ -139,6 +138,18 @@ TcpTransport::Peer& TcpTransport::AddPeer() {
   PeerConnection::Owner& owner = *this;
   const auto connection = std::make_shared<PeerConnection>(owner, options_.tls, options_.silence_timeout);
   return peers_[connection.get()] = {connection};
+}
+
+void TcpTransport::AcceptPeer(TcpSocket socket) {
+  for (; !new_connections_.empty(); new_connections_.pop_front()) {
+    const std::shared_ptr<PeerConnection> oldest = new_connections_.front().lock();
+    if (!oldest || oldest->HasReceivedHello()) continue;
+    if (new_connections_.size() < options_.max_handshake_count) break;
+    oldest->Close("too many handshakes are in progress");
+  }
+  const std::shared_ptr<PeerConnection> connection = AddPeer().connection;
+  new_connections_.push_back(connection);
+  connection->Accept(std::move(socket), GetIdentity());
 }
 
 void TcpTransport::CountSentBytes(Channel channel, size_t payload_size) {

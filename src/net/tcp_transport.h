@@ -5,6 +5,7 @@
 #include <absl/container/node_hash_map.h>
 
 #include <array>
+#include <deque>
 
 #include "base/runtime.h"
 #include "net/listener.h"
@@ -25,6 +26,8 @@ struct TcpTransportOptions {
   std::chrono::milliseconds idle_timeout = 120s;
   // The resolution of the last two timeouts.
   std::chrono::milliseconds sweep_interval = 1s;
+  // An incoming connection must complete its handshakes before this many further ones are accepted.
+  size_t max_handshake_count = SIZE_MAX;
 };
 
 class TcpTransport : public Transport, private PeerConnection::Owner {
@@ -62,6 +65,7 @@ class TcpTransport : public Transport, private PeerConnection::Owner {
   void HandleFrame(PeerConnection& connection, Frame frame) override;
   void HandleClose(PeerConnection& connection, std::string_view reason) override;
   Peer& AddPeer();
+  void AcceptPeer(TcpSocket socket);
   void SendReply(PeerConnection& connection, CallId call, Result<std::string> result);
   void CountSentBytes(Channel channel, size_t payload_size);
   // Removes a pending call. Returns an empty function if there is none.
@@ -75,6 +79,8 @@ class TcpTransport : public Transport, private PeerConnection::Owner {
   absl::node_hash_map<const PeerConnection*, Peer> peers_;
   std::array<absl::flat_hash_map<Destination, Peer*>, kChannelCount> outgoing_peers_;
   absl::flat_hash_map<CallId, PendingCall> calls_;
+  // The incoming connections since the oldest one that has not received its hello.
+  std::deque<std::weak_ptr<PeerConnection>> new_connections_;
   CallId last_call_ = 0;
   uint64_t sent_byte_count_ = 0;
   uint64_t closed_byte_count_ = 0;  // The bytes that closed connections had transferred.

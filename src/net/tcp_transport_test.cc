@@ -187,6 +187,16 @@ TEST_P(TcpTransportTest, TimesOutOnAPeerThatNeverAnswers) {
               HasSubstr("handshake timed out"));
 }
 
+TEST_P(TcpTransportTest, NewPeerDisplacesTheOldestUnfinishedHandshake) {
+  const auto limited_server = CreateTransport({.handshake_timeout = 1h, .max_handshake_count = 3});
+  std::vector<TcpSocket> silent_sockets;
+  for (size_t index = 0; index < 10; ++index)
+    silent_sockets.emplace_back(context).connect(
+        {asio::ip::address_v4::loopback(), limited_server->GetPort()});
+  EXPECT_EQ(Call(GetDestination(limited_server->GetPort()), kEcho, "text").GetValue(), "text");
+  EXPECT_EQ(limited_server->GetConnectionCount(), 3);
+}
+
 TEST_P(TcpTransportTest, RefusesACertificateOfAnotherAuthority) {
   TlsContext other_tls = CreateTestTlsContext();
   SSL_CTX_set_verify(other_tls.native_handle(), SSL_VERIFY_NONE, nullptr);

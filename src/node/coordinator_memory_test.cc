@@ -69,6 +69,25 @@ TEST_P(CoordinatorMemoryTest, FewChangesOfAllNodesShareOneSegment) {
   EXPECT_GT(records[0].segments().deltas(0).shards_size(), 4 * kNodeCount);
 }
 
+class ChangeRecordMemoryTest : public ClusterFixture {
+ protected:
+  ChangeRecordMemoryTest() { scenario_.tuning.change_record_memory_bytes = 100'000; }
+};
+
+// A record without changes takes 200 bytes.
+TEST_P(ChangeRecordMemoryTest, SnapshotsSlowDownSoThatTheirRecordsFit) {
+  const Duration end_time = scheduler_.GetTime() + coordinator::kRetentionPeriod - 1min;
+  for (uint64_t snapshot_count = 0; scheduler_.GetTime() < end_time; ++snapshot_count) {
+    ASSERT_EQ(DescribeResult(TakeSnapshot(0)), "OK");
+    ASSERT_LE(200 * snapshot_count, scenario_.tuning.change_record_memory_bytes);
+  }
+  EXPECT_EQ(DescribeResult(WriteRows(0)), "OK");
+  EXPECT_EQ(DescribeResult(RunCall(
+                cluster_->CallNode<std::string>(0, [](Node& node) { return node.GetChanges(1, 0); }))),
+            "OK");
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ChangeRecordMemoryTest, testing::Values(0));
 INSTANTIATE_TEST_SUITE_P(Seeds, CoordinatorMemoryTest, testing::Values(0));
 
 }  // namespace

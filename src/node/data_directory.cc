@@ -76,13 +76,22 @@ std::string DataDirectory::TestDisk() {
   return write_error;
 }
 
-void DataDirectory::WriteFile(const std::string& name, std::string_view contents) {
+void DataDirectory::PersistMarker() {
   RequireCluster();
   if (const MutexLock lock(marker_mutex_); !is_marker_durable_) {
     files_.WriteFile(FormatMarkerName(cluster_id_), kMarkerContents);
     is_marker_durable_ = true;
   }
+}
+
+void DataDirectory::WriteFile(const std::string& name, std::string_view contents) {
+  PersistMarker();
   files_.WriteFile(name, contents);
+}
+
+std::unique_ptr<FileWriter> DataDirectory::CreateWriter(const std::string& name, uint64_t size) {
+  PersistMarker();
+  return files_.CreateWriter(name, size);
 }
 
 void DataDirectory::RemoveFile(const std::string& name) {

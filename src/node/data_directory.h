@@ -32,6 +32,7 @@ class DataDirectory : public FileSystem {
   std::string TestDisk();
 
   void WriteFile(const std::string& name, std::string_view contents) override;
+  std::unique_ptr<FileWriter> CreateWriter(const std::string& name, uint64_t size) override;
   std::string ReadFile(const std::string& name, uint64_t offset, uint64_t size) override {
     return files_.ReadFile(name, offset, size);
   }
@@ -41,6 +42,7 @@ class DataDirectory : public FileSystem {
 
  private:
   void RequireCluster() const;
+  void PersistMarker();
 
   FileSystem& files_;
   // These two describe the directory as the process found it.

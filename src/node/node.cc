@@ -95,14 +95,20 @@ class ClusterNode : public Node {
     co_return (co_await CallCoordinator<pb::Offsets>(rpc::Method::kGetOffsets, request)).entries(0).offset();
   }
 
-  Task<std::vector<SourceOffset>> ExportOffsets(pb::PinRequest pin) override {
+  Task<> ExportOffsets(pb::PinRequest pin,
+                       std::function<void(const std::vector<SourceOffset>&)> handle_page) override {
     pb::OffsetsRequest request;
     request.set_snapshot(pin.snapshot());
-    const auto reply = co_await CallCoordinator<pb::Offsets>(rpc::Method::kGetOffsets, request);
-    co_await PinSnapshot(std::move(pin));
-    std::vector<SourceOffset> offsets;
-    for (const pb::Offsets::Entry& entry : reply.entries()) offsets.push_back({entry.name(), entry.offset()});
-    co_return offsets;
+    while (true) {
+      const auto reply = co_await CallCoordinator<pb::Offsets>(rpc::Method::kGetOffsets, request);
+      if (!request.has_cursor()) co_await PinSnapshot(pin);
+      std::vector<SourceOffset> offsets;
+      for (const pb::Offsets::Entry& entry : reply.entries())
+        offsets.push_back({entry.name(), entry.offset()});
+      handle_page(offsets);
+      if (!reply.has_next_cursor()) break;
+      *request.mutable_cursor() = reply.next_cursor();
+    }
   }
 
   Task<pb::SnapshotRecord> TakeSnapshot(pb::SnapshotRequest request, std::stop_token stop,
@@ -283,8 +289,9 @@ class ClusterNode : public Node {
     if (!is_observed) co_await RefreshPublication();
   }
 
-  Task<pb::SnapshotRecord> FetchRecord(pb::RecordRequest request, Duration timeout) {
-    auto record = co_await link_.Call<pb::SnapshotRecord>(rpc::Method::kGetRecord, request, {timeout});
+  Task<pb::SnapshotRecord> FetchRecord(pb::RecordRequest request, Duration timeout,
+                                       std::stop_token stop = {}) {
+    auto record = co_await link_.Call<pb::SnapshotRecord>(rpc::Method::kGetRecord, request, {timeout, stop});
     co_await ObserveSnapshot(record.snapshot());
     co_return record;
   }
@@ -295,7 +302,7 @@ class ClusterNode : public Node {
       const Duration wait =
           std::clamp<Duration>(deadline - runtime_.GetMonotonicTime(), 0s, 10 * failure_timeout_);
       request.set_timeout_ms(std::chrono::ceil<std::chrono::milliseconds>(wait).count());
-      return FetchRecord(request, wait + failure_timeout_ / 3);
+      return FetchRecord(request, wait + failure_timeout_ / 3, stop);
     });
   }
 
@@ -311,7 +318,7 @@ class ClusterNode : public Node {
                 failure_timeout_};
   rpc::StepForwarder step_forwarder_{runtime_, rpc_};
   DataDirectory directory_{environment_.file_system};
-  storage::SegmentStore store_{runtime_, directory_, rpc_};
+  storage::SegmentStore store_{runtime_, directory_, rpc_, options_.tuning};
   storage::SegmentClient segments_{runtime_, rpc_, store_, failure_timeout_};
   engine::ShardCompactor compactor_{runtime_, rpc_, segments_, row_cache_, options_.config, options_.tuning};
   engine::ShardExporter exporter_{runtime_,        segments_,

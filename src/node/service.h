@@ -124,8 +124,9 @@ class Service {
   // Returns the packed, ascending IDs of the shard's users whose lists differ from the previous snapshot's.
   virtual Task<std::string> GetChanges(uint64_t snapshot, uint32_t shard) = 0;
   virtual Task<uint64_t> GetOffset(std::string source_name) = 0;
-  // Returns the offsets of all sources as of the snapshot's cutoff, and pins the snapshot.
-  virtual Task<std::vector<SourceOffset>> ExportOffsets(pb::PinRequest pin) = 0;
+  // Passes the offsets of all sources as of the snapshot's cutoff to `handle_page`, and pins the snapshot.
+  virtual Task<> ExportOffsets(pb::PinRequest pin,
+                               std::function<void(const std::vector<SourceOffset>&)> handle_page) = 0;
   virtual Task<> PinSnapshot(pb::PinRequest request) = 0;
 
   // After `stop`, these two end their wait within a few failure timeouts, whatever request.timeout_ms() is.

@@ -31,7 +31,8 @@ pb::WriteSummary SummarizeWrite(const pb::WriteRequest& request) {
   if (request.has_source()) *summary.mutable_source() = request.source();
   summary.set_removal_count(request.expired_item_ids().size() / sizeof(uint64_t));
   summary.set_is_initial_load(request.is_initial_load());
-  for (const int64_t time_ms : CopyArray<int64_t>(request.expire_times())) {
+  for (size_t row = 0; row < request.expire_times().size() / sizeof(int64_t); ++row) {
+    const auto time_ms = LoadValue<int64_t>(request.expire_times(), row);
     if (time_ms >= 0 && (!summary.has_min_expire_time_ms() || time_ms < summary.min_expire_time_ms()))
       summary.set_min_expire_time_ms(time_ms);
   }
@@ -123,7 +124,10 @@ void WriteBatcher::StartBatches() {
 
 std::string WriteBatcher::EncodeBatch(std::vector<PendingWrite>& writes,
                                       pb::CommitBatchRequest& commit) const {
-  pb::WriteBatch batch;
+  size_t byte_count = 0;
+  for (const PendingWrite& write : writes) byte_count += write.byte_count;
+  std::string batch;
+  batch.reserve(byte_count);
   for (PendingWrite& write : writes) {
     try {
       ValidateWrite(space_, write.request);
@@ -133,9 +137,9 @@ std::string WriteBatcher::EncodeBatch(std::vector<PendingWrite>& writes,
     }
     *commit.add_writes() = SummarizeWrite(write.request);
     NormalizeExpireTimes(write.request);
-    *batch.add_requests() = std::move(write.request);
+    MoveIntoBatch(std::move(write.request), batch);
   }
-  return batch.SerializeAsString();
+  return batch;
 }
 
 Task<pb::StoredSegment> WriteBatcher::StoreBatch(std::string batch) {

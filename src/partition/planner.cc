@@ -217,12 +217,16 @@ PlannerOutput CreateOutput(const Candidate& candidate) {
 
 }  // namespace
 
-SampleSizes GetSampleSizes(Space space, uint32_t node_count) {
+SampleSizes GetSampleSizes(Space space, uint32_t node_count, uint64_t max_bytes) {
   if (node_count == 1) return {0, 0};
-  // Below this node count, only an explicit region_count gives more than one region.
-  if (node_count < 2 * kMinGroupSize) return {1024, 256};
   const size_t divisor = std::clamp(space.dimension / 64, 1U, 8U);
-  return {(node_count <= 64 ? 32'768 : 65'536) / divisor, 8192 / divisor};
+  SampleSizes sizes{(node_count <= 64 ? 32'768 : 65'536) / divisor, 8192 / divisor};
+  // Below this node count, only an explicit region_count gives more than one region.
+  if (node_count < 2 * kMinGroupSize) sizes = {1024, 256};
+  const size_t row_count = sizes.item_count + sizes.ball_count;
+  const size_t row_bytes = sizeof(uint64_t) + sizeof(float) * space.dimension + sizeof(Neighbor);
+  const size_t max_row_count = std::min(row_count, max_bytes / row_bytes);
+  return {sizes.item_count * max_row_count / row_count, sizes.ball_count * max_row_count / row_count};
 }
 
 PlannerOutput CreatePlan(const PlannerInput& input, ParallelRunner& runner) {

@@ -44,7 +44,8 @@ inline size_t GetBallCopyBytes(Space space) {
 }
 
 // Returns the sample sizes that CreatePlan can use. It accepts any smaller sample, including an empty one.
-SampleSizes GetSampleSizes(Space space, uint32_t node_count);
+// The rows of the sample take at most `max_bytes`.
+SampleSizes GetSampleSizes(Space space, uint32_t node_count, uint64_t max_bytes = UINT64_MAX);
 
 // The result depends only on the input. There are at most node_count regions, fewer than requested if the
 // sample has too few distinct items, and one if it has none. Without balls, there are about sqrt(node_count).

@@ -34,6 +34,8 @@ Tuning CreateTuning(uint64_t memory_limit_bytes, size_t thread_count) {
   // The coordinator needs about 500 bytes per segment, so these take at most an eighth of its memory.
   tuning.max_unpacked_segment_count = std::min(tuning.max_unpacked_segment_count, memory_limit_bytes / 4000);
   tuning.client_buffer_bytes = std::min(tuning.client_buffer_bytes, memory_limit_bytes / 16);
+  tuning.max_sample_bytes = memory_limit_bytes / 20;
+  tuning.change_record_memory_bytes = memory_limit_bytes / 10;
   tuning.max_export_reply_bytes = memory_limit_bytes / 16;
   tuning.speed_test_thread_count = std::min<size_t>(thread_count, CountUsableCores());
   return tuning;

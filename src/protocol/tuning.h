@@ -50,6 +50,10 @@ struct Tuning {
   uint64_t round_buffer_bytes = 128 << 20;
   // The item count, and the count of searched users, below which growth does not cause a replan.
   uint64_t min_replan_count = 1024;
+  // The bytes of the planner's sample. The coordinator holds about 2.5 times as many while it plans.
+  uint64_t max_sample_bytes = 128 << 20;
+  // The coordinator's memory for the records of KNN.CHANGES. Snapshots are delayed so that the records fit.
+  uint64_t change_record_memory_bytes = 400'000'000;
   // A small shard gets a checkpoint at least once in this many rounds. A large one may wait longer.
   uint32_t max_checkpoint_age = 1024;
   // The oldest deltas are packed into delta runs once the rounds have written about this many segments.

@@ -1,6 +1,7 @@
 #include "protocol/write_request.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <google/protobuf/wire_format_lite.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -9,7 +10,9 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "base/large_strings.h"
 #include "protocol/cluster_config.h"
+#include "protocol/metadata.pb.h"
 
 namespace snapknn {
 namespace {
@@ -40,15 +43,45 @@ size_t CountIds(std::string_view keyword, std::string_view ids) {
   return ids.size() / sizeof(uint64_t);
 }
 
-void AddDistinctIds(std::string_view keyword, std::string_view ids, absl::flat_hash_set<uint64_t>& seen_ids) {
-  const size_t row_count = CountIds(keyword, ids);
-  seen_ids.reserve(seen_ids.size() + row_count);
-  for (size_t row = 0; row < row_count; ++row) {
-    if (const auto id = LoadValue<uint64_t>(ids, row); !seen_ids.insert(id).second) {
-      throw Error(ErrorCode::kInvalid, "{} row {} (ID {}): the ID occurs twice in the request", keyword, row,
-                  id);
+struct IdList {
+  std::string_view keyword;
+  std::string_view ids;
+};
+
+// Names the first row that repeats an ID. A hash set takes up to 2.6 times the bytes of its IDs, so each pass
+// over a large request checks only one partition of them.
+void RequireDistinctIds(std::initializer_list<IdList> lists) {
+  constexpr size_t kMinIdsPerPass = 1 << 16;
+  constexpr size_t kMaxPassCount = 16;
+  size_t id_count = 0;
+  for (const auto& [keyword, ids] : lists) id_count += CountIds(keyword, ids);
+  const size_t pass_count = std::bit_floor(std::clamp<size_t>(id_count / kMinIdsPerPass, 1, kMaxPassCount));
+  std::optional<Error> error;
+  size_t end_index = id_count;  // Of the first repetition so far, in the concatenation of the lists.
+  for (size_t pass = 0; pass < pass_count; ++pass) {
+    absl::flat_hash_set<uint64_t> seen_ids;
+    seen_ids.reserve(id_count / pass_count);
+    for (size_t index = 0; const auto& [keyword, ids] : lists) {
+      for (size_t row = 0; row < ids.size() / sizeof(uint64_t) && index < end_index; ++row, ++index) {
+        const auto id = LoadValue<uint64_t>(ids, row);
+        // The set itself uses the low bits of the hash.
+        if ((absl::HashOf(id) >> 56 & (pass_count - 1)) != pass || seen_ids.insert(id).second) continue;
+        error = Error(ErrorCode::kInvalid, "{} row {} (ID {}): the ID occurs twice in the request", keyword,
+                      row, id);
+        end_index = index;
+      }
     }
   }
+  if (error) throw Error(*error);
+}
+
+// Returns the tag and the length that precede `byte_count` bytes of a field.
+std::string EncodeFieldHeader(int field_number, size_t byte_count) {
+  using google::protobuf::internal::WireFormatLite;
+  std::array<uint8_t, 16> header;
+  uint8_t* end =
+      WireFormatLite::WriteTagToArray(field_number, WireFormatLite::WIRETYPE_LENGTH_DELIMITED, header.data());
+  return {header.data(), WireFormatLite::WriteUInt64NoTagToArray(byte_count, end)};
 }
 
 void ValidateVectors(Space space, std::string_view keyword, std::string_view ids, std::string_view vectors) {
@@ -123,9 +156,44 @@ std::optional<std::string> FindInvalidExpireTime(const pb::WriteRequest& request
 
 void NormalizeExpireTimes(pb::WriteRequest& request) {
   if (!request.has_expire_times()) return;
-  std::vector<int64_t> times = CopyArray<int64_t>(request.expire_times());
-  std::ranges::replace(times, INT64_MAX, kNeverExpires);
-  request.mutable_expire_times()->assign(ViewBytes(times));
+  std::string& times = *request.mutable_expire_times();
+  for (size_t row = 0; row < times.size() / sizeof(int64_t); ++row) {
+    if (LoadValue<int64_t>(times, row) == INT64_MAX)
+      std::memcpy(&times[row * sizeof(int64_t)], &kNeverExpires, sizeof(int64_t));
+  }
+}
+
+// The fields of a message may have any order, so the large ones follow all others.
+void MoveIntoBatch(pb::WriteRequest request, std::string& batch) {
+  const size_t byte_count = request.ByteSizeLong();
+  const std::string header = EncodeFieldHeader(pb::WriteBatch::kRequestsFieldNumber, byte_count);
+  ReserveAdditionalBytes(batch, header.size() + byte_count);
+  batch += header;
+  using Request = pb::WriteRequest;
+  std::vector<std::pair<int, std::string>> large_fields;
+  for (const auto& [number, blob] : std::to_array<std::pair<int, std::string*>>({
+           {Request::kItemIdsFieldNumber, request.mutable_item_ids()},
+           {Request::kItemVectorsFieldNumber, request.mutable_item_vectors()},
+           {Request::kExpireTimesFieldNumber,
+            request.has_expire_times() ? request.mutable_expire_times() : nullptr},
+           {Request::kExpiredItemIdsFieldNumber, request.mutable_expired_item_ids()},
+           {Request::kUserIdsFieldNumber, request.mutable_user_ids()},
+           {Request::kUserVectorsFieldNumber, request.mutable_user_vectors()},
+           {Request::kDeletedUserIdsFieldNumber, request.mutable_deleted_user_ids()},
+           {Request::kExcludedUserIdsFieldNumber, request.mutable_excluded_user_ids()},
+           {Request::kExcludedItemIdsFieldNumber, request.mutable_excluded_item_ids()},
+           {Request::kUpdatedItemIdsFieldNumber, request.mutable_updated_item_ids()},
+           {Request::kUpdatedItemVectorsFieldNumber, request.mutable_updated_item_vectors()},
+       })) {
+    if (blob == nullptr || blob->size() < kLargeStringBytes) continue;
+    large_fields.emplace_back(number, std::move(*blob));
+    Request::GetReflection()->ClearField(&request, Request::GetDescriptor()->FindFieldByNumber(number));
+  }
+  request.AppendToString(&batch);
+  for (auto& [number, blob] : large_fields) {
+    batch += EncodeFieldHeader(number, blob.size());
+    MoveBytes(std::move(blob), batch);
+  }
 }
 
 size_t GetPayloadBytes(const pb::WriteRequest& request) {
@@ -143,13 +211,10 @@ void ValidateWrite(Space space, const pb::WriteRequest& request) {
     throw Error(ErrorCode::kInvalid, "REQUEST token has {} bytes, but must have 1 to {}",
                 request.token().size(), kMaxTokenBytes);
   }
-  absl::flat_hash_set<uint64_t> item_ids;
-  AddDistinctIds("ITEMS", request.item_ids(), item_ids);
-  AddDistinctIds("EXPIRE", request.expired_item_ids(), item_ids);
-  AddDistinctIds("UPDATEITEMS", request.updated_item_ids(), item_ids);
-  absl::flat_hash_set<uint64_t> user_ids;
-  AddDistinctIds("USERS", request.user_ids(), user_ids);
-  AddDistinctIds("DELUSERS", request.deleted_user_ids(), user_ids);
+  RequireDistinctIds({{"ITEMS", request.item_ids()},
+                      {"EXPIRE", request.expired_item_ids()},
+                      {"UPDATEITEMS", request.updated_item_ids()}});
+  RequireDistinctIds({{"USERS", request.user_ids()}, {"DELUSERS", request.deleted_user_ids()}});
   ValidateVectors(space, "ITEMS", request.item_ids(), request.item_vectors());
   ValidateVectors(space, "USERS", request.user_ids(), request.user_vectors());
   ValidateVectors(space, "UPDATEITEMS", request.updated_item_ids(), request.updated_item_vectors());

@@ -25,6 +25,10 @@ std::optional<std::string> FindInvalidExpireTime(const pb::WriteRequest& request
 // Replaces each expire time of 2^63-1 with kNeverExpires.
 void NormalizeExpireTimes(pb::WriteRequest& request);
 
+// Appends `request` to the serialized pb::WriteBatch in `batch`, and frees its large blobs while it copies
+// them.
+void MoveIntoBatch(pb::WriteRequest request, std::string& batch);
+
 // Returns the total size of the request's blobs.
 size_t GetPayloadBytes(const pb::WriteRequest& request);
 

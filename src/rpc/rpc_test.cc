@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/system_runtime.h"
+#include "rpc/backpressure.h"
 
 namespace snapknn::rpc {
 namespace {
@@ -37,6 +38,29 @@ TEST(RpcTest, ClosesIdleConnectionsWhenAMemberFailsReturnsOrRestarts) {
     rpc.ObservePlacement(placement);
     testing::Mock::VerifyAndClearExpectations(&transport);
   }
+}
+
+TEST(RpcTest, RequestsBeyondTheBudgetAreRepeatedUntilTheyFit) {
+  boost::asio::io_context context;
+  SystemRuntime runtime(context, 1);
+  testing::NiceMock<MockTransport> transport;
+  Rpc rpc(runtime, transport, {"self:1"}, 3s);
+  size_t running_bytes = 0;
+  std::vector<size_t> running_byte_counts;
+  ServeWithinBudget(rpc, Method::kWriteSegment, 25, [&](std::string request) -> Task<std::string> {
+    running_byte_counts.push_back(running_bytes += request.size());
+    co_await SleepFor(runtime, 1ms);
+    running_bytes -= request.size();
+    co_return request;
+  });
+  const auto send_request = [&](size_t) -> Task<> {
+    co_await CallUntilAdmitted(runtime, rpc, rpc.GetSelf(), Method::kWriteSegment, ShareBytes("0123456789"),
+                               {1h});
+  };
+  SpawnTask(runtime, [&] { return RunConcurrently(runtime, 20, send_request); });
+  context.run();
+  EXPECT_EQ(running_byte_counts.size(), 20);
+  EXPECT_THAT(running_byte_counts, testing::Each(testing::Le(30)));
 }
 
 }  // namespace

@@ -1,7 +1,5 @@
 find_package(prometheus-cpp REQUIRED)
-find_package(simdjson REQUIRED)
-add_module(server snapknn_net snapknn_protocol Boost::json OpenSSL::Crypto prometheus-cpp::core
-           simdjson::simdjson)
+add_module(server snapknn_net snapknn_protocol Boost::json OpenSSL::Crypto prometheus-cpp::core)
 
 # Each asset becomes a string literal that http_routes.cc includes.
 foreach(asset IN ITEMS dashboard.html openapi.json)

@@ -5,6 +5,7 @@
 // clients that read slowly cannot stop the lookups of others.
 #pragma once
 
+#include "base/memory_pressure.h"
 #include "server/front_end.h"
 
 namespace snapknn::server {
@@ -12,6 +13,21 @@ namespace snapknn::server {
 constexpr size_t kSmallRequestBytes = 64 << 10;
 // A connection may hold this much even while the node is at its limit.
 constexpr size_t kGuaranteedBufferBytes = 4 << 10;
+
+// Returns the memory that a running lookup holds beside its lists: an entry per user, and the attempts at
+// both copies of each user that is being read. A large lookup reads only a few slices at a time.
+inline size_t EstimateLookupStateBytes(const node::LookupRequest& request) {
+  constexpr size_t kEntryBytes = 100;
+  constexpr size_t kAttemptBytes = 300;
+  const size_t user_count = request.user_ids.size();
+  return kEntryBytes * user_count + kAttemptBytes * std::min(user_count, 4 * node::kMaxSmallLookupUsers);
+}
+
+// Returns the size by which a reply is admitted. The state of its command never makes a small reply a large
+// one.
+constexpr size_t GetMessageBytes(size_t reply_bytes, size_t state_bytes) {
+  return std::max(reply_bytes, std::min(reply_bytes + state_bytes, kSmallRequestBytes));
+}
 
 // One connection's share of FrontEnd::buffered_byte_count.
 class BufferCharge {
@@ -21,6 +37,7 @@ class BufferCharge {
   BufferCharge& operator=(const BufferCharge&) = delete;
   ~BufferCharge() { SetByteCount(0); }
 
+  size_t GetByteCount() const { return byte_count_; }
   void SetByteCount(size_t byte_count) {
     front_end_.buffered_byte_count = PredictTotal(byte_count);
     byte_count_ = std::min(byte_count, GetMaxByteCount());
@@ -39,6 +56,14 @@ class BufferCharge {
            PredictTotal(byte_count_ + added_bytes) <= (message_bytes <= kSmallRequestBytes
                                                            ? front_end_.max_buffered_bytes
                                                            : GetLargeRequestCapacity());
+  }
+
+  // Returns why such a request or reply is refused, or nothing.
+  std::optional<Error> FindShortage(size_t message_bytes, size_t added_bytes = 0) const {
+    constexpr size_t kMinMeasuredBytes = 1 << 20;
+    if (!HasRoom(message_bytes, added_bytes)) return CreateShortageError();
+    if (message_bytes >= kMinMeasuredBytes && IsMemoryNearLimit()) return CreateMemoryPressureError();
+    return std::nullopt;
   }
 
   Error CreateShortageError() const {

@@ -76,7 +76,7 @@ class BlobReader {
   // Without a FORMAT, decimal text is refused: eight digits are also a valid blob, but of another ID.
   void DecodeBlobs() {
     for (const auto& [name, type, bytes] : blobs_) {
-      if (IsText()) *bytes = ParseDecimalList(name, *bytes, type);
+      if (IsText()) *bytes = ParseDecimalList(name, std::move(*bytes), type);
       if (format_ == Format::kUnspecified && ResemblesDecimalList(*bytes, type)) {
         throw Error(ErrorCode::kInvalid,
                     "{} has {} bytes that look like decimal text ('{}'): add FORMAT TEXT if they are, or "

@@ -6,8 +6,8 @@
 #include <charconv>
 #include <cmath>
 
-#include "base/bytes.h"
-#include "base/error.h"
+#include "base/large_strings.h"
+#include "base/memory_pressure.h"
 #include "protocol/write_request.h"
 
 namespace snapknn::server {
@@ -23,12 +23,12 @@ float ParseComponent(std::string_view name, std::string_view text) {
 void AppendElement(std::string& blob, std::string_view text, BlobType type) {
   switch (type) {
     case BlobType::kIds:
-      return AppendValue(blob, ParseNumber("the ID", text));
+      return AppendToLargeString(blob, ParseNumber("the ID", text));
     case BlobType::kVectors:
-      return AppendValue(blob, ParseComponent("the component", text));
+      return AppendToLargeString(blob, ParseComponent("the component", text));
     case BlobType::kTimes:
-      return AppendValue<int64_t>(blob,
-                                  text == "-1" ? kNeverExpires : ParseNumber("the time", text, 0, INT64_MAX));
+      return AppendToLargeString<int64_t>(
+          blob, text == "-1" ? kNeverExpires : ParseNumber("the time", text, 0, INT64_MAX));
   }
 }
 
@@ -63,18 +63,21 @@ double ParseScore(std::string_view name, std::string_view text) {
               TruncateText(text));
 }
 
-std::string ParseDecimalList(std::string_view name, std::string_view text, BlobType type) {
+std::string ParseDecimalList(std::string_view name, std::string text, BlobType type) {
   std::string blob;
   if (text.empty()) return blob;
   size_t index = 0;
-  try {
-    for (absl::string_view element : absl::StrSplit(absl::string_view(text.data(), text.size()), ',')) {
-      element = absl::StripAsciiWhitespace(element);
+  PrefixReleaser releaser(text);
+  for (absl::string_view element : absl::StrSplit(text, ',')) {
+    if (releaser.ReleasePrefix(element.data() - text.data()) && IsMemoryNearLimit())
+      throw CreateMemoryPressureError();
+    element = absl::StripAsciiWhitespace(element);
+    try {
       AppendElement(blob, {element.data(), element.size()}, type);
-      ++index;
+    } catch (const Error& error) {
+      throw Error(ErrorCode::kInvalid, "{} element {} (FORMAT TEXT): {}", name, index, error.what());
     }
-  } catch (const Error& error) {
-    throw Error(ErrorCode::kInvalid, "{} element {} (FORMAT TEXT): {}", name, index, error.what());
+    ++index;
   }
   return blob;
 }

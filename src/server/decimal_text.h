@@ -22,8 +22,8 @@ double ParseScore(std::string_view name, std::string_view text);
 enum class BlobType : uint8_t { kIds, kVectors, kTimes };
 
 // Converts comma-separated numbers into a blob. A vector component is rounded to float64 and then to float32,
-// as in NumPy.
-std::string ParseDecimalList(std::string_view name, std::string_view text, BlobType type);
+// as in NumPy. A large text is freed meanwhile, and gets Error(kBusy) if the node lacks memory.
+std::string ParseDecimalList(std::string_view name, std::string text, BlobType type);
 
 // Returns whether `bytes` is not empty and has only the characters of such a list.
 bool ResemblesDecimalList(std::string_view bytes, BlobType type);

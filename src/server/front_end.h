@@ -1,6 +1,7 @@
 // What the RESP and HTTP servers of one node share.
 #pragma once
 
+#include <list>
 #include <map>
 
 #include "base/request_scheduler.h"
@@ -12,8 +13,8 @@
 namespace snapknn::server {
 
 constexpr size_t kMaxClientConnections = 10'000;
-// Past that limit, each listener still accepts this many connections, and gives each this long to receive
-// BUSY or the answer to a health check.
+// Past that limit, each listener still accepts up to this many connections, and gives each this long to
+// receive BUSY or the answer to a health check.
 constexpr size_t kMaxExcessConnections = 1'000;
 constexpr std::chrono::seconds kExcessConnectionTimeout = 2s;
 
@@ -35,8 +36,32 @@ struct TrafficCounters {
       {"CONFLICT", 0}, {"NOAUTH", 0}, {"WRONGPASS", 0}, {"NOPERM", 0},   {"ERR", 0}};
 };
 
+class ConnectionSlot;
+
+// Connections that newer ones may displace, the oldest first.
+struct ConnectionQueue {
+  std::list<ConnectionSlot*> slots;
+  size_t byte_count = 0;
+};
+
+// Only ConnectionSlot changes this state.
+struct ClientConnections {
+  std::list<ConnectionSlot*> open_slots;  // In the order of their next inspections.
+  ConnectionQueue unauthenticated;
+  ConnectionQueue excess_resp;
+  ConnectionQueue excess_http;
+  size_t state_bytes = 0;  // Excess connections are counted apart.
+  size_t kernel_bytes = 0;
+  size_t read_ahead_bytes = 0;
+  Runtime::TimerId inspection_timer = 0;
+};
+
 struct FrontEnd {
-  // A write takes several times its size on its way through a node, so a small node accepts only small ones.
+  // Returns the argument for Listener::LimitReceiveBuffers.
+  int GetReceiveBufferBytes() const {
+    return std::clamp<size_t>(max_buffered_bytes / 256, 64 << 10, 4 << 20);
+  }
+  // A node holds a whole write until it is durable, so a small node accepts only small ones.
   size_t GetMaxRequestBytes() const { return std::min(kMaxRequestBytes, 2 * max_buffered_bytes); }
   // Returns the end of an error message that states that limit.
   std::string_view ExplainRequestLimit() const {
@@ -64,8 +89,7 @@ struct FrontEnd {
   std::map<std::string, int64_t> certificate_expiry_times;
 
   size_t connection_count = 0;  // Excess connections are counted apart.
-  size_t excess_resp_connection_count = 0;
-  size_t excess_http_connection_count = 0;
+  ClientConnections connections;
   uint64_t last_connection_id = 0;
   size_t buffered_byte_count = 0;  // The sum of every BufferCharge.
   size_t running_user_count = 0;   // The users of the running lookups of all RESP connections.

@@ -57,9 +57,7 @@ Role FindRole(const Credentials& credentials, std::string_view authorization) {
   return credentials.FindRole(pair.substr(pair.find(':') + 1));
 }
 
-std::optional<HttpReply> CheckRole(const Credentials& credentials, const Header& header,
-                                   const HttpRoute& route) {
-  const Role role = FindRole(credentials, header[http::field::authorization]);
+std::optional<HttpReply> CheckRole(Role role, const HttpRoute& route) {
   if (role >= route.role) return std::nullopt;
   if (role == Role::kNone) return CreateErrorReply(401, "NOAUTH", "a valid password is required");
   return CreateErrorReply(403, "NOPERM",
@@ -88,13 +86,14 @@ std::optional<HttpReply> CheckContent(const Header& header) {
 
 std::optional<HttpReply> CheckHttpHeader(const Credentials& credentials, HttpClientInfo client,
                                          const Header& header, const HttpRoute* route) {
+  const Role role = FindRole(credentials, header[http::field::authorization]);
+  if (role != Role::kNone) client.connection.RecordAuthentication();
   if (auto refusal = CheckTarget(header, route)) return refusal;
-  if (client.is_excess && route->purpose != HttpRoute::kMonitoring) {
-    return CreateErrorReply(
-        429, "BUSY", fmt::format("the node has {} connections, which is the limit", kMaxClientConnections));
-  }
+  if (const auto& refusal = client.connection.GetRefusal();
+      refusal && route->purpose != HttpRoute::kMonitoring)
+    return CreateErrorReply(*refusal);
   if (auto refusal = CheckOrigin(credentials, client, header, *route)) return refusal;
-  if (auto refusal = CheckRole(credentials, header, *route)) return refusal;
+  if (auto refusal = CheckRole(role, *route)) return refusal;
   return CheckContent(header);
 }
 

@@ -9,10 +9,11 @@ namespace snapknn::server {
 
 struct HttpClientInfo {
   bool is_loopback;  // The client connected to a loopback address.
-  bool is_excess;    // The node was at its connection limit when the client connected.
+  ConnectionSlot& connection;
 };
 
-// Returns the refusal of a request that must not run. `route` is null for an unknown path.
+// Returns the refusal of a request that must not run, and records a valid password in client.connection.
+// `route` is null for an unknown path.
 std::optional<HttpReply> CheckHttpHeader(const Credentials& credentials, HttpClientInfo client,
                                          const boost::beast::http::request_header<>& header,
                                          const HttpRoute* route);

@@ -70,11 +70,28 @@ Task<> RunBySize(HttpCall& call, size_t byte_count, std::function<void()> job) {
   co_await RunJob(call.front_end.runtime, Pool::kStorage, std::move(job));
 }
 
-// Charges the call for a reply with up to `value_count` IDs and scores, both packed and as text.
-void ReserveReply(HttpCall& call, size_t value_count) {
+// Charges the call for a reply with up to `value_count` IDs and scores, both packed and as text, and for
+// `state_bytes`.
+void ReserveReply(HttpCall& call, size_t value_count, size_t state_bytes = 0) {
   const size_t byte_count = value_count * sizeof(uint64_t) + EstimateJsonBytes(value_count);
-  if (!call.charge.HasRoom(byte_count, byte_count)) throw call.charge.CreateShortageError();
-  call.charge.AddByteCount(byte_count);
+  if (const auto shortage =
+          call.charge.FindShortage(GetMessageBytes(byte_count, state_bytes), byte_count + state_bytes))
+    throw Error(*shortage);
+  call.charge.AddByteCount(byte_count + state_bytes);
+}
+
+// The header needs the length of the text, so each part is formatted twice.
+Task<BodyParts> SplitLookupReply(HttpCall& call, node::LookupRequest request, node::LookupReply reply) {
+  constexpr size_t kListsPerPart = 8;
+  BodyParts parts{.part_count = (reply.entries.size() + kListsPerPart - 1) / kListsPerPart};
+  parts.format_part = [request = std::move(request), reply = std::move(reply)](size_t index) {
+    return FormatJsonLookup(request, reply, index * kListsPerPart, kListsPerPart);
+  };
+  co_await RunJob(call.front_end.runtime, Pool::kStorage, [&] {
+    for (size_t index = 0; index < parts.part_count; ++index)
+      parts.byte_count += parts.format_part(index).size();
+  });
+  co_return parts;
 }
 
 Task<HttpReply> LookUpUsers(HttpCall call) {
@@ -85,12 +102,14 @@ Task<HttpReply> LookUpUsers(HttpCall call) {
                      [&] { request = ParseJsonLookup(std::move(call.argument), config); });
   request.RaiseMinSnapshot(call.status_snapshot);
   const size_t value_count = request.EstimateReplyBytes(config.k) / sizeof(uint64_t);
-  ReserveReply(call, value_count);
+  ReserveReply(call, value_count, EstimateLookupStateBytes(request));
   const Duration start_time = front_end.runtime.GetMonotonicTime();
-  const auto reply = co_await AwaitCallback<node::LookupReply>(
+  auto reply = co_await AwaitCallback<node::LookupReply>(
       front_end.runtime, [&](auto callback) { front_end.service.StartLookup(request, std::move(callback)); });
   front_end.lookup_latencies.AddLatency(front_end.runtime.GetMonotonicTime() - start_time);
   front_end.counters.CountUsers(reply);
+  if (EstimateJsonBytes(value_count) > front_end.max_buffered_bytes / 4)
+    co_return HttpReply{.parts = co_await SplitLookupReply(call, std::move(request), std::move(reply))};
   HttpReply result;
   co_await RunBySize(call, EstimateJsonBytes(value_count),
                      [&] { result.body = FormatJsonLookup(request, reply); });
@@ -151,8 +170,10 @@ Task<HttpReply> TakeSnapshot(HttpCall call) {
   pb::SnapshotRequest request;
   co_await RunBySize(call, call.argument.size(),
                      [&] { request = ParseJsonSnapshot(std::move(call.argument)); });
-  co_return CreateJsonReply(
-      ConvertToJson(co_await call.front_end.service.TakeSnapshot(request, {}, call.origin)));
+  const auto take_snapshot = [&](std::stop_token stop) {
+    return call.front_end.service.TakeSnapshot(request, std::move(stop), call.origin);
+  };
+  co_return CreateJsonReply(ConvertToJson(co_await call.connection.WaitWhileConnected(take_snapshot)));
 }
 
 Task<HttpReply> ChangeSettings(HttpCall call) {
@@ -173,7 +194,10 @@ Task<HttpReply> WaitForPosition(HttpCall call) {
   pb::RecordRequest request;
   request.set_position(ParseNumber("the position", call.argument));
   request.set_timeout_ms(kDefaultTimeoutMs);
-  co_return CreateJsonReply(ConvertToJson(co_await call.front_end.service.GetRecord(request, {})));
+  const auto get_record = [&](std::stop_token stop) {
+    return call.front_end.service.GetRecord(request, std::move(stop));
+  };
+  co_return CreateJsonReply(ConvertToJson(co_await call.connection.WaitWhileConnected(get_record)));
 }
 
 template <bool kIsItem>

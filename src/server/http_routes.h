@@ -2,18 +2,28 @@
 #pragma once
 
 #include "server/buffer_charge.h"
+#include "server/connection_slot.h"
 
 namespace snapknn::server {
+
+// A body that is too large for the node's buffers. Each part is formatted when the client has room for it.
+struct BodyParts {
+  size_t part_count = 0;
+  size_t byte_count = 0;
+  std::function<std::string(size_t)> format_part;
+};
 
 struct HttpReply {
   unsigned status = 200;
   std::string_view content_type = "application/json";
   std::string body;
   std::string_view error_code;  // Empty unless the request failed.
+  BodyParts parts;              // These follow `body`.
 };
 
 struct HttpCall {
   FrontEnd& front_end;
+  ConnectionSlot& connection;
   BufferCharge& charge;
   // The rest of the path if the route's path ends with '/', and otherwise the body.
   std::string argument;

@@ -6,9 +6,10 @@
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
 
+#include "base/large_strings.h"
+#include "net/socket_memory.h"
 #include "server/command_arguments.h"
 #include "server/http_admission.h"
-#include "server/json_reader.h"
 
 namespace snapknn::server {
 namespace {
@@ -21,7 +22,7 @@ using RequestParser = http::request_parser<http::string_body>;
 
 constexpr std::chrono::seconds kHandshakeTimeout = 10s;
 constexpr std::chrono::seconds kTransferTimeout = 120s;
-// A body is charged this many times its size, which covers the parser's index and the parsed request.
+// A body is charged this many times its size, since a vector component of one digit takes four bytes.
 constexpr size_t kBodyChargeFactor = 2;
 
 // What a connection keeps between its requests.
@@ -31,15 +32,17 @@ struct ConnectionState {
 };
 
 // Beast's serializer would take a tenth of a lookup's CPU time.
-std::string FormatHeader(const HttpReply& reply, bool keeps_alive) {
+std::string FormatHeader(const HttpReply& reply, bool keeps_alive, unsigned request_version) {
   std::string header = fmt::format(
       "HTTP/1.1 {} {}\r\nContent-Type: {}\r\nContent-Length: {}\r\n"
       "Cache-Control: no-store\r\nX-Content-Type-Options: nosniff\r\n",
       reply.status, std::string_view(http::obsolete_reason(http::int_to_status(reply.status))),
-      reply.content_type, reply.body.size());
+      reply.content_type, reply.body.size() + reply.parts.byte_count);
   if (reply.status == 429 || reply.status == 503) header += "Retry-After: 1\r\n";
   if (reply.status == 401) header += "WWW-Authenticate: Basic realm=\"snapknn\"\r\n";
   if (!keeps_alive) header += "Connection: close\r\n";
+  // Without this field, an HTTP/1.0 client waits for the connection to close.
+  if (keeps_alive && request_version == 10) header += "Connection: keep-alive\r\n";
   header += "\r\n";
   return header;
 }
@@ -61,15 +64,19 @@ Task<std::optional<HttpReply>> ReadBody(const FrontEnd& front_end, Stream& strea
     co_await http::async_write(stream, http::response<http::empty_body>(http::status::continue_, 11),
                                use_awaitable);
   }
+  // Short fields take many times their text, and the request may now wait for a long time.
+  request.clear();
   parser.body_limit(max_bytes);
-  request.body().reserve(declared_bytes + kJsonPaddingBytes);
+  request.body().reserve(declared_bytes);
   // Beast sizes each read by the buffer's capacity, which is 512 bytes at first.
   if (declared_bytes > kSmallRequestBytes || parser.chunked()) buffer.reserve(kSmallRequestBytes);
   while (!parser.is_done()) {
+    if (parser.chunked()) ReserveAdditionalBytes(request.body(), buffer.max_size());
     arrival.RecordDrain(front_end.runtime.GetMonotonicTime(), /*has_partial_request=*/true);
     arrival.RecordInput(co_await http::async_read_some(stream, buffer, parser, use_awaitable));
-    charge.SetByteCount(kBodyChargeFactor * request.body().size());
-    if (!charge.HasRoom(request.body().size())) co_return CreateErrorReply(charge.CreateShortageError());
+    charge.SetByteCount(kBodyChargeFactor * request.body().size() + buffer.capacity());
+    if (const auto shortage = charge.FindShortage(std::max(request.body().size(), buffer.size())))
+      co_return CreateErrorReply(*shortage);
   }
   if (buffer.capacity() >= kSmallRequestBytes) buffer.shrink_to_fit();
   co_return std::nullopt;
@@ -89,15 +96,25 @@ Task<HttpReply> AnswerRequest(FrontEnd& front_end, HttpClientInfo client, Stream
   const HttpRoute* route = FindHttpRoute(path);
   std::optional<HttpReply> refusal = CheckHttpHeader(front_end.credentials, client, request, route);
   if (!refusal) refusal = co_await ReadBody(front_end, stream, buffer, parser, charge, state.arrival);
-  if (refusal) co_return *std::move(refusal);
+  if (refusal) {
+    request.clear();
+    std::string().swap(request.body());
+    co_return *std::move(refusal);
+  }
   if (route->purpose == HttpRoute::kService) co_await front_end.scheduler.WaitForTime();
   std::string argument =
       route->path.ends_with('/') ? path.substr(route->path.size()) : std::move(request.body());
   const node::RequestOrigin origin = front_end.CreateOrigin(
       /*connection_id=*/0, state.arrival.GetArrivalTime(), beast::get_lowest_layer(stream).socket());
-  Result<HttpReply> reply = co_await CatchError(
-      route->run({front_end, charge, std::move(argument), std::move(query), origin, state.status_snapshot}));
-  co_return reply.IsOk() ? std::move(reply.GetValue()) : CreateErrorReply(reply.GetError());
+  Result<HttpReply> reply =
+      co_await CatchError(route->run({front_end, client.connection, charge, std::move(argument),
+                                      std::move(query), origin, state.status_snapshot}));
+  if (!reply.IsOk()) co_return CreateErrorReply(reply.GetError());
+  const size_t reply_bytes = reply.GetValue().body.size();
+  if (route->purpose == HttpRoute::kService && charge.GetByteCount() == 0 &&
+      !charge.HasRoom(std::min(reply_bytes, kSmallRequestBytes), reply_bytes))
+    co_return CreateErrorReply(charge.CreateShortageError());
+  co_return std::move(reply.GetValue());
 }
 
 // Returns the reply to a request that cannot be parsed. Rethrows `failure` if the connection is lost.
@@ -125,15 +142,15 @@ Task<> ServeRequests(FrontEnd& front_end, HttpClientInfo client, Stream& stream)
     RequestParser parser;
     BufferCharge charge(front_end);
     HttpReply reply;
-    tcp.expires_after(client.is_excess ? kExcessConnectionTimeout : kTransferTimeout);
+    tcp.expires_after(client.connection.IsExcess() ? kExcessConnectionTimeout : kTransferTimeout);
     try {
       reply = co_await AnswerRequest(front_end, client, stream, buffer, parser, charge, state);
     } catch (const boost::system::system_error& failure) {
       reply = DescribeParseFailure(front_end, failure);
     }
-    charge.SetByteCount(reply.body.size());
+    if (reply.parts.part_count == 0) charge.SetByteCount(reply.body.size());
     if (!reply.error_code.empty()) front_end.counters.CountError(reply.error_code);
-    keeps_alive = parser.is_done() && parser.get().keep_alive() && !client.is_excess;
+    keeps_alive = parser.is_done() && parser.keep_alive() && !client.connection.IsExcess();
     // A pipelined request has waited behind this one.
     const size_t waiting_bytes = buffer.size() + net::CountUnreadBytes(tcp.socket());
     const Duration now = front_end.runtime.GetMonotonicTime();
@@ -144,26 +161,31 @@ Task<> ServeRequests(FrontEnd& front_end, HttpClientInfo client, Stream& stream)
     }
     keeps_alive &= !state.arrival.IsPermanentlyStale();
     tcp.expires_after(kTransferTimeout);
-    const std::string header = FormatHeader(reply, keeps_alive);
+    const std::string header = FormatHeader(reply, keeps_alive, parser.get().version());
     if (parser.get().method() == http::verb::head) reply.body.clear();
     const std::array<boost::asio::const_buffer, 2> response{boost::asio::buffer(header),
                                                             boost::asio::buffer(reply.body)};
     co_await boost::asio::async_write(stream, response, use_awaitable);
+    for (size_t index = 0; index < reply.parts.part_count; ++index) {
+      const std::string part = reply.parts.format_part(index);
+      co_await boost::asio::async_write(stream, boost::asio::buffer(part), use_awaitable);
+    }
   }
   // Closing with unread input would reset the connection and lose the reply.
   tcp.socket().shutdown(net::TcpSocket::shutdown_send);
   tcp.expires_after(2s);
-  buffer.clear();
-  while (true) co_await tcp.async_read_some(buffer.prepare(kSmallRequestBytes), use_awaitable);
+  static std::array<char, kSmallRequestBytes> discarded_input;
+  while (true) co_await tcp.async_read_some(boost::asio::buffer(discarded_input), use_awaitable);
 }
 
-Task<> ServeClient(FrontEnd& front_end, bool is_excess, beast::tcp_stream& tcp) {
+Task<> ServeClient(FrontEnd& front_end, ConnectionSlot& connection, beast::tcp_stream& tcp) {
+  net::LimitUnsentBytes(tcp.socket());
   tcp.socket().set_option(boost::asio::ip::tcp::no_delay(true));
-  const HttpClientInfo client{tcp.socket().local_endpoint().address().is_loopback(), is_excess};
+  const HttpClientInfo client{tcp.socket().local_endpoint().address().is_loopback(), connection};
   if (front_end.tls == nullptr) co_return co_await ServeRequests(front_end, client, tcp);
   // Beast's ssl_stream writes nothing of a body above 16 KiB that follows a header in one buffer sequence.
   boost::asio::ssl::stream<beast::tcp_stream&> stream(tcp, *front_end.tls);
-  tcp.expires_after(is_excess ? kExcessConnectionTimeout : kHandshakeTimeout);
+  tcp.expires_after(connection.IsExcess() ? kExcessConnectionTimeout : kHandshakeTimeout);
   co_await stream.async_handshake(boost::asio::ssl::stream_base::server, use_awaitable);
   co_await ServeRequests(front_end, client, stream);
 }
@@ -171,18 +193,16 @@ Task<> ServeClient(FrontEnd& front_end, bool is_excess, beast::tcp_stream& tcp) 
 }  // namespace
 
 void AcceptHttpClient(FrontEnd& front_end, net::TcpSocket socket) {
-  const bool is_excess = front_end.connection_count >= kMaxClientConnections;
-  size_t& count = is_excess ? front_end.excess_http_connection_count : front_end.connection_count;
-  if (is_excess && count >= kMaxExcessConnections) return;
-  ++count;
   const auto tcp = std::make_shared<beast::tcp_stream>(std::move(socket));
-  SpawnTask(front_end.runtime, [&front_end, &count, is_excess, tcp]() -> Task<> {
+  SpawnTask(front_end.runtime, [&front_end, tcp]() -> Task<> {
+    ConnectionSlot connection(
+        front_end, ConnectionSlot::Protocol::kHttp, [&]() -> net::TcpSocket& { return tcp->socket(); },
+        [&] { tcp->close(); });
     try {
-      co_await ServeClient(front_end, is_excess, *tcp);
+      co_await ServeClient(front_end, connection, *tcp);
     } catch (const boost::system::system_error&) {
       tcp->close();  // The client has left or timed out.
     }
-    --count;
   });
 }
 

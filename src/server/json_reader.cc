@@ -1,6 +1,5 @@
 #include "server/json_reader.h"
 
-#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -15,16 +14,9 @@
 namespace snapknn::server {
 namespace {
 
-namespace ondemand = simdjson::ondemand;
-
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 constexpr std::string_view kGzipMagic = "\x1F\x8B";
 constexpr size_t kMaxFieldCount = 16;
-
-std::string_view StripTrailingSpaces(std::string_view token) {
-  while (!token.empty() && absl::ascii_isspace(token.back())) token.remove_suffix(1);
-  return token;
-}
 
 std::string JoinNames(std::initializer_list<JsonField> fields) {
   std::vector<std::string_view> names;
@@ -36,32 +28,28 @@ std::string JoinNames(std::initializer_list<JsonField> fields) {
   throw Error(ErrorCode::kInvalid, "the body is not JSON: {}", cause);
 }
 
-// Returns the nearest float64 value, or NaN if `value` is not a number.
-double ConvertNumber(ondemand::value value) {
-  // The faster get_double of simdjson 3.0 misreads a number below 1 that has over 19 significant digits.
-  constexpr size_t kMaxSafeBytes = 21;
-  const std::string_view token = value.raw_json_token();
-  if (token.size() > kMaxSafeBytes) return ConvertToDouble(StripTrailingSpaces(token));
-  double number = 0;
-  return value.get_double().get(number) == simdjson::SUCCESS ? number : NAN;
-}
-
-std::string DescribeLocation(std::string_view body, ondemand::document& document) {
-  constexpr size_t kQuotedBytes = 24;
-  const char* location = nullptr;
-  const bool is_inside = document.current_location().get(location) == simdjson::SUCCESS;
-  const size_t offset = is_inside ? location - body.data() : body.size();
-  const size_t quoted_size = std::min(offset, kQuotedBytes);
-  return fmt::format("near byte {}, after '{}'", offset, body.substr(offset - quoted_size, quoted_size));
-}
-
 }  // namespace
 
 std::string_view JsonValue::GetToken() {
-  const std::string_view token = StripTrailingSpaces(value_.raw_json_token());
+  const std::string_view token = scanner_.PeekToken();
   if (token.empty() || token[0] == ',' || token[0] == ':' || token[0] == ']' || token[0] == '}')
-    throw simdjson::simdjson_error(simdjson::TAPE_ERROR);
+    throw JsonScanner::SyntaxError();
   return token;
+}
+
+std::string_view JsonValue::TakeToken() {
+  const std::string_view token = GetToken();
+  scanner_.SkipToken();
+  return token;
+}
+
+void JsonValue::ReadElements(char closing_bracket, absl::FunctionRef<void()> read_element) {
+  scanner_.SkipToken();
+  if (scanner_.AcceptToken(closing_bracket)) return;
+  do {
+    read_element();
+  } while (scanner_.AcceptToken(','));
+  scanner_.RequireToken(closing_bracket);
 }
 
 void JsonValue::RejectValue(std::string_view expected) {
@@ -73,8 +61,9 @@ void JsonValue::RejectValue(std::string_view expected) {
 void JsonValue::ReadObject(std::initializer_list<JsonField> fields) {
   if (GetToken() != "{") RejectValue("an object");
   std::bitset<kMaxFieldCount> is_seen;
-  for (ondemand::field member : value_.get_object()) {
-    const std::string_view key = member.unescaped_key();
+  ReadElements('}', [&] {
+    const std::string key = DecodeJsonString(TakeToken());
+    scanner_.RequireToken(':');
     const JsonField* field = std::ranges::find(fields, key, &JsonField::name);
     if (field == fields.end()) {
       throw Error(ErrorCode::kInvalid, "{} has the field '{}', but takes only {}", name_, TruncateText(key),
@@ -83,9 +72,10 @@ void JsonValue::ReadObject(std::initializer_list<JsonField> fields) {
     if (is_seen.test(field - fields.begin()))
       throw Error(ErrorCode::kInvalid, "{} has the field '{}' twice", name_, key);
     is_seen.set(field - fields.begin());
-    JsonValue value(field->name, member.value());
-    if (field->presence == JsonField::kRequired || value.GetToken() != "null") field->read(value);
-  }
+    JsonValue value(field->name, scanner_);
+    field->presence == JsonField::kRequired || value.GetToken() != "null" ? field->read(value)
+                                                                          : scanner_.SkipToken();
+  });
   for (const JsonField& field : fields) {
     if (field.presence == JsonField::kRequired && !is_seen.test(&field - fields.begin()))
       throw Error(ErrorCode::kInvalid, "{} has no field '{}'", name_, field.name);
@@ -95,19 +85,20 @@ void JsonValue::ReadObject(std::initializer_list<JsonField> fields) {
 void JsonValue::ReadRows(absl::FunctionRef<void(JsonValue)> read_row) {
   if (GetToken() != "[") RejectValue("an array");
   size_t index = 0;
-  try {
-    for (ondemand::value row : value_.get_array()) {
-      read_row({"the value", row});
-      ++index;
+  ReadElements(']', [&] {
+    try {
+      read_row({"the value", scanner_});
+    } catch (const Error& error) {
+      throw Error(ErrorCode::kInvalid, "{} row {}: {}", name_, index, error.what());
     }
-  } catch (const Error& error) {
-    throw Error(ErrorCode::kInvalid, "{} row {}: {}", name_, index, error.what());
-  }
+    ++index;
+    scanner_.ReleaseSkippedText();
+  });
 }
 
 uint64_t JsonValue::ReadInteger(uint64_t minimum, uint64_t maximum) {
-  const std::string_view token = GetToken();
-  return ParseNumber(name_, token.starts_with('"') ? value_.get_string().value() : token, minimum, maximum);
+  if (GetToken().starts_with('"')) return ParseNumber(name_, ReadString(), minimum, maximum);
+  return ParseNumber(name_, TakeToken(), minimum, maximum);
 }
 
 int64_t JsonValue::ReadTime(int64_t minimum, int64_t maximum) {
@@ -117,34 +108,37 @@ int64_t JsonValue::ReadTime(int64_t minimum, int64_t maximum) {
   const double time = ConvertToDouble(token);
   if (time != std::trunc(time) || time < minimum || time >= 0x1p53)
     RejectValue("a whole number of Unix milliseconds");
+  scanner_.SkipToken();
   return static_cast<int64_t>(time);
 }
 
-double JsonValue::ReadScore() { return ParseScore(name_, GetToken()); }
+double JsonValue::ReadScore() { return ParseScore(name_, TakeToken()); }
 
 bool JsonValue::ReadBoolean() {
   const std::string_view token = GetToken();
   if (token != "true" && token != "false") RejectValue("true or false");
-  return token == "true";
+  return TakeToken() == "true";
 }
 
 std::string JsonValue::ReadString() {
   if (!GetToken().starts_with('"')) RejectValue("a string");
-  return std::string(value_.get_string().value());
+  return DecodeJsonString(TakeToken());
 }
 
 void JsonValue::ReadVector(uint32_t dimension, std::string& vectors) {
   if (GetToken() != "[") RejectValue("an array of numbers");
   const size_t offset = vectors.size();
+  ReserveAdditionalBytes(vectors, dimension * sizeof(float));
   vectors.resize(offset + dimension * sizeof(float));
   size_t count = 0;
-  for (ondemand::value element : value_.get_array()) {
-    const auto component = static_cast<float>(ConvertNumber(element));
+  ReadElements(']', [&] {
+    const auto component = static_cast<float>(DecodeJsonNumber(GetToken()));
     if (!std::isfinite(component))
-      JsonValue(fmt::format("{}[{}]", name_, count), element).RejectValue("a finite float32 value");
+      JsonValue(fmt::format("{}[{}]", name_, count), scanner_).RejectValue("a finite float32 value");
     if (count < dimension) std::memcpy(&vectors[offset + count * sizeof(float)], &component, sizeof(float));
     ++count;
-  }
+    scanner_.SkipToken();
+  });
   if (count != dimension)
     throw Error(ErrorCode::kInvalid, "{} has {} values, but the dimension is {}", name_, count, dimension);
 }
@@ -154,25 +148,20 @@ void ReadJsonBody(std::string body, std::initializer_list<JsonField> fields) {
   // Spaces keep the byte offsets of the remaining text.
   if (body.starts_with(kByteOrderMark)) std::fill_n(body.begin(), kByteOrderMark.size(), ' ');
   if (body.empty()) body = "{}";
-  const size_t size = body.size();
-  body.resize(size + kJsonPaddingBytes);
-  const std::string_view text(body.data(), size);
-
-  ondemand::parser parser;
-  ondemand::document document;
-  if (const simdjson::error_code error = parser.iterate(text, body.size()).get(document))
-    RejectSyntax(simdjson::error_message(error));
-  if (text[text.find_first_not_of(" \t\r\n")] != '{')
-    throw Error(ErrorCode::kInvalid, "the body must be an object, but starts with '{}'", TruncateText(text));
-  if (text[text.find_last_not_of(" \t\r\n")] != '}')
-    RejectSyntax(fmt::format("it ends at byte {} without closing its object", size));
+  const size_t start = body.find_first_not_of(" \t\r\n");
+  if (start == std::string::npos) RejectSyntax("it has only white space");
+  if (body[start] != '{')
+    throw Error(ErrorCode::kInvalid, "the body must be an object, but starts with '{}'", TruncateText(body));
+  if (body[body.find_last_not_of(" \t\r\n")] != '}')
+    RejectSyntax(fmt::format("it ends at byte {} without closing its object", body.size()));
+  JsonScanner scanner(body);
   try {
-    JsonValue("the body", document.get_value()).ReadObject(fields);
-  } catch (const simdjson::simdjson_error&) {
-    RejectSyntax("there is a syntax error " + DescribeLocation(text, document));
+    JsonValue("the body", scanner).ReadObject(fields);
+    if (!scanner.PeekToken().empty())
+      RejectSyntax("more text follows its object " + scanner.DescribeLocation());
+  } catch (const JsonScanner::SyntaxError&) {
+    RejectSyntax("there is a syntax error " + scanner.DescribeLocation());
   }
-  if (document.current_location().error() == simdjson::SUCCESS)
-    RejectSyntax("more text follows its object " + DescribeLocation(text, document));
 }
 
 }  // namespace snapknn::server

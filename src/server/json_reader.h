@@ -1,21 +1,23 @@
 // Reads the JSON body of a request in one pass, without building a tree. Every function throws
-// Error(kInvalid), whose message names the field and the row, or the byte offset of a syntax error.
+// Error(kInvalid), whose message names the field and the row, or the byte offset of a syntax error. A large
+// body may also get Error(kBusy).
 #pragma once
 
 #include <absl/functional/function_ref.h>
-#include <simdjson.h>
 
 #include <string>
 #include <string_view>
+
+#include "server/json_scanner.h"
 
 namespace snapknn::server {
 
 struct JsonField;
 
-// A value can be read once, and only inside the callback that received it.
+// A value must be read once, inside the callback that received it.
 class JsonValue {
  public:
-  JsonValue(std::string_view name, simdjson::ondemand::value value) : name_(name), value_(value) {}
+  JsonValue(std::string_view name, JsonScanner& scanner) : name_(name), scanner_(scanner) {}
 
   // An unknown or repeated field is an error, since ignoring it would lose the caller's data.
   void ReadObject(std::initializer_list<JsonField> fields);
@@ -33,10 +35,13 @@ class JsonValue {
  private:
   // Returns the text of a scalar, or the opening bracket of an array or object.
   std::string_view GetToken();
+  std::string_view TakeToken();
   [[noreturn]] void RejectValue(std::string_view expected);
+  // Calls `read_element` for each element of an array or object, and skips its punctuation.
+  void ReadElements(char closing_bracket, absl::FunctionRef<void()> read_element);
 
   std::string_view name_;
-  simdjson::ondemand::value value_;
+  JsonScanner& scanner_;
 };
 
 // `read` is called if the object has the field and its value is not null.
@@ -47,9 +52,6 @@ struct JsonField {
   absl::FunctionRef<void(JsonValue)> read;
   Presence presence = kOptional;
 };
-
-// The parser reads this far past the end of a body. A body with this much spare capacity is not copied.
-constexpr size_t kJsonPaddingBytes = simdjson::SIMDJSON_PADDING;
 
 // Reads `body` as one object. An empty body stands for an empty object.
 void ReadJsonBody(std::string body, std::initializer_list<JsonField> fields);

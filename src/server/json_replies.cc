@@ -3,6 +3,7 @@
 #include <fmt/compile.h>
 
 #include <boost/json/serialize.hpp>
+#include <span>
 
 #include "base/bytes.h"
 
@@ -42,23 +43,27 @@ void OpenReply(fmt::memory_buffer& text, const node::LookupReply& reply) {
 
 }  // namespace
 
-std::string FormatJsonLookup(const node::LookupRequest& request, const node::LookupReply& reply) {
+std::string FormatJsonLookup(const node::LookupRequest& request, const node::LookupReply& reply,
+                             size_t first_index, size_t list_count) {
+  const size_t end_index = std::min(first_index + list_count, reply.entries.size());
   fmt::memory_buffer text;
-  OpenReply(text, reply);
-  text.append(R"("lists":[)"sv);
+  if (first_index == 0) {
+    OpenReply(text, reply);
+    text.append(R"("lists":[)"sv);
+  }
   // Each list passes through `text`, so that the whole reply is allocated once and never copied.
   size_t value_count = 4;
-  for (const node::LookupEntry& entry : reply.entries)
+  for (const node::LookupEntry& entry : std::span(reply.entries).first(end_index).subspan(first_index))
     value_count += 3 + (entry.ids.size() + entry.scores.size()) / sizeof(uint64_t);
   std::string body;
   body.reserve(EstimateJsonBytes(value_count));
-  for (size_t index = 0; index < reply.entries.size(); ++index) {
+  for (size_t index = first_index; index < end_index; ++index) {
     if (index > 0) text.push_back(',');
     AppendList(text, request.user_ids[index], reply.entries[index], request.with_scores);
     body.append(text.data(), text.size());
     text.clear();
   }
-  body += "]}";
+  if (end_index == reply.entries.size()) body += "]}";
   return body;
 }
 

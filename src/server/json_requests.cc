@@ -11,7 +11,20 @@ namespace {
 using enum JsonField::Presence;
 
 void ReadIds(JsonValue array, std::string* ids) {
-  array.ReadRows([&](JsonValue id) { AppendValue(*ids, id.ReadInteger()); });
+  array.ReadRows([&](JsonValue id) { AppendToLargeString(*ids, id.ReadInteger()); });
+}
+
+// Only counts the IDs beyond `max_count`, which would take up to four times their text.
+std::string ReadLimitedIds(JsonValue array, std::string_view keyword, size_t max_count) {
+  std::string ids;
+  size_t count = 0;
+  array.ReadRows([&](JsonValue value) {
+    const uint64_t id = value.ReadInteger();
+    if (++count <= max_count) AppendValue(ids, id);
+  });
+  if (count > max_count)
+    throw Error(ErrorCode::kInvalid, "{} has {} IDs, but the limit is {}", keyword, count, max_count);
+  return ids;
 }
 
 // Reads an object with an ID, a vector and `other_fields`.
@@ -26,7 +39,7 @@ void ReadRow(JsonValue row, uint32_t dimension, std::string* ids, std::string* v
     if (!id) throw;
     throw Error(ErrorCode::kInvalid, "{} (ID {})", error.what(), *id);
   }
-  AppendValue(*ids, *id);
+  AppendToLargeString(*ids, *id);
 }
 
 void ReadRows(JsonValue array, uint32_t dimension, std::string* ids, std::string* vectors) {
@@ -42,7 +55,7 @@ void ReadItems(JsonValue array, const ClusterConfig& config, pb::WriteRequest& r
             JsonField{"expire_time_ms",
                       [&](JsonValue value) { time = value.ReadTime(kNeverExpires, INT64_MAX); }});
     timed_count += time.has_value();
-    AppendValue(times, time.value_or(kNeverExpires));
+    AppendToLargeString(times, time.value_or(kNeverExpires));
   });
   const size_t item_count = times.size() / sizeof(int64_t);
   if (timed_count > 0 && timed_count < item_count && config.window.count() > 0) {
@@ -54,8 +67,9 @@ void ReadItems(JsonValue array, const ClusterConfig& config, pb::WriteRequest& r
 
 void ReadExclusions(JsonValue array, std::string* user_ids, std::string* item_ids) {
   array.ReadRows([&](JsonValue row) {
-    row.ReadObject({{"user", [&](JsonValue id) { AppendValue(*user_ids, id.ReadInteger()); }, kRequired},
-                    {"item", [&](JsonValue id) { AppendValue(*item_ids, id.ReadInteger()); }, kRequired}});
+    row.ReadObject(
+        {{"user", [&](JsonValue id) { AppendToLargeString(*user_ids, id.ReadInteger()); }, kRequired},
+         {"item", [&](JsonValue id) { AppendToLargeString(*item_ids, id.ReadInteger()); }, kRequired}});
   });
 }
 
@@ -114,7 +128,7 @@ node::LookupRequest ParseJsonLookup(std::string body, const ClusterConfig& confi
   };
   ReadJsonBody(std::move(body),
                {
-                   {"users", [&](JsonValue array) { ReadIds(array, &ids); }},
+                   {"users", [&](JsonValue array) { ids = ReadLimitedIds(array, "USERS", kMaxLookupUsers); }},
                    {"count", [&](JsonValue value) { request.count = value.ReadInteger(1, config.k); }},
                    {"with_scores", [&](JsonValue value) { request.with_scores = value.ReadBoolean(); }},
                    {"min_snapshot", [&](JsonValue value) { read_snapshot(value, kMinSnapshot); }},
@@ -145,7 +159,10 @@ node::SearchRequest ParseJsonSearch(std::string body, const ClusterConfig& confi
           {"with_scores", [&](JsonValue value) { request.with_scores = value.ReadBoolean(); }},
           {"min_snapshot", [&](JsonValue value) { request.min_snapshot = value.ReadInteger(); }},
           {"after", [&](JsonValue object) { ReadCursor(object, request.after.emplace()); }},
-          {"exclude", [&](JsonValue array) { ReadIds(array, &request.excluded_ids); }},
+          {"exclude",
+           [&](JsonValue array) {
+             request.excluded_ids = ReadLimitedIds(array, "EXCLUDE", node::kMaxSearchExclusions);
+           }},
       });
   if (subject_count != 1)
     throw Error(ErrorCode::kInvalid, "the body has {} of vector, user and item, but needs one",

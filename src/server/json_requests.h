@@ -1,4 +1,5 @@
-// Turns the bodies of HTTP requests into requests. Every function throws Error(kInvalid).
+// Turns the bodies of HTTP requests into requests. Every function throws Error(kInvalid), and
+// Error(kBusy) if the node lacks the memory for a large body.
 #pragma once
 
 #include <string>

@@ -11,6 +11,8 @@ namespace {
 // The sizes of these replies are unknown until they have been computed.
 constexpr size_t kExpectedChangesBytes = kSmallRequestBytes;
 constexpr size_t kExpectedExportBytes = 1 << 20;
+// A larger lookup reply is encoded only as the client reads it, since text takes up to four times its lists.
+constexpr size_t kMaxEncodedLookupBytes = 256 << 10;
 
 uint64_t ParseOnlyId(std::string_view command, Arguments arguments) {
   if (arguments.size() != 1)
@@ -20,12 +22,15 @@ uint64_t ParseOnlyId(std::string_view command, Arguments arguments) {
 
 void WriteRecord(RespWriter& writer, const google::protobuf::Message& record) { writer.WriteRecord(record); }
 
-void WriteOffsets(RespWriter& writer, const std::vector<node::SourceOffset>& offsets) {
-  writer.BeginArray(2 * offsets.size());
+std::string EncodeOffsets(const std::vector<node::SourceOffset>& offsets) {
+  std::string bytes;
+  RespWriter writer(bytes, /*is_resp3=*/false);
   for (const auto& [name, offset] : offsets) {
     writer.WriteBulk(name);
     writer.WriteInteger(static_cast<int64_t>(offset));
   }
+  bytes.shrink_to_fit();
+  return bytes;
 }
 
 }  // namespace
@@ -51,11 +56,14 @@ void RespConnection::RunGet(Arguments arguments) {
   request.receive_time = input_time_;
   // A large lookup chooses its snapshot late, so a later lookup beside it could read an older one.
   const bool runs_alone = request.IsLarge() && request.mode != node::LookupRequest::Mode::kExactSnapshot;
-  const Kind kind = runs_alone ? Kind::kExclusive : static_cast<Kind>(request.mode);
-  StartInOrder(kind, [this, k, format, request = std::move(request)]() mutable {
+  const size_t reply_bytes = format.EstimateEncodedBytes(request.EstimateReplyBytes(k));
+  const size_t state_bytes = EstimateLookupStateBytes(request);
+  // The connection's earlier replies may free the memory that this one needs.
+  const bool has_room = charge_.HasRoom(GetMessageBytes(reply_bytes, state_bytes), reply_bytes + state_bytes);
+  const Kind kind = runs_alone || !has_room ? Kind::kExclusive : static_cast<Kind>(request.mode);
+  StartInOrder(kind, [this, reply_bytes, state_bytes, format, request = std::move(request)]() mutable {
     request.RaiseMinSnapshot(status_snapshot_);
-    const std::optional<uint64_t> number =
-        ReserveReply(format.EstimateEncodedBytes(request.EstimateReplyBytes(k)));
+    const std::optional<uint64_t> number = ReserveReply(reply_bytes, state_bytes);
     if (!number) return;
     replies_.back().format = format;
     replies_.back().receive_time = *request.receive_time;
@@ -79,12 +87,17 @@ void RespConnection::CompleteLookup(uint64_t number, Result<node::LookupReply>& 
   if (answered_lookups_.empty() || answered_lookups_.back().first != reply.receive_time)
     answered_lookups_.emplace_back(reply.receive_time, 0);
   ++answered_lookups_.back().second;
-  CompleteReply(number, [&](RespWriter& writer) {
-    if (!result.IsOk()) return writer.WriteError(result.GetError());
-    front_end_.counters.CountUsers(result.GetValue());
-    if (reply.byte_count > kSmallRequestBytes) writer.ReserveBytes(reply.byte_count);
-    writer.WriteLookup(result.GetValue(), reply.format);
-  });
+  if (!result.IsOk())
+    return CompleteReply(number, [&](RespWriter& writer) { writer.WriteError(result.GetError()); });
+  front_end_.counters.CountUsers(result.GetValue());
+  if (reply.byte_count <= kMaxEncodedLookupBytes)
+    return CompleteReply(number,
+                         [&](RespWriter& writer) { writer.WriteLookup(result.GetValue(), reply.format); });
+  auto write_part = [lists = std::move(result.GetValue()), format = reply.format,
+                     part_index = size_t{0}](RespWriter& writer) mutable {
+    return writer.WriteLookupPart(lists, format, part_index++);
+  };
+  CompleteReplyInParts(number, std::move(write_part));
 }
 
 void RespConnection::RunSearch(Arguments arguments) {
@@ -144,15 +157,19 @@ void RespConnection::RunWrite(Arguments arguments) {
 void RespConnection::RunSnapshot(Arguments arguments) {
   RunExclusively(
       [this, request = ParseSnapshot(arguments), origin = CreateOrigin()](node::Service& service) {
-        return service.TakeSnapshot(request, closed_.get_token(), origin);
+        return slot_.WaitWhileConnected(
+            [&](std::stop_token stop) { return service.TakeSnapshot(request, std::move(stop), origin); });
       },
       WriteRecord);
 }
 
 void RespConnection::RunRecord(Arguments arguments) {
-  RunExclusively([this, request = ParseInfo(arguments)](
-                     node::Service& service) { return service.GetRecord(request, closed_.get_token()); },
-                 WriteRecord);
+  RunExclusively(
+      [this, request = ParseInfo(arguments)](node::Service& service) {
+        return slot_.WaitWhileConnected(
+            [&](std::stop_token stop) { return service.GetRecord(request, std::move(stop)); });
+      },
+      WriteRecord);
 }
 
 void RespConnection::RunExport(Arguments arguments) {
@@ -163,10 +180,7 @@ void RespConnection::RunExport(Arguments arguments) {
     };
     RunCall(Kind::kExclusive, kExpectedExportBytes, export_shard, WriteRecord);
   } else if (parsed.is_for_offsets) {
-    const auto export_offsets = [pin = parsed.pin](node::Service& service) {
-      return service.ExportOffsets(pin);
-    };
-    RunCall(Kind::kExclusive, kExpectedExportBytes, export_offsets, WriteOffsets);
+    StartInOrder(Kind::kExclusive, [this, pin = parsed.pin] { ExportOffsets(pin); });
   } else {
     const auto pin_snapshot = [pin = parsed.pin](node::Service& service) -> Task<bool> {
       co_await service.PinSnapshot(pin);
@@ -174,6 +188,31 @@ void RespConnection::RunExport(Arguments arguments) {
     };
     RunExclusively(pin_snapshot, [](RespWriter& writer, bool) { writer.WriteStatus("OK"); });
   }
+}
+
+// The reply starts with its length, so the encoded pages wait for the last one.
+void RespConnection::ExportOffsets(const pb::PinRequest& pin) {
+  const std::optional<uint64_t> number = ReserveReply(kExpectedExportBytes);
+  if (!number) return;
+  SpawnTask(front_end_.runtime, [this, self = GetSelf(), number = *number, pin]() -> Task<> {
+    std::deque<std::string> pages;
+    size_t source_count = 0;
+    size_t byte_count = 0;
+    const auto add_page = [&](const std::vector<node::SourceOffset>& offsets) {
+      source_count += offsets.size();
+      byte_count += pages.emplace_back(EncodeOffsets(offsets)).size();
+      if (!ExtendReservation(replies_[number - first_reply_number_], byte_count))
+        throw charge_.CreateShortageError();
+    };
+    if (const auto error = co_await CatchError(front_end_.service.ExportOffsets(pin, add_page)))
+      co_return CompleteReply(number, [&](RespWriter& writer) { writer.WriteError(*error); });
+    RespWriter(pages.emplace_front(), is_resp3_).BeginArray(2 * source_count);
+    CompleteReplyInParts(number, [pages = std::move(pages)](RespWriter& writer) mutable {
+      writer.WriteEncodedBytes(pages.front());
+      pages.pop_front();
+      return !pages.empty();
+    });
+  });
 }
 
 void RespConnection::RunStatus(Arguments arguments) {

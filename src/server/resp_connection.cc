@@ -1,5 +1,7 @@
 #include "server/resp_connection.h"
 
+#include "net/socket_memory.h"
+
 namespace snapknn::server {
 namespace {
 
@@ -11,10 +13,14 @@ constexpr size_t kReplyOverheadBytes = 256;  // Covers a PendingReply and the te
 constexpr size_t kPipelineShareDivisor = 16;
 constexpr size_t kMaxOutputBytes = 4 << 20;
 constexpr size_t kReadAheadBytes = 64 << 20;
+// If neither side has read for this long while both have output, each waits for the other.
+constexpr Duration kDeadlockTimeout = 2s;
 // The margins cover keywords and the token, so that Service names the exact limit.
 constexpr size_t kArgumentCountMargin = 64;
 constexpr size_t kByteCountMargin = 4096;
 constexpr RespParser::Limits kAnonymousLimits{16, 16 << 10};
+
+bool EndsTransaction(std::string_view name) { return IsKeyword(name, "EXEC") || IsKeyword(name, "DISCARD"); }
 
 void RequireArgumentCount(std::string_view command, Arguments arguments, size_t minimum, size_t maximum) {
   if (arguments.size() < minimum || arguments.size() > maximum) {
@@ -27,14 +33,11 @@ void RequireArgumentCount(std::string_view command, Arguments arguments, size_t 
 
 void RespConnection::AcceptClient(FrontEnd& front_end, net::TcpSocket socket) {
   net::SetKeepAlive(socket, 60s);
+  net::LimitUnsentBytes(socket);
   const auto connection =
       std::make_shared<RespConnection>(front_end, front_end.arrival_clock.GetBacklogArrivalTime(socket));
-  ++connection->GetConnectionCounter();
-  if (connection->is_excess_) {
-    if (front_end.excess_resp_connection_count > kMaxExcessConnections)
-      return connection->Close("too many connections");
-    connection->ReplyError(
-        fmt::format("BUSY the node has {} connections, which is the limit", kMaxClientConnections));
+  if (const std::optional<Error>& refusal = connection->slot_.GetRefusal()) {
+    connection->ReplyError(*refusal);
     connection->CloseAfterReplies();
   }
   connection->StartStallTimer();
@@ -42,10 +45,14 @@ void RespConnection::AcceptClient(FrontEnd& front_end, net::TcpSocket socket) {
 }
 
 void RespConnection::HandleClose(std::string_view) {
-  --GetConnectionCounter();
   front_end_.runtime.CancelTimer(stall_timer_);
   if (running_lookup_count_ > 0) closed_self_ = GetSelf();
-  closed_.request_stop();
+  if (deadlock_timer_) front_end_.runtime.CancelTimer(*deadlock_timer_);
+  slot_.RecordClose();
+}
+
+size_t RespConnection::GetMaxReadBytes() const {
+  return role_ == Role::kNone || charge_.IsMemoryShort() ? kGuaranteedBufferBytes : SIZE_MAX;
 }
 
 void RespConnection::HandleEndOfTurn() {
@@ -56,22 +63,63 @@ void RespConnection::HandleEndOfTurn() {
       front_end_.lookup_latencies.AddLatency(now - receive_time, count);
     answered_lookups_.clear();
   }
+  if (!replies_.empty() && replies_.front().write_part && !IsOutputBlocked()) FlushReplies();
   UpdateCharge();
-  if (!charge_.HasRoom(parser_.GetPartialByteCount())) {
-    parser_.DiscardCommand();
-    ReplyError(charge_.CreateShortageError());
-    UpdateCharge();
+  if (const size_t partial_bytes = parser_.GetPartialByteCount(); partial_bytes > 0) {
+    if (const auto shortage = charge_.FindShortage(
+            GetMessageBytes(partial_bytes, parser_.GetBufferedByteCount() - partial_bytes))) {
+      parser_.DiscardCommand();
+      is_refusing_commands_ ? RefuseCommand() : ReplyError(*shortage);
+      UpdateCharge();
+    }
   }
   // Refusals cannot free what waits for the client, such as unread replies.
-  if (charge_.IsLimitExceeded() &&
-      GetBufferedByteCount() + parser_.GetBufferedByteCount() > kGuaranteedBufferBytes)
+  const size_t waiting_bytes =
+      (IsOutputBlocked() ? GetBufferedByteCount() : 0) + parser_.GetBufferedByteCount();
+  if (charge_.IsLimitExceeded() && waiting_bytes > kGuaranteedBufferBytes)
     return Close("the node's buffers are full");
-  SetReadAheadLimit(role_ == Role::kNone || charge_.IsMemoryShort() ? 0 : kReadAheadBytes);
+  UpdateReadAhead();
 }
 
+// The slot covers the buffers of an unauthenticated connection, so that it takes none from other clients.
 void RespConnection::UpdateCharge() {
+  const size_t read_ahead_bytes = GetBacklogByteCount() - std::min(GetBacklogByteCount(), kSmallRequestBytes);
+  slot_.SetReadAheadBytes(read_ahead_bytes);
   const size_t command_bytes = deferred_ ? parser_.GetCommandByteCount() : parser_.GetBufferedByteCount();
-  charge_.SetByteCount(GetBufferedByteCount() + command_bytes + pending_byte_count_);
+  charge_.SetByteCount(role_ == Role::kNone
+                           ? 0
+                           : GetBufferedByteCount() - read_ahead_bytes + command_bytes + pending_byte_count_);
+}
+
+void RespConnection::UpdateReadAhead() {
+  const bool needs_read_ahead = IsOutputBlocked() && role_ != Role::kNone && GetBacklogByteCount() > 0 &&
+                                GetBacklogByteCount() < kReadAheadBytes;
+  const bool reads_ahead = needs_read_ahead && slot_.CanReadAhead();
+  SetReadAheadLimit(reads_ahead ? kReadAheadBytes : 0);
+  if (reads_ahead || !needs_read_ahead || deadlock_timer_) return;
+  const auto check_progress = [this, self = GetSelf(), earlier_count = GetTransferredByteCount()] {
+    deadlock_timer_.reset();
+    is_refusing_commands_ |= GetTransferredByteCount() == earlier_count &&
+                             CountWaitingBytes() > GetBacklogByteCount() && !slot_.CanReadAhead();
+    ScheduleTurn();
+  };
+  deadlock_timer_ = front_end_.runtime.StartTimer(kDeadlockTimeout, check_progress);
+}
+
+void RespConnection::RefuseCommand() {
+  front_end_.counters.CountError("BUSY");
+  if (!replies_.empty() && replies_.back().refusal_count > 0) {
+    ++replies_.back().refusal_count;
+    return;
+  }
+  const uint64_t number = AddReply();
+  replies_.back().refusal_count = 1;
+  CompleteReplyInParts(number, [&remaining_count = replies_.back().refusal_count](RespWriter& writer) {
+    writer.WriteError(
+        "BUSY the node's --memory-limit leaves no room to buffer this pipeline; read the earlier replies "
+        "first");
+    return --remaining_count > 0;
+  });
 }
 
 void RespConnection::StartStallTimer() {
@@ -80,17 +128,17 @@ void RespConnection::StartStallTimer() {
         GetOutput().GetByteCount() > 0 ||
         (!HasPendingReplies() && (!IsEstablished() || IsClosing() || parser_.GetPartialByteCount() > 0));
     const bool is_stalled = awaits_client && GetTransferredByteCount() == earlier_count;
-    is_stalled || is_excess_ || role_ == Role::kNone ? Close("stalled") : StartStallTimer();
+    is_stalled || slot_.IsExcess() || role_ == Role::kNone ? Close("stalled") : StartStallTimer();
   };
   stall_timer_ = front_end_.runtime.StartTimer(
-      is_excess_ ? kExcessConnectionTimeout : front_end_.stall_timeout, check_progress);
+      slot_.IsExcess() ? kExcessConnectionTimeout : front_end_.stall_timeout, check_progress);
 }
 
 bool RespConnection::IsBufferFull() {
-  const bool is_restricted = charge_.IsMemoryShort() || role_ == Role::kNone;
   // A long pipeline waits for its own replies well before it would make other connections get BUSY.
-  const size_t share_bytes =
-      is_restricted ? kSmallRequestBytes : front_end_.max_buffered_bytes / kPipelineShareDivisor;
+  size_t share_bytes =
+      charge_.IsMemoryShort() ? kSmallRequestBytes : front_end_.max_buffered_bytes / kPipelineShareDivisor;
+  if (charge_.IsLimitExceeded() || role_ == Role::kNone) share_bytes = kGuaranteedBufferBytes;
   return replies_.size() >= kMaxPendingReplies || pending_byte_count_ >= share_bytes ||
          GetOutput().GetByteCount() >= std::min(share_bytes, kMaxOutputBytes);
 }
@@ -118,6 +166,8 @@ bool RespConnection::ConsumeInput(std::string_view& input) {
   }
   const RespParser::Limits limits{kMaxLookupUsers + kArgumentCountMargin,
                                   front_end_.GetMaxRequestBytes() + kByteCountMargin};
+  is_refusing_commands_ &= IsOutputBlocked();
+  if (is_refusing_commands_ && std::exchange(deferred_, std::nullopt)) RefuseCommand();
   while (!IsClosing()) {
     if (deferred_) {
       if (!CanStart(deferred_->first)) return false;
@@ -126,7 +176,7 @@ bool RespConnection::ConsumeInput(std::string_view& input) {
     }
     if (is_last_command_) CloseAfterReplies();
     if (input.empty() || IsClosing()) break;
-    if (IsBufferFull() || !TryAcquireLoopTime()) return false;
+    if ((!is_refusing_commands_ && IsBufferFull()) || !TryAcquireLoopTime()) return false;
     const size_t input_size = input.size();
     const RespParser::Status status =
         parser_.ParseCommand(input, role_ == Role::kNone ? kAnonymousLimits : limits);
@@ -161,11 +211,14 @@ uint64_t RespConnection::AddReply(size_t byte_count) {
   return first_reply_number_ + replies_.size() - 1;
 }
 
-std::optional<uint64_t> RespConnection::ReserveReply(size_t byte_count) {
+std::optional<uint64_t> RespConnection::ReserveReply(size_t reply_bytes, size_t state_bytes) {
+  const size_t byte_count = reply_bytes + state_bytes;
   if (byte_count <= kGuaranteedBufferBytes) return AddReply(byte_count);
   UpdateCharge();
-  if (charge_.HasRoom(byte_count, byte_count)) return AddReply(byte_count);
-  ReplyError(charge_.CreateShortageError());
+  const std::optional<Error> shortage =
+      charge_.FindShortage(GetMessageBytes(reply_bytes, state_bytes), byte_count);
+  if (!shortage) return AddReply(byte_count);
+  ReplyError(*shortage);
   return std::nullopt;
 }
 
@@ -195,12 +248,28 @@ void RespConnection::CompleteReply(uint64_t number, absl::FunctionRef<void(RespW
   if (const std::string_view reply = std::string_view(output).substr(offset); reply.starts_with('-'))
     front_end_.counters.CountError(reply.substr(1, reply.find(' ') - 1));
   if (index > 0) return;
-  do {
-    if (replies_.front().bytes) GetOutput().Append(*std::move(replies_.front().bytes));
-    pending_byte_count_ -= replies_.front().byte_count;
-    replies_.pop_front();
-    ++first_reply_number_;
-  } while (!replies_.empty() && replies_.front().bytes);
+  replies_.front().bytes.emplace();
+  FlushReplies();
+}
+
+void RespConnection::CompleteReplyInParts(uint64_t number, std::function<bool(RespWriter&)> write_part) {
+  if (IsClosed()) return;
+  replies_[number - first_reply_number_].write_part = std::move(write_part);
+  FlushReplies();
+}
+
+void RespConnection::FlushReplies() {
+  for (; !replies_.empty(); replies_.pop_front(), ++first_reply_number_) {
+    PendingReply& reply = replies_.front();
+    bool is_written = reply.bytes.has_value();
+    if (reply.bytes && !reply.bytes->empty()) GetOutput().Append(*std::move(reply.bytes));
+    while (!is_written && reply.write_part && GetOutput().GetByteCount() < kSmallRequestBytes) {
+      RespWriter writer(GetOutput().GetTail(), is_resp3_);
+      is_written = !reply.write_part(writer);
+    }
+    if (!is_written) break;
+    pending_byte_count_ -= reply.byte_count;
+  }
   ScheduleTurn();
 }
 
@@ -221,8 +290,13 @@ void RespConnection::RunCommand(std::vector<std::string>& arguments) {
       {"AUTH", Role::kNone, &Self::RunAuth},         {"HELLO", Role::kNone, &Self::RunHello},
   });
   const std::string& name = arguments[0];
+  if (role_ != Role::kNone) slot_.RecordAuthentication();
+  if (is_refusing_commands_) {
+    is_in_transaction_ = IsKeyword(name, "MULTI") || (is_in_transaction_ && !EndsTransaction(name));
+    return RefuseCommand();
+  }
   if (is_in_transaction_ && !IsKeyword(name, "QUIT")) {
-    is_in_transaction_ = !IsKeyword(name, "EXEC") && !IsKeyword(name, "DISCARD");
+    is_in_transaction_ = !EndsTransaction(name);
     if (IsKeyword(name, "DISCARD")) return ReplyOk();
     return ReplyError(is_in_transaction_ ? "ERR the command did not run, because MULTI is not supported"
                                          : "EXECABORT nothing ran, because MULTI is not supported");
@@ -252,7 +326,8 @@ void RespConnection::RunPing(Arguments arguments) {
 
 void RespConnection::RunEcho(Arguments arguments) {
   RequireArgumentCount("ECHO", arguments, 1, 1);
-  CompleteReply(AddReply(arguments[0].size()), [&](RespWriter& writer) { writer.WriteBulk(arguments[0]); });
+  CompleteReply(AddReply(arguments[0].size()),
+                [&](RespWriter& writer) { writer.MoveIntoBulk(std::move(arguments[0])); });
 }
 
 void RespConnection::RunQuit(Arguments) {
@@ -276,46 +351,57 @@ void RespConnection::RunInfo(Arguments) {
   Reply([&](RespWriter& writer) { writer.WriteBulk(text); });
 }
 
-bool RespConnection::Authenticate(std::string_view password) {
+Role RespConnection::CheckPassword(std::string_view password) {
   const Role role = front_end_.credentials.FindRole(password);
-  if (role == Role::kNone) {
-    ReplyError("WRONGPASS invalid username-password pair or user is disabled.");
-    return false;
-  }
+  if (role == Role::kNone) ReplyError("WRONGPASS invalid username-password pair or user is disabled.");
+  return role;
+}
+
+void RespConnection::SetRole(Role role) {
   role_ = role;
-  return true;
+  slot_.RecordAuthentication();
 }
 
 void RespConnection::RunAuth(Arguments arguments) {
   RequireArgumentCount("AUTH", arguments, 1, 2);
-  if (Authenticate(arguments.back())) ReplyOk();
+  const Role role = CheckPassword(arguments.back());
+  if (role == Role::kNone) return;
+  SetRole(role);
+  ReplyOk();
 }
 
 void RespConnection::RunHello(Arguments arguments) {
   if (!arguments.empty() && arguments[0] != "2" && arguments[0] != "3") {
     return ReplyError("NOPROTO unsupported protocol version");
   }
+  Role role = role_;
   for (size_t index = 1; index < arguments.size();) {
     const bool is_auth = IsKeyword(arguments[index], "AUTH");
     const bool is_known = is_auth || IsKeyword(arguments[index], "SETNAME");
     index += is_auth ? 3 : 2;
     if (!is_known || index > arguments.size()) return ReplyError("ERR Syntax error in HELLO option");
-    if (is_auth && !Authenticate(arguments[index - 1])) return;
+    if (!is_auth) continue;
+    role = CheckPassword(arguments[index - 1]);
+    if (role == Role::kNone) return;
   }
-  if (role_ == Role::kNone) return ReplyError("NOAUTH HELLO needs AUTH username password");
+  if (role == Role::kNone) return ReplyError("NOAUTH HELLO needs AUTH username password");
   // Earlier replies keep the earlier version.
-  StartInOrder(Kind::kExclusive, [this, is_resp3 = arguments.empty() ? is_resp3_ : arguments[0] == "3"] {
-    is_resp3_ = is_resp3;
-    Reply([&](RespWriter& writer) {
-      writer.BeginMap(7);
-      for (const char* text : {"server", "snapknn", "version", "7.0.0", "proto"}) writer.WriteBulk(text);
-      writer.WriteInteger(is_resp3 ? 3 : 2);
-      writer.WriteBulk("id");
-      writer.WriteInteger(0);
-      for (const char* text : {"mode", "standalone", "role", "master", "modules"}) writer.WriteBulk(text);
-      writer.BeginArray(0);
-    });
-  });
+  StartInOrder(Kind::kExclusive,
+               [this, role, is_resp3 = arguments.empty() ? is_resp3_ : arguments[0] == "3"] {
+                 SetRole(role);
+                 is_resp3_ = is_resp3;
+                 Reply([&](RespWriter& writer) {
+                   writer.BeginMap(7);
+                   for (const char* text : {"server", "snapknn", "version", "7.0.0", "proto"})
+                     writer.WriteBulk(text);
+                   writer.WriteInteger(is_resp3 ? 3 : 2);
+                   writer.WriteBulk("id");
+                   writer.WriteInteger(0);
+                   for (const char* text : {"mode", "standalone", "role", "master", "modules"})
+                     writer.WriteBulk(text);
+                   writer.BeginArray(0);
+                 });
+               });
 }
 
 void RespConnection::RunClient(Arguments arguments) {

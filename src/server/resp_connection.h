@@ -8,6 +8,7 @@
 #include "net/connection.h"
 #include "server/buffer_charge.h"
 #include "server/command_arguments.h"
+#include "server/connection_slot.h"
 #include "server/resp_parser.h"
 
 namespace snapknn::server {
@@ -41,6 +42,11 @@ class RespConnection : public net::Connection {
   struct PendingReply {
     size_t byte_count;  // What the request or its expected reply is charged.
     std::optional<std::string> bytes;
+    // A completed reply has this instead of `bytes` if it is encoded only as the client reads it. Each call
+    // writes a small part, and returns whether another follows.
+    std::function<bool(RespWriter&)> write_part;
+    size_t refusal_count =
+        0;  // If positive, the entry stands for this many commands that RefuseCommand has skipped.
     // Only lookups use these three.
     LookupFormat format;
     Duration receive_time;
@@ -49,15 +55,16 @@ class RespConnection : public net::Connection {
 
   bool ConsumeInput(std::string_view& input) override;
   std::span<char> GetPayloadSpace() override { return parser_.GetPayloadSpace(); }
+  size_t GetMaxReadBytes() const override;
   void HandleClose(std::string_view) override;
   void HandleEndOfTurn() override;
   bool HasPendingReplies() const override { return !replies_.empty() || deferred_; }
 
-  size_t& GetConnectionCounter() {
-    return is_excess_ ? front_end_.excess_resp_connection_count : front_end_.connection_count;
-  }
   void StartStallTimer();
   void UpdateCharge();
+  void UpdateReadAhead();
+  // Replies BUSY without further memory.
+  void RefuseCommand();
   bool IsBufferFull();
   // Returns false if the next command must wait for its share of the event loop. A turn then follows.
   bool TryAcquireLoopTime();
@@ -68,10 +75,13 @@ class RespConnection : public net::Connection {
   // Appends a pending reply that is charged `byte_count`, and returns its number.
   uint64_t AddReply(size_t byte_count = 0);
   // Like AddReply, but replies BUSY and returns nothing if the node lacks the memory.
-  std::optional<uint64_t> ReserveReply(size_t byte_count);
+  std::optional<uint64_t> ReserveReply(size_t reply_bytes, size_t state_bytes = 0);
   // Charges a reply that has turned out larger than expected. Returns false if the node lacks the memory.
   bool ExtendReservation(PendingReply& reply, size_t byte_count);
   void CompleteReply(uint64_t number, absl::FunctionRef<void(RespWriter&)> write);
+  void CompleteReplyInParts(uint64_t number, std::function<bool(RespWriter&)> write_part);
+  // Moves the completed replies at the front of the queue to the output.
+  void FlushReplies();
   void Reply(absl::FunctionRef<void(RespWriter&)> write) { CompleteReply(AddReply(), write); }
   void ReplyError(const std::string& text) {
     Reply([&](RespWriter& writer) { writer.WriteError(text); });
@@ -101,7 +111,9 @@ class RespConnection : public net::Connection {
   }
 
   void RunCommand(std::vector<std::string>& arguments);
-  bool Authenticate(std::string_view password);
+  // Replies with an error if the result is Role::kNone.
+  Role CheckPassword(std::string_view password);
+  void SetRole(Role role);
 
   // In resp_commands.cc.
   void RunGet(Arguments arguments);
@@ -117,6 +129,7 @@ class RespConnection : public net::Connection {
   void RunItem(Arguments arguments);
   void RunUser(Arguments arguments);
   void RunExport(Arguments arguments);
+  void ExportOffsets(const pb::PinRequest& pin);
   void RunAdmin(Arguments arguments);
 
   // What stock clients need.
@@ -133,10 +146,13 @@ class RespConnection : public net::Connection {
   FrontEnd& front_end_;
   ArrivalTracker arrival_;
   const uint64_t id_ = ++front_end_.last_connection_id;
-  const bool is_excess_ = front_end_.connection_count >= kMaxClientConnections;
+  ConnectionSlot slot_{front_end_, ConnectionSlot::Protocol::kResp,
+                       [this]() -> net::TcpSocket& { return GetTcpSocket(); },
+                       [this] { Close("the node needs its memory"); }};
   BufferCharge charge_{front_end_};
   Runtime::TimerId stall_timer_ = 0;
-  std::stop_source closed_;
+  std::optional<Runtime::TimerId> deadlock_timer_;
+  bool is_refusing_commands_ = false;  // Until the client reads.
   RespParser parser_;
   Role role_ = front_end_.credentials.GetAnonymousRole();
   bool is_waiting_for_slice_ = false;

@@ -39,8 +39,8 @@ class FakeService : public node::Service {
   Task<std::string> GetChanges(uint64_t, uint32_t) override { co_return std::string(1 << 20, 'x'); }
   Task<uint64_t> GetOffset(std::string) override { co_return 0; }
   Task<> PinSnapshot(pb::PinRequest) override { co_return; }
-  Task<std::vector<node::SourceOffset>> ExportOffsets(pb::PinRequest) override {
-    co_return std::vector<node::SourceOffset>();
+  Task<> ExportOffsets(pb::PinRequest, std::function<void(const std::vector<node::SourceOffset>&)>) override {
+    co_return;
   }
   Task<pb::SnapshotRecord> TakeSnapshot(pb::SnapshotRequest, std::stop_token, node::RequestOrigin) override {
     co_return pb::SnapshotRecord();
@@ -82,9 +82,7 @@ class RespConnectionTest : public testing::Test {
 
   void TearDown() override {
     client.close();
-    RunUntil([&] {
-      return accepted_count == 1 && front_end.connection_count + front_end.excess_resp_connection_count == 0;
-    });
+    RunUntil([&] { return accepted_count > 0 && front_end.connections.open_slots.empty(); });
     service.writes.clear();
     service.lookups.clear();
     context.poll();
@@ -294,6 +292,34 @@ TEST_F(RespConnectionTest, ClosesAConnectionThatDoesNotAuthenticate) {
   front_end.credentials = Credentials("read 0123456789abcdef");
   front_end.stall_timeout = 1ms;
   EXPECT_EQ(ReceiveUntilClosed(), "");
+}
+
+TEST_F(RespConnectionTest, FailedHelloDoesNotAuthenticate) {
+  front_end.credentials = Credentials("read 0123456789abcdef");
+  Send("HELLO 2 AUTH a 0123456789abcdef SETNAME\r\nHELLO 2 AUTH a 0123456789abcdef AUTH a wrong\r\nPING\r\n");
+  EXPECT_THAT(ReceiveAll(), testing::MatchesRegex("-ERR [^\r]*\r\n-WRONGPASS [^\r]*\r\n-NOAUTH [^\r]*\r\n"));
+}
+
+TEST_F(RespConnectionTest, LimitsAnInlineCommandBeforeAuthentication) {
+  front_end.credentials = Credentials("read 0123456789abcdef");
+  Send("AUTH " + std::string(16 << 10, 'x') + "\r\n");
+  EXPECT_EQ(ReceiveAll(), "-ERR Protocol error: a line exceeds 16384 bytes\r\n");
+}
+
+TEST_F(RespConnectionTest, NewConnectionDisplacesTheOldestUnauthenticatedOne) {
+  front_end.credentials = Credentials("read 0123456789abcdef");
+  Send("AUTH 0123456789abcdef\r\nKNN.GET USERS 1\r\n");
+  RunUntil([&] { return !service.lookups.empty(); });
+  front_end.connection_count += kMaxClientConnections - 2;
+  std::vector<net::TcpSocket> others;
+  for (size_t index = 0; index < 2; ++index) others.emplace_back(context).connect(client.remote_endpoint());
+  RunUntil([&] { return accepted_count == 3; });
+  service.lookups[0](node::LookupReply());
+  EXPECT_THAT(ReceiveAll(), StartsWith("+OK\r\n*2\r\n"));
+  client = std::move(others[1]);
+  Send("AUTH 0123456789abcdef\r\n");
+  EXPECT_EQ(ReceiveAll(), "+OK\r\n");
+  front_end.connection_count -= kMaxClientConnections - 2;
 }
 
 TEST(CredentialsTest, ParsesRolesAndNeverQuotesTheFile) {

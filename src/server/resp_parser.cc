@@ -91,8 +91,8 @@ RespParser::Status RespParser::ParseCommand(std::string_view& input, Limits limi
       std::string_view line = input.substr(0, end);
       input.remove_prefix(std::min(line.size() + 1, input.size()));
       if (end == std::string_view::npos || !partial_line_.empty()) line = partial_line_.append(line);
-      if (line.size() > kMaxLineBytes) {
-        return ReportProblem(Status::kMalformed, fmt::format("a line exceeds {} bytes", kMaxLineBytes));
+      if (const size_t max_bytes = std::min(kMaxLineBytes, limits.byte_count); line.size() > max_bytes) {
+        return ReportProblem(Status::kMalformed, fmt::format("a line exceeds {} bytes", max_bytes));
       }
       if (end == std::string_view::npos) break;
       if (line.ends_with('\r')) line.remove_suffix(1);

@@ -5,9 +5,19 @@
 #include <algorithm>
 #include <charconv>
 
-#include "base/bytes.h"
+#include "base/large_strings.h"
 
 namespace snapknn::server {
+namespace {
+
+bool HaveDifferentLengths(const std::vector<node::LookupEntry>& entries) {
+  const auto first = std::ranges::find_if(entries, &node::LookupEntry::is_present);
+  return std::any_of(first, entries.end(), [&](const node::LookupEntry& entry) {
+    return entry.is_present && entry.ids.size() != first->ids.size();
+  });
+}
+
+}  // namespace
 
 using google::protobuf::FieldDescriptor;
 
@@ -33,7 +43,15 @@ void RespWriter::WriteError(const Error& error) {
 
 void RespWriter::WriteBulk(std::string_view bytes) {
   WriteHeader('$', static_cast<int64_t>(bytes.size()));
+  if (bytes.size() >= kLargeStringBytes) ReserveAdditionalBytes(output_, bytes.size() + kLargeStringBytes);
   output_.append(bytes).append("\r\n", 2);
+}
+
+void RespWriter::MoveIntoBulk(std::string bytes) {
+  WriteHeader('$', static_cast<int64_t>(bytes.size()));
+  ReserveAdditionalBytes(output_, bytes.size() + 2);
+  MoveBytes(std::move(bytes), output_);
+  output_ += "\r\n";
 }
 
 void RespWriter::WriteField(const google::protobuf::Message& message, const FieldDescriptor* field) {
@@ -81,10 +99,18 @@ void RespWriter::WriteArray(std::string_view blob, bool is_text) {
 }
 
 void RespWriter::WriteLookup(const node::LookupReply& reply, LookupFormat format) {
-  BeginArray(format.with_cutoff ? 3 : 2);
-  WriteInteger(static_cast<int64_t>(reply.snapshot));
-  format.is_packed ? WritePackedEntries(reply, format.with_scores) : WriteEntries(reply, format);
-  if (format.with_cutoff) WriteInteger(reply.cutoff_time_ms);
+  for (size_t part_index = 0; WriteLookupPart(reply, format, part_index);) ++part_index;
+}
+
+bool RespWriter::WriteLookupPart(const node::LookupReply& reply, LookupFormat format, size_t part_index) {
+  if (part_index == 0) {
+    BeginArray(format.with_cutoff ? 3 : 2);
+    WriteInteger(static_cast<int64_t>(reply.snapshot));
+  }
+  const bool has_more_parts = format.is_packed ? WritePackedEntries(reply, format.with_scores, part_index)
+                                               : WriteEntries(reply, format, part_index);
+  if (!has_more_parts && format.with_cutoff) WriteInteger(reply.cutoff_time_ms);
+  return has_more_parts;
 }
 
 void RespWriter::WriteSearch(const node::LookupReply& reply, LookupFormat format) {
@@ -96,9 +122,10 @@ void RespWriter::WriteSearch(const node::LookupReply& reply, LookupFormat format
 
 void RespWriter::WriteIds(std::string_view ids, bool is_text) { WriteArray<uint64_t>(ids, is_text); }
 
-void RespWriter::WriteEntries(const node::LookupReply& reply, LookupFormat format) {
-  BeginArray(reply.entries.size());
-  for (const node::LookupEntry& entry : reply.entries) WriteEntry(entry, format);
+bool RespWriter::WriteEntries(const node::LookupReply& reply, LookupFormat format, size_t part_index) {
+  if (part_index == 0) BeginArray(reply.entries.size());
+  if (part_index < reply.entries.size()) WriteEntry(reply.entries[part_index], format);
+  return part_index + 1 < reply.entries.size();
 }
 
 void RespWriter::WriteEntry(const node::LookupEntry& entry, LookupFormat format) {
@@ -108,33 +135,35 @@ void RespWriter::WriteEntry(const node::LookupEntry& entry, LookupFormat format)
   if (format.with_scores) WriteArray<double>(entry.scores, format.is_text);
 }
 
-void RespWriter::WritePackedEntries(const node::LookupReply& reply, bool with_scores) {
-  const auto write_concatenation = [&](std::string node::LookupEntry::* blob) {
+// Each blob has one part per entry, and one that ends it.
+bool RespWriter::WritePackedEntries(const node::LookupReply& reply, bool with_scores, size_t part_index) {
+  if (part_index == 0) {
+    std::string presence;
+    for (const node::LookupEntry& entry : reply.entries) presence += static_cast<char>(entry.is_present);
+    BeginArray(2 + with_scores + HaveDifferentLengths(reply.entries));
+    WriteBulk(presence);
+  }
+  const bool is_in_scores = part_index > reply.entries.size();
+  const size_t entry_index = is_in_scores ? part_index - reply.entries.size() - 1 : part_index;
+  const auto blob = is_in_scores ? &node::LookupEntry::scores : &node::LookupEntry::ids;
+  if (entry_index == 0) {
     int64_t size = 0;
     for (const node::LookupEntry& entry : reply.entries) size += std::ssize(entry.*blob);
     WriteHeader('$', size);
-    for (const node::LookupEntry& entry : reply.entries) output_ += entry.*blob;
-    output_ += "\r\n";
-  };
-  std::string presence;
-  std::optional<size_t> previous_size;
-  bool has_lengths = false;
-  for (const node::LookupEntry& entry : reply.entries) {
-    presence += static_cast<char>(entry.is_present);
-    if (!entry.is_present) continue;
-    has_lengths |= previous_size && *previous_size != entry.ids.size();
-    previous_size = entry.ids.size();
   }
-  BeginArray(2 + with_scores + has_lengths);
-  WriteBulk(presence);
-  write_concatenation(&node::LookupEntry::ids);
-  if (with_scores) write_concatenation(&node::LookupEntry::scores);
-  if (!has_lengths) return;
+  if (entry_index < reply.entries.size()) {
+    output_ += reply.entries[entry_index].*blob;
+    return true;
+  }
+  output_ += "\r\n";
+  if (with_scores && !is_in_scores) return true;
+  if (!HaveDifferentLengths(reply.entries)) return false;
   std::string lengths;
   for (const node::LookupEntry& entry : reply.entries) {
     if (entry.is_present) AppendValue<uint32_t>(lengths, entry.ids.size() / sizeof(uint64_t));
   }
   WriteBulk(lengths);
+  return false;
 }
 
 }  // namespace snapknn::server

@@ -26,15 +26,15 @@ class RespWriter {
  public:
   RespWriter(std::string& output, bool is_resp3) : output_(output), is_resp3_(is_resp3) {}
 
-  // Saves the copies that a large reply would cause by growing the output.
-  void ReserveBytes(size_t byte_count) { output_.reserve(output_.size() + byte_count); }
-
+  void WriteEncodedBytes(std::string_view bytes) { output_ += bytes; }
   void WriteStatus(std::string_view text) { WriteLine('+', text); }
   // `text` starts with the error code.
   void WriteError(std::string_view text) { WriteLine('-', text); }
   void WriteError(const Error& error);
   void WriteInteger(int64_t value) { WriteHeader(':', value); }
   void WriteBulk(std::string_view bytes);
+  // Frees `bytes` while it copies them.
+  void MoveIntoBulk(std::string bytes);
   void WriteNil() { output_ += is_resp3_ ? "_\r\n" : "$-1\r\n"; }
   void BeginArray(size_t size) { WriteHeader('*', static_cast<int64_t>(size)); }
   void BeginMap(size_t size) {
@@ -46,6 +46,8 @@ class RespWriter {
   void WriteRecord(const google::protobuf::Message& message,
                    std::initializer_list<std::string_view> names = {});
   void WriteLookup(const node::LookupReply& reply, LookupFormat format);
+  // Writes the same reply in parts of at most one list each. Returns whether another part follows.
+  bool WriteLookupPart(const node::LookupReply& reply, LookupFormat format, size_t part_index);
   void WriteSearch(const node::LookupReply& reply, LookupFormat format);
   void WriteIds(std::string_view ids, bool is_text);
 
@@ -53,8 +55,9 @@ class RespWriter {
   void WriteHeader(char marker, int64_t value);
   void WriteLine(char marker, std::string_view text);
   void WriteField(const google::protobuf::Message& message, const google::protobuf::FieldDescriptor* field);
-  void WritePackedEntries(const node::LookupReply& reply, bool with_scores);
-  void WriteEntries(const node::LookupReply& reply, LookupFormat format);
+  // Both write part `part_index` of the entries, and return whether another part follows.
+  bool WritePackedEntries(const node::LookupReply& reply, bool with_scores, size_t part_index);
+  bool WriteEntries(const node::LookupReply& reply, LookupFormat format, size_t part_index);
   void WriteEntry(const node::LookupEntry& entry, LookupFormat format);
   template <typename T>
   void WriteArray(std::string_view blob, bool is_text);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "rpc/backpressure.h"
 #include "storage/copy_ring.h"
 #include "storage/copy_rule.h"
 
@@ -46,14 +47,28 @@ rpc::NodeId TakeCandidate(const rpc::Topology& topology, const WriteProgress& pr
 
 SegmentClient::SegmentClient(Runtime& runtime, rpc::Rpc& rpc, SegmentStore& store, Duration failure_timeout)
     : runtime_(runtime), rpc_(rpc), store_(store), failure_timeout_(failure_timeout) {
-  rpc.Serve<pb::SegmentLocation>(
-      rpc::Method::kCopySegment, [this](pb::SegmentLocation location) -> Task<pb::Empty> {
-        std::string bytes =
-            co_await ReadSegment(std::move(location), std::nullopt, {}, Priority::kBackground);
-        copied_bytes_ += bytes.size();
-        co_await store_.WriteSegment(ShareBytes(std::move(bytes)), Priority::kBackground);
-        co_return pb::Empty();
-      });
+  rpc.Serve<pb::SegmentLocation>(rpc::Method::kCopySegment,
+                                 [this](pb::SegmentLocation location) -> Task<pb::Empty> {
+                                   co_await CopySegment(std::move(location));
+                                   co_return pb::Empty();
+                                 });
+}
+
+Task<> SegmentClient::CopySegment(pb::SegmentLocation location) {
+  if (TravelsInParts(location.segment())) {
+    PartHeader header{.segment_id = SegmentId::FromMessage(location.segment().id()),
+                      .file_bytes = location.segment().size()};
+    const auto write_part = [&](Part part) {
+      if (part.offset == 0) header.transfer_id = runtime_.GetRandom();
+      header.offset = part.offset;
+      return store_.WritePart(header, part.bytes, Priority::kBackground);
+    };
+    co_await ReadParts(location, write_part, {}, Priority::kBackground);
+  } else {
+    std::string bytes = co_await ReadSegment(location, std::nullopt, {}, Priority::kBackground);
+    co_await store_.WriteSegment(ShareBytes(std::move(bytes)), Priority::kBackground);
+  }
+  copied_bytes_ += location.segment().size();
 }
 
 void SegmentClient::SetTopology(std::shared_ptr<const rpc::Topology> topology, rpc::NodeId self) {
@@ -73,11 +88,16 @@ Task<pb::StoredSegment> SegmentClient::RewriteSegment(pb::StoredSegment stored, 
   pb::SegmentLocation location;
   *location.mutable_segment() = stored.segment();
   for (const pb::Holder& holder : stored.holders()) location.add_nodes(holder.node());
-  Result<std::string> contents = co_await CatchError(ReadSegment(std::move(location), 0));
-  if (!contents.IsOk())
-    throw Error(ErrorCode::kBusy, "the nodes that synced the data have left: {}", contents.GetError().what());
   std::vector<Section> sections(1);
-  sections[0].contents = std::move(contents.GetValue());
+  std::string& contents = sections[0].contents;
+  contents.reserve(stored.segment().size());
+  const auto append_part = [&](Part part) -> Task<> {
+    if (part.offset == 0) contents.clear();
+    contents += part.contents;
+    co_return;
+  };
+  if (const std::optional<Error> error = co_await CatchError(ReadParts(std::move(location), append_part)))
+    throw Error(ErrorCode::kBusy, "the nodes that synced the data have left: {}", error->what());
   co_return co_await WriteSegment(stored.segment().id().gc_generation(), std::move(sections));
 }
 
@@ -94,12 +114,32 @@ std::vector<rpc::NodeId> SegmentClient::ListCandidates() {
   return nodes;
 }
 
-Task<> SegmentClient::WriteCopy(net::Destination destination, SharedBytes bytes, std::stop_token stop,
-                                Priority priority) {
-  if (destination == rpc_.GetSelf()) co_return co_await store_.WriteSegment(std::move(bytes), priority);
-  const Duration timeout = rpc_.GetTransferTimeout(bytes->size());
-  co_await rpc_.CallBytes(std::move(destination), GetWriteMethod(priority), std::move(bytes),
-                          {timeout, std::move(stop)});
+Task<> SegmentClient::WriteCopy(net::Destination destination, std::weak_ptr<const std::string> bytes,
+                                std::stop_token stop, Priority priority) {
+  const auto lock_bytes = [&] {
+    if (bytes.expired())
+      throw Error(ErrorCode::kUnreachable, "the write has ended before {}", destination.address);
+    return bytes.lock();
+  };
+  if (destination == rpc_.GetSelf()) co_return co_await store_.WriteSegment(lock_bytes(), priority);
+  const uint64_t file_bytes = lock_bytes()->size();
+  const auto send_request = [&](SharedBytes request) {
+    return rpc::CallUntilAdmitted(runtime_, rpc_, destination, GetWriteMethod(priority), std::move(request),
+                                  {rpc_.GetTransferTimeout(file_bytes), stop});
+  };
+  if (file_bytes <= store_.GetMaxMessageBytes()) {
+    co_await send_request(lock_bytes());
+    co_return;
+  }
+  PartHeader header{.transfer_id = runtime_.GetRandom(),
+                    .segment_id = ParseSegmentHeader(*lock_bytes()).id,
+                    .file_bytes = file_bytes};
+  for (; header.offset < file_bytes; header.offset += store_.GetPartBytes()) {
+    std::string request;
+    AppendValue(request, header);
+    request.append(*lock_bytes(), header.offset, store_.GetPartBytes());
+    co_await send_request(ShareBytes(std::move(request)));
+  }
 }
 
 Task<pb::StoredSegment> SegmentClient::WriteSegment(uint64_t gc_generation, std::vector<Section> sections,
@@ -108,7 +148,7 @@ Task<pb::StoredSegment> SegmentClient::WriteSegment(uint64_t gc_generation, std:
   const SegmentId id{gc_generation, runtime_.GetRandom()};
   SharedBytes bytes;
   co_await RunJob(runtime_, Pool::kStorage,
-                  [&] { bytes = ShareBytes(EncodeSegment(id, std::exchange(sections, {}))); });
+                  [&] { bytes = ShareBytes(MoveIntoSegment(id, std::exchange(sections, {}))); });
 
   const std::shared_ptr<const rpc::Topology> topology = topology_;
   std::vector<rpc::NodeId> candidates = ListCandidates();
@@ -119,8 +159,8 @@ Task<pb::StoredSegment> SegmentClient::WriteSegment(uint64_t gc_generation, std:
     const rpc::NodeId node = TakeCandidate(*topology, *progress, reserved_nodes_, candidates);
     progress->running.push_back(node);
     SpawnTask(runtime_,
-              [this, progress, node, destination = topology->GetDestination(node), bytes, stop,
-               priority]() -> Task<> {
+              [this, progress, node, destination = topology->GetDestination(node),
+               bytes = std::weak_ptr(bytes), stop, priority]() -> Task<> {
                 const std::optional<Error> error =
                     co_await CatchError(WriteCopy(destination, bytes, stop, priority));
                 std::erase(progress->running, node);
@@ -187,33 +227,83 @@ void SegmentClient::DiscardSegment(const pb::StoredSegment& stored) {
   }
 }
 
-Task<std::string> SegmentClient::ReadSegment(pb::SegmentLocation location, std::optional<uint64_t> section,
-                                             std::stop_token stop, Priority priority) {
-  const SegmentId id = SegmentId::FromMessage(location.segment().id());
-  const std::shared_ptr<const rpc::Topology> topology = topology_;
+std::vector<rpc::NodeId> SegmentClient::ListSources(const pb::SegmentLocation& location) {
   std::vector<rpc::NodeId> nodes;
   std::ranges::copy_if(location.nodes(), std::back_inserter(nodes),
-                       [&](rpc::NodeId node) { return topology && topology->IsLive(node); });
+                       [&](rpc::NodeId node) { return topology_ && topology_->IsLive(node); });
   if (!nodes.empty()) std::ranges::rotate(nodes, nodes.begin() + runtime_.GetRandom() % nodes.size());
   std::ranges::stable_partition(nodes, [&](rpc::NodeId node) {
     return !avoid_until_.contains(node) || avoid_until_[node] < runtime_.GetMonotonicTime();
   });
   std::ranges::stable_partition(nodes, [&](rpc::NodeId node) { return node == self_; });
+  return nodes;
+}
 
+Task<std::string> SegmentClient::ReadCopy(net::Destination source, const pb::ReadSegmentRequest& request,
+                                          rpc::CallOptions options, Priority priority) {
+  return rpc_.CallBytes(std::move(source), GetReadMethod(priority), ShareBytes(request.SerializeAsString()),
+                        std::move(options));
+}
+
+Task<std::string> SegmentClient::ReadSegment(pb::SegmentLocation location, std::optional<uint64_t> section,
+                                             std::stop_token stop, Priority priority) {
+  const SegmentId id = SegmentId::FromMessage(location.segment().id());
+  const std::shared_ptr<const rpc::Topology> topology = topology_;
   pb::ReadSegmentRequest request;
   *request.mutable_id() = location.segment().id();
   if (section) request.set_section(*section);
   const rpc::CallOptions options{rpc_.GetTransferTimeout(location.segment().size()), stop};
   Result<std::string> result = Error(ErrorCode::kStorage, "no live node holds {}", id.GetFileName());
-  for (const rpc::NodeId node : nodes) {
-    result = co_await CatchError(node == self_
-                                     ? store_.ReadSegment(id, section, priority)
-                                     : rpc_.CallBytes(topology->GetDestination(node), GetReadMethod(priority),
-                                                      ShareBytes(request.SerializeAsString()), options));
+  for (const rpc::NodeId node : ListSources(location)) {
+    result = co_await CatchError(ReadCopy(topology->GetDestination(node), request, options, priority));
     if (result.IsOk() || stop.stop_requested()) break;
     avoid_until_[node] = runtime_.GetMonotonicTime() + failure_timeout_;
   }
   co_return std::move(result.GetValue());
+}
+
+Task<std::optional<Error>> SegmentClient::ReadPartsOfCopy(net::Destination source, const pb::Segment& segment,
+                                                          const PartHandler& handle_part,
+                                                          std::stop_token stop, Priority priority) {
+  const uint64_t part_bytes = store_.GetPartBytes();
+  const rpc::CallOptions options{rpc_.GetTransferTimeout(std::min(part_bytes, segment.size())), stop};
+  SegmentVerifier verifier(SegmentId::FromMessage(segment.id()));
+  pb::ReadSegmentRequest request;
+  *request.mutable_id() = segment.id();
+  for (uint64_t offset = 0; offset < segment.size(); offset += part_bytes) {
+    request.mutable_range()->set_offset(offset);
+    request.mutable_range()->set_size(std::min(part_bytes, segment.size() - offset));
+    Result<std::string> bytes = co_await CatchError(ReadCopy(source, request, options, priority));
+    if (!bytes.IsOk()) co_return bytes.GetError();
+    Part part{offset, bytes.GetValue()};
+    const std::optional<Error> corruption = co_await CatchError(RunJob(runtime_, Pool::kStorage, [&] {
+      part.contents = verifier.AddPart(part.bytes);
+      if (part.bytes.size() < part_bytes || offset + part_bytes == segment.size())
+        verifier.RequireCompleteFile();
+    }));
+    if (corruption) {
+      // Only the holder can report its copy to the coordinator.
+      request.set_verifies_only(true);
+      co_await CatchError(ReadCopy(source, request, options, priority));
+      co_return corruption;
+    }
+    co_await handle_part(part);
+  }
+  co_return std::nullopt;
+}
+
+Task<> SegmentClient::ReadParts(pb::SegmentLocation location, PartHandler handle_part, std::stop_token stop,
+                                Priority priority) {
+  const std::shared_ptr<const rpc::Topology> topology = topology_;
+  std::optional<Error> error = Error(ErrorCode::kStorage, "no live node holds {}",
+                                     SegmentId::FromMessage(location.segment().id()).GetFileName());
+  for (const rpc::NodeId node : ListSources(location)) {
+    error = co_await ReadPartsOfCopy(topology->GetDestination(node), location.segment(), handle_part, stop,
+                                     priority);
+    if (!error || stop.stop_requested()) break;
+    avoid_until_[node] = runtime_.GetMonotonicTime() + failure_timeout_;
+  }
+  if (error) throw Error(*error);
 }
 
 }  // namespace snapknn::storage

@@ -41,9 +41,35 @@ class SegmentClient {
   Task<std::string> ReadSegment(pb::SegmentLocation location, std::optional<uint64_t> section,
                                 std::stop_token stop = {}, Priority priority = Priority::kForeground);
 
+  bool TravelsInParts(const pb::Segment& segment) const {
+    return segment.size() > store_.GetMaxMessageBytes();
+  }
+
+  struct Part {
+    uint64_t offset;            // In the file. A part with offset 0 invalidates all earlier ones.
+    std::string_view bytes;     // Valid until the handler completes.
+    std::string_view contents;  // The suffix of `bytes` that follows the header.
+  };
+  using PartHandler = std::function<Task<>(Part)>;
+  // Passes a whole file to `handle_part` in order, and starts again with the next copy if one fails. The
+  // parts are known to be intact only once this returns. Throws like ReadSegment, or the handler's Error.
+  Task<> ReadParts(pb::SegmentLocation location, PartHandler handle_part, std::stop_token stop = {},
+                   Priority priority = Priority::kForeground);
+
  private:
   std::vector<rpc::NodeId> ListCandidates();
-  Task<> WriteCopy(net::Destination destination, SharedBytes bytes, std::stop_token stop, Priority priority);
+  // Returns the live holders, in the order in which a read tries them.
+  std::vector<rpc::NodeId> ListSources(const pb::SegmentLocation& location);
+  // A transfer in parts ends early once nothing else refers to `bytes`.
+  Task<> WriteCopy(net::Destination destination, std::weak_ptr<const std::string> bytes, std::stop_token stop,
+                   Priority priority);
+  Task<std::string> ReadCopy(net::Destination source, const pb::ReadSegmentRequest& request,
+                             rpc::CallOptions options, Priority priority);
+  // Returns the failure of the copy, and throws that of `handle_part`.
+  Task<std::optional<Error>> ReadPartsOfCopy(net::Destination source, const pb::Segment& segment,
+                                             const PartHandler& handle_part, std::stop_token stop,
+                                             Priority priority);
+  Task<> CopySegment(pb::SegmentLocation location);
 
   Runtime& runtime_;
   rpc::Rpc& rpc_;

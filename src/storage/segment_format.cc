@@ -5,6 +5,7 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "base/large_strings.h"
 #include "base/scheduling.h"
 
 namespace snapknn::storage {
@@ -45,6 +46,11 @@ size_t ComputeHeaderBytes(size_t section_count) {
   return sizeof(Prefix) + section_count * sizeof(SectionExtent) + sizeof(uint64_t);
 }
 
+void RequireChecksum(const SectionExtent& extent, bool is_correct) {
+  if (!is_correct)
+    throw Error(ErrorCode::kStorage, "section {} of the segment fails its checksum", extent.key);
+}
+
 }  // namespace
 
 std::optional<SegmentId> SegmentId::FromFileName(std::string_view name) {
@@ -67,6 +73,10 @@ std::string SegmentId::GetFileName() const {
 }
 
 std::string EncodeSegment(SegmentId id, std::span<const Section> sections) {
+  return MoveIntoSegment(id, {sections.begin(), sections.end()});
+}
+
+std::string MoveIntoSegment(SegmentId id, std::vector<Section> sections) {
   std::string bytes;
   AppendValue(bytes, Prefix{kMagic, kFormatVersion, static_cast<uint32_t>(sections.size()), id});
   uint64_t offset = ComputeHeaderBytes(sections.size());
@@ -77,8 +87,7 @@ std::string EncodeSegment(SegmentId id, std::span<const Section> sections) {
   }
   AppendValue(bytes, ComputeChecksum(bytes));
   bytes.reserve(offset);
-  for (const Section& section : sections)
-    VisitChunks(section.contents, [&](std::string_view chunk) { bytes += chunk; });
+  for (Section& section : sections) MoveBytes(std::move(section.contents), bytes);
   return bytes;
 }
 
@@ -109,9 +118,7 @@ SegmentHeader ParseSegmentHeader(std::string_view bytes) {
 }
 
 void VerifySection(const SectionExtent& extent, std::string_view contents) {
-  if (contents.size() != extent.size || ComputeChecksum(contents) != extent.checksum) {
-    throw Error(ErrorCode::kStorage, "section {} of the segment fails its checksum", extent.key);
-  }
+  RequireChecksum(extent, contents.size() == extent.size && ComputeChecksum(contents) == extent.checksum);
 }
 
 SegmentHeader VerifySegment(std::string_view bytes) {
@@ -127,6 +134,47 @@ std::vector<Section> DecodeSegment(std::string_view bytes) {
   for (const SectionExtent& extent : VerifySegment(bytes).extents)
     sections.push_back({extent.key, std::string(bytes.substr(extent.offset, extent.size))});
   return sections;
+}
+
+SegmentVerifier::SegmentVerifier(SegmentId expected_id)
+    : expected_id_(expected_id), hash_state_(XXH3_createState(), XXH3_freeState) {
+  SNAPKNN_CHECK(XXH3_64bits_reset(hash_state_.get()) == XXH_OK);
+}
+
+void SegmentVerifier::ReadHeader(std::string_view& part) {
+  const auto fill_header = [&](size_t size) {
+    const std::string_view bytes = part.substr(0, size - std::min(size, header_bytes_.size()));
+    header_bytes_ += bytes;
+    part.remove_prefix(bytes.size());
+    return header_bytes_.size() >= size;
+  };
+  if (!fill_header(kSegmentPrefixBytes) || !fill_header(GetSegmentHeaderBytes(header_bytes_))) return;
+  header_ = ParseSegmentHeader(header_bytes_);
+  if (header_->id != expected_id_)
+    throw Error(ErrorCode::kStorage, "the file holds segment {}", header_->id.GetFileName());
+}
+
+// The sections follow the header without gaps, in the order of their extents.
+std::string_view SegmentVerifier::AddPart(std::string_view part) {
+  if (!header_) ReadHeader(part);
+  for (std::string_view rest = part; header_ && !IsComplete(); ++extent_index_) {
+    const SectionExtent& extent = header_->extents[extent_index_];
+    const std::string_view bytes = rest.substr(0, extent.size - hashed_bytes_);
+    rest.remove_prefix(bytes.size());
+    VisitChunks(bytes, [&](std::string_view chunk) {
+      XXH3_64bits_update(hash_state_.get(), chunk.data(), chunk.size());
+    });
+    hashed_bytes_ += bytes.size();
+    if (hashed_bytes_ < extent.size) break;
+    RequireChecksum(extent, XXH3_64bits_digest(hash_state_.get()) == extent.checksum);
+    XXH3_64bits_reset(hash_state_.get());
+    hashed_bytes_ = 0;
+  }
+  return part;
+}
+
+void SegmentVerifier::RequireCompleteFile() const {
+  if (!IsComplete()) throw Error(ErrorCode::kStorage, "the segment is truncated");
 }
 
 }  // namespace snapknn::storage

@@ -3,6 +3,7 @@
 
 #include <compare>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -10,6 +11,8 @@
 #include <vector>
 
 #include "protocol/metadata.pb.h"
+
+struct XXH3_state_s;
 
 namespace snapknn::storage {
 
@@ -45,6 +48,8 @@ struct SegmentHeader {
 constexpr size_t kSegmentPrefixBytes = 32;
 
 std::string EncodeSegment(SegmentId id, std::span<const Section> sections);
+// The same, but frees each section while it copies it.
+std::string MoveIntoSegment(SegmentId id, std::vector<Section> sections);
 
 // The functions below throw Error(kStorage) for truncated or corrupt input.
 
@@ -57,5 +62,27 @@ void VerifySection(const SectionExtent& extent, std::string_view contents);
 SegmentHeader VerifySegment(std::string_view bytes);
 // Checks a whole file and returns its sections.
 std::vector<Section> DecodeSegment(std::string_view bytes);
+
+// Checks a file that arrives in consecutive parts of any size.
+class SegmentVerifier {
+ public:
+  explicit SegmentVerifier(SegmentId expected_id);
+
+  // Returns the suffix of `part` that follows the header.
+  std::string_view AddPart(std::string_view part);
+  bool IsComplete() const { return header_ && extent_index_ == header_->extents.size(); }
+  void RequireCompleteFile() const;
+
+ private:
+  // Removes the bytes of the header from `part`.
+  void ReadHeader(std::string_view& part);
+
+  SegmentId expected_id_;
+  std::string header_bytes_;
+  std::optional<SegmentHeader> header_;
+  size_t extent_index_ = 0;
+  uint64_t hashed_bytes_ = 0;  // Of that extent.
+  std::shared_ptr<XXH3_state_s> hash_state_;
+};
 
 }  // namespace snapknn::storage

@@ -55,5 +55,24 @@ TEST(SegmentFormatTest, ParsesOnlyItsOwnFileNames) {
   EXPECT_EQ(SegmentId::FromFileName("revision"), std::nullopt);
 }
 
+TEST(SegmentFormatTest, VerifierChecksPartsOfAnySize) {
+  const auto read_contents = [](std::string_view bytes, size_t part_bytes) {
+    SegmentVerifier verifier(kId);
+    std::string contents;
+    for (size_t offset = 0; offset < bytes.size(); offset += part_bytes)
+      contents += verifier.AddPart(bytes.substr(offset, part_bytes));
+    verifier.RequireCompleteFile();
+    return contents;
+  };
+  const std::string bytes = MoveIntoSegment(kId, {{4, "users"}, {5, ""}, {9, "items"}, {10, ""}});
+  for (size_t offset = 0; offset < bytes.size(); ++offset) {
+    EXPECT_EQ(read_contents(bytes, offset + 1), "usersitems");
+    std::string corrupt = bytes;
+    corrupt[offset] ^= 1;
+    EXPECT_THROW(read_contents(corrupt, 7), Error) << offset;
+    EXPECT_THROW(read_contents(bytes.substr(0, offset), 7), Error) << offset;
+  }
+}
+
 }  // namespace
 }  // namespace snapknn::storage

@@ -7,6 +7,7 @@
 
 #include "base/probe.h"
 #include "base/scheduling.h"
+#include "rpc/backpressure.h"
 #include "storage/inventory.h"
 
 namespace snapknn::storage {
@@ -16,24 +17,36 @@ uint64_t GetFileBytes(const SegmentHeader& header) {
   return header.extents.empty() ? 0 : header.extents.back().offset + header.extents.back().size;
 }
 
+// A usual delta segment fits into one message, with its header.
+uint64_t ComputeMaxMessageBytes(const Tuning& tuning) { return tuning.delta_bytes / 4 * 5 + 4096; }
+
 bool IsEarlier(const pb::Fence& first, const pb::Fence& second) {
   return std::pair(first.term(), first.request_number()) < std::pair(second.term(), second.request_number());
 }
 
 }  // namespace
 
-SegmentStore::SegmentStore(Runtime& runtime, FileSystem& file_system, rpc::Rpc& rpc)
-    : runtime_(runtime), file_system_(file_system), scrub_requested_(runtime), directory_released_(runtime) {
+SegmentStore::SegmentStore(Runtime& runtime, FileSystem& file_system, rpc::Rpc& rpc, const Tuning& tuning)
+    : runtime_(runtime),
+      file_system_(file_system),
+      max_message_bytes_(ComputeMaxMessageBytes(tuning)),
+      assembler_(runtime, file_system, scheduler_, rpc.GetTransferTimeout(GetPartBytes())),
+      scrub_requested_(runtime),
+      directory_released_(runtime) {
+  const size_t budget_bytes = std::max(2 * max_message_bytes_, tuning.round_buffer_bytes / 2);
   for (const Priority priority : {Priority::kForeground, Priority::kBackground}) {
-    rpc.ServeBytes(GetWriteMethod(priority), [this, priority](std::string bytes) -> Task<std::string> {
-      co_await WriteSegment(ShareBytes(std::move(bytes)), priority);
+    const auto write_segment = [this, priority](std::string bytes) -> Task<std::string> {
+      if (bytes.size() >= sizeof(PartHeader) && LoadValue<uint64_t>(bytes) == PartHeader::kMagic) {
+        co_await WritePart(LoadValue<PartHeader>(bytes), std::string_view(bytes).substr(sizeof(PartHeader)),
+                           priority);
+      } else {
+        co_await WriteSegment(ShareBytes(std::move(bytes)), priority);
+      }
       co_return std::string();
-    });
+    };
+    rpc::ServeWithinBudget(rpc, GetWriteMethod(priority), budget_bytes, write_segment);
     rpc.ServeBytes(GetReadMethod(priority), [this, priority](std::string bytes) -> Task<std::string> {
-      const auto request = ParseMessage<pb::ReadSegmentRequest>(bytes);
-      co_return co_await ReadSegment(SegmentId::FromMessage(request.id()),
-                                     request.has_section() ? std::optional(request.section()) : std::nullopt,
-                                     priority);
+      co_return co_await ReadSegment(ParseMessage<pb::ReadSegmentRequest>(bytes), priority);
     });
   }
   rpc.Serve<pb::RemoveSegmentsRequest>(rpc::Method::kRemoveSegments,
@@ -93,6 +106,12 @@ Task<> SegmentStore::WriteSegment(SharedBytes bytes, Priority priority) {
   SetSize(id, bytes->size());
 }
 
+Task<> SegmentStore::WritePart(PartHeader header, std::string_view part, Priority priority) {
+  if (!co_await assembler_.WritePart(header, part, priority)) co_return;
+  corrupt_ids_.erase(header.segment_id);
+  SetSize(header.segment_id, header.file_bytes);
+}
+
 SegmentHeader SegmentStore::ReadHeader(SegmentId id) {
   constexpr size_t kUsualHeaderBytes = 4096;
   std::string bytes = file_system_.ReadFile(id.GetFileName(), 0, kUsualHeaderBytes);
@@ -104,32 +123,57 @@ SegmentHeader SegmentStore::ReadHeader(SegmentId id) {
   return header;
 }
 
-std::string SegmentStore::ReadVerifiedBytes(SegmentId id, std::optional<uint64_t> section) {
+void SegmentStore::VerifyFile(SegmentId id) {
+  constexpr uint64_t kReadBytes = 1 << 20;
+  SegmentVerifier verifier(id);
+  for (uint64_t offset = 0; !verifier.IsComplete(); offset += kReadBytes) {
+    const std::string part = file_system_.ReadFile(id.GetFileName(), offset, kReadBytes);
+    verifier.AddPart(part);
+    if (part.size() < kReadBytes) verifier.RequireCompleteFile();
+  }
+}
+
+std::string SegmentStore::ReadSelectedBytes(SegmentId id, const pb::ReadSegmentRequest& request) {
+  if (request.has_range())
+    return file_system_.ReadFile(id.GetFileName(), request.range().offset(), request.range().size());
+  if (request.verifies_only()) {
+    VerifyFile(id);
+    return {};
+  }
   const SegmentHeader header = ReadHeader(id);
-  if (!section) {
+  if (!request.has_section()) {
     std::string bytes = file_system_.ReadFile(id.GetFileName(), 0, GetFileBytes(header));
     VerifySegment(bytes);
     return bytes;
   }
-  const auto extent = std::ranges::find(header.extents, *section, &SectionExtent::key);
+  const auto extent = std::ranges::find(header.extents, request.section(), &SectionExtent::key);
   if (extent == header.extents.end()) return {};
   std::string contents = file_system_.ReadFile(id.GetFileName(), extent->offset, extent->size);
   VerifySection(*extent, contents);
   return contents;
 }
 
-Task<std::string> SegmentStore::ReadSegment(SegmentId id, std::optional<uint64_t> section,
-                                            Priority priority) {
+Task<std::string> SegmentStore::ReadSegment(pb::ReadSegmentRequest request, Priority priority) {
+  const SegmentId id = SegmentId::FromMessage(request.id());
   const uint64_t file_bytes = sizes_.contains(id) ? sizes_.at(id) : 0;
   std::string bytes;
   const std::optional<Error> error = co_await CatchError(
-      scheduler_.RunDiskJob(priority, file_bytes, [&] { bytes = ReadVerifiedBytes(id, section); }));
+      scheduler_.RunDiskJob(priority, request.has_range() ? request.range().size() : file_bytes,
+                            [&] { bytes = ReadSelectedBytes(id, request); }));
   if (!error) {
-    if (!section && corrupt_ids_.erase(id) > 0) ++corrupt_segment_count_;
+    const bool is_file_verified = !request.has_section() && !request.has_range();
+    if (is_file_verified && corrupt_ids_.erase(id) > 0) ++corrupt_segment_count_;
     co_return bytes;
   }
   MarkCorrupt(id, *error);
   throw Error(ErrorCode::kStorage, "cannot read {}: {}", id.GetFileName(), error->what());
+}
+
+Task<> SegmentStore::ScrubSegment(SegmentId id) {
+  pb::ReadSegmentRequest request;
+  *request.mutable_id() = id.ToMessage();
+  request.set_verifies_only(true);
+  co_await CatchError(ReadSegment(std::move(request), Priority::kBackground));
 }
 
 void SegmentStore::RequestScrub() {
@@ -152,7 +196,7 @@ void SegmentStore::MarkCorrupt(SegmentId id, const Error& error) {
 Task<> SegmentStore::RecheckSegment(SegmentId id) {
   for (Duration delay = 500ms; corrupt_ids_.contains(id); delay = std::min<Duration>(2 * delay, 30s)) {
     co_await SleepFor(runtime_, delay);
-    if (corrupt_ids_.contains(id)) co_await CatchError(ReadSegment(id, std::nullopt, Priority::kBackground));
+    if (corrupt_ids_.contains(id)) co_await ScrubSegment(id);
   }
 }
 
@@ -256,7 +300,7 @@ Task<> SegmentStore::RunScrubber(Tuning tuning) {
       const auto entry = sizes_.find(id);
       if (entry == sizes_.end()) continue;
       const uint64_t size = entry->second;
-      co_await CatchError(ReadSegment(id, std::nullopt, Priority::kBackground));
+      co_await ScrubSegment(id);
       co_await SleepFor(runtime_, Duration(1s) * size / bytes_per_second);
     }
   }

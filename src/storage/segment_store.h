@@ -8,8 +8,7 @@
 #include "base/file_system.h"
 #include "protocol/tuning.h"
 #include "rpc/rpc.h"
-#include "storage/disk_scheduler.h"
-#include "storage/segment_format.h"
+#include "storage/segment_assembler.h"
 
 namespace snapknn::storage {
 
@@ -26,12 +25,19 @@ constexpr rpc::Method GetReadMethod(Priority priority) {
 // kCopySegment.
 class SegmentStore {
  public:
-  SegmentStore(Runtime& runtime, FileSystem& file_system, rpc::Rpc& rpc);
+  SegmentStore(Runtime& runtime, FileSystem& file_system, rpc::Rpc& rpc, const Tuning& tuning = {});
+
+  // A larger segment travels in parts.
+  uint64_t GetMaxMessageBytes() const { return max_message_bytes_; }
+  // The event loop copies each part, which must take well under a millisecond.
+  uint64_t GetPartBytes() const { return std::min<uint64_t>(max_message_bytes_ / 2, 2 << 20); }
 
   // Verifies `bytes` and returns once the file is durable.
   Task<> WriteSegment(SharedBytes bytes, Priority priority);
-  // Returns the verified file, or one section of it. An absent section is empty.
-  Task<std::string> ReadSegment(SegmentId id, std::optional<uint64_t> section, Priority priority);
+  // The last part returns once the file is verified and durable.
+  Task<> WritePart(PartHeader header, std::string_view part, Priority priority);
+  // Returns the verified file, one verified section of it, or a range. An absent section is empty.
+  Task<std::string> ReadSegment(pb::ReadSegmentRequest request, Priority priority);
   // Throws Error(kTryAgain) if a later fence was observed, since a coordinator may then count these copies.
   Task<> RemoveSegments(pb::RemoveSegmentsRequest request);
   Task<std::vector<SegmentId>> ListSegments();
@@ -56,7 +62,10 @@ class SegmentStore {
   // Returns ascending IDs. It runs on the storage pool.
   std::vector<SegmentId> ReadDirectory();
   std::vector<SegmentId> ListKnownIds() const;
-  std::string ReadVerifiedBytes(SegmentId id, std::optional<uint64_t> section);
+  std::string ReadSelectedBytes(SegmentId id, const pb::ReadSegmentRequest& request);
+  void VerifyFile(SegmentId id);
+  // Updates corrupt_ids_, and throws nothing.
+  Task<> ScrubSegment(SegmentId id);
   SegmentHeader ReadHeader(SegmentId id);
   void RequestScrub();
   void MarkCorrupt(SegmentId id, const Error& error);
@@ -65,7 +74,9 @@ class SegmentStore {
 
   Runtime& runtime_;
   FileSystem& file_system_;
+  const uint64_t max_message_bytes_;
   DiskScheduler scheduler_{runtime_};
+  SegmentAssembler assembler_;
   // A corrupt file stays on disk until it is replaced or unreferenced, because its other sections may be
   // good.
   std::set<SegmentId> corrupt_ids_;

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <utility>
 
+#include "base/memory_pressure.h"
 #include "base/runtime.h"
 #include "base/scheduling.h"
 
@@ -56,11 +57,11 @@ void ResourceMonitor::RunMemoryChecks(const std::stop_token& stop) {
   double updated_resident_bytes = 0;
   Clock::time_point update_due_time;
   while (!stop.stop_requested()) {
-    const double resident_bytes = ReadResidentBytes();
+    const double resident_bytes = ReadUsedMemoryBytes();
     if (std::abs(resident_bytes - updated_resident_bytes) > kMinChangeShare * limit_bytes_ ||
         Clock::now() >= update_due_time) {
       UpdateAllocatorMode(resident_bytes);
-      while (UpdateBudget(ReadResidentBytes())) continue;
+      while (UpdateBudget(ReadUsedMemoryBytes())) continue;
       updated_resident_bytes = resident_bytes;
       update_due_time = Clock::now() + kMaxUpdateInterval;
     }

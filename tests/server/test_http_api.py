@@ -208,6 +208,28 @@ def test_oversized_bodies_are_refused(empty_client):
     assert chunked.get_error().startswith("413 INVALID")
 
 
+@pytest.mark.parametrize("number", ["01", "1.", ".5", "+1", "-", "1e", "0x1", "1.e1"])
+def test_malformed_json_number_is_refused(empty_client, number):
+    body = f'{{"vector": [1, 1, 1, 1, 1, 1, 1, {number}]}}'.encode()
+    assert (
+        empty_client.send_request("POST", "/v1/search", body).get_error().startswith("400 INVALID vector[7]")
+    )
+
+
+@pytest.mark.parametrize("text", [b'"\xff"', b'"\\ud800"', b'"\\x"', b'"\n"', b'"a\\"', b'"a" "b"'])
+def test_malformed_json_string_is_refused(empty_client, text):
+    error = empty_client.send_request("POST", "/v1/write", b'{"request": %s}' % text).get_error()
+    assert error.startswith("400 INVALID the body is not JSON")
+
+
+def test_http_1_0_client_is_told_that_the_connection_stays_open(empty_client):
+    address = (empty_client.connection.host, empty_client.connection.port)
+    with socket.create_connection(address, timeout=120) as connection, connection.makefile("rb") as stream:
+        request = b"GET /healthz HTTP/1.0\r\nHost: localhost\r\n"
+        connection.sendall(request + b"Connection: keep-alive\r\n\r\n" + request + b"\r\n")
+        assert re.findall(rb"Connection: (\S+)", stream.read()) == [b"keep-alive", b"close"]
+
+
 def test_redis_client_on_the_http_port_gets_an_error(empty_client):
     with socket.create_connection((empty_client.connection.host, empty_client.connection.port)) as connection:
         connection.sendall(b"*1\r\n$4\r\nPING\r\n\r\n")

@@ -106,16 +106,19 @@ Task<bool> FeedWorkload::ReadOffset(size_t machine) {
 
 Task<> FeedWorkload::ExportOffsets() {
   const uint64_t snapshot = history_.GetKnowledge().snapshot;
-  auto reply = co_await cluster_.CallNode<std::vector<node::SourceOffset>>(cluster_.DrawMachine(),
-                                                                           [snapshot](node::Node& node) {
-                                                                             pb::PinRequest pin;
-                                                                             pin.set_snapshot(snapshot);
-                                                                             return node.ExportOffsets(pin);
-                                                                           });
-  if (!reply.result.IsOk()) co_return;
-  std::map<std::string, uint64_t> offsets;
-  for (const auto& [name, offset] : reply.result.GetValue()) offsets[name] = offset;
-  history_.RecordExportedOffsets(snapshot, std::move(offsets));
+  using Offsets = std::map<std::string, uint64_t>;
+  static constexpr auto kCollectOffsets = [](pb::PinRequest pin, node::Node& node) -> Task<Offsets> {
+    Offsets offsets;
+    co_await node.ExportOffsets(std::move(pin), [&](const std::vector<node::SourceOffset>& page) {
+      for (const auto& [name, offset] : page) offsets[name] = offset;
+    });
+    co_return offsets;
+  };
+  pb::PinRequest pin;
+  pin.set_snapshot(snapshot);
+  auto reply =
+      co_await cluster_.CallNode<Offsets>(cluster_.DrawMachine(), std::bind_front(kCollectOffsets, pin));
+  if (reply.result.IsOk()) history_.RecordExportedOffsets(snapshot, std::move(reply.result.GetValue()));
 }
 
 Task<> FeedWorkload::ChangeIntervals(TaskGroup& tasks) {

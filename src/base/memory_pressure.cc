@@ -1,0 +1,32 @@
+#include "base/memory_pressure.h"
+
+#include <atomic>
+
+#include "base/allocator.h"
+
+namespace snapknn {
+namespace {
+
+constexpr uint64_t kMaxUsedPercentage = 94;
+
+std::atomic<uint64_t> memory_limit_bytes = 0;
+std::atomic<uint64_t> socket_buffer_bytes = 0;
+
+}  // namespace
+
+void SetProcessMemoryLimit(uint64_t limit_bytes) { memory_limit_bytes = limit_bytes; }
+
+void SetSocketBufferBytes(uint64_t byte_count) { socket_buffer_bytes = byte_count; }
+
+uint64_t ReadUsedMemoryBytes() { return ReadResidentBytes() + socket_buffer_bytes; }
+
+bool IsMemoryNearLimit() {
+  return memory_limit_bytes > 0 && ReadUsedMemoryBytes() > memory_limit_bytes / 100 * kMaxUsedPercentage;
+}
+
+Error CreateMemoryPressureError() {
+  return {ErrorCode::kBusy, "with this request, the node uses over {}% of its --memory-limit of {} bytes",
+          kMaxUsedPercentage, memory_limit_bytes.load()};
+}
+
+}  // namespace snapknn

@@ -1,0 +1,27 @@
+#include "net/socket_memory.h"
+
+#include <linux/sock_diag.h>
+#include <netinet/tcp.h>
+
+namespace snapknn::net {
+
+// These calls fail only if the connection is already lost, which its next transfer reports.
+
+void LimitUnsentBytes(TcpSocket& socket) {
+  const int byte_count = 64 << 10;
+  setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &byte_count, sizeof(byte_count));
+}
+
+size_t ReadKernelBufferBytes(TcpSocket& socket) {
+  std::array<uint32_t, SK_MEMINFO_VARS> values{};
+  socklen_t size = sizeof(values);
+  getsockopt(socket.native_handle(), SOL_SOCKET, SO_MEMINFO, values.data(), &size);
+  return size_t{values[SK_MEMINFO_RMEM_ALLOC]} + values[SK_MEMINFO_WMEM_QUEUED];
+}
+
+void DiscardBuffersOnClose(TcpSocket& socket) {
+  boost::system::error_code ignored;
+  std::ignore = socket.set_option(TcpSocket::linger(true, 0), ignored);
+}
+
+}  // namespace snapknn::net

@@ -1,0 +1,18 @@
+// Limits and measures the memory that the kernel holds for a socket.
+#pragma once
+
+#include "net/socket.h"
+
+namespace snapknn::net {
+
+// Keeps the output that the peer has no room for out of the kernel, apart from about 128 KiB. The bytes in
+// flight are not limited.
+void LimitUnsentBytes(TcpSocket& socket);
+
+// Returns the memory of the unread input and of the unacknowledged output.
+size_t ReadKernelBufferBytes(TcpSocket& socket);
+
+// Makes the next close reset the connection, so that the kernel frees its buffers at once.
+void DiscardBuffersOnClose(TcpSocket& socket);
+
+}  // namespace snapknn::net
