@@ -432,6 +432,23 @@ def test_expire_times_in_late_rows_are_not_dropped(module_cluster, tmp_path, nam
     run_command(*arguments, "--ignore-column", name)
 
 
+@pytest.mark.parametrize("name", ["EXPIRE_TIME_MS", "EXPIRES_AT"])
+def test_ignored_column_matches_in_any_case(empty_cluster, client, tmp_path, name):
+    path = write_table(tmp_path / "a.parquet", expire_time_ms=None, **{name: TIMES})
+    for spelling in (name, name.lower()):
+        for flag in ("--users", "--items"):
+            run_command(empty_cluster, "import", flag, path, "--ignore-column", spelling, "--wait")
+        assert_items(client, IDS, VECTORS)
+
+
+def test_expire_times_in_a_range_index(empty_cluster, client, tmp_path):
+    pandas = pytest.importorskip("pandas")
+    index = pandas.RangeIndex(TIMES[0], TIMES[0] + 3, name="expire_time_ms")
+    pandas.DataFrame({"id": IDS, "vector": LISTS}, index).to_parquet(tmp_path / "a.parquet")
+    run_command(empty_cluster, "import", "--items", tmp_path / "a.parquet", "--wait")
+    assert_items(client, IDS, VECTORS, list(index))
+
+
 def test_int96_in_a_map_of_another_case(empty_cluster, client, tmp_path):
     tags = pa.array([{"expires_at": time} for time in TIMES], pa.map_(pa.string(), TIMESTAMPS.type))
     options = {"use_deprecated_int96_timestamps": True, "store_schema": False}

@@ -133,6 +133,17 @@ def test_retry_behind_a_load_balancer_uses_a_new_connection(nodes):
     assert snapknn.Client(nodes.endpoints[0], **options).expire_items([1]) == 7
 
 
+def test_timeout_behind_a_load_balancer_keeps_the_other_connections(nodes):
+    pool = ConnectionPool(None, use_tls=False, tls_ca_file=None, cluster_id=None)
+    for _ in range(2):
+        pool.send_command(nodes.endpoints[0], ["PING"], 30, reconnects=True)
+    nodes.handlers[b"KNN.STATUS"] = nodes.block
+    with pytest.raises(TransientError):
+        pool.send_command(nodes.endpoints[0], ["KNN.STATUS"], 0.1)
+    pool.send_command(nodes.endpoints[0], ["PING"], 30)
+    assert nodes.connection_count == 2
+
+
 def test_seed_is_used_if_the_discovered_nodes_are_silent(nodes):
     listeners = [socket.create_server(("127.0.0.1", 0)) for _ in range(200)]
     endpoints = [f"127.0.0.1:{listener.getsockname()[1]}" for listener in listeners]

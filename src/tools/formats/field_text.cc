@@ -123,7 +123,7 @@ std::optional<int64_t> ParseExpireTime(std::string_view text) {
   text = StripWhitespace(text);
   if (const auto time_ms = ParseNumber<int64_t>(text); time_ms >= kNeverExpires) return time_ms;
   if (std::ranges::count(kMissingValues, text) > 0) return std::nullopt;
-  if (text == "infinity") return kNeverExpires;
+  if (text == "infinity" || text == "Infinity") return kNeverExpires;
   // pandas stores an integer column with missing values as float64, which represents a time exactly.
   const std::optional<double> number = ParseNumber<double>(text);
   if (!number || (*number != kNeverExpires && !(*number >= 0 && *number < 0x1p63))) return ParseIsoTime(text);

@@ -377,8 +377,8 @@ def split_parquet_file(path: str, requested: Columns, settings: Settings) -> Ite
         group_first_row, sample_kind, time_masks = first_row, FrameKind.SAMPLES, []
         for batch in read_batches(group_index, row_count):
             arrays = {name: extract_column(batch, name) for name in stored_names}
-            if columns.id not in names and index_range is not None:
-                arrays[columns.id] = pa.array(index_range[first_row : first_row + len(batch)], pa.int64())
+            if index_name and index_range is not None:
+                arrays[index_name] = pa.array(index_range[first_row : first_row + len(batch)], pa.int64())
             if columns.is_id_inferred and first_row == 0:
                 check_index_has_ids(columns.id, get_plain_array(arrays[columns.id]), settings)
             batch_columns = columns

@@ -45,7 +45,7 @@ def may_be_time(data_type: pa.DataType) -> bool:
 def find_filled_rows(array: pa.Array) -> pa.Array:
     """Returns a mask that is false for each spelling of a missing time."""
     if is_text(array.type):
-        return pc.match_substring_regex(array.cast(pa.string()), r"^.{0,40}(\d|infinity)").fill_null(False)
+        return pc.match_substring_regex(array.cast(pa.string()), r"^.{0,40}(\d|[Ii]nfinity)").fill_null(False)
     return pc.invert(pc.is_null(array, nan_is_null=True))
 
 

@@ -66,8 +66,12 @@ bool HasGivenOrder(const PathList& arguments, const PathList& files) {
   return files.size() <= arguments.size();
 }
 
-// If the IDs are in the directory names, an index cannot hold them.
-formats::TableOptions RestrictIdInference(formats::TableOptions options, const RowSource& source) {
+// Returns the options of a format whose column names match in any case.
+formats::TableOptions AdaptTableOptions(formats::TableOptions options, const RowSource& source) {
+  for (const std::string& column : options.ignored_columns) {
+    if (absl::EqualsIgnoreCase(column, options.expire_column)) options.expire_column.clear();
+  }
+  // If the IDs are in the directory names, an index cannot hold them.
   for (const std::string& column : source.partition_columns) {
     if (absl::EqualsIgnoreCase(column, options.id_column)) options.may_infer_ids = false;
   }
@@ -134,14 +138,14 @@ std::vector<RowSource> ListRowSources(RowKind kind, const InputFiles& files,
       source.open_reader = std::bind_front(formats::OpenJsonLines, paths[index], options, chunk_size);
     } else if (format == FileFormat::kCsv) {
       source.open_reader = std::bind_front(formats::OpenCsvTable, paths[index],
-                                           RestrictIdInference(options, source), chunk_size);
+                                           AdaptTableOptions(options, source), chunk_size);
     } else {
       PathList group = {paths[index]};
       while (index + 1 < paths.size() && file_formats[index + 1] == format) group.push_back(paths[++index]);
       for (const auto& path : group) source.partition_columns.merge(ListPartitionColumns(path));
       if (group.size() > 1) source.name += " to " + group.back().string();
-      source.open_reader = std::bind_front(formats::OpenParquetTables, group,
-                                           RestrictIdInference(options, source), chunk_size);
+      source.open_reader =
+          std::bind_front(formats::OpenParquetTables, group, AdaptTableOptions(options, source), chunk_size);
     }
   }
   return sources;

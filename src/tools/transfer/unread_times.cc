@@ -57,7 +57,8 @@ void ExpireTimeSummary::MergeFrom(ExpireTimeSummary other) {
 
 const std::string* FindEnclosingName(const NameSet& names, std::string_view column) {
   const auto match = std::ranges::find_if(names, [&](const std::string& name) {
-    return column.starts_with(name) && (column.size() == name.size() || column[name.size()] == '.');
+    return absl::StartsWithIgnoreCase({column.data(), column.size()}, name) &&
+           (column.size() == name.size() || column[name.size()] == '.');
   });
   return match == names.end() ? nullptr : &*match;
 }

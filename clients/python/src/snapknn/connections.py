@@ -128,7 +128,9 @@ class ConnectionPool:
         except redis.DataError as error:  # redis-py encodes the whole command before it sends any of it.
             raise InvalidError(f"an argument of {command[0]!s} cannot be sent: {error}") from None
         except redis.RedisError as error:
-            idle.clear()  # After a restart of the node, its other connections are closed too.
+            # A restart closes a node's other connections too. After a timeout, they may lead to other nodes.
+            if not isinstance(error, redis.TimeoutError):
+                idle.clear()
             may_need_tls = not (self._use_tls or self._has_received) and "closed by server" in str(error)
             hint = " (a secured cluster needs tls_ca_file)" if may_need_tls else ""
             raise TransientError(
