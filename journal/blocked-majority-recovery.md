@@ -19,6 +19,9 @@ first, so that this timeout cannot skip those checks. Any waiting member's log o
 
 `test_member_that_cannot_poll_does_not_block_a_recovery`, and one test per case in `tests/regression/test_metadata_members.py`.
 
+Each fix was later reverted in turn. The tests of the member that cannot poll failed. The test of the learner's snapshot still passed, because it must hit a window of milliseconds, and that of the slow link
+is too slow for CI. `StoredHeadProvesAWitnessedCommitWithoutALogEntry` and `DownloadMayOutlastItsTimeoutWhileBytesArrive` fail without those two fixes.
+
 ## Cost and limits
 
 Beside a member that cannot poll, writes resumed after 5.5 s. A slow learner is still restarted with a doubled timeout, even if it advances.

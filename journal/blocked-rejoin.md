@@ -15,8 +15,8 @@ helped with a blocked port, where one session can last for minutes.
 
 ## Tests
 
-`test_failing_learner_yields_its_slot` and `test_member_rejoins_behind_the_documented_firewall`.
+`test_failing_learner_yields_its_slot` and `test_member_rejoins_behind_the_documented_firewall`. The first fails if the fix is reverted, as does `test_member_rejoins_beside_one_that_cannot`.
 
 ## Cost and limits
 
-A faulty member's first session can still hold the slot for 15 s. Each failed attempt still adds an ID to etcd's list of removed members.
+A faulty member's first session can still hold the slot for 15 s. Each failed attempt adds an ID to etcd's list of removed members, so the attempts [back off](leads-metadata-and-lists.md).

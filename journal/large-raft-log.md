@@ -15,7 +15,7 @@ shorter log fails the session. The source reads its own log from the disk.
 
 ## Tests
 
-`RaftLogTransferTest.KeepsALogAbove2GiB`.
+`RaftLogTransferTest.KeepsALogAbove2GiB`, which fails with the serialization in one piece.
 
 ## Cost and limits
 

@@ -13,7 +13,7 @@ The open request can be the fence instead. A client sends such a retry without i
 A suspension after it leaves the node with a partial request, and a node dates a request from the start of any silence of over 45 s within it, which makes it stale. So a retry takes effect within
 500 + 45 + 55 s of the first attempt, and a token lasts 660 s. The node's closing of stalled connections was not enough, since it takes up to 120 s.
 
-**Tests.** `test_write_in_doubt_is_not_resent_after_a_suspension` and `DoesNotResendAWriteIfItsTokenMayHaveExpiredDuringTheBackoff`, which failed before. For the gap: `test_write_in_doubt_is_not_completed_after_a_suspension_before_its_first_byte`
-and `ALongSilenceOfTheClientAgesOnlyAPartialRequest`.
+**Tests.** `test_write_in_doubt_is_not_resent_after_a_suspension` and `DoesNotResendAWriteIfItsTokenMayHaveExpiredDuringTheBackoff`, which failed before. For the gap: `test_write_in_doubt_is_not_completed_after_a_suspension_before_its_first_byte`,
+`DoesNotCompleteAResentWriteAfterItsTokenMayHaveExpired` and `ALongSilenceOfTheClientAgesOnlyAPartialRequest`.
 
 **Cost.** A wall clock that jumps ahead by 500 s during such a retry ends it with an unknown outcome. A write of any client that pauses for 45 s in the middle gets `BUSY`.

@@ -104,6 +104,7 @@ Task<> Coordinator::RunTerm() {
   SpawnWork([this] { return ExpireInheritedLeases(); });
   SpawnWork([this] { return RunEpochs(); });
   SpawnWork([this] { return health_.RunTests(); });
+  SpawnWork([this] { return down_nodes_.RunProbes(); });
   SpawnWork([this] { return reachability_.RunPings(); });
   SpawnWork([this] { return announcer_.AnnounceToAll(pb::TermAnnouncement::ELECTED); });
   co_await MonitorNodes();
@@ -177,7 +178,6 @@ Task<> Coordinator::RunEpochs() {
 void Coordinator::StartBackgroundWork() {
   SpawnWork([this] { return schedule_.RunSchedule(); });
   SpawnWork([this] { return repair_.RunRepairs(); });
-  SpawnWork([this] { return down_nodes_.RunProbes(); });
   SpawnWork([this] { return sequencer_.RunTrimming(); });
 }
 
@@ -216,6 +216,7 @@ Task<bool> Coordinator::HandOverTerm() {
 }
 
 void Coordinator::RequireLease() const {
+  upgrade_gate_.RequireNoWait();
   if (!rollback_report_.empty()) throw Error(ErrorCode::kTryAgain, "{}", rollback_report_);
   if (!is_loaded_ || term_.IsStopped() || !session_.HasLease()) {
     const std::string& cause = session_.GetStoreError();
@@ -227,7 +228,9 @@ void Coordinator::RequireLease() const {
 void Coordinator::RequireAuthority() const {
   RequireLease();
   if (!is_confirmed_ || !state_.topology) {
-    throw Error(ErrorCode::kTryAgain, "the cluster is waiting for {}", phases_.GetWaitingFor());
+    const std::string cause = down_nodes_.DescribeFirstDownNode();
+    throw Error(ErrorCode::kTryAgain, "the cluster is waiting for {}{}{}", phases_.GetWaitingFor(),
+                cause.empty() ? "" : "; ", cause);
   }
   if (!session_.HasWitnessedLease())
     throw Error(ErrorCode::kTryAgain, "too few nodes answer the coordinator as witnesses of its commits");

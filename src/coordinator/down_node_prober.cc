@@ -11,6 +11,9 @@ bool DownNodeProber::IsDown(const pb::Member& member) const {
 
 Task<> DownNodeProber::RunProbes() {
   const rpc::CallOptions options{term_.GetConfig().failure_timeout, term_.GetStopToken()};
+  // No member counts as down earlier in a term.
+  co_await SleepFor(term_.GetRuntime(), options.timeout * 4 / 5, options.stop);
+  co_await term_.GetChangeSignal().WaitUntil([&] { return state_.topology || term_.IsStopped(); });
   while (!term_.IsStopped()) {
     std::vector<net::Destination> destinations;
     for (const pb::Member& member : state_.topology->GetPlacement().members()) {
@@ -38,6 +41,11 @@ void DownNodeProber::DescribeDownNodes(pb::ClusterStatus& status) const {
     if (IsDown(state_.topology->GetMember(state_.topology->FindNode(name))))
       status.add_problems(fmt::format("{} is down: {}", name, cause));
   }
+}
+
+std::string DownNodeProber::DescribeFirstDownNode() const {
+  if (causes_.empty()) return "";
+  return fmt::format("{} is down: {}", causes_.begin()->first, causes_.begin()->second);
 }
 
 }  // namespace snapknn::coordinator

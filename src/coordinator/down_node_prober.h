@@ -9,18 +9,20 @@ namespace snapknn::coordinator {
 
 class DownNodeProber {
  public:
-  DownNodeProber(const Term& term, const ClusterState& state, const Membership& membership, rpc::Rpc& rpc)
+  DownNodeProber(Term& term, const ClusterState& state, const Membership& membership, rpc::Rpc& rpc)
       : term_(term), state_(state), membership_(membership), rpc_(rpc) {}
 
   // Calls each member that is down about once per failure timeout, until the term ends.
   Task<> RunProbes();
   // Adds a problem with the outcome of the last call for each member that is still down.
   void DescribeDownNodes(pb::ClusterStatus& status) const;
+  // Returns that problem for one member of the last calls, or an empty string.
+  std::string DescribeFirstDownNode() const;
 
  private:
   bool IsDown(const pb::Member& member) const;
 
-  const Term& term_;
+  Term& term_;
   const ClusterState& state_;
   const Membership& membership_;
   rpc::Rpc& rpc_;

@@ -22,6 +22,10 @@ void UpgradeGate::CheckHeartbeat(const std::string& name) {
   throw CreateWaitError();
 }
 
+void UpgradeGate::RequireNoWait() const {
+  if (member_count_ != 0) throw CreateWaitError();
+}
+
 Error UpgradeGate::CreateWaitError() const {
   return {ErrorCode::kTryAgain,
           "the upgrade from metadata format {} needs a majority of the {} members, but {} run this release; "

@@ -16,6 +16,8 @@ class UpgradeGate {
   Task<> WaitForMajority(const pb::Placement& placement, uint32_t format_version);
   // Counts the heartbeat and throws Error(kTryAgain) while WaitForMajority runs.
   void CheckHeartbeat(const std::string& name);
+  // Throws the same error without a heartbeat.
+  void RequireNoWait() const;
 
  private:
   Error CreateWaitError() const;

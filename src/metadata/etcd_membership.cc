@@ -113,7 +113,8 @@ Task<Learner> AddLearner(EtcdClient& cluster, const MemberState& self, const Clu
     // etcd allows one learner at a time, so one whose supervisor is gone or keeps failing must not keep the
     // slot.
     const bool has_precedence = std::ranges::any_of(view.states, [&](const MemberState& state) {
-      return member.BelongsTo(state) && state.failed_session_count() <= self.failed_session_count();
+      return member.BelongsTo(state) && !state.is_delaying_rejoin() &&
+             state.failed_session_count() <= self.failed_session_count();
     });
     if (member.is_learner && member.BelongsTo(self)) {
       // Its session has ended, so it will never replace a voter.
@@ -215,6 +216,22 @@ Task<> ReclaimSpace(EtcdClient& member, EtcdCallOptions options) {
     alarm.as_object()["action"] = "DEACTIVATE";
     if (alarm.at("alarm") == "NOSPACE")
       co_await member.CallMethod("/v3/maintenance/alarm", alarm.as_object(), options);
+  }
+}
+
+Task<bool> IsLeader(EtcdClient& member, EtcdCallOptions options) {
+  options.max_attempt_count = 1;
+  const json::object status = co_await member.CallMethod("/v3/maintenance/status", {}, options);
+  co_return GetIntegerField(status, "leader") == GetResponderId(status);
+}
+
+Task<> TransferLeadership(EtcdClient& leader, const MemberState& successor, EtcdCallOptions options) {
+  for (const EtcdMember& member : co_await ListMembers(leader, options)) {
+    if (member.peer_url != successor.peer_url()) continue;
+    json::object request{{"targetID", std::to_string(member.id)}};
+    options.max_attempt_count = 1;
+    options.hedge_delay = options.timeout;
+    co_await leader.CallMethod("/v3/maintenance/transfer-leadership", std::move(request), options);
   }
 }
 

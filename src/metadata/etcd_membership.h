@@ -54,4 +54,7 @@ Task<MemberHealth> ProbeHealth(EtcdClient& member, EtcdCallOptions options, size
 // that database and clears the alarm.
 Task<> ReclaimSpace(EtcdClient& member, EtcdCallOptions options);
 
+Task<bool> IsLeader(EtcdClient& member, EtcdCallOptions options);
+Task<> TransferLeadership(EtcdClient& leader, const MemberState& successor, EtcdCallOptions options);
+
 }  // namespace snapknn::metadata

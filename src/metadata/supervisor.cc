@@ -13,6 +13,7 @@
 #include "metadata/raft_log.h"
 #include "metadata/recovery_planner.h"
 #include "metadata/replica_verifier.h"
+#include "metadata/slow_leader_detector.h"
 #include "metadata/supervisor_client.h"
 #include "metadata/supervisor_server.h"
 #include "net/tls.h"
@@ -31,6 +32,11 @@ constexpr Duration kMinVerificationInterval = 5s;
 // The pause between two verifications of a serving replica, as a multiple of the duration of the first.
 constexpr int kVerificationPauseFactor = 20;
 constexpr int kMaxBackoffExponent = 6;
+// etcd keeps each removed ID for good, and reads all of them for each membership change that it replays. So
+// after this many failed learners, the next ones are 8 s to 128 s apart.
+constexpr int kMaxPromptLearnerCount = 8;
+constexpr int kMaxRejoinDelayExponent = 4;
+constexpr Duration kMinRejoinDelay = 8s;
 
 // In election timeouts. No timeout affects safety.
 constexpr int kCallTimeoutFactor = 2;
@@ -180,6 +186,10 @@ class Supervisor {
 
   // Creates a learner's replica, or returns the obstacle.
   Task<std::optional<std::string>> TryRejoin(const ClusterView& serving, const ClusterView& view) {
+    state_.set_is_delaying_rejoin(runtime_.GetMonotonicTime() < next_rejoin_time_);
+    if (state_.is_delaying_rejoin())
+      co_return fmt::format("{} learners in a row have failed, so the next attempt is delayed",
+                            learner_count_);
     // A member of an older release reports no recoveries.
     const FullRecoveries& recoveries =
         std::ranges::max_element(serving.states, {}, &MemberState::full_recoveries_size)->full_recoveries();
@@ -194,6 +204,9 @@ class Supervisor {
     Result<Learner> result = co_await CatchError(AddLearner(cluster, state_, view, GetCallOptions()));
     if (!result.IsOk()) co_return result.GetError().what();
     const Learner& learner = learner_.emplace(result.GetValue());
+    if (const int exponent = ++learner_count_ - kMaxPromptLearnerCount; exponent >= 0)
+      next_rejoin_time_ =
+          runtime_.GetMonotonicTime() + kMinRejoinDelay * (1 << std::min(exponent, kMaxRejoinDelayExponent));
     spdlog::info("rejoining as learner {:x}", learner.member_id);
     // etcd's own way to join takes the ID from any member's list, and a stale list has the previous, voting
     // ID. An empty WAL fixes the ID instead.
@@ -324,7 +337,10 @@ class Supervisor {
     Duration stall_start_time = start_time;
     StallCause previous_cause = StallCause::kUnknown;
     while (!etcd_->HasExited()) {
-      if (!learner_ && co_await HasQuorum(own_etcd_, GetCallOptions())) {
+      const Duration read_start_time = runtime_.GetMonotonicTime();
+      const bool has_quorum = !learner_ && co_await HasQuorum(own_etcd_, GetCallOptions());
+      if (has_served_) co_await CatchError(TransferLeadershipIfSlow(read_start_time));
+      if (has_quorum) {
         if (co_await VerifyVoter()) EnterServingPhase();
         co_await PollSpaceUsage();
         co_await SleepFor(runtime_, has_served_ ? kMaxPollInterval : GetPollInterval(start_time));
@@ -356,12 +372,27 @@ class Supervisor {
     if (learner_) co_await VerifyOwnFiles();
   }
 
+  Task<> TransferLeadershipIfSlow(Duration read_start_time) {
+    const Duration now = runtime_.GetMonotonicTime();
+    slow_leader_.RecordRead(now - read_start_time, now);
+    if (!slow_leader_.IsTransferDue(now) || !co_await IsLeader(own_etcd_, GetCallOptions())) co_return;
+    // Over a slow link, a new connection takes several round trips.
+    const ClusterView view = co_await peers_.PollMembers(kElectionWaitFactor * config_.election_timeout);
+    const MemberState* successor = slow_leader_.FindSuccessor(view, state_);
+    if (successor == nullptr) co_return;
+    spdlog::warn("transferring the leadership to {}, because reads take {} ms", successor->address(),
+                 (now - read_start_time) / 1ms);
+    slow_leader_.RecordTransfer(now);
+    co_await TransferLeadership(own_etcd_, *successor, GetCallOptions());
+  }
+
   // Returns whether the replica may serve. Verifies it before it first does so, and then periodically.
   Task<bool> VerifyVoter() {
     if (has_served_ && !mismatch_start_time_ && runtime_.GetMonotonicTime() < next_verification_time_)
       co_return true;
     if (state_.has_plan() && !has_served_ && !co_await HasAllVoters()) co_return false;
     const ClusterView view = co_await peers_.PollMembers(GetCallTimeout());
+    state_.set_majority_poll_duration_us(peers_.GetMajorityPollDuration() / 1us);
     const bool is_verified = co_await VerifyOwnReplica(view);
     if (has_served_ && std::ranges::any_of(view.states, &MemberState::has_refused_copy)) {
       const Duration start_time = runtime_.GetMonotonicTime();
@@ -512,6 +543,9 @@ class Supervisor {
     }
     spdlog::info("serving as voter {:x}", member_id_);
     has_served_ = true;
+    learner_count_ = 0;
+    next_rejoin_time_ = {};
+    state_.clear_is_delaying_rejoin();
     state_.clear_failed_session_count();
     state_.clear_obstacle();
     state_.clear_has_refused_copy();
@@ -556,6 +590,7 @@ class Supervisor {
   SupervisorClient peers_;
   ClientPort client_port_;
   EtcdClient own_etcd_;
+  SlowLeaderDetector slow_leader_{config_.election_timeout};
   std::unique_ptr<RecoveryPlanner> planner_;  // While waiting.
   std::optional<EtcdProcess> etcd_;
   uint64_t member_id_ = 0;                       // Of etcd_.
@@ -565,6 +600,8 @@ class Supervisor {
   std::optional<Duration> mismatch_start_time_;  // Set while peers have other keys.
   Duration peer_wait_end_time_{};  // Until then, a member that is still starting can delay the verification.
   Duration next_verification_time_{};
+  int learner_count_ = 0;  // Since the member last served.
+  Duration next_rejoin_time_{};
   Duration next_space_poll_time_{};
 };
 

@@ -52,6 +52,15 @@ Task<ClusterView> SupervisorClient::PollMembers(Duration timeout) {
   co_return *view;
 }
 
+Duration SupervisorClient::GetMajorityPollDuration() const {
+  std::vector<Duration> durations;
+  for (const Peer& peer : peers_) {
+    if (peer.last_error.empty()) durations.push_back(peer.last_poll_duration);
+  }
+  std::ranges::sort(durations);
+  return durations.size() > peers_.size() / 2 ? durations[peers_.size() / 2] : Duration{};
+}
+
 Task<> SupervisorClient::PollPeer(size_t index, Duration timeout, std::shared_ptr<ClusterView> view) {
   Peer& peer = peers_[index];
   const Duration now = runtime_.GetMonotonicTime();
@@ -60,6 +69,7 @@ Task<> SupervisorClient::PollPeer(size_t index, Duration timeout, std::shared_pt
     MemberState state = co_await FetchState(index, timeout);
     view->states.push_back(std::move(state));
     peer.last_error.clear();
+    peer.last_poll_duration = runtime_.GetMonotonicTime() - now;
   } catch (const Error& error) {
     peer.connection.reset();
     if (std::exchange(peer.last_error, error.what()) != error.what()) {

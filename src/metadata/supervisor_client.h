@@ -21,6 +21,9 @@ class SupervisorClient {
   // A member whose last poll failed is awaited only briefly, so that a lost machine does not slow every poll.
   Task<ClusterView> PollMembers(Duration timeout);
 
+  // Returns the time within which a majority has answered its last poll, or zero.
+  Duration GetMajorityPollDuration() const;
+
   // Both throw Error. `timeout` covers each read.
   Task<RaftLog> DownloadLog(std::string address, uint64_t replica_id, Duration timeout);
   Task<> DownloadDatabase(RecoveryPlan plan, std::filesystem::path path, Duration timeout);
@@ -29,6 +32,7 @@ class SupervisorClient {
   struct Peer {
     std::unique_ptr<HttpConnection> connection;
     Duration last_poll_time{};
+    Duration last_poll_duration{};
     bool is_polling = false;  // Possibly for an earlier PollMembers.
     std::string last_error;   // Empty if the last poll succeeded.
   };

@@ -39,8 +39,10 @@ void FrameParser::ValidateHeader() const {
     throw Error(ErrorCode::kInvalid, "the other side is not a snapknn peer port, or only one side uses TLS");
   }
   if (header.version != kPeerProtocolVersion) {
-    throw Error(ErrorCode::kInvalid, "peer protocol version is {}, but this node requires {}", header.version,
-                kPeerProtocolVersion);
+    throw Error(ErrorCode::kInvalid,
+                "peer protocol version is {}, but this node requires {}: the nodes run different releases, "
+                "so stop all of them and start them with one release",
+                header.version, kPeerProtocolVersion);
   }
   const bool is_valid_hello = header.type == FrameType::kHello && header.code < kChannelCount;
   const bool is_valid_error = header.type == FrameType::kError &&

@@ -129,6 +129,16 @@ TEST_P(StalenessTest, AMinorityOfUpgradedNodesLeavesTheMetadataToTheEarlierRelea
   EXPECT_EQ(ReadHead().format_version(), current_version);
 }
 
+// In a partial upgrade, the cause is the other peer protocol.
+TEST_P(StalenessTest, ACoordinatorWithoutAMajorityNamesWhyANodeIsDown) {
+  KillAllNodes();
+  for (size_t machine = 0; machine < kNodeCount / 2; ++machine) cluster_->StartProcess(machine);
+  const auto is_cause_reported = [&] {
+    return DescribeResult(LookUpUsers(0)).find(" is down: ") != std::string::npos;
+  };
+  EXPECT_LT(MeasureTimeUntil(is_cause_reported), 10s);
+}
+
 TEST_P(StalenessTest, TheSnapshotAgeGrowsWithoutAMajority) {
   for (size_t index = 0; index < 3; ++index) cluster_->KillProcess(GetPeer(index));
   AdvanceTime(1min);

@@ -73,6 +73,19 @@ def test_failing_learner_yields_its_slot(start_member_cluster, tmp_path):
     wait_for_phase(members[3:4])
 
 
+def test_member_whose_learners_keep_failing_adds_them_ever_less_often(start_member_cluster, tmp_path):
+    members = start_member_cluster()
+    wait_for_phase(members)
+    members[2].kill()
+    script = f'{VERSION_SCRIPT} {{ test -e {tmp_path}/repaired && exec {shutil.which("etcd")} "$@"; }}'
+    members[2].start(create_etcd_script(tmp_path, script))
+    wait_until(
+        lambda: "the next attempt is delayed" in members[2].log_file.read_text(), "the member backs off"
+    )
+    (tmp_path / "repaired").touch()
+    wait_for_phase(members)
+
+
 def test_revoked_learner_never_replaces_a_voter(start_member_cluster, tmp_path):
     """Another member may have sent a request to remove that learner, which can arrive at any later time."""
     members = start_member_cluster()

@@ -1,11 +1,13 @@
 """An old or empty disk must not erase acknowledged metadata. docs/metadata.md describes the protocol."""
 
 import os
+import shutil
 import time
 
 import pytest
 
 from tests.metadata.members import (
+    CLIENT_PORT,
     create_etcd_script,
     create_hosts,
     create_supervised_member,
@@ -13,6 +15,7 @@ from tests.metadata.members import (
     start_members,
     wait_for_phase,
 )
+from tests.metadata.test_existing_etcd import insert_item, run_node
 from tests.support.client import wait_until
 
 
@@ -132,6 +135,28 @@ def test_space_alarm_is_cleared_and_the_history_is_discarded(start_member_cluste
     pairs = members[0].write_keys("late", 1)
     assert members[1].read_all() == pairs | {"key": "x" * (1 << 20)}
     assert min(int(member.call_etcd("maintenance/status", {}, 30)["dbSize"]) for member in members) < 8 << 20
+
+
+def test_nodes_lose_nothing_when_etcd_reaches_its_quota(start_member_cluster, tmp_path):
+    script = f'exec {shutil.which("etcd")} "$@" --quota-backend-bytes={16 << 20}'
+    members = start_member_cluster(etcd_directory=create_etcd_script(tmp_path, script))
+    (host,) = create_hosts(1)
+
+    def fill_history():
+        members[0].try_write("key", "x" * (1 << 20))
+        return any("near its space quota" in member.log_file.read_text() for member in members)
+
+    with run_node(tmp_path, host, f":{CLIENT_PORT},".join(member.host for member in members)):
+        assert insert_item(host, 1) == 1
+        wait_until(fill_history, "a member finds etcd's alarm")
+        assert insert_item(host, 2) == 2
+        members[1].kill()
+        members[1].start()
+        wait_for_phase(members)
+        kill_members(members)
+        start_members(members)
+        assert insert_item(host, 3) == 3
+    assert not any("corrupt" in member.log_file.read_text() for member in members)
 
 
 def test_members_that_fail_while_rejoining_do_not_shrink_the_quorum(start_member_cluster, tmp_path):

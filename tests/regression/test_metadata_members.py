@@ -8,6 +8,7 @@ import time
 
 import pytest
 
+from tests.fault.packet_delay import delay_packets
 from tests.fault.testbed import ETCD_PEER_PORT, ETCD_PORT, SUPERVISOR_PORT
 from tests.known_issues.namespaces import (
     add_router_rule,
@@ -137,3 +138,18 @@ def test_newest_metadata_is_accepted_after_a_rollback(tmp_path):
     member.start()
     time.sleep(5)  # A write can succeed before that node's first heartbeat.
     check_writes_resume(bed)
+
+
+@run_in_namespaces
+def test_leader_with_a_slow_link_transfers_its_leadership(tmp_path):
+    start_hosts(bed := create_testbed(tmp_path))
+    leader = bed.find_metadata_leader()
+    follower = next(member for member in bed.members if member is not leader)
+
+    def get_leader_id():
+        return bed.request_json(follower, ETCD_PORT, "POST", "/v3/maintenance/status").get("leader")
+
+    leader_id = wait_until(get_leader_id, "the follower knows the leader")
+    with delay_packets([leader.address], 0.3):
+        wait_until(lambda: get_leader_id() not in (None, leader_id), "another member leads", 60)
+        check_writes_resume(bed, 60)

@@ -54,6 +54,10 @@ RespReply ClientChannel::RunCommand(const std::vector<std::string_view>& argumen
   // The monotonic clock stops while the machine is suspended, and the wall clock may be set back.
   Clock::time_point resend_deadline = Clock::time_point::max();
   WallClock::time_point wall_resend_deadline = options_.resend_deadline;
+  const std::function<void()> check_token_age = [&] {
+    if (Clock::now() >= resend_deadline || WallClock::now() >= wall_resend_deadline)
+      throw Error(ErrorCode::kInvalid, "the cluster may have forgotten the token of an earlier attempt");
+  };
   milliseconds backoff = kFirstBackoff;
   milliseconds request_timeout = options_.request_timeout;
 
@@ -63,11 +67,12 @@ RespReply ClientChannel::RunCommand(const std::vector<std::string_view>& argumen
     bool is_sent = false;
     try {
       if (!connection_) Connect();
-      if (Clock::now() >= resend_deadline || WallClock::now() >= wall_resend_deadline)
-        throw Error(ErrorCode::kInvalid, "the cluster may have forgotten the token of an earlier attempt");
+      check_token_age();
       is_sent = true;
       RespReply reply;
-      RunOperation(ExchangeCommand(command, reply), request_timeout);
+      // This process may be suspended after any check, but a node refuses a command that pauses long.
+      const bool is_resend = wall_resend_deadline != WallClock::time_point::max();
+      RunOperation(ExchangeCommand(command, is_resend ? check_token_age : nullptr, reply), request_timeout);
       if (!(call.returns_unpublished && ParseUnpublishedNumber(reply))) reply.ThrowIfError();
       return reply;
     } catch (const Error& error) {
@@ -139,7 +144,13 @@ void ClientChannel::Connect() {
   RunOperation(connection_->CheckClusterId(), options_.request_timeout);
 }
 
-Task<> ClientChannel::ExchangeCommand(std::string_view command, RespReply& reply) {
+Task<> ClientChannel::ExchangeCommand(std::string_view command, std::function<void()> before_last_byte,
+                                      RespReply& reply) {
+  if (before_last_byte) {
+    co_await connection_->Send(command.substr(0, command.size() - 1));
+    command.remove_prefix(command.size() - 1);
+    before_last_byte();
+  }
   co_await connection_->Send(command);
   reply = co_await connection_->Receive();
 }

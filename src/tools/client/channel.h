@@ -50,7 +50,8 @@ class ClientChannel {
   // Runs one operation of the connection. Throws Error(kUnreachable) after `timeout`.
   void RunOperation(Task<> operation, std::chrono::milliseconds timeout);
   void Connect();
-  Task<> ExchangeCommand(std::string_view command, RespReply& reply);
+  // Calls `before_last_byte` unless it is null.
+  Task<> ExchangeCommand(std::string_view command, std::function<void()> before_last_byte, RespReply& reply);
 
   ClientOptions options_;
   boost::asio::io_context event_loop_{1};

@@ -30,7 +30,10 @@ constexpr const char* kNoReply = "";
 // Records commands and answers them from a script, whose last reply repeats. INFO gets the cluster ID.
 class ScriptedServer {
  public:
-  explicit ScriptedServer(std::deque<std::string> replies) : replies_(std::move(replies)) {
+  // The server reads the rest of a large command only from `resume_time` on.
+  explicit ScriptedServer(std::deque<std::string> replies,
+                          std::chrono::system_clock::time_point resume_time = {})
+      : replies_(std::move(replies)), resume_time_(resume_time) {
     asio::co_spawn(event_loop_, AcceptConnections(), asio::detached);
     thread_ = std::jthread([this] { event_loop_.run(); });
   }
@@ -56,12 +59,15 @@ class ScriptedServer {
 
   Task<> ServeConnection(tcp::socket socket) {
     RespReplyParser parser;
-    while (true) {
+    for (size_t partial_read_count = 0;;) {
       const std::span<char> space = parser.GetFreeSpace();
       parser.CommitBytes(
           co_await socket.async_read_some(asio::buffer(space.data(), space.size()), asio::use_awaitable));
       const std::optional<RespReply> command = parser.TakeReply();
-      if (!command) continue;
+      if (!command) {
+        if (++partial_read_count == 2) std::this_thread::sleep_until(resume_time_);
+        continue;
+      }
       const std::string reply = RecordCommand(*command);
       if (reply == kDisconnect) co_return;
       asio::write(socket, asio::buffer(reply));
@@ -85,6 +91,7 @@ class ScriptedServer {
   tcp::acceptor acceptor_{event_loop_, {asio::ip::address_v4::loopback(), 0}};
   std::string endpoint_ = fmt::format("127.0.0.1:{}", acceptor_.local_endpoint().port());
   std::deque<std::string> replies_;
+  std::chrono::system_clock::time_point resume_time_;
   std::mutex mutex_;
   std::string cluster_id_ = "a";
   std::vector<Arguments> commands_;
@@ -256,6 +263,16 @@ TEST(ClientTest, DoesNotResendAWriteIfItsTokenMayHaveExpiredDuringTheBackoff) {
   EXPECT_EQ(GetWriteError({.endpoints = {server.GetEndpoint()}, .unknown_write_retry_timeout = 100ms}),
             ErrorCode::kUnknown);
   EXPECT_EQ(server.GetCommands().size(), 7);
+}
+
+TEST(ClientTest, DoesNotCompleteAResentWriteAfterItsTokenMayHaveExpired) {
+  const auto deadline = std::chrono::system_clock::now() + 1s;
+  ScriptedServer server({":7\r\n"}, deadline);
+  pb::WriteRequest request;
+  request.mutable_expired_item_ids()->resize(48 << 20);  // More than the sockets buffer.
+  EXPECT_THROW(Client({.endpoints = {server.GetEndpoint()}, .resend_deadline = deadline}).SendWrite(request),
+               Error);
+  EXPECT_EQ(server.GetCommands().size(), 0);
 }
 
 TEST(ClientTest, ConvertsListsAndRecords) {

@@ -1,0 +1,29 @@
+// Decides when a member should give up etcd's leadership. A leader with a slow link or disk still sends its
+// heartbeats, so Raft keeps it, although every transaction may then outlast the coordinator's lease.
+#pragma once
+
+#include "metadata/recovery_rules.h"
+
+namespace snapknn::metadata {
+
+class SlowLeaderDetector {
+ public:
+  explicit SlowLeaderDetector(Duration election_timeout) : election_timeout_(election_timeout) {}
+
+  // Takes the duration of a linearizable read of the member's own etcd, which has ended at `now`.
+  void RecordRead(Duration duration, Duration now);
+  bool IsTransferDue(Duration now) const;
+  // Returns a serving member of `view`, other than `self`, that reaches a majority much faster, or null.
+  const MemberState* FindSuccessor(const ClusterView& view, const MemberState& self) const;
+  // Doubles the pause before the next transfer, since all members may be slow.
+  void RecordTransfer(Duration now);
+
+ private:
+  Duration election_timeout_;
+  Duration last_read_duration_{};
+  int slow_read_count_ = 0;  // In a row.
+  int transfer_count_ = 0;
+  Duration next_transfer_time_{};
+};
+
+}  // namespace snapknn::metadata
