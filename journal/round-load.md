@@ -49,10 +49,9 @@ of an entry reads its whole segment again. A burst beyond the lower hot item lim
 
 ## What is not bounded
 
-The path before the rounds has [its own entry](large-writes-in-parts.md).
+The path before the rounds has [its own entry](large-writes-in-parts.md), and so do the [indexes and threads](index-and-thread-memory.md).
 
 | Allocation | Size |
 |---|---|
-| The training sample and the insertion batch of an index | Up to 32,768 rows each, whatever the dimension |
 | The open messages of each sender | They follow the node count and the thread count |
 | The IDs of a user's ended exclusions or of its search | They follow `--exclusion-limit` |

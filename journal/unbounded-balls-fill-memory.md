@@ -14,5 +14,4 @@ Admitting items while balls are unbounded was rejected, because it leaves the me
 
 **Cost.** That snapshot waits for a replan, and new items reach more nodes until their growth causes the next one.
 
-**Open.** That test failed now and then. In 16 runs, the peak was at most 89 MB through the expiry, but 95 to 101 MB once the items had been written again, and above the limit in 4. That stage
-matches unbounded balls and replans from one region to three. Which of the two takes the memory is not known. `tests/known_issues/test_rewritten_items.py` checks that stage.
+That test then failed now and then, for [another cause](pinned-spilled-messages.md).

@@ -87,8 +87,7 @@ def test_spilled_rows_stay_within_the_disk_limit(start_cluster):
         assert_sample_is_exact(cluster, client, users, np.arange(len(items)), items)
 
 
-def expire_and_rewrite_all_items(start_cluster):
-    """Returns the cluster, whose nodes have a memory limit of 100 MB."""
+def test_items_can_be_written_again_after_all_have_expired(start_cluster):
     limit_bytes = 100_000_000
     topics = generate_vectors(12, 0, 512)
     users, items = (
@@ -103,14 +102,9 @@ def expire_and_rewrite_all_items(start_cluster):
         client.wait_until_visible(client.upsert_users(range(len(users)), users))
         client.wait_until_visible(client.expire_items(item_ids))
         wait_until(lambda: client.get_status()["memory_capacity_used"] < 1, "the cluster has headroom")
-        assert max(node.read_peak_resident_bytes() for node in cluster.list_processes("node")) <= limit_bytes
         client.wait_until_visible(client.upsert_items(item_ids, items))
         assert_sample_is_exact(cluster, client, users, item_ids, items)
-    return cluster
-
-
-def test_items_can_be_written_again_after_all_have_expired(start_cluster):
-    expire_and_rewrite_all_items(start_cluster)
+    assert max(node.read_peak_resident_bytes() for node in cluster.list_processes("node")) <= limit_bytes
 
 
 def test_new_coordinator_refuses_a_drain_of_a_full_cluster(start_cluster):
