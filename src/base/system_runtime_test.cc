@@ -27,6 +27,15 @@ TEST_F(SystemRuntimeTest, TimerFiresOnTheEventLoopAfterItsDelay) {
   runtime_.CancelTimer(timer);
 }
 
+TEST_F(SystemRuntimeTest, ReportsOneDelayOfSeveralTimersOnce) {
+  const Duration start_time = runtime_.GetMonotonicTime();
+  for (int index = 0; index < 10; ++index) runtime_.StartTimer(0ms, [] {});
+  std::this_thread::sleep_for(2 * kTimerTolerance);
+  context_.run();
+  EXPECT_GE(runtime_.GetResourceUsage().loop_delay_time, kTimerTolerance);
+  EXPECT_LT(runtime_.GetResourceUsage().loop_delay_time, runtime_.GetMonotonicTime() - start_time);
+}
+
 TEST_F(SystemRuntimeTest, CancelSuppressesATimerThatHasAlreadyExpired) {
   int fired_count = 0;
   std::array<Runtime::TimerId, 2> timers{};

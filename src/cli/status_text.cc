@@ -72,7 +72,12 @@ std::string FormatSummary(const pb::ClusterStatus& status) {
     rows.push_back({"Disk:", FormatCapacity(status.disk_capacity_used(), status.disk_headroom_bytes())});
   for (const pb::ClusterStatus::Progress& progress : status.progress())
     rows.push_back({"Progress:", FormatProgress(progress)});
-  if (interval_ms > 0 && status.snapshot_age_ms() > interval_ms + kLatenessThresholdMs) {
+  // An initial load pauses the schedule, and its join has no due time.
+  const bool lacks_items = status.has_items() && record.item_count() == 0;
+  if (lacks_items || (status.has_users() && record.user_count() == 0)) {
+    rows.push_back({"Initial load:",
+                    fmt::format("the first {} are not published yet", lacks_items ? "items" : "users")});
+  } else if (interval_ms > 0 && status.snapshot_age_ms() > interval_ms + kLatenessThresholdMs) {
     rows.push_back(
         {"Late:", fmt::format("snapshot {} is overdue by at least {:.1f} s", record.snapshot() + 1,
                               static_cast<double>(status.snapshot_age_ms() - interval_ms) / 1000)});

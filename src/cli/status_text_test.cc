@@ -18,6 +18,19 @@ TEST(StatusTextTest, ShowsProgressAndProblems) {
   EXPECT_THAT(text, testing::ContainsRegex("Problem: +the clock of node-1 is wrong"));
 }
 
+TEST(StatusTextTest, CallsNoSnapshotOverdueDuringAnInitialLoad) {
+  pb::ClusterStatus status;
+  status.set_snapshot_interval_ms(1000);
+  status.set_snapshot_age_ms(60'000);
+  EXPECT_THAT(FormatStatus(status), testing::HasSubstr("overdue by at least 59.0 s"));
+  status.set_has_items(true);
+  EXPECT_THAT(FormatStatus(status), testing::Not(testing::HasSubstr("overdue")));
+  status.mutable_snapshot()->set_item_count(1);
+  EXPECT_THAT(FormatStatus(status), testing::HasSubstr("overdue"));
+  status.set_has_users(true);
+  EXPECT_THAT(FormatStatus(status), testing::ContainsRegex("Initial load: +the first users"));
+}
+
 TEST(StatusTextTest, ShowsVersionsSpilledBytesAndMetadataMembers) {
   pb::ClusterStatus status;
   pb::NodeStatus& node = *status.add_nodes();

@@ -115,9 +115,10 @@ void Membership::RecordHeartbeat(const pb::HeartbeatRequest& request) {
                            phases_.GetPhase() == Phase::kRecover;
   const bool was_sending = IsSendingHeartbeats(record);
   const bool had_heartbeat = std::exchange(record.has_heartbeat, true);
+  const pb::NodeFault return_fault = had_heartbeat && !was_sending ? RecordReturn(record) : pb::NodeFault();
   record.last_heartbeat = term_.GetTime();
   if (!had_heartbeat || !was_sending)
-    ScreenProcess(record, had_heartbeat ? pb::NodeFault() : GetEarlierFault(record, request));
+    ScreenProcess(record, had_heartbeat ? return_fault : GetEarlierFault(record, request));
   record.usage = request.usage();
   record.load = request.load();
   // An inherited record has the domain that is in effect, which may differ (domain_policy.h).
@@ -134,6 +135,16 @@ void Membership::RecordHeartbeat(const pb::HeartbeatRequest& request) {
   }
   // Each wakeup scans all records, so a large cluster relies on the periodic one.
   if (has_changed && (records_.size() <= 64 || request.is_leaving())) term_.GetChangeSignal().NotifyAll();
+}
+
+pb::NodeFault Membership::RecordReturn(NodeRecord& record) const {
+  if (IsLive(record.member) || record.is_leaving) return {};
+  // The tests that the process passed before the timeout no longer count.
+  if (record.quarantine) record.quarantine->start_time = term_.GetTime();
+  const std::optional<Duration> previous_time = std::exchange(record.return_time, term_.GetTime());
+  if (!previous_time || record.last_heartbeat - *previous_time >= kRecurrenceWindow * failure_timeout_)
+    return {};
+  return CreateFault("its heartbeats keep stopping for longer than the failure timeout");
 }
 
 void Membership::ScreenProcess(NodeRecord& record, const pb::NodeFault& previous_fault) {
@@ -308,7 +319,10 @@ bool Membership::QuarantineNodes(const std::vector<std::string>& names, const pb
       spdlog::warn("{} cannot join, because {}", name, fault.cause());
     record.fault = fault;
     record.fault_time = now;
-    if (record.quarantine) continue;
+    if (record.quarantine) {
+      record.quarantine->probation = std::max(record.quarantine->probation, kMinProbation * failure_timeout_);
+      continue;
+    }
     const bool has_recurred = now - record.probation_end_time < kRecurrenceWindow * failure_timeout_;
     record.quarantine = {now, std::clamp(has_recurred ? 2 * record.passed_probation : 0s,
                                          kMinProbation * failure_timeout_, kMaxProbation * failure_timeout_)};

@@ -35,6 +35,8 @@ class Membership {
     Duration probation_end_time{};
     // The number of its predecessors in a row that have crashed, each but the first soon after it joined.
     int crash_count = 0;
+    // When the process last returned, or was admitted, after it had timed out and lost its place.
+    std::optional<Duration> return_time;
     // Why the last heartbeat was refused, if another node has the peer address, and when.
     std::string address_conflict;
     Duration address_conflict_time{};
@@ -125,6 +127,8 @@ class Membership {
   NodeRecord& RegisterProcess(const pb::Member& process);
   // Counts the crash, if any, that ended the process of `previous`, which that of `record` has replaced.
   void InheritCrashes(const NodeRecord& previous, NodeRecord& record) const;
+  // Call this before `record` gets a heartbeat that follows a timeout. The result has a cause if that recurs.
+  pb::NodeFault RecordReturn(NodeRecord& record) const;
   void RequireUnusedAddress(NodeRecord& record);
   // Decides whether a process that is heard for the first time, or again, must pass the tests first.
   void ScreenProcess(NodeRecord& record, const pb::NodeFault& previous_fault);

@@ -19,7 +19,6 @@ constexpr double kMinBusyCpuShare = 1.0 / kMaxPeerRatio;
 // Heartbeats that take longer point to the link, and only a much higher share then explains a long test.
 constexpr double kMaxNormalRoundTripSeconds = 0.25;
 constexpr double kMinSaturatedCpuShare = 0.5;
-constexpr double kMaxNormalLoopDelayShare = 0.1;
 
 template <typename Range, typename Getter>
 auto GetMedian(const Range& elements, Getter get_value) {

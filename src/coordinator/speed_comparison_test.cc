@@ -87,5 +87,13 @@ TEST(SpeedComparisonTest, FindsASlowDiskUnlessItIsBusyOrAllAreSlow) {
   EXPECT_EQ(FindDiskFault(load, CreateDiskLoad(0.5)).cause(), "its disk fails reads: I/O error");
 }
 
+TEST(SpeedComparisonTest, GivesTheDiskTestMoreTimeIfTheNodeIsShortOfCpuTime) {
+  pb::NodeLoad load = CreateDiskLoad(2);
+  load.set_loop_delay_share(0.5);
+  EXPECT_EQ(FindDiskFault(load, CreateDiskLoad(0.2)).cause(), "");
+  load.mutable_disk_test()->set_seconds(7);
+  EXPECT_NE(FindDiskFault(load, CreateDiskLoad(0.2)).cause(), "");
+}
+
 }  // namespace
 }  // namespace snapknn::coordinator

@@ -13,6 +13,8 @@ constexpr size_t kBatchesPerLoad = 3;
 constexpr size_t kMinLoadCount = 4;
 // An epoch may wait for a copy whose last manifest took at most this long in the background.
 constexpr Duration kMaxCatchUpDuration = 500ms;
+// A load whose segments were replaced this often is slower than the compactions, which an epoch holds back.
+constexpr int kMaxReplacementCount = 2;
 
 // Returns how many loads fit into the buffers and `thread_count`. A batch has at least one delta.
 size_t GetConcurrency(const Tuning& tuning, size_t thread_count) {
@@ -90,6 +92,11 @@ Task<> ShardLoads::ApplyManifest(Load& load, ShardLoader loader) {
     if (!reply.IsOk())
       throw Error(ErrorCode::kBusy, "no manifest of shard {}: {}", load.index, reply.GetError().what());
     load.manifest = std::move(reply.GetValue());
+    if (!request.has_after_round() && !load.manifest->entries().empty()) {
+      const std::string id = load.manifest->entries(0).location().segment().id().SerializeAsString();
+      const std::string previous_id = std::exchange(load.first_segment_id, id);
+      load.replacement_count += !previous_id.empty() && previous_id != id;
+    }
     // A snapshot may have been published without a delta of this shard.
     co_await RunLoadJob(load, loader, [&] {
       if (request.after_round() <= load.manifest->published_round()) load.shard.MarkPublished();
@@ -218,7 +225,7 @@ Task<> ShardLoads::RunBackgroundLoad(std::shared_ptr<Load> load) {
 std::vector<uint32_t> ShardLoads::ListLoadedShards() const {
   std::vector<uint32_t> shards;
   for (const auto& [shard, load] : loads_) {
-    if (load->is_loaded) shards.push_back(shard);
+    if (load->is_loaded || load->replacement_count >= kMaxReplacementCount) shards.push_back(shard);
   }
   return shards;
 }

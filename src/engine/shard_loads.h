@@ -45,7 +45,8 @@ class ShardLoads {
   }
   // Makes the background loads catch up with a committed round.
   void FollowRound(uint64_t round);
-  // Returns the shards whose background loads have so little left to apply that an epoch may wait for it.
+  // Returns the shards whose background loads have so little left to apply that an epoch may wait for it, or
+  // that only an epoch can finish.
   std::vector<uint32_t> ListLoadedShards() const;
 
   uint64_t GetReadBytes() const { return read_byte_count_; }
@@ -67,6 +68,10 @@ class ShardLoads {
     bool is_loaded = false;  // See ListLoadedShards.
     bool has_reverse_table = false;
     bool is_running = false;
+    // The first segment of the newest attempt, and how often an attempt has found that of the previous one
+    // replaced.
+    std::string first_segment_id = {};
+    int replacement_count = 0;
     std::stop_source background_stop = {};
   };
 

@@ -1,5 +1,8 @@
 #include "node/cluster_search.h"
 
+#include <boost/asio/post.hpp>
+#include <boost/asio/use_awaitable.hpp>
+
 #include "node/search_executor.h"
 #include "node/search_query.h"
 
@@ -97,12 +100,18 @@ Task<std::vector<SearchQuery>> CreateQueries(const ClusterSearchContext& context
   if (region_map == context.region_maps.end())
     throw Error(ErrorCode::kTryAgain, "this node has not loaded the regions of plan {} yet", plan_id);
   std::vector<uint32_t> home_regions;
-  co_await RunJob(context.runtime, Pool::kStorage, [&] {
+  // A hung disk can block the threads of every pool, so the event loop does this in small parts.
+  constexpr size_t kPartSize = 16;
+  while (home_regions.size() < messages.size()) {
+    const std::span rest = std::span(messages).subspan(home_regions.size());
     std::vector<float> vectors;
-    for (const SearchQuery::Message& message : messages) AppendArray(vectors, message.vector());
+    for (const SearchQuery::Message& message : rest.first(std::min(rest.size(), kPartSize)))
+      AppendArray(vectors, message.vector());
     ParallelRunner serial_runner;
-    home_regions = region_map->second.FindHomeRegions(vectors, serial_runner);
-  });
+    std::ranges::copy(region_map->second.FindHomeRegions(vectors, serial_runner),
+                      std::back_inserter(home_regions));
+    co_await boost::asio::post(context.runtime.GetExecutor(), boost::asio::use_awaitable);
+  }
   // The queries of one region share their sample node, so the other members read their index only once.
   const uint64_t member_rank = context.runtime.GetRandom();
   std::vector<SearchQuery> queries;

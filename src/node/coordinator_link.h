@@ -41,6 +41,7 @@ class CoordinatorLink {
     return !heartbeat_.fault().cause().empty() ||
            disk_tester_.GetResult().seconds() > failure_timeout_ / 1.0s;
   }
+  const pb::NodeLoad& GetLoad() const { return heartbeat_.load(); }
   // Asks the next coordinator to quarantine this node.
   void SetFault(const pb::NodeFault& fault) { *heartbeat_.mutable_fault() = fault; }
   // Returns the cause of this node's quarantine if its disk is slow too, or else an empty string.

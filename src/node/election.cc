@@ -142,7 +142,11 @@ Task<bool> Election::IsHeadCurrent() {
 // The read may be stale, but the election's transaction succeeds only if `head` was current all along.
 bool Election::IsCandidacyDue(const pb::Head& head) const {
   Duration due_time = head_time_;
-  if (!head.has_resigned()) due_time += std::chrono::milliseconds(head.failure_timeout_ms());
+  // A node whose own event loop is late would renew a lease no sooner, so it waits up to 10 times as long.
+  const double factor =
+      std::clamp(link_.GetLoad().loop_delay_share() / coordinator::kMaxNormalLoopDelayShare, 1.0, 10.0);
+  if (!head.has_resigned())
+    due_time += std::chrono::ceil<Duration>(factor * std::chrono::milliseconds(head.failure_timeout_ms()));
   // No peer is known to reach a new process, so the members that have survived the coordinator go first.
   if (!head_bytes_->empty() && !link_.WasEverConnected()) {
     // Members of an earlier release may be running, and any of them must get the chance to go first.

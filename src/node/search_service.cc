@@ -50,25 +50,31 @@ Task<> SearchService::RunBatches() {
   while (!queue_.empty()) {
     // The searches that have already arrived, on any connection, get to join the batch.
     co_await boost::asio::post(runtime_.GetExecutor(), boost::asio::use_awaitable);
+    RefuseOverdueSearches();
     std::vector<QueuedSearch> batch = TakeBatch();
     co_await RemoveUnanswerableSearches(batch);
     if (!batch.empty()) co_await AnswerBatch(std::move(batch));
+    runtime_.CancelTimer(refusal_timer_);
   }
   is_running_ = false;
 }
 
+void SearchService::RefuseOverdueSearches() {
+  while (!queue_.empty() && runtime_.GetMonotonicTime() - queue_.front().arrival_time > kMaxQueueTime) {
+    const QueuedSearch search = std::move(queue_.front());
+    queue_.pop_front();
+    search.callback(Error(ErrorCode::kBusy, "the search has waited over {} ms behind other searches",
+                          kMaxQueueTime / 1ms));
+  }
+  refusal_timer_ = runtime_.StartTimer(kMaxQueueTime / 20, [this] { RefuseOverdueSearches(); });
+}
+
 std::vector<SearchService::QueuedSearch> SearchService::TakeBatch() {
-  const Duration now = runtime_.GetMonotonicTime();
   std::vector<QueuedSearch> batch;
   size_t byte_count = 0;
   while (!queue_.empty() && batch.size() < batch_size_limit_ && byte_count <= max_batch_bytes_) {
     QueuedSearch search = std::move(queue_.front());
     queue_.pop_front();
-    if (now - search.arrival_time > kMaxQueueTime) {
-      search.callback(Error(ErrorCode::kBusy, "the search has waited over {} ms behind other searches",
-                            kMaxQueueTime / 1ms));
-      continue;
-    }
     byte_count += EstimateTransferBytes(search.request);
     batch.push_back(std::move(search));
   }

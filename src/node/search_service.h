@@ -48,6 +48,8 @@ class SearchService {
   std::optional<Error> ValidateRequest(const SearchRequest& request) const;
   size_t EstimateTransferBytes(const SearchRequest& request) const;
   Task<> RunBatches();
+  // Also starts a timer that repeats the call.
+  void RefuseOverdueSearches();
   std::vector<QueuedSearch> TakeBatch();
   // Fails and removes the searches that the newest known snapshot may not answer.
   Task<> RemoveUnanswerableSearches(std::vector<QueuedSearch>& batch);
@@ -60,6 +62,7 @@ class SearchService {
   Cluster& cluster_;
   std::deque<QueuedSearch> queue_;
   bool is_running_ = false;
+  Runtime::TimerId refusal_timer_ = 0;
   size_t batch_size_limit_ = 64;
 };
 

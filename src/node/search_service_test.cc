@@ -79,6 +79,16 @@ TEST_F(SearchServiceTest, RetriesForALimitedTime) {
   EXPECT_THAT(outcomes, ElementsAre("6", "TRYAGAIN"));
 }
 
+TEST_F(SearchServiceTest, RefusesTheSearchesBehindABatchThatDoesNotEnd) {
+  time_per_search = 1min;
+  StartSearch();
+  runtime.StartTimer(1s, [&] { StartSearch(); });
+  runtime.StartTimer(2s + SearchService::kMaxQueueTime,
+                     [&] { EXPECT_THAT(outcomes, ElementsAre("", "BUSY")); });
+  runtime.RunUntilIdle();
+  EXPECT_THAT(outcomes, ElementsAre("6", "BUSY"));
+}
+
 TEST_F(SearchServiceTest, ShrinksItsBatchesAndRefusesTheExcessUnderOverload) {
   time_per_search = 40ms;
   for (int index = 0; index < 1000; ++index) StartSearch();

@@ -253,5 +253,32 @@ TEST_P(LostRowInCheckpointTest, AbandonedCheckpointKeepsNoDeletedUser) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LostRowInCheckpointTest, testing::Range(0, 4));
 
+class ErasingShardMoveTest : public ShardMoveTest {
+ protected:
+  ErasingShardMoveTest() {
+    erase_timeout_ = 10s;
+    shard_count_ = kNodeCount;
+  }
+};
+
+// Each pass of the erasure replaces the segments that the load has started from.
+TEST_P(ErasingShardMoveTest, LoadEndsAlthoughEachAttemptOutlastsItsSegments) {
+  const size_t machine = GetPeer(0);
+  cluster_->KillProcess(machine);
+  cluster_->GetConditions(machine).background_job_delay = 12s;
+  cluster_->StartProcess(machine);
+  for (int second = 0; second < 120; ++second, AdvanceTime(1s)) {
+    pb::WriteRequest request;
+    AppendValue(*request.mutable_deleted_user_ids(), ++last_id_ - 1);
+    RunCall(SendWrite(coordinator_, request));
+    MeasureVisibilitySeconds(coordinator_);
+    if (second > 5 && GetNodeState(coordinator_, machine) == "live") break;
+  }
+  EXPECT_GT(CountNewProbes("shard_load_overtaken") + CountNewProbes("background_shard_load_failed"), 0);
+  EXPECT_EQ(GetNodeState(coordinator_, machine), "live");
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ErasingShardMoveTest, testing::Range(0, 3));
+
 }  // namespace
 }  // namespace snapknn::node

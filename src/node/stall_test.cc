@@ -18,6 +18,13 @@ class StallTest : public ClusterFixture {
   simulation::MachineConditions& GetTargetConditions() { return cluster_->GetConditions(GetTarget()); }
   pb::ClusterStatus GetObservedStatus() { return GetStatus(GetPeer(1)).GetValue(); }
 
+  Result<LookupReply> SearchItems(size_t machine) {
+    return RunCall(
+        cluster_->CallWithCallback<LookupReply>(machine, [](Node& node, Callback<LookupReply> callback) {
+          node.StartSearch({.subject = SearchRequest::Subject::kUser, .subject_id = 1}, std::move(callback));
+        }));
+  }
+
   // Expects one short delay, then none for longer than several probations, and an admission after `heal`.
   void ExpectOneDelay(size_t machine, const std::string& cause_pattern, const std::function<void()>& heal) {
     const size_t observer = GetPeer(1);
@@ -171,15 +178,80 @@ TEST_P(StallTest, KeepsAllNodesIfAllLinksLosePacketsAlike) {
 }
 
 TEST_P(StallTest, EndsASearchBesideAPausedNodeWithinAboutTheFailureTimeout) {
-  const auto search_items = [&] {
-    return RunCall(
-        cluster_->CallWithCallback<LookupReply>(GetPeer(1), [](Node& node, Callback<LookupReply> callback) {
-          node.StartSearch({.subject = SearchRequest::Subject::kUser, .subject_id = 1}, std::move(callback));
-        }));
-  };
-  ASSERT_EQ(DescribeResult(search_items()), "OK");
+  ASSERT_EQ(DescribeResult(SearchItems(GetPeer(1))), "OK");
   cluster_->SetPaused(GetTarget(), true);
-  EXPECT_LT(MeasureTimeUntil([&] { return search_items().IsOk(); }) / 1.0s, 5);
+  EXPECT_LT(MeasureTimeUntil([&] { return SearchItems(GetPeer(1)).IsOk(); }) / 1.0s, 5);
+}
+
+TEST_P(StallTest, AnswersSearchesOnANodeWithAHungDisk) {
+  GetTargetConditions().storage_job_delay = Duration::max();
+  AdvanceTime(10s);
+  EXPECT_EQ(DescribeResult(SearchItems(GetTarget())), "OK");
+}
+
+TEST_P(StallTest, KeepsOutANodeThatKeepsTimingOut) {
+  int join_count = 0;
+  for (int index = 0; index < 20; ++index) {
+    for (const bool is_paused : {true, false}) {
+      cluster_->SetPaused(GetPeer(0), is_paused);
+      AdvanceTime(5s);
+    }
+    join_count += GetNodeState(GetPeer(1), GetPeer(0)) == "live";
+  }
+  EXPECT_EQ(join_count, 1);
+  EXPECT_THAT(GetObservedStatus().problems(), ElementsAre(HasSubstr("its heartbeats keep stopping")));
+  EXPECT_LT(MeasureTimeUntil([&] { return GetNodeState(GetPeer(1), GetPeer(0)) == "live"; }) / 1.0s, 15);
+}
+
+TEST_P(StallTest, KeepsOutANewNodeThatPassesItsTestsOnlyNowAndThen) {
+  const uint64_t epoch = GetObservedStatus().epoch();
+  cluster_->GetNetwork().BlockCalls(kNodeCount, 1ms);
+  cluster_->AddMachine();
+  for (int index = 0; index < 5; ++index) {
+    cluster_->GetNetwork().BlockCalls(kNodeCount, 1ms);
+    AdvanceTime(6s);
+    cluster_->GetNetwork().UnblockCalls(kNodeCount);
+    AdvanceTime(4s);
+  }
+  EXPECT_EQ(GetObservedStatus().epoch(), epoch);
+  EXPECT_LT(MeasureTimeUntil([&] { return GetNodeState(GetPeer(1), kNodeCount) == "live"; }) / 1.0s, 15);
+}
+
+TEST_P(StallTest, GivesShardsToAQuarantinedNodeAfterARestartOfAllNodes) {
+  cluster_->GetNetwork().BlockCalls(GetTarget(), 1ms);
+  AdvanceTime(GetParam() < 3 ? 6s : 2min);
+  ASSERT_EQ(GetNodeState(GetPeer(1), GetTarget()), "quarantined");
+  KillAllNodes();
+  cluster_->GetNetwork().UnblockCalls(GetTarget());
+  StartAllNodes();
+  ASSERT_LT(MeasureTimeUntil([&] { return GetNodeState(GetPeer(1), GetTarget()) == "live"; }) / 1.0s, 8);
+  const pb::ClusterStatus status = GetObservedStatus();
+  EXPECT_NEAR(status.nodes(static_cast<int>(GetTarget())).primary_shard_count(),
+              1.0 * status.shard_count() / kNodeCount, 2);
+}
+
+TEST_P(StallTest, AReplacedCoordinatorReportsNoStatusOfItsOwn) {
+  cluster_->SetPaused(coordinator_, true);
+  scheduler_.ScheduleEvent(5s, [this] { cluster_->SetPaused(coordinator_, false); });
+  Result<pb::ClusterStatus> status = RunCall(cluster_->CallNode<pb::ClusterStatus>(
+      coordinator_, [](Node& node) { return node.GetCoordinatorStatus(); }));
+  EXPECT_NE(status.IsOk() ? status.GetValue().coordinator() : "", simulation::GetNodeName(coordinator_));
+}
+
+// The pause stands for the coordinator's additional work, which would delay its successor just as much.
+TEST_P(StallTest, WaitsLongerForTheCoordinatorWhileAllEventLoopsAreLate) {
+  const uint64_t failover_count = GetProbeCounts()["coordinator_failover"];
+  for (size_t machine = 0; machine < kNodeCount; ++machine)
+    cluster_->GetConditions(machine).max_loop_delay = 600ms;
+  AdvanceTime(20s);
+  for (const bool is_paused : {true, false}) {
+    cluster_->SetPaused(coordinator_, is_paused);
+    AdvanceTime(is_paused ? 2800ms : 5s);
+  }
+  EXPECT_EQ(GetProbeCounts()["coordinator_failover"] - failover_count, 0);
+  cluster_->KillProcess(coordinator_);
+  AdvanceTime(25s);
+  EXPECT_GE(GetProbeCounts()["coordinator_failover"] - failover_count, 1);
 }
 
 TEST_P(StallTest, KeepsOutANodeThatCrashesInALoop) {
