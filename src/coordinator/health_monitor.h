@@ -85,7 +85,6 @@ class HealthMonitor {
   const Duration failure_timeout_ = term_.GetConfig().failure_timeout;
   const Duration min_fault_duration_ = GetMinFaultDuration(failure_timeout_);
   LinkTester links_{term_.GetRuntime(), rpc_, term_.GetStopToken()};
-  PacketLossMonitor packet_loss_{term_, membership_, rpc_, links_};
   FailureScores failure_scores_;
 
   Duration last_test_time_ = term_.GetTime() - failure_timeout_;
@@ -93,6 +92,7 @@ class HealthMonitor {
       excess_pause_duration_{};  // How much longer the coordinator has recently been paused than it has run.
   std::string last_timing_node_name_;
   pb::NodeLoad median_load_;  // Of the running nodes, at the last call of JudgeDisks.
+  PacketLossMonitor packet_loss_{term_, membership_, rpc_, links_, median_load_};
   // Both maps are indexed by node name. The second has the start of each current disk fault.
   std::map<std::string, Series> series_;
   std::map<std::string, Duration> disk_fault_times_;

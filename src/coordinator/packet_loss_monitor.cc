@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "coordinator/speed_comparison.h"
+
 namespace snapknn::coordinator {
 
 Task<> PacketLossMonitor::RunTests() {
@@ -48,7 +50,9 @@ Task<> PacketLossMonitor::TestNode(pb::Member process, std::vector<pb::Member> p
   do {
     fault = co_await links_.FindPacketLoss(process, peers, LinkTester::kQuarantineLossLimits);
     const Membership::NodeRecord& record = membership_.GetRecords().at(process.name());
-    if (fault.cause().empty() || record.member.incarnation() != process.incarnation()) co_return;
+    if (fault.cause().empty() || record.member.incarnation() != process.incarnation() ||
+        IsLinkBusy(record.load, median_load_))
+      co_return;
   } while (term_.GetTime() < end_time);
   membership_.QuarantineNodes({process.name()}, fault);
 }

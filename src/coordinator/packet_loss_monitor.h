@@ -9,8 +9,9 @@ namespace snapknn::coordinator {
 
 class PacketLossMonitor {
  public:
-  PacketLossMonitor(const Term& term, Membership& membership, rpc::Rpc& rpc, LinkTester& links)
-      : term_(term), membership_(membership), rpc_(rpc), links_(links) {}
+  PacketLossMonitor(const Term& term, Membership& membership, rpc::Rpc& rpc, LinkTester& links,
+                    const pb::NodeLoad& median_load)
+      : term_(term), membership_(membership), rpc_(rpc), links_(links), median_load_(median_load) {}
 
   // Tests both ends of the coordinator's connection with the most retransmissions, until the term ends.
   Task<> RunTests();
@@ -29,6 +30,7 @@ class PacketLossMonitor {
   Membership& membership_;
   rpc::Rpc& rpc_;
   LinkTester& links_;
+  const pb::NodeLoad& median_load_;
   std::map<uint64_t, uint64_t> retransmission_totals_;  // By the incarnation of each peer.
 };
 

@@ -1,12 +1,19 @@
 #include "coordinator/reachability_monitor.h"
 
+#include <cmath>
+
 #include "base/probe.h"
+#include "coordinator/speed_comparison.h"
 
 namespace snapknn::coordinator {
 namespace {
 
 // A single ping may coincide with the end of a pause.
 constexpr int kMinPingCount = 2;
+// If a larger share of the successful pings is slow, the coordinator's own link or CPU may be the cause of a
+// failure, and more pings must fail.
+constexpr double kMaxNormalSlowPingShare = 0.02;
+constexpr int kMinPingCountBesideSlowPings = 5;
 
 }  // namespace
 
@@ -36,6 +43,7 @@ Task<> ReachabilityMonitor::PingNodes() {
     histories_[target.incarnation()] = previous_histories[target.incarnation()];
 
   std::map<std::string, std::string> errors;
+  double slow_count = 0;
   co_await RunConcurrently(term_.GetRuntime(), targets.size(), [&](size_t index) -> Task<> {
     const pb::Member& target = targets[index];
     const Result<pb::Empty> reply = co_await CatchError(rpc_.Call<pb::Empty>(
@@ -43,6 +51,7 @@ Task<> ReachabilityMonitor::PingNodes() {
     PingHistory& history = histories_.at(target.incarnation());
     const Membership::NodeRecord& record = membership_.GetRecords().at(target.name());
     if (reply.IsOk()) {
+      slow_count += term_.GetTime() - start_time > kMaxNormalDuration;
       history = {.silence_count =
                      record.last_heartbeat < start_time - timeout_ ? history.silence_count + 1 : 0};
       co_return;
@@ -53,8 +62,14 @@ Task<> ReachabilityMonitor::PingNodes() {
                                        record.has_heartbeat &&
                                        membership_.GetHeartbeatDelay(record) < timeout_ / 4;
     history = {.failure_count = has_prompt_heartbeats ? history.failure_count + 1 : 0};
-    if (history.failure_count >= kMinPingCount) errors[target.name()] = reply.GetError().what();
+    errors[target.name()] = reply.GetError().what();
   });
+  slow_ping_share_ = std::lerp(slow_ping_share_, slow_count / std::max<size_t>(targets.size(), 1), 0.5);
+  const int min_count =
+      slow_ping_share_ > kMaxNormalSlowPingShare ? kMinPingCountBesideSlowPings : kMinPingCount;
+  for (const pb::Member& target : targets) {
+    if (histories_.at(target.incarnation()).failure_count < min_count) errors.erase(target.name());
+  }
   if (!errors.empty() && !term_.IsStopped()) QuarantineUnreachableNodes(errors);
 }
 

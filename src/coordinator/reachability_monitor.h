@@ -37,6 +37,7 @@ class ReachabilityMonitor {
   Membership& membership_;
   rpc::Rpc& rpc_;
   const Duration timeout_ = term_.GetConfig().failure_timeout / 3;
+  double slow_ping_share_ = 0;                 // A moving average of the pings that succeed, but late.
   std::map<uint64_t, PingHistory> histories_;  // By the incarnation of each target.
 };
 

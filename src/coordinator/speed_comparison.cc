@@ -47,13 +47,17 @@ pb::NodeLoad GetMedianLoad(std::span<const pb::NodeLoad* const> loads) {
   return median;
 }
 
+bool IsLinkBusy(const pb::NodeLoad& load, const pb::NodeLoad& median_load) {
+  return load.bytes_per_second() >= std::max(GetMinBusyByteRate(median_load.peak_bytes_per_second()),
+                                             kMinBusyRatio * median_load.bytes_per_second());
+}
+
 bool IsBusy(const pb::NodeLoad& load, const pb::NodeLoad& median_load) {
   // The coordinator's own heartbeats stay local, so its link shows in those of the median node.
   const bool is_link_slow =
       std::max(load.round_trip_seconds(), median_load.round_trip_seconds()) > kMaxNormalRoundTripSeconds;
   return load.cpu_share() >= (is_link_slow ? kMinSaturatedCpuShare : kMinBusyCpuShare) ||
-         load.bytes_per_second() >= std::max(GetMinBusyByteRate(median_load.peak_bytes_per_second()),
-                                             kMinBusyRatio * median_load.bytes_per_second());
+         IsLinkBusy(load, median_load);
 }
 
 bool IsLoopDelayed(const pb::NodeLoad& load) { return load.loop_delay_share() > kMaxNormalLoopDelayShare; }

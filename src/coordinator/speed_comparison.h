@@ -34,6 +34,8 @@ enum class Speed : uint8_t {
 
 // Returns the median of each field that the functions below compare. `loads` must not be empty.
 pb::NodeLoad GetMedianLoad(std::span<const pb::NodeLoad* const> loads);
+// Returns whether the node's own transfers explain a slow or lossy link.
+bool IsLinkBusy(const pb::NodeLoad& load, const pb::NodeLoad& median_load);
 // Returns whether the node's own use of the CPU or the network explains a long speed test.
 bool IsBusy(const pb::NodeLoad& load, const pb::NodeLoad& median_load);
 

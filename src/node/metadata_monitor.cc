@@ -14,26 +14,34 @@ constexpr std::array kStateNames{"live", "joining", "stalled", "down", "corrupt"
 
 }  // namespace
 
-Task<MemberHealth> MetadataMonitor::ProbeMember(size_t index) {
-  const MemberHealth health = co_await store_.ProbeMember(index);
-  last_probes_[index].health = health;
-  last_probes_[index].end_time = runtime_.GetMonotonicTime();
-  co_return health;
+void MetadataMonitor::StartProbe(size_t index) {
+  LastProbe& last_probe = last_probes_[index];
+  if (last_probe.started_count > last_probe.ended_count) return;
+  ++last_probe.started_count;
+  SpawnTask(runtime_, [this, index, &last_probe]() -> Task<> {
+    last_probe.health = co_await store_.ProbeMember(index);
+    last_probe.end_time = runtime_.GetMonotonicTime();
+    ++last_probe.ended_count;
+    probe_ended_.NotifyAll();
+  });
 }
 
 Task<MemberHealth> MetadataMonitor::GetHealth(size_t index) {
-  LastProbe& last_probe = last_probes_[index];
+  const LastProbe& last_probe = last_probes_[index];
   const MemberHealth last_health = last_probe.health;
-  if (last_health == MemberHealth::kLive ||
-      runtime_.GetMonotonicTime() - last_probe.end_time > kMaxFailureAge)
-    co_return co_await ProbeMember(index);
-  if (!std::exchange(last_probe.is_repeating, true)) {
-    SpawnTask(runtime_, [this, index]() -> Task<> {
-      co_await ProbeMember(index);
-      last_probes_[index].is_repeating = false;
-    });
+  if (last_health != MemberHealth::kLive &&
+      runtime_.GetMonotonicTime() - last_probe.end_time <= kMaxFailureAge) {
+    StartProbe(index);
+    co_return last_health;
   }
-  co_return last_health;
+  // A probe that started before this call may report a failure, but no success.
+  const uint64_t earlier_count = last_probe.started_count;
+  do {
+    const uint64_t ended_count = last_probe.ended_count;
+    StartProbe(index);
+    co_await probe_ended_.WaitUntil([&] { return last_probe.ended_count > ended_count; });
+  } while (last_probe.health == MemberHealth::kLive && last_probe.ended_count <= earlier_count);
+  co_return last_probe.health;
 }
 
 Task<> MetadataMonitor::DescribeMembers(pb::ClusterStatus& status) {

@@ -19,16 +19,20 @@ class MetadataMonitor {
   struct LastProbe {
     metadata::MemberHealth health = metadata::MemberHealth::kLive;
     Duration end_time{};
-    bool is_repeating = false;  // A probe runs in the background.
+    // A member gets one probe at a time, however many requests there are.
+    uint64_t started_count = 0;
+    uint64_t ended_count = 0;
   };
 
   Task<metadata::MemberHealth> GetHealth(size_t index);
-  Task<metadata::MemberHealth> ProbeMember(size_t index);
+  // Does nothing if a probe of that member is running.
+  void StartProbe(size_t index);
 
   Runtime& runtime_;
   metadata::MetadataStore& store_;
   const std::vector<std::string> endpoints_ = store_.ListMemberEndpoints();
   std::vector<LastProbe> last_probes_{endpoints_.size()};
+  Signal probe_ended_{runtime_};
 };
 
 }  // namespace snapknn::node

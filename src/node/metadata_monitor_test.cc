@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <span>
+
 #include "node/manual_runtime.h"
 
 namespace snapknn::node {
@@ -9,7 +11,7 @@ namespace {
 
 using metadata::MemberHealth;
 
-// The store has one member, which answers at once unless it is down.
+// The store has one member, which answers after probe_duration_ unless it is down.
 class MetadataMonitorTest : public testing::Test, public metadata::MetadataStore {
  protected:
   Task<std::string> ReadHead() override { co_return ""; }
@@ -20,7 +22,8 @@ class MetadataMonitorTest : public testing::Test, public metadata::MetadataStore
   std::vector<std::string> ListMemberEndpoints() const override { return {"host-a:7379"}; }
   Task<MemberHealth> ProbeMember(size_t) override {
     const MemberHealth health = health_;
-    if (health == MemberHealth::kDown) co_await SleepFor(runtime_, 1s);
+    ++probe_count_;
+    co_await SleepFor(runtime_, health == MemberHealth::kDown ? 1s : probe_duration_);
     co_return health;
   }
 
@@ -40,6 +43,8 @@ class MetadataMonitorTest : public testing::Test, public metadata::MetadataStore
   ManualRuntime runtime_;
   MetadataMonitor monitor_{runtime_, *this};
   MemberHealth health_ = MemberHealth::kLive;
+  Duration probe_duration_{};
+  int probe_count_ = 0;
   pb::ClusterStatus status_;
 };
 
@@ -58,6 +63,22 @@ TEST_F(MetadataMonitorTest, HangingMemberDelaysOnlyTheFirstOfFrequentRequests) {
   health_ = MemberHealth::kLive;
   RequestState();
   EXPECT_EQ(RequestState().first, "live");
+}
+
+TEST_F(MetadataMonitorTest, ConcurrentRequestsShareAProbeThatStartsAfterThem) {
+  probe_duration_ = 10ms;
+  std::vector<pb::ClusterStatus> statuses(100);
+  for (pb::ClusterStatus& status : statuses) {
+    SpawnTask(runtime_, [&]() -> Task<> {
+      if (probe_count_ > 0) health_ = MemberHealth::kJoining;
+      co_await monitor_.DescribeMembers(status);
+    });
+  }
+  runtime_.RunUntilIdle();
+  EXPECT_EQ(probe_count_, 2);
+  EXPECT_EQ(statuses[0].metadata_members(0).state(), "live");
+  for (const pb::ClusterStatus& status : std::span(statuses).subspan(1))
+    EXPECT_EQ(status.metadata_members(0).state(), "joining");
 }
 
 TEST_F(MetadataMonitorTest, DiscardsAnOldFailure) {

@@ -169,6 +169,19 @@ TEST_P(StallTest, QuarantinesANodeThatLosesPackets) {
                  [&] { cluster_->GetNetwork().SetLossProbability(GetTarget(), 0); });
 }
 
+// If the coordinator loses packets, one connection's backoff can outlast two pings while the others are only
+// slow.
+TEST_P(StallTest, KeepsANodeThatMissesTwoPingsWhileTheOtherPingsAreSlow) {
+  for (size_t index = 1; index < kNodeCount - 1; ++index)
+    cluster_->GetConditions(GetPeer(index)).max_loop_delay = 400ms;
+  AdvanceTime(3s);
+  cluster_->GetNetwork().BlockCalls(GetPeer(0), 1h);
+  AdvanceTime(2500ms);
+  cluster_->GetNetwork().UnblockCalls(GetPeer(0));
+  AdvanceTime(3s);
+  EXPECT_EQ(GetNodeState(coordinator_, GetPeer(0)), "live");
+}
+
 TEST_P(StallTest, KeepsAllNodesIfAllLinksLosePacketsAlike) {
   const uint64_t epoch = GetObservedStatus().epoch();
   for (size_t machine = 0; machine < kNodeCount; ++machine)
