@@ -169,7 +169,7 @@ HealthMonitor::Records HealthMonitor::ListRunningNodes() const {
   Records records;
   for (const auto& [name, record] : membership_.GetRecords()) {
     if (record.has_heartbeat && membership_.IsSendingHeartbeats(record) &&
-        (record.quarantine || membership_.IsLive(record.member)))
+        (record.quarantine || membership_.IsLive(record.member) || membership_.IsCoordinator(record.member)))
       records.push_back(&record);
   }
   return records;

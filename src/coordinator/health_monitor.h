@@ -61,7 +61,7 @@ class HealthMonitor {
   bool IsTestDue() const;
   // Returns whether the node is not quarantined yet, although its recent tests have failed.
   bool IsSuspect(const Membership::NodeRecord& record) const;
-  // Returns the live and the quarantined nodes.
+  // Returns the live and the quarantined nodes, and the coordinator even if it is drained.
   Records ListRunningNodes() const;
   // Returns the processes to test. The last one is healthy as far as is known, and times the tests.
   std::vector<pb::Member> ChooseNodes() const;

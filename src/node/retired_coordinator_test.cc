@@ -35,6 +35,14 @@ TEST_P(RetiredCoordinatorTest, PublishesAfterTheOtherNodesRestart) {
   EXPECT_EQ(GetStatus(GetPeer(0)).GetValue().coordinator(), simulation::GetNodeName(coordinator_));
 }
 
+TEST_P(RetiredCoordinatorTest, IsReplacedIfItsDiskHangs) {
+  DrainCoordinator();
+  cluster_->GetConditions(coordinator_).storage_job_delay = Duration::max();
+  AdvanceTime(10s);
+  EXPECT_NE(GetStatus(GetPeer(0)).GetValue().coordinator(), simulation::GetNodeName(coordinator_));
+  EXPECT_LT(MeasureVisibilitySeconds(GetPeer(0)), 0.5);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, RetiredCoordinatorTest, testing::Range(0, 2));
 
 }  // namespace

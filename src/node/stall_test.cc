@@ -179,7 +179,7 @@ TEST_P(StallTest, KeepsANodeThatMissesTwoPingsWhileTheOtherPingsAreSlow) {
   AdvanceTime(2500ms);
   cluster_->GetNetwork().UnblockCalls(GetPeer(0));
   AdvanceTime(3s);
-  EXPECT_EQ(GetNodeState(coordinator_, GetPeer(0)), "live");
+  EXPECT_THAT(GetStatus(coordinator_).GetValue().problems(), testing::IsEmpty());
 }
 
 TEST_P(StallTest, KeepsAllNodesIfAllLinksLosePacketsAlike) {
