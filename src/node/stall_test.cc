@@ -172,11 +172,13 @@ TEST_P(StallTest, QuarantinesANodeThatLosesPackets) {
 // If the coordinator loses packets, one connection's backoff can outlast two pings while the others are only
 // slow.
 TEST_P(StallTest, KeepsANodeThatMissesTwoPingsWhileTheOtherPingsAreSlow) {
-  for (size_t index = 1; index < kNodeCount - 1; ++index)
-    cluster_->GetConditions(GetPeer(index)).max_loop_delay = 400ms;
-  AdvanceTime(3s);
-  cluster_->GetNetwork().BlockCalls(GetPeer(0), 1h);
-  AdvanceTime(2500ms);
+  for (int period = 0; period < 15; ++period) {
+    if (period == 9) cluster_->GetNetwork().BlockCalls(GetPeer(0), 1h);
+    for (const bool is_paused : {true, false}) {
+      for (size_t index = 1; index < kNodeCount - 1; ++index) cluster_->SetPaused(GetPeer(index), is_paused);
+      AdvanceTime(is_paused ? 410ms : 10ms);
+    }
+  }
   cluster_->GetNetwork().UnblockCalls(GetPeer(0));
   AdvanceTime(3s);
   EXPECT_THAT(GetStatus(coordinator_).GetValue().problems(), testing::IsEmpty());
