@@ -16,6 +16,8 @@ REPORT_PREFIX := $(CURDIR)/build/sanitizer-report
 FIRST_SEED ?= 0
 SEED_COUNT ?= 10000
 SANITIZERS ?= asan tsan
+SANITIZED_TESTS ?= tests/integration/test_{exactness,lookups,restarts,storms}.py tests/fault/test_faults.py \
+  tests/tools/test_{backup,deployment,limits,operations}.py tests/server tests/metadata
 # A pytest -k expression that selects scenarios of the fault matrix. Empty: all.
 SCENARIOS ?=
 RUFF ?= build/conda/bin/ruff
@@ -112,15 +114,14 @@ sanitize: build/asan/build.ninja build/tsan/build.ninja ## Run the C++ tests und
 	cmake --build build/tsan --parallel $(JOBS)
 	$(CTEST) --test-dir build/tsan --exclude-regex ^simulation  # The simulation has one thread.
 
-# A test may pass although a node has crashed, so the reports go to files. The overload test is left
-# out, because its join of 6 billion pairs on one instrumented thread outlasts the client's timeout.
-sanitize-cluster: dependencies $(SANITIZERS:%=build/%/build.ninja) ## Run cluster tests on nodes built with SANITIZERS
+# A process survives a report of the thread sanitizer, so the reports go to files. test_overload_gives_busy is
+# left out, because its join of 6 billion pairs on one instrumented thread outlasts the client's timeout.
+sanitize-cluster: dependencies $(SANITIZERS:%=build/%/build.ninja) ## Run SANITIZED_TESTS on nodes built with SANITIZERS
 	rm -f $(REPORT_PREFIX).*
 	for preset in $(SANITIZERS); do \
-	  cmake --build build/$$preset --parallel $(JOBS) --target snapknn; \
-	  env {ASAN,UBSAN,TSAN}_OPTIONS=log_path=$(REPORT_PREFIX) SNAPKNN_BINARY=build/$$preset/snapknn \
-	    $(PYTHON) -m pytest --numprocesses $(TEST_JOBS) tests/integration/test_{exactness,lookups,restarts,storms}.py \
-	    tests/tools/test_{backup,deployment,operations}.py -k 'not test_overload'; \
+	  cmake --build build/$$preset --parallel $(JOBS) --target snapknn fault_shim; \
+	  env {ASAN,UBSAN,TSAN}_OPTIONS=log_path=$(REPORT_PREFIX) SNAPKNN_BINARY=build/$$preset/snapknn SNAPKNN_IS_SANITIZED=1 \
+	    $(PYTHON) -m pytest --numprocesses $(TEST_JOBS) -m 'not slow' -k 'not test_overload_gives_busy' $(SANITIZED_TESTS); \
 	done
 	! ls $(REPORT_PREFIX).* 2>/dev/null
 

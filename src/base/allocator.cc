@@ -10,6 +10,10 @@
 #include <fstream>
 #include <memory>
 
+#if __has_feature(address_sanitizer) || __has_feature(thread_sanitizer)
+#include <sanitizer/allocator_interface.h>
+#endif
+
 // The function is null in a program that does not link jemalloc.
 #pragma weak mallctl
 
@@ -65,10 +69,15 @@ void SetAllocatorMode(AllocatorMode mode) {
 }
 
 uint64_t ReadResidentBytes() {
+#if __has_feature(address_sanitizer) || __has_feature(thread_sanitizer)
+  // The sanitizer's own memory would fill any small limit.
+  return __sanitizer_get_current_allocated_bytes();
+#else
   uint64_t mapped_page_count = 0;
   uint64_t resident_page_count = 0;
   std::ifstream("/proc/self/statm") >> mapped_page_count >> resident_page_count;
   return resident_page_count * getpagesize();
+#endif
 }
 
 uint64_t ReadFreedBytes() {

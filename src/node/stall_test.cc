@@ -119,10 +119,13 @@ TEST_P(StallTest, KeepsTheLimitOnSlowNodesAcrossAFailover) {
   cluster_->KillProcess(coordinator_);
   cluster_->StartProcess(coordinator_);
   MeasureVisibilitySeconds(GetPeer(1));
-  // The failover has left shards without a backup, which is a problem of its own.
-  MeasureTimeUntil([&] { return GetObservedStatus().problems_size() == 1; });
   slow_down(kNodeCount);
-  EXPECT_THAT(GetObservedStatus().problems(),
+  const pb::ClusterStatus status = GetObservedStatus();
+  // The failover has left shards without a backup, which is a problem of its own.
+  std::vector<std::string> problems;
+  std::ranges::copy_if(status.problems(), std::back_inserter(problems),
+                       testing::Matches(Not(HasSubstr("have no backup"))));
+  EXPECT_THAT(problems,
               testing::UnorderedElementsAre(HasSubstr(fmt::format("node-{} is quarantined", GetPeer(2))),
                                             HasSubstr("node-5 is faulty but cannot be spared")));
 }

@@ -380,6 +380,7 @@ Task<> Script::CheckErasure() {
   }
 
   co_await SleepFor(cluster_.GetClient(), pin_lifetime);
+  traces.ExemptChangeFiles(cluster_);
 
   const std::vector<size_t> machines(cluster_.GetMachines().begin(), cluster_.GetMachines().end());
   // A compaction needs three live nodes, and an intact copy of each segment among them.

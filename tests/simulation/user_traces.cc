@@ -32,10 +32,15 @@ void UserTraces::AddUsers(const pb::WriteRequest& request) {
   add_patterns(request.excluded_item_ids(), sizeof(uint64_t), "an exclusion");
 }
 
+void UserTraces::ExemptChangeFiles(Cluster& cluster) {
+  exempt_files_ = ListChangeFiles(cluster.GetMetadata().GetEntries(cluster.GetMetadata().GetVersion()));
+}
+
 std::vector<std::string> UserTraces::FindTraces(Cluster& cluster) const {
   const std::vector<metadata::KeyValue> entries =
       cluster.GetMetadata().GetEntries(cluster.GetMetadata().GetVersion());
-  const std::set<std::string> change_files = ListChangeFiles(entries);
+  std::set<std::string> change_files = ListChangeFiles(entries);
+  change_files.insert(exempt_files_.begin(), exempt_files_.end());
   std::vector<std::string> findings;
   for (const auto& [pattern, kind] : kinds_by_pattern_) {
     for (const std::string& path : cluster.FindBytes(pattern)) {

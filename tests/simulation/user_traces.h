@@ -9,6 +9,9 @@ class UserTraces {
  public:
   // Adds the user IDs, the vectors and the excluded item IDs of `request`. Their bytes must be unique.
   void AddUsers(const pb::WriteRequest& request);
+  // Lets the current segments of the change feed hold user IDs until they are collected, which is some
+  // seconds after their records expire.
+  void ExemptChangeFiles(Cluster& cluster);
 
   // Describes each occurrence in a file, a scratch file or the metadata. The segments of the change feed may
   // hold the user IDs.
@@ -16,6 +19,7 @@ class UserTraces {
 
  private:
   std::map<std::string, std::string_view> kinds_by_pattern_;
+  std::set<std::string> exempt_files_;
 };
 
 }  // namespace snapknn::simulation

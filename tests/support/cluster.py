@@ -5,6 +5,7 @@ import json
 import os
 import signal
 import subprocess
+import unittest
 from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
@@ -67,6 +68,8 @@ class Process:
 
     def read_peak_resident_bytes(self) -> int:
         """Returns the kernel's high-water mark of the resident set since the process started."""
+        if "SNAPKNN_IS_SANITIZED" in os.environ:
+            raise unittest.SkipTest("the peak includes the sanitizer's own memory")
         fields = dict(
             line.split(":", 1) for line in Path(f"/proc/{self.pid}/status").read_text().splitlines()
         )
