@@ -1,5 +1,8 @@
 // Checks that a cluster near its disk capacity publishes every snapshot, and then frees the space again.
+#include <spdlog/sinks/ostream_sink.h>
+
 #include <numeric>
+#include <sstream>
 
 #include "node/cluster_fixture_test.h"
 
@@ -23,14 +26,14 @@ class SmallDisksTest : public ClusterFixture {
     spdlog::set_level(spdlog::level::off);
     scenario_.config = {.space = {.dimension = 1},
                         .k = kNeighborCount,
-                        .node_count = static_cast<uint32_t>(GetParam()),
+                        .node_count = node_count_,
                         .snapshot_interval = 0s};
     scenario_.config.shard_count = 48;
     scenario_.config.erase_timeout = erase_timeout_;
     scenario_.tuning.speed_test_hash_count = 1;
     scenario_.tuning.min_replan_count = 1'000'000;  // Then only a failure starts an epoch.
     scenario_.tuning.min_disk_excess_bytes = 0;
-    scenario_.failure_domain_count = GetParam();
+    scenario_.failure_domain_count = domain_count_;
     scenario_.max_network_latency = scenario_.max_job_duration = 1ms;
     cluster_.emplace(scheduler_, scenario_);
     SetDiskLimits(1e9);
@@ -161,6 +164,8 @@ class SmallDisksTest : public ClusterFixture {
     EXPECT_EQ(WaitForStatus().epoch(), loaded_epoch_);
   }
 
+  uint32_t node_count_ = GetParam();
+  size_t domain_count_ = GetParam();
   double disk_limit_bytes_ = 0;
   uint64_t loaded_epoch_ = 0;
   uint64_t first_live_id_ = kFirstItemId;
@@ -428,6 +433,97 @@ TEST_P(SmallDisksDomainsTest, MemberThatRestartsWithTooLittleMemoryGetsNoShare) 
   restart_node(500'000'000);
   EXPECT_EQ(GetNodeState(0, 1), "live");
 }
+
+// The parameter is only the seed.
+class SmallDisksRandomTest : public SmallDisksTest {
+ protected:
+  SmallDisksRandomTest() {
+    node_count_ = random_.DrawInteger(4, 12);
+    domain_count_ = random_.DrawOneOf({1, 2, 3, 3, 4, 100});
+    if (random_.DrawBool()) erase_timeout_ = 60s;
+  }
+
+  ~SmallDisksRandomTest() override { spdlog::set_default_logger(previous_logger_); }
+
+  void CaptureLog() {
+    spdlog::set_default_logger(std::make_shared<spdlog::logger>("", std::make_shared<spdlog::sinks::ostream_sink_st>(log_)));
+  }
+
+  // Returns machines whose loss the cluster must tolerate. They never include the first one.
+  std::vector<size_t> ChooseLostMachines() {
+    const size_t domain = random_.DrawInteger(1, 2);
+    std::vector<size_t> machines = {domain};
+    for (size_t machine = domain + domain_count_; domain_count_ >= 3 && machine < node_count_; machine += domain_count_)
+      machines.push_back(machine);
+    return machines;
+  }
+
+  // A token makes the retries after a fault safe.
+  std::string SendWithRetries(pb::WriteRequest request, std::string_view final_error = "OK") {
+    request.set_token(std::to_string(++last_id_));
+    std::string result;
+    MeasureTimeUntil([&] {
+      result = DescribeResult(RunCall(SendWrite(0, request)));
+      return result == "OK" || result.starts_with(final_error);
+    });
+    return result;
+  }
+
+  const std::shared_ptr<spdlog::logger> previous_logger_ = spdlog::default_logger();
+  std::ostringstream log_;
+  simulation::Random& random_ = scheduler_.GetRandom();
+};
+
+TEST_P(SmallDisksRandomTest, NoAdmittedHistoryStopsSnapshots) {
+  const uint64_t item_count = random_.DrawOneOf({4000, 30'000});
+  LoadRows(kUserCount + 50, item_count);
+  SetCapacityUsed(random_.DrawOneOf({0.6, 0.9, 0.99}));
+  CaptureLog();
+  const uint64_t loss_step = random_.DrawInteger(0, 60);
+  const uint64_t return_step = loss_step + random_.DrawInteger(1, 30);
+  const std::vector<size_t> lost_machines = ChooseLostMachines();
+  for (uint64_t step = 0; step < 50; ++step) {
+    for (const size_t machine : lost_machines) {
+      if (step == loss_step) cluster_->KillProcess(machine);
+      if (step == return_step) cluster_->StartProcess(machine);
+    }
+    // A cutoff that a failover loses would shift the expected snapshots.
+    if (step == loss_step) AdvanceTime(10s);
+    pb::WriteRequest request;
+    switch (random_.DrawInteger(0, 7)) {
+      case 0:
+        request = CreateItemWrite(1'000'000 + step * item_count, item_count / 8);
+        ASSERT_THAT(SendWithRetries(request, "BUSY not enough disk"), testing::AnyOf("OK", HasSubstr("not enough disk")));
+        break;
+      case 1:
+        AppendValue(*request.mutable_deleted_user_ids(), kUserCount + step);
+        ASSERT_EQ(SendWithRetries(request), "OK");
+        break;
+      case 2:
+        PinFirstSnapshot();
+        break;
+      case 3:
+        AdvanceTime(random_.DrawDuration(1s, 20s));
+        break;
+      default:
+        request.set_expired_item_ids(CreateItemWrite(first_live_id_, kLayerSize).item_ids());
+        first_live_id_ += kLayerSize;
+        ASSERT_EQ(SendWithRetries(request), "OK");
+        TakeCutoff();
+    }
+  }
+  ASSERT_TRUE(WaitForLastCutoff());
+  ExpectStoredListsExact();
+  EXPECT_THAT(log_.str(), HasSubstr("live nodes"));
+  std::istringstream lines(log_.str());
+  for (std::string line; std::getline(lines, line);) {
+    // The nodes report their usage with a delay, so a compaction may need a retry. No round may fail.
+    if (line.find("cannot reclaim disk space yet") != std::string::npos) continue;
+    ASSERT_THAT(line, testing::Not(HasSubstr("exceeds the disk's limit"))) << node_count_ << " nodes in " << domain_count_ << " domains";
+}
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SmallDisksRandomTest, testing::Values(0, 1, 2, 9));
 
 class SmallDisksErasureTest : public SmallDisksTest {
  protected:

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.compatibility import stored_clocks, stored_crash_loop, stored_data
+from tests.compatibility import stored_clocks, stored_crash_loop, stored_data, stored_full_disks
 from tests.fault.network import UNSHARE_COMMAND
 from tests.support.cluster import REPOSITORY_DIRECTORY
 
@@ -29,3 +29,7 @@ def test_upgrade_keeps_the_clock_of_a_replay_and_the_windows_of_other_clusters(n
 
 def test_upgrade_ends_a_crash_loop():
     check_archive(stored_crash_loop, "0.3.0-crash-loop")
+
+
+def test_upgraded_cluster_with_full_disks_names_a_remedy_that_works():
+    check_archive(stored_full_disks, "0.3.0-full-disks")
