@@ -6,6 +6,7 @@
 
 #include "base/probe.h"
 #include "coordinator/shard_history.h"
+#include "engine/delta_run.h"
 #include "engine/size_estimates.h"
 
 namespace snapknn::coordinator {
@@ -159,6 +160,8 @@ Task<> Checkpointer::CompactShard(uint32_t shard, uint64_t last_round, net::Dest
   checkpoint.set_round(request.base().last_round());
   checkpoint.set_last_round(
       (request.intervals().empty() ? request.base() : *request.intervals().rbegin()).last_round());
+  checkpoint.set_has_packed_deltas(engine::AreMergedDeltasPacked(request.intervals_size()));
+  if (checkpoint.has_packed_deltas()) CountProbe("merged_deltas_packed");
   for (const pb::RewrittenSegments::Entry& entry : reply.entries()) {
     outputs[0].segments.push_back(entry.stored());
     *checkpoint.add_segments() = entry.stored().segment();

@@ -249,6 +249,8 @@ void Recovery::BuildPlacement(Transaction& transaction) {
     pb::Plan::Group* group = placement.mutable_plan()->add_groups();
     for (int node = 0; node < placement.members_size(); ++node) group->add_nodes(node);
     placement.mutable_plan()->set_id(1);
+    // Without this field, the first writes would count as deletions, and start an erasure pass.
+    transaction.head.set_last_deletion_position(0);
   } else if (!membership_.HasFailedNode()) {
     replanner_.MoveShards(transaction, placement, mover_.IsMoveComplete());
   }

@@ -94,9 +94,13 @@ Task<> SegmentRepair::FetchInventory(rpc::NodeId node, std::stop_token stop) {
   stale_inventories_.erase(node);
   pb::InventoryRequest request = storage::CreateInventoryRequest(expected_ids);
   *request.mutable_fence() = CreateFence();
-  Result<pb::Inventory> inventory =
-      co_await CatchError(rpc_.Call<pb::Inventory>(rpc::GetDestination(member), rpc::Method::kListSegments,
-                                                   request, {20 * term_.GetConfig().failure_timeout, stop}));
+  std::stop_source call_stop;
+  const auto stop_call = [&] { call_stop.request_stop(); };
+  const std::stop_callback on_stop(stop, stop_call);
+  const std::stop_callback on_eviction(inventory_stops_[{node, member.incarnation()}].get_token(), stop_call);
+  Result<pb::Inventory> inventory = co_await CatchError(
+      rpc_.Call<pb::Inventory>(rpc::GetDestination(member), rpc::Method::kListSegments, request,
+                               {20 * term_.GetConfig().failure_timeout, call_stop.get_token()}));
   if (!inventory.IsOk()) fail(inventory.GetError().what());
   co_await wait_for_slice();
   const storage::InventoryDifference difference =
@@ -197,6 +201,10 @@ bool SegmentRepair::AreCopiesReplaced(rpc::NodeId node) const {
 }
 
 void SegmentRepair::UpdateAvailability() {
+  std::erase_if(inventory_stops_, [&](auto& entry) {
+    const auto [node, incarnation] = entry.first;
+    return state_.topology->GetMember(node).incarnation() != incarnation && entry.second.request_stop();
+  });
   std::vector<bool> has_inventory(state_.topology->GetPlacement().members_size());
   for (rpc::NodeId node = 0; node < has_inventory.size(); ++node) has_inventory[node] = HasInventory(node);
   const auto is_counted = [&](rpc::NodeId node) -> bool { return has_inventory[node]; };

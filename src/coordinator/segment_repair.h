@@ -131,6 +131,8 @@ class SegmentRepair {
   std::vector<rpc::NodeId> reserved_nodes_;
   Duration full_nodes_expiry_{};
   std::multiset<rpc::NodeId> awaited_nodes_;
+  // Ends the inventory calls to a process that leaves the placement. The key is its node and its incarnation.
+  std::map<std::pair<rpc::NodeId, uint64_t>, std::stop_source> inventory_stops_;
   std::set<rpc::NodeId> unreadable_holders_;  // Their last inventories list copies that they cannot read.
   std::map<rpc::NodeId, uint64_t> inventory_incarnations_;
 };

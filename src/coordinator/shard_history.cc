@@ -54,7 +54,8 @@ std::optional<DeltaPosition> ShardHistory::FindDelta(uint64_t after_round) const
 std::optional<DeltaPosition> ShardHistory::FindOldestDelta(uint64_t round) const {
   const pb::Checkpoint* checkpoint = FindCheckpoint(round);
   if (checkpoint == nullptr || checkpoint->delta_rounds().empty()) return FindDelta(GetCoveredRound(round));
-  return DeltaPosition{checkpoint->delta_rounds(0)};
+  return DeltaPosition{checkpoint->has_packed_deltas() ? checkpoint->round() + 1
+                                                       : checkpoint->delta_rounds(0)};
 }
 
 pb::RecoveryManifest::Entry& ShardHistory::AddEntry(pb::RecoveryManifest& manifest, uint64_t round,
@@ -77,25 +78,37 @@ pb::RecoveryManifest ShardHistory::BuildManifest(uint64_t first_round, uint64_t 
   return manifest;
 }
 
+template <typename Record>
+void ShardHistory::AddPackedDeltas(pb::RecoveryManifest& manifest, uint64_t after_round, const Record& record,
+                                   const google::protobuf::RepeatedField<uint64_t>& segment_rounds) const {
+  if (after_round >= manifest.last_round()) return;
+  for (int index = record.segments_size() - segment_rounds.size(); const uint64_t round : segment_rounds) {
+    const pb::Segment& segment = record.segments(index++);
+    if (round > after_round)
+      AddEntry(manifest, std::min(round, manifest.last_round()), segment).set_after_round(after_round);
+    // The deltas of one round may continue in the next segment.
+    if (round > manifest.last_round()) return;
+  }
+}
+
 void ShardHistory::AddDeltas(pb::RecoveryManifest& manifest, uint64_t after_round) const {
   const uint64_t last_round = manifest.last_round();
   if (const pb::Checkpoint* checkpoint = FindCheckpoint(after_round)) {
-    int index = checkpoint->segments_size() - checkpoint->delta_rounds_size();
-    for (const uint64_t round : checkpoint->delta_rounds()) {
-      if (after_round < round && round <= last_round) AddEntry(manifest, round, checkpoint->segments(index));
-      ++index;
+    if (checkpoint->has_packed_deltas()) {
+      AddPackedDeltas(manifest, after_round, *checkpoint, checkpoint->delta_rounds());
+    } else {
+      int index = checkpoint->segments_size() - checkpoint->delta_rounds_size();
+      for (const uint64_t round : checkpoint->delta_rounds()) {
+        if (after_round < round && round <= last_round)
+          AddEntry(manifest, round, checkpoint->segments(index));
+        ++index;
+      }
     }
     after_round = std::max(after_round, checkpoint->last_round());
   }
   for (const auto& [key, run] : ViewRuns(state_, shard_, after_round)) {
     if (after_round >= last_round) return;
-    // The deltas of one round may continue in the next segment.
-    uint64_t first_round = run.after_round() + 1;
-    for (int index = 0; index < run.segments_size() && first_round <= last_round; ++index) {
-      first_round = run.segment_rounds(index);
-      if (first_round <= after_round) continue;
-      AddEntry(manifest, std::min(first_round, last_round), run.segments(index)).set_after_round(after_round);
-    }
+    if (run.after_round() < last_round) AddPackedDeltas(manifest, after_round, run, run.segment_rounds());
     after_round = run.last_round();
   }
   for (const auto [round, index] : state_.delta_index.ViewDeltas(shard_, after_round)) {

@@ -35,6 +35,11 @@ class ShardHistory {
  private:
   pb::RecoveryManifest::Entry& AddEntry(pb::RecoveryManifest& manifest, uint64_t round,
                                         const pb::Segment& segment) const;
+  // Adds those segments of `record` that have deltas after `after_round`. `segment_rounds` has the last round
+  // of each of its last segments, which are encoded as a run.
+  template <typename Record>
+  void AddPackedDeltas(pb::RecoveryManifest& manifest, uint64_t after_round, const Record& record,
+                       const google::protobuf::RepeatedField<uint64_t>& segment_rounds) const;
 
   const ClusterState& state_;
   const uint32_t shard_;

@@ -13,6 +13,14 @@ void DeltaRunEncoder::AddDelta(LoadedDelta delta) {
   primary_.add_sections(std::move(delta.primary_section));
 }
 
+void DeltaRunEncoder::AddSegment(PendingSegment segment, uint32_t shard, uint64_t round) {
+  LoadedDelta delta{nullptr, round};
+  for (storage::Section& section : segment.sections)
+    (section.key == GetUserSection(shard) ? delta.user_section : delta.primary_section) =
+        std::move(section.contents);
+  AddDelta(std::move(delta));
+}
+
 PendingSegment DeltaRunEncoder::EncodeSegment(uint32_t shard) const {
   PendingSegment segment;
   segment.AddSection(shard, GetUserSection(shard), users_.SerializeAsString());

@@ -8,11 +8,17 @@
 
 namespace snapknn::engine {
 
+// Returns whether a compaction stores its merged deltas like a run. Only a pin causes that many intervals,
+// and each would otherwise take a file per shard.
+constexpr bool AreMergedDeltasPacked(int interval_count) { return interval_count > 3; }
+
 // Builds one segment of a run.
 class DeltaRunEncoder {
  public:
   // `delta` must have both of its sections.
   void AddDelta(LoadedDelta delta);
+  // `segment` must have only sections of `shard`.
+  void AddSegment(PendingSegment segment, uint32_t shard, uint64_t round);
 
   bool IsEmpty() const { return users_.rounds().empty(); }
   size_t GetByteCount() const { return byte_count_; }

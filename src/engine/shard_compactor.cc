@@ -23,6 +23,16 @@ Task<> StoreSegments(const SegmentWriter& writer, std::vector<PendingSegment> se
   }
 }
 
+// Stores the deltas of `encoder` as one segment, and clears it.
+Task<> StoreRunSegment(Runtime& runtime, const SegmentWriter& writer, DeltaRunEncoder& encoder,
+                       uint32_t shard, pb::RewrittenSegments& reply) {
+  if (encoder.IsEmpty()) co_return;
+  const uint64_t round = encoder.GetLastRound();
+  std::vector<PendingSegment> segments(1);
+  co_await RunJob(runtime, kPool, [&] { segments[0] = std::exchange(encoder, {}).EncodeSegment(shard); });
+  co_await StoreSegments(writer, std::move(segments), round, reply);
+}
+
 // Applies the deltas of `interval`, which follows `previous_round`. The readable rounds from `oldest_round`
 // on stay readable.
 Task<> ApplyUserEdits(const ShardLoader& loader, const pb::RecoveryManifest& interval,
@@ -83,11 +93,18 @@ Task<pb::RewrittenSegments> ShardCompactor::RewriteSegments(const pb::CompactSha
   std::vector<uint64_t> rounds = {base_round};
   for (const pb::RecoveryManifest& interval : request.intervals()) rounds.push_back(interval.last_round());
   DeltaMerger merger(*user_part.users, rounds, shard.index, config_.k, segment_bytes_);
+  DeltaRunEncoder encoder;
 
   for (size_t version = 0, loaded_version = 0; version < rounds.size(); ++version) {
     const auto run_and_store = [&](std::function<void()> job) -> Task<> {
       co_await RunJob(runtime_, kPool, std::move(job));
-      co_await StoreSegments(writer, merger.TakeSegments(), rounds[version], reply);
+      if (version == 0 || !AreMergedDeltasPacked(request.intervals_size()))
+        co_return co_await StoreSegments(writer, merger.TakeSegments(), rounds[version], reply);
+      for (PendingSegment& segment : merger.TakeSegments()) {
+        encoder.AddSegment(std::move(segment), shard.index, rounds[version]);
+        if (encoder.GetByteCount() >= segment_bytes_)
+          co_await StoreRunSegment(runtime_, writer, encoder, shard.index, reply);
+      }
     };
     for (; loaded_version < merger.GetLastRequiredVersion(); ++loaded_version) {
       co_await ApplyUserEdits(loader, request.intervals(loaded_version), rounds[loaded_version],
@@ -114,6 +131,7 @@ Task<pb::RewrittenSegments> ShardCompactor::RewriteSegments(const pb::CompactSha
     }
     co_await run_and_store([&] { merger.EndVersion(); });
   }
+  co_await StoreRunSegment(runtime_, writer, encoder, shard.index, reply);
   co_return reply;
 }
 
@@ -123,13 +141,6 @@ Task<pb::RewrittenSegments> ShardCompactor::WriteDeltaRun(pb::DeltaRunRequest re
   pb::RewrittenSegments reply;
   const SegmentWriter writer{runtime_, segments_, request.gc_generation(), stop, kPriority};
   DeltaRunEncoder encoder;
-  const auto store_segment = [&]() -> Task<> {
-    const uint64_t round = encoder.GetLastRound();
-    std::vector<PendingSegment> segments(1);
-    co_await RunJob(runtime_, kPool,
-                    [&] { segments[0] = std::exchange(encoder, {}).EncodeSegment(request.shard()); });
-    co_await StoreSegments(writer, std::move(segments), round, reply);
-  };
 
   // The shard stays empty. It only makes the loader read both sections.
   Shard shard{request.shard()};
@@ -139,10 +150,11 @@ Task<pb::RewrittenSegments> ShardCompactor::WriteDeltaRun(pb::DeltaRunRequest re
   co_await loader.ReadDeltas(request.deltas(), shard, [&](std::span<LoadedDelta> batch) -> Task<> {
     for (LoadedDelta& delta : batch) {
       encoder.AddDelta(std::move(delta));
-      if (encoder.GetByteCount() >= segment_bytes_) co_await store_segment();
+      if (encoder.GetByteCount() >= segment_bytes_)
+        co_await StoreRunSegment(runtime_, writer, encoder, shard.index, reply);
     }
   });
-  if (!encoder.IsEmpty()) co_await store_segment();
+  co_await StoreRunSegment(runtime_, writer, encoder, shard.index, reply);
   co_return reply;
 }
 

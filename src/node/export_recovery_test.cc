@@ -73,6 +73,7 @@ TEST_P(ExportRecoveryTest, CallSucceedsWhileDeltaRunsReplaceItsSegments) {
   WriteItemsToFirstShard(400);
   TakeExportedSnapshot();
   const pb::ExportReply expected = RunCall(StartExport(0, 1min)).GetValue();
+  AdvanceTime(5s);  // The node then no longer caches the shard.
 
   // The export is paused after its first reads, as a large one is delayed by its size.
   const size_t exporter = (FindCoordinator() + 1) % kNodeCount;
@@ -95,6 +96,69 @@ TEST_P(ExportRecoveryTest, CallSucceedsWhileDeltaRunsReplaceItsSegments) {
   ASSERT_EQ(DescribeResult(*reply), "OK");
   EXPECT_THAT(CopyArray<uint64_t>(reply->GetValue().item_ids()),
               testing::UnorderedElementsAreArray(CopyArray<uint64_t>(expected.item_ids())));
+}
+
+TEST_P(ExportRecoveryTest, ErasurePacksTheDeltasOfPinnedSnapshots) {
+  scenario_.config.erase_timeout = 120s;
+  if (GetParam() > 0) scenario_.tuning.delta_bytes = 4000;  // A shard's deltas then take several segments.
+  RestartNodes();
+  const auto export_shard = [&](uint64_t snapshot) {
+    pb::ExportRequest request;
+    request.set_snapshot(snapshot);
+    request.set_with_items(true);
+    request.set_with_users(true);
+    request.set_with_lists(true);
+    const pb::ExportReply reply = RunCall(cluster_->CallNode<pb::ExportReply>(0, [request](Node& node) {
+                                    return node.ExportShard(request);
+                                  })).GetValue();
+    // The order of the rows depends on the segments.
+    std::map<std::string, std::string> rows;
+    for (size_t row = 0; row < reply.item_ids().size() / sizeof(uint64_t); ++row)
+      rows["item" + reply.item_ids().substr(8 * row, 8)] = reply.item_vectors().substr(4 * row, 4);
+    for (size_t row = 0; row < reply.user_ids().size() / sizeof(uint64_t); ++row)
+      rows["user" + reply.user_ids().substr(8 * row, 8)] = reply.neighbor_ids().substr(16 * row, 16);
+    return rows;
+  };
+  const auto count_files = [&] {
+    size_t file_count = 0;
+    for (const size_t machine : cluster_->GetMachines())
+      file_count += cluster_->GetDisk(machine).GetImage().size();
+    return file_count;
+  };
+  pb::WriteRequest insertion;
+  AppendValue(*insertion.mutable_user_ids(), uint64_t{1'000'000});
+  AppendValue(*insertion.mutable_user_vectors(), -1234.567F);
+  pb::WriteRequest deletion;
+  deletion.set_deleted_user_ids(insertion.user_ids());
+
+  std::map<uint64_t, std::map<std::string, std::string>> rows_by_snapshot;
+  for (int count = 0; count < 24; ++count) {
+    pb::WriteRequest write;
+    for (uint64_t id = count; id < 1600; ++id) {
+      AppendValue(*write.mutable_item_ids(), id);
+      AppendValue(*write.mutable_item_vectors(), static_cast<float>(id + count));
+      if (count > 0) continue;
+      AppendValue(*write.mutable_user_ids(), id);
+      AppendValue(*write.mutable_user_vectors(), static_cast<float>(id));
+    }
+    ASSERT_EQ(DescribeResult(RunCall(SendWrite(0, write))), "OK");
+    if (count == 20) {  // No snapshot contains this user, so no export delays its erasure.
+      ASSERT_TRUE(RunCall(SendWrite(0, insertion)).IsOk());
+      AdvanceTime(2s);
+      ASSERT_TRUE(RunCall(SendWrite(0, deletion)).IsOk());
+    }
+    TakeExportedSnapshot();
+    rows_by_snapshot[snapshot_] = export_shard(snapshot_);
+  }
+  const size_t initial_file_count = count_files();
+  ASSERT_THAT(cluster_->FindBytes(insertion.user_vectors()), testing::Not(testing::IsEmpty()));
+  AdvanceTime(scenario_.config.erase_timeout);
+  EXPECT_THAT(cluster_->FindBytes(insertion.user_vectors()), testing::IsEmpty());
+  EXPECT_LT(count_files(), initial_file_count + 3 * 8 * GetStatus(0).GetValue().shard_count());
+  RestartNodes();
+  for (const auto& [snapshot, rows] : rows_by_snapshot) ASSERT_EQ(export_shard(snapshot), rows) << snapshot;
+  TakeExportedSnapshot();
+  EXPECT_EQ(export_shard(snapshot_), rows_by_snapshot.rbegin()->second);
 }
 
 TEST_P(ExportRecoveryTest, RetryTakesOverTheLoadOfACallThatTimedOut) {

@@ -199,6 +199,19 @@ TEST_P(SegmentSafetyTest, NewCoordinatorWaitsForTheRepairDelay) {
   EXPECT_EQ(GetStatus(GetPeer(0)).GetValue().under_replicated_segment_count(), 0);
 }
 
+TEST_P(SegmentSafetyTest, RepairDoesNotWaitForTheInventoryOfAPausedNode) {
+  scenario_.config.erase_timeout = 8s;  // The coordinator then fetches all inventories every second.
+  SetDomainCount(kNodeCount);
+  ASSERT_LT(MeasureVisibilitySeconds(GetPeer(0)), 60);
+  cluster_->SetPaused(GetPeer(0), true);
+  const Duration start_time = scheduler_.GetTime();
+  AdvanceTime(10s);
+  ASSERT_GT(GetStatus(coordinator_).GetValue().under_replicated_segment_count(), 0);
+  WaitForStatus(coordinator_,
+                [](const auto& status) { return status.under_replicated_segment_count() == 0; });
+  EXPECT_LT(scheduler_.GetTime() - start_time, 40s);
+}
+
 TEST_P(SegmentSafetyTest, RepairAvoidsSeveralFailingDisks) {
   scenario_.failure_domain_count = 100;
   AddMachines(2);
