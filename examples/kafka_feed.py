@@ -385,8 +385,14 @@ class PartitionWriter:
         return events
 
 
-def list_partitions(consumer: Consumer, topic: str) -> list[int]:
-    metadata = consumer.list_topics(topic, timeout=60).topics[topic]
+def list_partitions(consumer: Consumer, topic: str, brokers: list[str]) -> list[int]:
+    """Also appends the addresses that `brokers` lacks."""
+    cluster = consumer.list_topics(topic, timeout=60)
+    for broker in cluster.brokers.values():
+        address = f"[{broker.host}]:{broker.port}" if ":" in broker.host else f"{broker.host}:{broker.port}"
+        if address not in brokers:
+            brokers.append(address)
+    metadata = cluster.topics[topic]
     if metadata.error:
         raise KafkaException(metadata.error)
     return list(metadata.partitions)
@@ -439,7 +445,7 @@ def store_start_offsets(client: snapknn.Client, consumer: Consumer, topic: str, 
     """Starts a new prefix at the oldest messages. Afterwards, even a stored offset 0 must be in the log."""
     marker_name = get_auxiliary_name("start", source_prefix)
     if client.get_offset(marker_name) == 0:
-        for partition in list_partitions(consumer, topic):
+        for partition in list_partitions(consumer, topic, []):
             start_offset, _ = consumer.get_watermark_offsets(TopicPartition(topic, partition))
             initialize_source(client, f"{source_prefix}/{partition}", start_offset)
         initialize_source(client, marker_name, 1)
@@ -476,7 +482,7 @@ def consume_topic(client: snapknn.Client, arguments: argparse.Namespace) -> None
     topic, brokers, status = arguments.topic, arguments.brokers.split(","), client.get_status()
     source_prefix = arguments.source_prefix or topic
     database_path = arguments.invalid_message_database.absolute()
-    partitions = list_partitions(consumer, topic)
+    partitions = list_partitions(consumer, topic, brokers)
 
     def consume_until_refresh(topic_id: int) -> None:
         """Each partition is read from its start, verified, and then continued at its stored offset."""
@@ -515,7 +521,7 @@ def consume_topic(client: snapknn.Client, arguments: argparse.Namespace) -> None
                     f"{error}. Kafka lacks the stored offset {offset}: pass {NEW_PREFIX_TEXT}"
                 ) from None
         try:
-            partitions = list_partitions(consumer, topic)
+            partitions = list_partitions(consumer, topic, brokers)
         except KafkaException as error:
             logging.warning("cannot list the partitions of %s, and will retry: %s", topic, error)
 

@@ -6,11 +6,14 @@ import json
 import os
 import random
 import runpy
+import select
 import socket
+import socketserver
 import sqlite3
 import struct
 import subprocess
 import sys
+import threading
 import time
 
 import confluent_kafka
@@ -462,6 +465,32 @@ def test_broker_that_gave_no_topic_id_is_asked_last(monkeypatch):
     monkeypatch.setattr(socket, "create_connection", connect)
     runpy.run_path(str(COMMAND[1]))["fetch_topic_id"](brokers := ["silent:9092", topic.address], "events")
     assert brokers == [topic.address, "silent:9092"]
+
+
+@pytest.mark.skipif(not HAS_TOPIC_IDS, reason="the mock broker has no topic IDs")
+def test_consumer_continues_without_its_bootstrap_broker(feed):
+    topic = Topic()
+    broker_address = topic.address.split(":")
+
+    class ProxyHandler(socketserver.BaseRequestHandler):
+        def handle(self):
+            with socket.create_connection(broker_address) as broker, contextlib.suppress(OSError):
+                peers = {self.request: broker, broker: self.request}
+                while data := (sender := select.select(peers, [], [])[0][0]).recv(1 << 16):
+                    peers[sender].sendall(data)
+
+    proxy = socketserver.ThreadingTCPServer(("127.0.0.1", 0), ProxyHandler)
+    proxy.daemon_threads = True
+    threading.Thread(target=proxy.serve_forever, daemon=True).start()
+    topic.address = f"127.0.0.1:{proxy.server_address[1]}"
+    topic.produce_items([1])
+    with feed.run_consumer(topic, "--refresh-interval", "1"):
+        wait_until(lambda: feed.client.get_offset("events/0") == 1, "the first item is applied")
+        proxy.shutdown()
+        proxy.server_close()
+        time.sleep(2)
+        topic.produce_items([2])
+        wait_until(lambda: feed.client.get_offset("events/0") == 2, "the second item is applied")
 
 
 def test_retention_stops_the_consumer_only_if_it_deletes_unapplied_messages(feed):

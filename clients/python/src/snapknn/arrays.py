@@ -11,6 +11,7 @@ from collections.abc import Iterable, Iterator, Sequence, Set, ValuesView
 from typing import Any
 
 import numpy as np
+from numpy.ma import MaskedArray
 from numpy.typing import ArrayLike, NDArray
 
 from snapknn.errors import InvalidError
@@ -140,7 +141,7 @@ def _is_plain_type(value_type: type) -> bool:
 
 
 def _check_unmasked(value: Any, name: str) -> None:
-    is_masked_array = isinstance(value, np.ma.MaskedArray) and value.mask.any()
+    is_masked_array = isinstance(value, MaskedArray) and value.mask.any()
     if is_masked_array or (hasattr(type(value), "get_mask") and not value.get_mask().all()):
         raise InvalidError(f"{name} has masked values")
 

@@ -1,9 +1,11 @@
 """Pooled redis-py connections, and the translation of their exceptions."""
 
+import codecs
 import collections
 import contextlib
 import os
 import re
+import selectors
 import socket
 import ssl
 import struct
@@ -23,7 +25,7 @@ from snapknn.errors import (
     WrongClusterError,
 )
 from snapknn.routing import split_endpoint
-from snapknn.threads import STATE_LOCK
+from snapknn.threads import STATE_LOCK, TLS_LOCK
 
 Argument = bytes | memoryview | str | int | list[int]
 """A list may only be last. Each of its IDs is an argument."""
@@ -31,6 +33,10 @@ Argument = bytes | memoryview | str | int | list[int]
 _MAX_CONNECT_TIMEOUT = 5.0
 # SO_LINGER with no delay: closing discards unsent bytes, so an abandoned request does not arrive later.
 _DISCARD_ON_CLOSE = struct.pack("HH" if sys.platform == "win32" else "ii", 1, 0)
+
+
+# The first connection would import this codec, and a fork during an import leaves its lock held.
+codecs.lookup("idna")
 
 
 class TransientError(Exception):
@@ -65,15 +71,43 @@ class _Connection(redis.Connection):  # type: ignore[misc]
         self._socket: socket.socket = super()._connect()
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _DISCARD_ON_CLOSE)
         if self._tls_context is not None:
-            self._socket = self._tls_context.wrap_socket(self._socket, server_hostname=self.host)
+            self._socket = _start_tls(self._socket, self._tls_context, self.host)
         return self._socket
+
+
+def _create_tls_context(ca_file: str | None) -> ssl.SSLContext:
+    with TLS_LOCK:
+        return ssl.create_default_context(cafile=ca_file)
+
+
+def _start_tls(connection: socket.socket, context: ssl.SSLContext, host: str) -> ssl.SSLSocket:
+    """Holds TLS_LOCK for each step of the handshake, but not while it waits for the peer."""
+    timeout = connection.gettimeout()
+    with TLS_LOCK:
+        connection = context.wrap_socket(connection, server_hostname=host, do_handshake_on_connect=False)
+    with contextlib.ExitStack() as cleanup:
+        cleanup.enter_context(connection).setblocking(False)
+        while True:
+            try:
+                with TLS_LOCK:
+                    connection.do_handshake()
+                break
+            except (ssl.SSLWantReadError, ssl.SSLWantWriteError) as error:
+                is_reading = isinstance(error, ssl.SSLWantReadError)
+            with selectors.DefaultSelector() as selector:
+                selector.register(connection, selectors.EVENT_READ if is_reading else selectors.EVENT_WRITE)
+                if not selector.select(timeout):
+                    raise TimeoutError("the TLS handshake timed out")
+        cleanup.pop_all()
+    connection.settimeout(timeout)
+    return connection
 
 
 def check_ca_file(path: str) -> None:
     if not Path(path).is_file():
         raise InvalidError(f"tls_ca_file is {path!r}, which is not a file")
     try:
-        ssl.create_default_context(cafile=path)
+        _create_tls_context(path)
     except OSError as error:
         raise InvalidError(
             f"tls_ca_file is {path!r}, which has no readable PEM certificate: {error}"
@@ -151,7 +185,7 @@ class ConnectionPool:
     def _open_connection(self, endpoint: str, timeout: float) -> _Connection:
         host, port = split_endpoint(endpoint)
         connection = _Connection(
-            ssl.create_default_context(cafile=self._tls_ca_file) if self._use_tls else None,
+            _create_tls_context(self._tls_ca_file) if self._use_tls else None,
             host=host,
             port=port,
             password=self._password,

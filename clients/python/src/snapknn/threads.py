@@ -13,10 +13,11 @@ Result = TypeVar("Result")
 
 STATE_LOCK = threading.RLock()
 """For short updates without I/O. A fork waits for it, so no child inherits it from another thread."""
+TLS_LOCK = threading.RLock()
+"""The same for the calls in which OpenSSL takes global locks of its own."""
 if sys.platform != "win32":
-    os.register_at_fork(
-        before=STATE_LOCK.acquire, after_in_parent=STATE_LOCK.release, after_in_child=STATE_LOCK.release
-    )
+    for lock in (STATE_LOCK, TLS_LOCK):
+        os.register_at_fork(before=lock.acquire, after_in_parent=lock.release, after_in_child=lock.release)
 
 
 def map_concurrently(
