@@ -13,7 +13,7 @@ namespace {
 using boost::asio::ip::tcp;
 using boost::system::error_code;
 
-constexpr std::chrono::seconds kAwaitingKeepAlive{1};
+constexpr std::chrono::seconds kFrequentKeepAlive{1};
 constexpr std::chrono::seconds kIdleKeepAlive{300};
 
 }  // namespace
@@ -84,9 +84,9 @@ void PeerConnection::HandleHello(const Frame& hello) {
   if (channel_ == Channel::kBackground) LimitSendBuffer(GetTcpSocket());
 }
 
-void PeerConnection::SetAwaitingReply(bool is_awaiting) {
-  if (!IsEstablished() || std::exchange(is_awaiting_reply_, is_awaiting) == is_awaiting) return;
-  SetKeepAlive(GetTcpSocket(), is_awaiting ? kAwaitingKeepAlive : kIdleKeepAlive);
+void PeerConnection::SetFrequentProbes(bool are_frequent) {
+  if (!IsEstablished() || std::exchange(has_frequent_probes_, are_frequent) == are_frequent) return;
+  SetKeepAlive(GetTcpSocket(), are_frequent ? kFrequentKeepAlive : kIdleKeepAlive);
 }
 
 bool PeerConnection::ConsumeInput(std::string_view& input) {

@@ -38,9 +38,9 @@ class PeerConnection : public Connection {
     ScheduleTurn();
   }
 
-  // While a reply is outstanding, frequent keep-alive probes detect a peer that can no longer send it.
+  // During and just after a call, frequent keep-alive probes detect a peer that has lost the connection.
   // Otherwise probes are rare, since a cluster has very many idle connections.
-  void SetAwaitingReply(bool is_awaiting);
+  void SetFrequentProbes(bool are_frequent);
 
   // If the peer connected, this has only its source address.
   const Destination& GetDestination() const { return destination_; }
@@ -67,7 +67,7 @@ class PeerConnection : public Connection {
   Channel channel_ = Channel::kControl;
   bool is_outgoing_ = false;
   bool has_received_hello_ = false;
-  bool is_awaiting_reply_ = false;
+  bool has_frequent_probes_ = false;
 };
 
 }  // namespace snapknn::net

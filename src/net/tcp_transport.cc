@@ -173,7 +173,11 @@ void TcpTransport::SweepConnections() {
   for (auto& [key, peer] : peers_) {
     peer.age += options_.sweep_interval;
     peer.idle_time = peer.pending_call_count > 0 ? 0s : peer.idle_time + options_.sweep_interval;
-    peer.connection->SetAwaitingReply(peer.pending_call_count > 0);
+    // If a partition drops the acknowledgment of the last reply, the server gives up the connection after the
+    // silence timeout. Without probes until then, only the failure of the next call would reveal that.
+    peer.connection->SetFrequentProbes(peer.connection->IsOutgoing() &&
+                                       peer.idle_time <=
+                                           options_.silence_timeout + 2 * options_.sweep_interval);
     if (!peer.connection->HasReceivedHello() && peer.age > options_.handshake_timeout) {
       stalled.push_back(peer.connection);
     } else if (peer.connection->IsOutgoing() && peer.idle_time > options_.idle_timeout) {

@@ -170,6 +170,28 @@ TEST_P(TcpTransportTest, ClosesOnlyIdleConnections) {
   EXPECT_EQ(Call(destination, kEcho, "again").GetValue(), "again");
 }
 
+// A partition that drops the acknowledgment of a reply makes only the server give up the connection.
+TEST_P(TcpTransportTest, ProbesAConnectionUntilItsServerCanNoLongerTimeOut) {
+  client = CreateTransport({.silence_timeout = 1s, .idle_timeout = 2s});
+  const Duration start_time = runtime.GetMonotonicTime();
+  Call(destination, kEcho, "");
+  int descriptor = 0;
+  for (asio::ip::tcp::endpoint peer;; ++descriptor) {
+    socklen_t size = peer.capacity();
+    if (getpeername(descriptor, peer.data(), &size) == 0 && peer.port() == server->GetPort()) break;
+  }
+  std::vector<int> idle_seconds{0};
+  RunUntil([&] {
+    int seconds = 0;
+    socklen_t size = sizeof(seconds);
+    const bool is_open = getsockopt(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, &seconds, &size) == 0;
+    if (seconds != idle_seconds.back()) idle_seconds.push_back(seconds);
+    return !is_open || seconds == 300;
+  });
+  EXPECT_THAT(std::vector(idle_seconds.end() - 2, idle_seconds.end()), testing::ElementsAre(1, 300));
+  EXPECT_GE(runtime.GetMonotonicTime() - start_time, 1s);
+}
+
 TEST_P(TcpTransportTest, CloseIdleConnectionsKeepsPendingCalls) {
   client->StartCall(destination, Channel::kControl, kDefer, ShareBytes(""),
                     [](const Result<std::string>&) { ADD_FAILURE(); });
