@@ -17,7 +17,7 @@ Two peers ping the suspect and each other, which tells its link from theirs and 
 |---|---|---|
 | A new or returning node passes only now and then | Failed tests start a probation | `KeepsOutANewNodeThatPassesItsTestsOnlyNowAndThen` |
 | A node stops for 5 s of every 10 s, and joined 20 times in 200 s | A second timeout starts a probation, and each further one restarts it | `KeepsOutANodeThatKeepsTimingOut` |
-| A lossy coordinator quarantined a healthy node as unreachable in 3 of 30 runs | Beside slow pings, five must fail instead of two | `KeepsANodeThatMissesTwoPingsWhileTheOtherPingsAreSlow` |
+| A healthy node was quarantined too in 3 of 30 runs; in the two that were read, the lossy coordinator took it for unreachable | Beside slow pings, five must fail instead of two | `KeepsANodeThatMissesTwoPingsWhileTheOtherPingsAreSlow` |
 | A drained coordinator was never tested, as a model tester of operations found | It is | `RetiredCoordinatorTest.IsReplacedIfItsDiskHangs` |
 
 **Result.** 14 runs of 90 s had 83 to 88 snapshots and at most one delay, of up to 6.2 s. Other runs had several delays. In all of those with logs, etcd timed out at the same moments in unrelated clusters of the

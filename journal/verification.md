@@ -75,8 +75,8 @@ node fell from 20 to 0, and quarantines from 3 to 0. The new fault `reboot` dest
 the fix, because the load's calls revealed every dead connection within the outage; with the load paused it fails 2 of 2 runs.
 
 The same failures remained after partitions, where only the side with unacknowledged data times out: about 10 phases and one
-quarantine. Leaving or rejoining a placement now counts as a change too. That covers the calls to a node that was cut off, but not its
-own, nor an outage without a majority.
+quarantine. Leaving or rejoining a placement now counts as a change too. That covered the calls to a node that was cut off, but not its
+own, nor an [outage without a majority](leads-hangs-and-network.md).
 
 The wrong guess was that these failures explained a gap of 91 s between snapshots. After the fix the gap was 25 s and then 84 s, mostly
 in the step that loads shards. It reads each round's delta of each shard separately, with nine nodes on two cores. It was not profiled.
