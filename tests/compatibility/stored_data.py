@@ -10,6 +10,7 @@ import struct
 import sys
 import tarfile
 import tempfile
+import time
 from contextlib import closing
 from pathlib import Path
 
@@ -27,8 +28,10 @@ FLAGS = ["--shard-count", 6, "--region-count", 2]
 TOKEN = "unpublished"
 # The history of each archive extends that of the one before it.
 # The binary that wrote "0.3.0-runs" had Tuning::max_unpacked_segment_count = 40, so it wrote delta runs.
-ARCHIVE_NAMES = ["0.1.0", "0.1.0-tokens", "0.2.0", "0.3.0", "0.3.0-runs", "0.4.0"]
+ARCHIVE_NAMES = ["0.1.0", "0.1.0-tokens", "0.2.0", "0.3.0", "0.3.0-runs", "0.4.0", "0.5.0"]
 TOKEN_REVISION, FEED_REVISION, ERASURE_REVISION, DELTA_RUN_REVISION = 1, 2, 3, 4
+PACKED_COMPACTION_REVISION = 6
+ERASE_TIMEOUT_S = 10
 
 
 def create_history(revision):
@@ -89,13 +92,23 @@ def list_offsets(client):
 
 def write_archive(path, directory):
     history, last_write = create_history(get_revision(path))
-    with closing(Cluster(directory / "cluster", flags=FLAGS, **SETTINGS)) as cluster:
+    has_packed_compactions = get_revision(path) >= PACKED_COMPACTION_REVISION
+    flags = [*FLAGS, "--erase-timeout", f"{ERASE_TIMEOUT_S}s"] if has_packed_compactions else FLAGS
+    with closing(Cluster(directory / "cluster", flags=flags, **SETTINGS)) as cluster:
         cluster.start()
         checked = CheckedCluster(cluster)
         for index, position in enumerate(send_history(cluster.connect(), history)):
             assert position == index + 1
             checked.oracle.apply_write(history[index])
             record = checked.check_snapshot(1000 * index)
+            if (
+                has_packed_compactions and index == 0
+            ):  # An erasure pass packs the deltas after a pinned snapshot.
+                checked.get_client().execute(
+                    "KNN.EXPORT", "SNAPSHOT", record["snapshot"], "SHARD", 0, "USERS"
+                )
+        if has_packed_compactions:
+            time.sleep(ERASE_TIMEOUT_S)
         assert record["hot_item_count"] > 0 and record["region_count"] > 1
         run_snapknn("backup", "--endpoint", cluster.endpoints[0], "--directory", directory / "backup")
         wait_until(lambda: checked.get_client().get_status()["phase"] == "idle", "the cluster is idle")
@@ -115,7 +128,8 @@ def check_archive(path, directory):
     deleted_vector = history[0].user_vectors[105]
     # This is the header of the edit that gave user 105 its first list, of 21 entries (docs/formats.md).
     deleted_user_edit = struct.pack("<QBHH", 105, 6, 0, 21)
-    assert count_files_with_bytes(directory / "cluster", deleted_user_edit) > 0
+    if revision < PACKED_COMPACTION_REVISION:
+        assert count_files_with_bytes(directory / "cluster", deleted_user_edit) > 0
     if revision == DELTA_RUN_REVISION:
         assert count_files_with_bytes(directory / "cluster", b"/data/delta_run/") > 0
     with closing(Cluster(directory / "cluster", **SETTINGS)) as cluster:
