@@ -13,6 +13,7 @@
 | The scatter step, for each slice | 2 | The parts are buffers that can spill, and only the slice's rows are parsed |
 | Repair and scrubbing | 1 on each side | Parts |
 | Segments and round messages that wait for the disk | Unbounded | A budget per method, beyond which the sender repeats the call |
+| Replies to the reads of other nodes | A tenth of the limit per reader | Reads wait while an eighth of the limit is unsent (`storage/read_budget.h`) |
 | Spilled round messages in flight | Two per peer | One budget for all peers |
 
 As a last resort, a large request gets `BUSY` while the node uses over 94% of its limit.
@@ -25,9 +26,9 @@ As a last resort, a large request gets `BUSY` while the node uses over 94% of it
 | Holders pull parts under a budget | A paused writer would keep that budget until its timeout |
 | Split a request into several segments | It changes the log's format, and needs an atomic commit of all of them |
 
-**Tests.** `tests/regression/test_request_memory.py` fails on 0.4.0. `RpcTest`, `SegmentFormatTest`, `WriteRequestTest` and `ScatterStepTest` cover the pieces, and the simulation's small deltas make its segments travel in parts.
+**Tests.** `tests/regression/test_request_memory.py` fails on 0.4.0. `RpcTest`, `ReadBudgetTest`, `SegmentFormatTest`, `WriteRequestTest` and `ScatterStepTest` cover the pieces, and the simulation's small deltas make its segments travel in parts.
 The tester's scenario now peaks at 180 to 182 MB, as its load alone does.
 
 **Cost.** A large segment takes one round trip per part, and a refused message is sent again. Near the limit, released pages must be faulted in again. Each slice of a large entry may write it to the scratch file. None of this was timed.
 
-**Not bounded.** A node's replies to the reads of other nodes follow only the budgets of those readers. Each peer may have one partly received message per channel.
+**Not bounded.** Each peer may have one partly received message per channel.

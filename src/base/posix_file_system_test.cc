@@ -104,6 +104,21 @@ TEST_F(PosixFileSystemTest, ReplacesReadsListsAndRemoves) {
   EXPECT_THROW(file_system.WriteFile("../escaped", ""), Error);
 }
 
+TEST_F(PosixFileSystemTest, WriterLeavesNothingUnlessItCommits) {
+  PosixFileSystem file_system(directory);
+  const auto entry_count = CountEntries();
+  file_system.CreateWriter("a", 4)->AppendBytes("01");
+  EXPECT_EQ(CountEntries(), entry_count);
+  EXPECT_EQ(file_system.GetDiskUsage().used_bytes, 0);
+
+  const std::unique_ptr<FileWriter> writer = file_system.CreateWriter("a", 4);
+  writer->AppendBytes("01");
+  writer->AppendBytes("23");
+  EXPECT_THAT(file_system.ListFiles(), testing::IsEmpty());
+  writer->CommitFile();
+  EXPECT_EQ(file_system.ReadFile("a", 0, UINT64_MAX), "0123");
+}
+
 TEST_F(PosixFileSystemTest, SyncsAncestorsThatAnotherProgramHasCreated) {
   std::filesystem::create_directories(directory);
   std::vector<std::filesystem::path> paths;

@@ -1,7 +1,5 @@
 #include "coordinator/change_log.h"
 
-#include <algorithm>
-
 namespace snapknn::coordinator {
 
 void ChangeLog::AddSnapshot(Transaction& transaction, uint64_t snapshot, pb::RoundRecord segments) {
@@ -20,11 +18,17 @@ pb::SegmentLocation ChangeLog::LocateChanges(const pb::ChangesRequest& request) 
   const auto row = state_.changes.rows.find(request.snapshot());
   if (row == state_.changes.rows.end())
     throw Error(ErrorCode::kGone, "the changes of snapshot {} are not retained", request.snapshot());
+  // In memory, a listed shard also stands for the unlisted ones that follow it.
+  const pb::Segment* segment = nullptr;
+  uint32_t nearest_shard = 0;
   for (const pb::RoundRecord::Deltas& changes : row->second.segments().deltas()) {
-    if (std::ranges::count(changes.shards(), request.shard()) > 0)
-      return state_.segments.LocateSegment(changes.segment());
+    for (const uint32_t shard : changes.shards()) {
+      if (shard < nearest_shard || shard > request.shard()) continue;
+      nearest_shard = shard;
+      segment = &changes.segment();
+    }
   }
-  return {};
+  return segment == nullptr ? pb::SegmentLocation() : state_.segments.LocateSegment(*segment);
 }
 
 void ChangeLog::TrimChanges(Transaction& transaction) {

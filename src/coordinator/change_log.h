@@ -15,8 +15,8 @@ class ChangeLog {
   // segments, each of which has one section per shard that it lists, with the shard as its key.
   void AddSnapshot(Transaction& transaction, uint64_t snapshot, pb::RoundRecord segments);
 
-  // Returns a location without a segment if no user of the shard changed. Throws Error(kTryAgain) for an
-  // unpublished snapshot, and Error(kGone) if its changes are not retained.
+  // If no user of the shard changed, the location has no segment, or one without that section. Throws
+  // Error(kTryAgain) for an unpublished snapshot, and Error(kGone) if its changes are not retained.
   pb::SegmentLocation LocateChanges(const pb::ChangesRequest& request) const;
 
   // Deletes the changes that are older than kRetentionPeriod.

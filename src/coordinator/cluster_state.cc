@@ -67,6 +67,20 @@ void UpgradeSnapshot(const pb::Head& head, pb::StoredSnapshot& stored) {
   }
 }
 
+// Keeps only the first of each run of consecutive changed shards in one segment, which suffices for
+// ChangeLog::LocateChanges. The stored record stays whole, but the full lists would take most of a record's
+// memory.
+void ShortenShardLists(pb::ChangeRecord& record) {
+  std::map<uint32_t, pb::RoundRecord::Deltas*> segments_by_shard;
+  for (pb::RoundRecord::Deltas& segment : *record.mutable_segments()->mutable_deltas()) {
+    for (const uint32_t shard : std::exchange(*segment.mutable_shards(), {}))
+      segments_by_shard[shard] = &segment;
+  }
+  for (const pb::RoundRecord::Deltas* previous = nullptr; const auto& [shard, segment] : segments_by_shard) {
+    if (std::exchange(previous, segment) != segment) segment->add_shards(shard);
+  }
+}
+
 }  // namespace
 
 template <typename Message>
@@ -86,6 +100,7 @@ void ClusterState::PutRow(Table<Message>& table, uint64_t key, Message message) 
   DeleteRows(table, key, key + 1);
   if constexpr (std::is_same_v<Message, pb::RoundRecord>) delta_index.AddRound(key, message);
   if constexpr (std::is_same_v<Message, pb::Placement>) topology = std::make_shared<rpc::Topology>(message);
+  if constexpr (std::is_same_v<Message, pb::ChangeRecord>) ShortenShardLists(message);
   table.rows.emplace(key, std::move(message));
 }
 

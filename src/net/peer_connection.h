@@ -45,6 +45,7 @@ class PeerConnection : public Connection {
   // If the peer connected, this has only its source address.
   const Destination& GetDestination() const { return destination_; }
   Channel GetChannel() const { return channel_; }
+  using Connection::GetBufferedByteCount;
   bool IsOutgoing() const { return is_outgoing_; }
   bool HasReceivedHello() const { return has_received_hello_; }
   uint64_t CountRetransmissions() { return IsEstablished() ? net::CountRetransmissions(GetTcpSocket()) : 0; }

@@ -85,6 +85,15 @@ uint64_t TcpTransport::CountRetransmissions(const Destination& destination, Chan
   return entry == peers.end() ? 0 : entry->second->connection->CountRetransmissions();
 }
 
+uint64_t TcpTransport::CountUnsentReplyBytes(Channel channel) const {
+  uint64_t byte_count = 0;
+  for (const auto& [connection, peer] : peers_) {
+    if (!connection->IsOutgoing() && connection->GetChannel() == channel)
+      byte_count += connection->GetBufferedByteCount();
+  }
+  return byte_count;
+}
+
 void TcpTransport::HandleFrame(PeerConnection& connection, Frame frame) {
   const CallId call = frame.header.call_id;
   if (frame.header.type == FrameType::kRequest) {

@@ -45,6 +45,7 @@ class TcpTransport : public Transport, private PeerConnection::Owner {
   void CloseIdleConnections(const Destination& destination) override;
   uint64_t GetSentByteCount() const override { return sent_byte_count_; }
   uint64_t GetTransferredByteCount() const override;
+  uint64_t CountUnsentReplyBytes(Channel channel) const override;
   uint64_t CountRetransmissions(const Destination& destination, Channel channel) override;
 
   uint16_t GetPort() const { return listener_.GetPort(); }

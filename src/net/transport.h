@@ -56,6 +56,8 @@ class Transport {
   virtual uint64_t GetTransferredByteCount() const { return GetSentByteCount(); }
   // Returns the packets that the current connection to `destination` has sent again, or 0 without one.
   virtual uint64_t CountRetransmissions(const Destination& /*destination*/, Channel /*channel*/) { return 0; }
+  // Returns the bytes of the replies on `channel` that wait for the network.
+  virtual uint64_t CountUnsentReplyBytes(Channel /*channel*/) const { return 0; }
 
  private:
   Identity identity_;

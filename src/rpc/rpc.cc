@@ -54,6 +54,10 @@ uint64_t Rpc::CountRetransmissions(const net::Destination& destination, Method m
   return transport_.CountRetransmissions(destination, GetChannel(method));
 }
 
+uint64_t Rpc::CountUnsentReplyBytes(Method method) const {
+  return transport_.CountUnsentReplyBytes(GetChannel(method));
+}
+
 void Rpc::ObservePlacement(const pb::Placement& placement) {
   for (const pb::Member& member : placement.members()) {
     const net::Destination current = GetDestination(member);

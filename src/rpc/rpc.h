@@ -31,6 +31,9 @@ class Rpc {
   // Returns Transport::CountRetransmissions for the connection that carries `method`.
   uint64_t CountRetransmissions(const net::Destination& destination, Method method);
 
+  // Counts the replies of all methods that share a channel with `method`.
+  uint64_t CountUnsentReplyBytes(Method method) const;
+
   // Closes the idle connections to each member that has failed, returned or restarted. A power loss or a
   // partition can leave them half-open, and the next call on each would fail.
   void ObservePlacement(const pb::Placement& placement);

@@ -9,6 +9,7 @@
 #include "base/scheduling.h"
 #include "rpc/backpressure.h"
 #include "storage/inventory.h"
+#include "storage/read_budget.h"
 
 namespace snapknn::storage {
 namespace {
@@ -45,8 +46,13 @@ SegmentStore::SegmentStore(Runtime& runtime, FileSystem& file_system, rpc::Rpc& 
       co_return std::string();
     };
     rpc::ServeWithinBudget(rpc, GetWriteMethod(priority), budget_bytes, write_segment);
-    rpc.ServeBytes(GetReadMethod(priority), [this, priority](std::string bytes) -> Task<std::string> {
-      co_return co_await ReadSegment(ParseMessage<pb::ReadSegmentRequest>(bytes), priority);
+    // This exceeds what one node loads at a time, so that one slow reader delays no other.
+    const auto reads = std::make_shared<ReadBudget>(
+        runtime, std::max(tuning.load_buffer_bytes / 4 * 5, 8 * max_message_bytes_),
+        [&rpc, priority] { return rpc.CountUnsentReplyBytes(GetReadMethod(priority)); });
+    rpc.ServeBytes(GetReadMethod(priority), [this, priority, reads](std::string bytes) -> Task<std::string> {
+      const auto request = ParseMessage<pb::ReadSegmentRequest>(bytes);
+      co_return co_await reads->RunRead(GetMaxReadBytes(request), ReadSegment(request, priority));
     });
   }
   rpc.Serve<pb::RemoveSegmentsRequest>(rpc::Method::kRemoveSegments,
@@ -153,13 +159,17 @@ std::string SegmentStore::ReadSelectedBytes(SegmentId id, const pb::ReadSegmentR
   return contents;
 }
 
+uint64_t SegmentStore::GetMaxReadBytes(const pb::ReadSegmentRequest& request) const {
+  if (request.has_range()) return request.range().size();
+  const auto entry = sizes_.find(SegmentId::FromMessage(request.id()));
+  return entry == sizes_.end() ? 0 : entry->second;
+}
+
 Task<std::string> SegmentStore::ReadSegment(pb::ReadSegmentRequest request, Priority priority) {
   const SegmentId id = SegmentId::FromMessage(request.id());
-  const uint64_t file_bytes = sizes_.contains(id) ? sizes_.at(id) : 0;
   std::string bytes;
-  const std::optional<Error> error = co_await CatchError(
-      scheduler_.RunDiskJob(priority, request.has_range() ? request.range().size() : file_bytes,
-                            [&] { bytes = ReadSelectedBytes(id, request); }));
+  const std::optional<Error> error = co_await CatchError(scheduler_.RunDiskJob(
+      priority, GetMaxReadBytes(request), [&] { bytes = ReadSelectedBytes(id, request); }));
   if (!error) {
     const bool is_file_verified = !request.has_section() && !request.has_range();
     if (is_file_verified && corrupt_ids_.erase(id) > 0) ++corrupt_segment_count_;

@@ -63,6 +63,7 @@ class SegmentStore {
   std::vector<SegmentId> ReadDirectory();
   std::vector<SegmentId> ListKnownIds() const;
   std::string ReadSelectedBytes(SegmentId id, const pb::ReadSegmentRequest& request);
+  uint64_t GetMaxReadBytes(const pb::ReadSegmentRequest& request) const;
   void VerifyFile(SegmentId id);
   // Updates corrupt_ids_, and throws nothing.
   Task<> ScrubSegment(SegmentId id);
