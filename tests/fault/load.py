@@ -291,8 +291,8 @@ class Load:
                 self._send_new_write(actor, write, attempt_count=1 + actor.draw_index(3))
 
     def _run_searcher(self, actor: Actor) -> None:
-        """Requests two pages for each subject."""
-        for _ in self._repeat_with_pauses(0.1, actor):
+        """Requests two pages for each subject. Among bulk items, the checker needs seconds for each."""
+        for _ in self._repeat_with_pauses(10 if self._bulk_item_count else 0.1, actor):
             arguments = actor.source.draw_search_subject() | {"count": 1 + actor.draw_index(40)}
             call = actor.draw_client().search_items(**arguments)
             self._note_snapshot(call)
