@@ -58,7 +58,9 @@ Task<pb::NodeFault> LinkTester::FindPacketLoss(pb::Member process, std::vector<p
     const auto reply = co_await rpc_.Call<pb::LossTestsReply>(rpc::GetDestination(peers[peer_index]),
                                                               rpc::Method::kRunLossTests, request,
                                                               {2 * rpc::kLossTestTimeout, stop_});
-    lossy_link_count += reply.tests().at(0).loss_count() == kMaxLossCount;
+    // Repeated losses of one ping may take all of the test's time, but a single loss may be a cut.
+    const pb::LossTestsReply::Test& test = reply.tests().at(0);
+    lossy_link_count += test.loss_count() >= (test.ping_count() < limits.max_ping_count ? 2 : kMaxLossCount);
     for (int index = 0; index < std::ssize(ping_counts); ++index) {
       ping_counts[index] += reply.tests().at(index).ping_count();
       loss_counts[index] += reply.tests().at(index).loss_count();

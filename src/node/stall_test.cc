@@ -259,16 +259,19 @@ TEST_P(StallTest, AReplacedCoordinatorReportsNoStatusOfItsOwn) {
 // The pause stands for the coordinator's additional work, which would delay its successor just as much.
 TEST_P(StallTest, WaitsLongerForTheCoordinatorWhileAllEventLoopsAreLate) {
   const uint64_t failover_count = GetProbeCounts()["coordinator_failover"];
-  for (size_t machine = 0; machine < kNodeCount; ++machine)
-    cluster_->GetConditions(machine).max_loop_delay = 600ms;
-  AdvanceTime(20s);
-  for (const bool is_paused : {true, false}) {
-    cluster_->SetPaused(coordinator_, is_paused);
-    AdvanceTime(is_paused ? 2800ms : 5s);
-  }
+  const auto run_periods = [&](int period_count, bool runs_coordinator) {
+    for (int index = 0; index < 2 * period_count; ++index) {
+      const bool is_paused = index % 2 == 0;
+      for (size_t machine = 0; machine < kNodeCount; ++machine)
+        cluster_->SetPaused(machine, is_paused || (machine == coordinator_ && !runs_coordinator));
+      AdvanceTime(is_paused ? 450ms : 50ms);
+    }
+  };
+  run_periods(30, true);
+  run_periods(8, false);
+  run_periods(10, true);
   EXPECT_EQ(GetProbeCounts()["coordinator_failover"] - failover_count, 0);
-  cluster_->KillProcess(coordinator_);
-  AdvanceTime(25s);
+  run_periods(50, false);
   EXPECT_GE(GetProbeCounts()["coordinator_failover"] - failover_count, 1);
 }
 
