@@ -30,6 +30,12 @@ Task<> CopyBytes(tcp::socket& source, tcp::socket& destination) {
   }
 }
 
+tcp::socket MoveSocket(tcp::socket& socket, asio::thread_pool& thread) {
+  socket.set_option(tcp::no_delay(true));
+  const tcp protocol = socket.local_endpoint().protocol();
+  return {thread, protocol, socket.release()};
+}
+
 void StartForwarding(tcp::socket client, tcp::socket etcd) {
   const auto sockets =
       std::make_shared<std::pair<tcp::socket, tcp::socket>>(std::move(client), std::move(etcd));
@@ -73,16 +79,12 @@ void ClientPort::ServeClients(SharedListener listener) {
 }
 
 Task<> ClientPort::ForwardConnection(tcp::socket socket) {
-  tcp::socket etcd(forwarding_thread_);
+  tcp::socket etcd(socket.get_executor());
   co_await etcd.async_connect(port_reservation_.local_endpoint(), use_awaitable);
   // The etcd that has accepted the connection may be that of a later session.
   if (!IsVerified()) co_return;
-  const tcp protocol = socket.local_endpoint().protocol();
-  tcp::socket client(forwarding_thread_, protocol, socket.release());
-  net::SetKeepAlive(client, kKeepAliveIdleTime);
-  client.set_option(tcp::no_delay(true));
-  etcd.set_option(tcp::no_delay(true));
-  StartForwarding(std::move(client), std::move(etcd));
+  net::SetKeepAlive(socket, kKeepAliveIdleTime);
+  StartForwarding(MoveSocket(socket, forwarding_thread_), MoveSocket(etcd, forwarding_thread_));
 }
 
 Task<http::message_generator> ClientPort::HandleUnverifiedRequest(HttpRequest request) {
