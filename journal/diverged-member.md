@@ -51,4 +51,5 @@ tests/regression/test_metadata_replicas.py, whose cases fail on 0.4.0, `CopiesOf
 ## Cost and limits
 
 The members need each other's client ports in a recovery too, and answer no node without them. Each call passes through the supervisor, so a paused supervisor now makes its member
-unavailable. Two databases that differ, beside a member that had to copy one, wait for an operator. A node that lists only one or two addresses confirms nothing.
+unavailable. On a busy machine, the median write took 15, 16 and 20 ms, against 11, 16 and 20 ms in alternating runs with members of 0.4.0.
+Two databases that differ, beside a member that had to copy one, wait for an operator. A node that lists only one or two addresses confirms nothing.

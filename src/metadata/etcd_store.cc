@@ -202,7 +202,9 @@ Task<> EtcdStore::ConfirmHead(std::string head) {
   if (options.min_response_count == 1) co_return;
   options.validate_response = [head = std::move(head)](const json::object& response) {
     if (GetHead(response) != head)
-      throw Error(ErrorCode::kUnreachable, "a member lacks the head that another member has committed");
+      throw Error(ErrorCode::kUnreachable,
+                  "the head is not the one just committed: either another node has become the coordinator, "
+                  "or the members differ");
   };
   json::object request{{"key", EncodeBytes(head_key_)}};
   const auto response = co_await CatchError(client_.CallMethod("/v3/kv/range", std::move(request), options));
