@@ -2,10 +2,11 @@
 
 Sending every value would be slow. For each column, the sample has its first value and its first time, both
 among the rows with an expire time and among those without one. Of the latter, it also has all text that may
-have fields, and all values if one may be a time.
+have fields, and all values if one may be a future time.
 """
 
 import functools
+import time
 from collections.abc import Callable, Iterable, Iterator
 
 import pyarrow as pa
@@ -49,20 +50,23 @@ def find_filled_rows(array: pa.Array) -> pa.Array:
     return pc.invert(pc.is_null(array, nan_is_null=True))
 
 
-def find_time_rows(array: pa.Array) -> pa.Array:
-    """Returns a mask of the values that ParseApproximateTime in time_columns.cc accepts."""
+def find_time_rows(array: pa.Array, min_seconds: float = 1e9) -> pa.Array:
+    """Returns a mask of the values that ParseApproximateTime in time_columns.cc accepts.
+
+    A number or a timestamp must also be at least `min_seconds` of Unix time, if that is above the default.
+    """
     if is_text(array.type):
         pattern = r"^\s*(\d{4}-..-..|[1-9](\d{9}(\d{3}){0,3}(\.\d*)?|(\.\d*)?[eE]\+?(0?9|1[258]))\s*$)"
         return pc.match_substring_regex(array, pattern)
-    if pa.types.is_timestamp(array.type) or pa.types.is_date(array.type):
+    if (pa.types.is_timestamp(array.type) and min_seconds == 1e9) or pa.types.is_date(array.type):
         return pc.is_valid(array)
-    numbers = array.cast(pa.int64()) if pa.types.is_duration(array.type) else array
+    numbers = array.cast(pa.int64()) if pa.types.is_temporal(array.type) else array
     numbers = numbers.cast(pa.float64(), safe=False)
     return functools.reduce(
         pc.or_,
         (
-            pc.and_(pc.greater_equal(numbers, minimum), pc.less(numbers, 10 * minimum))
-            for minimum in (1e9, 1e12, 1e15, 1e18)
+            pc.and_(pc.greater_equal(numbers, min_seconds * unit), pc.less(numbers, 1e10 * unit))
+            for unit in (1, 1e3, 1e6, 1e9)
         ),
     )
 
@@ -91,12 +95,12 @@ def has_field_syntax(array: pa.Array) -> bool:
 def sample_scalars(array: pa.Array, mask: pa.Array, lacks_expire_time: bool) -> Iterator[Sample]:
     if not pc.any(mask).as_py():
         return
-    if lacks_expire_time and len(find_first_row(array, mask, find_time_rows)) > 0:
+    find_future_rows = functools.partial(find_time_rows, min_seconds=time.time())
+    if lacks_expire_time and len(find_first_row(array, mask, find_future_rows)) > 0:
         rows = pc.indices_nonzero(pc.and_(mask, pc.is_valid(array)))
         yield rows, format_values(array.take(rows))
         return
-    for predicate in (find_filled_rows, find_time_rows):
-        rows = find_first_row(array, mask, predicate)
+    for rows in (find_first_row(array, mask, find_filled_rows), find_first_row(array, mask, find_time_rows)):
         yield rows, format_values(array.take(rows))
     if lacks_expire_time and is_text(array.type) and has_field_syntax(array):
         rows = pc.indices_nonzero(pc.and_(mask, pc.match_substring_regex(array, FIELD_PATTERN)))

@@ -103,10 +103,12 @@ bool IsKeyCharacter(char character) {
 // Is FindTimeKey for <KEY>1, KEY=1 and KEY: 1, which need no enclosing brackets and so must be told from
 // prose.
 std::string_view FindBareTimeKey(std::string_view before, char separator, std::string_view after) {
+  constexpr std::string_view kFieldEnds = "\"',)]}<;&|\r\n";
+  constexpr std::string_view kFieldStarts = "[({,;&|\n";
   after = SkipPadding(after);
-  after = after.substr(0, after.find_first_of("\"',)]}<;&| \t\r\n"));
-  if (after.empty() || !absl::ascii_isdigit(after.front())) return {};
-  if (!StartsWithTimeOrDuration(after)) return {};
+  const std::string_view value =
+      after.substr(0, std::min(after.find_first_of(kFieldEnds), after.find_first_of(" \t")));
+  if (value.empty() || !absl::ascii_isdigit(value.front()) || !StartsWithTimeOrDuration(value)) return {};
   if (separator == '>' && !before.ends_with('=') && !before.ends_with('-')) {
     const size_t tag_start = before.find_last_of("<>");
     if (tag_start == std::string_view::npos || before[tag_start] != '<') return {};
@@ -122,11 +124,16 @@ std::string_view FindBareTimeKey(std::string_view before, char separator, std::s
   const bool is_identifier =
       key == "ttl" || key.find('_') != std::string_view::npos ||
       (absl::ascii_islower(key.front()) && std::ranges::any_of(key, absl::ascii_isupper));
-  const bool starts_line = SkipPadding(context.substr(context.rfind('\n') + 1)).empty();
-  return separator != ':' || is_identifier ||
-                 (starts_line && absl::ascii_islower(key.front()) && ResemblesTimeValue(after))
-             ? key
-             : "";
+  // In prose, a word precedes the key or follows the value. Elsewhere, only a tag or another field does.
+  const std::string_view prefix = context.substr(0, context.find_last_not_of(" \t") + 1);
+  const bool starts_field = prefix.empty() || kFieldStarts.find(prefix.back()) != std::string_view::npos ||
+                            prefix.find_first_of("=<", prefix.rfind(' ') + 1) != std::string_view::npos;
+  std::string_view suffix = after.substr(value.size());
+  suffix = SkipPadding(suffix.substr(0, suffix.find_first_of(kFieldEnds)));
+  const bool ends_field = suffix.empty() || suffix.find('=') < suffix.find(' ') || ResemblesTimeValue(value);
+  const bool is_field =
+      is_identifier || ((separator != ':' || absl::ascii_islower(key.front())) && ResemblesTimeValue(value));
+  return starts_field && ends_field && is_field ? key : "";
 }
 
 }  // namespace
@@ -153,7 +160,7 @@ void VisitTimeKeys(std::string_view text, absl::FunctionRef<void(std::string_vie
   bool is_in_url = false;  // A signed URL has an expire time of its own among its parameters.
   for (size_t index = 0; index < text.size(); ++index) {
     const char separator = text[index];
-    if (separator == '?') is_in_url = true;
+    if (separator == '?' || (separator == '/' && (index == 0 || text[index - 1] == '/'))) is_in_url = true;
     if (absl::ascii_isspace(separator) || separator == '"' || separator == '<') is_in_url = false;
     if (separator != ',' && separator != '=' && separator != ':' && separator != '>') continue;
     const size_t prefix_size = std::min(index, kMaxFieldBytes);

@@ -209,12 +209,18 @@ bool DescribesNumber(const std::string& label) {
 void CheckNumberLabels(const PathList& vector_files, const PathList& matches, std::string_view flag) {
   const std::vector<NumberColumn> vectors = ListVaryingNumbers(vector_files);
   const std::vector<NumberColumn> companions = ListVaryingNumbers(matches);
-  for (size_t index = 0; index < std::min(vectors.size(), companions.size()); ++index) {
+  const auto have_labels = [&](size_t index, bool are_related) {
     const std::string& label = vectors[index].label;
-    if (DescribesNumber(label) && DescribesNumber(companions[index].label) &&
-        !IsAbbreviation(label, companions[index].label) &&
-        std::ranges::any_of(vectors, std::bind_front(MayBeSwapped, std::cref(vectors[index]))))
-      ThrowLabelMismatch(flag, vector_files[0]);
+    return DescribesNumber(label) && DescribesNumber(companions[index].label) &&
+           IsAbbreviation(label, companions[index].label) == are_related;
+  };
+  const size_t count = std::min(vectors.size(), companions.size());
+  for (size_t first = 0; first < count; ++first) {
+    for (size_t second = 0; second < count; ++second) {
+      if (have_labels(first, /*are_related=*/false) && !have_labels(second, /*are_related=*/true) &&
+          MayBeSwapped(vectors[first], vectors[second]))
+        ThrowLabelMismatch(flag, vector_files[0]);
+    }
   }
 }
 

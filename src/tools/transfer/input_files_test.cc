@@ -48,6 +48,8 @@ TEST(PairFilesTest, RefusesNumbersThatMayBeSwapped) {
         << pattern;
   EXPECT_EQ(PairFiles(list_files("part_{}_{}.npy"), list_files("ids_{}_{}.npy"), "--item-ids"),
             list_files("ids_{}_{}.npy"));
+  EXPECT_EQ(PairFiles(list_files("rank{}/latents_{}.npy"), list_files("rank{}/pks_{}.npy"), "--item-ids"),
+            list_files("rank{}/pks_{}.npy"));
   const PathList id_files = list_files("ids_{}_{}.npy", 3);
   EXPECT_EQ(PairFiles(list_files("day{}_shard{}.npy", 3), id_files, "--item-ids"), id_files);
 }

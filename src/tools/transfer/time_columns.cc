@@ -130,6 +130,11 @@ FutureTimeCounter::FutureTimeCounter(std::string_view column) {
   has_time_name_ = DenotesTime(words);
   has_start_name_ = std::ranges::any_of(kStartStems, has_stem);
   has_end_name_ = has_time_name_ && std::ranges::any_of(kEndStems, has_stem);
+  constexpr std::array kQuantityWords = {"id",    "uid",    "key",  "hash",     "byte",
+                                         "bytes", "offset", "size", "duration", "count"};
+  if (has_time_name_) max_number_ = 1e19;
+  if (std::ranges::find_first_of(words, kQuantityWords) != words.end()) max_number_ = 0;
+  min_number_ = words.back() == "ns" ? 1e18 : words.back() == "us" ? 1e15 : 0;
 }
 
 void FutureTimeCounter::AddValue(std::string_view text) {
@@ -138,19 +143,25 @@ void FutureTimeCounter::AddValue(std::string_view text) {
   constexpr absl::Duration kMaxDistanceOfNumbers = absl::Hours(5 * 365 * 24);
   // Tables use dates from the year 2099 on for "never".
   constexpr absl::Time kNever = absl::FromUnixSeconds(4'070'908'800);
+  const std::optional<double> number = ParseNumber(text);
+  if (number && *number <= 0) return;
   ++value_count_;
   const std::optional<absl::Time> time = ParseApproximateTime(text);
-  const absl::Time end = has_time_name_ || StartsWithDate(text) ? kNever : now_ + kMaxDistanceOfNumbers;
-  if (time && *time > now_ + kMaxZoneOffset && *time < end) ++future_count_;
+  if (!time || (number && (*number < min_number_ || *number >= max_number_))) return;
+  ++time_count_;
+  const absl::Time end = has_time_name_ || !number ? kNever : now_ + kMaxDistanceOfNumbers;
+  if (*time > now_ + kMaxZoneOffset && *time < end) ++future_count_;
 }
 
 void FutureTimeCounter::MergeFrom(const FutureTimeCounter& other) {
   value_count_ += other.value_count_;
+  time_count_ += other.time_count_;
   future_count_ += other.future_count_;
 }
 
 bool FutureTimeCounter::SuggestsExpireTimes() const {
-  return has_end_name_ ? future_count_ > 0 : !has_start_name_ && 2 * future_count_ > value_count_;
+  return has_end_name_ ? future_count_ > 0 && time_count_ == value_count_
+                       : !has_start_name_ && 2 * future_count_ > value_count_;
 }
 
 }  // namespace snapknn::transfer

@@ -37,7 +37,11 @@ class FutureTimeCounter {
   bool has_time_name_ = false;
   bool has_start_name_ = false;
   bool has_end_name_ = false;
-  uint64_t value_count_ = 0;
+  // Only numbers in this range can be times in a unit that the name allows.
+  double min_number_ = 0;
+  double max_number_ = 1e13;
+  uint64_t value_count_ = 0;  // It omits numbers up to 0, which stand for no time.
+  uint64_t time_count_ = 0;
   uint64_t future_count_ = 0;
 };
 
