@@ -60,6 +60,10 @@ uint64_t GetMedianLimit(const Capacity::UsagesByName& usages, uint64_t (pb::Node
   return *median;
 }
 
+bool IsSmallDisk(uint64_t limit_bytes, uint64_t median_bytes) {
+  return limit_bytes > 0 && limit_bytes < median_bytes / 2;
+}
+
 std::string DescribeSmallMemory(double share_bytes, uint64_t limit_bytes, uint64_t other_limit_bytes) {
   return fmt::format(
       "its share of the rows needs {}, but its --memory-limit of {} has room for {}. Raise it to the {} of "
@@ -390,7 +394,21 @@ double Capacity::EstimateMemoryShareBytes(size_t node_count) const {
   return EstimateFutureBytes({}).required_memory / node_count;
 }
 
-std::string Capacity::DescribeLoweredMemory(std::string_view name, const UsagesByName& usages) const {
+std::string Capacity::DescribeLowLimit(std::string_view name, const UsagesByName& usages) const {
+  if (const uint64_t disk_bytes = usages.at(name)->disk_limit_bytes();
+      resources_.node_count > 0 &&
+      IsSmallDisk(disk_bytes, GetMedianLimit(usages, &pb::NodeStatus::disk_limit_bytes))) {
+    const double scratch_bytes =
+        EstimatePeakScratchBytes(EstimateFutureBytes({}), resources_.usable_memory_bytes) /
+        (resources_.node_count + 1);
+    if (scratch_bytes > kUsableDiskShare * disk_bytes) {
+      return fmt::format(
+          "its spilled rows may need {}, but it has {} of disk space. Free space there, or raise its "
+          "--disk-limit",
+          FormatByteSize(scratch_bytes), FormatByteSize(disk_bytes));
+    }
+  }
+  if (state_.topology->FindNode(name) == rpc::kNoNode) return "";  // RequireMemoryToJoin has checked it.
   const uint64_t limit_bytes = usages.at(name)->memory_limit_bytes();
   const double share_bytes = EstimateMemoryShareBytes(
       std::ranges::count(state_.topology->GetPlacement().members(), false, &pb::Member::is_draining));
@@ -407,7 +425,7 @@ std::vector<std::string_view> Capacity::FindUndersizedDisks(const UsagesByName& 
   std::vector<std::string_view> names;
   UsagesByName assumed_usages;
   for (const auto& [name, usage] : usages) {
-    if (usage->disk_limit_bytes() == 0 || usage->disk_limit_bytes() >= median_bytes / 2) continue;
+    if (!IsSmallDisk(usage->disk_limit_bytes(), median_bytes)) continue;
     const rpc::NodeId node = state_.topology->FindNode(name);
     if (node == rpc::kNoNode || state_.topology->GetMember(node).is_draining()) continue;
     names.push_back(name);
@@ -418,12 +436,18 @@ std::vector<std::string_view> Capacity::FindUndersizedDisks(const UsagesByName& 
   // Many small disks are a property of the machines, and no fault. The limit also bounds the time.
   constexpr size_t kMaxCount = 8;
   size_t best_count = 0;
+  double initial_memory_bytes = 0;
   double best_share = std::numeric_limits<double>::infinity();
   for (size_t count = 0; !names.empty() && count <= std::min(names.size(), kMaxCount) && best_share >= 1;
        ++count) {
     if (count > 0) assumed_usages[names[count - 1]] = nullptr;
     const Resources resources = SumResources("", assumed_usages);
-    if (resources.node_count < GetCopyCount() || GetMemoryDemand(resources, backlog).IsShort()) break;
+    if (resources.node_count < GetCopyCount()) break;
+    // The memory capacity allows for some lost nodes, so only further ones can be the cause of a shortage.
+    if (count == 0) initial_memory_bytes = resources.usable_memory_bytes;
+    if (resources.usable_memory_bytes < 0.99 * initial_memory_bytes &&
+        GetMemoryDemand(resources, backlog).IsShort())
+      break;
     const Demand demand = GetDiskDemand(resources, backlog);
     if (demand.IsShort() && demand.needed_bytes >= 0.8 * best_share * demand.available_bytes) continue;
     best_count = count;

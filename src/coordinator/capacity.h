@@ -38,9 +38,9 @@ class Capacity {
   void RequireMemoryToJoin(std::string_view name, uint64_t memory_limit_bytes) const;
   // The newest usage of each running process, by the name of its node.
   using UsagesByName = std::map<std::string_view, const pb::NodeStatus*>;
-  // Returns why the member `name` must not take its share with the memory limit of its new process, or an
-  // empty string.
-  std::string DescribeLoweredMemory(std::string_view name, const UsagesByName& usages) const;
+  // Returns why a process of `name` that is not live must not take its share with its limits, or an empty
+  // string.
+  std::string DescribeLowLimit(std::string_view name, const UsagesByName& usages) const;
   // Returns the members whose disks are so much smaller than the others' that the cluster is full with them,
   // and has more room without them.
   std::vector<std::string_view> FindUndersizedDisks(const UsagesByName& usages, const Backlog& backlog);

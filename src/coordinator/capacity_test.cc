@@ -378,6 +378,23 @@ TEST_F(CapacityTest, EveryDiskMustHoldItsOwnSpilledRows) {
               ThrowsMessage<Error>(HasSubstr("spilled rows on node-2")));
 }
 
+TEST_F(CapacityTest, DiskWithoutRoomForSpilledRowsStaysOutAlsoIfMemoryIsShort) {
+  CreateCluster(8, 1000 * kMegabyte, 100'000 * kMegabyte);
+  pb::NodeStatus small_node = nodes_.back();
+  small_node.set_disk_limit_bytes(100 * kMegabyte);
+  LoseLastNode();
+  Capacity::UsagesByName usages = {{small_node.name(), &small_node}, {"added", &small_node}};
+  for (const pb::NodeStatus& node : nodes_) usages[node.name()] = &node;
+  for (const double memory_share : {0.01, 0.9, 1.1}) {
+    SCOPED_TRACE(memory_share);
+    StoreRows(CountItems(memory_share, 7));
+    RecordAndDescribe();
+    EXPECT_EQ(capacity_.FindUndersizedDisks(usages, {}).size(), memory_share > 0.5 ? 1 : 0);
+    EXPECT_EQ(capacity_.DescribeLowLimit("added", usages).empty(), memory_share < 0.5);
+    EXPECT_EQ(capacity_.DescribeLowLimit("node-0", usages), "");
+  }
+}
+
 TEST_F(CapacityTest, CopiesNeedDistinctFailureDomains) {
   const auto get_headroom_megabytes = [&](std::string_view domains) {
     CreateCluster(domains.size(), 1000 * kMegabyte, 100 * kMegabyte);

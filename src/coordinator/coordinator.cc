@@ -261,10 +261,10 @@ pb::HeartbeatReply Coordinator::HandleHeartbeat(const pb::HeartbeatRequest& requ
   if (!is_confirmed_) RequireLease();
   CheckHeartbeat(request);
   const auto previous = membership_.GetRecords().find(request.member().name());
-  const bool has_restarted = previous != membership_.GetRecords().end() &&
-                             previous->second.member.incarnation() != request.member().incarnation();
+  const bool is_new_process = previous == membership_.GetRecords().end() ||
+                              previous->second.member.incarnation() != request.member().incarnation();
   membership_.RecordHeartbeat(request);
-  if (has_restarted && is_confirmed_) health_.JudgeLimits(capacity_, sequencer_.GetBacklog());
+  if (is_new_process && is_confirmed_) health_.JudgeLimits(capacity_, sequencer_.GetBacklog());
   // After a restart of all nodes, perhaps only the last coordinator has the newest revision, so it gets time
   // to send a heartbeat.
   if (!is_confirmed_)

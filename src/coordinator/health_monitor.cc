@@ -63,12 +63,11 @@ void HealthMonitor::JudgeLimits(Capacity& capacity, const Backlog& backlog) {
         membership_.IsRetired(record.member))
       continue;
     usages[name] = &record.usage;
-    if (!membership_.IsLive(record.member) && state_.topology->FindNode(name) != rpc::kNoNode)
-      entering_names.push_back(name);
+    if (!membership_.IsLive(record.member)) entering_names.push_back(name);
   }
   limit_faults_.clear();
   for (const std::string& name : entering_names) {
-    if (std::string cause = capacity.DescribeLoweredMemory(name, usages); !cause.empty())
+    if (std::string cause = capacity.DescribeLowLimit(name, usages); !cause.empty())
       limit_faults_[name] = CreateFault(std::move(cause));
   }
   const std::map<std::string, Duration> previous_times = std::exchange(small_disk_times_, {});
@@ -76,8 +75,10 @@ void HealthMonitor::JudgeLimits(Capacity& capacity, const Backlog& backlog) {
     const std::string name(name_view);
     const Duration start_time = small_disk_times_[name] =
         previous_times.contains(name) ? previous_times.at(name) : term_.GetTime();
-    // Nodes that share a file system report its loss of space one after the other.
-    if (term_.GetTime() - start_time < min_fault_duration_ && !membership_.GetRecords().at(name).quarantine)
+    // Nodes that share a file system report its loss of space one after the other. Each measures it every
+    // second.
+    const Duration report_delay = 1s + membership_.GetHeartbeatInterval();
+    if (term_.GetTime() - start_time < report_delay && !membership_.GetRecords().at(name).quarantine)
       continue;
     limit_faults_[name] = CreateFault(fmt::format(
         "its {} of disk space would make the cluster full. Free space there, or raise its --disk-limit",
