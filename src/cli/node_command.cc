@@ -134,15 +134,13 @@ void RunNode(const NodeFlags& flags) {
   server::FrontEnd front_end{runtime, *node, std::move(credentials), client_tls ? &*client_tls : nullptr,
                              options.tuning.client_buffer_bytes};
   if (client_tls) front_end.certificate_expiry_times = net::ReadCertificateExpiryTimes(flags.tls_directory);
-  net::Listener resp_listener(context.get_executor(), flags.client_address, [&](net::TcpSocket socket) {
+  const net::Listener resp_listener(context.get_executor(), flags.client_address, [&](net::TcpSocket socket) {
     server::RespConnection::AcceptClient(front_end, std::move(socket));
   });
 
-  net::Listener http_listener(context.get_executor(), flags.http_address, [&](net::TcpSocket socket) {
+  const net::Listener http_listener(context.get_executor(), flags.http_address, [&](net::TcpSocket socket) {
     server::AcceptHttpClient(front_end, std::move(socket));
   });
-  for (net::Listener* listener : {&resp_listener, &http_listener})
-    listener->LimitReceiveBuffers(front_end.GetReceiveBufferBytes());
 
   boost::asio::signal_set signals(context, SIGTERM, SIGINT);
   signals.async_wait([&](boost::system::error_code, int) {

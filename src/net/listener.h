@@ -18,12 +18,6 @@ class Listener {
 
   uint16_t GetPort() const { return acceptor_.local_endpoint().port(); }
 
-  // Bounds the kernel's buffer for the unread input of each later connection, which would otherwise grow to
-  // many megabytes. The kernel doubles `byte_count`, after limiting it to net.core.rmem_max.
-  void LimitReceiveBuffers(int byte_count) {
-    acceptor_.set_option(TcpSocket::receive_buffer_size(byte_count));
-  }
-
  private:
   void AcceptNext();
 

@@ -12,6 +12,12 @@ void LimitUnsentBytes(TcpSocket& socket) {
   setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &byte_count, sizeof(byte_count));
 }
 
+void FreezeReceiveBuffer(TcpSocket& socket) {
+  boost::system::error_code ignored;
+  TcpSocket::receive_buffer_size size;
+  if (!socket.get_option(size, ignored)) std::ignore = socket.set_option(size, ignored);
+}
+
 size_t ReadKernelBufferBytes(TcpSocket& socket) {
   std::array<uint32_t, SK_MEMINFO_VARS> values{};
   socklen_t size = sizeof(values);

@@ -9,6 +9,9 @@ namespace snapknn::net {
 // flight are not limited.
 void LimitUnsentBytes(TcpSocket& socket);
 
+// Stops the kernel from enlarging the receive buffer, which it would do up to many megabytes.
+void FreezeReceiveBuffer(TcpSocket& socket);
+
 // Returns the memory of the unread input and of the unacknowledged output.
 size_t ReadKernelBufferBytes(TcpSocket& socket);
 

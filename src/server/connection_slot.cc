@@ -8,14 +8,14 @@ namespace {
 
 // Covers a TLS handshake, and after it the commands and replies of an unauthenticated client.
 constexpr size_t kAuthenticationBytes = 64 << 10;
-// Unauthenticated connections use spare memory only for this long, and a wait ignores the end of input this
-// long.
+// A wait ignores the end of the input for this long.
 constexpr Duration kGracePeriod = 2s;
 // The cluster's capacity falls once a node requires 75% of its limit.
 constexpr double kMaxRequiredShare = 0.7;
 // An inspection takes about 0.5 ms, and each of 10,000 connections gets one per second.
 constexpr Duration kInspectionPeriod = 100ms;
 constexpr size_t kConnectionsPerInspection = 1024;
+constexpr size_t kMinFrozenBufferBytes = 32 << 10;
 
 // Includes the kernel's socket, and the few kilobytes of buffers that every connection is guaranteed.
 size_t EstimateStateBytes(ConnectionSlot::Protocol protocol, bool uses_tls) {
@@ -71,8 +71,6 @@ ConnectionSlot::~ConnectionSlot() {
 std::optional<Error> ConnectionSlot::MakeRoom(size_t byte_count) {
   const size_t share_bytes = front_end_.max_buffered_bytes;
   const ConnectionQueue& queue = connections_.unauthenticated;
-  while (queue.byte_count > share_bytes && accept_time_ - queue.slots.front()->accept_time_ > kGracePeriod)
-    queue.slots.front()->EvictConnection();
   while (true) {
     const bool is_at_limit = front_end_.connection_count >= kMaxClientConnections;
     if (!is_at_limit &&
@@ -148,6 +146,9 @@ Task<pb::SnapshotRecord> ConnectionSlot::WaitWhileConnected(
 void ConnectionSlot::InspectSocket(Duration now) {
   const size_t byte_count = net::ReadKernelBufferBytes(get_socket_());
   connections_.kernel_bytes += byte_count - std::exchange(kernel_bytes_, byte_count);
+  // A connection that the node reads promptly buffers little, and keeps the throughput of a growing window.
+  if (connections_.kernel_bytes > front_end_.max_buffered_bytes / 4 && byte_count >= kMinFrozenBufferBytes)
+    net::FreezeReceiveBuffer(get_socket_());
   if (wait_start_time_ && now - *wait_start_time_ >= kGracePeriod && net::HasPeerEndedOutput(get_socket_()))
     wait_stop_.request_stop();
 }

@@ -57,10 +57,6 @@ struct ClientConnections {
 };
 
 struct FrontEnd {
-  // Returns the argument for Listener::LimitReceiveBuffers.
-  int GetReceiveBufferBytes() const {
-    return std::clamp<size_t>(max_buffered_bytes / 256, 64 << 10, 4 << 20);
-  }
   // A node holds a whole write until it is durable, so a small node accepts only small ones.
   size_t GetMaxRequestBytes() const { return std::min(kMaxRequestBytes, 2 * max_buffered_bytes); }
   // Returns the end of an error message that states that limit.

@@ -322,6 +322,18 @@ TEST_F(RespConnectionTest, NewConnectionDisplacesTheOldestUnauthenticatedOne) {
   front_end.connection_count -= kMaxClientConnections - 2;
 }
 
+TEST_F(RespConnectionTest, SlowAuthenticationMayUseSpareMemory) {
+  front_end.credentials = Credentials("read 0123456789abcdef");
+  front_end.max_buffered_bytes = 64 << 10;
+  runtime.SetMemoryLimit(1 << 30, [] { return 0; });
+  RunUntil([&] { return accepted_count == 1; });
+  context.run_for(2100ms);
+  net::TcpSocket(context).connect(client.remote_endpoint());
+  RunUntil([&] { return accepted_count == 2; });
+  Send("AUTH 0123456789abcdef\r\nQUIT\r\n");
+  EXPECT_EQ(ReceiveUntilClosed(), "+OK\r\n+OK\r\n");
+}
+
 TEST(CredentialsTest, ParsesRolesAndNeverQuotesTheFile) {
   const Credentials credentials("# comment\r\n\nread 0123456789abcdef\r\nadmin\tfedcba9876543210\n");
   EXPECT_EQ(credentials.FindRole("0123456789abcdef"), Role::kRead);
