@@ -20,8 +20,10 @@ Two peers ping the suspect and each other, which tells its link from theirs and 
 | A healthy node was quarantined too in 3 of 30 runs; in the two that were read, the lossy coordinator took it for unreachable | Beside slow pings, five must fail instead of two | `KeepsANodeThatMissesTwoPingsWhileTheOtherPingsAreSlow` |
 | A drained coordinator was never tested, as a model tester of operations found | It is | `RetiredCoordinatorTest.IsReplacedIfItsDiskHangs` |
 
-**Result.** 14 runs of 90 s had 83 to 88 snapshots and at most one delay, of up to 6.2 s. Other runs had several delays. In all of those with logs, etcd timed out at the same moments in unrelated clusters of the
-machine, whose disk was overloaded. The very first run, with delays of 16, 28 and 45 s under a load average of 290, kept no logs.
+**Result.** 22 runs of 90 s had 83 to 88 snapshots and at most one delay, of up to 6.2 s. Eight others had several delays of up to 45 s, which I first took for a second cause. Each of them ran beside
+[64 nodes on one core](equal-cpu-shortage.md). Two control runs without any loss then had the same delays at the same moments, in which every etcd on the machine timed out.
+
+One seed in 48 still delayed snapshots by 21 s in the simulation, probably because a few retransmissions used up the test's 3 s. Two losses now suffice if the pings do not end, and 96 of 96 seeds pass.
 
 **Cost.** An admission takes 20 more round trips. A node that was unreachable when it arrived, or that times out twice within a minute, returns 9 s later.
 

@@ -114,7 +114,10 @@ def test_pipelined_lookups_evict_no_node(start_cluster):
 
 @pytest.mark.slow
 def test_equal_shortage_of_cpu_evicts_no_node(start_cluster):
-    """The shares are equal only if the kernel schedules by session (kernel.sched_autogroup_enabled)."""
+    """The shares are equal only if the kernel schedules by session (kernel.sched_autogroup_enabled).
+
+    While it runs, the etcd members of other clusters on the machine may stall for 30 s.
+    """
     flags = ["--memory-limit", "1GB", "--failure-timeout", "3s"]
     cluster = start_cluster(node_count=64, dimension=64, k=50, thread_count=1, flags=flags)
     generator = TopicGenerator(64, topic_count=1)
