@@ -50,7 +50,12 @@ EXPIRE_FIELD_PATTERN = re.compile(
 )
 TIME_TEXT_PATTERN = re.compile(r"^\s*(PT?)?\d|\d{4}")
 # Lists of pairs also hold tags such as "35mm" and scores such as 0.9.
-ENTRY_TIME_PATTERN = re.compile(r"^\s*(PT?\d|[1-9][\d.]*(ms|s|m|min|h|d|w)?\s*$)|\d{4}")
+ENTRY_TIME_PATTERN = re.compile(
+    r"^\s*(PT?\d|[1-9][\d.]*\s*$"
+    r"|\d[\d.]*\s*(:|(ms|[smhdwy])([^a-z]|$)|milli|sec|min|hour|hr|day|week|month|year))"
+    r"|(?<![\d.])\d{4}",
+    re.IGNORECASE,
+)
 OFFSET_ERRORS = (KafkaError.OFFSET_OUT_OF_RANGE, KafkaError._AUTO_OFFSET_RESET)
 ENTITY_TYPES = {"user": "user", "item": "item", "takedown": "item"}
 NEW_PREFIX_TEXT = "a new --source-prefix to consume the topic from its start"
@@ -99,37 +104,32 @@ def parse_vector(values: Any, dimension: int, metric: str) -> Vector:
     return vector
 
 
-def check_no_expire_time(value: Any, name: str) -> None:
-    """Raises ValueError if a field within `value` has the name of an expire time, and holds a time."""
+def check_no_expire_time(value: Any, name: str, pattern: re.Pattern[str] = TIME_TEXT_PATTERN) -> None:
+    """Raises ValueError if a field within `value` has the name of an expire time, and matches `pattern`."""
     if isinstance(value, str) and value.lstrip().startswith(("{", "[")):
         with contextlib.suppress(ValueError):
             value = json.loads(value)
     match value:
         case dict():
-            match {key.lower(): entry for key, entry in value.items()}:
-                case {"key": str(key), "value": entry} | {"name": str(key), "value": entry}:
-                    check_map_entry(entry, f"{name}.{key}")
+            fields = {key.lower(): entry for key, entry in value.items()}
+            entry_key = fields.get("key", fields.get("name"))
             for key, entry in value.items():
-                check_no_expire_time(entry, f"{name}.{key}")
+                if key.lower() == "value" and isinstance(entry_key, str):
+                    check_no_expire_time(entry, f"{name}.{entry_key}", ENTRY_TIME_PATTERN)
+                else:
+                    check_no_expire_time(entry, f"{name}.{key}")
         case list():
             for entry in value:
                 if isinstance(entry, list) and len(entry) == 2 and isinstance(entry[0], str):
-                    check_map_entry(entry[1], f"{name}.{entry[0]}")
-                check_no_expire_time(entry, name)
-        case _ if value and TIME_TEXT_PATTERN.search(str(value)):
-            check_field_name(name)
-
-
-def check_map_entry(value: Any, name: str) -> None:
-    """The caller searches nested values itself, so only the first level is checked under the entry's key."""
-    for entry in value.values() if isinstance(value, dict) else [value]:
-        if isinstance(entry, str | int | float) and ENTRY_TIME_PATTERN.search(str(entry)):
-            check_field_name(name)
-
-
-def check_field_name(name: str) -> None:
-    if EXPIRE_FIELD_PATTERN.search(re.sub("([a-z])([A-Z])", r"\1_\2", name)):
-        raise ValueError(f"{name!r:.60} looks like an expire time; expected a top-level expire_time_ms")
+                    check_no_expire_time(entry[0], name, pattern)
+                    check_no_expire_time(entry[1], f"{name}.{entry[0]}", ENTRY_TIME_PATTERN)
+                else:
+                    check_no_expire_time(entry, name, pattern)
+        case _ if value and pattern.search(str(value)):
+            if EXPIRE_FIELD_PATTERN.search(re.sub("([a-z])([A-Z])", r"\1_\2", name)):
+                raise ValueError(
+                    f"{name!r:.60} looks like an expire time; expected a top-level expire_time_ms"
+                )
 
 
 def parse_expire_time(fields: dict[str, Any]) -> int | None:

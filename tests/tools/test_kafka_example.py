@@ -441,6 +441,8 @@ def test_only_fields_with_a_time_make_an_item_invalid(feed):
         {"valid_until": "2030-01-01"},
         {"expiry": {"ms": time_ms}},
     ]
+    entry_values = ("7 days", "24h0m0s", "24:00:00", "7D", ["3600"], {"$date": {"$numberLong": str(time_ms)}})
+    unread += [{"tags": [{"key": "ttl", "value": value}]} for value in entry_values]
     unread += [{"expire_time_ms": None, "expires_at": time_ms}, {"licenses": [{"expire_time_ms": time_ms}]}]
     unread += [
         {"metadata": value} for value in (json.dumps({"ttl": 6}), [["ttl", 6]], [{"key": "ttl", "value": 6}])
