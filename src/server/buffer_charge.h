@@ -15,12 +15,11 @@ constexpr size_t kSmallRequestBytes = 64 << 10;
 constexpr size_t kGuaranteedBufferBytes = 4 << 10;
 
 // Returns the memory that a running lookup holds beside its lists: an entry per user, and the attempts at
-// both copies of each user that is being read. A large lookup reads only a few slices at a time.
+// both copies of each user. All large lookups together have only the attempts of a few slices.
 inline size_t EstimateLookupStateBytes(const node::LookupRequest& request) {
   constexpr size_t kEntryBytes = 100;
   constexpr size_t kAttemptBytes = 300;
-  const size_t user_count = request.user_ids.size();
-  return kEntryBytes * user_count + kAttemptBytes * std::min(user_count, 4 * node::kMaxSmallLookupUsers);
+  return request.user_ids.size() * (kEntryBytes + (request.IsLarge() ? 0 : kAttemptBytes));
 }
 
 // Returns the size by which a reply is admitted. The state of its command never makes a small reply a large

@@ -136,8 +136,11 @@ void RespConnection::StartStallTimer() {
 
 bool RespConnection::IsBufferFull() {
   // A long pipeline waits for its own replies well before it would make other connections get BUSY.
-  size_t share_bytes =
-      charge_.IsMemoryShort() ? kSmallRequestBytes : front_end_.max_buffered_bytes / kPipelineShareDivisor;
+  size_t share_bytes = front_end_.max_buffered_bytes / kPipelineShareDivisor;
+  // The second half of the limit must last for one command of every connection.
+  if (front_end_.buffered_byte_count > front_end_.max_buffered_bytes / 2)
+    share_bytes = std::clamp(share_bytes / (front_end_.connection_count + 1), kGuaranteedBufferBytes,
+                             kSmallRequestBytes);
   if (charge_.IsLimitExceeded() || role_ == Role::kNone) share_bytes = kGuaranteedBufferBytes;
   return replies_.size() >= kMaxPendingReplies || pending_byte_count_ >= share_bytes ||
          GetOutput().GetByteCount() >= std::min(share_bytes, kMaxOutputBytes);

@@ -14,6 +14,7 @@ from tests.regression.test_round_memory import LimitedCluster
 from tests.server.http_client import connect_http
 from tests.server.test_access_control import create_tls_context, read_password
 from tests.support.client import wait_until
+from tests.support.processes import LONG_FAILURE_TIMEOUT
 
 LIMIT_BYTES = 100 * 10**6
 
@@ -60,13 +61,13 @@ def test_idle_tls_connections(start_cluster, has_password):
             return stack.enter_context(connect_http(cluster, tls_context=context, headers=headers))
 
         early_client = connect_client(headers)
-        early_client.get_json("/v1/snapshots/latest")
+        early_client.get_json("/openapi.json")
         for _ in range(1200):
             assert (
                 connect_client(headers if has_password else {}).send_request("GET", "/healthz").status == 200
             )
-        early_client.get_json("/v1/snapshots/latest")
-        response = connect_client(headers).send_request("GET", "/v1/snapshots/latest")
+        early_client.get_json("/openapi.json")
+        response = connect_client(headers).send_request("GET", "/openapi.json")
         assert response.status == (429 if has_password else 200)
     assert cluster.list_processes("node")[0].read_peak_resident_bytes() <= LIMIT_BYTES
 
@@ -82,7 +83,9 @@ def test_json_with_too_many_ids(start_cluster, path, field):
 
 
 def test_largest_lookup_as_text(start_cluster):
-    cluster = start_cluster(node_count=1, k=200, flags=["--memory-limit", f"{LIMIT_BYTES}B"])
+    cluster = start_cluster(
+        node_count=1, k=200, flags=["--memory-limit", f"{LIMIT_BYTES}B", *LONG_FAILURE_TIMEOUT]
+    )
     item_ids = [str(10**19 + index) for index in range(cluster.k)]
     with connect_http(cluster) as client:
         items = [{"id": item_id, "vector": [1] * 8} for item_id in item_ids]
@@ -113,6 +116,19 @@ def test_pipelined_lookups(start_cluster):
         (ids,) = set().union(*pool.map(run_pipeline, range(32)))
     assert len(ids) == 250 * 8 + 2
     assert node.read_peak_resident_bytes() - initial_bytes <= cluster.limit_bytes / 8
+
+
+def test_many_unread_pipelines_wait_instead_of_getting_busy(start_cluster):
+    cluster = start_cluster_with_lists(start_cluster, 200 * 10**6)
+    pipeline = f"KNN.GET USERS {' '.join(map(str, range(20)))}\r\n".encode() * 100 + b"QUIT\r\n"
+    with contextlib.ExitStack() as stack:
+        connections = [stack.enter_context(open_connection(cluster.cluster.endpoints[0])) for _ in range(80)]
+        for connection in connections:
+            connection.sendall(pipeline)
+            connection.recv(1, socket.MSG_PEEK)
+        for connection in connections:
+            with connection.makefile("rb") as stream:
+                assert stream.read().count(b"*20\r\n") == 100
 
 
 @pytest.mark.parametrize(("limit_bytes", "is_buffered"), [(500 * 10**6, True), (LIMIT_BYTES, False)])
@@ -155,7 +171,7 @@ def test_unread_input_in_the_kernel(start_cluster):
 
 @pytest.mark.parametrize("is_http", [False, True], ids=["resp", "http"])
 def test_connections_that_close_during_a_wait_are_released(start_cluster, is_http):
-    cluster = start_cluster(node_count=1)
+    cluster = start_cluster(node_count=1, flags=LONG_FAILURE_TIMEOUT)
     (node,) = cluster.list_processes("node")
     with connect_http(cluster) as client:
         position = client.post_json("/v1/write", expire=[1])["position"]
