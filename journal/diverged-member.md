@@ -43,6 +43,9 @@ Reading the code for this found two more gaps, and both showed on 0.4.0:
 - **An existing etcd lost an acknowledged write.** One member had the previous head, and a node won an election there alone. A member that diverges while it runs could do the same between two
   comparisons. Only a candidate, or a coordinator whose lease has ended, can expect a head that the others have replaced. So only such a commit is confirmed at most members, and ordinary writes need no further round trip.
 
+A model tester of these fixes found two regressions. Nodes that reached one member kept winning elections that they could not confirm, which delayed a failover by up to 27 s, so a candidate now first checks that
+it reaches enough members. And the supervisor ran out of descriptors under a low soft limit, which it now raises.
+
 ## Tests
 
 tests/regression/test_metadata_replicas.py, whose cases fail on 0.4.0, `CopiesOfADatabaseDoNotOutvoteAnotherOne`,

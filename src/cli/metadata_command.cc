@@ -6,6 +6,7 @@
 #include "cli/config_flags.h"
 #include "cli/server_flags.h"
 #include "metadata/supervisor.h"
+#include "tools/launcher/process.h"
 
 namespace snapknn::cli {
 
@@ -38,7 +39,10 @@ void AddMetadataCommand(CLI::App& app) {
                    "Log entries between etcd's snapshots")
       ->capture_default_str();
   AddSettingsSources(*command);
-  command->callback([config] { metadata::RunSupervisor(*config); });
+  command->callback([config] {
+    launcher::RaiseOpenFileLimit();  // Each forwarded connection takes two descriptors.
+    metadata::RunSupervisor(*config);
+  });
 }
 
 }  // namespace snapknn::cli

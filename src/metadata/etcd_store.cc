@@ -100,6 +100,7 @@ EtcdStore::EtcdStore(const boost::asio::any_io_executor& executor, std::vector<s
       data_prefix_(NormalizeKeyPrefix(key_prefix) + kDataSuffix),
       endpoints_(std::move(endpoints)),
       client_(executor, endpoints_, tls, &GetWitness()),
+      quorum_client_(executor, endpoints_, tls),
       head_positions_(endpoints_.size()) {
   for (const std::string& endpoint : endpoints_)
     member_clients_.emplace_back(executor, std::vector{endpoint}, tls);
@@ -179,6 +180,13 @@ Task<std::string> EtcdStore::ReadHead() {
 Task<std::optional<CommitReceipt>> EtcdStore::TryCommit(MetadataTransaction transaction) {
   SNAPKNN_CHECK(!transaction.new_head.empty());
   if (!transaction.puts.empty()) is_last_read_unused_ = false;
+  // A candidate that could not confirm its head would only delay the next one.
+  if (const EtcdCallOptions options = GetQuorumOptions(); options.min_response_count > 1 &&
+                                                          transaction.expected_head != last_committed_head_ &&
+                                                          transaction.new_head != last_committed_head_) {
+    json::object request{{"key", EncodeBytes(head_key_)}};
+    co_await quorum_client_.CallMethod("/v3/kv/range", std::move(request), options);
+  }
   const json::object response =
       co_await client_.CallMethod("/v3/kv/txn", CreateTransactionRequest(transaction), AddValidation({}));
   last_commit_revision_ = GetRevision(response);
@@ -186,6 +194,7 @@ Task<std::optional<CommitReceipt>> EtcdStore::TryCommit(MetadataTransaction tran
     const json::object& failure = GetRepeatedField(response, "responses").at(0).as_object();
     if (GetHead(GetMessageField(failure, "response_range")) != transaction.new_head) co_return std::nullopt;
   }
+  last_committed_head_ = transaction.new_head;
   CommitReceipt receipt;
   receipt.set_term(GetTerm(response));
   receipt.set_revision(GetRevision(response));
@@ -196,9 +205,12 @@ Task<std::optional<CommitReceipt>> EtcdStore::TryCommit(MetadataTransaction tran
   co_return receipt;
 }
 
+EtcdCallOptions EtcdStore::GetQuorumOptions() const {
+  return {.timeout = 2s, .hedge_delay = 50ms, .min_response_count = (endpoints_.size() + 1) / 2};
+}
+
 Task<> EtcdStore::ConfirmHead(std::string head) {
-  EtcdCallOptions options{
-      .timeout = 2s, .hedge_delay = 50ms, .min_response_count = (endpoints_.size() + 1) / 2};
+  EtcdCallOptions options = GetQuorumOptions();
   if (options.min_response_count == 1) co_return;
   options.validate_response = [head = std::move(head)](const json::object& response) {
     if (GetHead(response) != head)

@@ -31,6 +31,7 @@ class EtcdStore : public MetadataStore {
  private:
   boost::json::object CreateTransactionRequest(const MetadataTransaction& transaction) const;
   EtcdCallOptions AddValidation(EtcdCallOptions options);
+  EtcdCallOptions GetQuorumOptions() const;
   void CheckOwner(uint64_t term, bool has_head) const;
   Task<bool> HasOutdatedHead(size_t index, EtcdCallOptions options);
 
@@ -39,9 +40,11 @@ class EtcdStore : public MetadataStore {
   const std::string data_prefix_;
   const std::vector<std::string> endpoints_;
   EtcdClient client_;
+  EtcdClient quorum_client_;                // Its calls leave the preferred member of client_ unchanged.
   std::vector<EtcdClient> member_clients_;  // Each calls one of endpoints_.
   std::vector<uint64_t> head_positions_;    // Of each member, at its last probe.
   size_t voter_count_ = 0;
+  std::string last_committed_head_;
   uint64_t last_commit_revision_ = 0;
   bool is_last_read_unused_ = false;  // No key has been put since the last ReadAll.
 };

@@ -32,8 +32,9 @@ const MemberState* SlowLeaderDetector::FindSuccessor(const ClusterView& view, co
   Duration max_duration = last_read_duration_ / kMinSpeedup;
   for (const MemberState& state : view.states) {
     const Duration duration = std::chrono::microseconds(state.majority_poll_duration_us());
-    if (state.address() == self.address() || state.phase() != MemberState::SERVING || duration == 0s ||
-        duration > max_duration) {
+    // A follower's reads cross the leader's link twice, so they time out first.
+    const bool is_verified = state.phase() == MemberState::SERVING || state.phase() == MemberState::STALLED;
+    if (state.address() == self.address() || !is_verified || duration == 0s || duration > max_duration) {
       continue;
     }
     successor = &state;

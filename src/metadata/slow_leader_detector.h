@@ -13,7 +13,7 @@ class SlowLeaderDetector {
   // Takes the duration of a linearizable read of the member's own etcd, which has ended at `now`.
   void RecordRead(Duration duration, Duration now);
   bool IsTransferDue(Duration now) const;
-  // Returns a serving member of `view`, other than `self`, that reaches a majority much faster, or null.
+  // Returns a verified member of `view`, other than `self`, that reaches a majority much faster, or null.
   const MemberState* FindSuccessor(const ClusterView& view, const MemberState& self) const;
   // Doubles the pause before the next transfer, since all members may be slow.
   void RecordTransfer(Duration now);

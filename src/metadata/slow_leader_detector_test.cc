@@ -22,7 +22,7 @@ TEST(SlowLeaderDetectorTest, TransfersOnlyAfterConsecutiveSlowReadsAndEverLessOf
   EXPECT_EQ(transfer_seconds, (std::vector{0, 5, 15, 35}));
 }
 
-TEST(SlowLeaderDetectorTest, SuccessorServesAndHasAMuchFasterLink) {
+TEST(SlowLeaderDetectorTest, SuccessorIsVerifiedAndHasAMuchFasterLink) {
   SlowLeaderDetector detector(600ms);
   detector.RecordRead(300ms, 1s);
   ClusterView view{.member_count = 3};
@@ -36,6 +36,8 @@ TEST(SlowLeaderDetectorTest, SuccessorServesAndHasAMuchFasterLink) {
   peer.set_majority_poll_duration_us(1000);
   EXPECT_EQ(detector.FindSuccessor(view, {}), &peer);
   EXPECT_EQ(detector.FindSuccessor(view, peer), nullptr);
+  peer.set_phase(MemberState::STALLED);
+  EXPECT_EQ(detector.FindSuccessor(view, {}), &peer);
   peer.set_phase(MemberState::STARTING);
   EXPECT_EQ(detector.FindSuccessor(view, {}), nullptr);
 }

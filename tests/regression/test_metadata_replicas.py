@@ -2,6 +2,7 @@
 
 import contextlib
 import signal
+import socket
 import time
 
 import pytest
@@ -104,13 +105,15 @@ def test_member_of_an_existing_etcd_with_an_outdated_head_commits_nothing(start_
     start_members(members)
     outdated_head = outdated.read_all()["feeds/1/head"]
 
-    # Until the node has won an election there, it reaches only the outdated member.
+    # At first the node reaches only the outdated member, which it prefers from then on.
     with contextlib.ExitStack() as stack:
         second_hosts = create_hosts(2)
         stack.enter_context(
             run_node(tmp_path, host, f":{CLIENT_PORT},".join([outdated.host, *second_hosts]), *flags)
         )
-        wait_until(lambda: outdated.read_all()["feeds/1/head"] != outdated_head, "the node is elected")
+        command = ["status", f"--endpoint={host}:7001", "--retry-timeout=0"]
+        wait_until(lambda: "2 members must" in run_snapknn(*command, check=False).stderr, "the node waits")
+        assert outdated.read_all()["feeds/1/head"] == outdated_head
         for member, second_host in zip(intact_members, second_hosts, strict=True):
             member.kill()
             option = "--listen-client-urls="
@@ -186,3 +189,15 @@ def test_all_members_vote_after_the_planner_of_a_recovery_has_stalled(start_memb
     assert planner.read_all() == pairs
     wait_for_phase(members)
     assert not any("voters for 3 members" in member.log_file.read_text() for member in members)
+
+
+def test_member_forwards_more_connections_than_its_soft_limit_of_descriptors(start_member_cluster):
+    (member,) = start_member_cluster(1)
+    member.kill()
+    member.command[:0] = ["prlimit", "--nofile=64:"]
+    member.start()
+    pairs = member.write_keys("key", 1)
+    with contextlib.ExitStack() as stack:
+        for _ in range(64):
+            stack.enter_context(socket.create_connection((member.host, CLIENT_PORT)))
+        assert member.read_all() == pairs
