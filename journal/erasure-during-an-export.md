@@ -16,4 +16,5 @@ The tester also saw a pass in a cluster that had never deleted a user. A head wi
 
 **Test.** `ExportRecoveryTest.ErasurePacksTheDeltasOfPinnedSnapshots`, which also compares every pinned snapshot after a restart.
 
-**Cost.** A second pass during the same export reads a packed segment once per snapshot in it. That was not measured.
+**Cost.** A second pass during the same export reads a packed segment three times per snapshot in it. A model tester measured 101 GB of reads for 80 MB of deltas in the first version. A segment now ends
+once it has both eight snapshots and 64 KiB.

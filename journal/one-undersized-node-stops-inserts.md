@@ -14,6 +14,13 @@ Only leaving the disk out of the capacity was rejected: its node would get rows 
 
 **Cost.** Like a node that is down, the quarantined one uses up the room for a loss. A cluster of three nodes cannot spare one, and still refuses inserts.
 
+## The quarantine hid segments
+
+A model tester of that fix gave three nodes small disks. All three were quarantined, so their common segments had no live copy. Each release by the recovery was undone by the next check, 810 times in 50 s.
+No member is now quarantined for its limits if as many members as a segment has copies would be absent, or within 10 minutes after a segment was unavailable. Such a cluster refuses inserts instead.
+
+The same tester found that the heartbeat which confirms a term after a full restart was not judged. The tests are `QuarantineOfSmallDisksLeavesACopyOfEverySegment` and `LastMemberOfAFullRestartGetsNoShareWithTooLittleMemory`.
+
 ## Rows that cannot spill
 
 The same tester took such a node to twice its memory limit, by a takedown and by adding it with a small disk. The first fix had left out new nodes, and ended the quarantine once the cluster's memory was short. Both are

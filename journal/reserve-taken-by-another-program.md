@@ -20,4 +20,5 @@ The first version created the files with the next measurement of the free space.
 
 **Cost.** 1.2 to 650 MB per node. Under `--disk-limit`, the files are removed before the data needs their space.
 
-**Limit.** The space is finite: the other program gets every freed block that refills no spare file, and the removals' deltas stay until a compaction fits.
+**Limit.** The space is finite: the other program gets every freed block that refills no spare file, and the removals' deltas stay until a compaction fits. A model tester
+ran out of spare files after about 150 removals with a snapshot each, on a small cluster. That remains open.

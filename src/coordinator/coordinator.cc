@@ -120,7 +120,9 @@ Task<> Coordinator::MonitorNodes() {
     status_.RecordProgress(sequencer_.GetBacklog().byte_count);
     term_.GetChangeSignal().NotifyAll();
     health_.JudgeDisks();
-    health_.JudgeLimits(capacity_, sequencer_.GetBacklog());
+    const SegmentRepair::Availability& availability = repair_.GetAvailability();
+    health_.JudgeLimits(capacity_, sequencer_.GetBacklog(),
+                        availability.unavailable_count > 0 && availability.has_all_inventories);
     if (!membership_.HasEnoughNodes() || recovery_.IsBlockedBySegments()) membership_.EndQuarantines();
     if (membership_.HasFailedNode()) steps_.EndEpoch();
     if (!state_.topology || membership_.HasQuorum()) quorum_time = term_.GetTime();
@@ -264,12 +266,14 @@ pb::HeartbeatReply Coordinator::HandleHeartbeat(const pb::HeartbeatRequest& requ
   const bool is_new_process = previous == membership_.GetRecords().end() ||
                               previous->second.member.incarnation() != request.member().incarnation();
   membership_.RecordHeartbeat(request);
-  if (is_new_process && is_confirmed_) health_.JudgeLimits(capacity_, sequencer_.GetBacklog());
+  const bool was_confirmed = is_confirmed_;
   // After a restart of all nodes, perhaps only the last coordinator has the newest revision, so it gets time
   // to send a heartbeat.
   if (!is_confirmed_)
     is_confirmed_ =
         membership_.HasQuorum() && (membership_.HasHeardLiveNode() || membership_.HasAllHeartbeatsSince({}));
+  if (is_confirmed_ && (is_new_process || !was_confirmed))
+    health_.JudgeLimits(capacity_, sequencer_.GetBacklog(), /*has_unavailable_segments=*/false);
   RequireAuthority();
 
   retention_.AdvancePinTime();

@@ -54,7 +54,7 @@ void HealthMonitor::JudgeDisks() {
   }
 }
 
-void HealthMonitor::JudgeLimits(Capacity& capacity, const Backlog& backlog) {
+void HealthMonitor::JudgeLimits(Capacity& capacity, const Backlog& backlog, bool has_unavailable_segments) {
   if (!state_.topology) return;
   Capacity::UsagesByName usages;
   std::vector<std::string> entering_names;
@@ -83,6 +83,18 @@ void HealthMonitor::JudgeLimits(Capacity& capacity, const Backlog& backlog) {
     limit_faults_[name] = CreateFault(fmt::format(
         "its {} of disk space would make the cluster full. Free space there, or raise its --disk-limit",
         FormatByteSize(usages.at(name)->disk_limit_bytes())));
+  }
+  // These nodes work, so they must not take the last copy of a segment away. If they have, the repair gets
+  // time.
+  if (has_unavailable_segments) limit_suspension_end_time_ = term_.GetTime() + 10min;
+  const pb::Placement& placement = state_.topology->GetPlacement();
+  const auto absent_count = std::ranges::count_if(placement.members(), [&](const pb::Member& member) {
+    return !member.is_retired() && (limit_faults_.contains(member.name()) ||
+                                    !membership_.IsResponsive(membership_.GetRecords().at(member.name())));
+  });
+  if (absent_count >= placement.schema().copy_count() || term_.GetTime() < limit_suspension_end_time_) {
+    std::erase_if(limit_faults_,
+                  [&](const auto& entry) { return state_.topology->FindNode(entry.first) != rpc::kNoNode; });
   }
   for (const auto& [name, fault] : limit_faults_) membership_.QuarantineNodes({name}, fault);
 }

@@ -37,7 +37,7 @@ class HealthMonitor {
   void JudgeDisks();
   // Keeps out the members whose limits would do more harm than their loss. Call it as often as JudgeDisks,
   // and before a new process can enter the placement.
-  void JudgeLimits(Capacity& capacity, const Backlog& backlog);
+  void JudgeLimits(Capacity& capacity, const Backlog& backlog, bool has_unavailable_segments);
   // Sleeps for `duration`, and quarantines the coordinator if it keeps waking far too late, unlike its peers.
   // A coordinator that is paused most of the time cannot rely on the other tests, because it runs them while
   // it is not paused.
@@ -97,6 +97,7 @@ class HealthMonitor {
   std::map<std::string, Series> series_;
   std::map<std::string, Duration> disk_fault_times_;
   std::map<std::string, Duration> small_disk_times_;   // The same for the undersized disks.
+  Duration limit_suspension_end_time_{};               // Until then, no member is quarantined for its limits.
   std::map<std::string, pb::NodeFault> limit_faults_;  // From the last call of JudgeLimits, by node name.
 };
 

@@ -94,6 +94,7 @@ Task<pb::RewrittenSegments> ShardCompactor::RewriteSegments(const pb::CompactSha
   for (const pb::RecoveryManifest& interval : request.intervals()) rounds.push_back(interval.last_round());
   DeltaMerger merger(*user_part.users, rounds, shard.index, config_.k, segment_bytes_);
   DeltaRunEncoder encoder;
+  size_t stored_version = 0;  // Of the last segment that `encoder` has stored.
 
   for (size_t version = 0, loaded_version = 0; version < rounds.size(); ++version) {
     const auto run_and_store = [&](std::function<void()> job) -> Task<> {
@@ -102,8 +103,13 @@ Task<pb::RewrittenSegments> ShardCompactor::RewriteSegments(const pb::CompactSha
         co_return co_await StoreSegments(writer, merger.TakeSegments(), rounds[version], reply);
       for (PendingSegment& segment : merger.TakeSegments()) {
         encoder.AddSegment(std::move(segment), shard.index, rounds[version]);
-        if (encoder.GetByteCount() >= segment_bytes_)
-          co_await StoreRunSegment(runtime_, writer, encoder, shard.index, reply);
+        // A later compaction reads a segment once per interval, so only a small one may have many.
+        const bool has_many_intervals = version >= stored_version + 8;
+        if (encoder.GetByteCount() <
+            (has_many_intervals ? std::min<size_t>(segment_bytes_, 64 << 10) : segment_bytes_))
+          continue;
+        stored_version = version;
+        co_await StoreRunSegment(runtime_, writer, encoder, shard.index, reply);
       }
     };
     for (; loaded_version < merger.GetLastRequiredVersion(); ++loaded_version) {

@@ -432,6 +432,43 @@ TEST_P(SmallDisksDomainsTest, MemberThatRestartsWithTooLittleMemoryGetsNoShare) 
   EXPECT_EQ(GetNodeState(0, 1), "live");
 }
 
+TEST_P(SmallDisksDomainsTest, QuarantineOfSmallDisksLeavesACopyOfEverySegment) {
+  scenario_.tuning.min_disk_excess_bytes = 1 << 30;  // No copy then moves before the quarantine.
+  SetDomains(0, 8, 3);
+  LoadRows(kUserCount, 20'000);
+  const auto& files = cluster_->GetDisk(1).GetImage();
+  const std::string name =
+      std::ranges::max_element(files, {}, [](const auto& file) { return file.second->size(); })->first;
+  for (const size_t machine : cluster_->GetMachines()) {
+    simulation::Disk& disk = cluster_->GetDisk(machine);
+    if (disk.GetImage().contains(name))
+      disk.GetConditions().limit_bytes = 2 * disk.GetDiskUsage().used_bytes;
+    else
+      disk.GetConditions().limit_bytes *= 10;
+    cluster_->GetConditions(machine).memory_limit_bytes = 50'500'000;  // The rows then need scratch space.
+  }
+  for (int count = 0; count < 30; ++count, AdvanceTime(1s))
+    ASSERT_EQ(WaitForStatus().unavailable_segment_count(), 0);
+  ExpireLayer();
+  TakeCutoff();
+  ASSERT_TRUE(WaitForLastCutoff());
+  ExpectStoredListsExact();
+}
+
+TEST_P(SmallDisksDomainsTest, LastMemberOfAFullRestartGetsNoShareWithTooLittleMemory) {
+  LoadRows(kUserCount, 20'000);
+  for (const size_t machine : cluster_->GetMachines()) cluster_->KillProcess(machine);
+  AdvanceTime(10s);
+  cluster_->GetConditions(8).memory_limit_bytes = 49'500'000;
+  const uint64_t term_count = GetProbeCounts()["coordinator_failover"];
+  for (size_t machine = 0; machine < 8; ++machine) cluster_->StartProcess(machine);
+  MeasureTimeUntil([&] { return GetProbeCounts()["coordinator_failover"] > term_count; });
+  AdvanceTime(1s);
+  cluster_->StartProcess(8);
+  AdvanceTime(20s);
+  EXPECT_EQ(GetNodeState(0, 8), "quarantined");
+}
+
 // The parameter is only the seed.
 class SmallDisksRandomTest : public SmallDisksTest {
  protected:
