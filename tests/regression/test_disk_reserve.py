@@ -37,8 +37,9 @@ def keep_disks_full(directories):
             thread.join()
 
 
-def test_removals_succeed_while_another_program_keeps_filling_the_disk(tmp_path):
-    """The node has a tmpfs, in a mount namespace that ends with the cluster."""
+@contextlib.contextmanager
+def start_node_on_full_disk(tmp_path, item_count):
+    """Yields a client and a connection. The node has a tmpfs, in a mount namespace that ends with it."""
     script = """mount --mkdir --types tmpfs --options size=200m tmpfs "$1/node-0"
         "$0" cluster up --directory "$1" --nodes 1 --threads-per-node 1 --dimension 2 --snapshot-interval 0"""
     with contextlib.closing(Cluster(tmp_path)) as cluster:
@@ -46,13 +47,15 @@ def test_removals_succeed_while_another_program_keeps_filling_the_disk(tmp_path)
         subprocess.run(["unshare", *user_flags, "--mount", "sh", "-ec", script, BINARY, tmp_path], check=True)
         (node,) = cluster.list_processes("node")
         with snapknn.Client(cluster.endpoints, lookup_timeout=30) as client:
-            client.wait_until_visible(client.upsert_items(range(100), np.ones((100, 2))))
+            client.wait_until_visible(client.upsert_items(range(item_count), np.ones((item_count, 2))))
             with keep_disks_full([Path(f"/proc/{node.pid}/root{node.data_directory}")]):
                 wait_until(lambda: "is full" in str(client.get_status()["problems"]), "the disk is full")
-                connection = cluster.connect()
-                for item_id in range(100):  # Together, their files need a fraction of the reserve.
-                    (reply,) = connection.execute_pipeline(
-                        [Write(expired_item_ids=[item_id]).build_command()]
-                    )
-                    assert isinstance(reply, int), f"removal {item_id} got {reply}"
-                assert client.take_snapshot().item_count == 0
+                yield client, cluster.connect()
+
+
+def test_removals_succeed_while_another_program_keeps_filling_the_disk(tmp_path):
+    with start_node_on_full_disk(tmp_path, 100) as (client, connection):
+        for item_id in range(100):  # Together, their files need a fraction of the reserve.
+            (reply,) = connection.execute_pipeline([Write(expired_item_ids=[item_id]).build_command()])
+            assert isinstance(reply, int), f"removal {item_id} got {reply}"
+        assert client.take_snapshot().item_count == 0
