@@ -156,7 +156,10 @@ TEST_F(AsyncTest, RunConcurrentlyRespectsTheConcurrency) {
 TEST_F(AsyncTest, RunConcurrentlyWaitsForRunningTasksAfterAnError) {
   std::vector<size_t> finished;
   const auto task = [&](size_t index) -> Task<> {
-    if (index == 0) co_await SleepFor(runtime_, 1ms);
+    if (index == 0) {
+      while (finished.empty()) co_await SleepFor(runtime_, 1ms);
+      co_await SleepFor(runtime_, 1ms);
+    }
     finished.push_back(index);
     throw Error(ErrorCode::kBusy, "task {}", index);
   };

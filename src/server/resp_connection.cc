@@ -122,12 +122,16 @@ void RespConnection::RefuseCommand() {
   });
 }
 
+bool RespConnection::IsWaitingForClient() {
+  return GetOutput().GetByteCount() > 0 ||
+         (!HasPendingReplies() && (!IsEstablished() || IsClosing() || parser_.GetPartialByteCount() > 0));
+}
+
 void RespConnection::StartStallTimer() {
-  const auto check_progress = [this, self = GetSelf(), earlier_count = GetTransferredByteCount()] {
-    const bool awaits_client =
-        GetOutput().GetByteCount() > 0 ||
-        (!HasPendingReplies() && (!IsEstablished() || IsClosing() || parser_.GetPartialByteCount() > 0));
-    const bool is_stalled = awaits_client && GetTransferredByteCount() == earlier_count;
+  const auto check_progress = [this, self = GetSelf(), earlier_count = GetTransferredByteCount(),
+                               was_waiting = IsWaitingForClient()] {
+    // A reply that completed after a silent period may be buffered without having been offered to the socket.
+    const bool is_stalled = was_waiting && IsWaitingForClient() && GetTransferredByteCount() == earlier_count;
     is_stalled || slot_.IsExcess() || role_ == Role::kNone ? Close("stalled") : StartStallTimer();
   };
   stall_timer_ = front_end_.runtime.StartTimer(

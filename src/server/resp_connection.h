@@ -60,6 +60,7 @@ class RespConnection : public net::Connection {
   void HandleEndOfTurn() override;
   bool HasPendingReplies() const override { return !replies_.empty() || deferred_; }
 
+  bool IsWaitingForClient();
   void StartStallTimer();
   void UpdateCharge();
   void UpdateReadAhead();

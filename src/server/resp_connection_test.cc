@@ -115,6 +115,11 @@ class RespConnectionTest : public testing::Test {
     return bytes;
   }
 
+  // Without spare memory, an inspection resets a connection whose kernel buffers exceed max_buffered_bytes.
+  void ProvideSpareMemory() {
+    runtime.SetMemoryLimit(1 << 30, [] { return 0; });
+  }
+
   FakeService service;
   asio::io_context context;
   SystemRuntime runtime{context, 1};
@@ -212,6 +217,7 @@ TEST_F(RespConnectionTest, SkipsAnOversizedCommand) {
 }
 
 TEST_F(RespConnectionTest, RefusesLargeRequestsAndRepliesWhileMemoryIsShort) {
+  ProvideSpareMemory();
   front_end.max_buffered_bytes = 1 << 20;
   BufferCharge other_connection(front_end);
   other_connection.SetByteCount(512 << 10);
@@ -221,6 +227,7 @@ TEST_F(RespConnectionTest, RefusesLargeRequestsAndRepliesWhileMemoryIsShort) {
 }
 
 TEST_F(RespConnectionTest, AdmitsALoneRequestOfUpToTwiceTheLimit) {
+  ProvideSpareMemory();
   front_end.max_buffered_bytes = 1 << 20;
   Send(FormatEcho(2 << 20) + FormatEcho(3 << 20));
   const std::string replies = ReceiveAll();
@@ -284,7 +291,9 @@ TEST_F(RespConnectionTest, ClosesAStalledRequestButNotAWaitingOne) {
   Send("KNN.WRITE\r\n" + FormatEcho(100).substr(0, 50));
   RunUntil([&] { return !service.writes.empty(); });
   context.run_for(5 * front_end.stall_timeout);
-  service.writes[0](uint64_t{1});
+  // The stall timer fires after the reply is buffered, and before it is sent.
+  runtime.StartTimer(0ms, [&] { service.writes[0](uint64_t{1}); });
+  std::this_thread::sleep_for(front_end.stall_timeout);
   EXPECT_EQ(ReceiveUntilClosed(), ":1\r\n");
 }
 
@@ -325,7 +334,7 @@ TEST_F(RespConnectionTest, NewConnectionDisplacesTheOldestUnauthenticatedOne) {
 TEST_F(RespConnectionTest, SlowAuthenticationMayUseSpareMemory) {
   front_end.credentials = Credentials("read 0123456789abcdef");
   front_end.max_buffered_bytes = 64 << 10;
-  runtime.SetMemoryLimit(1 << 30, [] { return 0; });
+  ProvideSpareMemory();
   RunUntil([&] { return accepted_count == 1; });
   context.run_for(2100ms);
   net::TcpSocket(context).connect(client.remote_endpoint());
