@@ -22,6 +22,12 @@ class AsyncTest : public ::testing::Test {
     context_.run();
   }
 
+  // SleepFor does not suspend if the thread is preempted until the deadline.
+  Task<> SuspendTask() {
+    co_await AwaitCallback<int>(
+        runtime_, [&](Callback<int> callback) { runtime_.StartTimer(1ms, [callback] { callback(0); }); });
+  }
+
   boost::asio::io_context context_;
   SystemRuntime runtime_{context_, 2};
 };
@@ -101,7 +107,7 @@ TEST_F(AsyncTest, SpawnOnTheEventLoopRunsUntilTheFirstSuspension) {
   RunTask([&]() -> Task<> {
     SpawnTask(runtime_, [&, captured = std::make_shared<int>(3)]() -> Task<> {
       steps.push_back(1);
-      co_await SleepFor(runtime_, 1ms);
+      co_await SuspendTask();
       steps.push_back(*captured);
     });
     steps.push_back(2);
@@ -141,7 +147,7 @@ TEST_F(AsyncTest, RunConcurrentlyRespectsTheConcurrency) {
   const auto task = [&](size_t index) -> Task<> {
     started.push_back(index);
     max_running_count = std::max(max_running_count, ++running_count);
-    co_await SleepFor(runtime_, 1ms);
+    co_await SuspendTask();
     --running_count;
   };
   RunTask([&]() -> Task<> {
@@ -156,10 +162,7 @@ TEST_F(AsyncTest, RunConcurrentlyRespectsTheConcurrency) {
 TEST_F(AsyncTest, RunConcurrentlyWaitsForRunningTasksAfterAnError) {
   std::vector<size_t> finished;
   const auto task = [&](size_t index) -> Task<> {
-    if (index == 0) {
-      while (finished.empty()) co_await SleepFor(runtime_, 1ms);
-      co_await SleepFor(runtime_, 1ms);
-    }
+    if (index == 0) co_await SuspendTask();
     finished.push_back(index);
     throw Error(ErrorCode::kBusy, "task {}", index);
   };
