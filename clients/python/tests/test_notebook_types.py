@@ -46,6 +46,36 @@ def test_pandas_extension_dtypes():
     assert build_blobs(pandas.Index(IDS), expire_times=local_times) == build_blobs(expire_times=TIME_MS)
 
 
+@pytest.mark.parametrize("dtype", ["Float32", "Float64", "float64[pyarrow]", "object"])
+def test_frame_of_nullable_components(dtype):
+    pandas, _ = map(pytest.importorskip, ("pandas", "pyarrow"))
+    frame = pandas.DataFrame(VECTORS).astype(dtype)
+    assert build_blobs(vectors=frame) == build_blobs()
+    assert build_blobs(vectors=frame.astype({0: "Int64"})) == build_blobs()
+    frame.iloc[1, 0] = None
+    with pytest.raises(InvalidError, match=r"item_vectors\[1, 0\] is missing"):
+        build_blobs(vectors=frame)
+
+
+@pytest.mark.parametrize("value", ["2.5", True, 1j, TIME])
+def test_frame_with_a_component_that_is_no_number_is_refused(value):
+    frame = pytest.importorskip("pandas").DataFrame({"x": [1.0, 2.0], "y": [value, value]}, dtype=object)
+    with pytest.raises(InvalidError, match="item_vectors"):
+        build_blobs(vectors=frame)
+
+
+def test_categorical_times_need_a_zone():
+    pandas = pytest.importorskip("pandas")
+    for create in (
+        pandas.Categorical,
+        pandas.CategoricalIndex,
+        lambda times: pandas.Series(times, dtype="category"),
+    ):
+        assert build_blobs(expire_times=create([None, TIME])) == build_blobs(expire_times=[NEVER, TIME_MS])
+        with pytest.raises(InvalidError, match=r"expire_times\[1\] is .*, which has no time zone"):
+            build_blobs(expire_times=create([None, TIME.replace(tzinfo=None)]))
+
+
 @pytest.mark.parametrize("dtype_name", ["float32", "bfloat16"])
 def test_torch_parameters(dtype_name):
     torch = pytest.importorskip("torch")

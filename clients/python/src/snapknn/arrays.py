@@ -67,7 +67,7 @@ def list_values(column: Any) -> list[Any]:
 
 def is_frame_column(values: object) -> bool:
     """Returns whether `values` is a column of pandas, polars or pyarrow."""
-    return hasattr(values, "to_list") or hasattr(values, "to_pylist")
+    return any(hasattr(values, attribute) for attribute in ("to_list", "to_pylist", "categories"))
 
 
 def is_missing(value: object) -> bool:

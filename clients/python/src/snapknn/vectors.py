@@ -19,6 +19,8 @@ def convert_matrix(values: arrays.Values, name: str, row_count: int, dimension: 
     if array.dtype == object and array.ndim == 1:  # A column of arrays, as data frames return it.
         arrays.check_present(array, name)
         array = arrays.convert_array(array.tolist(), name)
+    if array.dtype == object and array.ndim == 2:  # A pandas frame of nullable or Arrow columns.
+        array = _convert_components(array, name)
     if array.ndim == 1 and array.size == row_count * dimension and row_count <= 1:
         array = array.reshape(row_count, dimension)
     if array.shape != (row_count, dimension):
@@ -51,3 +53,17 @@ def check_vectors(matrix: NDArray[Any], ids: Ids, name: str, metric: str) -> Non
             raise InvalidError(
                 f"{name}: row {row} (ID {ids[row]}) is a zero vector, which cosine cannot score"
             )
+
+
+def _convert_components(objects: NDArray[Any], name: str) -> NDArray[np.float64]:
+    for (row, column), value in np.ndenumerate(objects):
+        if arrays.is_missing(value):
+            raise InvalidError(f"{name}[{row}, {column}] is missing")
+        if isinstance(value, bool | np.timedelta64) or not isinstance(
+            value, int | float | np.integer | np.floating
+        ):
+            raise InvalidError(f"{name}[{row}, {column}] is {value!r:.40}; expected a number")
+    try:
+        return objects.astype(np.float64)
+    except OverflowError:
+        raise InvalidError(f"{name} has an integer that overflows float32") from None

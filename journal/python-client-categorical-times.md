@@ -1,0 +1,11 @@
+# The Python client took categorical times without a zone for UTC
+
+**Found by** a model tester of the clients.
+
+**Symptom.** Expire times without a time zone were refused in a `Series`, but stored as UTC from a `pandas.Categorical`.
+
+**Cause.** The client recognized the columns of data frames by `to_list`, which the `Categorical` of current pandas lacks.
+
+**Fix.** An object with `categories` counts as such a column too.
+
+**Test.** `test_categorical_times_need_a_zone`. **Cost.** That input is now refused.
