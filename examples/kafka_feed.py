@@ -56,6 +56,10 @@ ENTRY_TIME_PATTERN = re.compile(
     r"|(?<![\d.])\d{4}",
     re.IGNORECASE,
 )
+# Keys that only state the type of a value, as in the JSON of OpenTelemetry, Avro, MongoDB and DynamoDB.
+TYPE_KEY_PATTERN = re.compile(
+    r"(int|integer|long|float|double|number|string|timestamp)(_?[vV]alue)?|\$(date|number\w+)|[NS]"
+)
 OFFSET_ERRORS = (KafkaError.OFFSET_OUT_OF_RANGE, KafkaError._AUTO_OFFSET_RESET)
 ENTITY_TYPES = {"user": "user", "item": "item", "takedown": "item"}
 NEW_PREFIX_TEXT = "a new --source-prefix to consume the topic from its start"
@@ -112,12 +116,15 @@ def check_no_expire_time(value: Any, name: str, pattern: re.Pattern[str] = TIME_
     match value:
         case dict():
             fields = {key.lower(): entry for key, entry in value.items()}
-            entry_key = fields.get("key", fields.get("name"))
+            entry_keys = [text for key in ("key", "name") if isinstance(text := fields.get(key), str)]
             for key, entry in value.items():
-                if key.lower() == "value" and isinstance(entry_key, str):
-                    check_no_expire_time(entry, f"{name}.{entry_key}", ENTRY_TIME_PATTERN)
+                if key.lower() == "value" and entry_keys:
+                    for entry_key in entry_keys:
+                        check_no_expire_time(entry, f"{name}.{entry_key}", ENTRY_TIME_PATTERN)
+                elif TYPE_KEY_PATTERN.fullmatch(key):
+                    check_no_expire_time(entry, name, pattern)
                 else:
-                    check_no_expire_time(entry, f"{name}.{key}")
+                    check_no_expire_time(entry, f"{name}.{key}", pattern)
         case list():
             for entry in value:
                 if isinstance(entry, list) and len(entry) == 2 and isinstance(entry[0], str):

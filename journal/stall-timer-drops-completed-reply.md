@@ -11,6 +11,8 @@ turn, so a timer that fired between the two saw both conditions. The first guess
 
 **Test.** The same test now completes the reply in the loop iteration of the timer, and fails without the fix.
 
+**Cost.** None is known.
+
 **Other tests on the real clock.** All 191 C++ tests in files that use the real clock, threads or disk ran 40 times each with random pauses of up to 0.9 s around clock reads, socket calls and
 unlocks. Three more failed, all through their own assumptions. Two tests of coroutines expected `SleepFor(1ms)` to suspend, which it does not after a longer preemption. They now wait for a timer's callback.
 `AdmitsALoneRequestOfUpToTwiceTheLimit` modelled a node without any spare memory and passed only if it ended before the first inspection of the kernel's buffers.

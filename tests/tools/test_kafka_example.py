@@ -431,6 +431,13 @@ def test_only_fields_with_a_time_make_an_item_invalid(feed):
         {"expiry_policy": "v2"},
         {"expires_at": ""},
         {"bottle": 5, "title": "[1"},
+        {
+            "labels": [
+                {"key": "expired film", "value": {"doubleValue": 0.9}},
+                ["expired film", {"size": "35mm"}],
+            ]
+        },
+        {"exp": {"variant": 3}},
     ]
     unread = [
         {"ttlSeconds": 60},
@@ -440,6 +447,12 @@ def test_only_fields_with_a_time_make_an_item_invalid(feed):
         {"ttl-ms": "6s"},
         {"valid_until": "2030-01-01"},
         {"expiry": {"ms": time_ms}},
+        {"attributes": [{"key": "exp", "value": {"intValue": str(time_ms)}}]},
+        {"exp": {"long": time_ms}},
+        {"exp": {"N": str(time_ms)}},
+        {"exp": {"$date": {"$numberLong": str(time_ms)}}},
+        {"tags": [{"key": 7, "name": "ttl", "value": 60}]},
+        {"tags": [{"key": "field_7", "name": "ttl", "value": 60}]},
     ]
     entry_values = ("7 days", "24h0m0s", "24:00:00", "7D", ["3600"], {"$date": {"$numberLong": str(time_ms)}})
     unread += [{"tags": [{"key": "ttl", "value": value}]} for value in entry_values]
