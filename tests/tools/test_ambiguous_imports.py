@@ -319,3 +319,37 @@ def test_zstd_with_the_largest_window(empty_cluster, client, tmp_path):
     (tmp_path / "a.jsonl.zst").write_bytes(data)
     run_command(empty_cluster, "import", "--items", tmp_path, "--wait")
     assert_items(client, range(2), VECTORS)
+
+
+@pytest.mark.parametrize(
+    ("name", "copy_name"),
+    [
+        *(("a.jsonl", f"a.jsonl{suffix}") for suffix in (".bak", ".orig", "~", ".~1~", ".20270108", ".gz")),
+        *(("a.csv", name) for name in ("a.csv.bak", "a.bak.csv", "a_OLD.csv", "a - Copy (2).csv")),
+        ("a.jsonl", "#a.jsonl#"),
+        ("a.jsonl", "Copy of a.jsonl"),
+        ("part-0", "part-0~"),
+        ("day1/a.jsonl", "day1.bak/b.jsonl"),
+    ],
+)
+def test_backup_copy_beside_its_original_is_refused(module_cluster, tmp_path, name, copy_name):
+    for path in (tmp_path / name, tmp_path / copy_name):
+        path.parent.mkdir(exist_ok=True)
+        data = (
+            f"id,vector\n0,{TEXTS[0]}\n".encode() if ".csv" in name else format_json_lines([0], VECTORS[:1])
+        )
+        path.write_bytes(gzip.compress(data) if path.suffix == ".gz" else data)
+    original, copy = (tmp_path / path.split("/")[0] for path in (name, copy_name))
+    for paths in ([tmp_path], [f"{tmp_path}/"], [original, copy]):
+        error = get_error_output(module_cluster, "import", "--dry-run", "--items", *paths)
+        assert f"{copy} looks like a backup copy of {original};" in error
+
+
+def test_backup_names_that_override_no_original_are_accepted(empty_cluster, client, tmp_path):
+    (directory := tmp_path / "items_old").mkdir()
+    (directory / "a.jsonl.md").write_text("A description")
+    for row, name in enumerate(["a.jsonl", "a_oldest.jsonl", "b.jsonl.bak"]):
+        (directory / name).write_bytes(format_json_lines([row], VECTORS[:1]))
+    (tmp_path / "items").write_bytes(format_json_lines([0], VECTORS[1:]))
+    run_command(empty_cluster, "import", "--items", directory, tmp_path / "items", "--wait")
+    assert_items(client, range(3), VECTORS[[1, 0, 0]])

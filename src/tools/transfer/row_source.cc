@@ -11,6 +11,7 @@
 #include "tools/formats/file_format.h"
 #include "tools/formats/json_lines.h"
 #include "tools/formats/parquet_table.h"
+#include "tools/transfer/backup_copies.h"
 
 namespace snapknn::transfer {
 namespace {
@@ -57,6 +58,7 @@ PathList ListDataFiles(const PathList& arguments, const formats::TableOptions& o
   for (const auto& path : paths)
     (IsDescriptionFile(path, options) ? description_files : data_files).push_back(path);
   if (data_files.empty()) return paths;  // Their readers say why these files have no rows.
+  CheckNoBackupCopies(arguments, data_files);
   std::ranges::move(description_files, std::back_inserter(skipped_files));
   return data_files;
 }
