@@ -10,6 +10,7 @@
 #include "metadata/database_file.h"
 #include "metadata/etcd_membership.h"
 #include "metadata/etcd_process.h"
+#include "metadata/peer_certificate.h"
 #include "metadata/raft_log.h"
 #include "metadata/recovery_planner.h"
 #include "metadata/replica_verifier.h"
@@ -58,6 +59,21 @@ std::vector<std::string> ListClientEndpoints(const ClusterView& view) {
   std::vector<std::string> endpoints;
   std::ranges::transform(view.states, std::back_inserter(endpoints), &MemberState::client_endpoint);
   return endpoints;
+}
+
+void RequirePeerCertificate(const SupervisorConfig& config, asio::ssl::context& tls) {
+  const std::string host = net::ParseAddress(GetAdvertisedAddress(config, config.peer_address)).host;
+  // No etcd connects to a single member.
+  if (config.members.size() == 1 ||
+      CertificateCoversHost(*SSL_CTX_get0_certificate(tls.native_handle()), host)) {
+    return;
+  }
+  throw Error(
+      ErrorCode::kInvalid,
+      "{0} is not valid for {1} (from --advertise-host or --peer-listen), so the etcd of the other "
+      "members cannot connect to this one: use a certificate with that subject alternative name, such "
+      "as one from `snapknn certificates --host {1}`",
+      (config.tls_directory / net::kCertificateFileName).string(), host);
 }
 
 // Ends the process instead of the session.
@@ -611,6 +627,7 @@ void RunSupervisor(const SupervisorConfig& config) {
   ValidateSupervisorConfig(config);
   std::optional<asio::ssl::context> tls;
   if (!config.tls_directory.empty()) tls = net::CreateMutualTlsContext(config.tls_directory);
+  if (tls) RequirePeerCertificate(config, *tls);
   RequireSupportedEtcd();
   MemberDirectory directory(config.data_directory);
 
