@@ -35,14 +35,34 @@ const WitnessReport& CommitWitness::AnswerQuery(const WitnessQuery& query) {
   return report_;
 }
 
+bool IsSameQuery(const WitnessQuery& left, const WitnessQuery& right) {
+  return left.term() == right.term() && left.session_id() == right.session_id();
+}
+
 void WitnessTally::AddReport(const WitnessReport& report) {
   const WitnessQuery& promise = report.promise();
-  if (promise.term() == query_.term() && promise.session_id() == query_.session_id()) {
+  if (IsSameQuery(promise, query_)) {
     witness_ids_.insert(report.witness_id());
     KeepNewerRecord(newest_record_, report.newest_record());
   } else if (promise.term() >= query_.term()) {
     rival_term_ = std::max(rival_term_, promise.term());
   }
+}
+
+WitnessSummary WitnessTally::CreateSummary() const {
+  WitnessSummary summary;
+  *summary.mutable_query() = query_;
+  summary.mutable_witness_ids()->Assign(witness_ids_.begin(), witness_ids_.end());
+  *summary.mutable_newest_record() = newest_record_;
+  summary.set_rival_term(rival_term_);
+  return summary;
+}
+
+void WitnessTally::AddSummary(const WitnessSummary& summary) {
+  if (!IsSameQuery(summary.query(), query_)) return;
+  witness_ids_.insert(summary.witness_ids().begin(), summary.witness_ids().end());
+  KeepNewerRecord(newest_record_, summary.newest_record());
+  rival_term_ = std::max(rival_term_, summary.rival_term());
 }
 
 std::optional<CommitReceipt> WitnessTally::FindLastCommit() const {

@@ -33,6 +33,8 @@ class CommitWitness {
   uint64_t directory_cluster_id_ = 0;
 };
 
+bool IsSameQuery(const WitnessQuery& left, const WitnessQuery& right);
+
 // Collects the answers to one query.
 class WitnessTally {
  public:
@@ -40,6 +42,10 @@ class WitnessTally {
 
   const WitnessQuery& GetQuery() const { return query_; }
   void AddReport(const WitnessReport& report);
+
+  // Carry the reports from one member's tally to another's. A summary for a different query is ignored.
+  WitnessSummary CreateSummary() const;
+  void AddSummary(const WitnessSummary& summary);
 
   // Returns the highest term that a witness has promised to another query, or 0. The query must exceed it.
   uint64_t GetRivalTerm() const { return rival_term_; }

@@ -83,6 +83,18 @@ TEST_F(CommitWitnessTest, TwoSessionsCannotRecoverAtOneTerm) {
   EXPECT_EQ(rival.GetRivalTerm(), 2);
 }
 
+TEST_F(CommitWitnessTest, SummaryCountsOnlyForItsOwnQuery) {
+  RecordCommit(0, 10, {{0, 1, 2}});
+  RecordCommit(1, 11, {{0, 1, 2}});
+  WitnessTally tally = AskWitnesses({0});
+  tally.AddSummary(AskWitnesses({0}).CreateSummary());
+  tally.AddSummary(AskWitnesses({2}, /*session_id=*/2).CreateSummary());
+  EXPECT_FALSE(tally.FindLastCommit());
+  tally.AddSummary(AskWitnesses({1, 2}).CreateSummary());
+  EXPECT_EQ(tally.FindLastCommit().value_or(CommitReceipt()).revision(), 11);
+  EXPECT_EQ(tally.GetRivalTerm(), 2);
+}
+
 TEST_F(CommitWitnessTest, AnotherClusterGetsNeitherAReportNorAPromise) {
   for (const uint64_t cluster_id : {8, 7}) {
     WitnessQuery query;

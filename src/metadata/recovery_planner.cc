@@ -26,6 +26,15 @@ uint64_t RecoveryPlanner::ProposeTerm(const ClusterView& waiting) {
   return term_;
 }
 
+void RecoveryPlanner::RelayQuery(const MemberState& planner) {
+  const WitnessQuery& query = planner.witness_summary().query();
+  if (planner.has_witness_summary() && query.term() == self_.recovery_term()) SelectQuery(query);
+}
+
+void RecoveryPlanner::SelectQuery(const WitnessQuery& query) {
+  if (!tally_ || !IsSameQuery(tally_->GetQuery(), query)) tally_.emplace(query);
+}
+
 Task<std::optional<RecoveryPlan>> RecoveryPlanner::TryCreatePlan(ClusterView waiting, uint64_t generation_id,
                                                                  Duration download_timeout) {
   std::optional<RecoveryPlan> plan =
@@ -52,13 +61,12 @@ Task<std::optional<std::string>> RecoveryPlanner::FindProofObstacle(const Recove
   if (cluster_id == 0 && source.disk().has_replica_file()) co_return "none of them has a commit of the nodes";
   // The query makes witnesses refuse the commits of earlier generations, so it waits for a plan, which shows
   // that those have ended.
-  if (!tally_) {
-    WitnessQuery query;
-    query.set_term(plan.term());
-    query.set_session_id(self_.session_id());
-    query.set_cluster_id(cluster_id);
-    tally_.emplace(std::move(query));
-  }
+  WitnessQuery query;
+  query.set_term(plan.term());
+  query.set_session_id(self_.session_id());
+  query.set_cluster_id(cluster_id);
+  SelectQuery(query);
+  for (const MemberState& state : waiting.states) tally_->AddSummary(state.witness_summary());
   const std::optional<CommitReceipt> last_commit = tally_->FindLastCommit();
   if (!last_commit) {
     co_return "too few of the node processes that witnessed the last commits have answered: start the absent "

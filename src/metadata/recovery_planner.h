@@ -1,5 +1,5 @@
 // The part of a recovery that only the first of the waiting members performs: it chooses the term, and
-// releases a plan once that is proved safe.
+// releases a plan once that is proved safe. The others only relay its query to the witnesses.
 #pragma once
 
 #include <map>
@@ -26,10 +26,15 @@ class RecoveryPlanner {
   Task<std::optional<RecoveryPlan>> TryCreatePlan(ClusterView waiting, uint64_t generation_id,
                                                   Duration download_timeout);
 
+  // Asks the nodes the query of `planner`, if it has one for the stored term, since they may not reach it.
+  void RelayQuery(const MemberState& planner);
+
   // Returns the tally that awaits the nodes' reports, or null.
   WitnessTally* FindTally() { return tally_ ? &*tally_ : nullptr; }
 
  private:
+  // Makes `tally_` that of `query`. The reports for any other query are discarded.
+  void SelectQuery(const WitnessQuery& query);
   // Returns why the source of `plan` may lack an acknowledged commit, or nothing if it has them all.
   Task<std::optional<std::string>> FindProofObstacle(const RecoveryPlan& plan, const ClusterView& waiting,
                                                      Duration download_timeout);

@@ -163,6 +163,7 @@ class Supervisor {
     planner_ = std::make_unique<RecoveryPlanner>(state_, peers_);
     const absl::Cleanup stop_waiting = [&] {
       planner_.reset();
+      state_.clear_witness_summary();
       state_.clear_obstacle();
     };
 
@@ -179,6 +180,11 @@ class Supervisor {
         obstacle = co_await TryRejoin(serving, view);
       } else {
         obstacle = co_await TryRecovery(SelectMembers(view, MemberState::WAITING));
+      }
+      if (const WitnessTally* tally = planner_->FindTally()) {
+        *state_.mutable_witness_summary() = tally->CreateSummary();
+      } else {
+        state_.clear_witness_summary();
       }
       if (obstacle) ReportObstacle(foreign_member ? *obstacle + "; " + *foreign_member : *obstacle);
       co_await SleepFor(runtime_, obstacle ? GetPollInterval(start_time) : kMinPollInterval);
@@ -241,6 +247,7 @@ class Supervisor {
       co_return *obstacle + ", without those that cannot poll the others";
     if (const MemberState& first = waiting.states.front(); first.address() != state_.address()) {
       RaiseRecoveryTerm(first.recovery_term());
+      planner_->RelayQuery(first);
       co_return first.obstacle().empty() ? std::nullopt : std::optional(first.obstacle());
     }
     RaiseRecoveryTerm(planner_->ProposeTerm(waiting));

@@ -44,6 +44,19 @@ def test_node_neither_witnesses_nor_follows_another_cluster(start_member_cluster
         assert insert_item(host, 2) == 2
 
 
+def test_witness_need_not_reach_the_first_member(start_member_cluster, tmp_path):
+    members = sorted(start_member_cluster(5), key=lambda member: f"{member.host}:")
+    wait_for_phase(members)
+    host, unreachable_host = create_hosts(2)
+    metadata_hosts = [unreachable_host, *(member.host for member in members[1:])]
+    with run_node(tmp_path, host, f":{CLIENT_PORT},".join(metadata_hosts)):
+        insert_item(host, 1)
+        kill_members(members)
+        start_members(members[:4])
+        wait_for_phase(members[:4])
+        assert insert_item(host, 2) == 2
+
+
 def test_status_reports_members_that_the_node_does_not_know(start_member_cluster, tmp_path):
     members = start_member_cluster()
     wait_for_phase(members)
