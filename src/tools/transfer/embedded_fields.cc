@@ -100,11 +100,43 @@ bool IsKeyCharacter(char character) {
   return absl::ascii_isalnum(character) || character == '_' || character == '-';
 }
 
-// Is FindTimeKey for <KEY>1, KEY=1 and KEY: 1, which need no enclosing brackets and so must be told from
-// prose.
-std::string_view FindBareTimeKey(std::string_view before, char separator, std::string_view after) {
-  constexpr std::string_view kFieldEnds = "\"',)]}<;&|\r\n";
+bool IsPathCharacter(char character) { return IsKeyCharacter(character) || character == '.'; }
+
+// Returns whether the last component of `key` is spelled as no word of prose is.
+bool IsIdentifier(std::string_view key) {
+  key.remove_prefix(key.rfind('.') + 1);
+  return absl::EqualsIgnoreCase(std::string(key), "ttl") || key.find('_') != std::string_view::npos ||
+         std::any_of(std::ranges::find_if(key, absl::ascii_islower), key.end(), absl::ascii_isupper);
+}
+
+// Returns whether a key after `context` starts a field. In prose, a word precedes the key.
+bool IsFieldStart(std::string_view context, bool has_quoted_assignment) {
   constexpr std::string_view kFieldStarts = "[({,;&|\n";
+  const std::string_view prefix = context.substr(0, context.find_last_not_of(" \t") + 1);
+  // Only indentation and the dashes of YAML sequences precede the first key of a line.
+  const size_t last_index = prefix.find_last_not_of("- \t");
+  if (last_index == std::string_view::npos || prefix[last_index] == '\n') return true;
+  // The previous value may have spaces if it is quoted. An XML namespace may follow it.
+  const std::string_view previous_field =
+      prefix.ends_with(':') ? prefix.substr(0, prefix.rfind(' ')) : prefix;
+  return kFieldStarts.find(prefix.back()) != std::string_view::npos ||
+         prefix.find_first_of("=<", previous_field.rfind(' ') + 1) != std::string_view::npos ||
+         (has_quoted_assignment && (previous_field.ends_with('"') || previous_field.ends_with('\'')));
+}
+
+// Returns whether `before` ends with a key that a delimiter separates from a URL.
+bool EndsWithKeyAfterUrl(std::string_view before) {
+  while (!before.empty() && IsPathCharacter(before.back())) before.remove_suffix(1);
+  return before.ends_with(',') || before.ends_with('|') ||
+         (before.ends_with(';') && !before.ends_with("&amp;") && !before.ends_with("&#38;") &&
+          !before.ends_with("&#x26;"));
+}
+
+// Is FindTimeKey for <KEY>1, KEY=1 and KEY: 1, which need no enclosing brackets and so must be told from
+// prose. `has_quoted_assignment` says whether NAME="VALUE" occurs earlier in the text.
+std::string_view FindBareTimeKey(std::string_view before, char separator, std::string_view after,
+                                 bool has_quoted_assignment) {
+  constexpr std::string_view kFieldEnds = "\"',)]}<;&|\r\n";
   after = SkipPadding(after);
   const std::string_view value =
       after.substr(0, std::min(after.find_first_of(kFieldEnds), after.find_first_of(" \t")));
@@ -118,22 +150,17 @@ std::string_view FindBareTimeKey(std::string_view before, char separator, std::s
   if (separator == '>') before.remove_suffix(1);
   before = StripTrailingPadding(before);
   const std::string_view context(before.begin(),
-                                 std::find_if_not(before.rbegin(), before.rend(), IsKeyCharacter).base());
+                                 std::find_if_not(before.rbegin(), before.rend(), IsPathCharacter).base());
   const std::string_view key = before.substr(context.size());
   if (key.empty() || !absl::ascii_isalpha(key.front())) return {};
-  const bool is_identifier =
-      key == "ttl" || key.find('_') != std::string_view::npos ||
-      (absl::ascii_islower(key.front()) && std::ranges::any_of(key, absl::ascii_isupper));
-  // In prose, a word precedes the key or follows the value. Elsewhere, only a tag or another field does.
-  const std::string_view prefix = context.substr(0, context.find_last_not_of(" \t") + 1);
-  const bool starts_field = prefix.empty() || kFieldStarts.find(prefix.back()) != std::string_view::npos ||
-                            prefix.find_first_of("=<", prefix.rfind(' ') + 1) != std::string_view::npos;
+  // In prose, a word follows the value. Elsewhere, only another field or a comment does.
   std::string_view suffix = after.substr(value.size());
   suffix = SkipPadding(suffix.substr(0, suffix.find_first_of(kFieldEnds)));
-  const bool ends_field = suffix.empty() || suffix.find('=') < suffix.find(' ') || ResemblesTimeValue(value);
-  const bool is_field =
-      is_identifier || ((separator != ':' || absl::ascii_islower(key.front())) && ResemblesTimeValue(value));
-  return starts_field && ends_field && is_field ? key : "";
+  const bool ends_field = suffix.empty() || suffix.starts_with("# ") || suffix.find('=') < suffix.find(' ') ||
+                          ResemblesTimeValue(value);
+  const bool is_field = IsIdentifier(key) ||
+                        ((separator != ':' || absl::ascii_islower(key.front())) && ResemblesTimeValue(value));
+  return IsFieldStart(context, has_quoted_assignment) && ends_field && is_field ? key : "";
 }
 
 }  // namespace
@@ -147,6 +174,7 @@ void VisitTimeKeys(std::string_view text, absl::FunctionRef<void(std::string_vie
                                                              {"\\r", " "},
                                                              {"\\t", " "},
                                                              {"\\u0022", "\""},
+                                                             {"\\u0026", "&"},
                                                              {"\\u0027", "'"},
                                                              {"\\u003c", "<"},
                                                              {"\\u003e", ">"},
@@ -158,6 +186,7 @@ void VisitTimeKeys(std::string_view text, absl::FunctionRef<void(std::string_vie
       text.starts_with('{') || text.starts_with('[') || text.find("\"=>") != std::string_view::npos;
   const size_t object_start = text.find('{');
   bool is_in_url = false;  // A signed URL has an expire time of its own among its parameters.
+  bool has_quoted_assignment = false;
   for (size_t index = 0; index < text.size(); ++index) {
     const char separator = text[index];
     if (separator == '?' || (separator == '/' && (index == 0 || text[index - 1] == '/'))) is_in_url = true;
@@ -169,7 +198,9 @@ void VisitTimeKeys(std::string_view text, absl::FunctionRef<void(std::string_vie
     std::string_view key;
     if (is_container && separator != '>' && (separator != ':' || index >= object_start))
       key = FindTimeKey(before, separator, after);
-    if (key.empty() && separator != ',' && !is_in_url) key = FindBareTimeKey(before, separator, after);
+    if (key.empty() && separator != ',' && (!is_in_url || EndsWithKeyAfterUrl(before)))
+      key = FindBareTimeKey(before, separator, after, has_quoted_assignment);
+    has_quoted_assignment |= separator == '=' && (after.starts_with('"') || after.starts_with('\''));
     if (!key.empty()) visit_key(key);
   }
 }

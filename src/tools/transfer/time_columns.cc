@@ -58,11 +58,23 @@ std::vector<std::string> SplitFieldName(std::string_view column) {
   return absl::StrSplit(ConvertToSnakeCase(column.substr(column.rfind('.') + 1)), absl::ByAnyChar("_- "));
 }
 
+// Returns the smallest Unix time in the unit that `word` names, or 0 unless that is finer than milliseconds.
+double GetMinTimeInUnit(std::string_view word) {
+  constexpr std::array kMicrosecondWords = {"us",     "usec",        "usecs",       "micro",
+                                            "micros", "microsecond", "microseconds"};
+  constexpr std::array kNanosecondWords = {"ns",    "nsec",       "nsecs",      "nano",
+                                           "nanos", "nanosecond", "nanoseconds"};
+  if (std::ranges::find(kMicrosecondWords, word) != kMicrosecondWords.end()) return 1e15;
+  return std::ranges::find(kNanosecondWords, word) != kNanosecondWords.end() ? 1e18 : 0;
+}
+
 bool DenotesTime(const std::vector<std::string>& words) {
-  constexpr std::array kTimeWords = {"at",   "on",   "after",    "until",     "till", "end", "ends",
-                                     "date", "time", "datetime", "timestamp", "ts",   "dt",  "ms",
-                                     "us",   "ns",   "millis",   "epoch",     "unix", "utc"};
-  return std::ranges::find(kTimeWords, words.back()) != kTimeWords.end();
+  constexpr std::array kTimeWords = {"at",    "on",    "after",    "until",       "till",    "end", "ends",
+                                     "date",  "time",  "datetime", "timestamp",   "ts",      "dt",  "epoch",
+                                     "unix",  "utc",   "sec",      "secs",        "seconds", "ms",  "msec",
+                                     "msecs", "milli", "millis",   "milliseconds"};
+  return std::ranges::find(kTimeWords, words.back()) != kTimeWords.end() ||
+         GetMinTimeInUnit(words.back()) > 0;
 }
 
 }  // namespace
@@ -128,13 +140,14 @@ FutureTimeCounter::FutureTimeCounter(std::string_view column) {
     return std::ranges::any_of(words, [&](const std::string& word) { return word.starts_with(stem); });
   };
   has_time_name_ = DenotesTime(words);
-  has_start_name_ = std::ranges::any_of(kStartStems, has_stem);
-  has_end_name_ = has_time_name_ && std::ranges::any_of(kEndStems, has_stem);
+  const bool has_end_stem = std::ranges::any_of(kEndStems, has_stem);
+  has_start_name_ = !has_end_stem && std::ranges::any_of(kStartStems, has_stem);
+  has_end_name_ = has_time_name_ && has_end_stem;
   constexpr std::array kQuantityWords = {"id",    "uid",    "key",  "hash",     "byte",
                                          "bytes", "offset", "size", "duration", "count"};
   if (has_time_name_) max_number_ = 1e19;
   if (std::ranges::find_first_of(words, kQuantityWords) != words.end()) max_number_ = 0;
-  min_number_ = words.back() == "ns" ? 1e18 : words.back() == "us" ? 1e15 : 0;
+  min_number_ = GetMinTimeInUnit(words.back());
 }
 
 void FutureTimeCounter::AddValue(std::string_view text) {
@@ -160,8 +173,8 @@ void FutureTimeCounter::MergeFrom(const FutureTimeCounter& other) {
 }
 
 bool FutureTimeCounter::SuggestsExpireTimes() const {
-  return has_end_name_ ? future_count_ > 0 && time_count_ == value_count_
-                       : !has_start_name_ && 2 * future_count_ > value_count_;
+  return (has_end_name_ && future_count_ > 0 && time_count_ == value_count_) ||
+         (!has_start_name_ && 2 * future_count_ > value_count_);
 }
 
 }  // namespace snapknn::transfer
