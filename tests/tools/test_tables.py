@@ -537,3 +537,30 @@ def test_samples_are_aligned_with_the_expire_times(module_cluster, tmp_path, is_
     has_time[29_000] = False
     write_rows()
     assert 'row 29000: "meta.ttl" looks like an expire time' in get_error_output(*arguments)
+
+
+@pytest.mark.parametrize(
+    ("name", "future_value", "other_value", "future_count", "is_refused"),
+    [
+        ("shown_at", TIMES[0], 1_500_000_000_000, 999, False),
+        ("shown_at", TIMES[0], 1_500_000_000_000, 1000, False),
+        ("shown_at", TIMES[0], 1_500_000_000_000, 1001, True),
+        ("shown_at", TIMES[0], 0, 10, True),
+        ("shown_at", datetime.datetime(2096, 1, 1), datetime.datetime(2020, 1, 1), 999, False),
+        ("shown_at", "2096-10-02", "episode 7", 999, False),
+        ("shown_at", "2096-10-02", "-1", 10, True),
+        ("shown_at", "2096-10-02", "unknown", 10, True),
+        ("shown_at", "2096-10-02", "page: 7", 1001, True),
+        ("end_ts", TIMES[0], 1_500_000_000_000, 1, True),
+        ("end_ts", TIMES[0], 7, 999, False),
+    ],
+)
+def test_parquet_and_csv_count_the_same_share_of_future_times(
+    module_cluster, tmp_path, name, future_value, other_value, future_count, is_refused
+):
+    values = [future_value] * future_count + [other_value] * (2000 - future_count)
+    rows = "".join(f"{row},1 1 1 1 1 1 1 1,{value}\n" for row, value in enumerate(values))
+    (csv_path := tmp_path / "a.csv").write_text(f"id,vector,{name}\n{rows}")
+    for path in (csv_path, write_long_table(tmp_path / "a.parquet", {name: values}, row_group_size=100)):
+        result = run_command(module_cluster, "import", "--items", path, "--dry-run", check=False)
+        assert (result.returncode != 0, "times in the future" in result.stderr) == (is_refused,) * 2, path

@@ -39,6 +39,7 @@ enum BufferIndex : uint8_t {
   kVectors,
   kSampleName,
   kSampleRows,
+  kSampleWeights,
   kSampleTimeFlags,
   kSampleSizes,
   kSamples,
@@ -92,9 +93,11 @@ void VisitSamples(const TableFrame& frame, FrameHeader header,
                .unread_values = {&value, 1},
                .is_sample = true};
   const std::vector<uint64_t> row_offsets = CopyArray<uint64_t>(frame[kSampleRows]);
+  const std::vector<uint64_t> weights = CopyArray<uint64_t>(frame[kSampleWeights]);
   ValueCursor samples(frame[kSampleSizes], frame[kSamples]);
   for (size_t index = 0; index < row_offsets.size(); ++index) {
     value.text = samples.TakeValue();
+    value.weight = weights.at(index);
     row.expire_time_ms = frame[kSampleTimeFlags].at(index) != 0 ? std::optional<int64_t>(-1) : std::nullopt;
     try {
       visit(row);

@@ -5,12 +5,12 @@ and then the names of the ignored columns.
 ID_FLAG is the flag that selects an index, or is empty if no index may replace ID_COLUMN. Standard input has
 the paths, each followed by NUL. A failure is one line on standard error.
 
-Standard output is a sequence of frames. A frame is the sizes of 15 buffers as uint64, and then the
+Standard output is a sequence of frames. A frame is the sizes of 16 buffers as uint64, and then the
 buffers: the path; the index of the first row and the FrameKind, as uint64; and two buffers
 each for the names of the unread columns, the IDs, the expire times and the vectors. The first of such a
 pair has each value's size in bytes as int32, and the second has the concatenated values. A null has size 0.
 IDs and times are always text, so that they are parsed by the same code as those of every other format.
-The last five buffers are those of sample_values.py. Frames with samples have no rows, and follow the rows of
+The last six buffers are those of sample_values.py. Frames with samples have no rows, and follow the rows of
 their row group. Each covers one column, so that memory does not grow with the number of unread columns.
 """
 
@@ -187,7 +187,7 @@ def encode_frame_start(path: str, first_row: int, kind: FrameKind, names: Iterab
 
 
 def encode_error_frame(path: str, kind: FrameKind, names: Iterable[str]) -> Frame:
-    return [*encode_frame_start(path, 0, kind, names), *[b""] * 11]
+    return [*encode_frame_start(path, 0, kind, names), *[b""] * 12]
 
 
 def encode_frame(path: str, first_row: int, columns: Columns, arrays: dict[str, pa.Array]) -> Frame:
@@ -206,7 +206,7 @@ def encode_frame(path: str, first_row: int, columns: Columns, arrays: dict[str, 
             else [b"", b""]
         ),
         *encode_vectors(vectors, columns.vector, first_row),
-        *[b""] * 5,
+        *[b""] * 6,
     ]
 
 
@@ -432,7 +432,7 @@ def write_sections(sections: Iterable[Section]) -> None:
         path, output, result = running.popleft()
         with exit_on_error(path):
             while frame := output.get():
-                sys.stdout.buffer.writelines([struct.pack("<15Q", *map(len, frame)), *frame])
+                sys.stdout.buffer.writelines([struct.pack("<16Q", *map(len, frame)), *frame])
                 sys.stdout.buffer.flush()
             result.result()
         dictionary_sizes.popleft()

@@ -2,21 +2,30 @@
 
 Sending every value would be slow. For each column, the sample has its first value and its first time, both
 among the rows with an expire time and among those without one. Of the latter, it also has all text that may
-have fields, and all values if one may be a future time.
+have fields, and all values if one may be a future time. Otherwise one value represents each stratum of
+values that FutureTimeCounter in time_columns.cc counts alike, with the size of the stratum as its weight.
 """
 
 import functools
 import time
 from collections.abc import Callable, Iterable, Iterator
+from typing import NamedTuple
 
 import pyarrow as pa
 import pyarrow.compute as pc
 from encode_columns import Frame, encode_text, get_plain_array, get_values_buffer, is_text
 
-# A sample is row indices and the text of those rows.
-Sample = tuple[pa.Array, pa.Array]
 SEARCHED_PREFIX_ROW_COUNT = 256
 FIELD_PATTERN = r"""^[\s"]*[\[{]|^"[^"]*"=>|[=:>][\s"'\\]*\d"""
+# These match the text that HasDigit in time_columns.cc accepts, and the numbers up to 0.
+DIGIT_PATTERN = r"""^\s*([^,}]{0,39}|["' ]*(Mon|Tue|Wed|Thu|Fri|Sat|Sun)[A-Za-z]*, ([A-Za-z]+ +)?)\d"""
+NONPOSITIVE_PATTERN = r"^\s*(-\d*\.?\d*|0*\.?0*)([eE][-+]?\d+)?\s*$"
+
+
+class Sample(NamedTuple):
+    rows: pa.Array
+    text: pa.Array
+    weight: int = 0  # It is the number of rows that each value represents in the share of future times.
 
 
 def is_list(data_type: pa.DataType) -> bool:
@@ -50,6 +59,11 @@ def find_filled_rows(array: pa.Array) -> pa.Array:
     return pc.invert(pc.is_null(array, nan_is_null=True))
 
 
+def convert_to_float64(array: pa.Array) -> pa.Array:
+    numbers = array.cast(pa.int64()) if pa.types.is_temporal(array.type) else array
+    return numbers.cast(pa.float64(), safe=False)
+
+
 def find_time_rows(array: pa.Array, min_seconds: float = 1e9) -> pa.Array:
     """Returns a mask of the values that ParseApproximateTime in time_columns.cc accepts.
 
@@ -60,8 +74,7 @@ def find_time_rows(array: pa.Array, min_seconds: float = 1e9) -> pa.Array:
         return pc.match_substring_regex(array, pattern)
     if (pa.types.is_timestamp(array.type) and min_seconds == 1e9) or pa.types.is_date(array.type):
         return pc.is_valid(array)
-    numbers = array.cast(pa.int64()) if pa.types.is_temporal(array.type) else array
-    numbers = numbers.cast(pa.float64(), safe=False)
+    numbers = convert_to_float64(array)
     return functools.reduce(
         pc.or_,
         (
@@ -92,19 +105,45 @@ def has_field_syntax(array: pa.Array) -> bool:
     return any(character in text for character in b"{[=:>")
 
 
+def compute_strata(array: pa.Array) -> pa.Array:
+    """Returns a stratum per value of an `array` without future times, or null if the value is not counted."""
+    if is_text(array.type):
+        is_counted = pc.and_not(
+            pc.match_substring_regex(array, DIGIT_PATTERN),
+            pc.match_substring_regex(array, NONPOSITIVE_PATTERN),
+        )
+        return pc.if_else(is_counted, 0, None)
+    if pa.types.is_timestamp(array.type):
+        return pc.if_else(pc.is_valid(array), 0, None)
+    # The range of times in each unit is one decimal order of magnitude, from 1e9 on.
+    numbers = convert_to_float64(array)
+    is_counted = pc.and_(pc.greater(numbers, 0), pc.is_finite(numbers))
+    exponents = pc.floor(pc.log10(pc.min_element_wise(pc.max_element_wise(numbers, 1e8), 1e19)))
+    return pc.if_else(is_counted, exponents, None)
+
+
+def sample_strata(array: pa.Array, mask: pa.Array) -> Iterator[Sample]:
+    strata = pc.if_else(mask, compute_strata(array), None)
+    for stratum in pc.unique(strata).drop_null():
+        rows = pc.indices_nonzero(pc.equal(strata, stratum))
+        yield Sample(rows[:1], format_values(array.take(rows[:1])), weight=len(rows))
+
+
 def sample_scalars(array: pa.Array, mask: pa.Array, lacks_expire_time: bool) -> Iterator[Sample]:
     if not pc.any(mask).as_py():
         return
     find_future_rows = functools.partial(find_time_rows, min_seconds=time.time())
     if lacks_expire_time and len(find_first_row(array, mask, find_future_rows)) > 0:
         rows = pc.indices_nonzero(pc.and_(mask, pc.is_valid(array)))
-        yield rows, format_values(array.take(rows))
+        yield Sample(rows, format_values(array.take(rows)), weight=1)
         return
+    if lacks_expire_time:
+        yield from sample_strata(array, mask)
     for rows in (find_first_row(array, mask, find_filled_rows), find_first_row(array, mask, find_time_rows)):
-        yield rows, format_values(array.take(rows))
+        yield Sample(rows, format_values(array.take(rows)))
     if lacks_expire_time and is_text(array.type) and has_field_syntax(array):
         rows = pc.indices_nonzero(pc.and_(mask, pc.match_substring_regex(array, FIELD_PATTERN)))
-        yield rows, array.take(rows)
+        yield Sample(rows, array.take(rows))
 
 
 def sample_entries(keys: pa.Array, items: pa.Array, mask: pa.Array, template: str) -> Iterator[pa.Array]:
@@ -152,8 +191,8 @@ def list_nested_values(array: pa.Array, mask: pa.Array) -> Iterator[pa.Array]:
             for text in list_nested_values(child, mask):
                 yield pc.binary_join_element_wise('{"', field.name, '": ', text, "}", "")
     elif may_be_time(array.type):
-        for _, text in sample_scalars(array, mask, lacks_expire_time=True):
-            yield text
+        for sample in sample_scalars(array, mask, lacks_expire_time=True):
+            yield sample.text
 
 
 def get_searchable_array(array: pa.Array) -> pa.Array:
@@ -178,7 +217,7 @@ def coalesce_arrays(arrays: Iterable[pa.Array], min_bytes: int) -> Iterator[pa.A
 
 
 def encode_samples(name: str, array: pa.Array, has_time: pa.Array) -> Frame:
-    """Returns `name`, the row indices as uint64, their `has_time` as uint8, and a buffer pair of values."""
+    """Returns `name`, the row indices and weights as uint64, `has_time` as uint8, and a pair for the text."""
     has_no_time = pc.invert(has_time)
     samples: list[Sample] = []
     if may_be_time(array.type):
@@ -188,13 +227,15 @@ def encode_samples(name: str, array: pa.Array, has_time: pa.Array) -> Frame:
         for text in list_nested_values(array, has_no_time):
             # The brackets keep an element from counting as a value of the column itself.
             elements = pc.binary_join_element_wise("[", text, "]", "")
-            samples.append((pa.repeat(rows_without_time[0], len(text)), elements))
+            samples.append(Sample(pa.repeat(rows_without_time[0], len(text)), elements))
     # The importer gets a frame's column names with its first sample, so there is always one.
-    samples.append((pa.array([0], pa.uint64()), pa.array([""])))
-    rows = pa.concat_arrays([rows for rows, _ in samples])
+    samples.append(Sample(pa.array([0], pa.uint64()), pa.array([""])))
+    rows = pa.concat_arrays([sample.rows for sample in samples])
+    weights = [pa.repeat(pa.scalar(sample.weight, pa.uint64()), len(sample.rows)) for sample in samples]
     return [
         name.encode(),
         get_values_buffer(rows),
+        get_values_buffer(pa.concat_arrays(weights)),
         get_values_buffer(has_time.take(rows).cast(pa.uint8())),
-        *encode_text(pa.concat_arrays([text for _, text in samples])),
+        *encode_text(pa.concat_arrays([sample.text for sample in samples])),
     ]

@@ -46,6 +46,7 @@ struct ChunkSize {
 struct UnreadValue {
   std::string_view column;
   std::string_view text;  // It may have the escapes of its format.
+  uint64_t weight = 1;    // It is the number of rows that the value represents, which varies in a sample.
 };
 
 // The spans are valid only during the visit of the row.

@@ -150,7 +150,7 @@ FutureTimeCounter::FutureTimeCounter(std::string_view column) {
   min_number_ = GetMinTimeInUnit(words.back());
 }
 
-void FutureTimeCounter::AddValue(std::string_view text) {
+void FutureTimeCounter::AddValue(std::string_view text, uint64_t weight) {
   constexpr absl::Duration kMaxZoneOffset = absl::Hours(14);
   // Few product codes, telephone numbers or random IDs are Unix times within this distance.
   constexpr absl::Duration kMaxDistanceOfNumbers = absl::Hours(5 * 365 * 24);
@@ -158,12 +158,12 @@ void FutureTimeCounter::AddValue(std::string_view text) {
   constexpr absl::Time kNever = absl::FromUnixSeconds(4'070'908'800);
   const std::optional<double> number = ParseNumber(text);
   if (number && *number <= 0) return;
-  ++value_count_;
+  value_count_ += weight;
   const std::optional<absl::Time> time = ParseApproximateTime(text);
   if (!time || (number && (*number < min_number_ || *number >= max_number_))) return;
-  ++time_count_;
+  time_count_ += weight;
   const absl::Time end = has_time_name_ || !number ? kNever : now_ + kMaxDistanceOfNumbers;
-  if (*time > now_ + kMaxZoneOffset && *time < end) ++future_count_;
+  if (*time > now_ + kMaxZoneOffset && *time < end) future_count_ += weight;
 }
 
 void FutureTimeCounter::MergeFrom(const FutureTimeCounter& other) {

@@ -27,7 +27,8 @@ class FutureTimeCounter {
  public:
   explicit FutureTimeCounter(std::string_view column);
 
-  void AddValue(std::string_view text);
+  // Counts `text` as `weight` values. sample_values.py relies on which values are counted alike.
+  void AddValue(std::string_view text, uint64_t weight);
   void MergeFrom(const FutureTimeCounter& other);
   bool SuggestsExpireTimes() const;
 

@@ -121,27 +121,27 @@ bool UnreadTimeChecker::IsIgnored(std::string_view column) const {
          FindEnclosingName(source_.ignored_columns, column) != nullptr;
 }
 
-void UnreadTimeChecker::CountFutureTime(std::string_view column, std::string_view text) {
+void UnreadTimeChecker::CountFutureTime(std::string_view column, std::string_view text, uint64_t weight) {
   if (!HasDigit(text)) return;
   auto entry = summary_.future_times.find(column);
   if (entry == summary_.future_times.end()) {
     if (summary_.future_times.size() >= kMaxUnreadColumnCount || IsIgnored(column)) return;
     entry = summary_.future_times.try_emplace(std::string(column), column).first;
   }
-  entry->second.AddValue(text);
+  entry->second.AddValue(text, weight);
 }
 
 void UnreadTimeChecker::SummarizeRow(const formats::TableRow& row) {
   summary_.has_column |= row.has_expire_column;
   summary_.has_time |= row.expire_time_ms.has_value();
-  for (const auto& [column, text] : row.unread_values) {
+  for (const auto& [column, text, weight] : row.unread_values) {
     // The keys of another object may be data, such as one user ID per timestamp.
     const bool is_sibling = expire_column_.starts_with(column.substr(0, column.rfind('.') + 1));
     const std::string_view value = formats::StripWhitespace(text);
     if (((is_sibling && ResemblesTimeValue(value)) || IsTimeByNameAndValue(column, value)) &&
         !IsIgnored(column))
       InsertName(row.expire_time_ms ? summary_.columns_with_time : summary_.columns_without_time, column);
-    if (!row.expire_time_ms) CountFutureTime(column, value);
+    if (!row.expire_time_ms) CountFutureTime(column, value, weight);
   }
   // printf's %g and %e round to this notation. Java's exact notation has no plus sign.
   const size_t mantissa_size = row.expire_text.find("e+");

@@ -54,7 +54,7 @@ class UnreadTimeChecker {
   void CheckPartitionColumns();
   void CheckEmbeddedFields(const formats::UnreadValue& value);
   bool IsIgnored(std::string_view column) const;
-  void CountFutureTime(std::string_view column, std::string_view text);
+  void CountFutureTime(std::string_view column, std::string_view text, uint64_t weight);
   void SummarizeRow(const formats::TableRow& row);
   [[noreturn]] void ThrowUnreadExpireTime(std::string_view column, std::string_view remedy = {}) const;
 
