@@ -3,12 +3,15 @@
 import re
 import subprocess
 
+import pytest
+
 import snapknn
 from tests.support.client import wait_until
 from tests.support.cluster import BINARY
 from tests.tools.rows import (
     clear_cluster,
     count_acknowledged_requests,
+    format_json_lines,
     generate_vectors,
     get_error_output,
     run_command,
@@ -43,6 +46,23 @@ def test_late_resume_does_not_undo_a_removal(empty_cluster, client, tmp_path):
     progress_file.write_text(re.sub(r" (\d{13}) ", lambda match: f" {int(match[1]) - 600_000} ", text))
     assert "--resend-unacknowledged" in get_error_output(empty_cluster, *arguments)
     assert "Resuming: 299 rows" in run_command(empty_cluster, *arguments, "--resend-unacknowledged").stdout
+
+
+@pytest.mark.parametrize("uses_glob", [False, True])
+def test_progress_file_in_the_imported_directory_is_no_input(empty_cluster, client, tmp_path, uses_glob):
+    (directory := tmp_path / "items").mkdir()
+    (tmp_path / "link").symlink_to(directory)
+    for name, ids in (("a.jsonl", [0]), ("day2/progress", [1])):
+        (directory / name).parent.mkdir(exist_ok=True)
+        (directory / name).write_bytes(format_json_lines(ids, generate_vectors(1)))
+    # An import leaves these files if it is killed before its first request, or while it replaces the first.
+    cluster_id, token_prefix = client.get_status()["cluster_id"], f"glob{uses_glob}"
+    (directory / "progress").write_text(f"snapknn-progress 4 {cluster_id} 0 {token_prefix} {4 << 20}\n")
+    (directory / "progress.0123abcd.partial").touch()
+    paths = sorted(directory.iterdir()) if uses_glob else [directory]
+    run_command(empty_cluster, "import", "--items", *paths, "--progress-file", tmp_path / "link/progress")
+    assert client.take_snapshot().item_count == 2
+    assert not (directory / "progress").exists()
 
 
 def test_resumed_restore_skips_acknowledged_exclusions(empty_cluster, client, tmp_path):

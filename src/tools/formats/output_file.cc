@@ -6,11 +6,21 @@
 #include <algorithm>
 #include <cstdio>
 #include <random>
+#include <regex>
 
 #include "base/directories.h"
 #include "base/error.h"
 
 namespace snapknn::formats {
+
+bool IsFileOfOutput(const std::filesystem::path& path, const std::filesystem::path& output_path) {
+  static const std::regex kTemporarySuffix("[.][0-9a-f]{8}[.]partial$");
+  std::error_code error;
+  return output_path.has_filename() &&
+         std::regex_replace(path.filename().native(), kTemporarySuffix, "") ==
+             output_path.filename().native() &&
+         equivalent(absolute(path).parent_path(), absolute(output_path).parent_path(), error);
+}
 
 OutputFile::OutputFile(std::filesystem::path path, Mode mode)
     : mode_(mode),

@@ -39,4 +39,7 @@ class OutputFile {
   uint64_t size_ = 0;
 };
 
+// Returns whether `path` is `output_path`, or a temporary file that an OutputFile has left for it.
+bool IsFileOfOutput(const std::filesystem::path& path, const std::filesystem::path& output_path);
+
 }  // namespace snapknn::formats

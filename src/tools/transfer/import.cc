@@ -58,7 +58,9 @@ ImportPlan CheckInput(const ImportOptions& options, const pb::ClusterStatus& clu
   // Each thread holds up to about 50 MB of text and decoded rows.
   constexpr size_t kMaxThreadCount = 16;
   ThreadPool pool(std::min<size_t>(CountUsableCores(), kMaxThreadCount));
-  ImportPlan plan = PlanImport(options.input, options.send.batch_bytes, options.cache_bytes, cluster, pool);
+  ImportInput input = options.input;
+  input.progress_file = options.send.progress_file;
+  ImportPlan plan = PlanImport(input, options.send.batch_bytes, options.cache_bytes, cluster, pool);
   if (plan.superseded_row_count > 0) {
     fmt::print(stderr, "warning: {} rows are skipped because a later row has the same ID\n",
                plan.superseded_row_count);

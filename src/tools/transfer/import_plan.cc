@@ -193,7 +193,7 @@ ImportPlan PlanImport(const ImportInput& input, size_t batch_bytes, size_t cache
   const auto list_sources = [&](RowKind kind, const InputFiles& files) {
     const formats::TableOptions table = SelectTableOptions(input, kind, files);
     if (input.is_restore) return std::vector{CreateBackupSource(kind, files, table, chunk_size)};
-    return ListRowSources(kind, files, table, chunk_size, plan.skipped_files);
+    return ListRowSources(kind, files, table, chunk_size, input.progress_file, plan.skipped_files);
   };
   plan.sources = list_sources(RowKind::kItem, input.items);
   const size_t item_source_count = plan.sources.size();

@@ -20,6 +20,7 @@ struct ImportInput {
   bool requires_expire_column = false;  // The user has named the column, so some item must have it.
   NameSet ignored_columns;
   bool is_restore = false;
+  std::filesystem::path progress_file;  // It is no input, even if a directory or a glob includes it.
 };
 
 // The rows of one chunk. They form one write request, unless they exceed the batch size or the cluster paces

@@ -10,6 +10,7 @@
 #include "tools/formats/csv_table.h"
 #include "tools/formats/file_format.h"
 #include "tools/formats/json_lines.h"
+#include "tools/formats/output_file.h"
 #include "tools/formats/parquet_table.h"
 #include "tools/transfer/backup_copies.h"
 
@@ -51,8 +52,13 @@ bool IsDescriptionFile(const std::filesystem::path& path, const formats::TableOp
 }
 
 PathList ListDataFiles(const PathList& arguments, const formats::TableOptions& options,
-                       PathList& skipped_files) {
-  const PathList paths = ExpandDirectories(arguments);
+                       const std::filesystem::path& progress_file, PathList& skipped_files) {
+  PathList paths = ExpandDirectories(arguments);
+  std::erase_if(paths, [&](const auto& path) { return formats::IsFileOfOutput(path, progress_file); });
+  if (paths.empty() && !arguments.empty()) {
+    throw Error(ErrorCode::kInvalid, "{} has no other file than --progress-file {}", arguments[0].string(),
+                progress_file.string());
+  }
   PathList data_files;
   PathList description_files;
   for (const auto& path : paths)
@@ -95,8 +101,8 @@ RowSource CreateBackupSource(RowKind kind, const InputFiles& files, const format
 
 std::vector<RowSource> ListRowSources(RowKind kind, const InputFiles& files,
                                       const formats::TableOptions& options, formats::ChunkSize chunk_size,
-                                      PathList& skipped_files) {
-  const PathList paths = ListDataFiles(files.vectors, options, skipped_files);
+                                      const std::filesystem::path& progress_file, PathList& skipped_files) {
+  const PathList paths = ListDataFiles(files.vectors, options, progress_file, skipped_files);
   std::vector<FileFormat> file_formats(paths.size());
   std::ranges::transform(paths, file_formats.begin(), formats::DetectFormat);
 
@@ -107,7 +113,7 @@ std::vector<RowSource> ListRowSources(RowKind kind, const InputFiles& files,
       throw Error(ErrorCode::kInvalid, "{} does not apply to {}: a table has its own columns", flag,
                   paths[table - file_formats.begin()].string());
     }
-    const PathList companions = ListDataFiles(arguments, options, skipped_files);
+    const PathList companions = ListDataFiles(arguments, options, progress_file, skipped_files);
     if (companions.size() != paths.size()) {
       throw Error(ErrorCode::kInvalid, "{} names {} files, but --{}s names {}", flag, companions.size(),
                   GetKindName(kind), paths.size());

@@ -52,9 +52,9 @@ RowSource CreateBackupSource(RowKind kind, const InputFiles& files, const format
 
 // Returns the sources in the order of their rows. Throws Error(kInvalid) if a file has an unknown format, or
 // the lists of `files` do not match each other. Appends the files that only describe a data set, such as
-// README.md, to `skipped_files`.
+// README.md, to `skipped_files`. Omits `progress_file`.
 std::vector<RowSource> ListRowSources(RowKind kind, const InputFiles& files,
                                       const formats::TableOptions& options, formats::ChunkSize chunk_size,
-                                      PathList& skipped_files);
+                                      const std::filesystem::path& progress_file, PathList& skipped_files);
 
 }  // namespace snapknn::transfer
