@@ -8,6 +8,11 @@
 #include "rpc/speed_test_service.h"
 
 namespace snapknn::coordinator {
+namespace {
+
+constexpr uint32_t kMaxLossCount = 3;
+
+}  // namespace
 
 Task<std::vector<std::string>> LinkTester::RunPings(const pb::Member& source,
                                                     std::span<const pb::Member> destinations) {
@@ -43,34 +48,49 @@ Task<pb::NodeFault> LinkTester::FindLinkFault(pb::Member process, std::vector<pb
 
 Task<pb::NodeFault> LinkTester::FindPacketLoss(pb::Member process, std::vector<pb::Member> peers,
                                                LossLimits limits) {
-  constexpr uint32_t kMaxLossCount = 3;
   if (peers.size() < kLossTestPeerCount) co_return pb::NodeFault();
-  // The first element counts the pings to `process`, and the second those between the peers.
-  std::array<uint32_t, 2> ping_counts{};
-  std::array<uint32_t, 2> loss_counts{};
-  size_t lossy_link_count = 0;
+  std::vector<pb::LossTestsReply> replies;
   co_await CatchError(RunConcurrently(runtime_, kLossTestPeerCount, [&](size_t peer_index) -> Task<> {
     pb::LossTestsRequest request;
     *request.add_destinations() = rpc::EncodeDestination(rpc::GetDestination(process));
     *request.add_destinations() = rpc::EncodeDestination(rpc::GetDestination(peers[1 - peer_index]));
     request.set_max_ping_count(limits.max_ping_count);
     request.set_max_loss_count(kMaxLossCount);
-    const auto reply = co_await rpc_.Call<pb::LossTestsReply>(rpc::GetDestination(peers[peer_index]),
-                                                              rpc::Method::kRunLossTests, request,
-                                                              {2 * rpc::kLossTestTimeout, stop_});
+    replies.push_back(co_await rpc_.Call<pb::LossTestsReply>(rpc::GetDestination(peers[peer_index]),
+                                                             rpc::Method::kRunLossTests, request,
+                                                             {2 * rpc::kLossTestTimeout, stop_}));
+  }));
+  co_return EvaluateLossTests(replies, limits);
+}
+
+pb::NodeFault LinkTester::EvaluateLossTests(std::span<const pb::LossTestsReply> replies, LossLimits limits) {
+  // The first element counts the pings to the tested process, and the second those between the peers.
+  std::array<uint32_t, 2> ping_counts{};
+  std::array<uint32_t, 2> loss_counts{};
+  size_t lossy_link_count = 0;
+  bool has_healthy_link = false;
+  bool has_max_loss_count = false;
+  for (const pb::LossTestsReply& reply : replies) {
     // Repeated losses of one ping may take all of the test's time, but a single loss may be a cut.
     const pb::LossTestsReply::Test& test = reply.tests().at(0);
-    lossy_link_count += test.loss_count() >= (test.ping_count() < limits.max_ping_count ? 2 : kMaxLossCount);
+    const bool is_complete = test.ping_count() >= limits.max_ping_count;
+    lossy_link_count += test.loss_count() >= (is_complete ? kMaxLossCount : 2);
+    has_healthy_link |= test.loss_count() < (is_complete ? kMaxLossCount : 1);
+    has_max_loss_count |= test.loss_count() >= kMaxLossCount;
     for (int index = 0; index < std::ssize(ping_counts); ++index) {
       ping_counts[index] += reply.tests().at(index).ping_count();
       loss_counts[index] += reply.tests().at(index).loss_count();
     }
-  }));
+  }
+  // Heavy loss often leaves one link without a result: its first lost ping lasts until the timeout, or a
+  // lossy coordinator misses the reply. The other link then decides, if enough pings rule out the peers.
+  if (has_max_loss_count && !has_healthy_link && ping_counts[1] >= limits.max_ping_count)
+    lossy_link_count = kLossTestPeerCount;
   if (lossy_link_count < limits.min_lossy_link_count ||
       loss_counts[0] * ping_counts[1] < kMaxPeerRatio * loss_counts[1] * ping_counts[0])
-    co_return pb::NodeFault();
-  co_return CreateFault(fmt::format("its link loses packets: {} of {} pings, and {} of {} between its peers",
-                                    loss_counts[0], ping_counts[0], loss_counts[1], ping_counts[1]));
+    return pb::NodeFault();
+  return CreateFault(fmt::format("its link loses packets: {} of {} pings, and {} of {} between its peers",
+                                 loss_counts[0], ping_counts[0], loss_counts[1], ping_counts[1]));
 }
 
 Task<std::vector<rpc::NodeId>> LinkTester::FindSmallerSide(const rpc::Topology& topology, FailedLink link) {

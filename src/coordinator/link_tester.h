@@ -31,6 +31,8 @@ class LinkTester {
   // Has kLossTestPeerCount `peers` ping `process` and each other. The result has a cause if `process` loses
   // far more packets than they do. It has none if there are fewer peers.
   Task<pb::NodeFault> FindPacketLoss(pb::Member process, std::vector<pb::Member> peers, LossLimits limits);
+  // Returns the result of FindPacketLoss for the `replies` of the peers that have answered.
+  static pb::NodeFault EvaluateLossTests(std::span<const pb::LossTestsReply> replies, LossLimits limits);
 
   // Has both ends of `link` ping every live node. Each end then names one side of the partition, and the
   // result is the smaller side. It is empty unless both ends confirm that the link is cut.
