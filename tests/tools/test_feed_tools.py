@@ -67,6 +67,19 @@ def test_large_lookup_keeps_the_order_of_its_users(source):
     assert [int(user["user_id"]) for user in users if user["scores"]] == USER_IDS
 
 
+def test_lookup_above_the_limits_of_one_request(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1, k=256)
+    arrays = {"users": generate_vectors(4200, 1), "items": generate_vectors(256)}
+    flags = [f"--{name}={save_array(tmp_path / f'{name}.npy', values)}" for name, values in arrays.items()]
+    run_command(cluster, "import", *flags, "--wait")
+    for user_count, count in ((6000, 256), (10_001, 1)):
+        flags = [] if count == cluster.k else ["--count", count]
+        users = run_json_command(cluster, "lookup", *range(user_count), *flags)["users"]
+        assert [int(user["user_id"]) for user in users] == list(range(user_count))
+        assert [len(user["item_ids"] or []) for user in users] == [count] * 4200 + [0] * (user_count - 4200)
+        assert list(map(int, users[4199]["item_ids"])) == get_list(cluster, 4199)[:count]
+
+
 def test_search_by_each_subject_and_page(source):
     def search_items(*arguments):
         return [int(item_id) for item_id in run_json_command(source, "search", *arguments)["item_ids"]]

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "base/bytes.h"
+#include "protocol/cluster_config.h"
 #include "tools/client/channel.h"
 
 namespace snapknn::client {
@@ -108,6 +109,38 @@ pb::SnapshotRecord WaitForRecord(ClientChannel& channel, const Command& command)
   }
 }
 
+NeighborLists RequestLists(ClientChannel& channel, std::span<const uint64_t> user_ids,
+                           std::optional<uint64_t> snapshot, uint32_t count) {
+  Command command("KNN.GET");
+  if (snapshot) command.AddArguments("SNAPSHOT", *snapshot);
+  if (count > 0) command.AddArguments("COUNT", count);
+  command.AddArguments("WITHSCORES", "USERS");
+  for (const uint64_t user_id : user_ids) command.AddArguments(user_id);
+
+  RespReply reply = channel.RunCommand(command.GetArguments());
+  NeighborLists result{.snapshot = ConvertInteger<uint64_t>(reply.GetElements(2)[0])};
+  for (RespReply& entry : reply.elements[1].GetElements(user_ids.size())) {
+    result.lists.push_back(ConvertEntry(entry));
+  }
+  return result;
+}
+
+NeighborLists RequestListsInBatches(ClientChannel& channel, std::span<const uint64_t> user_ids,
+                                    std::optional<uint64_t> snapshot, uint32_t count) {
+  const size_t max_list_bytes =
+      (count > 0 ? std::min(count, kMaxK) : kMaxK) * (sizeof(uint64_t) + sizeof(double));
+  const size_t batch_size = std::min(kMaxLookupUsers, kMaxLookupReplyBytes / max_list_bytes);
+  const auto get_batch = [&](size_t start) {
+    return user_ids.subspan(start, std::min(batch_size, user_ids.size() - start));
+  };
+  NeighborLists result = RequestLists(channel, get_batch(0), snapshot, count);
+  for (size_t start = batch_size; start < user_ids.size(); start += batch_size) {
+    NeighborLists batch = RequestLists(channel, get_batch(start), result.snapshot, count);
+    std::ranges::move(batch.lists, std::back_inserter(result.lists));
+  }
+  return result;
+}
+
 }  // namespace
 
 std::string CreateToken() {
@@ -166,18 +199,16 @@ RequestLimits Client::GetRequestLimits() {
 
 NeighborLists Client::GetLists(std::span<const uint64_t> user_ids, std::optional<uint64_t> snapshot,
                                uint32_t count) {
-  Command command("KNN.GET");
-  if (snapshot) command.AddArguments("SNAPSHOT", *snapshot);
-  if (count > 0) command.AddArguments("COUNT", count);
-  command.AddArguments("WITHSCORES", "USERS");
-  for (const uint64_t user_id : user_ids) command.AddArguments(user_id);
-
-  RespReply reply = channel_->RunCommand(command.GetArguments());
-  NeighborLists result{.snapshot = ConvertInteger<uint64_t>(reply.GetElements(2)[0])};
-  for (RespReply& entry : reply.elements[1].GetElements(user_ids.size())) {
-    result.lists.push_back(ConvertEntry(entry));
+  const auto deadline = std::chrono::steady_clock::now() + channel_->GetOptions().retry_timeout;
+  while (true) {
+    try {
+      return RequestListsInBatches(*channel_, user_ids, snapshot, count);
+    } catch (const Error& error) {
+      // Newer snapshots have replaced the one that the first batch chose.
+      if (error.GetCode() != ErrorCode::kGone || snapshot || std::chrono::steady_clock::now() >= deadline)
+        throw;
+    }
   }
-  return result;
 }
 
 SearchResult Client::SearchItems(const SearchQuery& query) {

@@ -81,7 +81,8 @@ class Client {
   // second.
   RequestLimits GetRequestLimits();
 
-  // Reads `snapshot`, or by default the newest one. A `count` of 0 means k.
+  // Reads `snapshot`, or by default the newest one. A `count` of 0 means k. Splits `user_ids` into requests
+  // within the limits of a lookup, which all read the same snapshot.
   NeighborLists GetLists(std::span<const uint64_t> user_ids, std::optional<uint64_t> snapshot = std::nullopt,
                          uint32_t count = 0);
 

@@ -1,5 +1,6 @@
 #include "tools/client/client.h"
 
+#include <fmt/ranges.h>
 #include <gmock/gmock.h>
 
 #include <boost/asio/co_spawn.hpp>
@@ -273,6 +274,26 @@ TEST(ClientTest, DoesNotCompleteAResentWriteAfterItsTokenMayHaveExpired) {
   EXPECT_THROW(Client({.endpoints = {server.GetEndpoint()}, .resend_deadline = deadline}).SendWrite(request),
                Error);
   EXPECT_EQ(server.GetCommands().size(), 0);
+}
+
+TEST(ClientTest, SplitLookupReadsOneSnapshot) {
+  const auto format_reply = [](int snapshot, size_t user_count) {
+    return fmt::format("*2\r\n:{}\r\n*{}\r\n{}", snapshot, user_count,
+                       fmt::join(std::vector<std::string>(user_count, "$-1\r\n"), ""));
+  };
+  const std::vector<uint64_t> user_ids(4097);
+  ScriptedServer server(
+      {format_reply(3, 4096), "-GONE 3\r\n", format_reply(5, 4096), format_reply(5, 1), "-GONE 5\r\n"});
+  Client client({.endpoints = {server.GetEndpoint()}});
+  const NeighborLists result = client.GetLists(user_ids);
+  EXPECT_EQ(result.snapshot, 5);
+  EXPECT_EQ(result.lists.size(), user_ids.size());
+  EXPECT_THROW(client.GetLists(user_ids, 5), Error);
+  const std::vector<Arguments> commands = server.GetCommands();
+  ASSERT_EQ(commands.size(), 5);
+  EXPECT_THAT(commands[1], ElementsAre("KNN.GET", "SNAPSHOT", "3", "WITHSCORES", "USERS", "0"));
+  EXPECT_EQ(commands[2][1], "WITHSCORES");
+  EXPECT_THAT(commands[3], ElementsAre("KNN.GET", "SNAPSHOT", "5", "WITHSCORES", "USERS", "0"));
 }
 
 TEST(ClientTest, ConvertsListsAndRecords) {
