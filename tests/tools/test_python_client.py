@@ -119,3 +119,12 @@ def test_client_recognizes_the_reply_for_an_unpublished_position(client):
         snapknn.UnavailableError, match=f"the timeout has passed: .*position {position} is not published"
     ):
         client.wait_until_visible(position, timeout=10)
+
+
+@pytest.mark.parametrize("call", [("get_status",), ("get_item", 0), ("get_user_vector", 0)], ids=str)
+def test_snapshot_of_an_inspection_counts_as_seen(empty_cluster, client, call):
+    load_rows(client)
+    snapshot = empty_cluster.connect().take_snapshot()["snapshot"]
+    assert client.min_snapshot < snapshot
+    getattr(client, call[0])(*call[1:])
+    assert client.min_snapshot == snapshot

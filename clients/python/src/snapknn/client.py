@@ -396,20 +396,20 @@ class Client:
     # Inspection. It may be ahead of the newest snapshot, and behind the newest write.
 
     def get_item(self, item_id: Id) -> StoredItem | None:
-        reply = self._run_command("KNN.ITEM", self._id_format.convert_to_unsigned(item_id, "item_id"))
-        if reply is None:
+        record = self._inspect_row("KNN.ITEM", self._id_format.convert_to_unsigned(item_id, "item_id"))
+        if record is None:
             return None
-        record = results.parse_record(reply)
         time_ms = record["expire_time_ms"]
         return StoredItem(np.frombuffer(record["vector"], "<f4"), None if time_ms is None else int(time_ms))
 
     def get_user_vector(self, user_id: Id) -> vectors.Vectors | None:
-        reply = self._run_command("KNN.USER", self._id_format.convert_to_unsigned(user_id, "user_id"))
-        return None if reply is None else np.frombuffer(results.parse_record(reply)["vector"], "<f4")
+        record = self._inspect_row("KNN.USER", self._id_format.convert_to_unsigned(user_id, "user_id"))
+        return None if record is None else np.frombuffer(record["vector"], "<f4")
 
     def get_status(self) -> dict[str, Any]:
         """Returns what `snapknn status --json` prints."""
         status: dict[str, Any] = json.loads(self._run_command("KNN.STATUS"))
+        self._observe_snapshot(int(status["snapshot"]["snapshot"]))
         return status
 
     @property
@@ -507,6 +507,13 @@ class Client:
         if snapshot is None:
             self._requires_newest = False
         return reply
+
+    def _inspect_row(self, command_name: str, row_id: int) -> dict[str, Any] | None:
+        if (reply := self._run_command(command_name, row_id)) is None:
+            return None
+        record = results.parse_record(reply)
+        self._observe_snapshot(int(record["snapshot"]))
+        return record
 
     def _parse_record(self, reply: list[Any]) -> SnapshotRecord:
         record = results.parse_snapshot_record(reply)
