@@ -20,8 +20,9 @@ void SetSocketBufferBytes(uint64_t byte_count) { socket_buffer_bytes = byte_coun
 
 uint64_t ReadUsedMemoryBytes() { return ReadResidentBytes() + socket_buffer_bytes; }
 
-bool IsMemoryNearLimit() {
-  return memory_limit_bytes > 0 && ReadUsedMemoryBytes() > memory_limit_bytes / 100 * kMaxUsedPercentage;
+bool IsMemoryNearLimit(uint64_t added_bytes) {
+  return memory_limit_bytes > 0 &&
+         ReadUsedMemoryBytes() + added_bytes > memory_limit_bytes / 100 * kMaxUsedPercentage;
 }
 
 Error CreateMemoryPressureError() {

@@ -16,8 +16,8 @@ void SetSocketBufferBytes(uint64_t byte_count);
 uint64_t ReadUsedMemoryBytes();
 
 // This holds only if the row cache spills more slowly than the process allocates, or has no rows left to
-// spill.
-bool IsMemoryNearLimit();
+// spill. `added_bytes` count as used.
+bool IsMemoryNearLimit(uint64_t added_bytes = 0);
 // Returns the Error(kBusy) for a large request that arrives then.
 Error CreateMemoryPressureError();
 

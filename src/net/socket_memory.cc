@@ -18,11 +18,18 @@ void FreezeReceiveBuffer(TcpSocket& socket) {
   if (!socket.get_option(size, ignored)) std::ignore = socket.set_option(size, ignored);
 }
 
-size_t ReadKernelBufferBytes(TcpSocket& socket) {
+KernelBufferBytes ReadKernelBufferBytes(TcpSocket& socket) {
   std::array<uint32_t, SK_MEMINFO_VARS> values{};
   socklen_t size = sizeof(values);
   getsockopt(socket.native_handle(), SOL_SOCKET, SO_MEMINFO, values.data(), &size);
-  return size_t{values[SK_MEMINFO_RMEM_ALLOC]} + values[SK_MEMINFO_WMEM_QUEUED];
+  return {values[SK_MEMINFO_RMEM_ALLOC], values[SK_MEMINFO_WMEM_QUEUED]};
+}
+
+size_t PredictUnreadBytes(TcpSocket& socket, size_t byte_count) {
+  boost::system::error_code ignored;
+  TcpSocket::receive_buffer_size size;
+  std::ignore = socket.get_option(size, ignored);
+  return std::min<size_t>(byte_count, size.value());
 }
 
 void DiscardBuffersOnClose(TcpSocket& socket) {

@@ -1,4 +1,4 @@
-// A Runtime for unit tests. It has no threads, and its clock advances only to the next timer.
+// A Runtime for unit tests. It has no threads, and its clock advances only when a test runs it.
 #pragma once
 
 #include <boost/asio/io_context.hpp>
@@ -11,11 +11,17 @@ namespace snapknn::node {
 class ManualRuntime : public Runtime {
  public:
   // Runs handlers and timers until none remains.
-  void RunUntilIdle() {
+  void RunUntilIdle() { RunTimersUntil(Duration::max()); }
+  void AdvanceTime(Duration duration) {
+    const Duration end_time = time_ + duration;
+    RunTimersUntil(end_time);
+    time_ = end_time;
+  }
+  void RunTimersUntil(Duration end_time) {
     while (true) {
       context_.restart();
       context_.poll();
-      if (timers_.empty()) return;
+      if (timers_.empty() || timers_.begin()->first.first > end_time) return;
       const auto timer = timers_.extract(timers_.begin());
       time_ = timer.key().first;
       timer.mapped()();

@@ -23,6 +23,8 @@ size_t EstimateStateBytes(ConnectionSlot::Protocol protocol, bool uses_tls) {
   return uses_tls ? 96 << 10 : 20 << 10;
 }
 
+}  // namespace
+
 // Memory that connections have held for some seconds is also part of the required memory, and then counts
 // twice.
 bool HasSpareMemory(const FrontEnd& front_end, size_t byte_count) {
@@ -32,8 +34,6 @@ bool HasSpareMemory(const FrontEnd& front_end, size_t byte_count) {
                              connections.kernel_bytes + connections.read_ahead_bytes + byte_count;
   return total_bytes <= kMaxRequiredShare * usage.memory_limit_bytes && !IsMemoryNearLimit();
 }
-
-}  // namespace
 
 ConnectionSlot::ConnectionSlot(FrontEnd& front_end, Protocol protocol,
                                std::function<net::TcpSocket&()> get_socket,
@@ -110,6 +110,7 @@ void ConnectionSlot::RecordClose() {
   if (queue_ != nullptr) LeaveQueue();
   if (!IsExcess()) --front_end_.connection_count;
   connections_.kernel_bytes -= kernel_bytes_;
+  connections_.draining_bytes -= draining_bytes_;
   SetSocketBufferBytes(connections_.kernel_bytes);
   wait_stop_.request_stop();
 }
@@ -144,7 +145,10 @@ Task<pb::SnapshotRecord> ConnectionSlot::WaitWhileConnected(
 }
 
 void ConnectionSlot::InspectSocket(Duration now) {
-  const size_t byte_count = net::ReadKernelBufferBytes(get_socket_());
+  const net::KernelBufferBytes buffers = net::ReadKernelBufferBytes(get_socket_());
+  const size_t byte_count = buffers.GetTotal();
+  const size_t draining_bytes = is_reading_ && queue_ == nullptr ? buffers.input_bytes : 0;
+  connections_.draining_bytes += draining_bytes - std::exchange(draining_bytes_, draining_bytes);
   connections_.kernel_bytes += byte_count - std::exchange(kernel_bytes_, byte_count);
   // A connection that the node reads promptly buffers little, and keeps the throughput of a growing window.
   if (connections_.kernel_bytes > front_end_.max_buffered_bytes / 4 && byte_count >= kMinFrozenBufferBytes)
@@ -172,15 +176,18 @@ void ConnectionSlot::InspectConnections(FrontEnd& front_end) {
   }
   SetSocketBufferBytes(connections.kernel_bytes);
   const auto exceeds_share = [&] {
-    return connections.kernel_bytes > front_end.max_buffered_bytes && !HasSpareMemory(front_end, 0);
+    const size_t upload_bytes = front_end.admission_queue.kernel_bytes +
+                                std::min(connections.draining_bytes, front_end.GetMaxRequestBytes());
+    return connections.kernel_bytes > front_end.max_buffered_bytes + upload_bytes &&
+           !HasSpareMemory(front_end, 0);
   };
   if (!exceeds_share()) return;
   const size_t fair_share_bytes = front_end.max_buffered_bytes / open_slots.size();
   std::ranges::sort(slots, std::greater(), [](const ConnectionSlot* slot) {
-    return std::pair(slot->queue_ != nullptr, slot->kernel_bytes_);
+    return std::pair(slot->queue_ != nullptr, slot->GetStalledKernelBytes());
   });
   for (ConnectionSlot* slot : slots) {
-    if (slot->kernel_bytes_ <= fair_share_bytes) continue;
+    if (slot->GetStalledKernelBytes() <= fair_share_bytes) continue;
     slot->EvictConnection();
     if (!exceeds_share()) break;
   }

@@ -9,6 +9,9 @@
 
 namespace snapknn::server {
 
+// Returns whether the connections may take `byte_count` further bytes beyond their shares.
+bool HasSpareMemory(const FrontEnd& front_end, size_t byte_count);
+
 // One connection's entry in FrontEnd::connections.
 class ConnectionSlot {
  public:
@@ -32,6 +35,9 @@ class ConnectionSlot {
   // The memory stays counted until the destructor, since running commands may keep the connection's state.
   void RecordClose();
 
+  // While the node reads a connection, its unread input is no reason to reset it.
+  void SetReading(bool is_reading) { is_reading_ = is_reading; }
+
   void SetReadAheadBytes(size_t byte_count);
   bool CanReadAhead() const;
 
@@ -50,6 +56,7 @@ class ConnectionSlot {
   void LeaveQueue();
   void SetStateBytes(size_t byte_count);
   void InspectSocket(Duration now);
+  size_t GetStalledKernelBytes() const { return kernel_bytes_ - draining_bytes_; }
   void EvictConnection();
 
   FrontEnd& front_end_;
@@ -64,6 +71,8 @@ class ConnectionSlot {
   size_t queued_bytes_ = 0;
   size_t state_bytes_ = 0;
   size_t kernel_bytes_ = 0;
+  size_t draining_bytes_ = 0;
+  bool is_reading_ = false;
   size_t read_ahead_bytes_ = 0;
   std::optional<Duration> wait_start_time_;
   std::stop_source wait_stop_;

@@ -36,6 +36,7 @@ struct TrafficCounters {
       {"CONFLICT", 0}, {"NOAUTH", 0}, {"WRONGPASS", 0}, {"NOPERM", 0},   {"ERR", 0}};
 };
 
+class BufferCharge;
 class ConnectionSlot;
 
 // Connections that newer ones may displace, the oldest first.
@@ -52,8 +53,25 @@ struct ClientConnections {
   ConnectionQueue excess_http;
   size_t state_bytes = 0;  // Excess connections are counted apart.
   size_t kernel_bytes = 0;
+  size_t draining_bytes = 0;  // The part of kernel_bytes that the node is about to read.
   size_t read_ahead_bytes = 0;
   Runtime::TimerId inspection_timer = 0;
+};
+
+// The large requests that have lacked buffer space. Only BufferCharge changes this state.
+struct AdmissionQueue {
+  // Call this when another request becomes the oldest.
+  void StartGeneration() {
+    ++generation;
+    overtaking_bytes = 0;
+  }
+
+  std::map<uint64_t, BufferCharge*> charges;  // By sequence number, so the oldest is first.
+  uint64_t last_sequence_number = 0;
+  uint64_t generation = 1;
+  size_t overtaking_bytes = 0;  // The charges of the connections that have overtaken the oldest request.
+  size_t kernel_bytes = 0;      // An upper bound on the unread input of these requests.
+  std::optional<Runtime::TimerId> timer;
 };
 
 struct FrontEnd {
@@ -81,6 +99,8 @@ struct FrontEnd {
   // A RESP connection closes after this time if it has not authenticated, or its request or reply has
   // stalled.
   Duration stall_timeout = 60s;
+  // A large request gets BUSY after it has waited this long for buffer space.
+  Duration admission_timeout = 5s;
   // The Unix times in seconds at which the node's certificates expire, by file name.
   std::map<std::string, int64_t> certificate_expiry_times;
 
@@ -89,6 +109,7 @@ struct FrontEnd {
   uint64_t last_connection_id = 0;
   size_t buffered_byte_count = 0;  // The sum of every BufferCharge.
   size_t running_user_count = 0;   // The users of the running lookups of all RESP connections.
+  AdmissionQueue admission_queue;
   RequestScheduler scheduler{runtime};
   TrafficCounters counters;
   ArrivalClock arrival_clock{runtime};

@@ -72,12 +72,21 @@ Task<> RunBySize(HttpCall& call, size_t byte_count, std::function<void()> job) {
 
 // Charges the call for a reply with up to `value_count` IDs and scores, both packed and as text, and for
 // `state_bytes`.
-void ReserveReply(HttpCall& call, size_t value_count, size_t state_bytes = 0) {
+Task<> ReserveReply(HttpCall& call, size_t value_count, size_t state_bytes = 0) {
   const size_t byte_count = value_count * sizeof(uint64_t) + EstimateJsonBytes(value_count);
-  if (const auto shortage =
-          call.charge.FindShortage(GetMessageBytes(byte_count, state_bytes), byte_count + state_bytes))
-    throw Error(*shortage);
-  call.charge.AddByteCount(byte_count + state_bytes);
+  const size_t message_bytes = GetMessageBytes(byte_count, state_bytes);
+  const size_t added_bytes = byte_count + state_bytes;
+  BufferCharge& charge = call.charge;
+  if (const auto pressure = FindMemoryPressure(message_bytes)) throw Error(*pressure);
+  if (!charge.NeedsAdmission(message_bytes, /*is_write=*/false)) {
+    if (!charge.HasRoom(message_bytes, added_bytes)) throw charge.CreateShortageError();
+  } else if (!charge.TryAdmitRequest(added_bytes)) {
+    const auto refusal =
+        co_await AwaitAdmission(call.front_end.runtime, charge, added_bytes, /*kernel_bytes=*/0);
+    if (refusal) throw Error(*refusal);
+  }
+  charge.AddByteCount(added_bytes);
+  charge.FinishRequest();
 }
 
 // The header needs the length of the text, so each part is formatted twice.
@@ -102,7 +111,7 @@ Task<HttpReply> LookUpUsers(HttpCall call) {
                      [&] { request = ParseJsonLookup(std::move(call.argument), config); });
   request.RaiseMinSnapshot(call.status_snapshot);
   const size_t value_count = request.EstimateReplyBytes(config.k) / sizeof(uint64_t);
-  ReserveReply(call, value_count, EstimateLookupStateBytes(request));
+  co_await ReserveReply(call, value_count, EstimateLookupStateBytes(request));
   const Duration start_time = front_end.runtime.GetMonotonicTime();
   auto reply = co_await AwaitCallback<node::LookupReply>(
       front_end.runtime, [&](auto callback) { front_end.service.StartLookup(request, std::move(callback)); });
@@ -123,7 +132,7 @@ Task<HttpReply> SearchItems(HttpCall call) {
   co_await RunBySize(call, call.argument.size(),
                      [&] { request = ParseJsonSearch(std::move(call.argument), config); });
   request.RaiseMinSnapshot(call.status_snapshot);
-  ReserveReply(call, 2 * request.GetCount(config.k));
+  co_await ReserveReply(call, 2 * request.GetCount(config.k));
   const bool with_scores = request.with_scores;
   const auto reply = co_await AwaitCallback<node::LookupReply>(front_end.runtime, [&](auto callback) {
     front_end.service.StartSearch(std::move(request), std::move(callback));
@@ -139,6 +148,7 @@ Task<HttpReply> WriteChanges(HttpCall call) {
     request = ParseJsonWrite(std::move(call.argument), front_end.service.GetConfig());
   });
   call.charge.SetByteCount(GetPayloadBytes(request));
+  call.charge.FinishRequest();
   const auto position = co_await AwaitCallback<uint64_t>(front_end.runtime, [&](auto callback) {
     front_end.service.StartWrite(std::move(request), std::move(callback), call.origin);
   });
@@ -159,7 +169,7 @@ Task<HttpReply> GetChanges(HttpCall call) {
   const uint32_t shard = ParseNumber("the shard", call.argument.substr(slash + 1), 0, UINT32_MAX);
   const std::string user_ids = co_await call.front_end.service.GetChanges(snapshot, shard);
   const size_t user_count = user_ids.size() / sizeof(uint64_t);
-  ReserveReply(call, user_count);
+  co_await ReserveReply(call, user_count);
   HttpReply result;
   co_await RunBySize(call, EstimateJsonBytes(user_count),
                      [&] { result.body = FormatJsonChanges(snapshot, user_ids); });
@@ -297,6 +307,13 @@ HttpReply CreateErrorReply(const Error& error) {
   if (error.GetCode() == ErrorCode::kConflict)
     body["error"].as_object()["stored_offset"] = std::strtoull(error.what(), nullptr, 10);
   return {.status = GetHttpStatus(error.GetCode()), .body = json::serialize(body), .error_code = code};
+}
+
+Task<std::optional<Error>> AwaitAdmission(Runtime& runtime, BufferCharge& charge, size_t added_bytes,
+                                          size_t kernel_bytes) {
+  return AwaitCallback<std::optional<Error>>(runtime, [&charge, added_bytes, kernel_bytes](auto callback) {
+    charge.WaitForAdmission(added_bytes, kernel_bytes, std::move(callback));
+  });
 }
 
 const HttpRoute* FindHttpRoute(std::string_view path) {

@@ -47,6 +47,10 @@ struct HttpRoute {
 HttpReply CreateErrorReply(unsigned status, std::string_view code, std::string_view message);
 HttpReply CreateErrorReply(const Error& error);
 
+// Awaits BufferCharge::WaitForAdmission, and returns its refusal.
+Task<std::optional<Error>> AwaitAdmission(Runtime& runtime, BufferCharge& charge, size_t added_bytes,
+                                          size_t kernel_bytes);
+
 // Returns null for an unknown path. Each path has one method.
 const HttpRoute* FindHttpRoute(std::string_view path);
 

@@ -49,9 +49,9 @@ std::string FormatHeader(const HttpReply& reply, bool keeps_alive, unsigned requ
 
 // Returns a refusal if the body is too large, for any node or for this node's free memory.
 template <typename Stream>
-Task<std::optional<HttpReply>> ReadBody(const FrontEnd& front_end, Stream& stream, beast::flat_buffer& buffer,
-                                        RequestParser& parser, BufferCharge& charge,
-                                        ArrivalTracker& arrival) {
+Task<std::optional<HttpReply>> ReadBody(const FrontEnd& front_end, ConnectionSlot& connection, Stream& stream,
+                                        beast::flat_buffer& buffer, RequestParser& parser,
+                                        BufferCharge& charge, ArrivalTracker& arrival, bool is_write) {
   auto& request = parser.get();
   const uint64_t declared_bytes = parser.content_length().value_or(0);
   const uint64_t max_bytes = request.method() == http::verb::post ? front_end.GetMaxRequestBytes() : 0;
@@ -67,16 +67,36 @@ Task<std::optional<HttpReply>> ReadBody(const FrontEnd& front_end, Stream& strea
   // Short fields take many times their text, and the request may now wait for a long time.
   request.clear();
   parser.body_limit(max_bytes);
-  request.body().reserve(declared_bytes);
+  net::TcpSocket& socket = beast::get_lowest_layer(stream).socket();
   // Beast sizes each read by the buffer's capacity, which is 512 bytes at first.
-  if (declared_bytes > kSmallRequestBytes || parser.chunked()) buffer.reserve(kSmallRequestBytes);
-  while (!parser.is_done()) {
-    if (parser.chunked()) ReserveAdditionalBytes(request.body(), buffer.max_size());
-    arrival.RecordDrain(front_end.runtime.GetMonotonicTime(), /*has_partial_request=*/true);
+  const size_t read_bytes = declared_bytes > kSmallRequestBytes || parser.chunked() ? kSmallRequestBytes : 0;
+  bool has_delayed_input = false;
+  while (declared_bytes > 0 || parser.chunked()) {
+    const size_t body_bytes = request.body().size();
+    const size_t message_bytes = std::max(body_bytes, buffer.size());
+    const size_t missing_bytes = declared_bytes - std::min(declared_bytes, body_bytes);
+    const size_t added_bytes =
+        kBodyChargeFactor * missing_bytes + read_bytes - std::min(read_bytes, buffer.capacity());
+    charge.SetByteCount(kBodyChargeFactor * body_bytes + buffer.capacity());
+    if (const auto pressure = FindMemoryPressure(message_bytes)) co_return CreateErrorReply(*pressure);
+    if (!charge.NeedsAdmission(std::max(message_bytes, declared_bytes), is_write)) {
+      if (!charge.HasRoom(message_bytes)) co_return CreateErrorReply(charge.CreateShortageError());
+    } else if (!charge.TryAdmitRequest(added_bytes)) {
+      const size_t kernel_bytes =
+          net::PredictUnreadBytes(socket, parser.chunked() ? max_bytes : missing_bytes);
+      connection.SetReading(false);
+      if (const auto refusal = co_await AwaitAdmission(front_end.runtime, charge, added_bytes, kernel_bytes))
+        co_return CreateErrorReply(*refusal);
+      connection.SetReading(true);
+      has_delayed_input = true;
+    }
+    if (parser.is_done()) break;
+    buffer.reserve(read_bytes);
+    ReserveAdditionalBytes(request.body(), parser.chunked() ? buffer.max_size() : missing_bytes);
+    has_delayed_input = has_delayed_input && net::CountUnreadBytes(socket) + buffer.size() > 0;
+    if (!has_delayed_input)
+      arrival.RecordDrain(front_end.runtime.GetMonotonicTime(), /*has_partial_request=*/true);
     arrival.RecordInput(co_await http::async_read_some(stream, buffer, parser, use_awaitable));
-    charge.SetByteCount(kBodyChargeFactor * request.body().size() + buffer.capacity());
-    if (const auto shortage = charge.FindShortage(std::max(request.body().size(), buffer.size())))
-      co_return CreateErrorReply(*shortage);
   }
   if (buffer.capacity() >= kSmallRequestBytes) buffer.shrink_to_fit();
   co_return std::nullopt;
@@ -88,6 +108,7 @@ Task<HttpReply> AnswerRequest(FrontEnd& front_end, HttpClientInfo client, Stream
                               beast::flat_buffer& buffer, RequestParser& parser, BufferCharge& charge,
                               ConnectionState& state) {
   parser.body_limit(UINT64_MAX);
+  client.connection.SetReading(true);
   state.arrival.RecordInput(co_await http::async_read_header(stream, buffer, parser, use_awaitable));
   auto& request = parser.get();
   const std::string target(request.target());
@@ -95,7 +116,10 @@ Task<HttpReply> AnswerRequest(FrontEnd& front_end, HttpClientInfo client, Stream
   std::string query = target.substr(std::min(path.size() + 1, target.size()));
   const HttpRoute* route = FindHttpRoute(path);
   std::optional<HttpReply> refusal = CheckHttpHeader(front_end.credentials, client, request, route);
-  if (!refusal) refusal = co_await ReadBody(front_end, stream, buffer, parser, charge, state.arrival);
+  if (!refusal)
+    refusal = co_await ReadBody(front_end, client.connection, stream, buffer, parser, charge, state.arrival,
+                                route->role == Role::kWrite);
+  client.connection.SetReading(false);
   if (refusal) {
     request.clear();
     std::string().swap(request.body());
@@ -146,8 +170,10 @@ Task<> ServeRequests(FrontEnd& front_end, HttpClientInfo client, Stream& stream)
     try {
       reply = co_await AnswerRequest(front_end, client, stream, buffer, parser, charge, state);
     } catch (const boost::system::system_error& failure) {
+      client.connection.SetReading(false);
       reply = DescribeParseFailure(front_end, failure);
     }
+    charge.FinishRequest();
     if (reply.parts.part_count == 0) charge.SetByteCount(reply.body.size());
     if (!reply.error_code.empty()) front_end.counters.CountError(reply.error_code);
     keeps_alive = parser.is_done() && parser.keep_alive() && !client.connection.IsExcess();
@@ -174,6 +200,7 @@ Task<> ServeRequests(FrontEnd& front_end, HttpClientInfo client, Stream& stream)
   // Closing with unread input would reset the connection and lose the reply.
   tcp.socket().shutdown(net::TcpSocket::shutdown_send);
   tcp.expires_after(2s);
+  client.connection.SetReading(true);
   static std::array<char, kSmallRequestBytes> discarded_input;
   while (true) co_await tcp.async_read_some(boost::asio::buffer(discarded_input), use_awaitable);
 }

@@ -37,10 +37,9 @@ std::string EncodeOffsets(const std::vector<node::SourceOffset>& offsets) {
 
 template <typename Call, typename Write>
 void RespConnection::RunCall(Kind kind, size_t byte_count, Call call, Write write) {
-  StartInOrder(kind, [this, byte_count, call, write] {
-    const std::optional<uint64_t> number = ReserveReply(byte_count);
-    if (!number) return;
-    SpawnTask(front_end_.runtime, [self = GetSelf(), number = *number, call, write]() -> Task<> {
+  if (byte_count > 0) byte_count = std::max(byte_count, std::exchange(refused_reply_bytes_, 0));
+  StartWithReply(kind, {.reply_bytes = byte_count}, [this, call, write](uint64_t number) {
+    SpawnTask(front_end_.runtime, [self = GetSelf(), number, call, write]() -> Task<> {
       auto result = co_await CatchError(call(self->front_end_.service));
       self->CompleteReply(number, [&](RespWriter& writer) {
         result.IsOk() ? write(writer, result.GetValue()) : writer.WriteError(result.GetError());
@@ -61,18 +60,17 @@ void RespConnection::RunGet(Arguments arguments) {
   // The connection's earlier replies may free the memory that this one needs.
   const bool has_room = charge_.HasRoom(GetMessageBytes(reply_bytes, state_bytes), reply_bytes + state_bytes);
   const Kind kind = runs_alone || !has_room ? Kind::kExclusive : static_cast<Kind>(request.mode);
-  StartInOrder(kind, [this, reply_bytes, state_bytes, format, request = std::move(request)]() mutable {
+  const size_t id_bytes = request.user_ids.size() * sizeof(uint64_t);
+  const CommandSize size{id_bytes, reply_bytes, state_bytes - id_bytes};
+  StartWithReply(kind, size, [this, format, request = std::move(request)](uint64_t number) mutable {
     request.RaiseMinSnapshot(status_snapshot_);
-    const std::optional<uint64_t> number = ReserveReply(reply_bytes, state_bytes);
-    if (!number) return;
     replies_.back().format = format;
     replies_.back().receive_time = *request.receive_time;
     replies_.back().user_count = request.user_ids.size();
     front_end_.running_user_count += request.user_ids.size();
     ++running_lookup_count_;
-    front_end_.service.StartLookup(request, [this, number = *number](Result<node::LookupReply> result) {
-      CompleteLookup(number, result);
-    });
+    front_end_.service.StartLookup(
+        request, [this, number](Result<node::LookupReply> result) { CompleteLookup(number, result); });
   });
 }
 
@@ -103,13 +101,12 @@ void RespConnection::CompleteLookup(uint64_t number, Result<node::LookupReply>& 
 void RespConnection::RunSearch(Arguments arguments) {
   LookupFormat format;
   node::SearchRequest request = ParseSearch(arguments, format);
-  StartInOrder(Kind::kSearch, [this, format, request = std::move(request)]() mutable {
+  const size_t result_bytes = request.GetCount(front_end_.service.GetConfig().k) * sizeof(Neighbor);
+  const CommandSize size{request.vector.size() + request.excluded_ids.size(),
+                         format.EstimateEncodedBytes(result_bytes)};
+  StartWithReply(Kind::kSearch, size, [this, format, request = std::move(request)](uint64_t number) mutable {
     request.RaiseMinSnapshot(status_snapshot_);
-    const size_t result_bytes = request.GetCount(front_end_.service.GetConfig().k) * sizeof(Neighbor);
-    const std::optional<uint64_t> number = ReserveReply(request.vector.size() + request.excluded_ids.size() +
-                                                        format.EstimateEncodedBytes(result_bytes));
-    if (!number) return;
-    const auto complete = [self = GetSelf(), number = *number, format](Result<node::LookupReply> result) {
+    const auto complete = [self = GetSelf(), number, format](Result<node::LookupReply> result) {
       self->front_end_.counters.search_count += result.IsOk();
       self->CompleteReply(number, [&](RespWriter& writer) {
         result.IsOk() ? writer.WriteSearch(result.GetValue(), format) : writer.WriteError(result.GetError());
@@ -140,10 +137,10 @@ void RespConnection::RunOffset(Arguments arguments) {
 }
 
 void RespConnection::RunWrite(Arguments arguments) {
-  StartInOrder(Kind::kWrite, [this, request = ParseWrite(arguments), origin = CreateOrigin()]() mutable {
-    const std::optional<uint64_t> number = ReserveReply(GetPayloadBytes(request));
-    if (!number) return;
-    const auto complete = [self = GetSelf(), number = *number](Result<uint64_t> position) {
+  pb::WriteRequest request = ParseWrite(arguments);
+  const CommandSize size{.request_bytes = GetPayloadBytes(request)};
+  auto start = [this, request = std::move(request), origin = CreateOrigin()](uint64_t number) mutable {
+    const auto complete = [self = GetSelf(), number](Result<uint64_t> position) {
       self->front_end_.counters.write_count += position.IsOk();
       self->CompleteReply(number, [&](RespWriter& writer) {
         position.IsOk() ? writer.WriteInteger(static_cast<int64_t>(position.GetValue()))
@@ -151,7 +148,8 @@ void RespConnection::RunWrite(Arguments arguments) {
       });
     };
     front_end_.service.StartWrite(std::move(request), complete, std::move(origin));
-  });
+  };
+  StartWithReply(Kind::kWrite, size, std::move(start));
 }
 
 void RespConnection::RunSnapshot(Arguments arguments) {
@@ -180,7 +178,11 @@ void RespConnection::RunExport(Arguments arguments) {
     };
     RunCall(Kind::kExclusive, kExpectedExportBytes, export_shard, WriteRecord);
   } else if (parsed.is_for_offsets) {
-    StartInOrder(Kind::kExclusive, [this, pin = parsed.pin] { ExportOffsets(pin); });
+    // A refusal may have preceded the last page.
+    const CommandSize size{.reply_bytes =
+                               std::max(kExpectedExportBytes, 2 * std::exchange(refused_reply_bytes_, 0))};
+    StartWithReply(Kind::kExclusive, size,
+                   [this, pin = parsed.pin](uint64_t number) { ExportOffsets(pin, number); });
   } else {
     const auto pin_snapshot = [pin = parsed.pin](node::Service& service) -> Task<bool> {
       co_await service.PinSnapshot(pin);
@@ -191,10 +193,8 @@ void RespConnection::RunExport(Arguments arguments) {
 }
 
 // The reply starts with its length, so the encoded pages wait for the last one.
-void RespConnection::ExportOffsets(const pb::PinRequest& pin) {
-  const std::optional<uint64_t> number = ReserveReply(kExpectedExportBytes);
-  if (!number) return;
-  SpawnTask(front_end_.runtime, [this, self = GetSelf(), number = *number, pin]() -> Task<> {
+void RespConnection::ExportOffsets(const pb::PinRequest& pin, uint64_t number) {
+  SpawnTask(front_end_.runtime, [this, self = GetSelf(), number, pin]() -> Task<> {
     std::deque<std::string> pages;
     size_t source_count = 0;
     size_t byte_count = 0;

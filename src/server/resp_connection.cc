@@ -49,6 +49,7 @@ void RespConnection::HandleClose(std::string_view) {
   if (running_lookup_count_ > 0) closed_self_ = GetSelf();
   if (deadlock_timer_) front_end_.runtime.CancelTimer(*deadlock_timer_);
   slot_.RecordClose();
+  charge_.FinishRequest();
 }
 
 size_t RespConnection::GetMaxReadBytes() const {
@@ -65,14 +66,8 @@ void RespConnection::HandleEndOfTurn() {
   }
   if (!replies_.empty() && replies_.front().write_part && !IsOutputBlocked()) FlushReplies();
   UpdateCharge();
-  if (const size_t partial_bytes = parser_.GetPartialByteCount(); partial_bytes > 0) {
-    if (const auto shortage = charge_.FindShortage(
-            GetMessageBytes(partial_bytes, parser_.GetBufferedByteCount() - partial_bytes))) {
-      parser_.DiscardCommand();
-      is_refusing_commands_ ? RefuseCommand() : ReplyError(*shortage);
-      UpdateCharge();
-    }
-  }
+  if (parser_.GetPartialByteCount() > 0 && !charge_.IsWaiting()) AdmitPartialCommand();
+  slot_.SetReading(GetBacklogByteCount() == 0);
   // Refusals cannot free what waits for the client, such as unread replies.
   const size_t waiting_bytes =
       (IsOutputBlocked() ? GetBufferedByteCount() : 0) + parser_.GetBufferedByteCount();
@@ -81,11 +76,37 @@ void RespConnection::HandleEndOfTurn() {
   UpdateReadAhead();
 }
 
+void RespConnection::AdmitPartialCommand() {
+  const size_t partial_bytes = parser_.GetPartialByteCount();
+  const size_t missing_bytes = parser_.GetMissingByteCount();
+  if (const auto pressure = FindMemoryPressure(partial_bytes)) return RefusePartialCommand(*pressure);
+  if (!charge_.NeedsAdmission(partial_bytes + missing_bytes, /*is_write=*/false)) {
+    if (!charge_.HasRoom(GetMessageBytes(partial_bytes, parser_.GetBufferedByteCount() - partial_bytes)))
+      RefusePartialCommand(charge_.CreateShortageError());
+    return;
+  }
+  if (charge_.TryAdmitRequest(missing_bytes)) return;
+  if (is_refusing_commands_) return RefusePartialCommand(charge_.CreateShortageError());
+  charge_.WaitForAdmission(missing_bytes, net::PredictUnreadBytes(GetTcpSocket(), missing_bytes),
+                           [this](std::optional<Error> refusal) {
+                             if (refusal) RefusePartialCommand(*refusal);
+                             ScheduleTurn();
+                           });
+}
+
+void RespConnection::RefusePartialCommand(const Error& error) {
+  parser_.DiscardCommand();
+  charge_.FinishRequest();
+  is_refusing_commands_ ? RefuseCommand() : ReplyError(error);
+  UpdateCharge();
+}
+
 // The slot covers the buffers of an unauthenticated connection, so that it takes none from other clients.
 void RespConnection::UpdateCharge() {
   const size_t read_ahead_bytes = GetBacklogByteCount() - std::min(GetBacklogByteCount(), kSmallRequestBytes);
   slot_.SetReadAheadBytes(read_ahead_bytes);
-  const size_t command_bytes = deferred_ ? parser_.GetCommandByteCount() : parser_.GetBufferedByteCount();
+  const size_t command_bytes =
+      deferred_ ? parser_.GetCommandByteCount() : parser_.GetBufferedByteCount() + waiting_request_bytes_;
   charge_.SetByteCount(role_ == Role::kNone
                            ? 0
                            : GetBufferedByteCount() - read_ahead_bytes + command_bytes + pending_byte_count_);
@@ -181,6 +202,8 @@ bool RespConnection::ConsumeInput(std::string_view& input) {
       running_kind_ = deferred_->first;
       std::exchange(deferred_, std::nullopt)->second();
     }
+    if (charge_.IsWaiting()) return false;
+    if (parser_.GetPartialByteCount() == 0) charge_.FinishRequest();
     if (is_last_command_) CloseAfterReplies();
     if (input.empty() || IsClosing()) break;
     if ((!is_refusing_commands_ && IsBufferFull()) || !TryAcquireLoopTime()) return false;
@@ -218,21 +241,40 @@ uint64_t RespConnection::AddReply(size_t byte_count) {
   return first_reply_number_ + replies_.size() - 1;
 }
 
-std::optional<uint64_t> RespConnection::ReserveReply(size_t reply_bytes, size_t state_bytes) {
-  const size_t byte_count = reply_bytes + state_bytes;
-  if (byte_count <= kGuaranteedBufferBytes) return AddReply(byte_count);
+RespConnection::Admission RespConnection::AdmitCommand(Kind kind, CommandSize size) {
+  const size_t byte_count = size.GetTotalBytes();
+  if (byte_count <= kGuaranteedBufferBytes) return Admission::kAdmitted;
   UpdateCharge();
-  const std::optional<Error> shortage =
-      charge_.FindShortage(GetMessageBytes(reply_bytes, state_bytes), byte_count);
-  if (!shortage) return AddReply(byte_count);
-  ReplyError(*shortage);
-  return std::nullopt;
+  const size_t payload_bytes = std::max(size.request_bytes, size.reply_bytes);
+  const size_t message_bytes = GetMessageBytes(payload_bytes, byte_count - payload_bytes);
+  std::optional<Error> refusal = FindMemoryPressure(message_bytes);
+  if (!refusal && charge_.NeedsAdmission(message_bytes, kind == Kind::kWrite))
+    return charge_.TryAdmitRequest(byte_count) ? Admission::kAdmitted : Admission::kMustWait;
+  if (!refusal && charge_.HasRoom(message_bytes, byte_count)) return Admission::kAdmitted;
+  ReplyError(refusal.value_or(charge_.CreateShortageError()));
+  return Admission::kRefused;
+}
+
+void RespConnection::WaitForAdmission(CommandSize size, std::function<void(uint64_t)> start) {
+  waiting_request_bytes_ = size.request_bytes;
+  UpdateCharge();
+  charge_.WaitForAdmission(size.reply_bytes + size.state_bytes, /*kernel_bytes=*/0,
+                           [this, size, start = std::move(start)](std::optional<Error> refusal) {
+                             waiting_request_bytes_ = 0;
+                             UpdateCharge();
+                             refusal ? ReplyError(*refusal) : start(AddReply(size.GetTotalBytes()));
+                             charge_.FinishRequest();
+                             ScheduleTurn();
+                           });
 }
 
 bool RespConnection::ExtendReservation(PendingReply& reply, size_t byte_count) {
   if (byte_count <= reply.byte_count) return true;
   const size_t added_bytes = byte_count - reply.byte_count;
-  if (!charge_.HasRoom(byte_count, added_bytes)) return false;
+  if (!charge_.HasRoom(byte_count, added_bytes)) {
+    refused_reply_bytes_ = byte_count;
+    return false;
+  }
   reply.byte_count = byte_count;
   pending_byte_count_ += added_bytes;
   charge_.AddByteCount(added_bytes);

@@ -39,6 +39,14 @@ class RespConnection : public net::Connection {
     kExclusive
   };
 
+  struct CommandSize {
+    size_t GetTotalBytes() const { return request_bytes + reply_bytes + state_bytes; }
+
+    size_t request_bytes = 0;  // Held before the command starts, too.
+    size_t reply_bytes = 0;
+    size_t state_bytes = 0;
+  };
+
   struct PendingReply {
     size_t byte_count;  // What the request or its expected reply is charged.
     std::optional<std::string> bytes;
@@ -54,14 +62,19 @@ class RespConnection : public net::Connection {
   };
 
   bool ConsumeInput(std::string_view& input) override;
-  std::span<char> GetPayloadSpace() override { return parser_.GetPayloadSpace(); }
+  std::span<char> GetPayloadSpace() override {
+    return charge_.IsWaiting() ? std::span<char>() : parser_.GetPayloadSpace();
+  }
   size_t GetMaxReadBytes() const override;
   void HandleClose(std::string_view) override;
   void HandleEndOfTurn() override;
-  bool HasPendingReplies() const override { return !replies_.empty() || deferred_; }
+  bool HasPendingReplies() const override { return !replies_.empty() || deferred_ || charge_.IsWaiting(); }
 
   bool IsWaitingForClient();
   void StartStallTimer();
+  // Lets the incomplete command continue, wait for buffer space or fail.
+  void AdmitPartialCommand();
+  void RefusePartialCommand(const Error& error);
   void UpdateCharge();
   void UpdateReadAhead();
   // Replies BUSY without further memory.
@@ -75,8 +88,14 @@ class RespConnection : public net::Connection {
   void StartInOrder(Kind kind, Function&& start);
   // Appends a pending reply that is charged `byte_count`, and returns its number.
   uint64_t AddReply(size_t byte_count = 0);
-  // Like AddReply, but replies BUSY and returns nothing if the node lacks the memory.
-  std::optional<uint64_t> ReserveReply(size_t reply_bytes, size_t state_bytes = 0);
+  // Like StartInOrder, but also waits for buffer space, and passes the result of AddReply to `start`. Replies
+  // BUSY instead if the node lacks the memory.
+  template <typename Function>
+  void StartWithReply(Kind kind, CommandSize size, Function start);
+  enum class Admission : uint8_t { kAdmitted, kRefused, kMustWait };
+  // Replies BUSY if the result is kRefused.
+  Admission AdmitCommand(Kind kind, CommandSize size);
+  void WaitForAdmission(CommandSize size, std::function<void(uint64_t)> start);
   // Charges a reply that has turned out larger than expected. Returns false if the node lacks the memory.
   bool ExtendReservation(PendingReply& reply, size_t byte_count);
   void CompleteReply(uint64_t number, absl::FunctionRef<void(RespWriter&)> write);
@@ -130,7 +149,7 @@ class RespConnection : public net::Connection {
   void RunItem(Arguments arguments);
   void RunUser(Arguments arguments);
   void RunExport(Arguments arguments);
-  void ExportOffsets(const pb::PinRequest& pin);
+  void ExportOffsets(const pb::PinRequest& pin, uint64_t number);
   void RunAdmin(Arguments arguments);
 
   // What stock clients need.
@@ -174,6 +193,9 @@ class RespConnection : public net::Connection {
   std::deque<PendingReply> replies_;
   uint64_t first_reply_number_ = 0;
   size_t pending_byte_count_ = 0;
+  size_t waiting_request_bytes_ = 0;  // Of a complete command that waits for buffer space.
+  // The last reply that outgrew its reservation and got BUSY. A retry waits for that much buffer space.
+  size_t refused_reply_bytes_ = 0;
   Kind running_kind_ = Kind::kExclusive;
   std::optional<std::pair<Kind, std::function<void()>>> deferred_;
 };
@@ -186,6 +208,15 @@ void RespConnection::StartInOrder(Kind kind, Function&& start) {
   }
   running_kind_ = kind;
   start();
+}
+
+template <typename Function>
+void RespConnection::StartWithReply(Kind kind, CommandSize size, Function start) {
+  StartInOrder(kind, [this, kind, size, start = std::move(start)]() mutable {
+    const Admission admission = AdmitCommand(kind, size);
+    if (admission == Admission::kAdmitted) return start(AddReply(size.GetTotalBytes()));
+    if (admission == Admission::kMustWait) WaitForAdmission(size, std::move(start));
+  });
 }
 
 }  // namespace snapknn::server

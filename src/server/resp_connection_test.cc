@@ -9,6 +9,7 @@
 
 #include "base/system_runtime.h"
 #include "net/listener.h"
+#include "server/fake_service.h"
 
 namespace snapknn::server {
 namespace {
@@ -16,57 +17,6 @@ namespace {
 namespace asio = boost::asio;
 using testing::HasSubstr;
 using testing::StartsWith;
-
-// Keeps the callbacks of writes and lookups, so that a test decides when they complete.
-class FakeService : public node::Service {
- public:
-  const std::string& GetName() const override { return name; }
-  const ClusterConfig& GetConfig() const override { return config; }
-  uint64_t GetClusterId() const override { return 1; }
-  Task<node::Readiness> GetReadiness() override { co_return node::Readiness(); }
-  void StartWrite(pb::WriteRequest, Callback<uint64_t> callback, node::RequestOrigin origin) override {
-    origins.push_back(std::move(origin));
-    writes.push_back(std::move(callback));
-  }
-  void StartLookup(const node::LookupRequest& request, Callback<node::LookupReply> callback) override {
-    lookup_snapshots.push_back(request.snapshot);
-    lookups.push_back(std::move(callback));
-  }
-  node::LookupHistogram& GetLookupHistogram() override { return histogram; }
-  void StartSearch(node::SearchRequest, Callback<node::LookupReply> callback) override {
-    lookups.push_back(std::move(callback));
-  }
-  Task<std::string> GetChanges(uint64_t, uint32_t) override { co_return std::string(1 << 20, 'x'); }
-  Task<uint64_t> GetOffset(std::string) override { co_return 0; }
-  Task<> PinSnapshot(pb::PinRequest) override { co_return; }
-  Task<> ExportOffsets(pb::PinRequest, std::function<void(const std::vector<node::SourceOffset>&)>) override {
-    co_return;
-  }
-  Task<pb::SnapshotRecord> TakeSnapshot(pb::SnapshotRequest, std::stop_token, node::RequestOrigin) override {
-    co_return pb::SnapshotRecord();
-  }
-  Task<pb::SnapshotRecord> GetRecord(pb::RecordRequest, std::stop_token) override {
-    co_return pb::SnapshotRecord();
-  }
-  Task<pb::ClusterStatus> GetStatus() override {
-    pb::ClusterStatus status;
-    status.mutable_snapshot()->set_snapshot(7);
-    co_return status;
-  }
-  Task<pb::ClusterStatus> GetCoordinatorStatus() override { return GetStatus(); }
-  pb::RoutingTable GetRoutingTable() const override { return {}; }
-  Task<pb::InspectReply> InspectId(pb::InspectRequest) override { co_return pb::InspectReply(); }
-  Task<pb::ExportReply> ExportShard(pb::ExportRequest) override { co_return pb::ExportReply(); }
-  Task<> RunAdminAction(pb::AdminRequest, node::RequestOrigin) override { co_return; }
-
-  std::string name;
-  ClusterConfig config;
-  node::LookupHistogram histogram;
-  std::vector<Callback<uint64_t>> writes;
-  std::vector<node::RequestOrigin> origins;
-  std::vector<uint64_t> lookup_snapshots;
-  std::vector<Callback<node::LookupReply>> lookups;
-};
 
 std::string FormatEcho(size_t size) {
   return fmt::format("*2\r\n$4\r\nECHO\r\n${}\r\n{}\r\n", size, std::string(size, 'x'));
@@ -219,11 +169,57 @@ TEST_F(RespConnectionTest, SkipsAnOversizedCommand) {
 TEST_F(RespConnectionTest, RefusesLargeRequestsAndRepliesWhileMemoryIsShort) {
   ProvideSpareMemory();
   front_end.max_buffered_bytes = 1 << 20;
+  front_end.admission_timeout = 10ms;
   BufferCharge other_connection(front_end);
   other_connection.SetByteCount(512 << 10);
   Send(FormatEcho(1 << 20) + FormatLookup(500) + "KNN.CHANGES SNAPSHOT 1 SHARD 0\r\nPING\r\n");
   EXPECT_THAT(ReceiveAll(), testing::MatchesRegex("(-BUSY [^\r]*1048576\r\n){3}\\+PONG\r\n"));
   EXPECT_EQ(front_end.counters.error_counts["BUSY"], 3);
+}
+
+TEST_F(RespConnectionTest, LargeRequestsAndRepliesWaitForBufferSpace) {
+  ProvideSpareMemory();
+  front_end.max_buffered_bytes = 1 << 20;
+  front_end.admission_timeout = 24h;
+  const auto send_during_shortage = [&](std::string_view bytes) {
+    BufferCharge other_connection(front_end);
+    other_connection.SetByteCount(600 << 10);
+    Send(bytes);
+    RunUntil([&] { return other_connection.HasQueue() || front_end.counters.error_counts["BUSY"] > 1; });
+  };
+  send_during_shortage(FormatLookup(500) + "PING\r\n");
+  RunUntil([&] { return !service.lookups.empty(); });
+  service.lookups[0](node::LookupReply());
+  // Only the first attempt reveals the size of this reply.
+  send_during_shortage("KNN.CHANGES SNAPSHOT 1 SHARD 0\r\nKNN.CHANGES SNAPSHOT 1 SHARD 0\r\n");
+  const std::string replies = ReceiveAll();
+  EXPECT_THAT(replies.substr(0, 25), StartsWith("*2\r\n:0\r\n*0\r\n+PONG\r\n-BUSY"));
+  EXPECT_GT(replies.size(), 1 << 20);
+
+  client.close();
+  SetUp();
+  const std::string echo = FormatEcho(1 << 20);
+  send_during_shortage(echo.substr(0, 10'000));
+  Send(echo.substr(10'000));
+  EXPECT_TRUE(ReceiveAll() == echo.substr(echo.rfind('$')));
+}
+
+TEST_F(RespConnectionTest, ResetsOnlyAConnectionWhoseInputIsNotBeingRead) {
+  front_end.max_buffered_bytes = 16 << 10;
+  asio::ip::tcp::acceptor acceptor(context, {asio::ip::address_v4::loopback(), 0});
+  net::TcpSocket sender(context);
+  sender.connect(acceptor.local_endpoint());
+  net::TcpSocket receiver = acceptor.accept();
+  bool is_reset = false;
+  ConnectionSlot slot(
+      front_end, ConnectionSlot::Protocol::kResp, [&]() -> net::TcpSocket& { return receiver; },
+      [&] { is_reset = true; });
+  slot.SetReading(true);
+  asio::write(sender, asio::buffer(std::string(20 << 10, 'x')));
+  RunUntil([&] { return is_reset || front_end.connections.kernel_bytes > front_end.max_buffered_bytes; });
+  EXPECT_FALSE(is_reset);
+  slot.SetReading(false);
+  RunUntil([&] { return is_reset; });
 }
 
 TEST_F(RespConnectionTest, AdmitsALoneRequestOfUpToTwiceTheLimit) {

@@ -45,8 +45,11 @@ RespParser::Status RespParser::ReportProblem(Status status, std::string problem)
 
 size_t RespParser::GetPartialByteCount() const {
   if (state_ == State::kCommandLine || is_skipping_) return 0;
-  return state_ == State::kPayload ? byte_count_ - payload_size_ + payload_.GetReceivedByteCount()
-                                   : byte_count_;
+  return byte_count_ - GetMissingByteCount();
+}
+
+size_t RespParser::GetMissingByteCount() const {
+  return state_ == State::kPayload && !is_skipping_ ? payload_size_ - payload_.GetReceivedByteCount() : 0;
 }
 
 void RespParser::DiscardCommand() {

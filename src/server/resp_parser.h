@@ -30,6 +30,8 @@ class RespParser {
 
   // Returns the bytes received of an incomplete command that is not being skipped.
   size_t GetPartialByteCount() const;
+  // Returns the declared bytes that its current argument still lacks.
+  size_t GetMissingByteCount() const;
   // Returns the memory that an incomplete command or line occupies.
   size_t GetBufferedByteCount() const {
     return GetPartialByteCount() + partial_line_.size() + arguments_.size() * sizeof(std::string);
