@@ -26,7 +26,9 @@ bool IsMemoryNearLimit(uint64_t added_bytes) {
 }
 
 Error CreateMemoryPressureError() {
-  return {ErrorCode::kBusy, "with this request, the node uses over {}% of its --memory-limit of {} bytes",
+  return {ErrorCode::kBusy,
+          "with this request, the node uses over {}% of its --memory-limit of {} bytes; if retries fail too, "
+          "split the request",
           kMaxUsedPercentage, memory_limit_bytes.load()};
 }
 
