@@ -164,17 +164,41 @@ LookupEntry CreateEntry(Metric metric, std::span<const Neighbor> neighbors, bool
 
 }  // namespace
 
+size_t CountQueriesWithinBudget(std::span<const size_t> exclusion_bytes, size_t node_count,
+                                size_t budget_bytes) {
+  size_t query_count = 0;
+  for (size_t byte_count = 0; query_count < exclusion_bytes.size() && byte_count <= budget_bytes;)
+    byte_count += node_count * exclusion_bytes[query_count++];
+  return query_count;
+}
+
 Task<std::vector<LookupReply>> SearchCluster(ClusterSearchContext context,
                                              std::span<const SearchRequest> requests) {
   const std::vector<Subject> subjects = co_await ReadSubjects(context, requests);
   std::vector<SearchQuery::Message> messages;
   std::vector<size_t> present_indices;
+  std::vector<size_t> exclusion_bytes;
   for (size_t index = 0; index < requests.size(); ++index) {
     if (subjects[index].vector().empty()) continue;
     present_indices.push_back(index);
+    exclusion_bytes.push_back(subjects[index].excluded_ids().size());
     messages.push_back(CreateMessage(context.config, requests[index], subjects[index]));
   }
-  const std::vector<SearchQuery> queries = co_await RunQueries(context, std::move(messages));
+  // SearchService sizes a batch for one copy of each user's exclusions, but every node receives one.
+  const size_t user_count =
+      std::ranges::count(requests, SearchRequest::Subject::kUser, &SearchRequest::subject);
+  const size_t budget_bytes = user_count * context.config.exclusion_limit * sizeof(uint64_t);
+  std::vector<SearchQuery> queries;
+  while (queries.size() < messages.size()) {
+    const size_t query_count =
+        CountQueriesWithinBudget(std::span(exclusion_bytes).subspan(queries.size()),
+                                 context.topology->GetLiveNodes().size(), budget_bytes);
+    const std::span part = std::span(messages).subspan(queries.size(), query_count);
+    std::vector<SearchQuery::Message> part_messages(std::move_iterator(part.begin()),
+                                                    std::move_iterator(part.end()));
+    std::vector<SearchQuery> part_queries = co_await RunQueries(context, std::move(part_messages));
+    for (SearchQuery& query : part_queries) queries.push_back(std::move(query));
+  }
 
   const LookupReply absent_reply{
       context.snapshot.snapshot(), context.snapshot.cutoff_time_ms(), {LookupEntry()}};

@@ -24,4 +24,9 @@ struct ClusterSearchContext {
 Task<std::vector<LookupReply>> SearchCluster(ClusterSearchContext context,
                                              std::span<const SearchRequest> requests);
 
+// Returns how many of the first queries, and at least one, may be sent to `node_count` nodes at once. Each
+// element of `exclusion_bytes` is the size of the exclusions of one query's user.
+size_t CountQueriesWithinBudget(std::span<const size_t> exclusion_bytes, size_t node_count,
+                                size_t budget_bytes);
+
 }  // namespace snapknn::node
