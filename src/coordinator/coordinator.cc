@@ -168,6 +168,8 @@ Task<> Coordinator::RunEpochs() {
                               ? error->what()
                               : "the cluster lost " + state_.topology->FormatNames(failed_nodes));
     spdlog::warn("{}", phases_.GetFailure());
+    // A quarantine would move the node's rows to nodes that cannot spill them either.
+    if (capacity_.AreDisksFull()) steps_.DiscardStorageFailure();
     // In a partial partition, another coordinator may reach the holders.
     if (blocked_epoch_count == kMaxBlockedEpochCount) {
       spdlog::warn("resigning, because no live node holds a segment");

@@ -45,7 +45,9 @@ std::vector<StepCaller::Batch> StepCaller::SplitBatches(const std::vector<Batch>
 }
 
 void StepCaller::RecordFailure(std::vector<FailedLink> links, const Error& error) {
-  if (!HasEpochEnded()) failed_calls_ = {std::move(links), error.what(), error.GetCode() == ErrorCode::kBusy};
+  if (!HasEpochEnded())
+    failed_calls_ = {std::move(links), error.what(), error.GetCode() == ErrorCode::kBusy,
+                     error.GetCode() == ErrorCode::kStorage};
   EndEpoch();
 }
 

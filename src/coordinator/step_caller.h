@@ -18,6 +18,7 @@ struct FailedCalls {
   std::vector<FailedLink> links;
   std::string first_error;
   bool is_backpressure = false;  // The node has answered with Error(kBusy).
+  bool is_storage_error = false;
 };
 
 class StepCaller {
@@ -43,6 +44,9 @@ class StepCaller {
   const std::set<rpc::NodeId>& GetBusyNodes() const { return busy_nodes_; }
   // Ends the epoch. Unless it had ended already, `links` become the evidence against a node.
   void RecordFailure(std::vector<FailedLink> links, const Error& error);
+  void DiscardStorageFailure() {
+    if (failed_calls_.is_storage_error) failed_calls_ = {};
+  }
   FailedCalls TakeFailedCalls() { return std::exchange(failed_calls_, {}); }
 
  private:

@@ -46,6 +46,7 @@ std::optional<Buffer> BufferStore::TryStoreOnHeap(std::string& bytes) const {
 Buffer BufferStore::StoreBytes(std::string bytes) const {
   if (std::optional<Buffer> buffer = TryStoreOnHeap(bytes)) return *std::move(buffer);
   CountProbe("buffer_in_row_cache");
+  cache_->RequireCapacity();
   return {*cache_, bytes};
 }
 

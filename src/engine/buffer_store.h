@@ -40,7 +40,7 @@ class BufferStore {
 
   // Takes `bytes` if they fit into the budget. Never blocks.
   std::optional<Buffer> TryStoreOnHeap(std::string& bytes) const;
-  // May wait for the disk.
+  // May wait for the disk, and throws like RowCache::RequireCapacity.
   Buffer StoreBytes(std::string bytes) const;
 
  private:

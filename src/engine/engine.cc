@@ -31,9 +31,15 @@ Task<std::string> Engine::ReceiveMessage(std::string bytes) {
   Inbox::CheckEpoch(bytes, epoch);
   std::optional<Message> message = Message::TryStoreOnHeap(bytes, buffers_);
   if (!message) {
-    co_await RunJob(dependencies_.runtime, Pool::kStorage,
-                    [&] { message = Message::StoreBytes(std::move(bytes), buffers_); });
+    std::optional<Error> error = co_await CatchError(RunJob(dependencies_.runtime, Pool::kStorage, [&] {
+      message = Message::StoreBytes(std::move(bytes), buffers_);
+    }));
     if (epoch != epoch_) throw Error(ErrorCode::kTryAgain, "epoch {} has ended", epoch);
+    if (error) {
+      // The step that needs the message fails instead, since the sender would report a faulty link.
+      receive_error_ = std::move(error);
+      co_return std::string();
+    }
   }
   received_messages_.push_back(*std::move(message));
   co_return std::string();
@@ -126,7 +132,7 @@ Task<pb::StepReply> Engine::RunStep(pb::StepRequest request) {
                                                   : RunComputeStep(request, stop));
       }));
   if (stop.stop_requested()) throw Error(ErrorCode::kTryAgain, "epoch {} has ended", request.epoch());
-  if (error) throw Error(*error);
+  if (error) throw Error(HasLostState() ? ErrorCode::kStorage : error->GetCode(), "{}", error->what());
   co_return reply;
 }
 
@@ -206,6 +212,7 @@ Task<pb::StepReply> Engine::RunComputeStep(const pb::StepRequest& request, std::
   pb::StepReply reply;
   Outbox outbox(*topology_, self_, topology_->GetLiveNodes().size() > tuning_.max_direct_node_count,
                 buffers_);
+  if (receive_error_) throw Error(*receive_error_);
   inbox_.AddMessages(std::exchange(received_messages_, {}));
   std::vector<Message> local_messages;
   const auto compute_and_send = [&]() -> Task<> {

@@ -144,6 +144,7 @@ class Engine {
   std::unique_ptr<NodeRound> round_;
   bool has_prepared_snapshot_ = false;
   std::vector<Message> received_messages_;
+  std::optional<Error> receive_error_;  // It is set if a message of this epoch could not be stored.
   Inbox inbox_ ABSL_GUARDED_BY(state_lock_);
 
   // A kCommit step creates these readers, and the next kStoreCheckpoints step drains them.

@@ -11,6 +11,7 @@ void Engine::SetTopology(std::shared_ptr<const rpc::Topology> topology, rpc::Nod
   dependencies_.segments.SetTopology(topology_, self_);
   users_by_shard_.resize(topology_->GetShardCount());
   received_messages_.clear();
+  receive_error_.reset();
   inbox_ = {};
 }
 

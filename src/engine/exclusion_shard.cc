@@ -44,6 +44,7 @@ void ExclusionShard::SetVersion(uint64_t user_id, Version version) {
 
 ExclusionShard::Difference ExclusionShard::ApplyEdit(uint64_t user_id, bool clears,
                                                      std::span<const uint64_t> item_ids) {
+  rows_.GetCache().RequireCapacity();
   const Version old_version = GetVersion(user_id);
   std::vector<uint64_t> ids = ReadIds(old_version);
   // An ID that is excluded again moves to the end, so it is neither added nor dropped.

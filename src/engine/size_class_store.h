@@ -42,6 +42,7 @@ class SizeClassStore {
   store::RowStore& GetStore(SizedRow row) { return *stores_[row.size_class]; }
   const store::RowStore& GetStore(SizedRow row) const { return *stores_[row.size_class]; }
 
+  store::RowCache& GetCache() const { return cache_; }
   bool MayHaveSpilledRows() const { return cache_.GetSpilledBytes() > 0; }
   // Starts the disk reads of the spilled ones among `rows`.
   void PrefetchSpilledRows(std::span<const SizedRow> rows) const;

@@ -289,6 +289,7 @@ void UserShard::FreeRows(RetiredRows& rows) {
 }
 
 void UserShard::EditUser(Slot slot, const UserEdit& edit, const ListView* old_list) {
+  vectors_.GetCache().RequireCapacity();
   edit.AppendTo(open_delta_);
   if (open_delta_.size() >= delta_bytes_) CloseDelta();
   ApplyEditWithPostings(slot, edit, old_list);
@@ -359,6 +360,7 @@ void UserShard::ApplyDelta(std::string_view delta) {
     for (size_t index = 0; index < edits.size(); ++index) slots[index] = FindOrAddSlot(edits[index].user_id);
     for (size_t index = 0; index < edits.size(); ++index) {
       PrefetchAhead({slots.data(), edits.size()}, index, UINT32_MAX);
+      vectors_.GetCache().RequireCapacity();
       if (!reverse_table_.IsBuilt() && !postponed_set.ContainsSlot(slots[index]) &&
           ApplyEdit(slots[index], edits[index], /*may_read_disk=*/false))
         continue;
@@ -367,8 +369,10 @@ void UserShard::ApplyDelta(std::string_view delta) {
       postponed_edits.push_back(edits[index]);
     }
   }
-  VisitSlots(postponed_slots,
-             [&](size_t index) { ApplyEditWithPostings(postponed_slots[index], postponed_edits[index]); });
+  VisitSlots(postponed_slots, [&](size_t index) {
+    vectors_.GetCache().RequireCapacity();
+    ApplyEditWithPostings(postponed_slots[index], postponed_edits[index]);
+  });
 }
 
 }  // namespace snapknn::engine

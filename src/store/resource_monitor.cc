@@ -15,6 +15,8 @@ namespace {
 // what is allocated meanwhile, which does not shrink with the limit.
 constexpr double kMarginShare = 0.15;
 constexpr double kMinMarginBytes = 28e6;
+// Rows that cannot be spilled may take this share of the margin.
+constexpr double kUnspilledMarginShare = 0.2;
 // Between bursts, the cache leaves this further share of the limit to the buffers of a round.
 constexpr double kBufferShare = 0.05;
 // A partly used huge page counts in full, so the fast allocator mode needs ample memory.
@@ -89,7 +91,9 @@ bool ResourceMonitor::UpdateBudget(double resident_bytes) {
       0.0,
       std::min(burst_bytes_ - kBufferShare * limit_bytes_ - required_bytes_, burst_bytes_ - uncached_bytes));
   const double step_budget_bytes = std::max(budget_bytes, cached_bytes - kSpillStepBytes);
-  cache_.SetBudget(static_cast<uint64_t>(step_budget_bytes));
+  const double max_cached_bytes =
+      std::max(0.0, std::lerp(burst_bytes_, limit_bytes_, kUnspilledMarginShare) - uncached_bytes);
+  cache_.SetBudget(static_cast<uint64_t>(step_budget_bytes), static_cast<uint64_t>(max_cached_bytes));
   if (resident_bytes > burst_bytes_) PurgeFreedMemory();
   return step_budget_bytes > budget_bytes && cache_.GetResidentBytes() < cached_bytes;
 }

@@ -36,6 +36,8 @@ constexpr size_t kMaxPromotionsPerVictim = 32;
 constexpr size_t kMaxSkippedBusyChunks = 256;
 
 constexpr uint64_t kBudgetRecoveryCallCount = 32;
+// This many chunks may be allocated between two calls of RequireCapacity.
+constexpr uint64_t kSlackChunkCount = 32;
 
 constexpr size_t kMinErasuresPerCall = 16;
 constexpr size_t kFileBytesPerFreeByte = 4;
@@ -98,8 +100,9 @@ CacheStatistics RowCache::GetStatistics() const {
           spilled_chunk_count_, loaded_chunk_count_, failure_count_};
 }
 
-void RowCache::SetBudget(uint64_t budget_bytes) {
+void RowCache::SetBudget(uint64_t budget_bytes, uint64_t max_resident_bytes) {
   const MutexLock lock(mutex_);
+  max_resident_bytes_ = max_resident_bytes;
   budget_bytes_ = budget_bytes;
   stable_budget_bytes_ = std::min(stable_budget_bytes_, budget_bytes);
   EvictChunks(0, budget_bytes_, kNoRankLimit);
@@ -219,13 +222,31 @@ void RowCache::DiscardFreeExtents(absl::FunctionRef<bool()> has_time_left) {
   }
 }
 
+bool RowCache::TrySpillExcess(uint64_t slack_bytes) {
+  const uint64_t limit_bytes = max_resident_bytes_ + slack_bytes;
+  if (resident_bytes_ <= limit_bytes) return true;
+  const MutexLock lock(mutex_);
+  // Extents or disk space may have been freed since the last failure.
+  has_spill_failed_ = false;
+  return EvictChunks(0, limit_bytes, kNoRankLimit) || !has_spill_failed_;
+}
+
+Error RowCache::CreateCapacityError() {
+  return {
+      ErrorCode::kStorage,
+      "the node's rows exceed its --memory-limit, and cannot be spilled to its disk. Free space there, or "
+      "raise --disk-limit"};
+}
+
 void RowCache::RequestLoad(const Chunk& chunk) {
+  if (!TrySpillExcess(0)) return;
   const MutexLock lock(mutex_);
   EvictChunks(chunk.GetBytes(), budget_bytes_, kNoRankLimit);
   LoadChunk(entries_[chunk.entry_index]);
 }
 
-void RowCache::AllocateChunk(Chunk& chunk) {
+bool RowCache::TryAllocateChunk(Chunk& chunk) {
+  if (!TrySpillExcess(kSlackChunkCount * chunk_bytes_)) return false;
   const MutexLock lock(mutex_);
   EvictChunks(chunk.GetBytes(), budget_bytes_, kNoRankLimit);
   chunk.AllocateRows();
@@ -240,6 +261,7 @@ void RowCache::AllocateChunk(Chunk& chunk) {
   entry.chunk = &chunk;
   entry.decayed_read_count = 0;
   UpdateEntry(entry);
+  return true;
 }
 
 bool RowCache::ReleaseChunk(Chunk& chunk) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/disk_quota.h"
+#include "base/error.h"
 #include "base/mutex.h"
 #include "base/parallel.h"
 #include "store/chunk_ranking.h"
@@ -46,8 +47,14 @@ class RowCache {
 
   // Spills chunks on the calling thread until the resident bytes are at most `budget_bytes`. A thread that
   // allocates a chunk does the same. Pinned chunks stay in memory. After a failed write, all chunks stay in
-  // memory until the next RebalanceChunks.
-  void SetBudget(uint64_t budget_bytes);
+  // memory until the next RebalanceChunks, or until they exceed `max_resident_bytes`.
+  void SetBudget(uint64_t budget_bytes, uint64_t max_resident_bytes = INT64_MAX);
+  // Throws Error(kStorage) if the resident bytes exceed `max_resident_bytes` and cannot be spilled. Writers
+  // call it where their state is consistent, because a store that allocates 32 further chunks loses its rows.
+  void RequireCapacity() {
+    if (resident_bytes_ > max_resident_bytes_ && !TrySpillExcess(0)) [[unlikely]]
+      throw CreateCapacityError();
+  }
 
   // Decays the read counts, erases freed rows from the file, and replaces cold resident chunks with hot
   // spilled ones. Call it once per second, from one thread, which may wait for the disk. Each thread of
@@ -70,8 +77,11 @@ class RowCache {
 
   // Tries to load the spilled `chunk`, so that its free slots can be filled in memory.
   void RequestLoad(const Chunk& chunk);
-  // The caller must hold a pin of the unallocated `chunk`.
-  void AllocateChunk(Chunk& chunk);
+  // The caller must hold a pin of the unallocated `chunk`. See RequireCapacity for when it returns false.
+  bool TryAllocateChunk(Chunk& chunk);
+  // Returns false if a failed write leaves over `slack_bytes` more than max_resident_bytes_ in memory.
+  bool TrySpillExcess(uint64_t slack_bytes) ABSL_LOCKS_EXCLUDED(mutex_);
+  static Error CreateCapacityError();
   // Frees the memory or the extent of `chunk`. Returns false if the chunk is pinned.
   bool ReleaseChunk(Chunk& chunk);
 
@@ -103,6 +113,7 @@ class RowCache {
   const size_t chunk_bytes_;
   DiskQuota* const quota_;
   std::atomic<uint64_t> resident_bytes_ = 0;
+  std::atomic<uint64_t> max_resident_bytes_ = INT64_MAX;
   std::atomic<uint64_t> spilled_bytes_ = 0;
   std::atomic<uint64_t> file_read_row_count_ = 0;
   std::atomic<uint64_t> spilled_chunk_count_ = 0;

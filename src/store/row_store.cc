@@ -26,9 +26,12 @@ void RowStore::SetPriority(Priority priority) {
   for (size_t index = 0; index < chunk_count_; ++index) GetChunk(index).priority = priority;
 }
 
+std::atomic<bool>& RowStore::GetLossFlag() const {
+  return options_.loss_flag != nullptr ? *options_.loss_flag : cache_->GetSharedLossFlag();
+}
+
 void RowStore::ReportLoss(const Error& error) const {
-  std::atomic<bool>& flag = options_.loss_flag != nullptr ? *options_.loss_flag : cache_->GetSharedLossFlag();
-  if (error.GetCode() == ErrorCode::kStorage && !flag.exchange(true)) {
+  if (error.GetCode() == ErrorCode::kStorage && !GetLossFlag().exchange(true)) {
     ++cache_->loss_count_;
     spdlog::error("rows are lost and must be loaded again: {}", error.what());
   }
@@ -55,7 +58,11 @@ ChunkPin RowStore::PinOpenChunk() {
     if (open_chunks_.empty()) AppendChunk();
     Chunk& chunk = GetChunk(open_chunks_.top());
     ChunkPin pin = PinChunk(chunk, 0);
-    if (!chunk.IsResident() && !chunk.IsSpilled()) cache_->AllocateChunk(chunk);
+    if (!chunk.IsResident() && !chunk.IsSpilled() && !cache_->TryAllocateChunk(chunk)) {
+      // The caller's edit is incomplete. The file is intact, so ReportLoss must not count this loss.
+      GetLossFlag() = true;
+      throw RowCache::CreateCapacityError();
+    }
     if (chunk.IsResident() || options_.keeps_ids_dense) return pin;
     if (kSlotsPerUnusedSlot * (chunk.slot_count - chunk.live_slots.count()) < chunk.slot_count) continue;
     pin.reset();

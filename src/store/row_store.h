@@ -50,7 +50,8 @@ struct RowStoreOptions {
 //
 // A method that needs the scratch file throws Error(kStorage) if the file fails or a checksum is wrong. The
 // rows of that call are then lost; no later read returns wrong bytes. A row is aligned to 16 bytes, or to the
-// largest power of 2 that divides `row_bytes` if that is smaller.
+// largest power of 2 that divides `row_bytes` if that is smaller. Adding rows fails in the same way if they
+// fit neither into the memory nor into the file.
 class RowStore {
  public:
   // Receives a row's index in the requested batch and its bytes, which are valid during the call.
@@ -149,6 +150,7 @@ class RowStore {
     return {GetChunk(chunk_index), row - GetFirstRow(chunk_index)};
   }
 
+  std::atomic<bool>& GetLossFlag() const;
   // Sets the loss flag if `error` is a failure of the file, and throws it.
   [[noreturn]] void ReportLoss(const Error& error) const;
   void AppendChunk();

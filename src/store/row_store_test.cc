@@ -68,6 +68,27 @@ TEST(RowCacheTest, ScratchFileStaysWithinTheDiskQuota) {
   EXPECT_EQ(quota.GetUsage().used_bytes, 0);
 }
 
+TEST_F(RowStoreTest, RefusesRowsThatFitNeitherIntoMemoryNorIntoTheFile) {
+  cache.SetBudget(5 * kChunkBytes, 10 * kChunkBytes);
+  file->fails_writes = true;
+  const std::vector<RowId> rows = FillStore(store, 10 * kChunkRowCount);
+  const std::vector<Row> expected_rows = ReadAll(store, rows);
+  EXPECT_NO_THROW(cache.RequireCapacity());
+  AddValue(store, 0);
+  EXPECT_THROW(cache.RequireCapacity(), Error);
+  EXPECT_FALSE(cache.GetSharedLossFlag());
+
+  EXPECT_THROW(FillStore(store, 1000 * kChunkRowCount), Error);
+  EXPECT_LE(cache.GetResidentBytes(), 43 * kChunkBytes);
+  EXPECT_TRUE(cache.GetSharedLossFlag());
+  EXPECT_EQ(cache.GetLossCount(), 0);
+
+  file->fails_writes = false;
+  EXPECT_NO_THROW(cache.RequireCapacity());
+  EXPECT_LE(cache.GetResidentBytes(), 10 * kChunkBytes);
+  EXPECT_EQ(ReadAll(store, rows), expected_rows);
+}
+
 TEST_F(RowStoreTest, EqualsAMapUnderAChangingBudget) {
   std::mt19937_64 generator(1);
   std::map<RowId, Row> expected;

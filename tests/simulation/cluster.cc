@@ -110,7 +110,8 @@ std::vector<std::string> Cluster::FindBytes(std::string_view bytes) const {
 
 void Cluster::MaintainCache(Incarnation& incarnation) {
   Random& random = scheduler_.GetRandom();
-  incarnation.row_cache->SetBudget(random.DrawIndex(scenario_.max_cache_bytes + 1));
+  const uint64_t budget_bytes = random.DrawIndex(scenario_.max_cache_bytes + 1);
+  incarnation.row_cache->SetBudget(budget_bytes, /*max_resident_bytes=*/budget_bytes);
   incarnation.row_cache->RebalanceChunks();
   incarnation.process->StartTimer(random.DrawDuration(300ms, 2s),
                                   [this, &incarnation] { MaintainCache(incarnation); });
