@@ -26,7 +26,7 @@ The same tester found that the heartbeat which confirms a term after a full rest
 The same tester took such a node to twice its memory limit, by a takedown and by adding it with a small disk. The first fix had left out new nodes, and ended the quarantine once the cluster's memory was short. Both are
 fixed (`CapacityTest.DiskWithoutRoomForSpilledRowsStaysOutAlsoIfMemoryIsShort`), and the quarantine waits only for one measurement and one heartbeat.
 
-**Open.** A round that runs before the quarantine, or on a node that cannot be spared, still keeps its rows in memory. `tests/known_issues/test_unspilled_rows.py` shows that. Two fixes were rejected on paper:
+A round that ran before the quarantine, or on a node that could not be spared, still kept its rows in memory, until a [later fix](unspilled-rows.md). Two fixes were at first rejected on paper:
 
 - Failing the allocation would fail every round of a cluster whose disks are all full, although those rounds are what frees the space.
 - Quarantining every node whose spills fail would move its rows to others that cannot spill either.

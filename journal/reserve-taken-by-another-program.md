@@ -22,3 +22,11 @@ The first version created the files with the next measurement of the free space.
 
 **Limit.** The space is finite: the other program gets every freed block that refills no spare file, and the removals' deltas stay until a compaction fits. A model tester
 ran out of spare files after about 150 removals with a snapshot each, on a small cluster. That remains open.
+
+Each delta takes a whole spare file, however small it is. These remedies were compared on paper, and none was built:
+
+| Option | Verdict |
+|---|---|
+| More spare files | Only a larger constant |
+| Pack the deltas into runs | A run starts at the shard's oldest delta, so it would also rewrite the initial load |
+| Store several small files as records in one spare file | Makes the limit one of bytes, which no design avoids. It is the best option, but a new stored format for acknowledged data |

@@ -9,4 +9,4 @@ caches. The quota alone would only have moved the excess into the memory.
 
 **Tests.** `RowCacheTest.ScratchFileStaysWithinTheDiskQuota`, and `test_spilled_rows_stay_within_the_disk_limit` on real processes.
 
-**Cost.** Up to 28 KB of disk capacity per user at k = 50. A node whose disk is at its limit nevertheless keeps the rows in memory, and may then exceed its memory limit.
+**Cost.** Up to 28 KB of disk capacity per user at k = 50. A node whose disk is at its limit nevertheless kept the rows in memory, until a [later fix](unspilled-rows.md).
