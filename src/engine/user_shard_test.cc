@@ -160,6 +160,22 @@ TEST_F(UserShardTest, ReplacesASpilledListThatTheCallerHasReadWithoutAnotherRead
   EXPECT_TRUE(shard.ReadList(slot).CopyList() == new_list);
 }
 
+TEST_F(UserShardTest, AbortsARoundWhoseRowsCannotBeSpilled) {
+  auto* const file = new store::MemoryScratchFile;
+  store::RowCache cache(std::unique_ptr<store::ScratchFile>(file), 1024);
+  UserShard shard(cache, kDimension, kK, 0);
+  shard.BeginRound(1, 0, /*delta_bytes=*/1000, BufferStore(cache, /*budget_bytes=*/0));
+  shard.PutUser(1, std::vector<float>{1, 2, 3});
+  file->fails_writes = true;
+  cache.SetBudget(0, /*max_resident_bytes=*/0);
+  EXPECT_THROW(shard.PutUser(2, std::vector<float>{4, 5, 6}), Error);
+
+  EXPECT_NO_THROW(shard.AbortRound(1));
+  EXPECT_FALSE(shard.HasLostRows());
+  EXPECT_EQ(shard.CountUsers(UserState::kPending), 0);
+  EXPECT_TRUE(shard.TakeChanges().deltas.empty());
+}
+
 TEST_F(UserShardTest, ReusesTheSlotsOfDeletedUsers) {
   UserShard shard(cache_, kDimension, kK, 0);
   for (uint64_t round = 1; round < 1000; ++round) {

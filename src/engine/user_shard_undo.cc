@@ -8,7 +8,9 @@
 namespace snapknn::engine {
 
 void UserShard::AbortRound(uint64_t round) {
-  TakeChanges();
+  // TakeChanges would store the open delta, which throws if the row cache has no capacity.
+  open_delta_.clear();
+  changes_ = {};
   if (undo_logs_.empty() || undo_logs_.back().round != round) return;
   std::vector<Slot> slots;
   for (Slot slot = 0; slot < users_.size(); ++slot) {
