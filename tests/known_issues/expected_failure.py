@@ -5,7 +5,7 @@ from collections.abc import Callable
 import pytest
 
 from tests.support.client import wait_until
-from tests.support.cluster import Cluster
+from tests.support.cluster import Process
 
 
 class KnownIssueError(Exception):
@@ -30,6 +30,6 @@ def check_promise_within(timeout_s: float, predicate: Callable[[], object], desc
         raise KnownIssueError(error) from None
 
 
-def check_peak_memory(cluster: Cluster, limit_mb: int) -> None:
-    peaks_mb = sorted(node.read_peak_resident_bytes() / 1e6 for node in cluster.list_processes("node"))
-    check_promise(peaks_mb[-1] <= limit_mb, f"the largest peaks are {peaks_mb[-4:]} of {limit_mb} MB")
+def check_peak_memory(node: Process, limit_mb: int) -> None:
+    peak_mb = node.read_peak_resident_bytes() / 1e6
+    check_promise(peak_mb <= limit_mb, f"the peak of {node.name} is {peak_mb} of {limit_mb} MB")

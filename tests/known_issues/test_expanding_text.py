@@ -1,8 +1,8 @@
 """A write whose text is half of its packed size does not fit beside the rows of a small node."""
 
-import pytest
 import redis
 
+from tests.known_issues.expected_failure import check_promise, expect_failure
 from tests.regression.test_round_memory import LimitedCluster
 from tests.support.client import call_with_retries
 
@@ -10,7 +10,7 @@ LIMIT_BYTES = 100 * 10**6
 DIMENSION = 512
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="the packed vectors take 25% of the limit")
+@expect_failure("the packed vectors take 25% of the limit", is_deterministic=False)
 def test_largest_text_of_one_digit_components_is_accepted(start_cluster):
     """The peak is within 2 MB of the refusal's threshold, so some runs pass."""
     cluster = LimitedCluster(start_cluster, LIMIT_BYTES, dimension=DIMENSION, node_count=1)
@@ -25,4 +25,4 @@ def test_largest_text_of_one_digit_components_is_accepted(start_cluster):
         )
     except redis.ResponseError as error:
         refusal = error
-    assert refusal is None
+    check_promise(refusal is None, refusal)

@@ -1,0 +1,86 @@
+"""Loads and placements that the memory capacity admits, although they do not fit."""
+
+import numpy as np
+import redis
+
+from tests.known_issues.expected_failure import check_peak_memory, check_promise, expect_failure
+from tests.known_issues.loads import TopicGenerator
+from tests.support.client import call_with_retries, wait_until
+from tests.support.processes import find_coordinator, start_process, stop_process
+from tests.support.write import Write
+
+DIMENSION = 256
+SMALL_LIMIT_MB = 100
+
+
+def insert_until_full(cluster, kind, max_count, batch_size):
+    """Inserts rows of `kind` until there are `max_count` of them, or the memory capacity refuses a batch."""
+    client, generator = cluster.connect(), TopicGenerator(DIMENSION)
+
+    def try_insert(write, token):
+        try:
+            client.send_write(write, token)
+        except redis.ResponseError as error:
+            if "not enough memory" not in str(error):
+                raise
+            return False
+        return True
+
+    for first_id in range(0, max_count, batch_size):
+        ids, vectors = first_id + np.arange(batch_size), generator.generate_vectors(batch_size)
+        write, token = Write(**{f"{kind}_ids": ids, f"{kind}_vectors": vectors}), f"{kind}-{first_id}"
+        if not call_with_retries(lambda write=write, token=token: try_insert(write, token)):
+            return
+
+
+def restart_with_small_limit(cluster):
+    """Returns the restarted node, which is not the coordinator."""
+    coordinator = find_coordinator(cluster)
+    node = [node for node in cluster.list_processes("node") if node != coordinator][-1]
+    command = [argument for argument in stop_process(node) if not argument.startswith("--memory-limit")]
+    start_process(cluster, node, [*command, f"--memory-limit={SMALL_LIMIT_MB}MB"])
+    return next(process for process in cluster.list_processes("node") if process.name == node.name)
+
+
+def wait_for_small_node(client, state):
+    def has_state():
+        return any(
+            node["memory_limit_bytes"] == SMALL_LIMIT_MB * 10**6 and node["state"] == state
+            for node in client.get_status()["nodes"]
+        )
+
+    wait_until(has_state, f"the node of {SMALL_LIMIT_MB} MB is {state}")
+
+
+@expect_failure("the capacity underestimates the balls among few items", is_deterministic=False)
+def test_items_after_users_stay_within_the_capacity(start_limited_cluster):
+    cluster, client = start_limited_cluster(SMALL_LIMIT_MB, node_count=6, dimension=DIMENSION, k=50)
+    insert_until_full(cluster, "user", 88_000, batch_size=1000)
+    client.take_snapshot()
+    insert_until_full(cluster, "item", 100_000, batch_size=1000)
+    used_share = client.get_status()["memory_capacity_used"]
+    check_promise(used_share <= 1.1, f"memory_capacity_used is {used_share}")
+
+
+@expect_failure("the limits of the other nodes set the size of a round", is_deterministic=False)
+def test_small_node_among_large_ones_stays_within_its_limit(start_limited_cluster):
+    cluster, client = start_limited_cluster(8000, node_count=4, dimension=DIMENSION)
+    node = restart_with_small_limit(cluster)
+    wait_for_small_node(client, "live")
+    insert_until_full(cluster, "item", 240_000, batch_size=20_000)
+    client.take_snapshot()
+    check_peak_memory(node, SMALL_LIMIT_MB)
+
+
+@expect_failure("an outage ends the quarantine of a node whose share does not fit", is_deterministic=False)
+def test_small_node_stays_within_its_limit_during_an_outage(start_limited_cluster):
+    cluster, client = start_limited_cluster(1000, node_count=4, dimension=DIMENSION)
+    insert_until_full(cluster, "item", 600_000, batch_size=20_000)
+    client.take_snapshot()
+    node = restart_with_small_limit(cluster)
+    wait_for_small_node(client, "quarantined")
+    other_nodes = [other for other in cluster.list_processes("node") if other != node]
+    cluster.kill(other_nodes[-1:])
+    wait_for_small_node(client, "live")
+    client.take_snapshot()
+    check_peak_memory(node, SMALL_LIMIT_MB)
