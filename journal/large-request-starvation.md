@@ -25,7 +25,7 @@ The inspection of the kernel's buffers could also reset a lone upload, whose inp
 | Reserve every declared length at once | A header of 20 bytes would block the node until the stall timeout |
 | One large upload at a time | A slow client blocks all others |
 
-**Tests.** All cases of `tests/regression/test_large_request_fairness.py` fail without the queue. `BufferChargeTest` checks its rules on a simulated clock.
+**Tests.** Without the queue, all four cases of `tests/regression/test_large_request_fairness.py` failed in one run, and three in another. `BufferChargeTest` checks its rules on a simulated clock.
 
 **Cost.** A large request may get its `BUSY` 5 s later, and a small write may wait behind a large one. Large requests may fill seven eighths of the buffers instead of three quarters. Throughput was not timed.
 

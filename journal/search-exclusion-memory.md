@@ -6,7 +6,7 @@
 
 **Fix.** Once the exclusions are read, the batch is sent in parts that fit the bytes it had counted. The same load now peaks at 77 MB. Counting the limit of exclusions for every node was rejected, since it would shrink the batches of users without any.
 
-**Test.** In `tests/regression/test_search_memory.py`, the median node grew by 304 MB before, and by 49 MB now.
+**Test.** In `tests/regression/test_search_memory.py`, the median node grew by 304 and 224 MB in two runs before, and by 49 MB now. The bound of 133 MB lies between these.
 
 **Cost.** Such a batch takes more round trips, and starts again if a snapshot is published meanwhile. In one run each, the load got 14,330 answers before and 15,878 after.
 

@@ -13,6 +13,9 @@ While the cluster's disks are full, such failures quarantine no node, since the 
 | Block the allocation until a spill succeeds | The compactions that free space need rows too, and start only between rounds |
 | Treat every refusal as lost rows | On full disks, both copies of a shard would be dropped in every attempt |
 
-**Tests.** `RowStoreTest.RefusesRowsThatFitNeitherIntoMemoryNorIntoTheFile` and `tests/regression/test_unspilled_rows.py`. The simulation's caches now have a maximum too.
+A model reviewer found that the first version could corrupt a shard. The abort of a round stored the open delta only to discard it, so it threw the same refusal and left the round's edits in place.
+The abort now stores nothing.
+
+**Tests.** `RowStoreTest.RefusesRowsThatFitNeitherIntoMemoryNorIntoTheFile`, `UserShardTest.AbortsARoundWhoseRowsCannotBeSpilled` and `tests/regression/test_unspilled_rows.py`. The simulation's caches now have a maximum too.
 
 **Cost.** A cluster whose rows fit neither into its memory nor on its disks publishes nothing until it gets space. Each edit reads two more atomic counters, which was not timed.
