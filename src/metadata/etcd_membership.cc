@@ -150,8 +150,13 @@ Task<LearnerStatus> GetLearnerStatus(EtcdClient& cluster, EtcdClient& own_etcd, 
                                                                                  : LearnerStatus::kCaughtUp;
 }
 
-Task<> PromoteLearner(EtcdClient& cluster, uint64_t member_id, EtcdCallOptions options) {
-  co_await CallWithMemberId(cluster, "/v3/cluster/member/promote", member_id, options);
+Task<bool> PromoteLearner(EtcdClient& cluster, uint64_t member_id, EtcdCallOptions options) {
+  const Result<json::object> result =
+      co_await CatchError(CallWithMemberId(cluster, "/v3/cluster/member/promote", member_id, options));
+  if (result.IsOk()) co_return true;
+  if (std::string_view(result.GetError().what()).find("in sync with leader") != std::string_view::npos)
+    co_return false;
+  throw Error(result.GetError());
 }
 
 Task<> RemoveRetiredVoters(EtcdClient& cluster, const MemberState& self, EtcdCallOptions options) {
@@ -161,9 +166,13 @@ Task<> RemoveRetiredVoters(EtcdClient& cluster, const MemberState& self, EtcdCal
   }
 }
 
-Task<size_t> CountVoters(EtcdClient& member, EtcdCallOptions options) {
+Task<std::vector<uint64_t>> ListVoterIds(EtcdClient& member, EtcdCallOptions options) {
   options.requires_leader = false;
-  co_return std::ranges::count(co_await ListMembers(member, options), false, &EtcdMember::is_learner);
+  std::vector<uint64_t> ids;
+  for (const EtcdMember& other : co_await ListMembers(member, options)) {
+    if (!other.is_learner) ids.push_back(other.id);
+  }
+  co_return ids;
 }
 
 Task<bool> HasQuorum(EtcdClient& member, EtcdCallOptions options) {

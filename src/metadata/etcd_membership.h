@@ -34,13 +34,15 @@ enum class LearnerStatus : uint8_t {
 Task<LearnerStatus> GetLearnerStatus(EtcdClient& cluster, EtcdClient& own_etcd, Learner learner,
                                      EtcdCallOptions options);
 
-Task<> PromoteLearner(EtcdClient& cluster, uint64_t member_id, EtcdCallOptions options);
+// Returns false if etcd refuses because the learner lags. After an Error, the promotion may still take
+// effect.
+Task<bool> PromoteLearner(EtcdClient& cluster, uint64_t member_id, EtcdCallOptions options);
 
 // Removes the voters that AddLearner or a recovery has retired for `self`, which must be a voter again.
 Task<> RemoveRetiredVoters(EtcdClient& cluster, const MemberState& self, EtcdCallOptions options);
 
-// Returns the number of voters that `member` knows of. It needs no quorum.
-Task<size_t> CountVoters(EtcdClient& member, EtcdCallOptions options);
+// Returns the voters that `member` knows of. It needs no quorum.
+Task<std::vector<uint64_t>> ListVoterIds(EtcdClient& member, EtcdCallOptions options);
 
 // Returns whether `member` answers a linearizable read, which needs a quorum.
 Task<bool> HasQuorum(EtcdClient& member, EtcdCallOptions options);

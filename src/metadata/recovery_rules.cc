@@ -291,6 +291,12 @@ const RecoveryPlan* FindOwnPlan(const ClusterView& view, const MemberState& self
   return nullptr;
 }
 
+void MarkPromotedLearners(ClusterView& view, const std::vector<uint64_t>& voter_ids, uint64_t generation_id) {
+  for (MemberState& state : view.states) {
+    if (std::ranges::count(voter_ids, state.learner_id()) > 0) state.set_generation_id(generation_id);
+  }
+}
+
 StallCause GetStallCause(const ClusterView& view, const MemberState& self, size_t voter_count) {
   if (const ClusterView serving = SelectMembers(view, MemberState::SERVING); !serving.states.empty()) {
     const bool is_superseded =

@@ -75,6 +75,10 @@ std::optional<RecoveryPlan> CreateRecoveryPlan(const ClusterView& first, const C
 // Returns a published plan that the waiting member `self` is part of, or null.
 const RecoveryPlan* FindOwnPlan(const ClusterView& view, const MemberState& self);
 
+// Sets `generation_id` for the members whose learners are among its `voter_ids`. Such a member does so itself
+// only after a read, which a stalled quorum does not answer.
+void MarkPromotedLearners(ClusterView& view, const std::vector<uint64_t>& voter_ids, uint64_t generation_id);
+
 // Why a member whose etcd runs but does not serve should stop it. Stopping is always safe.
 enum class StallCause : uint8_t {
   kUnknown,          // Some members are unreachable, and stopping would not help.

@@ -74,6 +74,16 @@ TEST(RecoveryRulesTest, MembersStopOnlyIfTheReachableVotersCannotElect) {
   EXPECT_EQ(GetStallCause(view, view.states[0], 3), StallCause::kUnknown);
 }
 
+TEST(RecoveryRulesTest, LearnerCountsAsRunningOnlyOncePromoted) {
+  ClusterView view{3, std::vector<MemberState>(2)};
+  view.states[0].set_generation_id(1);
+  view.states[1].set_learner_id(7);
+  MarkPromotedLearners(view, {4, 5, 6}, 1);
+  EXPECT_EQ(GetStallCause(view, view.states[0], 3), StallCause::kTooFewVoters);
+  MarkPromotedLearners(view, {4, 5, 7}, 1);
+  EXPECT_EQ(GetStallCause(view, view.states[0], 3), StallCause::kUnknown);
+}
+
 LogPosition CreatePosition(uint64_t generation, uint64_t index) {
   LogPosition position;
   position.set_term(generation * kTermsPerGeneration + 1);

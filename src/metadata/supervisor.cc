@@ -120,6 +120,7 @@ class Supervisor {
       if (!has_served_) state_.set_failed_session_count(state_.failed_session_count() + 1);
       state_.set_phase(MemberState::STOPPED);
       state_.clear_generation_id();
+      state_.clear_learner_id();
       co_await SleepFor(runtime_, kSessionRetryDelay * GetBackoffFactor());
     }
   }
@@ -229,6 +230,7 @@ class Supervisor {
     if (const int exponent = ++learner_count_ - kMaxPromptLearnerCount; exponent >= 0)
       next_rejoin_time_ =
           runtime_.GetMonotonicTime() + kMinRejoinDelay * (1 << std::min(exponent, kMaxRejoinDelayExponent));
+    state_.set_learner_id(learner.member_id);
     spdlog::info("rejoining as learner {:x}", learner.member_id);
     // etcd's own way to join takes the ID from any member's list, and a stale list has the previous, voting
     // ID. An empty WAL fixes the ID instead.
@@ -357,7 +359,7 @@ class Supervisor {
     peer_wait_end_time_ = start_time + GetStallTimeout();
     state_.clear_has_etcd_failed();
     state_.clear_disputed_addresses();
-    Duration stall_start_time = start_time;
+    stall_start_time_ = start_time;
     StallCause previous_cause = StallCause::kUnknown;
     while (!etcd_->HasExited()) {
       const Duration read_start_time = runtime_.GetMonotonicTime();
@@ -367,7 +369,7 @@ class Supervisor {
         if (co_await VerifyVoter()) EnterServingPhase();
         co_await PollSpaceUsage();
         co_await SleepFor(runtime_, has_served_ ? kMaxPollInterval : GetPollInterval(start_time));
-        stall_start_time = runtime_.GetMonotonicTime();
+        stall_start_time_ = runtime_.GetMonotonicTime();
         previous_cause = StallCause::kUnknown;
         continue;
       }
@@ -378,12 +380,12 @@ class Supervisor {
       ClusterView view = co_await peers_.PollMembers(GetCallTimeout());
       RemoveForeignMembers(view, state_);
       if (learner_ && co_await TryPromotion(*learner_, view)) continue;
-      const StallCause cause = GetStallCause(view, state_, co_await GetVoterCount());
+      const StallCause cause = co_await FindStallCause(view);
       // A single poll may miss a healthy member, so two in a row must agree.
       const bool is_confirmed = std::exchange(previous_cause, cause) == cause;
       if (cause == StallCause::kUnknown) {
-        stall_start_time = runtime_.GetMonotonicTime();
-      } else if (is_confirmed && runtime_.GetMonotonicTime() - stall_start_time >= GetStopDelay(cause)) {
+        stall_start_time_ = runtime_.GetMonotonicTime();
+      } else if (is_confirmed && runtime_.GetMonotonicTime() - stall_start_time_ >= GetStopDelay(cause)) {
         const bool can_rejoin = cause == StallCause::kOutsideQuorum || cause == StallCause::kSuperseded;
         spdlog::warn("stopping etcd to {}", can_rejoin ? "rejoin the quorum" : "recover the cluster");
         co_return;
@@ -428,13 +430,13 @@ class Supervisor {
   // A member of an earlier release may take part in two plans with one ID, whose second addition etcd
   // ignores. Throws Error in that case.
   Task<bool> HasAllVoters() {
-    Result<size_t> count = co_await CatchError(CountVoters(own_etcd_, GetCallOptions()));
-    if (count.IsOk() && count.GetValue() < config_.members.size()) {
+    auto ids = co_await CatchError(ListVoterIds(own_etcd_, GetCallOptions()));
+    if (ids.IsOk() && ids.GetValue().size() < config_.members.size()) {
       throw Error(ErrorCode::kTryAgain,
-                  "stopping etcd, because the recovery has left {} voters for {} members", count.GetValue(),
-                  config_.members.size());
+                  "stopping etcd, because the recovery has left {} voters for {} members",
+                  ids.GetValue().size(), config_.members.size());
     }
-    co_return count.IsOk();
+    co_return ids.IsOk();
   }
 
   // Applies the checks of the next start, which also find damage that etcd's reads do not show. Throws Error.
@@ -528,17 +530,28 @@ class Supervisor {
 
   // A member that fails between its promotion and the removal of its retired voter leaves an extra voter. An
   // etcd that is starting is not asked, since it passes through every membership of its log.
-  Task<size_t> GetVoterCount() {
-    if (state_.phase() != MemberState::STALLED) co_return config_.members.size();
-    Result<size_t> count = co_await CatchError(CountVoters(own_etcd_, GetCallOptions()));
-    co_return count.IsOk() ? count.GetValue() : config_.members.size();
+  Task<StallCause> FindStallCause(ClusterView view) {
+    if (state_.phase() == MemberState::STALLED) {
+      if (auto ids = co_await CatchError(ListVoterIds(own_etcd_, GetCallOptions())); ids.IsOk()) {
+        MarkPromotedLearners(view, ids.GetValue(), state_.generation_id());
+        co_return GetStallCause(view, state_, ids.GetValue().size());
+      }
+    }
+    co_return GetStallCause(view, state_, config_.members.size());
   }
 
-  // Returns whether the learner has advanced by a step.
+  // Returns whether the learner has advanced by a step. From its promotion until the removal of its retired
+  // voter, the quorum needs this member, so each sign of a promotion restarts the stall timeout.
   Task<bool> TryPromotion(Learner& learner, const ClusterView& view) {
-    const ClusterView serving = SelectMembers(view, MemberState::SERVING);
-    if (serving.states.empty()) co_return false;
-    EtcdClient cluster(runtime_.GetExecutor(), ListClientEndpoints(serving), tls_);
+    // After the promotion, a slow disk or link of this member stalls the others until it has finished.
+    ClusterView voters = view;
+    std::erase_if(voters.states, [&](const MemberState& state) {
+      return state.phase() != MemberState::SERVING &&
+             !(learner.is_verified && state.phase() == MemberState::STALLED &&
+               state.generation_id() == learner.generation_id);
+    });
+    if (voters.states.empty()) co_return false;
+    EtcdClient cluster(runtime_.GetExecutor(), ListClientEndpoints(voters), tls_);
     auto status = co_await CatchError(GetLearnerStatus(cluster, own_etcd_, learner, GetCallOptions()));
     if (!status.IsOk() || status.GetValue() == LearnerStatus::kCatchingUp) co_return false;
     if (status.GetValue() == LearnerStatus::kRemoved) {
@@ -550,8 +563,12 @@ class Supervisor {
         co_await VerifyOwnFiles();
       }
       learner.is_verified = true;
-      co_return !co_await CatchError(PromoteLearner(cluster, learner.member_id, GetCallOptions()));
+      Result<bool> is_promoted =
+          co_await CatchError(PromoteLearner(cluster, learner.member_id, GetCallOptions()));
+      if (!is_promoted.IsOk() || is_promoted.GetValue()) stall_start_time_ = runtime_.GetMonotonicTime();
+      co_return is_promoted.IsOk() && is_promoted.GetValue();
     }
+    stall_start_time_ = runtime_.GetMonotonicTime();
     state_.set_generation_id(learner.generation_id);
     if (co_await CatchError(RemoveRetiredVoters(cluster, state_, GetCallOptions()))) co_return false;
     learner_.reset();
@@ -622,6 +639,7 @@ class Supervisor {
   bool has_served_ = false;                      // In this session.
   std::optional<Duration> mismatch_start_time_;  // Set while peers have other keys.
   Duration peer_wait_end_time_{};  // Until then, a member that is still starting can delay the verification.
+  Duration stall_start_time_{};    // Of the last sign that etcd_ makes progress.
   Duration next_verification_time_{};
   int learner_count_ = 0;  // Since the member last served.
   Duration next_rejoin_time_{};

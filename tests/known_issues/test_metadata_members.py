@@ -2,6 +2,7 @@
 
 from tests.known_issues.expected_failure import check_promise_within, expect_failure
 from tests.known_issues.namespaces import create_testbed, run_in_namespaces, start_hosts, try_write
+from tests.metadata.test_slow_rejoin import delay_rejoin, suspend_etcd
 from tests.support.client import wait_until
 
 RECOVERY_TIMEOUT_S = 20  # A recovery takes a few seconds.
@@ -19,3 +20,9 @@ def test_cluster_restarts_without_one_member(tmp_path):
     for host in other_hosts:
         host.start()
     check_promise_within(RECOVERY_TIMEOUT_S, lambda: try_write(bed), "writes resume")
+
+
+@expect_failure("each quorum needs a promoted member until its retired voter is gone", is_deterministic=True)
+def test_writes_continue_while_a_promoted_member_is_slow(tmp_path):
+    with delay_rejoin(tmp_path, "/v3/lease/leases") as members, suspend_etcd(members[2]):
+        check_promise_within(10, lambda: members[0].try_write("key", "value"), "two members accept a write")

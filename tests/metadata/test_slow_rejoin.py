@@ -1,0 +1,115 @@
+"""From its promotion until its retired voter is removed, a quorum of three members needs a rejoining one."""
+
+import contextlib
+import http.server
+import json
+import threading
+import time
+
+import psutil
+
+from tests.metadata.members import (
+    CLIENT_PORT,
+    REQUEST_ERRORS,
+    create_hosts,
+    create_supervised_member,
+    get_state,
+    send_request,
+    wait_for_phase,
+)
+from tests.support.client import wait_until
+
+ELECTION_TIMEOUT_S = 1
+STALL_TIMEOUT_S = 25 * ELECTION_TIMEOUT_S
+
+
+class ClientPortProxy(http.server.ThreadingHTTPServer):
+    """Refuses `blocked_path` while the etcd at `listen_host` has four voters."""
+
+    def __init__(self, advertised_host, listen_host):
+        super().__init__((advertised_host, CLIENT_PORT), ProxyHandler)
+        self.listen_host = listen_host
+        self.blocked_path = None
+        self.has_blocked = False
+
+    def forward_request(self, path, request):
+        if path == self.blocked_path:
+            members = self.forward_request("/v3/cluster/member/list", {})["members"]
+            if sum(not member.get("isLearner") for member in members) == 4:
+                self.has_blocked = True
+                raise ConnectionRefusedError(path)
+        return send_request(self.listen_host, CLIENT_PORT, path, request, 30)
+
+
+class ProxyHandler(http.server.BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+
+    def do_POST(self):
+        request = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+        try:
+            status, body = 200, json.dumps(self.server.forward_request(self.path, request)).encode()
+        except REQUEST_ERRORS as error:
+            status, body = 503, str(error).encode()
+        with contextlib.suppress(OSError):
+            self.wfile.write(b"HTTP/1.1 %d -\r\nContent-Length: %d\r\n\r\n%b" % (status, len(body), body))
+
+
+@contextlib.contextmanager
+def delay_rejoin(directory, blocked_path):
+    """Yields three members, once the last is promoted and cannot call `blocked_path`.
+
+    Afterwards the rejoin must finish without the restart of any etcd.
+    """
+    hosts = create_hosts(6)
+    members, proxies = [], []
+    with contextlib.ExitStack() as stack:
+        for host, listen_host in zip(hosts[:3], hosts[3:], strict=True):
+            proxies.append(stack.enter_context(ClientPortProxy(host, listen_host)))
+            threading.Thread(target=proxies[-1].serve_forever).start()
+            stack.callback(proxies[-1].shutdown)
+            member = create_supervised_member(directory, host, hosts[:3])
+            member.command.remove(f"--listen={host}:{CLIENT_PORT}")
+            member.command[2:2] = [
+                *(f"--listen={listen_host}:{CLIENT_PORT}", f"--advertise-host={host}"),
+                f"--election-timeout={ELECTION_TIMEOUT_S}s",
+            ]
+            members.append(member)
+            member.start()
+            stack.callback(member.replace_disk, None)
+            stack.callback(member.kill)
+        wait_for_phase(members)
+        members[2].kill()
+        members[0].write_keys("key", 1)
+        members[1].write_keys("key", 1)
+        for proxy in proxies:
+            proxy.blocked_path = blocked_path
+        members[2].start()
+        wait_until(lambda: any(proxy.has_blocked for proxy in proxies), "the learner is promoted")
+        session_ids = [get_state(member.host)["session_id"] for member in members]
+        yield members
+        for proxy in proxies:
+            proxy.blocked_path = None
+        wait_for_phase(members)
+        assert [get_state(member.host)["session_id"] for member in members] == session_ids
+
+
+@contextlib.contextmanager
+def suspend_etcd(member):
+    (etcd,) = psutil.Process(member.process.pid).children()
+    etcd.suspend()
+    try:
+        yield
+    finally:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            etcd.resume()
+
+
+def test_promoted_member_outlasts_its_stall_timeout(tmp_path):
+    with delay_rejoin(tmp_path, "/v3/cluster/member/remove"):
+        time.sleep(STALL_TIMEOUT_S + 3)
+
+
+def test_members_wait_for_a_voter_that_has_not_confirmed_its_promotion(tmp_path):
+    with delay_rejoin(tmp_path, "/v3/lease/leases") as members, suspend_etcd(members[2]):
+        wait_for_phase(members[:1], "STALLED")
+        time.sleep(6 * ELECTION_TIMEOUT_S)
