@@ -76,6 +76,14 @@ def test_categorical_times_need_a_zone():
             build_blobs(expire_times=create([None, TIME.replace(tzinfo=None)]))
 
 
+@pytest.mark.parametrize("dtype", ["timestamp[ms][pyarrow]", "Sparse[datetime64[ns]]"])
+def test_extension_array_of_times_needs_a_zone(dtype):
+    pandas, _ = map(pytest.importorskip, ("pandas", "pyarrow"))
+    times = pandas.Series([None, datetime(2030, 1, 1)], dtype="datetime64[ns]").astype(dtype).array
+    with pytest.raises(InvalidError, match=r"expire_times\[1\] is .*, which has no time zone"):
+        build_blobs(expire_times=times)
+
+
 @pytest.mark.parametrize("dtype_name", ["float32", "bfloat16"])
 def test_torch_parameters(dtype_name):
     torch = pytest.importorskip("torch")

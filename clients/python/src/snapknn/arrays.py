@@ -67,7 +67,7 @@ def list_values(column: Any) -> list[Any]:
 
 def is_frame_column(values: object) -> bool:
     """Returns whether `values` is a column of pandas, polars or pyarrow."""
-    return any(hasattr(values, attribute) for attribute in ("to_list", "to_pylist", "categories"))
+    return any(hasattr(values, attribute) for attribute in ("to_list", "to_pylist", "isna"))
 
 
 def is_missing(value: object) -> bool:

@@ -46,7 +46,10 @@ def convert_expire_times(values: TimeValues, name: str, row_count: int) -> Times
         if (arrays.is_frame_column(column) or hasattr(column, "tz")) and not is_never.all():
             # The conversion to datetime64 hides whether the column has a time zone, or only dates.
             row = int(is_never.argmin())
-            convert_time(arrays.list_values(column[row : row + 1])[0], f"{name}[{row}]")
+            value = arrays.list_values(column[row : row + 1])[0]
+            if isinstance(value, np.datetime64):  # A sparse column of pandas has no zone.
+                value = value.astype("M8[ms]").item()
+            convert_time(value, f"{name}[{row}]")
         array = array.astype("M8[ms]").astype(np.int64)
     else:
         if array.dtype == object:
