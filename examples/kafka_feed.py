@@ -108,6 +108,10 @@ def parse_vector(values: Any, dimension: int, metric: str) -> Vector:
     return vector
 
 
+def is_expire_field(name: str) -> bool:
+    return bool(EXPIRE_FIELD_PATTERN.search(re.sub("([a-z])([A-Z])", r"\1_\2", name)))
+
+
 def check_no_expire_time(value: Any, name: str, pattern: re.Pattern[str] = TIME_TEXT_PATTERN) -> None:
     """Raises ValueError if a field within `value` has the name of an expire time, and matches `pattern`."""
     if isinstance(value, str) and value.lstrip().startswith(("{", "[")):
@@ -124,7 +128,8 @@ def check_no_expire_time(value: Any, name: str, pattern: re.Pattern[str] = TIME_
                 elif TYPE_KEY_PATTERN.fullmatch(key):
                     check_no_expire_time(entry, name, pattern)
                 else:
-                    check_no_expire_time(entry, f"{name}.{key}", pattern)
+                    key_pattern = TIME_TEXT_PATTERN if is_expire_field(key) else pattern
+                    check_no_expire_time(entry, f"{name}.{key}", key_pattern)
         case list():
             for entry in value:
                 if isinstance(entry, list) and len(entry) == 2 and isinstance(entry[0], str):
@@ -133,7 +138,7 @@ def check_no_expire_time(value: Any, name: str, pattern: re.Pattern[str] = TIME_
                 else:
                     check_no_expire_time(entry, name, pattern)
         case _ if value and pattern.search(str(value)):
-            if EXPIRE_FIELD_PATTERN.search(re.sub("([a-z])([A-Z])", r"\1_\2", name)):
+            if is_expire_field(name):
                 raise ValueError(
                     f"{name!r:.60} looks like an expire time; expected a top-level expire_time_ms"
                 )

@@ -10,4 +10,6 @@ for entries to the wider one for fields. `name` was read only if `key` was absen
 
 **Fix.** Type keys leave the name as it is, nested objects keep the pattern, and both `key` and `name` count. Accepting `exp` anywhere in a name was rejected, because `{"exp": {"variant": 3}}` is an experiment.
 
+A model tester of that fix found that `{"ttl_days": 0.5}` inside an entry's value now passed. A nested key that itself names an expire time gets the wider pattern again.
+
 **Test.** `test_only_fields_with_a_time_make_an_item_invalid`. **Cost.** Such items are now invalid messages.

@@ -448,6 +448,8 @@ def test_only_fields_with_a_time_make_an_item_invalid(feed):
         {"valid_until": "2030-01-01"},
         {"expiry": {"ms": time_ms}},
         {"attributes": [{"key": "exp", "value": {"intValue": str(time_ms)}}]},
+        {"attributes": [{"key": "retention", "value": {"ttl_days": 0.5}}]},
+        {"attributes": [["retention", {"valid_until": {"string": "12/31/27"}}]]},
         {"exp": {"long": time_ms}},
         {"exp": {"N": str(time_ms)}},
         {"exp": {"$date": {"$numberLong": str(time_ms)}}},
