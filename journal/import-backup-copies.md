@@ -12,6 +12,9 @@ itself was already refused as an unknown format, but `items.jsonl.bak` and `item
 backup_copies.cc derives the possible originals from each name, and refuses the input if it has one. It runs after description files are skipped, so that
 `items.jsonl.md` stays accepted, and also covers the arguments that a glob produces. Skipping the copy would drop rows if it is no copy. No attempt failed.
 
+A model tester of that fix found that a copy with another extension, such as `items_old.jsonl.gz` or `items.orig`, still passed. A name with a marker is now compared without its format extensions.
+The partition `brand=a_original` was refused beside `brand=a`, so the words of a partition's value no longer count.
+
 ## Test and cost
 
 `test_backup_copy_beside_its_original_is_refused` in tests/tools/test_ambiguous_imports.py: 13 of its 14 inputs were accepted before. A directory with unrelated files named

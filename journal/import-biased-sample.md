@@ -12,6 +12,9 @@ resembled a field was sent a second time, which could hide a majority.
 Each sampled value has a weight. A batch without future times sends one value per stratum (a decimal order of magnitude, all timestamps, or text with a digit), weighted by the
 size of the stratum. Values that are sampled for other checks have the weight 0. Sending all values was rejected for its [cost](import-future-times.md).
 
+A model tester of that fix found that it refused a file with a null `DATE` column, because Arrow casts no date to int64. Dates now form one stratum, as timestamps do
+(`test_unread_parquet_column_of_any_type_may_be_null`).
+
 ## Test and cost
 
 `test_parquet_and_csv_count_the_same_share_of_future_times` in tests/tools/test_tables.py: 6 of its 11 tables had the wrong verdict in Parquet.

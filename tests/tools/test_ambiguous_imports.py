@@ -82,6 +82,7 @@ def test_ignoring_the_users_expire_times_keeps_those_of_the_items(empty_cluster,
         ("meta.cache.ttl", {"meta": ["", "a: b\ncache.ttl: 60"]}),
         ("meta.ttl", {"meta": ["", "url=https://example.com/a,ttl=60"]}),
         ("meta.expires", {"meta": ["", f"url=https://example.com/a?b=c;expires={TIME_MS}"]}),
+        ("meta.__meta.expires_at", {"meta": ["", f"k=v;__meta.expires_at={TIME_MS}"]}),
         ("meta.TTL", {"meta": ["", "TTL=60"]}),
         ("meta.ExpiresIn", {"meta": ["", "Lang=en;ExpiresIn=60"]}),
         ("meta.expires_at", {"meta": ["", f"Row(lang='en', expires_at={TIME_MS})"]}),
@@ -348,6 +349,8 @@ def test_zstd_with_the_largest_window(empty_cluster, client, tmp_path):
     [
         *(("a.jsonl", f"a.jsonl{suffix}") for suffix in (".bak", ".orig", "~", ".~1~", ".20270108", ".gz")),
         *(("a.csv", name) for name in ("a.csv.bak", "a.bak.csv", "a_OLD.csv", "a - Copy (2).csv")),
+        *(("a.jsonl", name) for name in ("a_old.jsonl.gz", "a.old", "a.old.1.jsonl")),
+        ("a.jsonl.gz", "a.jsonl.orig"),
         ("a.jsonl", "#a.jsonl#"),
         ("a.jsonl", "Copy of a.jsonl"),
         ("part-0", "part-0~"),
@@ -375,3 +378,12 @@ def test_backup_names_that_override_no_original_are_accepted(empty_cluster, clie
     (tmp_path / "items").write_bytes(format_json_lines([0], VECTORS[1:]))
     run_command(empty_cluster, "import", "--items", directory, tmp_path / "items", "--wait")
     assert_items(client, range(3), VECTORS[[1, 0, 0]])
+
+
+def test_partition_value_is_no_backup_marker(module_cluster, tmp_path):
+    for row, name in enumerate(["brand=a", "brand=a_original"]):
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "a.jsonl").write_bytes(format_json_lines([row], VECTORS[:1]))
+    run_command(module_cluster, "import", "--dry-run", "--items", tmp_path)
+    (tmp_path / "brand=a_original").rename(tmp_path / "brand=a.bak")
+    assert "backup copy" in get_error_output(module_cluster, "import", "--dry-run", "--items", tmp_path)

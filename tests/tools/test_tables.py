@@ -564,3 +564,15 @@ def test_parquet_and_csv_count_the_same_share_of_future_times(
     for path in (csv_path, write_long_table(tmp_path / "a.parquet", {name: values}, row_group_size=100)):
         result = run_command(module_cluster, "import", "--items", path, "--dry-run", check=False)
         assert (result.returncode != 0, "times in the future" in result.stderr) == (is_refused,) * 2, path
+
+
+@pytest.mark.parametrize("is_nested", [False, True])
+def test_unread_parquet_column_of_any_type_may_be_null(module_cluster, tmp_path, is_nested):
+    types = [pa.date32(), pa.date64(), pa.timestamp("ms", "UTC"), pa.duration("s"), pa.time32("s"), pa.null()]
+    types += [pa.decimal128(20, 2), pa.uint64(), pa.float32(), pa.bool_(), pa.large_string(), pa.binary()]
+    columns = {f"column_{index}": pa.nulls(2000, data_type) for index, data_type in enumerate(types)}
+    if is_nested:
+        columns = {name: pa.StructArray.from_arrays([array], ["a"]) for name, array in columns.items()}
+    run_command(
+        module_cluster, "import", "--dry-run", "--items", write_long_table(tmp_path / "a.parquet", columns)
+    )

@@ -113,7 +113,7 @@ def compute_strata(array: pa.Array) -> pa.Array:
             pc.match_substring_regex(array, NONPOSITIVE_PATTERN),
         )
         return pc.if_else(is_counted, 0, None)
-    if pa.types.is_timestamp(array.type):
+    if pa.types.is_timestamp(array.type) or pa.types.is_date(array.type):
         return pc.if_else(pc.is_valid(array), 0, None)
     # The range of times in each unit is one decimal order of magnitude, from 1e9 on.
     numbers = convert_to_float64(array)

@@ -1,6 +1,7 @@
 #include "tools/transfer/backup_copies.h"
 
 #include <absl/strings/ascii.h>
+#include <fmt/format.h>
 
 #include <map>
 #include <regex>
@@ -8,6 +9,7 @@
 #include <string>
 
 #include "base/error.h"
+#include "tools/formats/file_format.h"
 
 namespace snapknn::transfer {
 namespace {
@@ -19,21 +21,35 @@ fs::path NormalizePath(const fs::path& path) {
   return (absolute(path) / "").lexically_normal().parent_path();
 }
 
-// Returns the names of which `name` may denote a backup copy.
+constexpr char kDataExtensions[] = "[ct]sv|jsonl?|ndjson|parquet|npy|fvecs|fbin";
+
+std::string RemoveFormatExtensions(const fs::path& name) {
+  static const std::regex kExtension(fmt::format("[.]({})$", kDataExtensions), std::regex::icase);
+  return std::regex_replace((formats::HasCompressionExtension(name) ? name.stem() : name).string(),
+                            kExtension, "");
+}
+
+// Returns the names of which `name` may denote a backup copy. A name without format extensions matches any.
 std::set<std::string> ListOriginalNames(const std::string& name) {
   static const std::regex kBackupMarker(
       R"(^#|#$|^copy of |([.]~\d+)?~$|[._ (-]+(bak|bkp|backup|orig|original|old|prev|copy)[\d_ ()-]*(?=[.]|$))",
       std::regex::icase);
-  static const std::regex kDataExtension(R"([.]([ct]sv|jsonl?|ndjson|parquet|npy|fvecs|fbin)(?=[^a-z0-9]))",
+  static const std::regex kDataExtension(fmt::format("[.]({})(?=[^a-z0-9])", kDataExtensions),
                                          std::regex::icase);
-  std::set<std::string> names = {std::regex_replace(name, kBackupMarker, "")};
+  // In a partition such as brand=a_original, the words of the value are data.
+  static const std::regex kPartition(R"(\w+=[^.~]*)");
+  if (std::regex_match(name, kPartition)) return {};
+  std::set<std::string> names;
+  if (std::smatch match; std::regex_search(name, match, kBackupMarker))
+    names = {RemoveFormatExtensions(std::regex_replace(name, kBackupMarker, "")),
+             RemoveFormatExtensions(match.prefix().str())};
   // Any suffix after a complete file name denotes a copy, as in items.csv.20270108 or items.csv.gz.
   if (std::smatch match; std::regex_search(name, match, kDataExtension)) {
     for (size_t size = match.position() + match.length(); size < name.size(); ++size) {
       if (!absl::ascii_isalnum(name[size])) names.insert(name.substr(0, size));
     }
   }
-  names.erase(name);
+  names.erase("");
   return names;
 }
 
@@ -50,15 +66,20 @@ void CheckNoBackupCopies(const PathList& arguments, const PathList& files) {
       if (argument_paths.contains(path)) break;
     }
   }
+  std::map<fs::path, fs::path> originals;
+  for (const auto& [path, index] : last_indices) {
+    originals.try_emplace(path, path);
+    originals.try_emplace(path.parent_path() / RemoveFormatExtensions(path.filename()), path);
+  }
   for (const auto& [path, index] : last_indices) {
     for (const std::string& name : ListOriginalNames(path.filename())) {
-      const auto original = last_indices.find(path.parent_path() / name);
-      if (original == last_indices.end() || (argument_paths.contains(path) && index < original->second))
-        continue;
+      const auto original = originals.find(path.parent_path() / name);
+      if (original == originals.end() || original->second == path) continue;
+      if (argument_paths.contains(path) && index < last_indices.at(original->second)) continue;
       throw Error(ErrorCode::kInvalid,
                   "{} looks like a backup copy of {}; its rows may be stale, so move it out of the input, or "
                   "list it before the original on the command line",
-                  path.string(), original->first.string());
+                  path.string(), original->second.string());
     }
   }
 }

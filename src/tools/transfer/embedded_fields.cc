@@ -152,7 +152,8 @@ std::string_view FindBareTimeKey(std::string_view before, char separator, std::s
   const std::string_view context(before.begin(),
                                  std::find_if_not(before.rbegin(), before.rend(), IsPathCharacter).base());
   const std::string_view key = before.substr(context.size());
-  if (key.empty() || !absl::ascii_isalpha(key.front())) return {};
+  const std::string_view last_component = key.substr(key.rfind('.') + 1);
+  if (last_component.empty() || !absl::ascii_isalpha(last_component.front())) return {};
   // In prose, a word follows the value. Elsewhere, only another field or a comment does.
   std::string_view suffix = after.substr(value.size());
   suffix = SkipPadding(suffix.substr(0, suffix.find_first_of(kFieldEnds)));
