@@ -78,10 +78,12 @@ node::NodeOptions CreateNodeOptions(const NodeFlags& flags) {
 }
 
 // Anyone who reaches the peer port can start a handshake, and each holds up to 64 KiB with TLS.
-size_t GetMaxPeerHandshakeCount(const NodeFlags& flags) {
+// Handshakes may take a quarter of the `reserved_descriptor_count` that clients cannot use.
+size_t GetMaxPeerHandshakeCount(const NodeFlags& flags, size_t reserved_descriptor_count) {
   const size_t handshake_bytes = flags.tls_directory.empty() ? 4 << 10 : 64 << 10;
-  return std::max<size_t>(flags.memory_limit_bytes / 32 / handshake_bytes,
-                          net::kChannelCount * flags.config.node_count);
+  return std::max<size_t>(
+      std::min<size_t>(flags.memory_limit_bytes / 32 / handshake_bytes, reserved_descriptor_count / 4),
+      net::kChannelCount * flags.config.node_count);
 }
 
 // Compute jobs may run for minutes, and everything that must survive is durable, so the process does not
@@ -98,7 +100,13 @@ void RunNode(const NodeFlags& flags) {
                kernel::GetDefaultFilterKernel().name, flags.thread_count,
                FormatByteSize(flags.memory_limit_bytes));
   std::signal(SIGPIPE, SIG_IGN);
-  launcher::RaiseOpenFileLimit();
+  const size_t descriptor_limit = launcher::RaiseOpenFileLimit();
+  const server::ConnectionLimits connection_limits =
+      server::ComputeConnectionLimits(descriptor_limit, 2 * net::kChannelCount * flags.config.node_count);
+  if (connection_limits.client_count < server::kMaxClientConnections) {
+    spdlog::warn("the limit of {} open files (RLIMIT_NOFILE) allows only {} client connections",
+                 descriptor_limit, connection_limits.client_count);
+  }
 
   std::optional<net::TlsContext> peer_tls;
   std::optional<net::TlsContext> client_tls;
@@ -125,14 +133,19 @@ void RunNode(const NodeFlags& flags) {
       runtime, {.listen_address = flags.peer_address,
                 .tls = peer_tls ? &*peer_tls : nullptr,
                 .silence_timeout = std::max<std::chrono::milliseconds>(flags.config.failure_timeout, 3s),
-                .max_handshake_count = GetMaxPeerHandshakeCount(flags)});
+                .max_handshake_count = GetMaxPeerHandshakeCount(
+                    flags, descriptor_limit - connection_limits.GetDescriptorCount())});
   MetadataConnection metadata(context.get_executor(), flags.metadata, peer_tls ? &*peer_tls : nullptr);
   const node::NodeOptions options = CreateNodeOptions(flags);
   const std::unique_ptr<node::Node> node =
       node::StartNode(options, {runtime, transport, file_system, metadata.GetStore(), &row_cache});
 
-  server::FrontEnd front_end{runtime, *node, std::move(credentials), client_tls ? &*client_tls : nullptr,
-                             options.tuning.client_buffer_bytes};
+  server::FrontEnd front_end{runtime,
+                             *node,
+                             std::move(credentials),
+                             client_tls ? &*client_tls : nullptr,
+                             options.tuning.client_buffer_bytes,
+                             connection_limits};
   if (client_tls) front_end.certificate_expiry_times = net::ReadCertificateExpiryTimes(flags.tls_directory);
   const net::Listener resp_listener(context.get_executor(), flags.client_address, [&](net::TcpSocket socket) {
     server::RespConnection::AcceptClient(front_end, std::move(socket));

@@ -49,7 +49,7 @@ ConnectionSlot::ConnectionSlot(FrontEnd& front_end, Protocol protocol,
   if (refusal_) {
     ConnectionQueue& queue =
         protocol == Protocol::kResp ? connections_.excess_resp : connections_.excess_http;
-    while (!queue.slots.empty() && (queue.slots.size() >= kMaxExcessConnections ||
+    while (!queue.slots.empty() && (queue.slots.size() >= front_end.connection_limits.excess_count ||
                                     queue.byte_count >= front_end.max_buffered_bytes / 4))
       queue.slots.front()->EvictConnection();
     JoinQueue(queue, byte_count);
@@ -70,15 +70,21 @@ ConnectionSlot::~ConnectionSlot() {
 
 std::optional<Error> ConnectionSlot::MakeRoom(size_t byte_count) {
   const size_t share_bytes = front_end_.max_buffered_bytes;
+  const size_t max_count = front_end_.connection_limits.client_count;
   const ConnectionQueue& queue = connections_.unauthenticated;
   while (true) {
-    const bool is_at_limit = front_end_.connection_count >= kMaxClientConnections;
+    const bool is_at_limit = front_end_.connection_count >= max_count;
     if (!is_at_limit &&
         (connections_.state_bytes + byte_count <= share_bytes || HasSpareMemory(front_end_, byte_count)))
       return std::nullopt;
     if (queue.slots.empty()) {
-      return Error(ErrorCode::kBusy, "the node has {} connections, {}", front_end_.connection_count,
-                   is_at_limit ? "which is the limit" : "and its --memory-limit leaves no room for another");
+      const char* reason = "and its --memory-limit leaves no room for another";
+      if (is_at_limit) {
+        reason = max_count < kMaxClientConnections
+                     ? "and its limit on open files (RLIMIT_NOFILE) leaves no room for another"
+                     : "which is the limit";
+      }
+      return Error(ErrorCode::kBusy, "the node has {} connections, {}", front_end_.connection_count, reason);
     }
     queue.slots.front()->EvictConnection();
   }

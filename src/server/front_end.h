@@ -8,14 +8,12 @@
 #include "net/socket.h"
 #include "node/service.h"
 #include "server/arrival_time.h"
+#include "server/connection_limits.h"
 #include "server/credentials.h"
 
 namespace snapknn::server {
 
-constexpr size_t kMaxClientConnections = 10'000;
-// Past that limit, each listener still accepts up to this many connections, and gives each this long to
-// receive BUSY or the answer to a health check.
-constexpr size_t kMaxExcessConnections = 1'000;
+// A connection past the limit has this long to receive BUSY or the answer to a health check.
 constexpr std::chrono::seconds kExcessConnectionTimeout = 2s;
 
 // What the node has answered since it started.
@@ -96,6 +94,7 @@ struct FrontEnd {
   Credentials credentials;
   net::TlsContext* tls = nullptr;  // Null for plaintext.
   size_t max_buffered_bytes = 1 << 30;
+  ConnectionLimits connection_limits;
   // A RESP connection closes after this time if it has not authenticated, or its request or reply has
   // stalled.
   Duration stall_timeout = 60s;

@@ -139,11 +139,13 @@ void StopProcessGroups(std::span<const ProcessId> leaders, Duration grace_period
   for (const ProcessId& leader : leaders) FindProcess(leader);  // Reaps this process's children.
 }
 
-void RaiseOpenFileLimit() {
+size_t RaiseOpenFileLimit() {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return limit.rlim_cur;
 }
 
 }  // namespace snapknn::launcher

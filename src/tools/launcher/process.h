@@ -30,7 +30,7 @@ ProcessState GetProcessState(const ProcessId& id);
 // once all their members have exited.
 void StopProcessGroups(std::span<const ProcessId> leaders, Duration grace_period);
 
-// Raises the soft limit on open files, which children inherit, to the hard limit.
-void RaiseOpenFileLimit();
+// Raises the soft limit on open files, which children inherit, to the hard limit. Returns the new soft limit.
+size_t RaiseOpenFileLimit();
 
 }  // namespace snapknn::launcher
