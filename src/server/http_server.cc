@@ -47,6 +47,26 @@ std::string FormatHeader(const HttpReply& reply, bool keeps_alive, unsigned requ
   return header;
 }
 
+// Unlike http::async_read_header, this shows `arrival` how long the client is silent inside the header.
+template <typename Stream>
+Task<> ReadHeader(Runtime& runtime, Stream& stream, beast::flat_buffer& buffer, RequestParser& parser,
+                  ArrivalTracker& arrival) {
+  while (true) {
+    if (buffer.size() > 0) {
+      boost::system::error_code error;
+      const size_t byte_count = parser.put(buffer.data(), error);
+      if (error && error != http::error::need_more) throw boost::system::system_error(error);
+      buffer.consume(byte_count);
+      arrival.RecordInput(byte_count);
+      if (parser.is_header_done()) co_return;
+      if (net::CountUnreadBytes(beast::get_lowest_layer(stream).socket()) == 0)
+        arrival.RecordDrain(runtime.GetMonotonicTime(), /*has_partial_request=*/true);
+    }
+    const auto space = buffer.prepare(beast::read_size(buffer, kSmallRequestBytes));
+    buffer.commit(co_await stream.async_read_some(space, use_awaitable));
+  }
+}
+
 // Returns a refusal if the body is too large, for any node or for this node's free memory.
 template <typename Stream>
 Task<std::optional<HttpReply>> ReadBody(const FrontEnd& front_end, ConnectionSlot& connection, Stream& stream,
@@ -109,7 +129,7 @@ Task<HttpReply> AnswerRequest(FrontEnd& front_end, HttpClientInfo client, Stream
                               ConnectionState& state) {
   parser.body_limit(UINT64_MAX);
   client.connection.SetReading(true);
-  state.arrival.RecordInput(co_await http::async_read_header(stream, buffer, parser, use_awaitable));
+  co_await ReadHeader(front_end.runtime, stream, buffer, parser, state.arrival);
   auto& request = parser.get();
   const std::string target(request.target());
   const std::string path = target.substr(0, target.find('?'));

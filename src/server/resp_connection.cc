@@ -57,7 +57,7 @@ size_t RespConnection::GetMaxReadBytes() const {
 }
 
 void RespConnection::HandleEndOfTurn() {
-  if (IsInputDrained()) arrival_.RecordDrain(input_time_, parser_.GetPartialByteCount() > 0);
+  if (IsInputDrained()) arrival_.RecordDrain(input_time_, parser_.IsInsideCommand());
   if (!answered_lookups_.empty()) {
     const Duration now = front_end_.runtime.GetMonotonicTime();
     for (const auto& [receive_time, count] : answered_lookups_)
@@ -145,7 +145,7 @@ void RespConnection::RefuseCommand() {
 
 bool RespConnection::IsWaitingForClient() {
   return GetOutput().GetByteCount() > 0 ||
-         (!HasPendingReplies() && (!IsEstablished() || IsClosing() || parser_.GetPartialByteCount() > 0));
+         (!HasPendingReplies() && (!IsEstablished() || IsClosing() || parser_.IsInsideCommand()));
 }
 
 void RespConnection::StartStallTimer() {

@@ -293,6 +293,16 @@ TEST_F(RespConnectionTest, ClosesAStalledRequestButNotAWaitingOne) {
   EXPECT_EQ(ReceiveUntilClosed(), ":1\r\n");
 }
 
+TEST_F(RespConnectionTest, ClosesARequestThatStallsOutsideAnArgument) {
+  front_end.stall_timeout = 20ms;
+  for (const char* prefix : {"PIN", "*3", "*3\r\n", "*3\r\n$9\r\n", "*1\r\n$999999999\r\nskipped"}) {
+    client.close();
+    SetUp();
+    Send(prefix);
+    EXPECT_THAT(ReceiveUntilClosed(), testing::AnyOf("", StartsWith("-INVALID"))) << prefix;
+  }
+}
+
 TEST_F(RespConnectionTest, ClosesAConnectionThatDoesNotAuthenticate) {
   front_end.credentials = Credentials("read 0123456789abcdef");
   front_end.stall_timeout = 1ms;

@@ -28,6 +28,8 @@ class RespParser {
   Status ParseCommand(std::string_view& input, Limits limits);
   std::span<char> GetPayloadSpace() { return payload_.GetFreeSpace(); }
 
+  // Returns whether the client owes the rest of a command, even of one that is being skipped.
+  bool IsInsideCommand() const { return state_ != State::kCommandLine || !partial_line_.empty(); }
   // Returns the bytes received of an incomplete command that is not being skipped.
   size_t GetPartialByteCount() const;
   // Returns the declared bytes that its current argument still lacks.

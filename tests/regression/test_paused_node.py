@@ -14,6 +14,7 @@ from tests.support.client import call_with_retries, wait_until
 from tests.support.write import Write
 
 PAUSE_S = 4
+SILENCE_S = 52  # The limit is 45 s.
 
 
 def encode_http_request(path, body):
@@ -25,6 +26,27 @@ def encode_http_request(path, body):
 def open_connection(endpoint):
     host, port = endpoint.rsplit(":", 1)
     return socket.create_connection((host, int(port)), timeout=120)
+
+
+def test_requests_with_a_long_silence_inside_a_line_are_refused(start_cluster):
+    (node,) = start_cluster(node_count=1, dimension=1).list_processes("node")
+    http_probe = "GET /livez HTTP/1.1\r\nHost: localhost\r\n\r\n"
+    requests = [
+        (node.endpoint, "PING\r\n", "KNN.WRITE FORMAT TEXT EXPIRE 1\r\n"),
+        (node.endpoint, "PING\r\n", "*1\r\n$9\r\nKNN.WRITE\r\n"),
+        (node.http_endpoint, http_probe, encode_http_request("/v1/write", {"expire": [2]})),
+    ]
+    with contextlib.ExitStack() as stack:
+        connections = [stack.enter_context(open_connection(endpoint)) for endpoint, *_ in requests]
+        for connection, (_, probe, request) in zip(connections, requests, strict=True):
+            connection.sendall(probe.encode())
+            assert connection.recv(4096)  # The connection has left the listen backlog.
+            connection.sendall(request[:8].encode())
+        time.sleep(SILENCE_S)
+        for connection, (_, _, request) in zip(connections, requests, strict=True):
+            connection.sendall(request[8:].encode())
+        replies = [connection.recv(4096).split(b" ")[:2] for connection in connections]
+    assert [replies[0][0], replies[1][0], replies[2][1]] == [b"-BUSY", b"-BUSY", b"429"]
 
 
 @pytest.mark.parametrize("connects_before_pause", [True, False], ids=["established", "listen_backlog"])
