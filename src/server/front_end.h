@@ -96,7 +96,7 @@ struct FrontEnd {
   size_t max_buffered_bytes = 1 << 30;
   ConnectionLimits connection_limits;
   // A RESP connection closes after this time if it has not authenticated, or its request or reply has
-  // stalled.
+  // stalled. An HTTP request, or a stalled HTTP reply, has twice this time.
   Duration stall_timeout = 60s;
   // A large request gets BUSY after it has waited this long for buffer space.
   Duration admission_timeout = 5s;

@@ -21,7 +21,6 @@ using boost::asio::use_awaitable;
 using RequestParser = http::request_parser<http::string_body>;
 
 constexpr std::chrono::seconds kHandshakeTimeout = 10s;
-constexpr std::chrono::seconds kTransferTimeout = 120s;
 // A body is charged this many times its size, since a vector component of one digit takes four bytes.
 constexpr size_t kBodyChargeFactor = 2;
 
@@ -30,6 +29,8 @@ struct ConnectionState {
   ArrivalTracker arrival;
   uint64_t status_snapshot = 0;
 };
+
+Duration GetTransferTimeout(const FrontEnd& front_end) { return 2 * front_end.stall_timeout; }
 
 // Beast's serializer would take a tenth of a lookup's CPU time.
 std::string FormatHeader(const HttpReply& reply, bool keeps_alive, unsigned request_version) {
@@ -182,11 +183,17 @@ Task<> ServeRequests(FrontEnd& front_end, HttpClientInfo client, Stream& stream)
   beast::flat_buffer buffer(2 * kSmallRequestBytes);
   ConnectionState state{
       ArrivalTracker(front_end.arrival_clock, front_end.arrival_clock.GetBacklogArrivalTime(tcp.socket()))};
+  // async_write calls this before each partial write, so only a reply without progress times out.
+  const auto renew_timeout = [&](const boost::system::error_code& error, size_t byte_count) {
+    tcp.expires_after(GetTransferTimeout(front_end));
+    return boost::asio::transfer_all()(error, byte_count);
+  };
   for (bool keeps_alive = true; keeps_alive;) {
     RequestParser parser;
     BufferCharge charge(front_end);
     HttpReply reply;
-    tcp.expires_after(client.connection.IsExcess() ? kExcessConnectionTimeout : kTransferTimeout);
+    tcp.expires_after(client.connection.IsExcess() ? kExcessConnectionTimeout
+                                                   : GetTransferTimeout(front_end));
     try {
       reply = co_await AnswerRequest(front_end, client, stream, buffer, parser, charge, state);
     } catch (const boost::system::system_error& failure) {
@@ -206,15 +213,14 @@ Task<> ServeRequests(FrontEnd& front_end, HttpClientInfo client, Stream& stream)
       state.arrival.RecordDrain(now, /*has_partial_request=*/false);
     }
     keeps_alive &= !state.arrival.IsPermanentlyStale();
-    tcp.expires_after(kTransferTimeout);
     const std::string header = FormatHeader(reply, keeps_alive, parser.get().version());
     if (parser.get().method() == http::verb::head) reply.body.clear();
     const std::array<boost::asio::const_buffer, 2> response{boost::asio::buffer(header),
                                                             boost::asio::buffer(reply.body)};
-    co_await boost::asio::async_write(stream, response, use_awaitable);
+    co_await boost::asio::async_write(stream, response, renew_timeout, use_awaitable);
     for (size_t index = 0; index < reply.parts.part_count; ++index) {
       const std::string part = reply.parts.format_part(index);
-      co_await boost::asio::async_write(stream, boost::asio::buffer(part), use_awaitable);
+      co_await boost::asio::async_write(stream, boost::asio::buffer(part), renew_timeout, use_awaitable);
     }
   }
   // Closing with unread input would reset the connection and lose the reply.
