@@ -33,7 +33,7 @@ def suppress_reset():
 
 
 class ScriptedNodes:
-    """Two nodes that answer KNN.WRITE and KNN.GET from one queue of replies. Node i owns shard i."""
+    """Two nodes that answer writes and lookups from one queue of replies. Node i owns shard i."""
 
     def __init__(self):
         self.replies = []
@@ -73,7 +73,7 @@ class ScriptedNodes:
             return f"server_name:snapknn\r\ncluster_id:{self.cluster_ids[node_index]}\r\n"
         if command[0] == b"AUTH":
             self.passwords.add(command[-1])
-        if command[0] in (b"KNN.WRITE", b"KNN.GET"):
+        if command[0] in (b"KNN.WRITE", b"KNN.GET", b"KNN.ADMIN", b"KNN.SNAPSHOT"):
             self.requests.append((node_index, command))
             return self.replies.pop(0) if len(self.replies) > 1 else self.replies[0]
         return "OK"
@@ -123,6 +123,16 @@ def test_error_type_tells_whether_the_write_may_be_applied(nodes, replies, error
     nodes.replies = list(replies)
     with pytest.raises(error_type):
         snapknn.Client(nodes.endpoints, retry_timeout=0.05).expire_items([1])
+
+
+@pytest.mark.parametrize("reply", [DISCONNECT, Exception("TRYAGAIN timeout")])
+def test_unanswered_change_of_the_interval_or_the_time_may_be_applied(nodes, reply):
+    nodes.replies = [reply]
+    client = snapknn.Client(nodes.endpoints, retry_timeout=0.05)
+    with pytest.raises(snapknn.UnknownOutcomeError):
+        client.set_snapshot_interval(0)
+    with pytest.raises(snapknn.UnknownOutcomeError):
+        client.take_snapshot(cutoff_time_ms=5000, timeout=0.05)
 
 
 def test_endpoints_of_two_clusters_are_refused(nodes):

@@ -1,5 +1,6 @@
 """The client of one cluster."""
 
+import contextlib
 import functools
 import itertools
 import json
@@ -17,7 +18,7 @@ from snapknn.arrays import Values
 from snapknn.batches import ProgressCallback, send_batches
 from snapknn.connections import Argument, ConnectionPool, UnpublishedError, check_ca_file
 from snapknn.dispatcher import Dispatcher
-from snapknn.errors import InvalidError, UnavailableError
+from snapknn.errors import InvalidError, UnavailableError, UnknownOutcomeError
 from snapknn.ids import Id, IdFormat
 from snapknn.results import Changes, NeighborBatch, Neighbors, SnapshotRecord, StoredItem
 from snapknn.routing import split_endpoint
@@ -261,9 +262,10 @@ class Client:
         deadline = time.monotonic() + timeout
         if cutoff_time_ms is None:
             return self._request_snapshot([], deadline)
-        return self._request_snapshot(
-            ["TIME", times.convert_time(cutoff_time_ms, "cutoff_time_ms")], deadline
-        )
+        with _report_unknown_outcome():
+            return self._request_snapshot(
+                ["TIME", times.convert_time(cutoff_time_ms, "cutoff_time_ms")], deadline
+            )
 
     def get_snapshot_record(self, snapshot: int | None = None) -> SnapshotRecord:
         """Returns the record of `snapshot`, or by default of the newest one."""
@@ -272,12 +274,9 @@ class Client:
 
     def set_snapshot_interval(self, interval_ms: int) -> None:
         """Changes the cluster's snapshot interval durably. 0: only on request. Needs the admin role."""
-        self._run_command(
-            "KNN.ADMIN",
-            "SET",
-            "SNAPSHOT-INTERVAL",
-            arrays.convert_integer(interval_ms, "interval_ms", 0, 2**63 - 1),
-        )
+        interval_ms = arrays.convert_integer(interval_ms, "interval_ms", 0, 2**63 - 1)
+        with _report_unknown_outcome():
+            self._run_command("KNN.ADMIN", "SET", "SNAPSHOT-INTERVAL", interval_ms)
 
     # Lookups.
 
@@ -523,6 +522,15 @@ class Client:
     def _observe_snapshot(self, snapshot: int) -> None:
         with STATE_LOCK:
             self._min_snapshot = max(self._min_snapshot or 0, snapshot)
+
+
+@contextlib.contextmanager
+def _report_unknown_outcome() -> Iterator[None]:
+    """Encloses a change that is no write: even one that got TRYAGAIN may take effect."""
+    try:
+        yield
+    except UnavailableError as error:
+        raise UnknownOutcomeError(str(error)) from None
 
 
 def _load_client(create_client: Callable[..., Client], variable_ca_file: str | None) -> Client:
