@@ -13,7 +13,8 @@ backup_copies.cc derives the possible originals from each name, and refuses the 
 `items.jsonl.md` stays accepted, and also covers the arguments that a glob produces. Skipping the copy would drop rows if it is no copy. No attempt failed.
 
 A model tester of that fix found that a copy with another extension, such as `items_old.jsonl.gz` or `items.orig`, still passed. A name with a marker is now compared without its format extensions.
-The partition `brand=a_original` was refused beside `brand=a`, so the words of a partition's value no longer count.
+The partition `brand=a_original` was refused beside `brand=a`, so `original`, `old` and `prev` after a letter of a partition's value no longer count.
+Exempting every partition was wrong: another model tester showed that `dt=2027-01-08_bak` then passed.
 
 ## Test and cost
 

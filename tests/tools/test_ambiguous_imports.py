@@ -354,6 +354,8 @@ def test_zstd_with_the_largest_window(empty_cluster, client, tmp_path):
         ("a.jsonl", "#a.jsonl#"),
         ("a.jsonl", "Copy of a.jsonl"),
         ("part-0", "part-0~"),
+        *(("dt=2027-01-08/a.jsonl", f"dt=2027-01-08{marker}/a.jsonl") for marker in ("_old", " - Copy")),
+        ("brand=a/a.jsonl", "brand=a_bak/a.jsonl"),
         ("day1/a.jsonl", "day1.bak/b.jsonl"),
     ],
 )

@@ -36,8 +36,8 @@ std::set<std::string> ListOriginalNames(const std::string& name) {
       std::regex::icase);
   static const std::regex kDataExtension(fmt::format("[.]({})(?=[^a-z0-9])", kDataExtensions),
                                          std::regex::icase);
-  // In a partition such as brand=a_original, the words of the value are data.
-  static const std::regex kPartition(R"(\w+=[^.~]*)");
+  // In a partition such as brand=a_original, an ordinary word after a letter belongs to the value.
+  static const std::regex kPartition(R"(\w+=[^.~]*[a-z][_ -](original|old|prev)[\d_ -]*)", std::regex::icase);
   if (std::regex_match(name, kPartition)) return {};
   std::set<std::string> names;
   if (std::smatch match; std::regex_search(name, match, kBackupMarker))
