@@ -306,7 +306,8 @@ StallCause GetStallCause(const ClusterView& view, const MemberState& self, size_
   }
   if (!view.IsMajority(view.states.size())) return StallCause::kUnknown;
   if (2 * CountRunningVoters(view) <= voter_count) return StallCause::kTooFewVoters;
-  if (!view.IsComplete()) return StallCause::kUnknown;
+  // A recovery removes extra voters, with which a majority of healthy members may be no quorum.
+  if (!view.IsComplete() && voter_count <= view.member_count) return StallCause::kUnknown;
   return SelectMembers(view, MemberState::WAITING).states.empty() ? StallCause::kNoQuorum
                                                                   : StallCause::kMinorityWaiting;
 }

@@ -74,6 +74,13 @@ TEST(RecoveryRulesTest, MembersStopOnlyIfTheReachableVotersCannotElect) {
   EXPECT_EQ(GetStallCause(view, view.states[0], 3), StallCause::kUnknown);
 }
 
+TEST(RecoveryRulesTest, StallWithAnExtraVoterTimesOutWhileAMemberIsAbsent) {
+  ClusterView view{5, std::vector<MemberState>(4)};
+  for (MemberState& state : view.states) state.set_generation_id(1);
+  EXPECT_EQ(GetStallCause(view, view.states[0], 5), StallCause::kUnknown);
+  EXPECT_EQ(GetStallCause(view, view.states[0], 6), StallCause::kNoQuorum);
+}
+
 TEST(RecoveryRulesTest, LearnerCountsAsRunningOnlyOncePromoted) {
   ClusterView view{3, std::vector<MemberState>(2)};
   view.states[0].set_generation_id(1);

@@ -17,6 +17,7 @@ from tests.metadata.members import (
     send_request,
     wait_for_phase,
 )
+from tests.metadata.test_existing_etcd import insert_item, run_node
 from tests.support.client import wait_until
 
 ELECTION_TIMEOUT_S = 1
@@ -113,3 +114,16 @@ def test_members_wait_for_a_voter_that_has_not_confirmed_its_promotion(tmp_path)
     with delay_rejoin(tmp_path, "/v3/lease/leases") as members, suspend_etcd(members[2]):
         wait_for_phase(members[:1], "STALLED")
         time.sleep(6 * ELECTION_TIMEOUT_S)
+
+
+def test_majority_recovers_from_a_hung_etcd_and_an_extra_voter(start_member_cluster, tmp_path):
+    members = start_member_cluster(5)
+    wait_for_phase(members)
+    (host,) = create_hosts(1)
+    with run_node(tmp_path, host, f":{CLIENT_PORT},".join(member.host for member in members)):
+        insert_item(host, 1)
+        members[0].call_etcd("cluster/member/add", {"peerURLs": ["unix://retired:0"]}, 60)
+        with suspend_etcd(members[3]):
+            members[4].kill()
+            members[0].write_keys("key", 1)
+            assert insert_item(host, 2) == 2
