@@ -11,6 +11,7 @@
 #include "base/error.h"
 #include "coordinator/compaction_plan.h"
 #include "coordinator/disk_sizes.h"
+#include "partition/planner.h"
 
 namespace snapknn::coordinator {
 namespace {
@@ -165,6 +166,22 @@ Capacity::Resources Capacity::SumResources(std::string_view drained_name,
   resources.usable_memory_bytes = survivor_count * ComputeRowMemoryLimit(fullest_node->memory_limit_bytes());
   resources.unusable_memory_bytes = survivor_count * get_unusable_bytes(fullest_node);
   resources.fullest_node_name = fullest_node->name();
+  resources.memory_limit_bytes = fullest_node->memory_limit_bytes();
+  if (topology.GetPlacement().plan().groups_size() > 1 && nodes.size() > 1) {
+    // A large region fills all nodes of its group, whereas the coordinator's state fills only one node.
+    std::array<const pb::NodeStatus*, 2> largest_nodes{};
+    std::ranges::partial_sort_copy(nodes, largest_nodes, std::greater(),
+                                   &pb::NodeStatus::required_memory_bytes,
+                                   &pb::NodeStatus::required_memory_bytes);
+    const pb::NodeStatus* group_node = largest_nodes[topology.GetMinGroupSize() > 1 ? 1 : 0];
+    double mean_bytes = 0;
+    for (const pb::NodeStatus* node : nodes) mean_bytes += node->required_memory_bytes();
+    mean_bytes /= nodes.size();
+    resources.skew_memory_bytes =
+        std::min(resources.unusable_memory_bytes,
+                 survivor_count * std::min(get_unusable_bytes(group_node),
+                                           group_node->required_memory_bytes() - mean_bytes));
+  }
 
   // With three domains, a commit needs two (storage/copy_rule.h). The capacity counts on three, because
   // writers use three if they can, and on the two that a loss leaves. Both include the members that are down,
@@ -234,6 +251,19 @@ bool Capacity::DoBallCopiesExceedMemory() const {
   const double ball_copies = EstimateBallCopies();
   return resources_.node_count > 0 && ball_copies > kMinBallCopies &&
          EstimateFutureBytes({}, ball_copies).required_memory >= resources_.usable_memory_bytes;
+}
+
+MemorySkew Capacity::MeasureMemorySkew() const {
+  constexpr double kMinSkewShare = 0.05;
+  // Writes continue during a replan that starts at this share of the capacity.
+  constexpr double kNearlyFullShare = 0.9;
+  if (resources_.node_count == 0) return {};
+  const Demand demand = GetMemoryDemand(resources_, {});
+  return {.is_uneven = resources_.skew_memory_bytes > kMinSkewShare * demand.available_bytes,
+          .is_nearly_full = demand.needed_bytes >= kNearlyFullShare * demand.available_bytes ||
+                            (!last_shortage_.empty() && is_last_shortage_of_memory_),
+          .min_row_count =
+              kOverheadShare * resources_.memory_limit_bytes / partition::GetIndexRowBytes(config_.space)};
 }
 
 Capacity::Demand Capacity::GetMemoryDemand(const Resources& resources, const Backlog& backlog) const {
@@ -463,7 +493,9 @@ void Capacity::RequireHeadroom(const Backlog& backlog) {
   if (!EnsureUsage()) throw Error(ErrorCode::kBusy, "{}", kNoUsageMessage);
   last_shortage_ = DescribeShortage(resources_, backlog);
   last_shortage_time_ = usage_time_;
-  if (!last_shortage_.empty()) throw Error(ErrorCode::kBusy, "{}", last_shortage_);
+  if (last_shortage_.empty()) return;
+  is_last_shortage_of_memory_ = GetMemoryDemand(resources_, backlog).IsShort();
+  throw Error(ErrorCode::kBusy, "{}", last_shortage_);
 }
 
 std::string Capacity::DescribeBlockedReclamation() const {

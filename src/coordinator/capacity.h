@@ -14,6 +14,7 @@
 #include "base/runtime.h"
 #include "coordinator/backlog.h"
 #include "coordinator/cluster_state.h"
+#include "coordinator/memory_skew_trigger.h"
 #include "coordinator/resource_model.h"
 
 namespace snapknn::coordinator {
@@ -61,6 +62,7 @@ class Capacity {
   // Returns whether the rows do not fit into the memory once every ball has the present mean of the copies,
   // and fewer regions would need less. Removals widen the balls, and pass no admission.
   bool DoBallCopiesExceedMemory() const;
+  MemorySkew MeasureMemorySkew() const;
 
   // Returns whether the disks have room for the largest round that `backlog` and the next cutoff can cause,
   // and for a compaction after it.
@@ -109,6 +111,8 @@ class Capacity {
     // Shards are spread evenly, so what the fullest node lacks beside its rows is unusable on every node.
     double unusable_memory_bytes = 0;
     std::string fullest_node_name;
+    double memory_limit_bytes = 0;  // Of the fullest node.
+    double skew_memory_bytes = 0;   // The part of unusable_memory_bytes that even regions would recover.
     double disk_bytes = 0;
     std::optional<std::string> smallest_domain;  // It is set if the failure domains limit disk_bytes.
     double free_disk_bytes = 0;
@@ -192,6 +196,7 @@ class Capacity {
   Duration usage_time_{};  // Of the last RecordUsage.
   // Why the last write that adds data was refused. It is empty if that write was accepted, or is long past.
   std::string last_shortage_;
+  bool is_last_shortage_of_memory_ = false;
   Duration last_shortage_time_{};
 };
 

@@ -59,6 +59,22 @@ class CapacityTest : public testing::Test {
         [&](pb::Placement& placement) { placement.mutable_members(nodes_.size())->set_incarnation(0); });
   }
 
+  void CreateRegionsOfTwoNodes() {
+    EditPlacement([&](pb::Placement& placement) {
+      placement.mutable_plan()->clear_groups();
+      for (size_t node = 0; node < nodes_.size(); node += 2) {
+        pb::Plan::Group* group = placement.mutable_plan()->add_groups();
+        group->add_nodes(node);
+        group->add_nodes(node + 1);
+      }
+    });
+  }
+
+  MemorySkew RecordAndMeasureSkew() {
+    RecordAndDescribe();
+    return capacity_.MeasureMemorySkew();
+  }
+
   // Every node then reports an even share of the rows.
   void StoreRows(uint64_t item_count, uint64_t user_count = 0, double ball_copies = 1) {
     state_.head.mutable_totals()->set_item_count(item_count);
@@ -147,6 +163,25 @@ TEST_F(CapacityTest, AdmittedRowsTakeNoNodeAboveThreeQuartersOfItsLimit) {
   state_.head.mutable_totals()->set_item_count(CountItems(0.6));
   RecordAndDescribe(kRequiredMemoryWindow);
   EXPECT_THAT([&] { capacity_.RequireHeadroom({}); }, ThrowsMessage<Error>(HasSubstr("memory on node-2")));
+}
+
+TEST_F(CapacityTest, MemoryIsUnevenOnlyIfOneGroupExceedsTheOthers) {
+  CreateRegionsOfTwoNodes();
+  StoreRows(CountItems(0.5));
+  AddRequiredMemory(0, 400 * kMegabyte);
+  EXPECT_FALSE(RecordAndMeasureSkew().is_uneven);
+  AddRequiredMemory(1, 400 * kMegabyte);
+  EXPECT_TRUE(RecordAndMeasureSkew().is_uneven);
+  EXPECT_TRUE(RecordAndMeasureSkew().is_nearly_full);
+  for (const size_t node_index : {2, 3}) AddRequiredMemory(node_index, 400 * kMegabyte);
+  EXPECT_FALSE(RecordAndMeasureSkew().is_uneven);
+}
+
+TEST_F(CapacityTest, RefusedWriteMakesMemoryNearlyFull) {
+  StoreRows(CountItems(0.8));
+  EXPECT_FALSE(RecordAndMeasureSkew().is_nearly_full);
+  EXPECT_THROW(capacity_.RequireHeadroom({.item_count = CountItems(0.3)}), Error);
+  EXPECT_TRUE(RecordAndMeasureSkew().is_nearly_full);
 }
 
 TEST_F(CapacityTest, SmallestMemoryLimitDecides) {

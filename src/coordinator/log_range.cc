@@ -26,15 +26,6 @@ double EstimateLoad(const pb::LogEntry& entry, Space space, const engine::RowLoa
          EstimateRemovalBytes(entry, space) * loads.removal / sizeof(uint64_t);
 }
 
-uint32_t GetMinGroupSize(const rpc::Topology& topology) {
-  uint32_t size = UINT32_MAX;
-  for (const pb::Plan* plan : topology.GetPlans()) {
-    for (int region = 0; region < plan->groups_size(); ++region)
-      size = std::min(size, topology.GetEffectiveGroupSize(plan->id(), region));
-  }
-  return topology.GetPlacement().has_next_plan() ? 1 : size;
-}
-
 }  // namespace
 
 LogRange ChooseLogRange(const ClusterState& state, const ClusterConfig& config, const Tuning& tuning,
@@ -42,7 +33,8 @@ LogRange ChooseLogRange(const ClusterState& state, const ClusterConfig& config, 
   const size_t node_count = state.topology->GetLiveNodes().size();
   engine::RowLoads loads = engine::EstimateRowLoads(config.space, *state.topology);
   // Without users, an item goes to only one member of its group, so a load takes larger rounds.
-  if (state.head.totals().user_count() == 0) loads.item /= GetMinGroupSize(*state.topology);
+  if (state.head.totals().user_count() == 0 && !state.topology->GetPlacement().has_next_plan())
+    loads.item /= state.topology->GetMinGroupSize();
   const pb::RecordProgress& progress = state.head.record_progress();
   LogRange range;
   uint64_t byte_count = 0;

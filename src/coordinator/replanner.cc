@@ -90,6 +90,13 @@ bool Replanner::HasDrifted() const {
   return maximum * static_cast<double>(matched_pair_counts_.size()) > kMaxSkew * total;
 }
 
+// The partitions of a lost node make the memory uneven only until it returns.
+bool Replanner::IsMemorySkewed() {
+  return !HasRecentlyLostNode() && skew_trigger_.IsPlanDue(term_.GetTime(), capacity_.MeasureMemorySkew(),
+                                                           state_.head.totals().item_count(),
+                                                           GetBallCount(state_.head), new_item_count_);
+}
+
 double Replanner::CountGridCopies() const {
   return std::sqrt(state_.topology->GetLiveNodes().size()) * GetBallCount(state_.head);
 }
@@ -141,9 +148,9 @@ bool Replanner::IsPlanDue() {
   if (!capacity_.DoBallCopiesExceedMemory()) oversized_region_count_ = 0;
   const bool has_ball_sample =
       GetBallCount(head) >= std::min(head.totals().user_count(), GetBallSampleSize());
-  return !IsBusy() &&
-         (is_requested_ || (ExceedsGrowthThreshold(head.totals()) && has_ball_sample) || HasDrifted() ||
-          NeedsFewerRegions() || ((HaveNodesChanged() || HasTooManyCopies()) && !HasRecentlyLostNode()));
+  return !IsBusy() && (is_requested_ || (ExceedsGrowthThreshold(head.totals()) && has_ball_sample) ||
+                       HasDrifted() || NeedsFewerRegions() || IsMemorySkewed() ||
+                       ((HaveNodesChanged() || HasTooManyCopies()) && !HasRecentlyLostNode()));
 }
 
 Task<Replanner::Sample> Replanner::TakeSample() {
@@ -164,6 +171,7 @@ Task<Replanner::Sample> Replanner::TakeSample() {
     oversized_region_count_ = state_.topology->GetPlacement().plan().groups_size();
     oversized_copy_count_ = EstimateFutureCopies();
   }
+  skew_trigger_.RecordSample(sample.item_count, sample.ball_count, IsMemorySkewed());
   sampled_copies_per_grid_side_ = GetCopiesPerGridSide();
   new_item_count_ = 0;
   matched_pair_counts_.clear();
@@ -267,6 +275,7 @@ void Replanner::MoveShards(Transaction& transaction, pb::Placement& placement, b
   }
   if (placement.next_plan().id() != placement.plan().id()) CountProbe("replan");
   plan_change_round_ = state_.head.round().number();
+  skew_trigger_.RecordPlanChange(term_.GetTime());
   placement.mutable_plan()->Swap(placement.mutable_next_plan());
   placement.clear_next_plan();
   placement.clear_moved_shard_count();

@@ -70,6 +70,7 @@ class Replanner {
   bool HasRecentlyLostNode() const;
   bool HaveNodesChanged();
   bool HasDrifted() const;
+  bool IsMemorySkewed();
   // Returns the ball copies of a square grid of the live nodes, which needs no spare memory.
   double CountGridCopies() const;
   bool HasTooManyCopies() const;
@@ -98,6 +99,7 @@ class Replanner {
   uint64_t plan_change_round_ = 0;  // The last round before the current plan served all shards.
   uint64_t checked_epoch_ = 0;      // needs_new_regions_ describes this epoch.
   bool needs_new_regions_ = false;
+  MemorySkewTrigger skew_trigger_{term_.GetTime()};
   // These two count the rounds since the last sample.
   uint64_t new_item_count_ = 0;
   std::map<rpc::NodeId, double> matched_pair_counts_;

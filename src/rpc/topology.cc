@@ -195,4 +195,13 @@ NodeId Topology::GetIncomingOwner(uint32_t region, uint32_t shard) const {
   return has_partition ? kNoNode : owner;
 }
 
+uint32_t Topology::GetMinGroupSize() const {
+  uint32_t size = UINT32_MAX;
+  for (const pb::Plan* plan : GetPlans()) {
+    for (int region = 0; region < plan->groups_size(); ++region)
+      size = std::min(size, GetEffectiveGroupSize(plan->id(), region));
+  }
+  return size;
+}
+
 }  // namespace snapknn::rpc

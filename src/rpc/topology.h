@@ -86,6 +86,8 @@ class Topology {
   uint32_t GetEffectiveGroupSize(uint64_t plan_id, uint32_t region) const {
     return GetRegion(plan_id, region).effective_size;
   }
+  // Returns the smallest effective group size of the plans of GetPlans.
+  uint32_t GetMinGroupSize() const;
   // Returns the member that holds the partition (region, shard) of the shard's plan.
   NodeId GetOwner(uint32_t region, uint32_t shard) const {
     return GetRegion(GetPlan(shard).id(), region).FindOwner(shard);
