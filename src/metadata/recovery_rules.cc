@@ -172,6 +172,11 @@ ClusterView SelectMembers(ClusterView view, MemberState::Phase phase) {
   return view;
 }
 
+bool IsMajorityWaiting(const ClusterView& view, uint64_t term) {
+  const ClusterView waiting = SelectMembers(view, MemberState::WAITING);
+  return view.IsMajority(std::ranges::count(waiting.states, term, &MemberState::recovery_term));
+}
+
 size_t CountLogsBefore(const ClusterView& waiting, uint64_t term) {
   return std::ranges::count_if(waiting.states, [&](const MemberState& state) {
     return state.disk().replica_id() != 0 && state.disk().current_term() < term;

@@ -40,6 +40,9 @@ std::optional<std::string> RemoveForeignMembers(ClusterView& view, const MemberS
 
 ClusterView SelectMembers(ClusterView view, MemberState::Phase phase);
 
+// Returns whether a majority of the members is waiting with `term` as its stored recovery term.
+bool IsMajorityWaiting(const ClusterView& view, uint64_t term);
+
 // A copy of a cluster has the same ID, but begins with a full recovery that the original's members never saw.
 // Returns how many members have only a log from before the full recovery at `term`.
 size_t CountLogsBefore(const ClusterView& waiting, uint64_t term);

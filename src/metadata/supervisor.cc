@@ -93,8 +93,7 @@ class Supervisor {
         tls_(tls),
         state_(CreateInitialState(config)),
         peers_(runtime, state_, tls),
-        client_port_(runtime.GetExecutor(), tls, state_,
-                     [this] { return planner_ ? planner_->FindTally() : nullptr; }),
+        client_port_(runtime.GetExecutor(), tls, state_, [this] { return FindCurrentTally(); }),
         own_etcd_(runtime.GetExecutor(), {net::FormatAddress(client_port_.GetEtcdAddress())}, tls) {}
 
   const MemberState& GetState() const { return state_; }
@@ -169,6 +168,7 @@ class Supervisor {
     };
 
     for (const Duration start_time = runtime_.GetMonotonicTime(); state_.phase() == MemberState::WAITING;) {
+      const Duration poll_start_time = runtime_.GetMonotonicTime();
       ClusterView view = co_await peers_.PollMembers(GetCallTimeout());
       state_.set_is_isolated(!view.IsMajority(view.states.size()));
       RequireOwnCluster(view);
@@ -182,7 +182,11 @@ class Supervisor {
       } else {
         obstacle = co_await TryRecovery(SelectMembers(view, MemberState::WAITING));
       }
+      query_expiry_time_ = {};
       if (const WitnessTally* tally = planner_->FindTally()) {
+        // The interval covers this poll and the next one.
+        if (IsMajorityWaiting(view, tally->GetQuery().term()))
+          query_expiry_time_ = poll_start_time + 2 * (GetCallTimeout() + kMaxPollInterval);
         *state_.mutable_witness_summary() = tally->CreateSummary();
       } else {
         state_.clear_witness_summary();
@@ -190,6 +194,13 @@ class Supervisor {
       if (obstacle) ReportObstacle(foreign_member ? *obstacle + "; " + *foreign_member : *obstacle);
       co_await SleepFor(runtime_, obstacle ? GetPollInterval(start_time) : kMinPollInterval);
     }
+  }
+
+  // Returns null unless a recent poll has shown a majority waiting at the query's term. Without one, the
+  // others may have recovered at a lower term, whose commits a witness would refuse after answering the
+  // query.
+  WitnessTally* FindCurrentTally() {
+    return planner_ && runtime_.GetMonotonicTime() < query_expiry_time_ ? planner_->FindTally() : nullptr;
   }
 
   void RequireOwnCluster(const ClusterView& view) const {
@@ -632,6 +643,7 @@ class Supervisor {
   EtcdClient own_etcd_;
   SlowLeaderDetector slow_leader_{config_.election_timeout};
   std::unique_ptr<RecoveryPlanner> planner_;  // While waiting.
+  Duration query_expiry_time_{};              // Until then, the nodes receive the witness query of planner_.
   std::optional<EtcdProcess> etcd_;
   uint64_t member_id_ = 0;                       // Of etcd_.
   uint64_t full_recovery_term_ = 0;              // Stored once etcd_ serves.
