@@ -171,7 +171,9 @@ def test_restored_cluster_on_unix_time_is_no_replay(start_cluster, tmp_path, has
     run_command(original, "backup", "--directory", tmp_path)
     time.sleep(2)  # The backup's cutoff time is then older than the tolerance of a window.
     run_command(restored, "restore", "--directory", tmp_path)
-    assert restored.connect().get_record()["cutoff_time_ms"] == record["cutoff_time_ms"]
+    # The restore of a backup with a nonzero Unix time ends with one more snapshot.
+    snapshot = restored.connect().get_record()["snapshot"] - int(has_snapshot)
+    assert restored.connect().get_record(snapshot)["cutoff_time_ms"] == record["cutoff_time_ms"]
     restored.close()
     restored.start()
     newest = check_window_starts_now(restored)

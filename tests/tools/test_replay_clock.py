@@ -1,8 +1,11 @@
 """No tool expires the items of a replay, and no sequence of restores lowers a number."""
 
+import time
+
 import pytest
 
 import snapknn
+from tests.support.windows import UNIX_TIME
 from tests.tools.rows import generate_vectors, get_error_output, run_command
 
 REPLAY_TIME_MS = 1_600_000_000_000
@@ -54,9 +57,32 @@ def test_numbers_rise_through_a_sequence_of_restores(start_cluster, tmp_path):
         run_command(cluster, "backup", "--directory", tmp_path / f"restored-{index}")
 
 
-def test_a_replay_may_load_its_users_first(start_cluster):
+def test_restore_of_unix_time_does_not_lower_the_cutoff_time(start_cluster, tmp_path):
+    source, target = (start_cluster(node_count=1) for _ in range(2))
+    # NOREPLAY dates the backup in the past, so that the items expire without a wait.
+    backup_time_ms = int(time.time() * 1000) - 3_600_000
+    write_items(source, backup_time_ms + 1)
+    source.connect().execute("KNN.SNAPSHOT", "TIME", backup_time_ms, "NOREPLAY")
+    run_command(source, "backup", "--directory", tmp_path)
+    previous = source.connect().take_snapshot()
+
+    run_command(target, "restore", "--directory", tmp_path)
+    newest = target.connect().get_record()
+    assert newest["cutoff_time_ms"] >= previous["cutoff_time_ms"]
+    assert (newest["time_source"], newest["item_count"]) == (UNIX_TIME, 0)
+    restored = target.connect().get_record(newest["snapshot"] - 1)
+    assert (restored["cutoff_time_ms"], restored["item_count"]) == (backup_time_ms, ITEM_COUNT)
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_a_replay_may_load_its_users_first(start_cluster, tmp_path, is_restored):
     cluster = start_cluster(node_count=1)
     with snapknn.Client(cluster.endpoints) as client:
         client.wait_until_visible(client.upsert_users([1], generate_vectors(1)))
+    if is_restored:
+        run_command(cluster, "backup", "--directory", tmp_path)
+        cluster = start_cluster(node_count=1)
+        run_command(cluster, "restore", "--directory", tmp_path)
+    with snapknn.Client(cluster.endpoints) as client:
         client.wait_until_visible(write_items(cluster, REPLAY_TIME_MS + 5000))
         assert client.take_snapshot(REPLAY_TIME_MS).item_count == ITEM_COUNT

@@ -106,6 +106,16 @@ pb::SnapshotRequest CreateSnapshotRequest(const Manifest& manifest, int64_t cuto
   return request;
 }
 
+// Without a schedule, the restored snapshot has the backup's cutoff time, and readers may have seen a later
+// one. A backup with cutoff time 0 is not on Unix time yet, because the items of a replay may follow its
+// users.
+void PublishAtUnixTime(const Manifest& manifest, client::Client& client,
+                       const client::ClientOptions& options) {
+  if (manifest.time_source != kUnixTime || manifest.cutoff_time_ms < kMinUnixTimeMs) return;
+  if (client.GetStatus().snapshot_interval_ms() > 0) return;
+  PrintPublication(RunWithReports(options, [&] { return client.TakeSnapshot({}); }));
+}
+
 }  // namespace
 
 pb::AdminRequest::Advance ComputeAdvance(const Manifest& manifest, int64_t now_ms) {
@@ -172,6 +182,7 @@ void RunRestore(const RestoreOptions& options) {
   // number.
   WaitUntilVisible(options.send.client, client.SendWrite({}),
                    CreateSnapshotRequest(manifest, request.advance().cutoff_time_ms()));
+  PublishAtUnixTime(manifest, client, options.send.client);
   progress.RemoveFile();
 }
 

@@ -57,10 +57,13 @@ pb::SnapshotRecord WaitForPosition(const client::ClientOptions& options, uint64_
   });
 }
 
-void WaitUntilVisible(const client::ClientOptions& options, uint64_t position, pb::SnapshotRequest request) {
-  const pb::SnapshotRecord record = WaitForPosition(options, position, std::move(request));
+void PrintPublication(const pb::SnapshotRecord& record) {
   fmt::print("Snapshot {} is published, with {} items and {} users.\n", record.snapshot(),
              record.item_count(), record.user_count());
+}
+
+void WaitUntilVisible(const client::ClientOptions& options, uint64_t position, pb::SnapshotRequest request) {
+  PrintPublication(WaitForPosition(options, position, std::move(request)));
 }
 
 void PublishAcknowledgedWrites(const client::ClientOptions& options) {

@@ -17,7 +17,9 @@ pb::SnapshotRecord RunWithReports(const client::ClientOptions& options,
 // time of `request`, or by default without advancing the clock of a replay. It also ends an initial load.
 pb::SnapshotRecord WaitForPosition(const client::ClientOptions& options, uint64_t position,
                                    pb::SnapshotRequest request = {});
-// Calls WaitForPosition, and prints the snapshot's counts.
+// Prints the snapshot's number and counts.
+void PrintPublication(const pb::SnapshotRecord& record);
+// Calls WaitForPosition and PrintPublication.
 void WaitUntilVisible(const client::ClientOptions& options, uint64_t position,
                       pb::SnapshotRequest request = {});
 
