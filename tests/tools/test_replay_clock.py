@@ -40,6 +40,26 @@ def test_backup_and_restore_keep_the_items_of_a_replay(start_cluster, tmp_path, 
     assert target.connect().take_snapshot(REPLAY_TIME_MS)["item_count"] == ITEM_COUNT
 
 
+@pytest.mark.parametrize("interval_ms", [0, 1000])
+def test_restore_may_expire_a_replay_with_small_times(start_cluster, tmp_path, interval_ms):
+    source = start_cluster(node_count=1)
+    with snapknn.Client(source.endpoints) as client:
+        client.upsert_users([7], generate_vectors(1))
+        client.upsert_items([1, 2], generate_vectors(2), [6000, snapknn.NEVER])
+        client.take_snapshot(1000)
+    run_command(source, "backup", "--directory", tmp_path)
+
+    target = start_cluster(node_count=1, snapshot_interval_ms=interval_ms)
+    target.connect().take_snapshot()
+    error_output = get_error_output(target, "restore", "--directory", tmp_path)
+    assert "1 of its items have expired. Create the cluster with --snapshot-interval 0" in error_output
+    assert target.connect().get_status()["last_position"] == 0
+    run_command(target, "restore", "--directory", tmp_path, "--allow-other-settings")
+    with snapknn.Client(target.endpoints) as client:
+        assert list(client.get_neighbors(7).item_ids) == [2]
+    assert target.connect().get_record()["item_count"] == 1
+
+
 def test_numbers_rise_through_a_sequence_of_restores(start_cluster, tmp_path):
     cluster = start_cluster(node_count=1)
     for name in ("older", "newer"):

@@ -40,6 +40,8 @@ class RowChecker {
     }
     const int64_t time_ms = *row.expire_time_ms;
     if (rules_.is_restore && time_ms > kMaxExpireTimeMs) return kNeverExpires;
+    // A cluster on Unix time refuses a replay's times below kMinUnixTimeMs, which expires the item as well.
+    if (rules_.is_restore && rules_.is_on_unix_time && time_ms >= 0) return std::max(time_ms, kMinUnixTimeMs);
     if (const auto problem = DescribeInvalidExpireTime(time_ms, rules_.is_on_unix_time))
       throw Error(ErrorCode::kInvalid, "{}", *problem);
     return time_ms;

@@ -22,7 +22,7 @@ struct RowRules {
   Space space;
   bool has_window = false;
   bool is_on_unix_time = false;
-  bool is_restore = false;    // A backup may hold expire times after the year 9999, which are read as never.
+  bool is_restore = false;    // Expire times outside the range of the cluster are converted, not refused.
   std::string expire_column;  // Error messages name it.
   NameSet ignored_columns;    // The user has confirmed that these hold no expire times.
 };
