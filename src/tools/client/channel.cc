@@ -95,6 +95,8 @@ RespReply ClientChannel::RunCommand(const std::vector<std::string_view>& argumen
         deadline = std::min(*deadline, resend_deadline);
       }
       if (Clock::now() >= *deadline) {
+        // A node that replies BUSY works, so it may get the next call.
+        if (code != ErrorCode::kBusy) AdvanceEndpoint();
         throw Error(may_be_applied ? ErrorCode::kUnknown : code, "{} failed after {} attempts: {}",
                     arguments.front(), attempt_count, error.what());
       }
@@ -105,8 +107,7 @@ RespReply ClientChannel::RunCommand(const std::vector<std::string_view>& argumen
             std::chrono::ceil<std::chrono::seconds>(*deadline - Clock::now()).count(), error.what()));
       }
     }
-    connection_.reset();  // Behind a load balancer, only a new connection reaches another node.
-    endpoint_index_ = (endpoint_index_ + 1) % options_.endpoints.size();
+    AdvanceEndpoint();
     if (!options_.identity->HasConnected()) continue;
     SleepWithJitter(backoff);
     backoff = std::min(2 * backoff, kMaxBackoff);
@@ -134,6 +135,11 @@ void ClientChannel::CheckEndpoints() {
   event_loop_.restart();
   event_loop_.run();
   if (refusal) throw Error(*refusal);
+}
+
+void ClientChannel::AdvanceEndpoint() {
+  connection_.reset();  // Behind a load balancer, only a new connection reaches another node.
+  endpoint_index_ = (endpoint_index_ + 1) % options_.endpoints.size();
 }
 
 void ClientChannel::Connect() {

@@ -49,6 +49,7 @@ class ClientChannel {
  private:
   // Runs one operation of the connection. Throws Error(kUnreachable) after `timeout`.
   void RunOperation(Task<> operation, std::chrono::milliseconds timeout);
+  void AdvanceEndpoint();
   void Connect();
   // Calls `before_last_byte` unless it is null.
   Task<> ExchangeCommand(std::string_view command, std::function<void()> before_last_byte, RespReply& reply);

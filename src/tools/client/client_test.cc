@@ -15,6 +15,7 @@
 #include "base/async.h"
 #include "base/bytes.h"
 #include "tools/client/resp_reply.h"
+#include "tools/client/snapshot_lease.h"
 
 namespace snapknn::client {
 namespace {
@@ -274,6 +275,28 @@ TEST(ClientTest, DoesNotCompleteAResentWriteAfterItsTokenMayHaveExpired) {
   EXPECT_THROW(Client({.endpoints = {server.GetEndpoint()}, .resend_deadline = deadline}).SendWrite(request),
                Error);
   EXPECT_EQ(server.GetCommands().size(), 0);
+}
+
+TEST(ClientTest, CallAfterAFailedCallUsesTheNextEndpointUnlessTheNodeWasBusy) {
+  ScriptedServer first({"-BUSY x\r\n", kDisconnect});
+  ScriptedServer second({":7\r\n"});
+  Client client({.endpoints = {first.GetEndpoint(), second.GetEndpoint()}, .retry_timeout = 0ms});
+  EXPECT_THROW(client.GetOffset("a"), Error);
+  EXPECT_THROW(client.GetOffset("a"), Error);
+  EXPECT_EQ(client.GetOffset("a"), 7);
+}
+
+// Renewals and the release share their failover, and only the release has ended at a known time.
+TEST(SnapshotLeaseTest, ReachesTheLastEndpointIfAllOthersAreSilent) {
+  ScriptedServer first({"*2\r\n+snapshot\r\n:4\r\n", "*0\r\n", kNoReply});
+  ScriptedServer silent({kNoReply});
+  ScriptedServer last({"+OK\r\n"});
+  ClientOptions options{.endpoints = std::vector(11, silent.GetEndpoint())};
+  options.endpoints.front() = first.GetEndpoint();
+  options.endpoints.back() = last.GetEndpoint();
+  EXPECT_EQ(SnapshotLease(options).GetRecord().snapshot(), 4);
+  EXPECT_THAT(last.GetCommands(),
+              testing::Contains(ElementsAre("KNN.EXPORT", "SNAPSHOT", "4", "LEASE", testing::_, "RELEASE")));
 }
 
 TEST(ClientTest, SplitLookupReadsOneSnapshot) {

@@ -1,6 +1,7 @@
 #include "tools/client/snapshot_lease.h"
 
 #include <condition_variable>
+#include <future>
 
 #include "base/error.h"
 
@@ -8,24 +9,60 @@ namespace snapknn::client {
 namespace {
 
 constexpr std::chrono::seconds kRenewalPeriod{3};
+constexpr size_t kMaxConcurrentRenewalCount = 16;
 
-// Renews the pin until `stop`, and then releases it. A call that fails is harmless: the next renewal goes to
-// another node, an export reports a lease that has ended, and an unreleased lease ends by itself.
-void HoldPin(const std::stop_token& stop, ClientOptions options, pb::PinRequest pin) {
+// Returns clients for consecutive ranges of the endpoints. Each call makes one attempt.
+std::vector<Client> CreateRenewalClients(ClientOptions options) {
   options.request_timeout = kRenewalPeriod;
-  options.retry_timeout = kRenewalPeriod;
+  options.retry_timeout = {};
   options.report_retries = nullptr;
-  Client client(options);
+  const std::vector<std::string> endpoints = options.endpoints;
+  const size_t client_count = std::min(endpoints.size(), kMaxConcurrentRenewalCount);
+  const auto get_start = [&](size_t index) {
+    return endpoints.begin() + index * endpoints.size() / client_count;
+  };
+  std::vector<Client> clients;
+  for (size_t index = 0; index < client_count; ++index) {
+    options.endpoints.assign(get_start(index), get_start(index + 1));
+    clients.emplace_back(options);
+  }
+  return clients;
+}
+
+bool TrySendPin(Client& client, const pb::PinRequest& pin) {
+  try {
+    client.PinSnapshot(pin);
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+// Sends `pin` through all `clients` at once. Returns the index of one that succeeded, if any.
+std::optional<size_t> BroadcastPin(std::vector<Client>& clients, const pb::PinRequest& pin) {
+  std::vector<std::future<bool>> results;
+  results.reserve(clients.size());
+  for (Client& client : clients)
+    results.push_back(std::async(std::launch::async, TrySendPin, std::ref(client), std::cref(pin)));
+  for (size_t index = 0; index < results.size(); ++index) {
+    if (results[index].get()) return index;
+  }
+  return std::nullopt;
+}
+
+// Renews the pin until `stop`, and then releases it. A failed call is broadcast, because the lease would end
+// during a sequential failover past a few silent endpoints. If that fails too, an export reports a lease that
+// has ended, and an unreleased lease ends by itself.
+void HoldPin(const std::stop_token& stop, const ClientOptions& options, pb::PinRequest pin) {
+  std::vector<Client> clients = CreateRenewalClients(options);
+  std::optional<size_t> client_index = 0;
   std::mutex mutex;
   std::unique_lock lock(mutex);
-  while (!pin.releases()) {
-    std::condition_variable_any().wait_for(lock, stop, kRenewalPeriod, [] { return false; });
+  for (auto start_time = std::chrono::steady_clock::now(); !pin.releases();) {
+    std::condition_variable_any().wait_until(lock, stop, start_time + kRenewalPeriod, [] { return false; });
+    start_time = std::chrono::steady_clock::now();
     pin.set_releases(stop.stop_requested());
-    try {
-      client.PinSnapshot(pin);
-    } catch (const Error&) {
-      continue;
-    }
+    if (!client_index || !TrySendPin(clients[*client_index], pin)) client_index = BroadcastPin(clients, pin);
   }
 }
 
