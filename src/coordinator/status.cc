@@ -126,6 +126,7 @@ void StatusReporter::DescribeNodes(pb::ClusterStatus& status) const {
         fmt::format("{} of the shards have no backup until a new one is loaded", missing_backup_count));
   std::map<std::string, int64_t> clock_offsets_ms = membership_.GetClockOffsetsMs();
   std::vector<rpc::NodeId> down_nodes;
+  std::string new_node_name;
 
   for (const auto& [name, record] : membership_.GetRecords()) {
     if (record.has_heartbeat && membership_.IsCoordinator(record.member)) status.set_coordinator(name);
@@ -152,6 +153,7 @@ void StatusReporter::DescribeNodes(pb::ClusterStatus& status) const {
       down_nodes.push_back(node);
       continue;
     }
+    if (node == rpc::kNoNode && new_node_name.empty()) new_node_name = name;
     if (const std::string fault = membership_.GetFault(record); !fault.empty()) {
       if (record.quarantine) entry.set_state("quarantined");
       status.add_problems(fmt::format("{} {}, because {}", name,
@@ -170,6 +172,13 @@ void StatusReporter::DescribeNodes(pb::ClusterStatus& status) const {
   if (down_nodes.empty()) return;
   status.add_problems(
       fmt::format("{} {} down", topology->FormatNames(down_nodes), down_nodes.size() == 1 ? "is" : "are"));
+  if (new_node_name.empty() || membership_.HasQuorum()) return;
+  status.add_problems(fmt::format(
+      "new nodes such as {} cannot join until a majority of the members is live. If a member has a new "
+      "--advertise-host or --peer-listen, its default name has changed: restart it with its former name, "
+      "such as "
+      "--name {}",
+      new_node_name, topology->GetMember(down_nodes.front()).name()));
 }
 
 }  // namespace snapknn::coordinator

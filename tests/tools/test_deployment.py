@@ -1,6 +1,7 @@
 """The configuration files of deploy/, and the clients on a secured cluster."""
 
 import contextlib
+import json
 import subprocess
 
 import pytest
@@ -15,10 +16,10 @@ VECTORS = generate_vectors(60, dimension=64)
 
 
 @contextlib.contextmanager
-def run_machines(directory, hosts, edit_config):
-    """Runs a member and a node per host, from deploy/ with loopback replaced by the host's own address."""
+def run_machines(directory, hosts, edit_config, roles=("metadata", "node")):
+    """Runs `roles` on each host, from deploy/ with loopback replaced by the host's own address."""
     with contextlib.ExitStack() as stack:
-        for role in ("metadata", "node"):
+        for role in roles:
             for host in hosts:
                 text = edit_config((REPOSITORY_DIRECTORY / f"deploy/{role}.toml").read_text(), host)
                 config_file = directory / f"{host}-{role}.toml"
@@ -42,6 +43,62 @@ def test_shipped_files_run_one_machine(tmp_path):
             )
             client.take_snapshot()
             assert client.get_neighbors(1).item_ids[0] == 7
+
+
+def test_shipped_machine_gets_a_new_address_and_a_second_node(tmp_path):
+    former_host, first_host, second_host = create_hosts(3)
+    former_name, security = f"{former_host}:9001", tmp_path / "security"
+    run_snapknn("certificates", "--directory", security, "--host", f"{first_host},{second_host}")
+
+    def secure_config(text, host, name=None):
+        for setting in ("advertise-host", "tls-directory", "credentials-file"):
+            text = text.replace(f"# {setting}", setting)
+        if name:
+            text = text.replace('# name = "host-a"', f'name = "{name}"')
+        text = text.replace('["127.0.0.1', f'["{first_host}').replace("host-a.example.com", host)
+        return text.replace("127.0.0.1", host).replace("/etc/snapknn/tls", f"{security}/hosts/{host}")
+
+    def run_role(role, directory_host, host, name=None):
+        return run_machines(
+            tmp_path, [directory_host], lambda text, _: secure_config(text, host, name), [role]
+        )
+
+    def get_status(endpoint_host, *flags):
+        result = run_snapknn("status", "--json", "--endpoint", f"{endpoint_host}:7001", *flags, check=False)
+        return json.loads(result.stdout) if result.returncode == 0 else {"problems": [], "nodes": []}
+
+    with run_machines(tmp_path, [former_host], lambda text, _: text):
+        wait_until(lambda: get_status(former_host)["nodes"], "the node answers")
+        with snapknn.Client(f"{former_host}:7001") as client:
+            client.write_atomically(
+                item_ids=range(60), item_vectors=VECTORS, user_ids=[1], user_vectors=VECTORS[7]
+            )
+            client.take_snapshot()
+
+    flags = ["--tls-ca-file", security / "ca.pem", "--password-file", security / "read.password"]
+    with run_role("metadata", former_host, first_host), run_role("node", second_host, second_host):
+        with run_role("node", former_host, first_host):
+            wait_until(
+                lambda: any(
+                    f"--name {former_name}" in text for text in get_status(first_host, *flags)["problems"]
+                ),
+                "the status advises the former name",
+            )
+        with run_role("node", former_host, first_host, former_name):
+            expected_states = {former_name: "live", f"{second_host}:9001": "live"}
+            wait_until(
+                lambda: (
+                    {node["name"]: node["state"] for node in get_status(first_host, *flags)["nodes"]}
+                    == expected_states
+                ),
+                "both nodes are live",
+            )
+            assert "--name" not in str(get_status(first_host, *flags)["problems"])
+            password = (security / "read.password").read_text().strip()
+            with snapknn.Client(
+                f"{second_host}:7001", password=password, tls_ca_file=security / "ca.pem"
+            ) as client:
+                assert client.get_neighbors(1).item_ids[0] == 7
 
 
 def test_secured_machines(tmp_path):
