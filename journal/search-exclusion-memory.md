@@ -8,6 +8,6 @@
 
 **Test.** In `tests/regression/test_search_memory.py`, the median node grew by 304 and 224 MB in two runs before, and by 49 MB now. The bound of 133 MB lies between these.
 
-**Cost.** Such a batch takes more round trips, and starts again if a snapshot is published meanwhile. In one run each, the load got 14,330 answers before and 15,878 after.
+**Cost.** Such a batch takes more round trips, and [at first started again](search-parts-restart.md) if a snapshot was published meanwhile. In one run each, the load got 14,330 answers before and 15,878 after.
 
 **Not bounded.** A node still queues one part from each other node.

@@ -172,41 +172,42 @@ size_t CountQueriesWithinBudget(std::span<const size_t> exclusion_bytes, size_t 
   return query_count;
 }
 
-Task<std::vector<LookupReply>> SearchCluster(ClusterSearchContext context,
-                                             std::span<const SearchRequest> requests) {
-  const std::vector<Subject> subjects = co_await ReadSubjects(context, requests);
-  std::vector<SearchQuery::Message> messages;
-  std::vector<size_t> present_indices;
-  std::vector<size_t> exclusion_bytes;
-  for (size_t index = 0; index < requests.size(); ++index) {
-    if (subjects[index].vector().empty()) continue;
-    present_indices.push_back(index);
-    exclusion_bytes.push_back(subjects[index].excluded_ids().size());
-    messages.push_back(CreateMessage(context.config, requests[index], subjects[index]));
-  }
+Task<> SearchCluster(ClusterSearchContext context, std::span<const SearchRequest> requests,
+                     std::vector<LookupReply>& replies) {
   // SearchService sizes a batch for one copy of each user's exclusions, but every node receives one.
   const size_t user_count =
       std::ranges::count(requests, SearchRequest::Subject::kUser, &SearchRequest::subject);
   const size_t budget_bytes = user_count * context.config.exclusion_limit * sizeof(uint64_t);
-  std::vector<SearchQuery> queries;
-  while (queries.size() < messages.size()) {
-    const size_t query_count =
-        CountQueriesWithinBudget(std::span(exclusion_bytes).subspan(queries.size()),
-                                 context.topology->GetLiveNodes().size(), budget_bytes);
-    const std::span part = std::span(messages).subspan(queries.size(), query_count);
-    std::vector<SearchQuery::Message> part_messages(std::move_iterator(part.begin()),
-                                                    std::move_iterator(part.end()));
-    std::vector<SearchQuery> part_queries = co_await RunQueries(context, std::move(part_messages));
-    for (SearchQuery& query : part_queries) queries.push_back(std::move(query));
+  const size_t first_index = replies.size();
+  const std::vector<Subject> subjects = co_await ReadSubjects(context, requests.subspan(first_index));
+  std::vector<SearchQuery::Message> messages;
+  std::vector<size_t> present_indices;
+  std::vector<size_t> exclusion_bytes;
+  for (size_t index = first_index; index < requests.size(); ++index) {
+    const Subject& subject = subjects[index - first_index];
+    if (subject.vector().empty()) continue;
+    present_indices.push_back(index);
+    exclusion_bytes.push_back(subject.excluded_ids().size());
+    messages.push_back(CreateMessage(context.config, requests[index], subject));
   }
 
   const LookupReply absent_reply{
       context.snapshot.snapshot(), context.snapshot.cutoff_time_ms(), {LookupEntry()}};
-  std::vector<LookupReply> replies(requests.size(), absent_reply);
-  for (size_t row = 0; const size_t index : present_indices)
-    replies[index].entries[0] =
-        CreateEntry(context.config.space.metric, queries[row++].GetNeighbors(), requests[index].with_scores);
-  co_return replies;
+  for (size_t row = 0; row < messages.size();) {
+    const size_t query_count = CountQueriesWithinBudget(
+        std::span(exclusion_bytes).subspan(row), context.topology->GetLiveNodes().size(), budget_bytes);
+    const std::span part = std::span(messages).subspan(row, query_count);
+    std::vector<SearchQuery::Message> part_messages(std::move_iterator(part.begin()),
+                                                    std::move_iterator(part.end()));
+    const std::vector<SearchQuery> queries = co_await RunQueries(context, std::move(part_messages));
+    for (const SearchQuery& query : queries) {
+      const size_t index = present_indices[row++];
+      replies.resize(index + 1, absent_reply);
+      replies[index].entries[0] =
+          CreateEntry(context.config.space.metric, query.GetNeighbors(), requests[index].with_scores);
+    }
+  }
+  replies.resize(requests.size(), absent_reply);
 }
 
 }  // namespace snapknn::node

@@ -19,10 +19,12 @@ struct ClusterSearchContext {
   pb::ReadableSnapshot snapshot;
 };
 
-// Returns one reply per request, each of which must be valid. Throws Error(kTryAgain) if a node has another
-// epoch or another newest snapshot, Error(kBusy) if it has no time, and Error(kUnreachable) if it is silent.
-Task<std::vector<LookupReply>> SearchCluster(ClusterSearchContext context,
-                                             std::span<const SearchRequest> requests);
+// Appends to `replies` one reply for each of `requests` from index `replies.size()` on. Each request must be
+// valid. Throws Error(kTryAgain) if a node has another epoch or another newest snapshot, Error(kBusy) if it
+// has no time, and Error(kUnreachable) if it is silent. `replies` then keeps the replies of the finished
+// parts.
+Task<> SearchCluster(ClusterSearchContext context, std::span<const SearchRequest> requests,
+                     std::vector<LookupReply>& replies);
 
 // Returns how many of the first queries, and at least one, may be sent to `node_count` nodes at once. Each
 // element of `exclusion_bytes` is the size of the exclusions of one query's user.

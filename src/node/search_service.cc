@@ -101,7 +101,8 @@ Task<> SearchService::AnswerBatch(std::vector<QueuedSearch> batch) {
   std::vector<SearchRequest> requests;
   for (QueuedSearch& search : batch) requests.push_back(std::move(search.request));
   const Duration start_time = runtime_.GetMonotonicTime();
-  Result<std::vector<LookupReply>> replies = co_await CatchError(SearchWithRetries(requests));
+  std::vector<LookupReply> replies;
+  const std::optional<Error> failure = co_await CatchError(SearchWithRetries(requests, replies));
   // All nodes shrink their batches under overload, so the excess is refused here, before any node works on
   // it.
   const Duration elapsed_time = runtime_.GetMonotonicTime() - start_time;
@@ -111,20 +112,28 @@ Task<> SearchService::AnswerBatch(std::vector<QueuedSearch> batch) {
     batch_size_limit_ = std::min(2 * batch_size_limit_, kMaxBatchSize);
   }
   for (size_t index = 0; index < batch.size(); ++index) {
-    replies.IsOk() ? batch[index].callback(std::move(replies.GetValue()[index]))
-                   : batch[index].callback(replies.GetError());
+    index < replies.size() ? batch[index].callback(std::move(replies[index]))
+                           : batch[index].callback(*failure);
   }
 }
 
 // Nodes observe a new snapshot or epoch at slightly different times, and refuse a search of any other.
-Task<std::vector<LookupReply>> SearchService::SearchWithRetries(std::span<const SearchRequest> requests) {
-  const Duration deadline = runtime_.GetMonotonicTime() + config_.failure_timeout;
+// A retry skips the requests that have `replies`. Those are a prefix, so snapshots follow the order of the
+// calls.
+Task<> SearchService::SearchWithRetries(std::span<const SearchRequest> requests,
+                                        std::vector<LookupReply>& replies) {
+  Duration deadline = runtime_.GetMonotonicTime() + config_.failure_timeout;
   for (Duration delay = 1ms;; delay = std::min<Duration>(2 * delay, 100ms)) {
-    Result<std::vector<LookupReply>> replies = co_await CatchError(cluster_.SearchKnownSnapshot(requests));
-    if (replies.IsOk() || replies.GetError().GetCode() == ErrorCode::kBusy)
-      co_return std::move(replies.GetValue());
+    const size_t previous_reply_count = replies.size();
+    const std::optional<Error> failure = co_await CatchError(cluster_.SearchKnownSnapshot(requests, replies));
+    if (!failure) co_return;
+    if (failure->GetCode() == ErrorCode::kBusy) throw *failure;
+    if (replies.size() > previous_reply_count) {
+      deadline = runtime_.GetMonotonicTime() + config_.failure_timeout;
+      delay = 1ms;
+    }
     if (runtime_.GetMonotonicTime() + delay >= deadline)
-      throw Error(ErrorCode::kTryAgain, "{}", replies.GetError().what());
+      throw Error(ErrorCode::kTryAgain, "{}", failure->what());
     co_await SleepFor(runtime_, delay);
   }
 }

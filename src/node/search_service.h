@@ -23,7 +23,8 @@ class SearchService {
     // Returns once the node knows of every snapshot that was published before the call.
     virtual Task<> ObserveNewestSnapshot() = 0;
     // Searches the newest known snapshot, like SearchCluster.
-    virtual Task<std::vector<LookupReply>> SearchKnownSnapshot(std::span<const SearchRequest> requests) = 0;
+    virtual Task<> SearchKnownSnapshot(std::span<const SearchRequest> requests,
+                                       std::vector<LookupReply>& replies) = 0;
   };
 
   static constexpr size_t kMaxBatchSize = 1024;
@@ -54,7 +55,7 @@ class SearchService {
   // Fails and removes the searches that the newest known snapshot may not answer.
   Task<> RemoveUnanswerableSearches(std::vector<QueuedSearch>& batch);
   Task<> AnswerBatch(std::vector<QueuedSearch> batch);
-  Task<std::vector<LookupReply>> SearchWithRetries(std::span<const SearchRequest> requests);
+  Task<> SearchWithRetries(std::span<const SearchRequest> requests, std::vector<LookupReply>& replies);
 
   Runtime& runtime_;
   const ClusterConfig config_;

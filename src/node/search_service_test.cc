@@ -20,11 +20,16 @@ class SearchServiceTest : public testing::Test, public SearchService::Cluster {
     co_return;
   }
 
-  Task<std::vector<LookupReply>> SearchKnownSnapshot(std::span<const SearchRequest> requests) override {
+  Task<> SearchKnownSnapshot(std::span<const SearchRequest> requests,
+                             std::vector<LookupReply>& replies) override {
     batch_sizes.push_back(requests.size());
     co_await SleepFor(runtime, time_per_search * requests.size());
     if (failure_count-- > 0) throw Error(ErrorCode::kUnreachable, "a node is silent");
-    co_return std::vector<LookupReply>(requests.size(), {.snapshot = known_snapshot});
+    replies.resize(std::min(requests.size(), replies.size() + max_replies_per_snapshot),
+                   {.snapshot = known_snapshot});
+    if (replies.size() == requests.size()) co_return;
+    ++known_snapshot;
+    throw Error(interruption_code, "the search stopped after {} replies", replies.size());
   }
 
   // The search's outcome is its snapshot or its error code.
@@ -44,6 +49,8 @@ class SearchServiceTest : public testing::Test, public SearchService::Cluster {
   uint64_t known_snapshot = 5;
   bool has_coordinator = true;
   int failure_count = 0;
+  size_t max_replies_per_snapshot = SearchService::kMaxBatchSize;
+  ErrorCode interruption_code = ErrorCode::kTryAgain;
   Duration time_per_search = 1ms;
   std::vector<size_t> batch_sizes;
   std::vector<std::string> outcomes;
@@ -77,6 +84,22 @@ TEST_F(SearchServiceTest, RetriesForALimitedTime) {
     runtime.RunUntilIdle();
   }
   EXPECT_THAT(outcomes, ElementsAre("6", "TRYAGAIN"));
+}
+
+TEST_F(SearchServiceTest, RestartsTheRetryTimeoutAfterAFinishedPart) {
+  max_replies_per_snapshot = 2;
+  time_per_search = ClusterConfig().failure_timeout;
+  for (int index = 0; index < 5; ++index) StartSearch();
+  runtime.RunUntilIdle();
+  EXPECT_THAT(outcomes, ElementsAre("6", "6", "7", "7", "8"));
+}
+
+TEST_F(SearchServiceTest, FailsOnlyTheSearchesOfUnfinishedParts) {
+  max_replies_per_snapshot = 2;
+  interruption_code = ErrorCode::kBusy;
+  for (int index = 0; index < 3; ++index) StartSearch();
+  runtime.RunUntilIdle();
+  EXPECT_THAT(outcomes, ElementsAre("6", "6", "BUSY"));
 }
 
 TEST_F(SearchServiceTest, RefusesTheSearchesBehindABatchThatDoesNotEnd) {

@@ -21,15 +21,15 @@ Task<> SearchableCluster::ObserveNewestSnapshot() {
     throw Error(ErrorCode::kTryAgain, "the newest snapshot is unknown: {}", link_.GetLastFailure());
 }
 
-Task<std::vector<LookupReply>> SearchableCluster::SearchKnownSnapshot(
-    std::span<const SearchRequest> requests) {
+Task<> SearchableCluster::SearchKnownSnapshot(std::span<const SearchRequest> requests,
+                                              std::vector<LookupReply>& replies) {
   if (!link_.GetMissingData().empty())
     throw Error(ErrorCode::kTryAgain, "the cluster is waiting for {}", link_.GetMissingData());
   if (!engine_.GetTopology() || !GetKnownSnapshot())
     throw Error(ErrorCode::kTryAgain, "this node has not joined the cluster yet");
   const pb::ReadableSnapshot& snapshot = *engine_.GetPublication().snapshots().rbegin();
-  co_return co_await SearchCluster(
-      {runtime_, rpc_, config_, engine_.GetTopology(), engine_.GetRegionMaps(), snapshot}, requests);
+  co_await SearchCluster({runtime_, rpc_, config_, engine_.GetTopology(), engine_.GetRegionMaps(), snapshot},
+                         requests, replies);
 }
 
 }  // namespace snapknn::node

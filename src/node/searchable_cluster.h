@@ -15,7 +15,8 @@ class SearchableCluster : public SearchService::Cluster {
   size_t CountLiveNodes() const override;
   std::optional<uint64_t> GetKnownSnapshot() const override;
   Task<> ObserveNewestSnapshot() override;
-  Task<std::vector<LookupReply>> SearchKnownSnapshot(std::span<const SearchRequest> requests) override;
+  Task<> SearchKnownSnapshot(std::span<const SearchRequest> requests,
+                             std::vector<LookupReply>& replies) override;
 
  private:
   Runtime& runtime_;
