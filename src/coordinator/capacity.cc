@@ -19,6 +19,9 @@ namespace {
 // A node may hold this share of its limit beside an even share of the rows, at no cost in capacity. It covers
 // the coordinator's state, uneven partitions, and the unused entries that removals leave in tables.
 constexpr double kOverheadShare = 0.1;
+// Items of an unknown region may take this further share, so that a load does not stall just below the
+// capacity.
+constexpr double kUnreportedItemShare = 0.03;
 // Compaction starts before the usable disk space is exhausted, because writes continue while it runs.
 constexpr double kCompactionStartShare = 0.8;
 // A heartbeat reports growth after the node's window, and after its own delay.
@@ -81,6 +84,8 @@ void Capacity::RecordUsage(Duration now, std::vector<pb::NodeStatus> live_nodes)
   if (now - last_shortage_time_ > kShortageReportTime) last_shortage_.clear();
   required_memory_history_.emplace_back(now, EstimateRowBytes(config_, state_.head).required_memory);
   while (now - required_memory_history_.front().first > kReportDelay) required_memory_history_.pop_front();
+  applied_item_history_.emplace_back(now, applied_item_count_);
+  while (now - applied_item_history_.front().first > kReportDelay) applied_item_history_.pop_front();
   added_bytes_history_.emplace_back(now, state_.segments.GetAddedBytes());
   // This period has at least two heartbeats.
   while (now - added_bytes_history_.front().first > 0.4 * config_.failure_timeout)
@@ -167,6 +172,13 @@ Capacity::Resources Capacity::SumResources(std::string_view drained_name,
   resources.unusable_memory_bytes = survivor_count * get_unusable_bytes(fullest_node);
   resources.fullest_node_name = fullest_node->name();
   resources.memory_limit_bytes = fullest_node->memory_limit_bytes();
+  const auto get_headroom_bytes = [](const pb::NodeStatus* node) {
+    const double limit_bytes = node->memory_limit_bytes();
+    const double max_bytes =
+        ComputeRowMemoryLimit(limit_bytes) + kProcessBytes + kOverheadShare * limit_bytes;
+    return std::max(0.0, max_bytes - node->required_memory_bytes()) + kUnreportedItemShare * limit_bytes;
+  };
+  resources.node_headroom_bytes = get_headroom_bytes(std::ranges::min(nodes, {}, get_headroom_bytes));
   if (topology.GetPlacement().plan().groups_size() > 1 && nodes.size() > 1) {
     // A large region fills all nodes of its group, whereas the coordinator's state fills only one node.
     std::array<const pb::NodeStatus*, 2> largest_nodes{};
@@ -496,6 +508,20 @@ void Capacity::RequireHeadroom(const Backlog& backlog) {
   if (last_shortage_.empty()) return;
   is_last_shortage_of_memory_ = GetMemoryDemand(resources_, backlog).IsShort();
   throw Error(ErrorCode::kBusy, "{}", last_shortage_);
+}
+
+double Capacity::GetGroupMemoryShare(uint64_t item_count) const {
+  const auto has_one_region = [](const pb::Plan* plan) { return plan->groups_size() == 1; };
+  if (resources_.node_count == 0 || std::ranges::all_of(state_.topology->GetPlans(), has_one_region))
+    return 0;
+  pb::Head head;
+  head.mutable_totals()->set_item_count(item_count);
+  return EstimateRowBytes(config_, head).required_memory / state_.topology->GetMinGroupSize() /
+         resources_.node_headroom_bytes;
+}
+
+uint64_t Capacity::CountUnreportedItems() const {
+  return applied_item_count_ - (applied_item_history_.empty() ? 0 : applied_item_history_.front().second);
 }
 
 std::string Capacity::DescribeBlockedReclamation() const {

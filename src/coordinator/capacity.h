@@ -31,6 +31,12 @@ class Capacity {
 
   // Throws Error(kBusy), naming the resource, if the cluster has no room for `backlog`. Takes constant time.
   void RequireHeadroom(const Backlog& backlog);
+  // Returns the memory of `item_count` further items over the room of the fullest node, if all of them belong
+  // to its region. It is 0 with one region, whose items are spread evenly.
+  double GetGroupMemoryShare(uint64_t item_count) const;
+  void RecordAppliedItems(uint64_t item_count) { applied_item_count_ += item_count; }
+  // Returns how many of those the reports of the nodes may not include yet.
+  uint64_t CountUnreportedItems() const;
   // Throws Error(kInvalid) if the cluster would be full after a drain of the node `name`, and
   // Error(kTryAgain) if that is not known yet.
   void RequireHeadroomForDrain(std::string_view name, const Backlog& backlog) const;
@@ -111,8 +117,9 @@ class Capacity {
     // Shards are spread evenly, so what the fullest node lacks beside its rows is unusable on every node.
     double unusable_memory_bytes = 0;
     std::string fullest_node_name;
-    double memory_limit_bytes = 0;  // Of the fullest node.
-    double skew_memory_bytes = 0;   // The part of unusable_memory_bytes that even regions would recover.
+    double memory_limit_bytes = 0;   // Of the fullest node.
+    double skew_memory_bytes = 0;    // The part of unusable_memory_bytes that even regions would recover.
+    double node_headroom_bytes = 0;  // The required memory that any one node can still take.
     double disk_bytes = 0;
     std::optional<std::string> smallest_domain;  // It is set if the failure domains limit disk_bytes.
     double free_disk_bytes = 0;
@@ -190,6 +197,8 @@ class Capacity {
   std::deque<std::pair<Duration, double>> required_memory_history_;
   // The same for SegmentDirectory::GetAddedBytes.
   std::deque<std::pair<Duration, uint64_t>> added_bytes_history_;
+  uint64_t applied_item_count_ = 0;
+  std::deque<std::pair<Duration, uint64_t>> applied_item_history_;
   Resources resources_;
   mutable SegmentSizes segment_sizes_;
   uint64_t failed_round_ = 0;

@@ -184,6 +184,25 @@ TEST_F(CapacityTest, RefusedWriteMakesMemoryNearlyFull) {
   EXPECT_TRUE(RecordAndMeasureSkew().is_nearly_full);
 }
 
+TEST_F(CapacityTest, ItemsOfSeveralRegionsAreChargedToTheFullestGroup) {
+  nodes_[3].set_required_memory_bytes(680 * kMegabyte);
+  const uint64_t item_count = CountItems(200e6 / kRowMemoryBytes, /*survivor_count=*/1);
+  RecordAndDescribe();
+  EXPECT_EQ(capacity_.GetGroupMemoryShare(item_count), 0);
+  CreateRegionsOfTwoNodes();
+  RecordAndDescribe();
+  EXPECT_NEAR(capacity_.GetGroupMemoryShare(item_count), 1, 1e-4);
+}
+
+TEST_F(CapacityTest, AppliedItemsAreUnreportedUntilTheWindowOfTheNodesHasPassed) {
+  RecordAndDescribe();
+  capacity_.RecordAppliedItems(1000);
+  RecordAndDescribe(kRequiredMemoryWindow);
+  EXPECT_EQ(capacity_.CountUnreportedItems(), 1000);
+  RecordAndDescribe(2 * kRequiredMemoryWindow);
+  EXPECT_EQ(capacity_.CountUnreportedItems(), 0);
+}
+
 TEST_F(CapacityTest, SmallestMemoryLimitDecides) {
   nodes_[1].set_memory_limit_bytes(200 * kMegabyte);
   EXPECT_NEAR(RecordAndDescribe().memory_headroom_bytes(), 3 * (130e6 - kProcessBytes), kMegabyte);

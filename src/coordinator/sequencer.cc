@@ -67,6 +67,10 @@ double Sequencer::GetBacklogShare() const {
                    capacity_.GetLogShare(backlog_)});
 }
 
+bool Sequencer::AdmitsItems(const Backlog& backlog) const {
+  return capacity_.GetGroupMemoryShare(backlog.item_count + capacity_.CountUnreportedItems()) < 1;
+}
+
 void Sequencer::DescribeWrites(pb::ClusterStatus& status) const {
   const pb::SnapshotRecord& published = state_.GetPublishedSnapshot().record();
   const pb::SnapshotRecord& processed = state_.head.totals();
@@ -99,8 +103,11 @@ Task<pb::CommitBatchReply> Sequencer::CommitBatch(pb::CommitBatchRequest request
 
 Task<pb::CommitBatchReply> Sequencer::SequenceBatch(pb::CommitBatchRequest request) {
   // A short wait slows a fast writer down without making it send its data again.
-  if (!co_await term_.GetChangeSignal().WaitUntil([&] { return GetBacklogShare() < 1 || term_.IsStopped(); },
-                                                  term_.GetConfig().failure_timeout / 2)) {
+  const bool has_items = SummarizeBatch(request).item_count() > 0;
+  co_await term_.GetChangeSignal().WaitUntil(
+      [&] { return (GetBacklogShare() < 1 && (!has_items || AdmitsItems(backlog_))) || term_.IsStopped(); },
+      term_.GetConfig().failure_timeout / 2);
+  if (GetBacklogShare() >= 1 && !term_.IsStopped()) {
     CountProbe("backpressure");
     throw Error(ErrorCode::kBusy, "the backlog of {} bytes in {} requests and {} batches is at its limit",
                 backlog_.byte_count, backlog_.request_count, backlog_.entry_count);
@@ -168,6 +175,7 @@ pb::CommitBatchReply Sequencer::AppendBatch(OpenRecord& open, const PendingBatch
   *entry.mutable_segment() = open.transaction.AdoptSegment(request.stored());
   entry.set_first_position(head.last_position() + 1);
   entry.set_request_count(request.writes_size());
+  open.admits_items = AdmitsItems(open.backlog);
   open.backlog.CountEntry(SummarizeBatch(request), 1);
   for (int index = 0; index < request.writes_size(); ++index) {
     const uint64_t position = entry.first_position() + index;
@@ -231,6 +239,13 @@ void Sequencer::CheckWrite(const OpenRecord& open, const pb::WriteSummary& write
   // A request that only removes rows frees space, so it needs no headroom.
   if (write.item_count() > 0 || write.user_count() > 0 || write.exclusion_count() > 0)
     capacity_.RequireHeadroom(open.backlog);
+  if (write.item_count() > 0 && !open.admits_items) {
+    throw Error(
+        ErrorCode::kBusy,
+        "the backlog of recent items is at its limit, because they may all need the memory of one group "
+        "of {} nodes",
+        state_.topology->GetMinGroupSize());
+  }
 }
 
 void Sequencer::SkipPositions(Transaction& transaction, uint64_t position) {

@@ -1,6 +1,7 @@
 """Loads and placements that the memory capacity admits, although they do not fit."""
 
 import numpy as np
+import pytest
 import redis
 
 from tests.known_issues.expected_failure import check_peak_memory, check_promise, expect_failure
@@ -84,3 +85,20 @@ def test_small_node_stays_within_its_limit_during_an_outage(start_limited_cluste
     wait_for_small_node(client, "live")
     client.take_snapshot()
     check_peak_memory(node, SMALL_LIMIT_MB)
+
+
+@pytest.mark.slow
+@expect_failure("searches add the balls of admitted users to one group", is_deterministic=False)
+def test_users_of_one_topic_stay_within_the_limit(start_limited_cluster):
+    cluster, client = start_limited_cluster(SMALL_LIMIT_MB, node_count=24, dimension=16, k=10)
+    generator = TopicGenerator(16, topic_count=64)
+    for first_id in range(0, 2_000_000, 20_000):
+        client.upsert_items(first_id + np.arange(20_000), generator.generate_vectors(20_000, spread=0.1))
+    client.upsert_users(np.arange(100_000), generator.generate_vectors(100_000, spread=0.1))
+    client.take_snapshot()
+    generator.centers[0] += 0.3
+    for first_id in range(100_000, 740_000, 20_000):
+        client.upsert_users(first_id + np.arange(20_000), generator.generate_vectors(20_000, 0, spread=0.1))
+    client.take_snapshot()
+    for node in cluster.list_processes("node"):
+        check_peak_memory(node, SMALL_LIMIT_MB)

@@ -1,8 +1,10 @@
 """The items of one topic are stored in one group of nodes, whatever room the other nodes have."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
+import pytest
 
 import snapknn
 from tests.known_issues.loads import TopicGenerator
@@ -44,3 +46,23 @@ def test_full_group_causes_a_replan(start_cluster):
         time.sleep(2 * REPORT_DELAY_S)
         insert_items(client, generator, item_count + new_item_count - BATCH_SIZE, BATCH_SIZE)
         assert client.take_snapshot().item_count == item_count + new_item_count
+
+
+@pytest.mark.slow
+def test_backlog_of_one_topic_stays_within_the_memory_limit(start_cluster):
+    item_count, writer_count, items_per_writer = 2_000_000, 12, 160_000
+    generator = TopicGenerator(DIMENSION, topic_count=64)
+    cluster = start_loaded_cluster(start_cluster, generator, 24, item_count)
+    vectors = generator.generate_vectors(writer_count * items_per_writer, topic=0, spread=0.1)
+
+    def run_writer(index):
+        with snapknn.Client(cluster.endpoints, retry_timeout=180) as client:
+            for rows in np.arange(index, len(vectors), writer_count).reshape(-1, BATCH_SIZE):
+                client.upsert_items(item_count + rows, vectors[rows])
+
+    with ThreadPoolExecutor(writer_count) as executor:
+        list(executor.map(run_writer, range(writer_count)))
+    with snapknn.Client(cluster.endpoints) as client:
+        assert client.take_snapshot().item_count == item_count + writer_count * items_per_writer
+    peaks = {node.name: node.read_peak_resident_bytes() for node in cluster.list_processes("node")}
+    assert max(peaks.values()) <= LIMIT_BYTES, peaks

@@ -46,6 +46,7 @@ ResourceUsage Process::GetResourceUsage() {
     usage_.compute_cpu_seconds += seconds;
   usage_.disk_transfer_bytes += static_cast<uint64_t>(seconds * conditions_.disk_bytes_per_second);
   usage_.memory_limit_bytes = conditions_.memory_limit_bytes;
+  usage_.required_memory_bytes = conditions_.required_memory_bytes;
   usage_.loop_delay_time = GetLoopDelayTime();
   return usage_;
 }

@@ -21,7 +21,8 @@ struct MachineConditions {
   Duration min_job_duration = 1us;
   Duration max_job_duration = 1ms;
   bool is_paused = false;
-  uint64_t memory_limit_bytes = 0;  // It is only reported. With 0, the coordinator computes no capacity.
+  uint64_t memory_limit_bytes = 0;     // It is only reported. With 0, the coordinator computes no capacity.
+  uint64_t required_memory_bytes = 0;  // It is only reported too.
   // A slow disk adds these delays to the jobs that wait for it, without any use of the CPU. The compute jobs
   // wait for the scratch file. A hung disk has Duration::max().
   Duration storage_job_delay{};
