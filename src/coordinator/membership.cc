@@ -329,7 +329,9 @@ bool Membership::QuarantineNodes(const std::vector<std::string>& names, const pb
     added_records.push_back(&record);
   }
   const auto is_member = [&](const NodeRecord* record) { return IsMember(record->member); };
-  if (std::ranges::any_of(added_records, is_member) && !(is_allowed && HasEnoughNodes())) {
+  // A new cluster waits for all its nodes, and runs no test that would end a quarantine.
+  if (!state_.topology ||
+      (std::ranges::any_of(added_records, is_member) && !(is_allowed && HasEnoughNodes()))) {
     for (NodeRecord* record : added_records) record->quarantine.reset();
     return false;
   }

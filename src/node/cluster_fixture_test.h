@@ -15,8 +15,7 @@ class ClusterFixture : public testing::TestWithParam<int> {
  protected:
   static constexpr size_t kNodeCount = 5;
 
-  // Creates the cluster with a few users and items, and publishes them.
-  void SetUp() override {
+  void StartCluster() {
     spdlog::set_level(spdlog::level::off);
     scenario_.config = {.space = {.dimension = 1},
                         .k = 2,
@@ -29,6 +28,11 @@ class ClusterFixture : public testing::TestWithParam<int> {
     scenario_.failure_domain_count = kNodeCount;
     scenario_.max_network_latency = scenario_.max_job_duration = 1ms;
     cluster_.emplace(scheduler_, scenario_);
+  }
+
+  // Creates the cluster with a few users and items, and publishes them.
+  void SetUp() override {
+    StartCluster();
     AdvanceTime(2s);
     for (size_t index = 0; index < 8 * kNodeCount; ++index) ASSERT_TRUE(WriteRows(index % kNodeCount).IsOk());
     ASSERT_TRUE(TakeSnapshot(0).IsOk());
