@@ -71,7 +71,7 @@ test: dependencies build ## Run the unit, simulation, integration and fault test
 	$(PYTHON) -m pytest --numprocesses $(TEST_JOBS) -m 'not slow' $(LOAD_TEST_DIRECTORIES:%=--ignore=%)
 
 test-regression: dependencies build ## Run the real-process tests of fixed bugs and of known issues
-	cmake --build build/release --parallel $(JOBS) --target fault_shim
+	cmake --build build/release --parallel $(JOBS) --target fault_shim simulate
 	$(PYTHON) -m pytest --numprocesses $(TEST_JOBS) -m 'not slow' $(LOAD_TEST_DIRECTORIES)
 
 test-slow: dependencies build ## Run the tests that take over three minutes or dozens of nodes
