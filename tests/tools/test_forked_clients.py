@@ -6,6 +6,7 @@ import subprocess
 import sys
 import threading
 import time
+from pathlib import Path
 
 import pytest
 
@@ -66,3 +67,22 @@ def test_fork_waits_for_openssl(endpoint, monkeypatch, owner, name):
         os._exit(is_running.is_set())
     thread.join()
     assert os.waitpid(process_id, 0)[1] == 0
+
+
+def list_open_sockets():
+    targets = (path.resolve().name for path in Path("/proc/self/fd").iterdir())
+    return {target for target in targets if target.startswith("socket:")}
+
+
+@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
+def test_child_closes_only_its_copies_of_tls_sockets(endpoint):
+    other_sockets = list_open_sockets()
+    with snapknn.Client(endpoint, use_routing=False) as client:
+        client.get_status()
+        client_sockets = list_open_sockets() - other_sockets
+        assert client_sockets
+        if (process_id := os.fork()) == 0:
+            os._exit(len(list_open_sockets() & client_sockets))
+        assert os.waitpid(process_id, 0)[1] == 0
+        client.get_status()
+        assert list_open_sockets() - other_sockets == client_sockets

@@ -155,8 +155,40 @@ def test_seed_is_used_if_the_discovered_nodes_are_silent(nodes):
         listener.close()
 
 
-def test_abandoned_request_is_not_delivered_later():
+@pytest.fixture
+def fork_before_calls(monkeypatch):
+    """Returns a function that makes each call of a socket method in this thread fork an idle worker."""
+    context, workers, thread = multiprocessing.get_context("fork"), [], threading.current_thread()
+    start_barrier = context.Barrier(2)
+
+    def run_worker():
+        start_barrier.wait()
+        time.sleep(600)
+
+    def patch_method(method_name):
+        method = getattr(socket.socket, method_name)
+
+        def fork_and_call(*arguments):
+            if threading.current_thread() is thread:
+                workers.append(context.Process(target=run_worker))
+                workers[-1].start()
+                start_barrier.wait(60)
+            return method(*arguments)
+
+        monkeypatch.setattr(socket.socket, method_name, fork_and_call)
+
+    yield patch_method
+    for worker in workers:
+        worker.kill()
+        worker.join()
+
+
+@pytest.mark.filterwarnings("ignore:This process .* is multi-threaded")
+@pytest.mark.parametrize("forking_method_name", [None, "connect", "sendall"])
+def test_abandoned_request_is_not_delivered_later(fork_before_calls, forking_method_name):
     """The node reads nothing until the client has given up, as during a partition."""
+    if forking_method_name is not None:
+        fork_before_calls(forking_method_name)
     with socket.create_server(("127.0.0.1", 0)) as listener:
         listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
         connections = []
@@ -250,3 +282,8 @@ def test_write_in_doubt_is_not_completed_after_a_suspension_before_its_first_byt
     with pytest.raises(snapknn.UnknownOutcomeError, match="token"):
         snapknn.Client(nodes.endpoints).expire_items([1])
     assert b"".join(chunk for sender, chunk in retry_chunks if sender is retry_chunks[0][0]).endswith(b"\r")
+
+
+def test_open_client_prints_nothing_when_the_interpreter_exits(nodes):
+    program = f"import sys; sys.path = {sys.path}; import snapknn; sys.c = snapknn.Client({nodes.endpoints})"
+    assert subprocess.check_output([sys.executable, "-c", program], stderr=subprocess.STDOUT) == b""

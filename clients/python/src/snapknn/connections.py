@@ -8,8 +8,6 @@ import re
 import selectors
 import socket
 import ssl
-import struct
-import sys
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
@@ -25,14 +23,13 @@ from snapknn.errors import (
     WrongClusterError,
 )
 from snapknn.routing import split_endpoint
+from snapknn.sockets import connect_socket, register_socket
 from snapknn.threads import STATE_LOCK, TLS_LOCK
 
 Argument = bytes | memoryview | str | int | list[int]
 """A list may only be last. Each of its IDs is an argument."""
 
 _MAX_CONNECT_TIMEOUT = 5.0
-# SO_LINGER with no delay: closing discards unsent bytes, so an abandoned request does not arrive later.
-_DISCARD_ON_CLOSE = struct.pack("HH" if sys.platform == "win32" else "ii", 1, 0)
 
 
 # The first connection would import this codec, and a fork during an import leaves its lock held.
@@ -63,13 +60,24 @@ class _Connection(redis.Connection):  # type: ignore[misc]
         super().__init__(**options)
         self._tls_context = tls_context
 
+    def __del__(self) -> None:
+        # A finalizer may run under a lock that a fork needs next, so it must not wait for STATE_LOCK.
+        try:  # noqa: SIM105 (contextlib may be unloaded while the interpreter exits)
+            super().disconnect()
+        except Exception:
+            pass
+
     def set_timeout(self, timeout: float) -> None:
         if timeout != self._socket.gettimeout():
             self._socket.settimeout(timeout)
 
+    def disconnect(self, *arguments: Any, **options: Any) -> None:
+        with STATE_LOCK:  # A socket forgets its descriptor before it closes it, so a fork must wait.
+            super().disconnect(*arguments, **options)
+
     def _connect(self) -> socket.socket:
-        self._socket: socket.socket = super()._connect()
-        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _DISCARD_ON_CLOSE)
+        self._socket: socket.socket = connect_socket(self.host, self.port, self.socket_connect_timeout)
+        self._socket.settimeout(self.socket_timeout)
         if self._tls_context is not None:
             self._socket = _start_tls(self._socket, self._tls_context, self.host)
         return self._socket
@@ -85,6 +93,7 @@ def _start_tls(connection: socket.socket, context: ssl.SSLContext, host: str) ->
     timeout = connection.gettimeout()
     with TLS_LOCK:
         connection = context.wrap_socket(connection, server_hostname=host, do_handshake_on_connect=False)
+        register_socket(connection)
     with contextlib.ExitStack() as cleanup:
         cleanup.enter_context(connection).setblocking(False)
         while True:
