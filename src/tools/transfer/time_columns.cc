@@ -68,13 +68,12 @@ double GetMinTimeInUnit(std::string_view word) {
   return std::ranges::find(kNanosecondWords, word) != kNanosecondWords.end() ? 1e18 : 0;
 }
 
-bool DenotesTime(const std::vector<std::string>& words) {
+bool DenotesTime(std::string_view word) {
   constexpr std::array kTimeWords = {"at",    "on",    "after",    "until",       "till",    "end", "ends",
                                      "date",  "time",  "datetime", "timestamp",   "ts",      "dt",  "epoch",
                                      "unix",  "utc",   "sec",      "secs",        "seconds", "ms",  "msec",
                                      "msecs", "milli", "millis",   "milliseconds"};
-  return std::ranges::find(kTimeWords, words.back()) != kTimeWords.end() ||
-         GetMinTimeInUnit(words.back()) > 0;
+  return std::ranges::find(kTimeWords, word) != kTimeWords.end() || GetMinTimeInUnit(word) > 0;
 }
 
 }  // namespace
@@ -121,7 +120,7 @@ bool StartsWithWeekdayDate(std::string_view text) {
 }
 
 bool IsTimeByNameAndValue(std::string_view column, std::string_view text) {
-  return ParseApproximateTime(text) && DenotesTime(SplitFieldName(column));
+  return ParseApproximateTime(text) && DenotesTime(SplitFieldName(column).back());
 }
 
 bool ResemblesTimeValue(std::string_view text) {
@@ -139,10 +138,15 @@ FutureTimeCounter::FutureTimeCounter(std::string_view column) {
   const auto has_stem = [&](const char* stem) {
     return std::ranges::any_of(words, [&](const std::string& word) { return word.starts_with(stem); });
   };
-  has_time_name_ = DenotesTime(words);
+  has_time_name_ = DenotesTime(words.back());
   const bool has_end_stem = std::ranges::any_of(kEndStems, has_stem);
   has_start_name_ = !has_end_stem && std::ranges::any_of(kStartStems, has_stem);
   has_end_name_ = has_time_name_ && has_end_stem;
+  const auto is_end_or_time = [&](const std::string& word) {
+    return DenotesTime(word) ||
+           std::ranges::any_of(kEndStems, [&](const char* stem) { return word.starts_with(stem); });
+  };
+  has_bare_end_name_ = has_end_name_ && std::ranges::all_of(words, is_end_or_time);
   constexpr std::array kQuantityWords = {"id",    "uid",    "key",  "hash",     "byte",
                                          "bytes", "offset", "size", "duration", "count"};
   if (has_time_name_) max_number_ = 1e19;
@@ -160,9 +164,12 @@ void FutureTimeCounter::AddValue(std::string_view text, uint64_t weight) {
   if (number && *number <= 0) return;
   value_count_ += weight;
   const std::optional<absl::Time> time = ParseApproximateTime(text);
-  if (!time || (number && (*number < min_number_ || *number >= max_number_))) return;
-  time_count_ += weight;
-  const absl::Time end = has_time_name_ || !number ? kNever : now_ + kMaxDistanceOfNumbers;
+  // Such a number may be an offset within a clip, so it counts only as under a name without a meaning.
+  const bool contradicts_unit = number && *number < min_number_;
+  if (!time || (number && *number >= max_number_) || (contradicts_unit && !has_bare_end_name_)) return;
+  if (!contradicts_unit) time_count_ += weight;
+  const absl::Time end =
+      (has_time_name_ && !contradicts_unit) || !number ? kNever : now_ + kMaxDistanceOfNumbers;
   if (*time > now_ + kMaxZoneOffset && *time < end) future_count_ += weight;
 }
 

@@ -38,6 +38,8 @@ class FutureTimeCounter {
   bool has_time_name_ = false;
   bool has_start_name_ = false;
   bool has_end_name_ = false;
+  // The name has no other words than an end and a time, so `end_us` does not say what else it may measure.
+  bool has_bare_end_name_ = false;
   // Only numbers in this range can be times in a unit that the name allows.
   double min_number_ = 0;
   double max_number_ = 1e13;
