@@ -35,4 +35,14 @@ The inspection of the kernel's buffers could also reset a lone upload, whose inp
 
 A `FORMAT TEXT` write of 12.5 MB with one-digit components got `BUSY` 12 times in a row on a node of 100 MB at 70% of its capacity, and passed in another run. The first guess was that the parser outruns the row cache's spills.
 But the resident set rose steadily from about 70 to 93 MB with the rows already spilled: the packed vectors take a quarter of the limit, and the refusal starts at 94%. No wait frees that memory. A fix must spill a request while it is parsed, or send it to the log
-in parts with an atomic commit, which [changes the log's format](large-writes-in-parts.md). Neither was built. `tests/known_issues/test_expanding_text.py` shows it.
+in parts with an atomic commit, which [changes the log's format](large-writes-in-parts.md). Neither was built.
+
+The first test of this was wrong. Its node had 2.4 MB of headroom, and the items needed 7.6 MB, so they were refused in small packed requests too. Items hit only this refusal
+if they just fit: with 7.6 and 8.0 MB of headroom, one attempt each got it. Exclusions need no memory capacity, and IDs of three digits also take twice their text.
+`tests/known_issues/test_expanding_text.py` now sends those, and checks that the same rows are accepted in parts.
+
+| Further attempt | Result |
+|---|---|
+| Unmap the program's read-only pages when the parser reaches 94% | Built. They fell from 20 to 13 MB, and two nodes accepted the write with peaks of 93.8 and 94.7 MB. But `memory_capacity_used` fell from 1.00 to 0.86, which admits rows that do not fit once the pages return. Nothing bounds their return during the write either, so it was removed |
+| Refuse at a higher share | A full node has 75%, so it would be 100%, without a margin for a round |
+| Map the packed arrays from a file | The batch and the segment are copies, which would need it too. A failing disk would crash or block the event loop |

@@ -7,22 +7,27 @@ from tests.regression.test_round_memory import LimitedCluster
 from tests.support.client import call_with_retries
 
 LIMIT_BYTES = 100 * 10**6
-DIMENSION = 512
+PART_COUNT = 16
 
 
-@expect_failure("the packed vectors take 25% of the limit", is_deterministic=False)
-def test_largest_text_of_one_digit_components_is_accepted(start_cluster):
-    """The peak is within 2 MB of the refusal's threshold, so some runs pass."""
-    cluster = LimitedCluster(start_cluster, LIMIT_BYTES, dimension=DIMENSION, node_count=1)
+@expect_failure("the packed IDs take 25% of the limit", is_deterministic=False)
+def test_largest_text_of_short_ids_is_accepted(start_cluster):
+    """Unlike items, exclusions need no memory capacity. The result depends on the program's resident size."""
+    cluster = LimitedCluster(start_cluster, LIMIT_BYTES, dimension=512, node_count=1)
     cluster.write_vectors("item", cluster.draw_vectors(39_000))
     cluster.take_snapshot()
-    row_count = LIMIT_BYTES // 8 // (2 * DIMENSION + 8)
-    ids, vectors = ",".join(map(str, range(row_count))), ",".join("1" * DIMENSION * row_count)
+    user_ids, item_ids = cluster.generator.integers(100, 1000, (2, LIMIT_BYTES // 8 // len("100,100,")))
+    texts = [",".join(map(str, ids.tolist())) for ids in (user_ids, item_ids)]
     refusal = None
     try:
         call_with_retries(
-            lambda: cluster.client.execute("KNN.WRITE", "FORMAT", "TEXT", "ITEMS", ids, vectors), timeout_s=3
+            lambda: cluster.client.execute("KNN.WRITE", "FORMAT", "TEXT", "EXCLUDE", *texts), timeout_s=3
         )
     except redis.ResponseError as error:
         refusal = error
+        # The cluster has room for the same rows in smaller requests.
+        for index in range(PART_COUNT):
+            cluster.send_write(
+                excluded_user_ids=user_ids[index::PART_COUNT], excluded_item_ids=item_ids[index::PART_COUNT]
+            )
     check_promise(refusal is None, refusal)
