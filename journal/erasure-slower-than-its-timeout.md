@@ -1,12 +1,23 @@
-# An erasure pass took longer than the erase timeout (open)
+# An erasure pass took longer than the erase timeout
 
-**Found by** seed 4391 of the simulation.
+**Found by** seed 4391 of the simulation. A model developer found the gap in `problems` by reading the code.
 
 **Symptom.** Under a timeout of 60 s, deleted users were still stored 60 s after the last export had ended.
 
-**Cause.** A pass over the 128 shards took about 165 s of simulated time while exports kept old snapshots readable. The pass that was running when the exports ended had not
-finished. The first guesses, a pin that survived the restart or an orphaned segment, were wrong.
+**Cause.** A compaction rewrites every snapshot since the retained round, so an export made a pass over the 128 shards take about 165 s instead of 7 s. Only a trim advances
+the retained round, and without rounds, no trim ran before a whole batch of up to 64 compactions had ended. At 755 s, about 40 s after the last pin's end, a compaction still rewrote 47 intervals.
 
-**No fix was tried.** No schedule can meet a timeout that is shorter than the rewrite. The default leaves three hours for a pass.
+`problems` also missed a delay. A pass that started late, after a slow one or after downtime, was backdated by at most an eighth of the timeout. So the report ended although the
+users of that pass were overdue.
 
-**Test.** `test_simulated_cluster_with_an_export_erases_in_time`, an expected failure.
+**Wrong guesses.** A pin that survived the restart, an orphaned segment, and that no schedule could meet this timeout.
+
+**Fix.** The coordinator trims once per collection interval even while compactions run. A late pass is backdated by up to half of the timeout, which is when it counts as overdue.
+Abandoning the running pass for a new one was rejected: with moving pins, no pass might finish.
+
+**Tests.** `src/node/slow_erasure_test.cc`, whose two tests fail on all three seeds without the fix. The fix gives seed 4391 another course, so it was also run with a build
+that enables the fix only from epoch 61. Its log then equals the failing one up to the check at 767 s, which passes.
+
+**Cost.** At most one more metadata transaction per collection interval. After a long downtime, two passes can follow each other if users are deleted during the first.
+
+**Limit.** No schedule meets a timeout that is shorter than the rewrite of the live data. The default leaves three hours for a pass, and `problems` reports an overdue one.

@@ -33,9 +33,11 @@ Task<> Erasure::ContinuePass() {
     if (has_due_work)
       error = co_await CatchError(checkpointer_.CompactForErasure(std::move(shards), due_count));
   } else if (elapsed_ms >= period_ms) {
-    // A pass that starts late gets no more time than one that starts on schedule.
+    // A pass that starts late gets no more time than one that starts on schedule, so DescribeDelay reports
+    // it at the deadline of its users. A delay of one period makes it overdue at once.
+    const int64_t delay_ms = is_start_valid ? std::min(elapsed_ms - period_ms, period_ms) : pass_duration_ms;
     has_due_work = true;
-    error = co_await CatchError(StartPass(time_ms - std::min(elapsed_ms - period_ms, pass_duration_ms)));
+    error = co_await CatchError(StartPass(time_ms - delay_ms));
   }
   if (error && !term_.IsStopped()) spdlog::warn("cannot erase deleted users yet: {}", error->what());
   last_error_ = error ? error->what() : "";
@@ -49,7 +51,7 @@ void Erasure::DescribeDelay(pb::ClusterStatus& status) const {
   const pb::Head& head = state_.head;
   const Duration timeout = term_.GetConfig().erase_timeout;
   const Duration elapsed = (membership_.GetClusterTimeMs() - head.erasure_time_ms()) * 1ms;
-  if (!head.has_erasure_pass() || elapsed <= timeout / 2) return;
+  if (!head.has_erasure_pass() || elapsed < timeout / 2) return;
   std::string delay;
   if (const size_t shard_count = checkpointer_.ListUncompactedShards().size(); shard_count > 0) {
     delay = fmt::format("{} shards are not compacted", shard_count);

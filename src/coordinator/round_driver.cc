@@ -49,8 +49,7 @@ Task<> RoundDriver::DriveRounds() {
     }
     const bool runs_round = round_time <= term_.GetTime();
     if (runs_round) co_await RunRound();
-    const bool trims =
-        runs_round || IsCollectionDue() || trimmed_compaction_count_ < checkpointer_.GetCompactionCount();
+    const bool trims = runs_round || IsTrimDue();
     if (trims) co_await TrimMetadata();
     if (can_store) StartDeltaRuns();
     if (!(can_store && is_catching_up()) && recovery_.IsPlacementOutdated() && !steps_.HasEpochEnded()) {
@@ -170,6 +169,13 @@ bool RoundDriver::IsCollectionDue() const {
   return IsGcGenerationExpired() && !checkpointer_.IsStoring() && !packer_.IsPacking();
 }
 
+// Only a trim advances the retained round after a pin has ended. It must not wait for a batch of compactions,
+// because each of those rewrites every snapshot since that round.
+bool RoundDriver::IsTrimDue() const {
+  return IsCollectionDue() || trimmed_compaction_count_ < checkpointer_.GetCompactionCount() ||
+         term_.GetTime() - last_trim_time_ >= GetCollectionInterval();
+}
+
 // Runs and checkpoints may overlap. Without the first test, they could hold back the GC generation forever.
 void RoundDriver::StartDeltaRuns() {
   if (IsGcGenerationExpired() || reclaimer_.IsRunning()) return;
@@ -190,6 +196,7 @@ Task<> RoundDriver::TrimMetadata() {
       last_collection_time_ = term_.GetTime();
     });
   }
+  last_trim_time_ = term_.GetTime();
 }
 
 }  // namespace snapknn::coordinator

@@ -52,6 +52,7 @@ class RoundDriver {
   Duration GetCollectionInterval() const;
   bool IsGcGenerationExpired() const;
   bool IsCollectionDue() const;
+  bool IsTrimDue() const;
   void StartDeltaRuns();
   Task<> TrimMetadata();
 
@@ -77,6 +78,7 @@ class RoundDriver {
   // timeout.
   Duration last_decision_time_ = term_.GetTime() - term_.GetConfig().failure_timeout;
   Duration last_collection_time_ = term_.GetTime();
+  Duration last_trim_time_ = term_.GetTime();
   uint64_t trimmed_compaction_count_ = 0;  // Checkpointer::GetCompactionCount at the last TrimMetadata.
   Duration next_snapshot_time_{};          // Until then, no round starts for a pending snapshot.
   ChangeRecordBudget change_record_budget_{state_, term_.GetTuning().change_record_memory_bytes};
