@@ -287,3 +287,16 @@ def test_write_in_doubt_is_not_completed_after_a_suspension_before_its_first_byt
 def test_open_client_prints_nothing_when_the_interpreter_exits(nodes):
     program = f"import sys; sys.path = {sys.path}; import snapknn; sys.c = snapknn.Client({nodes.endpoints})"
     assert subprocess.check_output([sys.executable, "-c", program], stderr=subprocess.STDOUT) == b""
+
+
+def test_retries_for_an_unpublished_snapshot_share_one_connection(nodes):
+    replies = [Exception("BUSY full"), *[Exception("TRYAGAIN snapshot 4 is not published")] * 4, [4, ""]]
+    nodes.handlers[b"KNN.CHANGES"] = lambda *_: replies.pop(0)
+    assert snapknn.Client(nodes.endpoints[0], use_routing=False).get_changes(4, [0]).snapshot == 4
+    assert nodes.connection_count == 2  # Only BUSY replaces the connection.
+
+
+def test_follower_reads_an_iterator_of_shards_for_every_snapshot(nodes):
+    nodes.handlers |= {b"KNN.INFO": lambda *_: RECORD, b"KNN.CHANGES": lambda *_: [1, "\7" + "\0" * 7]}
+    changes = snapknn.Client(nodes.endpoints).follow_changes(0, iter([0]))
+    assert [list(next(changes).user_ids) for _ in range(2)] == [[7], [7]]

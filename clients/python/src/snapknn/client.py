@@ -387,6 +387,7 @@ class Client:
 
     def follow_changes(self, after_snapshot: int, shards: Sequence[int] | None = None) -> Iterator[Changes]:
         """Yields get_changes for each snapshot after `after_snapshot`, once it is published. Never ends."""
+        shards = None if shards is None else tuple(shards)  # An iterator would last for only one snapshot.
         for snapshot in itertools.count(after_snapshot + 1):
             while self.get_snapshot_record().snapshot < snapshot:
                 time.sleep(_SNAPSHOT_POLL_INTERVAL)

@@ -82,6 +82,7 @@ class Dispatcher:
         is_write_in_doubt = False
         check_token_age = None
         failed_endpoints: collections.deque[str] = collections.deque(maxlen=2)
+        is_connection_kept: dict[str, bool] = {}
         for attempt_index in itertools.count():
             endpoint = self._select_endpoint(user_id, failed_endpoints)
             start_time, unix_start_time = time.monotonic(), time.time()
@@ -94,7 +95,7 @@ class Dispatcher:
                     endpoint,
                     command,
                     attempt_timeout,
-                    reconnects=endpoint in failed_endpoints,
+                    reconnects=endpoint in failed_endpoints and not is_connection_kept[endpoint],
                     before_send=check_token_age,
                 )
             except (InvalidError, AccessDeniedError) as error:
@@ -105,6 +106,7 @@ class Dispatcher:
                 if wait_deadline is not None and isinstance(error, UnpublishedError):
                     raise
                 failed_endpoints.append(endpoint)
+                is_connection_kept[endpoint] = isinstance(error, UnpublishedError)
                 if error.is_node_down:
                     self._exclude_node(endpoint)
                     self._down_node_count += 1
