@@ -395,3 +395,53 @@ def test_partition_value_is_no_backup_marker(module_cluster, tmp_path):
     run_command(module_cluster, "import", "--dry-run", "--items", tmp_path)
     (tmp_path / "brand=a_original").rename(tmp_path / "brand=a.bak")
     assert "backup copy" in get_error_output(module_cluster, "import", "--dry-run", "--items", tmp_path)
+
+
+def write_partitions(directory, column, values, **fields):
+    for row, value in enumerate(values):
+        (partition := directory / f"{column}={value}").mkdir()
+        (partition / "a.jsonl").write_text(json.dumps({"id": row, "vector": TEXTS[0]} | fields))
+
+
+@pytest.mark.parametrize(
+    ("column", "values", "fields"),
+    [
+        ("end_date", ["2020-01-01", "2020-01-02", "2096-10-02", "__HIVE_DEFAULT_PARTITION__"], {}),
+        ("ablauf", ["2096-10-02%2007%3A06%3A40"], {}),
+        ("expires_at", ["2020-01-01"], {"expire_time_ms": None}),
+    ],
+)
+def test_expire_time_in_a_partition_value_is_not_dropped(module_cluster, tmp_path, column, values, fields):
+    write_partitions(tmp_path, column, values, **fields)
+    arguments = [module_cluster, "import", "--items", tmp_path, "--dry-run"]
+    error = get_error_output(*arguments)
+    assert f'"{column}" looks like an expire time' in error and "directory names" in error
+    run_command(*arguments, "--ignore-column", column)
+
+
+@pytest.mark.parametrize(
+    ("column", "values", "fields"),
+    [
+        ("dt", ["2020-01-01", "2020-01-02", "2096-10-02"], {}),
+        ("release_date", ["2096-10-02"], {}),
+        ("expire_date", ["2096-10-02"], {"expire_time_ms": TIME_MS}),
+        ("expire_date", ["__HIVE_DEFAULT_PARTITION__"], {"expire_time_ms": None}),
+    ],
+)
+def test_other_partition_columns_get_a_warning(module_cluster, tmp_path, column, values, fields):
+    write_partitions(tmp_path, column, values, **fields)
+    result = run_command(module_cluster, "import", "--items", tmp_path, "--dry-run")
+    assert f"these fields are ignored: {column}" in result.stderr
+
+
+@pytest.mark.parametrize("name", ["old_a.jsonl", "a_old_v1.jsonl", "a_backup_2027-01-08T10.jsonl"])
+def test_possible_backup_copy_is_refused_only_if_ids_repeat(empty_cluster, client, tmp_path, name):
+    (original := tmp_path / "a.jsonl").write_bytes(format_json_lines([0], VECTORS[:1]))
+    (copy := tmp_path / name).write_bytes(format_json_lines([0], VECTORS[1:]))
+    error = get_error_output(empty_cluster, "import", "--items", tmp_path)
+    assert f"{copy} looks like a backup copy of {original};" in error
+    run_command(empty_cluster, "import", "--items", copy, original, "--wait")
+    assert_items(client, [0], VECTORS[:1])
+    copy.write_bytes(format_json_lines([1], VECTORS[1:]))
+    run_command(empty_cluster, "import", "--items", tmp_path, "--wait")
+    assert_items(client, range(2), VECTORS)

@@ -576,3 +576,19 @@ def test_unread_parquet_column_of_any_type_may_be_null(module_cluster, tmp_path,
     run_command(
         module_cluster, "import", "--dry-run", "--items", write_long_table(tmp_path / "a.parquet", columns)
     )
+
+
+@pytest.mark.parametrize("extensions", ["parquet.snappy", "parquet.lz4", "lz4.parquet", "brotli.parquet"])
+def test_codec_in_a_name_does_not_change_the_order(empty_cluster, client, tmp_path, extensions):
+    write_table(tmp_path / f"items.{extensions}", vector=LISTS[::-1])
+    write_table(tmp_path / f"items_2.{extensions}")
+    run_command(empty_cluster, "import", "--items", tmp_path, "--wait")
+    assert_items(client, IDS, VECTORS, EXPECTED_TIMES)
+
+
+def test_partitions_of_future_end_dates_are_refused(module_cluster, tmp_path):
+    dates = [datetime.date(year, 10, 2) for year in (2020, 2021, 2096)]
+    parquet.write_to_dataset(
+        pa.table({"id": IDS, "vector": LISTS, "end_date": dates}), tmp_path, ["end_date"]
+    )
+    assert "directory names" in get_error_output(module_cluster, "import", "--items", tmp_path, "--dry-run")

@@ -9,7 +9,6 @@
 #include <string>
 
 #include "base/error.h"
-#include "tools/formats/file_format.h"
 
 namespace snapknn::transfer {
 namespace {
@@ -22,17 +21,17 @@ fs::path NormalizePath(const fs::path& path) {
 }
 
 constexpr char kDataExtensions[] = "[ct]sv|jsonl?|ndjson|parquet|npy|fvecs|fbin";
+constexpr char kMarkerWords[] = "bak|bkp|backup|orig|original|old|prev|copy";
 
 std::string RemoveFormatExtensions(const fs::path& name) {
   static const std::regex kExtension(fmt::format("[.]({})$", kDataExtensions), std::regex::icase);
-  return std::regex_replace((formats::HasCompressionExtension(name) ? name.stem() : name).string(),
-                            kExtension, "");
+  return RemoveCodecExtension(std::regex_replace(RemoveCodecExtension(name).string(), kExtension, ""));
 }
 
 // Returns the names of which `name` may denote a backup copy. A name without format extensions matches any.
 std::set<std::string> ListOriginalNames(const std::string& name) {
   static const std::regex kBackupMarker(
-      R"(^#|#$|^copy of |([.]~\d+)?~$|[._ (-]+(bak|bkp|backup|orig|original|old|prev|copy)[\d_ ()-]*(?=[.]|$))",
+      fmt::format(R"(^#|#$|^copy of |([.]~\d+)?~$|[._ (-]+({})[\d_ ()-]*(?=[.]|$))", kMarkerWords),
       std::regex::icase);
   static const std::regex kDataExtension(fmt::format("[.]({})(?=[^a-z0-9])", kDataExtensions),
                                          std::regex::icase);
@@ -53,9 +52,18 @@ std::set<std::string> ListOriginalNames(const std::string& name) {
   return names;
 }
 
-}  // namespace
+// The same for a marker at the start of `name`, or with any text after it.
+std::set<std::string> ListPossibleOriginalNames(const std::string& name) {
+  static const std::regex kMarker(
+      fmt::format(R"((^|[._ (-]+)(copy[_ -]of|previous|{})(?![a-z])[\d._ ()-]*)", kMarkerWords),
+      std::regex::icase);
+  std::smatch match;
+  if (name.find('=') != std::string::npos || !std::regex_search(name, match, kMarker)) return {};
+  return {RemoveFormatExtensions(match.position() == 0 ? match.suffix().str() : match.prefix().str())};
+}
 
-void CheckNoBackupCopies(const PathList& arguments, const PathList& files) {
+std::optional<Error> FindBackupCopy(const PathList& arguments, const PathList& files,
+                                    bool uses_ambiguous_markers) {
   std::set<fs::path> argument_paths;
   for (const fs::path& argument : arguments) argument_paths.insert(NormalizePath(argument));
   // Maps each file, and each directory up to its argument, to the index of its last file.
@@ -72,16 +80,32 @@ void CheckNoBackupCopies(const PathList& arguments, const PathList& files) {
     originals.try_emplace(path.parent_path() / RemoveFormatExtensions(path.filename()), path);
   }
   for (const auto& [path, index] : last_indices) {
-    for (const std::string& name : ListOriginalNames(path.filename())) {
+    const auto list_names = uses_ambiguous_markers ? ListPossibleOriginalNames : ListOriginalNames;
+    for (const std::string& name : list_names(path.filename())) {
       const auto original = originals.find(path.parent_path() / name);
       if (original == originals.end() || original->second == path) continue;
-      if (argument_paths.contains(path) && index < last_indices.at(original->second)) continue;
-      throw Error(ErrorCode::kInvalid,
-                  "{} looks like a backup copy of {}; its rows may be stale, so move it out of the input, or "
-                  "list it before the original on the command line",
-                  path.string(), original->second.string());
+      if ((uses_ambiguous_markers || argument_paths.contains(path)) &&
+          index < last_indices.at(original->second))
+        continue;
+      return Error(
+          ErrorCode::kInvalid,
+          "{} looks like a backup copy of {}; its rows may be stale, so move it out of the input, or "
+          "list it before the original on the command line",
+          path.string(), original->second.string());
     }
   }
+  return std::nullopt;
+}
+
+}  // namespace
+
+void CheckNoBackupCopies(const PathList& arguments, const PathList& files) {
+  if (const auto error = FindBackupCopy(arguments, files, /*uses_ambiguous_markers=*/false))
+    throw Error(*error);
+}
+
+std::optional<Error> FindPossibleBackupCopy(const PathList& arguments, const PathList& files) {
+  return FindBackupCopy(arguments, files, /*uses_ambiguous_markers=*/true);
 }
 
 }  // namespace snapknn::transfer

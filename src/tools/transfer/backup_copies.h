@@ -1,6 +1,9 @@
 // Recognizes backup copies, such as items.jsonl.bak, among the files of an import.
 #pragma once
 
+#include <optional>
+
+#include "base/error.h"
 #include "tools/transfer/input_files.h"
 
 namespace snapknn::transfer {
@@ -9,5 +12,9 @@ namespace snapknn::transfer {
 // with a backup copy, whose stale rows would be imported. A copy that is itself one of `arguments` may
 // precede its original.
 void CheckNoBackupCopies(const PathList& arguments, const PathList& files);
+
+// Returns that error for a name such as old_items.csv that follows items.csv. Such a name may also denote
+// other rows, so the error applies only if IDs repeat.
+std::optional<Error> FindPossibleBackupCopy(const PathList& arguments, const PathList& files);
 
 }  // namespace snapknn::transfer

@@ -222,6 +222,7 @@ ImportPlan PlanImport(const ImportInput& input, size_t batch_bytes, size_t cache
     batch.key = batch.content_hash;
     for (size_t row = 0; row < batch.is_superseded.size(); ++row) {
       if (batch.is_superseded[row]) {
+        if (const auto& error = plan.sources[batch.source_index].repeated_id_error) throw Error(*error);
         batch.key = MixBits(batch.key + row + 1);
         ++plan.superseded_row_count;
       } else {

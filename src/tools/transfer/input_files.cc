@@ -51,10 +51,9 @@ using SortKey = std::vector<std::pair<NameKey, std::string>>;
 
 // Compares paths by component and without extensions, so that a name precedes every name that extends it.
 SortKey ComputeSortKey(fs::path path) {
-  if (formats::HasCompressionExtension(path)) path.replace_extension();
+  path = RemoveCodecExtension(path);
   if (std::ranges::none_of(path.extension().native(), absl::ascii_isdigit)) path.replace_extension();
-  // A Parquet file's codec precedes its extension.
-  if (formats::HasCompressionExtension(path) || path.extension() == ".snappy") path.replace_extension();
+  path = RemoveCodecExtension(path);
   SortKey key;
   for (const fs::path& component : path) key.emplace_back(SplitName(component.native()), component);
   return key;
@@ -264,6 +263,16 @@ bool MayBeOrderedByGlobs(const PathList& left, const PathList& right) {
 }
 
 }  // namespace
+
+fs::path RemoveCodecExtension(fs::path path) {
+  static const std::regex kParquetCodec("[.](snappy|sz|lz4(_?raw|_?hadoop)?|lzo|brotli|uncompressed)",
+                                        std::regex::icase);
+  // Before the format's extension, "br" may be a country.
+  if (formats::HasCompressionExtension(path) || path.native().ends_with(".parquet.br") ||
+      std::regex_match(path.extension().string(), kParquetCodec))
+    path.replace_extension();
+  return path;
+}
 
 PathList ExpandDirectories(const PathList& paths) {
   PathList files;

@@ -22,4 +22,7 @@ PathList ExpandDirectories(const PathList& paths);
 PathList PairFiles(const PathList& vector_files, const PathList& companion_files, std::string_view flag,
                    bool has_given_order = true);
 
+// A Parquet file may name its codec before or after the extension of its format.
+std::filesystem::path RemoveCodecExtension(std::filesystem::path path);
+
 }  // namespace snapknn::transfer

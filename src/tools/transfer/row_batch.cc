@@ -1,5 +1,7 @@
 #include "tools/transfer/row_batch.h"
 
+#include <absl/strings/match.h>
+
 #include <algorithm>
 
 #include "base/error.h"
@@ -60,17 +62,18 @@ RowBatch ReadRowBatch(const RowSource& source, const formats::TableChunk& chunk,
   RowBatch batch;
   UnreadTimeChecker time_checker(source, rules.expire_column, rules.ignored_columns, batch.time_summary);
   batch.vectors.reserve(row_count_hint * rules.space.dimension);
+  const auto add_unread_column = [&](std::string_view column) {
+    if (batch.unread_columns.size() < kMaxUnreadColumnCount && !batch.unread_columns.contains(column) &&
+        FindEnclosingName(rules.ignored_columns, column) == nullptr &&
+        FindEnclosingName(source.ignored_columns, column) == nullptr) {
+      batch.unread_columns.emplace(column);
+    }
+  };
   chunk([&](const formats::TableRow& row) {
     if (!row.is_sample) checker.CheckVector(row.vector);
     time_checker.CheckRow(row);
     if (batch.path.empty()) batch.path = row.path;
-    for (const std::string_view column : row.unread_columns) {
-      if (batch.unread_columns.size() < kMaxUnreadColumnCount && !batch.unread_columns.contains(column) &&
-          FindEnclosingName(rules.ignored_columns, column) == nullptr &&
-          FindEnclosingName(source.ignored_columns, column) == nullptr) {
-        batch.unread_columns.emplace(column);
-      }
-    }
+    for (const std::string_view column : row.unread_columns) add_unread_column(column);
     if (row.is_sample) return;
     const int64_t expire_time_ms = checker.ResolveExpireTime(row);
     batch.ids.push_back(row.id);
@@ -78,6 +81,9 @@ RowBatch ReadRowBatch(const RowSource& source, const formats::TableChunk& chunk,
     if (source.is_array ? row.has_expire_column : source.kind == RowKind::kItem)
       batch.expire_times.push_back(expire_time_ms);
   });
+  for (const auto& [column, text] : time_checker.SummarizePartitionValues()) {
+    if (!absl::EqualsIgnoreCase(column, rules.expire_column)) add_unread_column(column);
+  }
   return batch;
 }
 

@@ -1,5 +1,6 @@
 #include "tools/transfer/row_source.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 
 #include <algorithm>
@@ -19,16 +20,27 @@ namespace {
 
 using formats::FileFormat;
 
-std::set<std::string> ListPartitionColumns(const std::filesystem::path& path) {
-  std::set<std::string> columns;
+std::string DecodePercentEscapes(std::string text) {
+  for (size_t index = 0; index + 2 < text.size(); ++index) {
+    if (text[index] == '%' && absl::ascii_isxdigit(text[index + 1]) && absl::ascii_isxdigit(text[index + 2]))
+      text.replace(index, 3, 1, static_cast<char>(std::stoi(text.substr(index + 1, 2), nullptr, 16)));
+  }
+  return text;
+}
+
+void AddPartitions(const std::filesystem::path& path, const std::string& id_column, RowSource& source) {
   for (const std::filesystem::path& directory :
        {absolute(path).parent_path(), canonical(absolute(path).parent_path()),
         canonical(path).parent_path()}) {
     for (const std::string name : directory) {
-      if (const size_t size = name.find('='); size != std::string::npos) columns.insert(name.substr(0, size));
+      const size_t size = name.find('=');
+      if (size == std::string::npos) continue;
+      const std::string column = name.substr(0, size);
+      source.partition_columns.insert(column);
+      if (!absl::EqualsIgnoreCase(column, id_column))
+        source.partition_values_by_path[path].emplace(column, DecodePercentEscapes(name.substr(size + 1)));
     }
   }
-  return columns;
 }
 
 // A file with such a name is still read if it starts with a valid row.
@@ -129,12 +141,14 @@ std::vector<RowSource> ListRowSources(RowKind kind, const InputFiles& files,
                 GetKindName(kind), paths.size());
   }
 
+  const std::optional<Error> repeated_id_error = FindPossibleBackupCopy(files.vectors, paths);
   std::vector<RowSource> sources;
   for (size_t index = 0; index < paths.size(); ++index) {
     const FileFormat format = file_formats[index];
     RowSource& source =
         sources.emplace_back(RowSource{.kind = kind, .name = paths[index], .is_array = is_array(format)});
-    source.partition_columns = ListPartitionColumns(paths[index]);
+    AddPartitions(paths[index], options.id_column, source);
+    source.repeated_id_error = repeated_id_error;
     source.ignored_columns = files.ignored_columns;
     source.ignore_flag = options.flag_prefix + "ignore-column";
     if (source.is_array) {
@@ -150,7 +164,7 @@ std::vector<RowSource> ListRowSources(RowKind kind, const InputFiles& files,
     } else {
       PathList group = {paths[index]};
       while (index + 1 < paths.size() && file_formats[index + 1] == format) group.push_back(paths[++index]);
-      for (const auto& path : group) source.partition_columns.merge(ListPartitionColumns(path));
+      for (const auto& path : group) AddPartitions(path, options.id_column, source);
       if (group.size() > 1) source.name += " to " + group.back().string();
       source.open_reader =
           std::bind_front(formats::OpenParquetTables, group, AdaptTableOptions(options, source), chunk_size);

@@ -3,19 +3,25 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
+#include "base/error.h"
 #include "tools/formats/table.h"
 #include "tools/transfer/input_files.h"
 
 namespace snapknn::transfer {
 
 using NameSet = std::set<std::string, std::less<>>;
+
+// Pairs of a column and its value, from directory names such as day=1.
+using PartitionValues = std::set<std::pair<std::string, std::string>>;
 
 enum class RowKind : uint8_t { kItem, kUser };
 
@@ -40,6 +46,9 @@ struct RowSource {
   bool has_ids = true;  // Otherwise the row indices are the IDs.
   // Spark and Hive store these columns in directory names such as day=1, and not in the files.
   std::set<std::string> partition_columns;
+  std::map<std::string, PartitionValues, std::less<>> partition_values_by_path;  // It omits the ID column.
+  // The input may have a backup copy, so the import fails with this error if a later row repeats an ID.
+  std::optional<Error> repeated_id_error;
   NameSet ignored_columns;  // It is InputFiles::ignored_columns.
   std::string ignore_flag;  // Errors advise it for dropping a column.
   // Every reader returns the same chunks, unless the files change.

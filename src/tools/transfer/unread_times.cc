@@ -15,6 +15,37 @@ namespace {
 
 using formats::QuoteText;
 
+constexpr std::string_view kPartitionRemedy =
+    "it is stored only in directory names, so write the table without partitioning by it";
+
+void MergeCounters(const FutureTimesByColumn& source, FutureTimesByColumn& destination) {
+  for (const auto& [name, counter] : source) {
+    if (const auto entry = destination.find(name); entry != destination.end()) {
+      entry->second.MergeFrom(counter);
+    } else if (destination.size() < kMaxUnreadColumnCount) {
+      destination.emplace(name, counter);
+    }
+  }
+}
+
+// A file has one value of a partition column, so the share of future times is that of all files.
+void CheckFuturePartitionTimes(const SummariesByPath& files) {
+  FutureTimesByColumn totals;
+  for (const auto& [path, file] : files) {
+    if (!file.has_time) MergeCounters(file.future_partition_times, totals);
+  }
+  std::erase_if(totals, [](const auto& entry) { return !entry.second.SuggestsExpireTimes(); });
+  for (const auto& [path, file] : files) {
+    for (const auto& [column, counter] : file.future_partition_times) {
+      if (file.has_time || !totals.contains(column) || !counter.SuggestsExpireTimes()) continue;
+      throw Error(ErrorCode::kInvalid,
+                  "{0}: {1} looks like an expire time, because it holds times in the future; {2}, or pass "
+                  "--ignore-column {1} to drop it",
+                  path, QuoteText(column), kPartitionRemedy);
+    }
+  }
+}
+
 void InsertName(NameSet& names, std::string_view name) {
   if (names.size() < kMaxUnreadColumnCount && !names.contains(name)) names.emplace(name);
 }
@@ -44,13 +75,8 @@ void ExpireTimeSummary::MergeFrom(ExpireTimeSummary other) {
   dropping_names.merge(other.dropping_names);
   for (const std::string& name : other.columns_with_time) InsertName(columns_with_time, name);
   for (const std::string& name : other.columns_without_time) InsertName(columns_without_time, name);
-  for (const auto& [name, counter] : other.future_times) {
-    if (const auto entry = future_times.find(name); entry != future_times.end()) {
-      entry->second.MergeFrom(counter);
-    } else if (future_times.size() < kMaxUnreadColumnCount) {
-      future_times.emplace(name, counter);
-    }
-  }
+  MergeCounters(other.future_times, future_times);
+  MergeCounters(other.future_partition_times, future_partition_times);
   if (abbreviated_time.empty()) abbreviated_time = std::move(other.abbreviated_time);
   has_full_mantissa |= other.has_full_mantissa;
 }
@@ -80,6 +106,7 @@ void UnreadTimeChecker::CheckRow(const formats::TableRow& row) {
   } else if (source_.kind == RowKind::kUser) {
     ThrowUnreadExpireTime(expire_column_);
   }
+  if (!row.is_sample) CheckPartitionValues(row);
   if (source_.kind == RowKind::kItem) SummarizeRow(row);
 }
 
@@ -100,11 +127,29 @@ bool UnreadTimeChecker::IsUnreadExpireColumn(std::string_view column) {
 void UnreadTimeChecker::CheckPartitionColumns() {
   if (std::exchange(has_checked_partition_columns_, true)) return;
   for (const std::string& column : source_.partition_columns) {
-    if (IsUnreadExpireColumn(column)) {
-      ThrowUnreadExpireTime(
-          column, "it is stored only in directory names, so write the table without partitioning by it");
-    }
+    if (IsUnreadExpireColumn(column)) ThrowUnreadExpireTime(column, kPartitionRemedy);
   }
+}
+
+void UnreadTimeChecker::CheckPartitionValues(const formats::TableRow& row) {
+  if (++row_count_ == 1) {
+    const auto entry = source_.partition_values_by_path.find(row.path);
+    if (entry != source_.partition_values_by_path.end()) partition_values_ = entry->second;
+  }
+  if (row.expire_time_ms || ++row_count_without_time_ > 1) return;
+  for (const auto& [column, text] : partition_values_) {
+    if (HasDigit(text) && IsUnreadExpireColumn(column)) ThrowUnreadExpireTime(column, kPartitionRemedy);
+  }
+}
+
+const PartitionValues& UnreadTimeChecker::SummarizePartitionValues() {
+  for (const bool has_expire_time : {false, true}) {
+    const uint64_t weight = has_expire_time ? row_count_ - row_count_without_time_ : row_count_without_time_;
+    if (weight == 0) continue;
+    for (const auto& [column, text] : partition_values_)
+      SummarizeValue({column, text, weight}, has_expire_time, summary_.future_partition_times);
+  }
+  return partition_values_;
 }
 
 void UnreadTimeChecker::CheckEmbeddedFields(const formats::UnreadValue& value) {
@@ -121,28 +166,28 @@ bool UnreadTimeChecker::IsIgnored(std::string_view column) const {
          FindEnclosingName(source_.ignored_columns, column) != nullptr;
 }
 
-void UnreadTimeChecker::CountFutureTime(std::string_view column, std::string_view text, uint64_t weight) {
-  if (!HasDigit(text)) return;
-  auto entry = summary_.future_times.find(column);
-  if (entry == summary_.future_times.end()) {
-    if (summary_.future_times.size() >= kMaxUnreadColumnCount || IsIgnored(column)) return;
-    entry = summary_.future_times.try_emplace(std::string(column), column).first;
+void UnreadTimeChecker::SummarizeValue(const formats::UnreadValue& value, bool has_expire_time,
+                                       FutureTimesByColumn& counters) {
+  const std::string_view column = value.column;
+  const std::string_view text = formats::StripWhitespace(value.text);
+  // The keys of another object may be data, such as one user ID per timestamp.
+  const bool is_sibling = expire_column_.starts_with(column.substr(0, column.rfind('.') + 1));
+  if (((is_sibling && ResemblesTimeValue(text)) || IsTimeByNameAndValue(column, text)) && !IsIgnored(column))
+    InsertName(has_expire_time ? summary_.columns_with_time : summary_.columns_without_time, column);
+  if (has_expire_time || !HasDigit(text)) return;
+  auto entry = counters.find(column);
+  if (entry == counters.end()) {
+    if (counters.size() >= kMaxUnreadColumnCount || IsIgnored(column)) return;
+    entry = counters.try_emplace(std::string(column), column).first;
   }
-  entry->second.AddValue(text, weight);
+  entry->second.AddValue(text, value.weight);
 }
 
 void UnreadTimeChecker::SummarizeRow(const formats::TableRow& row) {
   summary_.has_column |= row.has_expire_column;
   summary_.has_time |= row.expire_time_ms.has_value();
-  for (const auto& [column, text, weight] : row.unread_values) {
-    // The keys of another object may be data, such as one user ID per timestamp.
-    const bool is_sibling = expire_column_.starts_with(column.substr(0, column.rfind('.') + 1));
-    const std::string_view value = formats::StripWhitespace(text);
-    if (((is_sibling && ResemblesTimeValue(value)) || IsTimeByNameAndValue(column, value)) &&
-        !IsIgnored(column))
-      InsertName(row.expire_time_ms ? summary_.columns_with_time : summary_.columns_without_time, column);
-    if (!row.expire_time_ms) CountFutureTime(column, value, weight);
-  }
+  for (const formats::UnreadValue& value : row.unread_values)
+    SummarizeValue(value, row.expire_time_ms.has_value(), summary_.future_times);
   // printf's %g and %e round to this notation. Java's exact notation has no plus sign.
   const size_t mantissa_size = row.expire_text.find("e+");
   if (mantissa_size == std::string_view::npos || !row.expire_time_ms || *row.expire_time_ms <= 0) return;
@@ -203,6 +248,7 @@ void CheckExpireTimeSummaries(const SummariesByPath& item_files, const ExpireTim
                   path, QuoteText(column));
     }
   }
+  CheckFuturePartitionTimes(item_files);
 }
 
 }  // namespace snapknn::transfer

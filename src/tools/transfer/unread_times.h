@@ -14,6 +14,8 @@ namespace snapknn::transfer {
 // The names of unread columns are collected up to this count, since JSON rows can have any number of them.
 constexpr size_t kMaxUnreadColumnCount = 1000;
 
+using FutureTimesByColumn = std::map<std::string, FutureTimeCounter, std::less<>>;
+
 // Facts about some rows, which can be judged only once all rows are read.
 struct ExpireTimeSummary {
   void MergeFrom(ExpireTimeSummary other);
@@ -24,7 +26,9 @@ struct ExpireTimeSummary {
   // These unread columns hold a time in a row with an expire time, and in a row without one.
   NameSet columns_with_time;
   NameSet columns_without_time;
-  std::map<std::string, FutureTimeCounter, std::less<>> future_times;  // It counts the rows without one.
+  // These count the rows without one.
+  FutureTimesByColumn future_times;
+  FutureTimesByColumn future_partition_times;
   std::string abbreviated_time;  // It is an expire time such as 1.9e+12, which lacks digits.
   bool has_full_mantissa =
       false;  // An expire time in that notation has all digits, so the writer does not round.
@@ -48,13 +52,16 @@ class UnreadTimeChecker {
 
   // Adds `row` to the summary. Throws Error(kInvalid) if it has an expire time that would be dropped.
   void CheckRow(const formats::TableRow& row);
+  // Call this after the last row. Adds the values in the directory names to the summary, and returns them.
+  const PartitionValues& SummarizePartitionValues();
 
  private:
   bool IsUnreadExpireColumn(std::string_view column);
   void CheckPartitionColumns();
+  void CheckPartitionValues(const formats::TableRow& row);
   void CheckEmbeddedFields(const formats::UnreadValue& value);
   bool IsIgnored(std::string_view column) const;
-  void CountFutureTime(std::string_view column, std::string_view text, uint64_t weight);
+  void SummarizeValue(const formats::UnreadValue& value, bool has_expire_time, FutureTimesByColumn& counters);
   void SummarizeRow(const formats::TableRow& row);
   [[noreturn]] void ThrowUnreadExpireTime(std::string_view column, std::string_view remedy = {}) const;
 
@@ -64,6 +71,9 @@ class UnreadTimeChecker {
   ExpireTimeSummary& summary_;
   NameSet checked_columns_;
   bool has_checked_partition_columns_ = false;
+  PartitionValues partition_values_;
+  uint64_t row_count_ = 0;
+  uint64_t row_count_without_time_ = 0;
 };
 
 // Throws Error(kInvalid) if the items may lose expire times. With `is_column_required`, some item must have
