@@ -15,6 +15,7 @@ If the topic has been recreated, the consumer exits with an error.
 
 import argparse
 import contextlib
+import datetime
 import hashlib
 import itertools
 import json
@@ -60,6 +61,24 @@ ENTRY_TIME_PATTERN = re.compile(
 TYPE_KEY_PATTERN = re.compile(
     r"(int|integer|long|float|double|number|string|timestamp)(_?[vV]alue)?|\$(date|number\w+)|[NS]"
 )
+# A field within text, as in ttl=60, {'ttl': 60}, [('ttl', 60)], "ttl"=>"60" or <ttl>60</ttl>.
+TEXT_FIELD_PATTERN = re.compile(
+    r"""(?=(?:^|[\[({,;&|\n<]|=(?:"[^"]{0,99}"|[^\s=]{0,99})\s)[\s-]{0,40}  # No word precedes the key.
+    (?:(?P<pair>\()?(?P<quote>["']))?(?P<key>\w[\w.-]{0,60})["']?\s{0,9}(?(pair),|(?:=>|->|[=:>]))[\s"']{0,40}
+    (?:(?P<time>\d{4}-\d\d-\d\d|\d{10}|datetime\.|Timestamp\()
+    |[1-9][\d.]{0,20}(?:ms|min|[smhdw])?\ ?(?:$|["',;&|)\]}<\#\r\n]|\w{1,60}=)))""",
+    re.VERBOSE,
+)
+IDENTIFIER_PATTERN = re.compile(r"_|[a-z][A-Z]|(?i:\bttl$)")
+# A signed URL has an expire time of its own.
+URL_PATTERN = re.compile(r"""(^/|//|\?)(&amp;|[^\s"'<,;|])*""")
+END_FIELD_PATTERN = re.compile(
+    r"(^|[^a-z])(ends?|(stop|clos|delet|remov|purg|drop|evict|unpubli|retir|retain|retent|sunset|takedown)[a-z]*)"
+    r"([_ -](at|on|after|until|date|time|datetime|timestamp|ts|dt|epoch|unix|utc|seconds|ms|millis))+$",
+    re.IGNORECASE,
+)
+MAX_ZONE_OFFSET = 14 * 3600
+MIN_NEVER_TIME = 4_070_908_800  # Producers use times from the year 2099 on for "never".
 OFFSET_ERRORS = (KafkaError.OFFSET_OUT_OF_RANGE, KafkaError._AUTO_OFFSET_RESET)
 ENTITY_TYPES = {"user": "user", "item": "item", "takedown": "item"}
 NEW_PREFIX_TEXT = "a new --source-prefix to consume the topic from its start"
@@ -86,6 +105,7 @@ class Event(NamedTuple):
     vector: Vector | None  # None removes the user or the item.
     offset: int
     expire_time_ms: int | None = None  # With None, the window of the cluster applies.
+    tombstone_key: bytes | None = None  # Its ID may have leading zeros.
 
 
 def parse_id(value: object) -> int:
@@ -108,8 +128,38 @@ def parse_vector(values: Any, dimension: int, metric: str) -> Vector:
     return vector
 
 
+def separate_words(name: str) -> str:
+    return re.sub("([a-z])([A-Z])", r"\1_\2", name)
+
+
 def is_expire_field(name: str) -> bool:
-    return bool(EXPIRE_FIELD_PATTERN.search(re.sub("([a-z])([A-Z])", r"\1_\2", name)))
+    return bool(EXPIRE_FIELD_PATTERN.search(separate_words(name)))
+
+
+def is_future_time(text: str) -> bool:
+    """Accepts an ISO 8601 time, as UTC, and a Unix time in any unit."""
+    times = []
+    with contextlib.suppress(ValueError):
+        if re.match(r"\d{4}-", text):
+            times = [datetime.datetime.fromisoformat(text[:13]).replace(tzinfo=datetime.UTC).timestamp()]
+        else:
+            times = [float(text) / units_per_second for units_per_second in (1, 1e3, 1e6, 1e9)]
+    return any(time.time() + MAX_ZONE_OFFSET < seconds < MIN_NEVER_TIME for seconds in times)
+
+
+def list_text_field_keys(text: str) -> Iterator[str]:
+    """Yields the keys within `text` whose values are times or durations."""
+    for match in TEXT_FIELD_PATTERN.finditer(URL_PATTERN.sub("", text)):
+        key = match["key"]
+        if match["quote"] or IDENTIFIER_PATTERN.search(key) or (match["time"] and key.islower()):
+            yield key
+
+
+def find_expire_field(text: str, name: str, pattern: re.Pattern[str]) -> str | None:
+    is_future_end = END_FIELD_PATTERN.search(separate_words(name)) and is_future_time(text)
+    if is_future_end or (pattern.search(text) and is_expire_field(name)):
+        return name
+    return next((f"{name}.{key}" for key in list_text_field_keys(text) if is_expire_field(key)), None)
 
 
 def check_no_expire_time(value: Any, name: str, pattern: re.Pattern[str] = TIME_TEXT_PATTERN) -> None:
@@ -137,11 +187,8 @@ def check_no_expire_time(value: Any, name: str, pattern: re.Pattern[str] = TIME_
                     check_no_expire_time(entry[1], f"{name}.{entry[0]}", ENTRY_TIME_PATTERN)
                 else:
                     check_no_expire_time(entry, name, pattern)
-        case _ if value and pattern.search(str(value)):
-            if is_expire_field(name):
-                raise ValueError(
-                    f"{name!r:.60} looks like an expire time; expected a top-level expire_time_ms"
-                )
+        case _ if value and (field := find_expire_field(str(value), name, pattern)):
+            raise ValueError(f"{field!r:.60} looks like an expire time; expected a top-level expire_time_ms")
 
 
 def parse_expire_time(fields: dict[str, Any]) -> int | None:
@@ -162,7 +209,7 @@ def parse_event(message: Message, dimension: int, metric: str) -> Event:
         entity_type, _, id_text = (message.key() or b"").decode().partition(":")
         if entity_type not in ENTITY_TYPES.values():
             raise ValueError(f"the tombstone's key is {message.key()!r:.40}; expected user:ID or item:ID")
-        return Event(entity_type, parse_id(id_text), None, message.offset())
+        return Event(entity_type, parse_id(id_text), None, message.offset(), tombstone_key=message.key())
     fields = json.loads(message.value())
     if not isinstance(fields, dict) or str(fields.get("type")) not in ENTITY_TYPES:
         raise ValueError("the value is not a JSON object whose type is user, item or takedown")
@@ -218,6 +265,8 @@ def open_invalid_messages(path: Path) -> Iterator[sqlite3.Connection]:
         database.execute(
             "CREATE INDEX IF NOT EXISTS invalid_message_keys ON invalid_messages (key, source, offset)"
         )
+        # A delayed consumer must not store these messages again.
+        database.execute("CREATE TABLE IF NOT EXISTS erased_messages (fingerprint INTEGER PRIMARY KEY)")
         yield database
 
 
@@ -225,10 +274,12 @@ def store_invalid_messages(path: Path, source_name: str, failures: list[tuple[Me
     """Returns once the messages and their errors are synced to the SQLite database at `path`."""
     with open_invalid_messages(path) as database:
         for message, error in failures:
-            identity = (source_name, message.offset(), compute_fingerprint(message))
+            fingerprint = compute_fingerprint(message)
+            identity = (source_name, message.offset(), fingerprint)
             database.execute(
-                "INSERT OR IGNORE INTO invalid_messages VALUES (?, ?, ?, ?, ?, ?, ?)",
-                (*identity, message.timestamp()[1], message.key(), message.value(), error),
+                "INSERT OR IGNORE INTO invalid_messages SELECT ?, ?, ?, ?, ?, ?, ?"
+                " WHERE ? NOT IN (SELECT fingerprint FROM erased_messages)",
+                (*identity, message.timestamp()[1], message.key(), message.value(), error, fingerprint),
             )
     for message, error in failures:
         logging.warning(
@@ -238,14 +289,18 @@ def store_invalid_messages(path: Path, source_name: str, failures: list[tuple[Me
 
 def erase_invalid_messages(path: Path, source_name: str, tombstones: list[Event]) -> None:
     """Overwrites the messages that precede a tombstone with their key, also under other source prefixes."""
+    query = (
+        "SELECT fingerprint FROM invalid_messages WHERE key = :key AND source = :source AND offset < :offset"
+    )
+    parameters = [
+        {"key": key, "source": source_name, "offset": event.offset}
+        for event in tombstones
+        for key in {b"user:%d" % event.entity_id, event.tombstone_key}
+    ]
     with open_invalid_messages(path) as database:
+        database.executemany(f"INSERT OR IGNORE INTO erased_messages {query}", parameters)
         database.executemany(
-            "DELETE FROM invalid_messages WHERE key = :key AND fingerprint IN (SELECT fingerprint FROM"
-            " invalid_messages WHERE key = :key AND source = :source AND offset < :offset)",
-            [
-                {"key": b"user:%d" % event.entity_id, "source": source_name, "offset": event.offset}
-                for event in tombstones
-            ],
+            f"DELETE FROM invalid_messages WHERE key = :key AND fingerprint IN ({query})", parameters
         )
 
 

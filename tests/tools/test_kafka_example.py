@@ -15,6 +15,7 @@ import subprocess
 import sys
 import threading
 import time
+import types
 
 import confluent_kafka
 import pytest
@@ -584,3 +585,64 @@ def test_feed_has_no_repeats(start_cluster, tmp_path, has_snapshot_between_reque
                 [*COMMAND, endpoint, "feed", "7", "3"], env=ENVIRONMENT, cwd=tmp_path
             ).split()
     assert list(map(int, shown_ids)) == list(range(55))
+
+
+def test_tombstone_with_a_padded_key_erases_its_invalid_messages(feed):
+    topic = Topic()
+    topic.produce_messages([(b"user:007", b"a"), (b"user:7", b"b"), (b"user:007", None)])
+    feed.consume_until(topic, 3)
+    assert feed.read_invalid_messages() == []
+
+
+def test_delayed_consumer_stores_no_erased_message(feed):
+    def create_message(offset, value):
+        return types.SimpleNamespace(
+            offset=lambda: offset, timestamp=lambda: (1, 1000), key=lambda: b"user:7", value=lambda: value
+        )
+
+    create_writer = runpy.run_path(str(COMMAND[1]))["PartitionWriter"]
+    arguments = (
+        feed.client,
+        "events/0",
+        feed.directory / "invalid-messages.sqlite",
+        feed.client.get_status(),
+    )
+    messages = [create_message(0, b"private"), create_message(1, None)]
+    create_writer(*arguments).extract_events(messages)
+    create_writer(*arguments).extract_events(messages[:1])
+    assert feed.read_invalid_messages() == []
+
+
+def test_future_end_times_and_fields_within_text_make_an_item_invalid():
+    parse_expire_time, time_ms = runpy.run_path(str(COMMAND[1]))["parse_expire_time"], 4 * 10**12
+    texts = [
+        "lang=en;ttl=3600",
+        f"{{'expires_at': {time_ms}}}",
+        f'"expire_time_ms"=>"{time_ms}"',
+        "<ttl>60</ttl>",
+    ]
+    texts += ["rules:\n  - ttl: 5 # days", 'title="a b" ttl=7d', "Map(a -> b, ttl -> 60)", "[('ttl', 60)]"]
+    texts += ["url=https://example.com/a,ttl=60", "a: b\nexpires: 2096-10-02 07:06", "ExpiresIn=60 lang=en"]
+    texts += ["{'expires': datetime.datetime(2096, 10, 2)}", f'<clip id="1" expires="{time_ms}"/>']
+    unread = [{"end_ts": time_ms}, {"meta": {"deleteAt": time_ms // 1000}}, {"end_date": "2096-10-02"}]
+    for fields in unread + [{"attributes": text} for text in texts]:
+        with pytest.raises(ValueError, match="looks like an expire time"):
+            parse_expire_time(fields)
+
+    texts = [
+        "my deadline -> 2 hours left",
+        "Ping shows TTL=64, why?",
+        "Deadline = 5 PM",
+        "Deadline: 2096-10-02",
+    ]
+    texts += ["https://example.com/a?b=c,d&amp;Expires=1900000000", "/a?b=c&expires_at=1900000000", "ttl=0"]
+    texts += [
+        "the_deadline_guy: 3 tips",
+        '[4K] "Expired film": 35mm test',
+        "['deadline', '2027']",
+        "=a" * 100_000,
+    ]
+    harmless = [{"end_ts": 1_500_000_000_000}, {"end_date": "9999-12-31"}, {"release_date": "2096-10-02"}]
+    harmless += [{name: 3 * 10**9} for name in ("deleted_by", "byte_end", "position_end", "clip_end_us")]
+    for fields in harmless + [{"attributes": text} for text in texts]:
+        assert parse_expire_time(fields) is None
