@@ -377,3 +377,12 @@ def test_description_files_are_skipped_unless_they_have_rows(empty_cluster, clie
     result = run_command(empty_cluster, "import", "--items", tmp_path, "--wait")
     assert "README.md is skipped" in result.stderr and "manifest.json is skipped" in result.stderr
     assert_items(client, range(2), USERS[:2])
+
+
+def test_pyarrow_that_needs_a_newer_numpy_gets_its_own_remedy(module_cluster, tmp_path, monkeypatch):
+    (path := tmp_path / "a.parquet").write_bytes(b"PAR1....PAR1")
+    (tmp_path / "pyarrow.py").write_text(
+        "raise ImportError('pyarrow requires NumPy 2.0 or newer, found 1.24.2')"
+    )
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path))
+    assert "pip install 'pyarrow<26'" in get_error_output(module_cluster, "import", "--items", path)

@@ -116,9 +116,12 @@ void PythonProcess::WaitForExit() {
 }
 
 void PythonProcess::ThrowMissingDependency(std::string_view cause) const {
+  // pip installs pyarrow 26 beside NumPy 1, with which it cannot be imported.
+  const char* const requirement =
+      cause.find("requires NumPy 2") == std::string_view::npos ? "pyarrow" : "'pyarrow<26'";
   throw Error(ErrorCode::kInvalid,
-              "{} needs pyarrow in the first python3 on PATH ({}); run `python3 -m pip install pyarrow`",
-              task_, cause);
+              "{} needs pyarrow in the first python3 on PATH ({}); run `python3 -m pip install {}`", task_,
+              cause, requirement);
 }
 
 }  // namespace snapknn::formats
