@@ -25,11 +25,36 @@ Both tests of `tests/metadata/test_slow_rejoin.py` fail without the fix. With sy
 
 If the promoted member's etcd hangs while its supervisor answers, the others now wait 25 election timeouts before they recover.
 
-## Still open
+## Pauses at each promotion
 
 In those runs, writes paused for up to 6.7 s at each promotion, and a member that was too slow to serve repeated its rejoin about every 40 s.
 
 | Attempt | Result |
 |---|---|
 | Promote only a learner that applies the current commit index within a call's timeout | Writes still paused for up to 4.7 s, so it was dropped |
-| Remove the retired voter before the promotion | Not built: a delayed removal of a revoked learner could then leave one voter |
+| Remove the retired voter before the promotion | First rejected, because a delayed removal of a revoked learner might leave one voter. With three members it cannot, so it is now the fix for them |
+
+The implementation notes of etcd's Raft library say that membership changes happen one at a time, and that each is committed under the old membership. So with three members:
+
+- A member removes its own retired voters and learners only after their etcd has ended. Such a removal commits on two other voters, however late it arrives, and those remain.
+- A member removes another's learner only while its own etcd is stopped, and after a linearizable read has shown that learner. If the learner runs, only one voter does, so there is no such read.
+- Two voters have a quorum of two, which is a majority of the members. They tolerate no further failure, and neither did they beside the retired voter.
+
+`strace` delayed each sync of the rejoining member, while a client wrote to another member ten times per second for 70 s. This is the slowest write of one run each:
+
+| Delay | Before | After |
+|---|---|---|
+| 250 ms | 0.45 s | 0.03 s |
+| 400 ms | 3.99 s | 0.07 s |
+| 600 ms | 8.14 s | 0.04 s |
+
+`test_two_of_three_members_write_while_a_promoted_member_is_slow` fails without the fix. The two earlier tests need a quorum that depends on the promoted member, so they now use five members with one down.
+
+## Still open
+
+Five members with one down, or seven with two, still need the promoted member until its retired voter is gone. `test_three_of_five_members_write_while_a_promoted_member_is_slow` shows it.
+
+| Option | Why it was not built |
+|---|---|
+| Remove first | Unsafe. Three running voters can commit the removals of both others, one of them delayed, and etcd's removal has no condition. Two of five disks then acknowledge a write |
+| Allow one member at a time to remove first, by a lease | Its removal may arrive at any later time, so a holder that is down keeps that right, in just the case that needs it. Taking it over needs a new protocol |

@@ -24,6 +24,8 @@ class CommitWitness {
   // Throws Error(kTryAgain) if the request is for another process, or its term is below the promised one.
   void RecordCommit(const RecordCommitRequest& request);
 
+  uint64_t GetPromisedTerm() const { return report_.promise().term(); }
+
   // Returns an empty report to the members of another cluster, and promises them nothing.
   const WitnessReport& AnswerQuery(const WitnessQuery& query);
 

@@ -186,6 +186,7 @@ Task<json::object> EtcdClient::CallMethod(std::string path, json::object request
     const size_t index = (first_index + attempt) % member_count;
     call->errors[index].clear();
     asio::co_spawn(call->members->executor, Call::RunAttempt(call, index), asio::detached);
+    if (options.is_broadcast && (attempt + 1) % member_count != 0) continue;
     // Each pass doubles the delay, so that an overloaded etcd receives few duplicates.
     const size_t pass = std::min<size_t>(attempt / member_count, 1);
     const Clock::time_point hedge_time = Clock::now() + options.hedge_delay * (1 << pass);

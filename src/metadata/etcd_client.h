@@ -30,6 +30,8 @@ struct EtcdCallOptions {
   // A request that is unanswered for this long is also sent to the next member. The first answer wins, so a
   // paused member costs this delay and a slow one is not abandoned.
   Duration hedge_delay = 400ms;
+  // Each pass then asks all members at once, and hedge_delay applies only between passes.
+  bool is_broadcast = false;
   // The pause after each pass over the members, if the last one refused the request.
   Duration retry_delay = 100ms;
   size_t max_attempt_count = SIZE_MAX;

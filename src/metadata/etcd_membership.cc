@@ -14,6 +14,7 @@ namespace json = boost::json;
 
 constexpr Duration kMaintenanceTimeout = 15s;
 constexpr uint64_t kMaxLeaseSeconds = 9'000'000'000;  // etcd's limit.
+constexpr uint64_t kRecoveryRequestSeconds = 30;
 
 Task<json::object> CallWithMemberId(EtcdClient& cluster, std::string path, uint64_t id,
                                     EtcdCallOptions options) {
@@ -72,25 +73,35 @@ Task<std::vector<EtcdMember>> ListCurrentMembers(EtcdClient& cluster, EtcdCallOp
   co_return ParseMembers(co_await ReadCurrentState(cluster, "/v3/cluster/member/list", options));
 }
 
-// A revocation is an etcd lease without keys, which is replicated but changes no revision. Its ID is signed.
+// A lease without keys is replicated, but changes no revision.
+Task<json::object> GrantLease(EtcdClient& cluster, uint64_t id, uint64_t ttl_seconds,
+                              EtcdCallOptions options) {
+  return cluster.CallMethod("/v3/lease/grant",
+                            {{"ID", std::to_string(id)}, {"TTL", std::to_string(ttl_seconds)}}, options);
+}
+
+Task<std::vector<uint64_t>> ListLeaseIds(EtcdClient& cluster, EtcdCallOptions options) {
+  const json::object response = co_await ReadCurrentState(cluster, "/v3/lease/leases", options);
+  std::vector<uint64_t> ids;
+  for (const json::value& lease : GetRepeatedField(response, "leases"))
+    ids.push_back(GetIntegerField(lease.as_object(), "ID"));
+  co_return ids;
+}
+
+// A revocation is a lease, whose ID is signed.
 uint64_t GetRevocationId(uint64_t member_id) { return member_id >> 1; }
 
 Task<bool> IsRevoked(EtcdClient& cluster, uint64_t member_id, EtcdCallOptions options) {
-  const json::object response = co_await ReadCurrentState(cluster, "/v3/lease/leases", options);
-  co_return std::ranges::any_of(GetRepeatedField(response, "leases"), [&](const json::value& lease) {
-    return GetIntegerField(lease.as_object(), "ID") == GetRevocationId(member_id);
-  });
+  const std::vector<uint64_t> ids = co_await ListLeaseIds(cluster, options);
+  co_return std::ranges::count(ids, GetRevocationId(member_id)) > 0;
 }
 
 // etcd has no conditional removal, so the request may take effect after a promotion. It is therefore sent
 // only for an ID that was still a learner after its revocation. The owner of such an ID finds the revocation
 // after the promotion and keeps its previous voter, so that the removal cannot shrink the quorum.
 Task<> RemoveLearner(EtcdClient& cluster, uint64_t member_id, EtcdCallOptions options) {
-  if (!co_await IsRevoked(cluster, member_id, options)) {
-    json::object request{{"ID", std::to_string(GetRevocationId(member_id))},
-                         {"TTL", std::to_string(kMaxLeaseSeconds)}};
-    co_await cluster.CallMethod("/v3/lease/grant", std::move(request), options);
-  }
+  if (!co_await IsRevoked(cluster, member_id, options))
+    co_await GrantLease(cluster, GetRevocationId(member_id), kMaxLeaseSeconds, options);
   for (const EtcdMember& member : co_await ListCurrentMembers(cluster, options)) {
     if (member.id == member_id && member.is_learner)
       co_await CallWithMemberId(cluster, "/v3/cluster/member/remove", member_id, options);
@@ -226,6 +237,22 @@ Task<> ReclaimSpace(EtcdClient& member, EtcdCallOptions options) {
     if (alarm.at("alarm") == "NOSPACE")
       co_await member.CallMethod("/v3/maintenance/alarm", alarm.as_object(), options);
   }
+}
+
+// A request is a lease whose ID is the term.
+Task<> RequestRecovery(EtcdClient& cluster, uint64_t term, EtcdCallOptions options) {
+  co_await GrantLease(cluster, term, kRecoveryRequestSeconds, options);
+}
+
+Task<uint64_t> FindRequestedTerm(EtcdClient& cluster, EtcdCallOptions options) {
+  uint64_t requested_term = 0;
+  for (const uint64_t id : co_await ListLeaseIds(cluster, options)) {
+    if (id % kTermsPerGeneration == 0) requested_term = std::max(requested_term, id);
+  }
+  if (requested_term == 0) co_return 0;
+  const json::object status = co_await ReadCurrentState(cluster, "/v3/maintenance/status", options);
+  const uint64_t term = GetIntegerField(status, "raftTerm");
+  co_return term != 0 && term < requested_term ? requested_term : 0;
 }
 
 Task<bool> IsLeader(EtcdClient& member, EtcdCallOptions options) {

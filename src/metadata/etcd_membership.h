@@ -1,7 +1,8 @@
 // The etcd calls with which a member rejoins a live cluster and keeps it writable. They throw Error.
 //
-// A member's previous voter is removed only after its new one is promoted. So the voters never get fewer than
-// the configured members, and every commit is on the disks of a majority of those.
+// Every commit must be on the disks of a majority of the configured members. With five or more, a member's
+// previous voter is therefore removed only after its new one is promoted. With three, it may be removed
+// first, because two voters always remain. docs/metadata.md has the argument.
 #pragma once
 
 #include "metadata/etcd_client.h"
@@ -38,7 +39,8 @@ Task<LearnerStatus> GetLearnerStatus(EtcdClient& cluster, EtcdClient& own_etcd, 
 // effect.
 Task<bool> PromoteLearner(EtcdClient& cluster, uint64_t member_id, EtcdCallOptions options);
 
-// Removes the voters that AddLearner or a recovery has retired for `self`, which must be a voter again.
+// Removes the voters that AddLearner or a recovery has retired for `self`. With more than three members,
+// `self` must be a voter again.
 Task<> RemoveRetiredVoters(EtcdClient& cluster, const MemberState& self, EtcdCallOptions options);
 
 // Returns the voters that `member` knows of. It needs no quorum.
@@ -55,6 +57,11 @@ Task<MemberHealth> ProbeHealth(EtcdClient& member, EtcdCallOptions options, size
 // restart. If that alarm is set or the database of `member` is near the quota, discards the history, shrinks
 // that database and clears the alarm.
 Task<> ReclaimSpace(EtcdClient& member, EtcdCallOptions options);
+
+// Asks the supervisors to start a generation at `term` or above. The request expires unless it is repeated.
+Task<> RequestRecovery(EtcdClient& cluster, uint64_t term, EtcdCallOptions options);
+// Returns the highest term of those requests if it exceeds the term of `cluster`, and otherwise 0.
+Task<uint64_t> FindRequestedTerm(EtcdClient& cluster, EtcdCallOptions options);
 
 Task<bool> IsLeader(EtcdClient& member, EtcdCallOptions options);
 Task<> TransferLeadership(EtcdClient& leader, const MemberState& successor, EtcdCallOptions options);

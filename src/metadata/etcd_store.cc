@@ -1,8 +1,10 @@
 #include "metadata/etcd_store.h"
 
 #include <absl/strings/escaping.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <functional>
 
 #include "metadata/checksums.h"
 #include "metadata/etcd_membership.h"
@@ -13,8 +15,13 @@ namespace snapknn::metadata {
 namespace {
 
 namespace json = boost::json;
+using Clock = std::chrono::steady_clock;
 
 constexpr size_t kMaxKeyPrefixBytes = 128;
+constexpr Duration kSlowCommitDuration = 20ms;
+constexpr int kMinSlowCommitCount = 3;
+constexpr Duration kSelectionInterval = 5s;
+constexpr Duration kSelectionTimeout = 100ms;
 
 std::string NormalizeKeyPrefix(std::string_view key_prefix) {
   if (key_prefix.empty()) return std::string(kDefaultKeyPrefix);
@@ -58,6 +65,13 @@ uint64_t GetTerm(const json::object& response) {
 std::string GetHead(const json::object& range_response) {
   const json::array& pairs = GetRepeatedField(range_response, "kvs");
   return pairs.empty() ? "" : RemoveChecksum(GetBytesField(pairs[0].as_object(), "value"));
+}
+
+void RequireHead(const std::string& committed_head, const json::object& range_response) {
+  if (GetHead(range_response) == committed_head) return;
+  throw Error(ErrorCode::kUnreachable,
+              "the head is not the one just committed: either another node has become the coordinator, "
+              "or the members differ");
 }
 
 }  // namespace
@@ -164,12 +178,45 @@ void EtcdStore::CheckOwner(uint64_t term, bool has_head) const {
   }
 }
 
+// If this process has answered the query of a recovery that was then abandoned, it refuses the commits of a
+// generation with a lower term. It must keep that promise, so the members have to recover again.
+Task<json::object> EtcdStore::CallCluster(std::string path, json::object request, EtcdCallOptions options) {
+  // A call that began before the promise may still be answered by the previous generation.
+  const uint64_t promised_term = GetWitness().GetPromisedTerm();
+  json::object response =
+      co_await client_.CallMethod(std::move(path), std::move(request), AddValidation(options));
+  // A term that has decreased shows a rollback, which no recovery repairs.
+  highest_term_ = std::max(highest_term_, GetTerm(response));
+  if (GetTerm(response) >= kTermsPerGeneration && highest_term_ < promised_term) {
+    const EtcdCallOptions request_options{.timeout = 1s};
+    if (!co_await CatchError(RequestRecovery(client_, promised_term, request_options))) {
+      spdlog::warn(
+          "requested a recovery of the metadata: it serves at term {}, but this node witnesses only commits "
+          "from term {}",
+          highest_term_, promised_term);
+    }
+  }
+  co_return response;
+}
+
+// Calls start with the member that answered last, so one with a slow link or disk would keep delaying them by
+// up to the hedge delay.
+Task<> EtcdStore::SelectFastestMember() {
+  slow_commit_count_ = 0;
+  next_selection_time_ = Clock::now() + kSelectionInterval;
+  EtcdCallOptions options{
+      .timeout = kSelectionTimeout, .is_broadcast = true, .retry_delay = kSelectionTimeout};
+  options.validate_response = std::bind_front(RequireHead, last_committed_head_);
+  json::object request{{"key", EncodeBytes(head_key_)}};
+  co_await CatchError(client_.CallMethod("/v3/kv/range", std::move(request), options));
+}
+
 // The read is linearizable so that a member that is cut off, or still a learner, fails it.
 Task<std::string> EtcdStore::ReadHead() {
   json::object request{{"key", EncodeBytes(head_key_)}};
   // Every node may call this at once, so it retries less often than the coordinator's calls do.
-  const EtcdCallOptions options = AddValidation({.timeout = 2s, .retry_delay = 500ms});
-  const json::object response = co_await client_.CallMethod("/v3/kv/range", std::move(request), options);
+  const EtcdCallOptions options = {.timeout = 2s, .retry_delay = 500ms};
+  const json::object response = co_await CallCluster("/v3/kv/range", std::move(request), options);
   CheckOwner(GetTerm(response), !GetHead(response).empty());
   co_return GetHead(response);
 }
@@ -187,8 +234,16 @@ Task<std::optional<CommitReceipt>> EtcdStore::TryCommit(MetadataTransaction tran
     json::object request{{"key", EncodeBytes(head_key_)}};
     co_await quorum_client_.CallMethod("/v3/kv/range", std::move(request), options);
   }
+  if (endpoints_.size() > 1 && slow_commit_count_ == kMinSlowCommitCount &&
+      Clock::now() >= next_selection_time_ && transaction.expected_head == last_committed_head_) {
+    co_await SelectFastestMember();
+  }
+  const Clock::time_point start_time = Clock::now();
+  const EtcdCallOptions commit_options;
   const json::object response =
-      co_await client_.CallMethod("/v3/kv/txn", CreateTransactionRequest(transaction), AddValidation({}));
+      co_await CallCluster("/v3/kv/txn", CreateTransactionRequest(transaction), commit_options);
+  const bool is_slow = Clock::now() - start_time >= kSlowCommitDuration;
+  slow_commit_count_ = is_slow ? std::min(slow_commit_count_ + 1, kMinSlowCommitCount) : 0;
   last_commit_revision_ = GetRevision(response);
   if (!GetBooleanField(response, "succeeded")) {
     const json::object& failure = GetRepeatedField(response, "responses").at(0).as_object();
@@ -212,12 +267,7 @@ EtcdCallOptions EtcdStore::GetQuorumOptions() const {
 Task<> EtcdStore::ConfirmHead(std::string head) {
   EtcdCallOptions options = GetQuorumOptions();
   if (options.min_response_count == 1) co_return;
-  options.validate_response = [head = std::move(head)](const json::object& response) {
-    if (GetHead(response) != head)
-      throw Error(ErrorCode::kUnreachable,
-                  "the head is not the one just committed: either another node has become the coordinator, "
-                  "or the members differ");
-  };
+  options.validate_response = std::bind_front(RequireHead, std::move(head));
   json::object request{{"key", EncodeBytes(head_key_)}};
   const auto response = co_await CatchError(client_.CallMethod("/v3/kv/range", std::move(request), options));
   if (response.IsOk()) co_return;

@@ -3,6 +3,7 @@
 
 #include <boost/asio/any_io_executor.hpp>
 #include <boost/asio/ssl/context.hpp>
+#include <chrono>
 #include <string>
 #include <vector>
 
@@ -34,6 +35,9 @@ class EtcdStore : public MetadataStore {
   EtcdCallOptions GetQuorumOptions() const;
   void CheckOwner(uint64_t term, bool has_head) const;
   Task<bool> HasOutdatedHead(size_t index, EtcdCallOptions options);
+  Task<boost::json::object> CallCluster(std::string path, boost::json::object request,
+                                        EtcdCallOptions options);
+  Task<> SelectFastestMember();
 
   const bool has_key_prefix_;
   const std::string head_key_;
@@ -46,6 +50,9 @@ class EtcdStore : public MetadataStore {
   size_t voter_count_ = 0;
   std::string last_committed_head_;
   uint64_t last_commit_revision_ = 0;
+  uint64_t highest_term_ = 0;  // Of the responses to CallCluster.
+  int slow_commit_count_ = 0;  // In a row, since the last SelectFastestMember.
+  std::chrono::steady_clock::time_point next_selection_time_;
   bool is_last_read_unused_ = false;  // No key has been put since the last ReadAll.
 };
 

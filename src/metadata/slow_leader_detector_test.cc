@@ -24,7 +24,7 @@ TEST(SlowLeaderDetectorTest, TransfersOnlyAfterConsecutiveSlowReadsAndEverLessOf
 
 TEST(SlowLeaderDetectorTest, SuccessorIsVerifiedAndHasAMuchFasterLink) {
   SlowLeaderDetector detector(600ms);
-  detector.RecordRead(300ms, 1s);
+  for (int index = 0; index < 3; ++index) detector.RecordRead(300ms, 1s);
   ClusterView view{.member_count = 3};
   MemberState& peer = view.states.emplace_back();
   peer.set_address("peer:1");
@@ -40,6 +40,33 @@ TEST(SlowLeaderDetectorTest, SuccessorIsVerifiedAndHasAMuchFasterLink) {
   EXPECT_EQ(detector.FindSuccessor(view, {}), &peer);
   peer.set_phase(MemberState::STARTING);
   EXPECT_EQ(detector.FindSuccessor(view, {}), nullptr);
+}
+
+TEST(SlowLeaderDetectorTest, ShortDelayMustPersistAndAffectThePolls) {
+  SlowLeaderDetector detector(600ms);
+  for (const Duration last_duration : {1ms, 30ms}) {
+    for (int index = 0; index < 11; ++index) {
+      detector.RecordRead(30ms, 1s);
+      EXPECT_FALSE(detector.IsTransferDue(1s));
+    }
+    detector.RecordRead(last_duration, 1s);
+  }
+  EXPECT_TRUE(detector.IsTransferDue(1s));
+  detector.RecordPoll(60ms);
+  ClusterView view{.member_count = 3};
+  MemberState& peer = view.states.emplace_back();
+  peer.set_address("peer:1");
+  peer.set_phase(MemberState::SERVING);
+  peer.set_majority_poll_duration_us(20'000);
+  EXPECT_EQ(detector.FindSuccessor(view, {}), nullptr);
+  peer.set_majority_poll_duration_us(100);
+  peer.set_phase(MemberState::STALLED);
+  EXPECT_EQ(detector.FindSuccessor(view, {}), nullptr);
+  peer.set_phase(MemberState::SERVING);
+  EXPECT_EQ(detector.FindSuccessor(view, {}), &peer);
+  detector.RecordPoll(2ms);
+  EXPECT_EQ(detector.FindSuccessor(view, {}), nullptr);
+  EXPECT_FALSE(detector.IsTransferDue(1s));
 }
 
 }  // namespace

@@ -29,6 +29,7 @@ constexpr Duration kMinPollInterval = 10ms;
 constexpr Duration kMaxPollInterval = 250ms;
 constexpr Duration kSessionRetryDelay = 50ms;
 constexpr Duration kSpacePollInterval = 5s;
+constexpr Duration kRecoveryRequestPollInterval = 1s;
 constexpr Duration kMinVerificationInterval = 5s;
 // The pause between two verifications of a serving replica, as a multiple of the duration of the first.
 constexpr int kVerificationPauseFactor = 20;
@@ -235,6 +236,11 @@ class Supervisor {
                 "rolled back, stop all members and start them with their newest directories; if it belongs to a "
                 "copy of this cluster, empty it";
     }
+    // The members stop one by one for a requested recovery, which would never start if each rejoined at once.
+    Result<uint64_t> requested_term = co_await CatchError(FindRequestedTerm(cluster, GetCallOptions()));
+    if (!requested_term.IsOk()) co_return requested_term.GetError().what();
+    if (requested_term.GetValue() != 0)
+      co_return fmt::format("a node has requested a recovery at term {}", requested_term.GetValue());
     Result<Learner> result = co_await CatchError(AddLearner(cluster, state_, view, GetCallOptions()));
     if (!result.IsOk()) co_return result.GetError().what();
     const Learner& learner = learner_.emplace(result.GetValue());
@@ -379,6 +385,7 @@ class Supervisor {
       if (has_quorum) {
         if (co_await VerifyVoter()) EnterServingPhase();
         co_await PollSpaceUsage();
+        if (has_served_ && co_await AcceptRecoveryRequest()) co_return;
         co_await SleepFor(runtime_, has_served_ ? kMaxPollInterval : GetPollInterval(start_time));
         stall_start_time_ = runtime_.GetMonotonicTime();
         previous_cause = StallCause::kUnknown;
@@ -414,6 +421,7 @@ class Supervisor {
     if (!slow_leader_.IsTransferDue(now) || !co_await IsLeader(own_etcd_, GetCallOptions())) co_return;
     // Over a slow link, a new connection takes several round trips.
     const ClusterView view = co_await peers_.PollMembers(kElectionWaitFactor * config_.election_timeout);
+    slow_leader_.RecordPoll(peers_.GetMajorityPollDuration());
     const MemberState* successor = slow_leader_.FindSuccessor(view, state_);
     if (successor == nullptr) co_return;
     spdlog::warn("transferring the leadership to {}, because reads take {} ms", successor->address(),
@@ -539,6 +547,19 @@ class Supervisor {
     next_space_poll_time_ = runtime_.GetMonotonicTime() + kSpacePollInterval;
   }
 
+  // Returns whether etcd must stop, because a witness refuses the commits of this generation.
+  Task<bool> AcceptRecoveryRequest() {
+    if (runtime_.GetMonotonicTime() < next_request_poll_time_) co_return false;
+    Result<uint64_t> term = co_await CatchError(FindRequestedTerm(own_etcd_, GetCallOptions()));
+    next_request_poll_time_ = runtime_.GetMonotonicTime() + kRecoveryRequestPollInterval;
+    if (!term.IsOk() || term.GetValue() == 0) co_return false;
+    const ClusterView view = co_await peers_.PollMembers(GetCallTimeout());
+    if (!view.IsMajority(view.states.size())) co_return false;
+    spdlog::warn("stopping etcd, because a node has requested a recovery at term {}", term.GetValue());
+    RaiseRecoveryTerm(term.GetValue());
+    co_return true;
+  }
+
   // A member that fails between its promotion and the removal of its retired voter leaves an extra voter. An
   // etcd that is starting is not asked, since it passes through every membership of its log.
   Task<StallCause> FindStallCause(ClusterView view) {
@@ -552,9 +573,9 @@ class Supervisor {
   }
 
   // Returns whether the learner has advanced by a step. From its promotion until the removal of its retired
-  // voter, the quorum needs this member, so each sign of a promotion restarts the stall timeout.
+  // voter, the quorum may need this member, so each sign of a promotion restarts the stall timeout.
   Task<bool> TryPromotion(Learner& learner, const ClusterView& view) {
-    // After the promotion, a slow disk or link of this member stalls the others until it has finished.
+    // After the promotion, a slow disk or link of this member can stall the others until it has finished.
     ClusterView voters = view;
     std::erase_if(voters.states, [&](const MemberState& state) {
       return state.phase() != MemberState::SERVING &&
@@ -574,6 +595,11 @@ class Supervisor {
         co_await VerifyOwnFiles();
       }
       learner.is_verified = true;
+      // Two members are a quorum of two or three voters, but not of four. Both must have served, because
+      // HasAllVoters would otherwise stop them.
+      if (view.member_count == 3 && voters.states.size() == 2) {
+        if (co_await CatchError(RemoveRetiredVoters(cluster, state_, GetCallOptions()))) co_return false;
+      }
       Result<bool> is_promoted =
           co_await CatchError(PromoteLearner(cluster, learner.member_id, GetCallOptions()));
       if (!is_promoted.IsOk() || is_promoted.GetValue()) stall_start_time_ = runtime_.GetMonotonicTime();
@@ -656,6 +682,7 @@ class Supervisor {
   int learner_count_ = 0;  // Since the member last served.
   Duration next_rejoin_time_{};
   Duration next_space_poll_time_{};
+  Duration next_request_poll_time_{};
 };
 
 }  // namespace

@@ -1,4 +1,4 @@
-"""From its promotion until its retired voter is removed, a quorum of three members needs a rejoining one."""
+"""A member that becomes slow just after its promotion."""
 
 import contextlib
 import http.server
@@ -14,6 +14,7 @@ from tests.metadata.members import (
     create_hosts,
     create_supervised_member,
     get_state,
+    kill_members,
     send_request,
     wait_for_phase,
 )
@@ -25,20 +26,23 @@ STALL_TIMEOUT_S = 25 * ELECTION_TIMEOUT_S
 
 
 class ClientPortProxy(http.server.ThreadingHTTPServer):
-    """Refuses `blocked_path` while the etcd at `listen_host` has four voters."""
+    """Refuses `blocked_path` once the etcd at `listen_host` has a voter other than `known_ids`."""
 
     def __init__(self, advertised_host, listen_host):
         super().__init__((advertised_host, CLIENT_PORT), ProxyHandler)
         self.listen_host = listen_host
         self.blocked_path = None
+        self.known_ids = set()
         self.has_blocked = False
 
+    def list_voter_ids(self):
+        members = self.forward_request("/v3/cluster/member/list", {})["members"]
+        return {member["ID"] for member in members if not member.get("isLearner")}
+
     def forward_request(self, path, request):
-        if path == self.blocked_path:
-            members = self.forward_request("/v3/cluster/member/list", {})["members"]
-            if sum(not member.get("isLearner") for member in members) == 4:
-                self.has_blocked = True
-                raise ConnectionRefusedError(path)
+        if path == self.blocked_path and self.list_voter_ids() - self.known_ids:
+            self.has_blocked = True
+            raise ConnectionRefusedError(path)
         return send_request(self.listen_host, CLIENT_PORT, path, request, 30)
 
 
@@ -56,19 +60,28 @@ class ProxyHandler(http.server.BaseHTTPRequestHandler):
 
 
 @contextlib.contextmanager
-def delay_rejoin(directory, blocked_path):
-    """Yields three members, once the last is promoted and cannot call `blocked_path`.
+def run_proxy(proxy):
+    with proxy:
+        threading.Thread(target=proxy.serve_forever).start()
+        try:
+            yield proxy
+        finally:
+            proxy.shutdown()
 
+
+@contextlib.contextmanager
+def delay_rejoin(directory, blocked_path, member_count=5):
+    """Yields the running members, once the third is promoted and cannot call `blocked_path`.
+
+    A fifth member is down, so that each quorum needs the promoted one until its retired voter is removed.
     Afterwards the rejoin must finish without the restart of any etcd.
     """
-    hosts = create_hosts(6)
+    hosts = create_hosts(2 * member_count)
     members, proxies = [], []
     with contextlib.ExitStack() as stack:
-        for host, listen_host in zip(hosts[:3], hosts[3:], strict=True):
-            proxies.append(stack.enter_context(ClientPortProxy(host, listen_host)))
-            threading.Thread(target=proxies[-1].serve_forever).start()
-            stack.callback(proxies[-1].shutdown)
-            member = create_supervised_member(directory, host, hosts[:3])
+        for host, listen_host in zip(hosts[:member_count], hosts[member_count:], strict=True):
+            proxies.append(stack.enter_context(run_proxy(ClientPortProxy(host, listen_host))))
+            member = create_supervised_member(directory, host, hosts[:member_count])
             member.command.remove(f"--listen={host}:{CLIENT_PORT}")
             member.command[2:2] = [
                 *(f"--listen={listen_host}:{CLIENT_PORT}", f"--advertise-host={host}"),
@@ -79,11 +92,13 @@ def delay_rejoin(directory, blocked_path):
             stack.callback(member.replace_disk, None)
             stack.callback(member.kill)
         wait_for_phase(members)
-        members[2].kill()
-        members[0].write_keys("key", 1)
-        members[1].write_keys("key", 1)
+        known_ids = {get_state(member.host)["session_id"] for member in members}
+        kill_members([members[2], *members[4:]])
+        del members[4:]
+        for member in members[:2] + members[3:]:
+            member.write_keys("key", 1)
         for proxy in proxies:
-            proxy.blocked_path = blocked_path
+            proxy.known_ids, proxy.blocked_path = known_ids, blocked_path
         members[2].start()
         wait_until(lambda: any(proxy.has_blocked for proxy in proxies), "the learner is promoted")
         session_ids = [get_state(member.host)["session_id"] for member in members]
@@ -103,6 +118,11 @@ def suspend_etcd(member):
     finally:
         with contextlib.suppress(psutil.NoSuchProcess):
             etcd.resume()
+
+
+def test_two_of_three_members_write_while_a_promoted_member_is_slow(tmp_path):
+    with delay_rejoin(tmp_path, "/v3/lease/leases", 3) as members, suspend_etcd(members[2]):
+        wait_until(lambda: members[0].try_write("key", "value"), "two members accept a write", 20)
 
 
 def test_promoted_member_outlasts_its_stall_timeout(tmp_path):

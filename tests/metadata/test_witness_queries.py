@@ -1,13 +1,24 @@
-"""A member stops asking the witness query of a recovery that has lost its majority."""
+"""The witness query of a recovery that has lost its majority does not stop the writes for good."""
 
 import contextlib
 import http.client
+import http.server
 import signal
+import threading
 import time
 
 import pytest
 
-from tests.metadata.members import CLIENT_PORT, INTERNAL_HEADERS, REQUEST_ERRORS, kill_members, start_members
+from tests.metadata.members import (
+    CLIENT_PORT,
+    INTERNAL_HEADERS,
+    REQUEST_ERRORS,
+    create_hosts,
+    kill_members,
+    start_members,
+    wait_for_phase,
+)
+from tests.metadata.test_existing_etcd import insert_item, run_node
 from tests.metadata.test_verification import load_members
 from tests.support.client import wait_until
 
@@ -64,3 +75,54 @@ def test_query_expires_while_the_member_is_paused(waiting_members):
     connection = send_node_request(paused_member)
     paused_member.send_signal(signal.SIGCONT)
     assert read_query(connection) is None
+
+
+@contextlib.contextmanager
+def serve_query(host, query):
+    """Answers with `query` on the client port of `host`. Yields an event that a witness's report sets."""
+    has_report = threading.Event()
+
+    class QueryHandler(http.server.BaseHTTPRequestHandler):
+        protocol_version = "HTTP/1.1"
+
+        def do_POST(self):
+            self.rfile.read(int(self.headers["Content-Length"]))
+            if self.path == "/witness-report":
+                has_report.set()
+            response = f"HTTP/1.1 503 -\r\n{QUERY_HEADER}: {query}\r\nContent-Length: 0\r\n\r\n"
+            self.wfile.write(response.encode())
+
+    with http.server.ThreadingHTTPServer((host, CLIENT_PORT), QueryHandler) as server:
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            yield has_report
+        finally:
+            server.shutdown()
+
+
+@pytest.mark.parametrize("running_member_count", [2, 3])
+def test_writes_continue_after_a_delayed_witness_query(start_member_cluster, tmp_path, running_member_count):
+    members = sorted(start_member_cluster(), key=lambda member: f"{member.host}:")
+    wait_for_phase(members)
+    host, delayed_host = create_hosts(2)
+    # The node reaches only the first member, and later receives the query of the others from `delayed_host`.
+    with run_node(tmp_path, host, f"{members[0].host}:{CLIENT_PORT},{delayed_host}"):
+        insert_item(host, 1)
+        kill_members(members)
+        start_members(members[1:])
+        query = wait_for_query(members[2])
+        kill_members(members)
+        members[1].replace_disk(None)
+        start_members(members[:2])
+        assert insert_item(host, 2) == 2
+        start_members(members[2:running_member_count])
+        wait_for_phase(members[:running_member_count])
+        with serve_query(delayed_host, query) as has_report:
+            members[0].send_signal(signal.SIGSTOP)
+            wait_until(has_report.is_set, "the node answers the query")
+            members[0].send_signal(signal.SIGCONT)
+        assert insert_item(host, 3) == 3
+        # A request that has been fulfilled keeps no member out.
+        members[2].kill()
+        members[2].start()
+        wait_for_phase(members)

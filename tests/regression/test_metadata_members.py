@@ -153,3 +153,11 @@ def test_leader_with_a_slow_link_transfers_its_leadership(tmp_path):
     with delay_packets([leader.address], 0.3):
         wait_until(lambda: get_leader_id() not in (None, leader_id), "another member leads", 60)
         check_writes_resume(bed, 60)
+
+
+@run_in_namespaces
+def test_leader_with_a_short_link_delay_transfers_its_leadership(tmp_path):
+    start_hosts(bed := create_testbed(tmp_path))
+    leader = bed.find_metadata_leader()
+    with delay_packets([leader.address], 0.12):
+        wait_until(lambda: bed.find_metadata_leader() is not leader, "another member leads", 60)
