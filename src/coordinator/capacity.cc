@@ -22,6 +22,10 @@ constexpr double kOverheadShare = 0.1;
 // Items of an unknown region may take this further share, so that a load does not stall just below the
 // capacity.
 constexpr double kUnreportedItemShare = 0.03;
+constexpr double kUnreportedItemDiskShare = 0.01;
+// The excess of a scratch file over the mean counts this many times. A quarter of the file may become gaps,
+// and a replan stores an eighth of the partitions twice.
+constexpr double kScratchExcessFactor = 1.5;
 // Compaction starts before the usable disk space is exhausted, because writes continue while it runs.
 constexpr double kCompactionStartShare = 0.8;
 // A heartbeat reports growth after the node's window, and after its own delay.
@@ -62,6 +66,11 @@ uint64_t GetMedianLimit(const Capacity::UsagesByName& usages, uint64_t (pb::Node
   const auto median = limits.begin() + limits.size() / 2;
   std::ranges::nth_element(limits, median);
   return *median;
+}
+
+bool HasSeveralRegions(const rpc::Topology& topology) {
+  return std::ranges::any_of(topology.GetPlans(),
+                             [](const pb::Plan* plan) { return plan->groups_size() != 1; });
 }
 
 bool IsSmallDisk(uint64_t limit_bytes, uint64_t median_bytes) {
@@ -205,9 +214,14 @@ Capacity::Resources Capacity::SumResources(std::string_view drained_name,
   if (commit_domain_count > 1)
     resources.disk_bytes =
         std::min(resources.disk_bytes, member_limits.ComputeCapacity(copy_count, copy_count));
-  const pb::NodeStatus* smallest_disk_node = std::ranges::min(nodes, {}, &pb::NodeStatus::disk_limit_bytes);
-  resources.max_scratch_bytes = survivor_count * smallest_disk_node->disk_limit_bytes();
-  resources.smallest_disk_node_name = smallest_disk_node->name();
+  // A skew follows the partitions, so it is no reason to replace a disk.
+  const bool counts_skew = assumed_usages.empty() && HasSeveralRegions(topology);
+  SetScratchLimits(nodes, survivor_count, counts_skew, resources);
+  if (counts_skew) {
+    const double lost_bytes = limits.ComputeCapacity(copy_count, commit_domain_count, disk_count) -
+                              segment_limits.ComputeCapacity(copy_count, commit_domain_count, disk_count);
+    resources.skew_disk_bytes = std::max(0.0, lost_bytes - resources.scratch_bytes);
+  }
   if (resources.disk_bytes + 1 < limits.ComputeCapacity(copy_count, 1, disk_count))
     resources.smallest_domain = limits.FindSmallestDomain();
   if (const std::optional<std::string_view> domain = member_limits.FindLargestMinorityDomain();
@@ -219,6 +233,31 @@ Capacity::Resources Capacity::SumResources(std::string_view drained_name,
   resources.free_disk_bytes = free_sizes.ComputeCapacity(copy_count, commit_domain_count);
   resources.max_segment_bytes = segment_limits.ComputeCapacity(copy_count, commit_domain_count);
   return resources;
+}
+
+void Capacity::SetScratchLimits(std::span<const pb::NodeStatus* const> nodes, double survivor_count,
+                                bool counts_skew, Resources& resources) {
+  // The demand already includes the share of a lost node.
+  const double mean_bytes = resources.scratch_bytes / survivor_count;
+  const auto get_skew_bytes = [&](const pb::NodeStatus* node) {
+    return counts_skew ? kScratchExcessFactor * std::max(0.0, node->spilled_bytes() - mean_bytes) : 0;
+  };
+  const pb::NodeStatus* fullest_node = std::ranges::min(nodes, {}, [&](const pb::NodeStatus* node) {
+    return kUsableDiskShare * node->disk_limit_bytes() - get_skew_bytes(node);
+  });
+  resources.max_scratch_bytes = survivor_count * fullest_node->disk_limit_bytes();
+  resources.skew_scratch_bytes = survivor_count * get_skew_bytes(fullest_node);
+  resources.fullest_disk_node_name = fullest_node->name();
+
+  const auto get_storage_bytes = [](const pb::NodeStatus* node) {
+    const double limit_bytes = node->disk_limit_bytes();
+    const double memory_bytes =
+        ComputeRowMemoryLimit(node->memory_limit_bytes()) + kProcessBytes - node->resident_bytes();
+    return std::max(0.0, memory_bytes) + std::max(0.0, kUsableDiskShare * limit_bytes - node->disk_bytes()) +
+           kUnreportedItemDiskShare * limit_bytes;
+  };
+  resources.node_storage_bytes =
+      std::max(1.0, get_storage_bytes(std::ranges::min(nodes, {}, get_storage_bytes)));
 }
 
 // The first plan that knows any ball is limited by ComputeMaxBallCopies, so one copy suffices until then. A
@@ -271,11 +310,17 @@ MemorySkew Capacity::MeasureMemorySkew() const {
   constexpr double kNearlyFullShare = 0.9;
   if (resources_.node_count == 0) return {};
   const Demand demand = GetMemoryDemand(resources_, {});
-  return {.is_uneven = resources_.skew_memory_bytes > kMinSkewShare * demand.available_bytes,
-          .is_nearly_full = demand.needed_bytes >= kNearlyFullShare * demand.available_bytes ||
-                            (!last_shortage_.empty() && is_last_shortage_of_memory_),
-          .min_row_count =
-              kOverheadShare * resources_.memory_limit_bytes / partition::GetIndexRowBytes(config_.space)};
+  const Demand disk = GetDiskDemand(resources_, {});
+  const bool is_disk_uneven = disk.skew_bytes > kMinSkewShare * disk.available_bytes;
+  const bool is_disk_nearly_full =
+      disk.needed_bytes >= kNearlyFullShare * disk.available_bytes || !last_shortage_.empty();
+  return {
+      .is_uneven = resources_.skew_memory_bytes > kMinSkewShare * demand.available_bytes || is_disk_uneven,
+      .is_nearly_full = demand.needed_bytes >= kNearlyFullShare * demand.available_bytes ||
+                        (is_disk_uneven && is_disk_nearly_full) ||
+                        (!last_shortage_.empty() && is_last_shortage_of_memory_),
+      .min_row_count =
+          kOverheadShare * resources_.memory_limit_bytes / partition::GetIndexRowBytes(config_.space)};
 }
 
 Capacity::Demand Capacity::GetMemoryDemand(const Resources& resources, const Backlog& backlog) const {
@@ -363,10 +408,13 @@ Capacity::Demand Capacity::GetDiskDemand(const Resources& resources, const Backl
       std::max(resources.used_disk_bytes, resources.scratch_bytes + ComputeReferencedDiskBytes());
   const double measured_bytes = used_bytes + backlog.byte_count * GetCopyCount() +
                                 EstimateRequiredFreeBytes(resources, backlog, kDiskReserveShare * used_bytes);
-  const Demand total{std::max(peak_bytes, measured_bytes), kUsableDiskShare * resources.disk_bytes};
+  const Demand total{std::max(peak_bytes, measured_bytes) + resources.skew_disk_bytes,
+                     kUsableDiskShare * resources.disk_bytes, resources.skew_disk_bytes};
   const Demand scratch{EstimatePeakScratchBytes(EstimateFutureBytes(backlog, EstimateBallCopies()),
-                                                resources.usable_memory_bytes),
-                       kUsableDiskShare * resources.max_scratch_bytes, /*is_for_scratch_files=*/true};
+                                                resources.usable_memory_bytes) +
+                           resources.skew_scratch_bytes,
+                       kUsableDiskShare * resources.max_scratch_bytes, resources.skew_scratch_bytes,
+                       /*is_for_scratch_files=*/true};
   return scratch.needed_bytes * total.available_bytes > total.needed_bytes * scratch.available_bytes ? scratch
                                                                                                      : total;
 }
@@ -389,7 +437,7 @@ std::string Capacity::DescribeShortage(const Resources& resources, const Backlog
   const Demand disk = GetDiskDemand(resources, backlog);
   if (!disk.IsShort()) return "";
   if (disk.is_for_scratch_files)
-    return describe_demand(disk, "disk space for spilled rows on " + resources.smallest_disk_node_name,
+    return describe_demand(disk, "disk space for spilled rows on " + resources.fullest_disk_node_name,
                            "--disk-limit");
   const std::optional<std::string>& domain = resources.smallest_domain;
   std::string shortage = describe_demand(
@@ -511,13 +559,22 @@ void Capacity::RequireHeadroom(const Backlog& backlog) {
 }
 
 double Capacity::GetGroupMemoryShare(uint64_t item_count) const {
-  const auto has_one_region = [](const pb::Plan* plan) { return plan->groups_size() == 1; };
-  if (resources_.node_count == 0 || std::ranges::all_of(state_.topology->GetPlans(), has_one_region))
-    return 0;
+  if (resources_.node_count == 0 || !HasSeveralRegions(*state_.topology)) return 0;
   pb::Head head;
   head.mutable_totals()->set_item_count(item_count);
   return EstimateRowBytes(config_, head).required_memory / state_.topology->GetMinGroupSize() /
          resources_.node_headroom_bytes;
+}
+
+double Capacity::GetGroupShare(uint64_t item_count) const {
+  if (resources_.node_count == 0 || !HasSeveralRegions(*state_.topology)) return 0;
+  pb::Head head;
+  head.mutable_totals()->set_item_count(item_count);
+  const RowBytes rows = EstimateRowBytes(config_, head);
+  // Required memory displaces cached rows. Each vector is stored once by its group and once by its shard.
+  const double node_bytes = (rows.required_memory + rows.checkpoints) / state_.topology->GetMinGroupSize() +
+                            rows.checkpoints / resources_.node_count;
+  return std::max(GetGroupMemoryShare(item_count), node_bytes / resources_.node_storage_bytes);
 }
 
 uint64_t Capacity::CountUnreportedItems() const {

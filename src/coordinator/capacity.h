@@ -9,6 +9,7 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <span>
 #include <vector>
 
 #include "base/runtime.h"
@@ -34,6 +35,8 @@ class Capacity {
   // Returns the memory of `item_count` further items over the room of the fullest node, if all of them belong
   // to its region. It is 0 with one region, whose items are spread evenly.
   double GetGroupMemoryShare(uint64_t item_count) const;
+  // Returns the larger of that, and the same share for their vectors, which may spill to the node's disk.
+  double GetGroupShare(uint64_t item_count) const;
   void RecordAppliedItems(uint64_t item_count) { applied_item_count_ += item_count; }
   // Returns how many of those the reports of the nodes may not include yet.
   uint64_t CountUnreportedItems() const;
@@ -125,9 +128,12 @@ class Capacity {
     double free_disk_bytes = 0;
     double used_disk_bytes = 0;
     double scratch_bytes = 0;
-    double max_scratch_bytes =
-        0;  // Rows spill evenly, and only to the local disk, so the smallest one limits this.
-    std::string smallest_disk_node_name;
+    // Rows spill only to the local disk, so the node with the least room for them limits all nodes.
+    double max_scratch_bytes = 0;
+    std::string fullest_disk_node_name;
+    double skew_scratch_bytes = 0;  // The part of max_scratch_bytes that uneven scratch files make unusable.
+    double skew_disk_bytes = 0;  // The same of disk_bytes, because the copies of a segment need other disks.
+    double node_storage_bytes = 0;  // What any one node can still take in its memory and on its disk.
     double max_segment_bytes =
         0;  // All copies that fit beside the scratch files, without the loss of a node.
   };
@@ -136,6 +142,7 @@ class Capacity {
 
     double needed_bytes;
     double available_bytes;
+    double skew_bytes = 0;  // The part of needed_bytes that even scratch files would recover.
     bool is_for_scratch_files = false;
   };
 
@@ -154,6 +161,9 @@ class Capacity {
   // Leaves out the nodes that are draining, and the node `drained_name`. A node in `assumed_usages` counts as
   // live with that usage, or as down if it is null.
   Resources SumResources(std::string_view drained_name = "", const UsagesByName& assumed_usages = {}) const;
+  // Sets the sizes that the fullest disk of `nodes` limits. Without `counts_skew`, rows spill evenly.
+  static void SetScratchLimits(std::span<const pb::NodeStatus* const> nodes, double survivor_count,
+                               bool counts_skew, Resources& resources);
   double EstimateMemoryShareBytes(size_t node_count) const;
 
   // Returns the size of all copies of one shard's checkpoint.

@@ -224,6 +224,38 @@ TEST_F(CapacityTest, DrainNeedsDiskSpaceOnTheOtherNodes) {
               ThrowsMessage<Error>(HasSubstr("not enough disk space")));
 }
 
+TEST_F(CapacityTest, FullestScratchFileLimitsTheDiskCapacity) {
+  CreateCluster(24, 1000 * kMegabyte, 1000 * kMegabyte);
+  CreateRegionsOfTwoNodes();
+  nodes_[5].set_spilled_bytes(700 * kMegabyte);
+  nodes_[5].set_disk_bytes(700 * kMegabyte);
+  const MemorySkew skew = RecordAndMeasureSkew();
+  EXPECT_TRUE(skew.is_uneven && skew.is_nearly_full);
+  EXPECT_THAT([&] { capacity_.RequireHeadroom({}); },
+              ThrowsMessage<Error>(HasSubstr("disk space for spilled rows on node-5")));
+}
+
+// After the loss of another node, this one needs a copy of every segment.
+TEST_F(CapacityTest, LargeScratchFileLimitsTheSegmentsOfASmallCluster) {
+  CreateCluster(4, 1000 * kMegabyte, 1000 * kMegabyte);
+  CreateRegionsOfTwoNodes();
+  for (pb::NodeStatus& node : nodes_) node.set_disk_bytes(500 * kMegabyte);
+  EXPECT_LT(RecordAndDescribe().disk_capacity_used(), 1);
+  nodes_[0].set_spilled_bytes(500 * kMegabyte);
+  EXPECT_GT(RecordAndDescribe().disk_capacity_used(), 1);
+}
+
+TEST_F(CapacityTest, ItemsThatWouldSpillAreChargedToTheFullestDisk) {
+  CreateCluster(4, 1000 * kMegabyte, 100 * kMegabyte);
+  CreateRegionsOfTwoNodes();
+  nodes_[3].set_disk_bytes(80 * kMegabyte);
+  RecordAndDescribe();
+  EXPECT_LT(capacity_.GetGroupShare(100'000), 1);
+  nodes_[3].set_resident_bytes(800 * kMegabyte);
+  RecordAndDescribe();
+  EXPECT_GT(capacity_.GetGroupShare(100'000), 1);
+}
+
 TEST_F(CapacityTest, DrainCountsEarlierDrainsAndIsNeverRefusedForANodeThatIsLeavingOrDown) {
   CreateCluster(6, 1000 * kMegabyte, 100'000 * kMegabyte);
   StoreRows(CountItems(0.99, /*survivor_count=*/4));

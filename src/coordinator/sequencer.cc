@@ -68,7 +68,7 @@ double Sequencer::GetBacklogShare() const {
 }
 
 bool Sequencer::AdmitsItems(const Backlog& backlog) const {
-  return capacity_.GetGroupMemoryShare(backlog.item_count + capacity_.CountUnreportedItems()) < 1;
+  return capacity_.GetGroupShare(backlog.item_count + capacity_.CountUnreportedItems()) < 1;
 }
 
 void Sequencer::DescribeWrites(pb::ClusterStatus& status) const {
