@@ -31,7 +31,9 @@ def test_items_of_one_topic_fill_no_disk(start_cluster):
     ):
         for upsert, row_count in ((client.upsert_items, 50_000), (client.upsert_users, 3000)):
             for first_id in range(0, row_count, BATCH_SIZE):
-                upsert(first_id + np.arange(BATCH_SIZE), generate_vectors(generator.choice(centers, BATCH_SIZE)))
+                upsert(
+                    first_id + np.arange(BATCH_SIZE), generate_vectors(generator.choice(centers, BATCH_SIZE))
+                )
         client.take_snapshot()
         client.set_snapshot_interval(30_000)
         for first_id in range(50_000, 95_000, BATCH_SIZE):

@@ -60,6 +60,16 @@ void CheckReplayClock(const Manifest& manifest, const pb::ClusterStatus& cluster
       plan.expired_row_count);
 }
 
+// Another client may take a snapshot or start a schedule while the rows are sent.
+void CheckRestoredTime(const Manifest& manifest, const pb::SnapshotRecord& record) {
+  if (manifest.time_source != kReplayTime || record.cutoff_time_ms() <= manifest.cutoff_time_ms) return;
+  throw Error(
+      ErrorCode::kInvalid,
+      "the backup is of a replay at time {}, but a snapshot during the restore has advanced the cutoff "
+      "time to {}. Restore into a new cluster, or accept that with --allow-other-settings",
+      manifest.cutoff_time_ms, record.cutoff_time_ms());
+}
+
 void CheckOffsetsAreUnused(const client::ClientOptions& connection, const client::SourceOffsets& offsets) {
   if (offsets.empty()) return;
   const client::SnapshotLease lease(connection);
@@ -152,9 +162,9 @@ void RunRestore(const RestoreOptions& options) {
   ImportProgress progress(options.send.progress_file, cluster.cluster_id(), plan, options.send.may_resend);
   if (!progress.IsResumed()) {
     CheckClusterIsEmpty(client.GetStatus());
-    if (!options.allow_other_settings) CheckReplayClock(manifest, cluster, plan);
     CheckOffsetsAreUnused(options.send.client, offsets);
   }
+  if (!options.allow_other_settings) CheckReplayClock(manifest, cluster, plan);
   if (options.is_dry_run) {
     fmt::print("The backup of snapshot {} is intact. Nothing was sent (--dry-run).\n", manifest.snapshot);
     return;
@@ -180,8 +190,12 @@ void RunRestore(const RestoreOptions& options) {
   }
   // The empty write follows all others, and gives even a backup without rows a snapshot with an advanced
   // number.
-  WaitUntilVisible(options.send.client, client.SendWrite({}),
-                   CreateSnapshotRequest(manifest, request.advance().cutoff_time_ms()));
+  const pb::SnapshotRecord record =
+      WaitForPosition(options.send.client, client.SendWrite({}),
+                      CreateSnapshotRequest(manifest, request.advance().cutoff_time_ms()));
+  PrintPublication(record);
+  if (!options.allow_other_settings && cluster.snapshot_interval_ms() == 0)
+    CheckRestoredTime(manifest, record);
   PublishAtUnixTime(manifest, client, options.send.client);
   progress.RemoveFile();
 }

@@ -1,0 +1,14 @@
+# A restore of a replay lost its items and reported success
+
+**Found by** a model tester of the operator's tools.
+
+**Symptom.** `restore --progress-file` was killed, and the operator took a snapshot. The resumed command published a snapshot with 0 of 20,000 items, and exited with 0.
+
+**Cause.** That snapshot put the cluster on Unix time, and only a first run checked the cluster's clock. A snapshot during an uninterrupted run had the same effect.
+
+**Fix.** A resumed run checks the clock too. Every restore of a replay into a cluster without a schedule also checks the cutoff time of its final snapshot. A cutoff time cannot
+be lowered, so the error advises a new cluster. The backup is unchanged.
+
+**Test.** `tests/regression/test_restored_replay.py`.
+
+**Cost.** None.

@@ -1,0 +1,36 @@
+"""A snapshot on Unix time expires the items of a replay that is being restored."""
+
+import signal
+import subprocess
+
+import numpy as np
+
+import snapknn
+from tests.support.client import wait_until
+from tests.support.cluster import BINARY
+from tests.tools.rows import count_acknowledged_requests, get_error_output, run_command
+
+ITEM_COUNT, REPLAY_TIME_MS = 400, 1_600_000_000_000
+
+
+def test_restore_of_a_replay_fails_after_a_snapshot_on_unix_time(start_cluster, tmp_path):
+    source, target = (start_cluster(node_count=1, dimension=2) for _ in range(2))
+    with snapknn.Client(source.endpoints) as client:
+        client.upsert_items(range(ITEM_COUNT), np.ones((ITEM_COUNT, 2)), REPLAY_TIME_MS + 1)
+        client.take_snapshot(REPLAY_TIME_MS)
+    run_command(source, "backup", "--directory", tmp_path / "backup")
+    progress_file = tmp_path / "progress"
+    flags = ["--directory", tmp_path / "backup", "--progress-file", progress_file]
+    flags += ["--batch-size=1", "--connections=1"]
+    command = [BINARY, "restore", "--endpoint", target.endpoints[0], *flags]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+        wait_until(lambda: count_acknowledged_requests(progress_file) >= 1, "one batch")
+        process.send_signal(signal.SIGSTOP)
+        try:
+            with snapknn.Client(target.endpoints) as client:
+                client.take_snapshot()
+        finally:
+            process.send_signal(signal.SIGCONT)
+        assert "has advanced the cutoff time" in process.communicate()[1]
+    assert "400 of its items have expired" in get_error_output(target, "restore", *flags)
+    assert "Resuming" in run_command(target, "restore", *flags, "--allow-other-settings").stdout
