@@ -30,3 +30,12 @@ Each delta takes a whole spare file, however small it is. These remedies were co
 | More spare files | Only a larger constant |
 | Pack the deltas into runs | A run starts at the shard's oldest delta, so it would also rewrite the initial load |
 | Store several small files as records in one spare file | Makes the limit one of bytes, which no design avoids. It is the best option, but a new stored format for acknowledged data |
+
+**A failed attempt.** A later build tried to make room for a whole compaction. Each size class got four times the segments' size, and the node reported its spare files as free space.
+For 2.5 MB of data, that took 75 MB. In one run, 600 removals then succeeded, but only because of the larger constant:
+
+- Nothing was reclaimed. The node still had 607 files of 4 KiB, and 129 of its 767 spare files were left.
+- Each delta consumed a larger spare file, whose other blocks were lost. The coordinator counts free bytes and not files, so it saw no shortage.
+- By the same accounting, inserts could take the room that removals need.
+
+It was reverted. A fix needs a pool whose blocks never return to the file system, which is a new stored format.
