@@ -138,6 +138,7 @@ Capacity::Resources Capacity::SumResources(std::string_view drained_name,
   size_t member_count = 0;
   std::set<uint32_t> member_domains;
   std::vector<const pb::NodeStatus*> nodes;
+  std::vector<const pb::NodeStatus*> row_holders;
   DiskSizes member_limits;
   DiskSizes limits;
   DiskSizes free_sizes;
@@ -154,6 +155,7 @@ Capacity::Resources Capacity::SumResources(std::string_view drained_name,
       continue;
     }
     const pb::NodeStatus& report = *nodes.emplace_back(is_assumed ? assumed->second : reports_by_node[node]);
+    if (!topology.GetMember(node).lacks_memory()) row_holders.push_back(&report);
     const double limit_bytes = report.disk_limit_bytes();
     member_limits.AddDisk(domain, limit_bytes);
     limits.AddDisk(domain, limit_bytes);
@@ -168,17 +170,20 @@ Capacity::Resources Capacity::SumResources(std::string_view drained_name,
   resources.survives_domain_loss = lost_count > 1;
   const double survivor_count = std::min(nodes.size(), member_count - lost_count);
 
+  if (row_holders.empty()) row_holders = nodes;
+  const double holder_count = std::min<double>(survivor_count, row_holders.size());
   // The node `drained_name` still holds its rows.
-  const double row_bytes = required_memory_history_.front().second / (nodes.size() + !drained_name.empty());
+  const double row_bytes =
+      required_memory_history_.front().second / (row_holders.size() + !drained_name.empty());
   const auto get_unusable_bytes = [&](const pb::NodeStatus* node) {
     return std::max(0.0, node->required_memory_bytes() - kProcessBytes - row_bytes -
                              kOverheadShare * node->memory_limit_bytes());
   };
-  const pb::NodeStatus* fullest_node = std::ranges::min(nodes, {}, [&](const pb::NodeStatus* node) {
+  const pb::NodeStatus* fullest_node = std::ranges::min(row_holders, {}, [&](const pb::NodeStatus* node) {
     return ComputeRowMemoryLimit(node->memory_limit_bytes()) - get_unusable_bytes(node);
   });
-  resources.usable_memory_bytes = survivor_count * ComputeRowMemoryLimit(fullest_node->memory_limit_bytes());
-  resources.unusable_memory_bytes = survivor_count * get_unusable_bytes(fullest_node);
+  resources.usable_memory_bytes = holder_count * ComputeRowMemoryLimit(fullest_node->memory_limit_bytes());
+  resources.unusable_memory_bytes = holder_count * get_unusable_bytes(fullest_node);
   resources.fullest_node_name = fullest_node->name();
   resources.memory_limit_bytes = fullest_node->memory_limit_bytes();
   const auto get_headroom_bytes = [](const pb::NodeStatus* node) {
@@ -187,21 +192,21 @@ Capacity::Resources Capacity::SumResources(std::string_view drained_name,
         ComputeRowMemoryLimit(limit_bytes) + kProcessBytes + kOverheadShare * limit_bytes;
     return std::max(0.0, max_bytes - node->required_memory_bytes()) + kUnreportedItemShare * limit_bytes;
   };
-  resources.node_headroom_bytes = get_headroom_bytes(std::ranges::min(nodes, {}, get_headroom_bytes));
-  if (topology.GetPlacement().plan().groups_size() > 1 && nodes.size() > 1) {
+  resources.node_headroom_bytes = get_headroom_bytes(std::ranges::min(row_holders, {}, get_headroom_bytes));
+  if (topology.GetPlacement().plan().groups_size() > 1 && row_holders.size() > 1) {
     // A large region fills all nodes of its group, whereas the coordinator's state fills only one node.
     std::array<const pb::NodeStatus*, 2> largest_nodes{};
-    std::ranges::partial_sort_copy(nodes, largest_nodes, std::greater(),
+    std::ranges::partial_sort_copy(row_holders, largest_nodes, std::greater(),
                                    &pb::NodeStatus::required_memory_bytes,
                                    &pb::NodeStatus::required_memory_bytes);
     const pb::NodeStatus* group_node = largest_nodes[topology.GetMinGroupSize() > 1 ? 1 : 0];
     double mean_bytes = 0;
-    for (const pb::NodeStatus* node : nodes) mean_bytes += node->required_memory_bytes();
-    mean_bytes /= nodes.size();
+    for (const pb::NodeStatus* node : row_holders) mean_bytes += node->required_memory_bytes();
+    mean_bytes /= row_holders.size();
     resources.skew_memory_bytes =
         std::min(resources.unusable_memory_bytes,
-                 survivor_count * std::min(get_unusable_bytes(group_node),
-                                           group_node->required_memory_bytes() - mean_bytes));
+                 holder_count * std::min(get_unusable_bytes(group_node),
+                                         group_node->required_memory_bytes() - mean_bytes));
   }
 
   // With three domains, a commit needs two (storage/copy_rule.h). The capacity counts on three, because

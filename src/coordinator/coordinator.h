@@ -101,8 +101,8 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
   ReachabilityMonitor reachability_{term_, membership_, rpc_};
   DomainPolicy domains_{term_.GetConfig(), state_, sequencer_.GetBacklog(), capacity_,
                         membership_.GetRecords()};
-  Recovery recovery_{term_,  state_,  phases_,    rpc_,    membership_,
-                     steps_, repair_, replanner_, health_, domains_};
+  Recovery recovery_{term_,   state_,     phases_, rpc_,     membership_, steps_,
+                     repair_, replanner_, health_, domains_, capacity_};
   RoundRunner rounds_{term_,      state_,    phases_,    membership_,    steps_,
                       sequencer_, schedule_, replanner_, segment_client_};
   RoundDriver driver_{term_,

@@ -231,7 +231,7 @@ std::vector<pb::Member> Membership::ListResponsiveMembers() const {
   std::vector<pb::Member> members;
   for (const auto& [name, record] : records_) {
     if (record.has_heartbeat && IsResponsive(record) && !IsRetired(record.member))
-      members.push_back(record.member);
+      members.emplace_back(record.member).set_memory_limit_bytes(record.usage.memory_limit_bytes());
   }
   return members;
 }

@@ -317,7 +317,8 @@ std::vector<NodeId> ListEligibleNodes(const pb::Placement& placement) {
   std::vector<NodeId> eligible_nodes;
   for (NodeId node = 0; const pb::Member& member : placement.members()) {
     if (member.incarnation() != 0) live_nodes.push_back(node);
-    if (member.incarnation() != 0 && !member.is_draining()) eligible_nodes.push_back(node);
+    if (member.incarnation() != 0 && !member.is_draining() && !member.lacks_memory())
+      eligible_nodes.push_back(node);
     ++node;
   }
   return eligible_nodes.empty() ? live_nodes : eligible_nodes;
@@ -336,7 +337,8 @@ void ReplaceLostOwners(const pb::Placement& previous, pb::Placement& placement,
   const bool spares_new_nodes = 4 * std::ranges::count_if(nodes, is_new) <= std::ssize(nodes);
   if (spares_new_nodes) std::erase_if(nodes, is_new);
   const auto is_lost = [&](NodeId node) {
-    return get_incarnation(placement, node) == 0 || (spares_new_nodes && is_new(node));
+    return get_incarnation(placement, node) == 0 || (spares_new_nodes && is_new(node)) ||
+           placement.members(static_cast<int>(node)).lacks_memory();
   };
   const auto replace_owners = [&](pb::Plan& plan) {
     OwnerBalancer balancer(placement, plan, nodes, max_direct_node_count);

@@ -6,7 +6,7 @@
 
 namespace snapknn::coordinator {
 
-// Returns the live nodes that are not draining, or all live nodes if there are none.
+// Returns the live nodes that neither drain nor lack memory, or all live nodes if there are none.
 std::vector<rpc::NodeId> ListEligibleNodes(const pb::Placement& placement);
 
 // Gives the partitions of the nodes that are down to several others, in both plans of `placement`. A process

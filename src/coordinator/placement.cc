@@ -6,6 +6,8 @@
 #include <set>
 
 #include "base/error.h"
+#include "coordinator/partition_owners.h"
+#include "coordinator/resource_model.h"
 #include "rpc/topology.h"
 
 namespace snapknn::coordinator {
@@ -64,13 +66,7 @@ bool ImproveAssignment(pb::Placement& placement, double min_donor_share, bool se
   const auto is_live = [&](rpc::NodeId node) {
     return node < node_count && get_member(node).incarnation() != 0;
   };
-  std::vector<rpc::NodeId> nodes;
-  for (const bool takes_draining : {false, true}) {
-    if (takes_draining && !nodes.empty()) break;
-    for (rpc::NodeId node = 0; node < node_count; ++node) {
-      if (is_live(node) && (takes_draining || !get_member(node).is_draining())) nodes.push_back(node);
-    }
-  }
+  const std::vector<rpc::NodeId> nodes = ListEligibleNodes(placement);
   // A domain with this many nodes may hold both copies.
   const size_t min_shared_domain_size = separates_all_copies ? nodes.size() : nodes.size() / 2 + 1;
   std::map<std::string_view, size_t> domain_sizes;
@@ -181,6 +177,8 @@ void SetLiveMembers(pb::Placement& placement, std::span<const pb::Member> respon
   std::map<std::string, pb::Member*> members;
   for (pb::Member& member : *placement.mutable_members()) {
     member.clear_incarnation();
+    member.clear_memory_limit_bytes();
+    member.clear_lacks_memory();
     members[member.name()] = &member;
   }
   for (const pb::Member& process : responsive) {
@@ -195,6 +193,33 @@ void SetLiveMembers(pb::Placement& placement, std::span<const pb::Member> respon
       static_cast<uint32_t>(std::ranges::count(placement.members(), false, &pb::Member::is_draining));
   placement.mutable_schema()->set_copy_count(
       std::max(placement.schema().copy_count(), std::min(kMaxCopyCount, member_count)));
+}
+
+void MarkMembersThatLackMemory(const pb::Placement& previous, pb::Placement& placement, double row_bytes) {
+  std::vector<int> nodes;
+  for (const rpc::NodeId node : ListEligibleNodes(placement)) nodes.push_back(static_cast<int>(node));
+  const auto get_room_bytes = [&](int node) -> double {
+    const uint64_t limit_bytes = placement.members(node).memory_limit_bytes();
+    return limit_bytes == 0 ? INFINITY : std::max(1.0, ComputeRowMemoryLimit(limit_bytes));
+  };
+  std::ranges::stable_sort(nodes, {}, get_room_bytes);
+  size_t best_count = 0;
+  double best_capacity_bytes = 0;
+  for (size_t count = 0; count < nodes.size() && best_capacity_bytes <= row_bytes; ++count) {
+    const int node = nodes[count];
+    // Rows are spread evenly, so the smallest of the remaining nodes sets their capacity.
+    const double capacity_bytes = get_room_bytes(node) * (nodes.size() - count);
+    if (capacity_bytes > best_capacity_bytes) {
+      best_count = count;
+      best_capacity_bytes = capacity_bytes;
+    }
+    // The capacity has allowed for a process that holds a share. It keeps it, so no rows move back and forth.
+    if (node < previous.members_size() && !previous.members(node).lacks_memory() &&
+        previous.members(node).incarnation() == placement.members(node).incarnation())
+      break;
+  }
+  for (const int node : std::span(nodes).first(best_count))
+    placement.mutable_members(node)->set_lacks_memory(true);
 }
 
 void AssignShards(pb::Placement& placement, bool separates_all_copies) {

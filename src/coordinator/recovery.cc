@@ -238,6 +238,10 @@ void Recovery::BuildPlacement(Transaction& transaction) {
     std::erase_if(responsive, [&](const pb::Member& process) { return process.name() == member.name(); });
   }
   SetLiveMembers(placement, responsive);
+  if (!is_new) {
+    MarkMembersThatLackMemory(state_.topology->GetPlacement(), placement,
+                              capacity_.EstimateFutureBytes({}).required_memory);
+  }
   domains_.AssignDomains(placement);
   const bool separates_all_copies = domains_.DoesSeparateAllCopies();
   // Before the first round, the copies are empty.
@@ -290,6 +294,7 @@ Task<> Recovery::StartEpoch() {
   steps_.BeginEpoch();
   if (term_.IsStopped()) steps_.EndEpoch();
   const std::shared_ptr<const rpc::Topology> topology = state_.topology;
+  term_.SetPeerMemoryLimit(topology->GetMinUnequalMemoryLimit());
   spdlog::info("epoch {} has {} live nodes", topology->GetEpoch(), topology->GetLiveNodes().size());
 
   rpc_.ObservePlacement(topology->GetPlacement());

@@ -14,7 +14,7 @@ class Recovery {
  public:
   Recovery(Term& term, const ClusterState& state, PhaseTracker& phases, rpc::Rpc& rpc, Membership& membership,
            StepCaller& steps, SegmentRepair& repair, Replanner& replanner, HealthMonitor& health,
-           DomainPolicy& domains)
+           DomainPolicy& domains, const Capacity& capacity)
       : term_(term),
         state_(state),
         phases_(phases),
@@ -25,6 +25,7 @@ class Recovery {
         replanner_(replanner),
         health_(health),
         domains_(domains),
+        capacity_(capacity),
         mover_(term, state, phases, steps) {}
 
   // Waits until it is known which nodes survived whatever ended the last epoch, and until they are a quorum.
@@ -91,6 +92,7 @@ class Recovery {
   Replanner& replanner_;
   HealthMonitor& health_;
   DomainPolicy& domains_;
+  const Capacity& capacity_;
   PartitionMover mover_;
   bool has_new_placement_ = false;  // One was committed after the last call of WaitForNodes.
   bool are_shards_loaded_ = false;

@@ -160,6 +160,11 @@ void StatusReporter::DescribeNodes(pb::ClusterStatus& status) const {
                                       record.quarantine ? "is quarantined" : "is faulty but cannot be spared",
                                       fault));
     }
+    if (placed.lacks_memory() && membership_.IsLive(record.member)) {
+      status.add_problems(fmt::format(
+          "{} holds no shards, because its share of the rows exceeds its memory: raise its --memory-limit",
+          name));
+    }
     if (const std::string& error = record.load.disk_test().write_error(); !error.empty())
       status.add_problems(fmt::format("the disk of {} fails writes: {}", name, error));
     const int64_t offset_ms = clock_offsets_ms[name];

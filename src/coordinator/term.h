@@ -13,6 +13,7 @@ class Term {
   Term(Runtime& runtime, const ClusterConfig& config, const Tuning& tuning, MetadataSession& session)
       : runtime_(runtime),
         config_(config),
+        own_tuning_(tuning),
         tuning_(tuning),
         session_(session),
         changed_(runtime),
@@ -21,6 +22,10 @@ class Term {
   Runtime& GetRuntime() const { return runtime_; }
   const ClusterConfig& GetConfig() const { return config_; }
   const Tuning& GetTuning() const { return tuning_; }
+  // Makes GetTuning suit a node of `memory_limit_bytes` too, in place of any earlier one. 0: no such node.
+  void SetPeerMemoryLimit(uint64_t memory_limit_bytes) {
+    tuning_ = LimitTuningForPeer(own_tuning_, memory_limit_bytes);
+  }
   Duration GetTime() const { return runtime_.GetMonotonicTime(); }
 
   // Throws an Error with `code` if the node that made the call may have stopped waiting for it.
@@ -59,7 +64,8 @@ class Term {
  private:
   Runtime& runtime_;
   const ClusterConfig config_;
-  const Tuning tuning_;
+  const Tuning own_tuning_;
+  Tuning tuning_;
   MetadataSession& session_;
   std::stop_source stop_;
   Signal changed_;

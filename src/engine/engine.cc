@@ -200,7 +200,7 @@ Task<pb::StepReply> Engine::RunComputeStep(const pb::StepRequest& request, std::
     pb::RoundId id;
     id.set_number(committed_round_.number() + 1);
     id.set_epoch(request.epoch());
-    round_ = std::make_unique<NodeRound>(id, published_round_, tuning_, shards_, *member_);
+    round_ = std::make_unique<NodeRound>(id, published_round_, GetSharedTuning(), shards_, *member_);
   }
   std::vector<WriteBatchParts> write_batches;
   if (request.has_scatter()) write_batches = co_await ReadWriteBatches(request.scatter(), stop);
@@ -306,7 +306,7 @@ Task<> Engine::DropAbandonedReaders() {
 // This step runs beside the following rounds and epochs. It holds the state lock only while it encodes a few
 // megabytes.
 Task<pb::StepReply> Engine::StoreCheckpoints(const pb::StepRequest& request) {
-  const size_t segment_bytes = GetCheckpointSegmentBytes(tuning_);
+  const size_t segment_bytes = GetCheckpointSegmentBytes(GetSharedTuning());
   const size_t batch_bytes = std::min<size_t>(16 * segment_bytes, 4 << 20);
   // A batch waits this long for the end of a round, and then delays the round instead of starving.
   constexpr Duration kMaxRoundWait = 500ms;

@@ -68,6 +68,10 @@ class Engine {
  private:
   uint64_t GetOldestReadableRound() const { return publication_.snapshots(0).round().number(); }
   uint64_t GetPublishedRound() const { return publication_.snapshots().rbegin()->round().number(); }
+  // Returns the thresholds for the segments that other nodes store or load.
+  Tuning GetSharedTuning() const {
+    return LimitTuningForPeer(tuning_, topology_->GetMinUnequalMemoryLimit());
+  }
 
   Task<std::string> ReceiveMessage(std::string bytes);
   // Returns whether a shard or the group member has lost spilled rows. Steps then fail, until a new epoch has

@@ -41,4 +41,15 @@ Tuning CreateTuning(uint64_t memory_limit_bytes, size_t thread_count) {
   return tuning;
 }
 
+Tuning LimitTuningForPeer(Tuning tuning, uint64_t memory_limit_bytes) {
+  if (memory_limit_bytes == 0) return tuning;
+  const Tuning peer = CreateTuning(memory_limit_bytes, LimitThreadCount(UINT32_MAX, memory_limit_bytes));
+  for (const auto threshold : {&Tuning::round_bytes_per_node, &Tuning::backlog_bytes_per_node,
+                               &Tuning::max_round_load_bytes, &Tuning::max_hot_index_bytes,
+                               &Tuning::partition_page_bytes, &Tuning::bulk_page_bytes, &Tuning::delta_bytes})
+    tuning.*threshold = std::min(tuning.*threshold, peer.*threshold);
+  tuning.searches_per_round = std::min(tuning.searches_per_round, peer.searches_per_round);
+  return tuning;
+}
+
 }  // namespace snapknn

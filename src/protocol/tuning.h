@@ -87,5 +87,8 @@ struct Tuning {
 // Returns the thresholds of a node with `thread_count` compute threads, whose buffers must fit into
 // `memory_limit_bytes`.
 Tuning CreateTuning(uint64_t memory_limit_bytes, size_t thread_count);
+// Lowers the thresholds that size what other nodes receive, so that they suit a node of `memory_limit_bytes`.
+// A limit of 0 changes nothing.
+Tuning LimitTuningForPeer(Tuning tuning, uint64_t memory_limit_bytes);
 
 }  // namespace snapknn

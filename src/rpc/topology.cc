@@ -63,6 +63,13 @@ Topology::Topology(pb::Placement placement) : placement_(std::move(placement)) {
   }
 }
 
+uint64_t Topology::GetMinUnequalMemoryLimit() const {
+  std::set<uint64_t> limits;
+  for (const NodeId node : live_nodes_) limits.insert(GetMember(node).memory_limit_bytes());
+  limits.erase(0);
+  return limits.size() > 1 ? *limits.begin() : 0;
+}
+
 void Topology::IndexDomains() {
   std::unordered_map<std::string_view, uint32_t> indices;
   std::set<uint32_t> member_domains;

@@ -53,6 +53,9 @@ class Topology {
   size_t GetMemberDomainCount() const { return member_domain_count_; }
   size_t GetLiveDomainCount() const { return live_domain_count_; }
 
+  // Returns the smallest memory limit of the live nodes, or 0 if their known limits are all equal.
+  uint64_t GetMinUnequalMemoryLimit() const;
+
   uint32_t GetShardCount() const { return placement_.schema().shard_count(); }
   uint32_t GetShard(uint64_t id) const { return GetShardIndex(id, GetShardCount()); }
   NodeId GetPrimary(uint32_t shard) const { return placement_.primaries(static_cast<int>(shard)); }
