@@ -171,6 +171,7 @@ Capacity::Resources Capacity::SumResources(std::string_view drained_name,
   const double survivor_count = std::min(nodes.size(), member_count - lost_count);
 
   if (row_holders.empty()) row_holders = nodes;
+  resources.row_holder_count = row_holders.size();
   const double holder_count = std::min<double>(survivor_count, row_holders.size());
   // The node `drained_name` still holds its rows.
   const double row_bytes =
@@ -289,10 +290,15 @@ RowBytes Capacity::EstimateFutureBytes(const Backlog& backlog, double ball_copie
 
 double Capacity::ComputeMaxBallCopies() const {
   if (resources_.node_count == 0) return std::numeric_limits<double>::infinity();
+  // A further index and the buffers of the move take about this much per node, whatever the limit is.
+  constexpr double kReservedNodeBytes = 10e6;
+  const double reserved_bytes = kReservedNodeBytes * resources_.row_holder_count +
+                                resources_.unusable_memory_bytes - std::max(0.0, resources_.skew_memory_bytes);
   const auto do_copies_fit = [&](double ball_copies) {
     const RowBytes rows = EstimateFutureBytes({}, ball_copies);
     if (rows.required_memory >= resources_.usable_memory_bytes) return false;
-    return ball_copies <= EstimateBallCopies() ||
+    if (ball_copies <= EstimateBallCopies()) return true;
+    return rows.required_memory + reserved_bytes < resources_.usable_memory_bytes &&
            EstimatePeakDiskBytes(rows, resources_.usable_memory_bytes, resources_.disk_count,
                                  GetCopyCount()) < kUsableDiskShare * resources_.disk_bytes;
   };
@@ -307,6 +313,26 @@ bool Capacity::DoBallCopiesExceedMemory() const {
   const double ball_copies = EstimateBallCopies();
   return resources_.node_count > 0 && ball_copies > kMinBallCopies &&
          EstimateFutureBytes({}, ball_copies).required_memory >= resources_.usable_memory_bytes;
+}
+
+double Capacity::ComputeMaxPartitionRows(double tolerance_share) const {
+  // The required memory must leave this much of a small limit to the buffers and to the monitor's margin.
+  constexpr double kMinFreeBytes = 31e6;
+  constexpr double kMinToleranceShare = 0.04;
+  if (resources_.node_count == 0) return std::numeric_limits<double>::infinity();
+  const pb::SnapshotRecord& totals = state_.head.totals();
+  const double row_bytes = partition::GetIndexRowBytes(config_.space);
+  const double limit_bytes = resources_.memory_limit_bytes;
+  const double room_bytes = ComputeRowMemoryLimit(limit_bytes);
+  const double tolerance_bytes = std::clamp(limit_bytes - kMinFreeBytes - kProcessBytes - room_bytes,
+                                            kMinToleranceShare * limit_bytes, kOverheadShare * limit_bytes);
+  // One region gives each node this many rows, and no plan gives every node fewer.
+  const double min_row_count =
+      static_cast<double>(totals.item_count() + totals.removed_item_count() + totals.user_count()) /
+      resources_.row_holder_count;
+  const double spare_bytes =
+      room_bytes - EstimateFutureBytes({}, 1).required_memory / resources_.row_holder_count;
+  return min_row_count + (std::max(0.0, spare_bytes) + tolerance_share * tolerance_bytes) / row_bytes;
 }
 
 MemorySkew Capacity::MeasureMemorySkew() const {

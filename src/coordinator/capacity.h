@@ -71,6 +71,9 @@ class Capacity {
   // Returns whether the rows do not fit into the memory once every ball has the present mean of the copies,
   // and fewer regions would need less. Removals widen the balls, and pass no admission.
   bool DoBallCopiesExceedMemory() const;
+  // Returns the items and balls for which the partitions of one node have room once all users are searched.
+  // It includes `tolerance_share` of the memory that an uneven share may take beyond the capacity.
+  double ComputeMaxPartitionRows(double tolerance_share) const;
   MemorySkew MeasureMemorySkew() const;
 
   // Returns whether the disks have room for the largest round that `backlog` and the next cutoff can cause,
@@ -116,6 +119,7 @@ class Capacity {
     size_t node_count = 0;              // It is 0 if no node has reported a limit.
     size_t disk_count = 0;              // Rounds continue on this many nodes.
     bool survives_domain_loss = false;  // The sizes allow for the loss of several nodes.
+    size_t row_holder_count = 0;        // These nodes hold the shards and the partitions.
     double usable_memory_bytes = 0;
     // Shards are spread evenly, so what the fullest node lacks beside its rows is unusable on every node.
     double unusable_memory_bytes = 0;

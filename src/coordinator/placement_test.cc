@@ -35,6 +35,31 @@ void ExpectBalancedAndSeparate(const pb::Placement& placement, size_t node_count
     EXPECT_NEAR(count, 1.0 * placement.primaries_size() / node_count, 2);
 }
 
+TEST(PlacementTest, NewProcessGetsNoShardsIfTheOthersHoldMoreWithoutIt) {
+  const auto count_shards = [](uint64_t limit_bytes, double row_bytes, bool is_new) {
+    std::vector<pb::Member> members = CreateMembers(3, 3);
+    for (pb::Member& member : members) member.set_memory_limit_bytes(1'000'000'000);
+    members[0].set_memory_limit_bytes(limit_bytes);
+    pb::Placement previous = CreatePlacement({.node_count = 3});
+    SetLiveMembers(previous, members);
+    AssignShards(previous);
+    pb::Placement placement = previous;
+    members[0].set_incarnation(is_new ? 2 : 1);
+    // The second placement must keep the decision of the first.
+    for (int epoch = 0; epoch < 2; ++epoch, previous = placement) {
+      SetLiveMembers(placement, members);
+      MarkMembersThatLackMemory(previous, placement, row_bytes);
+      AssignShards(placement);
+    }
+    return std::ranges::count(placement.primaries(), 0) + std::ranges::count(placement.backups(), 0);
+  };
+  EXPECT_EQ(count_shards(100'000'000, 200e6, true), 0);
+  EXPECT_EQ(count_shards(100'000'000, 5e9, true), 0);
+  EXPECT_GT(count_shards(100'000'000, 50e6, true), 0);
+  EXPECT_GT(count_shards(100'000'000, 200e6, false), 0);
+  EXPECT_GT(count_shards(900'000'000, 5e9, true), 0);
+}
+
 TEST(PlacementTest, FollowsFailuresReturnsAndDrains) {
   for (const auto [node_count, domain_count] : {std::pair{3U, 3U}, {16U, 16U}, {16U, 4U}, {1000U, 100U}}) {
     SCOPED_TRACE(node_count);

@@ -46,6 +46,13 @@ void Replanner::RecordRound(const StepResult& match, uint64_t new_item_count) {
   }
 }
 
+void Replanner::RecordPartitionSizes(const StepResult& prepare) {
+  max_partition_row_count_ = 0;
+  for (const auto& [node, reply] : prepare.replies)
+    max_partition_row_count_ = std::max(max_partition_row_count_, reply.partition_row_count());
+  if (state_.head.pending_search_count() == 0) has_replanned_full_group_ = false;
+}
+
 uint64_t Replanner::GetBallSampleSize() const {
   return partition::GetSampleSizes(term_.GetConfig().space,
                                    ListEligibleNodes(state_.topology->GetPlacement()).size(),
@@ -97,6 +104,12 @@ bool Replanner::IsMemorySkewed() {
                                                            GetBallCount(state_.head), new_item_count_);
 }
 
+// The admission of a user cannot know the regions of its ball. One region spreads any balls evenly.
+bool Replanner::DoSearchesOverfillGroup() const {
+  return state_.head.pending_search_count() > 0 && state_.topology->GetPlacement().plan().groups_size() > 1 &&
+         max_partition_row_count_ > capacity_.ComputeMaxPartitionRows(/*tolerance_share=*/1);
+}
+
 double Replanner::CountGridCopies() const {
   return std::sqrt(state_.topology->GetLiveNodes().size()) * GetBallCount(state_.head);
 }
@@ -115,6 +128,7 @@ bool Replanner::HasTooManyCopies() const {
 
 // The planner's sample may underestimate the copies. An attempt is repeated only if something has changed.
 bool Replanner::NeedsFewerRegions() const {
+  if (DoSearchesOverfillGroup()) return true;
   const pb::Head& head = state_.head;
   const uint64_t min_ball_count = std::min(head.totals().user_count(), term_.GetTuning().min_replan_count);
   if (GetBallCount(head) < std::max<uint64_t>(min_ball_count, 1) || !capacity_.DoBallCopiesExceedMemory())
@@ -127,7 +141,8 @@ bool Replanner::NeedsFewerRegions() const {
 
 double Replanner::EstimateFutureCopies() const {
   const pb::SnapshotRecord& totals = state_.head.totals();
-  return static_cast<double>(totals.ball_copy_count()) * totals.user_count() / GetBallCount(state_.head);
+  return static_cast<double>(totals.ball_copy_count()) * totals.user_count() /
+         std::max<uint64_t>(GetBallCount(state_.head), 1);
 }
 
 double Replanner::GetCopiesPerGridSide() const {
@@ -165,6 +180,9 @@ Task<Replanner::Sample> Replanner::TakeSample() {
                                            std::max<uint64_t>(sample.ball_count, 1));
   sample.step = co_await steps_.RunStep(request);
   is_requested_ = false;
+  // The sample lacks the balls of the pending searches, so it may mislead again. This bounds the attempts.
+  if (DoSearchesOverfillGroup() && std::exchange(has_replanned_full_group_, true))
+    sample.max_region_count = state_.topology->GetPlacement().plan().groups_size() / 2;
   is_plan_for_memory_ = NeedsFewerRegions();
   if (is_plan_for_memory_) {
     CountProbe("replan_for_memory");
@@ -189,6 +207,9 @@ Task<> Replanner::ComputePlan(Sample sample) {
                                 .scan_share = MeasureScanShare(state_)};
   input.spare_memory_bytes = GetSpareMemoryBytes();
   input.max_ball_copies = capacity_.ComputeMaxBallCopies();
+  // The other half of the tolerance is for the error of the sample.
+  input.max_node_row_count = capacity_.ComputeMaxPartitionRows(/*tolerance_share=*/0.5);
+  input.max_region_count = sample.max_region_count;
   may_plan_use_spare_memory_ = input.spare_memory_bytes > 0;
   std::vector<uint32_t> group_sizes;
   std::vector<storage::Section> sections(1);
@@ -275,6 +296,7 @@ void Replanner::MoveShards(Transaction& transaction, pb::Placement& placement, b
   }
   if (placement.next_plan().id() != placement.plan().id()) CountProbe("replan");
   plan_change_round_ = state_.head.round().number();
+  max_partition_row_count_ = 0;
   skew_trigger_.RecordPlanChange(term_.GetTime());
   placement.mutable_plan()->Swap(placement.mutable_next_plan());
   placement.clear_next_plan();

@@ -18,6 +18,7 @@ class Replanner {
     uint64_t item_count;
     uint64_t ball_count;
     StepResult step;
+    uint32_t max_region_count = UINT32_MAX;
   };
 
   Replanner(Term& term, const ClusterState& state, const Membership& membership, const Capacity& capacity,
@@ -31,6 +32,7 @@ class Replanner {
 
   void RequestPlan() { is_requested_ = true; }
   void RecordRound(const StepResult& match, uint64_t new_item_count);
+  void RecordPartitionSizes(const StepResult& prepare);
 
   // Returns whether the first lists wait for a plan that fits the data of `gauges`. Until then, rounds search
   // only the users whose balls the planner samples. The plan then takes effect in one step, so that the
@@ -40,11 +42,12 @@ class Replanner {
   }
   uint64_t GetBallSampleSize() const;
   bool IsPlanDue();
-  // Returns whether the balls have so many copies that they will not fit into the memory under this plan.
+  // Returns whether the balls will not fit into the memory of the cluster, or of one group, under this plan.
   bool NeedsFewerRegions() const;
-  // Returns whether the remaining searches must wait for the plan that NeedsFewerRegions has caused.
+  // Returns whether the remaining searches must wait for the next plan, because of the memory of their balls.
   bool IsReducingRegions() const {
-    return is_plan_for_memory_ && IsBusy() && state_.head.pending_search_count() > 0;
+    return (is_plan_for_memory_ || DoSearchesOverfillGroup()) && IsBusy() &&
+           state_.head.pending_search_count() > 0;
   }
   // Returns whether a plan is being computed or moved to.
   bool IsBusy() const { return is_computing_ || HasShardsToMove(); }
@@ -71,10 +74,12 @@ class Replanner {
   bool HaveNodesChanged();
   bool HasDrifted() const;
   bool IsMemorySkewed();
+  // Returns whether searches are pending, although the partitions of some node have no room for more balls.
+  bool DoSearchesOverfillGroup() const;
   // Returns the ball copies of a square grid of the live nodes, which needs no spare memory.
   double CountGridCopies() const;
   bool HasTooManyCopies() const;
-  // Returns the count of ball copies once all users are searched. There must be a ball.
+  // Returns the count of ball copies once all users are searched.
   double EstimateFutureCopies() const;
   // Returns the count of ball copies over the square root of the live node count.
   double GetCopiesPerGridSide() const;
@@ -93,6 +98,9 @@ class Replanner {
   bool may_plan_use_spare_memory_ = true;  // This is unknown for the plan of an earlier coordinator.
   double sampled_copies_per_grid_side_ = 0;
   bool is_plan_for_memory_ = false;
+  uint64_t max_partition_row_count_ = 0;  // Of any node in the last round, or 0 after a plan change.
+  // DoSearchesOverfillGroup has caused a replan, and searches have been pending ever since.
+  bool has_replanned_full_group_ = false;
   // These two describe the last plan that was replaced because of NeedsFewerRegions.
   int oversized_region_count_ = 0;
   double oversized_copy_count_ = 0;

@@ -275,7 +275,7 @@ Task<> RoundRunner::PrepareRound(Round& round) {
   request.mutable_prepare()->set_publishes(round.publishes);
   co_await RunConcurrently(term_.GetRuntime(), 2, [&](size_t index) -> Task<> {
     if (index == 0) co_return co_await StoreChangedUsers(round);
-    co_await RunStep(round, Phase::kPrepare, request);
+    replanner_.RecordPartitionSizes(co_await RunStep(round, Phase::kPrepare, request));
   });
 }
 

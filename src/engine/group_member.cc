@@ -349,6 +349,12 @@ uint64_t GroupMember::CountBallsAfter(const PartitionChanges& changes) const {
   return ball_count;
 }
 
+uint64_t GroupMember::EstimateOwnedItems() const {
+  uint64_t item_count = 0;
+  for (const auto& [key, region] : regions_) item_count += region.EstimateOwnedItems();
+  return item_count;
+}
+
 void GroupMember::CommitRound(PartitionChanges changes, bool publishes, ParallelRunner& runner) {
   hot_items_.CommitRound();
   for (auto& [key, region] : regions_) {

@@ -49,6 +49,7 @@ class GroupMember {
                   const pb::JoinMode& mode);
   void AnswerQueries(StepContext& context) const;
   uint64_t CountBallsAfter(const PartitionChanges& changes) const;
+  uint64_t EstimateOwnedItems() const;
 
   void CommitRound(PartitionChanges changes, bool publishes, ParallelRunner& runner);
   void AbortRound();

@@ -174,8 +174,9 @@ void NodeRound::PrepareRound(StepContext& context) {
   partition_changes_ = {context.inbox.TakeRows<RemovedBalls>().ids,
                         context.inbox.TakePages<Balls>(page_bytes),
                         context.inbox.TakePages<ResidentItems>(page_bytes)};
-  context.reply.mutable_counters()->mutable_record()->set_ball_copy_count(
-      member_.CountBallsAfter(partition_changes_));
+  const uint64_t ball_count = member_.CountBallsAfter(partition_changes_);
+  context.reply.mutable_counters()->mutable_record()->set_ball_copy_count(ball_count);
+  context.reply.set_partition_row_count(ball_count + member_.EstimateOwnedItems());
 }
 
 void NodeRound::CommitRound(ParallelRunner& runner) {

@@ -94,6 +94,13 @@ uint64_t RegionPartitions::CountOwnedBalls() const {
   return count;
 }
 
+uint64_t RegionPartitions::EstimateOwnedItems() const {
+  const size_t loaded_count =
+      partitions_.size() - std::ranges::count(partitions_, Content::kEmpty, &Partition::content);
+  return items_.GetSize() * std::ranges::count(partitions_, Role::kOwner, &Partition::role) /
+         std::max<size_t>(loaded_count, 1);
+}
+
 void RegionPartitions::RemoveItems(std::span<const uint64_t> ids) {
   std::vector<uint64_t> possible_ids;
   std::ranges::copy_if(ids, std::back_inserter(possible_ids),

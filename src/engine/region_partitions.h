@@ -44,6 +44,8 @@ class RegionPartitions {
   bool HasHiddenRows() const;
   bool HasStaleRows() const;
   uint64_t CountOwnedBalls() const;
+  // Assumes that all partitions that have been loaded hold equally many items.
+  uint64_t EstimateOwnedItems() const;
 
   // Stages the removal of the IDs that are present.
   void RemoveItems(std::span<const uint64_t> ids);

@@ -44,6 +44,7 @@ struct Candidate {
   double ball_copies = 0;
   double search_copies = 0;
   double cost = 0;
+  bool exceeds_limits = false;  // The plan would exceed a limit of the PlannerInput.
 };
 
 // Returns the explicit region count, or else that of the square grid, which bounds the copies of both items
@@ -58,14 +59,17 @@ double GetPairsPerItem(const PlannerInput& input) {
   return input.user_count + kSearchesPerItem * input.item_count;
 }
 
+double CountRows(const PlannerInput& input, const PackedRegion& region) {
+  return (input.item_count + 1.0) * region.item_share + input.user_count * region.ball_share;
+}
+
 // Returns for each region the larger of its share of the work and its weighted share of the memory.
 Eigen::ArrayXd ComputeLoads(const PlannerInput& input, std::span<const PackedRegion> regions,
                             double memory_weight) {
   Eigen::ArrayXd vector_counts(regions.size());
   Eigen::ArrayXd work_shares(regions.size());
   for (size_t index = 0; index < regions.size(); ++index) {
-    vector_counts[index] =
-        (input.item_count + 1.0) * regions[index].item_share + input.user_count * regions[index].ball_share;
+    vector_counts[index] = CountRows(input, regions[index]);
     work_shares[index] = regions[index].work_share;
   }
   return work_shares.max(memory_weight / vector_counts.sum() * vector_counts);
@@ -127,7 +131,11 @@ Candidate CreateCandidate(const PlannerInput& input, const CellSet& cells, const
     candidate.ball_copies += candidate.regions[region].ball_share;
     candidate.search_copies += candidate.regions[region].ball_share * group_size;
     skew = std::max(skew, loads[region] / group_size * input.node_count);
+    candidate.exceeds_limits |=
+        CountRows(input, candidate.regions[region]) / group_size > input.max_node_row_count;
   }
+  candidate.exceeds_limits |=
+      candidate.ball_copies > input.max_ball_copies || region_count > input.max_region_count;
   const double routing_cost = cells.GetCentroids().size() / kMultiplyAddsPerDelivery;
   candidate.cost = candidate.item_copies +
                    kSearchesPerItem * (candidate.ball_copies + candidate.search_copies) + routing_cost +
@@ -138,15 +146,15 @@ Candidate CreateCandidate(const PlannerInput& input, const CellSet& cells, const
 }
 
 // Raises the region count from the square grid's for as long as the copies of a ball stay within their limit.
-// Lowers it if the copies of that grid do not fit into the cluster.
+// Lowers it if the copies of that grid do not fit into the cluster, or a region does not fit into its group.
 Candidate FindBestCandidate(const PlannerInput& input, const CellSet& cells, const CellProfile& profile) {
   const uint32_t initial_count = GetInitialRegionCount(input);
   const uint32_t max_count = std::min<size_t>(
       cells.GetCellCount(), input.region_count > 0 ? initial_count : input.node_count / kMinGroupSize);
   uint32_t region_count = std::min(initial_count, max_count);
   Candidate best = CreateCandidate(input, cells, profile, region_count);
-  if (best.ball_copies > input.max_ball_copies) {
-    while (best.ball_copies > input.max_ball_copies && region_count > 1) {
+  if (best.exceeds_limits) {
+    while (best.exceeds_limits && region_count > 1) {
       region_count = static_cast<uint32_t>(region_count / kRegionCountStep);
       best = CreateCandidate(input, cells, profile, region_count);
     }
@@ -156,7 +164,7 @@ Candidate FindBestCandidate(const PlannerInput& input, const CellSet& cells, con
     region_count = std::min<uint32_t>(std::ceil(region_count * kRegionCountStep), max_count);
     Candidate candidate = CreateCandidate(input, cells, profile, region_count);
     if (candidate.ball_copies > std::min(GetMaxBallCopies(input, profile), input.max_ball_copies)) break;
-    if (candidate.cost < best.cost) best = std::move(candidate);
+    if (!candidate.exceeds_limits && candidate.cost < best.cost) best = std::move(candidate);
   }
   return best;
 }

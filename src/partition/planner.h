@@ -22,6 +22,9 @@ struct PlannerInput {
   double scan_share = 1;
   // The mean copies of a ball for which the cluster has room. This limit overrides region_count.
   double max_ball_copies = std::numeric_limits<double>::infinity();
+  // The items and balls for which one node has room. This limit and the next also override region_count.
+  double max_node_row_count = std::numeric_limits<double>::infinity();
+  uint32_t max_region_count = UINT32_MAX;
 };
 
 struct PlannerOutput {

@@ -129,6 +129,19 @@ TEST(PlannerTest, UsesFewerRegionsOnlyIfTheCopiesOfASquareGridDoNotFit) {
   EXPECT_GE(count_regions(kSeparated, 0.2, 3.5), 6);
 }
 
+TEST(PlannerTest, UsesFewerRegionsIfTheBallsOfOneTopicDoNotFitIntoAGroup) {
+  Sample sample(*workload::CreateSyntheticSource({.distribution = workload::Distribution::kSeparated}), 0, 8000, 200, 0.01);
+  for (size_t index = kSpace.dimension; index < sample.users.size(); ++index)
+    sample.users[index] = sample.users[index - kSpace.dimension];
+  PlannerInput input = sample.CreateInput(36);
+  input.item_count = 8000;
+  input.max_node_row_count = input.user_count / 15.0;
+  EXPECT_GE(std::ranges::max(CreateCheckedPlan(input).group_sizes), 15);
+  input.max_node_row_count = INFINITY;
+  input.max_region_count = 3;
+  EXPECT_EQ(CreateCheckedPlan(input).group_sizes.size(), 3);
+}
+
 // An item's scan is proportional to the size of its topic.
 TEST(PlannerTest, BalancesBothTheItemsAndTheScansOfSeparatedTopics) {
   constexpr uint32_t kNodeCount = 38;
