@@ -293,7 +293,8 @@ double Capacity::ComputeMaxBallCopies() const {
   // A further index and the buffers of the move take about this much per node, whatever the limit is.
   constexpr double kReservedNodeBytes = 10e6;
   const double reserved_bytes = kReservedNodeBytes * resources_.row_holder_count +
-                                resources_.unusable_memory_bytes - std::max(0.0, resources_.skew_memory_bytes);
+                                resources_.unusable_memory_bytes -
+                                std::max(0.0, resources_.skew_memory_bytes);
   const auto do_copies_fit = [&](double ball_copies) {
     const RowBytes rows = EstimateFutureBytes({}, ball_copies);
     if (rows.required_memory >= resources_.usable_memory_bytes) return false;

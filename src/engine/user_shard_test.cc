@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "base/bytes.h"
+#include "base/probe.h"
 #include "store/memory_scratch_file.h"
 
 namespace snapknn::engine {
@@ -92,6 +93,20 @@ class UserShardTest : public testing::Test {
 
   store::RowCache cache_{std::make_unique<store::MemoryScratchFile>(), 1024};
 };
+
+TEST_F(UserShardTest, MergesTheUndoLogsOfManySmallRounds) {
+  constexpr uint64_t kRoundCount = 100;
+  UserShard shard(cache_, kDimension, kK, 0);
+  const uint64_t merge_count = GetProbeCounts()["undo_logs_merged"];
+  for (uint64_t round = 1; round <= kRoundCount; ++round) {
+    shard.BeginRound(round, 0);
+    shard.PutUser(round - 1, std::vector<float>(kDimension));
+    shard.ReclaimVersions(0);
+  }
+  EXPECT_GT(GetProbeCounts()["undo_logs_merged"], merge_count);
+  EXPECT_TRUE(ReadAllUsers(shard, 0).empty());
+  EXPECT_EQ(ReadAllUsers(shard, kRoundCount).size(), kUserCount);
+}
 
 TEST_F(UserShardTest, ReadsRecentSnapshotsThroughEditsAbortsAndReplication) {
   std::mt19937 generator(1);

@@ -56,11 +56,14 @@ void UserShard::AbortRound(uint64_t round) {
 // Any number of rounds may run between two snapshots. Nobody reads their versions, so each user needs only
 // one record, which leads to the newest snapshot.
 void UserShard::MergeUnpublishedUndoLogs() {
-  constexpr size_t kMaxRecordsPerUser = 3;
+  constexpr size_t kMaxRecordsPerUser = 2;
+  // A log and the unused part of its buffer take about as much memory as this many records.
+  constexpr size_t kOverheadRecordCount = 32;
   const auto first_log =
       std::ranges::find_if(undo_logs_, [&](const UndoLog& log) { return log.round > published_round_; });
   size_t record_count = 0;
-  for (auto log = first_log; log != undo_logs_.end(); ++log) record_count += log->record_count;
+  for (auto log = first_log; log != undo_logs_.end(); ++log)
+    record_count += log->record_count + (log == first_log ? 0 : kOverheadRecordCount);
   if (record_count <= kMaxRecordsPerUser * users_.size()) return;
 
   CountProbe("undo_logs_merged");

@@ -130,7 +130,8 @@ TEST(PlannerTest, UsesFewerRegionsOnlyIfTheCopiesOfASquareGridDoNotFit) {
 }
 
 TEST(PlannerTest, UsesFewerRegionsIfTheBallsOfOneTopicDoNotFitIntoAGroup) {
-  Sample sample(*workload::CreateSyntheticSource({.distribution = workload::Distribution::kSeparated}), 0, 8000, 200, 0.01);
+  Sample sample(*workload::CreateSyntheticSource({.distribution = workload::Distribution::kSeparated}), 0,
+                8000, 200, 0.01);
   for (size_t index = kSpace.dimension; index < sample.users.size(); ++index)
     sample.users[index] = sample.users[index - kSpace.dimension];
   PlannerInput input = sample.CreateInput(36);
