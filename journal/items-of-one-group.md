@@ -19,6 +19,4 @@ it also passed with the [replan](replan-for-uneven-memory.md) alone, because slo
 **Cost.** A burst into a cluster with several regions takes about one group's headroom per 5 s. On the tester's cluster and a loaded machine, 1.8M items of all
 topics became visible after 33 s instead of 14 s, in two runs each. A first load has one region, and is not limited.
 
-**Open.** The balls of new users take their memory in searches, long after the admission. About 700,000 users of one topic gave peaks of 112 and 99 MB in two runs with
-both fixes, and 86 MB in one slower run without them. In the run that was traced, three nodes grew during the searches, and the replan for uneven memory began too late.
-Making the searches wait for that replan was not tried. `test_users_of_one_topic_stay_within_the_limit` has such a load, but stayed within the limit in its only run.
+The balls of new users take their memory in searches, long after the admission, and needed [another fix](balls-of-one-group.md).

@@ -7,10 +7,13 @@ from typing import Any
 
 import pytest
 
+import snapknn
+
 pytest.register_assert_rewrite("tests.support")
 
 from tests.support.cluster import Cluster  # noqa: E402
 from tests.support.crashes import check_child_processes  # noqa: E402
+from tests.support.processes import LONG_FAILURE_TIMEOUT  # noqa: E402
 
 ClusterFactory = Callable[..., Cluster]
 
@@ -63,3 +66,16 @@ def start_module_cluster(
 def cluster(start_cluster: ClusterFactory) -> Cluster:
     """An empty cluster: 3 nodes, dimension 8, k 5, metric l2, snapshots only on request."""
     return start_cluster()
+
+
+@pytest.fixture
+def start_limited_cluster(start_cluster):
+    """Returns a function that starts nodes of one thread and `limit_mb`, and returns them with a client."""
+    with contextlib.ExitStack() as stack:
+
+        def start(limit_mb, flags=(), **options):
+            flags = ["--memory-limit", f"{limit_mb}MB", *LONG_FAILURE_TIMEOUT, *flags]
+            cluster = start_cluster(thread_count=1, flags=flags, **options)
+            return cluster, stack.enter_context(snapknn.Client(cluster.endpoints, lookup_timeout=30))
+
+        yield start

@@ -1,10 +1,9 @@
-"""Loads and placements that the memory capacity admits, although they do not fit."""
+"""Loads and placements that need more memory on some nodes than an even share of the rows."""
 
 import numpy as np
 import pytest
 import redis
 
-from tests.known_issues.expected_failure import check_peak_memory, check_promise, expect_failure
 from tests.known_issues.loads import TopicGenerator
 from tests.support.client import call_with_retries, wait_until
 from tests.support.processes import find_coordinator, start_process, stop_process
@@ -53,27 +52,26 @@ def wait_for_small_node(client, state):
     wait_until(has_state, f"the node of {SMALL_LIMIT_MB} MB is {state}")
 
 
-@expect_failure("the capacity underestimates the balls among few items", is_deterministic=False)
+@pytest.mark.slow
 def test_items_after_users_stay_within_the_capacity(start_limited_cluster):
     cluster, client = start_limited_cluster(SMALL_LIMIT_MB, node_count=6, dimension=DIMENSION, k=50)
     insert_until_full(cluster, "user", 88_000, batch_size=1000)
     client.take_snapshot()
     insert_until_full(cluster, "item", 100_000, batch_size=1000)
     used_share = client.get_status()["memory_capacity_used"]
-    check_promise(used_share <= 1.1, f"memory_capacity_used is {used_share}")
+    assert used_share <= 1.1
 
 
-@expect_failure("the limits of the other nodes set the size of a round", is_deterministic=False)
 def test_small_node_among_large_ones_stays_within_its_limit(start_limited_cluster):
     cluster, client = start_limited_cluster(8000, node_count=4, dimension=DIMENSION)
     node = restart_with_small_limit(cluster)
     wait_for_small_node(client, "live")
     insert_until_full(cluster, "item", 240_000, batch_size=20_000)
     client.take_snapshot()
-    check_peak_memory(node, SMALL_LIMIT_MB)
+    assert node.read_peak_resident_bytes() <= SMALL_LIMIT_MB * 10**6
 
 
-@expect_failure("an outage ends the quarantine of a node whose share does not fit", is_deterministic=False)
+@pytest.mark.slow
 def test_small_node_stays_within_its_limit_during_an_outage(start_limited_cluster):
     cluster, client = start_limited_cluster(1000, node_count=4, dimension=DIMENSION)
     insert_until_full(cluster, "item", 600_000, batch_size=20_000)
@@ -84,11 +82,10 @@ def test_small_node_stays_within_its_limit_during_an_outage(start_limited_cluste
     cluster.kill(other_nodes[-1:])
     wait_for_small_node(client, "live")
     client.take_snapshot()
-    check_peak_memory(node, SMALL_LIMIT_MB)
+    assert node.read_peak_resident_bytes() <= SMALL_LIMIT_MB * 10**6
 
 
 @pytest.mark.slow
-@expect_failure("searches add the balls of admitted users to one group", is_deterministic=False)
 def test_users_of_one_topic_stay_within_the_limit(start_limited_cluster):
     cluster, client = start_limited_cluster(SMALL_LIMIT_MB, node_count=24, dimension=16, k=10)
     generator = TopicGenerator(16, topic_count=64)
@@ -101,4 +98,19 @@ def test_users_of_one_topic_stay_within_the_limit(start_limited_cluster):
         client.upsert_users(first_id + np.arange(20_000), generator.generate_vectors(20_000, 0, spread=0.1))
     client.take_snapshot()
     for node in cluster.list_processes("node"):
-        check_peak_memory(node, SMALL_LIMIT_MB)
+        assert node.read_peak_resident_bytes() <= SMALL_LIMIT_MB * 10**6
+
+
+@pytest.mark.slow
+def test_users_of_one_topic_with_long_vectors_stay_within_the_limit(start_limited_cluster):
+    """The balls exceed the memory of the largest group that a square grid allows."""
+    cluster, client = start_limited_cluster(SMALL_LIMIT_MB, node_count=16, dimension=DIMENSION, k=10)
+    generator = TopicGenerator(DIMENSION, topic_count=64)
+    client.upsert_items(np.arange(100_000), generator.generate_vectors(100_000, spread=0.1))
+    client.upsert_users(np.arange(10_000), generator.generate_vectors(10_000, spread=0.1))
+    client.take_snapshot()
+    for first_id in range(10_000, 460_000, 5000):
+        client.upsert_users(first_id + np.arange(5000), generator.generate_vectors(5000, 0, spread=0.1))
+    client.take_snapshot()
+    for node in cluster.list_processes("node"):
+        assert node.read_peak_resident_bytes() <= SMALL_LIMIT_MB * 10**6
