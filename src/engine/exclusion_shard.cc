@@ -60,7 +60,8 @@ ExclusionShard::Difference ExclusionShard::ApplyEdit(uint64_t user_id, bool clea
   Version version{.id_count = static_cast<uint32_t>(ids.size())};
   ids.resize(SizeClassStore::RoundUpSize(ids.size() * sizeof(uint64_t)) / sizeof(uint64_t));
   if (version.id_count > 0) version.row = rows_.AddRow(std::as_bytes(std::span(ids)));
-  if (!committed_versions_.emplace(user_id, old_version).second) unused_rows_.push_back(old_version.row);
+  // No reader has a row of the open round, and a merged delta may replace thousands of them.
+  if (!committed_versions_.emplace(user_id, old_version).second) rows_.FreeRow(old_version.row);
   SetVersion(user_id, version);
   return difference;
 }

@@ -40,5 +40,15 @@ TEST_F(ExclusionShardTest, KeepsThePublishedAndCommittedVersionsAndFreesTheOther
   EXPECT_LE(cache_.GetResidentBytes(), 1024);
 }
 
+TEST_F(ExclusionShardTest, DeltaWithManyEditsOfOneUserKeepsOnlyTheLastRow) {
+  std::string edits;
+  for (uint64_t id = 1; id <= 1000; ++id) edits += ExclusionShard::EncodeEdit(kUser, false, Ids{id});
+  pb::PrimaryDelta delta;
+  ASSERT_TRUE(delta.ParseFromString(edits));
+  shard_.ApplyDelta(delta);
+  EXPECT_THAT(ReadCurrentIds(), ElementsAre(998, 999, 1000));
+  EXPECT_LE(cache_.GetResidentBytes(), 1024);
+}
+
 }  // namespace
 }  // namespace snapknn::engine

@@ -144,11 +144,17 @@ Task<> SearchNode(const ClusterSearchContext& context, SearchQuery::Pass pass, r
 Task<std::vector<SearchQuery>> RunQueries(const ClusterSearchContext& context,
                                           std::vector<SearchQuery::Message> messages) {
   if (messages.empty()) co_return std::vector<SearchQuery>();
+  // Each call in flight holds two copies of its exclusions.
+  constexpr size_t kMaxInFlightExclusionBytes = 2 << 20;
+  size_t exclusion_bytes = 1;
+  for (const SearchQuery::Message& message : messages) exclusion_bytes += message.excluded_ids().size();
+  const size_t concurrency = std::max<size_t>(1, kMaxInFlightExclusionBytes / exclusion_bytes);
   std::vector<SearchQuery> queries = co_await CreateQueries(context, std::move(messages));
   const std::vector<rpc::NodeId>& nodes = context.topology->GetLiveNodes();
   for (const auto pass : SearchQuery::kPasses) {
-    co_await RunConcurrently(context.runtime, nodes.size(),
-                             [&](size_t index) { return SearchNode(context, pass, nodes[index], queries); });
+    co_await RunConcurrently(
+        context.runtime, nodes.size(),
+        [&](size_t index) { return SearchNode(context, pass, nodes[index], queries); }, concurrency);
   }
   co_return queries;
 }
