@@ -185,12 +185,12 @@ Task<> SearchCluster(ClusterSearchContext context, std::span<const SearchRequest
       std::ranges::count(requests, SearchRequest::Subject::kUser, &SearchRequest::subject);
   const size_t budget_bytes = user_count * context.config.exclusion_limit * sizeof(uint64_t);
   const size_t first_index = replies.size();
-  const std::vector<Subject> subjects = co_await ReadSubjects(context, requests.subspan(first_index));
+  std::vector<Subject> subjects = co_await ReadSubjects(context, requests.subspan(first_index));
   std::vector<SearchQuery::Message> messages;
   std::vector<size_t> present_indices;
   std::vector<size_t> exclusion_bytes;
   for (size_t index = first_index; index < requests.size(); ++index) {
-    const Subject& subject = subjects[index - first_index];
+    const Subject subject = std::move(subjects[index - first_index]);
     if (subject.vector().empty()) continue;
     present_indices.push_back(index);
     exclusion_bytes.push_back(subject.excluded_ids().size());
