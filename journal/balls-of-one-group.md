@@ -20,7 +20,10 @@ The [replan for uneven memory](replan-for-uneven-memory.md) did raise the peak: 
 
 **Wrong guesses.** Neither `tcache_max:1024` nor `cache_oblivious:false` in jemalloc lowered the required memory.
 
-**Tests.** `test_users_of_one_topic_with_long_vectors_stay_within_the_limit` and `test_items_after_users_stay_within_the_capacity`, which are slow,
+**Tests.** `test_items_after_users_stay_within_the_capacity`, which is slow,
 `PlannerTest.UsesFewerRegionsIfTheBallsOfOneTopicDoNotFitIntoAGroup` and `UserShardTest.MergesTheUndoLogsOfManySmallRounds`.
 
 **Cost.** Both loads end with one region, where a new item reaches every node. Rounds wait during such a replan: on shared cores, the first load was published after 182 s instead of 128 s. Undo logs merge more often, which was not timed.
+
+**Open.** With all fixes, a run with 460,000 users reached 100.7 MB (`tests/known_issues/test_group_memory.py`). It was not traced. The likely cause is that a less full cluster lets a group
+take more balls before the replan, and `ComputeMaxPartitionRows` leaves out the measured overhead and the memory of the move.

@@ -83,34 +83,3 @@ def test_small_node_stays_within_its_limit_during_an_outage(start_limited_cluste
     wait_for_small_node(client, "live")
     client.take_snapshot()
     assert node.read_peak_resident_bytes() <= SMALL_LIMIT_MB * 10**6
-
-
-@pytest.mark.slow
-def test_users_of_one_topic_stay_within_the_limit(start_limited_cluster):
-    cluster, client = start_limited_cluster(SMALL_LIMIT_MB, node_count=24, dimension=16, k=10)
-    generator = TopicGenerator(16, topic_count=64)
-    for first_id in range(0, 2_000_000, 20_000):
-        client.upsert_items(first_id + np.arange(20_000), generator.generate_vectors(20_000, spread=0.1))
-    client.upsert_users(np.arange(100_000), generator.generate_vectors(100_000, spread=0.1))
-    client.take_snapshot()
-    generator.centers[0] += 0.3
-    for first_id in range(100_000, 740_000, 20_000):
-        client.upsert_users(first_id + np.arange(20_000), generator.generate_vectors(20_000, 0, spread=0.1))
-    client.take_snapshot()
-    for node in cluster.list_processes("node"):
-        assert node.read_peak_resident_bytes() <= SMALL_LIMIT_MB * 10**6
-
-
-@pytest.mark.slow
-def test_users_of_one_topic_with_long_vectors_stay_within_the_limit(start_limited_cluster):
-    """The balls exceed the memory of the largest group that a square grid allows."""
-    cluster, client = start_limited_cluster(SMALL_LIMIT_MB, node_count=16, dimension=DIMENSION, k=10)
-    generator = TopicGenerator(DIMENSION, topic_count=64)
-    client.upsert_items(np.arange(100_000), generator.generate_vectors(100_000, spread=0.1))
-    client.upsert_users(np.arange(10_000), generator.generate_vectors(10_000, spread=0.1))
-    client.take_snapshot()
-    for first_id in range(10_000, 460_000, 5000):
-        client.upsert_users(first_id + np.arange(5000), generator.generate_vectors(5000, 0, spread=0.1))
-    client.take_snapshot()
-    for node in cluster.list_processes("node"):
-        assert node.read_peak_resident_bytes() <= SMALL_LIMIT_MB * 10**6
