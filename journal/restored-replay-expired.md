@@ -12,3 +12,5 @@ be lowered, so the error advises a new cluster. The backup is unchanged.
 **Test.** `tests/regression/test_restored_replay.py`.
 
 **Cost.** None.
+
+The same tester found the opposite case. A replay that was 30 days ahead moved a scheduled cluster to its time, so new items expired at once. Such a restore is now refused, with a test in the same file.

@@ -1,4 +1,4 @@
-"""A snapshot on Unix time expires the items of a replay that is being restored."""
+"""The restore of a replay into a cluster on Unix time."""
 
 import signal
 import subprocess
@@ -34,3 +34,12 @@ def test_restore_of_a_replay_fails_after_a_snapshot_on_unix_time(start_cluster, 
         assert "has advanced the cutoff time" in process.communicate()[1]
     assert "400 of its items have expired" in get_error_output(target, "restore", *flags)
     assert "Resuming" in run_command(target, "restore", *flags, "--allow-other-settings").stdout
+
+
+def test_restore_refuses_a_future_replay_for_a_schedule(start_cluster, tmp_path):
+    source = start_cluster(node_count=1)
+    with snapknn.Client(source.endpoints) as client:
+        client.take_snapshot(client.take_snapshot().cutoff_time_ms + 30 * 86_400_000)
+    run_command(source, "backup", "--directory", tmp_path)
+    target = start_cluster(node_count=1, snapshot_interval_ms=1000)
+    assert "future cutoff time" in get_error_output(target, "restore", "--directory", tmp_path)

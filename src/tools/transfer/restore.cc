@@ -1,6 +1,7 @@
 #include "tools/transfer/restore.h"
 
 #include <algorithm>
+#include <ctime>
 
 #include "base/error.h"
 #include "protocol/time_limits.h"
@@ -44,6 +45,17 @@ void CheckClusterIsEmpty(const pb::ClusterStatus& cluster) {
 void CheckReplayClock(const Manifest& manifest, const pb::ClusterStatus& cluster, const ImportPlan& plan) {
   if (manifest.time_source == kUnixTime) return;
   const bool has_schedule = cluster.snapshot_interval_ms() > 0;
+  constexpr int64_t kMaxClockErrorMs = 60'000;
+  const int64_t now_ms =
+      cluster.cluster_time_ms() > 0 ? cluster.cluster_time_ms() : std::time(nullptr) * 1000;
+  if (has_schedule && manifest.cutoff_time_ms > now_ms + kMaxClockErrorMs &&
+      !DescribeInvalidCutoffTime(manifest.cutoff_time_ms, now_ms)) {
+    throw Error(
+        ErrorCode::kInvalid,
+        "the backup has the future cutoff time {}, so the cluster's schedule would expire new items early. "
+        "Create the cluster with --snapshot-interval 0, or accept that with --allow-other-settings",
+        manifest.cutoff_time_ms);
+  }
   const int64_t cutoff_time_ms = cluster.snapshot().cutoff_time_ms();
   const bool is_replay = manifest.time_source == kReplayTime || manifest.cutoff_time_ms < kMinUnixTimeMs;
   const bool expires_items = plan.expired_row_count > 0;
