@@ -61,9 +61,12 @@ void RunDrain(client::Client& client, const Flags& flags) {
   // balancer.
   std::ranges::copy(flags.connection.endpoints, std::back_inserter(remaining_nodes.endpoints));
   client::Client observer(remaining_nodes);
-  while (std::ranges::count(observer.GetStatus().drained_nodes(), flags.node_name) == 0) {
-    std::this_thread::sleep_for(kDrainPollPeriod);
-  }
+  // The status names no coordinator in the first moments of a term.
+  const auto has_left = [&](const pb::ClusterStatus& status) {
+    return std::ranges::count(status.drained_nodes(), flags.node_name) > 0 && !status.coordinator().empty() &&
+           status.coordinator() != flags.node_name;
+  };
+  while (!has_left(observer.GetStatus())) std::this_thread::sleep_for(kDrainPollPeriod);
   fmt::print("{} has left the cluster, and its process can be stopped\n", flags.node_name);
 }
 

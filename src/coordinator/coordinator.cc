@@ -371,6 +371,11 @@ Task<pb::ClusterStatus> Coordinator::GetStatus(pb::Empty) {
   domains_.DescribeDomains(status);
   erasure_.DescribeDelay(status);
   repair_.DescribeCollectionDelays(status);
+  if (std::ranges::count(status.drained_nodes(), status.coordinator()) > 0) {
+    status.add_problems(fmt::format(
+        "{} is drained, but is the coordinator until a member that reaches the metadata store takes over",
+        status.coordinator()));
+  }
   co_return status;
 }
 

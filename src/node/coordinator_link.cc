@@ -163,6 +163,7 @@ Task<> CoordinatorLink::SendHeartbeat() {
   segments_.SetFullNodes({reply.full_nodes().begin(), reply.full_nodes().end()},
                          {reply.reserved_nodes().begin(), reply.reserved_nodes().end()});
   is_excluded_ = reply.is_excluded();
+  accepted_heartbeat_time_ = send_time;
   heartbeat_.set_is_restoring_copies(reply.is_restoring_copies());
   has_held_share_ |= reply.holds_share();
   *heartbeat_.mutable_fault() = reply.fault();
@@ -208,7 +209,7 @@ Task<bool> CoordinatorLink::RunHeartbeat() {
   if (error && std::exchange(heartbeat_failure_, error->what()) != error->what())
     spdlog::log(has_address_conflict_ ? spdlog::level::warn : spdlog::level::info, "no coordinator: {}",
                 error->what());
-  if (std::exchange(is_connected_, !error) != !error) changed_.NotifyAll();
+  if (std::exchange(is_connected_, !error) != !error || IsDrained()) changed_.NotifyAll();
 
   // A reply serves only the refreshes from before its request. A failure fails all of them, since later ones
   // fail at once and must not overtake these.

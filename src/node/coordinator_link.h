@@ -32,6 +32,8 @@ class CoordinatorLink {
 
   // Returns whether the last heartbeat was answered.
   bool IsConnected() const { return is_connected_; }
+  // Returns when the newest heartbeat that a coordinator has accepted was sent.
+  Duration GetAcceptedHeartbeatTime() const { return accepted_heartbeat_time_; }
   bool WasEverConnected() const { return engine_.GetPublication().has_revision(); }
   // Returns whether the cluster may need an election. That includes a heartbeat that is late but has not
   // failed.
@@ -55,7 +57,7 @@ class CoordinatorLink {
   // Returns whether any reply has said that this process holds its share of the shards.
   bool HasHeldShare() const { return has_held_share_; }
   // The signal is notified when IsConnected changes, when IsCoordinatorInDoubt becomes true, and after each
-  // heartbeat while there is a GetDiskQuarantineCause.
+  // heartbeat while IsDrained holds or there is a GetDiskQuarantineCause.
   Signal& GetChangeSignal() { return changed_; }
   // Returns why this node has no coordinator.
   const std::string& GetLastFailure() const {
@@ -148,6 +150,7 @@ class CoordinatorLink {
   std::string election_failure_;
   std::string missing_data_;
   Duration last_reply_time_;
+  Duration accepted_heartbeat_time_ = Duration::min();
   Duration interval_;
   // The last heartbeat reply of the present coordinator: the time on its clock, and when it arrived here.
   std::optional<std::pair<Duration, Duration>> coordinator_clock_reading_;

@@ -154,8 +154,11 @@ bool Election::IsCandidacyDue(const pb::Head& head) const {
     due_time += dependencies_.config.failure_timeout / (is_upgrade ? 1 : 3);
   }
   if (link_.IsImpaired() || link_.HasAddressConflict()) due_time += dependencies_.config.failure_timeout;
-  return !is_stopped_ &&
-         dependencies_.runtime.GetMonotonicTime() >= std::max(due_time, earliest_candidacy_time_);
+  const Duration now = dependencies_.runtime.GetMonotonicTime();
+  // The members go first, but not for ever: each of their terms that fails postpones `due_time` again.
+  if (link_.IsDrained() && now < link_.GetAcceptedHeartbeatTime() + 3 * dependencies_.config.failure_timeout)
+    due_time += dependencies_.config.failure_timeout;
+  return !is_stopped_ && now >= std::max(due_time, earliest_candidacy_time_);
 }
 
 Task<> Election::BecomeCoordinator(pb::Head head) {
@@ -187,12 +190,30 @@ Task<> Election::BecomeCoordinator(pb::Head head) {
   const auto coordinator = coordinator_ =
       std::make_shared<coordinator::Coordinator>(dependencies_, transaction.new_head, previous);
   link_.ConnectTo(rpc::GetCoordinatorDestination(head));
+  SpawnTask(runtime, [this] { return HandOverWhenDrained(); });
   co_await (is_stopped_ ? coordinator->ResignTerm() : coordinator->RunTerm());
   if (!coordinator->GetOwnFault().cause().empty()) link_.SetFault(coordinator->GetOwnFault());
   coordinator_.reset();
+  link_.GetChangeSignal().NotifyAll();
   spdlog::info("no longer the coordinator");
   // Another node gets the first chance.
   earliest_candidacy_time_ = runtime.GetMonotonicTime() + failure_timeout / 6;
+}
+
+Task<> Election::HandOverWhenDrained() {
+  // In failure timeouts. If no member can take over, each attempt leaves the role vacant for about one.
+  constexpr int kRetryInterval = 20;
+  const std::shared_ptr<coordinator::Coordinator> coordinator = coordinator_;
+  Duration due_time = dependencies_.runtime.GetMonotonicTime();
+  if (has_handed_over_when_drained_) due_time += kRetryInterval * dependencies_.config.failure_timeout;
+  // A coordinator accepts heartbeats only after it has heard a majority of the members.
+  co_await link_.GetChangeSignal().WaitUntil([&] {
+    return coordinator_ != coordinator || (link_.IsDrained() && link_.GetAcceptedHeartbeatTime() >= due_time);
+  });
+  if (coordinator_ != coordinator || is_stopped_) co_return;
+  has_handed_over_when_drained_ = true;
+  spdlog::info("handing over the coordinator's role, because this node is drained");
+  co_await coordinator->HandOverTerm();
 }
 
 Task<> Election::LeaveCluster() {

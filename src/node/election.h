@@ -33,6 +33,9 @@ class Election {
   // Throws Error(kInvalid) unless this node can work with the cluster that `head` belongs to.
   void BindToCluster(const pb::Head& head);
   Task<> BecomeCoordinator(pb::Head head);
+  // Hands the current term to a member once this node is drained. Returns at the end of the term at the
+  // latest.
+  Task<> HandOverWhenDrained();
 
   coordinator::CoordinatorDependencies dependencies_;
   CoordinatorLink& link_;
@@ -40,6 +43,7 @@ class Election {
   std::shared_ptr<coordinator::Coordinator> coordinator_;
   bool is_stopped_ = false;
   bool is_nominated_ = false;
+  bool has_handed_over_when_drained_ = false;
   uint64_t own_term_renewal_count_ = 0;  // In the head that last elected this node.
   Duration earliest_candidacy_time_{};
   // The last head that was read, and when it was first read.

@@ -1,4 +1,4 @@
-// Checks that a coordinator whose node is outside the placement can still store its own segments.
+// Checks that a drained node is the coordinator only while no member can be, and that it works in that role.
 #include "node/cluster_fixture_test.h"
 
 namespace snapknn::node {
@@ -21,11 +21,87 @@ class RetiredCoordinatorTest : public ClusterFixture {
     };
     ASSERT_LT(MeasureTimeUntil(is_drained), 1min);
   }
+
+  // Returns an empty string if no coordinator answers.
+  std::string GetCoordinatorName() {
+    Result<pb::ClusterStatus> status = GetStatus(coordinator_);
+    return status.IsOk() ? status.GetValue().coordinator() : "";
+  }
+
+  bool IsMemberCoordinator() {
+    const std::string name = GetCoordinatorName();
+    return !name.empty() && name != simulation::GetNodeName(coordinator_);
+  }
+
+  void SetMembersCutFromMetadata(bool is_cut) {
+    for (size_t index = 0; index < kNodeCount - 1; ++index)
+      cluster_->GetMetadata().GetConditions().cut_counts[GetPeer(index)] = is_cut;
+  }
+
+  void DrainCoordinatorWithoutSuccessor() {
+    SetMembersCutFromMetadata(true);
+    DrainCoordinator();
+    AdvanceTime(10s);
+    ASSERT_EQ(GetCoordinatorName(), simulation::GetNodeName(coordinator_));
+  }
 };
+
+TEST_P(RetiredCoordinatorTest, HandsOverSoThatItsRemovalFailsNoLookup) {
+  DrainCoordinator();
+  const auto has_handed_over = [&] {
+    EXPECT_EQ(DescribeResult(LookUpUsers(GetPeer(0))), "OK");
+    return IsMemberCoordinator();
+  };
+  ASSERT_LT(MeasureTimeUntil(has_handed_over), 5s);
+  cluster_->KillProcess(coordinator_);
+  for (int index = 0; index < 100; ++index) {
+    ASSERT_EQ(DescribeResult(LookUpUsers(GetPeer(0))), "OK");
+    AdvanceTime(50ms);
+  }
+}
+
+TEST_P(RetiredCoordinatorTest, HandsOverAfterARestartOfAllNodes) {
+  DrainCoordinator();
+  KillAllNodes();
+  cluster_->StartProcess(coordinator_);
+  AdvanceTime(5s);
+  StartAllNodes();
+  EXPECT_LT(MeasureTimeUntil([&] { return IsMemberCoordinator(); }), 10s);
+}
+
+TEST_P(RetiredCoordinatorTest, LosesElectionsToMembers) {
+  DrainCoordinator();
+  for (int index = 0; index < 20; ++index) {
+    AdvanceTime(70s);  // Crashes that are this far apart cause no quarantine.
+    ASSERT_TRUE(IsMemberCoordinator());
+    const std::string name = GetCoordinatorName();
+    size_t machine = 0;
+    while (simulation::GetNodeName(machine) != name) ++machine;
+    cluster_->KillProcess(machine);
+    AdvanceTime(10s);
+    ASSERT_TRUE(IsMemberCoordinator()) << "election " << index;
+    cluster_->StartProcess(machine);
+  }
+}
+
+TEST_P(RetiredCoordinatorTest, CoordinatesUntilAMemberReachesTheMetadata) {
+  DrainCoordinatorWithoutSuccessor();
+  EXPECT_THAT(GetStatus(GetPeer(0)).GetValue().problems(),
+              testing::Contains(testing::HasSubstr("is drained, but")));
+  const uint64_t initial_term_count = GetProbeCounts()["coordinator_failover"];
+  for (int index = 0; index < 150; ++index) {
+    ASSERT_LT(MeasureVisibilitySeconds(GetPeer(0)), 5);
+    AdvanceTime(1s);
+  }
+  EXPECT_LE(GetProbeCounts()["coordinator_failover"] - initial_term_count, 3);
+  SetMembersCutFromMetadata(false);
+  EXPECT_LT(MeasureTimeUntil([&] { return IsMemberCoordinator(); }), 70s);
+}
 
 // The coordinator writes the changed users of each snapshot, and no step tells its node of new processes.
 TEST_P(RetiredCoordinatorTest, PublishesAfterTheOtherNodesRestart) {
-  DrainCoordinator();
+  DrainCoordinatorWithoutSuccessor();
+  SetMembersCutFromMetadata(false);
   for (size_t index = 0; index < kNodeCount - 1; ++index) {
     cluster_->KillProcess(GetPeer(index));
     cluster_->StartProcess(GetPeer(index));
@@ -36,7 +112,8 @@ TEST_P(RetiredCoordinatorTest, PublishesAfterTheOtherNodesRestart) {
 }
 
 TEST_P(RetiredCoordinatorTest, IsReplacedIfItsDiskHangs) {
-  DrainCoordinator();
+  DrainCoordinatorWithoutSuccessor();
+  SetMembersCutFromMetadata(false);
   cluster_->GetConditions(coordinator_).storage_job_delay = Duration::max();
   AdvanceTime(10s);
   EXPECT_NE(GetStatus(GetPeer(0)).GetValue().coordinator(), simulation::GetNodeName(coordinator_));

@@ -94,6 +94,15 @@ def test_adding_and_draining_a_node(start_cluster):
         assert first_node.name not in count_shards()
 
 
+def test_drain_of_the_coordinator_returns_after_the_handover(start_cluster):
+    cluster = start_cluster(node_count=4)
+    with run_load(cluster) as client:
+        wait_until_healthy(client, 4)
+        name = client.get_status()["coordinator"]
+        run_command(cluster, "drain", name)
+        assert client.get_status()["coordinator"] != name
+
+
 def test_drained_node_rejoins_only_after_undrain(start_cluster):
     cluster = start_cluster(node_count=4)
     with snapknn.Client(cluster.endpoints) as client:
