@@ -4,6 +4,19 @@
 #include <netinet/tcp.h>
 
 namespace snapknn::net {
+namespace {
+
+// Linux doubles the value of SO_RCVBUF when it is set, and Asio halves it when it is read.
+constexpr size_t kReceiveBufferFactor = 2;
+
+size_t GetReceiveBufferBytes(TcpSocket& socket) {
+  boost::system::error_code ignored;
+  TcpSocket::receive_buffer_size size;
+  std::ignore = socket.get_option(size, ignored);
+  return kReceiveBufferFactor * size.value();
+}
+
+}  // namespace
 
 // These calls fail only if the connection is already lost, which its next transfer reports.
 
@@ -18,6 +31,13 @@ void FreezeReceiveBuffer(TcpSocket& socket) {
   if (!socket.get_option(size, ignored)) std::ignore = socket.set_option(size, ignored);
 }
 
+void LimitReceiveBuffer(TcpSocket& socket, size_t max_bytes) {
+  if (GetReceiveBufferBytes(socket) <= max_bytes) return;
+  boost::system::error_code ignored;
+  const TcpSocket::receive_buffer_size size(static_cast<int>(max_bytes / kReceiveBufferFactor));
+  std::ignore = socket.set_option(size, ignored);
+}
+
 KernelBufferBytes ReadKernelBufferBytes(TcpSocket& socket) {
   std::array<uint32_t, SK_MEMINFO_VARS> values{};
   socklen_t size = sizeof(values);
@@ -26,10 +46,7 @@ KernelBufferBytes ReadKernelBufferBytes(TcpSocket& socket) {
 }
 
 size_t PredictUnreadBytes(TcpSocket& socket, size_t byte_count) {
-  boost::system::error_code ignored;
-  TcpSocket::receive_buffer_size size;
-  std::ignore = socket.get_option(size, ignored);
-  return std::min<size_t>(byte_count, size.value());
+  return std::min(byte_count, GetReceiveBufferBytes(socket));
 }
 
 void DiscardBuffersOnClose(TcpSocket& socket) {

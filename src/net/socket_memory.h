@@ -11,6 +11,8 @@ void LimitUnsentBytes(TcpSocket& socket);
 
 // Stops the kernel from enlarging the receive buffer, which it would do up to many megabytes.
 void FreezeReceiveBuffer(TcpSocket& socket);
+// Fixes the receive buffer at `max_bytes` if the kernel has enlarged it beyond that.
+void LimitReceiveBuffer(TcpSocket& socket, size_t max_bytes);
 
 // The memory of the unread input and of the unacknowledged output.
 struct KernelBufferBytes {

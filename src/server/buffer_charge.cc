@@ -62,6 +62,7 @@ bool BufferCharge::TryAcquireRoom(size_t added_bytes) {
 }
 
 bool BufferCharge::TryAdmitRequest(size_t added_bytes) {
+  if (sequence_number_ == 0) sequence_number_ = std::exchange(refused_sequence_number_, 0);
   if (sequence_number_ == 0) sequence_number_ = ++queue_.last_sequence_number;
   const size_t needed_bytes = PredictChargedBytes(added_bytes);
   if (needed_bytes <= admitted_bytes_) return true;
@@ -74,17 +75,15 @@ bool BufferCharge::TryAdmitRequest(size_t added_bytes) {
 
 void BufferCharge::WaitForAdmission(size_t added_bytes, size_t kernel_bytes, AdmissionCallback callback) {
   SetKernelBytes(0);
-  const bool is_oldest = !HasQueue() || sequence_number_ <= GetOldestCharge().sequence_number_;
+  const bool is_oldest = IsOldest();
   const bool has_kernel_memory = kernel_bytes == 0 ||
                                  queue_.kernel_bytes + kernel_bytes <= front_end_.max_buffered_bytes / 2 ||
                                  HasSpareMemory(front_end_, queue_.kernel_bytes + kernel_bytes) ||
                                  (is_oldest && !IsMemoryNearLimit(kernel_bytes));
   const bool is_queue_full =
       queue_.charges.size() >= kMaxQueueLength || front_end_.buffered_byte_count > GetOldestRequestCapacity();
-  if (!has_kernel_memory || IsLimitExceeded() || (is_queue_full && !is_oldest && !is_queued_)) {
-    FinishRequest();
-    return callback(CreateShortageError());
-  }
+  if (!has_kernel_memory || IsLimitExceeded() || (is_queue_full && !is_oldest && !is_queued_))
+    return RefuseRequest(callback);
   if (!std::exchange(is_queued_, true)) {
     queue_.charges.emplace(sequence_number_, this);
     if (is_oldest) queue_.StartGeneration();
@@ -121,7 +120,7 @@ void BufferCharge::RecordProgress() {
   progress_bytes_ = held_bytes_;
 }
 
-void BufferCharge::ServeRequest(Duration now, size_t& waiting_bytes) {
+void BufferCharge::ServeRequest(Duration now) {
   if (!wait_) {
     if (held_bytes_ >= progress_bytes_ + kSmallRequestBytes) RecordProgress();
     if (now - progress_time_ >= kProgressTimeout) LeaveQueue();
@@ -131,14 +130,24 @@ void BufferCharge::ServeRequest(Duration now, size_t& waiting_bytes) {
     RecordProgress();
     return std::exchange(wait_, std::nullopt)->callback(std::nullopt);
   }
-  // Younger requests must not wait with the memory that the oldest one needs.
-  const size_t byte_count = &GetOldestCharge() == this ? 0 : charged_bytes_;
-  if (waiting_bytes + byte_count <= GetWaitingCapacity() &&
-      now - wait_->start_time < front_end_.admission_timeout) {
-    waiting_bytes += byte_count;
-    return;
+  if (now - wait_->start_time >= front_end_.admission_timeout)
+    RefuseRequest(std::exchange(wait_, std::nullopt)->callback);
+}
+
+BufferCharge* BufferCharge::FindExcessRequest(const AdmissionQueue& queue) {
+  BufferCharge* largest = nullptr;
+  size_t waiting_bytes = 0;
+  for (const auto& [sequence_number, charge] : queue.charges) {
+    if (!charge->IsWaiting() || charge->IsOldest()) continue;
+    waiting_bytes += charge->charged_bytes_;
+    if (largest == nullptr || charge->charged_bytes_ >= largest->charged_bytes_) largest = charge;
   }
-  const AdmissionCallback callback = std::move(wait_->callback);
+  return largest != nullptr && waiting_bytes > largest->GetWaitingCapacity() ? largest : nullptr;
+}
+
+void BufferCharge::RefuseRequest(const AdmissionCallback& callback) {
+  // The oldest request loses its age, since one that never fits would otherwise delay all others for good.
+  if (!IsOldest()) refused_sequence_number_ = sequence_number_;
   FinishRequest();
   callback(CreateShortageError());
 }
@@ -149,12 +158,13 @@ void BufferCharge::ScheduleService(FrontEnd& front_end) {
   queue.timer = front_end.runtime.StartTimer(kServicePeriod, [&front_end, &queue] {
     queue.timer.reset();
     const Duration now = front_end.runtime.GetMonotonicTime();
-    size_t waiting_bytes = 0;
     for (auto entry = queue.charges.begin(); entry != queue.charges.end();) {
       const auto [sequence_number, charge] = *entry;
-      charge->ServeRequest(now, waiting_bytes);
+      charge->ServeRequest(now);
       entry = queue.charges.upper_bound(sequence_number);
     }
+    while (BufferCharge* charge = FindExcessRequest(queue))
+      charge->RefuseRequest(std::exchange(charge->wait_, std::nullopt)->callback);
     ScheduleService(front_end);
   });
 }

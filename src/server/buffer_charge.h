@@ -95,6 +95,8 @@ class BufferCharge {
   };
 
   static void ScheduleService(FrontEnd& front_end);
+  // Returns the largest of the requests that wait behind the oldest one, if they exceed the waiting capacity.
+  static BufferCharge* FindExcessRequest(const AdmissionQueue& queue);
 
   size_t GetLargeRequestCapacity() const { return front_end_.max_buffered_bytes / 4 * 3; }
   // The requests that wait behind the oldest one hold at most this much.
@@ -110,12 +112,14 @@ class BufferCharge {
     return front_end_.buffered_byte_count - charged_bytes_ + PredictChargedBytes(added_bytes);
   }
   const BufferCharge& GetOldestCharge() const { return *queue_.charges.begin()->second; }
+  bool IsOldest() const { return !HasQueue() || sequence_number_ <= GetOldestCharge().sequence_number_; }
   bool HasWaitedLong() const;
   // Returns the room that younger requests leave for this one.
   size_t EstimateMissingBytes() const;
   bool TryAcquireRoom(size_t added_bytes);
-  // Ends the wait or the reservation if that is due. `waiting_bytes` is the sum over the older requests.
-  void ServeRequest(Duration now, size_t& waiting_bytes);
+  // Ends the wait or the reservation if that is due.
+  void ServeRequest(Duration now);
+  void RefuseRequest(const AdmissionCallback& callback);
   void RecordProgress();
   void SetKernelBytes(size_t byte_count);
   void LeaveQueue();
@@ -125,6 +129,7 @@ class BufferCharge {
   size_t held_bytes_ = 0;
   size_t charged_bytes_ = 0;
   uint64_t overtaking_generation_ = 0;
+  uint64_t refused_sequence_number_ = 0;  // The next large request inherits it, unless it is zero.
 
   // The state of the current large request.
   uint64_t sequence_number_ = 0;  // Zero if there is none.

@@ -126,5 +126,34 @@ TEST_F(BufferChargeTest, BoundsTheKernelBuffersOfWaitingUploads) {
   EXPECT_EQ(Request(front_end).RequestRoom(kLargestBytes, kLimitBytes / 3), kRefused);
 }
 
+TEST_F(BufferChargeTest, AFullQueueRefusesTheRequestThatHoldsTheMost) {
+  Request running(front_end, kLargestBytes);
+  Request oldest(front_end);
+  EXPECT_EQ(oldest.RequestRoom(kLargestBytes), kWaiting);
+  std::list<Request> partial_requests;
+  for (int index = 0; index < 16; ++index)
+    partial_requests.emplace_back(front_end, kLimitBytes / 128).RequestRoom(kLargestBytes);
+  Request youngest(front_end, 2 * kGuaranteedBufferBytes);
+  youngest.RequestRoom(kLargestBytes);
+  runtime.AdvanceTime(10ms);
+  EXPECT_EQ(youngest.state, kWaiting);
+  EXPECT_EQ(partial_requests.back().state, kRefused);
+}
+
+TEST_F(BufferChargeTest, ARetryPrecedesRequestsThatArrivedAfterItsRefusal) {
+  Request running(front_end, kLargestBytes);
+  Request frequent(front_end);
+  Request retried(front_end);
+  EXPECT_EQ(frequent.RequestRoom(kLargestBytes, kLimitBytes / 3), kWaiting);
+  EXPECT_EQ(retried.RequestRoom(kLargestBytes, kLimitBytes / 3), kRefused);
+  frequent.ReleaseRoom();
+  EXPECT_EQ(frequent.RequestRoom(kLargestBytes, kLimitBytes / 3), kWaiting);
+  EXPECT_EQ(retried.RequestRoom(kLargestBytes, kLimitBytes / 3), kWaiting);
+  running.ReleaseRoom();
+  runtime.AdvanceTime(10ms);
+  EXPECT_EQ(retried.state, kAdmitted);
+  EXPECT_EQ(frequent.state, kWaiting);
+}
+
 }  // namespace
 }  // namespace snapknn::server

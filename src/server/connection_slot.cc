@@ -16,6 +16,9 @@ constexpr double kMaxRequiredShare = 0.7;
 constexpr Duration kInspectionPeriod = 100ms;
 constexpr size_t kConnectionsPerInspection = 1024;
 constexpr size_t kMinFrozenBufferBytes = 32 << 10;
+// Eight waiting uploads fit into their guaranteed half of max_buffered_bytes.
+constexpr size_t kReceiveBufferShareDivisor = 16;
+constexpr size_t kMinReceiveBufferLimitBytes = 256 << 10;  // Four packets of the loopback interface.
 
 // Includes the kernel's socket, and the few kilobytes of buffers that every connection is guaranteed.
 size_t EstimateStateBytes(ConnectionSlot::Protocol protocol, bool uses_tls) {
@@ -130,6 +133,11 @@ void ConnectionSlot::EvictConnection() {
 
 void ConnectionSlot::SetStateBytes(size_t byte_count) {
   connections_.state_bytes += byte_count - std::exchange(state_bytes_, byte_count);
+}
+
+void ConnectionSlot::LimitReceiveBuffer() {
+  const size_t share_bytes = front_end_.max_buffered_bytes / kReceiveBufferShareDivisor;
+  net::LimitReceiveBuffer(get_socket_(), std::max(share_bytes, kMinReceiveBufferLimitBytes));
 }
 
 void ConnectionSlot::SetReadAheadBytes(size_t byte_count) {

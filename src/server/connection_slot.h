@@ -37,6 +37,9 @@ class ConnectionSlot {
 
   // While the node reads a connection, its unread input is no reason to reset it.
   void SetReading(bool is_reading) { is_reading_ = is_reading; }
+  // Call this after each read of an upload. Otherwise the kernel enlarges the receive buffer until the
+  // connection's next upload is too costly to wait for admission.
+  void LimitReceiveBuffer();
 
   void SetReadAheadBytes(size_t byte_count);
   bool CanReadAhead() const;

@@ -118,6 +118,7 @@ Task<std::optional<HttpReply>> ReadBody(const FrontEnd& front_end, ConnectionSlo
     if (!has_delayed_input)
       arrival.RecordDrain(front_end.runtime.GetMonotonicTime(), /*has_partial_request=*/true);
     arrival.RecordInput(co_await http::async_read_some(stream, buffer, parser, use_awaitable));
+    if (read_bytes > 0) connection.LimitReceiveBuffer();
   }
   if (buffer.capacity() >= kSmallRequestBytes) buffer.shrink_to_fit();
   co_return std::nullopt;

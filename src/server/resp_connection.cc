@@ -66,6 +66,7 @@ void RespConnection::HandleEndOfTurn() {
   }
   if (!replies_.empty() && replies_.front().write_part && !IsOutputBlocked()) FlushReplies();
   UpdateCharge();
+  if (parser_.IsInsideCommand()) slot_.LimitReceiveBuffer();
   if (parser_.GetPartialByteCount() > 0 && !charge_.IsWaiting()) AdmitPartialCommand();
   slot_.SetReading(GetBacklogByteCount() == 0);
   // Refusals cannot free what waits for the client, such as unread replies.

@@ -9,6 +9,7 @@
 
 #include "base/system_runtime.h"
 #include "net/listener.h"
+#include "net/socket_memory.h"
 #include "server/fake_service.h"
 
 namespace snapknn::server {
@@ -75,8 +76,10 @@ class RespConnectionTest : public testing::Test {
   SystemRuntime runtime{context, 1};
   FrontEnd front_end{runtime, service};
   size_t accepted_count = 0;
+  int accepted_descriptor = -1;
   net::Listener listener{context.get_executor(), {"127.0.0.1", 0}, [this](net::TcpSocket socket) {
                            ++accepted_count;
+                           accepted_descriptor = socket.native_handle();
                            RespConnection::AcceptClient(front_end, std::move(socket));
                          }};
   net::TcpSocket client{context};
@@ -220,6 +223,30 @@ TEST_F(RespConnectionTest, ResetsOnlyAConnectionWhoseInputIsNotBeingRead) {
   EXPECT_FALSE(is_reset);
   slot.SetReading(false);
   RunUntil([&] { return is_reset; });
+}
+
+TEST_F(RespConnectionTest, PredictsAllInputThatTheKernelBuffers) {
+  asio::ip::tcp::acceptor acceptor(context, {asio::ip::address_v4::loopback(), 0});
+  acceptor.set_option(net::TcpSocket::receive_buffer_size(200 << 10));
+  net::TcpSocket sender(context);
+  sender.connect(acceptor.local_endpoint());
+  net::TcpSocket receiver = acceptor.accept();
+  sender.non_blocking(true);
+  const std::string bytes(16 << 10, 'x');
+  for (boost::system::error_code error; !error;) sender.write_some(asio::buffer(bytes), error);
+  constexpr size_t kMaxPacketBytes = 64 << 10;  // The kernel accepts a packet unless the buffer is full.
+  EXPECT_LE(net::CountUnreadBytes(receiver), net::PredictUnreadBytes(receiver, SIZE_MAX) + kMaxPacketBytes);
+}
+
+TEST_F(RespConnectionTest, UploadsLeaveTheReceiveBufferSmallEnoughForTheQueue) {
+  ProvideSpareMemory();
+  front_end.max_buffered_bytes = 4 << 20;
+  const std::string refused_request = FormatEcho(16 << 20);
+  for (int index = 0; index < 4; ++index) Send(refused_request);
+  int buffer_bytes = 0;
+  socklen_t size = sizeof(buffer_bytes);
+  ASSERT_EQ(getsockopt(accepted_descriptor, SOL_SOCKET, SO_RCVBUF, &buffer_bytes, &size), 0);
+  EXPECT_LE(buffer_bytes, front_end.max_buffered_bytes / 16);
 }
 
 TEST_F(RespConnectionTest, AdmitsALoneRequestOfUpToTwiceTheLimit) {

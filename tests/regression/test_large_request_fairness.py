@@ -51,13 +51,15 @@ def try_http_lookup(cluster):
 def test_largest_request_is_admitted_under_load(start_cluster, load, client_count, name):
     cluster = start_cluster_with_lists(start_cluster, LIMIT_BYTES)
     has_started, is_done = threading.Barrier(client_count + 1, timeout=120), threading.Event()
+    is_load_admitted = threading.Event()
 
     def send_load():
         client = cluster.cluster.connect()
         try_command(client, load)
         has_started.wait()
         while not is_done.is_set():
-            try_command(client, load)
+            if try_command(client, load):
+                is_load_admitted.set()
 
     with ThreadPoolExecutor(client_count) as pool:
         futures = [pool.submit(send_load) for _ in range(client_count)]
@@ -68,6 +70,9 @@ def test_largest_request_is_admitted_under_load(start_cluster, load, client_coun
                 results.append(
                     try_http_lookup(cluster.cluster) if name == "http" else try_command(cluster.client, name)
                 )
+                # Refusals during a single request of another client show no starvation.
+                is_load_admitted.clear()
+                assert results[-1] or is_load_admitted.wait(120)
         finally:
             is_done.set()
             for future in futures:
