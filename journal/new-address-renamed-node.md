@@ -6,18 +6,17 @@
 
 **Cause.** The default name is the advertised peer address. Under its new name the node is no member, and new nodes join only while a majority of the members is live.
 
-**First attempt.** The status named the remedy, `--name` with the former name, but the operator still had to apply it. That advice remains for directories of earlier releases.
-
-**Fix.** The file `node-name` holds the name under which the directory was last a member, and is the default. `--name` overrides it, so no stored name is final.
+**Fix.** The status names the remedy, `--name` with the former name, and docs/operations.md and deploy/node.toml have the procedure. The operator still has to apply it.
 
 | Rejected option | Reason |
 |---|---|
-| Store the name at the start | A refused name, such as that from a copied `advertise-host`, would outlast the correction of the setting. So it is stored at the first step, which only members get |
+| Store the name in the data directory, as the default | A drained node's directory at a new address, or a copied one, joins as a new node today and would be refused. Draining the former name after a move would drain the running node |
 | Refuse a start under another name | A node can be renamed on purpose while the others are a majority |
-| Refuse a start with a corrupt file | The peer address is the right name unless the node has moved |
 
-**Tests.** `tests/regression/test_node_names.py`. The former expected failure, a single node with another peer port, fails without the fix and passes with it.
-`test_shipped_machine_gets_a_new_address_and_a_second_node` now deletes the file, and so covers a directory of 0.4.0.
+**The stored name was built after all, and reverted.** A file held the name under which the directory had last been a member. A model tester of that change showed a loss, in 2 of 2 runs: a cloned machine kept
+asking for the name, got it during the member's next restart, and acknowledged writes as the only node, while `status` showed no problem. Emptying the clone's directory then lost 5 of 6 items. An empty node at a moved node's
+former address took its name in the same way. The present outage is visible and loses nothing. A safe fix needs an identity of the machine that a copy of its disk does not share.
 
-**Cost.** A copy of a member's directory, and a new node at a moved node's former address, have that member's name. They are refused while it runs, and their log says to pass `--name`.
-While it is down, they replace it, like an old or empty disk. A drained node stays drained at a new address until `undrain`.
+**Test.** `test_shipped_machine_gets_a_new_address_and_a_second_node` in `tests/tools/test_deployment.py` moves the shipped files to another address with TLS, follows the status, and adds a node.
+
+**Cost.** None.

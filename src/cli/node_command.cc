@@ -18,7 +18,6 @@
 #include "kernel/filter.h"
 #include "net/tcp_transport.h"
 #include "net/tls.h"
-#include "node/name_file.h"
 #include "node/node.h"
 #include "server/http_server.h"
 #include "server/resp_connection.h"
@@ -59,7 +58,7 @@ void CheckListeners(const NodeFlags& flags) {
   net::RequireSecureListener("--peer-listen", flags.peer_address, missing_tls);
 }
 
-node::NodeOptions CreateNodeOptions(const NodeFlags& flags, const std::string& stored_name) {
+node::NodeOptions CreateNodeOptions(const NodeFlags& flags) {
   const auto advertise = [&](const net::Address& address) {
     if (!net::IsLoopbackHost(address.host) && !flags.advertise_host.empty())
       return net::FormatAddress({flags.advertise_host, address.port});
@@ -69,16 +68,13 @@ node::NodeOptions CreateNodeOptions(const NodeFlags& flags, const std::string& s
   const std::string peer_address = advertise(flags.peer_address);
   Tuning tuning = CreateTuning(flags.memory_limit_bytes, flags.thread_count);
   tuning.index.max_turnover = flags.refit_turnover;
-  const std::string& default_name = stored_name.empty() ? peer_address : stored_name;
-  const std::string& name = flags.name.empty() ? default_name : flags.name;
-  return {.name = name,
+  return {.name = flags.name.empty() ? peer_address : flags.name,
           .peer_address = peer_address,
           .endpoint = advertise(flags.client_address),
           .http_endpoint = advertise(flags.http_address),
           .failure_domain = flags.failure_domain,
           .config = flags.config,
-          .tuning = tuning,
-          .stores_name = name != stored_name};
+          .tuning = tuning};
 }
 
 // Anyone who reaches the peer port can start a handshake, and each holds up to 64 KiB with TLS.
@@ -140,7 +136,7 @@ void RunNode(const NodeFlags& flags) {
                 .max_handshake_count = GetMaxPeerHandshakeCount(
                     flags, descriptor_limit - connection_limits.GetDescriptorCount())});
   MetadataConnection metadata(context.get_executor(), flags.metadata, peer_tls ? &*peer_tls : nullptr);
-  const node::NodeOptions options = CreateNodeOptions(flags, node::ReadNodeName(file_system));
+  const node::NodeOptions options = CreateNodeOptions(flags);
   const std::unique_ptr<node::Node> node =
       node::StartNode(options, {runtime, transport, file_system, metadata.GetStore(), &row_cache});
 
@@ -183,9 +179,7 @@ void RunNode(const NodeFlags& flags) {
 void AddNodeCommand(CLI::App& app) {
   CLI::App* command = app.add_subcommand("node", "Run one engine node");
   const auto flags = std::make_shared<NodeFlags>();
-  command->add_option(
-      "--name", flags->name,
-      "Unique and stable (default: the name in --data-directory, or else the advertised peer address)");
+  command->add_option("--name", flags->name, "Unique and stable (default: the advertised peer address)");
   command->add_option("--data-directory", flags->data_directory, "Created if it is missing")
       ->type_name("DIR")
       ->required();

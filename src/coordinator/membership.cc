@@ -53,9 +53,7 @@ Membership::NodeRecord& Membership::RegisterProcess(const pb::Member& process) {
   const Duration now = term_.GetTime();
   if (record.has_heartbeat && !record.is_leaving &&
       now - record.last_heartbeat < 3 * GetHeartbeatInterval()) {
-    throw Error(ErrorCode::kTryAgain,
-                "the process at {} still uses the node name '{}': if that is a different node, give the new "
-                "one another --name",
+    throw Error(ErrorCode::kTryAgain, "the process at {} still uses the node name '{}'",
                 record.member.peer_address(), record.member.name());
   }
   const NodeRecord previous =

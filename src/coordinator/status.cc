@@ -180,8 +180,9 @@ void StatusReporter::DescribeNodes(pb::ClusterStatus& status) const {
   if (new_node_name.empty() || membership_.HasQuorum()) return;
   status.add_problems(fmt::format(
       "new nodes such as {} cannot join until a majority of the members is live. If a member has a new "
-      "--name, or a new peer address and no name in its --data-directory, restart it with its former name, "
-      "such as --name {}",
+      "--advertise-host or --peer-listen, its default name has changed: restart it with its former name, "
+      "such as "
+      "--name {}",
       new_node_name, topology->GetMember(down_nodes.front()).name()));
 }
 

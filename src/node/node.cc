@@ -5,7 +5,6 @@
 #include "node/election.h"
 #include "node/lookup_service.h"
 #include "node/metadata_monitor.h"
-#include "node/name_file.h"
 #include "node/readiness_checker.h"
 #include "node/search_executor.h"
 #include "node/searchable_cluster.h"
@@ -27,9 +26,6 @@ class ClusterNode : public Node {
   ClusterNode(NodeOptions options, NodeEnvironment environment)
       : options_(std::move(options)), environment_(environment) {
     rpc_.Serve<pb::StepRequest>(rpc::Method::kRunStep, [this](pb::StepRequest request) {
-      // Only members get steps. A name that the cluster refuses must not outlast the setting that caused it.
-      if (options_.stores_name && !std::exchange(has_received_step_, true))
-        SpawnTask(runtime_, [this] { return StoreNodeName(runtime_, directory_, options_.name); });
       // Checkpoints are stored beside rounds and searches, so they hold up neither.
       if (request.has_store_checkpoints()) return engine_.RunStep(std::move(request));
       return search_executor_.RunStep(engine_.RunStep(std::move(request)));
@@ -314,7 +310,6 @@ class ClusterNode : public Node {
   const NodeEnvironment environment_;
   Runtime& runtime_ = environment_.runtime;
   const Duration failure_timeout_ = options_.config.failure_timeout;
-  bool has_received_step_ = false;
 
   store::RowCache& row_cache_ = *environment_.row_cache;
   rpc::Rpc rpc_{runtime_,

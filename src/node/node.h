@@ -22,7 +22,6 @@ struct NodeOptions {
   std::string failure_domain;
   ClusterConfig config;
   Tuning tuning;
-  bool stores_name = false;  // Whether to write `name` to the data directory once the node is a member.
 };
 
 struct NodeEnvironment {

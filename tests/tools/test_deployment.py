@@ -75,8 +75,6 @@ def test_shipped_machine_gets_a_new_address_and_a_second_node(tmp_path):
             )
             client.take_snapshot()
 
-    (name_file,) = tmp_path.rglob("node-name")
-    name_file.unlink()  # As in a directory of release 0.4.0.
     flags = ["--tls-ca-file", security / "ca.pem", "--password-file", security / "read.password"]
     with run_role("metadata", former_host, first_host), run_role("node", second_host, second_host):
         with run_role("node", former_host, first_host):
