@@ -12,7 +12,13 @@ namespace snapknn::coordinator {
 namespace {
 
 constexpr int kMaxTermHistoryLength = 1024;
-constexpr uint64_t kMaxAdvance = uint64_t{1} << 52;  // Integer replies stay below 2^53.
+
+// The limit grows as fast as the numbers that `restore` derives from a backup, so an accepted ADVANCE leaves
+// backups restorable. Integer replies stay below 2^53.
+uint64_t ComputeMaxAdvance(int64_t now_ms) {
+  constexpr int64_t kMaxTimeMs = 4'200'000'000'000;
+  return (uint64_t{1} << 52) + 1000 * std::clamp<int64_t>(now_ms, 0, kMaxTimeMs);
+}
 
 }  // namespace
 
@@ -381,9 +387,10 @@ Task<pb::ClusterStatus> Coordinator::GetStatus(pb::Empty) {
 
 Task<> Coordinator::AdvanceCounters(pb::AdminRequest::Advance advance) {
   schedule_.ValidateCutoffTime(advance.cutoff_time_ms());
-  if (std::max(advance.position(), advance.snapshot()) > kMaxAdvance) {
+  const uint64_t max_advance = ComputeMaxAdvance(membership_.GetClusterTimeMs());
+  if (std::max(advance.position(), advance.snapshot()) > max_advance) {
     throw Error(ErrorCode::kInvalid, "POSITION {} or SNAPSHOT {} exceeds the limit {}", advance.position(),
-                advance.snapshot(), kMaxAdvance);
+                advance.snapshot(), max_advance);
   }
   co_await term_.CommitTransaction([&](Transaction& transaction) {
     pb::Head& head = transaction.head;
