@@ -127,17 +127,19 @@ Task<> SegmentClient::WriteCopy(net::Destination destination, std::weak_ptr<cons
     return rpc::CallUntilAdmitted(runtime_, rpc_, destination, GetWriteMethod(priority), std::move(request),
                                   {rpc_.GetTransferTimeout(file_bytes), stop});
   };
-  if (file_bytes <= store_.GetMaxMessageBytes()) {
+  const uint64_t max_message_bytes = store_.GetMaxMessageBytesForPeer(topology_->GetMinUnequalMemoryLimit());
+  if (file_bytes <= max_message_bytes) {
     co_await send_request(lock_bytes());
     co_return;
   }
   PartHeader header{.transfer_id = runtime_.GetRandom(),
                     .segment_id = ParseSegmentHeader(*lock_bytes()).id,
                     .file_bytes = file_bytes};
-  for (; header.offset < file_bytes; header.offset += store_.GetPartBytes()) {
+  const uint64_t part_bytes = std::min(store_.GetPartBytes(), max_message_bytes / 2);
+  for (; header.offset < file_bytes; header.offset += part_bytes) {
     std::string request;
     AppendValue(request, header);
-    request.append(*lock_bytes(), header.offset, store_.GetPartBytes());
+    request.append(*lock_bytes(), header.offset, part_bytes);
     co_await send_request(ShareBytes(std::move(request)));
   }
 }

@@ -66,6 +66,11 @@ SegmentStore::SegmentStore(Runtime& runtime, FileSystem& file_system, rpc::Rpc& 
   });
 }
 
+uint64_t SegmentStore::GetMaxMessageBytesForPeer(uint64_t memory_limit_bytes) const {
+  if (memory_limit_bytes == 0) return max_message_bytes_;
+  return std::min(max_message_bytes_, ComputeMaxMessageBytes(LimitTuningForPeer({}, memory_limit_bytes)));
+}
+
 template <typename T>
 Task<T> SegmentStore::RunExclusively(Task<T> task) {
   co_await directory_released_.WaitUntil([&] { return !is_directory_in_use_; });

@@ -29,6 +29,8 @@ class SegmentStore {
 
   // A larger segment travels in parts.
   uint64_t GetMaxMessageBytes() const { return max_message_bytes_; }
+  // The same for a receiver with `memory_limit_bytes`. A limit of 0 stands for that of this node.
+  uint64_t GetMaxMessageBytesForPeer(uint64_t memory_limit_bytes) const;
   // The event loop copies each part, which must take well under a millisecond.
   uint64_t GetPartBytes() const { return std::min<uint64_t>(max_message_bytes_ / 2, 2 << 20); }
 

@@ -1,5 +1,7 @@
 """Loads and placements that need more memory on some nodes than an even share of the rows."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import numpy as np
 import pytest
 import redis
@@ -82,4 +84,23 @@ def test_small_node_stays_within_its_limit_during_an_outage(start_limited_cluste
     cluster.kill(other_nodes[-1:])
     wait_for_small_node(client, "live")
     client.take_snapshot()
+    assert node.read_peak_resident_bytes() <= SMALL_LIMIT_MB * 10**6
+
+
+@pytest.mark.slow
+def test_small_node_stores_the_large_writes_of_its_peers_within_its_limit(start_limited_cluster):
+    cluster, client = start_limited_cluster(8000, node_count=3, dimension=DIMENSION)
+    node = restart_with_small_limit(cluster)
+    wait_for_small_node(client, "live")
+    insert_until_full(cluster, "item", 100_000, batch_size=20_000)
+    client.take_snapshot()
+    write = Write(item_ids=np.arange(38_000), item_vectors=np.ones((38_000, DIMENSION), np.float32))
+
+    def send_write(peer):
+        connection = cluster.connect(peer)
+        call_with_retries(lambda: connection.send_write(write, "large"))
+
+    peers = [index for index, peer in enumerate(cluster.list_processes("node")) if peer != node]
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(send_write, peers))
     assert node.read_peak_resident_bytes() <= SMALL_LIMIT_MB * 10**6
