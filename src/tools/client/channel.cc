@@ -58,6 +58,9 @@ RespReply ClientChannel::RunCommand(const std::vector<std::string_view>& argumen
     if (Clock::now() >= resend_deadline || WallClock::now() >= wall_resend_deadline)
       throw Error(ErrorCode::kInvalid, "the cluster may have forgotten the token of an earlier attempt");
   };
+  const auto uses_retry_timeout = [&] {
+    return options_.retries_first_connection || options_.identity->HasConnected();
+  };
   milliseconds backoff = kFirstBackoff;
   milliseconds request_timeout = options_.request_timeout;
 
@@ -81,8 +84,7 @@ RespReply ClientChannel::RunCommand(const std::vector<std::string_view>& argumen
       if (code == ErrorCode::kInvalid && may_be_applied)
         throw Error(ErrorCode::kUnknown, "KNN.WRITE cannot be retried: {}", error.what());
       if (code == ErrorCode::kInvalid || code == ErrorCode::kGone || code == ErrorCode::kConflict) throw;
-      if (!options_.identity->HasConnected() &&
-          attempt_count >= kFirstConnectionAttemptCount * options_.endpoints.size())
+      if (!uses_retry_timeout() && attempt_count >= kFirstConnectionAttemptCount * options_.endpoints.size())
         throw;
       may_be_applied |= is_sent && code != ErrorCode::kBusy && arguments.front() == "KNN.WRITE";
       if (call.doubles_request_timeout && is_sent && Clock::now() - start_time >= request_timeout)
@@ -108,7 +110,7 @@ RespReply ClientChannel::RunCommand(const std::vector<std::string_view>& argumen
       }
     }
     AdvanceEndpoint();
-    if (!options_.identity->HasConnected()) continue;
+    if (!uses_retry_timeout()) continue;
     SleepWithJitter(backoff);
     backoff = std::min(2 * backoff, kMaxBackoff);
   }
