@@ -9,4 +9,4 @@
 
 **Cost.** A search with many exclusions calls the nodes in turn, so its latency grows with their count.
 
-**Open.** A node does not bound the bytes of the searches that its peers send at the same time.
+**Open.** A node does not bound the bytes of the searches that its peers send [at the same time](large-exclusion-sets.md).

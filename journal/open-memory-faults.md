@@ -6,3 +6,5 @@
 | Longer lists, wider balls | On six nodes of 100 MB at 0.92, 500 items near the mean took the gauge to 1.30 and then 1.10, with a peak of 93 MB. At 0.93, the removal of 96% of the items took it to 1.07 | The capacity sees the [reverse table's growth](round-memory.md#what-is-not-bounded) and the copies of balls only afterwards |
 | Items in the order of their shards | By the code only, since [a partial fix](restore-into-few-shards.md) | With four or more shards per node, one round of a load may still send a whole shard to its node. The scatter step should end a round by the bytes per destination |
 | Unequal limits | By the code only | A small node gets all hot items from before its arrival |
+
+`tests/known_issues/test_memory_overhead.py` shows the first two: one node of 100 MB required 85 MB after a bulk load, and 76 MB after a burst.
