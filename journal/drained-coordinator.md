@@ -1,6 +1,6 @@
 # A drained node stayed the coordinator
 
-**Finder.** The tester of the operator's tools.
+**Finder.** A model tester of the operator's tools.
 
 **Symptom.** After a drain of the coordinator, the node kept the role for as long as it ran. A rolling restart of the members lowered `--erase-timeout` to 10 s,
 but the drained node's 24 h applied, and a deleted vector stayed on disk. Discarding the machine failed 26 to 36 default lookups.
@@ -19,12 +19,15 @@ but the drained node's 24 h applied, and a deleted vector stayed on disk. Discar
 | Option | Fault |
 |---|---|
 | A drained node never runs | The cluster stops if only that node reaches the metadata store |
-| It hands over at once in every term | In the same case, no term lasts. So after its first handover, a process serves 20 failure timeouts per term |
+| It hands over at once in every term | In the same case, no term lasts. So after a handover that no member took, a process serves 20 failure timeouts per term |
 | Its delay always applies | Members whose terms keep failing would restart the delay for ever. So it ends 3 failure timeouts after the last accepted heartbeat |
 
 **Tests.** Four new cases in `src/node/retired_coordinator_test.cc` and `test_drain_of_the_coordinator_returns_after_the_handover` failed without the fix. The two older
 cases of that file now cut the members from the metadata store during the drain, so that they still test a drained coordinator. The finder's script
 now shows no file with the vector and no failed lookup.
+
+The first version also waited after a successful handover. A model tester of it saw a drained node coordinate for 57 s after a restart of the members.
+`HandsOverAgainAfterARestartOfTheMembers` failed on that version.
 
 **Cost.** A drain of the coordinator includes a handover, which abandons the open round. While no member can take over, each retry leaves the role vacant for about
 one failure timeout in 21, and `snapknn drain` keeps waiting.

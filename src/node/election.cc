@@ -187,6 +187,7 @@ Task<> Election::BecomeCoordinator(pb::Head head) {
   own_term_renewal_count_ = head.renewal_count();
   head_bytes_.reset();  // The next read starts a new observation, even if it is stale.
 
+  if (link_.GetAcceptedHeartbeatTime() > own_term_end_time_) has_handed_over_when_drained_ = false;
   const auto coordinator = coordinator_ =
       std::make_shared<coordinator::Coordinator>(dependencies_, transaction.new_head, previous);
   link_.ConnectTo(rpc::GetCoordinatorDestination(head));
@@ -194,6 +195,7 @@ Task<> Election::BecomeCoordinator(pb::Head head) {
   co_await (is_stopped_ ? coordinator->ResignTerm() : coordinator->RunTerm());
   if (!coordinator->GetOwnFault().cause().empty()) link_.SetFault(coordinator->GetOwnFault());
   coordinator_.reset();
+  own_term_end_time_ = runtime.GetMonotonicTime();
   link_.GetChangeSignal().NotifyAll();
   spdlog::info("no longer the coordinator");
   // Another node gets the first chance.

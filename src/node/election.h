@@ -43,7 +43,8 @@ class Election {
   std::shared_ptr<coordinator::Coordinator> coordinator_;
   bool is_stopped_ = false;
   bool is_nominated_ = false;
-  bool has_handed_over_when_drained_ = false;
+  bool has_handed_over_when_drained_ = false;  // Reset once another node's term has accepted a heartbeat.
+  Duration own_term_end_time_{};
   uint64_t own_term_renewal_count_ = 0;  // In the head that last elected this node.
   Duration earliest_candidacy_time_{};
   // The last head that was read, and when it was first read.

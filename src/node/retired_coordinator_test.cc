@@ -69,6 +69,16 @@ TEST_P(RetiredCoordinatorTest, HandsOverAfterARestartOfAllNodes) {
   EXPECT_LT(MeasureTimeUntil([&] { return IsMemberCoordinator(); }), 10s);
 }
 
+TEST_P(RetiredCoordinatorTest, HandsOverAgainAfterARestartOfTheMembers) {
+  DrainCoordinator();
+  AdvanceTime(5s);
+  ASSERT_TRUE(IsMemberCoordinator());
+  for (size_t index = 0; index < kNodeCount - 1; ++index) cluster_->KillProcess(GetPeer(index));
+  AdvanceTime(15s);
+  for (size_t index = 0; index < kNodeCount - 1; ++index) cluster_->StartProcess(GetPeer(index));
+  EXPECT_LT(MeasureTimeUntil([&] { return IsMemberCoordinator(); }), 10s);
+}
+
 TEST_P(RetiredCoordinatorTest, LosesElectionsToMembers) {
   DrainCoordinator();
   for (int index = 0; index < 20; ++index) {
