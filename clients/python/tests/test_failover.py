@@ -300,3 +300,10 @@ def test_follower_reads_an_iterator_of_shards_for_every_snapshot(nodes):
     nodes.handlers |= {b"KNN.INFO": lambda *_: RECORD, b"KNN.CHANGES": lambda *_: [1, "\7" + "\0" * 7]}
     changes = snapknn.Client(nodes.endpoints).follow_changes(0, iter([0]))
     assert [list(next(changes).user_ids) for _ in range(2)] == [[7], [7]]
+
+
+@pytest.mark.parametrize(("refusal_count", "connection_count"), [(3, 1), (4, 2)])
+def test_retry_keeps_its_position_in_the_admission_queue(nodes, refusal_count, connection_count):
+    nodes.replies = [*[Exception("BUSY the node buffers 9 bytes of requests")] * refusal_count, 7]
+    assert snapknn.Client(nodes.endpoints[0], use_routing=False, lookup_timeout=30).expire_items([1]) == 7
+    assert nodes.connection_count == connection_count

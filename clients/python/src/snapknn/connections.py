@@ -30,6 +30,7 @@ Argument = bytes | memoryview | str | int | list[int]
 """A list may only be last. Each of its IDs is an argument."""
 
 _MAX_CONNECT_TIMEOUT = 5.0
+_MAX_BUFFER_REFUSAL_COUNT = 3
 
 
 # The first connection would import this codec, and a fork during an import leaves its lock held.
@@ -43,6 +44,7 @@ class TransientError(Exception):
         super().__init__(message)
         self.is_node_down = is_node_down
         self.is_outcome_unknown = is_outcome_unknown
+        self.is_connection_kept = False
 
 
 class UnpublishedError(TransientError):
@@ -59,6 +61,7 @@ class _Connection(redis.Connection):  # type: ignore[misc]
     def __init__(self, tls_context: ssl.SSLContext | None, **options: Any) -> None:
         super().__init__(**options)
         self._tls_context = tls_context
+        self.buffer_refusal_count = 0  # Since the last successful command.
 
     def __del__(self) -> None:
         # A finalizer may run under a lock that a fork needs next, so it must not wait for STATE_LOCK.
@@ -66,6 +69,13 @@ class _Connection(redis.Connection):  # type: ignore[misc]
             super().disconnect()
         except Exception:
             pass
+
+    def record_buffer_refusal(self, error: Exception) -> bool:
+        """Returns whether to keep the connection, whose next large request inherits its queue position."""
+        if not str(error).startswith("BUSY the node buffers "):
+            return False
+        self.buffer_refusal_count += 1
+        return self.buffer_refusal_count <= _MAX_BUFFER_REFUSAL_COUNT
 
     def set_timeout(self, timeout: float) -> None:
         if timeout != self._socket.gettimeout():
@@ -163,10 +173,16 @@ class ConnectionPool:
             reply = _exchange_command(connection, command, before_send)
         except (redis.ResponseError, redis.AuthenticationError) as error:
             failure = _translate_error_reply(error, endpoint)
-            if connection is not None and type(failure) in (TransientError, AccessDeniedError):
+            if (
+                connection is not None
+                and type(failure) in (TransientError, AccessDeniedError)
+                and not connection.record_buffer_refusal(error)
+            ):
                 connection.disconnect()  # Behind a load balancer, only a new connection reaches another node.
             elif connection is not None:
                 idle.append(connection)
+                if isinstance(failure, TransientError):
+                    failure.is_connection_kept = True
             raise failure from None
         except redis.DataError as error:  # redis-py encodes the whole command before it sends any of it.
             raise InvalidError(f"an argument of {command[0]!s} cannot be sent: {error}") from None
@@ -181,6 +197,7 @@ class ConnectionPool:
             ) from error
         # After any other exception, such as KeyboardInterrupt, a reply may be pending, so the connection is
         # not reused.
+        connection.buffer_refusal_count = 0
         idle.append(connection)
         self._has_received = True
         return reply

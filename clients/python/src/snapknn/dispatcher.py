@@ -106,7 +106,7 @@ class Dispatcher:
                 if wait_deadline is not None and isinstance(error, UnpublishedError):
                     raise
                 failed_endpoints.append(endpoint)
-                is_connection_kept[endpoint] = isinstance(error, UnpublishedError)
+                is_connection_kept[endpoint] = error.is_connection_kept
                 if error.is_node_down:
                     self._exclude_node(endpoint)
                     self._down_node_count += 1
