@@ -29,6 +29,9 @@ now shows no file with the vector and no failed lookup.
 The first version also waited after a successful handover. A model tester of it saw a drained node coordinate for 57 s after a restart of the members.
 `HandsOverAgainAfterARestartOfTheMembers` failed on that version.
 
+The same tester drained a second node during the handover, which left no coordinator for up to 2 s. `HandOverTerm` waited only for the read leases that it saw at its start, and `ResignTerm` waited
+for the later one without serving calls. The first wait now covers both. `SecondDrainDuringTheHandoverFailsNoLookup` failed before that.
+
 **Cost.** A drain of the coordinator includes a handover, which abandons the open round. While no member can take over, each retry leaves the role vacant for about
 one failure timeout in 21, and `snapknn drain` keeps waiting.
 

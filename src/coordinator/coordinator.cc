@@ -209,9 +209,12 @@ Task<> Coordinator::ResignTerm() {
 Task<bool> Coordinator::HandOverTerm() {
   constexpr Duration kResignationTimeout = 1s;
   is_handing_over_ = true;
-  // ResignTerm would wait for the same leases, but without serving calls.
-  co_await SleepFor(term_.GetRuntime(), membership_.GetEvictedNodeLeaseEnd() - term_.GetTime(),
-                    term_.GetStopToken());
+  // ResignTerm would wait for the same leases, but without serving calls. A further eviction extends the
+  // wait.
+  do {
+    co_await SleepFor(term_.GetRuntime(), membership_.GetEvictedNodeLeaseEnd() - term_.GetTime(),
+                      term_.GetStopToken());
+  } while (membership_.GetEvictedNodeLeaseEnd() > term_.GetTime() && !term_.GetStopToken().stop_requested());
   co_await announcer_.AnnounceToAll(pb::TermAnnouncement::RESIGNING);
   // The resignation waits for the metadata store, which may be stopping too.
   std::stop_source resigned;

@@ -6,15 +6,19 @@ namespace {
 
 class RetiredCoordinatorTest : public ClusterFixture {
  protected:
-  void DrainCoordinator() {
+  void RequestDrain(size_t machine) {
     pb::AdminRequest drain;
-    drain.set_drain_node(simulation::GetNodeName(coordinator_));
+    drain.set_drain_node(simulation::GetNodeName(machine));
     ASSERT_EQ(DescribeResult(RunCall(cluster_->CallNode<bool>(GetPeer(0),
                                                               [&](Node& node) -> Task<bool> {
                                                                 co_await node.RunAdminAction(drain);
                                                                 co_return true;
                                                               }))),
               "OK");
+  }
+
+  void DrainCoordinator() {
+    RequestDrain(coordinator_);
     const auto is_drained = [&] {
       Result<pb::ClusterStatus> status = GetStatus(GetPeer(0));
       return status.IsOk() && !status.GetValue().drained_nodes().empty();
@@ -58,6 +62,18 @@ TEST_P(RetiredCoordinatorTest, HandsOverSoThatItsRemovalFailsNoLookup) {
     ASSERT_EQ(DescribeResult(LookUpUsers(GetPeer(0))), "OK");
     AdvanceTime(50ms);
   }
+}
+
+TEST_P(RetiredCoordinatorTest, SecondDrainDuringTheHandoverFailsNoLookup) {
+  DrainCoordinator();
+  AdvanceTime(700ms);
+  RequestDrain(GetPeer(1));
+  for (int index = 0; index < 100; ++index) {
+    for (size_t machine = 0; machine < kNodeCount; ++machine)
+      ASSERT_EQ(DescribeResult(LookUpUsers(machine)), "OK");
+    AdvanceTime(50ms);
+  }
+  EXPECT_TRUE(IsMemberCoordinator());
 }
 
 TEST_P(RetiredCoordinatorTest, HandsOverAfterARestartOfAllNodes) {
