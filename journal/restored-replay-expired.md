@@ -14,3 +14,6 @@ be lowered, so the error advises a new cluster. The backup is unchanged.
 **Cost.** None.
 
 The same tester found the opposite case. A replay that was 30 days ahead moved a scheduled cluster to its time, so new items expired at once. Such a restore is now refused, with a test in the same file.
+
+Another tester found that the final check skipped backups of release 0.2.0, whose time source is unknown. Such a restore now fails if its snapshot has a later cutoff time and fewer items than the backup.
+The first test covers both sources.

@@ -4,20 +4,30 @@ import signal
 import subprocess
 
 import numpy as np
+import pytest
 
 import snapknn
-from tests.support.client import wait_until
+from tests.support.client import call_with_retries, wait_until
 from tests.support.cluster import BINARY
 from tests.tools.rows import count_acknowledged_requests, get_error_output, run_command
 
 ITEM_COUNT, REPLAY_TIME_MS = 400, 1_600_000_000_000
 
 
-def test_restore_of_a_replay_fails_after_a_snapshot_on_unix_time(start_cluster, tmp_path):
+@pytest.mark.parametrize("is_time_source_known", [True, False])
+def test_restore_of_a_replay_fails_after_a_snapshot_on_unix_time(
+    start_cluster, tmp_path, is_time_source_known
+):
+    """ADVANCE leaves the time source unknown, as it is in a backup of release 0.2.0."""
     source, target = (start_cluster(node_count=1, dimension=2) for _ in range(2))
     with snapknn.Client(source.endpoints) as client:
         client.upsert_items(range(ITEM_COUNT), np.ones((ITEM_COUNT, 2)), REPLAY_TIME_MS + 1)
-        client.take_snapshot(REPLAY_TIME_MS)
+        if is_time_source_known:
+            client.take_snapshot(REPLAY_TIME_MS)
+        else:
+            call_with_retries(
+                lambda: source.connect().execute("KNN.ADMIN", "ADVANCE", "TIME", REPLAY_TIME_MS)
+            )
     run_command(source, "backup", "--directory", tmp_path / "backup")
     progress_file = tmp_path / "progress"
     flags = ["--directory", tmp_path / "backup", "--progress-file", progress_file]

@@ -74,12 +74,15 @@ void CheckReplayClock(const Manifest& manifest, const pb::ClusterStatus& cluster
 
 // Another client may take a snapshot or start a schedule while the rows are sent.
 void CheckRestoredTime(const Manifest& manifest, const pb::SnapshotRecord& record) {
-  if (manifest.time_source != kReplayTime || record.cutoff_time_ms() <= manifest.cutoff_time_ms) return;
+  const bool is_replay = manifest.time_source == kReplayTime;
+  const bool may_be_expired_replay =
+      manifest.time_source == kUnknownTime && record.item_count() < manifest.item_count;
+  if (!(is_replay || may_be_expired_replay) || record.cutoff_time_ms() <= manifest.cutoff_time_ms) return;
   throw Error(
       ErrorCode::kInvalid,
-      "the backup is of a replay at time {}, but a snapshot during the restore has advanced the cutoff "
+      "the backup {} of a replay at time {}, but a snapshot during the restore has advanced the cutoff "
       "time to {}. Restore into a new cluster, or accept that with --allow-other-settings",
-      manifest.cutoff_time_ms, record.cutoff_time_ms());
+      is_replay ? "is" : "may be", manifest.cutoff_time_ms, record.cutoff_time_ms());
 }
 
 void CheckOffsetsAreUnused(const client::ClientOptions& connection, const client::SourceOffsets& offsets) {
