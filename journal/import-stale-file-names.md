@@ -10,3 +10,6 @@ Refusing by the name alone was rejected, because `old_movies.csv` beside `movies
 **Tests.** `test_codec_in_a_name_does_not_change_the_order` and `test_possible_backup_copy_is_refused_only_if_ids_repeat` failed before.
 
 **Cost.** Such a pair is also refused if the repeated ID is in other files.
+
+A tester then found that `old_2027-01-08.jsonl` and `a_original_old_v1.jsonl` still won: the marker consumed the original's digits, and only the first marker was tried. Each marker and each
+split of those digits is now tried (`test_marker_before_digits_or_after_a_marker_denotes_a_backup_copy`).

@@ -445,3 +445,23 @@ def test_possible_backup_copy_is_refused_only_if_ids_repeat(empty_cluster, clien
     copy.write_bytes(format_json_lines([1], VECTORS[1:]))
     run_command(empty_cluster, "import", "--items", tmp_path, "--wait")
     assert_items(client, range(2), VECTORS)
+
+
+@pytest.mark.parametrize(
+    "names", [("2027-01-08.jsonl", "old_2027-01-08.jsonl"), ("a_original.jsonl", "a_original_old_v1.jsonl")]
+)
+def test_marker_before_digits_or_after_a_marker_denotes_a_backup_copy(module_cluster, tmp_path, names):
+    for row, name in enumerate(names):
+        (tmp_path / name).write_bytes(format_json_lines([0], VECTORS[row : row + 1]))
+    assert "looks like a backup copy" in get_error_output(
+        module_cluster, "import", "--dry-run", "--items", tmp_path
+    )
+
+
+def test_past_date_partition_of_rows_without_expire_times_is_accepted(module_cluster, tmp_path):
+    (tmp_path / "a.jsonl").write_text(json.dumps({"id": 9, "vector": TEXTS[0], "expire_time_ms": TIME_MS}))
+    write_partitions(tmp_path, "dt", ["2020-01-01"], expire_time_ms=None)
+    arguments = [module_cluster, "import", "--items", tmp_path, "--dry-run"]
+    run_command(*arguments)
+    write_partitions(tmp_path, "dt", ["2096-10-02"], expire_time_ms=None)
+    assert '"dt" looks like an expire time' in get_error_output(*arguments)

@@ -57,9 +57,22 @@ std::set<std::string> ListPossibleOriginalNames(const std::string& name) {
   static const std::regex kMarker(
       fmt::format(R"((^|[._ (-]+)(copy[_ -]of|previous|{})(?![a-z])[\d._ ()-]*)", kMarkerWords),
       std::regex::icase);
+  if (name.find('=') != std::string::npos) return {};
+  std::set<std::string> names;
+  auto flags = std::regex_constants::match_default;
   std::smatch match;
-  if (name.find('=') != std::string::npos || !std::regex_search(name, match, kMarker)) return {};
-  return {RemoveFormatExtensions(match.position() == 0 ? match.suffix().str() : match.prefix().str())};
+  for (auto start = name.begin(); std::regex_search(start, name.end(), match, kMarker, flags);
+       start = match[2].second) {
+    flags = std::regex_constants::match_not_bol;
+    if (match[0].first != name.begin()) {
+      names.insert(RemoveFormatExtensions(std::string(name.begin(), match[0].first)));
+      continue;
+    }
+    // Digits after a leading marker may belong to the original's name, as in old_2027-01-08.csv.
+    for (auto offset = match.position(2) + match.length(2); offset <= match.length(); ++offset)
+      names.insert(RemoveFormatExtensions(name.substr(offset)));
+  }
+  return names;
 }
 
 std::optional<Error> FindBackupCopy(const PathList& arguments, const PathList& files,

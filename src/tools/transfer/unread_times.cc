@@ -149,6 +149,12 @@ const PartitionValues& UnreadTimeChecker::SummarizePartitionValues() {
     for (const auto& [column, text] : partition_values_)
       SummarizeValue({column, text, weight}, has_expire_time, summary_.future_partition_times);
   }
+  // A past date in a directory name, as in dt=2020-01-01, tells when the rows were written.
+  for (const auto& [column, text] : partition_values_) {
+    FutureTimeCounter counter(column);
+    counter.AddValue(text, 1);
+    if (!counter.SuggestsExpireTimes()) summary_.columns_without_time.erase(column);
+  }
   return partition_values_;
 }
 
