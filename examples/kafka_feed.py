@@ -73,10 +73,15 @@ IDENTIFIER_PATTERN = re.compile(r"_|[a-z][A-Z]|(?i:\bttl$)")
 # A signed URL has an expire time of its own.
 URL_PATTERN = re.compile(r"""(^/|//|\?)(&amp;|[^\s"'<,;|])*""")
 END_FIELD_PATTERN = re.compile(
-    r"(^|[^a-z])(ends?|(stop|clos|delet|remov|purg|drop|evict|unpubli|retir|retain|retent|sunset|takedown)[a-z]*)"
-    r"([_ -](at|on|after|until|date|time|datetime|timestamp|ts|dt|epoch|unix|utc|seconds|ms|millis))+$",
+    r"(^|[^a-z])(ends?|(stop|clos|delet|remov|purg|drop|evict|unpubli|retir|retain|retent|sunset|takedown)[a-z]*"
+    r"|(show|display|serve|keep)(?=[_ -]until))"
+    r"([._ -](at|on|after|until|date|time|datetime|timestamp|ts|dt|epoch|unix|utc"
+    r"|secs?|seconds|[mun]s|(milli|micro|nano)(s|seconds)))+$",
     re.IGNORECASE,
 )
+# An offset of a few seconds in these units equals a future time in Unix seconds.
+FINE_UNIT_PATTERN = re.compile(r"[._ -]([un]s|(micro|nano)(s|seconds))$", re.IGNORECASE)
+UNITS_PER_SECOND = (1, 10**3, 10**6, 10**9)
 MAX_ZONE_OFFSET = 14 * 3600
 MIN_NEVER_TIME = 4_070_908_800  # Producers use times from the year 2099 on for "never".
 OFFSET_ERRORS = (KafkaError.OFFSET_OUT_OF_RANGE, KafkaError._AUTO_OFFSET_RESET)
@@ -136,14 +141,14 @@ def is_expire_field(name: str) -> bool:
     return bool(EXPIRE_FIELD_PATTERN.search(separate_words(name)))
 
 
-def is_future_time(text: str) -> bool:
-    """Accepts an ISO 8601 time, as UTC, and a Unix time in any unit."""
+def is_future_time(text: str, units: tuple[int, ...]) -> bool:
+    """Accepts an ISO 8601 time, as UTC, and a Unix time with any of `units` per second."""
     times = []
     with contextlib.suppress(ValueError):
         if re.match(r"\d{4}-", text):
             times = [datetime.datetime.fromisoformat(text[:13]).replace(tzinfo=datetime.UTC).timestamp()]
         else:
-            times = [float(text) / units_per_second for units_per_second in (1, 1e3, 1e6, 1e9)]
+            times = [float(text) / units_per_second for units_per_second in units]
     return any(time.time() + MAX_ZONE_OFFSET < seconds < MIN_NEVER_TIME for seconds in times)
 
 
@@ -156,10 +161,27 @@ def list_text_field_keys(text: str) -> Iterator[str]:
 
 
 def find_expire_field(text: str, name: str, pattern: re.Pattern[str]) -> str | None:
-    is_future_end = END_FIELD_PATTERN.search(separate_words(name)) and is_future_time(text)
+    words = separate_words(name)
+    units = UNITS_PER_SECOND[2:] if FINE_UNIT_PATTERN.search(words) else UNITS_PER_SECOND
+    is_future_end = END_FIELD_PATTERN.search(words) and is_future_time(text, units)
     if is_future_end or (pattern.search(text) and is_expire_field(name)):
         return name
     return next((f"{name}.{key}" for key in list_text_field_keys(text) if is_expire_field(key)), None)
+
+
+def list_offset_keys(entries: list[Any]) -> set[str]:
+    """Returns the end fields for which some entry has a positive integer that is no Unix time."""
+    return {
+        key
+        for entry in entries
+        if isinstance(entry, dict)
+        for key, value in entry.items()
+        if isinstance(value, int)
+        and value > 0
+        and not any(10**9 <= value // units < MIN_NEVER_TIME for units in UNITS_PER_SECOND)
+        and END_FIELD_PATTERN.search(separate_words(key))
+        and not is_expire_field(key)
+    }
 
 
 def check_no_expire_time(value: Any, name: str, pattern: re.Pattern[str] = TIME_TEXT_PATTERN) -> None:
@@ -181,8 +203,13 @@ def check_no_expire_time(value: Any, name: str, pattern: re.Pattern[str] = TIME_
                     key_pattern = TIME_TEXT_PATTERN if is_expire_field(key) else pattern
                     check_no_expire_time(entry, f"{name}.{key}", key_pattern)
         case list():
+            offset_keys = set() if is_expire_field(name) else list_offset_keys(value)
             for entry in value:
-                if isinstance(entry, list) and len(entry) == 2 and isinstance(entry[0], str):
+                if isinstance(entry, dict):
+                    check_no_expire_time(
+                        {key: entry[key] for key in entry if key not in offset_keys}, name, pattern
+                    )
+                elif isinstance(entry, list) and len(entry) == 2 and isinstance(entry[0], str):
                     check_no_expire_time(entry[0], name, pattern)
                     check_no_expire_time(entry[1], f"{name}.{entry[0]}", ENTRY_TIME_PATTERN)
                 else:

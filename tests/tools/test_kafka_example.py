@@ -646,3 +646,18 @@ def test_future_end_times_and_fields_within_text_make_an_item_invalid():
     harmless += [{name: 3 * 10**9} for name in ("deleted_by", "byte_end", "position_end", "clip_end_us")]
     for fields in harmless + [{"attributes": text} for text in texts]:
         assert parse_expire_time(fields) is None
+
+
+def test_end_times_in_other_units_make_an_item_invalid():
+    parse_expire_time, seconds = runpy.run_path(str(COMMAND[1]))["parse_expire_time"], 4 * 10**9
+    values = {"end_micros": seconds * 10**6, "delete_at_us": seconds * 10**6, "end_ts_ns": seconds * 10**9}
+    values |= {"end_sec": seconds, "show_until": seconds * 1000, "end_ts": {"seconds": seconds}}
+    values |= {"rights": [{"end_ts": 1_500_000_000}, {"end_ts": 0}, {"end_ts": seconds}]}
+    for name, value in values.items():
+        with pytest.raises(ValueError, match="looks like an expire time"):
+            parse_expire_time({name: value})
+
+
+def test_scene_offsets_in_nanoseconds_are_no_end_times():
+    scenes = [{"end_time": seconds * 10**9} for seconds in (3, 9, 15)]
+    assert runpy.run_path(str(COMMAND[1]))["parse_expire_time"]({"scenes": scenes}) is None
