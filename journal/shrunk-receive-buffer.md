@@ -1,12 +1,14 @@
-# Shrinking a receive buffer drops packets (open)
+# Shrinking a receive buffer drops packets
 
-**Found by** a tester of the [fix for waiting uploads](waiting-uploads.md), which introduced it.
+**Found by** a model tester of the [fix for waiting uploads](waiting-uploads.md), which introduced it.
 
 **Symptom.** Eight clients sent 240 requests of 4 MiB to a node of 100 MB, three per connection. That took 11.5 s instead of 5.0 s, with about 40 retransmission timeouts, and the slowest request
 took 1.2 s instead of 0.26 s. A node of 500 MB had 8 timeouts, and one of 2 GB none.
 
-**Cause.** `net::LimitReceiveBuffer` lowers `SO_RCVBUF` after the kernel has advertised a larger window, so the kernel drops data within that window.
+**Cause.** The node lowered `SO_RCVBUF` after the kernel had advertised a larger window, so the kernel dropped data within that window.
 
-**Why it is open.** Bounding the window before it grows should avoid it. That was not attempted: it changes every client connection, and the faults that the limit fixed appeared only in a few of 100 runs.
+**Fix.** The size is set once, as soon as a declared length shows a large upload. Nodes from 1 GiB keep the kernel's tuning, because `net.core.rmem_max` may cut a fixed size to 416 KiB.
+The same load then took 4.0 s at 100 MB and 2.9 s at 500 MB, without a drop (one run each). A buffer that small requests have enlarged can still shrink once.
 
-**Test.** `tests/known_issues/test_upload_retransmissions.py`, which passes with a limit of 10 GB.
+**Test.** `tests/regression/test_upload_retransmissions.py`. It first counted all retransmissions, and so failed after the fix too: 173 of 177 were probes that arrived as duplicates,
+against 43 of 618 before it. It now subtracts the duplicates.

@@ -31,10 +31,9 @@ void FreezeReceiveBuffer(TcpSocket& socket) {
   if (!socket.get_option(size, ignored)) std::ignore = socket.set_option(size, ignored);
 }
 
-void LimitReceiveBuffer(TcpSocket& socket, size_t max_bytes) {
-  if (GetReceiveBufferBytes(socket) <= max_bytes) return;
+void SetReceiveBufferBytes(TcpSocket& socket, size_t byte_count) {
   boost::system::error_code ignored;
-  const TcpSocket::receive_buffer_size size(static_cast<int>(max_bytes / kReceiveBufferFactor));
+  const TcpSocket::receive_buffer_size size(static_cast<int>(byte_count / kReceiveBufferFactor));
   std::ignore = socket.set_option(size, ignored);
 }
 

@@ -11,8 +11,8 @@ void LimitUnsentBytes(TcpSocket& socket);
 
 // Stops the kernel from enlarging the receive buffer, which it would do up to many megabytes.
 void FreezeReceiveBuffer(TcpSocket& socket);
-// Fixes the receive buffer at `max_bytes` if the kernel has enlarged it beyond that.
-void LimitReceiveBuffer(TcpSocket& socket, size_t max_bytes);
+// Also stops the kernel from enlarging the buffer. A size below the advertised window drops packets.
+void SetReceiveBufferBytes(TcpSocket& socket, size_t byte_count);
 
 // The memory of the unread input and of the unacknowledged output.
 struct KernelBufferBytes {

@@ -135,14 +135,17 @@ void BufferCharge::ServeRequest(Duration now) {
 }
 
 BufferCharge* BufferCharge::FindExcessRequest(const AdmissionQueue& queue) {
-  BufferCharge* largest = nullptr;
+  std::vector<BufferCharge*> charges;
   size_t waiting_bytes = 0;
   for (const auto& [sequence_number, charge] : queue.charges) {
     if (!charge->IsWaiting() || charge->IsOldest()) continue;
     waiting_bytes += charge->charged_bytes_;
-    if (largest == nullptr || charge->charged_bytes_ >= largest->charged_bytes_) largest = charge;
+    charges.push_back(charge);
   }
-  return largest != nullptr && waiting_bytes > largest->GetWaitingCapacity() ? largest : nullptr;
+  if (charges.empty() || waiting_bytes <= charges.front()->GetWaitingCapacity()) return nullptr;
+  const size_t min_bytes = waiting_bytes / charges.size() / 2;
+  while (charges.back()->charged_bytes_ < min_bytes) charges.pop_back();
+  return charges.back();
 }
 
 void BufferCharge::RefuseRequest(const AdmissionCallback& callback) {

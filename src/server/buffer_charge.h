@@ -95,7 +95,8 @@ class BufferCharge {
   };
 
   static void ScheduleService(FrontEnd& front_end);
-  // Returns the largest of the requests that wait behind the oldest one, if they exceed the waiting capacity.
+  // Returns null unless the requests behind the oldest one exceed the waiting capacity. Then returns the
+  // youngest that holds at least half of their mean.
   static BufferCharge* FindExcessRequest(const AdmissionQueue& queue);
 
   size_t GetLargeRequestCapacity() const { return front_end_.max_buffered_bytes / 4 * 3; }

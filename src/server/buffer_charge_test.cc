@@ -126,7 +126,7 @@ TEST_F(BufferChargeTest, BoundsTheKernelBuffersOfWaitingUploads) {
   EXPECT_EQ(Request(front_end).RequestRoom(kLargestBytes, kLimitBytes / 3), kRefused);
 }
 
-TEST_F(BufferChargeTest, AFullQueueRefusesTheRequestThatHoldsTheMost) {
+TEST_F(BufferChargeTest, AFullQueueKeepsARequestThatHoldsLittle) {
   Request running(front_end, kLargestBytes);
   Request oldest(front_end);
   EXPECT_EQ(oldest.RequestRoom(kLargestBytes), kWaiting);
@@ -138,6 +138,20 @@ TEST_F(BufferChargeTest, AFullQueueRefusesTheRequestThatHoldsTheMost) {
   runtime.AdvanceTime(10ms);
   EXPECT_EQ(youngest.state, kWaiting);
   EXPECT_EQ(partial_requests.back().state, kRefused);
+}
+
+TEST_F(BufferChargeTest, AFullQueueRefusesTheYoungestOfSimilarRequests) {
+  Request running(front_end, kLargestBytes);
+  Request oldest(front_end);
+  EXPECT_EQ(oldest.RequestRoom(kLargestBytes), kWaiting);
+  Request larger(front_end, kLimitBytes / 64);
+  larger.RequestRoom(kLargestBytes);
+  std::list<Request> younger_requests;
+  for (int index = 0; index < 16; ++index)
+    younger_requests.emplace_back(front_end, kLimitBytes / 128).RequestRoom(kLargestBytes);
+  runtime.AdvanceTime(10ms);
+  EXPECT_EQ(larger.state, kWaiting);
+  EXPECT_EQ(younger_requests.back().state, kRefused);
 }
 
 TEST_F(BufferChargeTest, ARetryPrecedesRequestsThatArrivedAfterItsRefusal) {

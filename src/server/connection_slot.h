@@ -37,8 +37,8 @@ class ConnectionSlot {
 
   // While the node reads a connection, its unread input is no reason to reset it.
   void SetReading(bool is_reading) { is_reading_ = is_reading; }
-  // Call this after each read of an upload. Otherwise the kernel enlarges the receive buffer until the
-  // connection's next upload is too costly to wait for admission.
+  // Call this before a large upload is read. Otherwise the kernel enlarges the receive buffer until a small
+  // node cannot let the connection's next upload wait for admission.
   void LimitReceiveBuffer();
 
   void SetReadAheadBytes(size_t byte_count);
@@ -76,6 +76,7 @@ class ConnectionSlot {
   size_t kernel_bytes_ = 0;
   size_t draining_bytes_ = 0;
   bool is_reading_ = false;
+  bool is_receive_buffer_limited_ = false;
   size_t read_ahead_bytes_ = 0;
   std::optional<Duration> wait_start_time_;
   std::stop_source wait_stop_;

@@ -91,6 +91,7 @@ Task<std::optional<HttpReply>> ReadBody(const FrontEnd& front_end, ConnectionSlo
   net::TcpSocket& socket = beast::get_lowest_layer(stream).socket();
   // Beast sizes each read by the buffer's capacity, which is 512 bytes at first.
   const size_t read_bytes = declared_bytes > kSmallRequestBytes || parser.chunked() ? kSmallRequestBytes : 0;
+  if (read_bytes > 0) connection.LimitReceiveBuffer();
   bool has_delayed_input = false;
   while (declared_bytes > 0 || parser.chunked()) {
     const size_t body_bytes = request.body().size();
@@ -118,7 +119,6 @@ Task<std::optional<HttpReply>> ReadBody(const FrontEnd& front_end, ConnectionSlo
     if (!has_delayed_input)
       arrival.RecordDrain(front_end.runtime.GetMonotonicTime(), /*has_partial_request=*/true);
     arrival.RecordInput(co_await http::async_read_some(stream, buffer, parser, use_awaitable));
-    if (read_bytes > 0) connection.LimitReceiveBuffer();
   }
   if (buffer.capacity() >= kSmallRequestBytes) buffer.shrink_to_fit();
   co_return std::nullopt;

@@ -66,7 +66,6 @@ void RespConnection::HandleEndOfTurn() {
   }
   if (!replies_.empty() && replies_.front().write_part && !IsOutputBlocked()) FlushReplies();
   UpdateCharge();
-  if (parser_.IsInsideCommand()) slot_.LimitReceiveBuffer();
   if (parser_.GetPartialByteCount() > 0 && !charge_.IsWaiting()) AdmitPartialCommand();
   slot_.SetReading(GetBacklogByteCount() == 0);
   // Refusals cannot free what waits for the client, such as unread replies.
@@ -80,6 +79,7 @@ void RespConnection::HandleEndOfTurn() {
 void RespConnection::AdmitPartialCommand() {
   const size_t partial_bytes = parser_.GetPartialByteCount();
   const size_t missing_bytes = parser_.GetMissingByteCount();
+  if (partial_bytes + missing_bytes > kSmallRequestBytes) slot_.LimitReceiveBuffer();
   if (const auto pressure = FindMemoryPressure(partial_bytes)) return RefusePartialCommand(*pressure);
   if (!charge_.NeedsAdmission(partial_bytes + missing_bytes, /*is_write=*/false)) {
     if (!charge_.HasRoom(GetMessageBytes(partial_bytes, parser_.GetBufferedByteCount() - partial_bytes)))

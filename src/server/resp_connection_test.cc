@@ -241,8 +241,9 @@ TEST_F(RespConnectionTest, PredictsAllInputThatTheKernelBuffers) {
 TEST_F(RespConnectionTest, UploadsLeaveTheReceiveBufferSmallEnoughForTheQueue) {
   ProvideSpareMemory();
   front_end.max_buffered_bytes = 4 << 20;
-  const std::string refused_request = FormatEcho(16 << 20);
-  for (int index = 0; index < 4; ++index) Send(refused_request);
+  const std::string request =
+      fmt::format("*2\r\n$7\r\nUNKNOWN\r\n${}\r\n{}\r\n", 8 << 20, std::string(8 << 20, 'x'));
+  for (int index = 0; index < 4; ++index) Send(request);
   int buffer_bytes = 0;
   socklen_t size = sizeof(buffer_bytes);
   ASSERT_EQ(getsockopt(accepted_descriptor, SOL_SOCKET, SO_RCVBUF, &buffer_bytes, &size), 0);

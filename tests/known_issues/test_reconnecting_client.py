@@ -35,7 +35,7 @@ def repeat_lookups(endpoint, has_started, is_done):
 
 
 @pytest.mark.slow
-@expect_failure("a full queue refuses its largest request, whatever its age", is_deterministic=False)
+@expect_failure("a new connection's request is the youngest in a full queue", is_deterministic=False)
 def test_lookup_that_reconnects_after_busy_is_admitted(start_cluster):
     cluster = start_cluster_with_lists(start_cluster, 100 * 10**6).cluster
     has_started, is_done = threading.Barrier(LOAD_CLIENT_COUNT + 1, timeout=120), threading.Event()
