@@ -7,8 +7,9 @@ took 1.2 s instead of 0.26 s. A node of 500 MB had 8 timeouts, and one of 2 GB n
 
 **Cause.** The node lowered `SO_RCVBUF` after the kernel had advertised a larger window, so the kernel dropped data within that window.
 
-**Fix.** The size is set once, as soon as a declared length shows a large upload. Nodes from 1 GiB keep the kernel's tuning, because `net.core.rmem_max` may cut a fixed size to 416 KiB.
-The same load then took 4.0 s at 100 MB and 2.9 s at 500 MB, without a drop (one run each). A buffer that small requests have enlarged can still shrink once.
+**Failed attempt.** Setting 1/16 of the node's buffers at the start of an upload also enlarged the buffers of new connections. A model tester sent 300 writes of 1.2 MB to a node of 300 MB: its sockets held up to 269 MB, and it reset up to 80 of them.
+
+**Fix.** A node below 512 MiB freezes the buffer at its present size as soon as a declared length shows a large upload.
 
 **Test.** `tests/regression/test_upload_retransmissions.py`. It first counted all retransmissions, and so failed after the fix too: 173 of 177 were probes that arrived as duplicates,
 against 43 of 618 before it. It now subtracts the duplicates.

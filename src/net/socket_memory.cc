@@ -31,12 +31,6 @@ void FreezeReceiveBuffer(TcpSocket& socket) {
   if (!socket.get_option(size, ignored)) std::ignore = socket.set_option(size, ignored);
 }
 
-void SetReceiveBufferBytes(TcpSocket& socket, size_t byte_count) {
-  boost::system::error_code ignored;
-  const TcpSocket::receive_buffer_size size(static_cast<int>(byte_count / kReceiveBufferFactor));
-  std::ignore = socket.set_option(size, ignored);
-}
-
 KernelBufferBytes ReadKernelBufferBytes(TcpSocket& socket) {
   std::array<uint32_t, SK_MEMINFO_VARS> values{};
   socklen_t size = sizeof(values);

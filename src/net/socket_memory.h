@@ -11,8 +11,6 @@ void LimitUnsentBytes(TcpSocket& socket);
 
 // Stops the kernel from enlarging the receive buffer, which it would do up to many megabytes.
 void FreezeReceiveBuffer(TcpSocket& socket);
-// Also stops the kernel from enlarging the buffer. A size below the advertised window drops packets.
-void SetReceiveBufferBytes(TcpSocket& socket, size_t byte_count);
 
 // The memory of the unread input and of the unacknowledged output.
 struct KernelBufferBytes {

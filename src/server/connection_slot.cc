@@ -16,11 +16,8 @@ constexpr double kMaxRequiredShare = 0.7;
 constexpr Duration kInspectionPeriod = 100ms;
 constexpr size_t kConnectionsPerInspection = 1024;
 constexpr size_t kMinFrozenBufferBytes = 32 << 10;
-// Eight waiting uploads fit into their guaranteed half of max_buffered_bytes.
-constexpr size_t kReceiveBufferShareDivisor = 16;
-constexpr size_t kMinReceiveBufferLimitBytes = 256 << 10;  // Four packets of the loopback interface.
-// Larger nodes keep the kernel's tuning, since net.core.rmem_max may cut a fixed size to 416 KiB.
-constexpr size_t kMaxReceiveBufferLimitBytes = 4 << 20;
+// The kernel enlarges a receive buffer up to this size by default.
+constexpr size_t kMaxReceiveBufferBytes = 32 << 20;
 
 // Includes the kernel's socket, and the few kilobytes of buffers that every connection is guaranteed.
 size_t EstimateStateBytes(ConnectionSlot::Protocol protocol, bool uses_tls) {
@@ -138,9 +135,9 @@ void ConnectionSlot::SetStateBytes(size_t byte_count) {
 }
 
 void ConnectionSlot::LimitReceiveBuffer() {
-  const size_t share_bytes = front_end_.max_buffered_bytes / kReceiveBufferShareDivisor;
-  if (share_bytes >= kMaxReceiveBufferLimitBytes || std::exchange(is_receive_buffer_limited_, true)) return;
-  net::SetReceiveBufferBytes(get_socket_(), std::max(share_bytes, kMinReceiveBufferLimitBytes));
+  if (front_end_.max_buffered_bytes < kMaxReceiveBufferBytes &&
+      !std::exchange(is_receive_buffer_limited_, true))
+    net::FreezeReceiveBuffer(get_socket_());
 }
 
 void ConnectionSlot::SetReadAheadBytes(size_t byte_count) {

@@ -240,14 +240,22 @@ TEST_F(RespConnectionTest, PredictsAllInputThatTheKernelBuffers) {
 
 TEST_F(RespConnectionTest, UploadsLeaveTheReceiveBufferSmallEnoughForTheQueue) {
   ProvideSpareMemory();
-  front_end.max_buffered_bytes = 4 << 20;
-  const std::string request =
-      fmt::format("*2\r\n$7\r\nUNKNOWN\r\n${}\r\n{}\r\n", 8 << 20, std::string(8 << 20, 'x'));
-  for (int index = 0; index < 4; ++index) Send(request);
-  int buffer_bytes = 0;
-  socklen_t size = sizeof(buffer_bytes);
-  ASSERT_EQ(getsockopt(accepted_descriptor, SOL_SOCKET, SO_RCVBUF, &buffer_bytes, &size), 0);
-  EXPECT_LE(buffer_bytes, front_end.max_buffered_bytes / 16);
+  front_end.max_buffered_bytes = 16 << 20;
+  const auto get_buffer_bytes = [&] {
+    int buffer_bytes = 0;
+    socklen_t size = sizeof(buffer_bytes);
+    EXPECT_EQ(getsockopt(accepted_descriptor, SOL_SOCKET, SO_RCVBUF, &buffer_bytes, &size), 0);
+    return buffer_bytes;
+  };
+  RunUntil([&] { return accepted_count > 0; });
+  const int initial_bytes = get_buffer_bytes();
+  const std::string payload(8 << 20, 'x');
+  for (int index = 0; index < 4; ++index) {
+    Send(fmt::format("*2\r\n$7\r\nUNKNOWN\r\n${}\r\n", payload.size()));
+    RunUntil([&] { return front_end.admission_queue.last_sequence_number > 0; });
+    Send(payload + "\r\n");
+  }
+  EXPECT_EQ(get_buffer_bytes(), initial_bytes);
 }
 
 TEST_F(RespConnectionTest, AdmitsALoneRequestOfUpToTwiceTheLimit) {
