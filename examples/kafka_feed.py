@@ -84,6 +84,8 @@ FINE_UNIT_PATTERN = re.compile(r"[._ -]([un]s|(micro|nano)(s|seconds))$", re.IGN
 UNITS_PER_SECOND = (1, 10**3, 10**6, 10**9)
 MAX_ZONE_OFFSET = 14 * 3600
 MIN_NEVER_TIME = 4_070_908_800  # Producers use times from the year 2099 on for "never".
+# The starts of the years 2099, 2100, 3000, 9999 and 10000.
+NEVER_TIMES = (MIN_NEVER_TIME, 4_102_444_800, 32_503_680_000, 253_370_764_800, 253_402_300_800)
 OFFSET_ERRORS = (KafkaError.OFFSET_OUT_OF_RANGE, KafkaError._AUTO_OFFSET_RESET)
 ENTITY_TYPES = {"user": "user", "item": "item", "takedown": "item"}
 NEW_PREFIX_TEXT = "a new --source-prefix to consume the topic from its start"
@@ -169,6 +171,15 @@ def find_expire_field(text: str, name: str, pattern: re.Pattern[str]) -> str | N
     return next((f"{name}.{key}" for key in list_text_field_keys(text) if is_expire_field(key)), None)
 
 
+def is_usual_never_time(value: int) -> bool:
+    """Returns whether `value` exceeds any offset, has only nines, or is within a day of NEVER_TIMES."""
+    return (
+        value > 86_400 * 10**9
+        or set(str(value)) == {"9"}
+        or any(abs(value // units - seconds) <= 86_400 for units in (1, 1000) for seconds in NEVER_TIMES)
+    )
+
+
 def list_offset_keys(entries: list[Any]) -> set[str]:
     """Returns the end fields for which some entry has a positive integer that is no Unix time."""
     return {
@@ -178,6 +189,7 @@ def list_offset_keys(entries: list[Any]) -> set[str]:
         for key, value in entry.items()
         if isinstance(value, int)
         and value > 0
+        and not is_usual_never_time(value)
         and not any(10**9 <= value // units < MIN_NEVER_TIME for units in UNITS_PER_SECOND)
         and END_FIELD_PATTERN.search(separate_words(key))
         and not is_expire_field(key)

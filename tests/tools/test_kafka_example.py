@@ -661,3 +661,10 @@ def test_end_times_in_other_units_make_an_item_invalid():
 def test_scene_offsets_in_nanoseconds_are_no_end_times():
     scenes = [{"end_time": seconds * 10**9} for seconds in (3, 9, 15)]
     assert runpy.run_path(str(COMMAND[1]))["parse_expire_time"]({"scenes": scenes}) is None
+
+
+@pytest.mark.parametrize("never", [4_102_444_800, 4_102_444_800_000, 253_402_300_799, 10**13 - 1, 2**63 - 1])
+def test_time_for_never_hides_no_end_time(never):
+    rights = [{"end_ts": int(time.time()) + 3 * 86_400}, {"end_ts": never}]
+    with pytest.raises(ValueError, match="end_ts"):
+        runpy.run_path(str(COMMAND[1]))["parse_expire_time"]({"rights": rights})
