@@ -69,10 +69,14 @@ void Recovery::RecordCopies(const pb::Member& process, const pb::CopyReport& rep
 bool Recovery::HoldsShare(const pb::Member& process) const {
   const rpc::NodeId node = settled_topology_ ? settled_topology_->FindNode(process.name()) : rpc::kNoNode;
   return node != rpc::kNoNode && settled_topology_->GetMember(node).incarnation() == process.incarnation() &&
-         !repair_.IsRestoringCopies(node);
+         !settled_topology_->GetMember(node).lacks_memory() && !repair_.IsRestoringCopies(node);
 }
 
 size_t Recovery::CountMissingBackups() const {
+  // The targets leave such members out, so they may name no backup either.
+  const bool has_member_without_memory =
+      state_.topology &&
+      std::ranges::any_of(state_.topology->GetPlacement().members(), &pb::Member::lacks_memory);
   size_t count = 0;
   for (uint32_t shard = 0; state_.topology && shard < state_.topology->GetShardCount(); ++shard) {
     const auto lacks_backup = [&](const rpc::Topology& topology) {
@@ -80,6 +84,7 @@ size_t Recovery::CountMissingBackups() const {
         return std::pair(primary != backup,
                          topology.GetDomainIndex(primary) != topology.GetDomainIndex(backup));
       };
+      if (has_member_without_memory && topology.GetPrimary(shard) == topology.GetBackup(shard)) return true;
       return rate_separation(topology.GetPrimary(shard), topology.GetBackup(shard)) <
              rate_separation(topology.GetTargetPrimary(shard), topology.GetTargetBackup(shard));
     };

@@ -35,10 +35,10 @@ def insert_until_full(cluster, kind, max_count, batch_size):
             return
 
 
-def restart_with_small_limit(cluster):
-    """Returns the restarted node, which is not the coordinator."""
+def restart_with_small_limit(cluster, node=None):
+    """Returns the restarted node, which by default is not the coordinator."""
     coordinator = find_coordinator(cluster)
-    node = [node for node in cluster.list_processes("node") if node != coordinator][-1]
+    node = node or [node for node in cluster.list_processes("node") if node != coordinator][-1]
     command = [argument for argument in stop_process(node) if not argument.startswith("--memory-limit")]
     start_process(cluster, node, [*command, f"--memory-limit={SMALL_LIMIT_MB}MB"])
     return next(process for process in cluster.list_processes("node") if process.name == node.name)
@@ -104,3 +104,19 @@ def test_small_node_stores_the_large_writes_of_its_peers_within_its_limit(start_
     with ThreadPoolExecutor() as executor:
         list(executor.map(send_write, peers))
     assert node.read_peak_resident_bytes() <= SMALL_LIMIT_MB * 10**6
+
+
+@pytest.mark.slow
+def test_shards_on_the_only_large_node_count_as_missing_a_backup(start_limited_cluster):
+    cluster, client = start_limited_cluster(1000, node_count=3, dimension=DIMENSION)
+    insert_until_full(cluster, "item", 300_000, batch_size=20_000)
+    client.take_snapshot()
+    coordinator = find_coordinator(cluster)
+    for node in [node for node in cluster.list_processes("node") if node != coordinator]:
+        restart_with_small_limit(cluster, node)
+    wait_until(
+        lambda: sum("holds no shards" in problem for problem in client.get_status()["problems"]) == 2,
+        "both small nodes hold no shards",
+    )
+    client.take_snapshot()
+    assert client.get_status()["missing_backup_count"] > 0
