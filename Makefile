@@ -74,7 +74,7 @@ test-regression: dependencies build ## Run the real-process tests of fixed bugs 
 	cmake --build build/release --parallel $(JOBS) --target fault_shim simulate
 	$(PYTHON) -m pytest --numprocesses $(TEST_JOBS) -m 'not slow' $(LOAD_TEST_DIRECTORIES)
 
-test-slow: dependencies build ## Run the tests that take over three minutes or dozens of nodes
+test-slow: dependencies build ## Run the tests that take minutes, many nodes or a large load
 	cmake --build build/release --parallel $(JOBS) --target fault_shim
 	$(PYTHON) -m pytest --numprocesses $(TEST_JOBS) -m slow --timeout 3600
 

@@ -15,8 +15,11 @@ users of that pass were overdue.
 **Fix.** The coordinator trims once per collection interval even while compactions run. A late pass is backdated by up to half of the timeout, which is when it counts as overdue.
 Abandoning the running pass for a new one was rejected: with moving pins, no pass might finish.
 
-**Tests.** `src/node/slow_erasure_test.cc`, whose two tests fail on all three seeds without the fix. The fix gives seed 4391 another course, so it was also run with a build
-that enables the fix only from epoch 61. Its log then equals the failing one up to the check at 767 s, which passes.
+**Tests.** `src/node/slow_erasure_test.cc`, whose tests of a released pin and of `problems` fail on all three seeds without the fix. The fix gives seed 4391 another course, so it was also run with a build
+that enables the fix only from epoch 61. Its log then equals the failing one up to the check at 767 s, which passes. CTest keeps that seed as `simulation_slow_erasure`.
+
+Two later tests let the pin expire, one of them after a restart of all nodes. Its first version assumed that the restart adds 10 s to the lease, and failed in 2 of 3 seeds. The head also rounds a pin's end up to 10 s:
+in 16 seeds, the pin ended 48 to 50 s after the restart, and the users were erased about 23 s later, under a timeout of 30 s.
 
 **Cost.** At most one more metadata transaction per collection interval. After a long downtime, two passes can follow each other if users are deleted during the first.
 

@@ -14,5 +14,6 @@ grow their output without a second copy, and get `BUSY` above 94% of the limit. 
 | Boost.JSON's streaming parser | It fails on `NaN` as a syntax error, so the reply could not name the row and its ID |
 
 **Tests.** `test_text_of_one_digit_per_component` and `test_json_with_too_many_ids` fail on 0.4.0. `test_malformed_json_*` pass on both parsers. The first scenario now peaks at 181 MB.
+Its 155,000 rows exceed the capacity beside its 400,000 items (`test_json_rows_that_exceed_the_capacity`), so the slow case that requires their acceptance loads 380,000.
 
 **Cost.** Numbers go through `std::from_chars` again, which [took 150 instead of 100 ms](front-end.md#json) per 50,000 items. The new scanner was not timed.

@@ -7,6 +7,9 @@ namespace {
 class SlowErasureTest : public ClusterFixture {
  protected:
   static constexpr float kUserVector = 0.7310586F;
+  static constexpr Duration kLeaseLifetime = 30s;
+  // The head rounds the end of a pin up to a multiple of 10 s, and a new coordinator adds 10 s.
+  static constexpr Duration kMaxInheritedPinExtension = 20s;
 
   SlowErasureTest() {
     erase_timeout_ = 30s;
@@ -67,25 +70,50 @@ class SlowErasureTest : public ClusterFixture {
     };
     ASSERT_EQ(DescribeResult(RunCall(cluster_->CallNode<bool>(0, send_request))), "OK");
   }
+
+  // Deletes the users while an export pins 150 snapshots, and returns its pin once a pass is in progress.
+  pb::PinRequest StartPassDuringExport() {
+    const pb::WriteRequest deletion = PublishUsers();
+    pb::PinRequest pin;
+    pin.set_snapshot(TakeSnapshot(0).GetValue().snapshot());
+    pin.set_lease("export");
+    for (int count = 0; count < 150; ++count) {
+      PinSnapshot(pin);
+      EXPECT_TRUE(WriteRows(0).IsOk() && TakeSnapshot(0).IsOk());
+    }
+    SetJobDuration(10ms);
+    PublishWrite(deletion);
+    WaitForCompactions([&] { PinSnapshot(pin); });
+    EXPECT_TRUE(AreUsersStored());
+    return pin;
+  }
 };
 
 // Each pinned snapshot slows a compaction, so the pass would outlast the timeout at its initial rate.
 TEST_P(SlowErasureTest, ErasesInTimeIfAnExportEndsDuringAPass) {
-  const pb::WriteRequest deletion = PublishUsers();
-  pb::PinRequest pin;
-  pin.set_snapshot(TakeSnapshot(0).GetValue().snapshot());
-  pin.set_lease("export");
-  for (int count = 0; count < 150; ++count) {
-    PinSnapshot(pin);
-    ASSERT_TRUE(WriteRows(0).IsOk() && TakeSnapshot(0).IsOk());
-  }
-  SetJobDuration(10ms);
-  PublishWrite(deletion);
-  WaitForCompactions([&] { PinSnapshot(pin); });
-  ASSERT_TRUE(AreUsersStored());
+  pb::PinRequest pin = StartPassDuringExport();
   pin.set_releases(true);
   PinSnapshot(pin);
   AdvanceTime(erase_timeout_);
+  EXPECT_FALSE(AreUsersStored());
+}
+
+TEST_P(SlowErasureTest, ErasesInTimeIfAPinExpiresDuringAPass) {
+  StartPassDuringExport();
+  AdvanceTime(kLeaseLifetime - 1s);
+  ASSERT_TRUE(AreUsersStored());
+  AdvanceTime(1s + erase_timeout_);
+  EXPECT_FALSE(AreUsersStored());
+}
+
+TEST_P(SlowErasureTest, ErasesInTimeIfAPinExpiresAfterARestart) {
+  StartPassDuringExport();
+  KillAllNodes();
+  StartAllNodes();
+  // A pin ages only while a coordinator serves calls.
+  ASSERT_LT(MeasureTimeUntil([&] { return GetStatus(0).IsOk(); }), 2min);
+  ASSERT_TRUE(AreUsersStored());
+  AdvanceTime(kLeaseLifetime + kMaxInheritedPinExtension + erase_timeout_);
   EXPECT_FALSE(AreUsersStored());
 }
 

@@ -28,10 +28,11 @@ def run_node(*arguments):
             process.terminate()
 
 
-def insert_item(host, item_id):
+def insert_item(host, item_id, write_timeout_s=120):
     """Returns the cluster's item count afterwards."""
     with contextlib.closing(Client(f"{host}:7001")) as client:
-        call_with_retries(lambda: client.send_write(Write(item_ids=[item_id], item_vectors=[[1.0]])))
+        write = Write(item_ids=[item_id], item_vectors=[[1.0]])
+        call_with_retries(lambda: client.send_write(write), write_timeout_s)
         return call_with_retries(client.take_snapshot)["item_count"]
 
 

@@ -24,6 +24,7 @@ from tests.support.client import wait_until
 
 QUERY_HEADER = "Snapknn-Witness-Query"
 QUERY_LIFETIME_S = 2.9  # With the default --election-timeout.
+RECOVERY_TIMEOUT_S = 20  # A recovery takes a few seconds.
 
 
 def send_node_request(member):
@@ -121,7 +122,7 @@ def test_writes_continue_after_a_delayed_witness_query(start_member_cluster, tmp
             members[0].send_signal(signal.SIGSTOP)
             wait_until(has_report.is_set, "the node answers the query")
             members[0].send_signal(signal.SIGCONT)
-        assert insert_item(host, 3) == 3
+        assert insert_item(host, 3, RECOVERY_TIMEOUT_S) == 3
         # A request that has been fulfilled keeps no member out.
         members[2].kill()
         members[2].start()

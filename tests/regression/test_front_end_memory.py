@@ -51,7 +51,8 @@ def read_packed_reply(stream):
 
 
 @pytest.mark.parametrize("has_password", [False, True])
-def test_idle_tls_connections(start_cluster, has_password):
+@pytest.mark.parametrize("connection_count", [1200, pytest.param(2000, marks=pytest.mark.slow)])
+def test_idle_tls_connections(start_cluster, has_password, connection_count):
     cluster = start_cluster(node_count=1, flags=["--secure", "--memory-limit", f"{LIMIT_BYTES}B"])
     context = create_tls_context(cluster)
     headers = {"Authorization": f"Bearer {read_password(cluster, 'read')}"}
@@ -62,7 +63,7 @@ def test_idle_tls_connections(start_cluster, has_password):
 
         early_client = connect_client(headers)
         early_client.get_json("/openapi.json")
-        for _ in range(1200):
+        for _ in range(connection_count):
             assert (
                 connect_client(headers if has_password else {}).send_request("GET", "/healthz").status == 200
             )
