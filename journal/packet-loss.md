@@ -30,4 +30,7 @@ One seed in 48 still delayed snapshots by 21 s in the simulation, probably becau
 **What remains.** A loss below about 3%, or on a link that counts as busy, is not found. A disk whose small writes take under 1 s is left to the hedged writes. A failover keeps a quarantine, but forgets how often its
 probation has doubled.
 
+**Open.** A model tester's rerun with a lossy coordinator had two delays, of about 6.5 s and 19 s, in 3 of 4 runs on a shared, loaded machine. None of the [next 58 runs](inconclusive-loss-tests.md) had a
+second delay. The cause is unknown, so no fix for it could be tested. The machine's load may explain it, as above, but nothing confirms that. `tests/known_issues/test_packet_loss.py` runs that case as an expected failure.
+
 **Tests.** Those above, which failed before; `StallTest.QuarantinesANodeThatLosesPackets` and `KeepsAllNodesIfAllLinksLosePacketsAlike`; `tests/regression/test_packet_loss.py`.

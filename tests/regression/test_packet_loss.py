@@ -30,10 +30,9 @@ def test_packet_loss_is_found_before_any_round_needs_the_node(tmp_path):
     wait_until(is_loss_reported, "the status names the packet loss", 120)
 
 
-@pytest.mark.slow
-@run_in_namespaces
-def test_lasting_packet_loss_delays_snapshots_once(tmp_path):
-    start_hosts(bed := create_testbed(tmp_path, node_flags=["--snapshot-interval", "1s"]))
+def measure_snapshot_delays_ms(directory):
+    """Returns the gaps above 5 s between the cutoffs of 90 s in which the first coordinator loses packets."""
+    start_hosts(bed := create_testbed(directory, node_flags=["--snapshot-interval", "1s"]))
     faulty_node = bed.find_coordinator()
     observer = bed.nodes[bed.nodes.index(faulty_node) - 1]
     add_router_rule(f"ip daddr {faulty_node.address} numgen random mod 100 < 30 drop")
@@ -44,5 +43,12 @@ def test_lasting_packet_loss_delays_snapshots_once(tmp_path):
         try_write(bed)
         if record := bed.call_node(observer, Client.get_record, len(cutoff_times_ms) + 1):
             cutoff_times_ms.append(record["cutoff_time_ms"])
-        gaps_ms = np.diff(cutoff_times_ms)
-        assert sum(gaps_ms > 5000) <= 1, f"the delays are {gaps_ms[gaps_ms > 5000]} ms"
+    gaps_ms = np.diff(cutoff_times_ms)
+    return gaps_ms[gaps_ms > 5000]
+
+
+@pytest.mark.slow
+@run_in_namespaces
+def test_lasting_packet_loss_delays_snapshots_once(tmp_path):
+    delays_ms = measure_snapshot_delays_ms(tmp_path)
+    assert len(delays_ms) <= 1, f"the delays are {delays_ms} ms"
