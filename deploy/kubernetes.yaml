@@ -145,7 +145,7 @@ spec:
           imagePullPolicy: IfNotPresent
           args:
             - node
-            # These four cannot change once the cluster exists.
+            # These four, --exclusion-limit and --shard-count cannot change once the cluster exists.
             - --dimension=64
             - --k=50
             - --metric=l2

@@ -1,6 +1,6 @@
 # The users of one topic exceeded the memory limit of a group
 
-**Found by** a tester of the core, with 112 of 100 MB at dimension 16. A tester of the capacity rules found the second load below.
+**Found by** a model tester of the core, with 112 of 100 MB at dimension 16. A model tester of the capacity rules found the second load below.
 
 | Cause | Fix |
 |---|---|

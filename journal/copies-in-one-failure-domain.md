@@ -15,9 +15,9 @@ quarantines end, if the live nodes cannot satisfy a commit.
 |---|---|
 | Require three domains for a commit | Rejected: the outage of one of three would stop writes |
 | Count only live domains for a commit | Rejected: a zone with most nodes would acknowledge alone during a partition |
-| Let a drain wait until every segment is in all live domains | The first version. A tester's cluster, whose third domain had one unwritable disk, showed that no drain could then end. A drain now waits only for the domains that it would take away |
+| Let a drain wait until every segment is in all live domains | The first version. A model tester's cluster, whose third domain had one unwritable disk, showed that no drain could then end. A drain now waits only for the domains that it would take away |
 
-The repair had two related faults, which a tester of the core confirmed. It preferred a new domain even if its only disk was full, and it remembered a failed target for one
+The repair had two related faults, which a model tester of the core confirmed. It preferred a new domain even if its only disk was full, and it remembered a failed target for one
 pass, so two failing disks took turns. A target now needs room, and one that fails is left out for a doubling delay. `problems` counts the segments for which no disk remains.
 
 **Why the tests missed it.** Each node of the fault matrix was its own domain. The simulation had shared domains, but no fault followed them and no check read them. It now cuts off
@@ -27,4 +27,4 @@ domains and audits the copies; with release 0.3.0, 4 of 300 seeds report full re
 **Tests.** The cases of `SegmentSafetyTest` with `Domain` or `Disk` in their names.
 
 **Cost.** With three or more domains, writes stop while only one works. With two or three, each domain stores a copy of everything, so a small one fills first. Writers and the repair skip it
-from 0.8 of its disks, and segments then stay under-replicated. The first version let writers fill it, and a tester showed that commits then found no second domain after the loss of a large one.
+from 0.8 of its disks, and segments then stay under-replicated. The first version let writers fill it, and a model tester showed that commits then found no second domain after the loss of a large one.

@@ -1,6 +1,6 @@
 # Copies of exclusions exceeded the memory limit
 
-**Found by** a tester of the feed commands, on nodes of 100 MB.
+**Found by** a model tester of the feed commands, on nodes of 100 MB.
 
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|

@@ -13,4 +13,4 @@ A model tester of `import` loaded tables whose items then never expired, with ex
 
 No attempt failed. The tests are `test_expire_time_in_an_unread_column_is_not_dropped` and, for prose and signed URLs, `test_table_without_expire_times_is_accepted`.
 
-A URL with `;expires=1900000000` now needs `--ignore-column`. A minority of future times beside numbers that are no times is still accepted, since `position_end` looks the same.
+The cost is that a URL with `;expires=1900000000` now needs `--ignore-column`; the time was not measured. A minority of future times beside numbers that are no times is still accepted, since `position_end` looks the same.

@@ -10,5 +10,5 @@
 
 **Cost.** Partition columns appear in the warning, and one of other future times needs `--ignore-column`.
 
-A tester then found that this refused `dt=2020-01-01` if only rows without an expire time had that directory. That rule now counts only future partition values
+A model tester then found that this refused `dt=2020-01-01` if only rows without an expire time had that directory. That rule now counts only future partition values
 (`test_past_date_partition_of_rows_without_expire_times_is_accepted`).

@@ -11,5 +11,5 @@ Refusing by the name alone was rejected, because `old_movies.csv` beside `movies
 
 **Cost.** Such a pair is also refused if the repeated ID is in other files.
 
-A tester then found that `old_2027-01-08.jsonl` and `a_original_old_v1.jsonl` still won: the marker consumed the original's digits, and only the first marker was tried. Each marker and each
+A model tester then found that `old_2027-01-08.jsonl` and `a_original_old_v1.jsonl` still won: the marker consumed the original's digits, and only the first marker was tried. Each marker and each
 split of those digits is now tried (`test_marker_before_digits_or_after_a_marker_denotes_a_backup_copy`).

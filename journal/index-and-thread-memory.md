@@ -22,12 +22,3 @@ The training sample, the insertion batch and the rebalanced subtrees of an index
 ## Cost
 
 A node with little memory uses fewer cores. At a high dimension, its indexes have fewer clusters and less balanced trees, so they prune less. Neither was timed.
-
-## The other leads about memory
-
-| Lead | Result |
-|---|---|
-| A join at dimension 1,024 on 40 nodes | Fixed by the bound on the queries of all nodes (round-load.md). The test has 24 nodes |
-| A moved user's 24 vectors cannot spill; all hits of the searches are read at once | Fixed (score-request-memory.md, search-memory.md) |
-| A burst's index uses the unlimited cache | Refuted by reading: it holds one round's items, which take at most a 32nd of the limit. The storm test's bursts stayed within the limit |
-| A cluster that 0.3.0 left in a crash loop | It resumes (`test_upgrade_ends_a_crash_loop`) |

@@ -1,6 +1,6 @@
 # A burst of one topic exceeded the memory limit of its group
 
-**Found by** a tester of the core.
+**Found by** a model tester of the core.
 
 **Symptom.** 24 nodes of 100 MB held 2M items in 12 regions. Four writers got 1.74M items of one topic acknowledged, and two nodes reached 110 MB.
 

@@ -9,3 +9,5 @@ A model tester of that fix showed that its stricter pattern let `7 days`, `24h0m
 that `{"name": "expiredfilm", "value": 120}` and `exp_time_us` now make an item invalid. That stays: they cannot be told from a duration, and an invalid message is logged and kept.
 
 The test is `test_only_fields_with_a_time_make_an_item_invalid`.
+
+The cost of the deeper search was not measured.

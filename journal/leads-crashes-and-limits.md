@@ -12,7 +12,7 @@ Model testers suspected these, or saw them once.
 | One cutoff that expires all items, which [limits.md](limits.md) calls unbounded | Not reproduced, since it now takes several rounds. The same cluster expired 600,000 items with a peak of 77 MB |
 | A burst enlarges the reverse table of a full cluster ([round-memory.md](round-memory.md#what-is-not-bounded)) | The limit held, with a peak of 93 of 100 MB, but the [gauge passed 1](open-memory-faults.md) |
 | The capacity assumes items before users | Partly reproduced, and not changed. Six nodes of 100 MB took 88,000 users of dimension 256, and then 28,000 items. In two runs, the gauge then rose to 1.25 and 1.28, and fell to 1.04 within 30 s in the one that waited. Snapshots continued, and the peak was 91 MB. [Balls without items](unbounded-balls-fill-memory.md) were fixed earlier |
-| The capacity assumes equal memory limits | A [new](small-node-joins.md) or restarted node that is too small for its share is now kept out, but [not always](open-memory-faults.md). Rounds and parts of segments still follow the limit of their sender, so docs/limits.md asks for equal limits |
+| The capacity assumes equal memory limits | A [new](small-node-joins.md) or restarted node that is too small for its share is now kept out, but [not always](open-memory-faults.md). Rounds and parts of segments now follow the [smallest limit](unequal-memory-limits.md) |
 | A failed `HELLO ... AUTH` authenticates, and an inline command before `AUTH` may have 256 KiB | Reproduced and [fixed](handshake-faults.md) |
 | Closed `KNN.INFO POSITION` connections stay counted | Reproduced and [fixed](closed-connections-kept-waiting.md) |
 | A pipeline of 60 MB stalls | Reproduced and [fixed](stalled-pipelines.md) |

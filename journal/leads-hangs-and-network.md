@@ -21,7 +21,8 @@ follows the age alone. Test: `StatusTextTest.CallsNoSnapshotOverdueDuringAnIniti
 | Lead | Entry |
 |---|---|
 | The drain of a rejoining node is dropped | [drain-removes-majority.md](drain-removes-majority.md) |
-| A tool does not retry its first connection | [clients-fail-over-from-every-wait.md](clients-fail-over-from-every-wait.md) |
+| A search blocks for 10 s beside a paused node | [search-beside-a-faulty-node.md](search-beside-a-faulty-node.md) |
+| A tool does not retry its first connection | [clients-fail-over-from-every-wait.md](clients-fail-over-from-every-wait.md), [first-connection-not-retried.md](first-connection-not-retried.md) |
 
 ## Refuted
 

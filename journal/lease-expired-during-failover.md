@@ -1,6 +1,6 @@
 # A backup lost its lease during a failover
 
-**Found by** a tester of the clients.
+**Found by** a model tester of the clients.
 
 **Symptom.** A backup that was cut off from 5 consecutive endpoints of 11 failed with `snapshot 1 is no longer retained`. `export` and `verify` share the code.
 

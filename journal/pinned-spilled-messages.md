@@ -1,6 +1,6 @@
 # Rewritten items took a node above its memory limit
 
-The test of a total expiry failed in 4 of 16 runs: once the items were written again, a node peaked at 95 to 101 of 100 MB.
+**Found by** the test of a total expiry, which failed in 4 of 16 runs: once the items were written again, a node peaked at 95 to 101 of 100 MB.
 
 ## Cause
 

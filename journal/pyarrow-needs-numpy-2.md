@@ -1,6 +1,8 @@
 # The quick start could install a pyarrow that does not load
 
-**Found by** a model tester of the manual, as a lead. The quick start keeps Debian 12's NumPy 1.24. Public logs show that pip installs the newest pyarrow beside it, and that its import then fails. The tester traced that to version 26.
+**Found by** a model tester of the manual, as a lead.
+
+**Cause.** The quick start keeps Debian 12's NumPy 1.24. Public logs show that pip installs the newest pyarrow beside it, and that its import then fails. The tester traced that to version 26.
 
 **Fix.** The quick start and the extra `parquet` ask for `pyarrow<26`, and the tools advise that after this error. Dropping Debian's packages was rejected, because it would select an untested redis-py.
 

@@ -1,6 +1,6 @@
 # A rolling restart that raised the disk limit did not reach its last node
 
-**Found by** a tester of the operator's tools.
+**Found by** a model tester of the operator's tools.
 
 **Symptom.** Four nodes had `disk_capacity_used` 1.08. After three had restarted with 270 MB instead of 90 MB, the fourth was quarantined. The documented procedure waited for the health check
 before each restart, and only the fourth restart could end the quarantine.

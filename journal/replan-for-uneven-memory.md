@@ -1,6 +1,6 @@
 # A growing topic stopped all inserts
 
-**Found by** a tester of the core.
+**Found by** a model tester of the core.
 
 **Symptom.** 16 nodes of 100 MB held 1.7M items, 48% of their capacity. After 770,000 items of one new topic, two nodes needed 73 MB and the others 51 MB.
 Every insert got `BUSY not enough memory` until an operator replanned.

@@ -1,6 +1,6 @@
 # A backup could not be restored after a large ADVANCE
 
-**Found by** a tester of the operator's tools.
+**Found by** a model tester of the operator's tools.
 
 **Symptom.** After `KNN.ADMIN ADVANCE POSITION 4503599627370496`, `backup` succeeded, but `restore` failed with "exceeds the limit". `SNAPSHOT` had the same effect.
 

@@ -1,6 +1,6 @@
 # A restore lowered the cutoff time
 
-**Found by** a tester of the operator's tools.
+**Found by** a model tester of the operator's tools.
 
 **Symptom.** With snapshot interval 0 on Unix time, the newest snapshot after `restore` had a higher number but the backup's earlier cutoff time. It served items
 that readers had seen expire.

@@ -1,6 +1,6 @@
 # `restore --allow-other-settings` refused a replay with small times
 
-**Found by** a tester of the operator's tools.
+**Found by** a model tester of the operator's tools.
 
 **Symptom.** A cluster on Unix time refused the backup of a replay whose clock was below 10^12, also with `--allow-other-settings`. The error blamed the unit of the expire times.
 
