@@ -288,24 +288,24 @@ void GroupMember::MatchItems(StepContext& context, std::span<const uint64_t> rem
 
 void GroupMember::AnswerQueries(StepContext& context) const {
   const size_t page_bytes = context.buffers.GetPageBytes();
-  ExcludedIdsByUser excluded_ids_by_user;
-  for (auto& page : context.inbox.TakePages<QueryExclusions>(page_bytes)) {
-    for (const auto& batch : page.TakeBatches()) {
-      for (size_t first = 0, end = 0; first < batch.GetSize(); first = end) {
-        while (end < batch.GetSize() && batch.ids[end] == batch.ids[first]) ++end;
-        std::vector<uint64_t>& item_ids = excluded_ids_by_user[batch.ids[first]];
-        item_ids.insert(item_ids.end(), batch.attributes.begin() + first, batch.attributes.begin() + end);
-      }
+  const PagedExclusions exclusions(context.inbox.TakePages<QueryExclusions>(page_bytes),
+                                   context.buffers.GetBudgetBytes());
+  std::vector<BatchPage<Queries>> pages = context.inbox.TakePages<Queries>(page_bytes);
+  for (size_t pass = 0; pass < exclusions.GetPassCount(); ++pass) {
+    const PagedExclusions::IdsByQuery excluded_ids = exclusions.ReadSortedIds(pass);
+    const bool is_last_pass = pass + 1 == exclusions.GetPassCount();
+    for (BatchPage<Queries>& page : pages) {
+      if (context.stop.stop_requested()) return;
+      AnswerQueryPage(context, is_last_pass ? page.TakeBatches() : page.ReadBatches(), excluded_ids,
+                      [&](const QueryKey& key) { return exclusions.GetPass(key) == pass; });
     }
   }
-  for (auto& [user_id, item_ids] : excluded_ids_by_user) SortAndDeduplicate(item_ids);
-  for (auto& page : context.inbox.TakePages<Queries>(page_bytes))
-    AnswerQueryPage(context, page.TakeBatches(), excluded_ids_by_user);
 }
 
 // The queries point into the messages.
 void GroupMember::AnswerQueryPage(StepContext& context, std::span<const RowBatch<Neighbor>> batches,
-                                  const ExcludedIdsByUser& excluded_ids_by_user) const {
+                                  const PagedExclusions::IdsByQuery& excluded_ids,
+                                  absl::FunctionRef<bool(const QueryKey&)> is_selected) const {
   struct Search {
     std::vector<uint64_t> user_ids;
     std::vector<index::ItemQuery> queries;
@@ -313,10 +313,12 @@ void GroupMember::AnswerQueryPage(StepContext& context, std::span<const RowBatch
   std::map<BatchTarget, Search> searches;
   for (const RowBatch<Neighbor>& batch : batches) {
     auto& [user_ids, queries] = searches[batch.target];
-    user_ids.insert(user_ids.end(), batch.ids.begin(), batch.ids.end());
     for (size_t row = 0; row < batch.GetSize(); ++row) {
+      const QueryKey key = CreateQueryKey(batch.target, batch.ids[row]);
+      if (!is_selected(key)) continue;
+      user_ids.push_back(batch.ids[row]);
       queries.push_back({batch.GetVector(row).data(), batch.target.limit, batch.attributes[row]});
-      if (const auto found = excluded_ids_by_user.find(batch.ids[row]); found != excluded_ids_by_user.end())
+      if (const auto found = excluded_ids.find(key); found != excluded_ids.end())
         queries.back().excluded_ids = found->second;
     }
   }

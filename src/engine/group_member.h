@@ -3,6 +3,7 @@
 #pragma once
 
 #include "engine/ball_sample.h"
+#include "engine/paged_exclusions.h"
 #include "engine/region_partitions.h"
 #include "engine/step_context.h"
 #include "protocol/search.pb.h"
@@ -65,10 +66,9 @@ class GroupMember {
     std::vector<RowBatch<Neighbor>> balls;
   };
 
-  using ExcludedIdsByUser = absl::flat_hash_map<uint64_t, std::vector<uint64_t>>;
-
   void AnswerQueryPage(StepContext& context, std::span<const RowBatch<Neighbor>> batches,
-                       const ExcludedIdsByUser& excluded_ids_by_user) const;
+                       const PagedExclusions::IdsByQuery& excluded_ids,
+                       absl::FunctionRef<bool(const QueryKey&)> is_selected) const;
   void CompletePartitions(const pb::StepRequest::TransferPartitions::Install& request,
                           ParallelRunner& runner);
   void CompleteHotItems(RowDigest expected, ParallelRunner& runner);

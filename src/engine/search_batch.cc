@@ -15,6 +15,8 @@ constexpr uint32_t kNoRegion = UINT32_MAX;
 constexpr uint32_t kAllRegions = UINT32_MAX - 1;
 // One task handles this many queries or their lists.
 constexpr size_t kTaskQueryCount = 64;
+// All nodes may send exclusions to one member at once, so a batch has at most 256 KiB.
+constexpr size_t kMaxBatchExclusionCount = 16'384;
 
 // Adjacent hits of one user, in ascending order.
 struct HitRun {
@@ -190,7 +192,11 @@ void SearchBatch::SendQueries(StepContext& context, const RowsByRegion& rows_by_
     });
     Rows<uint64_t> exclusions;
     for (const uint32_t row : rows) {
-      for (const uint64_t item_id : excluded_ids_[row]) exclusions.AddRow(queries_.ids[row], {}, item_id);
+      for (const uint64_t item_id : excluded_ids_[row]) {
+        if (exclusions.GetSize() == kMaxBatchExclusionCount)
+          context.outbox.SendRows<QueryExclusions>(std::exchange(exclusions, {}).GetSpan(), group, target);
+        exclusions.AddRow(queries_.ids[row], {}, item_id);
+      }
     }
     context.outbox.SendRows<QueryExclusions>(exclusions.GetSpan(), group, target);
   });
