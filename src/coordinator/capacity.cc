@@ -19,6 +19,8 @@ namespace {
 // A node may hold this share of its limit beside an even share of the rows, at no cost in capacity. It covers
 // the coordinator's state, uneven partitions, and the unused entries that removals leave in tables.
 constexpr double kOverheadShare = 0.1;
+// The overhead of the shards may take half of that, which a default shard count never exceeds.
+constexpr double kShardOverheadShare = kOverheadShare / 2;
 // Items of an unknown region may take this further share, so that a load does not stall just below the
 // capacity.
 constexpr double kUnreportedItemShare = 0.03;
@@ -173,6 +175,7 @@ Capacity::Resources Capacity::SumResources(std::string_view drained_name,
   if (row_holders.empty()) row_holders = nodes;
   resources.row_holder_count = row_holders.size();
   const double holder_count = std::min<double>(survivor_count, row_holders.size());
+  resources.surviving_holder_count = holder_count;
   // The node `drained_name` still holds its rows.
   const double row_bytes =
       required_memory_history_.front().second / (row_holders.size() + !drained_name.empty());
@@ -292,9 +295,10 @@ double Capacity::ComputeMaxBallCopies() const {
   if (resources_.node_count == 0) return std::numeric_limits<double>::infinity();
   // A further index and the buffers of the move take about this much per node, whatever the limit is.
   constexpr double kReservedNodeBytes = 10e6;
-  const double reserved_bytes = kReservedNodeBytes * resources_.row_holder_count +
-                                resources_.unusable_memory_bytes -
-                                std::max(0.0, resources_.skew_memory_bytes);
+  const double reserved_bytes =
+      kReservedNodeBytes * resources_.row_holder_count +
+      std::max(resources_.unusable_memory_bytes - std::max(0.0, resources_.skew_memory_bytes),
+               SumExcessShardBytes(resources_, {}));
   const auto do_copies_fit = [&](double ball_copies) {
     const RowBytes rows = EstimateFutureBytes({}, ball_copies);
     if (rows.required_memory >= resources_.usable_memory_bytes) return false;
@@ -356,9 +360,9 @@ MemorySkew Capacity::MeasureMemorySkew() const {
 }
 
 Capacity::Demand Capacity::GetMemoryDemand(const Resources& resources, const Backlog& backlog) const {
-  return {
-      EstimateFutureBytes(backlog, EstimateBallCopies()).required_memory + resources.unusable_memory_bytes,
-      resources.usable_memory_bytes};
+  return {EstimateFutureBytes(backlog, EstimateBallCopies()).required_memory +
+              std::max(resources.unusable_memory_bytes, SumExcessShardBytes(resources, backlog)),
+          resources.usable_memory_bytes};
 }
 
 const Capacity::SegmentSizes& Capacity::GetSegmentSizes() const {
@@ -501,7 +505,7 @@ void Capacity::RequireMemoryToJoin(std::string_view name, uint64_t memory_limit_
   // The new node is the one whose loss the cluster keeps room for.
   const auto survivor_count =
       std::ranges::count(state_.topology->GetPlacement().members(), false, &pb::Member::is_draining);
-  const double share_bytes = EstimateMemoryShareBytes(survivor_count);
+  const double share_bytes = EstimateMemoryShareBytes(survivor_count, memory_limit_bytes);
   if (share_bytes < ComputeRowMemoryLimit(memory_limit_bytes)) return;
   if (!EnsureUsage() || reports_.empty()) throw Error(ErrorCode::kTryAgain, "{}", kNoUsageMessage);
   // A full cluster must be able to grow, also by machines whose default limits differ slightly.
@@ -512,8 +516,25 @@ void Capacity::RequireMemoryToJoin(std::string_view name, uint64_t memory_limit_
               DescribeSmallMemory(share_bytes, memory_limit_bytes, min_limit_bytes));
 }
 
-double Capacity::EstimateMemoryShareBytes(size_t node_count) const {
-  return EstimateFutureBytes({}).required_memory / node_count;
+double Capacity::EstimateMemoryShareBytes(size_t node_count, double limit_bytes) const {
+  // Every node holds all hot items.
+  const double hot_bytes = state_.head.totals().hot_item_count() * partition::GetIndexRowBytes(config_.space);
+  return EstimateFutureBytes({}).required_memory / node_count +
+         EstimateExcessShardBytes(node_count, limit_bytes, {}) +
+         std::max(0.0, hot_bytes - kOverheadShare * limit_bytes);
+}
+
+double Capacity::EstimateExcessShardBytes(double node_count, double limit_bytes,
+                                          const Backlog& backlog) const {
+  const double copy_bytes = EstimateShardOverheadBytes(
+      state_.topology->GetShardCount(), state_.head.totals().user_count() + backlog.user_count);
+  // A single node has no backups.
+  return std::max(0.0, copy_bytes * std::min(1.0, 2 / node_count) - kShardOverheadShare * limit_bytes);
+}
+
+double Capacity::SumExcessShardBytes(const Resources& resources, const Backlog& backlog) const {
+  return resources.surviving_holder_count *
+         EstimateExcessShardBytes(resources.surviving_holder_count, resources.memory_limit_bytes, backlog);
 }
 
 std::string Capacity::DescribeLowLimit(std::string_view name, const UsagesByName& usages) const {
@@ -533,7 +554,8 @@ std::string Capacity::DescribeLowLimit(std::string_view name, const UsagesByName
   if (state_.topology->FindNode(name) == rpc::kNoNode) return "";  // RequireMemoryToJoin has checked it.
   const uint64_t limit_bytes = usages.at(name)->memory_limit_bytes();
   const double share_bytes = EstimateMemoryShareBytes(
-      std::ranges::count(state_.topology->GetPlacement().members(), false, &pb::Member::is_draining));
+      std::ranges::count(state_.topology->GetPlacement().members(), false, &pb::Member::is_draining),
+      limit_bytes);
   if (limit_bytes == 0 || share_bytes < ComputeRowMemoryLimit(limit_bytes)) return "";
   const uint64_t median_bytes = GetMedianLimit(usages, &pb::NodeStatus::memory_limit_bytes);
   if (limit_bytes >= 0.99 * median_bytes) return "";

@@ -120,6 +120,7 @@ class Capacity {
     size_t disk_count = 0;              // Rounds continue on this many nodes.
     bool survives_domain_loss = false;  // The sizes allow for the loss of several nodes.
     size_t row_holder_count = 0;        // These nodes hold the shards and the partitions.
+    double surviving_holder_count = 0;  // This many of them remain after the loss.
     double usable_memory_bytes = 0;
     // Shards are spread evenly, so what the fullest node lacks beside its rows is unusable on every node.
     double unusable_memory_bytes = 0;
@@ -168,7 +169,13 @@ class Capacity {
   // Sets the sizes that the fullest disk of `nodes` limits. Without `counts_skew`, rows spill evenly.
   static void SetScratchLimits(std::span<const pb::NodeStatus* const> nodes, double survivor_count,
                                bool counts_skew, Resources& resources);
-  double EstimateMemoryShareBytes(size_t node_count) const;
+  // Returns how much of ComputeRowMemoryLimit(limit_bytes) one of `node_count` nodes needs.
+  double EstimateMemoryShareBytes(size_t node_count, double limit_bytes) const;
+  // Returns the part of that which the overhead of the shards takes once all users are searched.
+  double EstimateExcessShardBytes(double node_count, double limit_bytes, const Backlog& backlog) const;
+  // Returns the same for all nodes of `resources`. Their reports show it only after the searches, in
+  // Resources::unusable_memory_bytes.
+  double SumExcessShardBytes(const Resources& resources, const Backlog& backlog) const;
 
   // Returns the size of all copies of one shard's checkpoint.
   double EstimateShardDiskBytes() const;

@@ -376,6 +376,40 @@ TEST_F(CapacityTest, NewNodeNeedsMemoryForItsShareOrTheLimitOfTheOthers) {
   EXPECT_NO_THROW(capacity_.RequireMemoryToJoin("added", 1000 * kMegabyte));
 }
 
+TEST_F(CapacityTest, ASmallNodeNeedsRoomForAllHotItems) {
+  const uint64_t item_count = 100 * kMegabyte / partition::GetIndexRowBytes(config_.space);
+  StoreRows(item_count);
+  RecordAndDescribe();
+  nodes_[0].set_memory_limit_bytes(150 * kMegabyte);
+  Capacity::UsagesByName usages;
+  for (const pb::NodeStatus& node : nodes_) usages[node.name()] = &node;
+  EXPECT_NO_THROW(capacity_.RequireMemoryToJoin("added", 150 * kMegabyte));
+  EXPECT_EQ(capacity_.DescribeLowLimit("node-0", usages), "");
+  state_.head.mutable_totals()->set_hot_item_count(item_count);
+  EXPECT_THROW(capacity_.RequireMemoryToJoin("added", 150 * kMegabyte), Error);
+  EXPECT_THAT(capacity_.DescribeLowLimit("node-0", usages), HasSubstr("--memory-limit"));
+  EXPECT_EQ(capacity_.DescribeLowLimit("node-1", usages), "");
+}
+
+TEST_F(CapacityTest, UnprocessedUsersNeedTheOverheadOfTheirShards) {
+  config_.shard_count = 4096;
+  CreateCluster(4, 100 * kMegabyte, 100'000 * kMegabyte);
+  RecordAndDescribe();
+  EXPECT_NO_THROW(capacity_.RequireHeadroom({.user_count = 100}));
+  EXPECT_THAT([&] { capacity_.RequireHeadroom({.user_count = 10'000}); },
+              ThrowsMessage<Error>(HasSubstr("not enough memory")));
+}
+
+TEST_F(CapacityTest, DefaultShardCountsCostNoCapacity) {
+  for (const uint32_t node_count : {1, 2, 3, 4, 16, 128}) {
+    CreateCluster(node_count, 100 * kMegabyte, 100'000 * kMegabyte);
+    state_.head.mutable_totals()->set_user_count(uint64_t{10'000} * node_count);
+    const double usable_bytes = (node_count - (node_count > 2)) * ComputeRowMemoryLimit(100 * kMegabyte);
+    const double headroom_bytes = RecordAndDescribe().memory_headroom_bytes();
+    EXPECT_NEAR(headroom_bytes, usable_bytes - capacity_.EstimateFutureBytes({}).required_memory, 1);
+  }
+}
+
 TEST_F(CapacityTest, SpillableRowsUseUpSpareMemory) {
   RecordAndDescribe();
   EXPECT_GT(capacity_.EstimateSpareMemory(), 0);

@@ -1,6 +1,7 @@
 #include "coordinator/resource_model.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "engine/size_estimates.h"
 #include "partition/planner.h"
@@ -41,6 +42,16 @@ RowBytes EstimateBackupBytes(const ClusterConfig& config, uint64_t user_count) {
   return {.required_memory = user_count * kUserBytes / 2,
           .spillable_memory = user_count * row_bytes,
           .spillable_growth = user_count * engine::ComputeMaxListGrowth(config).spillable_bytes / 2};
+}
+
+// The sizes are the measured means of a primary and a backup (journal/memory-of-many-shards.md). A shard's
+// first chunks double in size, so their count is logarithmic. kUserBytes covers the later ones.
+double EstimateShardOverheadBytes(uint32_t shard_count, uint64_t user_count) {
+  constexpr double kEmptyShardBytes = 13e3;
+  constexpr double kBytesPerDoubling = 4.5e3;
+  constexpr double kMaxUsersPerShard = 63;
+  const double users_per_shard = std::min(kMaxUsersPerShard, static_cast<double>(user_count) / shard_count);
+  return shard_count * (kEmptyShardBytes + kBytesPerDoubling * std::log2(1 + users_per_shard));
 }
 
 double ComputeRowMemoryLimit(double memory_limit_bytes) {

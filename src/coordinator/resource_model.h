@@ -32,6 +32,8 @@ struct RowBytes {
 RowBytes EstimateRowBytes(const ClusterConfig& config, const pb::Head& head);
 // Returns the part of those sizes that the backups of the shards take.
 RowBytes EstimateBackupBytes(const ClusterConfig& config, uint64_t user_count);
+// Returns the required memory of one copy of each of `shard_count` shards, apart from their rows.
+double EstimateShardOverheadBytes(uint32_t shard_count, uint64_t user_count);
 
 // Returns how much of RowBytes::required_memory a node can hold.
 double ComputeRowMemoryLimit(double memory_limit_bytes);

@@ -1,7 +1,5 @@
 #include "engine/paged_exclusions.h"
 
-#include "engine/step_context.h"
-
 namespace snapknn::engine {
 namespace {
 

@@ -34,6 +34,8 @@ constexpr std::chrono::duration<double> kMaxCheckInterval = 100ms;
 // An update costs 20 times as much as a check, so it waits for this change of the resident set, or this time.
 constexpr double kMinChangeShare = 0.004;
 constexpr Duration kMaxUpdateInterval = 500ms;
+// One update lowers the required memory by at most this share of the limit without a purge.
+constexpr double kMaxUnverifiedDecreaseShare = 0.01;
 
 // Each of these threads has one read in flight, so a slow disk slows them and keeps a short queue for
 // lookups.
@@ -84,7 +86,15 @@ void ResourceMonitor::RunDiskMaintenance(const std::stop_token& stop) {
 
 bool ResourceMonitor::UpdateBudget(double resident_bytes) {
   const double cached_bytes = cache_.GetResidentBytes();
-  const double uncached_bytes = std::max(0.0, resident_bytes - ReadFreedBytes() - cached_bytes);
+  double uncached_bytes = std::max(0.0, resident_bytes - ReadFreedBytes() - cached_bytes);
+  // The allocator counts a freed block as resident even if ReleasePages has returned its pages, which are
+  // then subtracted twice. So a much lower value is measured again without such blocks.
+  if (allocator_mode_ == AllocatorMode::kCompact &&
+      uncached_bytes < required_bytes_ - kMaxUnverifiedDecreaseShare * limit_bytes_) {
+    PurgeFreedMemory();
+    resident_bytes = ReadUsedMemoryBytes();
+    uncached_bytes = std::max(0.0, resident_bytes - cache_.GetResidentBytes());
+  }
   RecordUncachedBytes(uncached_bytes);
 
   const double budget_bytes = std::max(
