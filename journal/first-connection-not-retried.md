@@ -6,11 +6,11 @@
 
 **Cause.** Until one connection had succeeded, `ClientChannel::RunCommand` gave up after three attempts per endpoint, so that a mistyped endpoint fails at once.
 
-**Fix.** A given `--retry-timeout` covers the first connection too.
+**First attempt.** Only a given `--retry-timeout` covered the first connection, so that a probe of a stopped cluster would not wait. A scheduled `backup` without the flag still failed during a restart.
 
-**Test.** `tests/regression/test_first_connection.py`.
+**Fix.** The first connection is retried like any other. A client cannot tell a mistyped endpoint from an outage, and the documented health check passes its own timeout. The Kubernetes probes use no command.
+The progress reports of a wait made one attempt with a new client each, so they never passed a dead first endpoint. They now share a client.
 
-**Cost.** With that flag, a wrong endpoint is reported after 3 s, and the command fails only after the timeout.
+**Test.** `tests/regression/test_first_connection.py`. Its tests of the default and of the reports failed before.
 
-**Open.** Without the flag, the command still fails at once (`tests/known_issues/test_default_retry_timeout.py`). The two cases look the same, and retries by default would make
-every script that probes a stopped cluster wait for 2 minutes.
+**Cost.** A wrong endpoint or a missing `--tls-ca-file` is reported after 3 s, but the command fails only after the timeout.

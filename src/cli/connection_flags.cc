@@ -61,7 +61,6 @@ CLI::Option* AddConnectionFlags(CLI::App& app, client::ClientOptions& options) {
   AddDurationFlag(app, "--request-timeout", options.request_timeout, "Limit on one attempt of a request")
       ->group(group);
   AddDurationFlag(app, "--retry-timeout", options.retry_timeout, "How long a failing request is retried")
-      ->each([&options](const std::string&) { options.retries_first_connection = true; })
       ->group(group);
   return endpoint;
 }

@@ -21,8 +21,6 @@ constexpr milliseconds kEndpointCheckTimeout = 1s;
 constexpr milliseconds kFirstBackoff = 5ms;
 constexpr milliseconds kMaxBackoff = 500ms;
 constexpr milliseconds kRetryReportDelay = 3s;
-// Per endpoint. Behind a load balancer, each attempt may reach another node.
-constexpr size_t kFirstConnectionAttemptCount = 3;
 
 void SleepWithJitter(milliseconds backoff) {
   thread_local std::minstd_rand random(std::random_device{}());
@@ -58,9 +56,6 @@ RespReply ClientChannel::RunCommand(const std::vector<std::string_view>& argumen
     if (Clock::now() >= resend_deadline || WallClock::now() >= wall_resend_deadline)
       throw Error(ErrorCode::kInvalid, "the cluster may have forgotten the token of an earlier attempt");
   };
-  const auto uses_retry_timeout = [&] {
-    return options_.retries_first_connection || options_.identity->HasConnected();
-  };
   milliseconds backoff = kFirstBackoff;
   milliseconds request_timeout = options_.request_timeout;
 
@@ -84,8 +79,6 @@ RespReply ClientChannel::RunCommand(const std::vector<std::string_view>& argumen
       if (code == ErrorCode::kInvalid && may_be_applied)
         throw Error(ErrorCode::kUnknown, "KNN.WRITE cannot be retried: {}", error.what());
       if (code == ErrorCode::kInvalid || code == ErrorCode::kGone || code == ErrorCode::kConflict) throw;
-      if (!uses_retry_timeout() && attempt_count >= kFirstConnectionAttemptCount * options_.endpoints.size())
-        throw;
       may_be_applied |= is_sent && code != ErrorCode::kBusy && arguments.front() == "KNN.WRITE";
       if (call.doubles_request_timeout && is_sent && Clock::now() - start_time >= request_timeout)
         request_timeout *= 2;
@@ -110,7 +103,6 @@ RespReply ClientChannel::RunCommand(const std::vector<std::string_view>& argumen
       }
     }
     AdvanceEndpoint();
-    if (!uses_retry_timeout()) continue;
     SleepWithJitter(backoff);
     backoff = std::min(2 * backoff, kMaxBackoff);
   }
@@ -148,7 +140,6 @@ void ClientChannel::Connect() {
   connection_ = std::make_unique<ClientConnection>(event_loop_.get_executor(),
                                                    options_.endpoints[endpoint_index_], options_);
   RunOperation(connection_->OpenSession(), std::min(kConnectTimeout, options_.request_timeout));
-  options_.identity->RecordConnection();
   RunOperation(connection_->CheckClusterId(), options_.request_timeout);
 }
 

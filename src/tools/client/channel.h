@@ -35,7 +35,7 @@ class ClientChannel {
   // Returns the reply to a command that is safe to repeat. Retries BUSY, UNKNOWN, TRYAGAIN, timeouts and lost
   // connections on the next endpoint, with backoff. Throws Error with the last code once the retry timeout
   // has passed; kUnknown if the command is a write and any attempt may have been applied. Throws at once for
-  // other error replies, and if no endpoint has ever accepted a connection of these options or their copies.
+  // other error replies.
   RespReply RunCommand(const std::vector<std::string_view>& arguments, const CallOptions& call = {});
 
   // Returns the TIMEOUT for a command that blocks in the server. A working node then answers well within the

@@ -23,8 +23,6 @@ struct ClientOptions {
   std::chrono::milliseconds silence_timeout{0};
   // How long after its first failure a call is still retried.
   std::chrono::milliseconds retry_timeout{120'000};
-  // Whether retry_timeout applies before the first connection. If not, a mistyped endpoint fails at once.
-  bool retries_first_connection = false;
   // Whether a write that gets BUSY is retried beyond retry_timeout while a join or a replan advances.
   bool waits_for_join = true;
   // How long after an attempt that may have been applied a write is still retried. The cluster remembers a

@@ -1,7 +1,6 @@
 // Keeps the connections of one job on one cluster.
 #pragma once
 
-#include <atomic>
 #include <string>
 
 #include "base/mutex.h"
@@ -13,12 +12,7 @@ class ClusterIdentity {
   // Throws Error(kInvalid), naming both endpoints, if an earlier call had another `cluster_id`.
   void CheckClusterId(const std::string& endpoint, const std::string& cluster_id);
 
-  // After a first connection, a refused one is an outage rather than a wrong endpoint.
-  void RecordConnection() { has_connected_ = true; }
-  bool HasConnected() const { return has_connected_; }
-
  private:
-  std::atomic<bool> has_connected_ = false;
   Mutex mutex_;
   std::string first_endpoint_ ABSL_GUARDED_BY(mutex_);
   std::string cluster_id_ ABSL_GUARDED_BY(mutex_);

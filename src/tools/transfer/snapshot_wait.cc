@@ -10,11 +10,9 @@ namespace {
 
 constexpr auto kReportPeriod = std::chrono::seconds(5);
 
-void PrintRemainingWork(client::ClientOptions options) {
-  options.request_timeout = kReportPeriod;
-  options.retry_timeout = {};
+void PrintRemainingWork(client::Client& client) {
   try {
-    const pb::ClusterStatus cluster = client::Client(options).GetStatus();
+    const pb::ClusterStatus cluster = client.GetStatus();
     std::string estimate;
     for (const pb::ClusterStatus::Progress& progress : cluster.progress()) {
       if (!progress.has_remaining_ms()) continue;
@@ -33,8 +31,12 @@ void PrintRemainingWork(client::ClientOptions options) {
 
 pb::SnapshotRecord RunWithReports(const client::ClientOptions& options,
                                   std::function<pb::SnapshotRecord()> wait_for_record) {
+  client::ClientOptions report_options = options;
+  report_options.request_timeout = kReportPeriod;
+  report_options.retry_timeout = {};
+  client::Client client(report_options);  // After a failed report, it uses the next endpoint.
   std::future<pb::SnapshotRecord> result = std::async(std::launch::async, std::move(wait_for_record));
-  while (result.wait_for(kReportPeriod) == std::future_status::timeout) PrintRemainingWork(options);
+  while (result.wait_for(kReportPeriod) == std::future_status::timeout) PrintRemainingWork(client);
   return result.get();
 }
 
