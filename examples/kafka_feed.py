@@ -38,6 +38,7 @@ import snapknn
 
 BATCH_SIZE = 1000
 BATCH_TIMEOUT = 0.1
+FIRST_PROGRESS_TIMEOUT = 60
 PAGE_SIZE = 10
 MAX_SOURCE_OFFSET = 2**53 - 1
 CHECKPOINT_HASH_COUNT = 2**15  # A checkpoint has a message's offset in its other 38 bits.
@@ -65,8 +66,11 @@ TYPE_KEY_PATTERN = re.compile(
 TEXT_FIELD_PATTERN = re.compile(
     r"""(?=(?:^|[\[({,;&|\n<]|=(?:"[^"]{0,99}"|[^\s=]{0,99})\s)[\s-]{0,40}  # No word precedes the key.
     (?:(?P<pair>\()?(?P<quote>["']))?(?P<key>\w[\w.-]{0,60})["']?\s{0,9}(?(pair),|(?:=>|->|[=:>]))[\s"']{0,40}
-    (?:(?P<time>\d{4}-\d\d-\d\d|\d{10}|datetime\.|Timestamp\()
-    |[1-9][\d.]{0,20}(?:ms|min|[smhdw])?\ ?(?:$|["',;&|)\]}<\#\r\n]|\w{1,60}=)))""",
+    (?:(?P<time>\d{4}-\d\d-\d\d|\d{10}|datetime\.|Timestamp\(|Timedelta\()
+    |(?=(?:0\ days\ )?[PYMDTH0.:]{0,20}[1-9])  # A duration is not zero.
+    (?:[1-9][\d.]{0,20}|P(?:T?\d[\d.]{0,20}[YMWDHS]){1,7}|(?:\ ?(?:\d{1,9}:\d\d:\d[\d.]{0,11}|\d[\d.]{0,20}\ ?
+    (?:ms|[smhdwy]|(?i:(?:milli|millisecond|sec|second|min|minute|hr|hour|day|week|month|year)s?)))){1,4})
+    \ ?(?:$|["',;&|)\]}<\#\r\n]|\w{1,60}=)))""",
     re.VERBOSE,
 )
 IDENTIFIER_PATTERN = re.compile(r"_|[a-z][A-Z]|(?i:\bttl$)")
@@ -406,11 +410,12 @@ class PartitionWriter:
         self.timestamp_source_name = get_auxiliary_name("timestamp", source_name)
         self.checkpoint_source_name = get_auxiliary_name("checkpoint", source_name)
         self.checkpoint = client.get_offset(self.checkpoint_source_name)
+        self.verified_offset = 0
         self.next_offset: int | None = None  # Set once messages have arrived from the verified offset.
 
     def verify_log(self, consumer: Consumer, first_message: Message) -> int:
         """Returns the offset to read from, if the stored one belongs to the log of `first_message`."""
-        offset = self.client.get_offset(self.source_name)
+        offset = self.verified_offset = self.client.get_offset(self.source_name)
         fingerprint = compute_fingerprint(first_message)
         # An earlier version of this program, or store_start_offsets, has stored such an offset.
         if offset > 0 and self.client.get_offset(self.fingerprint_source_name) == 0:
@@ -557,15 +562,19 @@ def store_start_offsets(client: snapknn.Client, consumer: Consumer, topic: str, 
         initialize_source(client, marker_name, 1)
 
 
-def poll_batches(consumer: Consumer) -> dict[int, list[Message]]:
-    """Returns the next messages by partition."""
+def poll_batches(consumer: Consumer) -> tuple[dict[int, list[Message]], set[int]]:
+    """Returns the next messages by partition, and the partitions whose end the consumer has reached."""
     batches: dict[int, list[Message]] = {}
+    ended_partitions: set[int] = set()
     deadline = time.monotonic() + BATCH_TIMEOUT
     for _ in range(BATCH_SIZE):
         # After a seek, consume() of librdkafka 1.x would discard messages of the other partitions.
         if (message := consumer.poll(max(deadline - time.monotonic(), 0))) is None:
             break
         if error := message.error():
+            if error.code() == KafkaError._PARTITION_EOF:
+                ended_partitions.add(message.partition())
+                continue
             text = f"cannot read partition {message.partition()} of {message.topic()}: {error.str()}"
             raise (
                 OffsetError(text, message.partition())
@@ -573,7 +582,7 @@ def poll_batches(consumer: Consumer) -> dict[int, list[Message]]:
                 else ConsumerError(text)
             )
         batches.setdefault(message.partition(), []).append(message)
-    return batches
+    return batches, ended_partitions
 
 
 def consume_topic(client: snapknn.Client, arguments: argparse.Namespace) -> None:
@@ -582,6 +591,7 @@ def consume_topic(client: snapknn.Client, arguments: argparse.Namespace) -> None
             "bootstrap.servers": arguments.brokers,
             "group.id": "snapknn",
             "enable.auto.commit": False,
+            "enable.partition.eof": True,
             "auto.offset.reset": "error",  # Messages that Kafka has already deleted must not be skipped.
         }
     )
@@ -589,14 +599,37 @@ def consume_topic(client: snapknn.Client, arguments: argparse.Namespace) -> None
     source_prefix = arguments.source_prefix or topic
     database_path = arguments.invalid_message_database.absolute()
     partitions = list_partitions(consumer, topic, brokers)
+    progress_timeout = FIRST_PROGRESS_TIMEOUT
 
-    def consume_until_refresh(topic_id: int) -> None:
-        """Each partition is read from its start, verified, and then continued at its stored offset."""
+    def refresh_partitions() -> list[int]:
+        try:
+            return list_partitions(consumer, topic, brokers)
+        except KafkaException as error:
+            logging.warning("cannot list the partitions of %s, and will retry: %s", topic, error)
+            return partitions
+
+    def consume_until_refresh(topic_id: int) -> bool:
+        """Each partition is read from its start, verified, and then continued at its stored offset.
+
+        A partition is pending until it passes that offset or reaches its end, which may take longer than the
+        refresh interval. Returns whether one is still pending after `progress_timeout`.
+        """
         consumer.assign([TopicPartition(topic, partition, OFFSET_BEGINNING) for partition in partitions])
         writers: dict[int, PartitionWriter] = {}
         refresh_time = time.monotonic() + arguments.refresh_interval
-        while time.monotonic() < refresh_time:
-            batches = poll_batches(consumer)
+        pending_partitions, deadline = set(partitions), time.monotonic() + progress_timeout
+        while pending_partitions or time.monotonic() < refresh_time:
+            if pending_partitions and time.monotonic() >= refresh_time:
+                if time.monotonic() >= deadline:
+                    return True
+                if (
+                    set(refresh_partitions()) != set(partitions)
+                    or verify_topic_id(client, brokers, topic, source_prefix) != topic_id
+                ):
+                    break
+                refresh_time = time.monotonic() + arguments.refresh_interval
+            batches, ended_partitions = poll_batches(consumer)
+            pending_partitions -= ended_partitions
             for position in consumer.position([TopicPartition(topic, partition) for partition in writers]):
                 writer = writers[position.partition]
                 if messages := batches.pop(position.partition, []):
@@ -604,7 +637,10 @@ def consume_topic(client: snapknn.Client, arguments: argparse.Namespace) -> None
                 # Until a message follows the seek, the position is still that of the verification.
                 elif writer.next_offset is not None and position.offset > writer.next_offset:
                     writer.ingest_messages([], position.offset)
+                if (writer.next_offset or 0) > writer.verified_offset:
+                    pending_partitions.discard(position.partition)
             for partition, messages in batches.items():
+                pending_partitions.add(partition)
                 writers[partition] = PartitionWriter(
                     client, f"{source_prefix}/{partition}", database_path, status
                 )
@@ -614,11 +650,13 @@ def consume_topic(client: snapknn.Client, arguments: argparse.Namespace) -> None
                 initialize_source(client, get_auxiliary_name("topic", source_prefix), topic_id)
                 # A slow verification must not use up the time for ingestion.
                 refresh_time = time.monotonic() + arguments.refresh_interval
+        return False
 
     store_start_offsets(client, consumer, topic, source_prefix)
     while True:
         try:
-            consume_until_refresh(verify_topic_id(client, brokers, topic, source_prefix))
+            has_timed_out = consume_until_refresh(verify_topic_id(client, brokers, topic, source_prefix))
+            progress_timeout = 2 * progress_timeout if has_timed_out else FIRST_PROGRESS_TIMEOUT
         except OffsetError as error:  # It is harmless if retention has deleted only applied messages.
             offset = client.get_offset(f"{source_prefix}/{error.partition}")
             start_offset, end_offset = consumer.get_watermark_offsets(TopicPartition(topic, error.partition))
@@ -626,10 +664,7 @@ def consume_topic(client: snapknn.Client, arguments: argparse.Namespace) -> None
                 raise ConsumerError(
                     f"{error}. Kafka lacks the stored offset {offset}: pass {NEW_PREFIX_TEXT}"
                 ) from None
-        try:
-            partitions = list_partitions(consumer, topic, brokers)
-        except KafkaException as error:
-            logging.warning("cannot list the partitions of %s, and will retry: %s", topic, error)
+        partitions = refresh_partitions()
 
 
 def select_page(client: snapknn.Client, user_id: int, shown_ids: set[int]) -> list[int]:

@@ -8,6 +8,7 @@ import time
 
 import pytest
 
+from tests.tools.durations import TEXTS_WITH_DURATIONS, TEXTS_WITHOUT_DURATIONS
 from tests.tools.rows import (
     assert_items,
     format_json_lines,
@@ -66,6 +67,7 @@ def test_ignoring_the_users_expire_times_keeps_those_of_the_items(empty_cluster,
         ("meta.ttl", {"meta": ["", '\n{"ttl": 60}']}),
         ("meta.ttl", {"meta": ["", r"{\u0022ttl\u0022: 60}"]}),
         ("meta.ttl", {"meta": ["", "{a=b, ttl=60}"]}),
+        *(("meta.ttl", {"meta": ["", text]}) for text in TEXTS_WITH_DURATIONS),
         ("meta.ttl", {"meta": ["", '"ttl"=>"60", "a"=>"b"']}),
         ("meta.ttl", {"meta": ["", "<ttl>60</ttl>"]}),
         ("meta.ns:Expiry", {"meta": ["", '<a><ns:Expiry zone="UTC">\n 2096-10-02</ns:Expiry></a>']}),
@@ -131,6 +133,11 @@ def test_other_times_and_text_are_accepted(empty_cluster, client, write_table):
     )
     run_command(empty_cluster, "import", "--items", path, "--wait")
     assert_items(client, range(2), VECTORS, [TIME_MS, -1])
+
+
+@pytest.mark.parametrize("text", TEXTS_WITHOUT_DURATIONS)
+def test_text_that_only_resembles_a_duration_is_accepted(module_cluster, write_table, text):
+    run_command(module_cluster, "import", "--items", write_table(meta=["", text]), "--dry-run")
 
 
 def test_table_without_expire_times_is_accepted(empty_cluster, client, write_table):
@@ -341,6 +348,19 @@ def test_compressed_csv_without_an_extension(empty_cluster, client, tmp_path, na
     (tmp_path / name).write_bytes(gzip.compress(f"id,vector\n0,{TEXTS[0]}\n".encode()))
     run_command(empty_cluster, "import", "--items", tmp_path, "--wait")
     assert_items(client, [0], VECTORS[:1])
+
+
+@pytest.mark.parametrize(
+    ("extension", "compress"), [("", bytes), ("", gzip.compress), (".gz", gzip.compress)]
+)
+def test_csv_parts_of_dask(empty_cluster, client, tmp_path, extension, compress):
+    """Each part has a header and an index, and a partition may be empty."""
+    for index, rows in enumerate([f"0,0,{TEXTS[0]}\n", "", f"0,1,{TEXTS[1]}\n"]):
+        (tmp_path / f"{index}.part{extension}").write_bytes(compress(f",id,vector\n{rows}".encode()))
+    run_command(empty_cluster, "import", "--items", tmp_path, "--wait")
+    assert_items(client, range(2), VECTORS)
+    (tmp_path / "download.csv.part").write_text(f"id,vector\n2,{TEXTS[0]}\n")
+    assert "cannot read a .part file" in get_error_output(empty_cluster, "import", "--items", tmp_path)
 
 
 def test_zstd_with_the_largest_window(empty_cluster, client, tmp_path):

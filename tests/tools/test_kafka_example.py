@@ -23,6 +23,7 @@ import pytest
 import snapknn
 from tests.support.client import wait_until
 from tests.support.cluster import REPOSITORY_DIRECTORY
+from tests.tools.durations import TEXTS_WITH_DURATIONS, TEXTS_WITHOUT_DURATIONS
 
 PARTITION_COUNT = 4  # The mock cluster creates a topic with this many.
 HAS_TOPIC_IDS = confluent_kafka.libversion()[1] >= 0x02040000
@@ -187,6 +188,79 @@ def test_position_before_a_seek_skips_no_message(feed, monkeypatch):
     with pytest.raises(SystemExit):
         runpy.run_path(str(COMMAND[1]), run_name="__main__")
     assert feed.list_items() == list(range(50))
+
+
+@pytest.mark.parametrize("slow_step", ["assign", "seek", "poll"])
+def test_replies_that_take_longer_than_the_refresh_interval_are_applied(feed, monkeypatch, slow_step):
+    """The first message after a seek is the last applied one, so its arrival is no progress."""
+    topic = Topic()
+    topic.produce_items([1])
+    feed.consume_until(topic, 1)
+    feed.wait_for_checkpoint(topic)
+    topic.produce_items([2])
+    assignment_counter = itertools.count()
+
+    class SlowConsumer(confluent_kafka.Consumer):
+        reply_time = 0
+
+        def delay_reply(self, step):
+            self.reply_time = time.monotonic() + (1.5 if step == slow_step else 0)
+
+        def assign(self, partitions):
+            assert next(assignment_counter) < 4
+            super().assign(partitions)
+            self.delay_reply("assign")
+
+        def seek(self, partition):
+            super().seek(partition)
+            self.delay_reply("seek")
+
+        def poll(self, timeout):
+            if feed.client.get_offset("events/0") == 4:
+                raise SystemExit
+            if time.monotonic() < self.reply_time:
+                return time.sleep(timeout)
+            if (message := super().poll(timeout)) is not None and not message.error():
+                self.delay_reply("poll")
+            return message
+
+    monkeypatch.setattr(confluent_kafka, "Consumer", SlowConsumer)
+    monkeypatch.setattr(sys, "argv", ["", *feed.build_arguments(topic, "--refresh-interval", "1")])
+    with pytest.raises(SystemExit):
+        runpy.run_path(str(COMMAND[1]), run_name="__main__")
+    assert feed.list_items() == [1, 2]
+
+
+def test_unreadable_partition_stops_no_refresh(feed, monkeypatch):
+    """The consumer gets no reply for partition 3, and sees partition 1 only after its first write."""
+    topic = Topic()
+    topic.produce_items([1])
+    topic.produce_items([2], partition=1)
+    deadline = time.monotonic() + 120
+
+    class PartialConsumer(confluent_kafka.Consumer):
+        def assign(self, partitions):
+            super().assign([entry for entry in partitions if entry.partition != 3])
+
+        def list_topics(self, topic, timeout):
+            metadata = super().list_topics(topic, timeout=timeout)
+            if feed.client.get_offset("events/0") == 0:
+                del metadata.topics[topic].partitions[1]
+            return metadata
+
+        def poll(self, timeout):
+            assert time.monotonic() < deadline
+            if feed.client.get_offset("events/1") == 1:
+                raise SystemExit
+            return super().poll(timeout)
+
+    monkeypatch.setattr(confluent_kafka, "Consumer", PartialConsumer)
+    monkeypatch.setattr(sys, "argv", ["", *feed.build_arguments(topic, "--refresh-interval", "1")])
+    main = runpy.run_path(str(COMMAND[1]))["main"]
+    main.__globals__["FIRST_PROGRESS_TIMEOUT"] = 3600
+    with pytest.raises(SystemExit):
+        main()
+    assert feed.list_items() == [1, 2]
 
 
 def test_invalid_messages_are_stored_and_skipped(feed):
@@ -625,7 +699,7 @@ def test_future_end_times_and_fields_within_text_make_an_item_invalid():
     texts += ["url=https://example.com/a,ttl=60", "a: b\nexpires: 2096-10-02 07:06", "ExpiresIn=60 lang=en"]
     texts += ["{'expires': datetime.datetime(2096, 10, 2)}", f'<clip id="1" expires="{time_ms}"/>']
     unread = [{"end_ts": time_ms}, {"meta": {"deleteAt": time_ms // 1000}}, {"end_date": "2096-10-02"}]
-    for fields in unread + [{"attributes": text} for text in texts]:
+    for fields in unread + [{"attributes": text} for text in texts + TEXTS_WITH_DURATIONS]:
         with pytest.raises(ValueError, match="looks like an expire time"):
             parse_expire_time(fields)
 
@@ -644,7 +718,7 @@ def test_future_end_times_and_fields_within_text_make_an_item_invalid():
     ]
     harmless = [{"end_ts": 1_500_000_000_000}, {"end_date": "9999-12-31"}, {"release_date": "2096-10-02"}]
     harmless += [{name: 3 * 10**9} for name in ("deleted_by", "byte_end", "position_end", "clip_end_us")]
-    for fields in harmless + [{"attributes": text} for text in texts]:
+    for fields in harmless + [{"attributes": text} for text in texts + TEXTS_WITHOUT_DURATIONS]:
         assert parse_expire_time(fields) is None
 
 

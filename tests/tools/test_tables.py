@@ -423,6 +423,7 @@ def test_nested_expire_time_is_not_dropped(module_cluster, tmp_path, values):
         ("end_ts", [0] * 1999 + [TIMES[0] * 1000]),
         ("ablauf", pa.array([1_500_000_000_000] * 900 + [TIMES[0]] * 1100, TIMESTAMPS.type)),
         ("meta", ["a1"] * 1999 + ["ttl: 60"]),
+        ("meta", ["a1"] * 1999 + ["ttl: P7D"]),
     ],
 )
 def test_expire_times_in_late_rows_are_not_dropped(module_cluster, tmp_path, name, values):

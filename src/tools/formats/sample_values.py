@@ -16,7 +16,7 @@ import pyarrow.compute as pc
 from encode_columns import Frame, encode_text, get_plain_array, get_values_buffer, is_text
 
 SEARCHED_PREFIX_ROW_COUNT = 256
-FIELD_PATTERN = r"""^[\s"]*[\[{]|^"[^"]*"=>|[=:>][\s"'\\]*\d"""
+FIELD_PATTERN = r"""^[\s"]*[\[{]|^"[^"]*"=>|[=:>][\s"'\\]*(PT?)?\d"""
 # These match the text that HasDigit in time_columns.cc accepts, and the numbers up to 0.
 DIGIT_PATTERN = r"""^\s*([^,}]{0,39}|["' ]*(Mon|Tue|Wed|Thu|Fri|Sat|Sun)[A-Za-z]*, ([A-Za-z]+ +)?)\d"""
 NONPOSITIVE_PATTERN = r"^\s*(-\d*\.?\d*|0*\.?0*)([eE][-+]?\d+)?\s*$"

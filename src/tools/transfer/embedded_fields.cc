@@ -41,17 +41,54 @@ bool HasNestedNumber(std::string_view text) {
   return false;
 }
 
+bool IsDurationUnit(std::string_view word) {
+  constexpr std::array kSymbols = {"ms", "s", "m", "h", "d", "w", "y"};
+  constexpr std::array kNames = {"milli", "millisecond", "sec", "second", "min",   "minute",
+                                 "hr",    "hour",        "day", "week",   "month", "year"};
+  std::string name = absl::AsciiStrToLower(std::string(word));
+  if (name.ends_with('s')) name.pop_back();
+  return std::ranges::find(kSymbols, word) != kSymbols.end() ||
+         std::ranges::find(kNames, name) != kNames.end();
+}
+
+// Returns the nonzero duration at the start of `text`, such as "7 days", "1h30m", "1 day 02:00:00" or "P7D",
+// or an empty string.
+std::string_view FindLeadingDuration(std::string_view text) {
+  const auto skip_characters = [&](std::string_view characters, size_t index) {
+    return std::min(text.find_first_not_of(characters, index), text.size());
+  };
+  size_t size = 0;
+  if (text.starts_with('P')) {
+    size = skip_characters("0123456789.YMWDTHS", 1);
+    if (!absl::ascii_isalpha(text[size - 1])) return {};
+  }
+  for (size_t start = 0; start < text.size() && absl::ascii_isdigit(text[start]);
+       start = skip_characters(" ", size)) {
+    const size_t number_end = skip_characters("0123456789.:", start);
+    const std::string_view suffix = text.substr(skip_characters(" ", number_end));
+    const std::string_view unit(suffix.begin(), std::ranges::find_if_not(suffix, absl::ascii_isalpha));
+    if (IsDurationUnit(unit)) {
+      size = unit.end() - text.begin();
+    } else if (std::ranges::count(text.substr(start, number_end - start), ':') == 2) {
+      size = number_end;
+    } else {
+      break;
+    }
+  }
+  text = text.substr(0, size);
+  return text.find_first_of("123456789") == std::string_view::npos ? "" : text;
+}
+
 // Is stricter than HasDigit, for syntax that also holds tags such as "35mm" and scores such as 0.9.
 bool StartsWithTimeOrDuration(std::string_view text) {
-  constexpr std::array kUnits = {"", "ms", "s", "m", "min", "h", "d", "w"};
   text = SkipPadding(text);
   if (StartsWithWeekdayDate(text)) return true;
   if (text.starts_with("np.")) text = SkipPadding(text.substr(text.find('(') + 1));
   text = StripTrailingPadding(text.substr(0, text.find_first_of("\"',)]}")));
   double number = 0;
-  const std::string_view unit(std::from_chars(text.begin(), text.end(), number).ptr, text.end());
-  return (number >= 1 && std::ranges::find(kUnits, unit) != kUnits.end()) || ResemblesTimeValue(text) ||
-         text.starts_with("datetime.") || text.starts_with("Timestamp(");
+  const bool is_number = std::from_chars(text.begin(), text.end(), number).ptr == text.end();
+  return (is_number ? number >= 1 : FindLeadingDuration(text) == text) || ResemblesTimeValue(text) ||
+         text.starts_with("datetime.") || text.starts_with("Timestamp(") || text.starts_with("Timedelta(");
 }
 
 // Returns KEY if the text around a colon is {"key": "KEY", "value": TIME}, in either order of the fields.
@@ -140,7 +177,10 @@ std::string_view FindBareTimeKey(std::string_view before, char separator, std::s
   after = SkipPadding(after);
   const std::string_view value =
       after.substr(0, std::min(after.find_first_of(kFieldEnds), after.find_first_of(" \t")));
-  if (value.empty() || !absl::ascii_isdigit(value.front()) || !StartsWithTimeOrDuration(value)) return {};
+  const size_t value_size = std::max(value.size(), FindLeadingDuration(after).size());
+  if (value.empty() || (!absl::ascii_isdigit(value.front()) && value.front() != 'P') ||
+      !StartsWithTimeOrDuration(after.substr(0, value_size)))
+    return {};
   if (separator == '>' && !before.ends_with('=') && !before.ends_with('-')) {
     const size_t tag_start = before.find_last_of("<>");
     if (tag_start == std::string_view::npos || before[tag_start] != '<') return {};
@@ -155,7 +195,7 @@ std::string_view FindBareTimeKey(std::string_view before, char separator, std::s
   const std::string_view last_component = key.substr(key.rfind('.') + 1);
   if (last_component.empty() || !absl::ascii_isalpha(last_component.front())) return {};
   // In prose, a word follows the value. Elsewhere, only another field or a comment does.
-  std::string_view suffix = after.substr(value.size());
+  std::string_view suffix = after.substr(value_size);
   suffix = SkipPadding(suffix.substr(0, suffix.find_first_of(kFieldEnds)));
   const bool ends_field = suffix.empty() || suffix.starts_with("# ") || suffix.find('=') < suffix.find(' ') ||
                           ResemblesTimeValue(value);
