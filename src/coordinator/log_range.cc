@@ -31,13 +31,7 @@ double EstimateLoad(const pb::LogEntry& entry, Space space, const engine::RowLoa
 LogRange ChooseLogRange(const ClusterState& state, const ClusterConfig& config, const Tuning& tuning,
                         uint64_t end_position) {
   const size_t node_count = state.topology->GetLiveNodes().size();
-  engine::RowLoads loads = engine::EstimateRowLoads(config.space, *state.topology);
-  // Without users, an item goes to only one member of its group, so a load takes larger rounds. A backup
-  // is ordered by shard, so its items spread over the nodes only if the shards are small.
-  constexpr size_t kMinShardsPerNode = 4;
-  if (state.head.totals().user_count() == 0 && !state.topology->GetPlacement().has_next_plan() &&
-      state.topology->GetShardCount() >= kMinShardsPerNode * node_count)
-    loads.item /= state.topology->GetMinGroupSize();
+  const engine::RowLoads loads = engine::EstimateRowLoads(config.space, *state.topology);
   const pb::RecordProgress& progress = state.head.record_progress();
   LogRange range;
   uint64_t byte_count = 0;

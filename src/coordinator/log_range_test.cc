@@ -7,7 +7,7 @@
 namespace snapknn::coordinator {
 namespace {
 
-TEST(LogRangeTest, ItemsOfALoadMayAllReachOneNodeIfShardsAreFew) {
+TEST(LogRangeTest, ItemsOfALoadMayAllReachOneNode) {
   const auto is_entry_split = [](uint32_t shard_count) {
     ClusterConfig config{.node_count = 10};
     config.shard_count = shard_count;
@@ -25,7 +25,8 @@ TEST(LogRangeTest, ItemsOfALoadMayAllReachOneNodeIfShardsAreFew) {
     return ChooseLogRange(state, config, tuning, 1).slice.has_value();
   };
   EXPECT_TRUE(is_entry_split(20));
-  EXPECT_FALSE(is_entry_split(320));
+  EXPECT_TRUE(is_entry_split(40));
+  EXPECT_TRUE(is_entry_split(320));
 }
 
 }  // namespace
