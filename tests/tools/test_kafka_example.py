@@ -6,14 +6,11 @@ import json
 import os
 import random
 import runpy
-import select
 import socket
-import socketserver
 import sqlite3
 import struct
 import subprocess
 import sys
-import threading
 import time
 import types
 
@@ -23,6 +20,7 @@ import pytest
 import snapknn
 from tests.support.client import wait_until
 from tests.support.cluster import REPOSITORY_DIRECTORY
+from tests.support.tcp_proxy import start_tcp_proxy
 from tests.tools.durations import TEXTS_WITH_DURATIONS, TEXTS_WITHOUT_DURATIONS
 
 PARTITION_COUNT = 4  # The mock cluster creates a topic with this many.
@@ -562,18 +560,7 @@ def test_broker_that_gave_no_topic_id_is_asked_last(monkeypatch):
 @pytest.mark.skipif(not HAS_TOPIC_IDS, reason="the mock broker has no topic IDs")
 def test_consumer_continues_without_its_bootstrap_broker(feed):
     topic = Topic()
-    broker_address = topic.address.split(":")
-
-    class ProxyHandler(socketserver.BaseRequestHandler):
-        def handle(self):
-            with socket.create_connection(broker_address) as broker, contextlib.suppress(OSError):
-                peers = {self.request: broker, broker: self.request}
-                while data := (sender := select.select(peers, [], [])[0][0]).recv(1 << 16):
-                    peers[sender].sendall(data)
-
-    proxy = socketserver.ThreadingTCPServer(("127.0.0.1", 0), ProxyHandler)
-    proxy.daemon_threads = True
-    threading.Thread(target=proxy.serve_forever, daemon=True).start()
+    proxy = start_tcp_proxy(topic.address)
     topic.address = f"127.0.0.1:{proxy.server_address[1]}"
     topic.produce_items([1])
     with feed.run_consumer(topic, "--refresh-interval", "1"):

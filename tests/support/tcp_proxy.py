@@ -1,0 +1,26 @@
+"""Forwards TCP connections from a loopback port, optionally at a limited rate."""
+
+import contextlib
+import math
+import select
+import socket
+import socketserver
+import threading
+import time
+
+
+def start_tcp_proxy(endpoint: str, bytes_per_second: float = math.inf) -> socketserver.TCPServer:
+    """The rate applies to each connection. The caller shuts the server down."""
+
+    class ProxyHandler(socketserver.BaseRequestHandler):
+        def handle(self):
+            with socket.create_connection(endpoint.split(":")) as server, contextlib.suppress(OSError):
+                peers = {self.request: server, server: self.request}
+                while data := (sender := select.select(peers, [], [])[0][0]).recv(1 << 16):
+                    time.sleep(len(data) / bytes_per_second)
+                    peers[sender].sendall(data)
+
+    proxy = socketserver.ThreadingTCPServer(("127.0.0.1", 0), ProxyHandler)
+    proxy.daemon_threads = True
+    threading.Thread(target=proxy.serve_forever, daemon=True).start()
+    return proxy
