@@ -1,7 +1,7 @@
 # The Kafka example stalled behind a slow broker
 
 **Found by** a model tester, as a lead. With librdkafka's mock broker at 4 s per reply, the consumer applied 4 or 5 of 12 messages and then none until the run ended at 100 s, on librdkafka 1.9.2, 2.0.2 and 2.14.1.
-The lead also named 150 partitions. With three messages in each, or in only two of them, and up to 0.1 s per reply, those did not stall.
+The lead also named 150 partitions. With three messages in each, or in only two of them, and up to 0.1 s per reply, those did not stall. Nor did 3,000 messages in each, which took 176 s before the fix and at most 166 s after it.
 
 **Cause.** Every refresh assigns the partitions at their start again. The offset query, the fetch of the first message, the fetch of the last applied message and the fetch of a new one did not fit into the
 refresh interval, so each refresh discarded the work of the previous one.
