@@ -66,7 +66,16 @@ void RunDrain(client::Client& client, const Flags& flags) {
     return std::ranges::count(status.drained_nodes(), flags.node_name) > 0 && !status.coordinator().empty() &&
            status.coordinator() != flags.node_name;
   };
-  while (!has_left(observer.GetStatus())) std::this_thread::sleep_for(kDrainPollPeriod);
+  const auto is_undrained = [&](const pb::NodeStatus& node) {
+    return node.name() == flags.node_name && node.state() == "live";
+  };
+  for (pb::ClusterStatus status = observer.GetStatus(); !has_left(status); status = observer.GetStatus()) {
+    if (std::ranges::any_of(status.nodes(), is_undrained)) {
+      throw Error(ErrorCode::kConflict, "'{}' is still a member, because `undrain` has cancelled its drain",
+                  flags.node_name);
+    }
+    std::this_thread::sleep_for(kDrainPollPeriod);
+  }
   fmt::print("{} has left the cluster, and its process can be stopped\n", flags.node_name);
 }
 
@@ -120,7 +129,7 @@ void AddOperatorCommands(CLI::App& app) {
                    "Accept as few copies of the data as this, if fewer than 3 nodes remain")
       ->check(CLI::Range(1, 3));
 
-  command = add_command("undrain", "Let a drained node that is running join the cluster again", RunUndrain);
+  command = add_command("undrain", "Cancel the drain of a running node, or let it join again", RunUndrain);
   command->add_option("NODE", flags->node_name, "The node's name")->required();
 
   add_command("replan", "Request a new partition of the vector space", RunReplan);

@@ -214,19 +214,23 @@ Task<> Recovery::UndrainNode(std::string name, Duration request_time,
     if (!member.is_draining()) return;
     if (request_time < last_drain_time_)
       throw Error(ErrorCode::kTryAgain, "a later drain request came first");
-    if (!member.is_retired())
-      throw Error(ErrorCode::kInvalid, "'{}' is still draining: wait until it has left the cluster", name);
-    // A member that is down would count against the majority.
+    // A member that is down would count against the majority, or could raise the copy count or the number of
+    // failure domains that a commit needs.
     const Membership::NodeRecord& record = membership_.GetRecords().at(name);
     if (!record.has_heartbeat || !membership_.IsSendingHeartbeats(record))
       throw Error(ErrorCode::kTryAgain, "the drained node '{}' sends no heartbeats: start it first", name);
     require_memory(record.usage.memory_limit_bytes());
+    const bool was_retired = member.is_retired();
     member.set_is_draining(false);
     member.set_is_retired(false);
     member.set_failure_domain(record.member.failure_domain());
     domains_.AssignDomains(placement);
     transaction.PutRow(state_.placement, 0, std::move(placement));
-    transaction.RunAfterAllChanges([this, name] { membership_.ScreenUndrainedNode(name); });
+    if (was_retired) {
+      transaction.RunAfterAllChanges([this, name] { membership_.ScreenUndrainedNode(name); });
+    } else {
+      transaction.RunAfterCommit([this] { has_new_drain_ = true; });
+    }
   });
 }
 

@@ -41,7 +41,7 @@ class Recovery {
   // copies. A nonzero `min_copy_count` lets the copy count fall to that value.
   // The transaction calls `require_headroom`, which refuses the drain by throwing.
   Task<> DrainNode(std::string name, uint32_t min_copy_count, std::function<void()> require_headroom);
-  // Makes a drained node a member again. Throws Error(kInvalid) for an unknown node or an unfinished drain,
+  // Cancels a drain, or makes a drained node a member again. Throws Error(kInvalid) for an unknown node,
   // and Error(kTryAgain) unless the node is running and `request_time` follows the last drain request.
   // `require_memory` gets the node's memory limit, and may throw.
   Task<> UndrainNode(std::string name, Duration request_time, std::function<void(uint64_t)> require_memory);
@@ -97,7 +97,7 @@ class Recovery {
   bool has_new_placement_ = false;  // One was committed after the last call of WaitForNodes.
   bool are_shards_loaded_ = false;
   Duration last_drain_time_{};
-  bool has_new_drain_ = false;  // The shards' targets predate it.
+  bool has_new_drain_ = false;  // The shards' targets predate a drain or its cancellation.
   ShardMoves shard_moves_;
   std::shared_ptr<const rpc::Topology> loaded_topology_;   // Of the newest epoch that has loaded its shards.
   std::shared_ptr<const rpc::Topology> settled_topology_;  // Of the newest epoch that HoldsShare describes.

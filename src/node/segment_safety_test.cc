@@ -355,11 +355,41 @@ TEST_P(SegmentSafetyTest, DrainedNodeStaysOutAfterRestarts) {
   }
 }
 
-TEST_P(SegmentSafetyTest, UndrainNeedsAFinishedDrainAndARunningProcess) {
+TEST_P(SegmentSafetyTest, UndrainCancelsADrainThatLacksANode) {
+  DrainNode(coordinator_, GetPeer(0));
+  ASSERT_EQ(RequestDrain(coordinator_, GetPeer(1)), "OK");
+  cluster_->KillProcess(GetPeer(2));
+  AdvanceTime(1min);
+  ASSERT_THAT(RequestDrain(coordinator_, GetPeer(2)), HasSubstr("would leave 2 nodes"));
+  ASSERT_EQ(RequestUndrain(coordinator_, GetPeer(1)), "OK");
+  DrainNode(coordinator_, GetPeer(2));
+  WaitUntilHealthy(coordinator_, 3);
+  EXPECT_LT(MeasureVisibilitySeconds(GetPeer(1)), 10);
+}
+
+// Machine 2 is the only one of its failure domain, so each request changes the rule for commits.
+TEST_P(SegmentSafetyTest, UndrainAtAnyStageOfADrainRestoresTheShare) {
+  SetDomainCount(3);
+  for (const size_t machine : cluster_->GetMachines())
+    cluster_->GetConditions(machine).background_job_delay = 5ms;
+  for (const size_t machine : {size_t{2}, coordinator_}) {
+    for (const Duration delay : {0ms, 10ms, 100ms, 400ms, 1000ms}) {
+      ASSERT_EQ(RequestDrain(0, machine), "OK");
+      AdvanceTime(delay);
+      ASSERT_LT(MeasureTimeUntil([&] { return RequestUndrain(0, machine) == "OK"; }), 10s);
+      EXPECT_LT(MeasureVisibilitySeconds(machine), 10);
+      AdvanceTime(10s);
+      WaitUntilHealthy(0, kNodeCount);
+      EXPECT_GT(GetStatus(0).GetValue().nodes(static_cast<int>(machine)).primary_shard_count(), 0);
+      EXPECT_TRUE(IsReady(machine));
+    }
+  }
+  CheckFullReplication();
+}
+
+TEST_P(SegmentSafetyTest, UndrainNeedsARunningProcess) {
   const size_t machine = GetPeer(0);
-  ASSERT_EQ(RequestDrain(coordinator_, machine), "OK");
-  EXPECT_THAT(RequestUndrain(coordinator_, machine), HasSubstr("is still draining"));
-  WaitUntilDrained(coordinator_, machine);
+  DrainNode(coordinator_, machine);
   cluster_->KillProcess(machine);
   AdvanceTime(10s);
   EXPECT_THAT(RequestUndrain(coordinator_, machine), HasSubstr("start it first"));

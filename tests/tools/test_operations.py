@@ -3,13 +3,14 @@
 import concurrent.futures
 import contextlib
 import signal
+import subprocess
 import threading
 
 import numpy as np
 
 import snapknn
 from tests.support.client import wait_until
-from tests.support.cluster import run_snapknn
+from tests.support.cluster import BINARY, run_snapknn
 from tests.tools.rows import assert_contents, generate_vectors, run_command
 
 USERS, ITEMS = generate_vectors(200, 1), generate_vectors(100_000)
@@ -101,6 +102,34 @@ def test_drain_of_the_coordinator_returns_after_the_handover(start_cluster):
         name = client.get_status()["coordinator"]
         run_command(cluster, "drain", name)
         assert client.get_status()["coordinator"] != name
+
+
+def test_undrain_cancels_a_stalled_drain(start_cluster):
+    cluster = start_cluster(node_count=4)
+    with snapknn.Client(cluster.endpoints) as client:
+        client.upsert_items(range(100), ITEMS[:100])
+        client.wait_until_visible(client.upsert_users(range(len(USERS)), USERS))
+
+        def has_state(name, state):
+            return (name, state) in [(node["name"], node["state"]) for node in client.get_status()["nodes"]]
+
+        # The two other live nodes cannot take three copies.
+        cluster.kill([cluster.list_processes("node")[3]])
+        command = [BINARY, "drain", "--endpoint", ",".join(cluster.endpoints), "node-2"]
+        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as drain:
+            try:
+                # A retry of the request could otherwise start the drain again.
+                assert any(line.startswith("draining node-2") for line in drain.stderr)
+                wait_until(lambda: has_state("node-3", "down"), "node-3 is down")
+                assert "would leave 2 nodes" in run_command(cluster, "drain", "node-3", check=False).stderr
+                run_command(cluster, "undrain", "node-2")
+                assert drain.wait(120) == 1
+                assert "has cancelled its drain" in drain.stderr.read()
+            finally:
+                drain.kill()
+        run_command(cluster, "drain", "node-3")
+        wait_until_healthy(client, 3)
+    assert_contents(cluster, range(len(USERS)), USERS, range(100), ITEMS[:100])
 
 
 def test_drained_node_rejoins_only_after_undrain(start_cluster):
