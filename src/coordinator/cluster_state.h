@@ -159,7 +159,7 @@ class Transaction {
   // Throws Error(kBusy) if garbage collection may already have deleted it, or if CopyRule refuses it.
   const pb::Segment& AdoptSegment(const pb::StoredSegment& stored);
 
-  // Adds the time since the term's previous transaction to head.uptime_ns.
+  // Adds the time in which calls were served since the term's previous transaction to head.uptime_ns.
   void AdvanceUptime(Duration elapsed);
 
   // Effects run in order with the changes of the rows.

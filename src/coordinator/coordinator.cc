@@ -287,6 +287,7 @@ pb::HeartbeatReply Coordinator::HandleHeartbeat(const pb::HeartbeatRequest& requ
     health_.JudgeLimits(capacity_, sequencer_.GetBacklog(), /*has_unavailable_segments=*/false);
   RequireAuthority();
 
+  session_.RecordServedCall();
   retention_.AdvancePinTime();
   recovery_.RecordCopies(request.member(), request.copies());
   const Membership::NodeRecord& record = membership_.GetRecords().at(request.member().name());

@@ -166,7 +166,8 @@ Task<std::optional<metadata::CommitReceipt>> MetadataSession::TryCommit(
 
 Task<metadata::CommitReceipt> MetadataSession::CommitToStore(Transaction& transaction) {
   const Duration start_time = runtime_.GetMonotonicTime();
-  if (last_commit_time_ != Duration{}) transaction.AdvanceUptime(start_time - last_commit_time_);
+  if (last_commit_time_ != Duration{} && serving_end_time_ > last_commit_time_)
+    transaction.AdvanceUptime(std::min(start_time, serving_end_time_) - last_commit_time_);
   metadata::MetadataTransaction& changes = transaction.changes_;
   changes.expected_head = head_bytes_;
   changes.new_head = transaction.head.SerializeAsString();

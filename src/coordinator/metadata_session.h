@@ -26,6 +26,10 @@ class MetadataSession {
   // Returns why the transaction in progress is being retried, or an empty string.
   const std::string& GetStoreError() const { return store_error_; }
 
+  // Call this several times per failure timeout while the coordinator serves calls. Head.uptime_ns advances
+  // only then, because clients cannot renew the pins that it dates otherwise.
+  void RecordServedCall() { serving_end_time_ = runtime_.GetMonotonicTime() + GetTimeout() / 2; }
+
   bool IsClosed() const { return closed_.stop_requested(); }
   std::stop_token GetStopToken() const { return closed_.get_token(); }
   void Close();
@@ -69,6 +73,7 @@ class MetadataSession {
   std::stop_source closed_;
   Duration lease_end_{};
   Duration witnessed_lease_end_{};
+  Duration serving_end_time_{};
   Duration last_commit_time_{};
   Duration last_witnessed_commit_time_{};
   uint64_t stored_sequence_ = 0;  // Of the newest revision that is known to be on a disk.

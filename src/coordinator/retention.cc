@@ -17,12 +17,11 @@ void Retention::AdvancePinTime() {
   pin_advance_time_ = term_.GetTime();
 }
 
-// The uptime that dated a pin may have lagged by one step of 10 s. It may also have advanced while no
-// coordinator served calls, and this time suffices for a renewal.
+// The uptime that dated a pin may have lagged by one step of 10 s.
 void Retention::InheritExports() {
   AdvancePinTime();
   pins_.InheritPins(state_.head, pin_time_);
-  pins_.ExtendPins(pin_time_, 10s);
+  pins_.ExtendPins(10s);
 }
 
 uint64_t Retention::GetSnapshotRound(uint64_t snapshot) const {

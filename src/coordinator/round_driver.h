@@ -77,8 +77,11 @@ class RoundDriver {
   // When DriveRounds last chose what to do next. The election that precedes a term takes about a failure
   // timeout.
   Duration last_decision_time_ = term_.GetTime() - term_.GetConfig().failure_timeout;
-  Duration last_collection_time_ = term_.GetTime();
-  Duration last_trim_time_ = term_.GetTime();
+  // A term's first collection is due after at most one failure timeout. Otherwise a series of terms that are
+  // shorter than the collection interval would keep expired pins and orphans, and thus deleted users.
+  Duration last_collection_time_ =
+      term_.GetTime() - std::max<Duration>(GetCollectionInterval() - term_.GetConfig().failure_timeout, 0s);
+  Duration last_trim_time_ = last_collection_time_;
   uint64_t trimmed_compaction_count_ = 0;  // Checkpointer::GetCompactionCount at the last TrimMetadata.
   Duration next_snapshot_time_{};          // Until then, no round starts for a pending snapshot.
   ChangeRecordBudget change_record_budget_{state_, term_.GetTuning().change_record_memory_bytes};

@@ -30,8 +30,8 @@ void SnapshotPins::InheritPins(const pb::Head& head, Duration now) {
     deadlines_[{head.export_round(), inherited_lease}] = {now + GetLifetime(head.are_exports_leased())};
 }
 
-void SnapshotPins::ExtendPins(Duration now, Duration extension) {
-  for (auto& [key, deadline] : deadlines_) deadline.time = std::max(deadline.time, now) + extension;
+void SnapshotPins::ExtendPins(Duration extension) {
+  for (auto& [key, deadline] : deadlines_) deadline.time += extension;
 }
 
 void SnapshotPins::UpdateHead(pb::Head& head, Duration now) {

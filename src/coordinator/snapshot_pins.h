@@ -17,9 +17,9 @@ class SnapshotPins {
 
   // Continues the pins of `head` for the time that they have left.
   void InheritPins(const pb::Head& head, Duration now);
-  // Gives every pin `extension` more from its end or from `now`. The head keeps its ends, so the extensions
-  // of several coordinators do not add up.
-  void ExtendPins(Duration now, Duration extension);
+  // Adds `extension` to the end of every pin. The head keeps its ends, so the extensions of several
+  // coordinators do not add up.
+  void ExtendPins(Duration extension);
   // Removes the expired pins, and records the others in `head`.
   void UpdateHead(pb::Head& head, Duration now);
 

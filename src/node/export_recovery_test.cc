@@ -63,6 +63,36 @@ class ExportRecoveryTest : public ClusterFixture {
     return machine;
   }
 
+  // Deletes a user, and checks its erasure while the coordinator crashes every 10 s. Each term is then
+  // shorter than the extension of an inherited pin, and than the collection interval of 15 s.
+  void CheckErasureDuringCrashes(bool abandons_lease, bool publishes_snapshots) {
+    scenario_.config.erase_timeout = 120s;
+    RestartNodes();
+    pb::WriteRequest insertion;
+    AppendValue(*insertion.mutable_user_ids(), uint64_t{1'000'000});
+    AppendValue(*insertion.mutable_user_vectors(), -1234.567F);
+    pb::WriteRequest deletion;
+    deletion.set_deleted_user_ids(insertion.user_ids());
+    ASSERT_EQ(DescribeResult(RunCall(SendWrite(0, insertion))), "OK");
+    TakeExportedSnapshot();
+    if (abandons_lease) {
+      ASSERT_EQ(RenewLease(0), "OK");
+    }
+    ASSERT_EQ(DescribeResult(RunCall(SendWrite(0, deletion))), "OK");
+    PublishTwoSnapshots(0);
+    // An inherited lease lasts up to 50 s, not counting the elections.
+    const Duration deadline =
+        scheduler_.GetTime() + (abandons_lease ? 100s : 0s) + scenario_.config.erase_timeout;
+    while (!cluster_->FindBytes(insertion.user_vectors()).empty()) {
+      ASSERT_LT(scheduler_.GetTime(), deadline);
+      const size_t coordinator = FindCoordinator();
+      cluster_->KillProcess(coordinator);
+      cluster_->StartProcess(coordinator);
+      AdvanceTime(10s);
+      if (publishes_snapshots) PublishTwoSnapshots(0);
+    }
+  }
+
   uint64_t snapshot_ = 0;
 };
 
@@ -230,6 +260,18 @@ TEST_P(ExportRecoveryTest, FailoverDoesNotShortenALease) {
     AdvanceTime(2min + 3s);
     PublishTwoSnapshots(peer);
   }
+}
+
+TEST_P(ExportRecoveryTest, ShortTermsDoNotKeepAnAbandonedLease) {
+  CheckErasureDuringCrashes(/*abandons_lease=*/true, /*publishes_snapshots=*/true);
+}
+
+TEST_P(ExportRecoveryTest, ShortTermsWithoutRoundsRemoveAnExpiredLease) {
+  CheckErasureDuringCrashes(/*abandons_lease=*/true, /*publishes_snapshots=*/false);
+}
+
+TEST_P(ExportRecoveryTest, ShortTermsDoNotStopErasure) {
+  CheckErasureDuringCrashes(/*abandons_lease=*/false, /*publishes_snapshots=*/false);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ExportRecoveryTest, testing::Range(0, 2));
