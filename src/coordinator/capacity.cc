@@ -93,6 +93,7 @@ void Capacity::RecordUsage(Duration now, std::vector<pb::NodeStatus> live_nodes)
   if (!state_.topology) return;
   usage_time_ = now;
   if (now - last_shortage_time_ > kShortageReportTime) last_shortage_.clear();
+  if (now - refused_backlog_time_ > kShortageReportTime) refused_backlog_ = {};
   required_memory_history_.emplace_back(now, EstimateRowBytes(config_, state_.head).required_memory);
   while (now - required_memory_history_.front().first > kReportDelay) required_memory_history_.pop_front();
   applied_item_history_.emplace_back(now, applied_item_count_);
@@ -488,13 +489,22 @@ std::string Capacity::DescribeShortage(const Resources& resources, const Backlog
   return shortage;
 }
 
-void Capacity::RequireHeadroomForDrain(std::string_view name, const Backlog& backlog) const {
+void Capacity::RequireHeadroomForDrain(std::string_view name, const Backlog& backlog,
+                                       const UsagesByName& absent_usages) const {
   // The data of a node that is down or draining has to fit on the others in any case.
   const rpc::NodeId node = state_.topology->FindNode(name);
   if (!state_.topology->IsLive(node) || state_.topology->GetMember(node).is_draining()) return;
   if (!EnsureUsage()) throw Error(ErrorCode::kTryAgain, "{}", kNoUsageMessage);
-  if (const std::string shortage = DescribeShortage(SumResources(name), backlog); !shortage.empty())
-    throw Error(ErrorCode::kInvalid, "draining '{}' would leave {}", name, shortage);
+  const Resources resources = SumResources(name);
+  std::string shortage = DescribeShortage(resources, backlog);
+  // The copies would need the disks of the absent members, including those that are quarantined for their
+  // size.
+  if (shortage.empty() && resources.node_count < GetCopyCount()) {
+    const Resources all_resources = SumResources(name, absent_usages);
+    if (all_resources.node_count > 0 && GetDiskDemand(all_resources, backlog).IsShort())
+      shortage = DescribeShortage(all_resources, backlog);
+  }
+  if (!shortage.empty()) throw Error(ErrorCode::kInvalid, "draining '{}' would leave {}", name, shortage);
 }
 
 void Capacity::RequireMemoryToJoin(std::string_view name, uint64_t memory_limit_bytes) const {
@@ -592,7 +602,9 @@ std::vector<std::string_view> Capacity::FindUndersizedDisks(const UsagesByName& 
     if (resources.usable_memory_bytes < 0.99 * initial_memory_bytes &&
         GetMemoryDemand(resources, backlog).IsShort())
       break;
-    const Demand demand = GetDiskDemand(resources, backlog);
+    // Refusals keep the stored data just below the capacity.
+    const Demand demand =
+        GetDiskDemand(resources, std::ranges::max(backlog, refused_backlog_, {}, &Backlog::byte_count));
     if (demand.IsShort() && demand.needed_bytes >= 0.8 * best_share * demand.available_bytes) continue;
     best_count = count;
     best_share = demand.needed_bytes / demand.available_bytes;
@@ -609,6 +621,10 @@ void Capacity::RequireHeadroom(const Backlog& backlog) {
   last_shortage_time_ = usage_time_;
   if (last_shortage_.empty()) return;
   is_last_shortage_of_memory_ = GetMemoryDemand(resources_, backlog).IsShort();
+  if (!is_last_shortage_of_memory_) {
+    refused_backlog_ = backlog;
+    refused_backlog_time_ = usage_time_;
+  }
   throw Error(ErrorCode::kBusy, "{}", last_shortage_);
 }
 

@@ -40,19 +40,20 @@ class Capacity {
   void RecordAppliedItems(uint64_t item_count) { applied_item_count_ += item_count; }
   // Returns how many of those the reports of the nodes may not include yet.
   uint64_t CountUnreportedItems() const;
+  // The newest usage of each process, by the name of its node.
+  using UsagesByName = std::map<std::string_view, const pb::NodeStatus*>;
   // Throws Error(kInvalid) if the cluster would be full after a drain of the node `name`, and
-  // Error(kTryAgain) if that is not known yet.
-  void RequireHeadroomForDrain(std::string_view name, const Backlog& backlog) const;
+  // Error(kTryAgain) if that is not known yet. `absent_usages` has the last usage of nodes that are not live.
+  void RequireHeadroomForDrain(std::string_view name, const Backlog& backlog,
+                               const UsagesByName& absent_usages = {}) const;
   // Throws Error(kInvalid) if `name` is a new node whose even share of the rows exceeds its memory, and whose
   // limit is below that of the others.
   void RequireMemoryToJoin(std::string_view name, uint64_t memory_limit_bytes) const;
-  // The newest usage of each running process, by the name of its node.
-  using UsagesByName = std::map<std::string_view, const pb::NodeStatus*>;
   // Returns why a process of `name` that is not live must not take its share with its limits, or an empty
   // string.
   std::string DescribeLowLimit(std::string_view name, const UsagesByName& usages) const;
   // Returns the members whose disks are so much smaller than the others' that the cluster is full with them,
-  // and has more room without them.
+  // and has more room without them. A write that was recently refused for disk space counts as stored.
   std::vector<std::string_view> FindUndersizedDisks(const UsagesByName& usages, const Backlog& backlog);
   // Also adds the problems of a full cluster, and of disk space that cannot be reclaimed.
   void DescribeHeadroom(const Backlog& backlog, pb::ClusterStatus& status) const;
@@ -228,6 +229,8 @@ class Capacity {
   std::string last_shortage_;
   bool is_last_shortage_of_memory_ = false;
   Duration last_shortage_time_{};
+  Backlog refused_backlog_;  // Including the last write that lacked disk space, if that was recent.
+  Duration refused_backlog_time_{};
 };
 
 }  // namespace snapknn::coordinator

@@ -409,7 +409,12 @@ Task<pb::Empty> Coordinator::RunAdminAction(pb::AdminRequest request) {
   term_.CheckDeadline(request.fence(), ErrorCode::kTryAgain);
   if (request.has_drain_node()) {
     co_await recovery_.DrainNode(request.drain_node(), request.drain_copy_count(), [&] {
-      capacity_.RequireHeadroomForDrain(request.drain_node(), sequencer_.GetBacklog());
+      Capacity::UsagesByName absent_usages;
+      for (const auto& [name, record] : membership_.GetRecords()) {
+        if (!membership_.IsLive(record.member) && record.usage.memory_limit_bytes() > 0)
+          absent_usages[name] = &record.usage;
+      }
+      capacity_.RequireHeadroomForDrain(request.drain_node(), sequencer_.GetBacklog(), absent_usages);
     });
   } else if (request.has_undrain_node()) {
     co_await recovery_.UndrainNode(request.undrain_node(), Duration(request.fence().heartbeat_time_ns()),

@@ -339,6 +339,55 @@ TEST_P(SmallDisksChangesTest, ChangeRecordsLeaveRoomForTheLargestRounds) {
   ExpectStoredListsExact();
 }
 
+// The tests give machine 3 a disk that is much smaller than the others.
+class UndersizedDiskTest : public SmallDisksTest {
+ protected:
+  void SetSmallDiskLimit(double byte_count) {
+    cluster_->GetDisk(3).GetConditions().limit_bytes = static_cast<uint64_t>(byte_count);
+    AdvanceTime(20s);
+  }
+};
+
+TEST_P(UndersizedDiskTest, IsQuarantinedOnceAWriteDoesNotFit) {
+  LoadRows(kUserCount, 20'000);
+  SetDiskLimits(1e9);
+  SetSmallDiskLimit(1e8);
+  SetSmallDiskLimit(1e8 * WaitForStatus().disk_capacity_used() / 0.99);
+  ASSERT_EQ(GetNodeState(0, 3), "live");
+  const auto insert_items = [&] {
+    return DescribeResult(RunCall(SendWrite(0, CreateItemWrite(1'000'000, 10'000))));
+  };
+  ASSERT_THAT(insert_items(), HasSubstr("not enough disk space"));
+  AdvanceTime(10s);
+  ASSERT_EQ(insert_items(), "OK");
+  AdvanceTime(2min);
+  EXPECT_EQ(GetNodeState(0, 3), "quarantined");
+}
+
+TEST_P(UndersizedDiskTest, DrainThatWouldNeedItIsRefused) {
+  LoadRows(kUserCount, 20'000);
+  SetDiskLimits(1e9);
+  SetSmallDiskLimit(cluster_->GetDisk(3).GetDiskUsage().used_bytes + 1000);
+  ASSERT_EQ(GetNodeState(0, 3), "quarantined");
+  const auto request_drain = [&] {
+    return DescribeResult(RunCall(cluster_->CallNode<bool>(0, [](Node& node) -> Task<bool> {
+      pb::AdminRequest request;
+      request.set_drain_node("node-0");
+      co_await node.RunAdminAction(request);
+      co_return true;
+    })));
+  };
+  ASSERT_THAT(request_drain(), HasSubstr("would leave not enough disk space"));
+  cluster_->KillProcess(3);
+  AdvanceTime(10s);
+  ASSERT_THAT(request_drain(), HasSubstr("would leave not enough disk space"));
+  cluster_->StartProcess(3);
+  SetSmallDiskLimit(1e9);
+  cluster_->KillProcess(3);
+  AdvanceTime(10s);
+  EXPECT_EQ(request_drain(), "OK");
+}
+
 class SmallDisksDomainsTest : public SmallDisksTest {
  protected:
   // Each machine i from `first_machine` to `last_machine` restarts in the domain i % `domain_count`.
@@ -591,6 +640,7 @@ TEST_P(SmallDisksErasureTest, ErasesAUserAndFreesTheSpace) {
 // The parameter is both the seed and the node count.
 INSTANTIATE_TEST_SUITE_P(NodeCounts, SmallDisksTest, testing::Values(3, 5, 12));
 INSTANTIATE_TEST_SUITE_P(NodeCounts, SmallDisksChangesTest, testing::Values(3));
+INSTANTIATE_TEST_SUITE_P(NodeCounts, UndersizedDiskTest, testing::Values(4));
 INSTANTIATE_TEST_SUITE_P(NodeCounts, SmallDisksDomainsTest, testing::Values(9));
 INSTANTIATE_TEST_SUITE_P(NodeCounts, SmallDisksErasureTest, testing::Values(3, 5, 12));
 
