@@ -222,6 +222,16 @@ void MarkMembersThatLackMemory(const pb::Placement& previous, pb::Placement& pla
     placement.mutable_members(node)->set_lacks_memory(true);
 }
 
+bool WouldFewerMembersLackMemory(const pb::Placement& placement, double row_bytes) {
+  const auto marked_count = std::ranges::count_if(placement.members(), &pb::Member::lacks_memory);
+  if (marked_count == 0) return false;
+  pb::Placement next;
+  *next.mutable_members() = placement.members();
+  for (pb::Member& member : *next.mutable_members()) member.clear_lacks_memory();
+  MarkMembersThatLackMemory(placement, next, row_bytes);
+  return std::ranges::count_if(next.members(), &pb::Member::lacks_memory) < marked_count;
+}
+
 void AssignShards(pb::Placement& placement, bool separates_all_copies) {
   // The copies of lost and draining nodes move first, and then those of nodes above the mean. In any other
   // order, a node would give up copies only to receive others.
