@@ -186,6 +186,7 @@ void SetLiveMembers(pb::Placement& placement, std::span<const pb::Member> respon
         members.contains(process.name()) ? *members[process.name()] : *placement.add_members();
     const bool is_draining = member.is_draining();
     member = process;
+    member.clear_lacks_memory();  // A new coordinator takes its processes from the previous placement.
     member.set_is_draining(is_draining);
     member.set_last_incarnation(process.incarnation());
   }
