@@ -93,8 +93,7 @@ FileFormat DetectFormat(const std::filesystem::path& path) {
   if (std::regex_match((is_compressed ? path.stem() : path.filename()).native(), kDaskName) ||
       (extension.empty() && (is_compressed || DetectCompression(contents) != Compression::kNone))) {
     const LineBlock start = LineReader(path).ReadBytes(4096);
-    if (start.text.find('\0') != std::string_view::npos)
-      throw make_error("a file that is not UTF-8 text");
+    if (start.text.find('\0') != std::string_view::npos) throw make_error("a file that is not UTF-8 text");
     const size_t index = start.text.find_first_not_of(fmt::format(" \t\r\n{}", kByteOrderMark));
     return index == std::string_view::npos || start.text[index] == '{' || start.text[index] == '['
                ? kJsonLines
