@@ -18,7 +18,9 @@
 #include "kernel/filter.h"
 #include "net/tcp_transport.h"
 #include "net/tls.h"
+#include "node/list_reader.h"
 #include "node/node.h"
+#include "rpc/method.h"
 #include "server/http_server.h"
 #include "server/resp_connection.h"
 #include "store/resource_monitor.h"
@@ -93,6 +95,18 @@ size_t GetMaxPeerHandshakeCount(const NodeFlags& flags, size_t reserved_descript
   std::_Exit(exit_code);
 }
 
+// Peers abandon and replace the lookups that a node does not answer, so a paused node resumes with a backlog
+// that their own limits do not bound.
+net::ReplyLimits CreateReplyLimits(const NodeFlags& flags) {
+  const auto estimate_reply_bytes = [](uint8_t method, std::string_view request) -> std::optional<uint64_t> {
+    if (static_cast<rpc::Method>(method) != rpc::Method::kLookup) return std::nullopt;
+    return node::EstimateListReplyBytes(request);
+  };
+  return {.estimate_reply_bytes = estimate_reply_bytes,
+          .max_reply_bytes = flags.memory_limit_bytes / 32,
+          .queue_timeout = flags.config.failure_timeout};
+}
+
 void RunNode(const NodeFlags& flags) {
   ValidateConfig(flags.config);
   CheckListeners(flags);
@@ -134,7 +148,8 @@ void RunNode(const NodeFlags& flags) {
                 .tls = peer_tls ? &*peer_tls : nullptr,
                 .silence_timeout = std::max<std::chrono::milliseconds>(flags.config.failure_timeout, 3s),
                 .max_handshake_count = GetMaxPeerHandshakeCount(
-                    flags, descriptor_limit - connection_limits.GetDescriptorCount())});
+                    flags, descriptor_limit - connection_limits.GetDescriptorCount()),
+                .reply_limits = CreateReplyLimits(flags)});
   MetadataConnection metadata(context.get_executor(), flags.metadata, peer_tls ? &*peer_tls : nullptr);
   const node::NodeOptions options = CreateNodeOptions(flags);
   const std::unique_ptr<node::Node> node =

@@ -20,6 +20,7 @@ class PeerConnection : public Connection {
     // Receives every frame after a hello that has passed the identity check.
     virtual void HandleFrame(PeerConnection& connection, Frame frame) = 0;
     virtual void HandleClose(PeerConnection& connection, std::string_view reason) = 0;
+    virtual void HandleEndOfTurn(PeerConnection& connection) = 0;
   };
 
   // `tls` is null for plaintext. See SetSilenceTimeout for `silence_timeout`.
@@ -54,6 +55,7 @@ class PeerConnection : public Connection {
   bool ConsumeInput(std::string_view& input) override;
   std::span<char> GetPayloadSpace() override { return parser_.GetPayloadSpace(); }
   void HandleClose(std::string_view reason) override { owner_.HandleClose(*this, reason); }
+  void HandleEndOfTurn() override { owner_.HandleEndOfTurn(*this); }
   void SendHello();
   // Throws Error(kInvalid) for a malformed hello.
   void HandleHello(const Frame& hello);

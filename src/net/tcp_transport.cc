@@ -98,10 +98,11 @@ void TcpTransport::HandleFrame(PeerConnection& connection, Frame frame) {
   const CallId call = frame.header.call_id;
   if (frame.header.type == FrameType::kRequest) {
     if (!handler_) return SendReply(connection, call, Error(ErrorCode::kTryAgain, "the node is starting"));
-    handler_(frame.header.code, std::move(frame.payload),
-             [this, self = connection.shared_from_this(), call](Result<std::string> result) {
-               if (!self->IsClosed()) SendReply(static_cast<PeerConnection&>(*self), call, std::move(result));
-             });
+    reply_limiter_.ServeRequest(
+        connection, frame.header.code, std::move(frame.payload),
+        [this, self = connection.shared_from_this(), call](Result<std::string> result) {
+          if (!self->IsClosed()) SendReply(static_cast<PeerConnection&>(*self), call, std::move(result));
+        });
   } else if (const Callback<std::string> callback = TakeCallback(call)) {
     if (frame.header.type == FrameType::kReply) return callback(std::move(frame.payload));
     callback(Error(static_cast<ErrorCode>(frame.header.code), "{}", frame.payload));
@@ -123,7 +124,7 @@ void TcpTransport::SendReply(PeerConnection& connection, CallId call, Result<std
 void TcpTransport::HandleClose(PeerConnection& connection, std::string_view reason) {
   const auto node = peers_.extract(&connection);
   closed_byte_count_ += connection.GetTransferredByteCount();
-  if (!connection.IsOutgoing()) return;
+  if (!connection.IsOutgoing()) return reply_limiter_.RemoveConnection(connection);
   // Erased first, so that a callback that retries opens a new connection.
   outgoing_peers_[static_cast<size_t>(connection.GetChannel())].erase(connection.GetDestination());
   if (node.mapped().pending_call_count == 0) return;

@@ -10,6 +10,7 @@
 #include "base/runtime.h"
 #include "net/listener.h"
 #include "net/peer_connection.h"
+#include "net/reply_limiter.h"
 #include "net/transport.h"
 
 namespace snapknn::net {
@@ -28,6 +29,7 @@ struct TcpTransportOptions {
   std::chrono::milliseconds sweep_interval = 1s;
   // An incoming connection must complete its handshakes before this many further ones are accepted.
   size_t max_handshake_count = SIZE_MAX;
+  ReplyLimits reply_limits = {};
 };
 
 class TcpTransport : public Transport, private PeerConnection::Owner {
@@ -65,6 +67,9 @@ class TcpTransport : public Transport, private PeerConnection::Owner {
 
   void HandleFrame(PeerConnection& connection, Frame frame) override;
   void HandleClose(PeerConnection& connection, std::string_view reason) override;
+  void HandleEndOfTurn(PeerConnection& connection) override {
+    reply_limiter_.ServeQueuedRequests(connection);
+  }
   Peer& AddPeer();
   void AcceptPeer(TcpSocket socket);
   void SendReply(PeerConnection& connection, CallId call, Result<std::string> result);
@@ -77,6 +82,7 @@ class TcpTransport : public Transport, private PeerConnection::Owner {
   const TcpTransportOptions options_;
   Listener listener_;
   Handler handler_;
+  ReplyLimiter reply_limiter_{runtime_, options_.reply_limits, handler_};
   absl::node_hash_map<const PeerConnection*, Peer> peers_;
   std::array<absl::flat_hash_map<Destination, Peer*>, kChannelCount> outgoing_peers_;
   absl::flat_hash_map<CallId, PendingCall> calls_;

@@ -95,6 +95,48 @@ TEST_P(TcpTransportTest, EchoesConcurrentCallsOfMixedSizes) {
   EXPECT_EQ(client->GetConnectionCount(), 1);
 }
 
+// Limits kDefer so that each connection runs one request at a time.
+ReplyLimits CreateReplyLimits() {
+  const auto estimate_reply_bytes = [](uint8_t method, std::string_view) {
+    return method == kDefer ? std::optional(ReplyLimiter::kMinConnectionBytes) : std::nullopt;
+  };
+  return {.estimate_reply_bytes = estimate_reply_bytes, .max_reply_bytes = 1, .queue_timeout = 0s};
+}
+
+TEST_P(TcpTransportTest, QueuesLimitedRequestsPerConnection) {
+  server = CreateTransport({.reply_limits = CreateReplyLimits()});
+  const Destination target = GetDestination(server->GetPort());
+  size_t reply_count = 0;
+  for (const Channel channel : {Channel::kLookup, Channel::kBulk}) {
+    for (size_t index = 0; index < 3; ++index) {
+      client->StartCall(target, channel, kDefer, ShareBytes(""), [&](const Result<std::string>& reply) {
+        EXPECT_TRUE(reply.IsOk());
+        ++reply_count;
+      });
+    }
+    EXPECT_EQ(Call(target, kEcho, "not limited", channel).GetValue(), "not limited");
+  }
+  EXPECT_EQ(deferred_replies.size(), 2);
+  for (size_t index = 0; index < 6; ++index) {
+    RunUntil([&] { return deferred_replies.size() > index; });
+    deferred_replies[index](CreatePayload(1 << 20));
+  }
+  RunUntil([&] { return reply_count == 6; });
+}
+
+TEST_P(TcpTransportTest, RefusesOverdueRequestsOfALongQueue) {
+  const ReplyLimits limits = CreateReplyLimits();
+  server = CreateTransport({.reply_limits = limits});
+  const Destination target = GetDestination(server->GetPort());
+  client->StartCall(target, Channel::kBulk, kDefer, ShareBytes(""), [](const Result<std::string>&) {});
+  EXPECT_EQ(Call(target, kDefer, CreatePayload(limits.max_overdue_queue_bytes)).GetError().GetCode(),
+            ErrorCode::kBusy);
+  client.reset();
+  RunUntil([&] { return server->GetConnectionCount() == 0; });
+  ASSERT_EQ(deferred_replies.size(), 1);
+  deferred_replies[0](std::string("after the close"));
+}
+
 TEST_P(TcpTransportTest, DeliversErrors) {
   const Result<std::string> result = Call(destination, kFail, "text with {braces}");
   EXPECT_EQ(result.GetError().GetCode(), ErrorCode::kGone);

@@ -27,6 +27,16 @@ void AppendListReply(std::string& reply, ListOutcome outcome, std::string_view i
   reply.append(ids).append(scores);
 }
 
+uint64_t EstimateListReplyBytes(std::string_view queries) {
+  uint64_t byte_count = 0;
+  for (size_t index = 0; index < queries.size() / sizeof(ListQuery); ++index) {
+    const auto query = LoadValue<ListQuery>(queries, index);
+    const size_t entry_bytes = sizeof(uint64_t) + (query.with_scores ? sizeof(double) : 0);
+    byte_count += sizeof(ListOutcome) + sizeof(uint16_t) + query.count * entry_bytes;
+  }
+  return byte_count;
+}
+
 void ReadLists(engine::Engine& engine, Metric metric, std::span<const ListQuery> queries, ListVisitor visit) {
   RequestYields();
   const auto visit_user = [&](size_t index, ReadStatus status, const engine::UserView& user) {

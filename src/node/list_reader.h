@@ -31,6 +31,9 @@ using ListVisitor =
 // Appends the wire format of one list to `reply`.
 void AppendListReply(std::string& reply, ListOutcome outcome, std::string_view ids, std::string_view scores);
 
+// Returns the size of the largest reply to `queries`, which are packed ListQuery values.
+uint64_t EstimateListReplyBytes(std::string_view queries);
+
 // Calls `visit` once per query, in order, and never waits for the disk. `visit` runs under the shards' locks,
 // so it must not read a list.
 void ReadLists(engine::Engine& engine, Metric metric, std::span<const ListQuery> queries, ListVisitor visit);
