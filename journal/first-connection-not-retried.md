@@ -1,6 +1,6 @@
 # A command ignored --retry-timeout if the outage began before it started
 
-**Found by** a tester of the operator's tools.
+**Found by** a model tester of the operator's tools.
 
 **Symptom.** `backup --retry-timeout 1m` started during a restart of its only endpoint, and failed at once with "Connection refused".
 

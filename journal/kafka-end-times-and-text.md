@@ -11,7 +11,7 @@ The importer's rule for any other name needs the majority of a column, which one
 
 **Cost.** An item whose future end is no expire time needs `expire_time_ms`. The further search of each value was not timed.
 
-A tester then found two faults in that fix.
+A model tester then found two faults in that fix.
 
 | Symptom | Fix | Test |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Very large sets of exclusions exceed the memory limit (partly open)
 
-**Found by** a tester of the feed commands (rounds), and in the review of [an earlier fix](copies-of-exclusions.md) (searches). Both cases use 16 nodes of 100 MB and the largest `--exclusion-limit`, 1,048,576.
+**Found by** a model tester of the feed commands (rounds), and in the review of [an earlier fix](copies-of-exclusions.md) (searches). Both cases use 16 nodes of 100 MB and the largest `--exclusion-limit`, 1,048,576.
 Both grow with the node count times that limit. One set at the default limit has 32 KB.
 
 ## Rounds

@@ -1,6 +1,6 @@
 # A small member got no shards after the data had shrunk
 
-**Found by** a tester of the operator's tools.
+**Found by** a model tester of the operator's tools.
 
 **Symptom.** Two of three nodes restarted with 100 MB beside 900,000 items. After all but 1,000 were removed, one node still held all shards without a backup, and `/readyz` stayed 503.
 

@@ -1,6 +1,6 @@
 # Many shards per node exceeded the memory limit
 
-**Found by** a tester of the limits.
+**Found by** a model tester of the limits.
 
 **Symptom.** Four nodes of 100 MB with `--shard-count 4096` reached 105 to 150 MB with rows that they had admitted. With the default of 128 shards, they reached 79 MB.
 

@@ -1,6 +1,6 @@
 # A new address renamed a node and stopped its cluster
 
-**Found by** a tester of the operator's tools.
+**Found by** a model tester of the operator's tools.
 
 **Symptom.** The package's single node got an `advertise-host` so that a second machine could join. The cluster then served nothing, and the status said only that `127.0.0.1:9001` was down.
 

@@ -1,6 +1,6 @@
 # A restore into few shards exceeded the memory limit
 
-**Found by** a tester of the operator's tools. Ten nodes of 100 MB with ten shards reached 110 MB.
+**Found by** a model tester of the operator's tools. Ten nodes of 100 MB with ten shards reached 110 MB.
 
 **Cause.** Without users, `ChooseLogRange` assumed that a round's items spread over all nodes. A backup is ordered by shard, so a whole round reached one node.
 

@@ -1,6 +1,6 @@
 # The required memory was too low after a large text request
 
-**Found by** a developer of the front end.
+**Found by** a model developer of the front end.
 
 **Symptom.** After a text write of 12 MB, `required_memory_bytes` of a node of 100 MB fell from 73 to 48 MB, and `memory_capacity_used` from 0.93 to 0.74. Both were right again 10 s later. No peak above the limit was seen.
 

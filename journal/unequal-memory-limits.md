@@ -1,6 +1,6 @@
 # A node with a lower memory limit exceeded it
 
-**Found by** testers of the limits.
+**Found by** model testers of the limits.
 
 | Symptom | Cause | Fix | Peak with the fix |
 |---|---|---|---|
