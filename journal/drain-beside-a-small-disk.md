@@ -9,3 +9,5 @@
 **Test.** `UndersizedDiskTest.DrainThatWouldNeedItIsRefused` fails without the fix.
 
 **Limit.** A coordinator does not know the limit of a member that has been down for its whole term. [`undrain`](stalled-drain.md) then reverts the drain.
+
+**Cost.** Not measured.
