@@ -1,5 +1,7 @@
 # Memory faults that remain open
 
+**Found by** model testers and developers of the memory limit. No fix is built, so there is no cost.
+
 | Fault | Evidence | Cause and possible fix |
 |---|---|---|
 | Overhead of small nodes | A [load of users](balls-of-one-group.md) settled at 1.13 of the capacity, with a peak of 90 of 100 MB. A load of items of dimension 512 into one node settled at 1.17 | The capacity sees the memory beyond its model only once the admitted rows are applied and searched |

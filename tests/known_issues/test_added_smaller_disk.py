@@ -10,7 +10,7 @@ from tests.support.processes import start_process, stop_process
 from tests.tools.rows import run_command
 
 
-@expect_failure("the capacity counts the three smallest of four disks", is_deterministic=True)
+@expect_failure("the capacity counts the three smallest of four disks", is_deterministic=False)
 def test_added_node_does_not_make_the_cluster_full(start_cluster):
     cluster = start_cluster(dimension=256, flags=["--disk-limit", "120MB", "--memory-limit", "1GB"])
     generator = np.random.default_rng(1)

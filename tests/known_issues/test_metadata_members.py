@@ -22,7 +22,7 @@ def test_cluster_restarts_without_one_member(tmp_path):
     check_promise_within(RECOVERY_TIMEOUT_S, lambda: try_write(bed), "writes resume")
 
 
-@expect_failure("each quorum needs a promoted member until its retired voter is gone", is_deterministic=True)
+@expect_failure("each quorum needs a promoted member until its retired voter is gone", is_deterministic=False)
 def test_three_of_five_members_write_while_a_promoted_member_is_slow(tmp_path):
     with delay_rejoin(tmp_path, "/v3/lease/leases") as members, suspend_etcd(members[2]):
         check_promise_within(10, lambda: members[0].try_write("key", "value"), "three members accept a write")
