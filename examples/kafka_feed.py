@@ -35,6 +35,7 @@ from confluent_kafka import OFFSET_BEGINNING, Consumer, KafkaError, KafkaExcepti
 from numpy.typing import NDArray
 
 import snapknn
+from snapknn.times import is_calendar_number
 
 BATCH_SIZE = 1000
 BATCH_TIMEOUT = 0.1
@@ -243,6 +244,8 @@ def parse_expire_time(fields: dict[str, Any]) -> int | None:
         return snapknn.NEVER
     if not (text.isascii() and text.isdigit() and int(text) in EXPIRE_TIMES_MS):
         raise ValueError(f"expire_time_ms is {value!r:.40}; expected integer Unix milliseconds, or -1")
+    if is_calendar_number(int(text)):
+        raise ValueError(f"expire_time_ms is {text}, probably YYYYMMDDHHMMSS; expected Unix milliseconds")
     return int(text)
 
 

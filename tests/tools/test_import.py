@@ -12,6 +12,7 @@ import pytest
 import snapknn
 from tests.support.client import wait_until
 from tests.support.cluster import BINARY, run_snapknn
+from tests.support.write import Write
 from tests.tools.rows import (
     assert_contents,
     assert_items,
@@ -218,6 +219,54 @@ def test_time_in_another_unit_is_refused_before_any_write(empty_cluster, client,
         empty_cluster, "import", *arguments
     )
     assert client.get_status()["last_position"] == position
+
+
+@pytest.mark.parametrize("time", [20000101000000, 20270109120000, 20991231235959])
+def test_calendar_number_is_refused_before_any_write(empty_cluster, client, tmp_path, time):
+    position = client.take_snapshot().cutoff_position
+    (tmp_path / "i.jsonl").write_bytes(format_json_lines([1], USERS[:1], expire_time_ms=time))
+    (tmp_path / "i.csv").write_text(f'id,vector,expire_time_ms\n1,"{USERS[0].tolist()}",{time}\n')
+    (tmp_path / "manifest.json").write_text("[]")
+    times = save_array(tmp_path / "expire_times.npy", [-1] * 19 + [time])
+    array_arguments = [save_array(tmp_path / "i.npy", USERS), "--expire-times", times, "--batch-size=1"]
+    for arguments in ([tmp_path / "i.jsonl"], [tmp_path / "i.csv"], array_arguments):
+        assert "YYYYMMDDHHMMSS" in get_error_output(empty_cluster, "import", "--items", *arguments)
+    assert client.get_status()["last_position"] == position
+
+
+@pytest.mark.parametrize("time", [20000101000000, 20270109120000, 20991231235959])
+def test_python_client_refuses_calendar_number(client, time):
+    for write_items in (client.upsert_items, client.write_atomically):
+        for times in (time, [None, time], np.array([-1, time])):
+            with pytest.raises(snapknn.InvalidError, match="YYYYMMDDHHMMSS"):
+                write_items(item_ids=[1, 2], item_vectors=USERS[:2], expire_times=times)
+
+
+def test_distant_times_that_are_no_calendar_numbers_are_accepted(empty_cluster, client, tmp_path):
+    times = [2 * 10**13, 2**64 // 10**6, 32503680000000, 99991231235959, 10**14 - 1, 2027010912000]
+    times += [20271309120000, 20270100120000, 20270132120000, 20270109250000, 20270109126000, 20270109120061]
+    ids, vectors = range(len(times)), USERS[: len(times)]
+    items_file, times_file = save_array(tmp_path / "i.npy", vectors), save_array(tmp_path / "t.npy", times)
+    run_command(empty_cluster, "import", "--items", items_file, "--expire-times", times_file, "--wait")
+    assert_items(client, ids, vectors, times)
+    client.upsert_items(ids, vectors, times)
+
+
+def test_stored_calendar_number_survives_restore_and_import(start_cluster, tmp_path):
+    source, restored, imported = (start_cluster(node_count=1, dimension=1) for _ in range(3))
+    time, backup = 20270109120000, tmp_path / "exported"
+    source.connect().send_write(Write(item_ids=[1], item_vectors=[1], expire_times=[time]))
+    run_command(source, "backup", "--directory", backup)
+    run_command(restored, "restore", "--directory", backup)
+    arguments = ["--items", backup / "item_vectors.npy", "--item-ids", backup / "item_ids.npy"]
+    arguments += ["--expire-times", backup / "expire_times.npy"]
+    run_command(imported, "import", *arguments)
+    for cluster in (restored, imported):
+        with snapknn.Client(cluster.endpoints[0]) as client:
+            client.take_snapshot()
+            assert client.get_item(1).expire_time_ms == time
+    save_array(backup / "expire_times.npy", [time + 1])
+    assert "YYYYMMDDHHMMSS" in get_error_output(imported, "import", *arguments)
 
 
 def compress_with_zstd(data: bytes) -> bytes:

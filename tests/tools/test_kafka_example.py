@@ -483,6 +483,7 @@ def test_expire_times_of_messages_apply(start_cluster, tmp_path):
     time_ms = 4 * 10**12
     fields = [{"expire_time_ms": time_ms}, {}, {"expire_time_ms": None}, {"expire_time_ms": str(time_ms)}]
     fields += [{"expire_time_ms": value} for value in (time_ms // 1000, time_ms * 1000, 4e12, True, [1])]
+    fields += [{"expire_time_ms": value} for value in (20270109120000, "20270109120000")]
     fields += [{"expires_at": time_ms}, {"metadata": {"expire_time_ms": time_ms}}, {"ttl": 60}]
     topic = Topic()
     topic.produce_messages(

@@ -8,6 +8,7 @@
 #include "protocol/time_limits.h"
 #include "tools/formats/column_errors.h"
 #include "tools/formats/field_text.h"
+#include "tools/transfer/time_columns.h"
 
 namespace snapknn::transfer {
 namespace {
@@ -46,6 +47,12 @@ class RowChecker {
     if (rules_.is_restore && rules_.is_on_unix_time && time_ms >= 0) return std::max(time_ms, kMinUnixTimeMs);
     if (const auto problem = DescribeInvalidExpireTime(time_ms, rules_.is_on_unix_time))
       throw Error(ErrorCode::kInvalid, "{}", *problem);
+    if (!source_.has_exported_times && IsCalendarNumber(time_ms)) {
+      throw Error(ErrorCode::kInvalid,
+                  "the time is {}, which is probably YYYYMMDDHHMMSS; it must be in Unix milliseconds, or -1 "
+                  "for never",
+                  time_ms);
+    }
     return time_ms;
   }
 

@@ -14,6 +14,7 @@
 #include "tools/formats/output_file.h"
 #include "tools/formats/parquet_table.h"
 #include "tools/transfer/backup_copies.h"
+#include "tools/transfer/manifest.h"
 
 namespace snapknn::transfer {
 namespace {
@@ -98,6 +99,17 @@ formats::TableOptions AdaptTableOptions(formats::TableOptions options, const Row
   return options;
 }
 
+bool IsExportedTimeFile(const std::filesystem::path& path) {
+  if (path.filename() != kExpireTimesFile) return false;
+  try {
+    const Manifest manifest = ReadManifest(path.parent_path());
+    const auto checksum = manifest.file_checksums.find(kExpireTimesFile);
+    return checksum != manifest.file_checksums.end() && checksum->second == ComputeFileChecksum(path);
+  } catch (const Error&) {
+    return false;
+  }
+}
+
 }  // namespace
 
 RowSource CreateBackupSource(RowKind kind, const InputFiles& files, const formats::TableOptions& options,
@@ -108,6 +120,7 @@ RowSource CreateBackupSource(RowKind kind, const InputFiles& files, const format
   return {.kind = kind,
           .name = paths.vectors,
           .is_array = true,
+          .has_exported_times = true,
           .open_reader = std::bind_front(formats::OpenArrayTable, paths, options, chunk_size)};
 }
 
@@ -153,6 +166,7 @@ std::vector<RowSource> ListRowSources(RowKind kind, const InputFiles& files,
     source.ignore_flag = options.flag_prefix + "ignore-column";
     if (source.is_array) {
       source.has_ids = !files.ids.empty();
+      source.has_exported_times = IsExportedTimeFile(time_paths[index]);
       source.open_reader = std::bind_front(
           formats::OpenArrayTable, formats::ArrayPaths{paths[index], id_paths[index], time_paths[index]},
           options, chunk_size);

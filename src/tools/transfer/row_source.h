@@ -44,6 +44,8 @@ struct RowSource {
   std::string name;
   bool is_array = false;
   bool has_ids = true;  // Otherwise the row indices are the IDs.
+  // The expire times come unchanged from an export or a backup.
+  bool has_exported_times = false;
   // Spark and Hive store these columns in directory names such as day=1, and not in the files.
   std::set<std::string> partition_columns;
   std::map<std::string, PartitionValues, std::less<>> partition_values_by_path;  // It omits the ID column.

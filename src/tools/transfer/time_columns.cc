@@ -110,6 +110,13 @@ bool HasDigit(std::string_view text) {
          StartsWithWeekdayDate(text);
 }
 
+bool IsCalendarNumber(int64_t number) {
+  const int64_t month = number / 100'000'000 % 100;
+  const int64_t day = number / 1'000'000 % 100;
+  return number / 1'000'000'000'000 == 20 && month >= 1 && month <= 12 && day >= 1 && day <= 31 &&
+         number / 10'000 % 100 <= 24 && number / 100 % 100 <= 59 && number % 100 <= 60;
+}
+
 bool StartsWithWeekdayDate(std::string_view text) {
   constexpr std::array kWeekdays = {"Mon", "Tue", "Wed", "Thu", "Fri", "Sat", "Sun"};
   constexpr size_t kMatchedBytes = 24;

@@ -16,6 +16,9 @@ bool HasDigit(std::string_view text);
 // Recognizes ISO 8601 dates, and Unix seconds or milliseconds from the year 2001 to 2286.
 bool ResemblesTimeValue(std::string_view text);
 
+// Recognizes YYYYMMDDHHMMSS from the year 2000 to 2099, which as Unix milliseconds is after the year 2600.
+bool IsCalendarNumber(int64_t number);
+
 // Recognizes "Sun, 17 Mar 2030" and "Sun Mar 17", also in quotes.
 bool StartsWithWeekdayDate(std::string_view text);
 

@@ -20,6 +20,8 @@ _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 _MAX_TIME_MS = 2**63 - 1
 # As in src/protocol/time_limits.h: September 2001, and the end of the year 9999.
 MIN_UNIX_TIME_MS, _MAX_EXPIRE_TIME_MS = 10**12, 253_402_300_799_999
+# The divisor, minimum and maximum of each field after the year in YYYYMMDDHHMMSS.
+_CALENDAR_FIELDS = ((10**8, 1, 12), (10**6, 1, 31), (10**4, 0, 24), (100, 0, 59), (1, 0, 60))
 
 
 def convert_time(value: object, name: str) -> int:
@@ -68,11 +70,26 @@ def convert_expire_times(values: TimeValues, name: str, row_count: int) -> Times
             convert_time(array[row], f"{name}[{row}]")
 
     times: Times = np.where(is_never, NEVER, array.astype("<i8"))
+    if len(rows := np.flatnonzero(is_calendar_number(times))) > 0:
+        raise InvalidError(
+            f"{name}[{rows[0]}] is {times[rows[0]]}, which is probably YYYYMMDDHHMMSS; "
+            "expected Unix milliseconds"
+        )
     if not np.iterable(values):
         return np.repeat(times, row_count)
     if len(times) != row_count:
         raise InvalidError(f"{name} has {len(times)} rows, but there are {row_count} IDs")
     return times
+
+
+def is_calendar_number(numbers: Times | int) -> NDArray[np.bool_]:
+    """Recognizes YYYYMMDDHHMMSS from the year 2000 to 2099, as src/tools/transfer/time_columns.h does."""
+    matches = np.asarray(numbers // 10**12 == 20)
+    if matches.any():
+        for divisor, minimum, maximum in _CALENDAR_FIELDS:
+            field = numbers // divisor % 100
+            matches &= (field >= minimum) & (field <= maximum)
+    return matches
 
 
 def check_unit(expire_times: Times, name: str, is_on_unix_time: Callable[[], bool]) -> None:
