@@ -1,19 +1,22 @@
-# A small member got no shards after the data had shrunk
+# A small member gets no shards after the data has shrunk (open)
 
 **Found by** a model tester of the operator's tools.
 
 **Symptom.** Two of three nodes restarted with 100 MB beside 900,000 items. After all but 1,000 were removed, one node still held all shards without a backup, and `/readyz` stayed 503.
 
-**Cause.** Only a new placement evaluates `lacks_memory`, and removals start no epoch.
+**Cause.** Only a new placement evaluates `lacks_memory`, and removals start no epoch. Also, a new coordinator's records are copies of the placement's members, so `SetLiveMembers` copies the old mark into its placements.
 
-**Fix.** `Recovery::IsPlacementOutdated` holds if fewer members would lack memory even with twice the rows. The new placement uses the real size, so it clears those marks.
-A process that holds a share is never marked, so the epochs cannot repeat.
+**Failed attempt.** `Recovery::IsPlacementOutdated` started an epoch if fewer members would lack memory even with twice the rows, and `SetLiveMembers` cleared the copied mark. That fixed the reported case.
+A second model tester then stopped all inserts with it, on two nodes of 2 GB and one of 100 MB. Release 0.5.0 passes each case.
 
-**Incomplete first attempt.** That alone failed the finder's script, in which the coordinator changes. A new coordinator's records are copies of the placement's members, so `SetLiveMembers` copied the old mark
-into every placement, and no epoch could clear it. It now clears the mark after that copy (`PlacementTest.ANewCoordinatorClearsAnObsoleteLackOfMemory`).
+| Case | Result | Cause |
+|---|---|---|
+| All but 200 of 1.2M users are deleted | `memory_capacity_used` was 1.18, in 3 of 3 runs | The estimate counts live rows. The member probably keeps table entries for the removed rows of its checkpoints |
+| Items are removed from 4,096 shards | The gauge rose from 0.06 to 3.70, and the member reached 105 MB, in 2 of 2 runs | The marks ignore the memory of shards and hot items |
+| 900,000 items are removed and loaded again | Data that took 4% of the capacity got `BUSY`, in 1 run | A small member sets the capacity once it holds shards |
 
-**Why twice.** A small member sets the capacity once it holds shards. Without a margin, its return would make the cluster full. In between, the mark stays until the next epoch, which `snapknn replan` starts.
+That is worse than the bug, so both changes were reverted. A better estimate would not fix the third case.
 
-**Test.** `test_small_nodes_get_shards_again_after_removals` in `tests/regression/test_memory_capacity.py` times out without the fix. With it, the small nodes peaked at 54 MB.
+**Workaround.** Restart the member with the limit of the others. `snapknn replan` can clear the mark too, but uses the same estimate.
 
-**Cost.** One epoch. The capacity then follows the small limit, as after any other epoch.
+**Test.** `tests/known_issues/test_small_member_after_removals.py` is an expected failure.

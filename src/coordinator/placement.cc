@@ -186,7 +186,6 @@ void SetLiveMembers(pb::Placement& placement, std::span<const pb::Member> respon
         members.contains(process.name()) ? *members[process.name()] : *placement.add_members();
     const bool is_draining = member.is_draining();
     member = process;
-    member.clear_lacks_memory();  // A new coordinator takes its processes from the previous placement.
     member.set_is_draining(is_draining);
     member.set_last_incarnation(process.incarnation());
   }
@@ -221,16 +220,6 @@ void MarkMembersThatLackMemory(const pb::Placement& previous, pb::Placement& pla
   }
   for (const int node : std::span(nodes).first(best_count))
     placement.mutable_members(node)->set_lacks_memory(true);
-}
-
-bool WouldFewerMembersLackMemory(const pb::Placement& placement, double row_bytes) {
-  const auto marked_count = std::ranges::count_if(placement.members(), &pb::Member::lacks_memory);
-  if (marked_count == 0) return false;
-  pb::Placement next;
-  *next.mutable_members() = placement.members();
-  for (pb::Member& member : *next.mutable_members()) member.clear_lacks_memory();
-  MarkMembersThatLackMemory(placement, next, row_bytes);
-  return std::ranges::count_if(next.members(), &pb::Member::lacks_memory) < marked_count;
 }
 
 void AssignShards(pb::Placement& placement, bool separates_all_copies) {

@@ -22,8 +22,6 @@ void SetLiveMembers(pb::Placement& placement, std::span<const pb::Member> respon
 // Sets `lacks_memory` for the smallest of the processes without a share in `previous`, if an even share of
 // `row_bytes` exceeds their memory, and the other nodes hold more without them. Call it after SetLiveMembers.
 void MarkMembersThatLackMemory(const pb::Placement& previous, pb::Placement& placement, double row_bytes);
-// Returns whether the next placement of the same processes would mark fewer members for `row_bytes`.
-bool WouldFewerMembersLackMemory(const pb::Placement& placement, double row_bytes);
 
 // Gives every shard a live primary and a live backup, and evens out the nodes' loads. The two are in distinct
 // failure domains, unless one has most nodes and `separates_all_copies` is false. It assumes that copies cost

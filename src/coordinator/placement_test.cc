@@ -60,25 +60,6 @@ TEST(PlacementTest, NewProcessGetsNoShardsIfTheOthersHoldMoreWithoutIt) {
   EXPECT_GT(count_shards(900'000'000, 5e9, true), 0);
 }
 
-TEST(PlacementTest, ANewCoordinatorClearsAnObsoleteLackOfMemory) {
-  std::vector<pb::Member> members = CreateMembers(3, 3);
-  for (pb::Member& member : members) member.set_memory_limit_bytes(1'000'000'000);
-  members[0].set_memory_limit_bytes(100'000'000);
-  pb::Placement previous = CreatePlacement({.node_count = 3});
-  SetLiveMembers(previous, members);
-  MarkMembersThatLackMemory({}, previous, 200e6);
-  EXPECT_FALSE(WouldFewerMembersLackMemory(previous, 200e6));
-  EXPECT_TRUE(WouldFewerMembersLackMemory(previous, 50e6));
-
-  // A new coordinator's records start as copies of the placement's members.
-  members.assign(previous.members().begin(), previous.members().end());
-  pb::Placement placement = previous;
-  SetLiveMembers(placement, members);
-  MarkMembersThatLackMemory(previous, placement, 50e6);
-  EXPECT_FALSE(placement.members(0).lacks_memory());
-  EXPECT_FALSE(WouldFewerMembersLackMemory(placement, 50e6));
-}
-
 TEST(PlacementTest, FollowsFailuresReturnsAndDrains) {
   for (const auto [node_count, domain_count] : {std::pair{3U, 3U}, {16U, 16U}, {16U, 4U}, {1000U, 100U}}) {
     SCOPED_TRACE(node_count);

@@ -155,12 +155,6 @@ std::vector<rpc::NodeId> Recovery::ListRetirableNodes() const {
 }
 
 bool Recovery::IsPlacementOutdated() {
-  // A small member sets the capacity once it holds shards, so it must leave room for a loss and for writes.
-  constexpr double kHeadroomFactor = 2;
-  if (WouldFewerMembersLackMemory(state_.topology->GetPlacement(),
-                                  kHeadroomFactor * capacity_.EstimateFutureBytes({}).required_memory)) {
-    return true;
-  }
   if (has_new_drain_ || replanner_.CanMoveShards(mover_.IsMoveComplete()) || membership_.HasJoiningNode() ||
       shard_moves_.IsSwitchDue(*state_.topology, term_.GetTime(), membership_.GetHeartbeatInterval())) {
     return true;

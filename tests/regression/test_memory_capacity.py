@@ -122,17 +122,6 @@ def start_cluster_with_one_large_node(start_limited_cluster):
 
 
 @pytest.mark.slow
-def test_small_nodes_get_shards_again_after_removals(start_limited_cluster):
-    cluster, client = start_cluster_with_one_large_node(start_limited_cluster)
-    client.expire_items(np.arange(1000, 300_000))
-    client.take_snapshot()
-    cluster.wait_until_healthy()
-    wait_until(lambda: client.get_status()["missing_backup_count"] == 0, "every shard has a backup")
-    peak_bytes = sorted(node.read_peak_resident_bytes() for node in cluster.list_processes("node"))
-    assert peak_bytes[1] <= SMALL_LIMIT_MB * 10**6
-
-
-@pytest.mark.slow
 def test_shards_on_the_only_large_node_count_as_missing_a_backup(start_limited_cluster):
     _, client = start_cluster_with_one_large_node(start_limited_cluster)
     assert client.get_status()["missing_backup_count"] > 0
