@@ -66,10 +66,12 @@ TYPE_KEY_PATTERN = re.compile(
 # A field within text, as in ttl=60, {'ttl': 60}, [('ttl', 60)], "ttl"=>"60" or <ttl>60</ttl>.
 TEXT_FIELD_PATTERN = re.compile(
     r"""(?=(?:^|[\[({,;&|\n<]|=(?:"[^"]{0,99}"|[^\s=]{0,99})\s)[\s-]{0,40}  # No word precedes the key.
-    (?:(?P<pair>\()?(?P<quote>["']))?(?P<key>\w[\w.-]{0,60})["']?\s{0,9}(?(pair),|(?:=>|->|[=:>]))[\s"']{0,40}
-    (?:(?P<time>\d{4}-\d\d-\d\d|\d{10}|datetime\.|Timestamp\(|Timedelta\()
+    (?:(?P<pair>\()?(?P<quote>["']))?(?P<key>\w[\w.-]{0,60})["']?\s{0,9}
+    (?(pair),|(?P<separator>=>|->|[=:>]))[\s"']{0,40}
+    (?:(?P<time>\d{4}-\d\d-\d\d|\d{10}|datetime\.|Timestamp\(|Timedelta\([^)1-9]{0,40}[1-9])
     |(?=(?:0\ days\ )?[PYMDTH0.:]{0,20}[1-9])  # A duration is not zero.
-    (?:[1-9][\d.]{0,20}|P(?:T?\d[\d.]{0,20}[YMWDHS]){1,7}|(?:\ ?(?:\d{1,9}:\d\d:\d[\d.]{0,11}|\d[\d.]{0,20}\ ?
+    (?:(?P<number>[1-9][\d.]{0,20}(?:e\+?\d\d?)?)(?:ms|min|[smhdw])?
+    |P(?:T?\d[\d.]{0,20}[YMWDHS]){1,7}|(?:\ ?(?:\d{1,9}:\d\d:\d[\d.]{0,11}|\d[\d.]{0,20}\ ?
     (?:ms|[smhdwy]|(?i:(?:milli|millisecond|sec|second|min|minute|hr|hour|day|week|month|year)s?)))){1,4})
     \ ?(?:$|["',;&|)\]}<\#\r\n]|\w{1,60}=)))""",
     re.VERBOSE,
@@ -161,9 +163,15 @@ def is_future_time(text: str, units: tuple[int, ...]) -> bool:
 
 def list_text_field_keys(text: str) -> Iterator[str]:
     """Yields the keys within `text` whose values are times or durations."""
-    for match in TEXT_FIELD_PATTERN.finditer(URL_PATTERN.sub("", text)):
+    text = URL_PATTERN.sub("", text)
+    is_container = text.lstrip("\"' \t\r\n").startswith(("{", "[")) or '"=>' in text
+    object_start = text.find("{")
+    for match in TEXT_FIELD_PATTERN.finditer(text):
         key = match["key"]
-        if match["quote"] or IDENTIFIER_PATTERN.search(key) or (match["time"] and key.islower()):
+        is_entry = is_container and (match["separator"] != ":" or 0 <= object_start < match.start("key"))
+        # Prose also has quoted words before durations, as in "Deadline": 1h 30m.
+        is_quoted_field = match["quote"] and (is_entry or match["time"] or match["number"])
+        if is_quoted_field or IDENTIFIER_PATTERN.search(key) or (match["time"] and key.islower()):
             yield key
 
 

@@ -13,6 +13,8 @@ TEXTS_WITH_DURATIONS = [
     "[('ttl', Timedelta('7 days 00:00:00'))]",
     '"ttl"=>"7 days"',
     "<ttl>P7D</ttl>",
+    "ttl=1e3s",
+    "[('ttl', Timedelta('0 days 00:00:01'))]",
 ]
 TEXTS_WITHOUT_DURATIONS = [
     "{length=7 days}",
@@ -26,4 +28,12 @@ TEXTS_WITHOUT_DURATIONS = [
     "my deadline = 2 hours",
     "the_deadline_guy: 3 days ago",
     "the_deadline_guy: PS",
+    "[('ttl', Timedelta('0 days 00:00:00')), ('views', 5)]",
+    'Films to watch tonight, "Deadline": 1h 30m, "Heat": 2h 50m',
+    'Tracklist\n"Intro": 00:00:00\n"Expired": 00:03:12',
+    'He said, "deadline": 2 weeks, no more',
+    '[Music] He said, "deadline": 2 weeks',
+    'A film ("Deadline", 1h 30m)',
 ]
+# The key is also a word of prose, so only the container makes it a field.
+CONTAINERS_WITH_DEADLINES = ["{'deadline': '2 weeks'}", "[('deadline', '2 weeks')]", '"deadline"=>"2 weeks"']

@@ -8,7 +8,7 @@ import time
 
 import pytest
 
-from tests.tools.durations import TEXTS_WITH_DURATIONS, TEXTS_WITHOUT_DURATIONS
+from tests.tools.durations import CONTAINERS_WITH_DEADLINES, TEXTS_WITH_DURATIONS, TEXTS_WITHOUT_DURATIONS
 from tests.tools.rows import (
     assert_items,
     format_json_lines,
@@ -68,6 +68,7 @@ def test_ignoring_the_users_expire_times_keeps_those_of_the_items(empty_cluster,
         ("meta.ttl", {"meta": ["", r"{\u0022ttl\u0022: 60}"]}),
         ("meta.ttl", {"meta": ["", "{a=b, ttl=60}"]}),
         *(("meta.ttl", {"meta": ["", text]}) for text in TEXTS_WITH_DURATIONS),
+        *(("meta.deadline", {"meta": ["", text]}) for text in CONTAINERS_WITH_DEADLINES),
         ("meta.ttl", {"meta": ["", '"ttl"=>"60", "a"=>"b"']}),
         ("meta.ttl", {"meta": ["", "<ttl>60</ttl>"]}),
         ("meta.ns:Expiry", {"meta": ["", '<a><ns:Expiry zone="UTC">\n 2096-10-02</ns:Expiry></a>']}),

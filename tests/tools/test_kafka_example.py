@@ -21,7 +21,7 @@ import snapknn
 from tests.support.client import wait_until
 from tests.support.cluster import REPOSITORY_DIRECTORY
 from tests.support.tcp_proxy import start_tcp_proxy
-from tests.tools.durations import TEXTS_WITH_DURATIONS, TEXTS_WITHOUT_DURATIONS
+from tests.tools.durations import CONTAINERS_WITH_DEADLINES, TEXTS_WITH_DURATIONS, TEXTS_WITHOUT_DURATIONS
 
 PARTITION_COUNT = 4  # The mock cluster creates a topic with this many.
 HAS_TOPIC_IDS = confluent_kafka.libversion()[1] >= 0x02040000
@@ -686,6 +686,7 @@ def test_future_end_times_and_fields_within_text_make_an_item_invalid():
     texts += ["rules:\n  - ttl: 5 # days", 'title="a b" ttl=7d', "Map(a -> b, ttl -> 60)", "[('ttl', 60)]"]
     texts += ["url=https://example.com/a,ttl=60", "a: b\nexpires: 2096-10-02 07:06", "ExpiresIn=60 lang=en"]
     texts += ["{'expires': datetime.datetime(2096, 10, 2)}", f'<clip id="1" expires="{time_ms}"/>']
+    texts += CONTAINERS_WITH_DEADLINES
     unread = [{"end_ts": time_ms}, {"meta": {"deleteAt": time_ms // 1000}}, {"end_date": "2096-10-02"}]
     for fields in unread + [{"attributes": text} for text in texts + TEXTS_WITH_DURATIONS]:
         with pytest.raises(ValueError, match="looks like an expire time"):

@@ -83,12 +83,14 @@ std::string_view FindLeadingDuration(std::string_view text) {
 bool StartsWithTimeOrDuration(std::string_view text) {
   text = SkipPadding(text);
   if (StartsWithWeekdayDate(text)) return true;
+  if (text.starts_with("Timedelta(")) return text.find_first_of("123456789") < text.find(')');
   if (text.starts_with("np.")) text = SkipPadding(text.substr(text.find('(') + 1));
   text = StripTrailingPadding(text.substr(0, text.find_first_of("\"',)]}")));
   double number = 0;
-  const bool is_number = std::from_chars(text.begin(), text.end(), number).ptr == text.end();
-  return (is_number ? number >= 1 : FindLeadingDuration(text) == text) || ResemblesTimeValue(text) ||
-         text.starts_with("datetime.") || text.starts_with("Timestamp(") || text.starts_with("Timedelta(");
+  const std::string_view unit(std::from_chars(text.begin(), text.end(), number).ptr, text.end());
+  if (number >= 1 && (unit.empty() || IsDurationUnit(unit))) return true;
+  return (!text.empty() && FindLeadingDuration(text) == text) || ResemblesTimeValue(text) ||
+         text.starts_with("datetime.") || text.starts_with("Timestamp(");
 }
 
 // Returns KEY if the text around a colon is {"key": "KEY", "value": TIME}, in either order of the fields.
