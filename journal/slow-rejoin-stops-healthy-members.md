@@ -50,25 +50,33 @@ The implementation notes of etcd's Raft library say that membership changes happ
 
 `test_two_of_three_members_write_while_a_promoted_member_is_slow` fails without the fix. The two earlier tests need a quorum that depends on the promoted member, so they now use five members with one down.
 
-## A slow disk among five members
+Three members also promote first while one of them has not served yet. The two earlier tests cover that too, through a proxy that reports a member as starting.
 
-Five members with one down, or seven with two, need the promoted member until its retired voter is gone. In that state, a learner now first [measures the syncs](leader-with-a-slow-disk.md) of all members.
-It stays a learner if its own take a third of the election timeout and over twice as long as every voter's, and lets others take the learner slot. For safety, that equals a member that is down.
+## A failed attempt for five members
 
-A client wrote to a node ten times per second for 60 s, with one of five members down. This is the slowest write of one run each. The runs with the fix shared their cores with other tests.
+Five members with one down, or seven with two, need the promoted member until its retired voter is gone. In that state, a learner first [measured the syncs](leader-with-a-slow-disk.md) of all members.
+It stayed a learner if its own took a third of the election timeout and over twice as long as every voter's, and let others take the learner slot.
+
+A client wrote to a node ten times per second for 60 s, with one of five members down. This is the slowest write of one run each. The runs with the change shared their cores with other tests.
 
 | Delay of each sync | Before | After |
 |---|---|---|
 | 250 ms | 0.94 s | 0.57 s |
 | 600 ms | 13.92 s | 0.86 s |
 
-`test_slow_disk_is_not_promoted_while_the_quorum_would_need_it` fails without the fix. The cost is that the slow member does not vote, so the loss of a further one needs a recovery.
+A model tester then restarted two of five members with syncs of 250 ms. Only serving voters counted and the delay had no bound, so each waited for the other, and they kept evicting each other's learner.
 
-Three members also promote first while one of them has not served yet. The two earlier tests cover that again, through a proxy that reports a member as starting.
+| Build | Rejoined in 90 s | Learners of each | A write after the loss of one member and two node restarts |
+|---|---|---|---|
+| With the change, two runs | Neither | 10 | None in 60 s |
+| Release 0.5.0 | Both | 1 | 4.8 s |
+
+That is worse than the pauses, so the change was reverted before its release. `test_two_of_five_members_with_slow_disks_rejoin` fails with it.
+Promoting once every member answers, or after a bounded delay, was not tried.
 
 ## Still open
 
-A member that becomes slow after that measurement, or whose link is slow, can still pause writes. `test_three_of_five_members_write_while_a_promoted_member_is_slow` shows it.
+Five members with one down, or seven with two, still need the promoted member until its retired voter is gone. `test_three_of_five_members_write_while_a_promoted_member_is_slow` shows it.
 
 | Option | Why it was not built |
 |---|---|

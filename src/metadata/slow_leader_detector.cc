@@ -43,20 +43,11 @@ bool SlowLeaderDetector::IsTransferDue(Duration now) const {
          now >= next_transfer_time_;
 }
 
-const MemberState* SlowLeaderDetector::FindSuccessor(const ClusterView& view, const MemberState& self,
-                                                     const SyncDurations& sync_durations) const {
+const MemberState* SlowLeaderDetector::FindSuccessor(const ClusterView& view, const MemberState& self) const {
   const MemberState* successor = nullptr;
   const bool is_slow = slow_read_count_ == kMinSlowReadCount;
   if (!is_slow && delayed_read_count_ < kMinDelayedReadCount) return nullptr;
-  const Duration own_delay = is_slow ? last_read_duration_ : link_delay_;
-  const Duration max_duration = own_delay / kMinSpeedup;
-  const auto get_sync_duration = [&](const MemberState& state, Duration default_duration) {
-    const auto entry = sync_durations.find(state.client_endpoint());
-    return entry == sync_durations.end() ? default_duration : entry->second;
-  };
-  // A failed measurement must not prevent a transfer.
-  const Duration max_sync_duration = get_sync_duration(self, 1h) + own_delay;
-  Duration min_commit_duration = Duration::max();
+  Duration max_duration = (is_slow ? last_read_duration_ : link_delay_) / kMinSpeedup;
   for (const MemberState& state : view.states) {
     const Duration duration = std::chrono::microseconds(state.majority_poll_duration_us());
     // A follower's reads cross the leader's link twice, so they time out first.
@@ -65,10 +56,8 @@ const MemberState* SlowLeaderDetector::FindSuccessor(const ClusterView& view, co
     if (state.address() == self.address() || !is_verified || duration == 0s || duration > max_duration) {
       continue;
     }
-    const Duration sync_duration = get_sync_duration(state, max_sync_duration);
-    if (sync_duration > max_sync_duration || duration + sync_duration > min_commit_duration) continue;
     successor = &state;
-    min_commit_duration = duration + sync_duration;
+    max_duration = duration;
   }
   return successor;
 }

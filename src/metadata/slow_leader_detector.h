@@ -6,7 +6,6 @@
 #pragma once
 
 #include "metadata/recovery_rules.h"
-#include "metadata/sync_durations.h"
 
 namespace snapknn::metadata {
 
@@ -20,10 +19,7 @@ class SlowLeaderDetector {
   void RecordPoll(Duration duration);
   bool IsTransferDue(Duration now) const;
   // Returns a verified member of `view`, other than `self`, that reaches a majority much faster, or null.
-  // With `sync_durations`, prefers a fast disk, and skips one that would cost more time than the transfer
-  // saves.
-  const MemberState* FindSuccessor(const ClusterView& view, const MemberState& self,
-                                   const SyncDurations& sync_durations = {}) const;
+  const MemberState* FindSuccessor(const ClusterView& view, const MemberState& self) const;
   // Doubles the pause before the next transfer, since all members may be slow.
   void RecordTransfer(Duration now);
 

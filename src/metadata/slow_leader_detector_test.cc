@@ -69,28 +69,5 @@ TEST(SlowLeaderDetectorTest, ShortDelayMustPersistAndAffectThePolls) {
   EXPECT_FALSE(detector.IsTransferDue(1s));
 }
 
-TEST(SlowLeaderDetectorTest, SuccessorHasNoSlowDisk) {
-  SlowLeaderDetector detector(600ms);
-  for (int index = 0; index < 12; ++index) detector.RecordRead(30ms, 1s);
-  ClusterView view{.member_count = 3};
-  for (const char* address : {"self", "near", "far"}) {
-    MemberState& state = view.states.emplace_back();
-    state.set_address(address);
-    state.set_client_endpoint(address);
-    state.set_phase(MemberState::SERVING);
-    state.set_majority_poll_duration_us(100 * view.states.size());
-  }
-  const auto find_successor = [&](const SyncDurations& durations) {
-    const MemberState* successor = detector.FindSuccessor(view, view.states[0], durations);
-    return successor == nullptr ? "" : successor->address();
-  };
-  EXPECT_EQ(find_successor({}), "near");
-  EXPECT_EQ(find_successor({{"self", 150ms}, {"near", 150ms}, {"far", 150ms}}), "near");
-  EXPECT_EQ(find_successor({{"self", 1ms}, {"near", 20ms}, {"far", 1ms}}), "far");
-  EXPECT_EQ(find_successor({{"self", 1ms}, {"near", 150ms}}), "far");
-  EXPECT_EQ(find_successor({{"far", 150ms}}), "far");
-  EXPECT_EQ(find_successor({{"self", 1ms}, {"near", 150ms}, {"far", 150ms}}), "");
-}
-
 }  // namespace
 }  // namespace snapknn::metadata

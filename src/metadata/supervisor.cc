@@ -39,10 +39,6 @@ constexpr int kMaxBackoffExponent = 6;
 constexpr int kMaxPromptLearnerCount = 8;
 constexpr int kMaxRejoinDelayExponent = 4;
 constexpr Duration kMinRejoinDelay = 8s;
-// A learner's disk is slow if a sync takes this part of the election timeout, and this many times as long as
-// on every voter.
-constexpr int kSlowSyncsPerElectionTimeout = 3;
-constexpr int kSlowDiskFactor = 2;
 
 // In election timeouts. No timeout affects safety.
 constexpr int kCallTimeoutFactor = 2;
@@ -426,22 +422,12 @@ class Supervisor {
     // Over a slow link, a new connection takes several round trips.
     const ClusterView view = co_await peers_.PollMembers(kElectionWaitFactor * config_.election_timeout);
     slow_leader_.RecordPoll(peers_.GetMajorityPollDuration());
-    if (slow_leader_.FindSuccessor(view, state_) == nullptr) co_return;
-    const SyncDurations sync_durations = co_await MeasureDisks(own_etcd_, ListClientEndpoints(view));
-    const MemberState* successor = slow_leader_.FindSuccessor(view, state_, sync_durations);
+    const MemberState* successor = slow_leader_.FindSuccessor(view, state_);
     if (successor == nullptr) co_return;
     spdlog::warn("transferring the leadership to {}, because reads take {} ms", successor->address(),
                  (now - read_start_time) / 1ms);
-    slow_leader_.RecordTransfer(runtime_.GetMonotonicTime());
+    slow_leader_.RecordTransfer(now);
     co_await TransferLeadership(own_etcd_, *successor, GetCallOptions());
-  }
-
-  // etcd's metrics take several round trips, and the link may be slow.
-  Task<SyncDurations> MeasureDisks(EtcdClient& cluster, std::vector<std::string> endpoints) {
-    EtcdCallOptions options = GetCallOptions();
-    options.timeout = kElectionWaitFactor * config_.election_timeout;
-    return MeasureSyncDurations(runtime_, cluster, std::move(endpoints), tls_, config_.election_timeout,
-                                options);
   }
 
   // Returns whether the replica may serve. Verifies it before it first does so, and then periodically.
@@ -586,21 +572,6 @@ class Supervisor {
     co_return GetStallCause(view, state_, config_.members.size());
   }
 
-  // Returns whether this member's disk would stall `voters` from its promotion until the removal of its
-  // retired voter.
-  Task<bool> WouldStallQuorum(EtcdClient& cluster, const ClusterView& voters) {
-    if (2 * voters.states.size() > voters.member_count + 1) co_return false;
-    const std::string own_endpoint = net::FormatAddress(client_port_.GetEtcdAddress());
-    std::vector<std::string> endpoints = ListClientEndpoints(voters);
-    endpoints.push_back(own_endpoint);
-    SyncDurations durations = co_await MeasureDisks(cluster, std::move(endpoints));
-    const Duration own_duration = durations[own_endpoint];
-    durations.erase(own_endpoint);
-    co_return own_duration >= config_.election_timeout / kSlowSyncsPerElectionTimeout && !durations.empty() &&
-        std::ranges::all_of(durations,
-                            [&](const auto& entry) { return own_duration > kSlowDiskFactor * entry.second; });
-  }
-
   // Returns whether the learner has advanced by a step. From its promotion until the removal of its retired
   // voter, the quorum may need this member, so each sign of a promotion restarts the stall timeout.
   Task<bool> TryPromotion(Learner& learner, const ClusterView& view) {
@@ -619,23 +590,14 @@ class Supervisor {
       throw Error(ErrorCode::kTryAgain, "another member has removed learner {:x}", learner.member_id);
     }
     if (status.GetValue() == LearnerStatus::kCaughtUp) {
-      // Two members are a quorum of two or three voters, but not of four. Both must have served, because
-      // HasAllVoters would otherwise stop them.
-      const bool removes_voter_first = view.member_count == 3 && voters.states.size() == 2;
       if (!learner.is_verified) {
-        // This flag lets another member take the only learner slot.
-        state_.set_is_delaying_rejoin(!removes_voter_first && co_await WouldStallQuorum(cluster, voters));
-        if (state_.is_delaying_rejoin()) {
-          ReportObstacle(
-              "its disk syncs so slowly that its promotion would pause writes: repair it, or start the "
-              "members that are down");
-          co_return false;
-        }
         if (!co_await VerifyOwnReplica(view)) co_return false;
         co_await VerifyOwnFiles();
       }
       learner.is_verified = true;
-      if (removes_voter_first) {
+      // Two members are a quorum of two or three voters, but not of four. Both must have served, because
+      // HasAllVoters would otherwise stop them.
+      if (view.member_count == 3 && voters.states.size() == 2) {
         if (co_await CatchError(RemoveRetiredVoters(cluster, state_, GetCallOptions()))) co_return false;
       }
       Result<bool> is_promoted =
