@@ -11,11 +11,14 @@
 #include "base/error.h"
 #include "coordinator/compaction_plan.h"
 #include "coordinator/disk_sizes.h"
+#include "coordinator/partition_owners.h"
 #include "partition/planner.h"
 
 namespace snapknn::coordinator {
 namespace {
 
+// A memory limit of at least this fraction of another counts as equal to it.
+constexpr double kMinEqualLimitRatio = 0.99;
 // A node may hold this share of its limit beside an even share of the rows, at no cost in capacity. It covers
 // the coordinator's state, uneven partitions, and the unused entries that removals leave in tables.
 constexpr double kOverheadShare = 0.1;
@@ -521,8 +524,26 @@ void Capacity::RequireMemoryToJoin(std::string_view name, uint64_t memory_limit_
   // A full cluster must be able to grow, also by machines whose default limits differ slightly.
   const uint64_t min_limit_bytes =
       std::ranges::min(reports_, {}, &pb::NodeStatus::memory_limit_bytes).memory_limit_bytes();
-  if (memory_limit_bytes >= 0.99 * min_limit_bytes) return;
+  if (memory_limit_bytes >= kMinEqualLimitRatio * min_limit_bytes) return;
   throw Error(ErrorCode::kInvalid, "'{}' cannot join: {}", name,
+              DescribeSmallMemory(share_bytes, memory_limit_bytes, min_limit_bytes));
+}
+
+void Capacity::RequireMemoryToUndrain(std::string_view name, uint64_t memory_limit_bytes) const {
+  const rpc::Topology& topology = *state_.topology;
+  if (topology.GetMember(topology.FindNode(name)).is_retired()) {
+    RequireMemoryToJoin(name, memory_limit_bytes);
+    return;
+  }
+  // The process stays live, so neither a quarantine nor `lacks_memory` would keep shards off it.
+  const std::vector<rpc::NodeId> holders = ListEligibleNodes(topology.GetPlacement());
+  uint64_t min_limit_bytes = std::numeric_limits<uint64_t>::max();
+  for (const rpc::NodeId node : holders)
+    min_limit_bytes = std::min(min_limit_bytes, topology.GetMember(node).memory_limit_bytes());
+  if (memory_limit_bytes == 0 || memory_limit_bytes >= kMinEqualLimitRatio * min_limit_bytes) return;
+  const double share_bytes = EstimateMemoryShareBytes(holders.size(), memory_limit_bytes);
+  if (share_bytes < ComputeRowMemoryLimit(memory_limit_bytes)) return;
+  throw Error(ErrorCode::kInvalid, "the drain of '{}' cannot be cancelled: {}", name,
               DescribeSmallMemory(share_bytes, memory_limit_bytes, min_limit_bytes));
 }
 
@@ -568,7 +589,7 @@ std::string Capacity::DescribeLowLimit(std::string_view name, const UsagesByName
       limit_bytes);
   if (limit_bytes == 0 || share_bytes < ComputeRowMemoryLimit(limit_bytes)) return "";
   const uint64_t median_bytes = GetMedianLimit(usages, &pb::NodeStatus::memory_limit_bytes);
-  if (limit_bytes >= 0.99 * median_bytes) return "";
+  if (limit_bytes >= kMinEqualLimitRatio * median_bytes) return "";
   return DescribeSmallMemory(share_bytes, limit_bytes, median_bytes);
 }
 

@@ -49,6 +49,8 @@ class Capacity {
   // Throws Error(kInvalid) if `name` is a new node whose even share of the rows exceeds its memory, and whose
   // limit is below that of the others.
   void RequireMemoryToJoin(std::string_view name, uint64_t memory_limit_bytes) const;
+  // The same check for the draining or drained member `name`.
+  void RequireMemoryToUndrain(std::string_view name, uint64_t memory_limit_bytes) const;
   // Returns why a process of `name` that is not live must not take its share with its limits, or an empty
   // string.
   std::string DescribeLowLimit(std::string_view name, const UsagesByName& usages) const;

@@ -376,6 +376,21 @@ TEST_F(CapacityTest, NewNodeNeedsMemoryForItsShareOrTheLimitOfTheOthers) {
   EXPECT_NO_THROW(capacity_.RequireMemoryToJoin("added", 1000 * kMegabyte));
 }
 
+TEST_F(CapacityTest, CancellingADrainNeedsMemoryForAShareOrTheLimitOfTheHolders) {
+  EditPlacement([](pb::Placement& placement) {
+    for (int node = 0; node < 4; ++node)
+      placement.mutable_members(node)->set_memory_limit_bytes((node < 2 ? 400 : 1000) * kMegabyte);
+    placement.mutable_members(0)->set_is_draining(true);
+    placement.mutable_members(1)->set_lacks_memory(true);
+  });
+  StoreRows(CountItems(0.1));
+  EXPECT_NO_THROW(capacity_.RequireMemoryToUndrain("node-0", 400 * kMegabyte));
+  StoreRows(CountItems(2));
+  EXPECT_THAT([&] { capacity_.RequireMemoryToUndrain("node-0", 400 * kMegabyte); },
+              ThrowsMessage<Error>(HasSubstr("--memory-limit")));
+  EXPECT_NO_THROW(capacity_.RequireMemoryToUndrain("node-0", 995 * kMegabyte));
+}
+
 TEST_F(CapacityTest, ASmallNodeNeedsRoomForAllHotItems) {
   const uint64_t item_count = 100 * kMegabyte / partition::GetIndexRowBytes(config_.space);
   StoreRows(item_count);

@@ -419,8 +419,8 @@ Task<pb::Empty> Coordinator::RunAdminAction(pb::AdminRequest request) {
   } else if (request.has_undrain_node()) {
     co_await recovery_.UndrainNode(request.undrain_node(), Duration(request.fence().heartbeat_time_ns()),
                                    [&](uint64_t memory_limit_bytes) {
-                                     capacity_.RequireMemoryToJoin(request.undrain_node(),
-                                                                   memory_limit_bytes);
+                                     capacity_.RequireMemoryToUndrain(request.undrain_node(),
+                                                                      memory_limit_bytes);
                                    });
   } else if (request.has_snapshot_interval_ms()) {
     co_await schedule_.SetInterval(request.snapshot_interval_ms(),

@@ -125,3 +125,23 @@ def start_cluster_with_one_large_node(start_limited_cluster):
 def test_shards_on_the_only_large_node_count_as_missing_a_backup(start_limited_cluster):
     _, client = start_cluster_with_one_large_node(start_limited_cluster)
     assert client.get_status()["missing_backup_count"] > 0
+
+
+@pytest.mark.slow
+def test_undrain_refuses_a_draining_node_without_memory_for_its_share(start_limited_cluster):
+    cluster, client = start_limited_cluster(1000, node_count=4, dimension=DIMENSION)
+    insert_until_full(cluster, "item", 300_000, batch_size=20_000)
+    client.take_snapshot()
+    coordinator = find_coordinator(cluster)
+    _, small_node, stopped_node = [node for node in cluster.list_processes("node") if node != coordinator]
+    # The cluster now needs the small node's vote, and its drain stalls for lack of a third disk.
+    stop_process(stopped_node)
+    restart_with_small_limit(cluster, small_node)
+    wait_until(
+        lambda: any("holds no shards" in problem for problem in client.get_status()["problems"]),
+        "the small node holds no shards",
+    )
+    connection = cluster.connect()
+    call_with_retries(lambda: connection.execute("KNN.ADMIN", "DRAIN", small_node.name))
+    with pytest.raises(redis.ResponseError, match=r"cannot be cancelled.*--memory-limit"):
+        call_with_retries(lambda: connection.execute("KNN.ADMIN", "UNDRAIN", small_node.name))
