@@ -164,7 +164,7 @@ def suspend_etcd(member):
 
 def test_two_of_three_members_write_while_a_promoted_member_is_slow(tmp_path):
     with delay_rejoin(tmp_path, "/v3/lease/leases", 3) as members, suspend_etcd(members[2]):
-        wait_until(lambda: members[0].try_write("key", "value"), "two members accept a write", 20)
+        wait_until(lambda: members[0].try_write("key", "value"), "two members accept a write", 10)
 
 
 @pytest.mark.parametrize("member_count", [3, 5])

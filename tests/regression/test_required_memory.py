@@ -39,6 +39,18 @@ def test_node_with_many_shards_stays_within_the_limit(start_limited_cluster, sha
 
 
 @pytest.mark.slow
+def test_items_that_fill_many_shards_stay_within_the_limit(start_limited_cluster):
+    cluster, client = start_limited_cluster(
+        SMALL_LIMIT_MB, ["--shard-count", 4096], node_count=4, dimension=DIMENSION, k=50
+    )
+    insert_until_full(cluster, "item", 30_000, batch_size=1000)
+    insert_until_full(cluster, "user", 40_000, batch_size=1000)
+    assert client.take_snapshot().item_count > 0
+    for node in cluster.list_processes("node"):
+        assert node.read_peak_resident_bytes() <= SMALL_LIMIT_MB * 10**6
+
+
+@pytest.mark.slow
 def test_large_text_request_does_not_lower_the_required_memory(start_limited_cluster):
     cluster, client = start_limited_cluster(SMALL_LIMIT_MB, node_count=1, dimension=DIMENSION)
     insert_until_full(cluster, "item", 20_000, batch_size=5000)

@@ -351,16 +351,10 @@ def test_compressed_csv_without_an_extension(empty_cluster, client, tmp_path, na
     assert_items(client, [0], VECTORS[:1])
 
 
-@pytest.mark.parametrize(
-    ("extension", "compress"), [("", bytes), ("", gzip.compress), (".gz", gzip.compress)]
-)
-def test_csv_parts_of_dask(empty_cluster, client, tmp_path, extension, compress):
-    """Each part has a header and an index, and a partition may be empty."""
-    for index, rows in enumerate([f"0,0,{TEXTS[0]}\n", "", f"0,1,{TEXTS[1]}\n"]):
-        (tmp_path / f"{index}.part{extension}").write_bytes(compress(f",id,vector\n{rows}".encode()))
-    run_command(empty_cluster, "import", "--items", tmp_path, "--wait")
-    assert_items(client, range(2), VECTORS)
-    (tmp_path / "download.csv.part").write_text(f"id,vector\n2,{TEXTS[0]}\n")
+def test_csv_parts_of_dask_are_refused(empty_cluster, tmp_path):
+    """A run with fewer partitions leaves the files of the earlier one, which have longer names."""
+    for name, text in (("0.part", TEXTS[0]), ("00.part", TEXTS[1])):
+        (tmp_path / name).write_text(f",id,vector\n0,0,{text}\n")
     assert "cannot read a .part file" in get_error_output(empty_cluster, "import", "--items", tmp_path)
 
 

@@ -2,7 +2,6 @@
 
 #include <array>
 #include <map>
-#include <regex>
 #include <set>
 #include <string>
 
@@ -87,13 +86,11 @@ FileFormat DetectFormat(const std::filesystem::path& path) {
     }
   }
   if (const auto entry = kTextFormats.find(extension); entry != kTextFormats.end()) return entry->second;
-  // Hadoop names its part files part-00000 or part-00000.gz, and Dask 0.part. Any other name with that
-  // extension may be an unfinished download.
-  static const std::regex kDaskName("[0-9]+[.]part");
-  if (std::regex_match((is_compressed ? path.stem() : path.filename()).native(), kDaskName) ||
-      (extension.empty() && (is_compressed || DetectCompression(contents) != Compression::kNone))) {
+  // Hadoop names its part files part-00000 or part-00000.gz.
+  if (extension.empty() && (is_compressed || DetectCompression(contents) != Compression::kNone)) {
     const LineBlock start = LineReader(path).ReadBytes(4096);
-    if (start.text.find('\0') != std::string_view::npos) throw make_error("a file that is not UTF-8 text");
+    if (start.text.find('\0') != std::string_view::npos)
+      throw make_error("a compressed file that is not UTF-8 text");
     const size_t index = start.text.find_first_not_of(fmt::format(" \t\r\n{}", kByteOrderMark));
     return index == std::string_view::npos || start.text[index] == '{' || start.text[index] == '['
                ? kJsonLines
