@@ -40,6 +40,8 @@ from snapknn.times import is_calendar_number
 BATCH_SIZE = 1000
 BATCH_TIMEOUT = 0.1
 FIRST_PROGRESS_TIMEOUT = 60
+FIRST_TOPIC_ID_TIMEOUT = 10
+MAX_TOPIC_ID_TIMEOUT = 60  # The default of librdkafka's socket.timeout.ms.
 PAGE_SIZE = 10
 MAX_SOURCE_OFFSET = 2**53 - 1
 CHECKPOINT_HASH_COUNT = 2**15  # A checkpoint has a message's offset in its other 38 bits.
@@ -520,9 +522,10 @@ def list_partitions(consumer: Consumer, topic: str, brokers: list[str]) -> list[
     return list(metadata.partitions)
 
 
-def fetch_topic_id(brokers: list[str], topic: str) -> int:
-    """Returns the topic's UUID, or 0 if no broker reports one, as before Kafka 2.8.
+def fetch_topic_id(brokers: list[str], topic: str, timeout: float) -> tuple[int, bool]:
+    """Returns the topic's UUID, and whether a broker exceeded `timeout`.
 
+    The UUID is 0 if no broker reports one, as before Kafka 2.8.
     confluent-kafka has no call for it before release 2.3, so this sends a Metadata request of version 10.
     A broker that times out moves to the end of `brokers`, so that it does not delay every refresh.
     """
@@ -530,29 +533,33 @@ def fetch_topic_id(brokers: list[str], topic: str) -> int:
     name = bytes([size] if size < 128 else [size % 128 + 128, size // 128]) + topic.encode()
     # The header, a list of one topic without an ID, and three flags. Each part ends with no tagged fields.
     request = struct.pack(">hhihB", 3, 10, 0, -1, 0) + b"\2" + bytes(16) + name + b"\0" + bytes(4)
+    has_timed_out = False
     for broker in list(brokers):
         address = urllib.parse.urlsplit("//" + broker.strip().rpartition("/")[2])
         try:
             with (
-                socket.create_connection((address.hostname, address.port or 9092), 10) as connection,
+                socket.create_connection((address.hostname, address.port or 9092), timeout) as connection,
                 connection.makefile("rb") as stream,
             ):
                 connection.sendall(struct.pack(">i", len(request)) + request)
                 reply = stream.read(int.from_bytes(stream.read(4)))
         except OSError as error:
+            has_timed_out |= isinstance(error, TimeoutError)
             if not isinstance(error, ConnectionError):  # An older broker closes the connection.
                 brokers.append(brokers.pop(brokers.index(broker)))
             continue
         # The ID follows the list's length, the error code 0 and the name.
         if topic_id := int.from_bytes(reply.partition(b"\2\0\0" + name)[2][:16]):
-            return topic_id
-    return 0
+            return topic_id, has_timed_out
+    return 0, has_timed_out
 
 
 def verify_topic_id(client: snapknn.Client, brokers: list[str], topic: str, source_prefix: str) -> int:
     """Returns the ID as a source's value, or 0. Once an ID is stored, waits until a broker reports one."""
+    timeout = FIRST_TOPIC_ID_TIMEOUT
     while True:
-        topic_id = fetch_topic_id(brokers, topic) % MAX_SOURCE_OFFSET
+        topic_id, has_timed_out = fetch_topic_id(brokers, topic, timeout)
+        topic_id %= MAX_SOURCE_OFFSET
         if client.get_offset(get_auxiliary_name("topic", source_prefix)) in (0, topic_id):
             return topic_id
         if topic_id != 0:
@@ -560,6 +567,8 @@ def verify_topic_id(client: snapknn.Client, brokers: list[str], topic: str, sour
                 f"the offsets of {source_prefix} belong to another topic ID, {RECREATED_TEXT}"
             )
         logging.warning("no broker reports the ID of topic %s; retrying", topic)
+        if has_timed_out:
+            timeout = min(2 * timeout, MAX_TOPIC_ID_TIMEOUT)
         time.sleep(1)
 
 

@@ -554,8 +554,29 @@ def test_broker_that_gave_no_topic_id_is_asked_last(monkeypatch):
         return create_connection(address, timeout)
 
     monkeypatch.setattr(socket, "create_connection", connect)
-    runpy.run_path(str(COMMAND[1]))["fetch_topic_id"](brokers := ["silent:9092", topic.address], "events")
+    runpy.run_path(str(COMMAND[1]))["fetch_topic_id"](brokers := ["silent:9092", topic.address], "events", 10)
     assert brokers == [topic.address, "silent:9092"]
+
+
+def test_topic_id_timeout_doubles_only_after_a_timeout(monkeypatch):
+    verify_topic_id = runpy.run_path(str(COMMAND[1]))["verify_topic_id"]
+    errors, timeouts = [ConnectionRefusedError] + [TimeoutError] * 4, []
+    connection, broker_connection = socket.socketpair()
+    reply = b"\2\0\0\7events" + (42).to_bytes(16)
+
+    def create_connection(_address, timeout):
+        timeouts.append(timeout)
+        if errors:
+            raise errors.pop(0)
+        return connection
+
+    with connection, broker_connection, monkeypatch.context() as patch:
+        broker_connection.sendall(len(reply).to_bytes(4) + reply)
+        patch.setattr(socket, "create_connection", create_connection)
+        patch.setattr(time, "sleep", lambda _: None)
+        client = types.SimpleNamespace(get_offset=lambda _: 42)
+        assert verify_topic_id(client, ["slow:9092"], "events", "events") == 42
+    assert timeouts == [10, 10, 20, 40, 60, 60]
 
 
 @pytest.mark.skipif(not HAS_TOPIC_IDS, reason="the mock broker has no topic IDs")
