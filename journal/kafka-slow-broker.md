@@ -17,4 +17,4 @@ unreadable, so the wait ends after a minute, and that timeout doubles while it k
 
 **Replies of over 10 s.** Another model tester stalled the consumer at 10.5 s per reply, because the request for the topic ID had a fixed timeout of 10 s. `verify_topic_id` now doubles it after each round
 in which a broker timed out. It stops at 60 s, librdkafka's own default, so that a long outage does not delay the recovery. Each verification starts at 10 s again, which costs such a broker at least one failed round per refresh.
-`test_topic_id_timeout_doubles_only_after_a_timeout` failed before.
+`test_topic_id_timeout_doubles_only_after_a_timeout` failed before. The tester's case now applies its message after 101 s.

@@ -1,0 +1,14 @@
+# A restart of one of two small members stops inserts (open)
+
+**Found by** a model tester of operations.
+
+**Symptom.** One node had 1 GB, and two of 100 MB held no shards. With 700,000 items, a restart of a small node raised `memory_capacity_used` from 0.15 to 1.40 in 2 of 2 runs.
+All nodes were live, and one item still got `BUSY` 45 s later. Release 0.5.0 fails too.
+
+**Cause**, by the code. `MarkMembersThatLackMemory` compares the rows with the room of all nodes (3 x 33 MB), whereas the admission of inserts allows for a lost one (2 x 33 MB).
+Between those sizes, a new epoch clears the marks and makes the cluster full.
+
+**Why it is open.** No fix was attempted, because the [last change of these marks](member-keeps-lacking-memory.md) was worse than its bug. With that change, a crash of the large node
+beside 900,000 items also stopped inserts. After the revert, that case passed its one run, with the gauge at 0.19.
+
+**Test.** `tests/known_issues/test_restart_of_a_small_member.py` is an expected failure.
