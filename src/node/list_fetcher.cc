@@ -12,6 +12,8 @@ constexpr Duration kHedgeDelay = 5ms;
 constexpr Duration kAvoidanceTime = 100ms;
 // A peer answers a batch of this size in about a millisecond, so its replies show that it makes progress.
 constexpr size_t kMaxBatchSize = 1024;
+// Bounds the jobs that this node's own lookups add to Pool::kLookup, where none can be cancelled.
+constexpr size_t kMaxRunningLocalBatches = 64;
 
 void FillEntry(LookupEntry& entry, ListOutcome outcome, std::string_view ids, std::string_view scores) {
   entry.is_present = outcome == ListOutcome::kPresent;
@@ -182,12 +184,37 @@ void ListFetcher::SendBatches() {
   for (const auto& [node, batches] : std::exchange(queued_batches_, {})) {
     for (const std::shared_ptr<Batch>& batch : batches) SendBatch(batch);
   }
+  StartDeferredBatches();
+}
+
+// Discards the batches that have timed out or that the other copy has answered, which bounds the backlog.
+void ListFetcher::StartDeferredBatches() {
+  while (!deferred_local_batches_.empty()) {
+    const std::shared_ptr<Batch> batch = deferred_local_batches_.front();
+    const bool is_obsolete = std::ranges::all_of(batch->attempts, &Attempt::IsObsolete);
+    if (!is_obsolete && running_local_batch_count_ >= kMaxRunningLocalBatches) return;
+    deferred_local_batches_.pop_front();
+    is_obsolete ? runtime_.CancelTimer(batch->timer) : StartBatch(batch);
+  }
 }
 
 void ListFetcher::SendBatch(const std::shared_ptr<Batch>& batch) {
+  batch->number = ++sent_batch_count_;
+  batch->timer =
+      runtime_.StartTimer(kHedgeDelay + 2us * batch->attempts.size(), [this, batch] { HedgeBatch(batch); });
+  const bool has_backlog =
+      running_local_batch_count_ >= kMaxRunningLocalBatches || !deferred_local_batches_.empty();
+  if (batch->node == engine_.GetSelf() && has_backlog) return deferred_local_batches_.push_back(batch);
+  StartBatch(batch);
+}
+
+void ListFetcher::StartBatch(const std::shared_ptr<Batch>& batch) {
+  const bool is_local = batch->node == engine_.GetSelf();
   std::string queries;
   for (const Attempt& attempt : batch->attempts) AppendValue(queries, attempt.query);
-  const auto on_reply = [this, batch](Result<std::string> reply) {
+  const auto on_reply = [this, batch, is_local](Result<std::string> reply) {
+    if (is_local) --running_local_batch_count_;
+    if (!deferred_local_batches_.empty()) ScheduleFlush();
     runtime_.CancelTimer(batch->timer);
     Peer& peer = peers_[batch->node];
     peer.reply_time = runtime_.GetMonotonicTime();
@@ -195,10 +222,10 @@ void ListFetcher::SendBatch(const std::shared_ptr<Batch>& batch) {
     if (!reply.IsOk()) peer.slow_until = peer.reply_time + kAvoidanceTime;
     CompleteBatch(*batch, reply.IsOk() ? std::string_view(reply.GetValue()) : "");
   };
-  batch->number = ++sent_batch_count_;
-  batch->timer =
-      runtime_.StartTimer(kHedgeDelay + 2us * batch->attempts.size(), [this, batch] { HedgeBatch(batch); });
-  if (batch->node == engine_.GetSelf()) return AnswerQueries(queries, on_reply);
+  if (is_local) {
+    ++running_local_batch_count_;
+    return AnswerQueries(queries, on_reply);
+  }
   batch->call = transport_.StartCall(engine_.GetTopology()->GetDestination(batch->node),
                                      net::Channel::kLookup, static_cast<uint8_t>(rpc::Method::kLookup),
                                      ShareBytes(std::move(queries)), on_reply);

@@ -1,6 +1,8 @@
 // Reads users' lists as of a committed round, from this node's shards or from the nodes that hold them.
 #pragma once
 
+#include <deque>
+
 #include "base/request_scheduler.h"
 #include "node/coordinator_link.h"
 #include "node/list_reader.h"
@@ -45,6 +47,8 @@ class ListFetcher {
     rpc::NodeId other_copy;  // kNoNode once both copies have been asked.
     // Shared with the attempt at the other copy. The lookup fails when both have.
     std::shared_ptr<uint8_t> running_count;
+
+    bool IsObsolete() const { return !lookup->callback || lookup->is_answered[index]; }
   };
 
   struct Batch {
@@ -72,7 +76,9 @@ class ListFetcher {
   std::pair<rpc::NodeId, rpc::NodeId> ChooseCopies(uint64_t user_id, bool is_blocked) const;
   void QueueAttempt(rpc::NodeId node, Attempt attempt);
   void SendBatches();
+  void StartDeferredBatches();
   void SendBatch(const std::shared_ptr<Batch>& batch);
+  void StartBatch(const std::shared_ptr<Batch>& batch);
   void HedgeBatch(const std::shared_ptr<Batch>& batch);
   void StartBatchTimeout(const std::shared_ptr<Batch>& batch);
   void AskOtherCopy(Attempt& attempt);
@@ -94,6 +100,8 @@ class ListFetcher {
   std::map<rpc::NodeId, std::vector<std::shared_ptr<Batch>>> queued_batches_;
   uint64_t sent_batch_count_ = 0;
   std::map<rpc::NodeId, Peer> peers_;
+  size_t running_local_batch_count_ = 0;  // Includes those that have timed out, until their reads finish.
+  std::deque<std::shared_ptr<Batch>> deferred_local_batches_;
 };
 
 }  // namespace snapknn::node

@@ -1,4 +1,4 @@
-"""A node answers a backlog of forwarded lookups within --memory-limit."""
+"""A backlog of lookups leaves a node within --memory-limit."""
 
 import signal
 import time
@@ -7,6 +7,8 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 
 import snapknn
+from tests.fault.shim import Shim
+from tests.support.processes import find_coordinator, start_process, stop_process
 
 LIMIT_MB = 100
 USER_COUNT = 20_000  # Their lists exceed the row caches.
@@ -44,3 +46,36 @@ def test_resumed_node_answers_its_lookup_backlog_within_the_limit(start_limited_
             paused_node.send_signal(signal.SIGCONT)
         list(pool.map(send_lookups, range(THREAD_COUNT), [10] * THREAD_COUNT))
     assert paused_node.read_peak_resident_bytes() <= LIMIT_MB * 10**6
+
+
+def test_node_with_a_hung_disk_answers_lookups_within_the_limit(start_cluster, tmp_path, monkeypatch):
+    flags = ["--memory-limit", f"{LIMIT_MB}MB"]
+    cluster = start_cluster(node_count=3, thread_count=1, dimension=2, k=K, flags=flags)
+    coordinator_name = find_coordinator(cluster).name
+    hung_node = next(node for node in cluster.list_processes("node") if node.name != coordinator_name)
+    shim = Shim(tmp_path, tmp_path / "unused")
+    with monkeypatch.context() as patch:
+        for name, value in shim.environment.items():
+            patch.setenv(name, value)
+        start_process(cluster, hung_node, stop_process(hung_node))
+    hung_node = next(node for node in cluster.list_processes("node") if node.name == hung_node.name)
+    with snapknn.Client(cluster.endpoints) as client:
+        client.upsert_items(np.arange(K), np.arange(float(K)).repeat(2).reshape(-1, 2))
+        client.upsert_users(np.arange(USER_COUNT), np.zeros((USER_COUNT, 2)))
+        client.take_snapshot()
+
+    def send_lookups(thread_index):
+        generator = np.random.default_rng(thread_index)
+        with snapknn.Client([hung_node.endpoint], use_routing=False, lookup_timeout=30) as reader:
+            for _ in range(400):
+                batch = reader.get_neighbor_batch(generator.integers(USER_COUNT, size=BATCH_SIZE), count=10)
+                assert (batch.item_ids == np.arange(10)).all()
+
+    shim.control["is_disk_hung"] = 1
+    try:
+        with ThreadPoolExecutor(THREAD_COUNT) as pool:
+            list(pool.map(send_lookups, range(THREAD_COUNT)))
+        peak_bytes = hung_node.read_peak_resident_bytes()
+    finally:
+        shim.control["is_disk_hung"] = 0
+    assert peak_bytes <= LIMIT_MB * 10**6
