@@ -1,4 +1,4 @@
-# One slow link takes the other nodes above their memory limit (open)
+# One slow link took the other nodes above their memory limit
 
 **Found by** a model tester of lookups.
 
@@ -15,6 +15,10 @@ within 10 s, and `problems` did not name the slow node.
 **Cause**, by the code. A caller does not bound its outstanding batches per peer. `HedgeBatch` completes a lookup at the other copy, which frees the client's budget, and after `kAvoidanceTime` new batches
 go to the slow peer again. They stay in the connection's `OutputQueue`, and `StartBatchTimeout` restarts while the peer replies to earlier ones.
 
-**Why it is open.** It was found too late for a tested fix, and none was attempted. A fix would bound the outstanding batches per peer.
+**Fix.** A caller counts each peer's queries that have passed the hedge delay. Above 16,384, it prefers the other copy and sends that peer no hedged query. It still asks that peer when the other copy
+fails or times out, so no lookup is refused. Avoiding a peer while any batch is overdue was rejected on paper: a busy healthy peer often has one, and its hedges would still fill the slow link.
 
-**Test.** `tests/known_issues/test_lookups_over_a_slow_link.py` is an expected failure. One of its three nodes reached 496 MB in 45 s.
+**Test.** `tests/regression/test_lookups_over_a_slow_link.py` reached 454 MB without the fix, and passes with it. The tester's case peaks at 77 MB (one run each).
+
+**Cost.** If one copy has such a backlog and the other is paused, a lookup waits half a failure timeout instead of 5 ms before it asks the first. Throughput was not measured. `problems` still names
+a slow link only once it delays a round.

@@ -14,6 +14,9 @@ constexpr Duration kAvoidanceTime = 100ms;
 constexpr size_t kMaxBatchSize = 1024;
 // Bounds the jobs that this node's own lookups add to Pool::kLookup, where none can be cancelled.
 constexpr size_t kMaxRunningLocalBatches = 64;
+// The other copy answers overdue queries, so no client's budget bounds them. A peer with more of them gets no
+// hedged query, and is not preferred to a copy with fewer.
+constexpr size_t kMaxOverdueQueries = 16 * kMaxBatchSize;
 
 void FillEntry(LookupEntry& entry, ListOutcome outcome, std::string_view ids, std::string_view scores) {
   entry.is_present = outcome == ListOutcome::kPresent;
@@ -168,8 +171,14 @@ std::pair<rpc::NodeId, rpc::NodeId> ListFetcher::ChooseCopies(uint64_t user_id, 
   if (engine_.GetSelf() % 2 == 1 && row_cache_.GetSpilledBytes() == 0) std::swap(first, second);
   const auto peer = peers_.find(first);
   const bool is_slow = peer != peers_.end() && peer->second.slow_until > runtime_.GetMonotonicTime();
-  if (is_slow || (first == engine_.GetSelf() && !is_blocked)) std::swap(first, second);
+  const bool prefers_second = HasBacklog(first) == HasBacklog(second) ? is_slow : HasBacklog(first);
+  if (prefers_second || (first == engine_.GetSelf() && !is_blocked)) std::swap(first, second);
   return {first, second == first ? rpc::kNoNode : second};
+}
+
+bool ListFetcher::HasBacklog(rpc::NodeId node) const {
+  const auto peer = peers_.find(node);
+  return peer != peers_.end() && peer->second.overdue_query_count > kMaxOverdueQueries;
 }
 
 void ListFetcher::QueueAttempt(rpc::NodeId node, Attempt attempt) {
@@ -234,7 +243,12 @@ void ListFetcher::StartBatch(const std::shared_ptr<Batch>& batch) {
 void ListFetcher::HedgeBatch(const std::shared_ptr<Batch>& batch) {
   CountProbe("hedged_lookup");
   peers_[batch->node].slow_until = runtime_.GetMonotonicTime() + kAvoidanceTime;
-  for (Attempt& attempt : batch->attempts) AskOtherCopy(attempt);
+  if (batch->node != engine_.GetSelf()) batch->overdue_query_count = batch->attempts.size();
+  peers_[batch->node].overdue_query_count += batch->overdue_query_count;
+  for (Attempt& attempt : batch->attempts) {
+    // CompleteAttempt still asks a copy with a backlog if this one fails or times out.
+    if (!HasBacklog(attempt.other_copy)) AskOtherCopy(attempt);
+  }
   StartBatchTimeout(batch);
 }
 
@@ -258,6 +272,7 @@ void ListFetcher::AskOtherCopy(Attempt& attempt) {
 }
 
 void ListFetcher::CompleteBatch(Batch& batch, std::string_view reply) {
+  peers_[batch.node].overdue_query_count -= std::exchange(batch.overdue_query_count, 0);
   // A read from this node's own disk cannot be cancelled, so it may complete a batch that has timed out.
   for (Attempt& attempt : std::exchange(batch.attempts, {})) {
     const ListReply list = TakeListReply(reply, attempt.query.with_scores);

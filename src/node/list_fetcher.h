@@ -57,12 +57,14 @@ class ListFetcher {
     uint64_t number = 0;  // Batches are numbered in the order in which they are sent.
     net::Transport::CallId call = 0;
     Runtime::TimerId timer = 0;
+    size_t overdue_query_count = 0;  // Its part of Peer::overdue_query_count.
   };
 
   struct Peer {
     Duration slow_until{};  // The other copy is preferred until this time.
     Duration reply_time{};  // The peer last replied at this time, to this batch.
     uint64_t replied_batch_number = 0;
+    size_t overdue_query_count = 0;  // Of the unfinished calls that have passed their hedge delay.
   };
 
   void ScheduleFlush();
@@ -74,6 +76,7 @@ class ListFetcher {
 
   // Returns the two nodes that hold the user, the preferred one first. The second may be kNoNode.
   std::pair<rpc::NodeId, rpc::NodeId> ChooseCopies(uint64_t user_id, bool is_blocked) const;
+  bool HasBacklog(rpc::NodeId node) const;
   void QueueAttempt(rpc::NodeId node, Attempt attempt);
   void SendBatches();
   void StartDeferredBatches();

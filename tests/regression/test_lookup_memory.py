@@ -48,7 +48,8 @@ def test_resumed_node_answers_its_lookup_backlog_within_the_limit(start_limited_
     assert paused_node.read_peak_resident_bytes() <= LIMIT_MB * 10**6
 
 
-def test_node_with_a_hung_disk_answers_lookups_within_the_limit(start_cluster, tmp_path, monkeypatch):
+def start_cluster_with_shim(start_cluster, tmp_path, monkeypatch):
+    """Returns three loaded nodes, one that is not the coordinator, and the shim of its disk."""
     flags = ["--memory-limit", f"{LIMIT_MB}MB"]
     cluster = start_cluster(node_count=3, thread_count=1, dimension=2, k=K, flags=flags)
     coordinator_name = find_coordinator(cluster).name
@@ -63,6 +64,11 @@ def test_node_with_a_hung_disk_answers_lookups_within_the_limit(start_cluster, t
         client.upsert_items(np.arange(K), np.arange(float(K)).repeat(2).reshape(-1, 2))
         client.upsert_users(np.arange(USER_COUNT), np.zeros((USER_COUNT, 2)))
         client.take_snapshot()
+    return cluster, hung_node, shim
+
+
+def test_node_with_a_hung_disk_answers_lookups_within_the_limit(start_cluster, tmp_path, monkeypatch):
+    _, hung_node, shim = start_cluster_with_shim(start_cluster, tmp_path, monkeypatch)
 
     def send_lookups(thread_index):
         generator = np.random.default_rng(thread_index)

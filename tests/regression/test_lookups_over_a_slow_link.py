@@ -10,7 +10,6 @@ import pytest
 
 import snapknn
 from tests.fault.network import run_command
-from tests.known_issues.expected_failure import check_peak_memory, expect_failure
 from tests.known_issues.namespaces import run_in_namespaces
 
 LIMIT_MB, USER_COUNT, DIMENSION, THREAD_COUNT = 100, 40_000, 64, 9
@@ -30,7 +29,6 @@ def limit_port_bandwidth(port):
 
 
 @pytest.mark.slow
-@expect_failure("the lookups that are queued for a peer have no bound", is_deterministic=False)
 @run_in_namespaces
 def test_lookups_beside_a_slow_link_stay_within_the_limit(start_limited_cluster, tmp_path):
     assert os.getpid() == 1, "the loopback device must belong to the test's own namespace"
@@ -59,4 +57,4 @@ def test_lookups_beside_a_slow_link_stay_within_the_limit(start_limited_cluster,
     with ThreadPoolExecutor(THREAD_COUNT) as pool:
         list(pool.map(send_lookups, range(THREAD_COUNT)))
     for node in nodes:
-        check_peak_memory(node, LIMIT_MB)
+        assert node.read_peak_resident_bytes() <= LIMIT_MB * 10**6
