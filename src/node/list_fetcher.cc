@@ -226,14 +226,19 @@ void ListFetcher::StartBatch(const std::shared_ptr<Batch>& batch) {
     if (!deferred_local_batches_.empty()) ScheduleFlush();
     runtime_.CancelTimer(batch->timer);
     Peer& peer = peers_[batch->node];
-    peer.reply_time = runtime_.GetMonotonicTime();
-    peer.replied_batch_number = batch->number;
+    // A local batch whose lists have become resident overtakes the others, and says nothing about the disk.
+    if (!is_local || batch->is_reading_local_disk) {
+      peer.reply_time = runtime_.GetMonotonicTime();
+      peer.replied_batch_number = batch->number;
+    }
     if (!reply.IsOk()) peer.slow_until = peer.reply_time + kAvoidanceTime;
     CompleteBatch(*batch, reply.IsOk() ? std::string_view(reply.GetValue()) : "");
   };
   if (is_local) {
     ++running_local_batch_count_;
-    return AnswerQueries(queries, on_reply);
+    AnswerQueries(queries, on_reply);
+    batch->is_reading_local_disk = true;
+    return;
   }
   batch->call = transport_.StartCall(engine_.GetTopology()->GetDestination(batch->node),
                                      net::Channel::kLookup, static_cast<uint8_t>(rpc::Method::kLookup),

@@ -57,6 +57,7 @@ class ListFetcher {
     uint64_t number = 0;  // Batches are numbered in the order in which they are sent.
     net::Transport::CallId call = 0;
     Runtime::TimerId timer = 0;
+    bool is_reading_local_disk = false;
     size_t overdue_query_count = 0;  // Its part of Peer::overdue_query_count.
   };
 

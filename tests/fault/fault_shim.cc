@@ -26,6 +26,7 @@ struct Control {
   std::atomic<int64_t> read_errno;
   std::atomic<int64_t> is_disk_hung;
   std::atomic<int64_t> affected_call_count;
+  std::atomic<int64_t> read_delay_ms;
 };
 
 template <typename Function>
@@ -87,6 +88,7 @@ int fdatasync(int descriptor) { return SyncFile(descriptor, FindOriginal<int(int
 ssize_t pread(int descriptor, void* buffer, size_t size, off_t offset) {
   if (control == nullptr) return syscall(SYS_pread64, descriptor, buffer, size, offset);
   WaitForDisk();
+  if (const int64_t delay_ms = control->read_delay_ms) usleep(static_cast<useconds_t>(delay_ms * 1000));
   if (const int64_t error_code = control->read_errno) {
     ++control->affected_call_count;
     errno = static_cast<int>(error_code);

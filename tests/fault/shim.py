@@ -15,6 +15,7 @@ _CONTROL_FIELDS = (
     "read_errno",
     "is_disk_hung",
     "affected_call_count",
+    "read_delay_ms",
 )
 
 
