@@ -20,5 +20,11 @@ fails or times out, so no lookup is refused. Avoiding a peer while any batch is 
 
 **Test.** `tests/regression/test_lookups_over_a_slow_link.py` reached 454 MB without the fix, and passes with it. The tester's case peaks at 77 MB (one run each).
 
-**Cost.** If one copy has such a backlog and the other is paused, a lookup waits half a failure timeout instead of 5 ms before it asks the first. Throughput was not measured. `problems` still names
+**Cost.** A hedge waits until the other copy's backlog ends, plus up to 100 ms. Throughput was not measured. `problems` still names
 a slow link only once it delays a round.
+
+**A wrong guess.** The first version never sent a skipped hedge, on the assumption that only a faulty peer has such a backlog. A model tester showed that a burst gives healthy peers one too: lookups
+then waited up to 10 s for the slow link, instead of 0.3 s. Skipped hedges are now tried again every 100 ms. `test_hedges_are_sent_once_the_other_copy_catches_up` times out without that.
+
+**Open.** At 1 Mbit/s or less, the batches time out and leave the count, but their requests stay in the connection's `OutputQueue`. The same tester measured a growth of 0.4 MB/s, a third of that without the fix.
+Removing unsent frames in `CancelCall` should end it, and was not attempted. `tests/known_issues/test_lookups_over_a_very_slow_link.py` shows it.

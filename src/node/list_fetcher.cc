@@ -250,11 +250,22 @@ void ListFetcher::HedgeBatch(const std::shared_ptr<Batch>& batch) {
   peers_[batch->node].slow_until = runtime_.GetMonotonicTime() + kAvoidanceTime;
   if (batch->node != engine_.GetSelf()) batch->overdue_query_count = batch->attempts.size();
   peers_[batch->node].overdue_query_count += batch->overdue_query_count;
-  for (Attempt& attempt : batch->attempts) {
-    // CompleteAttempt still asks a copy with a backlog if this one fails or times out.
-    if (!HasBacklog(attempt.other_copy)) AskOtherCopy(attempt);
-  }
+  SendHedges(batch);
   StartBatchTimeout(batch);
+}
+
+// A copy with a backlog is asked once the backlog ends, or by CompleteAttempt if `batch` fails or times out.
+void ListFetcher::SendHedges(const std::shared_ptr<Batch>& batch) {
+  bool has_deferred_hedge = false;
+  for (Attempt& attempt : batch->attempts) {
+    if (attempt.IsObsolete()) continue;
+    if (HasBacklog(attempt.other_copy)) {
+      has_deferred_hedge = true;
+    } else {
+      AskOtherCopy(attempt);
+    }
+  }
+  if (has_deferred_hedge) runtime_.StartTimer(kAvoidanceTime, [this, batch] { SendHedges(batch); });
 }
 
 // A peer that still replies to earlier batches is busy, not unreachable, so the timeout then restarts.

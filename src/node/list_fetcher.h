@@ -84,6 +84,7 @@ class ListFetcher {
   void SendBatch(const std::shared_ptr<Batch>& batch);
   void StartBatch(const std::shared_ptr<Batch>& batch);
   void HedgeBatch(const std::shared_ptr<Batch>& batch);
+  void SendHedges(const std::shared_ptr<Batch>& batch);
   void StartBatchTimeout(const std::shared_ptr<Batch>& batch);
   void AskOtherCopy(Attempt& attempt);
   void CompleteBatch(Batch& batch, std::string_view reply);
