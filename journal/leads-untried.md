@@ -16,3 +16,6 @@ Model testers of releases 0.5.0 and 0.5.1 reported these. None was repeated with
 | `GONE` after a revoked pin may lose its explanation in a failover | Unconfirmed |
 | Six slow HTTP uploads were closed without a readable status | Observed |
 | Nodes cannot return to release 0.1.0 once the metadata members are upgraded | Observed |
+| `import` accepts an unread column `delete_at` of calendar numbers, and the texts `OrderedDict([('ttl', '60')])` and `b'{"ttl": "60"}'` | Observed |
+| With slow disks on all three nodes, 11 to 19% of the lookups fail | Observed in both releases |
+| At 21 s per reply, the Kafka example applied nothing in 360 s | Observed once |
